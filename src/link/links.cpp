@@ -14,9 +14,6 @@ constexpr std::size_t numbered_per_turn = 4096;
 constexpr std::size_t least_share = 16;
 /// By then the keepers have either reset the shard or let the receiver's lease run out.
 constexpr int stranded_leases = 8;
-/// A prime above the number of nodes. Neighbours in the host list often share a broken switch.
-constexpr std::size_t relay_stride = 65537;
-constexpr std::size_t remembered_relays = 8;
 
 }  // namespace
 
@@ -44,22 +41,21 @@ bool Links::meet(Peer peer, Link& link) {
   if (peer.node == context_.self.node) return false;
   if (link.incarnation != Incarnation{}) {
     context_.ports.programs.note(Severity::notice, fmt::format("node {} has restarted", raw(peer.node)));
-    link.closed_end = std::max(link.closed_end, link.heard_at + context_.lease_with_drift());
-    link.oldest += link.unacknowledged.size();
-    link.unacknowledged.clear();
+    link.session.outlive(context_.lease_with_drift());
+    link.numbered.discard();
     link.casual.clear();
   }
   link.incarnation = peer.incarnation;
   link.met_at = context_.now;
   link.keeping = true;
   link.settled = {};
-  link.sent = link.expected = 0;
+  link.numbered.rewind();
   link.echo = link.direct_echo = link.answered = link.answered_directly = Time{};
   link.waiting_since = link.waiting_directly_since = link.unechoed_since = never;
   link.deaf = false;
   link.grace = {};
   link.promise = {.incarnation = peer.incarnation};
-  link.heard_at = context_.now;
+  link.session.renew(context_.now);
   return true;
 }
 
@@ -71,7 +67,7 @@ void Links::send(Peer to, Message message, Haste haste) {
   Link& link = this->link(to.node);
   if (!meet(to, link)) return;
   if (to.node == context_.self.node) return deliveries_.push_back({to, std::move(message)});
-  link.unacknowledged.push_back({std::move(message), Time{}});
+  link.numbered.push(std::move(message));
   if (haste == Haste::now) return schedule(to.node, link);
   if (lingering_.empty() || lingering_.back() != to.node) lingering_.push_back(to.node);
   linger_until_ = std::min(linger_until_, context_.now + context_.lease_over(150));
@@ -82,7 +78,7 @@ void Links::hasten(bool all) {
   linger_until_ = never;
   for (const NodeId node : lingering_) {
     Link& link = this->link(node);
-    if (link.sent < link.unacknowledged.size()) schedule(node, link);
+    if (link.numbered.unsent() > 0) schedule(node, link);
   }
   lingering_.clear();
 }
@@ -108,11 +104,11 @@ void Links::ping(NodeId node) {
 
 void Links::begin_turn() {
   const Time now = context_.now;
-  // If this node stood still, the others' silence says nothing about them. Longer leases are always safe.
+  // If this node stood still, the others' silence says nothing about them.
   if (const Duration gap = now - std::exchange(last_turn_, now); gap > context_.lease_over(6)) {
     for (auto& link : links_) {
       if (!link) continue;
-      if (link->heard_at + context_.lease_with_drift() > now - gap) link->heard_at += gap;
+      link->session.forgive(now - gap, gap, context_.lease_with_drift());
       link->able_at += gap;
       if (link->waiting_since != never) link->waiting_since += gap;
       if (link->unechoed_since != never) link->unechoed_since += gap;
@@ -120,7 +116,8 @@ void Links::begin_turn() {
     }
   }
   Link& self = link(context_.self.node);
-  self.heard_at = self.answered = self.able_at = now;
+  self.answered = self.able_at = now;
+  self.session.renew(now);
 }
 
 void Links::receive(Batch batch) {
@@ -135,8 +132,8 @@ void Links::receive(Batch batch) {
   if (batch.relayed) {
     // The relay that works its way is a good first guess, but may not work ours.
     good_relay_ = batch.via;
-    if (!link.relay || batch.unanswered) try_next_relay(batch.from.node, link, batch.via);
-    if (!link.relay) link.relay = batch.via;
+    if (!link.detour.relay() || batch.unanswered) try_next_relay(batch.from.node, link, batch.via);
+    if (!link.detour.relay()) link.detour.use(batch.via);
     // It has given up on the direct route. Unless ours is known to work, don't spend as long finding out.
     if (link.answered_directly + context_.lease_over(2) < context_.now) {
       link.waiting_directly_since =
@@ -175,9 +172,9 @@ void Links::take_heartbeat(const Batch& batch, Link& link) {
   link.deaf = !hears && link.unechoed_since != never &&
               context_.now - link.unechoed_since > context_.lease_over(10) + grace(link);
   if (!link.deaf) {
-    link.heard_at = context_.now;
+    link.session.renew(context_.now);
   } else if (newest && batch.unanswered && batch.to.incarnation == context_.self.incarnation) {
-    link.heard_at = std::min(link.heard_at, batch.echo);  // Its lease is no newer than what it last heard.
+    link.session.take_back(batch.echo);  // Its lease is no newer than what it last heard.
   }
 }
 
@@ -192,10 +189,7 @@ void Links::take_answer(const Batch& batch, Link& link) {
 
   if (batch.echo > link.answered) {
     link.answered = batch.echo;
-    // The search may have moved on since the batch that got through.
-    for (const auto& [since, relay] : link.relays_tried) {
-      if (since <= batch.echo && batch.direct_echo < batch.echo) good_relay_ = link.relay = relay;
-    }
+    if (batch.direct_echo < batch.echo && link.detour.confirm(batch.echo)) good_relay_ = link.detour.relay();
     link.waiting_since = never;
   }
   if (batch.direct_echo > link.answered_directly) {
@@ -205,32 +199,24 @@ void Links::take_answer(const Batch& batch, Link& link) {
       link.waiting_directly_since = never;
   }
 
-  while (!link.unacknowledged.empty() && link.oldest < batch.acknowledged) {
-    link.unacknowledged.pop_front();
-    ++link.oldest;
-    if (link.sent > 0) --link.sent;
-  }
-  // It has seen a later batch and still lacks this message, so the message was lost.
-  if (link.sent > 0 && batch.echo > link.unacknowledged.front().sent_at) {
-    context_.counters.messages_resent += std::exchange(link.sent, 0);
+  if (const std::size_t lost = link.numbered.take_acknowledgement(batch); lost > 0) {
+    context_.counters.messages_resent += lost;
     schedule(batch.from.node, link);
   }
 }
 
 void Links::take_messages(Batch& batch, Link& link) {
   for (Message& message : batch.casual) deliveries_.push_back({batch.from, std::move(message)});
-  link.expected = std::max(link.expected, batch.oldest);
-  if (batch.first > link.expected) return ping(batch.from.node);  // Shows it the gap.
-  for (std::uint64_t index = link.expected - batch.first; index < batch.numbered.size(); ++index) {
-    deliveries_.push_back({batch.from, std::move(batch.numbered[index])});
-    // The sender holds on to each message's page until it hears.
-    if (++link.expected % messages_per_batch == 0) schedule(batch.from.node, link);
-  }
+  const auto fresh = link.numbered.take_messages(batch);
+  if (!fresh) return ping(batch.from.node);  // Shows it the gap.
+  for (Message& message : *fresh) deliveries_.push_back({batch.from, std::move(message)});
+  // The sender holds on to each message's page until it hears.
+  if (link.numbered.expected() % messages_per_batch < fresh->size()) schedule(batch.from.node, link);
 }
 
 void Links::connection_lost(NodeId node) {
   Link& link = this->link(node);
-  if (link.sent > 0 && !overdue(link, link.waiting_since) &&
+  if (!link.numbered.under_way().empty() && !overdue(link, link.waiting_since) &&
       link.probed_at + context_.lease_over(60) < context_.now) {
     link.probed_at = context_.now;
     ping(node);
@@ -258,7 +244,7 @@ void Links::tick() {
 bool Links::watch(NodeId node, Link& link, Duration probe_pause) {
   const Time now = context_.now;
   if (can_keep(node)) link.able_at = now;
-  const bool wanted = link.wanted_until > now || !link.unacknowledged.empty();
+  const bool wanted = link.wanted_until > now || !link.numbered.empty();
   if ((wanted || link.owed) && now - link.sent_at >= context_.lease_over(5)) schedule(node, link);
   if (!wanted || link.waiting_since == never) return false;
 
@@ -282,71 +268,52 @@ bool Links::can_relay(NodeId node) const {
          !overdue(*link, link->waiting_directly_since);
 }
 
-// After an untried guess each gets its turn, so one that works is found in a bounded time.
 void Links::try_next_relay(NodeId target, Link& link, std::optional<NodeId> guess) {
-  link.relay = guess;
-  if (guess && guess != target && can_relay(*guess) &&
-      std::ranges::count(link.relays_tried | std::views::values, *guess) == 0) {
-    return;
-  }
-  link.relay.reset();
-  if (link.relay_turn == 0) link.relay_turn = context_.random() % links_.size();
-  for (std::size_t step = 0; step < links_.size() && !link.relay; ++step) {
-    const NodeId node{static_cast<std::uint16_t>(++link.relay_turn * relay_stride % links_.size())};
-    if (node != target && can_relay(node)) link.relay = node;
-  }
+  const auto usable = [&](NodeId node) { return node != target && can_relay(node); };
+  link.detour.try_next(guess, links_.size(), usable, context_.random);
 }
 
 Batch Links::header(NodeId node, Link& link, Settled settled, bool keeping) const {
-  return {.from = context_.self,
-          .to = {node, link.incarnation},
-
-          .unanswered = overdue(link, link.waiting_since),
-          .wants_answer = link.wanted_until > context_.now || !link.unacknowledged.empty() || link.prompt,
-          .prompt = link.prompt,
-          .sent_at = context_.now,
-          .echo = link.echo,
-          .direct_echo = link.direct_echo,
-          .session = link.deaf ? 0 : link.session,
-          .grace = context_.grace,
-          .era = context_.era,
-          .keeping = keeping,
-          .slow_disk = slow_disk(context_.self.node),
-          .saves_settled = settled.saves,
-          .bundles_settled = settled.bundles,
-          .acknowledged = link.expected,
-          .oldest = link.oldest,
-          .first = link.oldest + link.sent};
+  Batch batch{.from = context_.self,
+              .to = {node, link.incarnation},
+              .unanswered = overdue(link, link.waiting_since),
+              .wants_answer = link.wanted_until > context_.now || !link.numbered.empty() || link.prompt,
+              .prompt = link.prompt,
+              .sent_at = context_.now,
+              .echo = link.echo,
+              .direct_echo = link.direct_echo,
+              .session = link.deaf ? 0 : link.session.number(),
+              .grace = context_.grace,
+              .era = context_.era,
+              .keeping = keeping,
+              .slow_disk = slow_disk(context_.self.node),
+              .saves_settled = settled.saves,
+              .bundles_settled = settled.bundles};
+  link.numbered.stamp(batch);
+  return batch;
 }
 
 void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std::size_t share) {
   const Time now = context_.now;
   if (overdue(link, link.waiting_since)) link.forgone_before = now;
-  const bool detour = link.relay && overdue(link, link.waiting_directly_since);
-  if (detour && (link.relays_tried.empty() || link.relays_tried.back().second != *link.relay)) {
-    if (link.relays_tried.size() == remembered_relays) link.relays_tried.erase(link.relays_tried.begin());
-    link.relays_tried.emplace_back(now, *link.relay);
-  }
+  const auto relay = overdue(link, link.waiting_directly_since) ? link.detour.relay() : std::nullopt;
+  if (relay) link.detour.note_use(now);
   // An empty batch keeps trying the direct route.
-  if (detour && (link.prompt || now - link.probed_at >= context_.lease_over(6))) {
+  if (relay && (link.prompt || now - link.probed_at >= context_.lease_over(6))) {
     link.probed_at = now;
     context_.ports.network.send(node, header(node, link, settled, keeping));
   }
 
   std::size_t casual_sent = 0;
-  const std::size_t last = std::min(link.unacknowledged.size(), link.sent + share);
+  std::size_t numbered_left = std::min(link.numbered.unsent(), share);
   do {
     Batch batch = header(node, link, settled, keeping);
     const std::size_t casual = std::min(link.casual.size() - casual_sent, messages_per_batch);
     const auto from = std::make_move_iterator(link.casual.begin()) + static_cast<std::ptrdiff_t>(casual_sent);
     batch.casual.assign(from, from + static_cast<std::ptrdiff_t>(casual));
     casual_sent += casual;
-    batch.numbered.reserve(std::min(last - link.sent, messages_per_batch));
-    while (link.sent < last && casual + batch.numbered.size() < messages_per_batch) {
-      Numbered& numbered = link.unacknowledged[link.sent++];
-      numbered.sent_at = now;
-      batch.numbered.push_back(numbered.message);
-    }
+    link.numbered.load(batch, std::min(numbered_left, messages_per_batch - casual));
+    numbered_left -= batch.numbered.size();
 
     batch.wants_answer = batch.wants_answer || casual > 0;
     if (batch.wants_answer) {
@@ -356,11 +323,11 @@ void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std
     ++context_.counters.batches_sent;
     context_.counters.messages_sent += casual + batch.numbered.size();
     if (casual + batch.numbered.size() == 0) ++context_.counters.heartbeats_sent;
-    batch.relayed = detour;
-    batch.via = detour ? *link.relay : node;
+    batch.relayed = relay.has_value();
+    batch.via = relay.value_or(node);
     const NodeId next = batch.via;
     context_.ports.network.send(next, std::move(batch));
-  } while (casual_sent < link.casual.size() || link.sent < last);
+  } while (casual_sent < link.casual.size() || numbered_left > 0);
 
   link.casual.clear();
   if (link.casual.capacity() > 16) link.casual.shrink_to_fit();
@@ -379,7 +346,7 @@ void Links::flush(Settled settled, bool keeping) {
   for (const NodeId node : std::exchange(scheduled_, {})) {
     Link& link = this->link(node);
     transmit(node, link, settled, keeping, share);
-    if (link.sent < link.unacknowledged.size()) schedule(node, link);
+    if (link.numbered.unsent() > 0) schedule(node, link);
   }
   if (!scheduled_.empty()) context_.wake_at(context_.now);
   for (Batch& batch : passing_) {
@@ -407,7 +374,8 @@ bool Links::answered_since(NodeId node, Time time) const {
 
 bool Links::heard_lately(Peer peer) const {
   const Link* link = find(peer.node);
-  return link != nullptr && link->incarnation == peer.incarnation && !overdue(*link, link->heard_at);
+  return link != nullptr && link->incarnation == peer.incarnation &&
+         !overdue(*link, link->session.heard_at());
 }
 
 std::vector<std::pair<Peer, const Message*>> Links::stranded() const {
@@ -418,8 +386,7 @@ std::vector<std::pair<Peer, const Message*>> Links::stranded() const {
     if (link == nullptr || link->waiting_since == never ||
         now - link->waiting_since < context_.settings.lease + grace(*link))
       continue;
-    for (const Numbered& numbered :
-         link->unacknowledged | std::views::take(link->sent) | std::views::reverse) {
+    for (const NumberedChannel::Entry& numbered : link->numbered.under_way() | std::views::reverse) {
       if (now - numbered.sent_at > stranded_leases * context_.settings.lease) break;
       if (now - numbered.sent_at < context_.lease_over(3))
         continue;  // It may be the first to try a new route.
@@ -467,26 +434,26 @@ Promise Links::promise(NodeId keeper) const {
   const Link* link = find(keeper);
   if (link == nullptr) return {};
   if (keeper != context_.self.node) return link->promise;
-  return {link->incarnation, link->session, context_.now + context_.settings.lease};
+  return {link->incarnation, link->session.number(), context_.now + context_.settings.lease};
 }
 
 std::uint64_t Links::session(Peer tenant) {
   Link& link = this->link(tenant.node);
-  return meet(tenant, link) ? link.session : 0;
+  return meet(tenant, link) ? link.session.number() : 0;
 }
 
 Time Links::session_end(Peer tenant, std::uint64_t session) const {
   const Link* link = find(tenant.node);
   if (link == nullptr) return Time{};
-  const bool current = link->incarnation == tenant.incarnation && link->session == session;
-  return current ? link->heard_at + context_.lease_with_drift() + grace(*link) : link->closed_end;
+  const bool current = link->incarnation == tenant.incarnation && link->session.number() == session;
+  if (!current) return link->session.closed_end();
+  return link->session.heard_at() + context_.lease_with_drift() + grace(*link);
 }
 
 void Links::close_session(Peer tenant, std::uint64_t session) {
   Link& link = this->link(tenant.node);
-  if (link.incarnation != tenant.incarnation || link.session != session) return;
-  link.closed_end = std::max(link.closed_end, link.heard_at + context_.lease_with_drift());
-  ++link.session;
+  if (link.incarnation == tenant.incarnation && link.session.number() == session)
+    link.session.close(context_.lease_with_drift());
 }
 
 }  // namespace fdsm

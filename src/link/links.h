@@ -1,25 +1,20 @@
-// This node's dealings with each other node: batching, the numbered channel, heartbeats, and detours round a
-// broken route. Leases rest on it, because every batch is a heartbeat.
+// This node's dealings with each other node: batches, and what their answers say about that node. Leases rest
+// on it, because every batch is a heartbeat.
 #pragma once
 
-#include <boost/container/deque.hpp>
 #include <optional>
 
 #include "core/context.h"
 #include "core/messages.h"
+#include "link/detour.h"
+#include "link/numbered_channel.h"
+#include "link/session.h"
 
 namespace fdsm {
 
 struct Delivery {
   Peer from;
   Message message;
-};
-
-/// A keeper's promise to this node: it honours registrations of that session until `until`.
-struct Promise {
-  Incarnation incarnation{};
-  std::uint64_t session = 0;
-  Time until{};
 };
 
 /// How far a node has got with the things that others must remember for it.
@@ -87,11 +82,6 @@ class Links {
   void close_session(Peer tenant, std::uint64_t session);
 
  private:
-  struct Numbered {
-    Message message;
-    Time sent_at{};
-  };
-
   struct Link {
     Incarnation incarnation{};
     Time met_at{};
@@ -99,10 +89,7 @@ class Links {
     bool slow_disk = false;
     Settled settled;
 
-    boost::container::deque<Numbered> unacknowledged;
-    std::uint64_t oldest = 0;  ///< The number of the first of those.
-    std::size_t sent = 0;      ///< How many of them are on their way.
-    std::uint64_t expected = 0;
+    NumberedChannel numbered;
     std::vector<Message> casual;
 
     Time echo{};  ///< By its clock.
@@ -122,14 +109,10 @@ class Links {
     bool owed = false;
     bool prompt = false;
     bool listed = false;
-    std::optional<NodeId> relay;
-    std::size_t relay_turn = 0;
-    std::vector<std::pair<Time, NodeId>> relays_tried;  ///< The last few, and when each was first used.
+    Detour detour;
 
     Promise promise;
-    std::uint64_t session = 1;
-    Time heard_at{};
-    Time closed_end{};  ///< When the leases of closed sessions and earlier incarnations end.
+    Session session;
   };
 
   Link& link(NodeId node);

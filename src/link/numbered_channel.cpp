@@ -1,0 +1,46 @@
+#include "link/numbered_channel.h"
+
+#include <utility>
+
+namespace fdsm {
+
+void NumberedChannel::discard() {
+  oldest_ += unacknowledged_.size();
+  unacknowledged_.clear();
+  sent_ = 0;
+}
+
+void NumberedChannel::stamp(Batch& batch) const {
+  batch.acknowledged = expected_;
+  batch.oldest = oldest_;
+  batch.first = oldest_ + sent_;
+}
+
+void NumberedChannel::load(Batch& batch, std::size_t count) {
+  batch.numbered.reserve(count);
+  for (; count > 0; --count) {
+    Entry& entry = unacknowledged_[sent_++];
+    entry.sent_at = batch.sent_at;
+    batch.numbered.push_back(entry.message);
+  }
+}
+
+std::size_t NumberedChannel::take_acknowledgement(const Batch& batch) {
+  while (!unacknowledged_.empty() && oldest_ < batch.acknowledged) {
+    unacknowledged_.pop_front();
+    ++oldest_;
+    if (sent_ > 0) --sent_;
+  }
+  // It has seen a later batch and still lacks this message, so the message was lost.
+  return sent_ > 0 && batch.echo > unacknowledged_.front().sent_at ? std::exchange(sent_, 0) : 0;
+}
+
+std::optional<std::span<Message>> NumberedChannel::take_messages(Batch& batch) {
+  expected_ = std::max(expected_, batch.oldest);
+  if (batch.first > expected_) return std::nullopt;
+  const std::size_t repeated = std::min<std::uint64_t>(expected_ - batch.first, batch.numbered.size());
+  expected_ += batch.numbered.size() - repeated;
+  return std::span{batch.numbered}.subspan(repeated);
+}
+
+}  // namespace fdsm
