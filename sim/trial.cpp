@@ -160,7 +160,7 @@ class Trial {
     for (const Seat& seat : cluster_.witness().view(shard).seats) {
       Machine& keeper = cluster_.machine(seat.node);
       if (keeper.up() && keeper.disk().healthy() &&
-          (!faults_.damaged().contains(seat.node) || cluster_.witness().refilled(shard, keeper.peer())) &&
+
           cluster_.witness().caught_up(shard, keeper.peer())) {
         keepers.insert(keepers.begin() + random_.below(keepers.size() + 1), seat.node);
       }

@@ -25,12 +25,13 @@ void Witness::learn(Peer sender, const Message& message) {
   if (const auto* open = std::get_if<msg::Open>(&message)) {
     View& opened = shards_[open->shard].opened;
     if (open->view.generation > opened.generation) opened = open->view;
-    if (open->mended) shards_[open->shard].refilled.insert(open->admitted.begin(), open->admitted.end());
     if (std::ranges::count(open->admitted, sender.incarnation) != 0)
       admit(open->shard, open->view.generation);
   } else if (const auto* accepted = std::get_if<msg::Accepted>(&message);
              accepted != nullptr && accepted->counts) {
     admit(accepted->shard, accepted->generation);
+  } else if (const auto* registered = std::get_if<msg::Registered>(&message)) {
+    admit(registered->shard, registered->view.generation);
   }
 }
 
@@ -59,11 +60,6 @@ bool Witness::caught_up(ShardId id, Peer keeper) const {
                          return seat.node == keeper.node && seat.since <= admitted->second;
                        });
                      });
-}
-
-bool Witness::refilled(ShardId shard, Peer keeper) const {
-  const auto known = shards_.find(shard);
-  return known != shards_.end() && known->second.refilled.contains(keeper.incarnation);
 }
 
 std::size_t Witness::disks_with(Address address,

@@ -22,8 +22,6 @@ class Witness {
   [[nodiscard]] View view(ShardId shard) const;
   /// The incarnation has caught up, and holds a seat in that view and in any that may yet replace it.
   [[nodiscard]] bool caught_up(ShardId shard, Peer keeper) const;
-  /// The incarnation took part in a reset that left every version with three copies.
-  [[nodiscard]] bool refilled(ShardId shard, Peer keeper) const;
   /// How many disks have ever durably held a version in which the word satisfies `shows_write`.
   [[nodiscard]] std::size_t disks_with(Address address,
                                        const std::function<bool(std::uint64_t)>& shows_write) const;
@@ -33,7 +31,6 @@ class Witness {
     View opened;
     std::map<Generation, Seats> proposed;
     std::map<Incarnation, Generation> admitted;
-    std::set<Incarnation> refilled;
   };
 
   void learn(Peer sender, const Message& message);

@@ -366,9 +366,12 @@ struct Accepted {
 struct Open {
   ShardId shard{};
   View view;
-  std::vector<Incarnation> admitted;  ///< Those that answered the recall before sealing began.
-  bool mended = false;                ///< Former keepers may now delete what they have.
-  std::vector<Incarnation> lapsed;    ///< Writers whose leases on the last generation had run out.
+  /// Those that answered the recall before sealing began. The first count from now on, and the second must
+  /// wait until every version is on three keepers again.
+  std::vector<Incarnation> admitted;
+  std::vector<Incarnation> refilling;
+  bool mended = false;              ///< Former keepers may now delete what they have.
+  std::vector<Incarnation> lapsed;  ///< Writers whose leases on the last generation had run out.
 };
 
 // Between the nodes of a job.

@@ -122,10 +122,13 @@ void Keeper::on(Peer from, const msg::Open& open) {
   KeptShard* kept = find(open.shard);
   const Generation generation = open.view.generation;
   // An incarnation that started after sealing began may have forgotten a save that the seals missed.
+  const bool admitted = std::ranges::count(open.admitted, context_.self.incarnation) != 0;
   if (kept != nullptr && kept->shelf.recorded().generation == generation &&
-      std::ranges::count(open.admitted, context_.self.incarnation) != 0) {
-    if (generation > kept->admitted) kept->lapsed = open.lapsed;
-    kept->admitted = std::max(kept->admitted, generation);
+      (admitted || std::ranges::count(open.refilling, context_.self.incarnation) != 0)) {
+    kept->joined = generation;
+    kept->reminded_at = context_.now;
+    kept->lapsed = open.lapsed;
+    if (admitted) kept->admitted = generation;
   }
   directory_.learn(open.shard, open.view);
   if (kept == nullptr || !keeping_) return;

@@ -62,6 +62,13 @@ bool Keeper::counts(ShardId shard) const {
   return seat && kept->second.admitted >= seats[*seat].since;
 }
 
+bool Keeper::refilling(ShardId shard) const {
+  const KeptShard& kept = shards_.at(shard);
+  const View& view = directory_.view(shard);
+  return view.opened && kept.joined == view.generation && kept.promised <= view.generation &&
+         context_.now - kept.reminded_at < 3 * context_.settings.lease + links_.grace(view.steward.node);
+}
+
 bool Keeper::serving(ShardId shard) const {
   const View& view = directory_.view(shard);
   return counts(shard) && view.opened && shards_.at(shard).promised <= view.generation;
@@ -238,7 +245,7 @@ std::optional<Version> Keeper::first_version(PageId page, Generation generation)
 
 bool Keeper::lapsed_before(ShardId shard, Generation generation, Peer writer) const {
   const auto kept = shards_.find(shard);
-  return kept != shards_.end() && kept->second.admitted == generation &&
+  return kept != shards_.end() && kept->second.joined == generation &&
          std::ranges::count(kept->second.lapsed, writer.incarnation) != 0;
 }
 

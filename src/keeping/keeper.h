@@ -24,7 +24,9 @@ struct KeptShard {
   explicit KeptShard(Disk& disk) : shelf(disk) {}
 
   Shelf shelf;
-  Generation admitted{};            ///< The last reset that this incarnation caught up in.
+  Generation admitted{};  ///< The last reset that this incarnation caught up in.
+  Generation joined{};    ///< The last that it took part in. That one admits it once the copies are made,
+  Time reminded_at{};     ///< and says so meanwhile.
   std::vector<Incarnation> lapsed;  ///< The writers that it found gone.
   Generation promised{};
   Generation sealed{};
@@ -72,6 +74,8 @@ class Keeper {
   [[nodiscard]] bool keeping() const { return keeping_; }
   /// It has run without a break since a reset caught it up, so its word counts towards a quorum.
   [[nodiscard]] bool counts(ShardId shard) const;
+  /// It will count once the steward of the open generation has made the copies that are missing.
+  [[nodiscard]] bool refilling(ShardId shard) const;
   /// It counts, and the newest generation is open.
   [[nodiscard]] bool serving(ShardId shard) const;
   /// Some writer's lease has run out.

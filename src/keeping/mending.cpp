@@ -6,6 +6,18 @@
 
 namespace fdsm {
 
+// Those that may never be found go last, or they could fill the window for ever.
+void Mending::add(const Chosen& chosen) {
+  if (chosen.holders == 0) return waiting_.push_back(chosen);
+  waiting_.push_front(chosen);
+  ++held_;
+}
+
+void Mending::finish(std::map<PageVersion, Active>::iterator entry) {
+  if (entry->second.held) --held_;
+  active_.erase(entry);
+}
+
 void Mending::advance(std::uint8_t targets, std::size_t window) {
   targets_ = targets;
   if (context_.now - checked_at_ >= context_.lease_over(30)) {
@@ -23,7 +35,7 @@ void Mending::advance(std::uint8_t targets, std::size_t window) {
     const Chosen& chosen = waiting_.front();
     const PageVersion subject{chosen.page, chosen.version};
     const std::size_t source = seat_of(seats_, context_.self.node).value_or(0);
-    fetch(subject, active_[subject] = {chosen.holders, Time{}, source});
+    fetch(subject, active_[subject] = {chosen.holders, Time{}, source, chosen.holders != 0});
   }
 }
 
@@ -54,7 +66,7 @@ void Mending::on(Peer from, const msg::Fetched& fetched) {
   if (fetched.kind != msg::Fetched::Kind::found) {
     // A holder drops a version only once a newer one is on three keepers.
     if (fetched.kind == msg::Fetched::Kind::superseded && (active.holders & source_bit) != 0) {
-      active_.erase(entry);
+      finish(entry);
     } else {
       active.holders &= static_cast<std::uint8_t>(~source_bit);
     }
@@ -76,7 +88,7 @@ void Mending::on(Peer from, const msg::Mended& mended) {
   entry->second.holders |= static_cast<std::uint8_t>(1U << *seat);
   if (static_cast<std::size_t>(std::popcount(entry->second.holders)) < quorum) return;
   ++context_.counters.pages_mended;
-  active_.erase(entry);
+  finish(entry);
 }
 
 }  // namespace fdsm

@@ -152,7 +152,7 @@ void Reset::try_sealing() {
     }
   }
   members_.resize(keeper_count);
-  for (Member& member : members_) member.admitted = member.answered();
+  for (Member& member : members_) member.joined = member.answered();
   enter(Phase::sealing);
 }
 
@@ -196,12 +196,13 @@ void Reset::try_choosing() {
   const bool leaver_works = outgoing_ && (left_.answered() || links_.can_keep(*outgoing_));
   // A version that may never have reached three keepers must do so before anyone reads it. Those that lack a
   // copy because a keeper has failed can wait until the shard is open. A keeper that works has not failed, so
-  // its leaving must not cost a copy even for a moment.
+  // its leaving must not cost a copy even for a moment. After a cold start none counts until the copies are
+  // made.
   mending_.emplace(context_, links_, view_.generation, view_.seats);
   for (const Chosen& chosen : versions) {
     record_.versions.push_back({chosen.page, chosen.version});
     if (static_cast<std::size_t>(std::popcount(chosen.holders)) >= quorum) continue;
-    if (chosen.confirmed && (!leaver_works || chosen.holders == 0)) {
+    if (chosen.confirmed && (!(leaver_works || cold_) || chosen.holders == 0)) {
       thin_.push_back(chosen);
     } else {
       mending_->add(chosen);
@@ -217,7 +218,7 @@ void Reset::try_choosing() {
 void Reset::call_off_replacement() {
   view_.seats = base_.seats;
   Member& back = members_[replacement_->seat] = std::exchange(left_, {});
-  back.admitted = back.answered();
+  back.joined = back.answered();
   outgoing_.reset();
   if (back.answered())
     links_.post(back.peer.node, msg::Seal{shard_, view_.generation, back.peer.incarnation});
@@ -225,10 +226,12 @@ void Reset::call_off_replacement() {
   try_choosing();
 }
 
+// At most two keepers that count may lack a version, so that any three of them have it.
 msg::Open Reset::opening() const {
-  msg::Open open{shard_, view_, {}, mended(), lapsed_};
+  msg::Open open{.shard = shard_, .view = view_, .mended = mended(), .lapsed = lapsed_};
   for (const Member& member : members_) {
-    if (member.admitted) open.admitted.push_back(member.peer.incarnation);
+    if (member.joined)
+      (member.counts || refilled_ ? open.admitted : open.refilling).push_back(member.peer.incarnation);
   }
   return open;
 }
@@ -237,6 +240,7 @@ void Reset::open() {
   view_.opened = true;
   mending_.emplace(context_, links_, view_.generation, view_.seats);
   for (const Chosen& chosen : std::exchange(thin_, {})) mending_->add(chosen);
+  refilled_ = mending_->only_seeks();
   enter(Phase::open);
 
   ++context_.counters.resets;
@@ -258,6 +262,7 @@ void Reset::open() {
 
 void Reset::finish_in_background(bool may_mend) {
   if (may_mend && mending_) mending_->advance(seats_where(&Member::accepted), background_window);
+  if (mending_ && mending_->only_seeks() && !std::exchange(refilled_, true)) remind();
   if (mending_ && mending_->done()) mending_.reset();
 
   // A keeper that is later than this asks for a reset of its own.

@@ -46,7 +46,7 @@ class Reset {
     Peer peer;  ///< Its incarnation is zero until it answers the recall.
     msg::Recalled recalled;
     bool counts = false;
-    bool admitted = false;
+    bool joined = false;  ///< It answered the recall before sealing began.
     std::optional<msg::Sealed> sealed;
     bool reported = false;
     bool accepted = false;
@@ -68,9 +68,9 @@ class Reset {
   void try_choosing();
   void call_off_replacement();
   void open();
-  /// Keepers that it depends on have gone, so another reset must start afresh.
   /// Too few keepers answer for either kind of reset, although they may yet.
   [[nodiscard]] bool stranded() const;
+  /// Keepers that it depends on have gone, so another reset must start afresh.
   [[nodiscard]] bool hopeless() const;
   void finish_in_background(bool may_mend);
   [[nodiscard]] msg::Open opening() const;
@@ -88,6 +88,7 @@ class Reset {
   std::vector<Member> members_;  ///< By seat, and until sealing the replacement after them.
   Phase phase_ = Phase::recalling;
   bool cold_ = false;
+  bool refilled_ = false;  ///< Every version that any keeper had is on three.
   Rewind wanted_;
   std::vector<Incarnation> lapsed_;
   const Time began_;

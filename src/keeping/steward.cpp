@@ -57,7 +57,8 @@ Steward::Need Steward::need(ShardId shard, const KeptShard& kept, const Watch& w
   // It admits no tenants until some reset finishes.
   if (keeper_.counts(shard) && !keeper_.serving(shard)) return Need::certain;
   // Waiting out its predecessor first keeps the shard from standing still meanwhile.
-  const bool behind = !keeper_.counts(shard) || kept.shelf.recorded().generation < view.generation;
+  const bool behind =
+      keeper_.counts(shard) ? kept.shelf.recorded().generation < view.generation : !keeper_.refilling(shard);
   if (behind && keeper_.outlived_predecessors() && (!view.opened || age > context_.lease_over(2))) {
     return Need::certain;
   }
@@ -213,7 +214,7 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
     kept->wanted = inquiry.rewind;
     notice(shard);
   }
-  if (!keeper_.serving(shard) || view.rewind.number < inquiry.rewind.number) {
+  if (!(keeper_.serving(shard) || keeper_.refilling(shard)) || view.rewind.number < inquiry.rewind.number) {
     kept->waiting.insert(from.node);
     return;
   }

@@ -104,5 +104,55 @@ TEST(Keepers, RetiredOneDoesNotHoldUpTheReplacementOfTwoDeadOnes) {
   EXPECT_TRUE(story.becomes_whole(keepers[1]));
 }
 
+// No copy gets through, so the keeper must stay out of every quorum, although it has the list of versions.
+void expect_no_part_before_the_copies(Story& story, NodeId client, std::size_t seat) {
+  const auto counts = [&] {
+    return story.cluster().witness().caught_up(ShardId{0}, story.host(story.keepers()[seat]).peer());
+  };
+  EXPECT_FALSE(counts());
+  EXPECT_EQ(story.read(client), 7U);
+  const Generation waiting = story.view().generation;
+  story.lose_nothing();
+  EXPECT_TRUE(story.wait_until(counts, Story::bound));
+  EXPECT_EQ(story.view().generation, waiting);
+
+  const std::vector<NodeId> keepers = story.keepers();
+  story.destroy(keepers[(seat + 1) % 3]);
+  story.destroy(keepers[(seat + 2) % 3]);
+  story.destroy(client);
+  EXPECT_EQ(story.read(keepers[seat], 2 * Story::bound), 7U);
+}
+
+TEST(Keepers, OneThatIsBackEmptyOrNewCountsOnlyOnceEveryVersionHasThreeCopies) {
+  for (const bool comes_back : {true, false}) {
+    for (const std::size_t seat : {0, 2}) {
+      SCOPED_TRACE(fmt::format("seat {}, comes back {}", seat, comes_back));
+      Story story{12};
+      const std::vector<NodeId> keepers = story.keepers();
+      story.write_only_to({keepers[0], keepers[1], keepers[2]}, 7);
+      story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Mend>(batch); });
+      ASSERT_EQ(story.read(keepers[4]), 7U);
+      story.destroy(keepers[seat]);
+      if (comes_back) story.host(keepers[seat]).start();
+      story.wait(15s);
+      expect_no_part_before_the_copies(story, story.bystanders().back(), seat);
+    }
+  }
+}
+
+TEST(Keepers, AfterAPowerCutThatCostTwoDisksAnyThreeThatServeHaveEveryPage) {
+  Story story{7};
+  const std::vector<NodeId> keepers = story.keepers();
+  story.write_only_to({keepers[0], keepers[1], keepers[2]}, 7);
+  ASSERT_EQ(story.read(keepers[4]), 7U);
+  const Generation before = story.view().generation;
+  for (const NodeId keeper : keepers) story.host(keeper).crash();
+  for (const NodeId keeper : {keepers[0], keepers[1]}) story.destroy(keeper);
+  for (const NodeId keeper : keepers) story.host(keeper).start();
+  ASSERT_TRUE(story.wait_until([&] { return story.view().generation > before; }, 5s));
+  story.fabric().isolate({keepers[2]});
+  EXPECT_EQ(story.read(keepers[4], 2 * Story::bound), 7U);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
