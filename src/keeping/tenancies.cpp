@@ -319,7 +319,6 @@ void Tenancies::tick() {
 
 // Two tenants can each keep their leases although no single relay joins them.
 void Tenancies::report_unreachable() {
-  next_report_ = context_.now + context_.lease_over(6);
   std::set<std::pair<ShardId, Peer>> reported;
   for (const auto& [peer, message] : links_.stranded()) {
     const auto subject =
@@ -331,6 +330,7 @@ void Tenancies::report_unreachable() {
     for (const Seat& seat : tenancy->view.seats)
       links_.post(seat.node, msg::Unreachable{shard, subject->generation, peer});
   }
+  next_report_ = context_.now + context_.lease_over(reported.empty() ? 30 : 6);
 }
 
 void Tenancies::extend_deadline(Time limit) {

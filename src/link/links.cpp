@@ -132,13 +132,10 @@ void Links::receive(Batch batch) {
   if (batch.relayed) {
     // The relay that works its way is a good first guess, but may not work ours.
     good_relay_ = batch.via;
-    if (!link.detour.relay() || batch.unanswered) try_next_relay(batch.from.node, link, batch.via);
+    if (batch.unanswered) try_next_relay(batch.from.node, link, batch.via);
     if (!link.detour.relay()) link.detour.use(batch.via);
     // It has given up on the direct route. Unless ours is known to work, don't spend as long finding out.
-    if (link.answered_directly + context_.lease_over(2) < context_.now) {
-      link.waiting_directly_since =
-          std::min(link.waiting_directly_since, context_.now - context_.lease_over(2));
-    }
+    doubt_direct_route(link);
   } else {
     link.direct_echo = std::max(link.direct_echo, batch.sent_at);
   }
@@ -159,13 +156,21 @@ void Links::receive(Batch batch) {
   take_messages(batch, link);
 }
 
+void Links::doubt_direct_route(Link& link) {
+  const Time long_ago = context_.now - context_.lease_over(2);
+  if (link.answered_directly < long_ago)
+    link.waiting_directly_since = std::min(link.waiting_directly_since, long_ago);
+}
+
 // A node that is heard but cannot hear would keep its pages and copies for ever if it were renewed.
 void Links::take_heartbeat(const Batch& batch, Link& link) {
   const bool newest = batch.sent_at > link.echo;
   link.echo = std::max(link.echo, batch.sent_at);
   if (newest) link.grace = std::clamp<Duration>(batch.grace, {}, 8 * context_.settings.lease);
   // An echo of something older does not answer for the last batch.
-  const bool hears = batch.echo > link.answered;
+  // Nor is one that has come late, by a detour, any sign that it hears now.
+  const bool hears = batch.echo > link.answered &&
+                     !(batch.unanswered && overdue(link, batch.echo) && overdue(link, link.unechoed_since));
   if (hears) link.unechoed_since = link.sent_at > batch.echo ? link.sent_at : never;
   if (context_.now - link.sent_at > context_.lease_over(2)) link.unechoed_since = never;
   // Each renewal meanwhile adds to the wait for its lease. A wrong guess lasts only until its next echo.
@@ -234,11 +239,18 @@ void Links::tick() {
   // When many answers are late the cause is seldom in the routes, and probing them all would add to the load.
   const Duration probe_pause =
       context_.lease_over(30) * std::clamp<std::size_t>(std::exchange(late_links_, 0) / 2, 1, 5);
+  std::size_t detours = 0;
   for (std::size_t index = 0; index < links_.size(); ++index) {
     const NodeId node{static_cast<std::uint16_t>(index)};
-    if (links_[index] && node != context_.self.node && watch(node, *links_[index], probe_pause))
-      ++late_links_;
+    if (!links_[index] || node == context_.self.node) continue;
+    Link& link = *links_[index];
+    if (watch(node, link, probe_pause)) ++late_links_;
+    if (link.answered > link.answered_directly && !overdue(link, link.answered) &&
+        overdue(link, link.waiting_directly_since))
+      ++detours;
   }
+  // One broken route may be the other end's fault. Several are likely to be this host's, and not the last.
+  if (detours > 1 && context_.grace == Duration{}) wary_until_ = context_.now + 2 * context_.settings.lease;
 }
 
 bool Links::watch(NodeId node, Link& link, Duration probe_pause) {
@@ -296,6 +308,10 @@ Batch Links::header(NodeId node, Link& link, Settled settled, bool keeping) cons
 void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std::size_t share) {
   const Time now = context_.now;
   if (overdue(link, link.waiting_since)) link.forgone_before = now;
+  if (now < wary_until_ && link.numbered.unsent() > 0 && !link.detour.relay()) {
+    try_next_relay(node, link, good_relay_);
+    doubt_direct_route(link);
+  }
   const auto relay = overdue(link, link.waiting_directly_since) ? link.detour.relay() : std::nullopt;
   if (relay) link.detour.note_use(now);
   // An empty batch keeps trying the direct route.
@@ -384,7 +400,7 @@ std::vector<std::pair<Peer, const Message*>> Links::stranded() const {
   for (std::size_t index = 0; index < links_.size(); ++index) {
     const Link* link = links_[index].get();
     if (link == nullptr || link->waiting_since == never ||
-        now - link->waiting_since < context_.settings.lease + grace(*link))
+        now - link->waiting_since < context_.settings.lease * 3 / 4 + grace(*link))
       continue;
     for (const NumberedChannel::Entry& numbered : link->numbered.under_way() | std::views::reverse) {
       if (now - numbered.sent_at > stranded_leases * context_.settings.lease) break;

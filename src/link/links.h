@@ -120,6 +120,8 @@ class Links {
   /// False if that incarnation is over.
   bool meet(Peer peer, Link& link);
   void schedule(NodeId node, Link& link);
+  /// Unless the direct route has worked lately, batches take the relay until it does.
+  void doubt_direct_route(Link& link);
   void take_heartbeat(const Batch& batch, Link& link);
   void take_answer(const Batch& batch, Link& link);
   void take_messages(Batch& batch, Link& link);
@@ -142,6 +144,7 @@ class Links {
   std::vector<Batch> passing_;
   Time last_turn_;
   std::size_t late_links_ = 0;
+  Time wary_until_{};  ///< Until then, a route that is not known to work starts out with a relay.
   std::optional<NodeId> good_relay_;  ///< The last that worked, to or from any node.
   std::optional<Incarnation> successor_;
 };

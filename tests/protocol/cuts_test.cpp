@@ -113,5 +113,30 @@ TEST(Cuts, StewardThatCannotFinishItsRecallLetsAnotherTakeOver) {
   EXPECT_TRUE(story.write(story.bystanders()[0], 1, 2 * Story::bound));
 }
 
+// Its first batch by a detour echoes one from before the cut, which the keepers had not seen it answer.
+TEST(Cuts, OwnerThatCannotHearIsNotRenewedForAnOldEchoThatComesByADetour) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    Story story{7, seed};
+    const std::vector<NodeId> hosts = story.bystanders();
+    ASSERT_TRUE(story.store(story.map(hosts[0]), 1));
+    story.wait(seed * 23ms);
+    story.fabric().isolate({hosts[0]});
+    story.fabric().heal_within({hosts[0], story.keepers()[2]});
+    deafen(story, hosts[0]);
+    EXPECT_TRUE(story.write(hosts[1], 2)) << "seed " << seed;
+  }
+}
+
+TEST(Cuts, HostThatHasFoundSeveralBrokenLinksLosesNoTimeOnTheNext) {
+  Story story{9};
+  const std::vector<NodeId> keepers = story.keepers();
+  const std::vector<NodeId> hosts = story.bystanders();
+  ASSERT_TRUE(story.store(story.map(hosts[0]), 1));
+  story.fabric().isolate({hosts[0]});
+  story.fabric().heal_within({hosts[0], keepers[0], keepers[1], keepers[2]});
+  story.wait(Story::bound);
+  for (const NodeId reader : std::span(hosts).subspan(1)) EXPECT_EQ(story.read(reader, 100ms), 1U);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
