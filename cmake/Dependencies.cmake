@@ -2,6 +2,8 @@ find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
+# Optional, and only for x86-64: AES-GCM several times as fast as OpenSSL 3.0's.
+find_library(IPSEC_MB IPSec_MB)
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)

@@ -65,9 +65,8 @@ Result<std::unique_ptr<Stream>> Stream::start(StreamContext& context, Fd socket,
 }
 
 void Stream::send(wire::Bytes frames) {
-  auto done = tls_->encrypt(frames, context_.to_send);
-  if (done) done = transmit();
-  if (!done) abort(done.error());
+  tls_->encrypt(frames, context_.to_send);
+  if (const auto done = transmit(); !done) abort(done.error());
 }
 
 void Stream::abort(const Error& cause) {
