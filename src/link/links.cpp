@@ -169,8 +169,9 @@ void Links::take_heartbeat(const Batch& batch, Link& link) {
   if (newest) link.grace = std::clamp<Duration>(batch.grace, {}, 8 * context_.settings.lease);
   // An echo of something older does not answer for the last batch.
   // Nor is one that has come late, by a detour, any sign that it hears now.
-  const bool hears = batch.echo > link.answered &&
-                     !(batch.unanswered && overdue(link, batch.echo) && overdue(link, link.unechoed_since));
+  const bool old =
+      context_.now - std::max(batch.echo, link.unechoed_since) > context_.lease_over(5) + grace(link);
+  const bool hears = batch.echo > link.answered && !(batch.unanswered && old);
   if (hears) link.unechoed_since = link.sent_at > batch.echo ? link.sent_at : never;
   if (context_.now - link.sent_at > context_.lease_over(2)) link.unechoed_since = never;
   // Each renewal meanwhile adds to the wait for its lease. A wrong guess lasts only until its next echo.

@@ -113,16 +113,18 @@ TEST(Cuts, StewardThatCannotFinishItsRecallLetsAnotherTakeOver) {
   EXPECT_TRUE(story.write(story.bystanders()[0], 1, 2 * Story::bound));
 }
 
-// Its first batch by a detour echoes one from before the cut, which the keepers had not seen it answer.
+// One batch finds a way to each keeper. It echoes one from before the cut, which they had not seen it answer.
 TEST(Cuts, OwnerThatCannotHearIsNotRenewedForAnOldEchoThatComesByADetour) {
   for (std::uint64_t seed = 1; seed <= 60; ++seed) {
     Story story{7, seed};
-    const std::vector<NodeId> hosts = story.bystanders();
+    const std::vector<NodeId> hosts{story.keepers()[1], story.bystanders()[0]};
     ASSERT_TRUE(story.store(story.map(hosts[0]), 1));
     story.wait(seed * 23ms);
-    story.fabric().isolate({hosts[0]});
-    story.fabric().heal_within({hosts[0], story.keepers()[2]});
     deafen(story, hosts[0]);
+    std::set<NodeId> reached;
+    story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+      return from == hosts[0] && !(batch.unanswered && reached.insert(to).second);
+    });
     EXPECT_TRUE(story.write(hosts[1], 2)) << "seed " << seed;
   }
 }
