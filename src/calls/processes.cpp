@@ -196,8 +196,8 @@ void Processes::reach_barrier(const Process& process) {
       progress_, [&](const auto& entry) { return entry.second.reached > barrier_.reached(); });
   if (static_cast<std::size_t>(here) < barrier_.local_ranks()) return;
   barrier_.reach();
-
-  prefetcher_.reach_barrier(barrier_.reached());
+  // Programs do nothing between the two barriers of a checkpoint, so those make one beat.
+  if (!frozen_mark_ || !std::exchange(beat_in_freeze_, true)) prefetcher_.reach_barrier(barrier_.reached());
 }
 
 // A rank that froze the node by itself would stop the others here from ever reaching their checkpoints.
@@ -213,6 +213,7 @@ void Processes::update_freeze() {
     if (std::exchange(frozen_mark_, std::nullopt)) prefetcher_.checkpointed();
   } else if (!frozen_mark_) {
     frozen_mark_ = coherence_.frames().save_all();
+    beat_in_freeze_ = false;
   }
 }
 
@@ -244,7 +245,8 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
   }
   if (std::holds_alternative<call::Barrier>(pending.call)) {
     Progress& progress = progress_[process.rank];
-    if (barrier_.passed() < progress.reached || prefetcher_.worth_waiting()) return false;
+    // Frozen owners cannot write, so they have nothing to send.
+    if (barrier_.passed() < progress.reached || (!frozen_mark_ && prefetcher_.worth_waiting())) return false;
     progress.left = progress.reached;
   }
   if (std::holds_alternative<call::Freeze>(pending.call) &&

@@ -10,6 +10,7 @@
 
 #include "node/config_watch.h"
 #include "node/heap.h"
+#include "node/idling.h"
 #include "node/metrics.h"
 #include "node/node_lock.h"
 #include "node/programs.h"
@@ -64,7 +65,7 @@ class Daemon {
         config_(std::move(config)),
         log_(log),
         poller_(poller),
-        spin_(options.spin),
+        idling_(options.spin),
         strain_(config_.lease),
         watch_(options.folder) {}
 
@@ -117,10 +118,10 @@ class Daemon {
       inputs |= transport_->tend(now);
       if (now >= next_chores_) do_chores(now);
       if (!inputs && now < engine_due_) continue;
-      if (inputs) spin_.pause_ends(now);
+      if (inputs) idling_.inputs_came(now);
       turn(now);
       now = boot_time();
-      if (inputs) spin_.pause_begins(now);
+      if (inputs) idling_.pause_begins(now);
     }
     return engine_->superseded_by();
   }
@@ -154,7 +155,8 @@ class Daemon {
   int wait(Time now) {
     const Time due =
         std::min({engine_due_, next_chores_, transport_->next_timeout(), programs_->next_timeout()});
-    if (due <= now || spin_.once(now) || !programs_->may_sleep()) return poller_.poll({});
+    if (due <= now || idling_.polls(now, programs_->ranks_wait()) || !programs_->may_sleep())
+      return poller_.poll({});
     ++own_.sleeps;
     last_look_ += due - now;
     const int ready = poller_.poll(due - now);
@@ -188,6 +190,7 @@ class Daemon {
   void do_chores(Time now) {
     next_chores_ = now + chore_pause;
     slices_.tend(now, own_.turns);
+    idling_.tend();
     if (auto fresh = watch_.take()) {
       const auto done = fresh->and_then([this](const ClusterConfig& wanted) { return change_hosts(wanted); });
       if (!done) log_.write(Severity::warning, "ignoring the changed cluster.toml: " + done.error().message);
@@ -273,7 +276,7 @@ class Daemon {
   ClusterConfig config_;
   const NodeLog& log_;
   Poller& poller_;
-  Spin spin_;
+  Idling idling_;
   Strain strain_;
   Slices slices_;
   ConfigWatch watch_;

@@ -130,6 +130,16 @@ class Server final : public ProgramServer {
   void woke() override { pages_->table().node_asleep().store(false, std::memory_order_relaxed); }
   [[nodiscard]] Time next_timeout() const override { return accept_again_; }
 
+  [[nodiscard]] bool ranks_wait() const override {
+    bool any = false;
+    for (const auto& [id, program] : programs_) {
+      if (!program.rank) continue;
+      if (program.calls.empty() && !pages_->faulting(id)) return false;
+      any = true;
+    }
+    return any;
+  }
+
   [[nodiscard]] std::vector<ProgramInfo> programs() const override {
     std::vector<ProgramInfo> list;
     list.reserve(programs_.size());

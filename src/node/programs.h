@@ -54,6 +54,8 @@ class ProgramServer : public Programs {
   /// Asks programs to ring fd() from now on. False, with nothing changed, if a request is already waiting.
   [[nodiscard]] virtual bool may_sleep() = 0;
   virtual void woke() = 0;
+  /// There are ranks here, and each has a thread that waits for the node.
+  [[nodiscard]] virtual bool ranks_wait() const = 0;
   /// The latest time at which to poll again, or `never`.
   [[nodiscard]] virtual Time next_timeout() const = 0;
 

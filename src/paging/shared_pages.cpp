@@ -129,6 +129,13 @@ bool SharedPages::still_mapped(ProcessId process) {
   return mapper != nullptr && mapper->userfault.protect({PageId{0}}) != ESRCH;
 }
 
+bool SharedPages::faulting(ProcessId process) const {
+  const auto mapper = std::ranges::find(mappers_, process, &Mapper::process);
+  return mapper != mappers_.end() && std::ranges::any_of(mapper->threads, [](const Faulter& thread) {
+           return thread.waiting() != nullptr;
+         });
+}
+
 void SharedPages::read_faults(ProcessId process) {
   Mapper& mapper = *find(process);
   if (!mapper.userfault.read_faults(faults_))

@@ -1,6 +1,7 @@
 #include "storage/device.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -77,6 +78,20 @@ class File final : public Device {
 };
 
 }  // namespace
+
+AlignedBuffer::AlignedBuffer(std::size_t size, std::size_t alignment)
+    : bytes_(static_cast<std::byte*>(std::aligned_alloc(alignment, round_up(size + (size == 0), alignment)))),
+      size_(size) {
+  if (!bytes_) throw std::bad_alloc();
+}
+
+AlignedBuffer AlignedBuffer::contiguous(std::size_t size) {
+  constexpr std::size_t huge_page = 2 << 20;
+  if (size < huge_page / 4) return AlignedBuffer(size);
+  AlignedBuffer buffer(size, huge_page);
+  ::madvise(buffer.bytes_.get(), round_up(size, huge_page), MADV_HUGEPAGE);
+  return buffer;
+}
 
 std::unique_ptr<Device> open_file(const std::filesystem::path& path, Caching caching) {
   return std::make_unique<File>(path, caching);

@@ -49,13 +49,16 @@ enum class Caching : std::uint8_t {
 /// Memory that direct I/O accepts. It is not cleared, so it costs nothing until it is used.
 class AlignedBuffer {
  public:
-  explicit AlignedBuffer(std::size_t size)
-      : bytes_(static_cast<std::byte*>(::operator new(size, std::align_val_t{block_size}))), size_(size) {}
+  explicit AlignedBuffer(std::size_t size) : AlignedBuffer(size, block_size) {}
+  /// In huge pages where the kernel has them. A device pays for each physically separate piece of a request.
+  [[nodiscard]] static AlignedBuffer contiguous(std::size_t size);
   [[nodiscard]] std::span<std::byte> bytes() { return {bytes_.get(), size_}; }
 
  private:
+  AlignedBuffer(std::size_t size, std::size_t alignment);
+
   struct Free {
-    void operator()(std::byte* bytes) const { ::operator delete(bytes, std::align_val_t{block_size}); }
+    void operator()(std::byte* bytes) const { std::free(bytes); }  // NOLINT(*-no-malloc, *-owning-memory)
   };
   std::unique_ptr<std::byte, Free> bytes_;
   std::size_t size_;

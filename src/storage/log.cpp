@@ -21,7 +21,9 @@ void copy_bytes(std::span<const std::byte> from, std::byte* to) { std::copy_n(fr
 }  // namespace
 
 Log::Log(std::unique_ptr<Device> device, Geometry geometry)
-    : device_(std::move(device)), geometry_(geometry), buffer_(geometry.segment_size) {}
+    : device_(std::move(device)),
+      geometry_(geometry),
+      buffer_(AlignedBuffer::contiguous(geometry.segment_size)) {}
 
 std::vector<Log::Found> Log::recover(std::uint64_t witnessed) {
   // A process that was killed may have left frames that can be read and are not durable.

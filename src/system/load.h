@@ -12,10 +12,15 @@
 
 namespace fdsm {
 
-/// The processors that this thread may use, within its cgroup's quota.
-[[nodiscard]] inline double usable_cores() {
+/// The processors that this thread may run on.
+[[nodiscard]] inline int allowed_cores() {
   cpu_set_t allowed;
-  const double cores = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+  return ::sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+}
+
+/// The same, within its cgroup's quota.
+[[nodiscard]] inline double usable_cores() {
+  const double cores = allowed_cores();
   std::istringstream limit{read_file("/sys/fs/cgroup/cpu.max").value_or("")};
   double quota = 0;
   double period = 0;

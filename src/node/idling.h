@@ -1,0 +1,43 @@
+// What a node does between turns: poll or sleep.
+#pragma once
+
+#include "core/types.h"
+#include "system/spin.h"
+
+namespace fdsm {
+
+/// A launcher that binds a node gives it the cores of its ranks. While those wait for the node, nothing else
+/// wants the cores, however full the machine looks, and a core that halts makes every sender pay to wake it.
+class Idling {
+ public:
+  explicit Idling(Duration window) : spin_(window), longest_poll_(10 * window) {}
+
+  /// A few times a second.
+  void tend() { bound_ = allowed_cores() < cores_at_start_; }
+  void inputs_came(Time now) { spin_.pause_ends(now); }
+  void pause_begins(Time now) {
+    spin_.pause_begins(now);
+    poll_until_ = now + longest_poll_;
+  }
+
+  /// False if the node should sleep.
+  [[nodiscard]] bool polls(Time now, bool ranks_wait) {
+    if (!bound_) return spin_.once(now);
+    if (!ranks_wait || now >= poll_until_) return false;
+    ::sched_yield();
+    // Something else computes here. A sleeper interrupts that when work comes, but a poller cannot.
+    if (boot_time() - now > crowded_yield) poll_until_ = {};
+    return true;
+  }
+
+ private:
+  static constexpr Duration crowded_yield = std::chrono::microseconds{300};
+
+  Spin spin_;
+  Duration longest_poll_;
+  int cores_at_start_ = allowed_cores();
+  bool bound_ = false;
+  Time poll_until_{};
+};
+
+}  // namespace fdsm
