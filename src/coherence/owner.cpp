@@ -187,19 +187,23 @@ void Owner::save(Page& page, Body body, Fingerprint fingerprint, std::function<v
   std::erase_if(body.receipts, [&](const Receipt& receipt) { return saver_.needless(page.id, receipt); });
   const Version version = saver_.next_version(page.id, page.version);
   page.traffic().saving = true;
-  saver_.save(page.id, version, page.epoch, body,
-              [this, &page, version, fingerprint, body, done = std::move(done)] {
-                page.traffic().saving = false;
-                page.version = version;
-                page.fingerprint = fingerprint;
-                page.receipts = body.receipts;
-                page.saved_in_epoch = true;
-                // Operations show only now, so that no load sees bytes which a reset could still take back.
-                if (!page.stashed || page.bytes != body.bytes) frames_.fill(page, body.bytes);
-                frames_.clean(page);
-                done(page);
-                table_.wake(page);
-              });
+  const bool background =
+      page.save_early && !frames_.wants_saving(page) && page.traffic().queue.empty() && page.demand().empty();
+  saver_.save(
+      page.id, version, page.epoch, body,
+      [this, &page, version, fingerprint, body, done = std::move(done)] {
+        page.traffic().saving = false;
+        page.version = version;
+        page.fingerprint = fingerprint;
+        page.receipts = body.receipts;
+        page.saved_in_epoch = true;
+        // Operations show only now, so that no load sees bytes which a reset could still take back.
+        if (!page.stashed || page.bytes != body.bytes) frames_.fill(page, body.bytes);
+        frames_.clean(page);
+        done(page);
+        table_.wake(page);
+      },
+      background);
 }
 
 bool Owner::take_turn(Page& page, const Tenancy& tenancy) {

@@ -35,7 +35,7 @@ struct Engine::Parts {
   Inquiries inquiries{context, links, directory};
   Processes processes{context, coherence, prefetcher, locks, barrier, inquiries};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
-  Prefetcher prefetcher{context, coherence};
+  Prefetcher prefetcher{context, coherence, saver};
   LockTables lock_tables{context, links, tenancies, saver, keeper};
   Locks locks{context, links, tenancies, processes};
 
@@ -144,7 +144,7 @@ struct Engine::Parts {
     if (ticking) tenancies.extend_deadline(locks.all_held_until());
     keeper.commit();
     // The end of a save usually sends copies to the very nodes that lingering messages are for.
-    links.hasten(saver.idle());
+    links.hasten(!saver.awaited());
     links.flush({saver.settled(), coherence.local().bundles_settled()}, keeper.keeping());
   }
 };

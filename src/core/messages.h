@@ -245,6 +245,7 @@ struct Save {
   std::uint64_t epoch = 0;
   std::uint64_t number = 0;
   Body body;
+  bool background = false;  ///< Nobody waits for it, so it is not worth a sync of its own.
 };
 
 struct Saved {

@@ -192,7 +192,8 @@ bool Keeper::on(Peer from, const msg::Save& save) {
   if (kept.shelf.find(save.page, save.version) == nullptr) kept.saved_at = context_.now;
   kept.shelf.store(save.page, save.version, save.body);
   ++context_.counters.saves_kept;
-  reply_when_durable(from.node, msg::Saved{save.page, save.version});
+  reply_when_durable(from.node, msg::Saved{save.page, save.version},
+                     save.background ? context_.lease_over(200) : Duration{});
 
   std::deque<Unconfirmed>& saves = unconfirmed_[from];
   saves.push_back({save.number, save.page, save.version});
@@ -249,12 +250,16 @@ bool Keeper::lapsed_before(ShardId shard, Generation generation, Peer writer) co
          std::ranges::count(kept->second.lapsed, writer.incarnation) != 0;
 }
 
-void Keeper::reply_when_durable(NodeId to, Message message) {
+void Keeper::reply_when_durable(NodeId to, Message message, Duration leisure) {
+  commit_at_ = std::min(commit_at_, context_.now + leisure);
   replies_.push_back({ticket_, to, std::move(message), context_.now});
 }
 
 void Keeper::commit() {
-  if (!replies_.empty() && replies_.back().ticket == ticket_) context_.ports.disk.commit(ticket_++);
+  if (replies_.empty() || replies_.back().ticket != ticket_) return;
+  if (context_.now < commit_at_) return context_.wake_at(commit_at_);
+  commit_at_ = never;
+  context_.ports.disk.commit(ticket_++);
 }
 
 void Keeper::committed(std::uint64_t ticket) {

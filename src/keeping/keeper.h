@@ -106,7 +106,8 @@ class Keeper {
 
   KeptShard& shard(ShardId id);
   void follow_view(ShardId id);
-  void reply_when_durable(NodeId to, Message message);
+  /// With leisure, the sync waits that long for another to share.
+  void reply_when_durable(NodeId to, Message message, Duration leisure = {});
   void confirm_saves(Peer saver, std::deque<Unconfirmed>& saves);
   /// Ends a registration for good if its lease has run out.
   bool over(Peer tenant, Registration& registration);
@@ -122,6 +123,7 @@ class Keeper {
   std::map<ShardId, KeptShard> shards_;
   std::map<Peer, std::deque<Unconfirmed>> unconfirmed_;
   std::deque<Reply> replies_;
+  Time commit_at_ = never;
   std::uint64_t ticket_ = 1;
   std::map<std::uint64_t, std::pair<NodeId, msg::Fetch>> loads_;
   std::uint64_t next_token_ = 1;

@@ -64,13 +64,15 @@ Saver::SeatSet Saver::pick_keepers(PageId page) const {
   return picked;
 }
 
-void Saver::save(PageId page, Version version, std::uint64_t epoch, Body body, std::function<void()> done) {
+void Saver::save(PageId page, Version version, std::uint64_t epoch, Body body, std::function<void()> done,
+                 bool background) {
   const std::uint64_t number = next_number_++;
+  in_background_ += background ? 1 : 0;
   const bool fresh = numbers_.emplace(page, number).second;
   INVARIANT(fresh, "a page had two saves under way");
   ++saves_in_shard_[context_.layout.shard_of(page)];
   const SeatSet seats = pick_keepers(page);
-  Saving saving{.message = {page, version, epoch, number, std::move(body)},
+  Saving saving{.message = {page, version, epoch, number, std::move(body), background},
                 .done = std::move(done),
                 .first_asked = seats,
                 .began = context_.now};
@@ -102,7 +104,11 @@ void Saver::on(Peer from, const msg::Saved& saved) {
   if (saving.stored == saving.first_asked) {
     longest_wait_ = std::clamp((context_.now - saving.began) * 3 / 2, longest_wait_, context_.lease_over(4));
   }
-  usual_wait_ += (context_.now - saving.sent_at - usual_wait_) / 16;
+  if (saving.message.background) {
+    --in_background_;
+  } else {
+    usual_wait_ += (context_.now - saving.sent_at - usual_wait_) / 16;
+  }
   const auto done = std::move(saving.done);
   saves_.erase(entry);
   numbers_.erase(number);
@@ -212,6 +218,8 @@ void Saver::forfeit(ShardId shard) {
   if (saves_in_shard_.erase(shard) == 0) return;
   std::erase_if(saves_, [&](const auto& entry) { return here(entry.second.message.page); });
   erase_if(numbers_, [&](const auto& entry) { return here(entry.first); });
+  in_background_ =
+      std::ranges::count_if(saves_, [](const auto& entry) { return entry.second.message.background; });
 }
 
 }  // namespace fdsm

@@ -16,14 +16,16 @@ class Saver final : public Occupant {
 
   /// The version that follows `last`, if it were made now.
   [[nodiscard]] Version next_version(PageId page, Version last) const;
-  void save(PageId page, Version version, std::uint64_t epoch, Body body, std::function<void()> done);
+  void save(PageId page, Version version, std::uint64_t epoch, Body body, std::function<void()> done,
+            bool background = false);
   void load(PageId page, Version version, std::function<void(Body)> done);
   /// How many more saves may start that no other node waits for. The limit keeps them from delaying others.
   [[nodiscard]] std::size_t room() const;
   /// No retry of that bundle can still be on its way to the page, so later versions need not carry its
   /// receipt.
   [[nodiscard]] bool needless(PageId page, const Receipt& receipt) const;
-  [[nodiscard]] bool idle() const { return saves_.empty(); }
+  /// Some save is under way that is not a background one.
+  [[nodiscard]] bool awaited() const { return saves_.size() > in_background_; }
   [[nodiscard]] Duration usual_wait() const { return usual_wait_; }
   /// Every save with a lower number is on three keepers, or belongs to a generation that has been replaced.
   [[nodiscard]] std::uint64_t settled() const;
@@ -80,6 +82,7 @@ class Saver final : public Occupant {
   std::map<PageId, Loading> loads_;
   boost::unordered_flat_map<NodeId, Progress> progress_;
   std::uint64_t next_number_ = 1;
+  std::size_t in_background_ = 0;
   Duration usual_wait_{};
   Duration longest_wait_{};  ///< Lately, with a margin, among saves that the first three keepers stored.
   Time next_check_{};

@@ -23,7 +23,8 @@ void EarlySaves::plan() {
 bool EarlySaves::beat() {
   if (++beats_ >= expected_ || expected_ < fewest_beats) return false;
   if (beats_ == std::max(expected_ / 16 + 2, expected_ - std::min(expected_, longest_window))) plan();
-  const std::size_t lump = std::max<std::size_t>(least_lump, planned_.size() / (expected_ - beats_) + 1);
+  const std::size_t lump = std::max<std::size_t>(
+      least_lump, planned_.size() / std::max<std::uint64_t>(1, (expected_ - beats_) * 7 / 8) + 1);
   const std::size_t before = saved_.size();
   for (std::size_t count = 0; count < lump && !planned_.empty() && planned_.front().from_beat <= beats_;
        ++count) {

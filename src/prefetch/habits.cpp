@@ -1,11 +1,14 @@
 #include "prefetch/habits.h"
 
+#include <bit>
+
 namespace fdsm {
 namespace {
 
 constexpr std::size_t most_habits = 65536;
 constexpr std::uint8_t highest_trust = 6;
-constexpr std::uint8_t most_unchanged = 64;
+/// After this many copies that bring nothing new, and then ever less often, an invalidation is awaited.
+constexpr std::uint32_t first_doubt = 64;
 /// A page that is reread later than this after its invalidation is not being exchanged in step.
 constexpr std::uint32_t promptly = 2;
 
@@ -32,9 +35,11 @@ bool Habits::copy_arrived(Page& page, Arrival arrival) {
   Habit& habit = entry->second;
   // Either it was given up too soon, or only an invalidation can show that anyone still writes it.
   habit.unchanged = arrival.unchanged ? habit.unchanged + 1 : 0;
-  if (arrival.unchanged && (!arrival.pushed || habit.unchanged % most_unchanged == 0)) habit.steady = false;
+  const bool doubted = habit.unchanged >= first_doubt && std::has_single_bit(habit.unchanged);
+  if (arrival.unchanged && (!arrival.pushed || doubted)) habit.steady = false;
   const bool needed_now = page.demand().faulted_at != Time{};
-  habit.owner_beat = needed_now ? 0 : arrival.owner_beat;
+  // An owner does not wait for its saves, so it may be a beat further on when it sends the copy.
+  habit.owner_beat = needed_now ? 0 : std::min(arrival.owner_beat, habit.owner_beat);
   habit.born = habit.drop_at = unknown;
   habit.on_trial = habit.until_test == 0 && page.demand().waiters.empty();
   if (habit.until_test > 0) --habit.until_test;
@@ -75,6 +80,7 @@ void Habits::copy_invalidated(Page& page, std::uint64_t owner_beat) {
   habit.drop_at = unknown;
   if (!renew(page, habit)) return;
   coherence_.subscribe(page.id, 0, 0);
+  habit.owner_beat = owner_beat + 1;
   if (subscribed_.size() < most_habits) (beats < beats_ ? expected_ : subscribed_).push_back(page.id);
 }
 
@@ -119,6 +125,7 @@ bool Habits::drop_copies(std::uint64_t next) {
     found->second.slipped = false;
     if (renew(*entry, found->second)) {
       coherence_.subscribe(page, entry->version.serial, next);
+      found->second.owner_beat = next;
       subscribed_.push_back(page);
     }
     coherence_.relinquish(page);

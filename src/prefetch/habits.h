@@ -32,7 +32,8 @@ class Habits final : public CopyWatcher {
   static constexpr std::uint32_t unknown = UINT32_MAX;
 
   struct Habit {
-    std::uint64_t owner_beat = 0;  ///< When the copy was sent.
+    /// The owner's beat that the copy belongs to. Until it comes, the one by which it is due.
+    std::uint64_t owner_beat = UINT64_MAX;
     std::uint32_t born = unknown;  ///< This node's first beat after the interval that the copy was for.
     std::uint32_t life = unknown;  ///< Beats from there to the last invalidation.
     std::uint32_t drop_at = unknown;
@@ -42,7 +43,7 @@ class Habits final : public CopyWatcher {
     std::uint8_t trust = 0;
     std::uint8_t until_test = 0;
     bool on_trial = false;
-    std::uint8_t unchanged = 0;  ///< Copies in a row that brought nothing new.
+    std::uint32_t unchanged = 0;  ///< Copies in a row that brought nothing new.
   };
 
   /// False, and the habit is gone, if the copy that is ending was on trial and went unused.

@@ -15,9 +15,10 @@ constexpr int round_bits = 24;
 
 }  // namespace
 
-Prefetcher::Prefetcher(Context& context, Coherence& coherence)
+Prefetcher::Prefetcher(Context& context, Coherence& coherence, const Saver& saver)
     : context_(context),
       coherence_(coherence),
+      saver_(saver),
       habits_(context, coherence),
       early_saves_(context, coherence) {
   coherence.watch_copies(habits_);
@@ -96,6 +97,7 @@ bool Prefetcher::worth_waiting() {
 
 void Prefetcher::beat(std::uint64_t beat, std::uint64_t next) {
   beat_at_ = context_.now;
+  publishing_ = true;
   next_beat_ = next;
   wait_until_ = never;
   round_.clear();
@@ -117,9 +119,13 @@ std::size_t Prefetcher::window() const {
 }
 
 bool Prefetcher::advance() {
+  if (next_beat_ == 0) return follow_guesses();
+  if (std::exchange(publishing_, false)) return true;
   // Others wait for this node's saves, so those leave a turn before the kernel is asked to drop anything.
-  if (next_beat_ != 0 && context_.now == beat_at_) context_.wake_at(context_.now + Duration{1});
-  if (next_beat_ == 0 || context_.now == beat_at_) return follow_guesses();
+  if (context_.now == beat_at_ && saver_.awaited()) {
+    context_.wake_at(context_.now + Duration{1});
+    return follow_guesses();
+  }
   const bool dropped = habits_.drop_copies(std::exchange(next_beat_, 0));
   const bool saved = context_.settings.tuning.early_saves && early_saves_.beat();
   return follow_guesses() || dropped || saved;

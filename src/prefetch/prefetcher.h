@@ -12,7 +12,7 @@ namespace fdsm {
 
 class Prefetcher {
  public:
-  Prefetcher(Context& context, Coherence& coherence);
+  Prefetcher(Context& context, Coherence& coherence, const Saver& saver);
 
   void fault(PageId page, Access access, bool may_write);
   void hint(PageId first, std::uint64_t pages, Access access);
@@ -42,6 +42,7 @@ class Prefetcher {
 
   Context& context_;
   Coherence& coherence_;
+  const Saver& saver_;
   Streams streams_;
   Habits habits_;
   EarlySaves early_saves_;
@@ -51,6 +52,7 @@ class Prefetcher {
   Time backed_off_at_{};
   std::vector<call::Wait> round_;
   Time beat_at_{};
+  bool publishing_ = false;      ///< The last beat's pages have yet to be looked at.
   std::uint64_t next_beat_ = 0;  ///< Zero once the last beat's copies have been dropped.
   Time wait_until_ = never;
 };
