@@ -1,5 +1,7 @@
 #include "storage/entry.h"
 
+#include <lz4.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -8,7 +10,10 @@
 namespace fdsm::storage {
 namespace {
 
-enum class Kind : std::uint8_t { version = 1, seal = 2, record = 3 };
+enum class Kind : std::uint8_t { version = 1, seal = 2, record = 3, packed_version = 4 };
+
+/// LZ4 skips ahead this fast where it finds no repeats, so that noise costs it little more than a copy.
+constexpr int acceleration = 16;
 
 // The stored order of each type's fields, for writing and reading alike. The bindings name every member, so
 // a type that gains one stops this from compiling: that is a change of format. A change of a member's width
@@ -132,7 +137,15 @@ std::span<const std::byte> without_trailing_zeros(std::span<const std::byte> byt
 void encode_version(const PageVersion& key, const Body& body, std::vector<std::byte>& entry) {
   Writer writer(entry);
   writer(Kind::version, key, body.receipts);
-  if (body.bytes) writer.append(without_trailing_zeros(*body.bytes));
+  if (!body.bytes) return;
+  const auto plain = without_trailing_zeros(*body.bytes);
+  std::array<char, LZ4_COMPRESSBOUND(page_size)> packed;  // NOLINT(*-member-init): LZ4 fills it.
+  const auto length = static_cast<std::size_t>(
+      LZ4_compress_fast(reinterpret_cast<const char*>(plain.data()), packed.data(),
+                        static_cast<int>(plain.size()), packed.size(), acceleration));
+  if (length == 0 || length >= plain.size()) return writer.append(plain);
+  entry.front() = static_cast<std::byte>(Kind::packed_version);
+  writer.append(std::as_bytes(std::span(packed).first(length)));
 }
 
 void encode_seal(const SealKey& key, std::vector<std::byte>& entry) {
@@ -147,6 +160,7 @@ EntryKey decode_key(std::span<const std::byte> entry) {
   Reader reader(entry);
   switch (reader.next<Kind>()) {
     case Kind::version:
+    case Kind::packed_version:
       return reader.next<PageVersion>();
     case Kind::seal:
       return SealKey{reader.next<ShardId>(), reader.next<Generation>()};
@@ -158,16 +172,26 @@ EntryKey decode_key(std::span<const std::byte> entry) {
 
 Body decode_body(std::span<const std::byte> entry) {
   Reader reader(entry);
-  reader.expect(Kind::version);
+  const auto kind = reader.next<Kind>();
+  if (kind != Kind::version && kind != Kind::packed_version)
+    throw Damage("an entry of the log is not a page");
   PageVersion key;
   Body body;
   reader(key, body.receipts);
-  if (reader.rest().size() > page_size) throw Damage("a page in the log is too long");
-  if (!reader.rest().empty()) {
-    auto bytes = std::make_shared<PageBytes>();
-    std::memcpy(bytes->data(), reader.rest().data(), reader.rest().size());
-    body.bytes = std::move(bytes);
+  const auto rest = reader.rest();
+  if (rest.size() > page_size) throw Damage("a page in the log is too long");
+  if (rest.empty()) return body;
+  auto bytes = std::make_shared<PageBytes>();
+  if (kind == Kind::version) {
+    std::memcpy(bytes->data(), rest.data(), rest.size());
+  } else {
+    const int length =
+        LZ4_decompress_safe(reinterpret_cast<const char*>(rest.data()),
+                            reinterpret_cast<char*>(bytes->data()), static_cast<int>(rest.size()), page_size);
+    if (length < 0) throw Damage("a page in the log cannot be unpacked");
+    std::fill(bytes->begin() + length, bytes->end(), std::byte{0});  // LZ4 may scribble past the end.
   }
+  body.bytes = std::move(bytes);
   return body;
 }
 

@@ -14,7 +14,9 @@ namespace {
 constexpr const char* label_name = "identity";
 constexpr const char* unstarted_name = "unstarted";
 constexpr std::array file_names{label_name, "log", "witness"};
-constexpr std::string_view format_line = "fdsm store format 1\n";
+constexpr std::string_view format_line = "fdsm store format 2\n";
+/// Format 2 only adds a kind of entry, so the label is all that has to change.
+constexpr std::string_view first_format_line = "fdsm store format 1\n";
 
 std::uint64_t hash(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
@@ -53,8 +55,8 @@ Result<Folder> Folder::lock(const std::filesystem::path& path, const Identity& i
   return Folder(path, identity, std::move(fd));
 }
 
-std::string Folder::label(Origin origin) const {
-  return with_checksum(fmt::format("{}{}origin {}\n", format_line, owner_line(identity_),
+std::string Folder::label(std::string_view format, Origin origin) const {
+  return with_checksum(fmt::format("{}{}origin {}\n", format, owner_line(identity_),
                                    origin == Origin::founder ? "founder" : "replacement"));
 }
 
@@ -62,21 +64,26 @@ Result<std::optional<Origin>> Folder::read_label() const {
   const Result<std::string> text = read_file(path_ / label_name);
   if (!text) return text.error().code == ENOENT ? Result<std::optional<Origin>>{} : fail(text.error());
   for (const Origin origin : {Origin::founder, Origin::replacement}) {
-    if (*text == label(origin)) return origin;
+    if (*text == label(format_line, origin)) return origin;
+    if (*text != label(first_format_line, origin)) continue;
+    // An older fdsm must refuse the folder from now on. It would take the new entries for damage.
+    FDSM_TRY(write_label(origin));
+    return origin;
   }
   if (*text != with_checksum(text->substr(0, text->rfind("checksum ")))) return std::nullopt;
 
   const auto line_at = [](std::string_view rest) { return std::string(rest.substr(0, rest.find('\n'))); };
-  if (!text->starts_with(format_line)) {
-    return fail(fmt::format("{} holds '{}', and this fdsm reads only '{}'; use the fdsm that wrote it",
-                            path_.string(), line_at(*text), line_at(format_line)));
+  if (!text->starts_with(format_line) && !text->starts_with(first_format_line)) {
+    return fail(
+        fmt::format("{} holds '{}', and this fdsm reads nothing after '{}'; use the fdsm that wrote it",
+                    path_.string(), line_at(*text), line_at(format_line)));
   }
   return fail(fmt::format("{} belongs to {}, and this is {}; give this node its own folder", path_.string(),
                           line_at(text->substr(format_line.size())), line_at(owner_line(identity_))));
 }
 
 Result<> Folder::write_label(Origin origin) const {
-  return write_private_file(path_ / label_name, label(origin));
+  return write_private_file(path_ / label_name, label(format_line, origin));
 }
 
 std::uint64_t Folder::identity_hash() const { return hash(owner_line(identity_)); }

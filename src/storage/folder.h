@@ -17,6 +17,7 @@ class Folder {
   [[nodiscard]] static Result<Folder> lock(const std::filesystem::path& path, const Identity& identity);
 
   /// Empty if the label is missing or damaged; an error if it is sound and not this node's.
+  /// One of an earlier format is brought up to date.
   [[nodiscard]] Result<std::optional<Origin>> read_label() const;
   [[nodiscard]] Result<> write_label(Origin origin) const;
   [[nodiscard]] std::uint64_t identity_hash() const;
@@ -35,7 +36,7 @@ class Folder {
  private:
   Folder(std::filesystem::path path, Identity identity, Fd fd)
       : path_(std::move(path)), identity_(std::move(identity)), fd_(std::move(fd)) {}
-  [[nodiscard]] std::string label(Origin origin) const;
+  [[nodiscard]] std::string label(std::string_view format, Origin origin) const;
 
   std::filesystem::path path_;
   Identity identity_;

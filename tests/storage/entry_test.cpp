@@ -2,6 +2,7 @@
 #include "storage/entry.h"
 
 #include "samples.h"
+#include "storage/device.h"
 
 namespace fdsm::storage {
 namespace {
@@ -25,6 +26,22 @@ TEST(Entries, VersionsAndSealsKeepTheirBytes) {
             stored({{1, 1}, {2, 8}, {3, 8}, {4, 8}, {5, 4}, {1, 4}, {6, 2}, {7, 8}, {8, 8}, {1, 4}, {9, 8}}));
   encode_seal({ShardId{3}, Generation{4}}, entry);
   EXPECT_EQ(entry, stored({{2, 1}, {3, 4}, {4, 8}}));
+}
+
+TEST(Entries, APageIsPackedOnlyIfThatIsShorterAndComesBackWhole) {
+  auto sparse = std::make_shared<PageBytes>(*full_page(1).bytes);
+  std::fill_n(sparse->begin() + 500, 2000, std::byte{0});
+  std::fill(sparse->end() - 700, sparse->end(), std::byte{0});
+  std::vector<std::byte> entry;
+  encode_version({}, {sparse}, entry);
+  EXPECT_LT(entry.size(), 1600);
+  EXPECT_TRUE(same(decode_body(entry), {sparse}));
+  entry.pop_back();
+  EXPECT_THROW(std::ignore = decode_body(entry), Damage);
+
+  encode_version({}, full_page(1), entry);
+  EXPECT_EQ(entry.front(), std::byte{1});
+  EXPECT_TRUE(same(decode_body(entry), full_page(1)));
 }
 
 TEST(Entries, ARecordKeepsItsBytesAndLeavesOutWhatARestartMustForget) {

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 
+#include <random>
+
 #include "storage/store.h"
 
 namespace fdsm::storage {
@@ -12,7 +14,15 @@ inline Version version_of(std::uint64_t serial) {
   return {Generation{serial / 7 + 1}, serial, static_cast<std::uint32_t>(serial / 3)};
 }
 
+/// Noise, which takes a whole page on the disk.
 inline Body full_page(std::uint64_t serial) {
+  auto bytes = std::make_shared<PageBytes>();
+  std::mt19937_64 random(serial);
+  for (std::byte& byte : *bytes) byte = static_cast<std::byte>(random() | 1);
+  return {bytes};
+}
+
+inline Body repetitive_page(std::uint64_t serial) {
   auto bytes = std::make_shared<PageBytes>();
   for (std::size_t at = 0; at < page_size; ++at)
     (*bytes)[at] = static_cast<std::byte>((serial + at) % 251 + 1);
@@ -21,7 +31,9 @@ inline Body full_page(std::uint64_t serial) {
 
 /// Full, nearly empty and zero pages, some with receipts, a few with more than fit in one piece.
 inline Body body_of(std::uint64_t serial) {
-  Body body = serial % 5 > 1 ? full_page(serial) : Body{};
+  // The folder of format 1 has no noise.
+  const bool noise = serial > 64 && serial % 5 > 2;
+  Body body = noise ? full_page(serial) : serial % 5 > 1 ? repetitive_page(serial) : Body{};
   if (serial % 5 == 1)
     body.bytes = std::make_shared<PageBytes>(PageBytes{std::byte{1}, static_cast<std::byte>(serial)});
   if (serial % 4 == 0) {

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "samples.h"
+#include "system/files.h"
 
 namespace fdsm::storage {
 namespace {
@@ -140,17 +141,21 @@ TEST_F(InFolder, EverythingCommittedIsThereAfterEachRestart) {
   expect_samples();
 }
 
-TEST_F(InFolder, AFolderWrittenInFormatOneStillOpens) {
-  fs::remove_all(folder);
-  fs::copy(GOLDEN_FOLDER, folder);
-  expect_samples();
+TEST_F(InFolder, AFolderOfEachFormatOpensWholeAndIsThenOfTheNewest) {
+  for (const char* name : {"format-1", "format-2"}) {
+    fs::remove_all(folder);
+    fs::copy(fs::path{GOLDEN_FOLDERS} / name, folder);
+    expect_samples();
+    EXPECT_TRUE(read_file(folder / "identity").value().starts_with("fdsm store format 2\n"));
+    expect_samples();
+  }
 }
 
 TEST_F(InFolder, ANewerFormatIsRefused) {
-  const std::string text = "fdsm store format 2\nwhatever it needs\n";
+  const std::string text = "fdsm store format 3\nwhatever it needs\n";
   std::ofstream(folder / "identity") << fmt::format("{}checksum {:016x}\n", text,
                                                     XXH3_64bits(text.data(), text.size()));
-  EXPECT_NE(refusal(me).find("holds 'fdsm store format 2'"), std::string::npos);
+  EXPECT_NE(refusal(me).find("holds 'fdsm store format 3'"), std::string::npos);
 }
 
 TEST_F(InFolder, AChangeOfDurabilityCannotHideSavesThatTheLogLacks) {
