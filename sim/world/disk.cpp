@@ -12,7 +12,7 @@ void FakeDisk::append(Entry entry) {
 
 Handle FakeDisk::put(PageId page, Version version, const Body& body) {
   append(Put{page, version, body});
-  const Handle handle{log_.size()};
+  const auto handle = static_cast<Handle>(log_.size());
   if (world_.tracing()) machine_.trace("disk put p{} {} as {}", raw(page), show(version), raw(handle));
   live_.insert(handle);
   return handle;
@@ -95,7 +95,7 @@ Recovered FakeDisk::recover() {
   for (std::size_t index = 0; index < log_.size(); ++index) {
     const Entry& entry = log_[index];
     if (std::holds_alternative<Put>(entry)) {
-      live_.insert(Handle{index + 1});
+      live_.insert(static_cast<Handle>(index + 1));
     } else if (const auto* erase = std::get_if<Erase>(&entry)) {
       if (!world_.random.percent(resurrections)) live_.erase(erase->handle);
     } else if (const auto* seal = std::get_if<Seal>(&entry)) {

@@ -4,10 +4,10 @@ namespace fdsm {
 namespace {
 
 constexpr std::size_t most_hints = 32768;
-/// Only a reset frees dormant entries. This many cost 15 MB, and a twentieth of the memory limit.
+/// Only a reset frees dormant entries. This many cost 8 MB, and a thirtieth of the memory limit.
 constexpr std::size_t most_dormant = 196608;
 constexpr std::size_t most_dormant_per_page = 3;
-/// A whole entry takes the memory of this many dormant ones.
+/// A whole entry counts as this many dormant ones.
 constexpr std::size_t entry_weight = 3;
 
 }  // namespace
@@ -23,19 +23,20 @@ Page* PageTable::find(PageId id) {
   if (!shard) return nullptr;
   const auto page = shard->pages.find(id);
   if (page != shard->pages.end()) return page->second.get();
-  const auto dormant = shard->dormant.find(id);
-  if (dormant == shard->dormant.end()) return nullptr;
+  const auto asleep = shard->dormant.of(id);
+  if (asleep.empty()) return nullptr;
 
+  const Dormant dormant = asleep.front();
   Page& revived = add(*shard, id);
   revived.was_owner = true;
-  revived.epoch = dormant->second.epoch;
-  if (const auto* version = std::get_if<Version>(&dormant->second.place)) {
+  revived.epoch = dormant.epoch;
+  if (dormant.owned) {
     revived.role = Role::owner;
-    revived.version = *version;
+    revived.version = {Generation{dormant.generation_or_incarnation}, dormant.serial, dormant.interval};
   } else {
-    revived.hint = std::get<Peer>(dormant->second.place);
+    revived.hint = {dormant.node, Incarnation{dormant.generation_or_incarnation}};
   }
-  shard->dormant.erase(dormant);
+  shard->dormant.erase_if(id, [](const Dormant&) { return true; });
   --dormant_;
   hints_.push_back(revived);
   return &revived;
@@ -67,8 +68,15 @@ void PageTable::put_away(Page& page) {
   Shard& shard = shard_of(page);
   if (page.was_owner) {
     if (!page.copy_set.empty() || !page.receipts.empty()) return;
-    Dormant& dormant = shard.dormant[page.id] = {page.epoch, page.hint};
-    if (page.role == Role::owner) dormant.place = page.version;
+    const bool owned = page.role == Role::owner;
+    shard.dormant.insert(
+        page.id, 0,
+        {.epoch = page.epoch,
+         .owned = owned,
+         .generation_or_incarnation = owned ? raw(page.version.generation) : raw(page.hint.incarnation),
+         .serial = page.version.serial,
+         .interval = page.version.interval,
+         .node = page.hint.node});
     ++dormant_;
   }
   erase(page);

@@ -8,6 +8,7 @@
 
 #include "coherence/page.h"
 #include "core/context.h"
+#include "core/page_runs.h"
 
 namespace fdsm {
 
@@ -16,12 +17,18 @@ class PageTable {
   /// The least that must be remembered until the next reset, of an idle page that this node owns or has
   /// owned.
   struct Dormant {
-    std::uint64_t epoch = 0;
-    std::variant<Peer, Version> place;  ///< Where to forward requests, or what to load from the keepers.
+    std::uint64_t epoch : 58 = 0;
+    std::uint64_t slot : page_slot_bits = 0;
+    bool owned : 1 = false;
+    /// If owned, what to load from the keepers. Otherwise where to forward requests.
+    std::uint64_t generation_or_incarnation = 0;
+    std::uint64_t serial = 0;
+    std::uint32_t interval = 0;
+    NodeId node{};
   };
   struct Shard {
     boost::unordered_flat_map<PageId, std::unique_ptr<Page>> pages;
-    boost::unordered_flat_map<PageId, Dormant> dormant;
+    PageRuns<Dormant> dormant;
     std::vector<PageId> awaiting_tenancy;
     std::size_t loaded = 0;
     std::size_t resident = 0;

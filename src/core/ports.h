@@ -57,7 +57,7 @@ class Memory {
 };
 
 /// Names a stored version until it is erased. Never zero.
-enum class Handle : std::uint64_t {};
+enum class Handle : std::uint32_t {};
 
 struct StoredVersion {
   PageId page{};

@@ -1,22 +1,27 @@
 // The versions of one shard's pages that a keeper knows of or holds.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "core/messages.h"
+#include "core/page_runs.h"
 #include "core/ports.h"
 
 namespace fdsm {
 
 class Shelf {
  public:
+  /// Packed, because a keeper has one for every page that it stores.
   struct Kept {
-    Version version;
-    Handle handle{};         ///< Zero if the record lists it and the bytes are elsewhere.
-    bool listed = false;     ///< In the record, or saved since. Otherwise it is held for a coming record.
-    bool confirmed = false;  ///< Known to have been on three keepers.
+    Generation generation{};
+    std::uint64_t serial : 57 = 0;  ///< Enough for a million saves a second, for 4,000 years.
+    std::uint64_t slot : page_slot_bits = 0;
+    bool listed : 1 = false;     ///< In the record, or saved since. Otherwise it is held for a coming record.
+    bool confirmed : 1 = false;  ///< Known to have been on three keepers.
+    std::uint32_t interval = 0;
+    Handle handle{};  ///< Zero if the record lists it and the bytes are elsewhere.
+
+    [[nodiscard]] Version version() const { return {generation, serial, interval}; }
   };
+  static_assert(sizeof(Kept) == 24);
 
   explicit Shelf(Disk& disk) : disk_(disk) {}
 
@@ -37,13 +42,12 @@ class Shelf {
   void report(msg::Sealed& sealed) const;
 
  private:
-  using Versions = boost::container::small_vector<Kept, 1>;  // Newest first.
-
   Kept& entry(PageId page, Version version);
+  void free_bytes(const Kept& kept);
 
   Disk& disk_;
   View recorded_;
-  boost::unordered_flat_map<PageId, Versions> pages_;
+  PageRuns<Kept> pages_;  ///< Each page's newest first.
 };
 
 }  // namespace fdsm

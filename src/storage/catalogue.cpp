@@ -33,7 +33,7 @@ Recovered Catalogue::recover() {
   for (const auto& [key, id] : versions) {
     std::vector<StoredVersion>& list = recovered.versions;
     if (list.empty() || list.back().page != key.page || list.back().version != key.version) {
-      list.push_back({key.page, key.version, Handle{list.size() + 1}});
+      list.push_back({key.page, key.version, static_cast<Handle>(list.size() + 1)});
     }
     replace(at_slot(versions_, list.size()), id);
   }

@@ -43,7 +43,7 @@ void keep_writing(SimulatedFolder& folder, History& history, std::mt19937& rando
     }
   }
 
-  std::uint64_t handle = recovered.versions.size();
+  std::uint32_t handle = recovered.versions.size();
   for (int round = 0; round < rounds; ++round) {
     for (auto writes = 1 + random() % (round % 8 == 0 ? 90 : 4); writes > 0; --writes) {
       const std::uint64_t serial = history.page_of.size();
@@ -188,7 +188,7 @@ TEST(Compaction, KeepsTheFileNearTheLiveDataUnderRandomOverwrites) {
   std::mt19937 random(3);
   std::map<Handle, std::uint64_t> serial_of;
   for (std::uint64_t serial = 0; serial < 10 * live; ++serial) {
-    const Handle handle{1 + (serial < live ? serial : random() % live)};
+    const auto handle = static_cast<Handle>(1 + (serial < live ? serial : random() % live));
     if (serial >= live) catalogue.apply(request::Erase{handle});
     catalogue.apply(request::Put{handle, {PageId{raw(handle)}, version_of(serial)}, full_page(serial)});
     serial_of[handle] = serial;

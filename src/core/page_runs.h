@@ -1,0 +1,93 @@
+// A table of small entries about pages, for millions of them.
+#pragma once
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <span>
+
+#include "core/types.h"
+
+namespace fdsm {
+
+inline constexpr int page_slot_bits = 5;
+
+/// Keeps any number of entries for each page. Those of neighbouring pages lie together, so a full run costs
+/// little more than its entries, and a walk along it misses the cache once. `Entry` has a field `slot` of
+/// `page_slot_bits` bits, which is the table's. Any change moves the entries of the run.
+template <class Entry>
+class PageRuns {
+ public:
+  [[nodiscard]] bool empty() const { return runs_.empty(); }
+  [[nodiscard]] std::size_t size() const { return size_; }
+
+  [[nodiscard]] std::span<Entry> of(PageId page) { return find<Entry>(runs_, page); }
+  [[nodiscard]] std::span<const Entry> of(PageId page) const { return find<const Entry>(runs_, page); }
+
+  /// Puts it after the first `place` entries of the page.
+  Entry& insert(PageId page, std::size_t place, Entry entry) {
+    Run& run = runs_[raw(page) >> page_slot_bits];
+    if (run.size() == run.capacity()) run.reserve(run.size() + run.size() / 2 + 1);
+    entry.slot = slot_of(page);
+    ++size_;
+    return *run.insert(first_of(run, page) + static_cast<std::ptrdiff_t>(place), entry);
+  }
+
+  /// Offers the page's entries in order.
+  void erase_if(PageId page, auto unwanted) {
+    const auto run = runs_.find(raw(page) >> page_slot_bits);
+    if (run == runs_.end()) return;
+    const auto first = first_of(run->second, page);
+    remove(run->second, first, end_of(first, run->second.end(), page), unwanted);
+    if (run->second.empty()) runs_.erase(run);
+  }
+
+  void erase_if(auto unwanted) {
+    for (auto& [number, run] : runs_) remove(run, run.begin(), run.end(), unwanted);
+    boost::unordered::erase_if(runs_, [](const auto& run) { return run.second.empty(); });
+  }
+
+  /// Calls `visit(page, entry)`, with the entries of each page in order.
+  void for_each(auto visit) { visit_all(runs_, visit); }
+  void for_each(auto visit) const { visit_all(runs_, visit); }
+
+ private:
+  using Run = std::vector<Entry>;
+
+  static std::uint8_t slot_of(PageId page) { return raw(page) % (1U << page_slot_bits); }
+
+  static auto first_of(auto& run, PageId page) {
+    return std::ranges::partition_point(run, [&](const Entry& entry) { return entry.slot < slot_of(page); });
+  }
+  static auto end_of(auto first, auto end, PageId page) {
+    return std::find_if(first, end, [&](const Entry& entry) { return entry.slot != slot_of(page); });
+  }
+
+  template <class Element>
+  static std::span<Element> find(auto& runs, PageId page) {
+    const auto run = runs.find(raw(page) >> page_slot_bits);
+    if (run == runs.end()) return {};
+    const auto first = first_of(run->second, page);
+    return {first, end_of(first, run->second.end(), page)};
+  }
+
+  static void visit_all(auto& runs, auto& visit) {
+    for (auto& [number, run] : runs) {
+      for (auto& entry : run) visit(PageId{number << page_slot_bits | entry.slot}, entry);
+    }
+  }
+
+  void remove(Run& run, auto first, auto end, auto& unwanted) {
+    auto kept = first;
+    for (auto entry = first; entry != end; ++entry) {
+      if (!unwanted(*entry)) *kept++ = *entry;
+    }
+    size_ -= static_cast<std::size_t>(end - kept);
+    run.erase(kept, end);
+    if (run.capacity() > run.size() + run.size() / 2 + 2) run.shrink_to_fit();
+  }
+
+  boost::unordered_flat_map<std::uint64_t, Run> runs_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace fdsm
