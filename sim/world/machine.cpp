@@ -18,7 +18,7 @@ Time Machine::clock() const { return clock_offset_ + world_.now() + world_.now()
 
 void Machine::start() {
   if (engine_) return;
-  peer_.incarnation = cluster_.next_incarnation();
+  const Incarnation last = std::exchange(peer_.incarnation, cluster_.next_incarnation());
   clock_offset_ = 1ns + world_.random.scaled(1000s) - world_.now() / 2;
   drift_ppm_ = world_.random.one_of<std::int64_t>({-most_drift_ppm, 0, most_drift_ppm});
   trace("starts as incarnation {} with drift {} ppm", raw(peer_.incarnation), drift_ppm_);
@@ -26,6 +26,7 @@ void Machine::start() {
   engine_ = std::make_unique<Engine>(cluster_.settings(), cluster_.hosts(), peer_, disk_.recover(),
                                      Ports{*this, *memory_, disk_, *this}, clock(), world_.random.next());
   run_within(0ns);
+  if (refuses_connections) later(world_.random.scaled(100ms), [this, last] { input().outlived(last); });
   cluster_.started(*this);
 }
 

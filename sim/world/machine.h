@@ -60,7 +60,7 @@ class Machine final : private Network, private Programs {
     if (world_.tracing()) world_.trace("n{} {}", raw(id()), fmt::format(format, std::forward<Args>(args)...));
   }
 
-  /// While it is down, senders hear so, as when only the node's process has died.
+  /// Only processes died, not the kernel. So senders hear that it is down, and its next start sees their end.
   bool refuses_connections = false;
 
  private:

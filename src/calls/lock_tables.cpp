@@ -111,7 +111,8 @@ void LockTables::promote_waiters(Table& table, const Tenancy& tenancy) {
     const bool known = holder != table.holders.end();
     const auto lapsed = [&] {
       const ShardId shard = context_.layout.shard_of(context_.layout.lock_page(entry->first));
-      return keeper_.lapsed_before(shard, table.generation, holder->second.peer);
+      return keeper_.lapsed_before(shard, table.generation, holder->second.peer) ||
+             links_.outlived(holder->second.peer);
     };
     const bool dead = known && (holder->second.ticket == 0 ||
                                 (!holder->second.reclaimed && (unclaimed_are_dead || lapsed())));

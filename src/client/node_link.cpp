@@ -113,6 +113,7 @@ Result<> NodeLink::map_files(std::vector<Fd> files) {
   table_ = Holdings{table_region_.data()};
   block_file_ = std::move(files[Welcome::block]);
   doorbell_ = std::move(files[Welcome::doorbell]);
+  token_ = std::move(files[Welcome::token]);
   return {};
 }
 

@@ -71,6 +71,8 @@ class NodeLink final : public Connection {
   unsigned fork_depth_ = fork_depth();
   Fd block_file_;
   Fd doorbell_;
+  Fd token_;  ///< While it is open, the node's successor lets the leases that this process uses run their
+              ///< course.
   Region view_;
   Region table_region_;
   Region channel_;

@@ -181,6 +181,10 @@ void Engine::set_hosts(std::vector<Host> hosts) {
   if (hosts.size() >= parts_->context.hosts.size()) parts_->context.hosts = std::move(hosts);
 }
 
+void Engine::outlived(Incarnation predecessor) {
+  parts_->inputs.emplace_back([this, predecessor] { parts_->links.outlive(predecessor); });
+}
+
 void Engine::committed(std::uint64_t ticket) {
   parts_->inputs.emplace_back([this, ticket] { parts_->keeper.committed(ticket); });
 }

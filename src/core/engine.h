@@ -38,6 +38,8 @@ class Engine {
   /// How long this node has lately been held up by load. It and its peers grow more patient with each other.
   void set_strain(Duration strain);
   void set_hosts(std::vector<Host> hosts);
+  /// That earlier start of this node has ended for certain, and so has every process that was attached to it.
+  void outlived(Incarnation predecessor);
 
   void committed(std::uint64_t ticket);
   /// Empty if the version could not be read.

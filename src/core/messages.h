@@ -412,6 +412,7 @@ struct Batch {
   Time direct_echo{};         ///< The same, among batches that were not relayed.
   std::uint64_t session = 0;  ///< The echo renews the registrations made in this session.
   Duration grace{};           ///< The sender is overloaded, and asks for this much more patience.
+  Incarnation outlived{};     ///< An earlier start of the sender, whose leases nothing can use any more.
   Era era;
   bool keeping = true;  ///< False once the sender's disk has failed.
   bool slow_disk = false;

@@ -139,6 +139,7 @@ void Links::receive(Batch batch) {
   } else {
     link.direct_echo = std::max(link.direct_echo, batch.sent_at);
   }
+  link.outlived = std::max(link.outlived, batch.outlived);
   take_heartbeat(batch, link);
   link.owed = link.owed || batch.wants_answer;
   if (batch.prompt) schedule(batch.from.node, link);
@@ -222,10 +223,19 @@ void Links::take_messages(Batch& batch, Link& link) {
 
 void Links::connection_lost(NodeId node) {
   Link& link = this->link(node);
-  if (!link.numbered.under_way().empty() && !overdue(link, link.waiting_since) &&
+  // If a tenant has died, its successor can spare this keeper the wait for its lease.
+  const bool tenant = !overdue(link, link.session.heard_at());
+  if ((tenant || !link.numbered.under_way().empty()) && !overdue(link, link.waiting_since) &&
       link.probed_at + context_.lease_over(60) < context_.now) {
     link.probed_at = context_.now;
     ping(node);
+  }
+}
+
+void Links::outlive(Incarnation predecessor) {
+  link(context_.self.node).outlived = predecessor;
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    if (links_[index]) ping(static_cast<NodeId>(index));
   }
 }
 
@@ -297,6 +307,7 @@ Batch Links::header(NodeId node, Link& link, Settled settled, bool keeping) cons
               .direct_echo = link.direct_echo,
               .session = link.deaf ? 0 : link.session.number(),
               .grace = context_.grace,
+              .outlived = find(context_.self.node)->outlived,
               .era = context_.era,
               .keeping = keeping,
               .slow_disk = slow_disk(context_.self.node),
@@ -438,6 +449,10 @@ Peer Links::peer(NodeId node) const {
 
 bool Links::superseded(Peer peer) const { return peer.incarnation < this->peer(peer.node).incarnation; }
 
+bool Links::outlived(Peer peer) const {
+  return superseded(peer) && peer.incarnation == find(peer.node)->outlived;
+}
+
 bool Links::superseded_before(Peer peer, Time time) const {
   return superseded(peer) && find(peer.node)->met_at < time;
 }
@@ -461,7 +476,7 @@ std::uint64_t Links::session(Peer tenant) {
 
 Time Links::session_end(Peer tenant, std::uint64_t session) const {
   const Link* link = find(tenant.node);
-  if (link == nullptr) return Time{};
+  if (link == nullptr || outlived(tenant)) return Time{};
   const bool current = link->incarnation == tenant.incarnation && link->session.number() == session;
   if (!current) return link->session.closed_end();
   return link->session.heard_at() + context_.lease_with_drift() + grace(*link);

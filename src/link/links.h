@@ -46,6 +46,8 @@ class Links {
   void begin_turn();
   void receive(Batch batch);
   void connection_lost(NodeId node);
+  /// Tells peers that they need not wait out the leases of that earlier start of this node.
+  void outlive(Incarnation predecessor);
   /// What has arrived, and what this node has sent to itself.
   [[nodiscard]] std::vector<Delivery> take_deliveries();
   void tick();
@@ -68,6 +70,8 @@ class Links {
   [[nodiscard]] Duration grace(NodeId node) const;
   [[nodiscard]] Peer peer(NodeId node) const;
   [[nodiscard]] bool superseded(Peer peer) const;
+  /// It has ended for certain, with all its programs.
+  [[nodiscard]] bool outlived(Peer peer) const;
   [[nodiscard]] bool superseded_before(Peer peer, Time time) const;
   [[nodiscard]] Settled settled(Peer peer) const;
   [[nodiscard]] std::optional<Incarnation> successor() const { return successor_; }
@@ -84,6 +88,7 @@ class Links {
  private:
   struct Link {
     Incarnation incarnation{};
+    Incarnation outlived{};
     Time met_at{};
     bool keeping = true;
     bool slow_disk = false;

@@ -1,4 +1,5 @@
-add_library(fdsm_config STATIC config.cpp config_text.cpp config_watch.cpp folder.cpp node_lock.cpp units.cpp)
+add_library(fdsm_config STATIC config.cpp config_text.cpp config_watch.cpp folder.cpp node_lock.cpp succession.cpp
+                               units.cpp)
 target_link_libraries(fdsm_config PUBLIC fdsm_system fdsm_storage fmt::fmt Threads::Threads
                       PRIVATE Boost::headers OpenSSL::Crypto PkgConfig::xxhash tomlplusplus::tomlplusplus)
 

@@ -24,6 +24,7 @@ struct ClusterFolder {
     return root / ("node-" + std::to_string(raw(id)));
   }
   [[nodiscard]] std::filesystem::path pid(NodeId id) const { return node(id) / "pid"; }
+  [[nodiscard]] std::filesystem::path incarnation(NodeId id) const { return node(id) / "incarnation"; }
   /// Appears once the node accepts programs.
   [[nodiscard]] std::filesystem::path socket(NodeId id) const { return node(id) / "socket"; }
   [[nodiscard]] std::filesystem::path data(NodeId id) const { return node(id) / "data"; }

@@ -17,6 +17,7 @@
 #include "node/readings.h"
 #include "node/slices.h"
 #include "node/strain.h"
+#include "node/succession.h"
 #include "node/transport.h"
 #include "storage/store.h"
 #include "system/limits.h"
@@ -77,17 +78,19 @@ class Daemon {
     if (!opened) return fail(opened.error());
     store_ = std::move(opened->store);
 
+    const Peer self{options_.node, new_incarnation(options_.node, options_.above)};
+    succession_.emplace(options_.folder.incarnation(self.node), self.incarnation,
+                        boot_time() + config_.lease);
     const Settings settings = config_.core_settings(options_.node);
-    auto programs =
-        ProgramServer::listen({.socket_path = options_.folder.socket(options_.node),
-                               .node = options_.node,
-                               .settings = settings,
-                               .log = logger(),
-                               .counter = [this](std::string_view name) { return counter(name); }});
+    auto programs = ProgramServer::listen({.socket_path = options_.folder.socket(options_.node),
+                                           .node = options_.node,
+                                           .settings = settings,
+                                           .log = logger(),
+                                           .counter = [this](std::string_view name) { return counter(name); },
+                                           .token = succession_->token()});
     if (!programs) return fail(programs.error());
     programs_ = std::move(*programs);
 
-    const Peer self{options_.node, new_incarnation(options_.node, options_.above)};
     log_.write(
         Severity::notice,
         fmt::format(
@@ -117,6 +120,10 @@ class Daemon {
       note_strain(now);
       inputs |= transport_->tend(now);
       if (now >= next_chores_) do_chores(now);
+      if (const auto ended = succession_->look(now)) {
+        engine_->outlived(*ended);
+        inputs = true;
+      }
       if (!inputs && now < engine_due_) continue;
       if (inputs) idling_.inputs_came(now);
       turn(now);
@@ -153,8 +160,8 @@ class Daemon {
 
   /// Handles what is ready, after sleeping if there is nothing else to do. Returns how much that was.
   int wait(Time now) {
-    const Time due =
-        std::min({engine_due_, next_chores_, transport_->next_timeout(), programs_->next_timeout()});
+    const Time due = std::min({engine_due_, next_chores_, succession_->next_look(),
+                               transport_->next_timeout(), programs_->next_timeout()});
     if (due <= now || idling_.polls(now, programs_->ranks_wait()) || !programs_->may_sleep())
       return poller_.poll({});
     ++own_.sleeps;
@@ -280,6 +287,7 @@ class Daemon {
   Strain strain_;
   Slices slices_;
   ConfigWatch watch_;
+  std::optional<Succession> succession_;
   std::unique_ptr<net::Transport> transport_;
   std::unique_ptr<MetricsServer> metrics_;
   std::unique_ptr<storage::Store> store_;

@@ -20,6 +20,8 @@ struct ProgramOptions {
   std::function<void(Severity, std::string)> log;
   /// Serves fdsm_counter for names that are not among the core's Counters. May be empty.
   std::function<std::optional<std::uint64_t>(std::string_view)> counter;
+  /// Each program holds a duplicate until it detaches (Succession::token). May be negative.
+  int token = -1;
 };
 
 /// What `fdsm status` and `fdsm top` may show of an attached process.

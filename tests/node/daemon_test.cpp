@@ -11,6 +11,7 @@
 #include "client/connection.h"
 #include "job/record.h"
 #include "node/observer.h"
+#include "node/succession.h"
 #include "node/tcp.h"
 #include "scratch.h"
 #include "system/clock.h"
@@ -125,6 +126,21 @@ TEST_F(Command, ANodeRefusesAFolderInUseAndLeavesItsOwnerAlone) {
   EXPECT_NE(attach(0), nullptr);
   EXPECT_EQ(stop(0, SIGTERM), 0);
   EXPECT_FALSE(exists(folder.pid(NodeId{0})));
+}
+
+TEST_F(Command, AKilledNodeHasEndedOnlyOnceItsLastProgramHasLetGo) {
+  start(0);
+  auto program = attach(0);
+  stop(0, SIGKILL);
+  const std::filesystem::path file = folder.incarnation(NodeId{0});
+  std::filesystem::copy_file(file, scratch / "backup");
+  EXPECT_EQ((Succession{scratch / "backup", Incarnation{1}, never}.look(boot_time())), std::nullopt);
+
+  Succession successor{file, Incarnation{1}, never};
+  EXPECT_EQ(successor.look(boot_time()), std::nullopt);
+  program.reset();
+  const std::optional<Incarnation> ended = successor.look(successor.next_look());
+  EXPECT_THAT(log(0), HasSubstr(fmt::format("incarnation {:x}:", raw(ended.value_or(Incarnation{})))));
 }
 
 TEST_F(Command, ANodeNamesWhatKeepsItFromStarting) {

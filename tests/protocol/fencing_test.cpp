@@ -83,5 +83,25 @@ TEST(Fencing, ReaderWithASlowClockStopsBeforeKeepersWithFastOnesEvictIt) {
   }
 }
 
+TEST(Fencing, OwnerWhoseSuccessorSeesItsEndIsNotWaitedFor) {
+  constexpr call::Lock lock{{LockSpace::program, 42}};
+  for (const bool seen : {true, false}) {
+    Story story{7};
+    const std::vector<NodeId> hosts = story.bystanders();
+    Process& owner = story.map(hosts[0]);
+    ASSERT_TRUE(story.store(owner, 1));
+    ASSERT_EQ(story.outcome(owner.call(call::Sync{})), Outcome::ok);
+    ASSERT_EQ(story.outcome(owner.call(lock)), Outcome::ok);
+    story.wait(1s);
+    story.host(hosts[0]).refuses_connections = seen;
+    story.host(hosts[0]).crash();
+    for (const NodeId keeper : story.keepers()) story.fabric().report_loss(keeper, hosts[0]);
+    story.host(hosts[0]).start();
+    const Pending<Answer> locking = story.begin(story.attach(hosts[1]).call(lock));
+    EXPECT_EQ(story.read(hosts[1], 300ms) == 1U, seen);
+    EXPECT_EQ(story.outcome(locking, 10ms) == Outcome::holder_died, seen);
+  }
+}
+
 }  // namespace
 }  // namespace fdsm::sim
