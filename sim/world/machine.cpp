@@ -134,6 +134,10 @@ void Machine::send(NodeId to, Batch batch) {
   if (survives_effect()) cluster_.fabric().send(id(), to, std::move(batch));
 }
 
+void Machine::send_together(NodeId to, std::vector<Batch> batches) {
+  for (Batch& batch : batches) send(to, std::move(batch));
+}
+
 void Machine::answer(CallId call, Answer answer) {
   if (!survives_effect()) return;
   if (world_.tracing()) trace("answers call {:x}: {}", raw(call), show(answer));

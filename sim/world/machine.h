@@ -65,6 +65,7 @@ class Machine final : private Network, private Programs {
 
  private:
   void send(NodeId to, Batch batch) override;
+  void send_together(NodeId to, std::vector<Batch> batches) override;
   void answer(CallId call, Answer answer) override;
   void fence(ProcessId process, std::string_view reason) override;
   void note(Severity severity, std::string text) override;

@@ -42,6 +42,7 @@ namespace fdsm {
   X(messages_sent, "Messages to other nodes")                                        \
   X(batches_sent, "Batches to other nodes")                                          \
   X(heartbeats_sent, "Those of them that carried no message")                        \
+  X(heartbeats_enclosed, "Heartbeats that went inside a batch to another node")      \
   X(batches_relayed, "Batches passed on between nodes that cannot reach each other") \
   X(messages_resent, "Messages sent again for want of an acknowledgement")           \
   X(messages_refused, "Messages that were late or made no sense")                    \

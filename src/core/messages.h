@@ -402,7 +402,8 @@ struct Batch {
   Peer from;
   Peer to;  ///< Its incarnation is zero until the sender has heard from that node.
   bool relayed = false;
-  NodeId via{};  ///< The relay, if there is one.
+  NodeId via{};           ///< The relay, if there is one.
+  bool enclosed = false;  ///< A bare heartbeat, which the relay may hold until it has company.
   /// The sender has had no answer for long, and will take no renewal from an echo older than this batch.
   bool unanswered = false;
   bool wants_answer = false;

@@ -19,6 +19,8 @@ class Network {
   /// Best effort: the core copes with loss, delay, repeats and reordering. `to` is never this node, and need
   /// not be the batch's last stop.
   virtual void send(NodeId to, Batch batch) = 0;
+  /// The same, in one packet if they fit.
+  virtual void send_together(NodeId to, std::vector<Batch> batches) = 0;
 };
 
 struct Frame {

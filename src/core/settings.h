@@ -52,6 +52,8 @@ struct Settings {
   std::size_t crowd = 24;
   /// Calls pass by once this many more copies were wasted than used.
   int tolerated_waste = 16;
+  /// With more peers than this, a node sends its heartbeats in rounds.
+  std::size_t direct_peers = 64;
   Tuning tuning;
 };
 

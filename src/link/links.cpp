@@ -14,6 +14,7 @@ constexpr std::size_t numbered_per_turn = 4096;
 constexpr std::size_t least_share = 16;
 /// By then the keepers have either reset the shard or let the receiver's lease run out.
 constexpr int stranded_leases = 8;
+constexpr int direct_leases = 4;
 
 }  // namespace
 
@@ -122,21 +123,21 @@ void Links::begin_turn() {
 
 void Links::receive(Batch batch) {
   if (batch.to.node != context_.self.node) {
-    if (batch.relayed && batch.via == context_.self.node) passing_.push_back(std::move(batch));
+    if (batch.relayed && batch.via == context_.self.node) pass_on(std::move(batch));
     return;
   }
   Link& link = this->link(batch.from.node);
   if (batch.from.node == context_.self.node) return;
   if (!meet(batch.from, link)) return ping(batch.from.node);  // Tells it of its successor.
 
-  if (batch.relayed) {
+  if (batch.relayed && !batch.enclosed) {
     // The relay that works its way is a good first guess, but may not work ours.
     good_relay_ = batch.via;
     if (batch.unanswered) try_next_relay(batch.from.node, link, batch.via);
     if (!link.detour.relay()) link.detour.use(batch.via);
     // It has given up on the direct route. Unless ours is known to work, don't spend as long finding out.
     doubt_direct_route(link);
-  } else {
+  } else if (!batch.relayed) {
     link.direct_echo = std::max(link.direct_echo, batch.sent_at);
   }
   link.outlived = std::max(link.outlived, batch.outlived);
@@ -154,7 +155,15 @@ void Links::receive(Batch batch) {
   link.settled.saves = std::max(link.settled.saves, batch.saves_settled);
   link.settled.bundles = std::max(link.settled.bundles, batch.bundles_settled);
   if (batch.to.incarnation == context_.self.incarnation) take_answer(batch, link);
-  take_messages(batch, link);
+  if (!batch.enclosed) take_messages(batch, link);
+}
+
+void Links::pass_on(Batch batch) {
+  if (!batch.enclosed) return passing_.push_back(std::move(batch));
+  if (raw(batch.to.node) >= context_.hosts.size()) return;
+  rounds_.notice_round();
+  rounds_.forward_soon(batch.to.node);
+  link(batch.to.node).enclosures.push_back(std::move(batch));
 }
 
 void Links::doubt_direct_route(Link& link) {
@@ -177,7 +186,8 @@ void Links::take_heartbeat(const Batch& batch, Link& link) {
   if (context_.now - link.sent_at > context_.lease_over(2)) link.unechoed_since = never;
   // Each renewal meanwhile adds to the wait for its lease. A wrong guess lasts only until its next echo.
   link.deaf = !hears && link.unechoed_since != never &&
-              context_.now - link.unechoed_since > context_.lease_over(10) + grace(link);
+              context_.now - link.unechoed_since >
+                  context_.lease_over(10) + grace(link) + (batch.enclosed ? 3 * rounds_.hold() : Duration{});
   if (!link.deaf) {
     link.session.renew(context_.now);
   } else if (newest && batch.unanswered && batch.to.incarnation == context_.self.incarnation) {
@@ -194,9 +204,13 @@ void Links::take_answer(const Batch& batch, Link& link) {
     link.promise.until = std::max(link.promise.until, batch.echo + context_.settings.lease);
   }
 
-  if (batch.echo > link.answered) {
+  // A heartbeat from a round says nothing about the route that messages take, and may overtake them.
+  const bool from_round = batch.echo <= link.enclosed_at;
+  const bool news = batch.echo > link.answered;
+  if (news) {
     link.answered = batch.echo;
-    if (batch.direct_echo < batch.echo && link.detour.confirm(batch.echo)) good_relay_ = link.detour.relay();
+    if (!from_round && batch.direct_echo < batch.echo && link.detour.confirm(batch.echo))
+      good_relay_ = link.detour.relay();
     link.waiting_since = never;
   }
   if (batch.direct_echo > link.answered_directly) {
@@ -205,8 +219,10 @@ void Links::take_answer(const Batch& batch, Link& link) {
     if (!batch.relayed || batch.direct_echo >= link.waiting_directly_since)
       link.waiting_directly_since = never;
   }
+  if (news && from_round) link.waiting_since = link.waiting_directly_since;
 
-  if (const std::size_t lost = link.numbered.take_acknowledgement(batch); lost > 0) {
+  const Time seen = from_round ? batch.direct_echo : batch.echo;
+  if (const std::size_t lost = link.numbered.take_acknowledgement(batch.acknowledged, seen); lost > 0) {
     context_.counters.messages_resent += lost;
     schedule(batch.from.node, link);
   }
@@ -251,6 +267,7 @@ void Links::tick() {
   const Duration probe_pause =
       context_.lease_over(30) * std::clamp<std::size_t>(std::exchange(late_links_, 0) / 2, 1, 5);
   std::size_t detours = 0;
+  std::size_t peers = 0;
   for (std::size_t index = 0; index < links_.size(); ++index) {
     const NodeId node{static_cast<std::uint16_t>(index)};
     if (!links_[index] || node == context_.self.node) continue;
@@ -259,17 +276,23 @@ void Links::tick() {
     if (link.answered > link.answered_directly && !overdue(link, link.answered) &&
         overdue(link, link.waiting_directly_since))
       ++detours;
+    if (context_.now - link.sent_at < context_.settings.lease) ++peers;
   }
+  rounds_.count_peers(peers);
   // One broken route may be the other end's fault. Several are likely to be this host's, and not the last.
   if (detours > 1 && context_.grace == Duration{}) wary_until_ = context_.now + 2 * context_.settings.lease;
+}
+
+bool Links::wanted(const Link& link) const {
+  return link.wanted_until > context_.now || !link.numbered.empty();
 }
 
 bool Links::watch(NodeId node, Link& link, Duration probe_pause) {
   const Time now = context_.now;
   if (can_keep(node)) link.able_at = now;
-  const bool wanted = link.wanted_until > now || !link.numbered.empty();
-  if ((wanted || link.owed) && now - link.sent_at >= context_.lease_over(5)) schedule(node, link);
-  if (!wanted || link.waiting_since == never) return false;
+  const Duration pause = context_.lease_over(5) + (rounds_.active() ? 2 * rounds_.hold() : Duration{});
+  if ((wanted(link) || link.owed) && now - link.sent_at >= pause) schedule(node, link);
+  if (!wanted(link) || link.waiting_since == never) return false;
 
   const Duration waited = now - link.waiting_since;
   const bool long_gone = waited > 2 * context_.settings.lease;
@@ -278,6 +301,7 @@ bool Links::watch(NodeId node, Link& link, Duration probe_pause) {
       grace(link) + (link.incarnation == Incarnation{} ? Duration{} : context_.settings.lease * 3 / 10);
   if (late && now - link.probed_at >= (long_gone ? context_.lease_over(6) : probe_pause)) {
     link.probed_at = now;
+    link.direct_until = now + direct_leases * context_.settings.lease;
     if (overdue(link, link.waiting_since)) try_next_relay(node, link, good_relay_);
     ping(node);
   }
@@ -300,7 +324,7 @@ Batch Links::header(NodeId node, Link& link, Settled settled, bool keeping) cons
   Batch batch{.from = context_.self,
               .to = {node, link.incarnation},
               .unanswered = overdue(link, link.waiting_since),
-              .wants_answer = link.wanted_until > context_.now || !link.numbered.empty() || link.prompt,
+              .wants_answer = wanted(link) || link.prompt,
               .prompt = link.prompt,
               .sent_at = context_.now,
               .echo = link.echo,
@@ -315,6 +339,49 @@ Batch Links::header(NodeId node, Link& link, Settled settled, bool keeping) cons
               .bundles_settled = settled.bundles};
   link.numbered.stamp(batch);
   return batch;
+}
+
+void Links::note_sent(Link& link, bool wants_answer) const {
+  if (wants_answer) link.waiting_since = std::min(link.waiting_since, context_.now);
+  link.sent_at = context_.now;
+  link.unechoed_since = std::min(link.unechoed_since, context_.now);
+  link.owed = false;
+}
+
+bool Links::may_enclose(const Link& link) const {
+  // Only a later batch on the same route can show that a message was lost.
+  const auto under_way = link.numbered.under_way();
+  if (!under_way.empty() && context_.now - under_way.front().sent_at > context_.lease_over(4) + grace(link))
+    return false;
+  return link.answered != Time{} && !link.deaf && context_.now >= link.direct_until &&
+         !overdue(link, link.waiting_directly_since);
+}
+
+void Links::begin_round(Settled settled, bool keeping) {
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    const NodeId node{static_cast<std::uint16_t>(index)};
+    Link* link = links_[index].get();
+    if (link == nullptr || node == context_.self.node || link->listed || !(wanted(*link) || link->owed))
+      continue;
+    const auto courier = rounds_.courier(node);
+    if (!courier || !may_enclose(*link)) continue;
+    if (courier == context_.self.node) {
+      rounds_.forward_soon(node);
+      continue;
+    }
+    keep_in_touch(*courier);
+    if (!can_relay(*courier)) continue;
+    schedule(*courier, this->link(*courier));
+    if (courier == node) continue;
+
+    Batch batch = header(node, *link, settled, keeping);
+    batch.relayed = batch.enclosed = true;
+    batch.via = *courier;
+    note_sent(*link, batch.wants_answer);
+    link->enclosed_at = context_.now;
+    ++context_.counters.heartbeats_enclosed;
+    this->link(*courier).enclosures.push_back(std::move(batch));
+  }
 }
 
 void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std::size_t share) {
@@ -344,30 +411,38 @@ void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std
     numbered_left -= batch.numbered.size();
 
     batch.wants_answer = batch.wants_answer || casual > 0;
-    if (batch.wants_answer) {
-      link.waiting_since = std::min(link.waiting_since, now);
-      link.waiting_directly_since = std::min(link.waiting_directly_since, now);
-    }
+    note_sent(link, batch.wants_answer);
+    if (batch.wants_answer) link.waiting_directly_since = std::min(link.waiting_directly_since, now);
     ++context_.counters.batches_sent;
     context_.counters.messages_sent += casual + batch.numbered.size();
     if (casual + batch.numbered.size() == 0) ++context_.counters.heartbeats_sent;
     batch.relayed = relay.has_value();
     batch.via = relay.value_or(node);
     const NodeId next = batch.via;
-    context_.ports.network.send(next, std::move(batch));
+    if (relay || link.enclosures.empty()) {
+      context_.ports.network.send(next, std::move(batch));
+    } else {
+      link.enclosures.push_back(std::move(batch));
+      context_.ports.network.send_together(next, std::exchange(link.enclosures, {}));
+    }
   } while (casual_sent < link.casual.size() || numbered_left > 0);
 
   link.casual.clear();
   if (link.casual.capacity() > 16) link.casual.shrink_to_fit();
-  link.sent_at = now;
-  link.unechoed_since = std::min(link.unechoed_since, now);
-  link.owed = link.prompt = link.listed = false;
+  link.enclosures.clear();
+  link.prompt = link.listed = false;
 }
 
 void Links::flush(Settled settled, bool keeping) {
   Link& self = link(context_.self.node);
   self.settled = settled;
   self.keeping = keeping;
+  if (rounds_.begins()) begin_round(settled, keeping);
+  for (const NodeId node : rounds_.take_due()) {
+    Link& link = this->link(node);
+    if (!link.enclosures.empty() || context_.now - link.sent_at > context_.lease_over(10))
+      schedule(node, link);
+  }
   // A turn that sent every copy that it owes would keep the node from its heartbeats for seconds.
   const std::size_t share =
       std::max(numbered_per_turn / std::max<std::size_t>(scheduled_.size(), 1), least_share);
@@ -484,8 +559,14 @@ Time Links::session_end(Peer tenant, std::uint64_t session) const {
 
 void Links::close_session(Peer tenant, std::uint64_t session) {
   Link& link = this->link(tenant.node);
-  if (link.incarnation == tenant.incarnation && link.session.number() == session)
-    link.session.close(context_.lease_with_drift());
+  if (link.incarnation != tenant.incarnation || link.session.number() != session) return;
+  link.session.close(context_.lease_with_drift());
+  using std::chrono::milliseconds;
+  context_.ports.programs.note(
+      Severity::notice,
+      fmt::format("ended the leases of node {}, last renewed {} ms ago{}; it had {} ms of grace",
+                  raw(tenant.node), (context_.now - link.session.heard_at()) / milliseconds{1},
+                  link.deaf ? " as it does not hear this node" : "", grace(link) / milliseconds{1}));
 }
 
 }  // namespace fdsm

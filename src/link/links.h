@@ -8,6 +8,7 @@
 #include "core/messages.h"
 #include "link/detour.h"
 #include "link/numbered_channel.h"
+#include "link/rounds.h"
 #include "link/session.h"
 
 namespace fdsm {
@@ -96,6 +97,7 @@ class Links {
 
     NumberedChannel numbered;
     std::vector<Message> casual;
+    std::vector<Batch> enclosures;  ///< Heartbeats that leave with the next batch.
 
     Time echo{};  ///< By its clock.
     Time direct_echo{};
@@ -104,6 +106,8 @@ class Links {
     Time waiting_since = never;  ///< When the first batch left that has had no answer.
     Time waiting_directly_since = never;
     Time sent_at{};
+    Time enclosed_at{};   ///< When a heartbeat last went in a round.
+    Time direct_until{};  ///< None does until then, because one may have been lost.
     Time probed_at{};
     Time unechoed_since = never;  ///< When the first batch of any kind left that it has not shown to have.
     bool deaf = false;
@@ -137,10 +141,16 @@ class Links {
   [[nodiscard]] bool can_relay(NodeId node) const;
   void try_next_relay(NodeId target, Link& link, std::optional<NodeId> guess);
   [[nodiscard]] Batch header(NodeId node, Link& link, Settled settled, bool keeping) const;
+  void note_sent(Link& link, bool wants_answer) const;
+  [[nodiscard]] bool wanted(const Link& link) const;
+  [[nodiscard]] bool may_enclose(const Link& link) const;
+  void begin_round(Settled settled, bool keeping);
+  void pass_on(Batch batch);
   /// Sends at most `share` numbered messages.
   void transmit(NodeId node, Link& link, Settled settled, bool keeping, std::size_t share);
 
   Context& context_;
+  Rounds rounds_{context_};
   std::vector<std::unique_ptr<Link>> links_;
   std::vector<NodeId> scheduled_;
   std::vector<NodeId> lingering_;

@@ -25,14 +25,14 @@ void NumberedChannel::load(Batch& batch, std::size_t count) {
   }
 }
 
-std::size_t NumberedChannel::take_acknowledgement(const Batch& batch) {
-  while (!unacknowledged_.empty() && oldest_ < batch.acknowledged) {
+std::size_t NumberedChannel::take_acknowledgement(std::uint64_t acknowledged, Time seen) {
+  while (!unacknowledged_.empty() && oldest_ < acknowledged) {
     unacknowledged_.pop_front();
     ++oldest_;
     if (sent_ > 0) --sent_;
   }
   // It has seen a later batch and still lacks this message, so the message was lost.
-  return sent_ > 0 && batch.echo > unacknowledged_.front().sent_at ? std::exchange(sent_, 0) : 0;
+  return sent_ > 0 && seen > unacknowledged_.front().sent_at ? std::exchange(sent_, 0) : 0;
 }
 
 std::optional<std::span<Message>> NumberedChannel::take_messages(Batch& batch) {

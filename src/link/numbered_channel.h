@@ -27,8 +27,9 @@ class NumberedChannel {
   void stamp(Batch& batch) const;
   /// Adds the next `count` unsent messages to a stamped batch.
   void load(Batch& batch, std::size_t count);
-  /// Returns how many messages the batch shows to be lost. They are unsent again.
-  std::size_t take_acknowledgement(const Batch& batch);
+  /// The other end has all messages below `acknowledged`, and has seen the batch from `seen`. Returns how
+  /// many that shows to be lost. They are unsent again.
+  std::size_t take_acknowledgement(std::uint64_t acknowledged, Time seen);
   /// The batch's messages that are new, or nothing if some before them are missing.
   [[nodiscard]] std::optional<std::span<Message>> take_messages(Batch& batch);
 

@@ -96,7 +96,11 @@ bool Transport::has_room(const Remote& remote) const {
          (queued < peer_queue_limit && context_.traffic.backlog_bytes + waiting_bytes_ < total_queue_limit);
 }
 
-void Transport::send(NodeId to, Batch batch) {
+void Transport::send(NodeId to, Batch batch) { send_frames(to, {&batch, 1}); }
+
+void Transport::send_together(NodeId to, std::vector<Batch> batches) { send_frames(to, batches); }
+
+void Transport::send_frames(NodeId to, std::span<const Batch> batches) {
   if (raw(to) >= remotes_.size()) {
     return warn_rarely(fmt::format("peers speak of node {}, which this host's cluster.toml lacks", raw(to)));
   }
@@ -107,7 +111,8 @@ void Transport::send(NodeId to, Batch batch) {
     return;
   }
   frame_.clear(kept_frame);
-  wire::append_frame(frame_, [&](wire::Buffer& out) { wire::encode_batch(batch, out); });
+  for (const Batch& batch : batches)
+    wire::append_frame(frame_, [&](wire::Buffer& out) { wire::encode_batch(batch, out); });
   if (frame_.size() > wire::largest_frame) {
     ++counters_.batches_dropped;
     warn_rarely(fmt::format("a batch for {} is too large to send", config_.name(to)));

@@ -44,6 +44,7 @@ class Transport final : public Network, private StreamListener {
   ~Transport() override;
 
   void send(NodeId to, Batch batch) override;
+  void send_together(NodeId to, std::vector<Batch> batches) override;
   void set_hosts(const std::vector<HostConfig>& hosts);
 
   /// Dials, ends what has waited too long, and reports lost connections. True if it reported any.
@@ -83,6 +84,7 @@ class Transport final : public Network, private StreamListener {
 
   [[nodiscard]] Result<> listen(const std::string& choice);
   void accept();
+  void send_frames(NodeId to, std::span<const Batch> batches);
   [[nodiscard]] Result<Stream*> adopt(Fd socket, std::optional<NodeId> dialled);
   void plan_dial(NodeId node, Time when);
   void dial(NodeId node, Time now);

@@ -1,0 +1,44 @@
+// When a node has many peers, their heartbeats travel together. The nodes form a square. In a round each
+// sends one packet to every node of its row, with the heartbeats for that node's column. Those send one
+// packet on to each node of the column. That is 2 * sqrt(N) packets a node where there would be N.
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+#include <optional>
+
+#include "core/context.h"
+
+namespace fdsm {
+
+class Rounds {
+ public:
+  explicit Rounds(Context& context) : context_(context) {}
+
+  /// Call it at every tick, with the number of peers that need heartbeats.
+  void count_peers(std::size_t peers);
+  [[nodiscard]] bool active() const { return active_; }
+  /// The longest that a heartbeat waits on its way, at a node that is not overloaded.
+  [[nodiscard]] Duration hold() const { return context_.lease_over(60); }
+
+  /// Who takes this node's heartbeats for `node`. That may be either of the two, or nobody.
+  [[nodiscard]] std::optional<NodeId> courier(NodeId node) const;
+
+  /// True once for each round.
+  [[nodiscard]] bool begins();
+  /// Another node's round has come by. A row keeps in step, so that its heartbeats meet.
+  void notice_round();
+
+  /// Something is waiting here for that node.
+  void forward_soon(NodeId node);
+  /// The nodes for which it has waited long enough.
+  [[nodiscard]] boost::container::flat_set<NodeId> take_due();
+
+ private:
+  Context& context_;
+  bool active_ = false;
+  Time next_round_{};
+  Time forward_at_ = never;
+  boost::container::flat_set<NodeId> waiting_;
+};
+
+}  // namespace fdsm
