@@ -214,9 +214,11 @@ void Clients::store_now(Client& client, Page& page, std::size_t word, std::optio
 
 void Clients::race_with_protection(Machine& machine, PageId id) {
   const auto page = std::ranges::find(pages_, id, &Page::id);
-  if (page == pages_.end() || machine.memory().usable(id, Access::write) == nullptr) return;
+  if (page == pages_.end()) return;
   for (const auto& [node, client] : places_) {
-    if (node != machine.id() || client == nullptr) continue;
+    if (node != machine.id() || client == nullptr ||
+        machine.memory().usable(client->process, id, Access::write) == nullptr)
+      continue;
     if (client->process.running() && client->process.maps() && random_.percent(20)) {
       store_now(*client, *page, 0, std::nullopt);
     }

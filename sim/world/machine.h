@@ -67,6 +67,7 @@ class Machine final : private Network, private Programs {
   void send(NodeId to, Batch batch) override;
   void send_together(NodeId to, std::vector<Batch> batches) override;
   void answer(CallId call, Answer answer) override;
+  void hold_back(std::vector<LockLimit> limits) override { memory_->hold_back(std::move(limits)); }
   void fence(ProcessId process, std::string_view reason) override;
   void note(Severity severity, std::string text) override;
 

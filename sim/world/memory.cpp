@@ -93,10 +93,30 @@ void FakeMemory::set_deadline(Time deadline) {
   world_.require(deadline >= deadline_, "contract: the deadline fell");
   if (world_.tracing()) machine_.trace("deadline in {:.6f}", seconds(deadline - machine_.clock()));
   deadline_ = deadline;
-  if (machine_.clock() >= deadline_) return;
-  for (auto waiter = waiters_.begin(); waiter != waiters_.end(); ++waiter) {
-    if (waiter->parked) wake(waiter);
+  unpark();
+}
+
+void FakeMemory::hold_back(std::vector<LockLimit> limits) {
+  for (const LockLimit& limit : limits) {
+    world_.require(limit.until >= deadline_of(limit.process, deadline_, limits_),
+                   "contract: a lock ends before its holder's deadline");
   }
+  limits_ = std::move(limits);
+  unpark();
+}
+
+bool FakeMemory::stopped(const Process& process) const {
+  return machine_.clock() >= deadline_of(process.id(), deadline_, limits_);
+}
+
+void FakeMemory::unpark() {
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end(); ++waiter) {
+    if (waiter->parked && !stopped(*waiter->process)) wake(waiter);
+  }
+}
+
+const FakeMemory::Page* FakeMemory::usable(const Process& process, PageId id, Access access) const {
+  return stopped(process) ? nullptr : usable(id, access);
 }
 
 const FakeMemory::Page* FakeMemory::usable(PageId id, Access access) const {
@@ -106,8 +126,8 @@ const FakeMemory::Page* FakeMemory::usable(PageId id, Access access) const {
 }
 
 void FakeMemory::when_usable(Process& process, PageId page, Access access, World::Action then) {
-  if (usable(page, access) != nullptr) return then();
-  const bool parked = machine_.clock() >= deadline_;
+  if (usable(process, page, access) != nullptr) return then();
+  const bool parked = stopped(process);
   machine_.trace("process {} {} p{} access {}", raw(process.id()), parked ? "parks at" : "faults on",
                  raw(page), raw(access));
   waiters_.push_back({&process, page, access, std::move(then), parked});

@@ -31,9 +31,12 @@ class FakeMemory final : public Memory {
   void mark_saved(PageId page) override;
   bool awaited(PageId page) override;
   void set_deadline(Time deadline) override;
+  void hold_back(std::vector<LockLimit> limits);
 
   /// The page, if a program that tried now would get that access without waiting.
   [[nodiscard]] const Page* usable(PageId page, Access access) const;
+  /// The same for one process, whose locks may stop it sooner.
+  [[nodiscard]] const Page* usable(const Process& process, PageId page, Access access) const;
   /// Runs `then` in the process at an instant when the page is usable, faulting as often as it takes.
   void when_usable(Process& process, PageId page, Access access, World::Action then);
   void store(Address address, std::uint64_t value);
@@ -49,6 +52,8 @@ class FakeMemory final : public Memory {
     bool woken = false;
   };
 
+  [[nodiscard]] bool stopped(const Process& process) const;
+  void unpark();
   Page& held(PageId page, const char* action);
   void require_sorted(std::span<const PageId> pages);
   void raise(PageId id, Page& page, Access access);
@@ -59,6 +64,7 @@ class FakeMemory final : public Memory {
   std::map<PageId, Page> pages_;
   std::list<Waiter> waiters_;
   Time deadline_{};
+  std::vector<LockLimit> limits_;
 };
 
 }  // namespace fdsm::sim

@@ -101,7 +101,7 @@ Eventual<Answer> Process::call(Call call, Duration timeout) {
 }
 
 Eventual<Answer> Process::read(PageId page, Duration timeout) {
-  const FakeMemory::Page* cached = machine_.memory().usable(page, Access::read);
+  const FakeMemory::Page* cached = machine_.memory().usable(*this, page, Access::read);
   if (cached == nullptr || !cached->saved || !machine_.cluster().layout().in_block(page)) {
     return call(call::Read{page}, timeout);
   }

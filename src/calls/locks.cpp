@@ -110,14 +110,14 @@ bool Locks::in_doubt(ProcessId process, LockSpace space) {
   });
 }
 
-Time Locks::all_held_until() {
-  Time until = never;
+std::vector<LockLimit> Locks::limits() {
+  std::vector<LockLimit> limits;
   for (auto& [number, ticket] : tickets_) {
     if (ticket.ask != Ask::reclaim) continue;
     const Time good = good_until(ticket);
-    if (ticket.name.space == LockSpace::program) until = std::min(until, good);
+    if (ticket.name.space == LockSpace::program) limits.push_back({ticket.process, good});
   }
-  return until;
+  return limits;
 }
 
 void Locks::on(Peer /*from*/, const msg::LockReply& reply) {

@@ -39,8 +39,8 @@ class Locks final : public Occupant {
   [[nodiscard]] Time held_until(ProcessId process);
   /// The process holds a lock of that space which may have been given to another.
   [[nodiscard]] bool in_doubt(ProcessId process, LockSpace space);
-  /// The same for all programs' locks on this node.
-  [[nodiscard]] Time all_held_until();
+  /// Until when each program's lock on this node is sure to be its holder's.
+  [[nodiscard]] std::vector<LockLimit> limits();
 
   void on(Peer from, const msg::LockReply& reply);
   [[nodiscard]] std::string describe() const;

@@ -141,7 +141,10 @@ struct Engine::Parts {
       busy = deliver() || busy;
     }
 
-    if (ticking) tenancies.extend_deadline(locks.all_held_until());
+    if (ticking) {
+      context.ports.programs.hold_back(locks.limits());
+      tenancies.extend_deadline();
+    }
     keeper.commit();
     // The end of a save usually sends copies to the very nodes that lingering messages are for.
     links.hasten(!saver.awaited());

@@ -104,9 +104,24 @@ enum class Severity : std::uint8_t { detail, notice, warning };
 inline constexpr std::string_view outsider_stored =
     "it stored to the block while a job that restores was running";
 
+/// When a process's locks may pass on.
+struct LockLimit {
+  ProcessId process{};
+  Time until{};
+};
+
+[[nodiscard]] inline Time deadline_of(ProcessId process, Time deadline, std::span<const LockLimit> limits) {
+  for (const LockLimit& limit : limits) {
+    if (limit.process == process && limit.until < deadline) deadline = limit.until;
+  }
+  return deadline;
+}
+
 class Programs {
  public:
   virtual ~Programs() = default;
+  /// These processes' deadlines rise no further than that, until the next such call. One may be named twice.
+  virtual void hold_back(std::vector<LockLimit> limits) = 0;
   virtual void answer(CallId call, Answer answer) = 0;
   /// The process must not run on: end it if it maps the block or is a rank. The deadline may rise as soon as
   /// this returns. The core refuses its calls from now on; Engine::detach must still follow.

@@ -333,8 +333,8 @@ void Tenancies::report_unreachable() {
   next_report_ = context_.now + context_.lease_over(reported.empty() ? 30 : 6);
 }
 
-void Tenancies::extend_deadline(Time limit) {
-  Time deadline = std::min(limit, context_.now + context_.lease_over(3));
+void Tenancies::extend_deadline() {
+  Time deadline = context_.now + context_.lease_over(3);
   for (const ShardId shard : shards_) {
     if (context_.now < calm_until_[raw(shard)]) continue;
     const Time expiry = find(shard)->expiry;

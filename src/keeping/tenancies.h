@@ -86,8 +86,8 @@ class Tenancies {
   /// True if it did anything.
   bool advance();
   void tick();
-  /// Lets programs run for as long as every lease that they depend on lasts, and no longer than `limit`.
-  void extend_deadline(Time limit);
+  /// Lets programs run for as long as every lease that they depend on lasts.
+  void extend_deadline();
   [[nodiscard]] Time deadline() const { return deadline_; }
   [[nodiscard]] std::string describe() const;
 

@@ -166,6 +166,11 @@ class Server final : public ProgramServer {
     if (succeeded && request.kind == Kind::barrier) program->barrier_passed = true;
   }
 
+  void hold_back(std::vector<LockLimit> limits) override {
+    // The node's deadline may be standing still, and so never publish a limit that has risen.
+    if (!std::exchange(limits_, std::move(limits)).empty()) publish(deadline_);
+  }
+
   void fence(ProcessId id, std::string_view reason) override {
     const auto found = programs_.find(id);
     if (found == programs_.end()) return;
@@ -290,7 +295,8 @@ class Server final : public ProgramServer {
   void publish(Time deadline) {
     deadline_ = deadline;
     for (const auto& [id, program] : programs_) {
-      if (!program.channel().fenced && !program.ending) program.channel().deadline = deadline;
+      if (!program.channel().fenced && !program.ending)
+        program.channel().deadline = deadline_of(id, deadline, limits_);
     }
   }
 
@@ -452,6 +458,7 @@ class Server final : public ProgramServer {
   Fd doorbell_;
   Time accept_again_ = never;
   Time deadline_{};
+  std::vector<LockLimit> limits_;
   bool exclusive_ = false;  ///< A job that restores is running.
 
   std::map<ProcessId, Program> programs_;

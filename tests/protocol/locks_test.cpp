@@ -170,6 +170,31 @@ TEST(Locks, HolderWhoseHostHearsOnlyOneKeeperLosesTheLockWithinTheBound) {
 
 // Two processes' additions are in one bundle when the owner dies. By the time that the page's shard serves
 // again, one of the two holds a lock whose keepers do not answer.
+TEST(Locks, LockOnAnUnreachableShardStopsItsHolderAndNoOtherProcess) {
+  TwoShards shards;
+  Story& story = shards.story;
+  const NodeId host = shards.hosts[0];
+  Process& holder = story.map(host);
+  Process& other = story.map(host);
+  ASSERT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
+  ASSERT_TRUE(story.finish(story.begin(holder.touch(shards.word.page, Access::read))));
+  // Those that keep both shards are a minority of the word's.
+  std::set<NodeId> away;
+  for (const Seat& seat : shards.lock_seats) {
+    if (!seat_of(shards.word_seats, seat.node)) away.insert(seat.node);
+  }
+  for (const Seat& seat : shards.lock_seats) {
+    if (away.size() < quorum) away.insert(seat.node);
+  }
+  for (const NodeId keeper : away) story.pause(keeper);
+  story.wait(5s);
+  const Pending<Mapped> held_up = story.begin(holder.touch(shards.word.page, Access::read));
+  EXPECT_TRUE(story.finish(story.begin(other.touch(shards.word.page, Access::write)), 100ms));
+  EXPECT_FALSE(story.finish(held_up));
+  for (const NodeId keeper : away) story.host(keeper).resume();
+  EXPECT_TRUE(story.finish(held_up));
+}
+
 TEST(Locks, LockInDoubtHoldsUpNoOtherProcessInItsBundle) {
   for (const bool applied : {false, true}) {
     SCOPED_TRACE(applied ? "the owner had applied the bundle" : "the owner never got the bundle");
