@@ -8,8 +8,9 @@
 namespace fdsm {
 namespace {
 
-/// Keeps a batch of pages near a megabyte.
-constexpr std::size_t messages_per_batch = 256;
+/// A batch of pages stays in the processor's cache from its encoding to its sending.
+constexpr std::size_t messages_per_batch = 48;
+constexpr std::size_t messages_per_acknowledgement = 256;
 constexpr std::size_t numbered_per_turn = 4096;
 constexpr std::size_t least_share = 16;
 /// By then the keepers have either reset the shard or let the receiver's lease run out.
@@ -234,7 +235,8 @@ void Links::take_messages(Batch& batch, Link& link) {
   if (!fresh) return ping(batch.from.node);  // Shows it the gap.
   for (Message& message : *fresh) deliveries_.push_back({batch.from, std::move(message)});
   // The sender holds on to each message's page until it hears.
-  if (link.numbered.expected() % messages_per_batch < fresh->size()) schedule(batch.from.node, link);
+  if (link.numbered.expected() % messages_per_acknowledgement < fresh->size())
+    schedule(batch.from.node, link);
 }
 
 void Links::connection_lost(NodeId node) {

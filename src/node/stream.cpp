@@ -122,12 +122,9 @@ Result<> Stream::on_readable() {
 
 Result<> Stream::read_greeting(wire::Bytes& input) {
   wire::Greeting theirs;
-  const std::size_t wanted = std::min(input.size(), sizeof theirs - partial_.size());
-  partial_.append(input.first(wanted));
-  input = input.subspan(wanted);
-  if (partial_.size() < sizeof theirs) return {};
-  std::memcpy(&theirs, partial_.data(), sizeof theirs);
-  partial_.clear();
+  const auto bytes = partial_.next(input, [](wire::Bytes) -> Result<std::size_t> { return sizeof theirs; });
+  if (!*bytes) return {};
+  std::memcpy(&theirs, (*bytes)->data(), sizeof theirs);
 
   if (!dialled_) peer_ = theirs.from;
   const wire::Greeting ours = own_greeting();
@@ -144,8 +141,7 @@ Result<> Stream::read_greeting(wire::Bytes& input) {
 
 Result<> Stream::read_records(wire::Bytes input) {
   context_.plain.clear(kept_buffer);
-  wire::Buffer& plain = partial_.empty() ? context_.plain : partial_;
-  const Result<> decrypted = tls_->receive(input, plain, context_.to_send);
+  const Result<> decrypted = tls_->receive(input, context_.plain, context_.to_send);
   const Result<> replied = transmit();
   FDSM_TRY(decrypted);
   FDSM_TRY(replied);
@@ -153,23 +149,15 @@ Result<> Stream::read_records(wire::Bytes input) {
     state_ = State::open;
     context_.listener.on_open(*this);
   }
-  return deliver_frames(plain);
+  return deliver_frames(context_.plain.bytes());
 }
 
-Result<> Stream::deliver_frames(wire::Buffer& plain) {
-  wire::Bytes rest = plain.bytes();
+Result<> Stream::deliver_frames(wire::Bytes plain) {
   while (state_ == State::open) {
-    const auto frame = wire::take_frame(rest);
+    const auto frame = partial_.next(plain, wire::frame_size);
     FDSM_TRY(frame);
     if (!*frame) break;
-    FDSM_TRY(context_.listener.on_frame(*this, **frame));
-  }
-  if (&plain != &partial_) {
-    partial_.append(rest);
-  } else if (rest.empty()) {
-    partial_.clear();
-  } else {
-    partial_.drop_front(partial_.size() - rest.size());
+    FDSM_TRY(context_.listener.on_frame(*this, wire::payload_of(**frame)));
   }
   return {};
 }

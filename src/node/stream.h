@@ -6,6 +6,7 @@
 #include "node/tcp.h"
 #include "node/tls.h"
 #include "system/poller.h"
+#include "wire/splitter.h"
 
 namespace fdsm::net {
 
@@ -81,7 +82,7 @@ class Stream {
   [[nodiscard]] Result<> on_readable();
   [[nodiscard]] Result<> read_greeting(wire::Bytes& input);
   [[nodiscard]] Result<> read_records(wire::Bytes input);
-  [[nodiscard]] Result<> deliver_frames(wire::Buffer& plain);
+  [[nodiscard]] Result<> deliver_frames(wire::Bytes plain);
   [[nodiscard]] wire::Greeting own_greeting() const;
   [[nodiscard]] Result<> transmit();
   [[nodiscard]] Result<> drain_backlog();
@@ -94,7 +95,7 @@ class Stream {
   State state_;
   bool active_ = false;
   std::optional<TlsSession> tls_;
-  wire::Buffer partial_;  ///< The start of a greeting or of a frame.
+  wire::Splitter partial_;  ///< For the greeting, and then frames.
   std::list<std::vector<std::byte>> backlog_;
   std::size_t backlog_sent_ = 0;  ///< Of its first piece.
   std::size_t backlog_bytes_ = 0;

@@ -116,21 +116,10 @@ void TlsRecords::seal_record(Content content, wire::Bytes plain, wire::Buffer& t
 
 Result<> TlsRecords::open(wire::Bytes received, wire::Buffer& plain) {
   for (;;) {
-    const wire::Bytes start = unfinished_.empty() ? received : unfinished_.bytes();
-    const auto size = record_size(start);
-    FDSM_TRY(size);
-    if (start.size() >= *size) {
-      FDSM_TRY(open_record(start.first(*size), plain));
-      if (unfinished_.empty()) received = received.subspan(*size);
-      unfinished_.clear();
-    } else if (received.empty()) {
-      return {};
-    } else {
-      const std::size_t taken = std::min(received.size(), *size - unfinished_.size());
-      std::ignore = unfinished_.room(*size - unfinished_.size());
-      unfinished_.append(received.first(taken));
-      received = received.subspan(taken);
-    }
+    const auto record = records_.next(received, record_size);
+    FDSM_TRY(record);
+    if (!*record) return {};
+    FDSM_TRY(open_record(**record, plain));
   }
 }
 

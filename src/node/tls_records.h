@@ -6,7 +6,7 @@
 
 #include "node/gcm.h"
 #include "system/result.h"
-#include "wire/buffer.h"
+#include "wire/splitter.h"
 
 namespace fdsm::net {
 
@@ -62,7 +62,7 @@ class TlsRecords {
   TrafficKey theirs_;
   std::uint64_t records_per_key_;
   bool update_requested_ = false;
-  wire::Buffer unfinished_;  ///< The start of a record.
+  wire::Splitter records_;
 };
 
 }  // namespace fdsm::net

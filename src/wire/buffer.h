@@ -34,11 +34,6 @@ class Buffer {
   }
   void append(Bytes from) { append(from.data(), from.size()); }
 
-  void drop_front(std::size_t count) {
-    if (count != 0 && count < size_) std::memmove(data_.get(), data_.get() + count, size_ - count);
-    size_ -= count;
-  }
-
   /// Frees the memory too if there is more than `keep`.
   void clear(std::size_t keep = 0) {
     size_ = 0;

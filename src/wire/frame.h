@@ -2,10 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "system/result.h"
-#include "wire/buffer.h"
+#include "wire/splitter.h"
 
 namespace fdsm::wire {
 
@@ -23,19 +22,17 @@ void append_frame(Buffer& out, Fill&& fill) {
   std::memcpy(out.data() + start, &length, sizeof length);
 }
 
-/// Takes the first frame's payload off `stream`, if all of it is there.
-[[nodiscard]] inline Result<std::optional<Bytes>> take_frame(Bytes& stream) {
+/// For a Splitter: with its length.
+[[nodiscard]] inline Result<std::size_t> frame_size(Bytes start) {
   FrameLength length = 0;
-  if (stream.size() < sizeof length) return std::nullopt;
-  std::memcpy(&length, stream.data(), sizeof length);
+  if (start.size() >= sizeof length) std::memcpy(&length, start.data(), sizeof length);
   if (length > largest_frame) {
     return fail("it sent an oversized frame of " + std::to_string(length) + " bytes; the limit is " +
                 std::to_string(largest_frame));
   }
-  if (stream.size() - sizeof length < length) return std::nullopt;
-  const Bytes payload = stream.subspan(sizeof length, length);
-  stream = stream.subspan(sizeof length + length);
-  return payload;
+  return sizeof length + length;
 }
+
+[[nodiscard]] inline Bytes payload_of(Bytes frame) { return frame.subspan(sizeof(FrameLength)); }
 
 }  // namespace fdsm::wire

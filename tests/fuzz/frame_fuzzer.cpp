@@ -24,7 +24,9 @@ void check(Bytes payload) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   Bytes stream = std::as_bytes(std::span{data, size});
   check(stream);
-  for (auto frame = take_frame(stream); frame && *frame; frame = take_frame(stream)) check(**frame);
+  Splitter frames;
+  for (auto frame = frames.next(stream, frame_size); frame && *frame; frame = frames.next(stream, frame_size))
+    check(payload_of(**frame));
 
   if (size < 2) return 0;
   auto damaged = samples::encoded(samples::random_batch(data[0] << 8 | data[1]));

@@ -101,14 +101,17 @@ TEST(Frames, OnlyWholeFramesAreTakenAndOversizedOnesAreRefusedAtTheirHeader) {
   Buffer out;
   append_frame(out, [](Buffer& payload) { payload.append("ice", 3); });
   Bytes most = out.bytes().first(out.size() - 1);
-  EXPECT_FALSE(take_frame(most)->has_value());
+  Splitter frames;
+  EXPECT_FALSE(frames.next(most, frame_size)->has_value());
   Bytes all = out.bytes();
-  EXPECT_EQ(take_frame(all)->value().size(), 3);
+  Bytes last = all.last(1);
+  EXPECT_TRUE(std::ranges::equal(frames.next(last, frame_size)->value(), all));
+  EXPECT_EQ(payload_of(frames.next(all, frame_size)->value()).size(), 3);
   EXPECT_TRUE(all.empty());
 
   const std::array<FrameLength, 1> length{largest_frame + 1};
   Bytes header = std::as_bytes(std::span{length});
-  EXPECT_THAT(take_frame(header).error().message, HasSubstr("oversized"));
+  EXPECT_THAT(frames.next(header, frame_size).error().message, HasSubstr("oversized"));
 }
 
 TEST(Greetings, EachMismatchIsNamed) {
