@@ -5,14 +5,14 @@
 #include <unistd.h>
 
 #include <cstdint>
+#include <memory>
 #include <utility>
-
-#include "core/types.h"
 
 namespace fdsm {
 
 /// Sets the allocator up for a node, which touches a few bytes each of many scattered records. With small
-/// pages, most of those miss the TLB, which is costly in a virtual machine.
+/// pages, most of those miss the TLB, which is costly in a virtual machine. An idle node keeps to small
+/// pages, because it would waste most of a huge one.
 class Heap {
  public:
   Heap() {
@@ -20,21 +20,35 @@ class Heap {
     ::mallopt(M_MMAP_THRESHOLD, 8 << 20);
     ::mallopt(M_TRIM_THRESHOLD, 32 << 20);
     ::mallopt(M_TOP_PAD, 16 << 20);
+    // What the node allocates first, it uses most, so that must not lie before the first huge page.
+    filler_ = std::make_unique_for_overwrite<Bytes>(start_ - top());
   }
 
-  /// Asks for huge pages wherever the heap has grown. It makes no system call otherwise.
-  void tend() {
-    auto* const end = static_cast<std::byte*>(::sbrk(0));
-    if (end > std::exchange(end_, end) && end - start_ > small_heap)
-      ::madvise(start_, static_cast<std::size_t>(end - start_), MADV_HUGEPAGE);
+  /// For the node's thread, a few times a second, with its count of turns.
+  void tend(std::uint64_t turns) {
+    const bool busy = turns - std::exchange(turns_, turns) > busy_turns;
+    std::byte* const end = top();
+    if (end - advised_ < huge_page || (!busy && end - start_ < small_heap)) return;
+    ::madvise(start_, end - start_, MADV_HUGEPAGE);
+    ::madvise(advised_, end - advised_, collapse);
+    advised_ = end - (end - start_) % huge_page;
   }
 
  private:
-  /// An idle node stays below this, and would only waste the rest of a huge page.
-  static constexpr std::ptrdiff_t small_heap = 24 << 20;
+  using Bytes = std::byte[];  // NOLINT(*-avoid-c-arrays)
 
-  std::byte* end_ = static_cast<std::byte*>(::sbrk(0));
-  std::byte* start_ = end_ - reinterpret_cast<std::uintptr_t>(end_) % page_size;
+  static constexpr std::ptrdiff_t huge_page = 2 << 20;
+  static constexpr std::ptrdiff_t small_heap = 24 << 20;
+  static constexpr std::uint64_t busy_turns = 50;
+  static constexpr int collapse =
+      25;  ///< MADV_COLLAPSE, from Linux 6.1. Older kernels get round to it later.
+
+  static std::byte* top() { return static_cast<std::byte*>(::sbrk(0)); }
+
+  std::byte* start_ = top() + (huge_page - reinterpret_cast<std::uintptr_t>(top()) % huge_page);
+  std::byte* advised_ = start_;
+  std::unique_ptr<Bytes> filler_;
+  std::uint64_t turns_ = 0;
 };
 
 }  // namespace fdsm
