@@ -8,6 +8,13 @@
 #ifdef FDSM_IPSEC_MB
 #define NO_COMPAT_IMB_API_053
 #include <intel-ipsec-mb.h>
+
+// The library exports these beside the ones that its header names.
+extern "C" {
+decltype(aes_gcm_pre_128_avx_gen4) aes_gcm_pre_128_vaes_avx512;
+decltype(aes_gcm_enc_128_avx_gen4) aes_gcm_enc_128_vaes_avx512;
+decltype(aes_gcm_dec_128_avx_gen4) aes_gcm_dec_128_vaes_avx512;
+}
 #endif
 
 namespace fdsm::net {
@@ -62,21 +69,21 @@ class OpensslGcm final : public Gcm {
 #ifdef FDSM_IPSEC_MB
 class MultiBufferGcm final : public Gcm {
  public:
-  /// The library's functions for this processor. They are null if it has no instructions for AES.
   struct Functions {
     aes_gcm_pre_t expand = nullptr;
     aes_gcm_enc_dec_t encrypt = nullptr;
     aes_gcm_enc_dec_t decrypt = nullptr;
   };
 
+  /// Null on a processor without AVX2. The library's own way to choose would page in 3 MB of other ciphers.
   static const Functions& functions() {
-    static const Functions found = [] {
-      if ((imb_get_feature_flags() & IMB_CPUFLAGS_SSE) != IMB_CPUFLAGS_SSE) return Functions{};
-      const std::unique_ptr<IMB_MGR, void (*)(IMB_MGR*)> manager{alloc_mb_mgr(0), free_mb_mgr};
-      if (!manager) return Functions{};
-      init_mb_mgr_auto(manager.get(), nullptr);
-      if (imb_get_errno(manager.get()) != 0) return Functions{};
-      return Functions{manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
+    static const Functions found = []() -> Functions {
+      const auto has = [](std::uint64_t features) { return (imb_get_feature_flags() & features) == features; };
+      if (has(IMB_CPUFLAGS_AVX512_T2) && __builtin_cpu_supports("avx512f"))
+        return {aes_gcm_pre_128_vaes_avx512, aes_gcm_enc_128_vaes_avx512, aes_gcm_dec_128_vaes_avx512};
+      if (has(IMB_CPUFLAGS_AVX2) && __builtin_cpu_supports("avx2"))
+        return {aes_gcm_pre_128_avx_gen4, aes_gcm_enc_128_avx_gen4, aes_gcm_dec_128_avx_gen4};
+      return {};
     }();
     return found;
   }
