@@ -27,7 +27,7 @@ Faults::Faults(Cluster& cluster) : cluster_(cluster), world_(cluster.world()), r
 }
 
 void Faults::plan_storm(Duration beat, std::uint64_t beats) {
-  static constexpr std::array<Kind, 24> all{{
+  static constexpr std::array<Kind, 25> all{{
       {"power cut that costs disks", &Faults::cut_power_and_disks},
       {"instant restart", &Faults::bounce},
       {"flapping links", &Faults::flap_links},
@@ -52,6 +52,7 @@ void Faults::plan_storm(Duration beat, std::uint64_t beats) {
       {"failing disk", &Faults::fail_disk},
       {"added host", &Faults::add_host},
       {"retired host", &Faults::retire_host},
+      {"upset replacement", &Faults::upset_replacement},
   }};
   std::vector<Kind> kinds(random_.between(1, 5));
   for (Kind& kind : kinds) kind = random_.pick(all);
@@ -354,6 +355,19 @@ void Faults::add_host(Machine& /*victim*/) { cluster_.add_host(); }
 void Faults::retire_host(Machine& victim) {
   if (usable_hosts() <= keeper_count) cluster_.add_host();
   cluster_.retire(victim.id());
+}
+
+// A keeper retires, and others fail just as its successor's record goes round.
+void Faults::upset_replacement(Machine& victim) {
+  retire_host(victim);
+  for (int traps = 0; traps < 2; ++traps) {
+    traps_.push_back({random_.one_of({index_of<msg::Accept>, index_of<msg::Accept>, index_of<msg::Accepted>}),
+                      random_.below(3),
+                      random_.one_of<Kind>({{"crash", &Faults::crash},
+                                            {"host gone for good", &Faults::crash_for_good},
+                                            {"isolated host", &Faults::isolate},
+                                            {"partition", &Faults::partition}})});
+  }
 }
 
 }  // namespace fdsm::sim

@@ -91,6 +91,7 @@ class Faults {
   void fail_disk(Machine& victim);
   void add_host(Machine& victim);
   void retire_host(Machine& victim);
+  void upset_replacement(Machine& victim);
 
   Cluster& cluster_;
   World& world_;

@@ -33,9 +33,11 @@ namespace fdsm {
   X(resets, "Resets completed as the steward")                                       \
   X(cold_resets, "Those of them that needed all five keepers")                       \
   X(replacements, "Those of them that replaced a keeper")                            \
+  X(joint_resets, "Those of them that took up a replacement cut short")              \
   X(recalls, "Tenancies given up for a reset")                                       \
   X(lapses, "Leases that ran out")                                                   \
   X(evictions, "Silent readers dropped from copy sets")                              \
+  X(writers_barred, "Registrations put off from nodes that keep causing resets")     \
   X(fences, "Processes fenced")                                                      \
   X(locks_broken, "Locks taken from dead holders")                                   \
   X(barriers, "Barriers passed")                                                     \

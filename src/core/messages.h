@@ -317,6 +317,9 @@ struct Recalled {
     std::uint32_t attempt = 0;
   };
   std::vector<Loss> lost;
+  /// The reset that this incarnation sealed for as a newcomer, if any, and the open view's seats before it.
+  Generation seated_by{};
+  Seats seats_before{};
 };
 
 struct Seal {

@@ -24,6 +24,7 @@ void Keeper::on(Peer from, const msg::Recall& recall) {
     if (kept.promised <= kept.served.generation || kept.steward == Peer{}) kept.promised_at = context_.now;
     kept.promised = recall.generation;
     kept.steward = from;
+    kept.recalled_from = recall.view;
     kept.vacate_sent_at = Time{};
   }
   const bool was_drained = kept.drained;
@@ -63,7 +64,9 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
                        .admitted = kept.admitted,
                        .intact = intact_ || kept.shelf.recorded().generation != Generation{},
                        .drained = kept.drained,
-                       .wanted = kept.wanted};
+                       .wanted = kept.wanted,
+                       .seated_by = kept.seated_by,
+                       .seats_before = kept.seats_before};
   // A writer that has lapsed in a young generation may still hold locks under its lease on the one before.
   if (context_.now > kept.served_since + context_.lease_with_drift()) answer.served = kept.served.generation;
   for (const auto& [tenant, registration] : kept.tenants) {
@@ -84,6 +87,10 @@ void Keeper::on(Peer from, const msg::Seal& seal) {
   }
   kept->recall_heard_at = context_.now;
   if (kept->sealed < seal.generation) {
+    if (kept->recalled_from.opened && !seat_of(kept->recalled_from.seats, context_.self.node)) {
+      kept->seated_by = seal.generation;
+      kept->seats_before = kept->recalled_from.seats;
+    }
     kept->sealed = seal.generation;
     context_.ports.disk.put_seal(seal.shard, seal.generation);
   }

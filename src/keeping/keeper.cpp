@@ -43,6 +43,11 @@ void Keeper::follow_view(ShardId id) {
 
   for (const auto& [tenant, registration] : kept.tenants) {
     if (registration.state != Standing::released) kept.waiting.insert(tenant.node);
+    // One whose end was proved has cost no lease, and does harm only by leaving no generation time to age.
+    const bool costly =
+        !links_.outlived(tenant) || context_.now < kept.served_since + 2 * context_.settings.lease;
+    if (registration.writer && registration.state == Standing::run_out && costly)
+      kept.bars.strike(tenant.node, context_.now, context_.settings.lease);
   }
   for (const NodeId node : kept.waiting) links_.post(node, msg::Opened{id, view});
   kept.waiting.clear();
@@ -96,6 +101,11 @@ void Keeper::on(Peer from, const msg::Register& request) {
 
   // A node that cannot hear would lapse as soon as it had registered, and so have each generation reset.
   if (links_.session_end(from, links_.session(from)) < context_.now) return;
+
+  if (request.writer && from != view.steward && shard(request.shard).bars.barred(from.node, context_.now)) {
+    ++context_.counters.writers_barred;
+    return;
+  }
 
   Registration& registration = shard(request.shard).tenants[from];
   if (request.number < registration.number) return;

@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 
+#include "keeping/bars.h"
 #include "keeping/directory.h"
 #include "keeping/shelf.h"
 #include "link/links.h"
@@ -30,7 +31,10 @@ struct KeptShard {
   std::vector<Incarnation> lapsed;  ///< The writers that it found gone.
   Generation promised{};
   Generation sealed{};
-  Peer steward;  ///< The one that it promised.
+  Peer steward;            ///< The one that it promised.
+  View recalled_from;      ///< What that one builds on.
+  Generation seated_by{};  ///< As in msg::Recalled.
+  Seats seats_before{};
   Time promised_at{};
   Time recall_heard_at{};
   Time vacate_sent_at{};
@@ -42,6 +46,7 @@ struct KeptShard {
   boost::container::flat_map<Peer, Registration> tenants;
   boost::container::flat_set<NodeId> waiting;  ///< To be told when a generation opens.
 
+  Bars bars;
   bool reset_demanded = false;
   bool steward_unreachable = false;
   Rewind wanted;

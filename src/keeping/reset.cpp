@@ -49,6 +49,9 @@ void Reset::remind() {
   // The outgoing keeper would take silence for this steward's death, and start a rival reset.
   if (outgoing_ && phase_ != Phase::open && !first)
     links_.post(*outgoing_, msg::Recall{shard_, view_.generation, base_});
+  if (const auto seat = newcomer())
+    links_.post(members_[*seat].recalled.seats_before[*seat].node,
+                msg::Recall{shard_, view_.generation, base_});
   for (const Member& member : members_) {
     const NodeId node = member.peer.node;
     if (phase_ == Phase::open) {
@@ -69,8 +72,15 @@ void Reset::remind() {
 }
 
 void Reset::on(Peer from, const msg::Recalled& recalled) {
+  if (recalled.generation != view_.generation || phase_ >= Phase::open) return;
+  if (const auto seat = newcomer()) {
+    const Seat& before = members_[*seat].recalled.seats_before[*seat];
+    if (from.node == before.node && recalled.refused) phase_ = Phase::abandoned;
+    if (from.node == before.node && recalled.admitted != Generation{} && recalled.admitted >= before.since)
+      vouched_ = members_[*seat].peer;
+  }
   Member* member = this->member(from.node);
-  if (member == nullptr || recalled.generation != view_.generation || phase_ >= Phase::open) return;
+  if (member == nullptr) return;
   if (recalled.refused) {
     // A keeper that restarted after it sealed refuses this very generation; the rest may still suffice.
     if (phase_ == Phase::recalling || recalled.promised > view_.generation) phase_ = Phase::abandoned;
@@ -124,12 +134,35 @@ bool Reset::waited_for_stragglers() {
   return context_.now >= until;
 }
 
+// Two keepers have died in the middle of a replacement. The other two make a quorum of the new set with the
+// newcomer, and one of the old set with the keeper that it replaced, so it does not matter which is in force.
+std::optional<std::size_t> Reset::newcomer() const {
+  if (phase_ != Phase::recalling) return std::nullopt;
+  std::optional<std::size_t> found;
+  std::size_t counting = 0;
+  bool awaits_the_absent = false;
+  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
+    const Member& member = members_[seat];
+    if (!links_.can_keep(member.peer.node)) {
+      awaits_the_absent = awaits_the_absent || !context_.host(member.peer.node).lost;
+    } else if (member.counts) {
+      ++counting;
+    } else if (member.recalled.seated_by != Generation{} &&
+               member.recalled.seated_by == base_.seats[seat].since) {
+      found = seat;
+    }
+  }
+  return counting == quorum - 1 && awaits_the_absent ? found : std::nullopt;
+}
+
 void Reset::try_sealing() {
   const auto drained = [](const Member& member) { return member.recalled.drained; };
   // One that answered and then went away will never be drained.
   const auto usable = [&](const Member& member) {
     return member.counts && (drained(member) || links_.can_keep(member.peer.node));
   };
+  if (const auto seat = newcomer(); seat && members_[*seat].peer == vouched_)
+    members_[*seat].counts = joint_ = true;
   cold_ = static_cast<std::size_t>(std::ranges::count_if(members_, usable)) < quorum;
   if (!enough(drained)) return;
   const bool all_heard = std::ranges::all_of(members_, [&](const Member& member) {
@@ -138,7 +171,7 @@ void Reset::try_sealing() {
   if (!all_heard && !waited_for_stragglers()) return;
 
   end_lost_attempts();
-  if (replacement_ && !cold_ && members_.back().answered()) {
+  if (replacement_ && !cold_ && !joint_ && members_.back().answered()) {
     // The four keepers that stay are in both sets, and three of them are a majority of each.
     std::swap(members_[replacement_->seat], members_.back());
     if (enough(drained)) {
@@ -174,6 +207,15 @@ void Reset::end_lost_attempts() {
   context_.learn(era);
 }
 
+// Only the replacement's record shows the saves that went to the keeper that left and the two that are gone.
+bool Reset::complete(std::span<const msg::Sealed* const> reports, const std::vector<Chosen>& versions) const {
+  const Generation replaced = std::ranges::max(base_.seats, {}, &Seat::since).since;
+  return std::ranges::count(versions, 0, &Chosen::holders) == 0 &&
+         std::ranges::any_of(reports, [&](const msg::Sealed* report) {
+           return report != nullptr && report->recorded.generation >= replaced;
+         });
+}
+
 void Reset::try_choosing() {
   if (!enough([](const Member& member) { return member.sealed.has_value(); })) return;
   const bool all_heard = std::ranges::all_of(members_, [&](const Member& member) {
@@ -187,6 +229,10 @@ void Reset::try_choosing() {
     if (members_[seat].reported) reports[seat] = &*members_[seat].sealed;
   }
   const std::vector<Chosen> versions = choose_versions(context_.layout, reports, wanted_, view_.rewind);
+  if (joint_ && !cold_ && !complete(reports, versions)) {
+    phase_ = Phase::abandoned;
+    return;
+  }
   // The outgoing keeper may have the last copy, and once unseated it would never be asked.
   if (outgoing_ && !context_.host(*outgoing_).lost &&
       std::ranges::count(versions, 0, &Chosen::holders) != 0) {
@@ -196,13 +242,13 @@ void Reset::try_choosing() {
   const bool leaver_works = outgoing_ && (left_.answered() || links_.can_keep(*outgoing_));
   // A version that may never have reached three keepers must do so before anyone reads it. Those that lack a
   // copy because a keeper has failed can wait until the shard is open. A keeper that works has not failed, so
-  // its leaving must not cost a copy even for a moment. After a cold start none counts until the copies are
-  // made.
+  // its leaving must not cost a copy even for a moment. Nor may a keeper that the quorum needs count before
+  // the copies are made.
   mending_.emplace(context_, links_, view_.generation, view_.seats);
   for (const Chosen& chosen : versions) {
     record_.versions.push_back({chosen.page, chosen.version});
     if (static_cast<std::size_t>(std::popcount(chosen.holders)) >= quorum) continue;
-    if (chosen.confirmed && (!(leaver_works || cold_) || chosen.holders == 0)) {
+    if (chosen.confirmed && (!(leaver_works || cold_ || joint_) || chosen.holders == 0)) {
       thin_.push_back(chosen);
     } else {
       mending_->add(chosen);
@@ -246,6 +292,7 @@ void Reset::open() {
   ++context_.counters.resets;
   const bool first = base_.generation == Generation{};
   if (cold_ && !first) ++context_.counters.cold_resets;
+  if (joint_) ++context_.counters.joint_resets;
   std::string what = fmt::format("shard {} serves again after {} ms", raw(shard_),
                                  (context_.now - began_).count() / 1'000'000);
   if (outgoing_) {
@@ -285,7 +332,7 @@ std::uint8_t Reset::seats_where(bool Member::* flag) const {
 
 // Its recalls would keep the keepers from a steward that hears more of them.
 bool Reset::stranded() const {
-  if (phase_ != Phase::recalling) return false;
+  if (phase_ != Phase::recalling || newcomer()) return false;
   const auto seated = std::span(members_).first(keeper_count);
   const auto at_hand = [&](const Member& member) {
     return member.recalled.drained || links_.can_keep(member.peer.node);

@@ -63,8 +63,12 @@ class Reset {
   [[nodiscard]] bool enough(Done done) const;
   /// True a moment after it is first asked in a phase: long enough for the other healthy keepers.
   [[nodiscard]] bool waited_for_stragglers();
+  /// The seat of a keeper whose replacement may or may not have opened, if it would complete a quorum.
+  [[nodiscard]] std::optional<std::size_t> newcomer() const;
   void try_sealing();
   void end_lost_attempts();
+  [[nodiscard]] bool complete(std::span<const msg::Sealed* const> reports,
+                              const std::vector<Chosen>& versions) const;
   void try_choosing();
   void call_off_replacement();
   void open();
@@ -88,6 +92,8 @@ class Reset {
   std::vector<Member> members_;  ///< By seat, and until sealing the replacement after them.
   Phase phase_ = Phase::recalling;
   bool cold_ = false;
+  Peer vouched_;           ///< The newcomer, once the keeper whose seat it took has promised too.
+  bool joint_ = false;     ///< The quorum rests on that.
   bool refilled_ = false;  ///< Every version that any keeper had is on three.
   Rewind wanted_;
   std::vector<Incarnation> lapsed_;

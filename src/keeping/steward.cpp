@@ -138,7 +138,8 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
 bool Steward::my_turn(ShardId shard, const KeptShard& kept, const Watch& watch) const {
   const View& view = directory_.view(shard);
   const auto goes_last = [&](NodeId node) {
-    return context_.host(node).retired || (kept.steward_unreachable && node == view.steward.node);
+    return context_.host(node).retired || kept.bars.distrusted(node, context_.now) ||
+           (kept.steward_unreachable && node == view.steward.node);
   };
   int ahead = 0;
   bool before_me = true;
@@ -151,6 +152,10 @@ bool Steward::my_turn(ShardId shard, const KeptShard& kept, const Watch& watch) 
       ++ahead;
   }
   Time start = watch.due_since;
+  // After a restart it cannot know whether it is distrusted. If so, another keeper answers its complaint
+  // first.
+  if (view.generation != Generation{} && !keeper_.counts(shard) && kept.wanted.number <= view.rewind.number)
+    start += context_.lease_over(30);
   const bool promised_other = kept.steward != Peer{} && kept.steward != context_.self;
   const bool unfinished = kept.promised > kept.served.generation || watch.highest_refusal > view.generation;
   if (unfinished && kept.recall_heard_at != Time{}) {

@@ -154,5 +154,47 @@ TEST(Keepers, AfterAPowerCutThatCostTwoDisksAnyThreeThatServeHaveEveryPage) {
   EXPECT_EQ(story.read(keepers[4], 2 * Story::bound), 7U);
 }
 
+/// Retires the last keeper. Its steward and one more die as the record or the opening is on its way.
+template <class Step>
+void die_during_a_replacement(Story& story) {
+  const std::vector<NodeId> keepers = story.keepers();
+  story.write_only_to({keepers[0], keepers[1], keepers[4]}, 7);
+  ASSERT_EQ(story.read(keepers[2]), 7U);
+  bool reached = false;
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    reached = reached || carries<Step>(batch);
+    return carries<msg::Open>(batch) ||
+           (carries<msg::Accept>(batch) && to != keepers[2] && std::is_same_v<Step, msg::Accept>);
+  });
+  story.wait(100ms);
+  reached = false;
+  story.cluster().retire(keepers[4]);
+  ASSERT_TRUE(story.wait_until([&] { return reached; }, 10s));
+  story.destroy(keepers[0]);
+  story.destroy(keepers[1]);
+  story.lose_nothing();
+}
+
+TEST(Keepers, TwoThatDieDuringAReplacementNeedNoOperator) {
+  for (const auto die : {die_during_a_replacement<msg::Accept>, die_during_a_replacement<msg::Open>}) {
+    Story story{10};
+    const NodeId survivor = story.keepers()[2];
+    die(story);
+    EXPECT_EQ(story.read(survivor, 2 * Story::bound), 7U);
+    EXPECT_TRUE(story.becomes_whole(survivor));
+  }
+}
+
+// The keeper that was to leave and two others could be serving the old set, beyond a partition.
+TEST(Keepers, NewcomerThatNoOpeningReachedCountsOnlyTogetherWithTheOneThatItReplaced) {
+  Story story{10};
+  const std::vector<NodeId> keepers = story.keepers();
+  die_during_a_replacement<msg::Accept>(story);
+  story.fabric().isolate({keepers[4]});
+  EXPECT_EQ(story.read(keepers[2], 20s), std::nullopt);
+  story.fabric().heal();
+  EXPECT_EQ(story.read(keepers[2], 2 * Story::bound), 7U);
+}
+
 }  // namespace
 }  // namespace fdsm::sim

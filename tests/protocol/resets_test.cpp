@@ -172,5 +172,30 @@ TEST(Resets, RankPastABarrierNeverLoadsBytesFromBeforeItsNeighboursLostStore) {
   EXPECT_TRUE(neighbour.fenced());
 }
 
+// It takes the page and dies, as fast as it can. Unbarred, it would stop the shard nearly all the time.
+TEST(Resets, NodeThatKeepsCausingThemIsBarredForADoublingTime) {
+  for (const bool keeper : {false, true}) {
+    Story story{7};
+    const NodeId flapper = keeper ? story.keepers()[0] : story.bystanders()[0];
+    const NodeId client = story.bystanders()[1];
+    const auto fail_once = [&](Duration limit) {
+      const bool stored = story.store(story.map(flapper), 1, limit);
+      story.host(flapper).crash();
+      story.host(flapper).start();
+      EXPECT_TRUE(story.write(client, 2));
+      return stored;
+    };
+    for (int failure = 0; failure < 4; ++failure) ASSERT_TRUE(fail_once(100ms));
+    for (const Duration bar : {1500ms, 3000ms, 6000ms, 12000ms, 24000ms, 24000ms}) {
+      SCOPED_TRACE(fmt::format("keeper {}, bar {} s", keeper, seconds(bar)));
+      ASSERT_FALSE(story.store(story.map(flapper), 1, bar - 100ms));
+      ASSERT_TRUE(fail_once(500ms));
+    }
+    story.wait(35s);
+    EXPECT_TRUE(fail_once(100ms));
+    EXPECT_TRUE(fail_once(100ms));
+  }
+}
+
 }  // namespace
 }  // namespace fdsm::sim
