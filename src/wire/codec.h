@@ -177,7 +177,7 @@ class Decoder {
 
   void read_form(SharedBytes& value) {
     if (!next<bool>() || !has(page_size)) return;
-    auto page = std::make_shared_for_overwrite<PageBytes>();
+    auto page = new_page();
     take(page->data(), page_size);
     value = std::move(page);
   }
