@@ -25,7 +25,7 @@ constexpr std::size_t entries_per_page = page_size / sizeof(Entry);
 
 SharedBytes LockTables::encode(const Table& table) {
   if (table.holders.empty()) return nullptr;
-  auto bytes = new_page({});
+  auto bytes = std::make_shared<PageBytes>();
   std::byte* at = bytes->data();
   for (const auto& [id, holder] : table.holders) {
     const Entry entry{

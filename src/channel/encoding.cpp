@@ -200,7 +200,7 @@ Answer decode_answer(Request::Kind kind, const Reply& reply, const Channel::Payl
   if (reply.length == 0 || reply.outcome == Outcome::invalid) return answer;
   Reader reader{payload};
   if (kind == Kind::read) {
-    auto bytes = new_page({});
+    auto bytes = std::make_shared<PageBytes>();
     reader.get(*bytes);
     answer.bytes = std::move(bytes);
   } else if (kind == Kind::where) {

@@ -42,7 +42,7 @@ const SharedBytes& Frames::snapshot(Page& page) {
   INVARIANT(page.loaded() && page.access != Access::write, "a page was copied while stores could reach it");
   if (!std::exchange(page.stashed, true)) {
     const PageBytes& bytes = context_.ports.memory.bytes(page.id);
-    page.bytes = bytes == zeros ? nullptr : new_page(bytes);
+    page.bytes = bytes == zeros ? nullptr : std::make_shared<const PageBytes>(bytes);
   }
   return page.bytes;
 }

@@ -12,9 +12,9 @@ std::uint64_t Draft::apply(const Operation& operation) {
       "an operation reaches past its page");
   if (!changed_) {
     if (!on_word && operation.data.size() == page_size) {
-      changed_ = new_page();
+      changed_ = std::make_shared_for_overwrite<PageBytes>();
     } else {
-      changed_ = body_.bytes ? new_page(*body_.bytes) : new_page({});
+      changed_ = body_.bytes ? std::make_shared<PageBytes>(*body_.bytes) : std::make_shared<PageBytes>();
     }
     body_.bytes = changed_;
   }

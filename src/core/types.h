@@ -58,14 +58,6 @@ using PageBytes = std::array<std::byte, page_size>;
 /// Null stands for a page of zeros.
 using SharedBytes = std::shared_ptr<const PageBytes>;
 
-/// Not cleared. The count of users lies apart, because with it a page would fall in a larger size class.
-[[nodiscard]] inline std::shared_ptr<PageBytes> new_page() {
-  return std::make_unique_for_overwrite<PageBytes>();
-}
-[[nodiscard]] inline std::shared_ptr<PageBytes> new_page(const PageBytes& bytes) {
-  return std::make_unique<PageBytes>(bytes);
-}
-
 /// The results of a bundle, which mostly has one operation.
 using Words = boost::container::small_vector<std::uint64_t, 1>;
 

@@ -11,5 +11,5 @@ if(IPSEC_MB)
   target_link_libraries(fdsm_transport PRIVATE ${IPSEC_MB})
 endif()
 
-add_library(fdsm_node STATIC daemon.cpp heap.cpp node_log.cpp readings.cpp)
-target_link_libraries(fdsm_node PUBLIC fdsm_transport PRIVATE fdsm_core fdsm_paging spdlog::spdlog mimalloc)
+add_library(fdsm_node STATIC daemon.cpp node_log.cpp readings.cpp)
+target_link_libraries(fdsm_node PUBLIC fdsm_transport PRIVATE fdsm_core fdsm_paging spdlog::spdlog)

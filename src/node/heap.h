@@ -1,22 +1,53 @@
 #pragma once
 
-#include <cstddef>
+#include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <cstdint>
+#include <memory>
+#include <utility>
 
 namespace fdsm {
 
-/// The memory that the node's thread allocates. It touches a few bytes each of many scattered records, and
-/// with small pages most of those miss the TLB, which is costly in a virtual machine. An idle node keeps to
-/// small pages, because it would waste most of a huge one.
+/// Sets the allocator up for a node, which touches a few bytes each of many scattered records. With small
+/// pages, most of those miss the TLB, which is costly in a virtual machine. An idle node keeps to small
+/// pages, because it would waste most of a huge one.
 class Heap {
  public:
-  /// On the node's thread, before it allocates what it will use.
-  Heap();
-  /// A few times a second, with the node's count of turns.
-  void tend(std::uint64_t turns);
+  Heap() {
+    // By default each large batch would be mapped, faulted in and unmapped again.
+    ::mallopt(M_MMAP_THRESHOLD, 8 << 20);
+    ::mallopt(M_TRIM_THRESHOLD, 32 << 20);
+    ::mallopt(M_TOP_PAD, 16 << 20);
+    // What the node allocates first, it uses most, so that must not lie before the first huge page.
+    filler_ = std::make_unique_for_overwrite<Bytes>(start_ - top());
+  }
+
+  /// For the node's thread, a few times a second, with its count of turns.
+  void tend(std::uint64_t turns) {
+    const bool busy = turns - std::exchange(turns_, turns) > busy_turns;
+    std::byte* const end = top();
+    if (end - advised_ < huge_page || (!busy && end - start_ < small_heap)) return;
+    ::madvise(start_, end - start_, MADV_HUGEPAGE);
+    ::madvise(advised_, end - advised_, collapse);
+    advised_ = end - (end - start_) % huge_page;
+  }
 
  private:
-  std::byte* small_pages_ = nullptr;  ///< Where the heap starts, until it has huge ones.
+  using Bytes = std::byte[];  // NOLINT(*-avoid-c-arrays)
+
+  static constexpr std::ptrdiff_t huge_page = 2 << 20;
+  static constexpr std::ptrdiff_t small_heap = 24 << 20;
+  static constexpr std::uint64_t busy_turns = 50;
+  static constexpr int collapse =
+      25;  ///< MADV_COLLAPSE, from Linux 6.1. Older kernels get round to it later.
+
+  static std::byte* top() { return static_cast<std::byte*>(::sbrk(0)); }
+
+  std::byte* start_ = top() + (huge_page - reinterpret_cast<std::uintptr_t>(top()) % huge_page);
+  std::byte* advised_ = start_;
+  std::unique_ptr<Bytes> filler_;
   std::uint64_t turns_ = 0;
 };
 

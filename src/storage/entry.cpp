@@ -181,7 +181,7 @@ Body decode_body(std::span<const std::byte> entry) {
   const auto rest = reader.rest();
   if (rest.size() > page_size) throw Damage("a page in the log is too long");
   if (rest.empty()) return body;
-  auto bytes = new_page({});
+  auto bytes = std::make_shared<PageBytes>();
   if (kind == Kind::version) {
     std::memcpy(bytes->data(), rest.data(), rest.size());
   } else {

@@ -177,7 +177,7 @@ class Decoder {
 
   void read_form(SharedBytes& value) {
     if (!next<bool>() || !has(page_size)) return;
-    auto page = new_page();
+    auto page = std::make_shared_for_overwrite<PageBytes>();
     take(page->data(), page_size);
     value = std::move(page);
   }
