@@ -62,7 +62,7 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
                        .refused = refused,
                        .view = directory_.view(id),
                        .admitted = kept.admitted,
-                       .intact = intact_ || kept.shelf.recorded().generation != Generation{},
+                       .intact = intact(kept),
                        .drained = kept.drained,
                        .wanted = kept.wanted,
                        .seated_by = kept.seated_by,
@@ -87,16 +87,31 @@ void Keeper::on(Peer from, const msg::Seal& seal) {
   }
   kept->recall_heard_at = context_.now;
   if (kept->sealed < seal.generation) {
-    if (kept->recalled_from.opened && !seat_of(kept->recalled_from.seats, context_.self.node)) {
-      kept->seated_by = seal.generation;
-      kept->seats_before = kept->recalled_from.seats;
-    }
+    if (!seat_of(kept->recalled_from.seats, context_.self.node)) take_seat(seal.shard, *kept);
     kept->sealed = seal.generation;
     context_.ports.disk.put_seal(seal.shard, seal.generation);
   }
   msg::Sealed sealed{seal.shard, seal.generation};
   kept->shelf.report(sealed);
   reply_when_durable(from.node, std::move(sealed));
+}
+
+void Keeper::take_seat(ShardId id, KeptShard& kept) {
+  if (kept.recalled_from.opened) {
+    kept.seated_by = kept.promised;
+    kept.seats_before = kept.recalled_from.seats;
+  }
+  if (intact(kept)) return;
+  // If it crashed before the record came, a disk that was lost long ago would seem to have been this shard's.
+  Record mark;
+  mark.view.seats[0] = {context_.self.node, kept.promised};
+  context_.ports.disk.put_record(id, mark);
+  kept.shelf.recover(mark);
+}
+
+bool Keeper::intact(const KeptShard& kept) const {
+  const View& recorded = kept.shelf.recorded();
+  return intact_ || recorded.generation != Generation{} || recorded.seats[0].since != Generation{};
 }
 
 void Keeper::on(Peer from, const msg::Mend& mend) {

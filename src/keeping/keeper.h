@@ -116,6 +116,9 @@ class Keeper {
   void confirm_saves(Peer saver, std::deque<Unconfirmed>& saves);
   /// Ends a registration for good if its lease has run out.
   bool over(Peer tenant, Registration& registration);
+  void take_seat(ShardId id, KeptShard& kept);
+  /// Its disk is not known to have lost anything of the shard.
+  [[nodiscard]] bool intact(const KeptShard& kept) const;
   void drain(ShardId id, KeptShard& kept);
   void answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generation generation, bool refused);
 

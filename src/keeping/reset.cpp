@@ -233,6 +233,8 @@ void Reset::try_choosing() {
     phase_ = Phase::abandoned;
     return;
   }
+  if (outgoing_ && !members_[replacement_->seat].recalled.intact && !members_[replacement_->seat].reported)
+    return call_off_replacement();
   // The outgoing keeper may have the last copy, and once unseated it would never be asked.
   if (outgoing_ && !context_.host(*outgoing_).lost &&
       std::ranges::count(versions, 0, &Chosen::holders) != 0) {

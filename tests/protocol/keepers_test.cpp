@@ -196,5 +196,24 @@ TEST(Keepers, NewcomerThatNoOpeningReachedCountsOnlyTogetherWithTheOneThatItRepl
   EXPECT_EQ(story.read(keepers[2], 2 * Story::bound), 7U);
 }
 
+TEST(Keepers, NewcomerWhoseDiskWasLostLongAgoIsNoThirdLossWhenItCrashesBeforeItsRecord) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  const NodeId newcomer = story.bystanders()[0];
+  story.destroy(newcomer);
+  story.host(newcomer).start();
+  ASSERT_TRUE(story.write(keepers[2], 7));
+  story.lose(
+      [&](NodeId, NodeId to, const Batch& batch) { return to == newcomer && carries<msg::Accept>(batch); });
+  story.cluster().retire(keepers[4]);
+  ASSERT_TRUE(story.wait_until([&] { return story.keepers() != keepers; }, 10s));
+  story.host(newcomer).crash();
+  story.destroy(keepers[0]);
+  story.destroy(keepers[1]);
+  story.lose_nothing();
+  for (const NodeId node : {newcomer, keepers[0], keepers[1]}) story.host(node).start();
+  EXPECT_EQ(story.read(keepers[2], 2 * Story::bound), 7U);
+}
+
 }  // namespace
 }  // namespace fdsm::sim

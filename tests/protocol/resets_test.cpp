@@ -58,23 +58,27 @@ TEST(Resets, SaveThatArrivesAfterTheSealIsNotAcknowledged) {
 }
 
 TEST(Resets, UnacknowledgedSaveThatAResetMissedNeverComesBack) {
-  Story story{7};
-  const NodeId absent = story.keepers()[4];
-  const std::vector<NodeId> hosts = story.bystanders();
-  Process& owner = story.map(hosts[0]);
-  ASSERT_TRUE(story.write(hosts[0], 7));
-  ASSERT_TRUE(story.store(owner, 8));
-  story.lose(
-      [&](NodeId, NodeId to, const Batch& batch) { return carries<msg::Save>(batch) && to != absent; });
-  ASSERT_EQ(story.outcome(owner.call(call::Sync{}), 400ms), std::nullopt);
-  story.destroy(hosts[0]);
-  story.lose_nothing();
-  story.fabric().isolate({absent});
-  ASSERT_EQ(story.read(hosts[1]), 7U);
-  story.wait(4s);
-  story.fabric().heal();
-  ASSERT_TRUE(story.becomes_whole(hosts[1]));
-  EXPECT_EQ(story.read(absent), 7U);
+  for (const std::uint64_t before : {7, 0}) {
+    Story story{7};
+    const NodeId absent = story.keepers()[4];
+    const std::vector<NodeId> hosts = story.bystanders();
+    Process& owner = story.map(hosts[0]);
+    if (before != 0) {
+      ASSERT_TRUE(story.write(hosts[0], before));
+    }
+    ASSERT_TRUE(story.store(owner, 8));
+    story.lose(
+        [&](NodeId, NodeId to, const Batch& batch) { return carries<msg::Save>(batch) && to != absent; });
+    ASSERT_EQ(story.outcome(owner.call(call::Sync{}), 400ms), std::nullopt);
+    story.destroy(hosts[0]);
+    story.lose_nothing();
+    story.fabric().isolate({absent});
+    ASSERT_EQ(story.read(hosts[1]), before);
+    story.wait(4s);
+    story.fabric().heal();
+    ASSERT_TRUE(story.becomes_whole(hosts[1]));
+    EXPECT_EQ(story.read(absent), before);
+  }
 }
 
 TEST(Resets, OvertakenStewardCannotServeWritesThatItsRivalWouldErase) {
@@ -195,6 +199,60 @@ TEST(Resets, NodeThatKeepsCausingThemIsBarredForADoublingTime) {
     EXPECT_TRUE(fail_once(100ms));
     EXPECT_TRUE(fail_once(100ms));
   }
+}
+
+// It has forgotten that it let the reader's lease run out, and would be the third to renew it.
+TEST(Resets, RestartedKeeperDoesNotRenewAnEvictedReader) {
+  Story story{7};
+  const std::vector<NodeId> keepers = story.keepers();
+  const std::vector<NodeId> hosts = story.bystanders();
+  Process& writer = story.map(hosts[0]);
+  Process& reader = story.map(hosts[1]);
+  ASSERT_TRUE(story.store(writer, 1));
+  ASSERT_EQ(story.load(reader), 1U);
+  std::set<NodeId> heard{keepers[3], keepers[4]};
+
+  story.lose([&](NodeId from, NodeId to, const Batch&) {
+    return (from == hosts[1] && !heard.contains(to)) || (to == hosts[1] && !heard.contains(from));
+  });
+  ASSERT_TRUE(story.store(writer, 2));
+  ASSERT_EQ(story.outcome(writer.call(call::Sync{})), Outcome::ok);
+  story.host(keepers[2]).crash();
+  story.host(keepers[2]).start();
+  heard.insert(keepers[2]);
+  story.wait(1s);
+  EXPECT_NE(story.load(reader, 100ms), 1U);
+}
+
+// The last reset's record and opening are repeated, and reach its next start.
+TEST(Resets, KeeperThatIsBackEmptyIsNotAdmittedByTheResetBefore) {
+  Story story{7};
+  const std::vector<NodeId> keepers = story.keepers();
+  const msg::Open old_opening{ShardId{0}, story.view(), {story.host(keepers[2]).peer().incarnation}};
+  story.write_only_to({keepers[2], keepers[3], keepers[4]}, 7);
+  story.fabric().isolate({keepers[3], keepers[4]});
+  story.destroy(keepers[2]);
+  story.host(keepers[2]).start();
+  const Batch late{.from = story.host(keepers[0]).peer(),
+                   .to = {keepers[2]},
+                   .casual = {msg::Accept{ShardId{0}, {old_opening.view}}, old_opening}};
+  story.fabric().send(keepers[0], keepers[2], late);
+  EXPECT_EQ(story.read(keepers[1], 10s), std::nullopt);
+  story.fabric().heal();
+  EXPECT_EQ(story.read(keepers[1], 10s), 7U);
+}
+
+TEST(Resets, AfterAllFiveRestartAReaderThatIsCutOffLoadsNothingStale) {
+  Story story{7};
+  const std::vector<NodeId> hosts = story.bystanders();
+  Process& reader = story.map(hosts[0]);
+  ASSERT_TRUE(story.write(hosts[1], 1));
+  ASSERT_EQ(story.load(reader), 1U);
+  story.fabric().isolate({hosts[0]});
+  for (const NodeId keeper : story.keepers()) story.host(keeper).crash();
+  for (const NodeId keeper : story.keepers()) story.host(keeper).start();
+  ASSERT_TRUE(story.write(story.keepers()[1], 2, 2 * Story::bound));
+  EXPECT_EQ(story.load(reader), std::nullopt);
 }
 
 }  // namespace
