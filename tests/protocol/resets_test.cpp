@@ -212,8 +212,9 @@ TEST(Resets, RestartedKeeperDoesNotRenewAnEvictedReader) {
   ASSERT_EQ(story.load(reader), 1U);
   std::set<NodeId> heard{keepers[3], keepers[4]};
 
-  story.lose([&](NodeId from, NodeId to, const Batch&) {
-    return (from == hosts[1] && !heard.contains(to)) || (to == hosts[1] && !heard.contains(from));
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    return carries<msg::Unreachable>(batch) || (from == hosts[1] && !heard.contains(to)) ||
+           (to == hosts[1] && !heard.contains(from));
   });
   ASSERT_TRUE(story.store(writer, 2));
   ASSERT_EQ(story.outcome(writer.call(call::Sync{})), Outcome::ok);
