@@ -26,6 +26,7 @@ struct Context {
   Era era{};
   std::uint32_t attempt = 0;  ///< Of this node's ranks; zero until it has had any.
   std::uint64_t beat = 0;     ///< Rises whenever its programs synchronise with others.
+  Time beat_at{};
   Counters counters{};
   Time wake = never;
   /// Added to timers that blame others, while this node is overloaded. No promise depends on it.

@@ -202,8 +202,8 @@ bool Keeper::on(Peer from, const msg::Save& save) {
   if (kept.shelf.find(save.page, save.version) == nullptr) kept.saved_at = context_.now;
   kept.shelf.store(save.page, save.version, save.body);
   ++context_.counters.saves_kept;
-  reply_when_durable(from.node, msg::Saved{save.page, save.version},
-                     save.background ? context_.lease_over(200) : Duration{});
+  replies_.push_back({ticket_, from.node, msg::Saved{save.page, save.version}, context_.now});
+  group_commit_.note(from.node, save);
 
   std::deque<Unconfirmed>& saves = unconfirmed_[from];
   saves.push_back({save.number, save.page, save.version});
@@ -260,19 +260,18 @@ bool Keeper::lapsed_before(ShardId shard, Generation generation, Peer writer) co
          std::ranges::count(kept->second.lapsed, writer.incarnation) != 0;
 }
 
-void Keeper::reply_when_durable(NodeId to, Message message, Duration leisure) {
-  commit_at_ = std::min(commit_at_, context_.now + leisure);
+void Keeper::reply_when_durable(NodeId to, Message message) {
+  group_commit_.hurry();
   replies_.push_back({ticket_, to, std::move(message), context_.now});
 }
 
 void Keeper::commit() {
-  if (replies_.empty() || replies_.back().ticket != ticket_) return;
-  if (context_.now < commit_at_) return context_.wake_at(commit_at_);
-  commit_at_ = never;
-  context_.ports.disk.commit(ticket_++);
+  if (!replies_.empty() && replies_.back().ticket == ticket_ && group_commit_.begin())
+    context_.ports.disk.commit(ticket_++);
 }
 
 void Keeper::committed(std::uint64_t ticket) {
+  group_commit_.finished();
   for (; !replies_.empty() && replies_.front().ticket <= ticket; replies_.pop_front()) {
     links_.post(replies_.front().to, std::move(replies_.front().message));
   }

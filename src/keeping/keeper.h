@@ -8,6 +8,7 @@
 
 #include "keeping/bars.h"
 #include "keeping/directory.h"
+#include "keeping/group_commit.h"
 #include "keeping/shelf.h"
 #include "link/links.h"
 
@@ -111,8 +112,7 @@ class Keeper {
 
   KeptShard& shard(ShardId id);
   void follow_view(ShardId id);
-  /// With leisure, the sync waits that long for another to share.
-  void reply_when_durable(NodeId to, Message message, Duration leisure = {});
+  void reply_when_durable(NodeId to, Message message);
   void confirm_saves(Peer saver, std::deque<Unconfirmed>& saves);
   /// Ends a registration for good if its lease has run out.
   bool over(Peer tenant, Registration& registration);
@@ -131,7 +131,7 @@ class Keeper {
   std::map<ShardId, KeptShard> shards_;
   std::map<Peer, std::deque<Unconfirmed>> unconfirmed_;
   std::deque<Reply> replies_;
-  Time commit_at_ = never;
+  GroupCommit group_commit_{context_};
   std::uint64_t ticket_ = 1;
   std::map<std::uint64_t, std::pair<NodeId, msg::Fetch>> loads_;
   std::uint64_t next_token_ = 1;

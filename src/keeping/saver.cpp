@@ -72,7 +72,8 @@ void Saver::save(PageId page, Version version, std::uint64_t epoch, Body body, s
   INVARIANT(fresh, "a page had two saves under way");
   ++saves_in_shard_[context_.layout.shard_of(page)];
   const SeatSet seats = pick_keepers(page);
-  Saving saving{.message = {page, version, epoch, number, std::move(body), background},
+  Saving saving{.message = {page, version, epoch, number, std::move(body), background,
+                            context_.now == context_.beat_at ? context_.beat : 0},
                 .done = std::move(done),
                 .first_asked = seats,
                 .began = context_.now};

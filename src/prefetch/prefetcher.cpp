@@ -96,7 +96,7 @@ bool Prefetcher::worth_waiting() {
 }
 
 void Prefetcher::beat(std::uint64_t beat, std::uint64_t next) {
-  beat_at_ = context_.now;
+  context_.beat_at = context_.now;
   publishing_ = true;
   next_beat_ = next;
   wait_until_ = never;
@@ -122,7 +122,7 @@ bool Prefetcher::advance() {
   if (next_beat_ == 0) return follow_guesses();
   if (std::exchange(publishing_, false)) return true;
   // Others wait for this node's saves, so those leave a turn before the kernel is asked to drop anything.
-  if (context_.now == beat_at_ && saver_.awaited()) {
+  if (context_.now == context_.beat_at && saver_.awaited()) {
     context_.wake_at(context_.now + Duration{1});
     return follow_guesses();
   }
@@ -135,9 +135,8 @@ bool Prefetcher::advance() {
 bool Prefetcher::goes_too_far(const Guess& guess) {
   const PageId id{static_cast<std::uint64_t>(guess.stretch.first)};
   if (guess.stretch.first < 0 || !context_.layout.in_block(id)) return true;
-  if (guess.hinted) return false;
+  if (guess.hinted || guess.owned) return false;
   const Page* page = coherence_.find(id);
-  if (guess.owned) return page == nullptr || page->role != Role::owner;
   return page != nullptr && page->overshot;
 }
 
@@ -165,8 +164,11 @@ bool Prefetcher::follow_guesses() {
     auto& [stretch, hinted, owned] = guesses_.front();
     const PageId page{static_cast<std::uint64_t>(stretch.first)};
     const bool inside = !goes_too_far(guesses_.front());
-    if (inside && !hinted) habits_.wanted(page, stretch.access);
-    if (inside && coherence_.prefetch(page, stretch.access)) {
+    // A stream over this node's own pages takes no others. They are a gap in its array, or someone else's.
+    const Page* entry = owned ? coherence_.find(page) : nullptr;
+    const bool wanted = inside && (!owned || (entry != nullptr && entry->role == Role::owner));
+    if (wanted && !hinted) habits_.wanted(page, stretch.access);
+    if (wanted && coherence_.prefetch(page, stretch.access)) {
       asked_.emplace_back(page, context_.now);
       coherence_.demand(page).hinted = hinted;
       asked = true;

@@ -51,7 +51,7 @@ class Prefetcher {
   std::size_t allowance_ = 64;  ///< Of pages on their way. It doubles each round trip until answers are late.
   Time backed_off_at_{};
   std::vector<call::Wait> round_;
-  Time beat_at_{};
+
   bool publishing_ = false;      ///< The last beat's pages have yet to be looked at.
   std::uint64_t next_beat_ = 0;  ///< Zero once the last beat's copies have been dropped.
   Time wait_until_ = never;

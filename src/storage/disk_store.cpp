@@ -23,6 +23,8 @@ using Clock = std::chrono::steady_clock;
 
 /// The disk starts on a long run of puts after this many, without waiting for their commit.
 constexpr std::size_t submit_size = 256;
+/// Puts that no commit has followed by the end of a turn are written at once, if there are this many.
+constexpr std::size_t write_behind = 8;
 /// A round ends after this many requests, so that an early commit does not wait for all later writes.
 constexpr std::size_t round_size = 2048;
 /// Segments that have stayed free for this long go back to the file system, but for a few.
@@ -138,6 +140,7 @@ class DiskThread {
       announce();
     }
     const std::uint64_t bytes = weight(round_);
+    if (backlog_ == bytes) catalogue_.log().write_frame();
     backlog_ -= bytes;
     compaction_credit_ = 1 + bytes / bytes_per_compaction;
     round_.clear();
@@ -227,6 +230,7 @@ class DiskStore final : public Store {
 
   Handle put(PageId page, Version version, const Body& body) override {
     const Handle handle{handles_.take()};
+    ++puts_;
     add(request::Put{handle, {page, version}, body});
     return handle;
   }
@@ -249,7 +253,7 @@ class DiskStore final : public Store {
 
   [[nodiscard]] int fd() const override { return thread_.fd(); }
   Completions take_completions() override {
-    if (std::exchange(awaited_, false)) submit();
+    if (std::exchange(awaited_, false) || puts_ >= write_behind) submit();
     return thread_.take_completions();
   }
   [[nodiscard]] std::string failure() const override { return thread_.failure(); }
@@ -261,11 +265,13 @@ class DiskStore final : public Store {
     if (requests_.size() >= submit_size) submit();
   }
   void submit() {
+    puts_ = 0;
     if (!requests_.empty()) thread_.submit(requests_);
   }
 
   SlotPool handles_;
   std::vector<Request> requests_;
+  std::size_t puts_ = 0;
   bool awaited_ = false;  ///< Nothing else is worth waking the thread for: it goes with the next commit.
   DiskThread thread_;
 };

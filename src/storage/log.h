@@ -31,6 +31,8 @@ class Log {
   void erase(EntryId id);
   /// Entries that lie close together cost one read.
   [[nodiscard]] std::vector<std::vector<std::byte>> read(std::span<const EntryId> ids);
+  /// Hands what has been appended to the device, so that the next sync has less to wait for.
+  void write_frame();
   void sync();
 
   /// Empties the segment with the least live data, if too much space is wasted. Returns whether it did.
@@ -67,7 +69,7 @@ class Log {
   [[nodiscard]] std::span<std::byte> make_room(std::uint32_t slot, std::size_t length);
   void start_segment();
   void start_frame_with_map();
-  void write_frame();
+
   [[nodiscard]] bool can_release(std::uint32_t segment) const;
   void make_free(std::uint32_t segment);
 
