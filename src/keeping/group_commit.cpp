@@ -12,9 +12,16 @@ void GroupCommit::note(NodeId sender, const msg::Save& save) {
   if (regular.beat != save.beat) regular = {save.beat, save.beat - regular.beat};
   const bool more_to_come = std::ranges::any_of(
       regulars_, [&](const auto& other) { return other.second.beat + other.second.period == save.beat; });
-  if (!more_to_come) return hurry();
-
-  due_ = std::min(due_, context_.now + std::min(usual_sync_ * 3 / 2, context_.lease_over(200)));
+  const Duration patience = std::min(usual_sync_ * 3 / 2, context_.lease_over(200));
+  if (more_to_come && save.beat != gathering_) {
+    gathering_ = save.beat;
+    gathering_since_ = context_.now;
+  } else if (!more_to_come && std::exchange(gathering_, 0) == save.beat) {
+    spread_ += (std::min(context_.now - gathering_since_, 2 * patience) - spread_) / 8;
+  }
+  // Where the last usually comes too late, the first would wait for nothing.
+  if (!more_to_come || spread_ > patience) return hurry();
+  due_ = std::min(due_, gathering_since_ + patience);
 }
 
 bool GroupCommit::begin() {

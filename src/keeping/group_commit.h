@@ -32,6 +32,9 @@ class GroupCommit {
   Time due_ = never;
   Time began_ = never;  ///< The oldest sync that is under way.
   Duration usual_sync_{};
+  std::uint64_t gathering_ = 0;  ///< The beat whose saves have begun to come, and since when.
+  Time gathering_since_{};
+  Duration spread_{};  ///< From a beat's first save to its last.
 };
 
 }  // namespace fdsm

@@ -84,7 +84,8 @@ void Habits::copy_invalidated(Page& page, std::uint64_t owner_beat) {
   if (subscribed_.size() < most_habits) (beats < beats_ ? expected_ : subscribed_).push_back(page.id);
 }
 
-void Habits::beat(std::uint64_t seen) {
+void Habits::beat(std::uint64_t seen, std::uint64_t next) {
+  drop_copies(dropping_.size());
   if (++beats_ == unknown - 1) forget();
 
   // An owner that is ahead has already sent copies for the coming interval. Those stay unseen.
@@ -101,6 +102,11 @@ void Habits::beat(std::uint64_t seen) {
   });
 
   expected_ = std::exchange(subscribed_, {});
+  drops_.erase(drops_.begin(), drops_.lower_bound(beats_));
+  if (auto due = drops_.extract(beats_)) dropping_ = std::move(due.mapped());
+  // Neighbouring pages go in one call to the kernel.
+  std::ranges::sort(dropping_, std::greater{});
+  next_ = next;
 }
 
 bool Habits::expecting() {
@@ -111,11 +117,11 @@ bool Habits::expecting() {
   return false;
 }
 
-bool Habits::drop_copies(std::uint64_t next) {
-  drops_.erase(drops_.begin(), drops_.lower_bound(beats_));
-  const auto due = drops_.extract(beats_);
-  if (!due) return false;
-  for (const PageId page : due.mapped()) {
+bool Habits::drop_copies(std::size_t most) {
+  if (dropping_.empty()) return false;
+  for (; most > 0 && !dropping_.empty(); --most) {
+    const PageId page = dropping_.back();
+    dropping_.pop_back();
     const auto found = habits_.find(page);
     Page* entry = coherence_.find(page);
     if (found == habits_.end() || found->second.drop_at != beats_ || entry == nullptr ||
@@ -124,8 +130,8 @@ bool Habits::drop_copies(std::uint64_t next) {
     }
     found->second.slipped = false;
     if (renew(*entry, found->second)) {
-      coherence_.subscribe(page, entry->version.serial, next);
-      found->second.owner_beat = next;
+      coherence_.subscribe(page, entry->version.serial, next_);
+      found->second.owner_beat = next_;
       subscribed_.push_back(page);
     }
     coherence_.relinquish(page);
@@ -141,6 +147,7 @@ void Habits::forget() {
   subscribed_.clear();
   expected_.clear();
   drops_.clear();
+  dropping_.clear();
 }
 
 }  // namespace fdsm

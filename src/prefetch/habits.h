@@ -17,10 +17,12 @@ class Habits final : public CopyWatcher {
 
   /// Programs need the page, or probably will.
   void wanted(PageId page, Access access);
-  /// Programs have finished with whatever other nodes sent up to their beat `seen`.
-  void beat(std::uint64_t seen);
-  /// Gives up the copies that the last beat made needless, and subscribes for the beat `next`. True if any.
-  bool drop_copies(std::uint64_t next);
+  /// Programs have finished with whatever other nodes sent up to their beat `seen`. The beat after this one
+  /// will be `next`.
+  void beat(std::uint64_t seen, std::uint64_t next);
+  /// Gives up some of the copies that the last beat made needless, and subscribes to them. True if any.
+  bool drop_copies(std::size_t most);
+  [[nodiscard]] bool dropping() const { return !dropping_.empty(); }
   /// Copies that the last beat should have set off are still on their way.
   [[nodiscard]] bool expecting();
   void forget();
@@ -58,6 +60,8 @@ class Habits final : public CopyWatcher {
   std::vector<PageId> subscribed_;  ///< Since the last beat, and before it.
   std::vector<PageId> expected_;
   std::map<std::uint32_t, std::vector<PageId>> drops_;
+  std::vector<PageId> dropping_;
+  std::uint64_t next_ = 0;
 };
 
 }  // namespace fdsm

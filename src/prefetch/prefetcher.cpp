@@ -9,6 +9,8 @@ constexpr std::size_t narrowest_window = 16;
 /// Further hints are ignored until some of these have been followed.
 constexpr std::size_t most_guesses = 16384;
 constexpr std::size_t longest_round = 64;
+/// Other nodes may be waiting for a page of this one's meanwhile.
+constexpr std::size_t drops_per_turn = 48;
 constexpr Duration read_then_write = std::chrono::microseconds{500};
 /// A beat is a barrier's number, then a count of the rounds of waits since.
 constexpr int round_bits = 24;
@@ -98,10 +100,11 @@ bool Prefetcher::worth_waiting() {
 void Prefetcher::beat(std::uint64_t beat, std::uint64_t next) {
   context_.beat_at = context_.now;
   publishing_ = true;
-  next_beat_ = next;
+
   wait_until_ = never;
   round_.clear();
-  habits_.beat(context_.beat);
+  habits_.beat(context_.beat, next);
+  save_early_ = context_.settings.tuning.early_saves;
   context_.beat = beat;
   coherence_.publish();
 }
@@ -119,16 +122,14 @@ std::size_t Prefetcher::window() const {
 }
 
 bool Prefetcher::advance() {
-  if (next_beat_ == 0) return follow_guesses();
   if (std::exchange(publishing_, false)) return true;
   // Others wait for this node's saves, so those leave a turn before the kernel is asked to drop anything.
-  if (context_.now == context_.beat_at && saver_.awaited()) {
-    context_.wake_at(context_.now + Duration{1});
-    return follow_guesses();
-  }
-  const bool dropped = habits_.drop_copies(std::exchange(next_beat_, 0));
-  const bool saved = context_.settings.tuning.early_saves && early_saves_.beat();
-  return follow_guesses() || dropped || saved;
+  const bool yielding = context_.now == dropped_at_ || (context_.now == context_.beat_at && saver_.awaited());
+  bool worked = !yielding && habits_.drop_copies(drops_per_turn);
+  if (worked) dropped_at_ = context_.now;
+  if (!yielding && std::exchange(save_early_, false)) worked = early_saves_.beat() || worked;
+  if (habits_.dropping() || save_early_) context_.wake_at(context_.now + Duration{1});
+  return follow_guesses() || worked;
 }
 
 // A stream that has run off the end of its array would take pages from whoever uses the next one.

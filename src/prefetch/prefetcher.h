@@ -52,8 +52,9 @@ class Prefetcher {
   Time backed_off_at_{};
   std::vector<call::Wait> round_;
 
-  bool publishing_ = false;      ///< The last beat's pages have yet to be looked at.
-  std::uint64_t next_beat_ = 0;  ///< Zero once the last beat's copies have been dropped.
+  bool publishing_ = false;  ///< The last beat's pages have yet to be looked at.
+  bool save_early_ = false;  ///< The last beat has yet to start its early saves.
+  Time dropped_at_{};
   Time wait_until_ = never;
 };
 
