@@ -72,7 +72,10 @@ void Prefetcher::wait(const call::Wait& wait) {
                               [&](const call::Wait& earlier) {
                                 return earlier.page == wait.page && earlier.offset == wait.offset;
                               });
-  if (!same_round) beat(context_.beat + 1, context_.beat + 2);
+  if (!same_round) {
+    foresee_round(wait);
+    beat(context_.beat + 1, context_.beat + 2);
+  }
   round_.push_back(wait);
   if (const Page* page = coherence_.find(wait.page); page != nullptr && page->read_mapped) {
     habits_.wanted(wait.page, Access::read);
@@ -81,9 +84,21 @@ void Prefetcher::wait(const call::Wait& wait) {
 
 // A page of nothing but flags is no use until it is written again, which a copy here would only delay.
 void Prefetcher::waited(PageId page) {
+  if (only_flags(page)) coherence_.relinquish(page);
+}
+
+bool Prefetcher::only_flags(PageId page) {
   const Page* entry = coherence_.find(page);
-  if (entry != nullptr && entry->lost_at != 0 && !entry->read_mapped && !entry->resident())
-    coherence_.relinquish(page);
+  return entry != nullptr && entry->lost_at != 0 && !entry->read_mapped && !entry->resident();
+}
+
+// A program waits for its neighbours one after another, which would cost a round trip each.
+void Prefetcher::foresee_round(const call::Wait& first) {
+  if (round_.empty() || round_.front().page != first.page || round_.front().offset != first.offset) return;
+  for (const call::Wait& later : round_) {
+    if (later.page != first.page && only_flags(later.page))
+      coherence_.demand(later.page).subscription = {Gate::Kind::word, later.offset, later.page, first.value};
+  }
 }
 
 void Prefetcher::reach_barrier(std::uint64_t barrier) {

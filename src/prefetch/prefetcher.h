@@ -35,6 +35,8 @@ class Prefetcher {
   };
 
   void beat(std::uint64_t beat, std::uint64_t next);
+  [[nodiscard]] bool only_flags(PageId page);
+  void foresee_round(const call::Wait& first);
   void anticipate_write(Page& page, Access access, bool may_write);
   bool follow_guesses();
   [[nodiscard]] bool goes_too_far(const Guess& guess);
