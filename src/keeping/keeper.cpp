@@ -242,6 +242,8 @@ void Keeper::on(Peer from, const msg::Fetch& fetch) {
 void Keeper::loaded(std::uint64_t token, std::optional<Body> body) {
   const auto load = loads_.extract(token);
   if (!load) return;
+  // It has reported that version as held, and a reset that has chosen it would wait for ever.
+  if (!body) disk_failed();
   const auto& [node, fetch] = load.mapped();
   const auto kind = body ? msg::Fetched::Kind::found : msg::Fetched::Kind::absent;
   links_.post(node,

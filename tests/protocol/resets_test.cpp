@@ -256,5 +256,20 @@ TEST(Resets, AfterAllFiveRestartAReaderThatIsCutOffLoadsNothingStale) {
   EXPECT_EQ(story.load(reader), std::nullopt);
 }
 
+TEST(Resets, OnlyHolderOfAnUnacknowledgedSaveThatCannotReadItDoesNotStopTheShard) {
+  Story story{7};
+  const NodeId holder = story.keepers()[1];
+  const std::vector<NodeId> hosts = story.bystanders();
+  Process& owner = story.map(hosts[0]);
+  ASSERT_TRUE(story.store(owner, 8));
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    if (from == holder && carries<msg::Sealed>(batch)) story.host(holder).disk().fail();
+    return carries<msg::Save>(batch) && to != holder;
+  });
+  ASSERT_EQ(story.outcome(owner.call(call::Sync{}), 400ms), std::nullopt);
+  story.destroy(hosts[0]);
+  EXPECT_EQ(story.read(hosts[1], 2 * Story::bound), 0U);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
