@@ -85,8 +85,9 @@ void FakeMemory::mark_saved(PageId id) {
   page.saved = true;
 }
 
-bool FakeMemory::awaited(PageId page) {
-  return std::ranges::any_of(waiters_, [page](const Waiter& w) { return w.page == page && w.woken; });
+Awaited FakeMemory::awaited(PageId page) {
+  const auto woken = [page](const Waiter& waiter) { return waiter.page == page && waiter.woken; };
+  return std::ranges::any_of(waiters_, woken) ? Awaited::later : Awaited::no;
 }
 
 void FakeMemory::set_deadline(Time deadline) {

@@ -29,7 +29,7 @@ class FakeMemory final : public Memory {
   void update(PageId page, const SharedBytes& bytes) override;
   const PageBytes& bytes(PageId page) override;
   void mark_saved(PageId page) override;
-  bool awaited(PageId page) override;
+  Awaited awaited(PageId page) override;
   void set_deadline(Time deadline) override;
   void hold_back(std::vector<LockLimit> limits);
 

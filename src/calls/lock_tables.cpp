@@ -87,6 +87,7 @@ void LockTables::handle(Table& table, Peer from, const msg::LockRequest& request
 
   if (holds) {
     table.changed = true;
+    table.sections.ended(request.name, request.changed);
     // A waiter that gave up never learnt of a death, so the next one must.
     if (request.kind == Ask::abandon || (request.kind == Ask::cancel && holder->second.after_death)) {
       holder->second = {.after_death = true};
@@ -119,6 +120,8 @@ void LockTables::promote_waiters(Table& table, const Tenancy& tenancy) {
     if (!line.empty() && (dead || (!known && table.holders.size() < entries_per_page))) {
       if (dead) ++context_.counters.locks_broken;
       tell_holder(table, name, table.holders[name.id] = {line.front().peer, line.front().ticket, dead, true});
+      if (auto pages = table.sections.likely(name); !pages.empty())
+        links_.send(line.front().peer, msg::Upcoming{line.front().ticket, std::move(pages)});
       line.erase(line.begin());
       table.changed = true;
     }
@@ -152,6 +155,7 @@ void LockTables::step(PageId page, Table& table) {
   if (!std::exchange(table.changed, false)) return answer();
   table.busy = true;
   table.version = saver_.next_version(page, table.version);
+  context_.expect_input(saver_.usual_wait());
   saver_.save(page, table.version, 0, {encode(table), {}}, [this, page, &table, answer] {
     answer();
     table.busy = false;

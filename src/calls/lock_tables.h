@@ -6,6 +6,7 @@
 
 #include "keeping/keeper.h"
 #include "keeping/saver.h"
+#include "prefetch/sections.h"
 
 namespace fdsm {
 
@@ -47,6 +48,7 @@ class LockTables final : public Occupant {
     std::map<std::uint32_t, Holder> holders;
     std::map<LockName, std::vector<Waiter>> lines;
     Replies replies;
+    Sections sections;
   };
 
   void step(PageId page, Table& table);

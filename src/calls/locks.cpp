@@ -26,8 +26,9 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
   const Tenancy* tenancy = tenancies_.obtain(shard_of(ticket), true);
   if (tenancy == nullptr) return;
   if (!std::exchange(ticket.sent, true)) {
-    links_.send(tenancy->view.steward, msg::LockRequest{tenancy->view.generation, ticket.ask, ticket.name,
-                                                        number, context_.now - ticket.asked_at});
+    links_.send(tenancy->view.steward,
+                msg::LockRequest{tenancy->view.generation, ticket.ask, ticket.name, number,
+                                 context_.now - ticket.asked_at, std::exchange(ticket.changed, {})});
   }
   if (ticket.ask != Ask::acquire || !ticket.confirmed || !tenancies_.leased(shard_of(ticket))) return;
   ticket.ask = Ask::reclaim;
@@ -37,10 +38,12 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
   users_.finish(call, {ticket.after_death ? Outcome::holder_died : Outcome::ok});
 }
 
-bool Locks::release(ProcessId process, CallId call, const call::Unlock& unlock) {
+bool Locks::release(ProcessId process, CallId call, const call::Unlock& unlock,
+                    std::vector<msg::Moved> changed) {
   for (auto& [number, ticket] : tickets_) {
     if (ticket.process != process || ticket.name != unlock.name || ticket.ask != Ask::reclaim) continue;
     ticket.call = call;
+    ticket.changed = std::move(changed);
     ask(number, ticket, unlock.unused ? Ask::cancel : Ask::release);
     return true;
   }
@@ -142,6 +145,12 @@ void Locks::on(Peer /*from*/, const msg::LockReply& reply) {
   } else if (ended.call) {
     users_.finish(*ended.call, {});
   }
+}
+
+void Locks::on(Peer /*from*/, const msg::Upcoming& upcoming) {
+  const auto entry = tickets_.find(upcoming.ticket);
+  if (entry != tickets_.end() && entry->second.ask == Ask::acquire)
+    users_.lock_coming(entry->second.process, upcoming.pages);
 }
 
 void Locks::resume(ShardId shard) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/overloaded.h"
+#include "prefetch/sections.h"
 
 namespace fdsm {
 
@@ -92,6 +93,35 @@ void Processes::lock_lost(ProcessId process, LockName name, bool by_restore) {
   fence(process, holder, fmt::format("lock {} was taken from it while its node was out of touch", name.id));
 }
 
+void Processes::lock_coming(ProcessId process, const std::vector<msg::Moved>& pages) {
+  if (!context_.settings.tuning.prefetch) return;
+  for (const msg::Moved& place : pages) {
+    if (!context_.layout.in_block(place.subject.page)) continue;
+    prefetch(process, place.subject.page, 1, Access::write);
+    coherence_.follow(place);
+  }
+  context_.expect_input({});
+}
+
+void Processes::note_stores(Process& process) {
+  if (!process.maps || context_.counters.dirty_pages > Sections::most_pages) return;
+  Frames& frames = coherence_.frames();
+  for (const PageId page : frames.dirty_pages()) {
+    if (frames.looks_changed(*coherence_.find(page))) process.section.insert(page);
+  }
+  context_.expect_input({});
+}
+
+std::vector<msg::Moved> Processes::end_section(Process& process) {
+  std::vector<msg::Moved> changed;
+  const auto pages = std::exchange(process.section, {});
+  if (pages.size() > Sections::most_pages) return changed;
+  for (const PageId page : pages) {
+    if (const auto place = coherence_.whereabouts(page)) changed.push_back(*place);
+  }
+  return changed;
+}
+
 void Processes::lock_reclaimed() { coherence_.local().retry_stalled(); }
 
 bool Processes::may_write(const Process& process, PageId page) const {
@@ -151,6 +181,9 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
                  [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
                  [&](const call::Modify& modify) {
                    if (!may_write(process, modify.page)) return finish(id, {Outcome::invalid});
+                   if (process.section.size() <= Sections::most_pages &&
+                       locks_.holds_any(pending.process, LockSpace::program))
+                     process.section.insert(modify.page);
                    after_stores();
                  },
                  [&](const call::Sync& sync) {
@@ -160,6 +193,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
                  [&](const call::Lock& lock) { locks_.acquire(pending.process, id, lock.name); },
                  [&](const call::Unlock& unlock) {
                    if (!locks_.holds(pending.process, unlock.name)) return finish(id, {Outcome::invalid});
+                   note_stores(process);
                    after_stores();
                  },
                  [&](const call::Barrier&) {
@@ -236,7 +270,7 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
     if (!process.operations.empty() && *process.operations.begin() < id) return false;
     // Success would tell it that the whole section was its own.
     if (locks_.in_doubt(pending.process, unlock->name.space)) return false;
-    if (!locks_.release(pending.process, id, *unlock)) finish(id, {Outcome::invalid});
+    if (!locks_.release(pending.process, id, *unlock, end_section(process))) finish(id, {Outcome::invalid});
     return true;
   }
   if (std::holds_alternative<call::Sync>(pending.call)) {

@@ -45,6 +45,7 @@ class Processes final : public PageUsers, public LockUsers {
   void operation_ended(const PendingOperation& operation, Outcome outcome, std::uint64_t result) override;
   void stores_lost(ShardId shard) override;
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
+  void lock_coming(ProcessId process, const std::vector<msg::Moved>& pages) override;
   void lock_reclaimed() override;
 
  private:
@@ -56,6 +57,7 @@ class Processes final : public PageUsers, public LockUsers {
     bool gone = false;
     bool freezing = false;
     boost::container::flat_set<CallId> operations;  ///< Handed to their pages and not ended.
+    boost::container::flat_set<PageId> section;     ///< Written under a lock, since the last unlock.
     std::uint64_t saved_mark = 0;                   ///< Once it is gone, its locks wait for this.
   };
   /// A rank keeps its place among the barriers when it attaches again, or starts another program.
@@ -77,6 +79,8 @@ class Processes final : public PageUsers, public LockUsers {
   Outcome withdraw(CallId id, Pending& pending);
   void fence(ProcessId id, Process& process, std::string_view reason);
   void retire(ProcessId id, Process& process);
+  void note_stores(Process& process);
+  [[nodiscard]] std::vector<msg::Moved> end_section(Process& process);
   void reach_barrier(const Process& process);
   void update_freeze();
   [[nodiscard]] bool may_write(const Process& process, PageId page) const;

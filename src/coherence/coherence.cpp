@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "coherence/queue.h"
+
 namespace fdsm {
 namespace {
 
@@ -57,6 +59,21 @@ void Coherence::relinquish(PageId page) {
   if (entry == nullptr || entry->role != Role::reader) return;
   entry->touched_at = Time{};
   table_.mark_leaving(*entry);
+}
+
+std::optional<msg::Moved> Coherence::whereabouts(PageId page) {
+  const Page* entry = table_.find(page);
+  if (entry == nullptr || entry->role != Role::owner) return std::nullopt;
+  const Generation generation = tenancies_.find(context_.layout.shard_of(page))->view.generation;
+  return msg::Moved{{page, generation}, context_.self, entry->epoch};
+}
+
+void Coherence::follow(const msg::Moved& place) {
+  Page* page = table_.find(place.subject.page);
+  const ShardId shard = context_.layout.shard_of(place.subject.page);
+  if (page == nullptr || tenancies_.in(shard, place.subject.generation) == nullptr) return;
+  if (place.owner != context_.self) router_.learn(*page, place.owner, place.epoch);
+  page->hint_trusted = page->hint == place.owner;
 }
 
 const Tenancy* Coherence::admit(Subject subject) {
@@ -135,6 +152,22 @@ void Coherence::on(Peer from, msg::Grant grant) {
   if (first_contact) page.hint_trusted = false;
   ++context_.counters.pages_fetched;
   owner_.take(page, std::move(grant));
+}
+
+void Coherence::on(Peer from, msg::Lineup lineup) {
+  if (admit(lineup.subject) == nullptr) return;
+  Page& page = table_[lineup.subject.page];
+  if (page.role != Role::owner && page.traffic().owning == lineup.serial) {
+    for (msg::Request& request : lineup.queue) insert_in_turn(page.traffic().lineup, std::move(request), 0);
+    return send_ahead(context_, links_, page.traffic().lineup);
+  }
+  // The page has overtaken it. By way of a steward with old news, a request could end up behind its own
+  // lineup.
+  for (msg::Request& request : lineup.queue) {
+    request.via_steward = true;
+    request.epoch = 1;
+    on(from, std::move(request));
+  }
 }
 
 void Coherence::on(Peer from, const msg::Invalidate& invalidate) {

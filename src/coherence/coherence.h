@@ -24,6 +24,10 @@ class Coherence final : public Occupant {
   void subscribe(PageId page, std::uint64_t version, std::uint64_t beat) {
     demand(page).subscription = {.kind = Gate::Kind::change, .value = version, .beat = beat};
   }
+  /// Where an owned page is, for others to follow().
+  [[nodiscard]] std::optional<msg::Moved> whereabouts(PageId page);
+  /// Has the next request for a wanted page go straight there.
+  void follow(const msg::Moved& place);
   /// Gives up a copy, which spares its owner an invalidation.
   void relinquish(PageId page);
   [[nodiscard]] Page* find(PageId page) { return table_.find(page); }
@@ -39,6 +43,8 @@ class Coherence final : public Occupant {
   void on(Peer from, msg::Relay relay);
   void on(Peer from, const msg::Hurry& hurry);
   void on(Peer from, msg::Grant grant);
+  void on(Peer from, msg::Lineup lineup);
+  void on(Peer /*from*/, const msg::Next& /*next*/) { context_.expect_input({}); }
   void on(Peer from, const msg::Invalidate& invalidate);
   void on(Peer from, const msg::Invalidated& answer) { invalidation_.on(from, answer); }
   void on(Peer from, const msg::Dropped& dropped) { invalidation_.on(from, dropped); }

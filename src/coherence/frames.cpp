@@ -155,10 +155,17 @@ bool Frames::held(Page& page) {
     table_.wake_at(page, page.touched_at + least);
     return true;
   }
-  if (age < longest_hold && context_.ports.memory.awaited(page.id)) {
+  const Awaited awaited = age < longest_hold ? context_.ports.memory.awaited(page.id) : Awaited::no;
+  if (awaited == Awaited::later) {
     // On a shared core the kernel lets this node back in only once the thread has run for as long as the node
     // has. Woken sooner, it would wait for the next tick.
     table_.wake_at(page, context_.now + std::clamp<Duration>(age, shortest_look, longest_look));
+    return true;
+  }
+  const bool stored = awaited == Awaited::running && page.access == Access::write && looks_changed(page);
+  if (awaited != Awaited::no && !stored) {
+    // A timer would take longer to wake this node than the thread needs.
+    table_.wake_at(page, context_.now + Duration{1});
     return true;
   }
   page.touched_at = Time{};

@@ -1,6 +1,7 @@
 #include "coherence/owner.h"
 
 #include "coherence/operations.h"
+#include "coherence/queue.h"
 #include "core/invariant.h"
 
 namespace fdsm {
@@ -42,13 +43,7 @@ void Owner::enqueue(Page& page, msg::Request request) {
     return;
   }
   if (links_.superseded(request.from.peer) || answer_in_passing(page, request)) return;
-  // A writer that was slow to ask again goes ahead of those who have had a turn since its own.
-  auto place = traffic.queue.end();
-  while (request.kind == Kind::own && place - traffic.queue.begin() > 1 && place[-1].kind == Kind::own &&
-         place[-1].last_seen > request.last_seen) {
-    --place;
-  }
-  traffic.queue.insert(place, std::move(request));
+  insert_in_turn(traffic.queue, std::move(request), 1);
 }
 
 void Owner::take(Page& page, msg::Grant grant) {
@@ -67,9 +62,12 @@ void Owner::take(Page& page, msg::Grant grant) {
   page.copy_set = std::move(grant.copy_set);
   std::erase_if(page.copy_set, [&](const Reader& reader) { return reader.tenant.peer == context_.self; });
 
+  context_.input_due_by = {};
   traffic.reading = 0;
   if (grant.serial == traffic.owning) traffic.owning = 0;
   if (grant.serial != 0) queue_turn(page, true);
+  traffic.queue.reserve(traffic.queue.size() + traffic.lineup.size() + grant.queue.size() + 1);
+  for (msg::Request& request : std::exchange(traffic.lineup, {})) enqueue(page, std::move(request));
   for (msg::Request& request : grant.queue) enqueue(page, std::move(request));
   for (msg::Request& request : std::exchange(traffic.parked, {})) enqueue(page, std::move(request));
   table_.wake(page);
@@ -187,6 +185,7 @@ void Owner::save(Page& page, Body body, Fingerprint fingerprint, std::function<v
   std::erase_if(body.receipts, [&](const Receipt& receipt) { return saver_.needless(page.id, receipt); });
   const Version version = saver_.next_version(page.id, page.version);
   page.traffic().saving = true;
+  if (!page.traffic().queue.empty() || !page.demand().empty()) context_.expect_input(saver_.usual_wait());
   const bool background =
       page.save_early && !frames_.wants_saving(page) && page.traffic().queue.empty() && page.demand().empty();
   saver_.save(
@@ -372,7 +371,10 @@ bool Owner::hand_off(Page& page, const Tenancy& tenancy) {
   // with a queue, and for one whose writers ask each other.
   const bool tell_steward =
       first.serial == 0 || !page.saved_in_epoch || (first.via_steward && traffic.queue.empty());
+  send_ahead(context_, links_, traffic.queue);
   router_.note_handoff(first.subject, epoch, traffic.queue);
+  const bool crowd = traffic.queue.size() > 2 && traffic.queue.front().kind == Kind::own;
+  const Peer after_next = crowd ? traffic.queue.front().from.peer : context_.self;
   links_.send(first.from.peer, msg::Grant{first.subject,
                                           epoch,
                                           first.serial,
@@ -381,6 +383,9 @@ bool Owner::hand_off(Page& page, const Tenancy& tenancy) {
                                           {frames_.snapshot(page), std::exchange(page.receipts, {})},
                                           std::exchange(page.copy_set, {}),
                                           std::exchange(traffic.queue, {})});
+  // A node that has waited that long is asleep, and had better wake up before the page comes.
+  if (after_next != context_.self && saver_.usual_wait() < Context::longest_poll)
+    links_.post(after_next.node, msg::Next{});
   const Peer steward = tenancy.view.steward;
   if (tell_steward && steward != context_.self && steward != first.from.peer) {
     links_.send(steward, msg::Moved{first.subject, first.from.peer, epoch});

@@ -45,6 +45,10 @@ void Router::launch(Page& page, const Tenancy& tenancy, msg::Request request) {
   const bool use_hint = routing == Routing::reversal || (routing == Routing::hints && trusted);
   // A steward whose keeper has moved on has no first version to offer. The reset will bring this back.
   if (tenancy.view.steward == context_.self && page.hint == Peer{}) return;
+  // A writer that has just had its turn belongs behind the queue that it handed on, so it waits there.
+  const bool had_turn =
+      request.kind == msg::Request::Kind::own && context_.now - page.touched_at < context_.lease_over(10);
+  if (routing == Routing::hints && had_turn && send_to_tail(page, request)) return;
   if (routing == Routing::hints && page.hint == Peer{} && request.gate.kind != Gate::Kind::change) {
     // Neighbouring pages tend to have one owner. It is a writer here, so its death resets the shard.
     const PageTable::Shard& shard = table_.shard_of(page);
@@ -78,16 +82,22 @@ void Router::forward(Page& page, const Tenancy& tenancy, msg::Request request) {
   if (page.epoch <= request.epoch || page.hint == context_.self || page.hint == Peer{}) {
     return page.traffic().parked.push_back(std::move(request));
   }
-  if (const auto tail = tails_.find(page.id); request.hops >= hops_before_tail && tail != tails_.end() &&
-                                              tail->second.generation == request.subject.generation &&
-                                              tail->second.epoch == page.epoch) {
-    request.epoch = page.epoch;
-    ++request.hops;
-    return links_.send(tail->second.writer, std::move(request));
-  }
+  if (request.hops >= hops_before_tail && send_to_tail(page, request)) return;
   const bool shortcut = !request.via_steward && request.hops >= hops_before_steward;
   send(page, tenancy, std::move(request), shortcut);
   table_.wake(page);
+}
+
+bool Router::send_to_tail(const Page& page, msg::Request& request) {
+  const auto tail = tails_.find(page.id);
+  if (tail == tails_.end() || tail->second.generation != request.subject.generation ||
+      tail->second.epoch != page.epoch) {
+    return false;
+  }
+  request.epoch = page.epoch;
+  ++request.hops;
+  links_.send(tail->second.writer, std::move(request));
+  return true;
 }
 
 void Router::note_handoff(Subject subject, std::uint64_t epoch, const std::vector<msg::Request>& queue) {

@@ -31,6 +31,8 @@ class Router {
  private:
   void reverse(Page& page, const Tenancy& tenancy, msg::Request request);
   void send(const Page& page, const Tenancy& tenancy, msg::Request request, bool to_steward);
+  /// True if this node handed the page on with writers in its queue, and has sent the request to the last.
+  bool send_to_tail(const Page& page, msg::Request& request);
 
   struct Tail {
     Generation generation{};

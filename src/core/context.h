@@ -14,6 +14,8 @@ namespace fdsm {
 
 /// What all parts of one engine share.
 struct Context {
+  static constexpr Duration longest_poll = std::chrono::microseconds{500};
+
   const Settings settings;
   const Layout layout;
   const Peer self;
@@ -29,12 +31,18 @@ struct Context {
   Time beat_at{};
   Counters counters{};
   Time wake = never;
+  Time input_due_by{};
   /// Added to timers that blame others, while this node is overloaded. No promise depends on it.
   Duration grace{};
   Time slow_disk_until{};  ///< Until then, others are asked to save elsewhere if they can.
 
   /// Asks for another turn by then. Lasts for this turn only.
   void wake_at(Time time) { wake = std::min(wake, time); }
+
+  /// Someone waits for a message that should take about that long. If that is short, it is worth polling for.
+  void expect_input(Duration wait) {
+    if (wait < longest_poll) input_due_by = now + longest_poll;
+  }
 
   /// A fraction of the lease, which is the unit of every protocol timer.
   [[nodiscard]] Duration lease_over(int parts) const { return settings.lease / parts; }

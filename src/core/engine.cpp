@@ -250,6 +250,8 @@ void Engine::raise_era(Era era) {
 
 Era Engine::era() const { return parts_->context.era; }
 
+Time Engine::input_due_by() const { return parts_->context.input_due_by; }
+
 const Counters& Engine::counters() const { return parts_->context.counters; }
 
 std::vector<Contention> Engine::take_contention(std::size_t most) {

@@ -66,6 +66,8 @@ class Engine {
   void raise_era(Era era);
 
   [[nodiscard]] Era era() const;
+  /// Until then an input is due at any moment, and someone waits for it.
+  [[nodiscard]] Time input_due_by() const;
   [[nodiscard]] const Counters& counters() const;
   /// The most contended pages since the last call, worst first.
   [[nodiscard]] std::vector<Contention> take_contention(std::size_t most);

@@ -113,6 +113,13 @@ struct Grant {
   std::vector<Request> queue;
 };
 
+/// A stretch of a long queue, which need not move with the page. It waits at the writer that it follows.
+struct Lineup {
+  Subject subject;
+  std::uint64_t serial = 0;  ///< Of that writer's request.
+  std::vector<Request> queue;
+};
+
 struct Invalidate {
   Subject subject;
   std::uint64_t round = 0;
@@ -166,7 +173,14 @@ struct LockRequest {
   Kind kind = Kind::acquire;
   LockName name;
   std::uint64_t ticket = 0;
-  Duration waited{};  ///< Keeps a waiter's place in line across a reset.
+  Duration waited{};           ///< Keeps a waiter's place in line across a reset.
+  std::vector<Moved> changed;  ///< With a release: the pages that the section wrote. Only a hint.
+};
+
+/// The receiver is about to get the lock, and will probably write these pages. Only a hint.
+struct Upcoming {
+  std::uint64_t ticket = 0;
+  std::vector<Moved> pages;
 };
 
 struct LockReply {
@@ -178,6 +192,9 @@ struct LockReply {
 };
 
 // The rest may be lost, repeated or overtaken. Whoever needs an answer asks again.
+
+/// The receiver is next but one in a queue of writers.
+struct Next {};
 
 // Between a tenant and a keeper.
 
@@ -394,13 +411,14 @@ struct Depart {
 
 }  // namespace msg
 
-using Message = std::variant<msg::Request, msg::Copy, msg::Relay, msg::Grant, msg::Invalidate,
-                             msg::Invalidated, msg::Dropped, msg::Results, msg::Located, msg::Moved,
-                             msg::LockRequest, msg::LockReply, msg::Register, msg::Registered, msg::Opened,
-                             msg::Vacate, msg::Release, msg::Evict, msg::Evicted, msg::Unreachable, msg::Save,
-                             msg::Saved, msg::Fetch, msg::Fetched, msg::Inquire, msg::Standing, msg::Complain,
-                             msg::Recall, msg::Recalled, msg::Seal, msg::Sealed, msg::Mend, msg::Mended,
-                             msg::Accept, msg::Accepted, msg::Open, msg::Arrive, msg::Depart, msg::Hurry>;
+using Message =
+    std::variant<msg::Request, msg::Copy, msg::Relay, msg::Grant, msg::Invalidate, msg::Invalidated,
+                 msg::Dropped, msg::Results, msg::Located, msg::Moved, msg::LockRequest, msg::LockReply,
+                 msg::Register, msg::Registered, msg::Opened, msg::Vacate, msg::Release, msg::Evict,
+                 msg::Evicted, msg::Unreachable, msg::Save, msg::Saved, msg::Fetch, msg::Fetched,
+                 msg::Inquire, msg::Standing, msg::Complain, msg::Recall, msg::Recalled, msg::Seal,
+                 msg::Sealed, msg::Mend, msg::Mended, msg::Accept, msg::Accepted, msg::Open, msg::Arrive,
+                 msg::Depart, msg::Hurry, msg::Lineup, msg::Next, msg::Upcoming>;
 
 /// All that one node has for another in one turn. Every batch is also a heartbeat, and the answer to one.
 struct Batch {

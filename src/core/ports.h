@@ -30,6 +30,14 @@ struct Frame {
   Access access = Access::none;
 };
 
+/// How far a thread that was woken for a page is from using it.
+enum class Awaited : std::uint8_t {
+  no,
+  running,   ///< It has only just got a processor.
+  imminent,  ///< An idle processor is waking up for it.
+  later,     ///< It waits for a processor, or its one instruction now waits for a higher page.
+};
+
 /// The pages that this node holds, and programs' rights to them. Lists are sorted by page, so that runs can
 /// be handled in one system call. Every change is in force, in every process, when the call returns.
 /// Only pages of the block are mapped, but any page of the layout may be held.
@@ -51,9 +59,8 @@ class Memory {
   /// The bytes are saved, so explicit reads may use them without asking the core, up to the deadline. True of
   /// a page installed or raised to read access; false from write access until this call.
   virtual void mark_saved(PageId page) = 0;
-  /// Whether a thread that was woken for this page has yet to use it: it has not run since, or its one
-  /// instruction now waits for a higher page. Asked only while another node wants the page.
-  [[nodiscard]] virtual bool awaited(PageId page) = 0;
+  /// For the thread that is furthest from using the page. Asked only while another node wants it.
+  [[nodiscard]] virtual Awaited awaited(PageId page) = 0;
   /// No process may use any page at or after this time, until a later one is set. It never falls.
   virtual void set_deadline(Time deadline) = 0;
 };

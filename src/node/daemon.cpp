@@ -162,7 +162,8 @@ class Daemon {
   int wait(Time now) {
     const Time due = std::min({engine_due_, next_chores_, succession_->next_look(),
                                transport_->next_timeout(), programs_->next_timeout()});
-    if (due <= now || idling_.polls(now, programs_->ranks_wait()) || !programs_->may_sleep())
+    if (due <= now || idling_.polls(now, programs_->ranks_wait(), engine_->input_due_by()) ||
+        !programs_->may_sleep())
       return poller_.poll({});
     ++own_.sleeps;
     last_look_ += due - now;

@@ -21,8 +21,8 @@ class Idling {
   }
 
   /// False if the node should sleep.
-  [[nodiscard]] bool polls(Time now, bool ranks_wait) {
-    if (!bound_) return spin_.once(now);
+  [[nodiscard]] bool polls(Time now, bool ranks_wait, Time input_due_by) {
+    if (!bound_) return spin_.once(now, now < input_due_by);
     if (!ranks_wait || now >= poll_until_) return false;
     ::sched_yield();
     // Something else computes here. A sleeper interrupts that when work comes, but a poller cannot.

@@ -6,16 +6,19 @@
 #include <charconv>
 
 #include "system/clock.h"
+#include "system/load.h"
 
 namespace fdsm {
 namespace {
 
 using namespace std::chrono_literals;
 
-// From getting a processor to repeating the instruction.
-constexpr Duration return_to_program = 10us;
+// From getting a processor to repeating the instruction, with cold caches.
+constexpr Duration return_to_program = 50us;
 // More than a thread spends on its way to sleep, after the node can see its fault.
 constexpr Duration falling_asleep = 50us;
+// Enough for an idle processor to wake up.
+constexpr Duration starting_up = 150us;
 
 }  // namespace
 
@@ -37,37 +40,56 @@ void Faulter::about_to_wake() {
   phase_ = schedule ? Phase::woken : Phase::done;
   when_woken_ = schedule.value_or(Schedule{});
   seen_running_ = never;
+  woken_at_ = boot_time();
 }
 
-bool Faulter::awaits(PageId page) {
-  if (phase_ == Phase::done) return false;
+Awaited Faulter::awaits(PageId page) {
+  if (phase_ == Phase::done) return Awaited::no;
   // Holding on only to lower pages cannot deadlock.
   const bool partner = circling_ && page < fault_.page && faulted_on(page);
-  if (phase_ == Phase::waiting) return partner;
-  if (!partner && page != fault_.page) return false;
-  if (has_run()) phase_ = Phase::done;
-  return phase_ == Phase::woken;
+  if (phase_ == Phase::waiting) return partner ? Awaited::later : Awaited::no;
+  if (!partner && page != fault_.page) return Awaited::no;
+  const Awaited awaited = progress();
+  if (awaited == Awaited::no) phase_ = Phase::done;
+  // An earlier instruction may have changed the page, so a change proves nothing about one that needs two.
+  return circling_ && awaited == Awaited::running ? Awaited::imminent : awaited;
 }
 
-bool Faulter::has_run() {
+Awaited Faulter::progress() {
   const auto schedule = read_schedule();
-  if (!schedule) return true;
-  const Duration ran = schedule->ran - when_woken_.ran;
-  if (schedule->turns == when_woken_.turns) return ran > falling_asleep;
-  // The kernel adds up a running thread's time only now and then, so time the start of its turn here.
+  if (!schedule || schedule->ran - when_woken_.ran > falling_asleep) return Awaited::no;
   const Time now = boot_time();
+  if (schedule->turns == when_woken_.turns) {
+    const bool imminent = now - woken_at_ < starting_up && cores_are_free(now) && runs_elsewhere();
+    return imminent ? Awaited::imminent : Awaited::later;
+  }
+  // The kernel adds up a running thread's time only now and then, so time the start of its turn here.
   seen_running_ = std::min(seen_running_, now);
-  return ran > falling_asleep || now - seen_running_ >= return_to_program;
+  return now - seen_running_ < return_to_program ? Awaited::running : Awaited::no;
+}
+
+bool Faulter::runs_elsewhere() {
+  if (!status_) status_ = open_file("stat");
+  std::array<char, 1024> buffer{};
+  const ssize_t length = ::pread(status_.get(), buffer.data(), buffer.size(), 0);
+  std::string_view text{buffer.data(), static_cast<std::size_t>(std::max<ssize_t>(length, 0))};
+  // The processor is the 37th field after the thread's name, which may itself contain anything.
+  text.remove_prefix(text.rfind(')') + 1);
+  for (int field = 0; field < 37; ++field) text.remove_prefix(text.find(' ') + 1);
+  int processor = 0;
+  return std::from_chars(text.begin(), text.end(), processor).ec == std::errc{} &&
+         processor != ::sched_getcpu();
+}
+
+Fd Faulter::open_file(const char* name) const {
+  const std::string path = "/proc/" + std::to_string(pid_) + "/task/" + std::to_string(thread_) + "/" + name;
+  return Fd{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
 }
 
 bool Faulter::faulted_on(PageId page) const { return std::ranges::find(recent_, page) != recent_.end(); }
 
 std::optional<Faulter::Schedule> Faulter::read_schedule() {
-  if (!statistics_) {
-    const std::string path =
-        "/proc/" + std::to_string(pid_) + "/task/" + std::to_string(thread_) + "/schedstat";
-    statistics_.reset(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  }
+  if (!statistics_) statistics_ = open_file("schedstat");
   std::array<char, 80> text{};
   const ssize_t length = ::pread(statistics_.get(), text.data(), text.size(), 0);
   if (length <= 0) {

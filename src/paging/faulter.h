@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/ports.h"
 #include "paging/userfault.h"
 
 namespace fdsm {
@@ -20,7 +21,7 @@ class Faulter {
   /// Call it just before the thread is woken.
   void about_to_wake();
   /// See Memory::awaited.
-  [[nodiscard]] bool awaits(PageId page);
+  [[nodiscard]] Awaited awaits(PageId page);
 
  private:
   enum class Phase : std::uint8_t { waiting, woken, done };
@@ -31,7 +32,10 @@ class Faulter {
   };
 
   [[nodiscard]] std::optional<Schedule> read_schedule();
-  [[nodiscard]] bool has_run();
+  [[nodiscard]] Fd open_file(const char* name) const;
+  /// The kernel has put the thread on a processor other than the caller's.
+  [[nodiscard]] bool runs_elsewhere();
+  [[nodiscard]] Awaited progress();
   [[nodiscard]] bool faulted_on(PageId page) const;
 
   int pid_;
@@ -43,6 +47,8 @@ class Faulter {
   /// It has come back to one of them, as an instruction does that needs several pages at once.
   bool circling_ = false;
   Fd statistics_;
+  Fd status_;
+  Time woken_at_{};
   Schedule when_woken_;
   Time seen_running_ = never;
 };

@@ -208,10 +208,12 @@ void SharedPages::wake_satisfied(const Mapper* already_woken) {
   }
 }
 
-bool SharedPages::awaited(PageId page) {
-  return std::ranges::any_of(mappers_, [&](Mapper& mapper) {
-    return std::ranges::any_of(mapper.threads, [&](Faulter& thread) { return thread.awaits(page); });
-  });
+Awaited SharedPages::awaited(PageId page) {
+  Awaited furthest = Awaited::no;
+  for (Mapper& mapper : mappers_) {
+    for (Faulter& thread : mapper.threads) furthest = std::max(furthest, thread.awaits(page));
+  }
+  return furthest;
 }
 
 // Raising access.

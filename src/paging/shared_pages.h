@@ -53,7 +53,7 @@ class SharedPages final : public Memory {
   void update(PageId page, const SharedBytes& bytes) override;
   [[nodiscard]] const PageBytes& bytes(PageId page) override;
   void mark_saved(PageId page) override;
-  [[nodiscard]] bool awaited(PageId page) override;
+  [[nodiscard]] Awaited awaited(PageId page) override;
   void set_deadline(Time deadline) override { listener_.deadline(deadline); }
 
  private:

@@ -24,9 +24,10 @@ class Spin {
   }
 
   /// False if the thread should sleep. Otherwise it has let others run, as the kernel may have woken the very
-  /// thread that it waits for on this processor.
-  [[nodiscard]] bool once(Time now) const {
-    if (now - paused_at_ >= window_ || short_pauses_ < 0.4 || !cores_are_free(now)) return false;
+  /// thread that it waits for on this processor. `expected`: the caller knows that this pause will be short.
+  [[nodiscard]] bool once(Time now, bool expected = false) const {
+    if (now - paused_at_ >= window_ || (short_pauses_ < 0.4 && !expected) || !cores_are_free(now))
+      return false;
     ::sched_yield();
     return true;
   }

@@ -26,16 +26,16 @@ TEST(Faulter, APageIsAwaitedUntilItsThreadHasRun) {
 
   Faulter thread{child, child};
   thread.wait_for({.page = PageId{3}});
-  EXPECT_FALSE(thread.awaits(PageId{3}));
+  EXPECT_EQ(thread.awaits(PageId{3}), Awaited::no);
   thread.about_to_wake();
-  EXPECT_TRUE(thread.awaits(PageId{3}));
-  EXPECT_FALSE(thread.awaits(PageId{2}));
+  EXPECT_GE(thread.awaits(PageId{3}), Awaited::imminent);
+  EXPECT_EQ(thread.awaits(PageId{2}), Awaited::no);
 
   ::kill(child, SIGCONT);
   until_stopped();
   (void)thread.awaits(PageId{3});  // The first sight of a turn may be at its very start.
   std::this_thread::sleep_for(1ms);
-  EXPECT_FALSE(thread.awaits(PageId{3}));
+  EXPECT_EQ(thread.awaits(PageId{3}), Awaited::no);
   ::kill(child, SIGKILL);
   ::waitpid(child, nullptr, 0);
 }
@@ -44,7 +44,7 @@ TEST(Faulter, AThreadThatMovesOnHoldsNothingBack) {
   Faulter thread{::getpid(), ::gettid()};
   for (const std::uint64_t page : {1, 2, 3}) {
     thread.wait_for({.page = PageId{page}});
-    EXPECT_FALSE(thread.awaits(PageId{page - 1}));
+    EXPECT_EQ(thread.awaits(PageId{page - 1}), Awaited::no);
     thread.about_to_wake();
   }
 }

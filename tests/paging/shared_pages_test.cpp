@@ -305,8 +305,8 @@ TEST_P(Paging, AnInstructionThatNeedsTwoPagesKeepsTheLowerOne) {
   install(0, Access::read, given);
   for (int turn = 0; turn < 4; ++turn) {
     const PageId wanted = next_fault().page;
-    EXPECT_FALSE(given == higher && pages->awaited(higher));
-    const bool kept = pages->awaited(given);
+    EXPECT_FALSE(given == higher && pages->awaited(higher) != Awaited::no);
+    const bool kept = pages->awaited(given) != Awaited::no;
     if (!kept) pages->discard(std::array{given});
     install(0, Access::read, given = wanted);
     if (kept) return (void)finish(std::move(straddle));

@@ -1,0 +1,126 @@
+// Crowds on one page or one lock.
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+constexpr std::size_t crowd = 48;
+constexpr LockName lock{LockSpace::program, 42};
+
+/// Adds one to the word each time that the page comes, and notes its turn.
+Task take_turns(Process& process, std::vector<NodeId>& turns) {
+  for (std::uint64_t left = ~std::uint64_t{0};;) {
+    const Mapped page = co_await process.touch(Story::word.page, Access::write);
+    if (const std::uint64_t found = word_of(page.bytes, Story::word.word); found != left) {
+      process.store(Story::word, left = found + 1);
+      turns.push_back(process.machine().id());
+    }
+    co_await process.sleep(5us);
+  }
+}
+
+class Crowd : public testing::Test {
+ protected:
+  Crowd() {
+    for (const NodeId node : story.bystanders()) {
+      Process& process = story.map(node);
+      process.start_thread(take_turns(process, turns));
+    }
+    EXPECT_TRUE(story.wait_until([this] { return turns.size() > 3 * crowd; }, 1s));
+  }
+
+  /// The writers of that many more turns.
+  std::set<NodeId> next_turns(std::size_t count) {
+    turns.clear();
+    EXPECT_TRUE(story.wait_until([&] { return turns.size() >= count; }, Story::bound));
+    return {turns.begin(), turns.end()};
+  }
+
+  std::vector<NodeId> turns;
+  Story story{crowd + keeper_count};
+};
+
+TEST_F(Crowd, WritersGoRoundInTurnAndTheQueueStaysBehind) {
+  std::size_t longest = 0;
+  story.fabric().tap = [&](NodeId, NodeId, const Batch& batch) {
+    for (const Message& message : batch.numbered) {
+      if (const auto* grant = std::get_if<msg::Grant>(&message))
+        longest = std::max(longest, grant->queue.size());
+    }
+    return true;
+  };
+  for (int round = 0; round < 5; ++round) EXPECT_EQ(next_turns(crowd).size(), crowd);
+  EXPECT_LT(longest, crowd / 2);
+  story.lose_nothing();
+}
+
+TEST_F(Crowd, NobodyIsForgottenWhenAWriterDiesWithTheQueueBehindIt) {
+  std::optional<NodeId> holder;
+  story.fabric().tap = [&](NodeId, NodeId to, const Batch& batch) {
+    if (!holder && carries<msg::Lineup>(batch)) story.host(*(holder = to)).crash();
+    return true;
+  };
+  ASSERT_TRUE(story.wait_until([&] { return holder.has_value(); }, 1s));
+  story.lose_nothing();
+  next_turns(3 * crowd);
+  EXPECT_EQ(next_turns(crowd - 1).size(), crowd - 1);
+}
+
+TEST_F(Crowd, NobodyIsForgottenWhenThePageOvertakesPartOfItsQueue) {
+  // One link stays down until the page has had time to pass, and its messages are then sent again.
+  std::optional<std::pair<NodeId, NodeId>> link;
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    if (!link && carries<msg::Lineup>(batch)) link = {from, to};
+    return link == std::pair(from, to);
+  });
+  story.wait(100ms);
+  ASSERT_TRUE(link);
+  story.lose_nothing();
+  story.wait(1s);
+  EXPECT_EQ(next_turns(crowd).size(), crowd);
+}
+
+// The sections below find the page in place, so long as saving the lock takes longer than a handoff.
+class LockedPages : public testing::Test {
+ protected:
+  LockedPages() {
+    for (Machine& machine : story.cluster().machines()) machine.disk().latency = 2ms;
+    for (const NodeId node : story.bystanders()) holders.push_back(&story.map(node));
+  }
+
+  /// The next holder's section. Returns how many pages its node asked for ahead of use.
+  std::uint64_t section(PageId page) {
+    Process& holder = *holders[sections++ % holders.size()];
+    const Counters& counters = holder.machine().engine().counters();
+    const std::uint64_t before = counters.prefetches;
+    EXPECT_EQ(story.outcome(holder.call(call::Lock{lock})), Outcome::ok);
+    const std::uint64_t ahead = counters.prefetches - before;
+    faults -= counters.demand_faults;
+    holder.touch(page, Access::write).then([&](const Mapped&) { holder.store({page, 0}, sections); });
+    story.wait(20ms);
+    faults += counters.demand_faults;
+    EXPECT_EQ(story.outcome(holder.call(call::Unlock{lock})), Outcome::ok);
+    return ahead;
+  }
+
+  Story story{8};
+  std::vector<Process*> holders;
+  std::uint64_t sections = 0;
+  std::uint64_t faults = 0;
+};
+
+TEST_F(LockedPages, ComeToTheNextHolderWithTheLock) {
+  for (int turn = 0; turn < 3; ++turn) section(Story::word.page);
+  faults = 0;
+  for (int turn = 0; turn < 6; ++turn) EXPECT_EQ(section(Story::word.page), 1U);
+  EXPECT_EQ(faults, 0U);
+  EXPECT_EQ(story.read(story.keepers()[0]), sections);
+}
+
+TEST_F(LockedPages, StayWhereTheyAreIfEachSectionWritesOthers) {
+  for (const std::uint64_t page : {1, 9}) section(PageId{page});
+  for (const std::uint64_t page : {4, 14, 6, 11}) EXPECT_EQ(section(PageId{page}), 0U);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
