@@ -64,6 +64,7 @@ void Faults::plan_storm(Duration beat, std::uint64_t beats) {
 void Faults::plan_one_failure(Duration beat) {
   lasting_ = true;
   plan(random_.one_of<Kind>({{"crash", &Faults::crash},
+                             {"two crashes at once", &Faults::crash_two},
                              {"paused host", &Faults::pause_host},
                              {"isolated host", &Faults::isolate},
                              {"one-way cut", &Faults::cut_one_way},
@@ -205,6 +206,11 @@ void Faults::crash(Machine& victim) {
   eventually([this, &victim] { restart(victim); });
 }
 
+void Faults::crash_two(Machine& victim) {
+  crash(victim);
+  if (Machine* other = cluster_.any_up()) strike({"crash", &Faults::crash}, *other);
+}
+
 void Faults::crash_within_turn(Machine& victim) {
   victim.crash_after_effects(random_.below(12));
   after(cluster_.settings().lease, [this, &victim] { eventually([this, &victim] { restart(victim); }); });
@@ -292,7 +298,6 @@ void Faults::cut_one_link(Machine& victim) {
 }
 
 void Faults::cut_some_links(Machine& victim) {
-  many_links_ = true;
   for (const Machine& other : cluster_.machines()) {
     if (random_.percent(35)) cluster_.fabric().cut(victim.id(), other.id());
     if (random_.percent(35)) cluster_.fabric().cut(other.id(), victim.id());

@@ -12,7 +12,7 @@ class Faults {
   /// Plans faults of a few kinds, each undone after a while. Some strike just after a beat, and some at the
   /// moment when a chosen kind of message is sent.
   void plan_storm(Duration beat, std::uint64_t beats);
-  /// Plans that one host will crash, pause, be cut off or have a bad disk, and stay so.
+  /// Plans that one host will crash, pause, be cut off or have a bad disk, or two crash at once, and stay so.
   void plan_one_failure(Duration beat);
   /// From now on the network and the disks are slow, and nodes stall again and again for up to a third of a
   /// lease.
@@ -29,7 +29,6 @@ class Faults {
   [[nodiscard]] const std::set<NodeId>& victims() const { return victims_; }
   /// After one failure: the node still runs and reaches its keepers, so its own requests must be served.
   [[nodiscard]] bool may_ask(NodeId node) const { return unharmed_ || !victims_.contains(node); }
-  [[nodiscard]] bool cut_many_links() const { return many_links_; }
   /// Those that may have stopped keeping since the cluster was last whole.
   [[nodiscard]] const std::set<NodeId>& troubled() const { return troubled_; }
   /// Those that have lost pages, which may not all have been copied back yet.
@@ -67,6 +66,7 @@ class Faults {
   void stall_repeatedly(Machine& machine, Duration longest);
 
   void crash(Machine& victim);
+  void crash_two(Machine& victim);
   void crash_within_turn(Machine& victim);
   void crash_to_old_disk(Machine& victim);
   void crash_to_empty_disk(Machine& victim);
@@ -105,7 +105,6 @@ class Faults {
   std::set<NodeId> gone_;
   bool lasting_ = false;
   bool unharmed_ = false;
-  bool many_links_ = false;
   std::uint64_t freezes_ = 0;
 };
 

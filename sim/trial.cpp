@@ -144,9 +144,7 @@ class Trial {
     if (!faults_.may_ask(node)) return;
     // A request that only the healing set free has waited until then.
     if (healed_at_) waited -= world_.now() - *healed_at_;
-    // In a crowd, one request can meet many of a host's broken links in turn. They count as two failures.
-    const int failures = faults_.cut_many_links() && cluster_.size() > 16 ? 2 : 1;
-    const Duration bound = failure_bound() * (failures + (for_lock ? 1 : 0));
+    const Duration bound = failure_bound() * (for_lock ? 2 : 1);
     world_.require(waited <= bound, "bounded time: healthy node {} waited {:.3f} s{}", raw(node),
                    seconds(waited), for_lock ? " for a lock" : "");
   }
