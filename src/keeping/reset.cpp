@@ -88,12 +88,21 @@ void Reset::on(Peer from, const msg::Recalled& recalled) {
   }
   const bool overtaken =
       member->peer == from ? member->recalled.drained && !recalled.drained : links_.superseded(from);
-  if (phase_ != Phase::recalling || overtaken) return;
   const auto seat = static_cast<std::size_t>(member - members_.data());
+  const bool counts = seat < keeper_count && recalled.admitted != Generation{} &&
+                      recalled.admitted >= base_.seats[seat].since;
+  // One that counts has forgotten nothing, so it may join late, and the reset need not wait for a slow disk.
+  const bool late = phase_ != Phase::recalling;
+  if (overtaken || (late && (member->answered() || !counts))) return;
   member->peer = from;
   member->recalled = recalled;
-  member->counts = seat < keeper_count && recalled.admitted != Generation{} &&
-                   recalled.admitted >= base_.seats[seat].since;
+  member->counts = counts;
+  if (late) {
+    member->joined = member->late = true;
+    if (phase_ == Phase::sealing)
+      links_.post(from.node, msg::Seal{shard_, view_.generation, from.incarnation});
+    return;
+  }
   if (recalled.wanted.number > wanted_.number) wanted_ = recalled.wanted;
 }
 
@@ -368,7 +377,7 @@ void Reset::advance(const Shelf& shelf, bool may_mend) {
   if (phase_ == Phase::recalling) try_sealing();
   if (phase_ == Phase::sealing) try_choosing();
   if (phase_ == Phase::mending) {
-    mending_->advance(seats_where(&Member::reported), urgent_window);
+    mending_->advance(seats_where(&Member::reported) | seats_where(&Member::late), urgent_window);
     if (mending_->done()) enter(Phase::accepting);
   }
   // The steward serves first versions from its own shelf, so that must have the record. Its disk may be slow.

@@ -46,7 +46,8 @@ class Reset {
     Peer peer;  ///< Its incarnation is zero until it answers the recall.
     msg::Recalled recalled;
     bool counts = false;
-    bool joined = false;  ///< It answered the recall before sealing began.
+    bool joined = false;  ///< It answered the recall before sealing began, or it counts and is `late`.
+    bool late = false;
     std::optional<msg::Sealed> sealed;
     bool reported = false;
     bool accepted = false;

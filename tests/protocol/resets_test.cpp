@@ -271,5 +271,16 @@ TEST(Resets, OnlyHolderOfAnUnacknowledgedSaveThatCannotReadItDoesNotStopTheShard
   EXPECT_EQ(story.read(hosts[1], 2 * Story::bound), 0U);
 }
 
+TEST(Resets, KeeperThatIsBackAfterTheRecallStandsInForOneWithASlowDisk) {
+  Story story{7};
+  const std::vector<NodeId> keepers = story.keepers();
+  story.write_only_to({keepers[0], keepers[1], keepers[2]}, 7);
+  story.host(keepers[2]).disk().latency = 60s;
+  story.fabric().isolate({keepers[3], keepers[4]});
+  story.wait(3s);
+  story.fabric().heal_within({keepers[0], keepers[1], keepers[3]});
+  EXPECT_EQ(story.read(keepers[1]), 7U);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
