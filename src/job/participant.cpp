@@ -147,6 +147,8 @@ Tried<> Participant::perform(Stage stage, Timeout timeout) {
       JOB_TRY(learn(current_job(connection_, timeout)));
       return change([](JobRecord&) { return false; }, timeout);
     case Stage::freeze:
+      if (record_.checkpoint >= most_checkpoints)
+        return refuse("this cluster has used up its checkpoint numbers; `fdsm dump` it, and load a new one");
       // The node's number, since another handle of this rank may have taken checkpoints.
       return ask(connection_, call::Freeze{}, timeout).map([&](const Answer& frozen) {
         next_checkpoint_ = std::max(record_.checkpoint, static_cast<std::uint32_t>(frozen.value)) + 1;

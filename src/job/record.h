@@ -95,6 +95,10 @@ struct JobRecord {
 static_assert(sizeof(JobRecord) == 3928, "another layout needs another current_format");
 static_assert(sizeof(JobRecord) <= page_size && std::has_unique_object_representations_v<JobRecord>);
 
+/// In a cluster's life. Stored versions have 32 bits for the number, and after a wrap a restore would choose
+/// the wrong ones. The margin is for handles whose record is out of date.
+inline constexpr std::uint32_t most_checkpoints = 4'290'000'000;
+
 /// Both tell the node the era of what they return.
 [[nodiscard]] Tried<JobRecord> read_record(Connection& connection, Timeout timeout = {});
 /// Applies `edit` to `known`, and again to the newer record if that was out of date. `edit` returns false to

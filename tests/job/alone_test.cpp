@@ -1,6 +1,7 @@
 // Checkpoints of a process that is no rank.
 #include <gtest/gtest.h>
 
+#include "job/record.h"
 #include "support/cluster.h"
 
 namespace fdsm::test {
@@ -51,6 +52,24 @@ TEST(Alone, ARestoreUndoesLaterWritesOnEveryNodeAgainAndAgain) {
     EXPECT_EQ(get(other, 0), 2U);
     EXPECT_EQ(get(other, far), 0U);
   }
+}
+
+TEST(Alone, CheckpointNumbersRunOutInsteadOfWrapping) {
+  const LocalCluster cluster;
+  const auto connection = Connection::attach(cluster.socket(0).c_str());
+  ASSERT_TRUE(
+      job::change_record(*connection, job::read_record(*connection).value(), [](job::JobRecord& record) {
+        record.checkpoint = job::most_checkpoints - 1;
+        return true;
+      }));
+  const Attached dsm = cluster.attach(0);
+  put(dsm, 0, 1);
+  ASSERT_EQ(fdsm_checkpoint(dsm.get(), 10), FDSM_OK);
+  put(dsm, 0, 2);
+  EXPECT_EQ(fdsm_checkpoint(dsm.get(), 11), FDSM_INVALID);
+  put(dsm, 0, 3);
+  EXPECT_EQ(restore(dsm), 10U);
+  EXPECT_EQ(get(dsm, 0), 1U);
 }
 
 TEST(Alone, AWriteOnAnyNodeRightAfterACheckpointIsNoPartOfIt) {
