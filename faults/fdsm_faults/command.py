@@ -34,7 +34,7 @@ SCENARIOS: dict[str, Scenario] = {
             load.overload,
         ),
         *(staged.pairs, staged.former_owner, staged.paused_locks, staged.three_keepers, staged.most_gone),
-        *(ocean.ocean, soak.soak),
+        *(ocean.ocean, soak.soak, soak.ocean_soak),
     )
 }
 PASSED, FAILED, BAD_INPUT, SKIPPED = 0, 1, 2, 77
@@ -49,7 +49,7 @@ def report(violations: list[str]) -> int:
 
 def play(name: str, setup: Setup, parent: Path, keep: bool) -> int:
     folder = Path(tempfile.mkdtemp(prefix=f"fdsm-{name}-", dir=parent)).resolve()
-    cluster = (Job if name == "ocean" else Cluster)(setup, folder)
+    cluster = (Job if name.startswith("ocean") else Cluster)(setup, folder)
     trial = Trial(cluster, cluster.programs if isinstance(cluster, Job) else None)
     print(f"{name}: {setup.nodes} nodes, {setup.durability}, lease {setup.lease} s, seed {setup.seed}")
     print(f"  in {folder}")
@@ -90,7 +90,9 @@ def run(options: argparse.Namespace) -> int:
         print("Partitions are left out: they need root, iproute2 and nftables.")
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     names = (
-        [name for name in SCENARIOS if name != "soak"] if "all" in options.scenarios else options.scenarios
+        [name for name in SCENARIOS if "soak" not in name]
+        if "all" in options.scenarios
+        else options.scenarios
     )
     statuses = set()
     for durability in ("disk", "memory") if options.durability == "both" else (options.durability,):
@@ -139,14 +141,14 @@ def parser() -> argparse.ArgumentParser:
     )
     running.set_defaults(action=run)
     add = running.add_argument
-    add("scenarios", nargs="+", choices=[*SCENARIOS, "all"], metavar="SCENARIO", help="all: all but soak")
+    add("scenarios", nargs="+", choices=[*SCENARIOS, "all"], metavar="SCENARIO", help="all: all but soaks")
     add("--nodes", type=within(6, 200, int), default=7, help="[7]")
     add("--durability", choices=["disk", "memory", "both"], default="disk", help="[disk]")
     add("--lease", type=within(0.05, 30, float), default=load.DEFAULT_LEASE, metavar="SECONDS", help="[1.5]")
     add("--memory", metavar="SIZE", help="each node's limit; a small one makes it drop pages")
     add("--pages", type=within(8, Cluster.size // 4096, int), default=64, help="that a random load uses [64]")
     add("--seed", type=within(0, 10**9, int), default=1, help="chooses the faults and operations [1]")
-    add("--seconds", type=within(1, 10**7, float), default=60, help="of storm, overload and soak [60]")
+    add("--seconds", type=within(1, 10**7, float), default=60, help="of storm, overload and soaks [60]")
     add("--faults", type=within(1, 10**5, int), default=50, help="for ocean [50]")
     add("--dir", type=Path, default=os.environ.get("TMPDIR", "/var/tmp"), help="for files, kept on failure")
     add("--keep", action="store_true", help="keep the files of scenarios that pass, too")

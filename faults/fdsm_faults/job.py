@@ -19,6 +19,8 @@ class Job(Cluster):
         self.output = folder / "job.log"
         self._gate, self._events = folder / "gate", folder / "events"
         self._events.touch()
+        self._noted: list[tuple[str, int]] = []
+        self._bytes_read = 0
 
     def found(self) -> None:
         for node in self.members:
@@ -71,8 +73,12 @@ class Job(Cluster):
 
     def events(self) -> list[tuple[str, int]]:
         """What rank 0 has done: checkpoint and saved, restore and restored, each with a step."""
-        lines = self._events.read_text().split("\n")[:-1]
-        return [(event, int(step)) for event, step in map(str.split, lines)]
+        with self._events.open("rb") as file:
+            file.seek(self._bytes_read)
+            lines = file.read().split(b"\n")[:-1]
+        self._bytes_read += sum(len(line) + 1 for line in lines)
+        self._noted += [(event.decode(), int(step)) for event, step in map(bytes.split, lines)]
+        return self._noted
 
     def await_event(self, names: tuple[str, ...], step: int = 0, after: int = 0) -> None:
         def happened() -> bool:

@@ -11,6 +11,7 @@ from user import SOURCE
 sys.path.insert(0, str(SOURCE / "faults"))
 
 from fdsm_faults.history import NEVER, Code, Family, History, Kind, Op  # noqa: E402
+from fdsm_faults.scenarios.soak import GROWTH, growths  # noqa: E402
 from fdsm_faults.verdict import judge  # noqa: E402
 
 X, Y, Z = (tag << 32 | 1 for tag in (5, 70, 900))
@@ -164,6 +165,15 @@ class Locks(Story):
         self.lawful()
         heir.code = Code.OK
         self.broken("no word of a death")
+
+
+class Soak(unittest.TestCase):
+    def test_a_leak_is_found_and_a_warm_up_or_a_spike_is_not(self) -> None:
+        def judged(sizes: list[float]) -> list[str]:
+            return growths([dict.fromkeys(GROWTH, 1.0) | {"elder_MB": size} for size in sizes])
+
+        self.assertEqual(judged([20, 25] + [30] * 55 + [90, 30, 30]), [])
+        self.assertIn("elder_MB grew", judged([30 + minute / 4 for minute in range(60)])[0])
 
 
 if __name__ == "__main__":

@@ -36,20 +36,38 @@ def await_digest(job: Job) -> None:
         eventually(lambda: len(job.events()) > seen or digest_in(job.output.read_text()), "the job went on")
 
 
+def set_sail(trial: Trial, job: Job, steps: int) -> set[str]:
+    """Starts the job and holds it after one step. Returns the digest that it must end with."""
+    model: list[Word] = [job.setup.program("fdsm-ocean"), "--grid", "96x48x6", "--steps", steps]
+    serial = digest_in(run(*model, "--serial"))
+    job.command = [*model, "--sync", "barrier" if trial.setup.seed % 2 else "neighbours"]
+    job.allow(1)
+    job.found()
+    job.await_event(("saved",), 1)
+    trial.back_up()
+    return serial
+
+
+def finish(job: Job, steps: int, serial: set[str]) -> None:
+    job.await_healthy()
+    job.allow(steps + 1)
+    await_digest(job)
+    statuses = [launcher.wait("a launcher") for launcher in job.running.values()]
+    digests = digest_in(job.output.read_text())
+    restarts = sum(event == "restored" for event, _ in job.events()) - 1
+    print(f"  digest={','.join(digests)} serial={','.join(serial)} steps={steps} restarts={restarts}")
+    require(digests == serial, "the job's digest is not the serial run's")
+    require(not any(statuses), f"the launchers ended with {statuses}; see {job.output}")
+    crashes = re.findall(r"node \d+ .*\(see .*", job.output.read_text())
+    require(not crashes, f"nodes ended by themselves: {crashes}")
+
+
 def ocean(trial: Trial) -> None:
     """fdsm-ocean under `fdsm run --hosts`, through --faults faults, must end with the serial digest."""
     job, faults, wanted = trial.cluster, trial.faults, trial.setup.faults
     assert isinstance(job, Job)
     steps = STEPS_AN_EPISODE * (wanted + 2)
-    model: list[Word] = [job.setup.program("fdsm-ocean"), "--grid", "96x48x6", "--steps", steps]
-    serial = digest_in(run(*model, "--serial"))
-    job.command = [*model, "--sync", "barrier" if trial.setup.seed % 2 else "neighbours"]
-    step = 1
-    job.allow(step)
-    job.found()
-    job.await_event(("saved",), step)
-    trial.back_up()
-
+    serial, step = set_sail(trial, job, steps), 1
     storm, draw = Storm(faults), random.Random(trial.setup.seed)
     moments: Counter[str] = Counter()
     while (left := wanted - faults.counts.total()) > 0:
@@ -72,15 +90,5 @@ def ocean(trial: Trial) -> None:
                 moments["second_about_a_lease_later" if episode.stagger else "two_at_once"] += 1
         job.await_event(("saved", "restored"), step)
 
-    job.await_healthy()
-    job.allow(steps + 1)
-    await_digest(job)
-    statuses = [launcher.wait("a launcher") for launcher in job.running.values()]
-    digests = digest_in(job.output.read_text())
-    restarts = sum(event == "restored" for event, _ in job.events()) - 1
-    print(f"  digest={','.join(digests)} serial={','.join(serial)} steps={steps} restarts={restarts}")
     print("  moments:", *(f"{name}={count}" for name, count in sorted(moments.items())))
-    require(digests == serial, "the job's digest is not the serial run's")
-    require(not any(statuses), f"the launchers ended with {statuses}; see {job.output}")
-    crashes = re.findall(r"node \d+ .*\(see .*", job.output.read_text())
-    require(not crashes, f"nodes ended by themselves: {crashes}")
+    finish(job, steps, serial)

@@ -1,73 +1,140 @@
-"""A long run, in rounds, whose figures should stay flat."""
+"""Long runs, in rounds, whose figures must stay flat."""
 
+import math
+import statistics
 import time
 from collections import Counter
-from pathlib import Path
 
 from ..clients import Crowd
 from ..history import NEVER
+from ..job import Job
 from ..storm import Storm
 from ..system import require
 from ..trial import Trial
+from .ocean import STEPS_AN_EPISODE, finish, set_sail
 
 ROUND_SECONDS = 60
 LEAST_PAGES = 512
+CALM_STEPS, STEPS_A_ROUND = 40, 100
 ELDER = 0  # No fault strikes this node, so a leak in it cannot hide behind a restart.
 COUNTERS = ("handoffs", "requests", "hops", "most_hops", "rss_bytes")
-HEADINGS = "minute operations migrations faults p50_ms p99_ms max_s hops most_hops elder_MB most_MB disk_MB"
+# How far the median of the last third of the rounds may exceed that of the second third, and of the first.
+GROWTH = {"hops": (1.1, 1.2), "elder_MB": (1.1, 1.3), "most_MB": (1.1, 1.3), "disk_MB": (1.25, 1.5)}
+FEWEST_ROUNDS_JUDGED = 15
+
+Readings = dict[int, Counter[str]]
+Row = dict[str, float]
 
 
-def readings(trial: Trial) -> dict[int, Counter[str]]:
+def readings(trial: Trial) -> Readings:
     """By process id, since a node's counters start again with it."""
-    puppets = {trial.cluster.running[node].pid: trial.puppet(node) for node in trial.cluster.members}
+    nodes = {node: trial.cluster.node_process(node) for node in trial.cluster.members}
+    puppets = {process.pid: trial.puppet(node) for node, process in nodes.items() if process}
     return {pid: Counter({name: p.do("counter", name) for name in COUNTERS}) for pid, p in puppets.items()}
 
 
-def disk_bytes(folder: Path) -> int:
-    return sum(file.stat().st_blocks * 512 for file in folder.glob("node-*/data/log"))
+def growths(rows: list[Row]) -> list[str]:
+    """What did not stay flat. Times are left to the reader, as they depend on what else the machine does."""
+    if len(rows) < FEWEST_ROUNDS_JUDGED:
+        return []
+    third, found = len(rows) // 3, []
+    for name, (over_second, over_first) in GROWTH.items():
+        first, second, last = (
+            statistics.median(row[name] for row in part)
+            for part in (rows[:third], rows[third:-third], rows[-third:])
+        )
+        if last > second * over_second or last > first * over_first:
+            found.append(f"{name} grew from {first:.2f} through {second:.2f} to {last:.2f}")
+    return found
 
 
-def print_row(cells: list[object]) -> None:
-    print(*(f"{cell!s:>{max(len(name), 7)}}" for name, cell in zip(HEADINGS.split(), cells)), flush=True)
+class Chart:
+    """Prints a line of figures for each round."""
+
+    def __init__(self, trial: Trial) -> None:
+        self.trial = trial
+        self.began = time.monotonic()
+        self.rows: list[Row] = []
+
+    def add(self, before: Readings, calm: Readings, own: Row) -> None:
+        cluster, after = self.trial.cluster, readings(self.trial)
+        rise = sum((now - before.get(pid, Counter()) for pid, now in (calm | after).items()), Counter[str]())
+        elder = cluster.node_process(ELDER)
+        assert elder is not None
+        row = {
+            "minute": (time.monotonic() - self.began) / 60,
+            "migrations": rise["handoffs"] + (self.rows[-1]["migrations"] if self.rows else 0),
+            "faults": self.trial.faults.counts.total(),
+            **own,
+            "hops": rise["hops"] / max(rise["requests"], 1),
+            "most_hops": max(now["most_hops"] for now in after.values()),
+            "elder_MB": after[elder.pid]["rss_bytes"] / 1e6,
+            "most_MB": max(now["rss_bytes"] for now in after.values()) / 1e6,
+            "disk_MB": sum(file.stat().st_blocks * 512 for file in cluster.dir.glob("node-*/data/log")) / 1e6,
+        }
+        if not self.rows:
+            print(*(f"{name:>10}" for name in row))
+        print(*(f"{value:10.2f}" if isinstance(value, float) else f"{value:10}" for value in row.values()))
+        self.rows.append(row)
 
 
 def soak(trial: Trial) -> None:
     """Rounds of a minute for --seconds: a calm half, a stormy half, then the checks and a line of figures."""
     trial.begin()
-    cluster, recorders = trial.cluster, trial.recorders
+    recorders = trial.recorders
     recorders.pages = max(recorders.pages, LEAST_PAGES)
-    storm = Storm(trial.faults, spared=(ELDER,))
+    storm, chart = Storm(trial.faults, spared=(ELDER,)), Chart(trial)
     half = min(ROUND_SECONDS, trial.setup.seconds) / 2
-    began, migrations = time.monotonic(), 0
-    print_row(list(HEADINGS.split()))
-    while time.monotonic() - began < trial.setup.seconds:
+    while time.monotonic() - chart.began < trial.setup.seconds:
         before = readings(trial)
         with Crowd(recorders, rest_us=0):
             time.sleep(half)
             calm, calm_ended = readings(trial), time.monotonic_ns()
             storm.rage(half)
         trial.read_back()
-        after = readings(trial)
         ops = [op for history in trial.judge() for op in history.ops if op.end < NEVER]
         require(not trial.verdict.violations, "the soak stops at its first violation")
 
-        waits = sorted(op.end - op.start for op in ops if op.end < calm_ended)
-        rise = sum((now - before.get(pid, Counter()) for pid, now in (calm | after).items()), Counter[str]())
-        migrations += rise["handoffs"]
-        print_row(
-            [
-                f"{(time.monotonic() - began) / 60:.1f}",
-                trial.verdict.kinds.total(),
-                migrations,
-                trial.faults.counts.total(),
-                *(f"{waits[int(len(waits) * share)] / 1e6:.2f}" for share in (0.5, 0.99)),
-                f"{waits[-1] / 1e9:.2f}",
-                f"{rise['hops'] / max(rise['requests'], 1):.2f}",
-                max(now["most_hops"] for now in after.values()),
-                after[cluster.running[ELDER].pid]["rss_bytes"] >> 20,
-                max(now["rss_bytes"] for now in after.values()) >> 20,
-                disk_bytes(cluster.dir) >> 20,
-            ]
-        )
+        waits = sorted((op.end - op.start) / 1e6 for op in ops if op.end < calm_ended)
+        figures = {f"p{rank}_ms": waits[len(waits) * rank // 100] for rank in (50, 99)}
+        chart.add(before, calm, {"operations": trial.verdict.kinds.total(), **figures, "max_ms": waits[-1]})
         recorders.complete("clear", [ELDER])
         recorders.forget()
+    trial.verdict.violations += growths(chart.rows)
+
+
+def reach(job: Job, step: int) -> float:
+    """Returns the seconds that it took."""
+    began, seen = time.monotonic(), len(job.events())
+    job.allow(step)
+    job.await_event(("saved", "restored"), step, after=seen)
+    return time.monotonic() - began
+
+
+def ocean_soak(trial: Trial) -> None:
+    """The same for fdsm-ocean, with its calm steps timed. It must end with the serial digest."""
+    job = trial.cluster
+    assert isinstance(job, Job)
+    steps = 1 + STEPS_A_ROUND * math.ceil(trial.setup.seconds / ROUND_SECONDS)
+    serial = set_sail(trial, job, steps + 1)
+    storm, chart = Storm(trial.faults, spared=(ELDER,)), Chart(trial)
+    for first in range(1, steps, STEPS_A_ROUND):
+        end = time.monotonic() + min(ROUND_SECONDS, trial.setup.seconds)
+        before = readings(trial)
+        step_ms = reach(job, first + CALM_STEPS) * 1000 / CALM_STEPS
+        calm = readings(trial)
+        for step in range(first + CALM_STEPS + STEPS_AN_EPISODE, first + STEPS_A_ROUND, STEPS_AN_EPISODE):
+            if time.monotonic() > end:
+                break
+            episode, seen = storm.next_episode(), len(job.events())
+            trial.faults.make_room(episode.plan)
+            job.allow(step)
+            storm.play(episode)
+            job.await_event(("saved", "restored"), step, after=seen)
+        job.await_healthy()
+        reach(job, first + STEPS_A_ROUND)
+        time.sleep(max(0, end - time.monotonic()))
+        chart.add(before, calm, {"steps": first + STEPS_A_ROUND, "step_ms": step_ms})
+        trial.recorders.forget()
+    finish(job, steps + 1, serial)
+    trial.verdict.violations += growths(chart.rows)
