@@ -27,7 +27,7 @@ Faults::Faults(Cluster& cluster) : cluster_(cluster), world_(cluster.world()), r
 }
 
 void Faults::plan_storm(Duration beat, std::uint64_t beats) {
-  static constexpr std::array<Kind, 25> all{{
+  static constexpr std::array<Kind, 26> all{{
       {"power cut that costs disks", &Faults::cut_power_and_disks},
       {"instant restart", &Faults::bounce},
       {"flapping links", &Faults::flap_links},
@@ -40,6 +40,7 @@ void Faults::plan_storm(Duration beat, std::uint64_t beats) {
       {"host gone for good", &Faults::crash_for_good},
       {"power cut", &Faults::cut_power},
       {"paused node", &Faults::pause_node},
+      {"starved node", &Faults::starve_node},
       {"paused programs", &Faults::pause_programs},
       {"paused host", &Faults::pause_host},
       {"killed program", &Faults::kill_program},
@@ -251,6 +252,11 @@ void Faults::bounce(Machine& victim) {
 
 void Faults::pause_node(Machine& victim) {
   victim.pause();
+  eventually([&victim] { victim.resume(); });
+}
+
+void Faults::starve_node(Machine& victim) {
+  victim.starve();
   eventually([&victim] { victim.resume(); });
 }
 

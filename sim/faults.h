@@ -75,6 +75,7 @@ class Faults {
   void cut_power_and_disks(Machine& victim);
   void bounce(Machine& victim);
   void pause_node(Machine& victim);
+  void starve_node(Machine& victim);
   void pause_programs(Machine& victim);
   void pause_host(Machine& victim);
   void kill_program(Machine& victim);

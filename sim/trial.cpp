@@ -179,6 +179,10 @@ class Trial {
       cluster_.fabric().isolate(healthy);
       failures += std::min<std::uint64_t>(cluster_.size() - healthy.size(), 3);
     }
+    // A node that is only starved has not failed, and is waited for. Now it fails.
+    for (Machine& machine : cluster_.machines()) {
+      if (machine.starved()) machine.pause();
+    }
     for (const NodeId node : healthy) {
       cluster_.machine(node).call_off_crash();
       cluster_.machine(node).resume();

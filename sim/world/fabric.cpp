@@ -27,6 +27,19 @@ void Fabric::send(NodeId from, NodeId to, Batch batch) {
   carry(ends, std::move(batch), straggles ? random.scaled(3 * lease) : 0ns);
 }
 
+void Fabric::ask_deputy(NodeId from, NodeId to, Time asked_at) {
+  if (conditions.blocks_deputies || raw(to) >= cluster_.size() || links_[{from, to}].cut ||
+      links_[{to, from}].cut || world_.random.percent(conditions.loss_percent)) {
+    return;
+  }
+  const Machine& subject = cluster_.machine(to);
+  if (!subject.up() || (subject.paused() && !subject.starved())) return;
+  Machine& asker = cluster_.machine(from);
+  asker.later(2 * conditions.latency, [&asker, answer = DeputyAnswer{to, asked_at, subject.starved()}] {
+    asker.input().deputy_answered(answer);
+  });
+}
+
 void Fabric::carry(Ends ends, Batch batch, Duration extra) {
   Link& link = links_[ends];
   Time arrival = world_.now() + conditions.latency / 2 + world_.random.scaled(4 * conditions.latency);

@@ -29,6 +29,7 @@ struct Conditions {
   std::uint64_t straggler_percent = 0;
   /// A cut delivers what it swallowed once it heals, as a TCP connection that survives it does.
   bool cuts_buffer = false;
+  bool blocks_deputies = false;
 };
 
 class Fabric {
@@ -36,6 +37,7 @@ class Fabric {
   Fabric(World& world, Cluster& cluster) : world_(world), cluster_(cluster) {}
 
   void send(NodeId from, NodeId to, Batch batch);
+  void ask_deputy(NodeId from, NodeId to, Time asked_at);
 
   /// One direction only.
   void cut(NodeId from, NodeId to);

@@ -51,6 +51,12 @@ void Machine::crash() {
 void Machine::pause() {
   trace("PAUSES");
   paused_ = up();
+  starved_ = false;
+}
+
+void Machine::starve() {
+  pause();
+  starved_ = true;
 }
 
 void Machine::pause_programs() {
@@ -137,6 +143,8 @@ void Machine::send(NodeId to, Batch batch) {
 void Machine::send_together(NodeId to, std::vector<Batch> batches) {
   for (Batch& batch : batches) send(to, std::move(batch));
 }
+
+void Machine::ask_deputy(NodeId node, Time now) { cluster_.fabric().ask_deputy(id(), node, now); }
 
 void Machine::answer(CallId call, Answer answer) {
   if (!survives_effect()) return;

@@ -20,6 +20,7 @@ class Machine final : private Network, private Programs {
   [[nodiscard]] Peer peer() const { return peer_; }
   [[nodiscard]] bool up() const { return engine_ && !dying_; }
   [[nodiscard]] bool paused() const { return paused_; }
+  [[nodiscard]] bool starved() const { return paused_ && starved_; }
   [[nodiscard]] Time clock() const;
   [[nodiscard]] Cluster& cluster() { return cluster_; }
   [[nodiscard]] FakeDisk& disk() { return disk_; }
@@ -35,6 +36,8 @@ class Machine final : private Network, private Programs {
   void call_off_crash() { effects_left_.reset(); }
   /// Stops the node only. Its programs run on until the deadline, unless they are paused too.
   void pause();
+  /// The same for want of a processor, so its deputy still answers.
+  void starve();
   void pause_programs();
   /// Wakes the node and its programs.
   void resume();
@@ -66,6 +69,7 @@ class Machine final : private Network, private Programs {
  private:
   void send(NodeId to, Batch batch) override;
   void send_together(NodeId to, std::vector<Batch> batches) override;
+  void ask_deputy(NodeId node, Time now) override;
   void answer(CallId call, Answer answer) override;
   void hold_back(std::vector<LockLimit> limits) override { memory_->hold_back(std::move(limits)); }
   void fence(ProcessId process, std::string_view reason) override;
@@ -91,6 +95,7 @@ class Machine final : private Network, private Programs {
   bool in_turn_ = false;
   bool dying_ = false;
   bool paused_ = false;
+  bool starved_ = false;
 };
 
 }  // namespace fdsm::sim

@@ -6,6 +6,7 @@
 
 #include "arrays/connected.h"
 #include "cli/command.h"
+#include "cli/json.h"
 #include "cli/local_node.h"
 #include "node/observer.h"
 
@@ -22,6 +23,7 @@ struct TopArguments {
   Duration interval = 1s;
   std::size_t rows = 10;
   bool once = false;
+  bool json = false;
 };
 
 /// What one node, or all of them, did between two reports.
@@ -166,6 +168,21 @@ Result<Reports> gather(const ClusterConfig& config, const ClusterKey& key) {
   return reports;
 }
 
+nlohmann::ordered_json to_json(const Reports& reports) {
+  auto nodes = nlohmann::ordered_json::array();
+  for (const Result<NodeReport>& report : reports) {
+    nlohmann::ordered_json node{{"node", nodes.size()}};
+    if (report) {
+      node["uptime_seconds"] = std::chrono::duration<double>{report->uptime}.count();
+      for (const Reading& reading : report->readings) node["counters"][reading.name] = reading.value;
+    } else {
+      node["error"] = report.error().message;
+    }
+    nodes.push_back(std::move(node));
+  }
+  return {{"nodes", std::move(nodes)}};
+}
+
 Result<int> run(const TopArguments& arguments) {
   if (arguments.interval < 10ms) return fail("--interval must be 10ms or more");
   const ClusterFolder folder{arguments.dir};
@@ -176,6 +193,10 @@ Result<int> run(const TopArguments& arguments) {
   const char* separator = arguments.once ? "" : ::isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "\n";
   auto earlier = gather(*config, *key);
   FDSM_TRY(earlier);
+  if (arguments.json) {
+    print_json(to_json(*earlier));
+    return 0;
+  }
   do {
     std::this_thread::sleep_for(arguments.interval);
     auto later = gather(*config, *key);
@@ -198,6 +219,7 @@ void add_top(CLI::App& app) {
   add_duration(command, "--interval", arguments->interval, "The time that each screen covers");
   command.add_option("--rows", arguments->rows, "How many nodes and pages to list")->capture_default_str();
   command.add_flag("--once", arguments->once, "Print one screen and exit");
+  command.add_flag("--json", arguments->json, "Print every counter of every node, and exit");
   on_run(command, [arguments] { return run(*arguments); });
 }
 

@@ -46,6 +46,8 @@ namespace fdsm {
   X(batches_sent, "Batches to other nodes")                                          \
   X(heartbeats_sent, "Those of them that carried no message")                        \
   X(heartbeats_enclosed, "Heartbeats that went inside a batch to another node")      \
+  X(deputies_asked, "Questions to the deputies of nodes that were missed")           \
+  X(nodes_vouched_for, "Answers that such a node was only held up")                  \
   X(batches_relayed, "Batches passed on between nodes that cannot reach each other") \
   X(messages_resent, "Messages sent again for want of an acknowledgement")           \
   X(messages_refused, "Messages that were late or made no sense")                    \

@@ -174,6 +174,10 @@ void Engine::connection_lost(NodeId node) {
   parts_->inputs.emplace_back([this, node] { parts_->links.connection_lost(node); });
 }
 
+void Engine::deputy_answered(DeputyAnswer answer) {
+  parts_->inputs.emplace_back([this, answer] { parts_->links.deputy_answered(answer); });
+}
+
 void Engine::set_strain(Duration strain) {
   // The ordinary delays of a busy node must not slow the response to a failure.
   Context& context = parts_->context;

@@ -35,6 +35,7 @@ class Engine {
   void receive(Batch batch);
   /// The connection to that node broke, so what was sent lately may be lost. Only hastens a resend.
   void connection_lost(NodeId node);
+  void deputy_answered(DeputyAnswer answer);
   /// How long this node has lately been held up by load. It and its peers grow more patient with each other.
   void set_strain(Duration strain);
   void set_hosts(std::vector<Host> hosts);

@@ -13,6 +13,12 @@ namespace fdsm {
 
 struct Batch;
 
+struct DeputyAnswer {
+  NodeId node{};
+  Time asked_at{};
+  bool held_up = false;  ///< The node is alive, and waiting for a processor.
+};
+
 class Network {
  public:
   virtual ~Network() = default;
@@ -21,6 +27,8 @@ class Network {
   virtual void send(NodeId to, Batch batch) = 0;
   /// The same, in one packet if they fit.
   virtual void send_together(NodeId to, std::vector<Batch> batches) = 0;
+  /// Asks that node's deputy how it is. The answer, if any, comes to Engine::deputy_answered.
+  virtual void ask_deputy(NodeId node, Time now) = 0;
 };
 
 struct Frame {

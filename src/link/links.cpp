@@ -16,6 +16,7 @@ constexpr std::size_t least_share = 16;
 /// By then the keepers have either reset the shard or let the receiver's lease run out.
 constexpr int stranded_leases = 8;
 constexpr int direct_leases = 4;
+constexpr std::size_t questions_a_tick = 48;
 
 }  // namespace
 
@@ -55,7 +56,7 @@ bool Links::meet(Peer peer, Link& link) {
   link.echo = link.direct_echo = link.answered = link.answered_directly = Time{};
   link.waiting_since = link.waiting_directly_since = link.unechoed_since = never;
   link.deaf = false;
-  link.grace = {};
+  link.patience = {};
   link.promise = {.incarnation = peer.incarnation};
   link.session.renew(context_.now);
   return true;
@@ -111,6 +112,7 @@ void Links::begin_turn() {
     for (auto& link : links_) {
       if (!link) continue;
       link->session.forgive(now - gap, gap, context_.lease_with_drift());
+      link->patience.forgive(gap);
       link->able_at += gap;
       if (link->waiting_since != never) link->waiting_since += gap;
       if (link->unechoed_since != never) link->unechoed_since += gap;
@@ -177,7 +179,7 @@ void Links::doubt_direct_route(Link& link) {
 void Links::take_heartbeat(const Batch& batch, Link& link) {
   const bool newest = batch.sent_at > link.echo;
   link.echo = std::max(link.echo, batch.sent_at);
-  if (newest) link.grace = std::clamp<Duration>(batch.grace, {}, 8 * context_.settings.lease);
+  if (newest) link.patience.take_request(context_, batch.grace);
   // An echo of something older does not answer for the last batch.
   // Nor is one that has come late, by a detour, any sign that it hears now.
   const bool old =
@@ -281,8 +283,46 @@ void Links::tick() {
     if (context_.now - link.sent_at < context_.settings.lease) ++peers;
   }
   rounds_.count_peers(peers);
+  consult_deputies();
   // One broken route may be the other end's fault. Several are likely to be this host's, and not the last.
   if (detours > 1 && context_.grace == Duration{}) wary_until_ = context_.now + 2 * context_.settings.lease;
+}
+
+Duration Links::missed_for(const Link& link) const {
+  // A heartbeat goes unanswered only after the pause before it.
+  const bool awaited = wanted(link) && link.waiting_since != never;
+  const Duration unanswered =
+      awaited ? context_.now - link.waiting_since + context_.lease_over(10) : Duration{};
+  return std::max(unanswered, link.tenant ? context_.now - link.session.heard_at() : Duration{});
+}
+
+void Links::consult_deputies() {
+  slowest_deputy_ -= slowest_deputy_ / 16;
+  std::vector<NodeId> due;
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    const NodeId node{static_cast<std::uint16_t>(index)};
+    Link* link = links_[index].get();
+    if (link == nullptr || node == context_.self.node || link->incarnation == Incarnation{}) continue;
+    if (link->patience.review(context_, missed_for(*link), slowest_deputy_)) due.push_back(node);
+    if (session_end(peer(node), link->session.number()) < context_.now) link->tenant = false;
+  }
+  if (due.size() > questions_a_tick) {
+    std::ranges::stable_sort(due, std::greater{}, [&](NodeId node) { return missed_for(link(node)); });
+    due.resize(questions_a_tick);
+  }
+  for (const NodeId node : due) {
+    link(node).patience.note_question(context_.now);
+    ++context_.counters.deputies_asked;
+    context_.ports.network.ask_deputy(node, context_.now);
+  }
+}
+
+void Links::deputy_answered(DeputyAnswer answer) {
+  if (find(answer.node) == nullptr) return;
+  Link& link = this->link(answer.node);
+  slowest_deputy_ = std::clamp(context_.now - answer.asked_at, slowest_deputy_, 2 * context_.settings.lease);
+  context_.counters.nodes_vouched_for += answer.held_up ? 1 : 0;
+  link.patience.take_answer(context_, answer.asked_at, answer.held_up, missed_for(link));
 }
 
 bool Links::wanted(const Link& link) const {
@@ -548,7 +588,9 @@ Promise Links::promise(NodeId keeper) const {
 
 std::uint64_t Links::session(Peer tenant) {
   Link& link = this->link(tenant.node);
-  return meet(tenant, link) ? link.session.number() : 0;
+  if (!meet(tenant, link)) return 0;
+  link.tenant = true;
+  return link.session.number();
 }
 
 Time Links::session_end(Peer tenant, std::uint64_t session) const {

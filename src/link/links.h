@@ -8,6 +8,7 @@
 #include "core/messages.h"
 #include "link/detour.h"
 #include "link/numbered_channel.h"
+#include "link/patience.h"
 #include "link/rounds.h"
 #include "link/session.h"
 
@@ -47,6 +48,7 @@ class Links {
   void begin_turn();
   void receive(Batch batch);
   void connection_lost(NodeId node);
+  void deputy_answered(DeputyAnswer answer);
   /// Tells peers that they need not wait out the leases of that earlier start of this node.
   void outlive(Incarnation predecessor);
   /// What has arrived, and what this node has sent to itself.
@@ -111,7 +113,8 @@ class Links {
     Time probed_at{};
     Time unechoed_since = never;  ///< When the first batch of any kind left that it has not shown to have.
     bool deaf = false;
-    Duration grace{};
+    Patience patience;
+    bool tenant = false;    ///< It has registered here, and its session may still be running.
     Time forgone_before{};  ///< Older echoes renew nothing.
     Time wanted_until{};
     Time able_at{};  ///< When it was last able to keep.
@@ -134,9 +137,12 @@ class Links {
   void take_heartbeat(const Batch& batch, Link& link);
   void take_answer(const Batch& batch, Link& link);
   void take_messages(Batch& batch, Link& link);
+  /// For how long this node has had reason to expect a sign of life.
+  [[nodiscard]] Duration missed_for(const Link& link) const;
+  void consult_deputies();
   /// True if its answer is late.
   bool watch(NodeId node, Link& link, Duration probe_pause);
-  [[nodiscard]] Duration grace(const Link& link) const { return std::max(context_.grace, link.grace); }
+  [[nodiscard]] Duration grace(const Link& link) const { return link.patience.grace(context_.grace); }
   [[nodiscard]] bool overdue(const Link& link, Time waiting_since) const;
   [[nodiscard]] bool can_relay(NodeId node) const;
   void try_next_relay(NodeId target, Link& link, std::optional<NodeId> guess);
@@ -159,7 +165,8 @@ class Links {
   std::vector<Batch> passing_;
   Time last_turn_;
   std::size_t late_links_ = 0;
-  Time wary_until_{};  ///< Until then, a route that is not known to work starts out with a relay.
+  Duration slowest_deputy_{};  ///< Lately.
+  Time wary_until_{};          ///< Until then, a route that is not known to work starts out with a relay.
   std::optional<NodeId> good_relay_;  ///< The last that worked, to or from any node.
   std::optional<Incarnation> successor_;
 };

@@ -3,7 +3,7 @@ add_library(fdsm_config STATIC config.cpp config_text.cpp config_watch.cpp folde
 target_link_libraries(fdsm_config PUBLIC fdsm_system fdsm_storage fmt::fmt Threads::Threads
                       PRIVATE Boost::headers OpenSSL::Crypto PkgConfig::xxhash tomlplusplus::tomlplusplus)
 
-add_library(fdsm_transport STATIC gcm.cpp metrics.cpp observer.cpp route.cpp stream.cpp tcp.cpp tls.cpp
+add_library(fdsm_transport STATIC gcm.cpp deputy.cpp metrics.cpp observer.cpp route.cpp stream.cpp tcp.cpp tls.cpp
                                   tls_records.cpp transport.cpp)
 target_link_libraries(fdsm_transport PUBLIC fdsm_config fdsm_wire OpenSSL::SSL)
 if(IPSEC_MB)

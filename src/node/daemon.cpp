@@ -145,6 +145,7 @@ class Daemon {
         poller_, config_, key, options_.node, options_.listen,
         {.receive = [this](Batch batch) { engine_->receive(std::move(batch)); },
          .connection_lost = [this](NodeId node) { engine_->connection_lost(node); },
+         .deputy_answered = [this](DeputyAnswer answer) { engine_->deputy_answered(answer); },
          .observe = [this](wire::Bytes question,
                            wire::Buffer& reply) { return answer_observer(question, reply); },
          .log = logger()});

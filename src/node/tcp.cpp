@@ -133,6 +133,17 @@ Result<Fd> listen_on(const Address& address, std::uint16_t port) {
   return fail_errno(what, cause);
 }
 
+Result<Fd> bind_datagrams(const Address& address, std::uint16_t port) {
+  const Address place{address.get(), port};
+  Fd socket{::socket(place.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  if (!socket || ::bind(socket.get(), place.get(), place.size()) != 0)
+    return fail_errno(fmt::format("cannot use UDP on {}:{}", place.host(), port));
+  // The kernel's default holds about 250 datagrams, and every peer may send one at once.
+  const int room = 1 << 20;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &room, sizeof room);
+  return socket;
+}
+
 Result<Fd> dial(const Address& target, const std::optional<Address>& source) {
   Fd socket = make_socket(target.family());
   if (!socket) return fail_errno("cannot make a socket");

@@ -1,4 +1,4 @@
-// TCP addresses and sockets. Every socket is non-blocking.
+// IP addresses and sockets.
 #pragma once
 
 #include <sys/socket.h>
@@ -51,6 +51,8 @@ class Lookup {
 [[nodiscard]] Result<Address> local_address(const std::string& text, std::uint16_t port);
 
 [[nodiscard]] Result<Fd> listen_on(const Address& address, std::uint16_t port);
+/// A UDP socket, and the only kind that blocks.
+[[nodiscard]] Result<Fd> bind_datagrams(const Address& address, std::uint16_t port);
 /// Starts to connect, from `source` if that is given and of the same family.
 [[nodiscard]] Result<Fd> dial(const Address& target, const std::optional<Address>& source);
 /// The address at the other end, or "an unknown address".

@@ -41,6 +41,7 @@ Transport::Transport(Poller& poller, TlsContext tls, const ClusterConfig& config
 
 Transport::~Transport() {
   if (listener_) context_.poller.forget(listener_.get());
+  if (deputy_) context_.poller.forget(deputy_->answers_fd());
 }
 
 Result<std::unique_ptr<Transport>> Transport::start(Poller& poller, const ClusterConfig& config,
@@ -50,11 +51,11 @@ Result<std::unique_ptr<Transport>> Transport::start(Poller& poller, const Cluste
   FDSM_TRY(tls);
   std::unique_ptr<Transport> transport{
       new Transport{poller, std::move(*tls), config, self, std::move(hooks)}};
-  FDSM_TRY(transport->listen(listen));
+  FDSM_TRY(transport->listen(listen, key));
   return transport;
 }
 
-Result<> Transport::listen(const std::string& choice) {
+Result<> Transport::listen(const std::string& choice, const ClusterKey& key) {
   const HostConfig& own = config_.hosts[raw(self_)];
   auto address = local_address(choice.empty() ? own.address : choice, own.port);
   FDSM_TRY(address);
@@ -69,7 +70,26 @@ Result<> Transport::listen(const std::string& choice) {
   auto socket = listen_on(*address, own.port);
   FDSM_TRY(socket);
   listener_ = std::move(*socket);
+  if (const Result<> started = start_deputy(*address, key); !started) {
+    hooks_.log(Severity::warning,
+               started.error().message + "; peers may give this node up when it is overloaded");
+  }
   return context_.poller.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept(); });
+}
+
+Result<> Transport::start_deputy(const Address& address, const ClusterKey& key) {
+  auto deputy = Deputy::start(address, config_, key, self_);
+  FDSM_TRY(deputy);
+  deputy_ = std::move(*deputy);
+  return context_.poller.watch(deputy_->answers_fd(), EPOLLIN, [this](std::uint32_t) {
+    for (const DeputyAnswer& answer : deputy_->take_answers()) hooks_.deputy_answered(answer);
+  });
+}
+
+void Transport::ask_deputy(NodeId node, Time now) {
+  if (!deputy_ || raw(node) >= remotes_.size()) return;
+  const auto address = remotes_[raw(node)].route.address(now);
+  if (address && *address) deputy_->ask(**address, node, now);
 }
 
 void Transport::set_hosts(const std::vector<HostConfig>& hosts) {
@@ -283,6 +303,7 @@ void Transport::on_broken(Stream& stream, const Error& cause) {
 }
 
 bool Transport::tend(Time now) {
+  if (deputy_) deputy_->note_turn(now);
   context_.busy_before = std::exchange(context_.busy, 0);
   if (now >= next_sweep_) sweep(now);
   for (int i = 0; i < handshakes_a_turn && !planned_dials_.empty() && planned_dials_.begin()->first <= now;

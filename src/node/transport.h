@@ -7,6 +7,7 @@
 #include <set>
 
 #include "core/ports.h"
+#include "node/deputy.h"
 #include "node/route.h"
 #include "node/stream.h"
 #include "wire/batch.h"
@@ -14,9 +15,10 @@
 namespace fdsm::net {
 
 struct TransportHooks {
-  /// These two are called only from the poller and from tend(), never from send().
+  /// These three are called only from the poller and from tend(), never from send().
   std::function<void(Batch)> receive;
   std::function<void(NodeId)> connection_lost;
+  std::function<void(DeputyAnswer)> deputy_answered;
   /// Appends the reply to an observer's question.
   std::function<Result<>(wire::Bytes question, wire::Buffer& reply)> observe;
   std::function<void(Severity, std::string)> log;
@@ -45,6 +47,7 @@ class Transport final : public Network, private StreamListener {
 
   void send(NodeId to, Batch batch) override;
   void send_together(NodeId to, std::vector<Batch> batches) override;
+  void ask_deputy(NodeId node, Time now) override;
   void set_hosts(const std::vector<HostConfig>& hosts);
 
   /// Dials, ends what has waited too long, and reports lost connections. True if it reported any.
@@ -82,7 +85,8 @@ class Transport final : public Network, private StreamListener {
   Result<> on_frame(Stream& stream, wire::Bytes payload) override;
   void on_broken(Stream& stream, const Error& cause) override;
 
-  [[nodiscard]] Result<> listen(const std::string& choice);
+  [[nodiscard]] Result<> listen(const std::string& choice, const ClusterKey& key);
+  [[nodiscard]] Result<> start_deputy(const Address& address, const ClusterKey& key);
   void accept();
   void send_frames(NodeId to, std::span<const Batch> batches);
   [[nodiscard]] Result<Stream*> adopt(Fd socket, std::optional<NodeId> dialled);
@@ -104,6 +108,7 @@ class Transport final : public Network, private StreamListener {
   wire::Bounds bounds_;
   StreamContext context_;
   Fd listener_;
+  std::unique_ptr<Deputy> deputy_;
   std::optional<Address> source_;
   std::deque<Remote> remotes_;
   std::vector<Entry> streams_;

@@ -218,6 +218,8 @@ TEST_F(Command, WhereAndTopShowWhoUsesAPage) {
   const std::jthread load{[&](const std::stop_token& stop) {
     while (!stop.stop_requested()) turn();
   }};
+  const auto counted = nlohmann::json::parse(run({"top", "--json"}).output);
+  EXPECT_GT(counted["nodes"][0]["counters"]["batches_sent"], 0);
   const std::string top = run({"top", "--once"}).output;
   EXPECT_THAT(top, HasSubstr("5 of 5 nodes answer"));
   EXPECT_THAT(top, HasSubstr("offset 8192"));

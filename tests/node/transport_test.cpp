@@ -3,6 +3,8 @@
 
 #include <netinet/in.h>
 
+#include <future>
+
 #include "../wire/samples.h"
 #include "scratch.h"
 #include "wire/frame.h"
@@ -34,6 +36,7 @@ struct Endpoint {
   std::unique_ptr<Transport> transport;
   std::vector<Batch> received;
   std::vector<NodeId> lost;
+  std::vector<DeputyAnswer> answers;
   std::string log;
   bool paused = false;
 
@@ -46,6 +49,7 @@ class Transports : public ScratchCluster, public StreamListener {
     Endpoint& end = endpoints_.emplace_back();
     TransportHooks hooks{.receive = [&](Batch batch) { end.received.push_back(std::move(batch)); },
                          .connection_lost = [&](NodeId peer) { end.lost.push_back(peer); },
+                         .deputy_answered = [&](DeputyAnswer answer) { end.answers.push_back(answer); },
                          .log = [&](Severity, const std::string& text) { end.log += text + "\n"; }};
     end.transport = Transport::start(end.poller, config, key, NodeId{node}, "", hooks).value();
     return end;
@@ -104,6 +108,59 @@ class Transports : public ScratchCluster, public StreamListener {
   std::optional<StreamContext> context_;
   std::unique_ptr<Stream> faulty_;
 };
+
+TEST_F(Transports, DeputyVouchesForANodeThatRunsAndTakesNoTurn) {
+  Endpoint& asker = start(0);
+  start(1).paused = true;
+  EXPECT_TRUE(eventually([&] {
+    if (!asker.answers.empty() && asker.answers.back().held_up) return true;
+    asker.transport->ask_deputy(NodeId{1}, Time{7s});
+    return false;
+  }));
+  EXPECT_EQ(asker.answers.back().node, NodeId{1});
+  EXPECT_EQ(asker.answers.back().asked_at, Time{7s});
+}
+
+TEST_F(Transports, DeputyDoesNotVouchForANodeThatIsBlocked) {
+  Endpoint& asker = start(0);
+  std::promise<void> started;
+  std::promise<void> released;
+  const std::jthread blocked{[&] {
+    Poller poller = Poller::create().value();
+    const auto transport = Transport::start(poller, config, key, NodeId{1}, "", {}).value();
+    started.set_value();
+    released.get_future().wait();
+  }};
+  started.get_future().wait();
+  const Time late = boot_time() + config.lease / 10;
+  EXPECT_TRUE(eventually([&] {
+    if (!asker.answers.empty() && asker.answers.back().asked_at > late && !asker.answers.back().held_up) return true;
+    asker.transport->ask_deputy(NodeId{1}, boot_time());
+    return false;
+  }));
+  released.set_value();
+}
+
+TEST_F(Transports, DeputyIgnoresQuestionsWithAnotherKey) {
+  start(0);
+  Endpoint& member = start(1);
+  key[0] ^= 1;
+  Endpoint& stranger = start(2);
+  // The deputy takes its questions in order, so an answer to the stranger would come first.
+  stranger.transport->ask_deputy(NodeId{0}, boot_time());
+  member.transport->ask_deputy(NodeId{0}, boot_time());
+  ASSERT_TRUE(eventually([&] { return !member.answers.empty(); }));
+  EXPECT_EQ(stranger.poller.poll({}), 0);
+  EXPECT_TRUE(stranger.answers.empty());
+}
+
+TEST_F(Transports, BatchesSentTogetherArriveOneByOne) {
+  Endpoint& a = start(0);
+  Endpoint& b = start(1);
+  a.transport->send_together(NodeId{1}, {batch_from(0, 1), batch_from(0, 2, 1), batch_from(0, 3)});
+  ASSERT_TRUE(eventually([&] { return b.received.size() == 3; }));
+  for (std::uint64_t index = 0; index < 3; ++index) EXPECT_EQ(b.received[index].first, index + 1);
+}
 
 TEST_F(Transports, BatchesOfAnySizeArriveWholeAndInOrder) {
   Endpoint& a = start(0);

@@ -4,9 +4,11 @@
 namespace fdsm::sim {
 namespace {
 
-/// Whether a process with an unsaved store outlives a stall of its node for three leases.
+/// Whether a process with an unsaved store outlives a stall of its node for three leases, where a firewall
+/// keeps deputies from being asked.
 bool survives_stall(Duration strain) {
   Story story{7};
+  story.fabric().conditions.blocks_deputies = true;
   const NodeId node = story.bystanders()[0];
   Process& process = story.map(node);
   story.host(node).input().set_strain(strain);
@@ -27,12 +29,51 @@ TEST(Overload, OrdinaryDelaysEarnNoPatience) { EXPECT_FALSE(survives_stall(80ms)
 
 TEST(Overload, CrawlingNodeThatDiesIsStillGivenUp) {
   Story story{7};
+  story.fabric().conditions.blocks_deputies = true;
   const NodeId node = story.bystanders()[0];
   story.host(node).input().set_strain(1h);
   ASSERT_TRUE(story.write(node, 7));
   ASSERT_TRUE(story.store(story.map(node), 7));
   story.destroy(node);
   EXPECT_EQ(story.read(story.bystanders()[1], 10 * story.cluster().settings().lease), 7);
+}
+
+TEST(Overload, NodeThatIsStarvedWithNoWarningIsWaitedFor) {
+  Story story{7};
+  const NodeId node = story.bystanders()[0];
+  Process& process = story.map(node);
+  ASSERT_TRUE(story.store(process, 7));
+  story.host(node).starve();
+  const auto reading = story.begin(story.attach(story.bystanders()[1]).read(Story::word.page));
+  story.wait(5 * story.cluster().settings().lease);
+  story.host(node).resume();
+  EXPECT_EQ(story.outcome(reading), Outcome::ok);
+  EXPECT_EQ(story.read(story.bystanders()[1]), 7);
+  EXPECT_FALSE(process.fenced());
+}
+
+TEST(Overload, NodeThatStaysStarvedIsGivenUpInTheEnd) {
+  Story story{7};
+  const NodeId node = story.bystanders()[0];
+  ASSERT_TRUE(story.write(node, 7));
+  ASSERT_TRUE(story.store(story.map(node), 7));
+  story.host(node).starve();
+  EXPECT_EQ(story.read(story.bystanders()[1], 10 * story.cluster().settings().lease), 7);
+}
+
+TEST(Overload, DeadNodeGetsNoPatienceHoweverOverloadedItWas) {
+  for (const Duration starved_for : {0ms, 700ms, 1000ms, 4000ms}) {
+    Story story{7};
+    const NodeId node = story.bystanders()[0];
+    for (Machine& machine : story.cluster().machines()) machine.input().set_strain(1h);
+    ASSERT_TRUE(story.write(node, 7));
+    ASSERT_TRUE(story.store(story.map(node), 7));
+    story.wait(1s);
+    story.host(node).starve();
+    story.wait(starved_for);
+    story.destroy(node);
+    EXPECT_EQ(story.read(story.bystanders()[1]), 7) << starved_for.count();
+  }
 }
 
 struct Steps {

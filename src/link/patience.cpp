@@ -1,0 +1,57 @@
+#include "link/patience.h"
+
+namespace fdsm {
+namespace {
+
+/// Bounds the wait for a node that runs and gets nowhere.
+constexpr int most_leases = 8;
+constexpr int leases_between_greetings = 4;
+
+}  // namespace
+
+void Patience::take_request(const Context& context, Duration wanted) {
+  // A batch from the end of a long turn was made before the node knew that it was late.
+  const Duration least = context.now < vouched_until_ ? grace_ : Duration{};
+  grace_ = std::clamp(wanted, least, most_leases * context.settings.lease);
+  unanswered_since_ = never;
+  gone_ = false;
+}
+
+bool Patience::review(const Context& context, Duration missed, Duration slowest) {
+  const Time now = context.now;
+  const Duration lease = context.settings.lease;
+  const Duration notice = lease * 2 / 5;
+  if (missed < notice) {
+    unanswered_since_ = never;
+    return answered_at_ == Time{} && grace(context.grace) > Duration{} &&
+           (asked_at_ == Time{} || now - asked_at_ > leases_between_greetings * lease);
+  }
+  if (missed > lease + grace(context.grace)) return false;
+  if (unanswered_since_ == never) return now - answered_at_ >= notice;
+
+  const Duration allowance = 3 * std::max(slowest - context.lease_over(15), Duration{});
+  gone_ = gone_ || (answered_at_ != Time{} && now - unanswered_since_ > lease - notice + allowance);
+  return now - asked_at_ >= context.lease_over(8) + allowance / 8;
+}
+
+void Patience::note_question(Time now) {
+  asked_at_ = now;
+  unanswered_since_ = std::min(unanswered_since_, now);
+}
+
+void Patience::take_answer(const Context& context, Time asked_at, bool held_up, Duration missed) {
+  const Duration lease = context.settings.lease;
+  if (asked_at > asked_at_ || context.now - asked_at > most_leases * lease) return;
+  answered_at_ = context.now;
+  unanswered_since_ = never;
+  gone_ = false;
+  if (!held_up) return;
+  vouched_until_ = context.now + lease;
+  grace_ = std::clamp(missed + lease, grace_, most_leases * lease);
+}
+
+void Patience::forgive(Duration gap) {
+  if (unanswered_since_ != never) unanswered_since_ += gap;
+}
+
+}  // namespace fdsm

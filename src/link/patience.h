@@ -1,0 +1,35 @@
+// How much longer than a lease to wait for one node. Silence does not tell a starved node from a dead one,
+// but its deputy does: a thread with so little to do that it answers when the node cannot. Only waits depend
+// on this, never a lease, so a wrong answer costs time and nothing else.
+#pragma once
+
+#include "core/context.h"
+
+namespace fdsm {
+
+class Patience {
+ public:
+  /// `own` is what this node adds because it is overloaded itself.
+  [[nodiscard]] Duration grace(Duration own) const { return gone_ ? Duration{} : std::max(own, grace_); }
+
+  /// The node's newest batch has come, and asks for so much.
+  void take_request(const Context& context, Duration wanted);
+  /// Call it at every tick, with how long the node has been missed. True if its deputy should be asked now.
+  /// `slowest` is how long deputies have lately taken to answer.
+  [[nodiscard]] bool review(const Context& context, Duration missed, Duration slowest);
+  void note_question(Time now);
+  void take_answer(const Context& context, Time asked_at, bool held_up, Duration missed);
+  /// This node stood still for so long.
+  void forgive(Duration gap);
+
+ private:
+  Duration grace_{};
+  Time asked_at_{};
+  Time unanswered_since_ = never;
+  Time answered_at_{};  ///< Zero until the deputy has shown that it can be reached; a firewall may prevent
+                        ///< that.
+  Time vouched_until_{};
+  bool gone_ = false;  ///< The node and its deputy are both silent, so load is not the cause.
+};
+
+}  // namespace fdsm

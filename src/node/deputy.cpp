@@ -1,0 +1,148 @@
+#include "node/deputy.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+
+#include "system/clock.h"
+#include "system/scheduling.h"
+
+namespace fdsm::net {
+namespace {
+
+using Tag = std::array<unsigned char, 32>;
+
+struct Datagram {
+  enum class Kind : std::uint32_t { question = 1, running, held_up };
+
+  std::uint64_t cluster = 0;
+  Time asked_at{};
+  NodeId asker{};
+  NodeId subject{};
+  Kind kind{};
+  Tag tag{};
+};
+static_assert(sizeof(Datagram) == 56);
+
+constexpr std::size_t answers_a_turn = 1024;
+
+}  // namespace
+
+class Signet {
+ public:
+  Signet(const ClusterKey& key, std::uint64_t cluster) : cluster_(cluster) {
+    EVP_MAC* hmac = ::EVP_MAC_fetch(nullptr, "HMAC", nullptr);
+    if (hmac != nullptr) mac_.reset(::EVP_MAC_CTX_new(hmac));
+    ::EVP_MAC_free(hmac);
+    std::string digest = "SHA256";
+    const std::array parameters{::OSSL_PARAM_construct_utf8_string("digest", digest.data(), 0),
+                                ::OSSL_PARAM_construct_end()};
+    if (mac_ && ::EVP_MAC_init(mac_.get(), key.data(), key.size(), parameters.data()) != 1) mac_.reset();
+  }
+
+  void send(int socket, Datagram datagram, const sockaddr* address, socklen_t size) {
+    datagram.cluster = cluster_;
+    const std::optional<Tag> tag = tag_of(datagram);
+    if (!tag) return;
+    datagram.tag = *tag;
+    ::sendto(socket, &datagram, sizeof datagram, MSG_DONTWAIT, address, size);
+  }
+
+  [[nodiscard]] bool genuine(const Datagram& datagram, ssize_t size) {
+    if (size != sizeof datagram || datagram.cluster != cluster_) return false;
+    const std::optional<Tag> tag = tag_of(datagram);
+    return tag && ::CRYPTO_memcmp(tag->data(), datagram.tag.data(), tag->size()) == 0;
+  }
+
+ private:
+  std::optional<Tag> tag_of(const Datagram& datagram) {
+    Tag tag{};
+    const auto* bytes = reinterpret_cast<const unsigned char*>(&datagram);
+    const bool done = mac_ && ::EVP_MAC_init(mac_.get(), nullptr, 0, nullptr) == 1 &&
+                      ::EVP_MAC_update(mac_.get(), bytes, offsetof(Datagram, tag)) == 1 &&
+                      ::EVP_MAC_final(mac_.get(), tag.data(), nullptr, tag.size()) == 1;
+    return done ? std::optional{tag} : std::nullopt;
+  }
+
+  std::uint64_t cluster_;
+  std::unique_ptr<EVP_MAC_CTX, decltype(&::EVP_MAC_CTX_free)> mac_{nullptr, &::EVP_MAC_CTX_free};
+};
+
+Result<std::unique_ptr<Deputy>> Deputy::start(const Address& address, const ClusterConfig& config,
+                                              const ClusterKey& key, NodeId self) {
+  const std::uint16_t port = config.hosts[raw(self)].port;
+  auto answering = bind_datagrams(address, port);
+  FDSM_TRY(answering);
+  auto asking = bind_datagrams(address, 0);
+  FDSM_TRY(asking);
+  return std::unique_ptr<Deputy>{new Deputy{std::move(*answering), std::move(*asking), config, key, self}};
+}
+
+Deputy::Deputy(Fd answering, Fd asking, const ClusterConfig& config, const ClusterKey& key, NodeId self)
+    : answering_(std::move(answering)),
+      asking_(std::move(asking)),
+      node_status_(::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)),
+      self_(self),
+      lease_(config.lease),
+      answering_signet_(std::make_unique<Signet>(key, config.id)),
+      asking_signet_(std::make_unique<Signet>(key, config.id)),
+      last_turn_(boot_time()),
+      thread_([this] { serve(); }) {}
+
+Deputy::~Deputy() {
+  stopping_ = true;
+  ::shutdown(answering_.get(), SHUT_RD);  // It reports an error, having no peer, but does wake the reader.
+  thread_.join();
+}
+
+void Deputy::serve() {
+  ask_for_short_slices();
+  while (!stopping_) {
+    Datagram datagram;
+    sockaddr_storage storage{};
+    auto* sender = reinterpret_cast<sockaddr*>(&storage);
+    socklen_t size = sizeof storage;
+    const ssize_t count = ::recvfrom(answering_.get(), &datagram, sizeof datagram, MSG_TRUNC, sender, &size);
+    if (!answering_signet_->genuine(datagram, count) || datagram.kind != Datagram::Kind::question ||
+        datagram.subject != self_) {
+      continue;
+    }
+    datagram.kind = node_is_held_up(boot_time()) ? Datagram::Kind::held_up : Datagram::Kind::running;
+    answering_signet_->send(answering_.get(), datagram, sender, size);
+  }
+}
+
+bool Deputy::node_is_held_up(Time now) {
+  if (now - last_turn_.load(std::memory_order_relaxed) < lease_ / 15) return false;
+  if (now - looked_at_ > lease_ / 100) {
+    looked_at_ = now;
+    std::array<char, 64> text{};
+    const ssize_t count = ::pread(node_status_.get(), text.data(), text.size(), 0);
+    const std::string_view status{text.data(), static_cast<std::size_t>(std::max<ssize_t>(count, 0))};
+    const std::size_t name_end = status.rfind(')');
+    runnable_ = name_end == std::string_view::npos || status.substr(name_end).starts_with(") R");
+  }
+  return runnable_;
+}
+
+void Deputy::ask(const Address& address, NodeId node, Time now) {
+  const Datagram question{.asked_at = now, .asker = self_, .subject = node, .kind = Datagram::Kind::question};
+  asking_signet_->send(asking_.get(), question, address.get(), address.size());
+}
+
+std::vector<DeputyAnswer> Deputy::take_answers() {
+  std::vector<DeputyAnswer> answers;
+  for (std::size_t read = 0; read < answers_a_turn; ++read) {
+    Datagram datagram;
+    const ssize_t count = ::recv(asking_.get(), &datagram, sizeof datagram, MSG_DONTWAIT | MSG_TRUNC);
+    if (count < 0) break;
+    if (asking_signet_->genuine(datagram, count) && datagram.kind != Datagram::Kind::question &&
+        datagram.asker == self_) {
+      answers.push_back({datagram.subject, datagram.asked_at, datagram.kind == Datagram::Kind::held_up});
+    }
+  }
+  return answers;
+}
+
+}  // namespace fdsm::net

@@ -1,0 +1,54 @@
+// A thread that answers for a node which is too starved to answer for itself, and the socket through which a
+// node asks others' deputies. They use datagrams on the node's port, so that nothing can queue ahead of them.
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "core/ports.h"
+#include "node/config.h"
+#include "node/tcp.h"
+
+namespace fdsm::net {
+
+/// Proves that a datagram comes from this cluster.
+class Signet;
+
+class Deputy {
+ public:
+  /// Speaks for the calling thread.
+  [[nodiscard]] static Result<std::unique_ptr<Deputy>> start(const Address& address,
+                                                             const ClusterConfig& config,
+                                                             const ClusterKey& key, NodeId self);
+  ~Deputy();
+
+  /// The node's thread calls it once a loop.
+  void note_turn(Time now) { last_turn_.store(now, std::memory_order_relaxed); }
+
+  void ask(const Address& address, NodeId node, Time now);
+  /// Readable when answers have come.
+  [[nodiscard]] int answers_fd() const { return asking_.get(); }
+  [[nodiscard]] std::vector<DeputyAnswer> take_answers();
+
+ private:
+  Deputy(Fd answering, Fd asking, const ClusterConfig& config, const ClusterKey& key, NodeId self);
+
+  void serve();
+  /// The node is late, and for want of a processor: one that is blocked has failed.
+  [[nodiscard]] bool node_is_held_up(Time now);
+
+  Fd answering_;
+  Fd asking_;
+  Fd node_status_;
+  NodeId self_;
+  Duration lease_;
+  std::unique_ptr<Signet> answering_signet_;
+  std::unique_ptr<Signet> asking_signet_;
+  std::atomic<Time> last_turn_;
+  Time looked_at_{};
+  bool runnable_ = false;
+  std::atomic<bool> stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace fdsm::net
