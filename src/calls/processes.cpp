@@ -230,8 +230,7 @@ void Processes::reach_barrier(const Process& process) {
       progress_, [&](const auto& entry) { return entry.second.reached > barrier_.reached(); });
   if (static_cast<std::size_t>(here) < barrier_.local_ranks()) return;
   barrier_.reach();
-  // Programs do nothing between the two barriers of a checkpoint, so those make one beat.
-  if (!frozen_mark_ || !std::exchange(beat_in_freeze_, true)) prefetcher_.reach_barrier(barrier_.reached());
+  prefetcher_.reach_barrier(barrier_.reached(), frozen_mark_.has_value());
 }
 
 // A rank that froze the node by itself would stop the others here from ever reaching their checkpoints.
@@ -247,7 +246,6 @@ void Processes::update_freeze() {
     if (std::exchange(frozen_mark_, std::nullopt)) prefetcher_.checkpointed();
   } else if (!frozen_mark_) {
     frozen_mark_ = coherence_.frames().save_all();
-    beat_in_freeze_ = false;
   }
 }
 

@@ -101,7 +101,6 @@ class Processes final : public PageUsers, public LockUsers {
   std::uint32_t lost_stores_of_ = 0;  ///< The highest such attempt.
 
   std::optional<std::uint64_t> frozen_mark_;
-  bool beat_in_freeze_ = false;
 };
 
 }  // namespace fdsm

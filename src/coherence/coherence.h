@@ -20,7 +20,7 @@ class Coherence final : public Occupant {
   /// False if the page has that access already, or has been asked for.
   bool prefetch(PageId page, Access access);
   /// Asks, once this node has no copy, for the version after the one with that serial. It comes at that beat
-  /// of its owner in any case; with zero, at the first one after it was made writable.
+  /// of its owner in any case.
   void subscribe(PageId page, std::uint64_t version, std::uint64_t beat) {
     demand(page).subscription = {.kind = Gate::Kind::change, .value = version, .beat = beat};
   }

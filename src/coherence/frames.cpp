@@ -26,9 +26,7 @@ Fingerprint fingerprint_of(const SharedBytes& bytes) {
   return bytes ? fingerprint_of(*bytes) : Fingerprint{};
 }
 
-bool Frames::looks_changed(Page& page) {
-  return fingerprint_of(context_.ports.memory.bytes(page.id)) != page.fingerprint;
-}
+Fingerprint Frames::glance(const Page& page) { return fingerprint_of(context_.ports.memory.bytes(page.id)); }
 
 void Frames::fill(Page& page, SharedBytes bytes) {
   INVARIANT(page.access != Access::write, "a writable page was overwritten");
@@ -159,7 +157,9 @@ bool Frames::held(Page& page) {
   if (awaited == Awaited::later) {
     // On a shared core the kernel lets this node back in only once the thread has run for as long as the node
     // has. Woken sooner, it would wait for the next tick.
-    table_.wake_at(page, context_.now + std::clamp<Duration>(age, shortest_look, longest_look));
+    const bool stopped = context_.beat_at > page.touched_at;
+    table_.wake_at(page, context_.now + (stopped ? shortest_look
+                                                 : std::clamp<Duration>(age, shortest_look, longest_look)));
     return true;
   }
   const bool stored = awaited == Awaited::running && page.access == Access::write && looks_changed(page);

@@ -42,8 +42,8 @@ class Frames {
   /// True, with a timer set, while the page should stay for the thread that it was fetched for.
   [[nodiscard]] bool held(Page& page);
 
-  /// Whether a dirty page differs from its saved version. Only a guess while it is writable.
-  [[nodiscard]] bool looks_changed(Page& page);
+  /// Of a dirty page's bytes. Only a guess while it is writable.
+  [[nodiscard]] Fingerprint glance(const Page& page);
   [[nodiscard]] std::uint64_t last_dirty() const { return last_dirty_; }
   void clean(Page& page);
   [[nodiscard]] std::vector<PageId> dirty_pages() const;

@@ -41,14 +41,12 @@ std::vector<msg::Request> Gates::take_subscribers(Page& page) {
   if (!std::exchange(traffic.watched, true)) watched_.push_back(page.id);
   // Programs may be in the middle of writing it.
   const bool settled = !writable || page.dirty <= published_;
-  const bool changed =
-      settled && page.dirty != 0 && !std::exchange(traffic.looked, true) && frames_.looks_changed(page);
+  const bool changed = settled && page.dirty != 0 && !std::exchange(traffic.looked, true) &&
+                       frames_.glance(page) != page.fingerprint;
   std::vector<msg::Request> due;
   std::erase_if(traffic.subscribers, [&](const msg::Request& request) {
     const Gate& gate = request.gate;
-    const bool ready = gate.beat == 0 ? settled
-                                      : changed || context_.beat >= gate.beat ||
-                                            (settled && page.version.serial > gate.value);
+    const bool ready = changed || context_.beat >= gate.beat || (settled && page.version.serial > gate.value);
     if (ready) due.push_back(request);
     return ready;
   });

@@ -158,7 +158,13 @@ bool Owner::settle(Page& page, bool urgent) {
   const SharedBytes& bytes = frames_.snapshot(page);
   const Fingerprint fingerprint = fingerprint_of(bytes);
   if (fingerprint == page.fingerprint) {
-    page.rewritten = page.migratory = false;
+    // Its readers have made way for a store, and a sync has come first.
+    if (page.rewritten && frames_.wants_saving(page) && !page.traffic().subscribers.empty()) {
+      page.demand().write = true;
+      table_.wake(page);
+    } else {
+      page.rewritten = page.migratory = false;
+    }
     frames_.clean(page);
     return true;
   }

@@ -153,8 +153,10 @@ void Requester::hasten_read(Page& page, const Tenancy& tenancy) {
     reads_.emplace_back(context_.now, page.id);
   }
   if (traffic.read_gate.kind == Gate::Kind::change) {
-    // The copy is usually on its way already, one save behind the beat. Only a fault is likely to be in step.
-    const bool in_step = page.demand().faulted_at != Time{} || !page.demand().waiters.empty();
+    // A copy that is due is usually on its way, one save behind the beat. Only a fault is likely to be in
+    // step.
+    const bool in_step = traffic.read_gate.beat <= context_.beat &&
+                         (page.demand().faulted_at != Time{} || !page.demand().waiters.empty());
     const Time patience = traffic.read_needed_at + (in_step ? push_patience() : Duration{});
     if (context_.now < patience) return table_.wake_at(page, patience);
     traffic.read_gate = gate_for(page);

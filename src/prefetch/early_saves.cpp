@@ -5,7 +5,9 @@ namespace {
 
 /// Saving starts at most this many beats before the checkpoint, in case that comes only every so many steps.
 constexpr std::uint64_t longest_window = 128;
-constexpr std::uint64_t fewest_beats = 4;
+/// A page is saved only if it stays the same for this many, which shows up buffers that take turns.
+constexpr std::uint64_t quiet_beats = 4;
+constexpr std::uint64_t fewest_beats = 2 * quiet_beats;
 /// Smaller lumps would not be worth their system calls.
 constexpr std::size_t least_lump = 16;
 
@@ -21,23 +23,39 @@ void EarlySaves::plan() {
 }
 
 bool EarlySaves::beat() {
-  if (++beats_ >= expected_ || expected_ < fewest_beats) return false;
+  if (++beats_ >= expected_ || expected_ < fewest_beats || !worthwhile()) return false;
   if (beats_ == std::max(expected_ / 16 + 2, expected_ - std::min(expected_, longest_window))) plan();
-  const std::size_t lump = std::max<std::size_t>(
-      least_lump, planned_.size() / std::max<std::uint64_t>(1, (expected_ - beats_) * 7 / 8) + 1);
-  const std::size_t before = saved_.size();
+  const std::uint64_t beats_left = std::max<std::uint64_t>(1, (expected_ - beats_) * 7 / 8);
+  const std::size_t lump = std::max<std::size_t>(least_lump, planned_.size() / beats_left + 1);
   for (std::size_t count = 0; count < lump && !planned_.empty() && planned_.front().from_beat <= beats_;
-       ++count) {
-    Page* page = coherence_.find(planned_.front().page);
-    planned_.pop_front();
-    // Pages that other nodes wait for are saved when they ask.
-    if (page == nullptr || page->access != Access::write || page->activity ||
-        !coherence_.frames().looks_changed(*page))
+       ++count, planned_.pop_front()) {
+    if (const Page* page = candidate(planned_.front().page))
+      watched_.push_back({page->id, coherence_.frames().glance(*page), beats_});
+  }
+
+  const std::size_t before = saved_.size();
+  for (; !watched_.empty() && watched_.front().beat + quiet_beats <= beats_; watched_.pop_front()) {
+    const Watched& watched = watched_.front();
+    Page* page = candidate(watched.page);
+    if (page == nullptr || watched.fingerprint == page->fingerprint ||
+        watched.fingerprint != coherence_.frames().glance(*page))
       continue;
     coherence_.frames().save_early(*page);
     saved_.push_back({page->id, page->version.serial + 1, beats_});
   }
   return saved_.size() > before;
+}
+
+// On one machine every beat waits for the same disk and cores, so there is no idle time to fill.
+bool EarlySaves::worthwhile() const {
+  return std::ranges::any_of(context_.hosts,
+                             [&](const Host& host) { return host.domain != context_.hosts.front().domain; });
+}
+
+// Pages that other nodes wait for are saved when they ask.
+Page* EarlySaves::candidate(PageId id) {
+  Page* page = coherence_.find(id);
+  return page != nullptr && page->access == Access::write && !page->activity ? page : nullptr;
 }
 
 void EarlySaves::checkpointed() {
@@ -52,12 +70,14 @@ void EarlySaves::checkpointed() {
     }
   }
   planned_.clear();
+  watched_.clear();
   expected_ = std::exchange(beats_, 0);
 }
 
 void EarlySaves::forget() {
   beats_ = expected_ = 0;
   planned_.clear();
+  watched_.clear();
   saved_.clear();
   late_.clear();
 }

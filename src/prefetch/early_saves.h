@@ -25,12 +25,19 @@ class EarlySaves {
     PageId page{};
     auto operator<=>(const Planned&) const = default;
   };
+  struct Watched {
+    PageId page{};
+    Fingerprint fingerprint;
+    std::uint64_t beat = 0;
+  };
   struct Saved {
     PageId page{};
     std::uint64_t serial = 0;  ///< The one that the early save makes.
     std::uint64_t beat = 0;
   };
 
+  [[nodiscard]] bool worthwhile() const;
+  [[nodiscard]] Page* candidate(PageId id);
   void plan();
 
   Context& context_;
@@ -38,6 +45,7 @@ class EarlySaves {
   std::uint64_t beats_ = 0;     ///< Since the last checkpoint, as are all beats here.
   std::uint64_t expected_ = 0;  ///< Between the last two.
   std::deque<Planned> planned_;
+  std::deque<Watched> watched_;
   std::vector<Saved> saved_;
   /// Pages that were written after their early saves, and the beat to wait for next time.
   boost::unordered_flat_map<PageId, std::uint64_t> late_;

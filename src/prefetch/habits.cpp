@@ -61,6 +61,11 @@ bool Habits::renew(Page& page, Habit& habit) {
   return true;
 }
 
+void Habits::subscribe(Page& page, Habit& habit, std::uint64_t beat) {
+  habit.owner_beat = beat + 1;
+  coherence_.subscribe(page.id, page.version.serial, habit.owner_beat);
+}
+
 void Habits::copy_invalidated(Page& page, std::uint64_t owner_beat) {
   // Whether this node has finished the interval in which the owner wrote is a matter of luck.
   const std::uint32_t beats = beats_ - (owner_beat < context_.beat && beats_ > 0 ? 1 : 0);
@@ -79,12 +84,11 @@ void Habits::copy_invalidated(Page& page, std::uint64_t owner_beat) {
   }
   habit.drop_at = unknown;
   if (!renew(page, habit)) return;
-  coherence_.subscribe(page.id, 0, 0);
-  habit.owner_beat = owner_beat + 1;
+  subscribe(page, habit, owner_beat);
   if (subscribed_.size() < most_habits) (beats < beats_ ? expected_ : subscribed_).push_back(page.id);
 }
 
-void Habits::beat(std::uint64_t seen, std::uint64_t next) {
+void Habits::beat(std::uint64_t seen) {
   drop_copies(dropping_.size());
   if (++beats_ == unknown - 1) forget();
 
@@ -106,7 +110,6 @@ void Habits::beat(std::uint64_t seen, std::uint64_t next) {
   if (auto due = drops_.extract(beats_)) dropping_ = std::move(due.mapped());
   // Neighbouring pages go in one call to the kernel.
   std::ranges::sort(dropping_, std::greater{});
-  next_ = next;
 }
 
 bool Habits::expecting() {
@@ -130,8 +133,7 @@ bool Habits::drop_copies(std::size_t most) {
     }
     found->second.slipped = false;
     if (renew(*entry, found->second)) {
-      coherence_.subscribe(page, entry->version.serial, next_);
-      found->second.owner_beat = next_;
+      subscribe(*entry, found->second, context_.beat);
       subscribed_.push_back(page);
     }
     coherence_.relinquish(page);

@@ -17,9 +17,8 @@ class Habits final : public CopyWatcher {
 
   /// Programs need the page, or probably will.
   void wanted(PageId page, Access access);
-  /// Programs have finished with whatever other nodes sent up to their beat `seen`. The beat after this one
-  /// will be `next`.
-  void beat(std::uint64_t seen, std::uint64_t next);
+  /// Programs have finished with whatever other nodes sent up to their beat `seen`.
+  void beat(std::uint64_t seen);
   /// Gives up some of the copies that the last beat made needless, and subscribes to them. True if any.
   bool drop_copies(std::size_t most);
   [[nodiscard]] bool dropping() const { return !dropping_.empty(); }
@@ -48,6 +47,8 @@ class Habits final : public CopyWatcher {
     std::uint32_t unchanged = 0;  ///< Copies in a row that brought nothing new.
   };
 
+  /// Asks for the version after this one, to come by the owner's first beat after `beat`.
+  void subscribe(Page& page, Habit& habit, std::uint64_t beat);
   /// False, and the habit is gone, if the copy that is ending was on trial and went unused.
   bool renew(Page& page, Habit& habit);
 
@@ -61,7 +62,6 @@ class Habits final : public CopyWatcher {
   std::vector<PageId> expected_;
   std::map<std::uint32_t, std::vector<PageId>> drops_;
   std::vector<PageId> dropping_;
-  std::uint64_t next_ = 0;
 };
 
 }  // namespace fdsm

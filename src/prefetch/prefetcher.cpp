@@ -74,7 +74,7 @@ void Prefetcher::wait(const call::Wait& wait) {
                               });
   if (!same_round) {
     foresee_round(wait);
-    beat(context_.beat + 1, context_.beat + 2);
+    beat(context_.beat + 1);
   }
   round_.push_back(wait);
   if (const Page* page = coherence_.find(wait.page); page != nullptr && page->read_mapped) {
@@ -101,8 +101,15 @@ void Prefetcher::foresee_round(const call::Wait& first) {
   }
 }
 
-void Prefetcher::reach_barrier(std::uint64_t barrier) {
-  if (context_.settings.tuning.prefetch) beat(barrier << round_bits, (barrier + 1) << round_bits);
+// A checkpoint mostly comes straight after another beat, and counting it would put every habit out of step.
+void Prefetcher::reach_barrier(std::uint64_t barrier, bool in_checkpoint) {
+  if (!context_.settings.tuning.prefetch || (in_checkpoint && beaten_)) return;
+  beat(barrier << round_bits);
+}
+
+void Prefetcher::checkpointed() {
+  beaten_ = false;
+  early_saves_.checkpointed();
 }
 
 bool Prefetcher::worth_waiting() {
@@ -112,13 +119,14 @@ bool Prefetcher::worth_waiting() {
   return true;
 }
 
-void Prefetcher::beat(std::uint64_t beat, std::uint64_t next) {
+void Prefetcher::beat(std::uint64_t beat) {
+  beaten_ = true;
   context_.beat_at = context_.now;
   publishing_ = true;
 
   wait_until_ = never;
   round_.clear();
-  habits_.beat(context_.beat, next);
+  habits_.beat(context_.beat);
   save_early_ = context_.settings.tuning.early_saves;
   context_.beat = beat;
   coherence_.publish();

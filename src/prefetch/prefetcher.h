@@ -18,10 +18,10 @@ class Prefetcher {
   void hint(PageId first, std::uint64_t pages, Access access);
   void wait(const call::Wait& wait);
   void waited(PageId page);
-  void reach_barrier(std::uint64_t barrier);
+  void reach_barrier(std::uint64_t barrier, bool in_checkpoint);
   /// The barrier is over, but ranks would only fault on copies that are about to come.
   [[nodiscard]] bool worth_waiting();
-  void checkpointed() { early_saves_.checkpointed(); }
+  void checkpointed();
   /// Another job has begun.
   void forget();
   /// True if it asked for anything.
@@ -34,7 +34,7 @@ class Prefetcher {
     bool owned = false;  ///< The fault behind it was on a page that this node owns.
   };
 
-  void beat(std::uint64_t beat, std::uint64_t next);
+  void beat(std::uint64_t beat);
   [[nodiscard]] bool only_flags(PageId page);
   void foresee_round(const call::Wait& first);
   void anticipate_write(Page& page, Access access, bool may_write);
@@ -54,6 +54,7 @@ class Prefetcher {
   Time backed_off_at_{};
   std::vector<call::Wait> round_;
 
+  bool beaten_ = false;      ///< There has been a beat since the last checkpoint.
   bool publishing_ = false;  ///< The last beat's pages have yet to be looked at.
   bool save_early_ = false;  ///< The last beat has yet to start its early saves.
   Time dropped_at_{};
