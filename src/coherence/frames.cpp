@@ -157,9 +157,7 @@ bool Frames::held(Page& page) {
   if (awaited == Awaited::later) {
     // On a shared core the kernel lets this node back in only once the thread has run for as long as the node
     // has. Woken sooner, it would wait for the next tick.
-    const bool stopped = context_.beat_at > page.touched_at;
-    table_.wake_at(page, context_.now + (stopped ? shortest_look
-                                                 : std::clamp<Duration>(age, shortest_look, longest_look)));
+    table_.wake_at(page, context_.now + std::clamp<Duration>(age, shortest_look, longest_look));
     return true;
   }
   const bool stored = awaited == Awaited::running && page.access == Access::write && looks_changed(page);

@@ -44,6 +44,7 @@ class Frames {
 
   /// Of a dirty page's bytes. Only a guess while it is writable.
   [[nodiscard]] Fingerprint glance(const Page& page);
+  [[nodiscard]] bool looks_changed(const Page& page) { return glance(page) != page.fingerprint; }
   [[nodiscard]] std::uint64_t last_dirty() const { return last_dirty_; }
   void clean(Page& page);
   [[nodiscard]] std::vector<PageId> dirty_pages() const;

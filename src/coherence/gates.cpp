@@ -41,8 +41,8 @@ std::vector<msg::Request> Gates::take_subscribers(Page& page) {
   if (!std::exchange(traffic.watched, true)) watched_.push_back(page.id);
   // Programs may be in the middle of writing it.
   const bool settled = !writable || page.dirty <= published_;
-  const bool changed = settled && page.dirty != 0 && !std::exchange(traffic.looked, true) &&
-                       frames_.glance(page) != page.fingerprint;
+  const bool changed =
+      settled && page.dirty != 0 && !std::exchange(traffic.looked, true) && frames_.looks_changed(page);
   std::vector<msg::Request> due;
   std::erase_if(traffic.subscribers, [&](const msg::Request& request) {
     const Gate& gate = request.gate;

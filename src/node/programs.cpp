@@ -377,6 +377,7 @@ class Server final : public ProgramServer {
         break;
     }
     if (request.kind == Kind::barrier && std::exchange(program.barrier_passed, false)) return Reply{};
+    if (request.kind == Kind::barrier || request.kind == Kind::wait) pages_->note_meeting(program.id);
     auto call = decode_call(request, payload, layout_);
     FDSM_TRY(call);
     const CallId id{++last_call_};

@@ -43,6 +43,14 @@ void Faulter::about_to_wake() {
   woken_at_ = boot_time();
 }
 
+// A loop that faults on the same few pages each time round would otherwise pass for one instruction.
+void Faulter::move_on() {
+  if (phase_ == Phase::waiting) return;
+  if (phase_ == Phase::woken && read_schedule().value_or(Schedule{}).turns == when_woken_.turns) return;
+  phase_ = Phase::done;
+  recent_ = {};
+}
+
 Awaited Faulter::awaits(PageId page) {
   if (phase_ == Phase::done) return Awaited::no;
   // Holding on only to lower pages cannot deadlock.

@@ -20,6 +20,8 @@ class Faulter {
   bool wait_for(const Fault& fault);
   /// Call it just before the thread is woken.
   void about_to_wake();
+  /// Its process has stopped to meet others. Unless this thread is still at its fault, that is behind it.
+  void move_on();
   /// See Memory::awaited.
   [[nodiscard]] Awaited awaits(PageId page);
 

@@ -129,6 +129,12 @@ bool SharedPages::still_mapped(ProcessId process) {
   return mapper != nullptr && mapper->userfault.protect({PageId{0}}) != ESRCH;
 }
 
+void SharedPages::note_meeting(ProcessId process) {
+  if (Mapper* const mapper = find(process)) {
+    for (Faulter& thread : mapper->threads) thread.move_on();
+  }
+}
+
 bool SharedPages::faulting(ProcessId process) const {
   const auto mapper = std::ranges::find(mappers_, process, &Mapper::process);
   return mapper != mappers_.end() && std::ranges::any_of(mapper->threads, [](const Faulter& thread) {

@@ -41,6 +41,8 @@ class SharedPages final : public Memory {
   void set_read_only(ProcessId process, bool read_only);
   /// False once it has exited or called exec.
   [[nodiscard]] bool still_mapped(ProcessId process);
+  /// It has called a barrier or a wait, which shows that it is getting on.
+  void note_meeting(ProcessId process);
   /// One of its threads sleeps in a fault.
   [[nodiscard]] bool faulting(ProcessId process) const;
   /// For when its userfaultfd is readable. Resolves the faults that need no more access than is held.
