@@ -39,8 +39,8 @@ of the sender's saves have succeeded, so keepers know which those are: a dead wr
 version, so a keeper without the bytes still votes correctly. The same mark delays deleting an older version until its
 successor is on three keepers. Without that, a reset that missed the newer one could choose a version with one copy.
 
-The price: a keeper that comes back empty votes once it has the record, before it has the bytes, and `fdsm status` is
-not healthy until it has. *Wrong guess:* that retiring a working keeper could mend afterwards too. It stranded last
+At first a keeper that came back empty voted as soon as it had the record; [catching-up.md](catching-up.md) says why it no
+longer does. *Wrong guess:* that retiring a working keeper could mend afterwards too. It stranded last
 copies in the simulator, and now copies first.
 
 ## Sessions

@@ -93,9 +93,10 @@ Seeds 1 to 130,000 at cbc4ea6 had one miss, behind a partition with one bridge, 
 At 656b00a, with all of these fixes, seeds 1 to 100,000 passed.
 
 Seeds 1 to 1,000,000 at 7cef605 found one wrong answer: seed 241817 applied an addition twice ([protocol.md](protocol.md)).
-At 47a9838, with that fixed, seeds 1 to 1,000,500 broke no safety check. Two miss a bound, and are not fixed. In 685042 a
+At 47a9838, with that fixed, seeds 1 to 1,000,500 broke no safety check. Two missed a bound. In 685042 a
 healthy node waits 2.28 s. In 861485 the owner cannot load a page from the three keepers that were healed; its bytes
-appear to be only on keepers that are still away, after several retirements and crashes.
+appear to be only on keepers that are still away, after several retirements and crashes. They led to
+[recovery-time.md](recovery-time.md) and [catching-up.md](catching-up.md).
 
 ## Wrong guesses
 
@@ -109,11 +110,4 @@ appear to be only on keepers that are still away, after several retirements and 
 
 ## Known limits
 
-- The deadline belongs to the node. A lock or a dirty page on an unreachable shard stops every process there that maps
-  the block.
-- If two keepers die for good after a replacement's record is accepted and before it opens, the operator must declare
-  them lost. Counting the newcomer early would be unsafe: three of the new set need not meet three of the old.
-- A node that keeps causing resets is not barred for a doubling time, since a bar would also hold up its programs and
-  their locks after it has recovered. No bar was built or measured. Only a node whose lease has already run out is
-  kept from registering.
 - The simulator has no limits on CPU time or bandwidth; its overload is stalls of up to a third of a lease.

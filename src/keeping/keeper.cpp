@@ -181,6 +181,11 @@ void Keeper::on(Peer from, const msg::Unreachable& report) {
   if (from == kept.served.steward || report.tenant == kept.served.steward) kept.steward_unreachable = true;
 }
 
+bool Keeper::outlived_a_writer(const KeptShard& kept) const {
+  return std::ranges::any_of(
+      kept.tenants, [&](const auto& entry) { return entry.second.writer && links_.outlived(entry.first); });
+}
+
 bool Keeper::misses_a_writer(const KeptShard& kept) const {
   return std::ranges::any_of(kept.tenants, [&](const auto& entry) {
     const Registration& registration = entry.second;

@@ -86,6 +86,8 @@ class Keeper {
   [[nodiscard]] bool serving(ShardId shard) const;
   /// Some writer's lease has run out.
   [[nodiscard]] bool misses_a_writer(const KeptShard& kept) const;
+  /// Some writer is known to have ended.
+  [[nodiscard]] bool outlived_a_writer(const KeptShard& kept) const;
   /// Earlier incarnations' leases are over.
   [[nodiscard]] bool outlived_predecessors() const;
   [[nodiscard]] std::map<ShardId, KeptShard>& shards() { return shards_; }

@@ -56,6 +56,7 @@ Steward::Need Steward::need(ShardId shard, const KeptShard& kept, const Watch& w
   if (kept.reset_demanded || kept.wanted.number > view.rewind.number) return Need::certain;
   // It admits no tenants until some reset finishes.
   if (keeper_.counts(shard) && !keeper_.serving(shard)) return Need::certain;
+  if (keeper_.counts(shard) && keeper_.outlived_a_writer(kept)) return Need::certain;
   // Waiting out its predecessor first keeps the shard from standing still meanwhile.
   const bool behind =
       keeper_.counts(shard) ? kept.shelf.recorded().generation < view.generation : !keeper_.refilling(shard);

@@ -167,6 +167,20 @@ TEST(Calls, AProgramWithNoMappingOutlivesItsNode) {
   EXPECT_PRED_FORMAT2(IsSubstring, "node is gone", fdsm_last_error());
 }
 
+TEST(Calls, ARestartedNodesLeaseIsCutShortOnlyOnceItsProgramsAreGone) {
+  LocalCluster cluster{5, "16M", {"--lease", "30s"}};
+  Attached former = cluster.attach(4);
+  const Program next{cluster, 1};
+  ASSERT_EQ(fdsm_lock(former.get(), 1), FDSM_OK);
+  cluster.kill(4);
+  cluster.restart(4);
+  fdsm_set_timeout(next, 1500);
+  EXPECT_EQ(fdsm_lock(next, 1), FDSM_UNKNOWN);
+  former.reset();
+  fdsm_set_timeout(next, 20'000);
+  EXPECT_EQ(fdsm_lock(next, 1), FDSM_HOLDER_DIED);
+}
+
 TEST(Calls, ALockHolderWhoseNodeWasPausedIsFenced) {
   LocalCluster cluster;
   const Program former{cluster, 0};

@@ -1,0 +1,40 @@
+# When a keeper has caught up
+
+**Problem.** Three healthy keepers must be able to serve any page of their shard. Seed 861485 at 47a9838 had three that
+counted, and none had one page's bytes. They were saved on nodes 0, 4 and 7. Node 7 was replaced, and its successor
+counted as soon as it had the list of versions. Then 0 and 4 went away before the background copying reached that page.
+The simulator had excused wiped keepers until their shard was whole, but not newcomers, which was the only reason that it
+showed.
+
+A save goes to three of five, so no keeper has everything. What must hold is that **at most two keepers that count lack
+any one version**. Only a wipe or a replacement can make it three.
+
+| option | verdict |
+| --- | --- |
+| Vote on the list, and call the keeper healthy later | What there was. Never a wrong answer, and the rest of the shard serves. But a reset can go on, and unseat keepers, without ever seeing the bytes |
+| Copy before the shard opens | Seconds of standstill for each failure, against a bound of 2 s. Used only when all five are needed anyway, or a working keeper retires |
+| Admit at once a keeper that has every version with under three copies | An intact keeper lacks two fifths of what an absent one had, so this would almost never apply. Not built |
+| Open without it, and admit it when every version is on three | Chosen. It needs no second reset, and when no copy is missing, as after a plain restart, it is admitted with the opening |
+
+The price: while copies are being made the shard has one keeper fewer to lose. A version that no keeper has does not
+hold up admission, or one lost page would cost the shard its keepers one by one. The simulator now makes no exception
+for any keeper that counts.
+
+## A replacement that is cut short
+
+If two keepers died after a replacement's record went out, nobody could tell whether the old set or the new was in force,
+and the shard waited for an operator. *Wrong guess:* that nothing could be done, since counting the newcomer is unsafe.
+It is unsafe alone: the keeper that left and the two that are missing could be serving the old set. But the two survivors
+are a quorum of the new set with the newcomer, and of the old with the one that left. So the newcomer counts once that one
+has promised too. The stored view does not say whom it replaced; the newcomer remembers, and it must have run without a
+break anyway. A fault aimed at this moment takes the path in 872 of 80,000 storms.
+
+If the keeper that was being replaced is dead too, three are gone, a page may be, and the shard still waits.
+
+## What the aimed fault and the stricter check found
+
+| find | how often | fix |
+| --- | --- | --- |
+| A newcomer whose disk had been wiped long before crashed ahead of its first record, and was counted as a third lost disk for ever | 1 in 80,000 storms | It stores a mark when it takes the seat |
+| A reset chose an unacknowledged save that only one keeper had, whose disk then could not read it | 1 in 80,000 | A keeper that cannot read a version stops keeping |
+| A reset that began with three keepers waited for a slow disk among them, although a fourth had come back | 1 in 12,000 | One that counts may join late |
