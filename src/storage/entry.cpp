@@ -139,13 +139,18 @@ void encode_version(const PageVersion& key, const Body& body, std::vector<std::b
   writer(Kind::version, key, body.receipts);
   if (!body.bytes) return;
   const auto plain = without_trailing_zeros(*body.bytes);
-  std::array<char, LZ4_COMPRESSBOUND(page_size)> packed;  // NOLINT(*-member-init): LZ4 fills it.
-  const auto length = static_cast<std::size_t>(
-      LZ4_compress_fast(reinterpret_cast<const char*>(plain.data()), packed.data(),
-                        static_cast<int>(plain.size()), packed.size(), acceleration));
-  if (length == 0 || length >= plain.size()) return writer.append(plain);
+  const std::size_t head = entry.size();
+  entry.resize(head + LZ4_COMPRESSBOUND(page_size));
+  // Clearing the whole of a new state would cost as much as packing the page.
+  thread_local LZ4_stream_t state{};
+  LZ4_resetStream_fast(&state);
+  const auto length = static_cast<std::size_t>(LZ4_compress_fast_continue(
+      &state, reinterpret_cast<const char*>(plain.data()), reinterpret_cast<char*>(&entry[head]),
+      static_cast<int>(plain.size()), LZ4_COMPRESSBOUND(page_size), acceleration));
+  const bool packed = length != 0 && length < plain.size();
+  entry.resize(head + (packed ? length : 0));
+  if (!packed) return writer.append(plain);
   entry.front() = static_cast<std::byte>(Kind::packed_version);
-  writer.append(std::as_bytes(std::span(packed).first(length)));
 }
 
 void encode_seal(const SealKey& key, std::vector<std::byte>& entry) {
