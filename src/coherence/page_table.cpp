@@ -155,7 +155,7 @@ void PageTable::shed() {
     mark_leaving(loaded_.front());
     ++context_.counters.pages_dropped;
   }
-  while (hints_.size() > std::min<std::uint64_t>(most_hints, context_.settings.resident_limit)) {
+  while (hints_.size() > std::min<std::uint64_t>(most_hints, 1 + context_.settings.resident_limit / 4)) {
     Page& page = hints_.front();
     hints_.pop_front();
     if (!page.activity && !page.ready) put_away(page);

@@ -26,7 +26,7 @@ class PageRuns {
   /// Puts it after the first `place` entries of the page.
   Entry& insert(PageId page, std::size_t place, Entry entry) {
     Run& run = runs_[raw(page) >> page_slot_bits];
-    if (run.size() == run.capacity()) run.reserve(run.size() + run.size() / 2 + 1);
+    if (run.size() == run.capacity()) run.reserve(run.size() + spare_room(run));
     entry.slot = slot_of(page);
     ++size_;
     return *run.insert(first_of(run, page) + static_cast<std::ptrdiff_t>(place), entry);
@@ -52,6 +52,9 @@ class PageRuns {
 
  private:
   using Run = std::vector<Entry>;
+
+  /// A run that fills up once has none left.
+  static std::size_t spare_room(const Run& run) { return std::clamp<std::size_t>(run.size(), 1, 8); }
 
   static std::uint8_t slot_of(PageId page) { return raw(page) % (1U << page_slot_bits); }
 
@@ -83,7 +86,7 @@ class PageRuns {
     }
     size_ -= static_cast<std::size_t>(end - kept);
     run.erase(kept, end);
-    if (run.capacity() > run.size() + run.size() / 2 + 2) run.shrink_to_fit();
+    if (run.capacity() > run.size() + spare_room(run)) run.shrink_to_fit();
   }
 
   boost::unordered_flat_map<std::uint64_t, Run> runs_;
