@@ -31,14 +31,15 @@ struct Rank::Report {
   bool first_on_node;
   std::uint64_t most_hops;
   std::uint64_t nodes;
-  std::uint64_t node_peak_bytes;
+  NodeMemory memory;
 };
 
 Figures Outcome::figures(double batch) const {
   Figures line;
   line.add("workload", workload).add("ranks", operations.size()).add("nodes", nodes).add("seconds", seconds);
   line.add("operations", total.operations).add("rate", ratio(total.operations, seconds));
-  line.add_waits(total.waits, batch).add("cpu_s", cpu_seconds).add("node_mb", ratio(node_peak_bytes, 1e6));
+  line.add_waits(total.waits, batch).add("cpu_s", cpu_seconds).add("node_mb", ratio(memory.bytes, 1e6));
+  line.add("overhead_mb", ratio(memory.overhead, 1e6));
   return line;
 }
 
@@ -149,10 +150,8 @@ bool Rank::end_round() {
 }
 
 Outcome Rank::collect(const Tally& tally) const {
-  Report report{tally, at_start_, at_stop_, first_on_node_, counter("most_hops"), machine_nodes_.size(), 0};
-  for (const pid_t node : machine_nodes_) {
-    report.node_peak_bytes = std::max(report.node_peak_bytes, peak_memory_bytes(node));
-  }
+  Report report{tally, at_start_, at_stop_, first_on_node_, counter("most_hops"), machine_nodes_.size(), {}};
+  for (const pid_t node : machine_nodes_) report.memory.merge(memory_of(node));
   Outcome outcome{.workload = workload_, .seconds = ratio(at_stop_.clock_ns - at_start_.clock_ns, 1e9)};
   for (const std::string& bytes : gather({reinterpret_cast<const char*>(&report), sizeof report})) {
     std::memcpy(&report, bytes.data(), sizeof report);
@@ -161,7 +160,7 @@ Outcome Rank::collect(const Tally& tally) const {
     outcome.cpu_seconds += ratio(report.stop.cpu_ns - report.start.cpu_ns, 1e9);
     outcome.most_hops = std::max(outcome.most_hops, report.most_hops);
     outcome.nodes += report.nodes;
-    outcome.node_peak_bytes = std::max(outcome.node_peak_bytes, report.node_peak_bytes);
+    outcome.memory.merge(report.memory);
     if (!report.first_on_node) continue;
     outcome.node_cpu.push_back(report.stop.node_cpu_ns - report.start.node_cpu_ns);
     outcome.node_messages.push_back(report.stop.work.messages_sent - report.start.work.messages_sent);

@@ -10,6 +10,7 @@
 #include "harness/crew.h"
 #include "harness/figures.h"
 #include "harness/options.h"
+#include "harness/usage.h"
 
 namespace fdsm::bench {
 
@@ -38,7 +39,7 @@ struct Outcome {
   std::vector<std::uint64_t> node_messages;
   std::uint64_t most_hops = 0;
   std::uint64_t nodes = 0;  ///< Those whose CPU time was counted.
-  std::uint64_t node_peak_bytes = 0;
+  NodeMemory memory;
 
   /// The figures that every workload has. Each sample of a wait timed `batch` operations.
   [[nodiscard]] Figures figures(double batch = 1) const;

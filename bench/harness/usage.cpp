@@ -31,8 +31,13 @@ std::uint64_t cpu_ns(const std::vector<pid_t>& processes) {
   return total;
 }
 
-std::uint64_t peak_memory_bytes(pid_t process) {
-  const std::filesystem::path folder = "/proc/" + std::to_string(process);
+void NodeMemory::merge(const NodeMemory& other) {
+  bytes = std::max(bytes, other.bytes);
+  overhead = std::max(overhead, other.overhead);
+}
+
+NodeMemory memory_of(pid_t node) {
+  const std::filesystem::path folder = "/proc/" + std::to_string(node);
   std::ifstream status{folder / "status"};
   std::map<std::string, std::uint64_t> kibibytes{{"VmHWM:", 0}, {"VmRSS:", 0}, {"RssShmem:", 0}};
   for (std::string word; status >> word;) {
@@ -40,15 +45,19 @@ std::uint64_t peak_memory_bytes(pid_t process) {
   }
   // A node's resident size leaves out the pages that it holds and has not touched itself.
   std::uint64_t shared = 0;
+  std::uint64_t pages = 0;
   std::error_code unreadable;
   for (const auto& entry : std::filesystem::directory_iterator{folder / "fd", unreadable}) {
+    const std::string name = std::filesystem::read_symlink(entry, unreadable).string();
     struct stat file{};
-    if (std::filesystem::read_symlink(entry, unreadable).string().starts_with("/memfd:") &&
-        ::stat(entry.path().c_str(), &file) == 0) {
-      shared += static_cast<std::uint64_t>(file.st_blocks) * 512;
-    }
+    if (!name.starts_with("/memfd:") || ::stat(entry.path().c_str(), &file) != 0) continue;
+    const auto size = static_cast<std::uint64_t>(file.st_blocks) * 512;
+    shared += size;
+    if (name.starts_with("/memfd:fdsm-block")) pages = size;
   }
-  return std::max(kibibytes["VmHWM:"] * 1024, (kibibytes["VmRSS:"] - kibibytes["RssShmem:"]) * 1024 + shared);
+  const std::uint64_t bytes =
+      std::max(kibibytes["VmHWM:"] * 1024, (kibibytes["VmRSS:"] - kibibytes["RssShmem:"]) * 1024 + shared);
+  return {bytes, bytes - std::min(bytes, pages + pages / 10)};
 }
 
 pid_t node_process(const std::filesystem::path& node_folder) {

@@ -12,8 +12,15 @@ namespace fdsm::bench {
 /// Of all the process's threads, user and system. Zero if it is gone.
 std::uint64_t cpu_ns(pid_t process);
 std::uint64_t cpu_ns(const std::vector<pid_t>& processes);
-/// The most memory that the process has had mapped and resident.
-std::uint64_t peak_memory_bytes(pid_t process);
+
+/// Of one node, or the most of any.
+struct NodeMemory {
+  std::uint64_t bytes = 0;
+  std::uint64_t overhead = 0;  ///< What it takes beyond the pages that it holds and a tenth of those.
+
+  void merge(const NodeMemory& other);
+};
+NodeMemory memory_of(pid_t node);
 
 /// The running node whose folder that is, or zero.
 pid_t node_process(const std::filesystem::path& node_folder);
