@@ -13,6 +13,7 @@ from .history import Code, History, read_histories
 from .system import PATIENCE, Process, Word, kill, require
 
 CUT_OFF = 3
+DRIFT_REST_US = 5000
 EXPECTED_ENDS = (0, CUT_OFF, -signal.SIGKILL, -signal.SIGTERM)
 
 
@@ -81,9 +82,12 @@ class Recorders:
 
 
 class Crowd:
-    """Keeps two or three recorders of different habits on every running node."""
+    """Keeps two or three recorders of different habits on every running node, and perhaps a drifter."""
 
-    def __init__(self, recorders: Recorders, rest_us: int, timeouts: bool = True, threads: int = 3) -> None:
+    def __init__(
+        self, recorders: Recorders, rest_us: int, timeouts: bool = True, threads: int = 3, drift: bool = False
+    ) -> None:
+        self._drift = drift
         self._recorders = recorders
         self._rest_us = rest_us
         self._timeouts = timeouts
@@ -106,10 +110,13 @@ class Crowd:
     def _fill_seats(self) -> None:
         while True:
             for node in list(self._recorders.cluster.running):
-                for seat, habit in enumerate(self._habits(node)):
+                seats = [("load", habit) for habit in self._habits(node)]
+                if self._drift:
+                    seats.append(("drift", ["--mapped", "--rest-us", DRIFT_REST_US]))
+                for seat, (mode, habit) in enumerate(seats):
                     client = self._seats.get((node, seat))
                     if client is None or client.process.has_ended():
-                        self._seats[node, seat] = self._recorders.start("load", node, *habit)
+                        self._seats[node, seat] = self._recorders.start(mode, node, *habit)
             if self._ending.wait(0.25):
                 return
 

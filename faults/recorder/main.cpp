@@ -32,7 +32,8 @@ int run(Options options) {
   std::array<char, 256> machine{};
   ::gethostname(machine.data(), machine.size() - 1);
   options.history.node = machine.data() + (":" + std::filesystem::weakly_canonical(options.socket).string());
-  if (options.mode == "load") {
+  const bool until_stopped = options.mode == "load" || options.mode == "drift";
+  if (until_stopped) {
     for (const int number : {SIGTERM, SIGINT, SIGALRM}) std::signal(number, [](int) { stop = true; });
   }
 
@@ -44,8 +45,10 @@ int run(Options options) {
   History history{options.history};
   Client client{dsm, block, history};
   // Only now, since attaching and syncing the history can take seconds on a busy machine.
-  if (options.mode == "load") ::alarm(options.seconds);
-  const Ending ending = options.mode == "load"    ? run_load(client, options.workload, history, stop)
+  if (until_stopped) ::alarm(options.seconds);
+  const Ending ending = options.mode == "load" ? run_load(client, options.workload, history, stop)
+                        : options.mode == "drift"
+                            ? drift(dsm, block, options.workload, options.history.client, stop)
                         : options.mode == "sweep" ? sweep(client, options.workload)
                         : options.mode == "clear" ? clear(client, options.workload)
                                                   : obey(client);
@@ -64,10 +67,11 @@ int main(int argc, char** argv) try {
   Options options;
   options.history.client = std::random_device{}() | 1U;
   app.add_option("mode", options.mode,
-                 "load: random operations. sweep: reads everything. clear: zeros the pages. obey: takes "
+                 "load: random operations. drift: moves other pages in bulk. sweep: reads everything. clear: "
+                 "zeros the pages. obey: takes "
                  "commands from its input")
       ->required()
-      ->check(CLI::IsMember({"load", "sweep", "clear", "obey"}));
+      ->check(CLI::IsMember({"load", "drift", "sweep", "clear", "obey"}));
   app.add_option("--socket", options.socket, "The node to attach to")->envname("FDSM_SOCKET")->required();
   app.add_option("--history", options.history.file, "A new file for the history")->required();
   app.add_option("--client", options.history.client, "Differs from every other recorder's; random by default")

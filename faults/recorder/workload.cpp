@@ -127,6 +127,29 @@ Ending run_load(Client& client, const Workload& workload, const History& history
   return cut_off || client.sync().code != FDSM_OK ? Ending::cut_off : Ending::finished;
 }
 
+Ending drift(fdsm_t* dsm, void* block, const Workload& workload, std::uint32_t client,
+             const std::atomic<bool>& stop) {
+  constexpr std::uint64_t most_runs = 32;
+  constexpr std::uint64_t page_words = FDSM_PAGE_SIZE / 8;
+  const std::uint64_t stride = fdsm_size(dsm) / FDSM_PAGE_SIZE / workload.pages;
+  if (block == nullptr || stride < 2) throw std::invalid_argument{"drift needs --mapped, and fewer --pages"};
+  std::mt19937_64 random{workload.seed};
+  std::map<std::uint64_t, std::uint64_t> stored;
+  while (!stop) {
+    const std::uint64_t first = random() % most_runs * workload.pages / most_runs * stride + 1;
+    fdsm_prefetch(dsm, first * FDSM_PAGE_SIZE, (stride - 1) * FDSM_PAGE_SIZE, 1);
+    for (std::uint64_t page = first; page < first + stride - 1; ++page) {
+      const std::atomic_ref word{static_cast<std::uint64_t*>(block)[page * page_words + client % page_words]};
+      const std::uint64_t found = word.fetch_add(1);
+      if (stored.try_emplace(page, found).first->second++ != found)
+        throw std::runtime_error{"page " + std::to_string(page) +
+                                 " has lost a store of a process that lives"};
+    }
+    std::this_thread::sleep_for(std::chrono::microseconds{workload.rest_us});
+  }
+  return fdsm_sync(dsm) == FDSM_OK ? Ending::finished : Ending::cut_off;
+}
+
 Ending sweep(Client& client, const Workload& workload) {
   const Places places{client, workload};
   std::vector<Object> objects;

@@ -19,6 +19,10 @@ enum class Ending : std::uint8_t { finished, cut_off };
 /// Until `stop` is true, or the process is fenced or loses its node.
 Ending run_load(Client& client, const Workload& workload, const History& history,
                 const std::atomic<bool>& stop);
+/// Likewise, but unrecorded, for far more migrations than a history could hold. It counts up its own word in
+/// runs of the pages that lie between those in use, and throws if a page has lost a store. Needs the mapping.
+Ending drift(fdsm_t* dsm, void* block, const Workload& workload, std::uint32_t client,
+             const std::atomic<bool>& stop);
 /// Reads every object, and takes every lock.
 Ending sweep(Client& client, const Workload& workload);
 /// Writes zeros over the pages in use, unrecorded.

@@ -87,7 +87,7 @@ def soak(trial: Trial) -> None:
     half = min(ROUND_SECONDS, trial.setup.seconds) / 2
     while time.monotonic() - chart.began < trial.setup.seconds:
         before = readings(trial)
-        with Crowd(recorders, rest_us=0):
+        with Crowd(recorders, rest_us=0, drift=recorders.pages <= trial.cluster.size // 8192):
             time.sleep(half)
             calm, calm_ended = readings(trial), time.monotonic_ns()
             storm.rage(half)
