@@ -173,7 +173,7 @@ bool Frames::held(Page& page) {
 void Frames::clean(Page& page) {
   if (page.dirty == 0) return;
   dirty_.erase(std::exchange(page.dirty, 0));
-  page.save_early = false;
+  page.save_for = Forecast::none;
   --table_.shard_of(page).dirty;
   context_.counters.dirty_pages = dirty_.size();
   if (page.access == Access::read) context_.ports.memory.mark_saved(page.id);
@@ -186,8 +186,8 @@ std::vector<PageId> Frames::dirty_pages() const {
   return pages;
 }
 
-void Frames::save_early(Page& page) {
-  page.save_early = true;
+void Frames::save_early(Page& page, Forecast reason) {
+  page.save_for = reason;
   table_.wake(page);
 }
 

@@ -49,7 +49,7 @@ class Frames {
   void clean(Page& page);
   [[nodiscard]] std::vector<PageId> dirty_pages() const;
   /// Has a dirty page saved, although nobody waits for that yet.
-  void save_early(Page& page);
+  void save_early(Page& page, Forecast reason);
   /// Has every page that is dirty now saved. Returns a mark for saved().
   std::uint64_t save_all();
   [[nodiscard]] bool saved(std::uint64_t mark) const {

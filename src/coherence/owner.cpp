@@ -93,8 +93,8 @@ void Owner::advance(Page& page, const Tenancy& tenancy) {
   if (traffic.saving || traffic.round) return;
   for (msg::Request& request : gates_.take_subscribers(page)) traffic.queue.push_back(std::move(request));
 
-  if (page.dirty != 0 &&
-      (readers_wait || frames_.wants_saving(page) || page.save_early || tenancy.lapsed || page.leaving)) {
+  if (page.dirty != 0 && (readers_wait || frames_.wants_saving(page) || page.save_for != Forecast::none ||
+                          tenancy.lapsed || page.leaving)) {
     if (!settle(page, !traffic.queue.empty() || !demand.empty())) return;
     local_.serve_readers(page);
   }
@@ -192,8 +192,8 @@ void Owner::save(Page& page, Body body, Fingerprint fingerprint, std::function<v
   const Version version = saver_.next_version(page.id, page.version);
   page.traffic().saving = true;
   if (!page.traffic().queue.empty() || !page.demand().empty()) context_.expect_input(saver_.usual_wait());
-  const bool background =
-      page.save_early && !frames_.wants_saving(page) && page.traffic().queue.empty() && page.demand().empty();
+  const bool background = page.save_for == Forecast::checkpoint && !frames_.wants_saving(page) &&
+                          page.traffic().queue.empty() && page.demand().empty();
   saver_.save(
       page.id, version, page.epoch, body,
       [this, &page, version, fingerprint, body, done = std::move(done)] {

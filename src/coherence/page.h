@@ -122,6 +122,9 @@ struct Fingerprint {
   bool operator==(const Fingerprint&) const = default;
 };
 
+/// Why a dirty page is to be saved although nobody has asked for it yet.
+enum class Forecast : std::uint8_t { none, checkpoint, other_node };
+
 enum class Role : std::uint8_t { none, reader, owner };
 
 struct Page {
@@ -135,7 +138,7 @@ struct Page {
   bool hint_trusted = false;
   bool saved_in_epoch = false;
   bool rewritten = false;  ///< Programs wrote it again after its last save.
-  bool save_early = false;
+  Forecast save_for = Forecast::none;
   bool leaving = false;  ///< To be dropped once nobody needs it.
   bool ready = false;
   bool migratory = false;     ///< When programs last read it, they went straight on to write it.

@@ -6,8 +6,8 @@
 
 namespace fdsm {
 
-/// A launcher that binds a node gives it the cores of its ranks. While those wait for the node, nothing else
-/// wants the cores, however full the machine looks, and a core that halts makes every sender pay to wake it.
+/// A core that halts makes every sender pay to wake it, so a node polls for longer while its ranks wait for
+/// it. If a launcher has bound it to their cores, nothing else wants those, however full the machine looks.
 class Idling {
  public:
   explicit Idling(Duration window) : spin_(window), longest_poll_(10 * window) {}
@@ -22,8 +22,8 @@ class Idling {
 
   /// False if the node should sleep.
   [[nodiscard]] bool polls(Time now, bool ranks_wait, Time input_due_by) {
-    if (!bound_) return spin_.once(now, now < input_due_by);
-    if (!ranks_wait || now >= poll_until_) return false;
+    if (!ranks_wait || now >= poll_until_) return !bound_ && spin_.once(now, now < input_due_by);
+    if (!bound_ && !cores_are_free(now)) return false;
     ::sched_yield();
     // Something else computes here. A sleeper interrupts that when work comes, but a poller cannot.
     if (boot_time() - now > crowded_yield) poll_until_ = {};

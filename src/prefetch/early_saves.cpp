@@ -40,7 +40,7 @@ bool EarlySaves::beat() {
     if (page == nullptr || watched.fingerprint == page->fingerprint ||
         watched.fingerprint != coherence_.frames().glance(*page))
       continue;
-    coherence_.frames().save_early(*page);
+    coherence_.frames().save_early(*page, Forecast::checkpoint);
     saved_.push_back({page->id, page->version.serial + 1, beats_});
   }
   return saved_.size() > before;

@@ -9,6 +9,7 @@ constexpr std::size_t narrowest_window = 16;
 /// Further hints are ignored until some of these have been followed.
 constexpr std::size_t most_guesses = 16384;
 constexpr std::size_t longest_round = 64;
+constexpr std::size_t most_contested = 1024;
 /// Other nodes may be waiting for a page of this one's meanwhile.
 constexpr std::size_t drops_per_turn = 48;
 constexpr Duration read_then_write = std::chrono::microseconds{500};
@@ -49,6 +50,8 @@ void Prefetcher::fault(PageId page, Access access, bool may_write) {
     entry->overshot = false;
     entry->read_mapped = true;
     anticipate_write(*entry, access, may_write);
+    const bool contested = entry->role == Role::owner ? !entry->copy_set.empty() : entry->was_owner;
+    if (contested && contested_.size() < most_contested) contested_.push_back(page);
   }
   if (access == Access::read && entry != nullptr && entry->role == Role::reader) return;
   const bool owned = entry != nullptr && entry->role == Role::owner && entry->resident();
@@ -130,6 +133,16 @@ void Prefetcher::beat(std::uint64_t beat) {
   save_early_ = context_.settings.tuning.early_saves;
   context_.beat = beat;
   coherence_.publish();
+  save_contested();
+}
+
+// Other nodes will want these back. They would ask one page at a time, and wait for a save each time.
+void Prefetcher::save_contested() {
+  for (const PageId id : contested_) {
+    Page* page = coherence_.find(id);
+    if (page != nullptr && page->dirty != 0) coherence_.frames().save_early(*page, Forecast::other_node);
+  }
+  contested_.clear();
 }
 
 void Prefetcher::forget() {

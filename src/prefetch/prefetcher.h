@@ -37,6 +37,7 @@ class Prefetcher {
   void beat(std::uint64_t beat);
   [[nodiscard]] bool only_flags(PageId page);
   void foresee_round(const call::Wait& first);
+  void save_contested();
   void anticipate_write(Page& page, Access access, bool may_write);
   bool follow_guesses();
   [[nodiscard]] bool goes_too_far(const Guess& guess);
@@ -53,6 +54,8 @@ class Prefetcher {
   std::size_t allowance_ = 64;  ///< Of pages on their way. It doubles each round trip until answers are late.
   Time backed_off_at_{};
   std::vector<call::Wait> round_;
+  /// Pages that programs have faulted on since the last beat, because another node had used them.
+  std::vector<PageId> contested_;
 
   bool beaten_ = false;      ///< There has been a beat since the last checkpoint.
   bool publishing_ = false;  ///< The last beat's pages have yet to be looked at.
