@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <filesystem>
+#include <utility>
+
+#include "system/load.h"
 
 namespace fdsm::launch {
 
@@ -22,6 +25,8 @@ std::optional<cpu_set_t> cores_for(const Site& site, NodeId node, std::size_t ra
   }
   return share;
 }
+
+bool crowds_cores(const Site& site) { return std::cmp_greater(site.nodes.size(), allowed_cores()); }
 
 void bind_process(int pid, const cpu_set_t& cores) {
   std::error_code gone;

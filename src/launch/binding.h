@@ -16,4 +16,8 @@ namespace fdsm::launch {
 /// Moves all of a running process's threads. Failure only costs speed.
 void bind_process(int pid, const cpu_set_t& cores);
 
+/// With more nodes here than cores, a process that wakes mostly interrupts another that is about to sleep,
+/// and both lose their caches. Nodes and ranks then wait for a core instead.
+[[nodiscard]] bool crowds_cores(const Site& site);
+
 }  // namespace fdsm::launch

@@ -95,7 +95,8 @@ Result<Process> NodeGroup::spawn(NodeId id, bool detached) const {
       .input = null_device(),
       .output = log.get(),
       .errors = log.get(),
-      .detached = detached};
+      .detached = detached,
+      .patient = crowds_cores(site_)};
   if (!site_.interface.empty()) command.arguments.push_back("--listen=" + site_.interface);
   return Process::start(command);
 }

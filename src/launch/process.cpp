@@ -73,6 +73,8 @@ int become(void* data) {
   if (birth.command.detached) ::close_range(STDERR_FILENO + 1, ~0U, 0);
   ::setrlimit(RLIMIT_NOFILE, &birth.files);
   if (const auto& cores = birth.command.cores) ::sched_setaffinity(0, sizeof *cores, &*cores);
+  if (const sched_param none{}; birth.command.patient && ::sched_getscheduler(0) == SCHED_OTHER)
+    ::sched_setscheduler(0, SCHED_BATCH, &none);
   for (const int number : {SIGPIPE, SIGINT, SIGQUIT}) std::signal(number, SIG_DFL);
   sigset_t none;
   sigemptyset(&none);

@@ -41,6 +41,7 @@ struct Command {
   /// Told of the process group by the child itself, since we may be killed before we could.
   const Guardian* guardian = nullptr;
   std::optional<cpu_set_t> cores;  ///< Empty for the same as ours.
+  bool patient = false;            ///< Its threads do not interrupt others when they wake.
 };
 
 /// A handle that never comes to mean another process. Dropping it leaves the process running.

@@ -20,13 +20,15 @@ Result<> write_pid(const std::filesystem::path& file, int pid) {
 
 }  // namespace
 
-Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const std::optional<cpu_set_t>& cores) {
+Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const std::optional<cpu_set_t>& cores,
+                          bool patient) {
   const std::uint32_t rank = ticket.rank;
   Command command{.program = program_.path,
                   .arguments = program_.arguments,
                   .environment = ticket.to_environment(),
                   .guardian = &guardian_,
-                  .cores = cores};
+                  .cores = cores,
+                  .patient = patient};
   command.environment.push_back(fmt::format("FDSM_RANKS={}", program_.ranks));
   command.environment.push_back("FDSM_SOCKET=" + folder_.socket(node).string());
   // Reading a terminal from another process group would stop the rank.

@@ -34,7 +34,8 @@ class RankGroup {
   RankGroup(const RankGroup&) = delete;
   RankGroup& operator=(const RankGroup&) = delete;
 
-  [[nodiscard]] Result<> start(const job::Ticket& ticket, NodeId node, const std::optional<cpu_set_t>& cores);
+  [[nodiscard]] Result<> start(const job::Ticket& ticket, NodeId node, const std::optional<cpu_set_t>& cores,
+                               bool patient);
   void signal_all(int number) const;
   /// Returns when they are gone.
   void kill_all();

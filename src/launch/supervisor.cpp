@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "job/placement.h"
+#include "launch/binding.h"
 #include "launch/story.h"
 
 namespace fdsm::launch {
@@ -127,7 +128,8 @@ Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& 
       const NodeId node = placement[ticket.rank];
       if (!deaths_before_ranks_.contains(node)) continue;
       const Program& program = ranks_.program();
-      result = ranks_.start(ticket, node, program.bind ? nodes_.bind(node, program.ranks) : std::nullopt);
+      result = ranks_.start(ticket, node, program.bind ? nodes_.bind(node, program.ranks) : std::nullopt,
+                            program.bind && crowds_cores(site_));
     }
   });
   return result;
