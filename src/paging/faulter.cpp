@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 // From getting a processor to repeating the instruction, with cold caches.
 constexpr Duration return_to_program = 50us;
+// A store shows in the page, so waiting longer costs only those that change nothing.
+constexpr Duration return_to_store = 400us;
 // More than a thread spends on its way to sleep, after the node can see its fault.
 constexpr Duration falling_asleep = 50us;
 // Enough for an idle processor to wake up.
@@ -65,15 +67,17 @@ Awaited Faulter::awaits(PageId page) {
 
 Awaited Faulter::progress() {
   const auto schedule = read_schedule();
-  if (!schedule || schedule->ran - when_woken_.ran > falling_asleep) return Awaited::no;
+  const Duration patience =
+      fault_.access == Access::write && !circling_ ? return_to_store : return_to_program;
+  if (!schedule || schedule->ran - when_woken_.ran > patience) return Awaited::no;
   const Time now = boot_time();
-  if (schedule->turns == when_woken_.turns) {
+  if (schedule->turns == when_woken_.turns && schedule->ran - when_woken_.ran <= falling_asleep) {
     const bool imminent = now - woken_at_ < starting_up && cores_are_free(now) && runs_elsewhere();
     return imminent ? Awaited::imminent : Awaited::later;
   }
   // The kernel adds up a running thread's time only now and then, so time the start of its turn here.
   seen_running_ = std::min(seen_running_, now);
-  return now - seen_running_ < return_to_program ? Awaited::running : Awaited::no;
+  return now - seen_running_ < patience ? Awaited::running : Awaited::no;
 }
 
 bool Faulter::runs_elsewhere() {
