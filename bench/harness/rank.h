@@ -19,7 +19,8 @@ namespace fdsm::bench {
   X(demand_faults)             \
   X(pages_fetched)             \
   X(upgrades)                  \
-  X(requests) X(hops) X(invalidations) X(copies_relayed) X(saves) X(pages_dropped) X(messages_sent)
+  X(requests)                  \
+  X(hops) X(invalidations) X(copies_relayed) X(saves) X(pages_dropped) X(messages_sent) X(batches_sent)
 
 struct NodeWork {
 #define FDSM_DECLARE(name) std::uint64_t name = 0;

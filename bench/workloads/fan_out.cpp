@@ -68,7 +68,9 @@ void fan_out_read(Rank& rank, const Options& options) {
   const Outcome outcome = rank.collect(tally);
   rank.report(outcome.figures()
                   .add("round_ms", ratio(outcome.seconds * 1000, version))
-                  .add("relayed_share", ratio(outcome.work.copies_relayed, outcome.total.operations)));
+                  .add("relayed_share", ratio(outcome.work.copies_relayed, outcome.total.operations))
+                  .add("batches_a_page", ratio(outcome.work.batches_sent, outcome.total.operations))
+                  .add("messages_a_page", ratio(outcome.work.messages_sent, outcome.total.operations)));
 }
 
 void barriers(Rank& rank, const Options& /*options*/) {

@@ -14,7 +14,6 @@ using Verdict = PageUsers::Verdict;
 constexpr std::size_t copies_per_burst = 128;
 constexpr Duration burst = std::chrono::milliseconds{10};
 constexpr std::size_t first_relays = 8;
-constexpr std::uint64_t relayed_together = 64;
 
 }  // namespace
 
@@ -266,16 +265,20 @@ void Owner::send_copy(Page& page, const msg::Request& request) {
   if (entry->serial > request.serial) return;  // A late repeat of a request that it has given up.
   *entry = reader;
 
+  // The first reader among its neighbours, which is much the same one for pages that are read together.
+  const std::size_t width = context_.group_width();
+  const std::size_t group = raw(request.from.peer.node) / width * width;
+  const auto first = std::find_if(page.copy_set.begin(), entry, [&](const Reader& other) {
+    return raw(other.tenant.peer.node) - group < width;
+  });
+  const Reader* const neighbour = first == entry ? nullptr : &*first;
   if (context_.now - burst_began_ > burst) {
     burst_began_ = context_.now;
     burst_copies_ = 0;
   }
-  const auto earlier = static_cast<std::size_t>(entry - page.copy_set.begin());
-  if (context_.settings.tuning.relay_reads && burst_copies_ >= copies_per_burst && earlier >= first_relays &&
-      !request.urgent) {
-    // Pages that are read together have the same readers, so one relay passes them on in one batch.
-    const std::uint64_t pick = scramble(raw(request.from.peer.incarnation) + raw(page.id) / relayed_together);
-    const Reader& relay = page.copy_set[pick % std::max(first_relays, earlier / 2)];
+  if (context_.settings.tuning.relay_reads && burst_copies_ >= copies_per_burst && !request.urgent &&
+      page.copy_set.size() > first_relays && neighbour != nullptr) {
+    const Reader& relay = *neighbour;
     if (!links_.silent(relay.tenant.peer)) {
       return links_.send(relay.tenant.peer, msg::Relay{request.subject, relay.serial, reader, page.epoch,
                                                        request.hops, page.version.serial, context_.beat});
