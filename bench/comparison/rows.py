@@ -266,6 +266,8 @@ def all_rows() -> list[Row]:
         ),
         Row("idle", "An idle node with a 64 GB block", memory_use, fdsm("idle", 1), goal=25),
         Row("sweep", "Sweeping ten times the memory limit", RATE, fdsm("sweep", 1)),
+        Row("stencil", "Sweeps of a grid with unaligned rows, 16 ranks", RATE, fdsm("stencil", 16)),
+        Row("red-black", "Sweeps in place, 16 ranks", RATE, fdsm("red-black", 16)),
         Row("transpose", "Transposing 128 MB, 16 ranks", RATE, fdsm("transpose", 16)),
         Row("pointer-chase", "Pointer chasing, 16 ranks", RATE, fdsm("pointer-chase", 16)),
         Row("lock-updates", "Updates under 1,024 locks, 16 ranks", RATE, fdsm("lock-updates", 16)),

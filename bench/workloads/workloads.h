@@ -24,6 +24,8 @@ void fan_out_read(Rank& rank, const Options& options);
 void barriers(Rank& rank, const Options& options);
 void chains(Rank& rank, const Options& options);
 
+void stencil(Rank& rank, const Options& options);
+void red_black(Rank& rank, const Options& options);
 void transpose(Rank& rank, const Options& options);
 void pointer_chase(Rank& rank, const Options& options);
 

@@ -22,6 +22,8 @@ TINY = {
     "fan-out-read": f"-n 5 {BRIEF} --pages 32",
     "barrier": f"-n 5 {BRIEF}",
     "chains": "-n 5 --pages 4 --migrations 200 --order turns",
+    "stencil": f"-n 3 {BRIEF} --pages 32",
+    "red-black": f"-n 3 {BRIEF} --pages 32",
     "transpose": f"-n 3 {BRIEF} --pages 32",
     "pointer-chase": f"-n 3 {BRIEF} --pages 32",
     "sweep": f"{BRIEF} --memory-limit 1M",

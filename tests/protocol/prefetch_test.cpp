@@ -66,6 +66,42 @@ TEST_P(Prefetch, SteadyHaloExchangeNeedsNoInvalidations) {
 
 INSTANTIATE_TEST_SUITE_P(Meetings, Prefetch, testing::Values(Meeting::barrier, Meeting::flags));
 
+Task exchange_with_checkpoints(Story& story, Process& process, std::uint32_t rank, Progress& progress,
+                               Duration& longest) {
+  const std::uint32_t other = (rank + 1) % ranks;
+  for (std::uint64_t round = 1; round <= rounds; progress.round = round++) {
+    co_await process.touch(strip(rank, round).page, Access::write);
+    process.store(strip(rank, round), round);
+    co_await process.call(call::Barrier{});
+    if (round % 10 == 0) {
+      for (const Call& stage :
+           std::array<Call, 4>{call::Freeze{}, call::Barrier{}, call::Barrier{}, call::Thaw{}})
+        co_await process.call(stage);
+    }
+    const Time began = story.now();
+    const Mapped halo = co_await process.touch(strip(other, round).page, Access::read);
+    if (word_of(halo.bytes, 0) != round) ++progress.wrong_loads;
+    if (round > rounds / 3) longest = std::max(longest, story.now() - began);
+  }
+}
+
+TEST(Habits, ACheckpointBetweenTheBarrierAndTheLoadsLeavesTheCopiesInPlace) {
+  constexpr Duration sync = 5ms;
+  std::array<Progress, ranks> progress;
+  Duration longest{};
+  Story story{8};
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().latency = sync;
+  const std::vector<NodeId> nodes = story.bystanders();
+  for (std::uint32_t rank = 0; rank < ranks; ++rank) {
+    Process& process = story.map(nodes[rank]);
+    process.join({1, rank, nodes});
+    process.start_thread(exchange_with_checkpoints(story, process, rank, progress[rank], longest));
+  }
+  ASSERT_TRUE(story.wait_until([&] { return progress[0].round == rounds; }, 10s));
+  EXPECT_LT(longest, sync);
+  for (const Progress& rank : progress) EXPECT_EQ(rank.wrong_loads, 0);
+}
+
 /// How many of the pages would still fault.
 std::size_t faults_in(const std::vector<std::int64_t>& pages) {
   Streams streams;

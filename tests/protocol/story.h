@@ -37,6 +37,7 @@ class Story {
 
   Process& attach(NodeId node);
   Process& map(NodeId node);
+  [[nodiscard]] Time now() const { return world_.now(); }
   void wait(Duration time) { world_.run_for(time); }
   bool wait_until(const std::function<bool()>& done, Duration limit) { return world_.run_until(done, limit); }
 
