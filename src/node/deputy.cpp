@@ -55,7 +55,6 @@ class Signet {
     return tag && ::CRYPTO_memcmp(tag->data(), datagram.tag.data(), tag->size()) == 0;
   }
 
- private:
   std::optional<Tag> tag_of(const Datagram& datagram) {
     Tag tag{};
     const auto* bytes = reinterpret_cast<const unsigned char*>(&datagram);
@@ -65,6 +64,7 @@ class Signet {
     return done ? std::optional{tag} : std::nullopt;
   }
 
+ private:
   std::uint64_t cluster_;
   std::unique_ptr<EVP_MAC_CTX, decltype(&::EVP_MAC_CTX_free)> mac_{nullptr, &::EVP_MAC_CTX_free};
 };
@@ -98,6 +98,8 @@ Deputy::~Deputy() {
 
 void Deputy::serve() {
   ask_for_short_slices();
+  // OpenSSL's few allocations then come from this thread's cache. A starved node may hold the heap's lock.
+  for (int round = 0; round < 2; ++round) std::ignore = answering_signet_->tag_of({});
   while (!stopping_) {
     Datagram datagram;
     sockaddr_storage storage{};

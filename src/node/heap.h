@@ -20,6 +20,8 @@ class Heap {
     ::mallopt(M_MMAP_THRESHOLD, 8 << 20);
     ::mallopt(M_TRIM_THRESHOLD, 32 << 20);
     ::mallopt(M_TOP_PAD, 16 << 20);
+    // What one thread has freed is then of use to the other, and the store's thread gets huge pages too.
+    ::mallopt(M_ARENA_MAX, 1);
     // What the node allocates first, it uses most, so that must not lie before the first huge page.
     filler_ = std::make_unique_for_overwrite<Bytes>(start_ - top());
   }
