@@ -57,10 +57,57 @@ neighbour waits. On other programs (6 ranks, counts for each iteration of a midd
 | Red-black in place, neighbours reading pages while they are written | 28 | 24 |
 | `x += 1` on four pages that move each step | 4, and 8 before a read that is followed by a store fetched the page | 0 |
 
+## A second look, with a timeline
+
+Averages had hidden most of what follows. Each node logged its turns, packets, syncs and faults with one clock, and one
+subcycle was read across all sixteen. Figures here are for 16 ranks on 16 cores of a 32-core virtual machine whose other
+cores were busy. Whole steps varied by 30% there, so counts and medians of subcycles are the better evidence.
+
+| what the timeline showed | change | effect |
+| --- | --- | --- |
+| A send took 20 to 25 µs, mostly to wake the receiver's halted core. Bound nodes never polled, because they judged the machine full | Poll while the node's ranks wait for it (38abba1) | 8 µs a send; 376 to 270 ms a step |
+| Three or four invalidations in every subcycle. An owner does not wait for its own save, so it could stamp a copy with the next beat, and the reader dropped it a beat late | The reader uses the beat that it subscribed for (898017c) | None, in the loop |
+| Pages rewritten with the same bytes were tested by an invalidation every 64 rounds, each at its own time | After 64, 128, 256 rounds and so on | The same |
+| 27 syncs a subcycle on 11 keepers. The first save started a sync, and the rest waited for two | A keeper waits for the nodes that saved at the last beats (be5de91) | 14 syncs; the median subcycle fell from 1.3 to 0.75 ms |
+| Giving up 670 copies took one 3 ms turn, while the next rank waited for the page of sums | 48 a turn | The global sum, 28 to 16 ms |
+| A stream of stores stopped at the first page of land, which the rank does not own, and then faulted on every page | It skips such pages | 1,500 faults a step, then 200 |
+
+Holding a sync has a price. With a fixed wait, a rank that ran ahead in the simulator's flag exchange had its save delayed until
+its next store collided with its own copy. The keeper now measures how far apart a beat's saves arrive, and waits only
+if that is under one and a half syncs.
+
+## Programs that are not the ocean
+
+A scratch program tried the stencils that people write first, on a 1,000 or 1,024 square grid, with a checkpoint every
+100 sweeps. They were far worse off than the ocean, and none of it showed in the ocean. `fdsm bench stencil` and
+`red-black` keep two of them. Milliseconds a sweep, one run each:
+
+| program | before | after | cause |
+| --- | --- | --- | --- |
+| Two buffers, aligned rows | 4.5 | 1.5 | A checkpoint counted as a beat, so readers dropped copies that they had yet to use. Their faults then waited three times the usual save, which the checkpoint had raised to 25 ms |
+| Two buffers, rows straddle pages | 8.2 | 2.6 | Four saves in turn, each started by a neighbour's fault. Three now happen at the beat |
+| In place, two barriers, rows straddle pages | 16.7 | 3.3 | The guard for an instruction that needs two pages took a loop over the same two for one. Ranks held their lower page and went in single file |
+| Red-black in place | 9.5 | 4.0 | As for straddling rows. What is left is a save for each read of a page in mid-sweep |
+| Flags on their own pages | 5.8 | 1.7 | As for aligned rows. A round's flags are now also asked for together |
+| All flags on one page | 17.7 | 11.4 | Sixteen handoffs and saves in turn. No remedy but the layout |
+| 8,192 square, a checkpoint every 10 | 279 | 35 | The first cause; and early saves of pages that every sweep rewrites |
+
+The "before" column includes a fault of the same day: merging a checkpoint's two barriers into one beat had left
+subscriptions that named the second. The ocean passed, because its sum comes between its last exchange and its checkpoint.
+
 ## The limit
 
 A subcycle cannot take less than a save and one more hop: three one-way trips and a synced write, for the slowest of all
-ranks. A synced page took 0.3 ms here, so 120 subcycles cost at least 36 ms of disk alone, against a whole step of 34 to
-43 ms for the unprotected twin. Reaching 0.8 times that twin needs copies that are not yet saved. Inside a job that
-restores, that would be invisible, because any loss rolls the job back. It would still break the interface's promise
-that a store is saved before another node sees it, so it is not done. It is the one large lever left.
+ranks. On this disk, one process writes and syncs two pages in 0.2 ms, and sixteen in step take 0.6 ms, because the device
+serves one request at a time. So 120 subcycles cost at least 60 ms, against a whole step of 40 ms for the unprotected twin.
+
+Only copies that are not yet saved could avoid that. Inside a job that restores they would hardly show, because any loss rolls
+the job back. But they break the interface's promise that a store is saved before another node sees it: a rank could print
+a value that a power cut then takes away. A throwaway patch that skipped those saves altogether gives the most that this could win:
+
+| ms a step, three runs | as it is | without those saves | the twin |
+| --- | --- | --- | --- |
+| A checkpoint each step | 394, 439, 459 | 279, 302, 304 | 270 |
+| No checkpoints | 177, 185, 213 | 88, 93, 97 | 40 |
+
+It would miss both targets too, so the promise stays.

@@ -13,6 +13,7 @@ Pages::Pages(std::size_t bytes) : bytes_(std::max(bytes, page_size)) {
     throw std::system_error(errno, std::generic_category(),
                             fmt::format("cannot get {}M of memory", bytes >> 20));
   }
+  madvise(memory, bytes_, MADV_HUGEPAGE);  // Faster to compute on, and much faster to write to a disk.
   data_ = static_cast<std::byte*>(memory);
 }
 

@@ -22,7 +22,9 @@ class Idling {
 
   /// False if the node should sleep.
   [[nodiscard]] bool polls(Time now, bool ranks_wait, Time input_due_by) {
-    if (!ranks_wait || now >= poll_until_) return !bound_ && spin_.once(now, now < input_due_by);
+    if (!ranks_wait) ranks_ran_at_ = now;
+    const bool expecting = ranks_wait && now < poll_until_ && now - ranks_ran_at_ < longest_wait;
+    if (!expecting) return !bound_ && spin_.once(now, now < input_due_by);
     if (!bound_ && !cores_are_free(now)) return false;
     ::sched_yield();
     // Something else computes here. A sleeper interrupts that when work comes, but a poller cannot.
@@ -31,6 +33,8 @@ class Idling {
   }
 
  private:
+  /// After this, one more wake-up hardly matters.
+  static constexpr Duration longest_wait = std::chrono::milliseconds{100};
   static constexpr Duration crowded_yield = std::chrono::microseconds{300};
 
   Spin spin_;
@@ -38,6 +42,7 @@ class Idling {
   int cores_at_start_ = allowed_cores();
   bool bound_ = false;
   Time poll_until_{};
+  Time ranks_ran_at_{};
 };
 
 }  // namespace fdsm
