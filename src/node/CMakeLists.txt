@@ -12,4 +12,4 @@ if(IPSEC_MB)
 endif()
 
 add_library(fdsm_node STATIC daemon.cpp node_log.cpp readings.cpp)
-target_link_libraries(fdsm_node PUBLIC fdsm_transport PRIVATE fdsm_core fdsm_paging spdlog::spdlog)
+target_link_libraries(fdsm_node PUBLIC fdsm_transport PRIVATE fdsm_core fdsm_programs spdlog::spdlog)

@@ -1,0 +1,2 @@
+add_library(fdsm_programs STATIC listener.cpp requests.cpp server.cpp)
+target_link_libraries(fdsm_programs PUBLIC fdsm_paging fdsm_core)

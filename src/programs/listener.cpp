@@ -1,0 +1,64 @@
+#include "programs/listener.h"
+
+#include <sys/stat.h>
+
+#include "system/clock.h"
+#include "system/unix_socket.h"
+
+namespace fdsm {
+namespace {
+
+// Without descriptors to spare, the socket would be readable for ever.
+constexpr Duration accept_pause = std::chrono::milliseconds{100};
+
+}  // namespace
+
+ProgramListener::~ProgramListener() {
+  if (socket_) ::unlink(path_.c_str());
+}
+
+Result<> ProgramListener::open(const std::string& path) {
+  const auto address = UnixAddress::of(path);
+  FDSM_TRY(address);
+  Fd socket{::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
+  ::unlink(path.c_str());
+  // The file takes its mode from the socket, so it is never open to others.
+  if (!socket || ::fchmod(socket.get(), 0600) != 0 ||
+      ::bind(socket.get(), address->get(), address->size()) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {
+    return fail_errno("cannot listen for programs at " + path);
+  }
+  path_ = path;
+  socket_ = std::move(socket);
+  return poller_.watch(socket_.get(), EPOLLIN, [this](std::uint32_t) { accept(); });
+}
+
+void ProgramListener::tend() {
+  if (accept_again_ == never || boot_time() < accept_again_) return;
+  accept_again_ = never;
+  poller_.change(socket_.get(), EPOLLIN);
+}
+
+void ProgramListener::accept() {
+  Fd socket{::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK)};
+  if (!socket) {
+    if (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED) return;
+    warn_(fail_errno("cannot accept a program").value().message);
+    poller_.change(socket_.get(), 0);
+    accept_again_ = boot_time() + accept_pause;
+    return;
+  }
+  const Result<> admitted = admit_if_trusted(std::move(socket));
+  if (!admitted && admitted.error().code != EPIPE)
+    warn_("turned a program away: " + admitted.error().message);
+}
+
+Result<> ProgramListener::admit_if_trusted(Fd socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0)
+    return fail_errno("it has no name");
+  if (peer.uid != ::geteuid() && peer.uid != 0) return fail("it belongs to user " + std::to_string(peer.uid));
+  return admit_(std::move(socket), peer.pid);
+}
+
+}  // namespace fdsm

@@ -1,0 +1,56 @@
+// A process that is attached to this node.
+#pragma once
+
+#include <unordered_map>
+
+#include "channel/channel.h"
+#include "channel/handshake.h"
+#include "channel/region.h"
+#include "paging/process_handle.h"
+
+namespace fdsm {
+
+struct Program {
+  ProcessId id{};
+  Fd socket;
+  ProcessHandle process;
+  Region region;
+  /// Sent ahead of a request to map, until that arrives.
+  Fd offered_userfault;
+  int userfault = -1;  ///< Owned by SharedPages.
+  bool ever_mapped = false;
+  std::optional<std::uint32_t> rank;
+  bool ending = false;
+  /// A barrier was passed after its caller had given up, so the next one is that same barrier.
+  bool barrier_passed = false;
+  std::unordered_map<std::size_t, CallId> calls;  ///< By slot.
+
+  [[nodiscard]] Channel& channel() const { return *reinterpret_cast<Channel*>(region.data()); }
+  [[nodiscard]] bool maps() const { return userfault >= 0 && channel().mapped; }
+  [[nodiscard]] std::string name() const {
+    return (rank ? "rank " + std::to_string(*rank) + ", " : "") + "process " + std::to_string(process.pid());
+  }
+
+  /// False if it was fenced before.
+  bool mark_fenced(std::string_view reason) const {
+    Channel& channel = this->channel();
+    channel.deadline = Time{};
+    if (channel.fenced) return false;
+    reason.copy(channel.reason.data(), channel.reason.size() - 1);
+    channel.fenced = true;
+    return true;
+  }
+
+  /// False once the process has closed its end.
+  bool read_socket() {
+    for (;;) {
+      std::byte ignored{};
+      auto received = receive_with_files(socket.get(), {&ignored, 1});
+      if (!received) return received.error().code == EAGAIN;
+      if (received->length == 0) return false;
+      if (!received->files.empty()) offered_userfault = std::move(received->files.front());
+    }
+  }
+};
+
+}  // namespace fdsm

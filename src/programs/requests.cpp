@@ -1,0 +1,143 @@
+#include "programs/requests.h"
+
+#include "channel/encoding.h"
+
+namespace fdsm {
+
+using Kind = Request::Kind;
+using State = Slot::State;
+
+bool Requests::collect(Program& program) {
+  return program.channel().collect([&](std::size_t slot) { look_at(program, slot); });
+}
+
+void Requests::look_at(Program& program, std::size_t index) {
+  Slot& slot = program.channel().slots[index];
+  if (const auto open = program.calls.find(index); open != program.calls.end()) {
+    const State state = slot.state;
+    if (state == State::cancelling || state == State::abandoned) engine_->cancel(open->second);
+    return;
+  }
+  if (!slot.change(State::posted, State::taken)) return;
+  // Copied before it is checked, because the process could still change it.
+  const Request request = slot.request;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  if (request.kind == Kind::prefetch) {
+    slot.state = State::free;
+    return prefetch(program, request);
+  }
+  Channel::Payload& payload = program.channel().payloads[index];
+  const auto served = serve(program, index, request, payload);
+  if (!served) {
+    reply(program, index,
+          {.outcome = Outcome::invalid, .length = encode_text(served.error().message, payload)});
+  } else if (*served) {
+    reply(program, index, **served);
+  }
+}
+
+Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot, const Request& request,
+                                             Channel::Payload& payload) {
+  if (program.channel().fenced || program.ending) return Reply{.outcome = Outcome::fenced};
+  switch (request.kind) {
+    case Kind::map:
+      FDSM_TRY(hooks_.map(program));
+      return Reply{};
+    case Kind::join:
+      return join(program, decode_join(request, payload));
+    case Kind::raise_era:
+      engine_->raise_era(decode_era(payload));
+      return Reply{};
+    case Kind::era:
+      return Reply{.length = encode_era(engine_->era(), payload)};
+    case Kind::counter:
+      return counter(decode_text(request.length, payload));
+    default:
+      break;
+  }
+  if (request.kind == Kind::barrier && std::exchange(program.barrier_passed, false)) return Reply{};
+  if (request.kind == Kind::barrier || request.kind == Kind::wait) hooks_.meeting(program);
+  auto call = decode_call(request, payload, layout_);
+  FDSM_TRY(call);
+  const CallId id{++last_call_};
+  calls_.emplace(id, OpenCall{&program, slot, request});
+  program.calls.emplace(slot, id);
+  engine_->call(program.id, id, std::move(*call));
+  return std::nullopt;
+}
+
+bool Requests::reply(Program& program, std::size_t index, const Reply& reply) {
+  Slot& slot = program.channel().slots[index];
+  slot.reply = reply;
+  if (slot.change(State::taken, State::answered) || slot.change(State::cancelling, State::answered)) {
+    to_wake_.emplace_back(&program, index);
+    return true;
+  }
+  slot.state = State::free;
+  return false;
+}
+
+void Requests::prefetch(const Program& program, const Request& request) {
+  if (program.ending || !layout_.in_block(request.page) || request.value == 0) return;
+  engine_->prefetch(program.id, request.page,
+                    std::min(request.value, layout_.block_pages() - raw(request.page)),
+                    request.variety == raw(Access::write) ? Access::write : Access::read);
+}
+
+Result<Reply> Requests::join(Program& program, Result<Membership> membership) {
+  FDSM_TRY(membership);
+  if (program.rank) return fail("this process is a rank already");
+  if (const NodeId node = membership->nodes[membership->rank]; node != options_.node) {
+    return fail("rank " + std::to_string(membership->rank) + " belongs on node " + std::to_string(raw(node)) +
+                ", but has attached to node " + std::to_string(raw(options_.node)));
+  }
+  program.rank = membership->rank;
+  engine_->join(program.id, std::move(*membership));
+  return Reply{};
+}
+
+Result<Reply> Requests::counter(const std::string& wanted) const {
+#define FDSM_MATCH(name, help) \
+  if (wanted == #name) return Reply{.value = engine_->counters().name};
+  FDSM_COUNTERS(FDSM_MATCH)
+#undef FDSM_MATCH
+  if (const auto value = options_.counter ? options_.counter(wanted) : std::nullopt)
+    return Reply{.value = *value};
+  return fail("the node has no counter named \"" + wanted.substr(0, 100) + "\"");
+}
+
+void Requests::answer(CallId id, const Answer& answer) {
+  const auto found = calls_.find(id);
+  if (found == calls_.end()) return;
+  const auto [program, slot, request] = found->second;
+  calls_.erase(found);
+  program->calls.erase(slot);
+  if (reply(*program, slot, encode_answer(request, answer, program->channel().payloads[slot]))) return;
+  // The caller was told `unknown` while this node was stalled. Make that true.
+  const bool succeeded = answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died;
+  const bool granted = succeeded && request.kind == Kind::lock;
+  if (granted || (answer.outcome == Outcome::unavailable && request.kind == Kind::unlock)) {
+    const LockName name{LockSpace{request.variety}, static_cast<std::uint32_t>(request.value)};
+    unwanted_locks_.emplace_back(program->id, call::Unlock{name, granted});
+  }
+  if (succeeded && request.kind == Kind::barrier) program->barrier_passed = true;
+}
+
+bool Requests::free_unwanted_locks() {
+  const auto unwanted = std::exchange(unwanted_locks_, {});
+  for (const auto& [id, unlock] : unwanted) engine_->call(id, CallId{++last_call_}, unlock);
+  return !unwanted.empty();
+}
+
+void Requests::wake_callers() {
+  for (const auto& [program, slot] : to_wake_) program->channel().slots[slot].wake();
+  to_wake_.clear();
+}
+
+void Requests::forget(const Program& program) {
+  for (const auto& [slot, call] : program.calls) calls_.erase(call);
+  std::erase_if(to_wake_, [&](const auto& entry) { return entry.first == &program; });
+  std::erase_if(unwanted_locks_, [&](const auto& entry) { return entry.first == program.id; });
+}
+
+}  // namespace fdsm

@@ -1,0 +1,60 @@
+// A request's way from a program's channel to the engine, and its answer's way back.
+#pragma once
+
+#include "programs/program.h"
+#include "programs/server.h"
+
+namespace fdsm {
+
+class Requests {
+ public:
+  /// For the requests that concern the mapping.
+  struct Hooks {
+    std::function<Result<>(Program&)> map;
+    /// It has called a barrier or a wait.
+    std::function<void(const Program&)> meeting;
+  };
+
+  Requests(const ProgramOptions& options, const Layout& layout, Hooks hooks)
+      : options_(options), layout_(layout), hooks_(std::move(hooks)) {}
+  void set_engine(Engine& engine) { engine_ = &engine; }
+
+  /// Serves what the program has posted or cancelled. True if there was anything.
+  bool collect(Program& program);
+  /// Gives back locks that were granted after their callers had given up. True if there were any.
+  bool free_unwanted_locks();
+  [[nodiscard]] bool idle() const { return unwanted_locks_.empty(); }
+
+  void answer(CallId id, const Answer& answer);
+  void wake_callers();
+  /// Call it before the program is destroyed.
+  void forget(const Program& program);
+
+ private:
+  struct OpenCall {
+    Program* program = nullptr;
+    std::size_t slot = 0;
+    Request request;
+  };
+
+  void look_at(Program& program, std::size_t index);
+  /// Empty if the engine will answer.
+  Result<std::optional<Reply>> serve(Program& program, std::size_t slot, const Request& request,
+                                     Channel::Payload& payload);
+  /// False if the caller has given up on it.
+  bool reply(Program& program, std::size_t index, const Reply& reply);
+  void prefetch(const Program& program, const Request& request);
+  Result<Reply> join(Program& program, Result<Membership> membership);
+  [[nodiscard]] Result<Reply> counter(const std::string& wanted) const;
+
+  const ProgramOptions& options_;
+  const Layout& layout_;
+  Hooks hooks_;
+  Engine* engine_ = nullptr;
+  std::unordered_map<CallId, OpenCall> calls_;
+  std::vector<std::pair<Program*, std::size_t>> to_wake_;
+  std::vector<std::pair<ProcessId, call::Unlock>> unwanted_locks_;
+  std::uint64_t last_call_ = 0;
+};
+
+}  // namespace fdsm

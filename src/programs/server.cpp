@@ -1,0 +1,268 @@
+#include "programs/server.h"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <csignal>
+#include <filesystem>
+#include <map>
+
+#include "paging/probe.h"
+#include "paging/shared_pages.h"
+#include "programs/listener.h"
+#include "programs/requests.h"
+
+namespace fdsm {
+namespace {
+
+class Server final : public ProgramServer {
+ public:
+  Server(ProgramOptions options, Poller poller)
+      : options_(std::move(options)),
+        layout_(options_.settings.block_pages, options_.settings.founders),
+        poller_(std::move(poller)) {}
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+
+  ~Server() override {
+    for (const auto& [id, program] : programs_) program.channel().deadline = Time{};
+  }
+
+  Result<> start() {
+    // A last message to a process's standard error may find nobody reading.
+    (void)std::signal(SIGPIPE, SIG_IGN);
+    support_ = probe_paging();
+    if (!support_.problem.empty()) note(Severity::warning, support_.problem);
+    auto pages = SharedPages::create(
+        layout_, support_.shared_copies,
+        {.fault = [this](ProcessId id, PageId page, Access access) { engine_->fault(id, page, access); },
+         .escaped = [this](ProcessId id, const std::string& why) { escaped(programs_.at(id), why); },
+         .deadline = [this](Time deadline) { publish(deadline); },
+         .trespassed = [this](ProcessId id) { end(programs_.at(id), outsider_stored); }});
+    FDSM_TRY(pages);
+    pages_ = std::move(*pages);
+
+    // Every ring is an edge, so the count is never read.
+    doorbell_.reset(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+    if (!doorbell_) return fail_errno("cannot create an eventfd");
+    FDSM_TRY(poller_.watch(doorbell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {}));
+    return listener_.open(options_.socket_path);
+  }
+
+  Memory& memory() override { return *pages_; }
+  void set_engine(Engine& engine) override {
+    engine_ = &engine;
+    requests_.set_engine(engine);
+  }
+  [[nodiscard]] int fd() const override { return poller_.fd(); }
+
+  bool poll(bool fd_readable) override {
+    listener_.tend();
+    bool worked = fd_readable && poller_.poll({}) > 0;
+    for (auto& [id, program] : programs_) worked = requests_.collect(program) || worked;
+    return requests_.free_unwanted_locks() || worked;
+  }
+
+  void flush() override {
+    if (const bool now = engine_->era().exclusive % 2 == 1; std::exchange(exclusive_, now) != now) {
+      for (const auto& [id, program] : programs_) restrict_outsider(program);
+    }
+    requests_.wake_callers();
+  }
+
+  bool may_sleep() override {
+    // A process posts and then looks at the flag; the node sets the flag and then looks for posts.
+    pages_->table().node_asleep() = true;
+    const bool idle = requests_.idle() && std::ranges::all_of(programs_, [](const auto& entry) {
+                        return entry.second.channel().summary.load() == 0;
+                      });
+    if (!idle) woke();
+    return idle;
+  }
+
+  void woke() override { pages_->table().node_asleep().store(false, std::memory_order_relaxed); }
+  [[nodiscard]] Time next_timeout() const override { return listener_.next_timeout(); }
+
+  [[nodiscard]] bool ranks_wait() const override {
+    bool any = false;
+    for (const auto& [id, program] : programs_) {
+      if (!program.rank) continue;
+      if (program.calls.empty() && !pages_->faulting(id)) return false;
+      any = true;
+    }
+    return any;
+  }
+
+  [[nodiscard]] std::vector<ProgramInfo> programs() const override {
+    std::vector<ProgramInfo> list;
+    list.reserve(programs_.size());
+    for (const auto& [id, program] : programs_) {
+      list.push_back({.pid = program.process.pid(), .maps = program.maps(), .rank = program.rank});
+    }
+    return list;
+  }
+
+  void answer(CallId id, Answer answer) override { requests_.answer(id, answer); }
+
+  void hold_back(std::vector<LockLimit> limits) override {
+    // The node's deadline may be standing still, and so never publish a limit that has risen.
+    if (!std::exchange(limits_, std::move(limits)).empty()) publish(deadline_);
+  }
+
+  void fence(ProcessId id, std::string_view reason) override {
+    const auto found = programs_.find(id);
+    if (found == programs_.end()) return;
+    Program& program = found->second;
+    if (program.maps() || program.rank) return end(program, reason);
+    if (program.mark_fenced(reason))
+      note(Severity::warning, "fenced " + program.name() + ": " + std::string(reason));
+  }
+
+  void note(Severity severity, std::string text) override {
+    if (options_.log) options_.log(severity, std::move(text));
+  }
+
+ private:
+  // Processes come and go.
+
+  Result<> admit(Fd socket, int pid) {
+    const auto file = create_memory_file("fdsm-channel", sizeof(Channel));
+    FDSM_TRY(file);
+    auto region = Region::map(file->get(), sizeof(Channel), PROT_READ | PROT_WRITE);
+    FDSM_TRY(region);
+    Program fresh{.id = ProcessId{++last_process_},
+                  .socket = std::move(socket),
+                  .process = ProcessHandle{pid},
+                  .region = std::move(*region)};
+    fresh.channel().deadline = deadline_;
+
+    const Welcome welcome{.node = raw(options_.node),
+                          .block_pages = options_.settings.block_pages,
+                          .founders = options_.settings.founders,
+                          .lease = options_.settings.lease,
+                          .sent_at = boot_time()};
+    const std::array files{pages_->block_file(), pages_->table_file(), file->get(), doorbell_.get(),
+                           options_.token >= 0 ? options_.token : doorbell_.get()};
+    FDSM_TRY(send_with_files(fresh.socket.get(), std::as_bytes(std::span{&welcome, 1}), files));
+
+    Program& program = programs_.emplace(fresh.id, std::move(fresh)).first->second;
+    engine_->attach(program.id);
+    auto watched = poller_.watch(program.socket.get(), EPOLLIN, [&](std::uint32_t) {
+      if (!program.read_socket()) hung_up(program);
+    });
+    // The socket alone would not do: a child of fork keeps it open.
+    if (watched && program.process.fd() >= 0) {
+      watched = poller_.watch(program.process.fd(), EPOLLIN, [&](std::uint32_t) { remove(program); });
+    }
+    if (!watched) remove(program);
+    return watched;
+  }
+
+  void hung_up(Program& program) {
+    if (!program.maps() || !pages_->still_mapped(program.id)) return remove(program);
+    // Once the node let go of its userfaultfd as well, the process would read zeros.
+    end(program, "it closed the library's descriptors with the block mapped");
+    if (program.process.fd() < 0) return remove(program);
+    poller_.forget(program.socket.get());
+  }
+
+  void remove(Program& program) {
+    const ProcessId id = program.id;
+    stop_mapping(program);
+    poller_.forget(program.socket.get());
+    if (program.process.fd() >= 0) poller_.forget(program.process.fd());
+    requests_.forget(program);
+    programs_.erase(id);
+    engine_->detach(id);
+  }
+
+  Result<> start_mapping(Program& program) {
+    if (!support_.problem.empty()) return fail(support_.problem);
+    program.read_socket();
+    Fd offered = std::move(program.offered_userfault);
+    std::error_code ignored;
+    if (std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(offered.get()), ignored) !=
+            "anon_inode:[userfaultfd]" ||
+        ::fcntl(offered.get(), F_SETFL, O_NONBLOCK) != 0) {
+      return fail("the node did not get the process's userfaultfd; it may have run out of descriptors");
+    }
+    stop_mapping(program);  // An earlier attempt may have timed out.
+    FDSM_TRY(poller_.watch(offered.get(), EPOLLIN,
+                           [this, id = program.id](std::uint32_t) { pages_->read_faults(id); }));
+    program.userfault = offered.get();
+    pages_->add_mapper(program.id, program.process.pid(), Userfault{std::move(offered), block_address});
+    restrict_outsider(program);
+    if (!std::exchange(program.ever_mapped, true)) engine_->map(program.id);
+    return {};
+  }
+
+  void stop_mapping(Program& program) {
+    if (program.userfault < 0) return;
+    poller_.forget(std::exchange(program.userfault, -1));
+    pages_->remove_mapper(program.id);
+  }
+
+  // Fencing.
+
+  void publish(Time deadline) {
+    deadline_ = deadline;
+    for (const auto& [id, program] : programs_) {
+      if (!program.channel().fenced && !program.ending)
+        program.channel().deadline = deadline_of(id, deadline, limits_);
+    }
+  }
+
+  void end(Program& program, std::string_view reason) {
+    if (std::exchange(program.ending, true)) return;
+    program.mark_fenced(reason);
+    pages_->retire_mapper(program.id);
+    const std::string text = "ending " + program.name() + ": " + std::string(reason);
+    // Its library ends a process that the node cannot signal, and until then its deadline has passed.
+    if (!program.process.kill("fdsm: " + text + "\n")) ::shutdown(program.socket.get(), SHUT_WR);
+    note(Severity::warning, text);
+  }
+
+  /// The core hears only of stores to pages that the node may not write, and a rank may share the node.
+  void restrict_outsider(const Program& program) {
+    pages_->set_read_only(program.id, exclusive_ && !program.rank);
+  }
+
+  void escaped(Program& program, const std::string& why) {
+    poller_.forget(program.userfault);
+    if (program.maps()) end(program, why);
+  }
+
+  ProgramOptions options_;
+  Layout layout_;
+  Poller poller_;
+  PagingSupport support_;
+  std::unique_ptr<SharedPages> pages_;
+  Engine* engine_ = nullptr;
+  Fd doorbell_;
+  Time deadline_{};
+  std::vector<LockLimit> limits_;
+  bool exclusive_ = false;  ///< A job that restores is running.
+
+  std::map<ProcessId, Program> programs_;
+  std::uint64_t last_process_ = 0;
+  Requests requests_{options_,
+                     layout_,
+                     {.map = [this](Program& program) { return start_mapping(program); },
+                      .meeting = [this](const Program& program) { pages_->note_meeting(program.id); }}};
+  ProgramListener listener_{poller_, [this](Fd socket, int pid) { return admit(std::move(socket), pid); },
+                            [this](std::string text) { note(Severity::warning, std::move(text)); }};
+};
+
+}  // namespace
+
+tl::expected<std::unique_ptr<ProgramServer>, std::string> ProgramServer::listen(ProgramOptions options) {
+  auto poller = Poller::create();
+  if (!poller) return tl::make_unexpected(poller.error().message);
+  auto server = std::make_unique<Server>(std::move(options), std::move(*poller));
+  if (const auto started = server->start(); !started) return tl::make_unexpected(started.error().message);
+  return server;
+}
+
+}  // namespace fdsm
