@@ -3,11 +3,10 @@
 #include <csignal>
 #include <cstring>
 
-#include "arrays/connected.h"
+#include "core/overloaded.h"
 #include "job/placement.h"
 #include "job/presence.h"
 #include "launch/story.h"
-#include "node/observer.h"
 
 namespace fdsm::launch {
 namespace {
@@ -21,35 +20,14 @@ using job::Tried;
 // In case a launcher dies between changing the record and ringing the bell.
 constexpr Duration idle_pause = 10s;
 constexpr Duration retry_pause = 20ms;
-constexpr int longest_survey = 16;  // In call timeouts.
-constexpr Duration first_reminder = 10s;
-constexpr Duration reminder_interval = 60s;
-// For ranks that are about to report the same error, and for ranks that were sent a signal.
-constexpr Duration time_to_explain = 250ms;
+// For ranks that were sent a signal.
 constexpr Duration time_to_stop = 10s;
-// Between the hosts' inquiries into a job that may be abandoned. The first usually settles it for all.
-constexpr Duration inquiry_stagger = 20ms;
 // For the last hosts to learn that everybody is leaving.
 constexpr Duration time_to_linger = 200ms;
-
-void await_no_ranks(Supervisor& supervisor, Duration patience) {
-  const Time deadline = boot_time() + patience;
-  for (auto seen = supervisor.wakeup().count();
-       supervisor.situation().ranks_running && boot_time() < deadline; seen = supervisor.wakeup().count()) {
-    supervisor.wakeup().await(seen, deadline - boot_time());
-  }
-}
 
 Tried<> listen_for_bell(Connection& connection, Wakeup& wakeup) {
   for (Tried<std::uint64_t> heard = 0; heard; heard = job::await_bell(connection, *heard)) wakeup.notify();
   return {};
-}
-
-/// The one that best explains the others.
-std::optional<Casualty> prime_casualty(const std::vector<Casualty>& all) {
-  if (all.empty()) return std::nullopt;
-  return std::ranges::max(all, {},
-                          [](const Casualty& one) { return std::pair{one.own_fault(), one.lost_its_node}; });
 }
 
 }  // namespace
@@ -94,7 +72,7 @@ Result<Ending> Launcher::run() {
       pause_ = retry_pause;
     }
     if (!result_ && own_ending_ && boot_time() > own_ending_deadline_) result_ = *own_ending_;
-    if (!result_) note_wait(waiting_for_);
+    if (!result_) note_wait();
     if (!result_) supervisor_.wakeup().await(seen, pause_);
   }
   supervisor_.kill_ranks();
@@ -103,58 +81,27 @@ Result<Ending> Launcher::run() {
 }
 
 void Launcher::look_at_ranks() {
-  if (attempt_ == 0 || casualty_ || own_ending_) return;
-  if (const auto casualty = prime_casualty(situation_.casualties)) {
-    if (casualty->own_fault()) await_no_ranks(supervisor_, time_to_explain);
-    return stop_ranks();
-  }
-  settle_finishers();
-  if (ranks_are_done() && hosts_.size() == 1 && record_.launchers.count() == 1) {
-    own_ending_ = Ending{};
-    own_ending_deadline_ = boot_time() + 3 * call_timeout_;
-  }
-}
-
-// A rank need not detach, and success must not be reported, nor a node stopped, over unsaved stores.
-void Launcher::settle_finishers() {
-  job::NodeSet saved;
-  for (; settled_ < situation_.finishers.size(); ++settled_) {
-    const NodeId node = situation_.finishers[settled_].node;
-    if (saved[raw(node)]) continue;
-    const bool paused = situation_.paused[raw(node)];
-    const auto lost_through = paused ? std::nullopt : save_stores(site_.folder, node, call_timeout_);
-    // Looked at afterwards, because the answer may be from a node that has been started again.
-    const Finisher finisher = supervisor_.situation().finishers[settled_];
-    if (paused || finisher.lost_its_node || lost_through >= attempt_) {
-      supervisor_.kill_ranks();
-      casualty_ =
-          Casualty{.rank = finisher.rank,
-                   .status = 1,
-                   .story = fmt::format("node {} was lost before it had saved the last stores of rank {}",
-                                        raw(node), finisher.rank)};
-      return;
-    }
-    if (!lost_through) return;
-    saved.set(raw(node));
-  }
-}
-
-bool Launcher::ranks_are_done() const {
-  return !situation_.ranks_running && settled_ == situation_.finishers.size();
+  if (!attempt_ || attempt_->casualty() || own_ending_) return;
+  if (!situation_.casualties.empty()) return stop_ranks();
+  attempt_->settle_finishers(situation_);
+  if (attempt_->done_here(situation_) && hosts_.size() == 1 && record_.launchers.count() == 1) end_run({});
 }
 
 void Launcher::stop_ranks() {
-  supervisor_.kill_ranks();
+  attempt_->stop_ranks(situation_);
   situation_ = supervisor_.situation();
-  casualty_ = prime_casualty(situation_.casualties);
-  interrupted_at_ = interrupted_at_.value_or(boot_time());
-  if (!casualty_ || !casualty_->own_fault() || own_ending_) return;
-  own_ending_ = Ending{casualty_->status, casualty_->story};
+  narrator_.note_outage();
+  const std::optional<Casualty>& casualty = attempt_->casualty();
+  if (casualty && casualty->own_fault() && !own_ending_) end_run({casualty->status, casualty->story});
+}
+
+void Launcher::end_run(Ending ending) {
+  own_ending_ = std::move(ending);
   own_ending_deadline_ = boot_time() + 3 * call_timeout_;
 }
 
 void Launcher::leave_on_signal() {
-  await_no_ranks(supervisor_, time_to_stop);
+  supervisor_.await_no_ranks(time_to_stop);
   supervisor_.kill_ranks();
   const Ending ending{128 + situation_.stop_signal,
                       fmt::format("it was stopped by SIG{}", ::sigabbrev_np(situation_.stop_signal))};
@@ -168,21 +115,13 @@ void Launcher::leave_on_signal() {
       [&](JobRecord& record) { remove_host(record, order_, self_, own_nodes_, ending.status, why); });
 }
 
-void Launcher::note_wait(const std::string& for_what) {
-  const Time now = boot_time();
-  if (for_what.empty()) return waiting_since_.reset();
-  if (!waiting_since_) {
-    waiting_since_ = now;
-    next_reminder_ = now + first_reminder;
-  }
-  pause_ = std::min(pause_, std::max(*waiting_since_ + limits_.give_up_after - now, retry_pause));
-  if (now - *waiting_since_ >= limits_.give_up_after) {
-    result_ = fail(
-        fmt::format("gave up after waiting {} for {}", format_duration(limits_.give_up_after), for_what));
-  } else if (now >= next_reminder_) {
-    next_reminder_ = now + reminder_interval;
-    say("waiting for {}", for_what);
-  }
+void Launcher::note_wait() {
+  const Duration waited = narrator_.note_wait(waiting_for_);
+  if (waiting_for_.empty()) return;
+  pause_ = std::min(pause_, std::max(limits_.give_up_after - waited, retry_pause));
+  if (waited < limits_.give_up_after) return;
+  result_ = fail(
+      fmt::format("gave up after waiting {} for {}", format_duration(limits_.give_up_after), waiting_for_));
 }
 
 Tried<> Launcher::advance() {
@@ -194,9 +133,9 @@ Tried<> Launcher::advance() {
   owes_ring_ = false;
   if (record_.run != run_) return follow_newer_run();
 
-  if (attempt_ != 0 && !record_.runs(attempt_)) {
-    if (!casualty_ && situation_.ranks_running) stop_ranks();
-    attempt_ = 0;
+  if (attempt_ && !record_.runs(attempt_->number())) {
+    if (!attempt_->casualty() && situation_.ranks_running) stop_ranks();
+    attempt_.reset();
   }
   if (own_ending_) {
     const Ending& ending = *own_ending_;
@@ -208,7 +147,7 @@ Tried<> Launcher::advance() {
     result_ = ending;
     return {};
   }
-  narrate();
+  narrator_.follow(record_, leads(), attempt_.has_value());
   ring_->follow(record_, situation_);
   switch (record_.state) {
     case State::abandoned:
@@ -227,72 +166,24 @@ Tried<> Launcher::advance() {
 }
 
 Tried<> Launcher::seek_admission() {
-  if (record_.active()) {
-    const bool same = is_same_job(record_, order_);
-    const bool gathering = same && record_.attempts == 0 && (record_.wiping || !order_.fresh);
-    if (!gathering || hosts_.size() == 1) {
-      const auto position = std::ranges::lower_bound(hosts_, self_) - hosts_.begin();
-      inquiry_due_ = inquiry_due_.value_or(boot_time() + position * inquiry_stagger);
-      pause_ = *inquiry_due_ - boot_time();
-      if (pause_ > Duration{}) return {};
-      const std::uint32_t run = record_.run;
-      const auto lives = another_launcher_lives();
-      JOB_TRY(lives);
-      // It ended while this host was coming back. Starting it again would find the other hosts gone.
-      const bool ended = same && record_.run == run && !record_.active() && record_.state != State::abandoned;
-      if (ended) result_ = Ending{record_.status, record_.reason.get()};
-      if (!*lives) return {};
-    }
-    if (!same) {
-      result_ = fail(fmt::format("another job is running on this cluster: {} of `{}`",
-                                 counted(record_.ranks, "rank"), record_.command.get()));
-      return {};
-    }
-    join_run();
-    return {};
-  }
-
-  if (const Result<> allowed = check_may_follow(record_, order_); !allowed) {
-    result_ = fail(allowed.error());
-    return {};
-  }
-  const std::uint32_t last_run = record_.run;
-  const auto begun = job::change_record(
-      *connection_, record_,
-      [&](JobRecord& now) {
-        if (now.run != last_run || now.active()) return false;
-        begin_run(now, order_, site_.config);
-        return true;
-      },
-      call_timeout_);
-  JOB_TRY(begun);
-  record_ = *begun;
-  pause_ = {};
-  if (record_.active() && record_.run == last_run + 1 && is_same_job(record_, order_)) join_run();
+  const auto verdict = admission_.seek(*connection_, record_);
+  JOB_TRY(verdict);
+  std::visit(Overloaded{[&](Admission::Join) { join_run(); },
+                        [&](Admission::AskAgain later) { pause_ = later.after; },
+                        [&](Admission::Ended) { result_ = Ending{record_.status, record_.reason.get()}; },
+                        [&](const Error& refusal) { result_ = fail(refusal); }},
+             *verdict);
   return {};
-}
-
-/// If none does, the job is closed as abandoned.
-Tried<bool> Launcher::another_launcher_lives() {
-  const JobRecord before = record_;
-  // The lock on this host's folder has shown that its last launcher is dead.
-  const bool only_this_host = (before.launchers & ~job::set_of(std::array{self_})).none();
-  const auto after = only_this_host ? job::close_abandoned(*connection_, before, call_timeout_)
-                                    : job::await_sign_of_life(*connection_, before);
-  JOB_TRY(after);
-  record_ = *after;
-  return record_.active() && record_.run == before.run;
 }
 
 void Launcher::join_run() {
   run_ = record_.run;
   ring_.emplace(supervisor_, order_, run_, limits_.wait_for_hosts);
   pause_ = {};
-  narrated_end_ = record_.attempts - (record_.state == State::running ? 1 : 0);
+  narrator_.join(record_);
   if (record_.state == State::running && has_ranks_on(record_, own_nodes_)) {
-    attempt_ = record_.attempt;
-    casualty_ = Casualty{
-        .status = 1, .story = fmt::format("host {} was restarted", site_.config.hosts[raw(self_)].address)};
+    attempt_.emplace(supervisor_, record_.attempt, call_timeout_);
+    attempt_->lose(fmt::format("host {} was restarted", site_.config.hosts[raw(self_)].address));
   }
 }
 
@@ -303,7 +194,7 @@ Tried<> Launcher::follow_newer_run() {
     result_ = Ending{record_.previous_status,
                      record_.previous_status == 0 ? "" : "see the other hosts for the cause"};
   } else if (next && is_same_job(record_, order_)) {
-    attempt_ = 0;
+    attempt_.reset();
     join_run();
   } else {
     result_ = fail("another run has taken over the cluster while this host was out of touch");
@@ -327,21 +218,13 @@ Tried<> Launcher::start_attempt() {
   waiting_for_ = "the job to start";
   if (!leads() || situation_.starting.any() || record_.usable.none()) return {};
   if (record_.attempts == 0) {
-    auto silent =
-        job::yet_to_answer(*connection_, Roll::arrived, record_.launchers, job::arrival(run_), call_timeout_);
-    JOB_TRY(silent);
-    // A few hosts that come after the job has finished must not run it again by themselves.
-    if (2 * record_.launchers.count() <= hosts_.size()) *silent |= job::set_of(hosts_) & ~record_.launchers;
-    std::vector<std::string> names;
-    for (const NodeId host : job::members(*silent)) {
-      names.push_back(raw(host) < site_.config.hosts.size() ? site_.config.hosts[raw(host)].address
-                                                            : site_.config.name(host));
-    }
-    waiting_for_ = "the same command on " + some_of(names);
-    if (silent->any()) return {};
+    const auto missing = preparation_.hosts_to_wait_for(*connection_, record_);
+    JOB_TRY(missing);
+    waiting_for_ = "the same command on " + some_of(*missing);
+    if (!missing->empty()) return {};
   }
-  JOB_TRY(prepare_block());
-  const job::NodeSet suspects = silent_nodes();
+  JOB_TRY(preparation_.prepare_block(*connection_, record_));
+  const job::NodeSet suspects = preparation_.silent_nodes(record_);
   const std::optional<Era> era = connection_->era();
   if (!era) return tl::unexpected{Outcome::unavailable};
   // A node may have died while we waited.
@@ -349,105 +232,41 @@ Tried<> Launcher::start_attempt() {
   return change_state([&](JobRecord& now) { begin_attempt(now, era->ended, suspects); });
 }
 
-/// A lost host's lock passes on a lease after its ranks were missed, and an attempt that counted on it would
-/// wait that long for nothing. A host that is wrongly left out asks for its ranks back.
-job::NodeSet Launcher::silent_nodes() const {
-  const job::NodeSet remote = record_.usable & ~own_nodes_;
-  const auto key = load_key(site_.folder.key());
-  if (!record_.after_loss || remote.none() || !key) return {};
-  ClusterConfig asked = site_.config;
-  for (std::size_t node = 0; node < asked.hosts.size(); ++node) asked.hosts[node].lost = !remote[node];
-  const auto reports = observe(asked, *key, {}, site_.config.lease / 3);
-  job::NodeSet silent;
-  for (std::size_t node = 0; reports && node < reports->size(); ++node)
-    silent[node] = remote[node] && !(*reports)[node];
-  // So many at once means that this host is slow.
-  return 4 * silent.count() > record_.usable.count() ? job::NodeSet{} : silent;
-}
-
-/// Every shard must serve before an attempt begins, because a reset that came later could end it.
-Tried<> Launcher::prepare_block() {
-  const Rewind rewind{.number = record_.wiping ? record_.restore : 0, .checkpoint = 0};
-  const auto serving = job::ask(*connection_, call::Restore{rewind}, survey_timeout_);
-  survey_timeout_ = serving ? call_timeout_ : std::min(2 * survey_timeout_, longest_survey * call_timeout_);
-  JOB_TRY(serving);
-  if (!record_.wiping) return {};
-  const auto cleared = arrays::directory_behind(*connection_, call_timeout_).clear();
-  if (cleared) return {};
-  return tl::unexpected{
-      static_cast<Outcome>(fail(static_cast<Outcome>(cleared.error().code), cleared.error().cause))};
+void Launcher::take_up_attempt() {
+  const job::NodeSet needed = job::set_of(job::placement(record_)) & own_nodes_;
+  if ((needed & situation_.starting).any()) return;
+  attempt_.emplace(supervisor_, record_.attempt, call_timeout_);
+  pause_ = {};
+  if (const job::NodeSet missing = needed & ~situation_.up; missing.any())
+    return attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
+  const auto started = supervisor_.start_ranks({record_.cluster, record_.attempt}, job::placement(record_));
+  if (started) return;
+  supervisor_.kill_ranks();
+  end_run({started.error().code == ENOENT ? 127 : 126, started.error().message});
 }
 
 Tried<> Launcher::attend_attempt() {
-  if (attempt_ == 0) {
-    const job::NodeSet needed = job::set_of(job::placement(record_)) & own_nodes_;
-    if ((needed & situation_.starting).any()) return {};
-    attempt_ = record_.attempt;
-    casualty_.reset();
-    settled_ = 0;
-    reported_done_ = false;
-    pause_ = {};
-    if (const job::NodeSet missing = needed & ~situation_.up; missing.any()) {
-      casualty_ =
-          Casualty{.status = 1, .story = fmt::format("node {} was lost", raw(job::members(missing).front()))};
-    } else if (const auto started =
-                   supervisor_.start_ranks({record_.cluster, attempt_}, job::placement(record_));
-               !started) {
-      supervisor_.kill_ranks();
-      own_ending_ = Ending{started.error().code == ENOENT ? 127 : 126, started.error().message};
-      own_ending_deadline_ = boot_time() + 3 * call_timeout_;
-    }
+  if (!attempt_) {
+    take_up_attempt();
     return {};
   }
-  if (casualty_) {
+  if (const std::optional<Casualty>& casualty = attempt_->casualty()) {
     // Nodes fence the bystanders with the same signal, and the cause may be out of our sight.
-    const bool bystander = casualty_->killed && !casualty_->lost_its_node &&
+    const bool bystander = casualty->killed && !casualty->lost_its_node &&
                            (record_.launchers.count() > 1 || situation_.paused.any()) &&
-                           connection_->era().value_or(Era{}).ended >= attempt_;
+                           connection_->era().value_or(Era{}).ended >= attempt_->number();
     const std::string why =
-        bystander ? "the nodes ended the attempt, because a rank or host was lost" : casualty_->story;
-    return change_state([&](JobRecord& now) { lose_attempt(now, order_, casualty_->status, why); });
+        bystander ? "the nodes ended the attempt, because a rank or host was lost" : casualty->story;
+    return change_state([&](JobRecord& now) { lose_attempt(now, order_, casualty->status, why); });
   }
-  if (settled_ < situation_.finishers.size()) {
+  if (attempt_->saving(situation_)) {
     waiting_for_ = "the ranks' last stores to be saved";
     pause_ = retry_pause;
   }
-  return ranks_are_done() ? report_done() : Tried<>{};
-}
-
-Tried<> Launcher::report_done() {
-  if (!reported_done_) JOB_TRY(job::answer_roll(*connection_, Roll::done, self_, attempt_, call_timeout_));
-  reported_done_ = true;
-  const job::NodeSet asked = record_.launchers;
-  const auto busy = job::yet_to_answer(*connection_, Roll::done, asked, attempt_, call_timeout_);
-  JOB_TRY(busy);
-  if (busy->any()) return {};
-  return change_state([](JobRecord& now) { now.close(State::finished, 0, ""); });
-}
-
-void Launcher::narrate() {
-  const std::string from =
-      record_.has_checkpoint ? fmt::format("the checkpoint of step {}", record_.step) : "the beginning";
-  const bool running = record_.state == State::running;
-  const std::uint32_t ended = record_.attempts - (running ? 1 : 0);
-  if (!record_.active()) return;
-  if (ended > narrated_end_) {
-    narrated_end_ = ended;
-    interrupted_at_ = interrupted_at_.value_or(boot_time());
-    if (leads()) say("{}; the job goes back to {}", record_.reason.get(), from);
-  }
-  if (!running || !interrupted_at_ || attempt_ != 0) return;
-  const Duration outage = boot_time() - *std::exchange(interrupted_at_, std::nullopt);
-  if (!leads()) return;
-  const std::vector<NodeId> placement = job::placement(record_);
-  const std::vector<NodeId> homes = job::place_ranks(record_.ranks, record_.homes, ~job::NodeSet{});
-  std::vector<std::string> moves;
-  for (std::size_t rank = 0; rank < placement.size(); ++rank) {
-    if (placement[rank] != homes[rank])
-      moves.push_back(fmt::format("rank {} on {}", rank, site_.config.name(placement[rank])));
-  }
-  say("restart {}: all ranks start again after {:.1f} s{}", ended, in_seconds(outage),
-      moves.empty() ? "" : ", with " + some_of(moves));
+  if (!attempt_->done_here(situation_)) return {};
+  const Tried<bool> finished = attempt_->report_done(*connection_, record_.launchers);
+  JOB_TRY(finished);
+  return *finished ? change_state([](JobRecord& now) { now.close(State::finished, 0, ""); }) : Tried<>{};
 }
 
 Tried<> Launcher::change_if(const std::function<bool(const JobRecord&)>& holds, const Edit& edit) {

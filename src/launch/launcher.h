@@ -2,6 +2,10 @@
 // whichever is behind. Every host runs the same loop, and none is in charge.
 #pragma once
 
+#include "launch/admission.h"
+#include "launch/attempt.h"
+#include "launch/narrator.h"
+#include "launch/preparation.h"
 #include "launch/ring.h"
 
 namespace fdsm::launch {
@@ -35,24 +39,19 @@ class Launcher {
   using Edit = std::function<void(job::JobRecord&)>;
 
   void look_at_ranks();
-  void settle_finishers();
-  [[nodiscard]] bool ranks_are_done() const;
   void stop_ranks();
+  void end_run(Ending ending);
   void leave_on_signal();
-  void note_wait(const std::string& for_what);
+  void note_wait();
 
   job::Tried<> advance();
   job::Tried<> seek_admission();
-  job::Tried<bool> another_launcher_lives();
   void join_run();
   job::Tried<> follow_newer_run();
   job::Tried<> offer_own_nodes();
   job::Tried<> start_attempt();
-  job::Tried<> prepare_block();
-  [[nodiscard]] job::NodeSet silent_nodes() const;
+  void take_up_attempt();
   job::Tried<> attend_attempt();
-  job::Tried<> report_done();
-  void narrate();
 
   /// Edits the record while our run is active and `holds` is true of it.
   job::Tried<> change_if(const std::function<bool(const job::JobRecord&)>& holds, const Edit& edit);
@@ -68,8 +67,10 @@ class Launcher {
   const job::NodeSet own_nodes_;
   const std::vector<NodeId> hosts_;
   const Timeout call_timeout_;
-  Timeout survey_timeout_ = call_timeout_;  ///< For hearing from every shard. It grows until that is enough.
 
+  Admission admission_{site_, order_, call_timeout_};
+  Preparation preparation_{site_, call_timeout_};
+  Narrator narrator_{site_.config};
   Link link_;
   Errand bell_;
   std::optional<Ring> ring_;
@@ -82,23 +83,14 @@ class Launcher {
   Duration pause_{};
 
   std::uint32_t run_ = 0;  ///< Zero until we have joined one.
-  std::optional<Time> inquiry_due_;
   /// The attempt whose ranks we started, or should have but for an earlier launcher on this host.
-  std::uint32_t attempt_ = 0;
-  std::optional<Casualty> casualty_;
-  std::size_t settled_ = 0;  ///< How many of the finishers are known to have their stores saved.
-  bool reported_done_ = false;
+  std::optional<Attempt> attempt_;
   bool owes_ring_ = false;  ///< A change timed out, so it may have been made and not announced.
 
   /// Known here, but perhaps not yet in the record. We try to put it there until the deadline.
   std::optional<Ending> own_ending_;
   Time own_ending_deadline_{};
   std::optional<Result<Ending>> result_;
-
-  std::optional<Time> waiting_since_;
-  Time next_reminder_{};
-  std::uint32_t narrated_end_ = 0;
-  std::optional<Time> interrupted_at_;
 };
 
 }  // namespace fdsm::launch

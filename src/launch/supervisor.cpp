@@ -101,7 +101,7 @@ void Supervisor::publish() {
                 .failure = nodes_.failure().value_or(Error{}).message};
   for (const auto& [rank, node, exit] : ranks_.casualties()) {
     const bool lost_its_node = nodes_.deaths(node) != deaths_before_ranks_[node];
-    now.casualties.push_back({rank, exit.status(), exit.killed(), lost_its_node,
+    now.casualties.push_back({exit.status(), exit.killed(), lost_its_node,
                               lost_its_node ? fmt::format("rank {} was lost with node {}", rank, raw(node))
                                             : fmt::format("rank {} {}", rank, exit.describe())});
   }
@@ -141,6 +141,13 @@ void Supervisor::on_stop(std::function<void()> handler) {
 
 void Supervisor::kill_ranks() {
   on_own_thread([this] { ranks_.kill_all(); });
+}
+
+void Supervisor::await_no_ranks(Duration patience) {
+  const Time deadline = boot_time() + patience;
+  for (auto seen = wakeup_.count(); situation().ranks_running && boot_time() < deadline;
+       seen = wakeup_.count())
+    wakeup_.await(seen, deadline - boot_time());
 }
 
 void Supervisor::on_own_thread(const std::function<void()>& work) {

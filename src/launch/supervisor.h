@@ -11,7 +11,6 @@
 namespace fdsm::launch {
 
 struct Casualty {
-  std::uint32_t rank = 0;
   int status = 0;
   bool killed = false;
   bool lost_its_node = false;
@@ -65,6 +64,7 @@ class Supervisor {
   /// Starts the ranks that `placement` puts on this host's nodes.
   [[nodiscard]] Result<> start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement);
   void kill_ranks();
+  void await_no_ranks(Duration patience);
 
  private:
   Result<> listen();

@@ -1,0 +1,67 @@
+#include "launch/admission.h"
+
+#include "job/placement.h"
+#include "job/presence.h"
+#include "launch/story.h"
+#include "system/clock.h"
+
+namespace fdsm::launch {
+namespace {
+
+using job::JobRecord;
+using job::Tried;
+
+// Between the hosts' inquiries into a job that may be abandoned. The first usually settles it for all.
+constexpr Duration inquiry_stagger = std::chrono::milliseconds{20};
+
+}  // namespace
+
+Tried<Admission::Verdict> Admission::seek(Connection& connection, JobRecord& record) {
+  return record.active() ? join_active_run(connection, record) : begin_next_run(connection, record);
+}
+
+Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, JobRecord& record) {
+  const std::vector<NodeId> hosts = working_hosts(site_.config);
+  const bool same = is_same_job(record, order_);
+  const bool gathering = same && record.attempts == 0 && (record.wiping || !order_.fresh);
+  if (gathering && hosts.size() != 1) return Join{};
+
+  const auto position = std::ranges::lower_bound(hosts, site_.host()) - hosts.begin();
+  inquiry_due_ = inquiry_due_.value_or(boot_time() + position * inquiry_stagger);
+  if (const Duration left = *inquiry_due_ - boot_time(); left > Duration{}) return AskAgain{left};
+  const auto after = inquire(connection, record);
+  JOB_TRY(after);
+  if (std::exchange(record, *after).run != after->run) return AskAgain{};
+  if (!record.active()) {
+    // It ended while this host was coming back. Starting it again would find the other hosts gone.
+    if (same && record.state != job::State::abandoned) return Ended{};
+    return AskAgain{};
+  }
+  if (same) return Join{};
+  return Error{fmt::format("another job is running on this cluster: {} of `{}`",
+                           counted(record.ranks, "rank"), record.command.get())};
+}
+
+Tried<JobRecord> Admission::inquire(Connection& connection, const JobRecord& record) const {
+  // The lock on this host's folder has shown that its last launcher is dead.
+  const bool only_this_host = (record.launchers & ~job::set_of(std::array{site_.host()})).none();
+  return only_this_host ? job::close_abandoned(connection, record, call_timeout_)
+                        : job::await_sign_of_life(connection, record);
+}
+
+Tried<Admission::Verdict> Admission::begin_next_run(Connection& connection, JobRecord& record) const {
+  if (const Result<> allowed = check_may_follow(record, order_); !allowed) return allowed.error();
+  const std::uint32_t last_run = record.run;
+  const auto begin = [&](JobRecord& now) {
+    if (now.run != last_run || now.active()) return false;
+    begin_run(now, order_, site_.config);
+    return true;
+  };
+  const auto begun = job::change_record(connection, record, begin, call_timeout_);
+  JOB_TRY(begun);
+  record = *begun;
+  if (record.active() && record.run == last_run + 1 && is_same_job(record, order_)) return Join{};
+  return AskAgain{};
+}
+
+}  // namespace fdsm::launch

@@ -1,0 +1,57 @@
+#include "launch/attempt.h"
+
+#include "job/presence.h"
+#include "launch/story.h"
+
+namespace fdsm::launch {
+namespace {
+
+// For ranks that are about to report the same error.
+constexpr Duration time_to_explain = std::chrono::milliseconds{250};
+
+/// The one that best explains the others.
+std::optional<Casualty> prime_casualty(const std::vector<Casualty>& all) {
+  if (all.empty()) return std::nullopt;
+  return std::ranges::max(all, {},
+                          [](const Casualty& one) { return std::pair{one.own_fault(), one.lost_its_node}; });
+}
+
+}  // namespace
+
+void Attempt::stop_ranks(const Situation& situation) {
+  if (std::ranges::any_of(situation.casualties, &Casualty::own_fault))
+    supervisor_.await_no_ranks(time_to_explain);
+  supervisor_.kill_ranks();
+  casualty_ = prime_casualty(supervisor_.situation().casualties);
+}
+
+// A rank need not detach, and success must not be reported, nor a node stopped, over unsaved stores.
+void Attempt::settle_finishers(const Situation& situation) {
+  job::NodeSet saved;
+  for (; saving(situation); ++settled_) {
+    const NodeId node = situation.finishers[settled_].node;
+    if (saved[raw(node)]) continue;
+    const bool paused = situation.paused[raw(node)];
+    const auto lost_through =
+        paused ? std::nullopt : save_stores(supervisor_.site().folder, node, call_timeout_);
+    // Looked at afterwards, because the answer may be from a node that has been started again.
+    const Finisher finisher = supervisor_.situation().finishers[settled_];
+    if (paused || finisher.lost_its_node || lost_through >= number_) {
+      supervisor_.kill_ranks();
+      return lose(fmt::format("node {} was lost before it had saved the last stores of rank {}", raw(node),
+                              finisher.rank));
+    }
+    if (!lost_through) return;
+    saved.set(raw(node));
+  }
+}
+
+job::Tried<bool> Attempt::report_done(Connection& connection, const job::NodeSet& hosts) {
+  if (!reported_done_)
+    JOB_TRY(job::answer_roll(connection, job::Roll::done, supervisor_.site().host(), number_, call_timeout_));
+  reported_done_ = true;
+  return job::yet_to_answer(connection, job::Roll::done, hosts, number_, call_timeout_)
+      .map([](const job::NodeSet& busy) { return busy.none(); });
+}
+
+}  // namespace fdsm::launch

@@ -1,0 +1,33 @@
+// Tells the user of a run's restarts, and of long waits.
+#pragma once
+
+#include "job/record.h"
+#include "node/config.h"
+
+namespace fdsm::launch {
+
+class Narrator {
+ public:
+  explicit Narrator(const ClusterConfig& config) : config_(config) {}
+
+  /// Restarts from before this host joined the run go untold.
+  void join(const job::JobRecord& record);
+  /// This host's ranks have stopped, so an outage begins now at the latest.
+  void note_outage();
+  /// Call it with each record. Only the host that `speaks` says anything. `started`: this host has already
+  /// taken up the record's attempt.
+  void follow(const job::JobRecord& record, bool speaks, bool started);
+  /// Call it in each round, with nothing if the launcher is not held up. Returns for how long it has been.
+  Duration note_wait(const std::string& for_what);
+
+ private:
+  [[nodiscard]] std::vector<std::string> moved_ranks(const job::JobRecord& record) const;
+
+  const ClusterConfig& config_;
+  std::uint32_t ends_told_ = 0;
+  std::optional<Time> outage_since_;
+  std::optional<Time> waiting_since_;
+  Time next_reminder_{};
+};
+
+}  // namespace fdsm::launch

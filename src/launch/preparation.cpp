@@ -1,0 +1,62 @@
+#include "launch/preparation.h"
+
+#include "arrays/connected.h"
+#include "job/placement.h"
+#include "job/presence.h"
+#include "node/observer.h"
+
+namespace fdsm::launch {
+namespace {
+
+using job::JobRecord;
+using job::Tried;
+
+constexpr int longest_survey = 16;  // In call timeouts.
+
+}  // namespace
+
+Tried<std::vector<std::string>> Preparation::hosts_to_wait_for(Connection& connection,
+                                                               const JobRecord& record) const {
+  auto silent = job::yet_to_answer(connection, job::Roll::arrived, record.launchers, job::arrival(record.run),
+                                   call_timeout_);
+  JOB_TRY(silent);
+  // A few hosts that come after the job has finished must not run it again by themselves.
+  const ClusterConfig& config = site_.config;
+  const std::vector<NodeId> hosts = working_hosts(config);
+  if (2 * record.launchers.count() <= hosts.size()) *silent |= job::set_of(hosts) & ~record.launchers;
+  std::vector<std::string> names;
+  for (const NodeId host : job::members(*silent))
+    names.push_back(raw(host) < config.hosts.size() ? config.hosts[raw(host)].address : config.name(host));
+  return names;
+}
+
+// A lost host's lock passes on a lease after its ranks were missed, and an attempt that counted on it would
+// wait that long for nothing. A host that is wrongly left out asks for its ranks back.
+job::NodeSet Preparation::silent_nodes(const JobRecord& record) const {
+  const job::NodeSet remote = record.usable & ~job::set_of(site_.nodes);
+  const auto key = load_key(site_.folder.key());
+  if (!record.after_loss || remote.none() || !key) return {};
+  ClusterConfig asked = site_.config;
+  for (std::size_t node = 0; node < asked.hosts.size(); ++node) asked.hosts[node].lost = !remote[node];
+  const auto reports = observe(asked, *key, {}, site_.config.lease / 3);
+  job::NodeSet silent;
+  for (std::size_t node = 0; reports && node < reports->size(); ++node)
+    silent[node] = remote[node] && !(*reports)[node];
+  // So many at once means that this host is slow.
+  return 4 * silent.count() > record.usable.count() ? job::NodeSet{} : silent;
+}
+
+// Every shard must serve before an attempt begins, because a reset that came later could end it.
+Tried<> Preparation::prepare_block(Connection& connection, const JobRecord& record) {
+  const Rewind rewind{.number = record.wiping ? record.restore : 0, .checkpoint = 0};
+  const auto serving = job::ask(connection, call::Restore{rewind}, survey_timeout_);
+  survey_timeout_ = serving ? call_timeout_ : std::min(2 * survey_timeout_, longest_survey * call_timeout_);
+  JOB_TRY(serving);
+  if (!record.wiping) return {};
+  const auto cleared = arrays::directory_behind(connection, call_timeout_).clear();
+  if (cleared) return {};
+  return tl::unexpected{
+      static_cast<Outcome>(fail(static_cast<Outcome>(cleared.error().code), cleared.error().cause))};
+}
+
+}  // namespace fdsm::launch

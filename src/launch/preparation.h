@@ -1,0 +1,27 @@
+// What the leading launcher sees to before it begins an attempt.
+#pragma once
+
+#include "job/record.h"
+#include "launch/site.h"
+
+namespace fdsm::launch {
+
+class Preparation {
+ public:
+  Preparation(const Site& site, Timeout call_timeout) : site_(site), call_timeout_(call_timeout) {}
+
+  /// The addresses of those without which a run's first attempt must not begin.
+  [[nodiscard]] job::Tried<std::vector<std::string>> hosts_to_wait_for(Connection& connection,
+                                                                       const job::JobRecord& record) const;
+  /// Waits for the shards, and erases the block and its names if the record asks for that.
+  [[nodiscard]] job::Tried<> prepare_block(Connection& connection, const job::JobRecord& record);
+  /// Other hosts' nodes that had better get no ranks, although the record still counts on them.
+  [[nodiscard]] job::NodeSet silent_nodes(const job::JobRecord& record) const;
+
+ private:
+  const Site& site_;
+  Timeout call_timeout_;
+  Timeout survey_timeout_ = call_timeout_;  ///< For hearing from every shard. It grows until that is enough.
+};
+
+}  // namespace fdsm::launch
