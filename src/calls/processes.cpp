@@ -219,6 +219,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
                  },
                  [&](const call::Survey& survey) { inquiries_.start(id, survey); },
                  [&](const call::Spread& spread) { inquiries_.start(id, spread); },
+                 [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
              },
              pending.call);
 }
@@ -301,6 +302,7 @@ bool Processes::advance() {
     return done;
   });
   for (auto& [call, answer] : inquiries_.take_finished()) finish(call, std::move(answer));
+  for (auto& [call, answer] : stocktaking_.take_finished()) finish(call, std::move(answer));
 
   std::erase_if(retiring_, [&](ProcessId id) {
     const Process& process = processes_.at(id);
@@ -362,6 +364,7 @@ Outcome Processes::withdraw(CallId id, Pending& pending) {
           [&](const call::Restore&) { return inquiries_.cancel(id), true; },
           [&](const call::Spread&) { return inquiries_.cancel(id), true; },
           [&](const call::Survey&) { return inquiries_.cancel(id), false; },
+          [&](const call::Stocktake&) { return stocktaking_.cancel(id), false; },
           [&](const auto&) { return true; },
       },
       pending.call);

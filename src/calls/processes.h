@@ -8,6 +8,7 @@
 #include "calls/barrier.h"
 #include "calls/inquiries.h"
 #include "calls/locks.h"
+#include "calls/stocktaking.h"
 #include "coherence/coherence.h"
 #include "prefetch/prefetcher.h"
 
@@ -17,13 +18,14 @@ class Processes final : public PageUsers, public LockUsers {
  public:
   /// The parts are only remembered here, so they may be built later.
   Processes(Context& context, Coherence& coherence, Prefetcher& prefetcher, Locks& locks, Barrier& barrier,
-            Inquiries& inquiries)
+            Inquiries& inquiries, Stocktaking& stocktaking)
       : context_(context),
         coherence_(coherence),
         prefetcher_(prefetcher),
         locks_(locks),
         barrier_(barrier),
-        inquiries_(inquiries) {}
+        inquiries_(inquiries),
+        stocktaking_(stocktaking) {}
 
   void attach(ProcessId id);
   void join(ProcessId id, const Membership& membership);
@@ -92,6 +94,7 @@ class Processes final : public PageUsers, public LockUsers {
   Locks& locks_;
   Barrier& barrier_;
   Inquiries& inquiries_;
+  Stocktaking& stocktaking_;
   std::map<ProcessId, Process> processes_;
   std::map<std::uint32_t, Progress> progress_;  ///< By rank, in this node's attempt.
   boost::unordered_flat_map<CallId, std::unique_ptr<Pending>> calls_;

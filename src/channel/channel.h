@@ -27,6 +27,7 @@ struct Request {
     where,
     survey,
     spread,
+    stocktake,
     // Answered by the node at once.
     map,
     join,

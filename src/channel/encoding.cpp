@@ -93,6 +93,9 @@ struct CallEncoder {
   Request operator()(const call::Thaw& /*thaw*/) const { return {.kind = Kind::thaw}; }
   Request operator()(const call::Spread& /*spread*/) const { return {.kind = Kind::spread}; }
   Request operator()(const call::Survey& /*survey*/) const { return {.kind = Kind::survey}; }
+  Request operator()(const call::Stocktake& stocktake) const {
+    return {.kind = Kind::stocktake, .value = raw(stocktake.shard)};
+  }
 };
 
 Result<> check_bytes(const Request& request, const Layout& layout) {
@@ -175,6 +178,9 @@ Result<Call> decode_call(const Request& request, const Channel::Payload& payload
       return call::Thaw{};
     case Kind::survey:
       return call::Survey{};
+    case Kind::stocktake:
+      if (request.value >= layout.shards()) return fail("there is no such shard");
+      return call::Stocktake{static_cast<ShardId>(request.value)};
     default:
       return fail("the node knows no request of kind " + std::to_string(raw(request.kind)));
   }
@@ -191,6 +197,8 @@ Reply encode_answer(const Request& request, const Answer& answer, Channel::Paylo
   } else if (request.kind == Kind::read && answer.outcome == Outcome::ok) {
     static constexpr PageBytes zeros{};
     writer.put_list(std::span{answer.bytes ? *answer.bytes : zeros}.subspan(request.offset, request.length));
+  } else if (request.kind == Kind::stocktake && answer.bytes) {
+    writer.put(*answer.bytes);
   }
   return {.outcome = answer.outcome, .length = writer.length(), .value = answer.value};
 }
@@ -199,7 +207,7 @@ Answer decode_answer(Request::Kind kind, const Reply& reply, const Channel::Payl
   Answer answer{.outcome = reply.outcome, .value = reply.value};
   if (reply.length == 0 || reply.outcome == Outcome::invalid) return answer;
   Reader reader{payload};
-  if (kind == Kind::read) {
+  if (kind == Kind::read || kind == Kind::stocktake) {
     auto bytes = std::make_shared<PageBytes>();
     reader.get(*bytes);
     answer.bytes = std::move(bytes);

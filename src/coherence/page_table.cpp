@@ -42,6 +42,11 @@ Page* PageTable::find(PageId id) {
   return &revived;
 }
 
+bool PageTable::knows(PageId id) const {
+  const Shard* shard = find(context_.layout.shard_of(id));
+  return shard != nullptr && (shard->pages.contains(id) || !shard->dormant.of(id).empty());
+}
+
 Page& PageTable::add(Shard& shard, PageId id) {
   ++entries_;
   return *shard.pages.emplace(id, std::make_unique<Page>(id)).first->second;

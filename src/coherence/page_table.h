@@ -40,6 +40,8 @@ class PageTable {
   explicit PageTable(Context& context) : context_(context), shards_(context.layout.shards()) {}
 
   [[nodiscard]] Page* find(PageId id);
+  /// The same, without reviving a dormant entry.
+  [[nodiscard]] bool knows(PageId id) const;
   Page& operator[](PageId id);
   [[nodiscard]] Shard& shard(ShardId id);
   [[nodiscard]] Shard& shard_of(const Page& page) { return shard(context_.layout.shard_of(page.id)); }

@@ -72,12 +72,17 @@ struct Survey {};
 /// Answers once every node knows this one's era, or has been asked for a lease. One that still holds a lease
 /// by then has heard it from its keepers.
 struct Spread {};
+/// Answers with a bit for each of the shard's pages of the block, lowest first, or with no bytes if none is
+/// set. A page whose bit is clear held zeros at some moment of the call, as if it had been read.
+struct Stocktake {
+  ShardId shard{};
+};
 
 }  // namespace call
 
-using Call =
-    std::variant<call::Read, call::Modify, call::Wait, call::Sync, call::Lock, call::Unlock, call::Barrier,
-                 call::Freeze, call::Thaw, call::Restore, call::Where, call::Survey, call::Spread>;
+using Call = std::variant<call::Read, call::Modify, call::Wait, call::Sync, call::Lock, call::Unlock,
+                          call::Barrier, call::Freeze, call::Thaw, call::Restore, call::Where, call::Survey,
+                          call::Spread, call::Stocktake>;
 
 /// In the order of the C API's codes.
 enum class Outcome : std::uint8_t { ok, invalid, unavailable, unknown, fenced, holder_died };

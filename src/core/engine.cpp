@@ -33,7 +33,8 @@ struct Engine::Parts {
   Saver saver{context, links, tenancies};
   Barrier barrier{context, links};
   Inquiries inquiries{context, links, directory};
-  Processes processes{context, coherence, prefetcher, locks, barrier, inquiries};
+  Stocktaking stocktaking{context, links, directory, tenancies, keeper, coherence};
+  Processes processes{context, coherence, prefetcher, locks, barrier, inquiries, stocktaking};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
   Prefetcher prefetcher{context, coherence, saver};
   LockTables lock_tables{context, links, tenancies, saver, keeper};
@@ -69,7 +70,7 @@ struct Engine::Parts {
       return Handles<Part&, Kind>;
     };
     offer(coherence) || offer(keeper) || offer(steward) || offer(tenancies) || offer(saver) || offer(locks) ||
-        offer(lock_tables) || offer(barrier) || offer(inquiries);
+        offer(lock_tables) || offer(barrier) || offer(inquiries) || offer(stocktaking);
   }
   void dispatch(Peer from, msg::Save save) {
     if (keeper.on(from, save))
@@ -109,6 +110,7 @@ struct Engine::Parts {
     lock_tables.tick();
     barrier.tick();
     inquiries.tick();
+    stocktaking.tick();
     links.tick();
   }
 

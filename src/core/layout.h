@@ -23,6 +23,7 @@ struct LockName {
 class Layout {
  public:
   static constexpr std::uint64_t max_block_bytes = std::uint64_t{1} << 40;
+  static constexpr std::uint64_t most_shard_pages = 16384;
   static constexpr std::uint64_t program_lock_pages = 4096;
   static constexpr std::uint64_t control_lock_pages = 64;
   static constexpr std::uint64_t control_pages = 256;
@@ -68,7 +69,7 @@ class Layout {
   // About sixteen shards a host: enough to even out the load, few enough to reset them all in a moment.
   static constexpr std::uint64_t pick_shard_pages(std::uint64_t block_pages, std::size_t founders) {
     const std::uint64_t wanted_shards = std::max<std::uint64_t>(256, 16 * founders);
-    return std::clamp<std::uint64_t>(std::bit_ceil(block_pages / wanted_shards), 16, 16384);
+    return std::clamp<std::uint64_t>(std::bit_ceil(block_pages / wanted_shards), 16, most_shard_pages);
   }
 
   std::uint64_t block_pages_;

@@ -397,6 +397,18 @@ struct Open {
   std::vector<Incarnation> lapsed;  ///< Writers whose leases on the last generation had run out.
 };
 
+// Between any node and a steward. See call::Stocktake.
+
+struct Stocktake {
+  ShardId shard{};
+  std::uint64_t nonce = 0;
+};
+
+struct Stock {
+  std::uint64_t nonce = 0;
+  SharedBytes pages;
+};
+
 // Between the nodes of a job.
 
 struct Arrive {
@@ -418,7 +430,7 @@ using Message =
                  msg::Evicted, msg::Unreachable, msg::Save, msg::Saved, msg::Fetch, msg::Fetched,
                  msg::Inquire, msg::Standing, msg::Complain, msg::Recall, msg::Recalled, msg::Seal,
                  msg::Sealed, msg::Mend, msg::Mended, msg::Accept, msg::Accepted, msg::Open, msg::Arrive,
-                 msg::Depart, msg::Hurry, msg::Lineup, msg::Next, msg::Upcoming>;
+                 msg::Depart, msg::Hurry, msg::Lineup, msg::Next, msg::Upcoming, msg::Stocktake, msg::Stock>;
 
 /// All that one node has for another in one turn. Every batch is also a heartbeat, and the answer to one.
 struct Batch {

@@ -34,7 +34,8 @@ Result<> InputFile::read(std::uint64_t at, std::span<std::byte> to) const {
 
 bool InputFile::is_hole(std::uint64_t at, std::uint64_t bytes) const {
   const off_t data = ::lseek(fd_.get(), static_cast<off_t>(at), SEEK_DATA);
-  return data < 0 ? errno == ENXIO : static_cast<std::uint64_t>(data) >= at + bytes;
+  const off_t end = data < 0 && errno == ENXIO ? ::lseek(fd_.get(), 0, SEEK_END) : data;
+  return end >= static_cast<off_t>(at + bytes);
 }
 
 Result<OutputFile> OutputFile::create(const std::filesystem::path& path) {

@@ -18,7 +18,7 @@ class InputFile {
   [[nodiscard]] std::uint64_t size() const { return size_; }
   /// Fills all of `to`, or fails.
   [[nodiscard]] Result<> read(std::uint64_t at, std::span<std::byte> to) const;
-  /// True if the file system knows that these bytes are zeros, or they lie past the end.
+  /// True if the file system knows that these bytes are zeros.
   [[nodiscard]] bool is_hole(std::uint64_t at, std::uint64_t bytes) const;
 
  private:

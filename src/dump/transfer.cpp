@@ -8,6 +8,8 @@
 #include <mutex>
 #include <thread>
 
+#include "dump/stock.h"
+
 namespace fdsm::dump {
 namespace {
 
@@ -24,6 +26,13 @@ struct Piece : Extent {
 
   [[nodiscard]] std::size_t pages() const { return (bytes + page_size - 1) / page_size; }
   [[nodiscard]] PageId page(std::size_t index) const { return PageId{in_block / page_size + index}; }
+  [[nodiscard]] std::vector<std::size_t> in_use(const Stock& stock) const {
+    std::vector<std::size_t> indices;
+    for (std::size_t index = 0; index < pages(); ++index) {
+      if (!stock.blank(page(index))) indices.push_back(index);
+    }
+    return indices;
+  }
   /// The last may be short.
   [[nodiscard]] std::span<std::byte> bytes_of(std::size_t index) const {
     return buffer.subspan(index * page_size, std::min(page_size, bytes - index * page_size));
@@ -77,21 +86,25 @@ Result<std::vector<Answer>> ask(Cluster cluster, const Piece& piece, const std::
   if (calls.empty()) return {};
   auto answers = cluster.connection.call_all(calls, cluster.timeout);
   if (std::ranges::any_of(answers, [](const Answer& answer) { return answer.outcome != Outcome::ok; })) {
-    return fail(fmt::format("bytes {} to {} of the block: {}", piece.in_block, piece.in_block + piece.bytes,
-                            last_error()));
+    return fail(out_of_reach(piece));
   }
   return answers;
 }
 
-Result<> fetch(Cluster cluster, const Piece& piece) {
+Result<std::vector<Answer>> read_pages(Cluster cluster, const Piece& piece,
+                                       std::span<const std::size_t> indices) {
   std::vector<Call> reads;
-  reads.reserve(piece.pages());
-  for (std::size_t i = 0; i < piece.pages(); ++i) reads.emplace_back(call::Read{piece.page(i)});
-  const auto answers = ask(cluster, piece, reads);
+  for (const std::size_t index : indices) reads.emplace_back(call::Read{piece.page(index)});
+  return ask(cluster, piece, reads);
+}
+
+/// Takes the pages at the other indices for zeros.
+Result<> fetch(Cluster cluster, const Piece& piece, std::span<const std::size_t> indices) {
+  const auto answers = read_pages(cluster, piece, indices);
   FDSM_TRY(answers);
   std::ranges::fill(piece.buffer, std::byte{});
-  for (std::size_t i = 0; i < piece.pages(); ++i) {
-    const auto to = piece.bytes_of(i);
+  for (std::size_t i = 0; i < indices.size(); ++i) {
+    const auto to = piece.bytes_of(indices[i]);
     if (const SharedBytes& page = (*answers)[i].bytes) std::memcpy(to.data(), page->data(), to.size());
   }
   return {};
@@ -108,52 +121,69 @@ Result<> write_around_holes(const OutputFile& file, const Piece& piece) {
   return {};
 }
 
-Result<Summary> store(Cluster cluster, const Piece& piece) {
+Result<Summary> store(Cluster cluster, const Piece& piece, const Stock& stock) {
+  // Pages that should be zeros are read first, and written only if they are not.
+  std::vector<std::size_t> doubtful = piece.in_use(stock);
+  std::erase_if(doubtful, [&](std::size_t index) { return !all_zeros(piece.bytes_of(index)); });
+  const auto answers = read_pages(cluster, piece, doubtful);
+  FDSM_TRY(answers);
+
+  std::vector<Call> writes;
   const auto write = [&](std::size_t index) {
     const Bytes bytes = piece.bytes_of(index);
-    return call::Modify{piece.page(index), {.data = {bytes.begin(), bytes.end()}}};
+    writes.emplace_back(call::Modify{piece.page(index), {.data = {bytes.begin(), bytes.end()}}});
   };
-  // Pages that should be zeros are read first, and written only if they are not.
-  std::vector<Call> calls;
-  calls.reserve(piece.pages());
-  for (std::size_t i = 0; i < piece.pages(); ++i) {
-    calls.push_back(all_zeros(piece.bytes_of(i)) ? Call{call::Read{piece.page(i)}} : Call{write(i)});
+  for (std::size_t i = 0; i < doubtful.size(); ++i) {
+    if (const SharedBytes& held = (*answers)[i].bytes; held && !all_zeros(*held)) write(doubtful[i]);
   }
-  const auto answers = ask(cluster, piece, calls);
-  FDSM_TRY(answers);
-  std::vector<Call> erasures;
-  for (std::size_t i = 0; i < piece.pages(); ++i) {
-    const SharedBytes& held = (*answers)[i].bytes;
-    if (std::holds_alternative<call::Read>(calls[i]) && held && !all_zeros(*held))
-      erasures.emplace_back(write(i));
+  for (std::size_t index = 0; index < piece.pages(); ++index) {
+    if (!all_zeros(piece.bytes_of(index))) write(index);
   }
-  FDSM_TRY(ask(cluster, piece, erasures));
+  FDSM_TRY(ask(cluster, piece, writes));
+  return {};
+}
+
+/// With no file, it copies zeros.
+Result<> overwrite(const InputFile* from, Cluster to, Extent extent, const OnProgress& progress) {
+  const auto stock = Stock::take(to, extent);
+  FDSM_TRY(stock);
+  FDSM_TRY(for_each_piece(extent, progress, [&](const Piece& piece) -> Result<Summary> {
+    if (from == nullptr || from->is_hole(piece.in_file, piece.bytes)) {
+      if (piece.in_use(*stock).empty()) return {};
+      std::ranges::fill(piece.buffer, std::byte{});
+    } else {
+      FDSM_TRY(from->read(piece.in_file, piece.buffer));
+    }
+    return store(to, piece, *stock);
+  }));
   return {};
 }
 
 }  // namespace
 
+Error out_of_reach(Extent extent) {
+  return {fmt::format("bytes {} to {} of the block: {}", extent.in_block, extent.in_block + extent.bytes,
+                      last_error())};
+}
+
 Result<Summary> copy_out(Cluster from, const OutputFile& to, Extent extent, const OnProgress& progress) {
+  const auto stock = Stock::take(from, extent);
+  FDSM_TRY(stock);
   return for_each_piece(extent, progress, [&](const Piece& piece) -> Result<Summary> {
-    FDSM_TRY(fetch(from, piece));
+    const std::vector<std::size_t> used = piece.in_use(*stock);
+    if (used.empty()) return {};
+    FDSM_TRY(fetch(from, piece, used));
     FDSM_TRY(write_around_holes(to, piece));
     return summary_of(piece);
   });
 }
 
 Result<> copy_in(const InputFile& from, Cluster to, Extent extent, const OnProgress& progress) {
-  FDSM_TRY(for_each_piece(extent, progress, [&](const Piece& piece) {
-    return from.read(piece.in_file, piece.buffer).and_then([&] { return store(to, piece); });
-  }));
-  return {};
+  return overwrite(&from, to, extent, progress);
 }
 
 Result<> fill_with_zeros(Cluster cluster, Extent extent, const OnProgress& progress) {
-  FDSM_TRY(for_each_piece(extent, progress, [&](const Piece& piece) {
-    std::ranges::fill(piece.buffer, std::byte{});
-    return store(cluster, piece);
-  }));
-  return {};
+  return overwrite(nullptr, cluster, extent, progress);
 }
 
 Result<Summary> summarise(const InputFile& file, Extent extent, const OnProgress& progress) {

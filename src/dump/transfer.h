@@ -31,6 +31,9 @@ struct Cluster {
   Timeout timeout;
 };
 
+/// For when a call about those bytes of the block has just failed.
+[[nodiscard]] Error out_of_reach(Extent extent);
+
 /// Leaves holes for pages of zeros.
 [[nodiscard]] Result<Summary> copy_out(Cluster from, const OutputFile& to, Extent extent,
                                        const OnProgress& progress);

@@ -62,6 +62,20 @@ class Files(UserTest):
         expected = ice.ljust(3 * fdsm.PAGE_SIZE, b"\0") + np.ones(3).tobytes()
         self.assertEqual((self.folder / "block").read_bytes(), expected.ljust(8 * MIB, b"\0"))
 
+    def test_a_large_and_empty_block_keeps_its_few_pages_saved_or_not(self) -> None:
+        large = self.enterContext(cluster(self.folder / "large", nodes=5, size="64G"))
+        saved, unsaved, later = 5 * MIB, (64 << 30) - 8, 40 << 30
+        with fdsm.attach(socket_of(large, 3)) as block:
+            memory = block.map()
+            block.write(saved, b"saved")
+            memory[unsaved:] = 7
+            self.fdsm("dump", "image", on=large)
+            block.write(saved, b"other")
+            memory[later] = 1
+            self.fdsm("load", "image", on=large)
+            found = block.read(saved, 5), block.read(unsaved, 8), block.read(later, 1)
+        self.assertEqual(found, (b"saved", b"\7" * 8, b"\0"))
+
     def test_a_load_is_a_checkpoint(self) -> None:
         (self.folder / "bytes").write_bytes(b"loaded")
         self.fdsm("load", "--format", "raw", "--step", 41, "bytes")
