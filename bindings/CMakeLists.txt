@@ -1,7 +1,4 @@
 # The C++ binding is include/fdsm.hpp, and needs no build.
-if(NOT TARGET fdsm)
-  return()
-endif()
 add_subdirectory(python)
 if(CMAKE_Fortran_COMPILER)
   add_subdirectory(fortran)

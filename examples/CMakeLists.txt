@@ -1,6 +1,3 @@
-if(NOT TARGET fdsm)
-  return()
-endif()
 add_executable(example-histogram histogram.cpp)
 target_link_libraries(example-histogram PRIVATE fdsm)
 add_executable(example-false-sharing false_sharing.c)

@@ -5,8 +5,9 @@ import subprocess
 import tempfile
 
 from comparison.rig import Figures, last_with
+from user import BUILD
 
-FDSM = os.path.join(os.environ["FDSM_BIN"], "fdsm")
+FDSM = str(BUILD / "bin" / "fdsm")
 WRONG_ANSWER = 3
 SMALL_TIDEWATER = "--rank-size 4M --hot-pages 400 --threads 2"
 

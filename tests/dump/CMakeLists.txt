@@ -1,3 +1,2 @@
-include(../support/UserTest.cmake)
 fdsm_user_test(dump.files test_files.py)
 fdsm_user_test(dump.jobs test_jobs.py)

@@ -1,6 +1,4 @@
-include(../support/UserTest.cmake)
-fdsm_user_test(faults.checker test_checker.py)
-set_tests_properties(faults.checker PROPERTIES PROCESSORS 1)
+fdsm_user_test(faults.checker test_checker.py PROCESSORS 1)
 fdsm_user_test(faults.recorder test_recorder.py)
 
 # None of these asserts a time. docs/fault-test.md lists the long and the timed ones.

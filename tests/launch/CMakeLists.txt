@@ -7,10 +7,7 @@ foreach(program stepper impatient)
   target_link_libraries(test-${program} PRIVATE fdsm)
 endforeach()
 
-include(../support/UserTest.cmake)
 foreach(suite run restarts hosts cluster)
-  fdsm_user_test(launch.${suite} test_${suite}.py)
-  # Python only starts the product here, so these run under sanitizers too.
-  set_tests_properties(launch.${suite} PROPERTIES LABELS "")
+  fdsm_user_test(launch.${suite} test_${suite}.py SANITIZED)
 endforeach()
 fdsm_user_test(launch.seams test_seams.py)

@@ -1,13 +1,14 @@
 """Runs the ocean programs and reads their figures."""
 
 import functools
-import os
 import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 
-BIN = Path(os.environ["FDSM_BIN"])
+from user import BUILD
+
+BIN = BUILD / "bin"
 OCEAN = str(BIN / "fdsm-ocean")
 FDSM = str(BIN / "fdsm")
 # Two tracers, so that three steps come round to the first again.

@@ -1,7 +1,3 @@
-if(NOT TARGET fdsm_cli)
-  return()
-endif()
-
 # Here only so that the compiler's warnings and the linter reach it.
 add_library(consumer_source OBJECT consumer/consumer.c)
 

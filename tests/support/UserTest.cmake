@@ -1,11 +1,20 @@
-# Registers a Python unittest file that uses the built product as a user would. See user.py.
+# fdsm_user_test(NAME FILE [CLASS name] [PROCESSORS count] [TIMEOUT seconds] [SANITIZED])
+#
+# Registers a Python unittest file that uses the built product as a user would. See user.py. Neither Python nor
+# a user's own build can load a library with sanitizers, so only a test that just starts programs is SANITIZED.
 function(fdsm_user_test name file)
   if(NOT FDSM_PYTHON)
     message(FATAL_ERROR "The tests need Python with NumPy (Debian: python3-numpy), or -DFDSM_TESTS=OFF")
   endif()
-  add_test(NAME ${name} COMMAND ${FDSM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} -v ${ARGN})
-  set(environment FDSM_BUILD=${PROJECT_BINARY_DIR}
-                  PYTHONPATH=${CMAKE_CURRENT_FUNCTION_LIST_DIR}:${PROJECT_BINARY_DIR}/lib/python3/dist-packages)
-  # Neither Python nor a user's own build can load a library that was built with sanitizers.
-  set_tests_properties(${name} PROPERTIES ENVIRONMENT "${environment}" PROCESSORS 4 TIMEOUT 300 LABELS no-sanitizer)
+  cmake_parse_arguments(test SANITIZED "CLASS;PROCESSORS;TIMEOUT" "" PROCESSORS 4 TIMEOUT 300 ${ARGN})
+  get_filename_component(module ${file} NAME_WE)
+  string(JOIN . tests ${module} ${test_CLASS})
+  add_test(NAME ${name} COMMAND ${FDSM_PYTHON} -B -m unittest -v ${tests})
+  set(path ${CMAKE_CURRENT_SOURCE_DIR} ${CMAKE_CURRENT_FUNCTION_LIST_DIR} ${PROJECT_BINARY_DIR}/lib/python3/dist-packages)
+  list(JOIN path : path)
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT "FDSM_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${path}"
+                                          PROCESSORS ${test_PROCESSORS} TIMEOUT ${test_TIMEOUT})
+  if(NOT test_SANITIZED)
+    set_tests_properties(${name} PROPERTIES LABELS no-sanitizer)
+  endif()
 endfunction()
