@@ -35,3 +35,16 @@ A Fortran loop over a plain array pointer took 1.24 ns an element, and 0.40 with
 A running job is held inside a checkpoint while it is dumped. Letting it run on would need a third version of each page on
 the keepers. An image has its names in a trailer, not a header, so file offsets equal block offsets and a file that was
 cut short has no mark.
+
+### Skipping blank pages
+
+A dump used to read every page: 11 s for a 4 GiB block, so about three minutes for an empty one of 64 GiB, with the job held
+throughout. Each read also left an entry at the page's steward, which only a reset frees.
+
+| Option | Result |
+| --- | --- |
+| Dump only the named arrays | Argued: loses whatever programs keep at offsets of their own |
+| Ask three keepers which pages they list | Argued: a quorum finds every saved page, but not a first store that is still unsaved. A read would have found that, and a load would leave it in place |
+| Ask the steward, under its lease (`calls/stocktaking`) | Chosen. It has the record, and an entry for each page that it has ever handed on, so a page that it knows in neither way is one that it would serve as zeros. 64 GiB that hold 64 MiB: 0.4 to 0.6 s |
+
+One test had relied on an empty block being slow to dump, in order to kill a rank meanwhile. It now fills the block first.

@@ -62,10 +62,12 @@ class Jobs(UserTest):
 
     def test_a_dump_starts_again_if_a_rank_dies_under_it(self) -> None:
         image, draft = self.folder / "image", self.folder / "image.partial"
-        with (
-            cluster(self.folder / "first", nodes=5, size="256M") as first,
-            Background(*self.job("first", 3, 10**9)) as job,
-        ):
+        # Only pages that hold something take time to dump.
+        ballast = self.folder / "ballast"
+        ballast.write_bytes(bytes(1 << 20) + b"\1" * (127 << 20))
+        first = self.enterContext(cluster(self.folder / "first", nodes=5, size="256M"))
+        run(FDSM, "load", "--dir", first, "--format", "raw", ballast)
+        with Background(*self.job("first", 3, 10**9)) as job:
             job.await_line("starting at")
             with Background(FDSM, "dump", "--dir", first, image) as dump:
                 while dump.process.poll() is None and not (draft.exists() and draft.stat().st_size):
