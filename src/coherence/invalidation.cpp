@@ -90,11 +90,13 @@ void Invalidation::on(Peer from, const msg::Dropped& dropped) {
   const auto gone = [&](const Reader& reader) {
     return reader.tenant.peer == from && reader.serial == dropped.serial;
   };
-  // Its last reader expects it to be written again, as it was before.
-  if (std::erase_if(page->copy_set, gone) > 0 && page->copy_set.empty() && page->rewritten &&
-      page->resident()) {
-    page->demand().write = true;
-    table_.wake(*page);
+  if (std::erase_if(page->copy_set, gone) > 0) {
+    page->stored = false;
+    // Its last reader expects it to be written again, as it was before.
+    if (page->copy_set.empty() && page->rewritten && page->resident()) {
+      page->demand().write = true;
+      table_.wake(*page);
+    }
   }
   remove_targets(*page, [&](const Round::Target& target) { return gone(target.reader); });
 }

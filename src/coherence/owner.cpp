@@ -224,6 +224,7 @@ bool Owner::take_turn(Page& page, const Tenancy& tenancy) {
     if (!page.copy_set.empty()) ++context_.counters.upgrades;
     if (!unshare(page, tenancy)) return false;
     page.rewritten = page.rewritten || page.saved_in_epoch;
+    page.stored = true;
     frames_.allow_writing(page);
     page.demand().write = page.demand().read = false;
     frames_.served(page);
@@ -280,15 +281,16 @@ void Owner::send_copy(Page& page, const msg::Request& request) {
       page.copy_set.size() > first_relays && neighbour != nullptr) {
     const Reader& relay = *neighbour;
     if (!links_.silent(relay.tenant.peer)) {
-      return links_.send(relay.tenant.peer, msg::Relay{request.subject, relay.serial, reader, page.epoch,
-                                                       request.hops, page.version.serial, context_.beat});
+      return links_.send(relay.tenant.peer,
+                         msg::Relay{request.subject, relay.serial, reader, page.epoch, request.hops,
+                                    page.version.serial, context_.beat, page.stored});
     }
   }
   ++burst_copies_;
   ++context_.counters.copies_served;
   links_.send(request.from.peer,
               msg::Copy{request.subject, request.serial, context_.self, page.epoch, request.hops, false,
-                        frames_.snapshot(page), page.version.serial, context_.beat});
+                        frames_.snapshot(page), page.version.serial, context_.beat, false, page.stored});
 }
 
 bool Owner::apply_operations(Page& page, const Tenancy& tenancy) {

@@ -138,6 +138,7 @@ struct Page {
   bool hint_trusted = false;
   bool saved_in_epoch = false;
   bool rewritten = false;  ///< Programs wrote it again after its last save.
+  bool stored = false;     ///< It has been writable since a reader last gave up its copy.
   Forecast save_for = Forecast::none;
   bool leaving = false;  ///< To be dropped once nobody needs it.
   bool ready = false;

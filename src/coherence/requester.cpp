@@ -33,7 +33,7 @@ bool Requester::on(Page& page, msg::Copy copy) {
   const bool unchanged = std::exchange(page.version.serial, copy.version) == copy.version;
   const bool pushed = traffic.read_gate.kind == Gate::Kind::change;
   page.demand().subscription.reset();
-  if (watcher_->copy_arrived(page, {copy.beat, unchanged, pushed})) page.demand().read = true;
+  if (watcher_->copy_arrived(page, {copy.beat, unchanged && !copy.stored, pushed})) page.demand().read = true;
   return true;
 }
 
@@ -51,9 +51,10 @@ void Requester::answer_others(Page& page, const Tenancy& tenancy) {
     if (relay.serial == traffic.reading) return false;
     const bool here = page.role == Role::reader && page.serial == relay.serial;
     if (here) ++context_.counters.copies_relayed;
-    links_.send(relay.reader.tenant.peer,
-                msg::Copy{subject, relay.reader.serial, owner, relay.epoch, relay.hops, !here,
-                          here ? frames_.snapshot(page) : nullptr, relay.version, relay.beat});
+    links_.send(
+        relay.reader.tenant.peer,
+        msg::Copy{subject, relay.reader.serial, owner, relay.epoch, relay.hops, !here,
+                  here ? frames_.snapshot(page) : nullptr, relay.version, relay.beat, false, relay.stored});
     return true;
   });
 

@@ -13,7 +13,7 @@ class CopyWatcher {
  public:
   struct Arrival {
     std::uint64_t owner_beat = 0;
-    bool unchanged = false;  ///< It is the version that this node had before.
+    bool unchanged = false;  ///< Nobody can have stored to it since this node last had it.
     bool pushed = false;     ///< By subscription, with no need to hurry the owner.
   };
   virtual ~CopyWatcher() = default;

@@ -82,6 +82,7 @@ struct Copy {
   std::uint64_t beat = 0;
   bool in_passing =
       false;  ///< The receiver is not in the copy set. Good only for calls that came before it asked.
+  bool stored = false;  ///< As in the owner's Page. Only for guessing, too.
 };
 
 /// The owner has put `reader` in the copy set, and asks another reader to send it the bytes.
@@ -93,6 +94,7 @@ struct Relay {
   std::uint8_t hops = 0;
   std::uint64_t version = 0;
   std::uint64_t beat = 0;
+  bool stored = false;
 };
 
 /// A read that waits for a change is needed after all. It is to wait at this gate instead.

@@ -1,14 +1,10 @@
 #include "prefetch/habits.h"
 
-#include <bit>
-
 namespace fdsm {
 namespace {
 
 constexpr std::size_t most_habits = 65536;
 constexpr std::uint8_t highest_trust = 6;
-/// After this many copies that bring nothing new, and then ever less often, an invalidation is awaited.
-constexpr std::uint32_t first_doubt = 64;
 /// A page that is reread later than this after its invalidation is not being exchanged in step.
 constexpr std::uint32_t promptly = 2;
 
@@ -33,10 +29,11 @@ bool Habits::copy_arrived(Page& page, Arrival arrival) {
   // An owner whose programs never synchronise would send nothing until it was hurried.
   if (arrival.owner_beat == 0) return habits_.erase(entry), false;
   Habit& habit = entry->second;
-  // Either it was given up too soon, or only an invalidation can show that anyone still writes it.
-  habit.unchanged = arrival.unchanged ? habit.unchanged + 1 : 0;
-  const bool doubted = habit.unchanged >= first_doubt && std::has_single_bit(habit.unchanged);
-  if (arrival.unchanged && (!arrival.pushed || doubted)) habit.steady = false;
+  // It was given up too soon. Once may be a pause between two loops, so this copy just waits to be
+  // invalidated.
+  habit.resting = arrival.unchanged;
+  if (arrival.unchanged && (!arrival.pushed || habit.rests++ > 0)) habit.steady = false;
+  if (!arrival.unchanged && habit.drop_at != unknown) habit.rests = 0;
   const bool needed_now = page.demand().faulted_at != Time{};
   // An owner does not wait for its saves, so it may be a beat further on when it sends the copy.
   habit.owner_beat = needed_now ? 0 : std::min(arrival.owner_beat, habit.owner_beat);
@@ -50,7 +47,7 @@ bool Habits::copy_arrived(Page& page, Arrival arrival) {
 bool Habits::renew(Page& page, Habit& habit) {
   if (!std::exchange(habit.on_trial, false)) return true;
   // A copy that brought nothing new may have come while the program was busy with something else.
-  if (!page.resident() && habit.unchanged == 1) return true;
+  if (!page.resident() && habit.resting) return true;
   page.overshot = !page.resident();
   if (page.overshot) {
     habits_.erase(page.id);
@@ -73,7 +70,9 @@ void Habits::copy_invalidated(Page& page, std::uint64_t owner_beat) {
   const auto entry = habits_.find(page.id);
   if (entry == habits_.end()) return;
   Habit& habit = entry->second;
-  if (habit.born <= beats) {
+  if (habit.resting && habit.steady) {
+    habit.on_trial = false;
+  } else if (habit.born <= beats) {
     const std::uint32_t life = beats - habit.born;
     habit.steady = std::exchange(habit.life, life) == life;
   } else if (!habit.steady || std::exchange(habit.slipped, true)) {
@@ -101,7 +100,7 @@ void Habits::beat(std::uint64_t seen) {
     if (habit.born != unknown) return true;
     if (habit.owner_beat > seen) return false;
     habit.born = beats_;
-    if (habit.steady) drops_[habit.drop_at = beats_ + habit.life].push_back(page);
+    if (habit.steady && !habit.resting) drops_[habit.drop_at = beats_ + habit.life].push_back(page);
     return true;
   });
 

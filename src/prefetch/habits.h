@@ -44,7 +44,8 @@ class Habits final : public CopyWatcher {
     std::uint8_t trust = 0;
     std::uint8_t until_test = 0;
     bool on_trial = false;
-    std::uint32_t unchanged = 0;  ///< Copies in a row that brought nothing new.
+    bool resting = false;    ///< This copy brought nothing new.
+    std::uint8_t rests = 0;  ///< Such copies, since one was dropped at the right time.
   };
 
   /// Asks for the version after this one, to come by the owner's first beat after `beat`.

@@ -38,31 +38,32 @@ void Prefetcher::anticipate_write(Page& page, Access access, bool may_write) {
 
 void Prefetcher::fault(PageId page, Access access, bool may_write) {
   if (!context_.settings.tuning.prefetch) return;
-  // The program has only caught up with its own hint, and knows better than a guess what comes next.
-  if (const Page* asked = coherence_.find(page); asked != nullptr && asked->activity) {
-    const Demand& demand = asked->activity->demand;
-    if (demand.hinted && (demand.write || (demand.read && access == Access::read))) return;
-  }
-  habits_.wanted(page, access);
-  // Reading ahead would map the copies that are on trial.
   Page* entry = coherence_.find(page);
+  const Demand* demand = entry != nullptr && entry->activity ? &entry->activity->demand : nullptr;
+  const bool foreseen = demand != nullptr && (demand->write || (demand->read && access == Access::read));
+  // The program has only caught up with its own hint, and knows better than a guess what comes next.
+  if (foreseen && demand->hinted) return;
+  habits_.wanted(page, access);
+  Reach reach = Reach::cautious;
   if (entry != nullptr) {
-    entry->overshot = false;
+    const bool shared = !entry->copy_set.empty();
+    if (std::exchange(entry->overshot, false)) reach = Reach::anywhere;
+    if (entry->role == Role::owner && entry->resident()) reach = shared ? Reach::own : Reach::unshared;
     entry->read_mapped = true;
     anticipate_write(*entry, access, may_write);
-    const bool contested = entry->role == Role::owner ? !entry->copy_set.empty() : entry->was_owner;
+    const bool contested = entry->role == Role::owner ? shared : entry->was_owner;
     if (contested && contested_.size() < most_contested) contested_.push_back(page);
+    // Reading ahead would map the copies that are on trial.
+    if (access == Access::read && entry->role == Role::reader) return;
   }
-  if (access == Access::read && entry != nullptr && entry->role == Role::reader) return;
-  const bool owned = entry != nullptr && entry->role == Role::owner && entry->resident();
-  if (const auto stretch = streams_.fault(page, access)) guesses_.push_front({*stretch, false, owned});
+  if (const auto stretch = streams_.fault(page, access, foreseen)) guesses_.push_front({*stretch, reach});
 }
 
 void Prefetcher::hint(PageId first, std::uint64_t pages, Access access) {
   // What does not fit in memory would push out the start of the range before it was used.
   pages = std::min(pages, context_.settings.resident_limit / 2);
   if (pages == 0 || guesses_.size() >= most_guesses) return;
-  guesses_.push_back({{static_cast<std::int64_t>(raw(first)), 1, pages, access}, true});
+  guesses_.push_back({{static_cast<std::int64_t>(raw(first)), 1, pages, access}, Reach::hinted});
   follow_guesses();  // A fault on these pages may come in this very turn.
 }
 
@@ -169,12 +170,15 @@ bool Prefetcher::advance() {
 }
 
 // A stream that has run off the end of its array would take pages from whoever uses the next one.
-bool Prefetcher::goes_too_far(const Guess& guess) {
+Prefetcher::Step Prefetcher::judge(const Guess& guess) {
   const PageId id{static_cast<std::uint64_t>(guess.stretch.first)};
-  if (guess.stretch.first < 0 || !context_.layout.in_block(id)) return true;
-  if (guess.hinted || guess.owned) return false;
+  if (guess.stretch.first < 0 || !context_.layout.in_block(id)) return Step::stop;
+  if (guess.reach >= Reach::anywhere) return Step::take;
   const Page* page = coherence_.find(id);
-  return page != nullptr && page->overshot;
+  if (guess.reach == Reach::cautious) return page != nullptr && page->overshot ? Step::stop : Step::take;
+  // It may be a gap in the array, such as a page that was never written.
+  if (page == nullptr || page->role != Role::owner) return Step::skip;
+  return guess.reach == Reach::unshared && !page->copy_set.empty() ? Step::stop : Step::take;
 }
 
 bool Prefetcher::follow_guesses() {
@@ -198,20 +202,17 @@ bool Prefetcher::follow_guesses() {
 
   bool asked = false;
   while (!guesses_.empty() && asked_.size() < window()) {
-    auto& [stretch, hinted, owned] = guesses_.front();
+    auto& [stretch, reach] = guesses_.front();
     const PageId page{static_cast<std::uint64_t>(stretch.first)};
-    const bool inside = !goes_too_far(guesses_.front());
-    // A stream over this node's own pages takes no others. They are a gap in its array, or someone else's.
-    const Page* entry = owned ? coherence_.find(page) : nullptr;
-    const bool wanted = inside && (!owned || (entry != nullptr && entry->role == Role::owner));
-    if (wanted && !hinted) habits_.wanted(page, stretch.access);
-    if (wanted && coherence_.prefetch(page, stretch.access)) {
+    const Step step = judge(guesses_.front());
+    if (step == Step::take && reach != Reach::hinted) habits_.wanted(page, stretch.access);
+    if (step == Step::take && coherence_.prefetch(page, stretch.access)) {
       asked_.emplace_back(page, context_.now);
-      coherence_.demand(page).hinted = hinted;
+      coherence_.demand(page).hinted = reach == Reach::hinted;
       asked = true;
     }
     stretch.first += stretch.stride;
-    if (!inside || --stretch.pages == 0) guesses_.pop_front();
+    if (step == Step::stop || --stretch.pages == 0) guesses_.pop_front();
   }
   return asked;
 }

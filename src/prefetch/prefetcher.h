@@ -28,10 +28,18 @@ class Prefetcher {
   bool advance();
 
  private:
+  /// The pages that a guess may take. It goes by the page whose fault set it off.
+  enum class Reach : std::uint8_t {
+    unshared,  ///< This node's own, up to the first that others have copies of.
+    own,
+    cautious,  ///< Any, up to one that was once fetched for nothing.
+    anywhere,  ///< The program has just passed such a page.
+    hinted,
+  };
+  enum class Step : std::uint8_t { take, skip, stop };
   struct Guess {
     Stretch stretch;
-    bool hinted = false;
-    bool owned = false;  ///< The fault behind it was on a page that this node owns.
+    Reach reach = Reach::cautious;
   };
 
   void beat(std::uint64_t beat);
@@ -40,7 +48,7 @@ class Prefetcher {
   void save_contested();
   void anticipate_write(Page& page, Access access, bool may_write);
   bool follow_guesses();
-  [[nodiscard]] bool goes_too_far(const Guess& guess);
+  [[nodiscard]] Step judge(const Guess& guess);
   [[nodiscard]] std::size_t window() const;
 
   Context& context_;

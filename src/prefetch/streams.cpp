@@ -30,7 +30,7 @@ std::optional<Stretch> Streams::follow(Stream& stream, std::int64_t page) {
   return stretch;
 }
 
-std::optional<Stretch> Streams::fault(PageId page, Access access) {
+std::optional<Stretch> Streams::fault(PageId page, Access access, bool foreseen) {
   const auto at = static_cast<std::int64_t>(raw(page));
   Stream* nearest = nullptr;
   for (Stream& stream : streams_) {
@@ -41,6 +41,7 @@ std::optional<Stretch> Streams::fault(PageId page, Access access) {
     if (steps >= 1 &&
         steps <= stream.ahead + 1 + (std::abs(stream.stride) == 1 && stream.length > 1 ? longest_gap : 0)) {
       stream.used = ++faults_;
+      if (!foreseen) stream.ahead = 0;
       return follow(stream, at);
     }
     if (std::abs(distance) <= longest_stride &&

@@ -17,7 +17,8 @@ struct Stretch {
 class Streams {
  public:
   /// The pages to ask for now, if this fault continues a stream. They may reach past the block.
-  [[nodiscard]] std::optional<Stretch> fault(PageId page, Access access);
+  /// `foreseen` says that the page has been asked for. If not, the last stretch was cut short.
+  [[nodiscard]] std::optional<Stretch> fault(PageId page, Access access, bool foreseen = true);
 
  private:
   struct Stream {
