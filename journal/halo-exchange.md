@@ -95,6 +95,14 @@ A scratch program tried the stencils that people write first, on a 1,000 or 1,02
 The "before" column includes a fault of the same day: merging a checkpoint's two barriers into one beat had left
 subscriptions that named the second. The ocean passed, because its sum comes between its last exchange and its checkpoint.
 
+A second scratch program tried other shapes: reductions, broadcasts, pipelines, work queues and gathers.
+
+| finding | change | effect |
+| --- | --- | --- |
+| A stretch of read-ahead stops at a page that was once fetched in vain. The stream still believed that it was ahead, so each later page faulted alone | A fault on a page that nobody asked for restarts the stream | Gathering 40 MB: 20 ms a megabyte, then 1.8. Blocks that rotate between ranks: 51 ms a round, then 33 |
+| When a phase ended, its pages were still dropped and sent again at each beat, 64 times | A copy says whether the page has been writable since. If not, the reader keeps it | 214 needless copies a round in the next phase, then 9. It replaced the test by invalidation above |
+| A stream of stores that skips gaps ran into the rank's own halo strip, and took the neighbours' copies as they read them | It stops at a page with a copy set, unless it began on one | 4,000 invalidations every third step, then none |
+
 ## The limit
 
 A subcycle cannot take less than a save and one more hop: three one-way trips and a synced write, for the slowest of all
