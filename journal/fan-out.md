@@ -23,6 +23,9 @@ Binding nodes to cores gave 6.4 ms against 5.4, one run each. Saving while the i
 costs a node and its rank about 200 µs, so the floor is 5 ms, and no other tree changes that. Three ways of binding were tried against 6.5 ms unbound, one run each:
 neighbours on one core 5.0 ms, on a pair of cores 6.0 ms, dealt round the cores 8.8 ms. The first slows other work (calls.md).
 
+Later, with cheaper packets and turns, the tree's width was tried again. Medians of two runs each: groups of 3 took 4.8 and 4.4 ms, of 5 took 4.9 and 4.8,
+of 8 (kept) 4.0 and 4.3, and of 20 took 4.7 and 4.3. In a profile, a quarter of the time goes on waking and switching tasks, and no function of the node has over 2%.
+
 ## Rereading 2,000 pages (`fan-out-read`)
 
 With 100 nodes, on a 32-core machine that other work kept at a load of 25 to 170, in three pairs of runs:

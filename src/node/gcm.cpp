@@ -78,7 +78,9 @@ class MultiBufferGcm final : public Gcm {
   /// Null on a processor without AVX2. The library's own way to choose would page in 3 MB of other ciphers.
   static const Functions& functions() {
     static const Functions found = []() -> Functions {
-      const auto has = [](std::uint64_t features) { return (imb_get_feature_flags() & features) == features; };
+      const auto has = [](std::uint64_t features) {
+        return (imb_get_feature_flags() & features) == features;
+      };
       if (has(IMB_CPUFLAGS_AVX512_T2) && __builtin_cpu_supports("avx512f"))
         return {aes_gcm_pre_128_vaes_avx512, aes_gcm_enc_128_vaes_avx512, aes_gcm_dec_128_vaes_avx512};
       if (has(IMB_CPUFLAGS_AVX2) && __builtin_cpu_supports("avx2"))

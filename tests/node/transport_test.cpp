@@ -134,7 +134,8 @@ TEST_F(Transports, DeputyDoesNotVouchForANodeThatIsBlocked) {
   started.get_future().wait();
   const Time late = boot_time() + config.lease / 10;
   EXPECT_TRUE(eventually([&] {
-    if (!asker.answers.empty() && asker.answers.back().asked_at > late && !asker.answers.back().held_up) return true;
+    if (!asker.answers.empty() && asker.answers.back().asked_at > late && !asker.answers.back().held_up)
+      return true;
     asker.transport->ask_deputy(NodeId{1}, boot_time());
     return false;
   }));
