@@ -1,6 +1,7 @@
 #include "node/node_lock.h"
 
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include "system/files.h"
 
@@ -21,7 +22,7 @@ Result<NodeLock> NodeLock::take(const ClusterFolder& folder, NodeId node) {
   while (true) {
     Fd file{::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)};
     if (!file) return fail_errno("cannot open " + path.string());
-    flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+    struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
     if (::fcntl(file.get(), F_SETLK, &lock) != 0) {
       if (errno != EAGAIN && errno != EACCES) return fail_errno("cannot lock " + path.string());
       return fail(Error{fmt::format("the folder {} is in use: node {} is already running as process {}",
@@ -35,8 +36,17 @@ Result<NodeLock> NodeLock::take(const ClusterFolder& folder, NodeId node) {
     if (::write(file.get(), text.data(), text.size()) != size || ::ftruncate(file.get(), size) != 0) {
       return fail_errno("cannot write " + path.string());
     }
-    return NodeLock{path, std::move(file)};
+    return NodeLock{folder, path, std::move(file)};
   }
+}
+
+NodeLock::NodeLock(const ClusterFolder& folder, std::filesystem::path path, Fd file)
+    : path_(std::move(path)),
+      file_(std::move(file)),
+      root_(::open(folder.root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
+  // systemd-tmpfiles deletes old files under /var/tmp, as the key is in a long run. It spares a locked
+  // folder.
+  ::flock(root_.get(), LOCK_SH | LOCK_NB);
 }
 
 NodeLock::~NodeLock() {

@@ -16,10 +16,11 @@ class NodeLock {
   ~NodeLock();
 
  private:
-  NodeLock(std::filesystem::path path, Fd file) : path_(std::move(path)), file_(std::move(file)) {}
+  NodeLock(const ClusterFolder& folder, std::filesystem::path path, Fd file);
 
   std::filesystem::path path_;
   Fd file_;
+  Fd root_;
 };
 
 }  // namespace fdsm
