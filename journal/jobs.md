@@ -70,3 +70,11 @@ starting of those very peers.
 Random kills and pauses of ranks, nodes and launchers, one or two at a time with a 500 ms lease, gave no wrong value
 and no hang in 199 faults. With the default lease, the ranks of a five-rank job started again 0.1 s after one was killed, and
 0.3 to 1.6 s after a node was. In the slow cases the launcher was waiting for the record's shard.
+
+## Telling every node of a checkpoint
+
+A node stamps each save with the last checkpoint that it knows of. Where processes outside the job may write, a checkpoint
+therefore ends by telling every node. It first gave an absent node one lease, and the guarantees listed the hole: a writer that
+is cut off together with three keepers keeps its lease, never hears, and its later writes survive a restore. The lease now starts
+only once three keepers of every shard have heard. The price is that such a checkpoint waits while a node is away and any shard
+lacks its quorum. With all nodes there it costs what it did.

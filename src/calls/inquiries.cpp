@@ -26,7 +26,7 @@ void Inquiries::ask(const Inquiry& inquiry, ShardId shard, bool all_keepers) {
 }
 
 void Inquiries::start(CallId call, const call::Restore& restore) {
-  Inquiry& inquiry = inquiries_[call] = {restore.rewind, false, context_.now, context_.now};
+  Inquiry& inquiry = inquiries_[call] = {restore.rewind, Inquiry::Kind::restore, context_.now, context_.now};
   for (std::uint64_t shard = restore.part; shard < context_.layout.shards();
        shard += std::max(restore.parts, 1U)) {
     inquiry.unanswered.insert(inquiry.unanswered.end(), static_cast<ShardId>(shard));
@@ -37,7 +37,7 @@ void Inquiries::start(CallId call, const call::Restore& restore) {
 void Inquiries::start(CallId call, const call::Survey& /*survey*/) {
   start(call, call::Restore{});
   Inquiry& inquiry = inquiries_[call];
-  inquiry.survey = true;
+  inquiry.kind = Inquiry::Kind::survey;
   inquiry.limit = context_.now + context_.lease_over(3);
   for (const ShardId shard : inquiry.unanswered) {
     for (const Seat& seat : directory_.view(shard).seats) inquiry.unheard.insert(seat.node);
@@ -47,9 +47,7 @@ void Inquiries::start(CallId call, const call::Survey& /*survey*/) {
 }
 
 void Inquiries::start(CallId call, const call::Spread& /*spread*/) {
-  // The sixth is for one lost ping to a keeper.
-  const Time limit = context_.now + context_.lease_with_drift() + context_.lease_over(6);
-  Inquiry& inquiry = inquiries_[call] = {.began = context_.now, .asked_at = context_.now, .limit = limit};
+  Inquiry& inquiry = inquiries_[call] = {{}, Inquiry::Kind::spread, context_.now, context_.now};
   for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
     if (context_.hosts[index].lost) continue;
     links_.ping(*inquiry.unheard.insert(static_cast<NodeId>(index)).first);
@@ -62,22 +60,47 @@ void Inquiries::on(Peer from, const msg::Standing& standing) {
   for (auto& [call, inquiry] : inquiries_) {
     if (!inquiry.unanswered.contains(standing.shard) || standing.view.rewind.number < inquiry.rewind.number)
       continue;
-    if (inquiry.survey) {
-      inquiry.standings[standing.shard] = standing;
-      for (const Seat& seat : standing.view.seats) {
-        if (!links_.answered_since(seat.node, inquiry.began) && inquiry.unheard.insert(seat.node).second) {
-          links_.ping(seat.node);
-        }
-      }
+    switch (inquiry.kind) {
+      case Inquiry::Kind::restore:
+        inquiry.unanswered.erase(standing.shard);
+        break;
+      case Inquiry::Kind::survey:
+        take_survey_answer(inquiry, from, standing);
+        break;
+      case Inquiry::Kind::spread:
+        take_witness(inquiry, from, standing);
     }
-    if (!inquiry.survey || from == standing.view.steward) inquiry.unanswered.erase(standing.shard);
   }
   directory_.learn(standing.shard, standing.view);
+}
+
+void Inquiries::take_survey_answer(Inquiry& inquiry, Peer from, const msg::Standing& standing) {
+  inquiry.standings[standing.shard] = standing;
+  for (const Seat& seat : standing.view.seats) {
+    if (!links_.answered_since(seat.node, inquiry.began) && inquiry.unheard.insert(seat.node).second)
+      links_.ping(seat.node);
+  }
+  if (from == standing.view.steward) inquiry.unanswered.erase(standing.shard);
+}
+
+// A node that is cut off from this one may go on writing. Once three keepers of a shard have heard, it cannot
+// renew its lease there without hearing too.
+void Inquiries::take_witness(Inquiry& inquiry, Peer from, const msg::Standing& standing) const {
+  if (!links_.answered_since(from.node, inquiry.began)) return;
+  std::set<NodeId>& witnesses = inquiry.witnesses[{standing.shard, standing.view.generation}];
+  witnesses.insert(from.node);
+  if (witnesses.size() >= quorum) inquiry.unanswered.erase(standing.shard);
+  if (inquiry.unanswered.empty()) inquiry.limit = context_.now + context_.lease_with_drift();
 }
 
 void Inquiries::tick() {
   for (auto& [call, inquiry] : inquiries_) {
     if (context_.now - inquiry.asked_at < context_.lease_over(6)) continue;
+    // A spread troubles the shards only if some node has not answered at once.
+    if (inquiry.kind == Inquiry::Kind::spread && inquiry.asked_at == inquiry.began) {
+      for (std::uint32_t shard = 0; shard < context_.layout.shards(); ++shard)
+        inquiry.unanswered.insert(ShardId{shard});
+    }
     inquiry.asked_at = context_.now;
     for (const ShardId shard : inquiry.unanswered) ask(inquiry, shard, true);
     for (const NodeId node : inquiry.unheard) links_.ping(node);
@@ -117,23 +140,27 @@ Health Inquiries::health(const Inquiry& inquiry) const {
   return health;
 }
 
+bool Inquiries::finished(Inquiry& inquiry) const {
+  if (context_.now >= inquiry.limit) return true;
+  if (!inquiry.unanswered.empty() && inquiry.kind != Inquiry::Kind::spread) return false;
+  std::erase_if(inquiry.unheard, [&](NodeId node) { return links_.answered_since(node, inquiry.began); });
+  return inquiry.unheard.empty();
+}
+
 std::vector<std::pair<CallId, Answer>> Inquiries::take_finished() {
-  std::vector<std::pair<CallId, Answer>> finished;
+  std::vector<std::pair<CallId, Answer>> answers;
   for (auto entry = inquiries_.begin(); entry != inquiries_.end();) {
     auto& [call, inquiry] = *entry;
-    if (inquiry.unanswered.empty()) {
-      std::erase_if(inquiry.unheard, [&](NodeId node) { return links_.answered_since(node, inquiry.began); });
-    }
-    if ((!inquiry.unanswered.empty() || !inquiry.unheard.empty()) && context_.now < inquiry.limit) {
+    if (!finished(inquiry)) {
       context_.wake_at(inquiry.limit);
       ++entry;
       continue;
     }
-    finished.emplace_back(call, Answer{});
-    if (inquiry.survey) finished.back().second.report = health(inquiry);
+    answers.emplace_back(call, Answer{});
+    if (inquiry.kind == Inquiry::Kind::survey) answers.back().second.report = health(inquiry);
     entry = inquiries_.erase(entry);
   }
-  return finished;
+  return answers;
 }
 
 }  // namespace fdsm

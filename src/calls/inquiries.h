@@ -24,17 +24,24 @@ class Inquiries {
 
  private:
   struct Inquiry {
+    enum class Kind : std::uint8_t { restore, survey, spread };
+
     Rewind rewind;
-    bool survey = false;
+    Kind kind = Kind::restore;
     Time began{};
     Time asked_at{};
     Time limit = never;
     std::set<ShardId> unanswered;
     std::map<ShardId, msg::Standing> standings;
     std::set<NodeId> unheard;  ///< Nodes that have not answered since it began.
+    /// For a spread: the keepers of each view that have heard.
+    std::map<std::pair<ShardId, Generation>, std::set<NodeId>> witnesses;
   };
 
   void ask(const Inquiry& inquiry, ShardId shard, bool all_keepers);
+  void take_survey_answer(Inquiry& inquiry, Peer from, const msg::Standing& standing);
+  void take_witness(Inquiry& inquiry, Peer from, const msg::Standing& standing) const;
+  [[nodiscard]] bool finished(Inquiry& inquiry) const;
   [[nodiscard]] Health health(const Inquiry& inquiry) const;
 
   Context& context_;

@@ -69,8 +69,8 @@ struct Where {
 };
 /// Answers with a Health, after a third of a lease at most.
 struct Survey {};
-/// Answers once every node knows this one's era, or has been asked for a lease. One that still holds a lease
-/// by then has heard it from its keepers.
+/// Answers once every node knows this one's era, or three keepers of every shard have known it for a lease. A
+/// node that still holds a lease by then has heard it from them.
 struct Spread {};
 /// Answers with a bit for each of the shard's pages of the block, lowest first, or with no bytes if none is
 /// set. A page whose bit is clear held zeros at some moment of the call, as if it had been read.
