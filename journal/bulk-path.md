@@ -1,28 +1,46 @@
 # The cost of a moved page and of a saved page
 
 **The problem.** Tidewater's target is 25,000 faults a CPU-second at 64 nodes, or 40 µs a fault. The ocean saves 3,300 pages a rank at each
-checkpoint. **The Tidewater target is missed:** 11,700 on disk, 15,400 in memory. All figures were measured on a 32-core virtual machine that other work kept at
-a load of 60 to 200. There, identical runs differed by 20% in processor time, so counts and shares of a profile are the better evidence.
+checkpoint. At 681220a it made 19,300 on 16 quiet cores with its logs in memory, and 11,000 to 16,000 when other work shared them. So two builds are
+compared side by side, at the same time on the same cores, or by their shares of a profile.
 
 ## Where a fault's time goes
 
-A third of the faults are writes, each saved on three keepers, so a fault moves 2.2 pages over the network and writes one to a disk.
+A third of the faults are writes, each saved on three keepers. Counted at the senders, a fault is 4.5 messages in 0.48 batches, and 1.6 pages on the network.
+Of the batches, 30% are for the tenth of faults that go to Zipf pages, and 30% are saves and their answers.
 
-| part, at 64 nodes | share |
+| part, at 64 nodes | 681220a | after the changes below |
+| --- | --- | --- |
+| TCP: `send`, `recv` and `epoll`, with the wake-ups that they cause | 20% | 21% |
+| The protocol and its encoding. Most of it is cache misses | 26% | 27% |
+| Installing, protecting and freeing pages, and asking whether a thread has run | 11% | 13% |
+| TLS | 13.5% | 4% |
+| The allocator | 9% | 7% |
+| The store's thread | 6%, log in memory | 11%, log on disk |
+| The workload and its threads' faults | 8% | 10% |
+
+The workload's own loop, which reads or writes each word once, is 3%. Everything else is slow for one reason: a node gets its core back after others have used it,
+and finds its caches and TLB cold. That is why loops in a microbenchmark misled twice, about TLS and about the allocator.
+
+| change, side by side with the one before | faults a CPU-second |
 | --- | --- |
-| TCP: `send` and `recv` | 17% |
-| Sleeping, waking and polling | 12% |
-| The protocol and its encoding. No function has over 1.2%; most of it is cache misses | 22% |
-| TLS: 7% in AES-GCM, 7% in OpenSSL's work for each record | 14% |
-| The allocator and copies | 10% |
-| Installing, protecting and freeing pages | 10% |
-| The store's thread | 9% |
-| The workload | 6% |
+| [Records outside OpenSSL](tls-records.md) | +17% |
+| Batches of 48 messages, not 256, so that one stays in the cache from encoding to sending; only split frames are copied | +2%, within the noise. 10 MB less memory |
+| Huge pages for all of a busy node's heap. The first 8 MB, which hold its links and tenancies, had small ones | +10% |
+| Nodes and ranks wait their turn when nodes outnumber cores | +12% |
+| All of them, and the packed index of [memory.md](memory.md), against 681220a | 1.32 to 1.49 times |
 
-Bytes alone (cipher, copies, page tables, checksums) make up about a third of the 90 µs that a fault took there. The same code reaches 17,000 to 20,000 faults a
-CPU-second at 6 nodes, where batches are larger and caches warmer.
+| tried and left | result |
+| --- | --- |
+| mimalloc as it comes; jemalloc and mimalloc with huge pages | +2%; +8% and +12%. That showed the gain to be the TLB's, not the allocator's |
+| mimalloc in a heap of huge pages (0d0490d), against the C library's in one | +3%, for 8 MB more in a busy node and 7 MB more in an idle one |
+| A larger thread cache in the C library's allocator; no fast bins | +1%; nothing |
+| Keeping an invalidated page's frame, to spare freeing and zeroing it (5%) | No system call unmaps a shared page from another process and keeps it |
 
-## Changes
+What remains is mostly the kernel's, at about half. The next large step would be messages and records for runs of pages, which would divide the protocol's
+quarter by about ten for halos and hot pages. It would change every handler, and is not built.
+
+## Earlier changes
 
 | change | effect |
 | --- | --- |
@@ -39,14 +57,13 @@ In all, a fault costs only about a tenth less than at 2459ec2 (memory durability
 15,400). Short slices and the prefetcher's subscriptions came in between, and spreading saves over more keepers
 ([scale.md](scale.md)) cost 6% at this size.
 
-## Tried and left
+## Tried earlier
 
 | option | result |
 | --- | --- |
 | jemalloc, mimalloc | jemalloc was 2% better side by side and took 8 MB more; mimalloc was 5% worse than it |
 | Sleeping 2 ms after each turn, for larger batches | 5%, at the cost of every fault's latency |
-| `SCHED_BATCH` and long slices for the node | About 10%. Left, because a node would then wait behind its own program's threads |
-| Our own records under keys from the TLS handshake | Not built. The profile allows 8%, and the record layer would no longer be a well-kept library's |
+| `SCHED_BATCH` and long slices for the node | About 10%. Left at first, because a node would then wait behind its own program's threads |
 
 A wrong turn: the run that was started last in a side-by-side set always won, because it ended on a quieter machine. That first made huge
 pages look like a sure 15 to 20%. The figures for the allocators, the sleep and `SCHED_BATCH` have that bias too.

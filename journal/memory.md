@@ -3,25 +3,40 @@
 **The problem.** An idle node with a 64 GB block should take 25 MB, and a busy one its pages plus 10% and 50 MB, under the user's limit. All
 figures were measured, as the node's anonymous and file pages plus all of its shared files.
 
-| run | pages held | the rest | target for the rest |
+| `fdsm bench` | at 681220a | now | beyond its pages and 10%; the target is 50 |
 | --- | --- | --- | --- |
-| `fdsm bench idle`: 5 nodes, 64 GB | 0 | 20 MB | 25 MB |
-| `fdsm bench tidewater -n 6`: 160 MB a rank | 188 to 215 MB | 75 to 81 MB | 69 to 72 MB: **missed** |
-| `fdsm bench sweep`: a block ten times the limit of 67 MB | 69 MB | 81 to 95 MB | 57 MB: **missed** |
+| `idle`: 5 nodes, 64 GB | 21 MB | 22.5 MB | |
+| `sweep`: a block ten times the limit of 67 MB | 167 MB | 115 MB | 41 MB |
+| `tidewater -n 6`: 160 MB a rank | 296 to 330 MB | 262 MB | 39 MB |
+| `tidewater -n 5 --rank-size 800M` | | 1,088 MB | 46 MB |
 
 The limit holds for pages, but for the 2 MB that wait for their saves. The rest, by the sizes of its structures:
 
 | part | cost |
 | --- | --- |
-| Code and libraries, shared among a machine's nodes | 11 MB |
+| Code and libraries, shared among a machine's nodes | 12 MB |
 | A page that is held, or one of the last 32,768 that were | 250 bytes |
-| An older page that the node owns or has owned, until the next reset | 75 bytes |
-| A version that it keeps. There are three of each written page in the cluster, and six while a checkpoint needs the older one | 160 bytes |
-| Pages on their way, and freed memory that the allocator has not returned | up to 25 MB |
+| An older page that the node owns or has owned, until the next reset | 34 bytes |
+| A version that it keeps. There are three of each written page in the cluster, and six while a checkpoint needs the older one | 50 to 56 bytes |
+| Pages on their way, and freed memory that the allocator has not returned | about 15 MB |
 
-The keeper's index is what misses the target: it follows the size of the block, not the pages held. In the sweep the rank's node keeps 164,000
-versions, 26 MB. An array for each run of pages would halve that for a full block, and cost more for a sparse one. An index on disk would remove it,
-for a read at each reset. Neither is built.
+That is 10.5% of the pages where each node holds its share of the block, and 14% if all of them are rewritten between checkpoints. So the 50 MB run out
+at about 2 GB a node in the first case, and 500 MB in the second. They also run out when a node keeps far more than it holds: at about 350,000 versions under a small limit.
+
+## The keeper's index
+
+It follows the size of the block, not the pages held, and at 160 bytes a version it was what missed the target. A hash table had 64 bytes a slot and was
+often half empty.
+
+| option | verdict |
+| --- | --- |
+| An array for each shard | Small for a full block, but 400 KB for a shard with one written page, and it needs a second table for older versions |
+| **Chosen:** a sorted list for each run of 32 pages (`core/page_runs.h`), of 24-byte entries | 26 to 32 bytes a version, for any number of versions, and under 100 for a lone page. Sweep: 167 MB to 131, with dormant pages in the same structure |
+| Entries of 16 bytes | A busy page's serial passes 32 bits within hours |
+| An index on disk | Removes the cost, for a read at each reset and each fetch. Not built |
+
+Two things that were not the index gave as much again. Streams held megabytes for batches of 256 pages (10 MB with many peers). And the store's thread had a heap of its
+own, where the pages that it had read left 8 MB free that the node could not use.
 
 ## Pages that have left
 
@@ -30,7 +45,7 @@ A former owner must forward requests until the shard's next reset, and a steward
 | option | result |
 | --- | --- |
 | A whole entry each, and a reset of the fullest shard beyond 131,072 | The sweep caused 20 resets, and its node's peak resident size was 132 MB. Any steward of much over 512 MB that held few pages itself would have reset shards for ever |
-| **Chosen:** a dormant entry of 48 bytes, with room for three for each page of the limit, and 196,608 more | No reset in the sweep; 117 MB |
+| **Chosen:** a dormant entry of 48 bytes (now 32), with room for three for each page of the limit, and 196,608 more | No reset in the sweep; 117 MB |
 | Forget, and ask the keepers | A request that overtakes a grant could then not be told from a stale one |
 
 ## A wrong measure

@@ -27,10 +27,10 @@ A page passes through six copies in user space. Removing some looked worthwhile 
 
 ## Security
 
-TLS 1.3 with a pre-shared key and X25519: a handshake takes 0.3 ms, against 4.1 ms with the system's default group *(notes)*. OpenSSL works from
+TLS 1.3 with a pre-shared key and X25519: a handshake takes 0.3 ms, against 4.1 ms with the system's default group *(notes)*. TLS works from
 buffer to buffer and the node makes the system calls, so a batch is one `send` however many records it has, and no read only finds the socket empty.
-A trace of a node shows one `recv` and one `send` for each exchange, and no failed call. A record layer of our own over exported keys would save OpenSSL's
-overhead on small records, at most 2 µs, and was set aside as home-made cryptography.
+A trace of a node shows one `recv` and one `send` for each exchange, and no failed call. The table above is for OpenSSL's own records, which
+were later replaced: see [tls-records.md](tls-records.md).
 
 Putting the version and cluster id only in the key's identity would leave the dialler with a bare TLS alert. A greeting in the clear, which is
 also that identity, lets both ends log the cause. It carries the lease too, since nodes that disagree on it could serve a stale read.

@@ -1,0 +1,28 @@
+# Long runs
+
+**The problem.** A job runs for days, and a cluster for longer. Nothing may grow or wrap.
+
+## The soaks
+
+The first soak printed its figures and judged none of them, and made 8 million migrations in its hour, because every operation is recorded and checked. More
+pages or nodes gave fewer. Now a process on each node also moves runs of pages and checks its own stores, which gives 25 to 50 million an hour. The run
+fails if memory, disk use or hops rise from third to third. `ocean-soak` does the same for the main job, whose barriers, checkpoints and prefetching the first never ran.
+
+## What could wrap
+
+| number | bits | lasts |
+| --- | --- | --- |
+| **Checkpoints, in a cluster's life** | 32, stored | 50 days at a thousand a second, which a tiny job in memory can do. A restore would then have chosen the wrong versions, so they are now refused first |
+| A shard's resets | 32, stored | 13 years at ten a second |
+| Attempts, restores | 32, stored | Longer: each takes a reset of every shard |
+| Barriers of an attempt, in a beat | 40 | 3 years at 10,000 a second. Beats only guide prefetching |
+| A node's count of beats | 32 | It forgets its habits and starts again |
+| Records under a TLS key | 23 | The key changes |
+| A page's saves and handoffs | 57, 58 | |
+| Handles and the log's slots | 32 | They are reused, so they count live versions |
+| Messages, requests, bundles, rounds, tickets, frames, times | 64 | |
+
+## What could grow
+
+Every table of the core is emptied as its work ends, or has a bound, except three that gain an entry for each dead reader until the shard's next reset: the keeper's
+tenants, an owner's evictions, and the copy set of a page that is never written. That is about 200 bytes a shard and 32 a page, for each restart of a node that read them.

@@ -1,0 +1,22 @@
+# TLS records outside OpenSSL
+
+**The problem.** In a profile of tidewater at 64 nodes, OpenSSL took 13.5% of all processor time, and under half of that was the cipher. The rest was its
+work for each record: parameters looked up by name, buffers allocated and freed, two copies. A node that shares its core runs all that from cold
+caches. With the cipher stubbed out, 150 writers on one word cost a third less.
+
+Each row ran side by side with the first, three times, on 16 busy cores.
+
+| option | faults a CPU-second, to the first row | verdict |
+| --- | --- | --- |
+| `SSL_read` and `SSL_write` (OpenSSL 3.0) | 1 | |
+| Our framing, with OpenSSL's AES-GCM | 0.99, 1.10, 1.08 | Kept for other processors, and builds without the next |
+| **Our framing, with Intel's Multi-Buffer Crypto library** | **1.10, 1.20, 1.20** | **Chosen.** It has VAES, which OpenSSL 3.0 lacks, and almost no cost for each call. TLS now takes 4% |
+| Kernel TLS | Not run | The test machines' kernel lacks it, and clusters' often do |
+| Authentication without encryption | Not built | It weakens a default, and the cipher is now under 4% |
+
+[transport.md](transport.md) had set this aside as home-made cryptography, worth 2 µs a batch. That figure came from a loop with warm caches, and was too
+low by several times. The objection is met by inventing nothing: OpenSSL makes the handshake and derives the keys, a library runs the cipher, and the 150 lines
+between are the records of RFC 8446, as kernel TLS takes them over. The tests put OpenSSL's own records at the other end, in both roles, through key updates,
+padding and every way of cutting the bytes. They also change, repeat, skip and reflect records.
+
+The library's usual start, `init_mb_mgr_auto`, paged in 3 MB of other ciphers and took an idle node over 25 MB. So the node picks the functions itself.
