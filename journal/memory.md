@@ -20,8 +20,9 @@ The limit holds for pages, but for the 2 MB that wait for their saves. The rest,
 | A version that it keeps. There are three of each written page in the cluster, and six while a checkpoint needs the older one | 50 to 56 bytes |
 | Pages on their way, and freed memory that the allocator has not returned | about 15 MB |
 
-That is 10.5% of the pages where each node holds its share of the block, and 14% if all of them are rewritten between checkpoints. So the 50 MB run out
-at about 2 GB a node in the first case, and 500 MB in the second. They also run out when a node keeps far more than it holds: at about 350,000 versions under a small limit.
+That is 10.5% of the pages where each node holds its share of the block, and 14% if all of them are rewritten between checkpoints. So by estimate the 50 MB run out
+at 2 GB a node in the first case, and 400 MB in the second. They also run out when a node keeps far more than it holds: at about 300,000 versions under a small limit.
+A keeper could drop a page's older version once a checkpoint has passed the newer one, which would bring the second case close to the first, on the disk too. That is not built.
 
 ## The keeper's index
 

@@ -35,7 +35,7 @@ an idle machine, against cbc4ea6:
 | Tidewater, 64 nodes, faults a CPU-second | 11,629 (11,092 to 11,700) | 10,925 (10,370 to 11,087) | 0.94 |
 
 So nothing was gained on these two after the baseline, and tidewater lost 6%, for a cause that was not traced. The loss did
-not show on a busy machine: there 681220a, which has the same node, beat the baseline in eight pairs of nine, mostly by 10 to 20%. The gains
+not show on a busy machine: there 681220a, a little later, beat the baseline in eight pairs of nine, mostly by 10 to 20%. The gains
 before it are in [halo-exchange.md](halo-exchange.md) and [bulk-path.md](bulk-path.md).
 
 Saving pages early, during the subcycles, was in doubt because it shortened only the checkpoint. In two pairs of runs of
