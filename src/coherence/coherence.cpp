@@ -313,7 +313,7 @@ void Coherence::forfeit(ShardId shard) {
   }
   frames_.apply();
   const bool lost = std::ranges::any_of(pages, [&](Page* page) {
-    return page->dirty != 0 && fingerprint_of(frames_.snapshot(*page)) != page->fingerprint;
+    return page->dirty != 0 && frames_.fingerprint(frames_.snapshot(*page)) != page->fingerprint;
   });
   if (lost) users_.stores_lost(shard);
 

@@ -1,8 +1,5 @@
 #include "coherence/frames.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include "core/invariant.h"
 
 namespace fdsm {
@@ -14,19 +11,9 @@ constexpr Duration longest_hold = std::chrono::milliseconds{20};
 constexpr Duration shortest_look = std::chrono::microseconds{10};
 constexpr Duration longest_look = std::chrono::microseconds{500};
 
-Fingerprint fingerprint_of(const PageBytes& bytes) {
-  if (bytes == zeros) return {};
-  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
-  return {hash.low64, hash.high64};
-}
-
 }  // namespace
 
-Fingerprint fingerprint_of(const SharedBytes& bytes) {
-  return bytes ? fingerprint_of(*bytes) : Fingerprint{};
-}
-
-Fingerprint Frames::glance(const Page& page) { return fingerprint_of(context_.ports.memory.bytes(page.id)); }
+Fingerprint Frames::glance(const Page& page) { return fingerprinter_(context_.ports.memory.bytes(page.id)); }
 
 void Frames::fill(Page& page, SharedBytes bytes) {
   INVARIANT(page.access != Access::write, "a writable page was overwritten");

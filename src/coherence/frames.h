@@ -15,8 +15,6 @@ namespace fdsm {
   return word;
 }
 
-[[nodiscard]] Fingerprint fingerprint_of(const SharedBytes& bytes);
-
 class Frames {
  public:
   Frames(Context& context, PageTable& table) : context_(context), table_(table) {}
@@ -42,6 +40,7 @@ class Frames {
   /// True, with a timer set, while the page should stay for the thread that it was fetched for.
   [[nodiscard]] bool held(Page& page);
 
+  [[nodiscard]] Fingerprint fingerprint(const SharedBytes& bytes) const { return fingerprinter_(bytes); }
   /// Of a dirty page's bytes. Only a guess while it is writable.
   [[nodiscard]] Fingerprint glance(const Page& page);
   [[nodiscard]] bool looks_changed(const Page& page) { return glance(page) != page.fingerprint; }
@@ -67,6 +66,7 @@ class Frames {
 
   Context& context_;
   PageTable& table_;
+  Fingerprinter fingerprinter_{context_.random};
   std::vector<PageId> to_discard_;
   std::vector<PageId> to_protect_;
   std::vector<Frame> to_install_;

@@ -48,9 +48,9 @@ void Owner::enqueue(Page& page, msg::Request request) {
 void Owner::take(Page& page, msg::Grant grant) {
   INVARIANT(page.role != Role::owner && grant.epoch >= page.epoch, "a page was granted twice");
   Traffic& traffic = page.traffic();
-  page.fingerprint = fingerprint_of(grant.body.bytes);
+  page.fingerprint = frames_.fingerprint(grant.body.bytes);
   // A copy that is still here is old if this node was evicted while its request waited.
-  if (!page.loaded() || fingerprint_of(frames_.snapshot(page)) != page.fingerprint)
+  if (!page.loaded() || frames_.fingerprint(frames_.snapshot(page)) != page.fingerprint)
     frames_.fill(page, std::move(grant.body.bytes));
   page.role = Role::owner;
   page.was_owner = true;
@@ -129,7 +129,7 @@ void Owner::load(Page& page) {
   if (std::exchange(page.traffic().loading, true)) return;
   saver_.load(page.id, page.version, [this, &page](Body body) {
     page.traffic().loading = false;
-    page.fingerprint = fingerprint_of(body.bytes);
+    page.fingerprint = frames_.fingerprint(body.bytes);
     page.receipts = std::move(body.receipts);
     frames_.fill(page, std::move(body.bytes));
     table_.wake(page);
@@ -155,7 +155,7 @@ bool Owner::settle(Page& page, bool urgent) {
     return false;
   }
   const SharedBytes& bytes = frames_.snapshot(page);
-  const Fingerprint fingerprint = fingerprint_of(bytes);
+  const Fingerprint fingerprint = frames_.fingerprint(bytes);
   if (fingerprint == page.fingerprint) {
     // Its readers have made way for a store, and a sync has come first.
     if (page.rewritten && frames_.wants_saving(page) && !page.traffic().subscribers.empty()) {
@@ -326,7 +326,7 @@ bool Owner::apply_operations(Page& page, const Tenancy& tenancy) {
   // Among several writers the page stays, so that they share saves.
   const Peer next = bundles.size() == 1 ? heir(page, tenancy, bundles[0]) : context_.self;
   Body body = std::move(draft).finish();
-  const Fingerprint fingerprint = fingerprint_of(body.bytes);
+  const Fingerprint fingerprint = frames_.fingerprint(body.bytes);
   save(page, std::move(body), fingerprint, [this, next, answers = std::move(answers)](Page& saved) {
     for (const auto& [to, results] : answers) {
       if (to == context_.self && results.writer == to && combiner_.receive(results)) {

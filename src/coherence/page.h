@@ -4,6 +4,7 @@
 #include <boost/intrusive/list_hook.hpp>
 #include <optional>
 
+#include "coherence/fingerprint.h"
 #include "core/calls.h"
 #include "core/messages.h"
 
@@ -114,12 +115,6 @@ struct Traffic {
 struct Activity {
   Demand demand;
   Traffic traffic;
-};
-
-struct Fingerprint {
-  std::uint64_t low = 0;
-  std::uint64_t high = 0;
-  bool operator==(const Fingerprint&) const = default;
 };
 
 /// Why a dirty page is to be saved although nobody has asked for it yet.

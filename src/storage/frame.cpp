@@ -1,10 +1,6 @@
 #include "storage/frame.h"
 
-#include <xxhash.h>
-// This makes the same calls use the widest vectors that the processor has.
-#if defined(__x86_64__) && __has_include(<xxh_x86dispatch.h>)
-#include <xxh_x86dispatch.h>
-#endif
+#include "core/hashing.h"
 
 namespace fdsm::storage {
 namespace {
