@@ -48,7 +48,8 @@ void check_kernel(Findings& findings) {
   findings.add(Verdict::ok, "kernel", fmt::format("Linux {} lets programs map the block", system.release));
   if (!paging.shared_copies) {
     findings.add(Verdict::note, "kernel",
-                 "only one process a node can map the block; give each rank a node, or use Linux 6.4");
+                 "processes of one node take turns with a page that they all read; give each rank a node, "
+                 "or use Linux 6.4");
   }
   if (!paging.kernel_faults) {
     findings.add(

@@ -2,17 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "system/files.h"
+#include "launch/process.h"
 
 namespace fdsm::cli {
-namespace {
-
-bool is_stopped(int pid) {
-  const std::string status = read_file(fmt::format("/proc/{}/status", pid)).value_or("");
-  return status.find("\nState:\tT") != std::string::npos;
-}
-
-}  // namespace
 
 Result<std::unique_ptr<Connection>> attach_locally(const ClusterFolder& folder, const ClusterConfig& config,
                                                    std::size_t turn) {
@@ -23,7 +15,8 @@ Result<std::unique_ptr<Connection>> attach_locally(const ClusterFolder& folder, 
   }
   for (std::size_t i = 0; i < present.size(); ++i) {
     const NodeId node = present[(turn + i) % present.size()];
-    if (is_stopped(running_pid(folder, node))) continue;
+    if (const auto process = launch::Process::find(running_pid(folder, node)); process && process->stopped())
+      continue;
     if (auto connection = Connection::attach(folder.socket(node).c_str())) return connection;
   }
   return fail(fmt::format("no node of {} answers on this machine; `fdsm cluster up` starts them",

@@ -10,11 +10,10 @@ constexpr const char* above_variable = "FDSM_INCARNATION_ABOVE";
 
 /// Replaces this process with a fresh one that has the same arguments. Returns only on failure.
 Result<int> start_again(Incarnation above) {
-  auto line = read_file("/proc/self/cmdline");
-  FDSM_TRY(line);
+  auto words = own_arguments();
+  FDSM_TRY(words);
   std::vector<char*> arguments;
-  for (std::size_t at = 0; at < line->size(); at = line->find('\0', at) + 1)
-    arguments.push_back(&(*line)[at]);
+  for (std::string& word : *words) arguments.push_back(word.data());
   arguments.push_back(nullptr);
   ::setenv(above_variable, std::to_string(raw(above)).c_str(), 1);
   ::execv("/proc/self/exe", arguments.data());

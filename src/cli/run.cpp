@@ -8,10 +8,7 @@ namespace {
 
 /// The end of our command line, as it was given. The parser would take "[a,b]" for a list and split it.
 Result<std::vector<std::string>> last_words(std::ptrdiff_t count) {
-  return read_file("/proc/self/cmdline").map([&](const std::string& line) {
-    std::vector<std::string> words;
-    std::istringstream stream{line};
-    for (std::string word; std::getline(stream, word, '\0');) words.push_back(word);
+  return own_arguments().map([&](std::vector<std::string> words) {
     words.erase(words.begin(), words.end() - count);
     return words;
   });

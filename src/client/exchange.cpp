@@ -24,7 +24,7 @@ thread_local Spin spin;
 
 bool has_effects(Kind kind) {
   return kind != Kind::read && kind != Kind::wait && kind != Kind::where && kind != Kind::survey &&
-         kind != Kind::era && kind != Kind::counter;
+         kind != Kind::stocktake && kind != Kind::era && kind != Kind::counter;
 }
 
 const char* why_invalid(Kind kind) {

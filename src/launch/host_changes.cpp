@@ -21,14 +21,15 @@ using Nodes = std::vector<NodeId>;
 Result<> inform_local_nodes(const ClusterFolder& folder, const ClusterConfig& config) {
   const auto key = load_key(folder.key());
   FDSM_TRY(key);
-  ClusterConfig asked = config;
-  for (std::size_t i = 0; i < asked.hosts.size(); ++i) {
+  std::vector<bool> running(config.hosts.size());
+  for (std::size_t i = 0; i < running.size(); ++i) {
     const auto process = Process::find(running_pid(folder, static_cast<NodeId>(i)));
     if (process) process->signal(SIGHUP);
-    asked.hosts[i].lost = !process || process->stopped();  // Lost hosts are not asked.
+    running[i] = process && !process->stopped();
   }
   for (const Time deadline = boot_time() + 10s; boot_time() < deadline; std::this_thread::sleep_for(20ms)) {
-    const auto reports = observe(asked, *key, {}, 2s);
+    const auto reports =
+        observe(config, *key, {}, 2s, [&](NodeId node) -> bool { return running[raw(node)]; });
     FDSM_TRY(reports);
     const auto behind = [&](const Result<NodeReport>& report) {
       return report && report->edition < config.edition();

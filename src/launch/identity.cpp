@@ -24,9 +24,8 @@ struct Poll {
 
 Result<Poll> ask_for_ids(ClusterConfig config, const std::vector<NodeId>& hosts, const ClusterKey& key) {
   config.id = wire::any_cluster;
-  for (HostConfig& host : config.hosts) host.lost = true;  // Lost hosts are not asked.
-  for (const NodeId host : hosts) config.hosts[raw(host)].lost = false;
-  const auto reports = observe(config, key, {}, answer_patience);
+  const auto reports = observe(config, key, {}, answer_patience,
+                               [&](NodeId node) { return std::ranges::count(hosts, node) != 0; });
   FDSM_TRY(reports);
   Poll poll;
   for (const NodeId host : hosts) {

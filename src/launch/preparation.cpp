@@ -36,9 +36,8 @@ job::NodeSet Preparation::silent_nodes(const JobRecord& record) const {
   const job::NodeSet remote = record.usable & ~job::set_of(site_.nodes);
   const auto key = load_key(site_.folder.key());
   if (!record.after_loss || remote.none() || !key) return {};
-  ClusterConfig asked = site_.config;
-  for (std::size_t node = 0; node < asked.hosts.size(); ++node) asked.hosts[node].lost = !remote[node];
-  const auto reports = observe(asked, *key, {}, site_.config.lease / 3);
+  const auto reports =
+      observe(site_.config, *key, {}, site_.config.lease / 3, [&](NodeId node) { return remote[raw(node)]; });
   job::NodeSet silent;
   for (std::size_t node = 0; reports && node < reports->size(); ++node)
     silent[node] = remote[node] && !(*reports)[node];

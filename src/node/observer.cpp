@@ -13,11 +13,14 @@ using namespace std::chrono_literals;
 
 class Observation final : public net::StreamListener {
  public:
-  Observation(Poller& poller, net::TlsContext tls, const ClusterConfig& config, Question question)
+  Observation(Poller& poller, net::TlsContext tls, const ClusterConfig& config, Question question,
+              const std::function<bool(NodeId)>& chosen)
       : context_(poller, *this, std::move(tls), config, wire::observer) {
     wire::append_frame(question_, [&](wire::Buffer& out) { wire::encode(question, out); });
     for (const HostConfig& host : config.hosts) {
+      const auto node = static_cast<NodeId>(targets_.size());
       Target& target = targets_.emplace_back(Target{net::Route{host}});
+      if (!chosen(node)) target.result = fail(Error{"it was not asked", EHOSTDOWN});
       if (host.lost) target.result = fail(Error{"it is marked as lost", EHOSTDOWN});
     }
   }
@@ -89,13 +92,14 @@ class Observation final : public net::StreamListener {
 }  // namespace
 
 Result<std::vector<Result<NodeReport>>> observe(const ClusterConfig& config, const ClusterKey& key,
-                                                Question question, Duration patience) {
+                                                Question question, Duration patience,
+                                                const std::function<bool(NodeId)>& chosen) {
   raise_descriptor_limit();
   auto poller = Poller::create();
   FDSM_TRY(poller);
   auto tls = net::TlsContext::create(key);
   FDSM_TRY(tls);
-  return Observation{*poller, std::move(*tls), config, question}.run(patience);
+  return Observation{*poller, std::move(*tls), config, question, chosen}.run(patience);
 }
 
 }  // namespace fdsm

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <filesystem>
+#include <vector>
 
 #include "system/fd.h"
 #include "system/result.h"
@@ -83,6 +84,15 @@ enum class IfExists : std::uint8_t { replace, keep };
   if (!done) return fail_errno(what, cause);
   if (!sync_name(path)) return fail_errno(what);
   return {};
+}
+
+/// This process's command line, exactly as it was given.
+[[nodiscard]] inline Result<std::vector<std::string>> own_arguments() {
+  return read_file("/proc/self/cmdline").map([](const std::string& line) {
+    std::vector<std::string> words;
+    for (std::size_t at = 0; at < line.size(); at += words.back().size() + 1) words.emplace_back(&line[at]);
+    return words;
+  });
 }
 
 }  // namespace fdsm
