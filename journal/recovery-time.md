@@ -29,8 +29,15 @@ each direction of each of one host's links is cut with probability 0.35.
 | A node with two detours starts every untried route through a relay | | 1 of 1,500; 2.03 s |
 | The answer goes back through that relay, even if it is untried | 1 of 60,000; 2.007 s | 0 of 3,000; 1.99 s |
 
-The last run over the bound had 10 of a host's 16 directions cut, and waited for a timer of a sixth of a lease before the
-report; that is now looked at on every tick. The check had allowed a crowd twice the bound, and no longer does. It also
+That was too small a sample: a larger one, after heartbeats had begun to travel in rounds, had 3 of 120,000 and 2 of 3,000 runs
+over the bound, by up to 2.28 s. Three more changes followed. Detours in either direction make a node wary. A peer that
+has been quiet answers at its next tick, so after a sixth of a lease without an answer a relay is tried, unless several are late.
+And a relay that was only a guess gives way to the next after a fifteenth. Then small clusters reached 1.80 s in 60,000 runs,
+and crowds went over once in about 2,300, with 2.03 s: a heartbeat in a round hides a stuck direct route for a while.
+Behind a partition with one bridge, two ends that found it at the same moment each took the other's batch for a complaint,
+and both moved on; a relay now gets a moment first.
+
+The check had allowed a crowd twice the bound, and no longer does. It also
 holds two crashes at once to 2 s: the longest of 21,500 such runs was 1.76 s.
 
 Set aside, and not built: probing all peers once a node suspects its links, which behind a partition with one bridge is

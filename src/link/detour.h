@@ -21,6 +21,11 @@ class Detour {
                 std::mt19937_64& random);
   /// A batch is leaving through the relay.
   void note_use(Time now);
+  /// That relay is in use, and only since then.
+  [[nodiscard]] bool began(NodeId relay, Time since) const {
+    return relay_ == relay && !tried_.empty() && tried_.back().second == relay &&
+           tried_.back().first >= since;
+  }
   /// The relayed batch from that time got through. The search may have moved on since, so this goes back to
   /// the relay that took it. False if that is forgotten.
   bool confirm(Time sent_at);

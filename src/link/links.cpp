@@ -135,13 +135,18 @@ void Links::receive(Batch batch) {
 
   if (batch.relayed && !batch.enclosed) {
     // The relay that works its way is a good first guess, but may not work ours.
-    good_relay_ = batch.via;
-    if (batch.unanswered) try_next_relay(batch.from.node, link, batch.via);
+    // If the direct probe has come too, the relay was taken on suspicion, and may bridge nothing.
+    if (context_.now - link.reached_at > context_.lease_over(10)) good_relay_ = batch.via;
+    link.relayed_at = context_.now;
+    // If both ends have only just found it, their batches have crossed, and both would move on.
+    if (batch.unanswered && !link.detour.began(batch.via, context_.now - context_.lease_over(30)))
+      try_next_relay(batch.from.node, link, batch.via);
     if (!link.detour.relay()) link.detour.use(batch.via);
     // It has given up on the direct route. Unless ours is known to work, don't spend as long finding out.
     doubt_direct_route(link);
   } else if (!batch.relayed) {
     link.direct_echo = std::max(link.direct_echo, batch.sent_at);
+    link.reached_at = context_.now;
   }
   link.outlived = std::max(link.outlived, batch.outlived);
   take_heartbeat(batch, link);
@@ -175,6 +180,27 @@ void Links::doubt_direct_route(Link& link) {
     link.waiting_directly_since = std::min(link.waiting_directly_since, long_ago);
 }
 
+bool Links::untried(const Link& link) const {
+  return context_.now < wary_until_ && !link.numbered.empty() && link.answered_directly < wary_since_ &&
+         !overdue(link, link.waiting_directly_since);
+}
+
+// A peer that had been quiet for a heartbeat's pause answers at its next tick.
+bool Links::late_to_wake(const Link& link) const {
+  return !link.numbered.empty() && link.waiting_since != never &&
+         (link.echo == Time{} || link.session.heard_at() + context_.lease_over(5) < link.waiting_since) &&
+         context_.now - link.waiting_since > context_.lease_over(6) &&
+         !overdue(link, link.waiting_directly_since);
+}
+
+void Links::leave_direct_route(NodeId node, Link& link) {
+  if (!link.detour.relay() || !can_relay(*link.detour.relay())) try_next_relay(node, link, good_relay_);
+  if (!link.detour.relay()) return;
+  link.waiting_directly_since = context_.now - context_.lease_over(2) - grace(link);
+  link.left_at = context_.now;
+  link.prompt = true;
+}
+
 // A node that is heard but cannot hear would keep its pages and copies for ever if it were renewed.
 void Links::take_heartbeat(const Batch& batch, Link& link) {
   const bool newest = batch.sent_at > link.echo;
@@ -184,7 +210,8 @@ void Links::take_heartbeat(const Batch& batch, Link& link) {
   // Nor is one that has come late, by a detour, any sign that it hears now.
   const bool old =
       context_.now - std::max(batch.echo, link.unechoed_since) > context_.lease_over(5) + grace(link);
-  const bool hears = batch.echo > link.answered && !(batch.unanswered && old);
+  const bool hears =
+      batch.echo > link.answered && !((batch.unanswered || (batch.relayed && !batch.enclosed)) && old);
   if (hears) link.unechoed_since = link.sent_at > batch.echo ? link.sent_at : never;
   if (context_.now - link.sent_at > context_.lease_over(2)) link.unechoed_since = never;
   // Each renewal meanwhile adds to the wait for its lease. A wrong guess lasts only until its next echo.
@@ -229,6 +256,10 @@ void Links::take_answer(const Batch& batch, Link& link) {
     context_.counters.messages_resent += lost;
     schedule(batch.from.node, link);
   }
+  // No direct batch may follow for a while, to show that these are stuck.
+  if (const auto under_way = link.numbered.under_way(); batch.enclosed && !under_way.empty()) {
+    link.waiting_directly_since = std::min(link.waiting_directly_since, under_way.front().sent_at);
+  }
 }
 
 void Links::take_messages(Batch& batch, Link& link) {
@@ -268,6 +299,9 @@ bool Links::overdue(const Link& link, Time waiting_since) const {
 
 void Links::tick() {
   // When many answers are late the cause is seldom in the routes, and probing them all would add to the load.
+  const auto sleeps = [&](const auto& link) { return link && late_to_wake(*link); };
+  const bool calm = context_.grace == Duration{} &&
+                    late_links_ + static_cast<std::size_t>(std::ranges::count_if(links_, sleeps)) <= 3;
   const Duration probe_pause =
       context_.lease_over(30) * std::clamp<std::size_t>(std::exchange(late_links_, 0) / 2, 1, 5);
   std::size_t detours = 0;
@@ -277,15 +311,21 @@ void Links::tick() {
     if (!links_[index] || node == context_.self.node) continue;
     Link& link = *links_[index];
     if (watch(node, link, probe_pause)) ++late_links_;
-    if (link.answered > link.answered_directly && !overdue(link, link.answered) &&
-        overdue(link, link.waiting_directly_since))
-      ++detours;
+    if (untried(link) || (calm && grace(link) == Duration{} && late_to_wake(link))) {
+      leave_direct_route(node, link);
+      if (link.prompt) schedule(node, link);
+    }
+    const bool goes_round = link.answered > link.answered_directly && !overdue(link, link.answered) &&
+                            overdue(link, link.waiting_directly_since);
+    if (goes_round || (link.relayed_at > link.reached_at && !overdue(link, link.relayed_at))) ++detours;
     if (context_.now - link.sent_at < context_.settings.lease) ++peers;
   }
   rounds_.count_peers(peers);
   consult_deputies();
   // One broken route may be the other end's fault. Several are likely to be this host's, and not the last.
-  if (detours > 1 && context_.grace == Duration{}) wary_until_ = context_.now + 2 * context_.settings.lease;
+  if (detours <= 1 || context_.grace != Duration{}) return;
+  if (context_.now >= wary_until_) wary_since_ = context_.now - context_.lease_over(5);
+  wary_until_ = context_.now + 2 * context_.settings.lease;
 }
 
 Duration Links::missed_for(const Link& link) const {
@@ -341,10 +381,14 @@ bool Links::watch(NodeId node, Link& link, Duration probe_pause) {
   const bool late =
       waited >
       grace(link) + (link.incarnation == Incarnation{} ? Duration{} : context_.settings.lease * 3 / 10);
-  if (late && now - link.probed_at >= (long_gone ? context_.lease_over(6) : probe_pause)) {
+  // A relay that was taken on suspicion may be no better, and the probe that went with it is answered at
+  // once.
+  const bool guessing = link.left_at > link.answered && overdue(link, link.waiting_directly_since) &&
+                        now - link.left_at > context_.lease_over(15) + grace(link);
+  if ((late || guessing) && now - link.probed_at >= (long_gone ? context_.lease_over(6) : probe_pause)) {
     link.probed_at = now;
     link.direct_until = now + direct_leases * context_.settings.lease;
-    if (overdue(link, link.waiting_since)) try_next_relay(node, link, good_relay_);
+    if (guessing || overdue(link, link.waiting_since)) try_next_relay(node, link, good_relay_);
     ping(node);
   }
   return late && !long_gone;
@@ -429,10 +473,7 @@ void Links::begin_round(Settled settled, bool keeping) {
 void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std::size_t share) {
   const Time now = context_.now;
   if (overdue(link, link.waiting_since)) link.forgone_before = now;
-  if (now < wary_until_ && link.numbered.unsent() > 0 && !link.detour.relay()) {
-    try_next_relay(node, link, good_relay_);
-    doubt_direct_route(link);
-  }
+  if (untried(link)) leave_direct_route(node, link);
   const auto relay = overdue(link, link.waiting_directly_since) ? link.detour.relay() : std::nullopt;
   if (relay) link.detour.note_use(now);
   // An empty batch keeps trying the direct route.

@@ -111,6 +111,9 @@ class Links {
     Time enclosed_at{};   ///< When a heartbeat last went in a round.
     Time direct_until{};  ///< None does until then, because one may have been lost.
     Time probed_at{};
+    Time reached_at{};  ///< When a batch of its last came directly, and by a detour.
+    Time relayed_at{};
+    Time left_at{};               ///< When this node last took a relay before the direct route was overdue.
     Time unechoed_since = never;  ///< When the first batch of any kind left that it has not shown to have.
     bool deaf = false;
     Patience patience;
@@ -134,6 +137,10 @@ class Links {
   void schedule(NodeId node, Link& link);
   /// Unless the direct route has worked lately, batches take the relay until it does.
   void doubt_direct_route(Link& link);
+  /// It has messages for a direct route that has not worked since this node grew wary.
+  [[nodiscard]] bool untried(const Link& link) const;
+  [[nodiscard]] bool late_to_wake(const Link& link) const;
+  void leave_direct_route(NodeId node, Link& link);
   void take_heartbeat(const Batch& batch, Link& link);
   void take_answer(const Batch& batch, Link& link);
   void take_messages(Batch& batch, Link& link);
@@ -166,7 +173,8 @@ class Links {
   Time last_turn_;
   std::size_t late_links_ = 0;
   Duration slowest_deputy_{};  ///< Lately.
-  Time wary_until_{};          ///< Until then, a route that is not known to work starts out with a relay.
+  Time wary_since_{};
+  Time wary_until_{};  ///< Until then, a route that is not known to work starts out with a relay.
   std::optional<NodeId> good_relay_;  ///< The last that worked, to or from any node.
   std::optional<Incarnation> successor_;
 };

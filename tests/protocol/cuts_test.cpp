@@ -140,5 +140,14 @@ TEST(Cuts, HostThatHasFoundSeveralBrokenLinksLosesNoTimeOnTheNext) {
   for (const NodeId reader : std::span(hosts).subspan(1)) EXPECT_EQ(story.read(reader, 100ms), 1U);
 }
 
+TEST(Cuts, BrokenLinkToAQuietPeerIsNoticedWithinAFifthOfALease) {
+  Story story{7};
+  const std::vector<NodeId> hosts = story.bystanders();
+  ASSERT_TRUE(story.store(story.map(hosts[0]), 1));
+  story.wait(1s);
+  story.fabric().cut(hosts[0], hosts[1]);
+  EXPECT_EQ(story.read(hosts[1], 350ms), 1U);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
