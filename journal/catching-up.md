@@ -38,3 +38,10 @@ If the keeper that was being replaced is dead too, three are gone, a page may be
 | A newcomer whose disk had been wiped long before crashed ahead of its first record, and was counted as a third lost disk for ever | 1 in 80,000 storms | It stores a mark when it takes the seat |
 | A reset chose an unacknowledged save that only one keeper had, whose disk then could not read it | 1 in 80,000 | A keeper that cannot read a version stops keeping |
 | A reset that began with three keepers waited for a slow disk among them, although a fourth had come back | 1 in 12,000 | One that counts may join late |
+
+## Copying under load
+
+With 400 nodes at peak load, clients beside the keepers that made copies waited 2 to 10 s behind full links. The copying
+asked again after a tenth of a lease, and then sent to every keeper that lacked the page, so a queue of 150 ms multiplied
+its traffic. In the background it now waits a lease, or three times what copies lately take, and keeps 48 in flight in
+place of 128 while they are slow. Only the first of these is checked, and only in the simulator.

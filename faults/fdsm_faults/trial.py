@@ -7,7 +7,7 @@ from .clients import Puppet, Recorders
 from .cluster import Cluster
 from .faults import Faults
 from .history import History
-from .system import Process, Skipped, require
+from .system import Process, require
 from .verdict import Verdict, judge
 
 
@@ -26,10 +26,6 @@ class Trial:
     def back_up(self) -> None:
         for node in self.cluster.members:
             self.faults.back_up(node)
-
-    def needs_partitions(self) -> None:
-        if not self.cluster.network.can_cut:
-            raise Skipped("it needs root and nftables, for partitions in a network namespace of its own")
 
     def puppet(self, node: int, mapped: bool = False) -> Puppet:
         return Puppet(self.recorders, node, mapped)

@@ -3,7 +3,7 @@
 
 namespace fdsm {
 
-using Standing = Registration::State;
+using State = Registration::State;
 
 Keeper::Keeper(Context& context, Links& links, Directory& directory, const Recovered& recovered)
     : context_(context),
@@ -42,11 +42,11 @@ void Keeper::follow_view(ShardId id) {
   if (!view.opened) return;
 
   for (const auto& [tenant, registration] : kept.tenants) {
-    if (registration.state != Standing::released) kept.waiting.insert(tenant.node);
+    if (registration.state != State::released) kept.waiting.insert(tenant.node);
     // One whose end was proved has cost no lease, and does harm only by leaving no generation time to age.
     const bool costly =
         !links_.outlived(tenant) || context_.now < kept.served_since + 2 * context_.settings.lease;
-    if (registration.writer && registration.state == Standing::run_out && costly)
+    if (registration.writer && registration.state == State::run_out && costly)
       kept.bars.strike(tenant.node, context_.now, context_.settings.lease);
   }
   for (const NodeId node : kept.waiting) links_.post(node, msg::Opened{id, view});
@@ -111,13 +111,13 @@ void Keeper::on(Peer from, const msg::Register& request) {
   if (request.number < registration.number) return;
   if (request.number > registration.number) {
     // A writer that was given up on stays so until the reset that this calls for.
-    if (registration.writer && registration.state == Standing::run_out) {
+    if (registration.writer && registration.state == State::run_out) {
       shard(request.shard).reset_demanded = true;
       return;
     }
     registration = {.number = request.number, .writer = from == view.steward};
   }
-  const bool accepted = registration.state == Standing::live;
+  const bool accepted = registration.state == State::live;
   if (accepted) {
     registration.session = links_.session(from);
     registration.writer = registration.writer || request.writer;
@@ -142,17 +142,16 @@ void Keeper::on(Peer from, const msg::Release& release) {
   Registration& registration = kept->tenants[from];
   if (release.number < registration.number) return;
   registration.number = release.number;
-  registration.state = Standing::released;
+  registration.state = State::released;
   if (kept->promised > kept->served.generation && kept->steward != Peer{}) drain(release.shard, *kept);
 }
 
 bool Keeper::over(Peer tenant, Registration& registration) {
-  if (registration.state == Standing::live &&
-      links_.session_end(tenant, registration.session) < context_.now) {
+  if (registration.state == State::live && links_.session_end(tenant, registration.session) < context_.now) {
     links_.close_session(tenant, registration.session);
-    registration.state = Standing::run_out;
+    registration.state = State::run_out;
   }
-  return registration.state != Standing::live;
+  return registration.state != State::live;
 }
 
 void Keeper::on(Peer from, const msg::Evict& evict) {
@@ -160,7 +159,7 @@ void Keeper::on(Peer from, const msg::Evict& evict) {
   Registration& registration = shard(evict.shard).tenants[evict.tenant.peer];
   if (registration.number < evict.tenant.number && !registration.writer) {
     // Its registration may be on its way, and must now be refused.
-    registration = {.number = evict.tenant.number, .state = Standing::run_out};
+    registration = {.number = evict.tenant.number, .state = State::run_out};
   }
   if (registration.number > evict.tenant.number || over(evict.tenant.peer, registration)) {
     links_.post(from.node, msg::Evicted{evict.shard, evict.generation, evict.tenant});
@@ -173,7 +172,7 @@ void Keeper::on(Peer from, const msg::Unreachable& report) {
   // A node that has stopped, or cannot hear anyone, is dealt with when its lease runs out.
   const auto thrives = [&](Peer peer) {
     const auto entry = kept.tenants.find(peer);
-    return entry != kept.tenants.end() && entry->second.state == Standing::live && links_.heard_lately(peer);
+    return entry != kept.tenants.end() && entry->second.state == State::live && links_.heard_lately(peer);
   };
   if (!thrives(from) || !thrives(report.tenant)) return;
   kept.reset_demanded = true;
@@ -189,7 +188,7 @@ bool Keeper::outlived_a_writer(const KeptShard& kept) const {
 bool Keeper::misses_a_writer(const KeptShard& kept) const {
   return std::ranges::any_of(kept.tenants, [&](const auto& entry) {
     const Registration& registration = entry.second;
-    return registration.writer && (registration.state == Standing::run_out ||
+    return registration.writer && (registration.state == State::run_out ||
                                    links_.session_end(entry.first, registration.session) < context_.now);
   });
 }

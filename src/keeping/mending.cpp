@@ -5,6 +5,26 @@
 #include "keeping/directory.h"
 
 namespace fdsm {
+namespace {
+
+constexpr std::size_t urgent_window = 512;
+constexpr std::size_t background_window = 128;
+constexpr std::size_t crowded_window = 48;
+
+}  // namespace
+
+// Slow copies mean full queues, in which the tenants' pages stand too.
+std::size_t Mending::window() const {
+  if (pace_ == Pace::urgent) return urgent_window;
+  return usual_wait_ > context_.lease_over(10) ? crowded_window : background_window;
+}
+
+// Asking again for what only stands in a queue would multiply the load just when it is highest.
+Duration Mending::patience(const Active& active) const {
+  if (pace_ == Pace::urgent) return context_.lease_over(active.late ? 3 : 10) + context_.grace;
+  const Duration least = context_.lease_over(active.holders == 0 ? 3 : 1);
+  return std::clamp(3 * usual_wait_, least, 4 * context_.settings.lease) + context_.grace;
+}
 
 // Those that may never be found go last, or they could fill the window for ever.
 void Mending::add(const Chosen& chosen) {
@@ -18,24 +38,24 @@ void Mending::finish(std::map<PageVersion, Active>::iterator entry) {
   active_.erase(entry);
 }
 
-void Mending::advance(std::uint8_t targets, std::size_t window) {
+void Mending::advance(std::uint8_t targets) {
   targets_ = targets;
   if (context_.now - checked_at_ >= context_.lease_over(30)) {
     checked_at_ = context_.now;
     for (auto& [subject, active] : active_) {
-      if (context_.now - active.asked_at < context_.lease_over(active.late ? 3 : 10)) continue;
+      if (context_.now - active.asked_at < patience(active)) continue;
       ++active.source;
       active.late = true;
       fetch(subject, active);
     }
   }
   // Starting in lumps keeps the copies in few batches and few commits.
-  if (active_.size() > window / 2) return;
-  for (; !waiting_.empty() && active_.size() < window; waiting_.pop_front()) {
+  if (active_.size() > window() / 2) return;
+  for (; !waiting_.empty() && active_.size() < window(); waiting_.pop_front()) {
     const Chosen& chosen = waiting_.front();
     const PageVersion subject{chosen.page, chosen.version};
     const std::size_t source = seat_of(seats_, context_.self.node).value_or(0);
-    fetch(subject, active_[subject] = {chosen.holders, Time{}, source, chosen.holders != 0});
+    fetch(subject, active_[subject] = {chosen.holders, context_.now, Time{}, source, chosen.holders != 0});
   }
 }
 
@@ -88,6 +108,7 @@ void Mending::on(Peer from, const msg::Mended& mended) {
   entry->second.holders |= static_cast<std::uint8_t>(1U << *seat);
   if (static_cast<std::size_t>(std::popcount(entry->second.holders)) < quorum) return;
   ++context_.counters.pages_mended;
+  usual_wait_ += (context_.now - entry->second.began - usual_wait_) / 16;
   finish(entry);
 }
 

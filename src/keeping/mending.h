@@ -11,13 +11,18 @@ namespace fdsm {
 
 class Mending {
  public:
+  enum class Pace : std::uint8_t {
+    urgent,      ///< The shard stands still meanwhile.
+    background,  ///< It shares links and disks with the shard's tenants.
+  };
+
   /// Bits of `Chosen::holders` are positions in `seats`.
-  Mending(Context& context, Links& links, Generation generation, const Seats& seats)
-      : context_(context), links_(links), generation_(generation), seats_(seats) {}
+  Mending(Context& context, Links& links, Generation generation, const Seats& seats, Pace pace)
+      : context_(context), links_(links), generation_(generation), seats_(seats), pace_(pace) {}
 
   void add(const Chosen& chosen);
-  /// Starts at most `window` versions at a time, copying to the seats in `targets`.
-  void advance(std::uint8_t targets, std::size_t window);
+  /// Copies to the seats in `targets`.
+  void advance(std::uint8_t targets);
   void on(Peer from, const msg::Fetched& fetched);
   void on(Peer from, const msg::Mended& mended);
   [[nodiscard]] bool done() const { return waiting_.empty() && active_.empty(); }
@@ -27,12 +32,15 @@ class Mending {
  private:
   struct Active {
     std::uint8_t holders = 0;
+    Time began{};
     Time asked_at{};
     std::size_t source = 0;
     bool held = false;  ///< By some keeper, when it was added.
     bool late = false;  ///< Some disk may be slow, so every keeper is sent a copy.
   };
 
+  [[nodiscard]] std::size_t window() const;
+  [[nodiscard]] Duration patience(const Active& active) const;
   void fetch(const PageVersion& subject, Active& active);
   void finish(std::map<PageVersion, Active>::iterator entry);
 
@@ -40,6 +48,8 @@ class Mending {
   Links& links_;
   Generation generation_;
   Seats seats_;
+  Pace pace_;
+  Duration usual_wait_{};  ///< For one copy.
   std::uint8_t targets_ = 0;
   std::deque<Chosen> waiting_;
   std::map<PageVersion, Active> active_;

@@ -5,12 +5,6 @@
 #include <bit>
 
 namespace fdsm {
-namespace {
-
-constexpr std::size_t urgent_window = 512;
-constexpr std::size_t background_window = 128;
-
-}  // namespace
 
 Reset::Reset(Context& context, Links& links, Directory& directory, ShardId shard, Generation generation,
              std::optional<Replacement> replacement)
@@ -255,7 +249,7 @@ void Reset::try_choosing() {
   // copy because a keeper has failed can wait until the shard is open. A keeper that works has not failed, so
   // its leaving must not cost a copy even for a moment. Nor may a keeper that the quorum needs count before
   // the copies are made.
-  mending_.emplace(context_, links_, view_.generation, view_.seats);
+  mending_.emplace(context_, links_, view_.generation, view_.seats, Mending::Pace::urgent);
   for (const Chosen& chosen : versions) {
     record_.versions.push_back({chosen.page, chosen.version});
     if (static_cast<std::size_t>(std::popcount(chosen.holders)) >= quorum) continue;
@@ -295,7 +289,7 @@ msg::Open Reset::opening() const {
 
 void Reset::open() {
   view_.opened = true;
-  mending_.emplace(context_, links_, view_.generation, view_.seats);
+  mending_.emplace(context_, links_, view_.generation, view_.seats, Mending::Pace::background);
   for (const Chosen& chosen : std::exchange(thin_, {})) mending_->add(chosen);
   refilled_ = mending_->only_seeks();
   enter(Phase::open);
@@ -319,7 +313,7 @@ void Reset::open() {
 }
 
 void Reset::finish_in_background(bool may_mend) {
-  if (may_mend && mending_) mending_->advance(seats_where(&Member::accepted), background_window);
+  if (may_mend && mending_) mending_->advance(seats_where(&Member::accepted));
   if (mending_ && mending_->only_seeks() && !std::exchange(refilled_, true)) remind();
   if (mending_ && mending_->done()) mending_.reset();
 
@@ -377,7 +371,7 @@ void Reset::advance(const Shelf& shelf, bool may_mend) {
   if (phase_ == Phase::recalling) try_sealing();
   if (phase_ == Phase::sealing) try_choosing();
   if (phase_ == Phase::mending) {
-    mending_->advance(seats_where(&Member::reported) | seats_where(&Member::late), urgent_window);
+    mending_->advance(seats_where(&Member::reported) | seats_where(&Member::late));
     if (mending_->done()) enter(Phase::accepting);
   }
   // The steward serves first versions from its own shelf, so that must have the record. Its disk may be slow.

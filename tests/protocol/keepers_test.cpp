@@ -215,5 +215,22 @@ TEST(Keepers, NewcomerWhoseDiskWasLostLongAgoIsNoThirdLossWhenItCrashesBeforeIts
   EXPECT_EQ(story.read(keepers[2], 2 * Story::bound), 7U);
 }
 
+TEST(Keepers, CopiesThatOnlyStandInAQueueAreNotSentAgain) {
+  Story story{7};
+  const std::vector<NodeId> keepers = story.keepers();
+  story.write_only_to({keepers[0], keepers[1], keepers[2]}, 7);
+  ASSERT_EQ(story.read(keepers[0]), 7U);
+  for (const NodeId keeper : keepers) story.host(keeper).disk().latency = 600ms;
+  std::size_t copies = 0;
+  story.lose([&](NodeId, NodeId, const Batch& batch) {
+    copies += carries<msg::Mend>(batch) ? 1 : 0;
+    return false;
+  });
+  story.destroy(keepers[2]);
+  story.host(keepers[2]).start();
+  ASSERT_TRUE(story.becomes_whole(keepers[0]));
+  EXPECT_EQ(copies, 1U);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
