@@ -70,16 +70,15 @@ void Habits::copy_invalidated(Page& page, std::uint64_t owner_beat) {
   const auto entry = habits_.find(page.id);
   if (entry == habits_.end()) return;
   Habit& habit = entry->second;
-  if (habit.resting && habit.steady) {
-    habit.on_trial = false;
-  } else if (habit.born <= beats) {
+  const bool in_step = habit.born <= beats;
+  if (in_step && !(habit.resting && habit.steady)) {
     const std::uint32_t life = beats - habit.born;
     habit.steady = std::exchange(habit.life, life) == life;
-  } else if (!habit.steady || std::exchange(habit.slipped, true)) {
+  } else if (habit.steady && (habit.resting || !std::exchange(habit.slipped, true))) {
+    habit.on_trial = false;
+  } else {
     // Written in the very interval that it was read for: it is fought over, not exchanged.
     return static_cast<void>(habits_.erase(entry));
-  } else {
-    habit.on_trial = false;
   }
   habit.drop_at = unknown;
   if (!renew(page, habit)) return;
