@@ -46,7 +46,7 @@ void LockTables::decode(const SharedBytes& bytes, Table& table) {
   }
 }
 
-void LockTables::on(Peer from, msg::LockRequest request) {
+void LockTables::on(Peer from, const msg::LockRequest& request) {
   const PageId page = context_.layout.lock_page(request.name);
   const ShardId shard = context_.layout.shard_of(page);
   if (tenancies_.in(shard, request.generation) == nullptr &&

@@ -15,7 +15,7 @@ class LockTables final : public Occupant {
   LockTables(Context& context, Links& links, Tenancies& tenancies, Saver& saver, Keeper& keeper)
       : context_(context), links_(links), tenancies_(tenancies), saver_(saver), keeper_(keeper) {}
 
-  void on(Peer from, msg::LockRequest request);
+  void on(Peer from, const msg::LockRequest& request);
   /// True if it did anything.
   bool advance();
   void tick();
