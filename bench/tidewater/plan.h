@@ -52,7 +52,6 @@ class Plan {
   [[nodiscard]] std::uint64_t zipf_faults_a_step() const { return mix_.zipf; }
   [[nodiscard]] std::uint64_t tile_pages() const { return tile_pages_; }
   [[nodiscard]] std::uint64_t end_page() const { return tile(ranks_); }
-  [[nodiscard]] std::uint64_t first_hot_page() const { return hot_; }
 
  private:
   friend class ZipfReads;
