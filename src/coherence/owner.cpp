@@ -86,6 +86,7 @@ void Owner::advance(Page& page, const Tenancy& tenancy) {
       load(page);
     return;
   }
+  if (traffic.after_round && !traffic.round) return std::exchange(traffic.after_round, {})();
   if (page.access == Access::write && std::exchange(demand.write, false)) frames_.served(page);
   const bool readers_wait = local_.serve_readers(page);
   demand.subscription.reset();
@@ -193,21 +194,26 @@ void Owner::save(Page& page, Body body, Fingerprint fingerprint, std::function<v
   if (!page.traffic().queue.empty() || !page.demand().empty()) context_.expect_input(saver_.usual_wait());
   const bool background = page.save_for == Forecast::checkpoint && !frames_.wants_saving(page) &&
                           page.traffic().queue.empty() && page.demand().empty();
-  saver_.save(
-      page.id, version, page.epoch, body,
-      [this, &page, version, fingerprint, body, done = std::move(done)] {
-        page.traffic().saving = false;
-        page.version = version;
-        page.fingerprint = fingerprint;
-        page.receipts = body.receipts;
-        page.saved_in_epoch = true;
-        // Operations show only now, so that no load sees bytes which a reset could still take back.
-        if (!page.stashed || page.bytes != body.bytes) frames_.fill(page, body.bytes);
-        frames_.clean(page);
-        done(page);
-        table_.wake(page);
-      },
-      background);
+  auto finish = [this, &page, version, fingerprint, body, done = std::move(done)] {
+    page.traffic().saving = false;
+    page.version = version;
+    page.fingerprint = fingerprint;
+    page.receipts = body.receipts;
+    page.saved_in_epoch = true;
+    // Operations show only now, so that no load sees bytes which a reset could still take back.
+    if (!page.stashed || page.bytes != body.bytes) frames_.fill(page, body.bytes);
+    frames_.clean(page);
+    done(page);
+    table_.wake(page);
+  };
+  if (!page.traffic().round)
+    return saver_.save(page.id, version, page.epoch, std::move(body), std::move(finish), background);
+  // Nobody sees the new version until the last copy of the old one has gone, or a reset has voided them all.
+  const auto await_round = [this, &page, finish = std::move(finish)] {
+    page.traffic().after_round = finish;
+    table_.wake(page);
+  };
+  saver_.save(page.id, version, page.epoch, std::move(body), await_round, background);
 }
 
 bool Owner::take_turn(Page& page, const Tenancy& tenancy) {
@@ -294,7 +300,8 @@ void Owner::send_copy(Page& page, const msg::Request& request) {
 }
 
 bool Owner::apply_operations(Page& page, const Tenancy& tenancy) {
-  if (!unshare(page, tenancy) || !protect(page)) return false;
+  if (!protect(page)) return false;
+  unshare(page, tenancy);
   Traffic& traffic = page.traffic();
 
   // Every bundle that is waiting shares one save, wherever it stands in the queue.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/intrusive/list_hook.hpp>
+#include <functional>
 #include <optional>
 
 #include "coherence/fingerprint.h"
@@ -84,6 +85,7 @@ struct Traffic {
   bool looked = false;
 
   std::optional<Round> round;
+  std::function<void()> after_round;  ///< Ends a save that was quicker than the round beside it.
   bool loading = false;
   bool saving = false;
   bool turn_queued = false;   ///< The queue holds a place for this node's own programs.
