@@ -18,6 +18,8 @@ constexpr std::size_t longest_install = 64;
 constexpr std::uint64_t longest_fault_around = 32;
 // The kernel passes over this many pages faster than it takes another call and flushes the TLBs again.
 constexpr std::uint64_t longest_bridge = 256;
+// Pages that stay in the file after they were discarded, while nobody maps it.
+constexpr std::size_t most_unfreed = 256;
 // Each costs a descriptor. Beyond this many, those that are not waiting are forgotten.
 constexpr std::size_t remembered_threads = 128;
 
@@ -96,6 +98,7 @@ SharedPages::Mapper* SharedPages::favourite() {
 }
 
 void SharedPages::add_mapper(ProcessId process, int pid, Userfault userfault) {
+  free_discarded();
   mappers_.push_back({.process = process, .pid = pid, .userfault = std::move(userfault)});
 }
 
@@ -327,9 +330,17 @@ void SharedPages::protect_in(const Mapper& mapper, PageRun run) {
 
 void SharedPages::discard(std::span<const PageId> pages) {
   for (const PageId page : pages) table_.set(page, PageState::absent);
-  for_each_span(
-      pages, [&](PageId page) { return table_.state(page) == PageState::absent; },
-      [&](PageRun run) { punch(run); });
+  // The table is all that explicit reads go by, and a page that comes back finds its place ready.
+  unfreed_.insert(unfreed_.end(), pages.begin(), pages.end());
+  if (!mappers_.empty() || unfreed_.size() > most_unfreed) free_discarded();
+}
+
+void SharedPages::free_discarded() {
+  const auto absent = [&](PageId page) { return table_.state(page) == PageState::absent; };
+  std::erase_if(unfreed_, std::not_fn(absent));
+  std::ranges::sort(unfreed_);
+  for_each_span(unfreed_, absent, [&](PageRun run) { punch(run); });
+  unfreed_.clear();
 }
 
 // The bytes.

@@ -94,6 +94,7 @@ class SharedPages final : public Memory {
   void protect_in(const Mapper& mapper, PageRun run);
   void store(PageRun run, const std::byte* bytes);
   void punch(PageRun run);
+  void free_discarded();
 
   Layout layout_;
   bool shared_copies_;
@@ -109,6 +110,7 @@ class SharedPages final : public Memory {
   ProcessId last_faulted_{};
   std::vector<Satisfied> satisfied_;
   std::vector<Fault> faults_;
+  std::vector<PageId> unfreed_;
   std::vector<PageBytes> staging_;
 };
 
