@@ -105,6 +105,7 @@ class Daemon {
     programs_->set_engine(*engine_);
 
     if (store_->fd() >= 0) FDSM_TRY(poller_.watch(store_->fd(), EPOLLIN, [](std::uint32_t) {}));
+    FDSM_TRY(poller_.watch(programs_->doorbell(), EPOLLIN | EPOLLET, [](std::uint32_t) {}));
     FDSM_TRY(poller_.watch(programs_->fd(), EPOLLIN, [this](std::uint32_t) { programs_readable_ = true; }));
     return poller_.watch(signals, EPOLLIN, [this, signals](std::uint32_t) { on_signal(signals); });
   }

@@ -23,7 +23,7 @@ class Idling {
   /// False if the node should sleep.
   [[nodiscard]] bool polls(Time now, bool ranks_wait, Time input_due_by) {
     if (!ranks_wait) ranks_ran_at_ = now;
-    const bool expecting = ranks_wait && now < poll_until_ && now - ranks_ran_at_ < longest_wait;
+    const bool expecting = ranks_wait && !crowded_ && now < poll_until_ && now - ranks_ran_at_ < longest_wait;
     if (!expecting) return !bound_ && spin_.once(now, now < input_due_by);
     if (!bound_ && !cores_are_free(now)) return false;
     ::sched_yield();
@@ -40,6 +40,8 @@ class Idling {
   Spin spin_;
   Duration longest_poll_;
   int cores_at_start_ = allowed_cores();
+  /// The launcher found more nodes than cores. If all that wait polled, they would only hold up the rest.
+  bool crowded_ = ::sched_getscheduler(0) == SCHED_BATCH;
   bool bound_ = false;
   Time poll_until_{};
   Time ranks_ran_at_{};

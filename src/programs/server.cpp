@@ -44,10 +44,8 @@ class Server final : public ProgramServer {
     FDSM_TRY(pages);
     pages_ = std::move(*pages);
 
-    // Every ring is an edge, so the count is never read.
     doorbell_.reset(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
     if (!doorbell_) return fail_errno("cannot create an eventfd");
-    FDSM_TRY(poller_.watch(doorbell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {}));
     return listener_.open(options_.socket_path);
   }
 
@@ -57,6 +55,7 @@ class Server final : public ProgramServer {
     requests_.set_engine(engine);
   }
   [[nodiscard]] int fd() const override { return poller_.fd(); }
+  [[nodiscard]] int doorbell() const override { return doorbell_.get(); }
 
   bool poll(bool fd_readable) override {
     listener_.tend();

@@ -34,7 +34,7 @@ struct ProgramInfo {
 /// Driven by the node's one thread, with times from CLOCK_BOOTTIME. Each turn is
 ///
 ///     poll();  next = engine.run(now);  flush();
-///     if (may_sleep()) { wait for fd() and others, until min(next, next_timeout()); woke(); }
+///     if (may_sleep()) { wait for fd(), doorbell() and others, until min(next, next_timeout()); woke(); }
 class ProgramServer : public Programs {
  public:
   [[nodiscard]] static tl::expected<std::unique_ptr<ProgramServer>, std::string> listen(
@@ -45,15 +45,17 @@ class ProgramServer : public Programs {
   /// Before the first poll().
   virtual void set_engine(Engine& engine) = 0;
 
-  /// Readable, level-triggered, while poll() has work. Requests show here only between may_sleep() and
-  /// woke().
+  /// Readable, level-triggered, while poll() has work other than requests.
   [[nodiscard]] virtual int fd() const = 0;
+  /// Has an edge for each request between may_sleep() and woke(). It is never read.
+  [[nodiscard]] virtual int doorbell() const = 0;
   /// Gives the engine new processes, faults, calls and departures. Never blocks; true if there were any.
   /// A node that polls fd() itself saves a system call by passing false when it was not readable.
   virtual bool poll(bool fd_readable = true) = 0;
   /// Wakes the threads that the engine's last run has answered.
   virtual void flush() = 0;
-  /// Asks programs to ring fd() from now on. False, with nothing changed, if a request is already waiting.
+  /// Asks programs to ring doorbell() from now on. False, with nothing changed, if a request is already
+  /// waiting.
   [[nodiscard]] virtual bool may_sleep() = 0;
   virtual void woke() = 0;
   /// There are ranks here, and each has a thread that waits for the node.

@@ -65,7 +65,9 @@ namespace fdsm {
   static std::atomic<std::chrono::nanoseconds> stale_at{};
   static std::atomic<double> runnable{0};
   auto due = stale_at.load(std::memory_order_relaxed);
-  if (now >= due && stale_at.compare_exchange_strong(due, now + (runnable > 2 * cores ? 20ms : 2ms))) {
+  // With cold caches a look costs as much as a packet, and hundreds of processes may be looking.
+  const auto pause = runnable > 2 * cores ? 50ms : runnable > cores ? 20ms : 2ms;
+  if (now >= due && stale_at.compare_exchange_strong(due, now + pause)) {
     const Fd file{::open("/proc/loadavg", O_RDONLY | O_CLOEXEC)};
     const double sample = runnable_threads(file.get()).value_or(cores + 1);
     // Quick to stop and slow to resume: threads that all resumed at once would crowd the cores again.
