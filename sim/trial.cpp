@@ -30,7 +30,6 @@ Settings choose_settings(Random& random, std::size_t hosts) {
   settings.crowd = random.one_of<std::size_t>({1, 2, 3, 24});
   settings.tolerated_waste = random.one_of({0, 1, 16});
   if (random.percent(50)) settings.direct_peers = 2;
-  settings.stretch = random.one_of({1, 1, 2, 10});
   return settings;
 }
 

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "coherence/queue.h"
-
 namespace fdsm {
 namespace {
 
@@ -152,22 +150,6 @@ void Coherence::on(Peer from, msg::Grant grant) {
   if (first_contact) page.hint_trusted = false;
   ++context_.counters.pages_fetched;
   owner_.take(page, std::move(grant));
-}
-
-void Coherence::on(Peer from, msg::Lineup lineup) {
-  if (admit(lineup.subject) == nullptr) return;
-  Page& page = table_[lineup.subject.page];
-  if (page.role != Role::owner && page.traffic().owning == lineup.serial) {
-    for (msg::Request& request : lineup.queue) insert_in_turn(page.traffic().lineup, std::move(request), 0);
-    return send_ahead(context_, links_, page.traffic().lineup);
-  }
-  // The page has overtaken it. By way of a steward with old news, a request could end up behind its own
-  // lineup.
-  for (msg::Request& request : lineup.queue) {
-    request.via_steward = true;
-    request.epoch = 1;
-    on(from, std::move(request));
-  }
 }
 
 void Coherence::on(Peer from, const msg::Invalidate& invalidate) {

@@ -44,7 +44,6 @@ class Coherence final : public Occupant {
   void on(Peer from, msg::Relay relay);
   void on(Peer from, const msg::Hurry& hurry);
   void on(Peer from, msg::Grant grant);
-  void on(Peer from, msg::Lineup lineup);
   void on(Peer /*from*/, const msg::Next& /*next*/) { context_.expect_input({}); }
   void on(Peer from, const msg::Invalidate& invalidate);
   void on(Peer from, const msg::Invalidated& answer) { invalidation_.on(from, answer); }

@@ -1,7 +1,6 @@
 #include "coherence/owner.h"
 
 #include "coherence/operations.h"
-#include "coherence/queue.h"
 #include "core/invariant.h"
 
 namespace fdsm {
@@ -42,7 +41,13 @@ void Owner::enqueue(Page& page, msg::Request request) {
     return;
   }
   if (links_.superseded(request.from.peer) || answer_in_passing(page, request)) return;
-  insert_in_turn(traffic.queue, std::move(request), 1);
+  // A writer that was slow to ask again goes ahead of those who have had a turn since its own.
+  auto place = traffic.queue.end();
+  while (request.kind == Kind::own && place - traffic.queue.begin() > 1 && place[-1].kind == Kind::own &&
+         place[-1].last_seen > request.last_seen) {
+    --place;
+  }
+  traffic.queue.insert(place, std::move(request));
 }
 
 void Owner::take(Page& page, msg::Grant grant) {
@@ -65,8 +70,7 @@ void Owner::take(Page& page, msg::Grant grant) {
   traffic.reading = 0;
   if (grant.serial == traffic.owning) traffic.owning = 0;
   if (grant.serial != 0) queue_turn(page, true);
-  traffic.queue.reserve(traffic.queue.size() + traffic.lineup.size() + grant.queue.size() + 1);
-  for (msg::Request& request : std::exchange(traffic.lineup, {})) enqueue(page, std::move(request));
+  traffic.queue.reserve(traffic.queue.size() + grant.queue.size() + 1);
   for (msg::Request& request : grant.queue) enqueue(page, std::move(request));
   for (msg::Request& request : std::exchange(traffic.parked, {})) enqueue(page, std::move(request));
   table_.wake(page);
@@ -389,7 +393,6 @@ bool Owner::hand_off(Page& page, const Tenancy& tenancy) {
   // with a queue, and for one whose writers ask each other.
   const bool tell_steward =
       first.serial == 0 || !page.saved_in_epoch || (first.via_steward && traffic.queue.empty());
-  send_ahead(context_, links_, traffic.queue);
   router_.note_handoff(first.subject, epoch, traffic.queue);
   const bool crowd = traffic.queue.size() > 2 && traffic.queue.front().kind == Kind::own;
   const Peer after_next = crowd ? traffic.queue.front().from.peer : context_.self;

@@ -79,7 +79,6 @@ struct Notice {
 struct Traffic {
   std::vector<msg::Request> queue;        ///< At the owner. It moves with the page.
   std::vector<msg::Request> parked;       ///< They overtook a grant to this node.
-  std::vector<msg::Request> lineup;       ///< Those that come straight after this node in the queue.
   std::vector<msg::Request> subscribers;  ///< Reads that wait for the page to change.
   bool watched = false;                   ///< For a change, at each beat.
   bool looked = false;
@@ -108,9 +107,9 @@ struct Traffic {
   bool backlogged = false;
 
   [[nodiscard]] bool empty() const {
-    return queue.empty() && subscribers.empty() && parked.empty() && lineup.empty() && !round && !loading &&
-           !saving && reading == 0 && owning == 0 && !locating && notices.empty() && relays.empty() &&
-           timer == never && !stalled && !backlogged;
+    return queue.empty() && subscribers.empty() && parked.empty() && !round && !loading && !saving &&
+           reading == 0 && owning == 0 && !locating && notices.empty() && relays.empty() && timer == never &&
+           !stalled && !backlogged;
   }
 };
 

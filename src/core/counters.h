@@ -16,7 +16,6 @@ namespace fdsm {
   X(hops, "Hops that those requests took, summed")                                   \
   X(most_hops, "The most hops that one took")                                        \
   X(handoffs, "Pages granted to other nodes")                                        \
-  X(queues_cut, "Stretches of long queues sent ahead of their pages")                \
   X(copies_served, "Copies sent as the owner")                                       \
   X(reads_in_passing, "Explicit reads answered by an owner without a copy")          \
   X(bundles_combined, "Bundles of operations sent on as a delegate")                 \

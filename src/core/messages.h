@@ -115,13 +115,6 @@ struct Grant {
   std::vector<Request> queue;
 };
 
-/// A stretch of a long queue, which need not move with the page. It waits at the writer that it follows.
-struct Lineup {
-  Subject subject;
-  std::uint64_t serial = 0;  ///< Of that writer's request.
-  std::vector<Request> queue;
-};
-
 struct Invalidate {
   Subject subject;
   std::uint64_t round = 0;
@@ -432,7 +425,7 @@ using Message =
                  msg::Evicted, msg::Unreachable, msg::Save, msg::Saved, msg::Fetch, msg::Fetched,
                  msg::Inquire, msg::Standing, msg::Complain, msg::Recall, msg::Recalled, msg::Seal,
                  msg::Sealed, msg::Mend, msg::Mended, msg::Accept, msg::Accepted, msg::Open, msg::Arrive,
-                 msg::Depart, msg::Hurry, msg::Lineup, msg::Next, msg::Upcoming, msg::Stocktake, msg::Stock>;
+                 msg::Depart, msg::Hurry, msg::Next, msg::Upcoming, msg::Stocktake, msg::Stock>;
 
 /// All that one node has for another in one turn. Every batch is also a heartbeat, and the answer to one.
 struct Batch {

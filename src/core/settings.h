@@ -50,8 +50,6 @@ struct Settings {
   std::uint64_t dirty_limit = std::uint64_t{1} << 16;
   /// Operations go through delegates once this many nodes share one save.
   std::size_t crowd = 24;
-  /// A queue is cut into stretches of this many requests once it has twice as many.
-  std::ptrdiff_t stretch = 10;
   /// Calls pass by once this many more copies were wasted than used.
   int tolerated_waste = 16;
   /// With more peers than this, a node sends its heartbeats in rounds.

@@ -40,44 +40,21 @@ class Crowd : public testing::Test {
   Story story{crowd + keeper_count};
 };
 
-TEST_F(Crowd, WritersGoRoundInTurnAndTheQueueStaysBehind) {
-  std::size_t longest = 0;
-  story.fabric().tap = [&](NodeId, NodeId, const Batch& batch) {
-    for (const Message& message : batch.numbered) {
-      if (const auto* grant = std::get_if<msg::Grant>(&message))
-        longest = std::max(longest, grant->queue.size());
-    }
-    return true;
+TEST_F(Crowd, WritersGoRoundInTurnAndTheirRequestsDoNotChaseThePage) {
+  const auto sum = [this](std::uint64_t Counters::* counter) {
+    std::uint64_t total = 0;
+    for (const Machine& machine : story.cluster().machines()) total += machine.engine().counters().*counter;
+    return total;
   };
+  const std::uint64_t hops = sum(&Counters::hops);
   for (int round = 0; round < 5; ++round) EXPECT_EQ(next_turns(crowd).size(), crowd);
-  EXPECT_LT(longest, crowd / 2);
-  story.lose_nothing();
+  EXPECT_LE(sum(&Counters::hops) - hops, 5 * crowd);
 }
 
-TEST_F(Crowd, NobodyIsForgottenWhenAWriterDiesWithTheQueueBehindIt) {
-  std::optional<NodeId> holder;
-  story.fabric().tap = [&](NodeId, NodeId to, const Batch& batch) {
-    if (!holder && carries<msg::Lineup>(batch)) story.host(*(holder = to)).crash();
-    return true;
-  };
-  ASSERT_TRUE(story.wait_until([&] { return holder.has_value(); }, 1s));
-  story.lose_nothing();
+TEST_F(Crowd, NobodyIsForgottenWhenTheLastInTheQueueDies) {
+  story.host(turns[turns.size() - 2]).crash();
   next_turns(3 * crowd);
   EXPECT_EQ(next_turns(crowd - 1).size(), crowd - 1);
-}
-
-TEST_F(Crowd, NobodyIsForgottenWhenThePageOvertakesPartOfItsQueue) {
-  // One link stays down until the page has had time to pass, and its messages are then sent again.
-  std::optional<std::pair<NodeId, NodeId>> link;
-  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
-    if (!link && carries<msg::Lineup>(batch)) link = {from, to};
-    return link == std::pair(from, to);
-  });
-  story.wait(100ms);
-  ASSERT_TRUE(link);
-  story.lose_nothing();
-  story.wait(1s);
-  EXPECT_EQ(next_turns(crowd).size(), crowd);
 }
 
 // The sections below find the page in place, so long as saving the lock takes longer than a handoff.
