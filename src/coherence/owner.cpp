@@ -13,6 +13,9 @@ using Verdict = PageUsers::Verdict;
 constexpr std::size_t copies_per_burst = 128;
 constexpr Duration burst = std::chrono::milliseconds{10};
 constexpr std::size_t first_relays = 8;
+/// Far more requests are likely to follow for such a page, and for those beside it.
+constexpr std::size_t popular_readers = 32;
+constexpr std::size_t popular_copies_per_burst = 16;
 
 }  // namespace
 
@@ -267,6 +270,21 @@ bool Owner::answer_in_passing(Page& page, const msg::Request& request) {
   return true;
 }
 
+const Reader* Owner::pick_relay(std::span<const Reader> earlier, const Reader& reader) const {
+  const bool popular = earlier.size() >= popular_readers;
+  if (!context_.settings.tuning.relay_reads || earlier.size() < first_relays ||
+      burst_copies_ < (popular ? popular_copies_per_burst : copies_per_burst)) {
+    return nullptr;
+  }
+  // The first reader among its neighbours, which is much the same one for pages that are read together.
+  const std::size_t width = context_.group_width();
+  const std::size_t group = raw(reader.tenant.peer.node) / width;
+  const auto first = std::ranges::find(
+      earlier, group, [&](const Reader& other) { return raw(other.tenant.peer.node) / width; });
+  const Reader& relay = first != earlier.end() ? *first : earlier[group % first_relays];
+  return links_.silent(relay.tenant.peer) ? nullptr : &relay;
+}
+
 void Owner::send_copy(Page& page, const msg::Request& request) {
   if (answer_in_passing(page, request)) return;
   const Reader reader{request.from, request.serial};
@@ -276,25 +294,14 @@ void Owner::send_copy(Page& page, const msg::Request& request) {
   if (entry->serial > request.serial) return;  // A late repeat of a request that it has given up.
   *entry = reader;
 
-  // The first reader among its neighbours, which is much the same one for pages that are read together.
-  const std::size_t width = context_.group_width();
-  const std::size_t group = raw(request.from.peer.node) / width * width;
-  const auto first = std::find_if(page.copy_set.begin(), entry, [&](const Reader& other) {
-    return raw(other.tenant.peer.node) - group < width;
-  });
-  const Reader* const neighbour = first == entry ? nullptr : &*first;
   if (context_.now - burst_began_ > burst) {
     burst_began_ = context_.now;
     burst_copies_ = 0;
   }
-  if (context_.settings.tuning.relay_reads && burst_copies_ >= copies_per_burst && !request.urgent &&
-      page.copy_set.size() > first_relays && neighbour != nullptr) {
-    const Reader& relay = *neighbour;
-    if (!links_.silent(relay.tenant.peer)) {
-      return links_.send(relay.tenant.peer,
-                         msg::Relay{request.subject, relay.serial, reader, page.epoch, request.hops,
-                                    page.version.serial, context_.beat, page.stored});
-    }
+  if (const Reader* relay = request.urgent ? nullptr : pick_relay({page.copy_set.begin(), entry}, reader)) {
+    return links_.send(relay->tenant.peer,
+                       msg::Relay{request.subject, relay->serial, reader, page.epoch, request.hops,
+                                  page.version.serial, context_.beat, page.stored});
   }
   ++burst_copies_;
   ++context_.counters.copies_served;

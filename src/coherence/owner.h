@@ -50,6 +50,8 @@ class Owner {
   void save(Page& page, Body body, Fingerprint fingerprint, std::function<void(Page&)> done);
   /// True if the request was for the bytes alone, and has got them.
   bool answer_in_passing(Page& page, const msg::Request& request);
+  /// Which of the page's earlier readers should send the copy, if this node is too busy to.
+  [[nodiscard]] const Reader* pick_relay(std::span<const Reader> earlier, const Reader& reader) const;
   void send_copy(Page& page, const msg::Request& request);
   /// Who should have the page after applying that one bundle.
   [[nodiscard]] Peer heir(const Page& page, const Tenancy& tenancy, const msg::Request& bundle) const;

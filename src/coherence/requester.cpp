@@ -17,6 +17,8 @@ bool Requester::on(Page& page, msg::Copy copy) {
   const std::vector<CallId> passing = std::exchange(traffic.passing_reads, {});
   if (copy.refused) return false;
   router_.answered(page, copy.owner, copy.epoch, copy.hops);
+  if (traffic.read_needed_at != Time{} && context_.now - traffic.read_needed_at > context_.lease_over(6))
+    crawling_until_ = context_.now + context_.lease_over(3);
   const bool seen_before = std::exchange(page.seen, true);
   if (copy.in_passing) {
     if (seen_before) local_.locality().wasted();
@@ -169,7 +171,8 @@ void Requester::hasten_read(Page& page, const Tenancy& tenancy) {
   const Duration waited = context_.now - traffic.read_needed_at;
   if (!gated_for_others && waited < context_.lease_over(3)) return;
   // Asking an overloaded owner twice would only double its work.
-  const Duration grace = links_.grace(page.hint.node);
+  const Duration grace = std::max(links_.grace(page.hint.node),
+                                  context_.now < crawling_until_ ? context_.settings.lease : Duration{});
   if (!gated_for_others && waited < context_.lease_over(3) + grace)
     return table_.wake_at(page, context_.now + context_.lease_over(6));
   traffic.read_urgent = true;

@@ -67,6 +67,7 @@ class Requester {
   const Saver& saver_;
   CopyWatcher* watcher_ = nullptr;
   std::deque<std::pair<Time, PageId>> reads_;
+  Time crawling_until_{};  ///< Copies are coming, but late, so a late read is likely to be in a queue.
 };
 
 }  // namespace fdsm
