@@ -15,7 +15,9 @@ std::optional<cpu_set_t> cores_for(const Site& site, NodeId node, std::size_t ra
   const auto cores = static_cast<std::size_t>(CPU_COUNT(&allowed));
   const std::size_t nodes = site.nodes.size();
   const bool few_spares = 8 * ranks >= 7 * site.config.hosts.size();
-  if (nodes < 2 || nodes > cores || cores > 2 * nodes || !few_spares) return std::nullopt;
+  // Between machines, a bound node that polls takes its core from the network's own work.
+  const bool one_machine = nodes == site.config.hosts.size();
+  if (nodes < 2 || nodes > cores || cores > 2 * nodes || !few_spares || !one_machine) return std::nullopt;
 
   const auto place = static_cast<std::size_t>(std::ranges::find(site.nodes, node) - site.nodes.begin());
   cpu_set_t share;
