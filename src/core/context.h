@@ -32,8 +32,11 @@ struct Context {
   Counters counters{};
   Time wake = never;
   Time input_due_by{};
-  /// Added to timers that blame others, while this node is overloaded. No promise depends on it.
+  /// Added to timers that blame others, while this node or its network is overloaded. No promise depends on
+  /// it.
   Duration grace{};
+  Duration strain{};       ///< How long it has lately been held up.
+  Duration round_trip{};   ///< And how long the network has lately taken.
   Time slow_disk_until{};  ///< Until then, others are asked to save elsewhere if they can.
 
   /// Asks for another turn by then. Lasts for this turn only.
@@ -48,6 +51,11 @@ struct Context {
   [[nodiscard]] Duration lease_over(int parts) const { return settings.lease / parts; }
   /// A lease as its giver counts it: clocks may drift apart by up to 3%.
   [[nodiscard]] Duration lease_with_drift() const { return settings.lease + settings.lease / 32; }
+
+  /// The ordinary delays of a busy node must not slow the response to a failure.
+  void reckon_grace() {
+    grace = 8 * std::clamp<Duration>(std::max(strain, round_trip) - lease_over(15), {}, settings.lease);
+  }
 
   /// Hosts that this node has not been told of yet each count as a machine of their own.
   [[nodiscard]] Host host(NodeId node) const {

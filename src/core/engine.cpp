@@ -181,10 +181,11 @@ void Engine::deputy_answered(DeputyAnswer answer) {
 }
 
 void Engine::set_strain(Duration strain) {
-  // The ordinary delays of a busy node must not slow the response to a failure.
-  Context& context = parts_->context;
-  context.grace = 8 * std::clamp<Duration>(strain - context.lease_over(15), {}, context.settings.lease);
+  parts_->context.strain = strain;
+  parts_->context.reckon_grace();
 }
+
+Duration Engine::grace() const { return parts_->context.grace; }
 
 void Engine::set_hosts(std::vector<Host> hosts) {
   if (hosts.size() >= parts_->context.hosts.size()) parts_->context.hosts = std::move(hosts);

@@ -38,6 +38,8 @@ class Engine {
   void deputy_answered(DeputyAnswer answer);
   /// How long this node has lately been held up by load. It and its peers grow more patient with each other.
   void set_strain(Duration strain);
+  /// What it now adds to its timeouts, because of that or of a full network.
+  [[nodiscard]] Duration grace() const;
   void set_hosts(std::vector<Host> hosts);
   /// That earlier start of this node has ended for certain, and so has every process that was attached to it.
   void outlived(Incarnation predecessor);

@@ -440,6 +440,7 @@ struct Batch {
   bool prompt = false;  ///< Answer now, not with the next heartbeat.
   Time sent_at{};
   Time echo{};                ///< The newest `sent_at` that the sender has had from the receiver.
+  Duration held{};            ///< Since the sender had that batch.
   Time direct_echo{};         ///< The same, among batches that were not relayed.
   std::uint64_t session = 0;  ///< The echo renews the registrations made in this session.
   Duration grace{};           ///< The sender is overloaded, and asks for this much more patience.

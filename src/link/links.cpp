@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <ranges>
 #include <utility>
 
@@ -16,7 +17,13 @@ constexpr std::size_t least_share = 16;
 /// By then the keepers have either reset the shard or let the receiver's lease run out.
 constexpr int stranded_leases = 8;
 constexpr int direct_leases = 4;
-constexpr std::size_t questions_a_tick = 48;
+constexpr std::size_t peers_a_broken_route = 64;
+/// What a tick may send to single nodes. A full network makes every link late, and must not get more for
+/// that.
+constexpr std::size_t heartbeats_a_tick = 24;
+constexpr std::size_t probes_a_tick = 14;
+constexpr std::size_t questions_a_tick = 16;
+constexpr std::size_t greetings_a_tick = 4;
 
 }  // namespace
 
@@ -109,6 +116,7 @@ void Links::begin_turn() {
   const Time now = context_.now;
   // If this node stood still, the others' silence says nothing about them.
   if (const Duration gap = now - std::exchange(last_turn_, now); gap > context_.lease_over(6)) {
+    congestion_.stood_still();
     for (auto& link : links_) {
       if (!link) continue;
       link->session.forgive(now - gap, gap, context_.lease_with_drift());
@@ -205,7 +213,10 @@ void Links::leave_direct_route(NodeId node, Link& link) {
 void Links::take_heartbeat(const Batch& batch, Link& link) {
   const bool newest = batch.sent_at > link.echo;
   link.echo = std::max(link.echo, batch.sent_at);
-  if (newest) link.patience.take_request(context_, batch.grace);
+  if (newest) {
+    link.echo_heard_at = context_.now;
+    link.patience.take_request(context_, batch.grace);
+  }
   // An echo of something older does not answer for the last batch.
   // Nor is one that has come late, by a detour, any sign that it hears now.
   const bool old =
@@ -221,7 +232,8 @@ void Links::take_heartbeat(const Batch& batch, Link& link) {
   if (!link.deaf) {
     link.session.renew(context_.now);
   } else if (newest && batch.unanswered && batch.to.incarnation == context_.self.incarnation) {
-    link.session.take_back(batch.echo);  // Its lease is no newer than what it last heard.
+    // Its lease is no newer than what it last heard. A first contact gets one lease to complete.
+    link.session.take_back(std::max(batch.echo, link.met_at));
   }
 }
 
@@ -239,6 +251,7 @@ void Links::take_answer(const Batch& batch, Link& link) {
   const bool news = batch.echo > link.answered;
   if (news) {
     link.answered = batch.echo;
+    if (!batch.relayed && !from_round) congestion_.note(batch.echo, batch.held);
     if (!from_round && batch.direct_echo < batch.echo && link.detour.confirm(batch.echo))
       good_relay_ = link.detour.relay();
     link.waiting_since = never;
@@ -297,20 +310,36 @@ bool Links::overdue(const Link& link, Time waiting_since) const {
          context_.now - waiting_since > context_.settings.lease * 2 / 5 + grace(link);
 }
 
+std::vector<NodeId> Links::ration(std::size_t most, auto due, auto last) {
+  std::vector<NodeId> nodes;
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    const NodeId node{static_cast<std::uint16_t>(index)};
+    if (links_[index] && node != context_.self.node && due(*links_[index])) nodes.push_back(node);
+  }
+  if (!rounds_.active() || nodes.size() <= most) return nodes;
+  std::ranges::stable_sort(nodes, {}, [&](NodeId node) { return std::invoke(last, link(node)); });
+  nodes.resize(most);
+  return nodes;
+}
+
 void Links::tick() {
-  // When many answers are late the cause is seldom in the routes, and probing them all would add to the load.
+  context_.round_trip = congestion_.round_trip();
+  context_.reckon_grace();
+  send_heartbeats();
+  const std::size_t late_links = probe_late_links();
+  consult_deputies();
+
   const auto sleeps = [&](const auto& link) { return link && late_to_wake(*link); };
   const bool calm = context_.grace == Duration{} &&
-                    late_links_ + static_cast<std::size_t>(std::ranges::count_if(links_, sleeps)) <= 3;
-  const Duration probe_pause =
-      context_.lease_over(30) * std::clamp<std::size_t>(std::exchange(late_links_, 0) / 2, 1, 5);
+                    late_links + static_cast<std::size_t>(std::ranges::count_if(links_, sleeps)) <= 3;
   std::size_t detours = 0;
   std::size_t peers = 0;
   for (std::size_t index = 0; index < links_.size(); ++index) {
     const NodeId node{static_cast<std::uint16_t>(index)};
     if (!links_[index] || node == context_.self.node) continue;
     Link& link = *links_[index];
-    if (watch(node, link, probe_pause)) ++late_links_;
+    if (can_keep(node)) link.able_at = context_.now;
+    if (link.tenant && session_end(peer(node), link.session.number()) < context_.now) link.tenant = false;
     if (untried(link) || (calm && grace(link) == Duration{} && late_to_wake(link))) {
       leave_direct_route(node, link);
       if (link.prompt) schedule(node, link);
@@ -321,9 +350,9 @@ void Links::tick() {
     if (context_.now - link.sent_at < context_.settings.lease) ++peers;
   }
   rounds_.count_peers(peers);
-  consult_deputies();
-  // One broken route may be the other end's fault. Several are likely to be this host's, and not the last.
-  if (detours <= 1 || context_.grace != Duration{}) return;
+  // A few broken routes may be the other ends' fault. More are likely to be this host's, and not the last.
+  if (detours <= std::max<std::size_t>(1, peers / peers_a_broken_route) || context_.grace != Duration{})
+    return;
   if (context_.now >= wary_until_) wary_since_ = context_.now - context_.lease_over(5);
   wary_until_ = context_.now + 2 * context_.settings.lease;
 }
@@ -338,19 +367,19 @@ Duration Links::missed_for(const Link& link) const {
 
 void Links::consult_deputies() {
   slowest_deputy_ -= slowest_deputy_ / 16;
-  std::vector<NodeId> due;
-  for (std::size_t index = 0; index < links_.size(); ++index) {
-    const NodeId node{static_cast<std::uint16_t>(index)};
-    Link* link = links_[index].get();
-    if (link == nullptr || node == context_.self.node || link->incarnation == Incarnation{}) continue;
-    if (link->patience.review(context_, missed_for(*link), slowest_deputy_)) due.push_back(node);
-    if (session_end(peer(node), link->session.number()) < context_.now) link->tenant = false;
-  }
-  if (due.size() > questions_a_tick) {
-    std::ranges::stable_sort(due, std::greater{}, [&](NodeId node) { return missed_for(link(node)); });
-    due.resize(questions_a_tick);
-  }
-  for (const NodeId node : due) {
+  const Duration slowest = std::max(slowest_deputy_, context_.round_trip);
+  const auto due = [&](Link& link) {
+    return link.incarnation != Incarnation{} && link.patience.review(context_, missed_for(link), slowest);
+  };
+  const auto unknown = [&](Link& link) {
+    return context_.now - link.echo_heard_at < context_.lease_over(3) &&
+           link.patience.needs_greeting(context_);
+  };
+  const auto asked_at = [](Link& link) { return link.patience.asked_at(); };
+  std::vector<NodeId> nodes = ration(questions_a_tick, due, asked_at);
+  if (nodes.size() < greetings_a_tick)
+    std::ranges::copy(ration(greetings_a_tick, unknown, asked_at), std::back_inserter(nodes));
+  for (const NodeId node : nodes) {
     link(node).patience.note_question(context_.now);
     ++context_.counters.deputies_asked;
     context_.ports.network.ask_deputy(node, context_.now);
@@ -369,35 +398,55 @@ bool Links::wanted(const Link& link) const {
   return link.wanted_until > context_.now || !link.numbered.empty();
 }
 
-bool Links::watch(NodeId node, Link& link, Duration probe_pause) {
-  const Time now = context_.now;
-  if (can_keep(node)) link.able_at = now;
+void Links::send_heartbeats() {
   const Duration pause = context_.lease_over(5) + (rounds_.active() ? 2 * rounds_.hold() : Duration{});
-  if ((wanted(link) || link.owed) && now - link.sent_at >= pause) schedule(node, link);
-  if (!wanted(link) || link.waiting_since == never) return false;
+  const auto due = [&](const Link& link) {
+    if (!wanted(link) && !link.owed) return false;
+    return context_.now - (rounds_suffice(link) ? link.sent_at : link.sent_directly_at) >= pause;
+  };
+  for (const NodeId node : ration(heartbeats_a_tick, due, &Link::sent_at)) schedule(node, link(node));
+}
 
-  const Duration waited = now - link.waiting_since;
-  const bool long_gone = waited > 2 * context_.settings.lease;
-  const bool late =
-      waited >
-      grace(link) + (link.incarnation == Incarnation{} ? Duration{} : context_.settings.lease * 3 / 10);
+bool Links::late(const Link& link) const {
+  const Duration allowed = link.incarnation == Incarnation{} ? Duration{} : context_.settings.lease * 3 / 10;
+  return wanted(link) && link.waiting_since != never &&
+         context_.now - link.waiting_since > allowed + grace(link);
+}
+
+std::size_t Links::probe_late_links() {
+  const Time now = context_.now;
+  const auto long_gone = [&](const Link& link) {
+    return now - link.waiting_since > 2 * context_.settings.lease;
+  };
+  const auto lately_late = static_cast<std::size_t>(std::ranges::count_if(
+      links_, [&](const auto& link) { return link && late(*link) && !long_gone(*link); }));
+  // When many answers are late the cause is seldom in the routes, and probing them all would add to the load.
+  const Duration pause = context_.lease_over(30) * std::clamp<std::size_t>(lately_late / 2, 1, 5);
   // A relay that was taken on suspicion may be no better, and the probe that went with it is answered at
   // once.
-  const bool guessing = link.left_at > link.answered && overdue(link, link.waiting_directly_since) &&
-                        now - link.left_at > context_.lease_over(15) + grace(link);
-  if ((late || guessing) && now - link.probed_at >= (long_gone ? context_.lease_over(6) : probe_pause)) {
+  const auto guessing = [&](const Link& link) {
+    return wanted(link) && link.waiting_since != never && link.left_at > link.answered &&
+           overdue(link, link.waiting_directly_since) &&
+           now - link.left_at > context_.lease_over(15) + grace(link);
+  };
+  const auto due = [&](const Link& link) {
+    return (late(link) || guessing(link)) &&
+           now - link.probed_at >= (long_gone(link) ? context_.lease_over(6) : pause);
+  };
+  for (const NodeId node : ration(probes_a_tick, due, &Link::probed_at)) {
+    Link& link = this->link(node);
     link.probed_at = now;
-    link.direct_until = now + direct_leases * context_.settings.lease;
-    if (guessing || overdue(link, link.waiting_since)) try_next_relay(node, link, good_relay_);
+    if (link.answered != Time{}) link.direct_until = now + direct_leases * context_.settings.lease;
+    if (guessing(link) || overdue(link, link.waiting_since)) try_next_relay(node, link, good_relay_);
     ping(node);
   }
-  return late && !long_gone;
+  return lately_late;
 }
 
 bool Links::can_relay(NodeId node) const {
   const Link* link = find(node);
   return link != nullptr && node != context_.self.node && link->answered_directly != Time{} &&
-         link->answered_directly + context_.settings.lease > context_.now &&
+         link->answered_directly + context_.settings.lease + grace(*link) > context_.now &&
          !overdue(*link, link->waiting_directly_since);
 }
 
@@ -407,13 +456,16 @@ void Links::try_next_relay(NodeId target, Link& link, std::optional<NodeId> gues
 }
 
 Batch Links::header(NodeId node, Link& link, Settled settled, bool keeping) const {
+  const bool unanswered = overdue(link, link.waiting_since);
+  if (unanswered) link.forgone_before = context_.now;
   Batch batch{.from = context_.self,
               .to = {node, link.incarnation},
-              .unanswered = overdue(link, link.waiting_since),
+              .unanswered = unanswered,
               .wants_answer = wanted(link) || link.prompt,
               .prompt = link.prompt,
               .sent_at = context_.now,
               .echo = link.echo,
+              .held = context_.now - link.echo_heard_at,
               .direct_echo = link.direct_echo,
               .session = link.deaf ? 0 : link.session.number(),
               .grace = context_.grace,
@@ -434,13 +486,16 @@ void Links::note_sent(Link& link, bool wants_answer) const {
   link.owed = false;
 }
 
-bool Links::may_enclose(const Link& link) const {
+std::optional<NodeId> Links::relay_in_use(const Link& link) const {
+  return overdue(link, link.waiting_directly_since) ? link.detour.relay() : std::nullopt;
+}
+
+bool Links::rounds_suffice(const Link& link) const {
   // Only a later batch on the same route can show that a message was lost.
   const auto under_way = link.numbered.under_way();
   if (!under_way.empty() && context_.now - under_way.front().sent_at > context_.lease_over(4) + grace(link))
     return false;
-  return link.answered != Time{} && !link.deaf && context_.now >= link.direct_until &&
-         !overdue(link, link.waiting_directly_since);
+  return !link.deaf && context_.now >= link.direct_until && !overdue(link, link.waiting_directly_since);
 }
 
 void Links::begin_round(Settled settled, bool keeping) {
@@ -450,7 +505,7 @@ void Links::begin_round(Settled settled, bool keeping) {
     if (link == nullptr || node == context_.self.node || link->listed || !(wanted(*link) || link->owed))
       continue;
     const auto courier = rounds_.courier(node);
-    if (!courier || !may_enclose(*link)) continue;
+    if (!courier || link->answered == Time{} || relay_in_use(*link)) continue;
     if (courier == context_.self.node) {
       rounds_.forward_soon(node);
       continue;
@@ -472,9 +527,8 @@ void Links::begin_round(Settled settled, bool keeping) {
 
 void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std::size_t share) {
   const Time now = context_.now;
-  if (overdue(link, link.waiting_since)) link.forgone_before = now;
   if (untried(link)) leave_direct_route(node, link);
-  const auto relay = overdue(link, link.waiting_directly_since) ? link.detour.relay() : std::nullopt;
+  const auto relay = relay_in_use(link);
   if (relay) link.detour.note_use(now);
   // An empty batch keeps trying the direct route.
   if (relay && (link.prompt || now - link.probed_at >= context_.lease_over(6))) {
@@ -512,6 +566,7 @@ void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std
 
   link.casual.clear();
   if (link.casual.capacity() > 16) link.casual.shrink_to_fit();
+  link.sent_directly_at = now;
   link.enclosures.clear();
   link.prompt = link.listed = false;
 }

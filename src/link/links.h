@@ -6,6 +6,7 @@
 
 #include "core/context.h"
 #include "core/messages.h"
+#include "link/congestion.h"
 #include "link/detour.h"
 #include "link/numbered_channel.h"
 #include "link/patience.h"
@@ -103,13 +104,15 @@ class Links {
 
     Time echo{};  ///< By its clock.
     Time direct_echo{};
-    Time answered{};  ///< By ours, as are the rest.
+    Time echo_heard_at{};  ///< By ours, as are the rest.
+    Time answered{};
     Time answered_directly{};
     Time waiting_since = never;  ///< When the first batch left that has had no answer.
     Time waiting_directly_since = never;
     Time sent_at{};
-    Time enclosed_at{};   ///< When a heartbeat last went in a round.
-    Time direct_until{};  ///< None does until then, because one may have been lost.
+    Time sent_directly_at{};  ///< Outside a round.
+    Time enclosed_at{};       ///< When a heartbeat last went in a round.
+    Time direct_until{};      ///< Until then they also go directly, because one may have been lost.
     Time probed_at{};
     Time reached_at{};  ///< When a batch of its last came directly, and by a detour.
     Time relayed_at{};
@@ -147,8 +150,13 @@ class Links {
   /// For how long this node has had reason to expect a sign of life.
   [[nodiscard]] Duration missed_for(const Link& link) const;
   void consult_deputies();
-  /// True if its answer is late.
-  bool watch(NodeId node, Link& link, Duration probe_pause);
+  void send_heartbeats();
+  [[nodiscard]] bool late(const Link& link) const;
+  /// Returns how many have only lately become late.
+  std::size_t probe_late_links();
+  /// The other nodes whose links are `due`; during rounds at most so many, those with the earliest `last`
+  /// first.
+  [[nodiscard]] std::vector<NodeId> ration(std::size_t most, auto due, auto last);
   [[nodiscard]] Duration grace(const Link& link) const { return link.patience.grace(context_.grace); }
   [[nodiscard]] bool overdue(const Link& link, Time waiting_since) const;
   [[nodiscard]] bool can_relay(NodeId node) const;
@@ -156,7 +164,9 @@ class Links {
   [[nodiscard]] Batch header(NodeId node, Link& link, Settled settled, bool keeping) const;
   void note_sent(Link& link, bool wants_answer) const;
   [[nodiscard]] bool wanted(const Link& link) const;
-  [[nodiscard]] bool may_enclose(const Link& link) const;
+  [[nodiscard]] bool rounds_suffice(const Link& link) const;
+  /// The relay that its batches take now, if any.
+  [[nodiscard]] std::optional<NodeId> relay_in_use(const Link& link) const;
   void begin_round(Settled settled, bool keeping);
   void pass_on(Batch batch);
   /// Sends at most `share` numbered messages.
@@ -164,6 +174,7 @@ class Links {
 
   Context& context_;
   Rounds rounds_{context_};
+  Congestion congestion_{context_};
   std::vector<std::unique_ptr<Link>> links_;
   std::vector<NodeId> scheduled_;
   std::vector<NodeId> lingering_;
@@ -171,7 +182,6 @@ class Links {
   std::vector<Delivery> deliveries_;
   std::vector<Batch> passing_;
   Time last_turn_;
-  std::size_t late_links_ = 0;
   Duration slowest_deputy_{};  ///< Lately.
   Time wary_since_{};
   Time wary_until_{};  ///< Until then, a route that is not known to work starts out with a relay.

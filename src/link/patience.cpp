@@ -5,6 +5,7 @@ namespace {
 
 /// Bounds the wait for a node that runs and gets nowhere.
 constexpr int most_leases = 8;
+constexpr int least_questions = 3;
 constexpr int leases_between_greetings = 4;
 
 }  // namespace
@@ -23,19 +24,25 @@ bool Patience::review(const Context& context, Duration missed, Duration slowest)
   const Duration notice = lease * 2 / 5;
   if (missed < notice) {
     unanswered_since_ = never;
-    return answered_at_ == Time{} && grace(context.grace) > Duration{} &&
-           (asked_at_ == Time{} || now - asked_at_ > leases_between_greetings * lease);
+    return false;
   }
   if (missed > lease + grace(context.grace)) return false;
   if (unanswered_since_ == never) return now - answered_at_ >= notice;
 
   const Duration allowance = 3 * std::max(slowest - context.lease_over(15), Duration{});
-  gone_ = gone_ || (answered_at_ != Time{} && now - unanswered_since_ > lease - notice + allowance);
+  gone_ = gone_ || (answered_at_ != Time{} && unanswered_ >= least_questions &&
+                    now - unanswered_since_ > lease - notice + allowance);
   return now - asked_at_ >= context.lease_over(8) + allowance / 8;
+}
+
+bool Patience::needs_greeting(const Context& context) const {
+  return answered_at_ == Time{} &&
+         (asked_at_ == Time{} || context.now - asked_at_ > leases_between_greetings * context.settings.lease);
 }
 
 void Patience::note_question(Time now) {
   asked_at_ = now;
+  unanswered_ = unanswered_since_ == never ? 1 : unanswered_ + 1;
   unanswered_since_ = std::min(unanswered_since_, now);
 }
 
@@ -45,7 +52,8 @@ void Patience::take_answer(const Context& context, Time asked_at, bool held_up, 
   answered_at_ = context.now;
   unanswered_since_ = never;
   gone_ = false;
-  if (!held_up) return;
+  // An answer that was slow shows a node that is there, behind a full network.
+  if (!held_up && context.now - asked_at < context.lease_over(15)) return;
   vouched_until_ = context.now + lease;
   grace_ = std::clamp(missed + lease, grace_, most_leases * lease);
 }

@@ -17,6 +17,9 @@ class Patience {
   /// Call it at every tick, with how long the node has been missed. True if its deputy should be asked now.
   /// `slowest` is how long deputies have lately taken to answer.
   [[nodiscard]] bool review(const Context& context, Duration missed, Duration slowest);
+  /// Its silence will mean nothing until it has answered once.
+  [[nodiscard]] bool needs_greeting(const Context& context) const;
+  [[nodiscard]] Time asked_at() const { return asked_at_; }
   void note_question(Time now);
   void take_answer(const Context& context, Time asked_at, bool held_up, Duration missed);
   /// This node stood still for so long.
@@ -26,6 +29,7 @@ class Patience {
   Duration grace_{};
   Time asked_at_{};
   Time unanswered_since_ = never;
+  int unanswered_ = 0;
   Time answered_at_{};  ///< Zero until the deputy has shown that it can be reached; a firewall may prevent
                         ///< that.
   Time vouched_until_{};

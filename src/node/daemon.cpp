@@ -177,6 +177,7 @@ class Daemon {
   void note_strain(Time now) {
     const Duration strain = strain_.note(now, now - std::exchange(last_look_, now));
     engine_->set_strain(strain);
+    transport_->set_grace(engine_->grace());
     if (strain < config_.lease / 3 || now < next_strain_warning_) return;
     next_strain_warning_ = now + strain_warning_pause;
     log_.write(Severity::warning,

@@ -21,15 +21,6 @@ constexpr std::size_t kept_buffer = 4 << 20;
 
 bool would_block() { return errno == EAGAIN || errno == EINTR; }
 
-void set_options(int socket, Duration lease) {
-  const int on = 1;
-  ::setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  // TCP's retries back off for minutes. Giving up after a lease and dialling again notices a healed network
-  // at once.
-  const auto silence = static_cast<unsigned>(std::max<Duration>(lease, 500ms) / 1ms);
-  ::setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &silence, sizeof silence);
-}
-
 }  // namespace
 
 StreamContext::StreamContext(Poller& poller, StreamListener& listener, TlsContext tls,
@@ -37,6 +28,7 @@ StreamContext::StreamContext(Poller& poller, StreamListener& listener, TlsContex
     : poller(poller),
       listener(listener),
       tls(std::move(tls)),
+      silence(config.lease),
       greeting{.from = self,
                .fingerprint = wire::batch_fingerprint(),
                .cluster = config.id,
@@ -55,13 +47,21 @@ Stream::Stream(StreamContext& context, Fd socket, std::optional<NodeId> dialled)
 Result<std::unique_ptr<Stream>> Stream::start(StreamContext& context, Fd socket,
                                               std::optional<NodeId> dialled) {
   const int fd = socket.get();
-  set_options(fd, context.greeting.lease);
+  const int on = 1;
+  ::setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   std::unique_ptr<Stream> stream{new Stream{context, std::move(socket), dialled}};
+  stream->limit_silence();
   FDSM_TRY(
       context.poller.watch(fd, dialled ? EPOLLOUT : EPOLLIN, [self = stream.get()](std::uint32_t events) {
         if (auto done = self->on_events(events); !done) self->abort(done.error());
       }));
   return stream;
+}
+
+// TCP's retries back off for minutes. Giving up and dialling again notices a healed network at once.
+void Stream::limit_silence() {
+  const auto limit = static_cast<unsigned>(std::max<Duration>(context_.silence, 500ms) / 1ms);
+  if (socket_) ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit, sizeof limit);
 }
 
 void Stream::send(wire::Bytes frames) {

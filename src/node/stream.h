@@ -38,6 +38,7 @@ struct StreamContext {
   Poller& poller;
   StreamListener& listener;
   TlsContext tls;
+  Duration silence;  ///< How long sent data may go unacknowledged.
   wire::Greeting greeting;
   Traffic traffic;
   /// Streams that had more than their share to read, in the last poll and in this one so far.
@@ -73,6 +74,8 @@ class Stream {
   /// Closes it, and tells the listener.
   void abort(const Error& cause);
   void close();
+  /// Applies the context's `silence`.
+  void limit_silence();
 
  private:
   Stream(StreamContext& context, Fd socket, std::optional<NodeId> dialled);

@@ -15,6 +15,8 @@ constexpr int handshakes_a_turn = 8;
 constexpr std::size_t most_strangers = 2048;
 constexpr Duration first_backoff = 2ms;
 constexpr Duration longest_backoff = 150ms;
+/// A node that is cut off from hundreds of peers spreads its fresh dials.
+constexpr Duration redial_pause = 5ms;
 constexpr Duration lookup_pause = 2ms;
 constexpr Duration busy_sweep_pause = 50ms;
 constexpr Duration calm_sweep_pause = 500ms;
@@ -268,7 +270,7 @@ void Transport::choose_current(Remote& remote, Stream& fresh) {
   if (remote.spare != nullptr) std::exchange(remote.spare, nullptr)->close();
   Stream* old = std::exchange(remote.current, &fresh);
   const bool crossed =
-      old != nullptr && old->dialled() != fresh.dialled() && now - remote.opened_at < spare_patience;
+      old != nullptr && old->dialled() != fresh.dialled() && now - remote.opened_at < spare_patience + grace_;
   remote.opened_at = now;
   if (crossed) {
     remote.spare = old;
@@ -322,10 +324,12 @@ Time Transport::next_timeout() const {
 
 void Transport::sweep(Time now) {
   if (std::exchange(listener_paused_, false)) context_.poller.change(listener_.get(), EPOLLIN);
-  bool busy = false;
+  follow_grace();
+  dials_ = std::ranges::count(streams_, State::connecting,
+                              [](const Entry& entry) { return entry.stream->state(); });
+  bool busy = dials_ > 0;
   for (Entry& entry : streams_) {
     if (const auto cause = overdue(entry, now)) entry.stream->abort(*cause);
-    busy |= entry.stream->state() == State::connecting;
   }
   std::erase_if(streams_, [](const Entry& entry) { return entry.stream->state() == State::closed; });
   for (std::size_t i = 0; i < remotes_.size(); ++i) {
@@ -340,16 +344,26 @@ void Transport::sweep(Time now) {
   next_sweep_ = now + (busy ? busy_sweep_pause : calm_sweep_pause);
 }
 
+// Dialling again would only add handshakes to a full network. Each change is a system call a connection.
+void Transport::follow_grace() {
+  const Duration wanted = config_.lease + grace_;
+  const Duration silence = context_.silence;
+  if (wanted <= silence && (3 * wanted > silence && (grace_ > Duration{} || wanted == silence))) return;
+  context_.silence = wanted + grace_;
+  for (const Entry& entry : streams_) entry.stream->limit_silence();
+}
+
 std::optional<Error> Transport::overdue(Entry& entry, Time now) {
   Stream& stream = *entry.stream;
-  Duration patience = handshake_patience;
+  Duration patience = handshake_patience + grace_;
   if (stream.state() == State::closed) return {};
   // The kernel repeats a lost SYN only after a second. A fresh dial finds a healed network sooner.
-  if (stream.state() == State::connecting) patience = std::max<Duration>(config_.lease / 6, 100ms);
+  if (stream.state() == State::connecting)
+    patience = std::max<Duration>({config_.lease / 6 + grace_ / 2, 100ms, dials_ * redial_pause});
   if (stream.state() == State::open) {
     if (stream.take_activity()) entry.since = now;
     const Remote* remote = remote_of(stream);
-    patience = remote != nullptr && remote->spare == &stream ? spare_patience : idle_patience;
+    patience = remote != nullptr && remote->spare == &stream ? spare_patience + grace_ : idle_patience;
   }
   if (now - entry.since < patience) return {};
   return Error{"it does not answer", ETIMEDOUT};

@@ -48,6 +48,8 @@ class Transport final : public Network, private StreamListener {
   void send(NodeId to, Batch batch) override;
   void send_together(NodeId to, std::vector<Batch> batches) override;
   void ask_deputy(NodeId node, Time now) override;
+  /// Added to the timeouts of connections.
+  void set_grace(Duration grace) { grace_ = grace; }
   void set_hosts(const std::vector<HostConfig>& hosts);
 
   /// Dials, ends what has waited too long, and reports lost connections. True if it reported any.
@@ -95,6 +97,7 @@ class Transport final : public Network, private StreamListener {
   void dial_failed(NodeId node, const Error& cause);
   void choose_current(Remote& remote, Stream& fresh);
   void sweep(Time now);
+  void follow_grace();
   [[nodiscard]] std::optional<Error> overdue(Entry& entry, Time now);
   [[nodiscard]] Remote* remote_of(const Stream& stream);
   [[nodiscard]] bool has_room(const Remote& remote) const;
@@ -117,7 +120,9 @@ class Transport final : public Network, private StreamListener {
   wire::Buffer frame_;
   std::size_t waiting_bytes_ = 0;
   std::size_t strangers_ = 0;  ///< Accepted streams that are not open yet.
+  std::ptrdiff_t dials_ = 0;   ///< Unanswered, as of the latest sweep.
   bool listener_paused_ = false;
+  Duration grace_{};
   Time next_sweep_{};
   std::map<std::string, Time> warned_;
   TransportCounters counters_;

@@ -4,12 +4,21 @@
 namespace fdsm::sim {
 namespace {
 
+/// A node whose deputy has never been heard.
+NodeId behind_firewall(Story& story) {
+  const NodeId node = story.bystanders()[0];
+  story.fabric().conditions.blocks_deputies = true;
+  story.host(node).crash();
+  story.host(node).start();
+  EXPECT_TRUE(story.becomes_whole(node));
+  return node;
+}
+
 /// Whether a process with an unsaved store outlives a stall of its node for three leases, where a firewall
 /// keeps deputies from being asked.
 bool survives_stall(Duration strain) {
   Story story{7};
-  story.fabric().conditions.blocks_deputies = true;
-  const NodeId node = story.bystanders()[0];
+  const NodeId node = behind_firewall(story);
   Process& process = story.map(node);
   story.host(node).input().set_strain(strain);
   EXPECT_TRUE(story.store(process, 7));
@@ -29,8 +38,7 @@ TEST(Overload, OrdinaryDelaysEarnNoPatience) { EXPECT_FALSE(survives_stall(80ms)
 
 TEST(Overload, CrawlingNodeThatDiesIsStillGivenUp) {
   Story story{7};
-  story.fabric().conditions.blocks_deputies = true;
-  const NodeId node = story.bystanders()[0];
+  const NodeId node = behind_firewall(story);
   story.host(node).input().set_strain(1h);
   ASSERT_TRUE(story.write(node, 7));
   ASSERT_TRUE(story.store(story.map(node), 7));
