@@ -14,7 +14,7 @@ constexpr std::size_t copies_per_burst = 128;
 constexpr Duration burst = std::chrono::milliseconds{10};
 constexpr std::size_t first_relays = 8;
 /// Far more requests are likely to follow for such a page, and for those beside it.
-constexpr std::size_t popular_readers = 32;
+constexpr std::size_t popular_readers = 64;
 constexpr std::size_t popular_copies_per_burst = 16;
 
 }  // namespace
