@@ -145,6 +145,7 @@ class Links {
   [[nodiscard]] bool late_to_wake(const Link& link) const;
   void leave_direct_route(NodeId node, Link& link);
   void take_heartbeat(const Batch& batch, Link& link);
+  void take_renewal(const Batch& batch, Link& link);
   void take_answer(const Batch& batch, Link& link);
   void take_messages(Batch& batch, Link& link);
   /// For how long this node has had reason to expect a sign of life.

@@ -84,6 +84,60 @@ TEST(Overload, DeadNodeGetsNoPatienceHoweverOverloadedItWas) {
   }
 }
 
+TEST(Overload, NetworkThatFillsUpGetsNoMoreTrafficAndFencesNobody) {
+  Story story{16};
+  Process& process = story.map(story.bystanders()[0]);
+  ASSERT_TRUE(story.store(process, 7));
+  const Generation generation = story.view().generation;
+  Duration queue = 50ms;
+  std::size_t batches = 0;
+  story.fabric().tap = [&](NodeId /*from*/, NodeId to, const Batch& batch) {
+    ++batches;
+    Machine& receiver = story.host(to);
+    receiver.later(queue, [&receiver, batch] { receiver.input().receive(batch); });
+    return false;
+  };
+  story.wait(3s);
+  const std::size_t when_calm = batches;
+  for (; queue < 1500ms; queue = queue * 5 / 4) story.wait(1s);
+  batches = 0;
+  story.wait(3s);
+  EXPECT_LT(batches, when_calm * 3 / 2);
+  story.lose_nothing();
+  story.wait(15s);
+  EXPECT_EQ(story.view().generation, generation);
+  EXPECT_EQ(story.read(story.bystanders()[1]), 7);
+  EXPECT_FALSE(process.fenced());
+}
+
+TEST(Rounds, HeartbeatsOfEveryNodeToEveryOtherShareFewPackets) {
+  constexpr std::uint64_t hosts = 100;
+  constexpr std::uint64_t rounds = 20;
+  Story story{hosts, 1, hosts};
+  const Layout& layout = story.cluster().layout();
+  for (Machine& machine : story.cluster().machines()) {
+    Process& process = story.attach(machine.id());
+    for (std::uint64_t shard = 0; shard < hosts; shard += 3)
+      story.begin(process.read(PageId{shard * layout.shard_pages()}));
+  }
+  const auto total = [&](std::uint64_t Counters::* counter) {
+    std::uint64_t sum = 0;
+    for (const Machine& machine : story.cluster().machines())
+      sum += machine.up() ? machine.engine().counters().*counter : 0;
+    return sum;
+  };
+  story.wait(3s);
+  const std::uint64_t before = total(&Counters::batches_sent);
+  story.wait(rounds * story.cluster().settings().lease / 5);
+  EXPECT_LT(total(&Counters::batches_sent) - before, hosts * rounds * 25);
+  EXPECT_GT(total(&Counters::heartbeats_enclosed), hosts * rounds * 50);
+
+  // It carried the heartbeats of its row to its column.
+  story.destroy(NodeId{55});
+  story.wait(5s);
+  EXPECT_EQ(total(&Counters::lapses), 0);
+}
+
 struct Steps {
   std::uint64_t saves_at_checkpoint = 0;  ///< These are of the last step.
   std::uint64_t saves_in_all = 0;

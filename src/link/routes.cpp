@@ -1,0 +1,118 @@
+// Which way a batch goes: directly, in a round, or through a relay.
+#include <ranges>
+
+#include "link/links.h"
+
+namespace fdsm {
+namespace {
+
+/// By then the keepers have either reset the shard or let the receiver's lease run out.
+constexpr int stranded_leases = 8;
+
+}  // namespace
+
+void Links::pass_on(Batch batch) {
+  if (!batch.enclosed) return passing_.push_back(std::move(batch));
+  if (raw(batch.to.node) >= context_.hosts.size()) return;
+  rounds_.notice_round();
+  rounds_.forward_soon(batch.to.node);
+  link(batch.to.node).enclosures.push_back(std::move(batch));
+}
+
+void Links::doubt_direct_route(Link& link) {
+  const Time long_ago = context_.now - context_.lease_over(2);
+  if (link.answered_directly < long_ago)
+    link.waiting_directly_since = std::min(link.waiting_directly_since, long_ago);
+}
+
+bool Links::untried(const Link& link) const {
+  return context_.now < wary_until_ && !link.numbered.empty() && link.answered_directly < wary_since_ &&
+         !overdue(link, link.waiting_directly_since);
+}
+
+// A peer that had been quiet for a heartbeat's pause answers at its next tick.
+bool Links::late_to_wake(const Link& link) const {
+  return !link.numbered.empty() && link.waiting_since != never &&
+         (link.echo == Time{} || link.session.heard_at() + context_.lease_over(5) < link.waiting_since) &&
+         context_.now - link.waiting_since > context_.lease_over(6) &&
+         !overdue(link, link.waiting_directly_since);
+}
+
+void Links::leave_direct_route(NodeId node, Link& link) {
+  if (!link.detour.relay() || !can_relay(*link.detour.relay())) try_next_relay(node, link, good_relay_);
+  if (!link.detour.relay()) return;
+  link.waiting_directly_since = context_.now - context_.lease_over(2) - grace(link);
+  link.left_at = context_.now;
+  link.prompt = true;
+}
+
+bool Links::can_relay(NodeId node) const {
+  const Link* link = find(node);
+  return link != nullptr && node != context_.self.node && link->answered_directly != Time{} &&
+         link->answered_directly + context_.settings.lease + grace(*link) > context_.now &&
+         !overdue(*link, link->waiting_directly_since);
+}
+
+void Links::try_next_relay(NodeId target, Link& link, std::optional<NodeId> guess) {
+  const auto usable = [&](NodeId node) { return node != target && can_relay(node); };
+  link.detour.try_next(guess, links_.size(), usable, context_.random);
+}
+
+std::optional<NodeId> Links::relay_in_use(const Link& link) const {
+  return overdue(link, link.waiting_directly_since) ? link.detour.relay() : std::nullopt;
+}
+
+bool Links::rounds_suffice(const Link& link) const {
+  // Only a later batch on the same route can show that a message was lost.
+  const auto under_way = link.numbered.under_way();
+  if (!under_way.empty() && context_.now - under_way.front().sent_at > context_.lease_over(4) + grace(link))
+    return false;
+  return !link.deaf && context_.now >= link.direct_until && !overdue(link, link.waiting_directly_since);
+}
+
+void Links::begin_round(Settled settled, bool keeping) {
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    const NodeId node{static_cast<std::uint16_t>(index)};
+    Link* link = links_[index].get();
+    if (link == nullptr || node == context_.self.node || link->listed || !(wanted(*link) || link->owed))
+      continue;
+    const auto courier = rounds_.courier(node);
+    if (!courier || link->answered == Time{} || relay_in_use(*link)) continue;
+    if (courier == context_.self.node) {
+      rounds_.forward_soon(node);
+      continue;
+    }
+    keep_in_touch(*courier);
+    if (!can_relay(*courier)) continue;
+    schedule(*courier, this->link(*courier));
+    if (courier == node) continue;
+
+    Batch batch = header(node, *link, settled, keeping);
+    batch.relayed = batch.enclosed = true;
+    batch.via = *courier;
+    note_sent(*link, batch.wants_answer);
+    link->enclosed_at = context_.now;
+    ++context_.counters.heartbeats_enclosed;
+    this->link(*courier).enclosures.push_back(std::move(batch));
+  }
+}
+
+std::vector<std::pair<Peer, const Message*>> Links::stranded() const {
+  std::vector<std::pair<Peer, const Message*>> messages;
+  const Time now = context_.now;
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    const Link* link = links_[index].get();
+    if (link == nullptr || link->waiting_since == never ||
+        now - link->waiting_since < context_.settings.lease * 3 / 4 + grace(*link))
+      continue;
+    for (const NumberedChannel::Entry& numbered : link->numbered.under_way() | std::views::reverse) {
+      if (now - numbered.sent_at > stranded_leases * context_.settings.lease) break;
+      if (now - numbered.sent_at < context_.lease_over(3))
+        continue;  // It may be the first to try a new route.
+      messages.emplace_back(Peer{static_cast<NodeId>(index), link->incarnation}, &numbered.message);
+    }
+  }
+  return messages;
+}
+
+}  // namespace fdsm
