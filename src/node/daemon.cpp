@@ -195,11 +195,12 @@ class Daemon {
       if (store_->deliver(*engine_)) engine_due_ = {};
     }
     programs_->flush();
+    heap_.tend();
   }
 
   void do_chores(Time now) {
     next_chores_ = now + chore_pause;
-    heap_.tend(own_.turns);
+    heap_.note_pace(own_.turns);
     slices_.tend(now, own_.turns);
     idling_.tend();
     if (auto fresh = watch_.take()) {

@@ -26,11 +26,17 @@ class Heap {
     filler_ = std::make_unique_for_overwrite<Bytes>(start_ - top());
   }
 
-  /// For the node's thread, a few times a second, with its count of turns.
-  void tend(std::uint64_t turns) {
-    const bool busy = turns - std::exchange(turns_, turns) > busy_turns;
+  /// A few times a second, with the node's count of turns.
+  void note_pace(std::uint64_t turns) {
+    const bool fast = turns - std::exchange(turns_, turns) > busy_turns;
+    if (!busy()) fast_spells_ = fast ? fast_spells_ + 1 : 0;
+  }
+
+  /// After each turn, so that little is left to be copied into huge pages. It makes a system call only if the
+  /// heap has grown.
+  void tend() {
     std::byte* const end = top();
-    if (end - advised_ < huge_page || (!busy && end - start_ < small_heap)) return;
+    if (end - advised_ < huge_page || (!busy() && end - start_ < small_heap)) return;
     ::madvise(start_, end - start_, MADV_HUGEPAGE);
     ::madvise(advised_, end - advised_, collapse);
     advised_ = end - (end - start_) % huge_page;
@@ -45,12 +51,15 @@ class Heap {
   static constexpr int collapse =
       25;  ///< MADV_COLLAPSE, from Linux 6.1. Older kernels get round to it later.
 
+  /// For longer than a cluster takes to start.
+  [[nodiscard]] bool busy() const { return fast_spells_ == 4; }
   static std::byte* top() { return static_cast<std::byte*>(::sbrk(0)); }
 
   std::byte* start_ = top() + (huge_page - reinterpret_cast<std::uintptr_t>(top()) % huge_page);
   std::byte* advised_ = start_;
   std::unique_ptr<Bytes> filler_;
   std::uint64_t turns_ = 0;
+  int fast_spells_ = 0;
 };
 
 }  // namespace fdsm
