@@ -132,11 +132,13 @@ void check_reach(Findings& findings, const ClusterFolder& folder, const ClusterC
   });
   if (!reports) return findings.add(Verdict::fail, "network", reports.error().message);
   std::vector<unsigned> reached;
+  std::vector<unsigned> without_udp;
   std::map<std::string, std::vector<unsigned>> troubles;
   for (unsigned i = 0; i < reports->size(); ++i) {
     const Result<NodeReport>& report = (*reports)[i];
     if (report) {
       reached.push_back(i);
+      if ((*report)["deputies_unheard"] > 0) without_udp.push_back(i);
     } else if (!config.hosts[i].retired && !config.hosts[i].lost) {
       const int code = report.error().code;
       const char* advice = code == ECONNREFUSED ? "; start it"
@@ -148,6 +150,12 @@ void check_reach(Findings& findings, const ClusterFolder& folder, const ClusterC
   if (!reached.empty())
     findings.add(Verdict::ok, "network",
                  fmt::format("nodes {} answer, with this key, version and settings", ranges_of(reached)));
+  if (!without_udp.empty()) {
+    findings.add(Verdict::note, "network",
+                 fmt::format("nodes {} get no UDP from some peers, and may give up one that is only "
+                             "overloaded; open the nodes' ports for UDP",
+                             ranges_of(without_udp)));
+  }
   for (const auto& [trouble, nodes] : troubles) {
     const std::string first = config.name(static_cast<NodeId>(nodes.front()));
     findings.add(Verdict::fail, "network",

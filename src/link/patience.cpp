@@ -41,6 +41,7 @@ bool Patience::needs_greeting(const Context& context) const {
 }
 
 void Patience::note_question(Time now) {
+  first_asked_at_ = std::min(first_asked_at_, now);
   asked_at_ = now;
   unanswered_ = unanswered_since_ == never ? 1 : unanswered_ + 1;
   unanswered_since_ = std::min(unanswered_since_, now);

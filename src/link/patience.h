@@ -19,6 +19,9 @@ class Patience {
   [[nodiscard]] bool review(const Context& context, Duration missed, Duration slowest);
   /// Its silence will mean nothing until it has answered once.
   [[nodiscard]] bool needs_greeting(const Context& context) const;
+  [[nodiscard]] bool ignored_greeting(const Context& context) const {
+    return answered_at_ == Time{} && context.now - context.lease_over(3) > first_asked_at_;
+  }
   [[nodiscard]] Time asked_at() const { return asked_at_; }
   void note_question(Time now);
   void take_answer(const Context& context, Time asked_at, bool held_up, Duration missed);
@@ -27,6 +30,7 @@ class Patience {
 
  private:
   Duration grace_{};
+  Time first_asked_at_ = never;
   Time asked_at_{};
   Time unanswered_since_ = never;
   int unanswered_ = 0;

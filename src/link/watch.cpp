@@ -78,11 +78,14 @@ void Links::tick() {
                     late_links + static_cast<std::size_t>(std::ranges::count_if(links_, sleeps)) <= 3;
   std::size_t detours = 0;
   std::size_t peers = 0;
+  context_.counters.deputies_unheard = 0;
   for (std::size_t index = 0; index < links_.size(); ++index) {
     const NodeId node{static_cast<std::uint16_t>(index)};
     if (!links_[index] || node == context_.self.node) continue;
     Link& link = *links_[index];
     if (can_keep(node)) link.able_at = context_.now;
+    if (!overdue(link, link.echo_heard_at) && link.patience.ignored_greeting(context_))
+      ++context_.counters.deputies_unheard;
     if (link.tenant && session_end(peer(node), link.session.number()) < context_.now) link.tenant = false;
     if (untried(link) || (calm && grace(link) == Duration{} && late_to_wake(link))) {
       leave_direct_route(node, link);

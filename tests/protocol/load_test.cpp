@@ -32,6 +32,17 @@ bool survives_stall(Duration strain) {
   return !process.fenced();
 }
 
+TEST(Overload, BlockedDeputiesAreCounted) {
+  Story story{7};
+  const Machine& keeper = story.host(story.keepers()[0]);
+  ASSERT_TRUE(story.write(story.bystanders()[0], 1));
+  story.wait(2s);
+  EXPECT_EQ(keeper.engine().counters().deputies_unheard, 0);
+  ASSERT_TRUE(story.write(behind_firewall(story), 2));
+  story.wait(2s);
+  EXPECT_EQ(keeper.engine().counters().deputies_unheard, 1);
+}
+
 TEST(Overload, NodeThatHasBeenCrawlingIsWaitedFor) { EXPECT_TRUE(survives_stall(600ms)); }
 
 TEST(Overload, OrdinaryDelaysEarnNoPatience) { EXPECT_FALSE(survives_stall(80ms)); }
