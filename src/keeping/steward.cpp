@@ -15,6 +15,18 @@ Generation generation_after(Generation highest, Peer steward) {
                     (scramble(raw(steward.incarnation)) & 0xffff)};
 }
 
+// Each replacement recalls all the shard's tenants, and an absent keeper's shards all share a few stewards.
+// With hundreds of tenants, doing them all at once fills those stewards' links, so they are spread over some
+// leases.
+Duration replace_after(const Context& context, ShardId shard) {
+  constexpr std::size_t hosts_a_lease = 100;
+  constexpr std::size_t most_leases = 4;
+  constexpr std::uint64_t steps = 64;
+  const auto leases = static_cast<int>(std::min(context.hosts.size() / hosts_a_lease, most_leases));
+  const auto step = static_cast<int>(scramble(raw(shard)) % steps);
+  return context.settings.replace_after + context.lease_over(steps) * leases * step;
+}
+
 }  // namespace
 
 Steward::Steward(Context& context, Links& links, Directory& directory, Keeper& keeper)
@@ -38,7 +50,7 @@ std::optional<Replacement> Steward::replacement(ShardId shard, Duration early) {
     if (absent > 1 && links_.can_keep(node)) continue;
     const Host host = context_.host(node);
     const bool leaving = host.retired || host.lost ||
-                         links_.away_for(node) > context_.settings.replace_after -
+                         links_.away_for(node) > replace_after(context_, shard) -
                                                      std::min(early, context_.settings.replace_after / 2);
     if (!leaving || node == context_.self.node) continue;
     for (const NodeId candidate : directory_.candidates(shard, seat)) {
@@ -75,7 +87,7 @@ Steward::Need Steward::need(ShardId shard, const KeptShard& kept, const Watch& w
   if (!watch.reset || watch.reset->phase() != Reset::Phase::open) return Need::none;
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     const Duration away = links_.away_for(view.seats[seat].node);
-    if (watch.reset->relies_on(seat) && away > context_.settings.replace_after + context_.settings.lease) {
+    if (watch.reset->relies_on(seat) && away > replace_after(context_, shard) + context_.settings.lease) {
       return Need::certain;
     }
   }
