@@ -6,6 +6,8 @@ namespace {
 /// Pages on their way at once. More would only queue in front of faults.
 constexpr std::size_t widest_window = 1024;
 constexpr std::size_t narrowest_window = 16;
+/// Near the width at which answers were last late.
+constexpr std::size_t answers_per_widening = 16;
 /// Further hints are ignored until some of these have been followed.
 constexpr std::size_t most_guesses = 16384;
 constexpr std::size_t longest_round = 64;
@@ -191,8 +193,10 @@ bool Prefetcher::follow_guesses() {
     if (pending && context_.now - time < context_.lease_over(10)) break;
     // Hundreds of nodes may be asking one owner. Each backs off when answers are late, as TCP would.
     if (!pending) {
-      allowance_ = std::min(allowance_ + 1, widest_window);
+      if (allowance_ < too_wide_ / 2 || ++answers_ % answers_per_widening == 0)
+        allowance_ = std::min(allowance_ + 1, widest_window);
     } else if (time > backed_off_at_) {
+      too_wide_ = allowance_;
       allowance_ = std::max(allowance_ / 4, narrowest_window);
       backed_off_at_ = context_.now;
     }

@@ -60,6 +60,8 @@ class Prefetcher {
   std::deque<Guess> guesses_;
   std::deque<std::pair<PageId, Time>> asked_;
   std::size_t allowance_ = 64;  ///< Of pages on their way. It doubles each round trip until answers are late.
+  std::size_t too_wide_ = SIZE_MAX;
+  std::size_t answers_ = 0;
   Time backed_off_at_{};
   std::vector<call::Wait> round_;
   /// Pages that programs have faulted on since the last beat, because another node had used them.

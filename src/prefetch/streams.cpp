@@ -10,6 +10,8 @@ constexpr std::int64_t longest_stride = 4096;
 /// Running past the end of an array takes pages from whoever has the next one, so the lead stays in
 /// proportion to the stream's length, and below this.
 constexpr std::int64_t longest_lead = 256;
+/// A reader takes nothing away. Ranks that sweep the block in step must reach several owners at once.
+constexpr std::int64_t longest_reading_lead = 1024;
 /// A run goes on past this many pages that it skips or already has.
 constexpr std::int64_t longest_gap = 16;
 
@@ -22,7 +24,8 @@ std::optional<Stretch> Streams::follow(Stream& stream, std::int64_t page) {
   stream.ahead = std::max<std::int64_t>(stream.ahead - steps, 0);
   // Scattered faults line up by chance more often at a long stride.
   if (stream.length < (std::abs(stream.stride) == 1 ? 2 : 3)) return std::nullopt;
-  const std::int64_t lead = std::min(2 * stream.length, longest_lead);
+  const std::int64_t lead =
+      std::min(2 * stream.length, stream.access == Access::read ? longest_reading_lead : longest_lead);
   if (stream.ahead > lead / 2) return std::nullopt;
   const Stretch stretch{page + (stream.ahead + 1) * stream.stride, stream.stride,
                         static_cast<std::uint64_t>(lead - stream.ahead), stream.access};
