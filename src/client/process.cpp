@@ -12,6 +12,8 @@
 
 #include "system/clock.h"
 
+#include "system/scheduling.h"
+
 namespace fdsm {
 namespace {
 
@@ -48,6 +50,7 @@ std::thread start_library_thread(const char* name, std::function<void()> body) {
   } const inherited;
   return std::thread{[name, body = std::move(body)] {
     ::pthread_setname_np(::pthread_self(), name);
+    stop_waiting_in_turn();
     body();
   }};
 }

@@ -147,8 +147,11 @@ bool Frames::held(Page& page) {
     table_.wake_at(page, context_.now + std::clamp<Duration>(age, shortest_look, longest_look));
     return true;
   }
-  const bool stored = awaited == Awaited::running && page.access == Access::write && looks_changed(page);
-  if (awaited != Awaited::no && !stored) {
+  Time& stored_at = page.traffic().stored_at;
+  if (stored_at < page.touched_at && awaited == Awaited::running && page.access == Access::write &&
+      looks_changed(page))
+    stored_at = context_.now;
+  if (awaited != Awaited::no && (stored_at < page.touched_at || context_.now < stored_at + least)) {
     // A timer would take longer to wake this node than the thread needs.
     table_.wake_at(page, context_.now + Duration{1});
     return true;

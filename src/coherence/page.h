@@ -101,6 +101,7 @@ struct Traffic {
   std::vector<Notice> notices;
   std::vector<std::pair<Peer, msg::Relay>> relays;
 
+  Time stored_at{};  ///< When a thread that was woken for the page was seen to have changed it.
   Time timer = never;
   bool awaits_tenancy = false;
   bool stalled = false;

@@ -97,9 +97,7 @@ Deputy::~Deputy() {
 }
 
 void Deputy::serve() {
-  // On a crowded host the node waits its turn as a batch job, which this thread must not.
-  const sched_param ordinary{};
-  if (::sched_getscheduler(0) == SCHED_BATCH) ::sched_setscheduler(0, SCHED_OTHER, &ordinary);
+  stop_waiting_in_turn();
   ask_for_short_slices();
   // OpenSSL's few allocations then come from this thread's cache. A starved node may hold the heap's lock.
   for (int round = 0; round < 2; ++round) std::ignore = answering_signet_->tag_of({});

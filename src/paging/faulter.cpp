@@ -7,6 +7,7 @@
 
 #include "system/clock.h"
 #include "system/load.h"
+#include "system/scheduling.h"
 
 namespace fdsm {
 namespace {
@@ -72,8 +73,9 @@ Awaited Faulter::progress() {
   if (!schedule || schedule->ran - when_woken_.ran > patience) return Awaited::no;
   const Time now = boot_time();
   if (schedule->turns == when_woken_.turns && schedule->ran - when_woken_.ran <= falling_asleep) {
-    const bool imminent = now - woken_at_ < starting_up && cores_are_free(now) && runs_elsewhere();
-    return imminent ? Awaited::imminent : Awaited::later;
+    if (now - woken_at_ > starting_up || !cores_are_free(now)) return Awaited::later;
+    // Once the thread ran on this processor, the node would not get it back for a millisecond or more.
+    return runs_elsewhere() || leave_this_core() ? Awaited::imminent : Awaited::later;
   }
   // The kernel adds up a running thread's time only now and then, so time the start of its turn here.
   seen_running_ = std::min(seen_running_, now);

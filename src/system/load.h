@@ -71,7 +71,8 @@ namespace fdsm {
     const Fd file{::open("/proc/loadavg", O_RDONLY | O_CLOEXEC)};
     const double sample = runnable_threads(file.get()).value_or(cores + 1);
     // Quick to stop and slow to resume: threads that all resumed at once would crowd the cores again.
-    runnable = std::max(sample, (3 * runnable + sample) / 4);
+    // What it saw long ago says nothing.
+    runnable = now - due > 20ms ? sample : std::max(sample, (3 * runnable + sample) / 4);
   }
   return runnable.load(std::memory_order_relaxed) <= cores * 0.75;
 }

@@ -28,4 +28,21 @@ inline void ask_for_short_slices(bool wanted = true) {
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+/// For a thread that must run promptly, in a process that was told to wait its turn on a crowded machine.
+inline void stop_waiting_in_turn() {
+  if (const sched_param none{}; ::sched_getscheduler(0) == SCHED_BATCH)
+    ::sched_setscheduler(0, SCHED_OTHER, &none);
+}
+
+/// Moves this thread to another of the processors that it may use. False if there is none.
+inline bool leave_this_core() {
+  cpu_set_t allowed;
+  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0 || CPU_COUNT(&allowed) < 2) return false;
+  cpu_set_t others = allowed;
+  CPU_CLR(::sched_getcpu(), &others);
+  const bool moved = ::sched_setaffinity(0, sizeof others, &others) == 0;
+  ::sched_setaffinity(0, sizeof allowed, &allowed);
+  return moved;
+}
+
 }  // namespace fdsm
