@@ -312,7 +312,9 @@ void Owner::send_copy(Page& page, const msg::Request& request) {
 
 bool Owner::apply_operations(Page& page, const Tenancy& tenancy) {
   if (!protect(page)) return false;
-  unshare(page, tenancy);
+  // If a lock's holder died with its write saved, the next holder could read an old copy and then see the
+  // write.
+  if (!unshare(page, tenancy) && local_.next_bundle(page) == Verdict::here) return false;
   Traffic& traffic = page.traffic();
 
   // Every bundle that is waiting shares one save, wherever it stands in the queue.

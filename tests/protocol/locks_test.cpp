@@ -155,6 +155,38 @@ TEST(Locks, HolderThatLapsesInAYoungGenerationKeepsTheLeaseFromTheOneBefore) {
   EXPECT_EQ(story.outcome(heir), Outcome::ok);
 }
 
+// The heir has a copy that the holder's write never invalidated, and the page's shard is slow to reset.
+TEST(Locks, DeadHoldersWriteDoesNotLandInsideTheNextSection) {
+  TwoShards shards;
+  Story& story = shards.story;
+  const ShardId word_shard = shards.layout.shard_of(shards.word.page);
+  Process& holder = story.attach(shards.hosts[0]);
+  Process& heir = story.map(shards.hosts[1]);
+  const auto load = [&] {
+    const auto mapped = story.finish(story.begin(heir.touch(shards.word.page, Access::read)));
+    return mapped ? std::optional{word_of(mapped->bytes, shards.word.word)} : std::nullopt;
+  };
+  ASSERT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
+  ASSERT_EQ(story.outcome(holder.write(shards.word, 1)), Outcome::ok);
+  ASSERT_EQ(load(), 1U);
+
+  story.lose([&](NodeId, NodeId, const Batch& batch) {
+    return carries<msg::Invalidate>(batch) || std::ranges::any_of(batch.casual, [&](const Message& message) {
+             const auto* vacate = std::get_if<msg::Vacate>(&message);
+             return vacate != nullptr && vacate->shard == word_shard;
+           });
+  });
+  story.begin(holder.write(shards.word, 2));
+  story.wait(20ms);
+  story.destroy(shards.hosts[0]);
+  ASSERT_EQ(story.outcome(heir.call(lock), 2 * Story::bound), Outcome::holder_died);
+  const std::optional<std::uint64_t> at_first = load();
+  ASSERT_TRUE(at_first);
+  story.lose_nothing();
+  story.wait(2 * Story::bound);
+  EXPECT_EQ(load(), at_first);
+}
+
 // Each reset starts the wait for a silent holder afresh, so its host must not be able to keep causing them.
 TEST(Locks, HolderWhoseHostHearsOnlyOneKeeperLosesTheLockWithinTheBound) {
   Story story{8};
