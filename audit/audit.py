@@ -14,8 +14,9 @@ from pathlib import Path
 from report import Report
 from scenario import VICTIMS, Scenario
 
-SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory")
-CHECKING_SECONDS = 47
+SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk", "stencil-memory")
+SABOTAGE = ("barrier", "wait", "step", "proof")  # See sabotage.cpp.
+CHECKING_SECONDS = 80
 # A scenario's packets and processes cannot leave its namespaces. The shell reaps orphans there.
 ISOLATED = ["unshare", *(["--map-root-user"] if os.geteuid() else []), "--net", "--pid", "--fork",
             "--kill-child", "--mount-proc", "sh", "-c", '"$@"; exit', "sh"]
@@ -44,7 +45,8 @@ def audit(options: argparse.Namespace) -> int:
     folder, total, failed = Path(tempfile.mkdtemp(prefix="fdsm-audit-")), Report(), False
     names, environment = options.only or SCENARIOS, {**os.environ, "FDSM_AUDIT_OUTSIDE": network()}
     children = [subprocess.Popen([*ISOLATED, sys.executable, "-B", __file__, *sys.argv[1:],
-                                  "--inside", folder / name], env=environment) for name in names]
+                                  "--inside", folder / name], env=environment, start_new_session=True)
+                for name in names]
     try:
         total.notes.append(watch(children, folder, time.monotonic() + options.seconds + CHECKING_SECONDS))
     finally:
@@ -67,10 +69,12 @@ def audit(options: argparse.Namespace) -> int:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binaries", type=Path, help="the folder with fdsm and fdsm-record")
+    parser.add_argument("--released", type=Path, help="the last release's build/bin, to upgrade from")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--seconds", type=int, default=130, help="how long the clusters run [130]")
+    parser.add_argument("--seconds", type=int, default=200, help="how long the clusters run [200]")
     parser.add_argument("--only", choices=SCENARIOS, action="append")
     parser.add_argument("--fault", choices=VICTIMS, action="append", help="inject only these kinds")
+    parser.add_argument("--sabotage", choices=SABOTAGE, help="break the system, to see the audit fail")
     parser.add_argument("--keep", action="store_true", help="keep the files even if nothing was found")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
@@ -84,7 +88,10 @@ def main() -> int:
     options.inside.mkdir()
     scenario = Scenario(options.binaries.resolve(), options.inside, options.inside.name, options.seed,
                         options.seconds)
-    report = scenario.run(options.fault or list(VICTIMS))
+    if options.sabotage:
+        library = next(options.binaries.resolve().parent.rglob("libfdsm-sabotage.so"))
+        scenario.cluster.environment.update(LD_PRELOAD=str(library), FDSM_AUDIT_SABOTAGE=options.sabotage)
+    report = scenario.run(options.fault or list(VICTIMS), options.released and options.released.resolve())
     (options.inside / "report").write_bytes(pickle.dumps(report))
     return 0
 

@@ -11,18 +11,18 @@ from history import Fault, Op
 from jobs import check_job
 from report import Promise, Report
 from safety import ISOLATING, Safety
-from timing import check_timing
+from timing import HARMLESS, check_timing
 
-RELEVANT = {Promise.NEVER_STALE: ISOLATING, Promise.LOAD_ALONE: ("pause-client",), Promise.IN_TURN: (),
+RELEVANT = {Promise.NEVER_STALE: ISOLATING, Promise.LOAD_ALONE: HARMLESS, Promise.IN_TURN: (),
             Promise.POWER_CUT: ("stop-all",), Promise.CORRUPT: ("corrupt", "fill"),
-            Promise.HOSTS: ("retire",)}
+            Promise.HOSTS: ("retire",), Promise.UPGRADE: ("upgrade",)}
 
 
 def check(ops: list[Op], faults: list[Fault] | None, skew_us: float = 0, complete: bool = True) -> Report:
     """Without a list of faults, waits cannot be judged."""
     report = Report()
     if any(op.kind == h.RESTORE for op in ops):
-        check_job(ops, report)
+        check_job(ops, faults or [], report)
     else:
         Safety(ops, faults or [], complete, report).check()
         if faults is not None:

@@ -7,12 +7,13 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from disk import Disk
 
 HOSTS = 7
+IS_ROOT = Path("/proc/self/uid_map").read_text().split() == ["0", "0", "4294967295"]
 
 
 def address(node: int) -> str:
@@ -56,12 +57,35 @@ def drop(links: Iterable[tuple[int, int]]) -> None:
     subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
 
 
+@contextlib.contextmanager
+def starved(pids: list[int]) -> Iterator[None]:
+    """Leaves these processes' main threads ready to run, but behind busy loops on one core. It needs root."""
+    cores = os.sched_getaffinity(0)
+    policies = {}
+    hogs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(8)] if pids else []
+    for pid in [*pids, *(hog.pid for hog in hogs)]:
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(pid, {max(cores)})
+            if pid in pids:
+                policies[pid] = os.sched_getscheduler(pid)
+                os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
+    yield
+    for hog in hogs:
+        hog.kill()
+        hog.wait()
+    for pid, policy in policies.items():
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setscheduler(pid, policy, os.sched_param(0))
+            os.sched_setaffinity(pid, cores)
+
+
 class Cluster:
     """Each host has a node and a program: the recorder, or for a job, the launcher that starts the node."""
 
-    def __init__(self, binaries: Path, folder: Path, durability: str, is_job: bool) -> None:
+    def __init__(self, binaries: Path, folder: Path, durability: str, workload: str) -> None:
         self.fdsm, self.recorder = binaries / "fdsm", binaries / "fdsm-record"
-        self.folder, self.dir, self.is_job = folder, folder / "cluster", is_job
+        self.folder, self.dir = folder, folder / "cluster"
+        self.workload, self.is_job, self.environment = workload, workload != "load", dict(os.environ)
         self.programs: dict[int, subprocess.Popen[bytes]] = {}
         (folder / "hosts").write_text("".join(f"{address(node)}\n" for node in range(HOSTS)))
         (folder / "key").touch(0o600)
@@ -69,28 +93,38 @@ class Cluster:
         self.options = ["--hosts", folder / "hosts", "--key", folder / "key", "--dir", self.dir,
                         "--size", "16M", "--durability", durability]
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        is_root = Path("/proc/self/uid_map").read_text().split() == ["0", "0", "4294967295"]
         self.disks = [Disk(folder / f"disk-{node}", self.dir / f"node-{node}") for node in range(HOSTS)
-                      if is_root and durability == "disk" and not is_job]
+                      if IS_ROOT and durability == "disk" and not self.is_job]
+
+    def install(self, binaries: Path) -> None:
+        """From now on, starts this build's nodes, and gives programs its library."""
+        library = next(binaries.parent.rglob("libfdsm.so.0"))
+        self.fdsm, self.environment["LD_LIBRARY_PATH"] = binaries / "fdsm", str(library.parent)
 
     def spawn(self, log: str, *command: object) -> subprocess.Popen[bytes]:
         with (self.folder / f"{log}.log").open("a") as file:
             return subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=file,
-                                    stderr=file, start_new_session=True)
+                                    stderr=file, env=self.environment, process_group=0)
 
     def command(self, *words: object) -> bool:
         return self.spawn("commands", self.fdsm, *words, "--dir", self.dir).wait() == 0
 
-    def record(self, mode: str, node: int, name: str, *more: object) -> subprocess.Popen[bytes]:
-        return self.spawn(name, self.recorder, mode, self.dir / f"node-{node}/socket", node,
+    def record(self, mode: str, node: int, name: str, *more: object, alias: int = 0
+               ) -> subprocess.Popen[bytes]:
+        return self.spawn(name, self.recorder, mode, self.dir / f"node-{node}/socket", node + alias,
                           self.folder / f"{name}.history", *more)
+
+    def dump(self, name: str) -> None:
+        """In the background. A dump that fails leaves no history, and one that succeeds is checked."""
+        self.spawn(name, "sh", "-c", '"$1" dump --dir "$2" "$4" && "$3" image "$4" "$4.history"', "sh",
+                   self.fdsm, self.dir, self.recorder, self.folder / name)
 
     def start(self, nodes: Iterable[int]) -> None:
         for node in nodes:
             if self.is_job:
                 self.programs[node] = self.spawn(f"host-{node}", self.fdsm, "run", "-n", 5, "--no-bind",
                                                  "--host", address(node), *self.options, "--", self.recorder,
-                                                 "job", self.folder)
+                                                 self.workload, self.folder)
             else:
                 self.spawn("commands", self.fdsm, "cluster", "up", "--no-wait", "--host", address(node),
                            *self.options)
@@ -122,6 +156,16 @@ class Cluster:
         await_state(pids, "ZX")
         for node in nodes if self.disks else []:
             self.disks[node].cut_power()
+
+    def bounce(self, nodes: list[int], copy_files: bool) -> None:
+        """Kills the nodes alone, and has them started again at once. In a job their launchers do that."""
+        pids = self.node_pids(nodes)
+        for path in [self.dir / f"node-{node}/incarnation" for node in nodes if copy_files]:
+            Path(shutil.copy2(path, path.with_suffix(".copy"))).replace(path)  # Nobody has locked the copy.
+        send(pids, signal.SIGKILL)
+        await_state(pids, "ZX")
+        for node in [] if self.is_job else nodes:
+            self.spawn("commands", self.fdsm, "node", "--quiet", "--dir", self.dir, "--node", node)
 
     def data(self, node: int) -> Path:
         return self.dir / f"node-{node}/data"

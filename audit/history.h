@@ -34,7 +34,10 @@ enum class Kind : std::uint8_t {
   checkpoint,
   restore,
   state,
-  intrusion
+  intrusion,
+  round,
+  image,
+  inherited
 };
 
 constexpr std::uint8_t no_answer = 255;

@@ -20,9 +20,9 @@ OK, INVALID, UNAVAILABLE, UNKNOWN, FENCED, HOLDER_DIED, NO_ANSWER = 0, 1, 2, 3, 
 IN_DOUBT = (UNKNOWN, NO_ANSWER)
 
 (READ, LOAD, WRITE, STORE, ADD, SWAP, PROCESSOR_ADD, SYNC, LOCK, UNLOCK, QUIT, ENDED, SWEEP, BARRIER,
- CHECKPOINT, RESTORE, STATE, INTRUSION) = range(1, 19)
+ CHECKPOINT, RESTORE, STATE, INTRUSION, ROUND, IMAGE, INHERITED) = range(1, 22)
 Kind = IntEnum("Kind", "read load write store add swap processor_add sync lock unlock quit ended sweep "
-                       "barrier checkpoint restore state intrusion")
+                       "barrier checkpoint restore state intrusion round image inherited")
 READS = (READ, LOAD, SWEEP)
 SAVING = (WRITE, ADD, SWAP, SYNC, UNLOCK)
 

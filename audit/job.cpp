@@ -1,9 +1,8 @@
 // A job that updates its state in place. Every round adds to each cell once, so each cell tells its round.
-#include <fdsm.h>
-
 #include <filesystem>
 #include <thread>
 
+#include "rank.h"
 #include "workloads.h"
 
 namespace audit {
@@ -11,7 +10,6 @@ namespace {
 
 constexpr std::uint64_t rounds_a_step = 3, cells = 16'384;
 constexpr std::uint64_t stripe = 200;  // Less than a page, so that neighbours share pages.
-constexpr std::uint64_t page_words = FDSM_PAGE_SIZE / 8;
 constexpr std::uint64_t added = cells, locked = added + page_words, last_step = locked + page_words;
 
 // The round that the whole state is at, or `garbage` if its parts disagree.
@@ -26,20 +24,12 @@ std::uint64_t round_of(const std::uint64_t* words, std::uint64_t ranks) {
 }  // namespace
 
 int job(History& history, const std::string& stop) {
-  fdsm_t* dsm = nullptr;
-  void* base = nullptr;
-  if (fdsm_attach(nullptr, &dsm) != FDSM_OK || fdsm_map(dsm, &base) != FDSM_OK) {
-    throw std::runtime_error(fdsm_last_error());
-  }
-  auto* words = static_cast<std::uint64_t*>(base);
-  const unsigned rank = fdsm_rank(dsm), ranks = fdsm_ranks(dsm);
-  const auto call = [&](Kind kind, std::uint64_t value, auto action) {
-    Record& record = history.begin(kind, rank, value, ranks);
-    if (History::end(record, action(record)) != FDSM_OK) throw std::runtime_error(fdsm_last_error());
-    return record.value;
-  };
+  const Rank self(history);
+  fdsm_t* dsm = self.dsm;
+  std::uint64_t* words = self.words;
+  const unsigned rank = self.number, ranks = self.ranks;
   const auto barrier = [&](std::uint64_t number) {
-    call(Kind::barrier, number, [&](Record&) { return fdsm_barrier(dsm); });
+    self.call(Kind::barrier, number, [&](Record&) { return fdsm_barrier(dsm); });
   };
   const auto observe = [&](std::uint64_t round) {
     Record& record = history.begin(Kind::state, rank, 0, static_cast<std::uint32_t>(round));
@@ -47,7 +37,7 @@ int job(History& history, const std::string& stop) {
     History::end(record, FDSM_OK);
   };
 
-  auto step = call(Kind::restore, 0, [&](Record& record) { return fdsm_restore(dsm, &record.value); });
+  auto step = self.restore();
   while (words[last_step] == 0) {
     for (auto round = step * rounds_a_step; round < (step + 1) * rounds_a_step; round++) {
       observe(round);
@@ -55,27 +45,37 @@ int job(History& history, const std::string& stop) {
       for (std::uint64_t i = 0; i < cells; i++) {
         if ((i / stripe + round) % ranks == rank) words[i] += 2 * i + 1;
       }
-      call(Kind::add, 0, [&](Record&) { return fdsm_fetch_add(dsm, added * 8, 1, nullptr); });
-      call(Kind::lock, 0, [&](Record&) { return fdsm_lock(dsm, 0); });
+      self.call(Kind::add, 0, [&](Record&) { return fdsm_fetch_add(dsm, added * 8, 1, nullptr); });
+      self.call(Kind::lock, 0, [&](Record&) { return fdsm_lock(dsm, 0); });
       words[locked]++;
-      call(Kind::unlock, 0, [&](Record&) { return fdsm_unlock(dsm, 0); });
+      self.call(Kind::unlock, 0, [&](Record&) { return fdsm_unlock(dsm, 0); });
       barrier(2 * round + 1);
     }
     if (rank == 0 && std::filesystem::exists(stop)) words[last_step] = 1;
-    call(Kind::checkpoint, ++step, [&](Record&) { return fdsm_checkpoint(dsm, step); });
+    self.checkpoint(++step);
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
   observe(step * rounds_a_step);
   return fdsm_detach(dsm);
 }
 
-int intrude(History& history, const char* socket) {
-  fdsm_t* dsm = nullptr;
-  if (fdsm_attach(socket, &dsm) != FDSM_OK) throw std::runtime_error(fdsm_last_error());
-  fdsm_set_timeout(dsm, 1000);
-  history.call(Kind::intrusion, 0, 0, [&](Record&) { return fdsm_write(dsm, 8, &garbage, sizeof(garbage)); });
-  history.call(Kind::intrusion, 0, 0, [&](Record&) { return fdsm_fetch_add(dsm, added * 8, 1, nullptr); });
-  return fdsm_detach(dsm);
+int intrude(History& history, const char* socket, const std::string& stop) {
+  constexpr int tries_a_handle = 40;
+  const auto pause = [] { std::this_thread::sleep_for(std::chrono::milliseconds(20)); };
+  for (; !std::filesystem::exists(stop); pause()) {
+    fdsm_t* dsm = nullptr;
+    if (fdsm_attach(socket, &dsm) != FDSM_OK) continue;
+    fdsm_set_timeout(dsm, 1000);
+    for (int i = 0; i < tries_a_handle && !std::filesystem::exists(stop); i++, pause()) {
+      const int code = history.call(Kind::intrusion, 0, 0, [&](Record&) {
+        return i % 2 == 0 ? fdsm_write(dsm, 8, &garbage, sizeof(garbage))
+                          : fdsm_fetch_add(dsm, added * 8, 1, nullptr);
+      });
+      if (code != FDSM_OK && code != FDSM_INVALID) break;
+    }
+    fdsm_detach(dsm);
+  }
+  return 0;
 }
 
 }  // namespace audit

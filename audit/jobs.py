@@ -1,19 +1,49 @@
 """Checks of the job that checkpoints and restores. A record's key is its rank."""
 
+import math
+
 import history as h
-from history import Op
+from history import Fault, Op
 from report import Promise, Report
 from safety import highest_before
 
+ENDING = ("stop-all", "upgrade")  # They kill every launcher, which ends the job. Another then starts.
+DYING = h.SECOND / 2  # The ranks are dead by then, and their hosts stay down for longer.
 
-def check_job(ops: list[Op], report: Report) -> None:
+
+def lifetimes(ops: list[Op], faults: list[Fault]) -> list[tuple[float, float]]:
+    """The times in which a job that restores surely ran, with all its restarts: from the return of its first
+    restore until its launchers were killed, or else until a rank was last seen at work."""
+    restores = [op for op in ops if op.kind == h.RESTORE and op.code == h.OK]
+    last_seen = max(op.start for op in ops if op.kind not in (h.INTRUSION, h.IMAGE))
+    kills = [fault.start for fault in faults if fault.kind in ENDING]
+    return [(min((op.end for op in restores if op.start > begun + DYING), default=math.inf), ended)
+            for begun, ended in zip([-math.inf, *kills], [*kills, last_seen])]
+
+
+def check_intrusions(ops: list[Op], faults: list[Fault], report: Report) -> None:
+    """One between two jobs is lawful. The next restore must undo it, which the state then shows."""
+    running = lifetimes(ops, faults)
+    for op in ops:
+        if op.kind == h.INTRUSION and any(begun < op.start and op.end < ended for begun, ended in running):
+            report.expect(Promise.OUTSIDERS, op.code != h.OK, "it was accepted", op)
+
+
+def check_job(ops: list[Op], faults: list[Fault], report: Report) -> None:
+    check_intrusions(ops, faults, report)
+    upgraded = min((fault.start + DYING for fault in faults if fault.kind == "upgrade"), default=math.inf)
+    later = h.grouped((op for op in ops if op.kind == h.ROUND and op.start > upgraded), lambda op: op.key)
+    openings = {min(rounds, key=lambda op: op.start) for rounds in later.values()}
     checkpoints = [op for op in ops if op.kind == h.CHECKPOINT]
     last_kept = highest_before([op for op in checkpoints if op.code == h.OK], lambda op: op.value)
     for op in ops:
-        if op.code == h.NO_ANSWER:
+        if op.code == h.NO_ANSWER or op.kind == h.INTRUSION:
             continue
-        if op.kind == h.INTRUSION:
-            report.expect(Promise.OUTSIDERS, op.code != h.OK, "it was accepted", op)
+        if op.kind == h.ROUND:
+            report.expect(Promise.UPGRADE if op in openings else Promise.STENCIL, op.value == 0,
+                          f"a wrong word in round {op.extra}, which its host's log names", op)
+        elif op.kind == h.IMAGE:
+            report.expect(Promise.DUMP, op.value == 0, f"{op.value} words are not of step {op.extra}", op)
         elif op.kind == h.STATE:
             report.expect(Promise.JOB_BITS, op.value == op.extra, f"not the state of round {op.extra}", op)
         else:

@@ -21,6 +21,7 @@ namespace {
 constexpr unsigned first_word = 1024, first_guarded = 2048, first_counter = 2080, keys = first_counter + 512;
 constexpr unsigned words_a_page = 8, locks = (first_counter - first_guarded) / words_a_page;
 constexpr unsigned page_words = FDSM_PAGE_SIZE / 8, most_pages = 3;
+constexpr unsigned beacons = 8, first_beacon = first_word - beacons;
 constexpr unsigned spare_records = 2000;  // For operations under way and processes ending.
 
 std::uint64_t offset_of(unsigned key) {
@@ -50,6 +51,8 @@ int read_key(History& history, fdsm_t* dsm, Kind kind, unsigned key) {
 
 void sleep_us(unsigned us) { std::this_thread::sleep_for(std::chrono::microseconds(us)); }
 
+enum class Role : std::uint8_t { caller, mapper, beacon, watcher };
+
 class Client {
  public:
   Client(History& history, const char* socket, bool maps, std::seed_seq& seed)
@@ -73,7 +76,46 @@ class Client {
     history_.call(Kind::sync, 0, 0, [&](Record&) { return fdsm_detach(dsm_); });
   }
 
+  // Keeps replacing a page that every watcher holds.
+  void shine(unsigned key, std::uint64_t until_us, unsigned period_us) {
+    while (now_us() < until_us && write_pages(key, 1) == FDSM_OK) sleep_us(period_us);
+  }
+
+  // Loads the beacons and makes no call, so that nothing but its lease keeps it from a stale copy. Of quick
+  // loads that find one value only the last stays on record, as it is the one that may be stale.
+  void watch(std::uint64_t until_us) {
+    constexpr std::uint32_t quick_us = 20'000;
+    std::array<Record*, beacons> quick{};
+    signal(SIGCHLD, SIG_IGN);
+    for (unsigned pass = 1; now_us() < until_us; pass++, sleep_us(500)) {
+      for (unsigned i = 0; i < beacons; i++) {
+        const std::uint64_t start = now_us(), value = word(offset_of(first_beacon + i)),
+                            wait = now_us() - start;
+        if (wait > quick_us || quick[i] == nullptr || quick[i]->value != value) {
+          Record& record = history_.begin(Kind::load, first_beacon + i, value);
+          record.start_us = start;
+          record.wait_us = static_cast<std::uint32_t>(std::max<std::uint64_t>(wait, quick_us));
+          std::atomic_ref(record.code).store(FDSM_OK);
+          quick[i] = wait > quick_us ? nullptr : &record;
+        } else {
+          std::atomic_ref(quick[i]->start_us).store(start);
+        }
+      }
+      if (pass % 2000 == 100) have_child(below(2) * 1'000'000);
+    }
+  }
+
  private:
+  // The child tries its parent's handle, and may outlive the parent and the node.
+  void have_child(unsigned life_us) {
+    if (fork() != 0) return;
+    history_.speak_for(0);
+    history_.call(Kind::inherited, 0, 0,
+                  [&](Record&) { return fdsm_write(dsm_, 0, &garbage, sizeof(garbage)); });
+    sleep_us(life_us);
+    _exit(0);
+  }
+
   unsigned below(unsigned limit) { return random_() % limit; }
   // A few keys are very hot, and most are so cold that a lost write stays visible.
   unsigned skewed(unsigned limit) {
@@ -188,23 +230,32 @@ int load(History& history, const char* socket, unsigned id, unsigned seconds, un
   const auto from = now_us(), until = from + seconds * std::uint64_t{1'000'000};
   struct Child {
     std::uint16_t process;
-    bool maps;
+    Role role;
   };
   std::map<pid_t, Child> children;
   std::uint16_t processes = 0;
-  const auto start = [&](bool maps) {
+  const auto start = [&](Role role) {
     history.speak_for(++processes);
     const pid_t pid = fork();
     if (pid < 0) throw std::system_error(errno, std::generic_category(), "fork");
     if (pid == 0) {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
       std::seed_seq sequence{seed, id, unsigned{processes}};
-      Client(history, socket, maps, sequence).run(from, until);
+      Client client(history, socket, role == Role::mapper || role == Role::watcher, sequence);
+      if (role == Role::beacon) {
+        client.shine(first_beacon + id, until, std::max(100'000U, seconds * 750));  // So that histories last.
+      } else if (role == Role::watcher) {
+        client.watch(until);
+      } else {
+        client.run(from, until);
+      }
       _exit(0);
     }
-    children[pid] = {processes, maps};
+    children[pid] = {processes, role};
   };
-  for (unsigned i = 0; i < (id % 3 == 0 ? 4U : 2U); i++) start(i % 2 == 1);
+  for (unsigned i = 0; i < (id % 3 == 0 ? 4U : 2U); i++) start(i % 2 == 1 ? Role::mapper : Role::caller);
+  if (id < beacons) start(Role::beacon);
+  start(Role::watcher);
 
   for (; !children.empty() && now_us() < until + grace_us; sleep_us(20'000)) {
     int status = 0;
@@ -214,7 +265,7 @@ int load(History& history, const char* socket, unsigned id, unsigned seconds, un
     if (now_us() >= until) continue;
     history.speak_for(child.process);
     History::end(history.begin(Kind::ended, 0, status), FDSM_OK);
-    start(child.maps);
+    start(child.role);
   }
   for (const auto& [pid, child] : children) {
     kill(pid, SIGKILL);

@@ -11,7 +11,9 @@ constexpr const char* usage = R"(usage:
   fdsm-record load SOCKET ID FILE SECONDS [SEED]   mixed load; needs a new block of 8M or more
   fdsm-record sweep SOCKET ID FILE                 reads back all that the load may have written
   fdsm-record job FOLDER                           a rank for `fdsm run`; ends once FOLDER/stop exists
-  fdsm-record intrude SOCKET ID FILE               tries to write into that job from outside
+  fdsm-record intrude SOCKET ID FILE STOP          tries to write into that job until the file STOP exists
+  fdsm-record stencil FOLDER                       like `job`, with halos, flags and threads; needs 16M
+  fdsm-record image DUMP FILE                      compares a dump of the stencil with a serial run
 ID is the node's number. Run one load a node. FILE must be new, and takes 2 MB at most.
 )";
 constexpr std::uint32_t load_records = 62'500, sweep_records = 4096, job_records = 1'000'000;
@@ -34,15 +36,23 @@ int main(int count, char** words) try {
     audit::History history(words[4], load_records, id);
     return audit::load(history, words[2], id, seconds, seed);
   }
-  if ((mode == "sweep" || mode == "intrude") && count == 5) {
+  if (mode == "sweep" && count == 5) {
     audit::History history(words[4], sweep_records, number(words[3]));
-    return mode == "sweep" ? audit::sweep(history, words[2]) : audit::intrude(history, words[2]);
+    return audit::sweep(history, words[2]);
   }
-  if (mode == "job" && count == 3) {
+  if (mode == "intrude" && count == 6) {
+    audit::History history(words[4], load_records, number(words[3]));
+    return audit::intrude(history, words[2], words[5]);
+  }
+  if (mode == "image" && count == 4) {
+    audit::History history(words[3], 1, 0);
+    return audit::check_image(history, words[2]);
+  }
+  if ((mode == "job" || mode == "stencil") && count == 3) {
     const std::string folder = words[2],
                       name = std::to_string(getpid()) + "-" + std::to_string(audit::now_us());
     audit::History history(folder + "/rank-" + name + ".history", job_records, 0);
-    return audit::job(history, folder + "/stop");
+    return (mode == "job" ? audit::job : audit::stencil)(history, folder + "/stop");
   }
   std::fputs(usage, stderr);
   return 2;

@@ -12,8 +12,9 @@ from history import Fault, Op
 from report import Promise, Report
 
 SWEEP_AFTER = {"stop-all": Promise.POWER_CUT, "corrupt": Promise.CORRUPT, "fill": Promise.CORRUPT,
-               "retire": Promise.HOSTS}
-ISOLATING = ("pause-host", "pause-node", "cut", "cut-three", "split", "deafen")
+               "retire": Promise.HOSTS, "upgrade": Promise.UPGRADE}
+ISOLATING = ("pause-host", "pause-node", "cut", "cut-three", "split", "deafen", "kill-node",
+             "kill-under-pause", "kill-and-copy", "starve", "starve-and-cut")
 
 
 @dataclass
@@ -69,6 +70,9 @@ class Safety:
             else:
                 self.check_counter(ops)
         self.check_locks()
+        for op in self.ops:
+            if op.kind == h.INHERITED and op.code != h.NO_ANSWER:
+                self.report.expect(Promise.FORK, op.code == h.INVALID, "it was not refused", op)
 
     def promise_of(self, read: Op) -> Promise:
         """Every wrong read breaks linearizability. This names the promise that was most at stake."""

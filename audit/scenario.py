@@ -9,38 +9,52 @@ from itertools import product
 from pathlib import Path
 
 from check import check_files
-from cluster import HOSTS, Cluster, drop, send
-from history import SECOND, Fault
+from cluster import HOSTS, IS_ROOT, Cluster, drop, send, starved
+from history import CHECKPOINT, SECOND, Fault, read_history
+from jobs import ENDING
 from report import Promise, Report
 
 # How many hosts each fault takes. No more than two lose anything, and the next waits for a healthy cluster.
 VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back": 2, "pause-host": 2,
            "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
-           "pause-and-kill": 2, "stop-all": 2, "fill": 2}
-LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill")
+           "pause-and-kill": 2, "stop-all": 2, "fill": 2, "kill-node": 2, "kill-under-pause": 2,
+           "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6}
+LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill",
+          "wipe-in-turn", "upgrade")
 ROLLING_BACK = ("roll-back", "stop-all")
 QUIET_SECONDS, FINALE_SECONDS, GRACE_SECONDS = 5, 20, 15
+EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, which keeps its values apart.
 
 
 class Scenario:
     def __init__(self, binaries: Path, folder: Path, name: str, seed: int, seconds: int) -> None:
         workload, self.durability = name.split("-")
-        self.cluster = Cluster(binaries, folder, self.durability, workload == "job")
+        self.cluster = Cluster(binaries, folder, self.durability, workload)
+        self.binaries = binaries
         self.seed, self.chance = seed, random.Random(f"{name} {seed}")
         self.until = time.monotonic() + seconds
         self.faults: list[Fault] = []
         self.report = Report()
 
-    def run(self, allowed: list[str]) -> Report:
+    def run(self, allowed: list[str], released: Path | None) -> Report:
         cluster = self.cluster
+        released = released if self.durability == "disk" else None
+        if released:
+            cluster.install(released)
         cluster.start(range(HOSTS))
         if not cluster.is_healthy(self.until):
             raise RuntimeError(f"the cluster did not start: see {cluster.folder}")
+        if released:
+            self.upgrade()
         if not cluster.is_job:
             seconds = max(1, int(self.until - time.monotonic()))
             for node in range(HOSTS):
                 cluster.programs[node] = cluster.record("load", node, f"load-{node}", seconds, self.seed)
         time.sleep(QUIET_SECONDS)
+        if cluster.workload == "job":
+            self.await_checkpoint()  # Until then, what outsiders write becomes the job's initial state.
+            for node in range(HOSTS):
+                cluster.record("intrude", node, f"intrude-{node}", cluster.folder / "stop")
         self.harm(allowed)
         self.finish()
         histories = sorted(cluster.folder.glob("*.history"))
@@ -54,28 +68,54 @@ class Scenario:
             report.notes.append("without root, the power cut lost no unsynced writes")
         return report
 
+    def await_checkpoint(self) -> None:
+        while not any(op.kind == CHECKPOINT for path in self.cluster.folder.glob("rank-*.history")
+                      for op in read_history(path, 0)):
+            if time.monotonic() > self.until:
+                raise RuntimeError(f"the job did not start: see {self.cluster.folder}")
+            time.sleep(0.2)
+
+    def upgrade(self) -> None:
+        """Lets the last release store something, cuts the power, and goes on with the build under audit."""
+        cluster = self.cluster
+        if cluster.is_job:
+            self.await_checkpoint()
+            time.sleep(QUIET_SECONDS)
+        else:
+            loads = [cluster.record("load", node, f"earlier-{node}", QUIET_SECONDS, self.seed, alias=EARLIER)
+                     for node in range(HOSTS)]
+            for load in loads:
+                load.wait()
+        cluster.install(self.binaries)
+        self.inject("upgrade", [])
+
     def harm(self, allowed: list[str]) -> None:
-        possible = {"stop-all": self.durability == "disk", "fill": bool(self.cluster.disks)}
+        possible = {"stop-all": self.durability == "disk", "fill": bool(self.cluster.disks),
+                    "starve": IS_ROOT, "starve-and-cut": IS_ROOT}
         kinds = [kind for kind in allowed if possible.get(kind, True)]
         plan: list[str] = []
         while kinds and time.monotonic() < self.until - FINALE_SECONDS:
             plan = plan or self.chance.sample(kinds, len(kinds))
             kind = plan.pop()
-            if not self.inject(kind, VICTIMS[kind]):
+            nodes = self.chance.sample(range(HOSTS), VICTIMS[kind])
+            # `fdsm cluster up` gives a node a session, and so a share of every core. `fdsm node` does not.
+            if kind.startswith("starve") and not self.cluster.is_job and not self.inject("kill-node", nodes):
+                return
+            if not self.inject(kind, nodes):
                 return
         if self.cluster.is_job:  # A launcher that has not rejoined by the job's end waits for the next job.
             time.sleep(max(0, self.until - time.monotonic()))
         else:  # Last, as damage may stay unnoticed, and a retired host stays away.
-            self.inject("corrupt" if self.durability == "disk" else "retire", 2)
+            kind = "corrupt" if self.durability == "disk" else "retire"
+            self.inject(kind, self.chance.sample(range(HOSTS), 2))
 
     def note(self, kind: str, nodes: list[int], start: float) -> None:
         self.faults.append(Fault(kind, nodes, start * SECOND, time.time() * SECOND))
         with (self.cluster.folder / "faults.json").open("a") as file:
             print(json.dumps(asdict(self.faults[-1])), file=file)
 
-    def inject(self, kind: str, count: int) -> bool:
+    def inject(self, kind: str, nodes: list[int]) -> bool:
         cluster = self.cluster
-        nodes = self.chance.sample(range(HOSTS), count)
         witness = self.chance.choice([node for node in range(HOSTS) if node not in nodes])
         seconds = self.chance.choice([0.7, 1.6, 2.5, 3.5, 4.5])
         if kind in ROLLING_BACK:
@@ -84,6 +124,9 @@ class Scenario:
                 cluster.snapshot(node)
             self.note("snapshot", nodes, start)
             time.sleep(2)
+        if cluster.workload == "stencil" and kind != "upgrade":
+            cluster.dump(f"dump-{len(self.faults)}")
+            time.sleep(self.chance.choice([0, 0.1, 0.6]))
         start = time.time()
         if kind in LOSING:
             self.stop_hosts(kind, nodes, seconds)
@@ -91,13 +134,14 @@ class Scenario:
             self.disturb(kind, nodes, seconds)
         time.sleep(1)
         healthy = cluster.is_healthy(self.until + GRACE_SECONDS)
-        self.note(kind, list(range(HOSTS)) if kind == "stop-all" else nodes, start)
+        self.note(kind, list(range(HOSTS)) if kind in ENDING else nodes, start)
         self.report.expect(Promise.RECOVERY, healthy, "never healthy again", self.faults[-1])
         if cluster.is_job:
-            cluster.record("intrude", witness, f"intrude-{len(self.faults)}")
             time.sleep(2)  # So that the next fault finds the job at work.
         elif kind in LOSING:
-            cluster.record("sweep", witness, f"sweep-{len(self.faults)}")
+            sweep = cluster.record("sweep", witness, f"sweep-{len(self.faults)}")
+            if kind == "upgrade":
+                sweep.wait()
             time.sleep(1)
         return healthy
 
@@ -111,6 +155,13 @@ class Scenario:
             if cluster.is_healthy(self.until):
                 cluster.kill(nodes)
             return
+        if kind == "wipe-in-turn":  # If a keeper counted too early, the next pair would take the last copies.
+            for pair in (nodes[:2], nodes[2:4]):
+                self.stop_hosts("wipe", pair, 0)
+                time.sleep(1)
+                if not cluster.is_healthy(self.until):
+                    return
+            kind, nodes, seconds = "wipe", nodes[4:], 0
         if kind == "fill":
             for node in nodes:
                 cluster.disks[node].fill()
@@ -120,7 +171,7 @@ class Scenario:
         if kind == "pause-and-kill":
             send(cluster.node_pids(nodes), signal.SIGSTOP)
             time.sleep(0.5)
-        down = list(range(HOSTS)) if kind == "stop-all" else nodes
+        down = list(range(HOSTS)) if kind in ENDING else nodes
         cluster.kill(down)
         for node in nodes:
             if kind == "wipe":
@@ -136,8 +187,10 @@ class Scenario:
 
     def disturb(self, kind: str, nodes: list[int], seconds: float) -> None:
         cluster, others = self.cluster, [node for node in range(HOSTS) if node not in nodes]
-        paused = {"pause-client": cluster.client_pids, "pause-node": cluster.node_pids,
-                  "pause-host": cluster.host_pids}[kind](nodes) if kind.startswith("pause") else []
+        victims = {"pause-client": cluster.client_pids, "pause-node": cluster.node_pids,
+                   "pause-host": cluster.host_pids, "kill-under-pause": cluster.client_pids,
+                   "kill-and-copy": cluster.client_pids}.get(kind)
+        paused = victims(nodes) if victims else []
         alone = [(a, b) for a, b in product(range(HOSTS), repeat=2) if a != b and {a, b} & set(nodes)]
         drop({"cut": alone, "cut-three": alone, "deafen": list(product(others, nodes)),
               "cut-link": [(a, b) for a, b in alone if {a, b} == set(nodes)],
@@ -145,7 +198,14 @@ class Scenario:
         if kind == "kill-client":
             send(cluster.client_pids(nodes), signal.SIGKILL)
         send(paused, signal.SIGSTOP)
-        time.sleep(seconds)
+        if kind in ("kill-node", "kill-under-pause", "kill-and-copy"):
+            cluster.bounce(nodes, kind == "kill-and-copy")
+            seconds /= 4  # So that some programs wake within the dead node's lease, and some after it.
+        with starved(cluster.node_pids(nodes) if kind.startswith("starve") else []):
+            time.sleep(seconds)
+            if kind == "starve-and-cut":
+                drop(alone)
+                time.sleep(3)
         send(paused, signal.SIGCONT)
         drop([])
 

@@ -128,8 +128,37 @@ class Planted(unittest.TestCase):
     def test_rank_gets_an_error(self) -> None:
         self.plant(Promise.RANK_ERRORS, STARTED, rank(0, 1, h.LOCK), rank(0, 1, h.LOCK, code=h.HOLDER_DIED))
 
+    def test_stencil_loads_a_wrong_word(self) -> None:
+        self.misread(Promise.STENCIL, [*STARTED, rank(0, 2, h.ROUND)], rank(0, 5, h.ROUND), 1,
+                     [fault("upgrade", 1, 4)])
+
+    def test_dump_is_no_checkpoint(self) -> None:
+        self.misread(Promise.DUMP, STARTED, op(0, 1, h.IMAGE), 1)
+
+    def test_upgrade_loses_something(self) -> None:
+        self.misread(Promise.UPGRADE, OVERWRITTEN, op(1, 5, h.SWEEP, 8), 7, [fault("upgrade", 3, 4)])
+        self.misread(Promise.UPGRADE, STARTED, rank(0, 2, h.ROUND), 1, [fault("upgrade", 1, 4)])
+
+    def test_program_outlives_its_node_and_loads_its_old_copy(self) -> None:
+        for kind in ("kill-node", "kill-under-pause", "starve-and-cut"):
+            self.misread(Promise.NEVER_STALE, OVERWRITTEN, op(1, 3, h.LOAD, 8), 7, [fault(kind, 1.5, 4)])
+
+    def test_child_uses_its_parents_handle(self) -> None:
+        self.plant(Promise.FORK, [], op(0, 1, h.INHERITED, code=h.INVALID), op(0, 1, h.INHERITED))
+
     def test_outsider_writes(self) -> None:
-        self.plant(Promise.OUTSIDERS, STARTED, op(0, 1, h.INTRUSION, code=h.INVALID), op(0, 1, h.INTRUSION))
+        before = [*STARTED, rank(0, 2, h.STATE, 2)]
+        self.plant(Promise.OUTSIDERS, before, op(0, 1, h.INTRUSION, code=h.INVALID), op(0, 1, h.INTRUSION))
+
+    def test_outsider_writes_between_attempts_and_not_between_jobs(self) -> None:
+        before = [*STARTED, rank(0, 5, h.RESTORE), rank(1, 5, h.RESTORE), rank(0, 8, h.STATE, 2)]
+        between = op(0, 4, h.INTRUSION)
+        for kind in ("kill", "kill-client", "split"):
+            self.plant(Promise.OUTSIDERS, before, replace(between, code=h.INVALID), between,
+                       [fault(kind, 2, 7)])
+        for time in (1, 6):  # No rank is at work from 0.1 to 5, and the fault lasts until 7.
+            self.plant(Promise.OUTSIDERS, before, between, op(0, time, h.INTRUSION),
+                       [fault("stop-all", 2, 7)])
 
     def test_request_waits_too_long(self) -> None:
         self.plant(Promise.BOUNDED, [], op(0, 1, h.READ, wait=2), op(0, 1, h.READ, wait=4),
@@ -145,6 +174,8 @@ class Planted(unittest.TestCase):
     def test_process_is_ended_without_cause(self) -> None:
         self.plant(Promise.LOAD_ALONE, [], op(1, 2, h.ENDED, signal.SIGKILL),
                    op(1, 9, h.ENDED, signal.SIGKILL), [fault("cut", 1, 3)])
+        self.plant(Promise.LOAD_ALONE, [], op(1, 2, h.READ), op(1, 2, h.ENDED, signal.SIGKILL),
+                   [fault("starve", 1, 3)])
 
     def test_skew_excuses_only_what_it_covers(self) -> None:
         with tempfile.TemporaryDirectory() as folder:

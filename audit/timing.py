@@ -9,6 +9,7 @@ from safety import highest_before
 
 SERVICE = h.SECOND  # Allowed for the request itself, on top of what failures may cost.
 NOTICE = 2 * h.SECOND  # Leases may still run out this long after the cluster is healthy again.
+HARMLESS = ("pause-client", "starve")  # These may fence nobody.
 
 
 def check_timing(ops: list[Op], faults: list[Fault], skew_us: float, report: Report) -> None:
@@ -25,7 +26,7 @@ def check_timing(ops: list[Op], faults: list[Fault], skew_us: float, report: Rep
             end = op.end - skew_us if op.end < math.inf else last.start if ended else finish
             is_lock, wait = op.kind == h.LOCK, end - op.start
             met = during(op.start, end) if wait > SERVICE / 10 else []
-            if any(op.node in fault.nodes or len(fault.nodes) > 2 or
+            if any(op.node in fault.nodes or len(fault.nodes) > 2 or fault.kind.startswith("starve") or
                    (is_lock and fault.kind == "pause-client") for fault in met):
                 continue
             longest[is_lock] = max(longest[is_lock], wait)
@@ -33,7 +34,7 @@ def check_timing(ops: list[Op], faults: list[Fault], skew_us: float, report: Rep
             report.expect(Promise.BOUNDED, wait <= limit, "waited too long", op, *met)
         chose = len(process) > 1 and process[-2].kind == h.QUIT
         met = during(last.start, last.start)
-        excused = chose or any(fault.kind != "pause-client" for fault in met)
+        excused = chose or any(fault.kind not in HARMLESS for fault in met)
         report.expect(Promise.LOAD_ALONE, not ended or excused, "ended with no cause", *process[-2:])
 
     for calls in grants.values():

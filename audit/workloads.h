@@ -11,7 +11,11 @@ int load(History& history, const char* socket, unsigned id, unsigned seconds, un
 int sweep(History& history, const char* socket);
 // One rank of a job that restores, until the file `stop` exists.
 int job(History& history, const std::string& stop);
-// Tries to write into a running job's state from outside it.
-int intrude(History& history, const char* socket);
+// Tries to write into that job's state from outside it, over and over until the file `stop` exists.
+int intrude(History& history, const char* socket, const std::string& stop);
+// One rank of a stencil that restores, until the file `stop` exists. It needs a block of 16M.
+int stencil(History& history, const std::string& stop);
+// Compares a dump of that stencil with a serial run.
+int check_image(History& history, const std::string& path);
 
 }  // namespace audit

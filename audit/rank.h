@@ -1,0 +1,50 @@
+// What the audit's jobs share: a rank that maps the block, and ends if a call fails.
+#pragma once
+
+#include <fdsm.h>
+
+#include <stdexcept>
+
+#include "history.h"
+
+namespace audit {
+
+constexpr std::uint64_t page_words = FDSM_PAGE_SIZE / 8;
+
+struct Rank {
+  explicit Rank(History& history) : history(history) {
+    void* base = nullptr;
+    if (fdsm_attach(nullptr, &dsm) != FDSM_OK || fdsm_map(dsm, &base) != FDSM_OK) {
+      throw std::runtime_error(fdsm_last_error());
+    }
+    words = static_cast<std::uint64_t*>(base);
+    number = fdsm_rank(dsm);
+    ranks = fdsm_ranks(dsm);
+  }
+
+  template <class Action>
+  std::uint64_t call(Kind kind, std::uint64_t value, Action action) const {
+    Record& record = history.begin(kind, number, value, ranks);
+    if (History::end(record, action(record)) != FDSM_OK) throw std::runtime_error(fdsm_last_error());
+    return record.value;
+  }
+
+  // For calls that are too many to record unless they fail.
+  void require(Kind kind, int code) const {
+    if (code != FDSM_OK) call(kind, 0, [&](Record&) { return code; });
+  }
+
+  std::uint64_t restore() const {
+    return call(Kind::restore, 0, [&](Record& record) { return fdsm_restore(dsm, &record.value); });
+  }
+  void checkpoint(std::uint64_t step) const {
+    call(Kind::checkpoint, step, [&](Record&) { return fdsm_checkpoint(dsm, step); });
+  }
+
+  History& history;
+  fdsm_t* dsm = nullptr;
+  std::uint64_t* words = nullptr;
+  unsigned number = 0, ranks = 0;
+};
+
+}  // namespace audit
