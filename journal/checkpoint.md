@@ -64,3 +64,7 @@ keepers, mostly in cache misses, and the busiest keeper has 1.4 times the mean. 
 So a step is about 110 ms of subcycles, 50 for the ocean's halos (which must be saved too), 45 of computing, 15 for the
 sum and 170 for the checkpoint. The twin pays only for the computing and the checkpoint. To draw level, the checkpoint would have to
 overlap the next step, and `fdsm_checkpoint` would return before the stores were saved.
+
+Between machines the same bytes bind the network. A node that is one of its own pages' keepers would send two copies, not three. Placing shards in
+order along the ring would give that to programs whose layout matches, and pile the whole load on a few keepers for one that uses only the start of its
+block. Moving a seat to a shard's main writer would serve any layout, at the cost of a reset and a copy. Neither is built.
