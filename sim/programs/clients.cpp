@@ -274,8 +274,16 @@ Task Clients::update_under_lock(Client& client, Page& page) {
   const std::uint64_t old = word_of(answer.bytes, word);
 
   co_await process.sleep(random_.percent(5) ? random_.up_to(beat_ / 8) : random_.scaled(1ms));
+  if (!mapped && random_.percent(30)) {
+    answer = co_await process.call(call::Read{page.id});
+    if (answer.outcome != Outcome::ok) co_return;
+    world_.require(word_of(answer.bytes, word) == old,
+                   "locks: another's write landed inside a section of lock {}", id);
+  }
   if (mapped) {
-    co_await process.touch(page.id, Access::write);
+    const Mapped now = co_await process.touch(page.id, Access::write);
+    world_.require(word_of(now.bytes, word) == old,
+                   "locks: another's write landed inside a section of lock {}", id);
     world_.require(lock.sections == section, "locks: a former holder of lock {} ran on", id);
     store_now(client, page, word, old);
   } else {
