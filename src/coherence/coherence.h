@@ -31,6 +31,7 @@ class Coherence final : public Occupant {
   /// Gives up a copy, which spares its owner an invalidation.
   void relinquish(PageId page);
   [[nodiscard]] Page* find(PageId page) { return table_.find(page); }
+  void warm(PageId page) const { table_.warm(page); }
   [[nodiscard]] bool knows(PageId page) const { return table_.knows(page); }
   [[nodiscard]] Frames& frames() { return frames_; }
   [[nodiscard]] LocalWork& local() { return local_; }

@@ -47,6 +47,15 @@ bool PageTable::knows(PageId id) const {
   return shard != nullptr && (shard->pages.contains(id) || !shard->dormant.of(id).empty());
 }
 
+void PageTable::warm(PageId id) const {
+  const Shard* shard = find(context_.layout.shard_of(id));
+  if (shard == nullptr) return;
+  const auto page = shard->pages.find(id);
+  if (page == shard->pages.end()) return;
+  for (std::size_t offset = 0; offset < sizeof(Page) + 56; offset += 64)
+    __builtin_prefetch(reinterpret_cast<const char*>(page->second.get()) + offset, 1);
+}
+
 Page& PageTable::add(Shard& shard, PageId id) {
   ++entries_;
   return *shard.pages.emplace(id, std::make_unique<Page>(id)).first->second;

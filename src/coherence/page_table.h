@@ -42,6 +42,8 @@ class PageTable {
   [[nodiscard]] Page* find(PageId id);
   /// The same, without reviving a dormant entry.
   [[nodiscard]] bool knows(PageId id) const;
+  /// Starts to bring its entry into the processor's cache.
+  void warm(PageId id) const;
   Page& operator[](PageId id);
   [[nodiscard]] Shard& shard(ShardId id);
   [[nodiscard]] Shard& shard_of(const Page& page) { return shard(context_.layout.shard_of(page.id)); }

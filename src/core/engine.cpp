@@ -90,6 +90,16 @@ struct Engine::Parts {
 
   bool deliver() {
     std::vector<Delivery> deliveries = links.take_deliveries();
+    // Their pages' entries are seldom in the cache. Asked for together, they arrive together.
+    for (const Delivery& delivery : deliveries) {
+      std::visit(
+          [&](const auto& message) {
+            if constexpr (requires { message.subject; }) {
+              if (in_range(message)) coherence.warm(message.subject.page);
+            }
+          },
+          delivery.message);
+    }
     for (Delivery& delivery : deliveries) {
       std::visit(
           [&](auto& message) {

@@ -39,7 +39,8 @@ class NumberedChannel {
   [[nodiscard]] std::uint64_t expected() const { return expected_; }
 
  private:
-  boost::container::deque<Entry> unacknowledged_;
+  boost::container::deque<Entry, void, boost::container::deque_options_t<boost::container::block_size<4>>>
+      unacknowledged_;
   std::uint64_t oldest_ = 0;  ///< The number of the first of those.
   std::size_t sent_ = 0;      ///< How many of them are on their way.
   std::uint64_t expected_ = 0;
