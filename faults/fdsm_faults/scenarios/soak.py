@@ -105,7 +105,8 @@ def soak(trial: Trial) -> None:
 
 def reach(job: Job, step: int) -> float:
     """Returns the seconds that it took."""
-    began, seen = time.monotonic(), len(job.events())
+    # It may be there already: a job that restarts at the last step allowed takes one more.
+    began, seen = time.monotonic(), len(job.events()) - 1
     job.allow(step)
     job.await_event(("saved", "restored"), step, after=seen)
     return time.monotonic() - began
