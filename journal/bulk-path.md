@@ -27,6 +27,7 @@ and finds its caches and TLB cold. That is why loops in a microbenchmark misled 
 | [Records outside OpenSSL](tls-records.md) | +17% |
 | Batches of 48 messages, not 256, so that one stays in the cache from encoding to sending; only split frames are copied | +2%, within the noise. 10 MB less memory |
 | Huge pages for all of a busy node's heap. The first 8 MB, which hold its links and tenancies, had small ones | +10% |
+| A turn first asks the processor for the entries of all pages that its messages name | +2%, in eight pairs of eight |
 | Nodes and ranks wait their turn when nodes outnumber cores | +12% |
 | All of them, and the packed index of [memory.md](memory.md), against 681220a | 1.32 to 1.49 times |
 
