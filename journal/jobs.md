@@ -78,3 +78,10 @@ therefore ends by telling every node. It first gave an absent node one lease, an
 is cut off together with three keepers keeps its lease, never hears, and its later writes survive a restore. The lease now starts
 only once three keepers of every shard have heard. The price is that such a checkpoint waits while a node is away and any shard
 lacks its quorum. With all nodes there it costs what it did.
+
+## Telling that a job is abandoned
+
+*Wrong guess:* that closing a live job by mistake costs only a restart, so that five of its launchers' locks were sample enough. The
+audit showed the rest of the price: while the job was closed, writes from outside it were accepted, and its next restore undid them. Its hosts had been
+restarted in turn, and each lock was free when it was tried. Now every launcher's lock is tried, and the job is closed only if its attempt and its
+hosts are as they were before the first. A live job still costs one try. An abandoned one costs two saves a host, which was not timed at hundreds of hosts.

@@ -14,9 +14,6 @@ constexpr std::size_t word_size = sizeof(std::uint64_t);
 constexpr std::size_t pages_per_roll = most_nodes * word_size / page_size;
 static_assert(first_roll_page + 3 * pages_per_roll <= 64);
 
-// Should these all fail while other launchers live, those take the job up again from its checkpoint.
-constexpr std::size_t launchers_probed = 5;
-
 call::Wait word_of(const Connection& connection, Roll roll, NodeId host) {
   const std::size_t byte = raw(host) * word_size;
   return {.page = connection.layout().control_page(first_roll_page + raw(roll) * pages_per_roll +
@@ -39,6 +36,9 @@ Timeout lock_patience(const Connection& connection) {
 Tried<JobRecord> close_abandoned(Connection& connection, const JobRecord& record, Timeout timeout) {
   const auto close = [&](JobRecord& now) {
     if (!now.active() || now.run != record.run) return false;
+    // Locks are tried one after another. Hosts that restart in turn would each be found dead, but a survivor
+    // writes each loss in the record.
+    if (now.launchers != record.launchers || now.attempt != record.attempt) return false;
     now.close(State::abandoned, 1, "its launchers were gone");
     return true;
   };
@@ -47,10 +47,8 @@ Tried<JobRecord> close_abandoned(Connection& connection, const JobRecord& record
 
 Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& record, Timeout patience) {
   if (!record.active()) return record;
-  const std::vector<NodeId> hosts = members(record.launchers);
-  const std::size_t stride = (hosts.size() + launchers_probed - 1) / launchers_probed;
-  for (std::size_t i = 0; i < hosts.size(); i += stride) {
-    const LockName lock = presence_lock(record.run, hosts[i]);
+  for (const NodeId host : members(record.launchers)) {
+    const LockName lock = presence_lock(record.run, host);
     const auto taken = ask(connection, call::Lock{lock}, patience);
     if (!taken && connection.usable()) return record;
     JOB_TRY(taken);

@@ -9,7 +9,8 @@ namespace fdsm::job {
 /// Held, with all its ranks, by the launcher of the host whose first node is `host`.
 [[nodiscard]] LockName presence_lock(std::uint32_t run, NodeId host);
 
-/// Ends the record's run as abandoned, which fences its ranks and lets other processes write.
+/// Ends the record's run as abandoned, which fences its ranks and lets other processes write. It changes
+/// nothing if a launcher has been at work since that record.
 [[nodiscard]] Tried<JobRecord> close_abandoned(Connection& connection, const JobRecord& record,
                                                Timeout timeout);
 /// Does so if none of the run's launchers holds its lock. One that stays taken for `patience` counts as held.
