@@ -14,7 +14,7 @@ from report import Promise, Report
 SWEEP_AFTER = {"stop-all": Promise.POWER_CUT, "corrupt": Promise.CORRUPT, "fill": Promise.CORRUPT,
                "retire": Promise.HOSTS, "upgrade": Promise.UPGRADE}
 ISOLATING = ("pause-host", "pause-node", "cut", "cut-three", "split", "deafen", "kill-node",
-             "kill-under-pause", "kill-and-copy", "starve", "starve-and-cut")
+             "kill-under-pause", "kill-and-copy", "kill-twice", "starve", "starve-and-cut")
 
 
 @dataclass

@@ -18,9 +18,11 @@ from report import Promise, Report
 VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back": 2, "pause-host": 2,
            "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
            "pause-and-kill": 2, "stop-all": 2, "fill": 2, "kill-node": 2, "kill-under-pause": 2,
-           "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6}
+           "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6, "kill-twice": 2,
+           "mute-and-kill": 1}
 LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill",
-          "wipe-in-turn", "upgrade")
+          "wipe-in-turn", "mute-and-kill", "upgrade")
+UNDER_PAUSE = ("kill-under-pause", "kill-and-copy", "kill-twice")  # The programs outlive their node.
 ROLLING_BACK = ("roll-back", "stop-all")
 QUIET_SECONDS, FINALE_SECONDS, GRACE_SECONDS = 5, 20, 15
 EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, which keeps its values apart.
@@ -171,8 +173,12 @@ class Scenario:
         if kind == "pause-and-kill":
             send(cluster.node_pids(nodes), signal.SIGSTOP)
             time.sleep(0.5)
+        if kind == "mute-and-kill":  # It dies with some peers told of its last acts, and others not.
+            drop(product(nodes, self.chance.sample(sorted(set(range(HOSTS)) - set(nodes)), 2)))
+            time.sleep(seconds / 15)
         down = list(range(HOSTS)) if kind in ENDING else nodes
         cluster.kill(down)
+        drop([])
         for node in nodes:
             if kind == "wipe":
                 cluster.wipe(node)
@@ -188,8 +194,8 @@ class Scenario:
     def disturb(self, kind: str, nodes: list[int], seconds: float) -> None:
         cluster, others = self.cluster, [node for node in range(HOSTS) if node not in nodes]
         victims = {"pause-client": cluster.client_pids, "pause-node": cluster.node_pids,
-                   "pause-host": cluster.host_pids, "kill-under-pause": cluster.client_pids,
-                   "kill-and-copy": cluster.client_pids}.get(kind)
+                   "pause-host": cluster.host_pids,
+                   **dict.fromkeys(UNDER_PAUSE, cluster.client_pids)}.get(kind)
         paused = victims(nodes) if victims else []
         alone = [(a, b) for a, b in product(range(HOSTS), repeat=2) if a != b and {a, b} & set(nodes)]
         drop({"cut": alone, "cut-three": alone, "deafen": list(product(others, nodes)),
@@ -198,7 +204,10 @@ class Scenario:
         if kind == "kill-client":
             send(cluster.client_pids(nodes), signal.SIGKILL)
         send(paused, signal.SIGSTOP)
-        if kind in ("kill-node", "kill-under-pause", "kill-and-copy"):
+        if kind == "kill-twice":  # The second successor must not vouch for the first node's programs.
+            cluster.bounce(nodes, False)
+            time.sleep(0.08)
+        if kind == "kill-node" or kind in UNDER_PAUSE:
             cluster.bounce(nodes, kind == "kill-and-copy")
             seconds /= 4  # So that some programs wake within the dead node's lease, and some after it.
         with starved(cluster.node_pids(nodes) if kind.startswith("starve") else []):
