@@ -11,9 +11,9 @@ from history import Fault, Op
 from jobs import check_job
 from report import Promise, Report
 from safety import ISOLATING, Safety
-from timing import HARMLESS, check_timing
+from timing import check_timing
 
-RELEVANT = {Promise.NEVER_STALE: ISOLATING, Promise.LOAD_ALONE: HARMLESS, Promise.IN_TURN: (),
+RELEVANT = {Promise.NEVER_STALE: ISOLATING, Promise.IN_TURN: (),
             Promise.POWER_CUT: ("stop-all",), Promise.CORRUPT: ("corrupt", "fill"),
             Promise.HOSTS: ("retire",), Promise.UPGRADE: ("upgrade",)}
 

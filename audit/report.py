@@ -30,7 +30,7 @@ class Promise(Enum):
     CRASHES = "No client crashes"
     BOUNDED = "Timing: a failure elsewhere costs at most 2 s, or 4 s for a lock"
     IN_TURN = "Timing: locks are served in turn"
-    LOAD_ALONE = "Timing: neither load nor its own pause fences a process"
+    LOAD_ALONE = "Timing: no process is fenced by load, its own pause or a failure elsewhere"
     RECOVERY = "Timing: the cluster heals, and the job ends with success"
 
     @property

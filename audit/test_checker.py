@@ -176,6 +176,8 @@ class Planted(unittest.TestCase):
                    op(1, 9, h.ENDED, signal.SIGKILL), [fault("cut", 1, 3)])
         self.plant(Promise.LOAD_ALONE, [], op(1, 2, h.READ), op(1, 2, h.ENDED, signal.SIGKILL),
                    [fault("starve", 1, 3)])
+        self.plant(Promise.LOAD_ALONE, [], op(1, 2, h.ENDED, signal.SIGKILL),
+                   op(0, 2, h.ENDED, signal.SIGKILL), [fault("cut", 1, 3)])
 
     def test_skew_excuses_only_what_it_covers(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
