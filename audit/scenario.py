@@ -19,10 +19,12 @@ VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back
            "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
            "pause-and-kill": 2, "stop-all": 2, "fill": 2, "kill-node": 2, "kill-under-pause": 2,
            "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6, "kill-twice": 2,
-           "mute-and-kill": 1}
+           "mute-and-kill": 1, "roll": 0}
 LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill",
-          "wipe-in-turn", "mute-and-kill", "upgrade")
+          "wipe-in-turn", "mute-and-kill", "roll", "upgrade")
 UNDER_PAUSE = ("kill-under-pause", "kill-and-copy", "kill-twice")  # The programs outlive their node.
+# Two hosts at a time, as soon as the cluster is healthy. If it said so too early, the last copies would go.
+IN_TURN = {"wipe-in-turn": "wipe", "roll": "kill"}
 ROLLING_BACK = ("roll-back", "stop-all")
 QUIET_SECONDS, FINALE_SECONDS, GRACE_SECONDS = 5, 20, 15
 EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, which keeps its values apart.
@@ -119,6 +121,7 @@ class Scenario:
     def inject(self, kind: str, nodes: list[int]) -> bool:
         cluster = self.cluster
         witness = self.chance.choice([node for node in range(HOSTS) if node not in nodes])
+        nodes = list(range(HOSTS)) if kind == "roll" else nodes
         seconds = self.chance.choice([0.7, 1.6, 2.5, 3.5, 4.5])
         if kind in ROLLING_BACK:
             start = time.time()
@@ -157,13 +160,14 @@ class Scenario:
             if cluster.is_healthy(self.until):
                 cluster.kill(nodes)
             return
-        if kind == "wipe-in-turn":  # If a keeper counted too early, the next pair would take the last copies.
-            for pair in (nodes[:2], nodes[2:4]):
-                self.stop_hosts("wipe", pair, 0)
-                time.sleep(1)
-                if not cluster.is_healthy(self.until):
-                    return
-            kind, nodes, seconds = "wipe", nodes[4:], 0
+        if kind in IN_TURN:
+            for first in range(0, len(nodes), 2):
+                if first:
+                    time.sleep(1)
+                    if not cluster.is_healthy(self.until + GRACE_SECONDS):
+                        return
+                self.stop_hosts(IN_TURN[kind], nodes[first:first + 2], 0)
+            return
         if kind == "fill":
             for node in nodes:
                 cluster.disks[node].fill()

@@ -34,8 +34,8 @@ def check_timing(ops: list[Op], faults: list[Fault], skew_us: float, report: Rep
             report.expect(Promise.BOUNDED, wait <= limit, "waited too long", op, *met)
         chose = len(process) > 1 and process[-2].kind == h.QUIT
         met = during(last.start, last.start)
-        excused = chose or any(fault.kind not in HARMLESS and (last.node in fault.nodes or len(fault.nodes) > 2)
-                               for fault in met)
+        excused = chose or any(last.node in fault.nodes or len(fault.nodes) > 2
+                               for fault in met if fault.kind not in HARMLESS)
         report.expect(Promise.LOAD_ALONE, not ended or excused, "ended with no cause", *process[-2:])
 
     for calls in grants.values():
