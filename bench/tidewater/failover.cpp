@@ -1,9 +1,9 @@
 #include <csignal>
 #include <cstring>
 
+#include "config/config.h"
 #include "harness/launch.h"
 #include "harness/usage.h"
-#include "node/config.h"
 #include "tidewater/plan.h"
 #include "tidewater/tidewater.h"
 #include "tidewater/timeline.h"

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/data.h"
-#include "node/units.h"
+#include "config/units.h"
 
 namespace fdsm::cli {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/command.h"
 
-#include "node/units.h"
+#include "config/units.h"
 
 namespace fdsm::cli {
 namespace {

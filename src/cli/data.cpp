@@ -4,9 +4,9 @@
 
 #include "arrays/connected.h"
 #include "cli/local_node.h"
+#include "config/config.h"
 #include "job/participant.h"
 #include "job/presence.h"
-#include "node/config.h"
 
 namespace fdsm::cli {
 

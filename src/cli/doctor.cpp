@@ -8,11 +8,11 @@
 
 #include "cli/command.h"
 #include "cli/local_node.h"
-#include "node/observer.h"
 #include "paging/probe.h"
 #include "system/clock.h"
 #include "system/files.h"
 #include "system/limits.h"
+#include "transport/observer.h"
 
 namespace fdsm::cli {
 namespace {

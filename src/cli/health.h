@@ -1,7 +1,7 @@
 #pragma once
 
+#include "config/config.h"
 #include "core/calls.h"
-#include "node/config.h"
 
 namespace fdsm::cli {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/connection.h"
-#include "node/config.h"
+#include "config/config.h"
 
 namespace fdsm::cli {
 

@@ -6,7 +6,7 @@
 
 #include <chrono>
 
-#include "node/units.h"
+#include "config/units.h"
 
 namespace fdsm::cli {
 

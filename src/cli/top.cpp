@@ -8,7 +8,7 @@
 #include "cli/command.h"
 #include "cli/json.h"
 #include "cli/local_node.h"
-#include "node/observer.h"
+#include "transport/observer.h"
 
 namespace fdsm::cli {
 namespace {

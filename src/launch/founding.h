@@ -2,7 +2,7 @@
 // would pass off zeros as its pages, so it takes every host's word.
 #pragma once
 
-#include "node/config.h"
+#include "config/config.h"
 
 namespace fdsm::launch {
 

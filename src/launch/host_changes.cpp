@@ -7,9 +7,9 @@
 
 #include "launch/process.h"
 #include "launch/site.h"
-#include "node/observer.h"
 #include "system/clock.h"
 #include "system/files.h"
+#include "transport/observer.h"
 
 namespace fdsm::launch {
 namespace {

@@ -1,7 +1,7 @@
 // Lists of hosts, as Open MPI, MPICH and Slurm write them.
 #pragma once
 
-#include "node/config.h"
+#include "config/config.h"
 
 namespace fdsm::launch {
 

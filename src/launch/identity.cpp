@@ -8,7 +8,7 @@
 #include <random>
 
 #include "launch/site.h"
-#include "node/observer.h"
+#include "transport/observer.h"
 #include "wire/greeting.h"
 
 namespace fdsm::launch {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "node/config.h"
+#include "config/config.h"
 
 namespace fdsm::launch {
 

@@ -1,8 +1,8 @@
 // Tells the user of a run's restarts, and of long waits.
 #pragma once
 
+#include "config/config.h"
 #include "job/record.h"
-#include "node/config.h"
 
 namespace fdsm::launch {
 

@@ -3,7 +3,7 @@
 #include "arrays/connected.h"
 #include "job/placement.h"
 #include "job/presence.h"
-#include "node/observer.h"
+#include "transport/observer.h"
 
 namespace fdsm::launch {
 namespace {

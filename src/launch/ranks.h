@@ -3,10 +3,10 @@
 
 #include <map>
 
+#include "config/config.h"
 #include "job/participant.h"
 #include "launch/guardian.h"
 #include "launch/labelled_output.h"
-#include "node/config.h"
 
 namespace fdsm::launch {
 

@@ -3,8 +3,8 @@
 
 #include <map>
 
+#include "config/config.h"
 #include "job/record.h"
-#include "node/config.h"
 
 namespace fdsm::launch {
 

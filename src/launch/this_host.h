@@ -1,7 +1,7 @@
 // Which of a cluster's hosts we are on.
 #pragma once
 
-#include "node/config.h"
+#include "config/config.h"
 
 namespace fdsm::launch {
 

@@ -1,8 +1,8 @@
 // The changes that launchers make to the job record. Any launcher may try any of them, and the first wins.
 #pragma once
 
+#include "config/config.h"
 #include "job/record.h"
-#include "node/config.h"
 
 namespace fdsm::launch {
 

@@ -8,7 +8,7 @@
 #include <csignal>
 #include <random>
 
-#include "node/config_watch.h"
+#include "config/config_watch.h"
 #include "node/heap.h"
 #include "node/idling.h"
 #include "node/metrics.h"
@@ -17,11 +17,11 @@
 #include "node/slices.h"
 #include "node/strain.h"
 #include "node/succession.h"
-#include "node/transport.h"
 #include "programs/server.h"
 #include "storage/store.h"
 #include "system/limits.h"
 #include "system/scheduling.h"
+#include "transport/transport.h"
 #include "wire/codec.h"
 
 namespace fdsm {

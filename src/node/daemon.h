@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "node/config.h"
+#include "config/config.h"
 #include "node/node_log.h"
 #include "system/spin.h"
 

@@ -7,7 +7,7 @@
 #include <charconv>
 #include <sstream>
 
-#include "node/tcp.h"
+#include "transport/tcp.h"
 
 namespace fdsm {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/config.h"
+#include "config/config.h"
 #include "system/fd.h"
 
 namespace fdsm {

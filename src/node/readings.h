@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "core/counters.h"
-#include "node/report.h"
+#include "transport/report.h"
 
 namespace fdsm {
 

@@ -1,6 +1,8 @@
 """`fdsm cluster`."""
 
+import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -8,7 +10,7 @@ import tomllib
 import unittest
 
 from jobs import JobTest, from_outside, node_pid, steps
-from user import FDSM, Argument, cluster, run
+from user import FDSM, SOURCE, Argument, cluster, run
 
 
 class Cluster(JobTest):
@@ -17,6 +19,12 @@ class Cluster(JobTest):
 
     def await_healthy(self) -> None:
         run(FDSM, "status", "--dir", self.dir, "--wait", 60)
+
+    def test_the_manual_lists_exactly_the_counters_that_a_node_has(self) -> None:
+        self.enterContext(cluster(self.dir, 5))
+        counters = json.loads(run(FDSM, "top", "--json", "--dir", self.dir))["nodes"][0]["counters"]
+        table = (SOURCE / "docs/operating.md").read_text().split("## Counters")[1].split("\n## ")[0]
+        self.assertCountEqual(re.findall(r"^\| `(\w+)`", table, re.M), counters)
 
     def test_up_starts_only_what_is_missing_and_down_ends_a_paused_node_too(self) -> None:
         self.enterContext(cluster(self.dir, 6))

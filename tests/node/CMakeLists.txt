@@ -5,7 +5,7 @@ foreach(topic config memory tls transport)
 endforeach()
 
 add_executable(daemon_tests daemon_test.cpp)
-target_link_libraries(daemon_tests PRIVATE fdsm_transport fdsm_job nlohmann_json::nlohmann_json GTest::gmock
+target_link_libraries(daemon_tests PRIVATE fdsm_node fdsm_job nlohmann_json::nlohmann_json GTest::gmock
                                            GTest::gtest_main)
 target_compile_definitions(daemon_tests PRIVATE FDSM_COMMAND="$<TARGET_FILE:fdsm_cli>")
 add_dependencies(daemon_tests fdsm_cli)

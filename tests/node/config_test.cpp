@@ -1,4 +1,4 @@
-#include "node/config_watch.h"
+#include "config/config_watch.h"
 #include "scratch.h"
 #include "system/files.h"
 

@@ -10,12 +10,12 @@
 
 #include "client/connection.h"
 #include "job/record.h"
-#include "node/observer.h"
 #include "node/succession.h"
-#include "node/tcp.h"
 #include "scratch.h"
 #include "system/clock.h"
 #include "system/files.h"
+#include "transport/observer.h"
+#include "transport/tcp.h"
 
 namespace fdsm {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "node/config.h"
+#include "config/config.h"
 
 namespace fdsm {
 

@@ -1,5 +1,5 @@
 // A session against OpenSSL's own TLS, joined by buffers.
-#include "node/tls.h"
+#include "transport/tls.h"
 
 #include <gtest/gtest.h>
 #include <openssl/err.h>

@@ -1,5 +1,5 @@
 // Real transports on loopback, all driven by the test's one thread.
-#include "node/transport.h"
+#include "transport/transport.h"
 
 #include <netinet/in.h>
 

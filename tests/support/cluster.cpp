@@ -6,8 +6,8 @@
 #include <csignal>
 #include <thread>
 
+#include "config/config.h"
 #include "launch/process.h"
-#include "node/config.h"
 #include "system/files.h"
 
 namespace fdsm::test {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "node/config.h"
-#include "node/tcp.h"
+#include "config/config.h"
+#include "transport/tcp.h"
 
 namespace fdsm::net {
 

@@ -1,4 +1,4 @@
-#include "node/deputy.h"
+#include "transport/deputy.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
+#include "config/units.h"
 #include "core/settings.h"
-#include "node/units.h"
 #include "storage/store.h"
 #include "system/result.h"
 

@@ -8,7 +8,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <random>
 
-#include "node/config.h"
+#include "config/config.h"
 #include "system/files.h"
 
 namespace fdsm {

@@ -7,7 +7,7 @@
 #include <charconv>
 #include <sstream>
 
-#include "node/config.h"
+#include "config/config.h"
 
 namespace fdsm {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <functional>
 
-#include "node/config.h"
-#include "node/report.h"
+#include "config/config.h"
+#include "transport/report.h"
 
 namespace fdsm {
 

@@ -5,9 +5,9 @@
 #include <atomic>
 #include <thread>
 
+#include "config/config.h"
 #include "core/ports.h"
-#include "node/config.h"
-#include "node/tcp.h"
+#include "transport/tcp.h"
 
 namespace fdsm::net {
 

@@ -1,4 +1,4 @@
-#include "node/units.h"
+#include "config/units.h"
 
 #include <fmt/format.h>
 

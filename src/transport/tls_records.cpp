@@ -1,4 +1,4 @@
-#include "node/tls_records.h"
+#include "transport/tls_records.h"
 
 #include <openssl/core_names.h>
 #include <openssl/crypto.h>

@@ -7,8 +7,8 @@
 #include <memory>
 #include <optional>
 
-#include "node/config.h"
-#include "node/tls_records.h"
+#include "config/config.h"
+#include "transport/tls_records.h"
 #include "wire/greeting.h"
 
 namespace fdsm::net {

@@ -1,8 +1,8 @@
-#include "node/observer.h"
+#include "transport/observer.h"
 
-#include "node/route.h"
-#include "node/stream.h"
 #include "system/limits.h"
+#include "transport/route.h"
+#include "transport/stream.h"
 #include "wire/codec.h"
 #include "wire/frame.h"
 

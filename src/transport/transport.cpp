@@ -1,4 +1,4 @@
-#include "node/transport.h"
+#include "transport/transport.h"
 
 #include <fmt/format.h>
 

@@ -7,9 +7,9 @@
 #include <set>
 
 #include "core/ports.h"
-#include "node/deputy.h"
-#include "node/route.h"
-#include "node/stream.h"
+#include "transport/deputy.h"
+#include "transport/route.h"
+#include "transport/stream.h"
 #include "wire/batch.h"
 
 namespace fdsm::net {

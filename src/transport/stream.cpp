@@ -1,4 +1,4 @@
-#include "node/stream.h"
+#include "transport/stream.h"
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>

@@ -1,4 +1,4 @@
-#include "node/route.h"
+#include "transport/route.h"
 
 namespace fdsm::net {
 

@@ -1,4 +1,4 @@
-#include "node/tls.h"
+#include "transport/tls.h"
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>

@@ -3,9 +3,9 @@
 
 #include <list>
 
-#include "node/tcp.h"
-#include "node/tls.h"
 #include "system/poller.h"
+#include "transport/tcp.h"
+#include "transport/tls.h"
 #include "wire/splitter.h"
 
 namespace fdsm::net {

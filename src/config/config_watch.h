@@ -5,7 +5,7 @@
 #include <optional>
 #include <thread>
 
-#include "node/config.h"
+#include "config/config.h"
 
 namespace fdsm {
 

@@ -1,5 +1,5 @@
 // What a cluster's description means, and which ones are possible.
-#include "node/config.h"
+#include "config/config.h"
 
 #include <fmt/format.h>
 #include <unistd.h>

@@ -4,8 +4,8 @@
 
 #include <cstdint>
 
-#include "node/gcm.h"
 #include "system/result.h"
+#include "transport/gcm.h"
 #include "wire/splitter.h"
 
 namespace fdsm::net {

@@ -1,4 +1,4 @@
-#include "node/tcp.h"
+#include "transport/tcp.h"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>

@@ -1,4 +1,4 @@
-#include "node/gcm.h"
+#include "transport/gcm.h"
 
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
