@@ -56,7 +56,7 @@ void LockTables::on(Peer from, const msg::LockRequest& request) {
   }
   Table& table = tables_[page];
   if (table.generation != request.generation) table = {.generation = request.generation};
-  table.inbox.emplace_back(from, std::move(request));
+  table.inbox.emplace_back(from, request);
   ready_.insert(page);
 }
 
