@@ -63,7 +63,7 @@ void Frames::allow_writing(Page& page) {
   ++table_.shard_of(page).dirty;
   context_.counters.dirty_pages = dirty_.size();
 
-  if (dirty_.size() <= dirty_limit() || save_through_ >= dirty_.begin()->first) return;
+  if (!over_limit() || save_through_ >= dirty_.begin()->first) return;
   auto oldest = dirty_.begin();
   for (std::size_t count = 0; count <= dirty_limit() / 4; ++count, ++oldest) {
     save_through_ = oldest->first;

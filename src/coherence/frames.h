@@ -57,6 +57,7 @@ class Frames {
   [[nodiscard]] bool wants_saving(const Page& page) const {
     return page.dirty != 0 && page.dirty <= save_through_;
   }
+  [[nodiscard]] bool over_limit() const { return dirty_.size() > dirty_limit(); }
   /// Saves have fallen behind, so no more pages may become dirty.
   [[nodiscard]] bool crowded() const { return dirty_.size() > dirty_limit() + dirty_limit() / 4 + 2; }
 

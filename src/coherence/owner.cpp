@@ -165,8 +165,10 @@ bool Owner::settle(Page& page, bool urgent) {
   const SharedBytes& bytes = frames_.snapshot(page);
   const Fingerprint fingerprint = frames_.fingerprint(bytes);
   if (fingerprint == page.fingerprint) {
-    // Its readers have made way for a store, and a sync has come first.
-    if (page.rewritten && frames_.wants_saving(page) && !page.traffic().subscribers.empty()) {
+    // Its readers have made way for a store, and a sync has come first. Over the limit, opening it again
+    // would only have the next page saved, and so on for ever.
+    if (page.rewritten && frames_.wants_saving(page) && !frames_.over_limit() &&
+        !page.traffic().subscribers.empty()) {
       page.demand().write = true;
       table_.wake(page);
     } else {

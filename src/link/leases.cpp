@@ -8,6 +8,12 @@ namespace fdsm {
 // A node that is heard but cannot hear would keep its pages and copies for ever if it were renewed.
 void Links::take_heartbeat(const Batch& batch, Link& link) {
   const bool newest = batch.sent_at > link.echo;
+  // A straggler from before a silence gives its sender no lease from later than it was sent.
+  Time sent_by = context_.now;
+  if (newest && link.echo != Time{} && overdue(link, link.echo_heard_at)) {
+    const Duration apart = batch.sent_at - link.echo;
+    sent_by = std::min(sent_by, link.echo_heard_at + apart + apart / 16);
+  }
   link.echo = std::max(link.echo, batch.sent_at);
   if (newest) {
     link.echo_heard_at = context_.now;
@@ -26,7 +32,7 @@ void Links::take_heartbeat(const Batch& batch, Link& link) {
               context_.now - link.unechoed_since >
                   context_.lease_over(10) + grace(link) + (batch.enclosed ? 3 * rounds_.hold() : Duration{});
   if (!link.deaf) {
-    link.session.renew(context_.now);
+    link.session.renew(std::max(sent_by, link.session.heard_at()));
   } else if (newest && batch.unanswered && batch.to.incarnation == context_.self.incarnation) {
     // Its lease is no newer than what it last heard. A first contact gets one lease to complete.
     link.session.take_back(std::max(batch.echo, link.met_at));

@@ -149,5 +149,24 @@ TEST(Cuts, BrokenLinkToAQuietPeerIsNoticedWithinAFifthOfALease) {
   EXPECT_EQ(story.read(hosts[1], 350ms), 1U);
 }
 
+TEST(Cuts, StragglerFromBeforeACutDoesNotPutOffTheReset) {
+  Story story{7};
+  const std::vector<NodeId> hosts = story.bystanders();
+  ASSERT_TRUE(story.store(story.map(hosts[0]), 1));
+  story.wait(1s);
+  std::map<NodeId, Batch> stragglers;
+  bool held = true;
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    if (from == hosts[0]) stragglers.try_emplace(to, batch);
+    return held && (from == hosts[0] || to == hosts[0]);
+  });
+  const Pending<Answer> write = story.begin(story.attach(hosts[1]).write(Story::word, 2));
+  story.wait(1s);
+  held = false;
+  for (const auto& [to, batch] : std::map(stragglers)) story.fabric().send(hosts[0], to, batch);
+  held = true;
+  EXPECT_EQ(story.outcome(write, Story::bound - 1s), Outcome::ok);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
