@@ -18,9 +18,12 @@ With plain shipping the owner's one thread is the limit: it receives, decrypts, 
 next meanwhile. Bundles stay whole, so receipts and exactly-once need nothing new, and a delegate is a writer, whose loss resets the
 shard anyway. The owner's own program first kept its shortcut, and Jain's index fell to 0.99. It now goes round like the others.
 
-The target, twice Valkey, is **missed**: fdsm has 0.46 times Valkey's best in memory and 0.85 times on disk. A call costs 250 µs of processor time,
-because it wakes a program and, twice, a node (calls.md), so 16 cores allow 64,000 a second. Valkey's 150 clients are four threads that
-seldom sleep. Binding each node and its program to a core cut the cost to 175 µs, but left the rate as it was.
+The target, twice Valkey, is **missed**: at c1a3ea5 fdsm has 0.61 times Valkey's best in memory and 1.32 times on disk. A call costs 160 µs of processor time,
+because it wakes a program and, twice, a node (calls.md), so 16 cores allow 100,000 a second. Valkey's 150 clients are four threads that
+seldom sleep. Binding each node and its program to a core cut the cost to 116 µs, but left the rate as it was.
+
+Since heartbeats travel in rounds, half the runs have a wait of 27 to 48 ms, which is over ten medians. With rounds compiled out, none of six did. The likely cause, not
+traced: the busy shard's keepers pick couriers that then all dial their columns at once.
 
 ## Plain stores (`stores`)
 
@@ -37,20 +40,52 @@ loop over the page. Longer holds trade waits for stores. Jain's index was above 
 - **Order.** With a first-in, first-out queue, a thread that faulted late swapped places with its successor: 13 to 16 waits a run were passed
   twice. A request now names its last turn, and goes ahead of those who have had one since. That leaves 0 to 3 in a run of about 2,000
   handoffs, presumably writers whose request was a whole round late.
-- **The node behind its own thread.** The kernel often wakes the thread on the node's core. A node that looked again after a few microseconds
-  was apparently not let back in before the next 4 ms tick, and a turn had 10,000 to 22,000 stores. It now waits as long as the turn has lasted, and a turn has 8,000.
-- **Binding** a node and its program to one core made that worse: 357 to 466 a second against 758, one run each.
+- **Binding** a node and its program to one core is far worse: 243 a second against 1,292.
 
-The target of 8,700 a second, or 115 µs a handoff, is **missed** eightfold. Every handoff is serial: wake the next node, install, wake the
-thread, protect, save on three keepers, grant. That is at least four wake-ups of 50 to 150 µs each, and a lone save takes 51 µs when every
-thread is already polling. Central-DSM's 8,720 *(notes)* has no fault, no thread to wait for and no copies to save. Not built: sending the grant beside
-the save, with the keepers answering the next owner. It would save one hop of five and change the handoff rule that the model checks.
+### Where a handoff goes
+
+From time stamps in every process, as medians at c1a3ea5 less its last change, in µs:
+
+| step | |
+| --- | --- |
+| The store lands, and the node protects the page | 39 |
+| Three saves go out, one cold `send` after another, and are answered | 156 |
+| Discard, send the grant, and decode it | 130 |
+| Install, and wake the thread | 82 |
+
+That is 407 µs, and the mean is 530. What was tried, against 1,100 a second (1,080 to 1,140) at 681220a:
+
+| design | result |
+| --- | --- |
+| Keep looking while the thread starts on another core, and let go once the page has changed | **Adopted.** The first step took 350 µs, because each look doubled the wait for the next |
+| The node steps off a core on which the kernel has woken its thread | **Adopted.** That happens in a fifth of the handoffs, and the node then waited 1 to 3 ms. Slow handoffs fell from 17% to 5% |
+| The writer after next is told to wake up, and polls | **Adopted**, while cores are free and saves are quick. Not measured alone |
+| A writer that has just had its turn waits at the last one of the queue that it handed on | **Adopted.** One hop, and no chase |
+| The queue goes to the next writer during the save | Sending 150 requests took the owner 110 µs, longer than the save |
+| The queue waits in stretches of ten, each at the writer before it (ae02f73; removed in 4e8cedd) | 1,312 a second against 1,257, but a stretch that was late let others go twice: 58 to 517 times a run against 2 |
+| Every waiting node polls | 761 against 1,226. Off where nodes outnumber cores |
+| The grant beside the save, with the keepers answering the next owner | Not built. It would hide one hop of three, and change the rule that the model checks |
+
+The result is 1,680 a second (1,670 to 1,720) in runs of 3 s. The first round takes 0.4 s of those, as each writer connects to the next.
+
+The target of 8,700, or 115 µs a handoff, is **missed** fivefold. With every process already warm and polling, a save takes 51 µs and a read fault 75, so that is out of reach
+while a store is saved before it is seen. Central-DSM's 8,720 *(notes)* has no fault, no thread to wait for and no copies to save.
+
+"Nobody is passed twice" is **missed** too, by 1 to 3 waits in 5,000. Traces show the page going round in exact order. In those turns the page came and left
+without the writer's addition, presumably because its thread was held up. Taking 10 µs on a processor for proof that a thread had run lost 20 to 40 turns a run. A writer now has
+400 µs unless the page changes, and the least hold counts from the change.
 
 ## Locks (`locks`)
 
-557 (486 to 641) sections a second, with Jain's index above 0.997. A section has two saves in series, the page's and the lock's. A load under a
-lock asks for the page for writing if the node's last turn changed it, which spares a copy and its request. Answering an unlock before
-the lock's table is saved was set aside: the next holder could be told of a death inside a section that had ended.
+A section has two saves in series, the page's and the lock's, and then the next holder fetched the page: nine one-way trips and four local wake-ups. Now a release
+names the pages that the section wrote. The steward tells the next holder as it starts to save the lock, and the page comes straight from the last holder meanwhile
+(`prefetch/sections`). Only pages that the last two sections both wrote are named, so a lock over a hash table fetches nothing in vain.
+
+1,360 sections a second (1,280 to 1,460) at c1a3ea5, against 637 (635 to 708), with Jain's index above 0.999. A section takes 565 µs: 222 until the page is saved, 45 to reach the
+steward, 200 for the lock's save, and 100 to wake the holder. The first round takes 0.7 s of a run of 3 s.
+
+- Answering an unlock before the lock's table is saved was set aside: the next holder could be told of a death inside a section that had ended.
+- Saving the successor's name ahead, during the section, would take the second save off the path. It changes the stored table and recovery, and the page's own move takes as long.
 
 ## A slow disk under contention
 

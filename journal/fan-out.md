@@ -2,7 +2,7 @@
 
 **The problem.** A write must invalidate every reader before it completes, and every reader then wants the page again. One thread cannot send 350 packets quickly.
 
-Measured on 16 cores of an otherwise idle AMD EPYC guest with `--durability memory`, as medians of three runs with their range, unless said otherwise.
+Measured on 16 cores of otherwise idle AMD EPYC guests with `--durability memory`, as medians of three runs with their range, unless said otherwise.
 
 ## Invalidating (`fan-out-write`, 4cd3c86)
 
@@ -13,15 +13,28 @@ Measured on 16 cores of an otherwise idle AMD EPYC guest with `--durability memo
 
 Sent directly, each invalidation costs the owner 34 µs. The tree has two levels because between machines a round trip costs far more than a message.
 
-The target of 3.3 ms is **missed**; Central-DSM takes 6.6 ms by the founders' notes. With 22 nodes a core the limit is the machine, not the tree: each
-reader is woken, decrypts, frees the page and answers, at about 100 µs by estimate from calls.md. That is 2.2 ms on 16 cores before the tree's four stages and the save.
-Binding nodes to cores gave 6.4 ms against 5.4, one run each. Saving while the invalidations travel would gain one round trip, under a tenth, and was not built.
+The target is 3.3 ms; Central-DSM takes 6.6 ms by the founders' notes. With 22 nodes a core the limit is the machine, not the tree: each reader is woken, decrypts,
+drops the page and answers. Single runs, as each change came in:
 
-## Barriers (`barrier`, 400 nodes, 0b94e53)
+| change | write, p50 |
+| --- | --- |
+| Faster TLS records | 4.5 ms |
+| `SCHED_BATCH` (calls.md) | 4.3 ms |
+| The save runs beside the invalidation; a node that nobody maps frees discarded pages 256 at a time | 3.6 ms |
+| Waiting nodes do not poll in a crowd | 3.4 ms |
 
-7.0 ms (5.7 to 7.1), through the same kind of tree. The target of 3.8 ms is **missed**; Central-DSM takes 7.6 ms by the notes. The 16 cores are nearly full: a barrier
-costs a node and its rank about 200 µs, so the floor is 5 ms, and no other tree changes that. Three ways of binding were tried against 6.5 ms unbound, one run each:
-neighbours on one core 5.0 ms, on a pair of cores 6.0 ms, dealt round the cores 8.8 ms. The first slows other work (calls.md).
+Seven runs on three machines then gave 3.2 to 4.0 ms, with a median of 3.6, where 681220a took 6.4 to 6.8. So the target is **missed** by a tenth. Binding nodes to cores gave 13.8 ms.
+Passing an invalidation along a short chain of readers would spare a quarter of the packets, but costs a hop for each between machines, and was not built.
+
+**The overlap was unsafe at first** (b20e925). A lock holder's write could reach three keepers while a reader still had the old copy. If the holder then died, that reader could get the
+lock, read the old bytes, and see the write appear inside its section. Thousands of random seeds had passed; reading the change found it. A holder's operations now wait for
+the round (5752dc4, `Locks.DeadHoldersWrite*`).
+
+## Barriers (`barrier`, 400 nodes)
+
+Through the same kind of tree. The same seven runs gave 3.4 to 4.4 ms, with a median of 4.3, where 681220a took 6.2 to 7.1. The target of 3.8 ms is **missed**, and met in two runs; Central-DSM takes
+7.6 ms by the notes. The 16 cores are nearly full: a barrier costs a node and its rank 120 to 170 µs, as the machine goes, which is 3.0 to 4.3 ms, and no other tree changes that.
+calls.md has what was tried on that cost.
 
 Later, with cheaper packets and turns, the tree's width was tried again. Medians of two runs each: groups of 3 took 4.8 and 4.4 ms, of 5 took 4.9 and 4.8,
 of 8 (kept) 4.0 and 4.3, and of 20 took 4.7 and 4.3. In a profile, a quarter of the time goes on waking and switching tasks, and no function of the node has over 2%.
@@ -37,10 +50,21 @@ With 100 nodes, on a 32-core machine that other work kept at a load of 25 to 170
 
 The owner alone is bound by its one thread. Relays carry 92% of the copies and use whatever cores are free.
 
-**With 351 nodes on 16 cores the run did not finish**, either way: seven runs of seven gave no figures. In the one whose output was kept, ranks were ended as after a lost host,
-although nothing had failed. The cause is not confirmed. A repeat on the busy machine ended the same way: nodes were held up for half a second, and then dials between running nodes timed out.
+With 351 nodes on 16 cores, a round moves 700,000 pages:
 
-It finished at 7cef605, in 13.6 s a round, with nodes held up for up to 2.8 s and one at 586 MB. Readers asked for more when answers were late, and then asked
-twice. With a prefetch window that backs off, and a bound on the messages of one turn (09f0d81), a round took 13.4 s, the longest wait fell from 16 to 10 s, and
-the largest node had 143 MB. One run each.
-Two suspects: nothing bounds how many of the 700,000 requests the owner takes in one turn, and the pages span 125 small shards, so nearly all pairs of nodes connect at once.
+| design | a round | processor time a page |
+| --- | --- | --- |
+| No bound on a turn's messages or on prefetching | Overload ended the job | |
+| With both bounds (09f0d81) | 13.4 s | |
+| Heartbeats in rounds, and faster TLS records | 11.9 s | 217 µs |
+| The relay is the first reader among the requester's √hosts neighbours | 7.1 s | 101 µs |
+| `SCHED_BATCH` | 4.8 s | 70 µs |
+| **After late answers, the window widens by one page for every sixteen** | **2.6 s (2.5 to 2.6, three runs)** | 49 µs |
+
+- Relays used to be picked by their place in the copy set. That order differs from page to page, so a reader got each page from another node, in a packet of its own, and nearly all
+  pairs of nodes connected.
+- Heartbeats were the wrong guess: on a 64 GB block, where the pages have five or ten keepers, a round still took 10.1 s.
+- A window of at least 256 pages took 9.6 s, on a noisy machine. Answers came so late that readers asked twice.
+
+The copying alone would take about 0.5 s, by estimate. What is left is five messages for each page and reader, of which two pass through the owner's one thread, at about 4 µs a page.
+Messages about ranges, or a copy set kept by the delegates, would lift that. The second would leave an owner not knowing whom to evict when a delegate dies.

@@ -9,9 +9,11 @@ Measured with `fdsm bench chains --durability memory --tune routing=...`: 64 nod
 | Li and Hudak's path reversal (`reversal`) | 4cd3c86, 400,000 | 3.17, 25 | 2.53, 63 |
 | Always through the steward (`home`) | 4cd3c86, 400,000 | 1.97, 4 | 1.99, 4 |
 | Hints that trust a first answer | 4cd3c86, 400,000 | 2.57, 7 | 2.13, 5 |
-| **Hints that must earn trust (`hints`)** | 0b94e53, 1,000,000 | **2.04, 6** | **1.79, 5** |
+| Hints that must earn trust (`hints`) | 0b94e53, 1,000,000 | 2.04, 6 | 1.79, 5 |
+| **The same** | c1a3ea5, 10,000,000 | **2.00, 7** | **1.93, 5** |
 
-Ten million migrations take five minutes a run here, and were not run. No state grows with their number: a node keeps one hint a page.
+The last two runs took 11 and 10 minutes, side by side on overloaded cores. No state grows with the number of migrations: a node keeps one hint a page, and
+the largest ended with 32 MB.
 
 Path reversal has a fair mean, and in strict turns its worst case: 63 hops among 64 nodes. A fixed home is steady but never better than two
 hops, and puts every request on one node. The default goes straight to a hint that was right last time, which is one hop for a halo or a

@@ -37,7 +37,7 @@ void add_run(CLI::App& app) {
   command.add_flag("--fresh", order.fresh, "Erase DIR's block, checkpoint and array names first")
       ->excludes(resume);
   command.add_flag("--label", options->label, "Start each line of output with its rank");
-  command.add_flag("--no-bind", options->unbound, "Never keep a rank and its node on cores of their own");
+  command.add_flag("--no-bind", options->unbound, "Leave the ranks' cores and scheduling policy alone");
   command.add_flag("-q,--quiet", options->quiet, "Print no summary at the end");
   const auto* program =
       command.add_option("program", order.command, "The program and its arguments, after --")
