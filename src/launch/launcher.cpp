@@ -220,8 +220,10 @@ Tried<> Launcher::start_attempt() {
   if (record_.attempts == 0) {
     const auto missing = preparation_.hosts_to_wait_for(*connection_, record_);
     JOB_TRY(missing);
-    waiting_for_ = "the same command on " + some_of(*missing);
-    if (!missing->empty()) return {};
+    if (!missing->empty()) {
+      waiting_for_ = "the same command on " + some_of(*missing);
+      return {};
+    }
   }
   JOB_TRY(preparation_.prepare_block(*connection_, record_));
   const job::NodeSet suspects = preparation_.silent_nodes(record_);
