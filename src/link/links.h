@@ -183,6 +183,7 @@ class Links {
   std::vector<Delivery> deliveries_;
   std::vector<Batch> passing_;
   Time last_turn_;
+  Time consulted_at_{};
   Duration slowest_deputy_{};  ///< Lately.
   Time wary_since_{};
   Time wary_until_{};  ///< Until then, a route that is not known to work starts out with a relay.

@@ -115,7 +115,10 @@ Duration Links::missed_for(const Link& link) const {
 void Links::consult_deputies() {
   slowest_deputy_ -= slowest_deputy_ / 16;
   const Duration slowest = std::max(slowest_deputy_, context_.round_trip);
+  // Where every node crawls, all miss each other, and their questions would take what processor time is left.
+  const bool crawling = context_.now - std::exchange(consulted_at_, context_.now) > context_.lease_over(12);
   const auto due = [&](Link& link) {
+    if (crawling && missed_for(link) < grace(link)) return false;
     return link.incarnation != Incarnation{} && link.patience.review(context_, missed_for(link), slowest);
   };
   const auto unknown = [&](Link& link) {
