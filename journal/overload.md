@@ -27,7 +27,7 @@ The first guess, the 64 MiB send queue, was wrong: the window of 768 saves keeps
 | Hedge only when a keeper has stopped answering, or has answered a later save | **Kept.** Hedged saves fell from 18% to 4% at 64 nodes |
 | No turn counts for more than a twelfth of a lease against other nodes | **Kept.** Before, only a gap of a sixth was forgiven, so a node that crawled blamed its peers |
 | Ask for patience: every batch says how long its sender has lately been held up | **Kept**; see below |
-| A second thread for heartbeats | Not built. It needs its own authenticated channel, and it would keep the leases of a node whose main thread hangs |
+| A second thread for heartbeats | Not built: it would renew the leases of a node whose main thread hangs, and at 400 peers it is too much work to stay prompt. A thread that only answers questions was; see "The deputy" |
 | A higher priority for the node | Not built. It needs a privilege, and does nothing against other nodes on the machine |
 | A longer default lease | Breaks the 2 s bound for everyone |
 
@@ -38,10 +38,49 @@ added to every timer that blames another node: by that node, and by its peers fo
 lease. A stop by signal is not counted. Only keepers' waits grow, never a tenant's lease, so no safety promise depends on it: a node that is
 too slow to renew stops its programs, which sheds load.
 
-The price is that an overloaded node that then dies is given up later than 2 s. A node that stands still for a whole lease with no
-warning is still fenced.
+That alone had two faults. An overloaded node that then died was given up as much as 12 s later, and a node that stood still for a whole
+lease with no warning was still fenced. It remains as the rule for a peer whose deputy has never answered.
 
 ## Result
 
 `taskset -c N fdsm bench tidewater -n 40 --rank-size 4M --threads 16 --seconds 2` puts 40 nodes and 640 threads on one core. Side by side,
 three runs each: 2459ec2 lost a rank in all three, and ac2bd7e finished all three, with nodes held up for 0.5 to 1 s.
+
+## The deputy
+
+`fdsm bench tidewater -n 128 --rank-size 4M --threads 4` on two cores still lost a rank, or made no progress in 100 s. Rounds of heartbeats
+([scale.md](scale.md)) did not cure the first. A log line for each long loop, and one for each ended lease, which has stayed, showed why: a
+node that had asked for no patience stood still for 1.6 s, and others for up to 3.4 s. No rule that looks at the past can foresee that.
+
+| how to tell starved from dead | verdict |
+| --- | --- |
+| More patience for everyone | Breaks the 2 s bound |
+| The peer's kernel still acknowledges TCP | Also true of a stopped process, which must be given up. Not built |
+| A thread that writes heartbeats on the TLS streams | Needs a lock that the starved thread holds half the time, and sends to every peer. Not built |
+| **A thread that answers when asked, over UDP** | **Chosen.** It costs nothing until a node is missed for 600 ms, and nothing queues ahead of it |
+
+The deputy vouches only if the node's thread is late and runnable, so a node that blocks on its disk is given up as before. Its answer
+lengthens waits, never a lease. If it is silent for 900 ms too, all patience is withdrawn, so a dead node costs one lease however overloaded
+it was. The price: a node that is starved for good delays others for nine leases, and the port must be open for UDP.
+
+*Wrong guess:* that a deputy need be greeted only once its node is overloaded. The simulator cut a node off between the two, and it kept 12 s
+of patience. Every peer's deputy is now greeted at first contact.
+
+## A full network
+
+1,000 nodes on 100 machines lost a rank a few seconds into tidewater, and then never recovered. Each machine sent 62,000 packets a second,
+twice what it could carry, with 12,000 retransmissions and 11,000 dials, and moved no pages. No node was short of processor time, so nobody
+asked for patience. Late answers brought probes, relayed probes and direct heartbeats; TCP gave up after a lease; dials were repeated every 250 ms.
+
+| change | why |
+| --- | --- |
+| The median round trip earns grace as a long loop does. Each batch says how long its echo was held | One number already slowed every retry. The median ignores a few broken peers |
+| A tick sends at most 24 heartbeats, 14 probes and 16 questions to single nodes | Round trips tell of a queue only after it has formed |
+| TCP's timeout and the patience with a dial grow with that grace, and with the number of unanswered dials | A fresh connection costs eight packets |
+
+With 400 nodes on 100 machines, cutting off a tenth for 5 s used to fence 12 healthy processes and leave the cluster at a standstill for the
+remaining 25 s. Afterwards it fenced none, and the rate was back in 16 s. One run each. **1,000 nodes on 100 machines still lose a rank** at the
+default lease: ten nodes share 30,000 packets a second, and the burst of connections and registrations at the start exceeds that for seconds.
+
+*Wrong guess:* the first ration made things worse. A new link counted as late while it connected, a late link left the rounds, and so a thousand
+links shared 480 heartbeats a second. A late link now keeps its place in the rounds, and gets direct heartbeats as well.

@@ -32,7 +32,11 @@ among 1,000 ranks on 1,000 nodes runs at the default lease with nobody fenced.
 | 64 | Every tick looked at every tenancy: 0.9% of all time with 545, and a 64 GB block has 4,096 | Those with half a lease left are passed over |
 | 400 | Probes of late links and hedged saves fed the overload that caused them | [overload.md](overload.md) |
 | 400, by calculation | Neighbouring shards shared four of five keepers, and saves always went to the same three. Tidewater's boundary pages fill 8 shards of a 64 GB block, so 10 nodes would have stored an eighth of all faults, three times over | Neighbouring shards share no keeper from 20 hosts on, and the two keepers beside the steward vary by run of pages |
-| 400 | Tidewater makes every node a peer of every other: 530,000 heartbeats a second at the default lease, at 50 to 90 µs each | **Unsolved on one machine.** It runs correctly with `--lease 10s`, where heartbeats are still 56% of the batches. On separate machines it is 1,330 a second each |
+| 400 | Tidewater makes every node a peer of every other: 530,000 heartbeats a second at the default lease, at 50 to 90 µs each | Rounds, below |
+| 400 | After any crash the hot pages' shard is reset, and every node rereads 2,600 pages. The steward sent 35% of the million copies itself, which filled its link for 10 s | It relays nearly all copies of a page with 64 readers, and readers do not ask again while late copies keep coming. The million requests still pass through it |
+| 400 | Ten seconds after a crash, 200 replacements began at once on 16 neighbours, each recalling 400 tenants. Four healthy nodes lost leases, and clients waited 9.7 s | They are spread over four leases |
+| 400 | Four bound nodes on four cores polled with half the machine, and took it from the network's threads: 651,000 faults a second against 731,000 unbound, and 855 steps an hour against 920 | No binding when the cluster spans machines |
+| 1,000 | Probes and dials kept a full network full | [overload.md](overload.md) |
 
 A shard's steward still takes a copy of every save in it, so 16 MB of contiguous pages cannot be rewritten faster than one machine receives.
 Striping pages over shards would spread that, but a rank's 160 MB would then have hundreds of keepers to send heartbeats to, where it now has about
@@ -40,12 +44,32 @@ fifty. The ocean is the main job, so shards stay contiguous, and `fdsm bench tid
 
 The ping to every node after a change in the job record was suspected, and left: the nodes that learn the change from a peer do not repeat it.
 
+## Heartbeats in rounds
+
+A tenant needs a fresh answer from three keepers of every shard that it has a copy from, which for scattered reads means every node.
+
+| option | verdict |
+| --- | --- |
+| Ask and answer at half the rate | Saves half, and leaves less of the lease in hand. Not built |
+| Only three keepers of five | The other two have expired just when they are needed. Not built |
+| A longer lease under load | It cannot be taken back when the node dies. Not built |
+| **Along the rows and columns of a square** | **Chosen.** The heartbeats are unchanged, so leases need no new argument. 2√N packets a round, and at most 25 ms of delay |
+
+At 400 nodes a node sends 140 to 190 empty batches a second where it sent 1,330. The nodes of a row fall into step by starting their round when
+a neighbour's arrives. A heartbeat in a round may overtake messages, and says nothing about their route. Two bugs came of that. The simulator found
+a lost message that was never sent again. Reading found a heartbeat that could claim to have given up old echoes when it had not. Half of the
+simulator's seeds now use rounds from three peers on.
+
+The more peers a node is in touch with, the longer it searches for the only relay across a cut. Relaying copies from 32 readers on raised the misses of
+`Cuts.TheOnlyRelayInACrowdIsFoundWithinTheBound` from 2 to 26 in 400 seeds, so the threshold is 64. Larger clusters have that weakness anyway.
+
 ## What would break at 10,000
 
 | what | why | a way out |
 | --- | --- | --- |
-| Shards that everyone reads | 33,000 heartbeats a second and 10,000 connections at five keepers | Readers' leases through a tree, or through one node of each machine |
-| Programs that read all over the block | The same at every node, with 170 MB of TLS state | The same, or giving up copies to end tenancies |
+| Programs that read all over the block | 10,000 connections at every node, and 10 MB a second of heartbeats, though in few packets | Readers' leases through a tree, or giving up copies to end tenancies |
+| A reset of a shard that everyone reads | Every copy is dropped and fetched again through one steward | Let a tenant keep a clean copy by naming its version |
+| Starting a job | Every launcher changes the one job record. 400 hosts take 15 to 20 s | Gather through a tree |
 | The views of all shards at every node | 160,000 shards take about 20 MB, and a new keeper is announced to every node for each shard | Keep only those in use, and learn by redirect |
 | The survey before each attempt | One node asks every shard, and all five keepers when the answer is late | Ask through the barrier's tree |
 | Invalidations | Two levels of 100 messages each | A third level, as barriers have |
