@@ -98,6 +98,10 @@ healthy node waits 2.28 s. In 861485 the owner cannot load a page from the three
 appear to be only on keepers that are still away, after several retirements and crashes. They led to
 [recovery-time.md](recovery-time.md) and [catching-up.md](catching-up.md).
 
+Seeds 1 to 1,000,000 at e882d98 broke no safety check, and 18 of liveness. In 17 a node spun: pages that were opened for
+writing again, unchanged, pushed each other over the dirty limit. In one, a batch from before a partition arrived 0.7 s
+late and renewed its sender's lease from then. With both fixed, at 8bd74c1, the same million passed in ten minutes.
+
 ## Wrong guesses
 
 - Many seeds do not make up for aimed ones. Of 30 planted bugs, 20 fell within 400 seeds and 7 within 3,100, but three
