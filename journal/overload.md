@@ -66,6 +66,9 @@ it was. The price: a node that is starved for good delays others for nine leases
 *Wrong guess:* that a deputy need be greeted only once its node is overloaded. The simulator cut a node off between the two, and it kept 12 s
 of patience. Every peer's deputy is now greeted at first contact.
 
+Where all nodes crawl, all miss each other, and questions and answers became over half of the packets: two runs of three made no progress in two
+minutes. A node that crawls itself now asks only when its patience is about to end. Two runs of two then finished, in 80 and 97 s, with nobody fenced.
+
 ## A full network
 
 1,000 nodes on 100 machines lost a rank a few seconds into tidewater, and then never recovered. Each machine sent 62,000 packets a second,
@@ -78,7 +81,7 @@ asked for patience. Late answers brought probes, relayed probes and direct heart
 | A tick sends at most 24 heartbeats, 14 probes and 16 questions to single nodes | Round trips tell of a queue only after it has formed |
 | TCP's timeout and the patience with a dial grow with that grace, and with the number of unanswered dials | A fresh connection costs eight packets |
 
-With 400 nodes on 100 machines, cutting off a tenth for 5 s used to fence 12 healthy processes and leave the cluster at a standstill for the
+With 400 nodes on 100 machines, cutting off a tenth for 5 s used to fence 11 healthy processes and leave the cluster at a standstill for the
 remaining 25 s. Afterwards it fenced none, and the rate was back in 16 s. One run each. **1,000 nodes on 100 machines still lose a rank** at the
 default lease: ten nodes share 30,000 packets a second, and the burst of connections and registrations at the start exceeds that for seconds.
 

@@ -23,6 +23,32 @@ for 400 hosts were never tried as written, and nothing was tuned at that scale.
 *Wrong guess:* that neighbour waits would halve the step, as the targets expect. They remove a barrier that was not on
 the critical path.
 
+## 100 and 400 machines
+
+Later, after three more refusals, 100 machines of 4 cores and then 400 of 2 cores could be had. A plain TCP program, every machine fetching from every
+other, gave the limits first:
+
+| a machine, median and slowest | among 100 | among 400 |
+| --- | --- | --- |
+| Fetches of 4 KB a second, 128 in flight | 11,100 and 3,900 | 5,900 and 2,600 |
+| The same with 33 KB | 200 and 70 MB/s | 64 and 46 MB/s, of the 161 machines that got that far |
+
+Two million faults a second, at the 10 KB that one costs with its saves, need 50 MB/s from each of 400 machines, in small packets. Tidewater
+moved 30 MB/s, and the plain program 25 MB/s in single pages, so by this rough measure the target is about twice what these machines carry.
+
+| design tried for 400 nodes | faults a second | reference ocean, steps an hour |
+| --- | --- | --- |
+| 100 machines, bound and polling | 651,000 | 855 |
+| 100 machines, unbound | 731,000 | 920 |
+| 400 machines | 731,000 to 919,000 | 803; 781 with neighbour waits; 945 with no disk |
+
+*Wrong guess:* that the ocean was bound by each machine's bytes, and would run four times as fast on four times the machines. It did not move.
+A tunnel carries half as much with four times the peers, the busiest keeper receives twice the median, and each of the 120 subcycles waits for the
+slowest of 400 saves. Spreading a rank's saves more evenly over keepers is the next thing to try.
+
+What broke at each size is in [scale.md](scale.md) and [overload.md](overload.md). Still broken: 1,002 tidewater clients on 334 machines did not
+recover in 90 s from a crash that came as they started. Resets kept following each other, with 1,000 tenants to recall in each.
+
 ## The baseline
 
 The tag `baseline` is 5c3b647, the first commit with the README, and so with everything that the first milestone asks
