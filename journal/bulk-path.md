@@ -31,6 +31,9 @@ and finds its caches and TLB cold. That is why loops in a microbenchmark misled 
 | Nodes and ranks wait their turn when nodes outnumber cores | +12% |
 | All of them, and the packed index of [memory.md](memory.md), against 681220a | 1.32 to 1.49 times |
 
+Side by side, each run has colder caches than it would alone, which flatters these changes. Taking turns beside the soaks, with logs in memory, e932597 made 23,600 (20,100 to 25,600)
+against 18,100 (17,500 to 18,700). **The target was not shown to be met** in these runs.
+
 | tried and left | result |
 | --- | --- |
 | mimalloc as it comes; jemalloc and mimalloc with huge pages | +2%; +8% and +12%. That showed the gain to be the TLB's, not the allocator's |

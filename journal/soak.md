@@ -5,8 +5,22 @@
 ## The soaks
 
 The first soak printed its figures and judged none of them, and made 8 million migrations in its hour, because every operation is recorded and checked. More
-pages or nodes gave fewer. Now a process on each node also moves runs of pages and checks its own stores, which gives 25 to 50 million an hour. The run
+pages or nodes gave fewer. Now a process on each node also moves runs of pages and checks its own stores, which gives 30 to 70 million an hour. The run
 fails if memory, disk use or hops rise from third to third. `ocean-soak` does the same for the main job, whose barriers, checkpoints and prefetching the first never ran.
+
+Both ran with six nodes, seed 1 and their logs in memory, on eight cores that other work shared. Figures are the medians of each third of the run.
+
+| | `soak`, 4bdcec7 | `ocean-soak`, 037838d |
+| --- | --- | --- |
+| Length | 61 minutes, 69 million migrations, 36.6 million operations checked | 45 minutes, 1,802 steps, 346 restarts, the serial digest |
+| Faults; violations | 620; none | 529; none |
+| Memory of the node that never failed, MB | 29.4, 29.9, 29.7 | 23.2, 25.3, 25.3 |
+| All logs, MB | 49, 62, 58 | 57, 56, 62 |
+| Mean hops; the most | 1.51, 1.52, 1.50; 8 | 1.07, 1.07, 1.05; 5 |
+| Median wait; time of a step, ms | 1.2, 1.6, 0.8 | 173, 137, 127 |
+
+The logs rose at first to 11 MB a node, around 2 MB of live data, and stayed there: that is compaction's slack and the spare segments. The ocean's first soak
+failed after four minutes by its own fault. The job had taken a step before the test began to wait for it.
 
 ## What could wrap
 
