@@ -92,6 +92,9 @@ A scratch program tried the stencils that people write first, on a 1,000 or 1,02
 | All flags on one page | 17.7 | 11.4 | Sixteen handoffs and saves in turn. No remedy but the layout |
 | 8,192 square, a checkpoint every 10 | 279 | 35 | The first cause; and early saves of pages that every sweep rewrites |
 
+Keeping a page writable across a checkpoint, for its subscribers' sake, first spun for ever on a node at its limit of dirty pages. Three thousand
+seeds passed; a million found it 17 times (8bd74c1).
+
 The "before" column includes a fault of the same day: merging a checkpoint's two barriers into one beat had left
 subscriptions that named the second. The ocean passed, because its sum comes between its last exchange and its checkpoint.
 
