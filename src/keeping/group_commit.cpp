@@ -3,8 +3,9 @@
 namespace fdsm {
 
 void GroupCommit::note(NodeId sender, const msg::Save& save) {
+  const Duration longest_hold = context_.lease_over(200);
   if (save.background) {
-    due_ = std::min(due_, context_.now + context_.lease_over(200));
+    due_ = std::min(due_, context_.now + longest_hold);
     return;
   }
   if (save.beat == 0) return hurry();
@@ -12,7 +13,7 @@ void GroupCommit::note(NodeId sender, const msg::Save& save) {
   if (regular.beat != save.beat) regular = {save.beat, save.beat - regular.beat};
   const bool more_to_come = std::ranges::any_of(
       regulars_, [&](const auto& other) { return other.second.beat + other.second.period == save.beat; });
-  const Duration patience = std::min(usual_sync_ * 3 / 2, context_.lease_over(200));
+  const Duration patience = std::min(usual_sync_ * 3 / 2, longest_hold);
   if (more_to_come && save.beat != gathering_) {
     gathering_ = save.beat;
     gathering_since_ = context_.now;

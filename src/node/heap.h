@@ -8,6 +8,8 @@
 #include <memory>
 #include <utility>
 
+#include "system/huge_page.h"
+
 namespace fdsm {
 
 /// Sets the allocator up for a node, which touches a few bytes each of many scattered records. With small
@@ -45,7 +47,6 @@ class Heap {
  private:
   using Bytes = std::byte[];  // NOLINT(*-avoid-c-arrays)
 
-  static constexpr std::ptrdiff_t huge_page = 2 << 20;
   static constexpr std::ptrdiff_t small_heap = 24 << 20;
   static constexpr std::uint64_t busy_turns = 50;
   static constexpr int collapse =

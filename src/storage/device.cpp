@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "system/fd.h"
+#include "system/huge_page.h"
 
 namespace fdsm::storage {
 namespace {
@@ -80,13 +81,13 @@ class File final : public Device {
 }  // namespace
 
 AlignedBuffer::AlignedBuffer(std::size_t size, std::size_t alignment)
-    : bytes_(static_cast<std::byte*>(std::aligned_alloc(alignment, round_up(size + (size == 0), alignment)))),
+    : bytes_(static_cast<std::byte*>(
+          std::aligned_alloc(alignment, round_up(std::max<std::size_t>(size, 1), alignment)))),
       size_(size) {
   if (!bytes_) throw std::bad_alloc();
 }
 
 AlignedBuffer AlignedBuffer::contiguous(std::size_t size) {
-  constexpr std::size_t huge_page = 2 << 20;
   if (size < huge_page / 4) return AlignedBuffer(size);
   AlignedBuffer buffer(size, huge_page);
   ::madvise(buffer.bytes_.get(), round_up(size, huge_page), MADV_HUGEPAGE);
