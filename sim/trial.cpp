@@ -24,6 +24,7 @@ Settings choose_settings(Random& random, std::size_t hosts) {
       .pass_by = random.percent(85),
       .invalidation_tree = random.percent(75),
       .relay_reads = random.percent(75),
+      .reclaim = random.percent(85),
       .prefetch = random.percent(75),
       .hold = random.one_of<Duration>({0us, 20us, 20us, 1ms})};
   // Both are far above what a few hosts reach.

@@ -26,7 +26,8 @@ Coherence::Coherence(Context& context, Links& links, Tenancies& tenancies, Saver
       gates_(context, table_, frames_),
       combiner_(context, links),
       owner_(context, links, saver, table_, frames_, router_, invalidation_, local_, gates_, combiner_),
-      requester_(context, links, table_, frames_, router_, invalidation_, local_, combiner_, saver) {}
+      requester_(context, links, table_, frames_, router_, invalidation_, local_, combiner_, saver),
+      reclaimer_(context, links, table_, frames_, router_) {}
 
 Demand& Coherence::demand(PageId page) {
   Page& entry = table_[page];
@@ -80,12 +81,26 @@ const Tenancy* Coherence::admit(Subject subject) {
   return tenancy;
 }
 
-void Coherence::on(Peer /*from*/, msg::Request request) {
-  const ShardId shard = context_.layout.shard_of(request.subject.page);
-  if (tenancies_.about_to_steward(shard, request.subject.generation)) {
-    early_.emplace(shard, std::move(request));
-    return;
-  }
+template <class Kind>
+bool Coherence::too_early(Peer from, Kind& message) {
+  const ShardId shard = context_.layout.shard_of(message.subject.page);
+  if (!tenancies_.about_to_steward(shard, message.subject.generation)) return false;
+  early_.emplace(shard, [this, from, kept = std::move(message)] { on(from, kept); });
+  return true;
+}
+
+void Coherence::on(Peer from, msg::Reclaim reclaim) {
+  if (too_early(from, reclaim)) return;
+  const Tenancy* tenancy = admit(reclaim.subject);
+  if (tenancy != nullptr && tenancy->state == Tenancy::State::active) reclaimer_.on(from, reclaim, *tenancy);
+}
+
+void Coherence::on(Peer from, const msg::Reclaimed& answer) {
+  if (admit(answer.subject) != nullptr) reclaimer_.on(from, answer);
+}
+
+void Coherence::on(Peer from, msg::Request request) {
+  if (too_early(from, request)) return;
   const Tenancy* tenancy = admit(request.subject);
   if (tenancy == nullptr || combiner_.collect(request)) return;
   Page& page = table_[request.subject.page];
@@ -247,6 +262,7 @@ bool Coherence::advance() {
 void Coherence::tick() {
   invalidation_.tick();
   requester_.tick();
+  reclaimer_.tick();
   local_.retry_stalled();
   if (const auto shard = table_.most_cluttered()) tenancies_.vacate(*shard);
 }
@@ -264,10 +280,13 @@ void Coherence::resume(ShardId shard) {
       table_.wake(*page);
     }
   }
-  std::vector<msg::Request> early;
+  std::vector<std::function<void()>> early;
   for (auto node = early_.extract(shard); node; node = early_.extract(shard))
     early.push_back(std::move(node.mapped()));
-  for (msg::Request& request : early) on(context_.self, std::move(request));
+  for (const auto& handle : early) handle();
+  if (const Tenancy* tenancy = tenancies_.find(shard);
+      tenancy != nullptr && tenancy->state == Tenancy::State::active)
+    reclaimer_.ask(shard, *tenancy);
 }
 
 void Coherence::withdraw(ShardId shard) {
@@ -301,6 +320,7 @@ void Coherence::forfeit(ShardId shard) {
 
   for (Page* page : pages) {
     const PageId id = page->id;
+    reclaimer_.set_aside(*page);
     frames_.unload(*page);
     frames_.clean(*page);
     Demand demand = page->activity ? std::move(page->demand()) : Demand{};

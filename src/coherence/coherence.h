@@ -4,6 +4,7 @@
 
 #include "coherence/gates.h"
 #include "coherence/owner.h"
+#include "coherence/reclaimer.h"
 #include "coherence/requester.h"
 #include "core/engine.h"
 
@@ -43,6 +44,8 @@ class Coherence final : public Occupant {
   void on(Peer from, msg::Request request);
   void on(Peer from, msg::Copy copy);
   void on(Peer from, msg::Relay relay);
+  void on(Peer from, msg::Reclaim reclaim);
+  void on(Peer from, const msg::Reclaimed& answer);
   void on(Peer from, const msg::Hurry& hurry);
   void on(Peer from, msg::Grant grant);
   void on(Peer /*from*/, const msg::Next& /*next*/) { context_.expect_input({}); }
@@ -70,6 +73,9 @@ class Coherence final : public Occupant {
  private:
   /// Null, and counted, if the message belongs to another generation.
   const Tenancy* admit(Subject subject);
+  /// True if the message is for a steward that is still registering, and will be handled then.
+  template <class Kind>
+  bool too_early(Peer from, Kind& message);
   void pass_on(msg::Request bundle);
   void step(Page& page);
   void locate(Page& page, const Tenancy& tenancy);
@@ -88,8 +94,9 @@ class Coherence final : public Occupant {
   Combiner combiner_;
   Owner owner_;
   Requester requester_;
+  Reclaimer reclaimer_;
   std::size_t steps_left_ = 0;
-  std::multimap<ShardId, msg::Request> early_;  ///< For a steward that is still registering.
+  std::multimap<ShardId, std::function<void()>> early_;
   boost::unordered_flat_map<PageId, Contention> contention_;
 };
 

@@ -23,6 +23,13 @@ void Invalidation::send(const Page& page, const Tenancy& tenancy, const Round& r
 
 void Invalidation::begin(Page& page, const Tenancy& tenancy) {
   Round& round = page.traffic().round.emplace(Round{++last_round_, {}, context_.now});
+  // A reader that has reclaimed its copy may be there twice, and its answer must be about the later one.
+  std::ranges::sort(page.copy_set, [](const Reader& a, const Reader& b) {
+    return std::tie(a.tenant.peer, b.serial) < std::tie(b.tenant.peer, a.serial);
+  });
+  const auto repeats =
+      std::ranges::unique(page.copy_set, {}, [](const Reader& reader) { return reader.tenant.peer; });
+  page.copy_set.erase(repeats.begin(), repeats.end());
   round.targets.reserve(page.copy_set.size());
   for (const Reader& reader : page.copy_set) round.targets.push_back({reader, reader.tenant.peer});
   page.copy_set.clear();
@@ -41,7 +48,6 @@ void Invalidation::begin(Page& page, const Tenancy& tenancy) {
 void Invalidation::delegate(const Page& page, const Tenancy& tenancy, Round& round) {
   const std::size_t width = context_.group_width();
   std::map<std::size_t, std::vector<Round::Target*>> groups;
-  std::ranges::sort(round.targets, {}, [](const Round::Target& target) { return target.reader.tenant; });
   for (Round::Target& target : round.targets) {
     if (links_.silent(target.reader.tenant.peer)) {
       send(page, tenancy, round, target.reader, {});

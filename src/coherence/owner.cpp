@@ -56,9 +56,14 @@ void Owner::enqueue(Page& page, msg::Request request) {
 void Owner::take(Page& page, msg::Grant grant) {
   INVARIANT(page.role != Role::owner && grant.epoch >= page.epoch, "a page was granted twice");
   Traffic& traffic = page.traffic();
+  if (grant.held) {
+    INVARIANT(grant.serial == traffic.owning && traffic.held, "a grant left out bytes that were not held");
+    grant.body.bytes = *std::exchange(traffic.held, std::nullopt);
+  }
   page.fingerprint = frames_.fingerprint(grant.body.bytes);
   // A copy that is still here is old if this node was evicted while its request waited.
-  if (!page.loaded() || frames_.fingerprint(frames_.snapshot(page)) != page.fingerprint)
+  if (!page.loaded() ||
+      (frames_.snapshot(page) != grant.body.bytes && frames_.fingerprint(page.bytes) != page.fingerprint))
     frames_.fill(page, std::move(grant.body.bytes));
   page.role = Role::owner;
   page.was_owner = true;
@@ -268,7 +273,7 @@ bool Owner::answer_in_passing(Page& page, const msg::Request& request) {
   ++context_.counters.reads_in_passing;
   links_.send(request.from.peer,
               msg::Copy{request.subject, request.serial, context_.self, page.epoch, request.hops, false,
-                        frames_.snapshot(page), page.version.serial, context_.beat, true});
+                        frames_.snapshot(page), page.version, context_.beat, true});
   return true;
 }
 
@@ -301,15 +306,14 @@ void Owner::send_copy(Page& page, const msg::Request& request) {
     burst_copies_ = 0;
   }
   if (const Reader* relay = request.urgent ? nullptr : pick_relay({page.copy_set.begin(), entry}, reader)) {
-    return links_.send(relay->tenant.peer,
-                       msg::Relay{request.subject, relay->serial, reader, page.epoch, request.hops,
-                                  page.version.serial, context_.beat, page.stored});
+    return links_.send(relay->tenant.peer, msg::Relay{request.subject, relay->serial, reader, page.epoch,
+                                                      request.hops, context_.beat, page.stored});
   }
   ++burst_copies_;
   ++context_.counters.copies_served;
   links_.send(request.from.peer,
               msg::Copy{request.subject, request.serial, context_.self, page.epoch, request.hops, false,
-                        frames_.snapshot(page), page.version.serial, context_.beat, false, page.stored});
+                        frames_.snapshot(page), page.version, context_.beat, false, page.stored});
 }
 
 bool Owner::apply_operations(Page& page, const Tenancy& tenancy) {
@@ -407,14 +411,18 @@ bool Owner::hand_off(Page& page, const Tenancy& tenancy) {
   router_.note_handoff(first.subject, epoch, traffic.queue);
   const bool crowd = traffic.queue.size() > 2 && traffic.queue.front().kind == Kind::own;
   const Peer after_next = crowd ? traffic.queue.front().from.peer : context_.self;
-  links_.send(first.from.peer, msg::Grant{first.subject,
-                                          epoch,
-                                          first.serial,
-                                          first.hops,
-                                          page.version,
-                                          {frames_.snapshot(page), std::exchange(page.receipts, {})},
-                                          std::exchange(page.copy_set, {}),
-                                          std::exchange(traffic.queue, {})});
+  const bool held = page.version.serial != 0 && first.held == page.version;
+  context_.counters.grants_without_bytes += held ? 1 : 0;
+  links_.send(first.from.peer,
+              msg::Grant{first.subject,
+                         epoch,
+                         first.serial,
+                         first.hops,
+                         page.version,
+                         {held ? nullptr : frames_.snapshot(page), std::exchange(page.receipts, {})},
+                         std::exchange(page.copy_set, {}),
+                         std::exchange(traffic.queue, {}),
+                         held});
   // A node that has waited that long is asleep, and had better wake up before the page comes.
   if (after_next != context_.self && saver_.usual_wait() < Context::longest_poll)
     links_.post(after_next.node, msg::Next{});

@@ -93,6 +93,7 @@ struct Traffic {
   std::uint64_t reading = 0;  ///< The serials of this node's unanswered requests.
   std::uint64_t owning = 0;
   bool locating = false;
+  std::optional<SharedBytes> held;  ///< The bytes that the request to own has named.
 
   Time read_needed_at{};  ///< When a program first needed what that read will bring.
   Gate read_gate;
@@ -155,8 +156,9 @@ struct Page {
   Time touched_at{};
 
   SharedBytes bytes;
-  Version version;          ///< The rest is the owner's.
-  Fingerprint fingerprint;  ///< Of that version, to notice that a writable page was not written.
+  Version version;  ///< Of the bytes, if it has any.
+  /// The rest is the owner's. This is of that version, to notice that a writable page was not written.
+  Fingerprint fingerprint;
   std::uint64_t dirty = 0;  ///< Its place in the order of dirty pages, or zero.
   std::vector<Reader> copy_set;
   std::vector<Receipt> receipts;

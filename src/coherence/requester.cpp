@@ -22,7 +22,7 @@ bool Requester::on(Page& page, msg::Copy copy) {
   const bool seen_before = std::exchange(page.seen, true);
   if (copy.in_passing) {
     if (seen_before) local_.locality().wasted();
-    page.version.serial = copy.version;
+    page.version = copy.version;
     local_.serve_in_passing(page, passing, copy.bytes);
     return true;
   }
@@ -32,7 +32,7 @@ bool Requester::on(Page& page, msg::Copy copy) {
   page.serial = copy.serial;
   page.touched_at = Time{};
   frames_.fill(page, std::move(copy.bytes));
-  const bool unchanged = std::exchange(page.version.serial, copy.version) == copy.version;
+  const bool unchanged = std::exchange(page.version, copy.version).serial == copy.version.serial;
   const bool pushed = traffic.read_gate.kind == Gate::Kind::change;
   page.demand().subscription.reset();
   if (watcher_->copy_arrived(page, {copy.beat, unchanged && !copy.stored, pushed})) page.demand().read = true;
@@ -56,7 +56,7 @@ void Requester::answer_others(Page& page, const Tenancy& tenancy) {
     links_.send(
         relay.reader.tenant.peer,
         msg::Copy{subject, relay.reader.serial, owner, relay.epoch, relay.hops, !here,
-                  here ? frames_.snapshot(page) : nullptr, relay.version, relay.beat, false, relay.stored});
+                  here ? frames_.snapshot(page) : nullptr, page.version, relay.beat, false, relay.stored});
     return true;
   });
 
@@ -102,7 +102,12 @@ void Requester::advance(Page& page, const Tenancy& tenancy) {
     ship_bundle(page, tenancy);
   } else if (traffic.owning == 0 && (local_.may_store(page) || verdict != Verdict::later)) {
     traffic.owning = router_.next_serial();
-    router_.start(page, tenancy, {.kind = Kind::own, .serial = traffic.owning, .last_seen = page.last_turn});
+    traffic.held = page.role == Role::reader ? std::optional{frames_.snapshot(page)} : std::nullopt;
+    router_.start(page, tenancy,
+                  {.kind = Kind::own,
+                   .serial = traffic.owning,
+                   .last_seen = page.last_turn,
+                   .held = traffic.held ? page.version : Version{}});
   }
   if (page.role != Role::none || traffic.owning != 0) return;
   if (traffic.reading == 0 && (demand.needs_bytes() || demand.subscription)) ask_to_read(page, tenancy);

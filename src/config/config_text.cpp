@@ -13,12 +13,13 @@ namespace fdsm {
 namespace {
 
 constexpr std::array<std::string_view, 3> routing_names{"hints", "reversal", "home"};
-constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 7> switches{{
+constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 8> switches{{
     {"ship_operations", &Tuning::ship_operations},
     {"combine_operations", &Tuning::combine_operations},
     {"pass_by", &Tuning::pass_by},
     {"invalidation_tree", &Tuning::invalidation_tree},
     {"relay_reads", &Tuning::relay_reads},
+    {"reclaim", &Tuning::reclaim},
     {"early_saves", &Tuning::early_saves},
     {"prefetch", &Tuning::prefetch},
 }};

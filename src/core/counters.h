@@ -20,6 +20,8 @@ namespace fdsm {
   X(reads_in_passing, "Explicit reads answered by an owner without a copy")                   \
   X(bundles_combined, "Bundles of operations sent on as a delegate")                          \
   X(copies_relayed, "Copies sent on an owner's behalf")                                       \
+  X(copies_reclaimed, "Copies that outlasted a reset")                                        \
+  X(grants_without_bytes, "Pages granted to nodes that had their bytes")                      \
   X(invalidations, "Invalidations sent")                                                      \
   X(operations_shipped, "Writes and atomics sent to an owner")                                \
   X(operations_repeated, "Bundles answered from a receipt after a reset")                     \

@@ -45,6 +45,13 @@ struct Subject {
   Generation generation{};
 };
 
+/// Consecutive pages with the same version.
+struct VersionRun {
+  PageId first{};
+  std::uint32_t pages = 0;
+  Version version;
+};
+
 namespace msg {
 
 // Between tenants. These travel on the numbered channel, and so arrive once and in order.
@@ -67,7 +74,8 @@ struct Request {
   /// In passing, one more than the serial of the version that it last saw. For `own`, the epoch that ended
   /// its last turn. Zero if there is none.
   std::uint64_t last_seen = 0;
-  Peer via;  ///< The delegate that a bundle goes through, if any, and its results too.
+  Peer via;      ///< The delegate that a bundle goes through, if any, and its results too.
+  Version held;  ///< For `own`: the sender keeps this version's bytes until it is answered.
 };
 
 struct Copy {
@@ -78,8 +86,8 @@ struct Copy {
   std::uint8_t hops = 0;
   bool refused = false;  ///< The reader that was to relay the bytes no longer has them.
   SharedBytes bytes;
-  std::uint64_t version = 0;  ///< Its serial, and the owner's beat. Only for guessing what comes next.
-  std::uint64_t beat = 0;
+  Version version;
+  std::uint64_t beat = 0;  ///< The owner's. Only for guessing what comes next.
   bool in_passing =
       false;  ///< The receiver is not in the copy set. Good only for calls that came before it asked.
   bool stored = false;  ///< As in the owner's Page. Only for guessing, too.
@@ -92,9 +100,23 @@ struct Relay {
   Reader reader;
   std::uint64_t epoch = 0;
   std::uint8_t hops = 0;
-  std::uint64_t version = 0;
   std::uint64_t beat = 0;
   bool stored = false;
+};
+
+/// To the steward: a read of pages whose bytes the sender has from an earlier tenancy. Any one is the
+/// subject.
+struct Reclaim {
+  Subject subject;
+  std::uint64_t number = 0;  ///< Of the sender's tenancy.
+  std::uint64_t serial = 0;
+  std::vector<VersionRun> held;
+};
+
+struct Reclaimed {
+  Subject subject;
+  std::uint64_t serial = 0;
+  std::vector<VersionRun> current;  ///< The receiver is in these pages' copy sets.
 };
 
 /// A read that waits for a change is needed after all. It is to wait at this gate instead.
@@ -113,6 +135,7 @@ struct Grant {
   Body body;
   std::vector<Reader> copy_set;
   std::vector<Request> queue;
+  bool held = false;  ///< The request named this version, so the bytes are left out.
 };
 
 struct Invalidate {
@@ -425,7 +448,8 @@ using Message =
                  msg::Evicted, msg::Unreachable, msg::Save, msg::Saved, msg::Fetch, msg::Fetched,
                  msg::Inquire, msg::Standing, msg::Complain, msg::Recall, msg::Recalled, msg::Seal,
                  msg::Sealed, msg::Mend, msg::Mended, msg::Accept, msg::Accepted, msg::Open, msg::Arrive,
-                 msg::Depart, msg::Hurry, msg::Next, msg::Upcoming, msg::Stocktake, msg::Stock>;
+                 msg::Depart, msg::Hurry, msg::Next, msg::Upcoming, msg::Stocktake, msg::Stock, msg::Reclaim,
+                 msg::Reclaimed>;
 
 /// All that one node has for another in one turn. Every batch is also a heartbeat, and the answer to one.
 struct Batch {

@@ -32,6 +32,7 @@ struct Tuning {
   bool pass_by = true;  ///< Calls with poor locality take no copies and move no pages.
   bool invalidation_tree = true;
   bool relay_reads = true;
+  bool reclaim = true;
   bool prefetch = true;
   bool early_saves = true;
   /// The least time that a contended page stays after a fault.

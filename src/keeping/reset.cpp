@@ -15,8 +15,7 @@ Reset::Reset(Context& context, Links& links, Directory& directory, ShardId shard
       base_(directory.view(shard)),
       view_{generation, context.self, base_.seats},
       replacement_(replacement),
-      wanted_(base_.rewind),
-      began_(context.now) {
+      wanted_(base_.rewind) {
   for (const Seat& seat : base_.seats) members_.push_back({.peer = {seat.node}});
   if (replacement) members_.push_back({.peer = {replacement->by}});
   enter(Phase::recalling);
@@ -28,6 +27,8 @@ Reset::Member* Reset::member(NodeId node) {
 }
 
 void Reset::enter(Phase phase) {
+  if (phase > phase_)
+    spent_ms_.at(raw(phase_)) = (context_.now - phase_began_) / std::chrono::milliseconds{1};
   phase_ = phase;
   phase_began_ = context_.now;
   quorum_at_ = never;
@@ -298,8 +299,9 @@ void Reset::open() {
   const bool first = base_.generation == Generation{};
   if (cold_ && !first) ++context_.counters.cold_resets;
   if (joint_) ++context_.counters.joint_resets;
-  std::string what = fmt::format("shard {} serves again after {} ms", raw(shard_),
-                                 (context_.now - began_).count() / 1'000'000);
+  std::string what =
+      fmt::format("shard {} serves again after {} ms to recall, {} to seal, {} to mend and {} to accept",
+                  raw(shard_), spent_ms_[0], spent_ms_[1], spent_ms_[2], spent_ms_[3]);
   if (outgoing_) {
     ++context_.counters.replacements;
     what +=

@@ -33,7 +33,6 @@ class Reset {
 
   [[nodiscard]] Phase phase() const { return phase_; }
   [[nodiscard]] Generation generation() const { return view_.generation; }
-  [[nodiscard]] Time began() const { return began_; }
   /// Open, and every version is on three keepers.
   [[nodiscard]] bool mended() const { return phase_ == Phase::open && (!mending_ || mending_->done()); }
   /// Keepers that have confirmed that they count in this generation.
@@ -98,8 +97,8 @@ class Reset {
   bool refilled_ = false;  ///< Every version that any keeper had is on three.
   Rewind wanted_;
   std::vector<Incarnation> lapsed_;
-  const Time began_;
   Time phase_began_{};
+  std::array<std::int64_t, raw(Phase::open)> spent_ms_{};  ///< By phase.
   Time reminded_at_{};
   Time quorum_at_ = never;
   Record record_;

@@ -78,9 +78,12 @@ TEST(Keepers, OneThatWasReplacedWhileAwayBringsBackTheLastCopy) {
   }
   story.lose_nothing();
   story.wait(5s);
-  EXPECT_EQ(story.read(client, 10s), std::nullopt);
+  // The first client still has the bytes of its own read.
+  const NodeId stranger = keepers[4];
+  EXPECT_EQ(story.read(stranger, 10s), std::nullopt);
   story.fabric().heal();
-  EXPECT_EQ(story.read(client, 60s), 7U);
+  EXPECT_EQ(story.read(stranger, 60s), 7U);
+  EXPECT_EQ(story.read(client), 7U);
 }
 
 TEST(Keepers, OneThatSleptThroughAResetIsCountedAgain) {

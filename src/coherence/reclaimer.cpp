@@ -1,0 +1,121 @@
+#include "coherence/reclaimer.h"
+
+namespace fdsm {
+namespace {
+
+/// Setting a page aside copies it, and a restore must not keep a large node from its heartbeats.
+constexpr std::size_t most_pages = 65536;
+constexpr int leases_kept = 40;
+
+void append(std::vector<VersionRun>& runs, PageId page, Version version) {
+  if (runs.empty() || runs.back().version != version ||
+      raw(runs.back().first) + runs.back().pages != raw(page))
+    runs.push_back({page, 0, version});
+  ++runs.back().pages;
+}
+
+}  // namespace
+
+void Reclaimer::set_aside(Page& page) {
+  if (!context_.settings.tuning.reclaim || !page.loaded() || page.dirty != 0 || page.leaving ||
+      pages_ >= most_pages) {
+    return;
+  }
+  Remnants& remnants = shards_[context_.layout.shard_of(page.id)];
+  remnants.since = context_.now;
+  const Remnant remnant{page.version, frames_.snapshot(page), page.resident()};
+  pages_ += remnants.pages.insert_or_assign(page.id, remnant).second ? 1 : 0;
+}
+
+void Reclaimer::ask(ShardId shard, const Tenancy& tenancy) {
+  const auto entry = shards_.find(shard);
+  if (entry == shards_.end() || std::exchange(entry->second.asked_under, tenancy.number) == tenancy.number)
+    return;
+  // The steward has the pages on its own disk.
+  if (tenancy.view.steward == context_.self) return drop(entry);
+  Remnants& remnants = entry->second;
+  remnants.serial = router_.next_serial();
+  msg::Reclaim reclaim{
+      {remnants.pages.begin()->first, tenancy.view.generation}, tenancy.number, remnants.serial};
+  for (const auto& [id, remnant] : remnants.pages) {
+    Page& page = table_[id];
+    if (page.role != Role::none || page.traffic().reading != 0) continue;
+    page.traffic().reading = reclaim.serial;
+    append(reclaim.held, id, remnant.version);
+  }
+  links_.send(tenancy.view.steward, std::move(reclaim));
+}
+
+bool Reclaimer::offers(const Page& page, Version version) {
+  const bool changing = page.activity && (page.activity->traffic.saving || page.activity->traffic.round);
+  return page.role == Role::owner && page.dirty == 0 && !changing && page.version == version;
+}
+
+void Reclaimer::on(Peer from, const msg::Reclaim& reclaim, const Tenancy& tenancy) {
+  const ShardId shard = context_.layout.shard_of(reclaim.subject.page);
+  msg::Reclaimed answer{reclaim.subject, reclaim.serial};
+  for (const VersionRun& run : reclaim.held) {
+    for (std::uint64_t index = raw(run.first); index < raw(run.first) + run.pages; ++index) {
+      const PageId id{index};
+      if (index >= context_.layout.pages() || context_.layout.shard_of(id) != shard) break;
+      Page& page = table_[id];
+      router_.claim_if_first_owner(page, tenancy);
+      if (offers(page, run.version)) {
+        // Looking for an earlier entry of this reader would take seconds for a shard that everyone reads.
+        page.copy_set.push_back({{from, reclaim.number}, reclaim.serial});
+        append(answer.current, id, run.version);
+      }
+      table_.tidy(page);
+    }
+  }
+  links_.send(from, std::move(answer));
+}
+
+void Reclaimer::on(Peer from, const msg::Reclaimed& answer) {
+  const auto entry = shards_.find(context_.layout.shard_of(answer.subject.page));
+  if (entry == shards_.end() || entry->second.serial != answer.serial) return;
+  auto run = answer.current.begin();
+  for (auto& [id, remnant] : entry->second.pages) {
+    while (run != answer.current.end() && raw(run->first) + run->pages <= raw(id)) ++run;
+    // An invalidation that overtook this answer has been waiting for it, or else has called the read off.
+    Page* page = awaiting(id, answer.serial);
+    if (page == nullptr || run == answer.current.end() || id < run->first) continue;
+    page->role = Role::reader;
+    page->serial = answer.serial;
+    page->version = remnant.version;
+    page->seen = page->hint_trusted = true;
+    router_.learn(*page, from, 0);
+    frames_.fill(*page, std::move(remnant.bytes));
+    page->demand().read = page->demand().read || remnant.mapped;
+    ++context_.counters.copies_reclaimed;
+  }
+  drop(entry);
+}
+
+Page* Reclaimer::awaiting(PageId id, std::uint64_t serial) {
+  Page* page = serial != 0 ? table_.find(id) : nullptr;
+  return page != nullptr && page->activity && page->traffic().reading == serial ? page : nullptr;
+}
+
+void Reclaimer::drop(Shards::iterator shard) {
+  for (const auto& [id, remnant] : shard->second.pages) {
+    Page* page = awaiting(id, shard->second.serial);
+    if (page == nullptr) continue;
+    page->traffic().reading = 0;
+    table_.wake(*page);
+  }
+  pages_ -= shard->second.pages.size();
+  shards_.erase(shard);
+}
+
+void Reclaimer::tick() {
+  for (auto next = shards_.begin(); next != shards_.end();) {
+    const auto shard = next++;
+    if (context_.now - shard->second.since > leases_kept * context_.settings.lease ||
+        pages_ + context_.counters.resident_pages > context_.settings.resident_limit) {
+      drop(shard);
+    }
+  }
+}
+
+}  // namespace fdsm
