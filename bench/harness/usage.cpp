@@ -6,6 +6,7 @@
 #include <fstream>
 #include <map>
 #include <string>
+#include <utility>
 
 namespace fdsm::bench {
 namespace {
@@ -14,6 +15,19 @@ std::string first_word_of(const std::filesystem::path& file) {
   std::string word;
   std::ifstream{file} >> word;
   return word;
+}
+
+/// A node's share of the rings between it and its neighbours, whose files it does not keep open.
+std::uint64_t ring_bytes(const std::filesystem::path& process) {
+  std::ifstream mappings{process / "smaps"};
+  std::uint64_t total = 0;
+  bool ring = false;
+  for (std::string word; mappings >> word;) {
+    if (word == "/memfd:fdsm-ring") ring = true;
+    if (std::uint64_t kibibytes = 0; word == "Pss:" && std::exchange(ring, false) && mappings >> kibibytes)
+      total += kibibytes * 1024;
+  }
+  return total;
 }
 
 }  // namespace
@@ -55,6 +69,7 @@ NodeMemory memory_of(pid_t node) {
     shared += size;
     if (name.starts_with("/memfd:fdsm-block")) pages = size;
   }
+  shared += ring_bytes(folder);
   const std::uint64_t bytes =
       std::max(kibibytes["VmHWM:"] * 1024, (kibibytes["VmRSS:"] - kibibytes["RssShmem:"]) * 1024 + shared);
   return {bytes, bytes - std::min(bytes, pages + pages / 10)};

@@ -6,6 +6,7 @@
 
 #include "channel/futex.h"
 #include "core/calls.h"
+#include "system/flags.h"
 
 namespace fdsm {
 
@@ -89,31 +90,11 @@ struct Channel {
   // Written by the process.
   /// Set for at least as long as the process can touch the block through its mapping.
   alignas(cache_line) std::atomic<bool> mapped;
-  /// Bit `i` says that `posted[i]` wants a look.
-  std::atomic<std::uint64_t> summary;
-  /// One bit a slot, set after it is posted or cancelled.
-  std::array<std::atomic<std::uint64_t>, slot_count / 64> posted;
+  /// One a slot, raised after it is posted or cancelled.
+  Flags<slot_count> posted;
 
   std::array<Slot, slot_count> slots;
   alignas(page_size) std::array<Payload, slot_count> payloads;
-
-  void announce(std::size_t slot) {
-    posted[slot / 64].fetch_or(std::uint64_t{1} << (slot % 64));
-    summary.fetch_or(std::uint64_t{1} << (slot / 64));
-  }
-
-  /// Visits the slots announced since the last time. True if there were any.
-  template <class Visit>
-  bool collect(Visit&& visit) {
-    if (summary.load(std::memory_order_relaxed) == 0) return false;
-    for (std::uint64_t words = summary.exchange(0); words != 0; words &= words - 1) {
-      const std::size_t word = static_cast<std::size_t>(std::countr_zero(words)) % posted.size();
-      for (std::uint64_t bits = posted[word].exchange(0); bits != 0; bits &= bits - 1) {
-        visit(word * 64 + static_cast<std::size_t>(std::countr_zero(bits)));
-      }
-    }
-    return true;
-  }
 };
 
 static_assert(sizeof(Slot) == cache_line);

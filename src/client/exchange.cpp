@@ -112,7 +112,7 @@ void Exchange::post(std::size_t slot, std::size_t index, const Request& request)
   Channel& channel = link_.channel();
   channel.slots[slot].request = request;
   channel.slots[slot].state.store(State::posted, std::memory_order_release);
-  channel.announce(slot);
+  channel.posted.raise(slot);
   flights_[posted_++ % window] = {
       .index = index, .slot = static_cast<std::uint16_t>(slot), .kind = request.kind};
   rung_ = false;
@@ -173,7 +173,7 @@ Reply Exchange::give_up(const Flight& flight) {
   Slot& slot = channel.slots[flight.slot];
   if (slot.change(State::posted, State::free)) return {.outcome = Outcome::unavailable};
   if (slot.change(State::taken, State::cancelling)) {
-    channel.announce(flight.slot);
+    channel.posted.raise(flight.slot);
     rung_ = false;
     ring();
     abandon_at_ = std::min(abandon_at_, boot_time() + cancel_grace);

@@ -35,6 +35,7 @@ struct Tuning {
   bool reclaim = true;
   bool prefetch = true;
   bool early_saves = true;
+  bool shared_memory = true;  ///< Between nodes of one address, in place of TCP.
   /// The least time that a contended page stays after a fault.
   Duration hold = std::chrono::microseconds{20};
 };

@@ -114,6 +114,7 @@ class Daemon {
     Time now = last_look_ = boot_time();
     while (!stopping_) {
       bool inputs = wait(now) > 0;
+      inputs |= transport_->collect();
       inputs |= programs_->poll(std::exchange(programs_readable_, false));
       inputs |= store_->deliver(*engine_);
       // Only now, after every input: the engine checks leases against this reading.
@@ -164,13 +165,15 @@ class Daemon {
   int wait(Time now) {
     const Time due = std::min({engine_due_, next_chores_, succession_->next_look(),
                                transport_->next_timeout(), programs_->next_timeout()});
-    if (due <= now || idling_.polls(now, programs_->ranks_wait(), engine_->input_due_by()) ||
-        !programs_->may_sleep())
+    if (due <= now || idling_.polls(now, programs_->ranks_wait(), engine_->input_due_by()))
       return poller_.poll({});
-    ++own_.sleeps;
-    last_look_ += due - now;
-    const int ready = poller_.poll(due - now);
+    const bool sleeps = programs_->may_sleep() && transport_->may_sleep();
+    const Duration longest = sleeps ? due - now : Duration{};
+    own_.sleeps += sleeps ? 1 : 0;
+    last_look_ += longest;
+    const int ready = poller_.poll(longest);
     programs_->woke();
+    transport_->woke();
     return ready;
   }
 

@@ -8,7 +8,7 @@ using Kind = Request::Kind;
 using State = Slot::State;
 
 bool Requests::collect(Program& program) {
-  return program.channel().collect([&](std::size_t slot) { look_at(program, slot); });
+  return program.channel().posted.collect([&](std::size_t slot) { look_at(program, slot); });
 }
 
 void Requests::look_at(Program& program, std::size_t index) {

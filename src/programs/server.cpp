@@ -75,7 +75,7 @@ class Server final : public ProgramServer {
     // A process posts and then looks at the flag; the node sets the flag and then looks for posts.
     pages_->table().node_asleep() = true;
     const bool idle = requests_.idle() && std::ranges::all_of(programs_, [](const auto& entry) {
-                        return entry.second.channel().summary.load() == 0;
+                        return !entry.second.channel().posted.any();
                       });
     if (!idle) woke();
     return idle;

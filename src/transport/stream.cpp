@@ -21,6 +21,12 @@ constexpr std::size_t kept_buffer = 4 << 20;
 
 bool would_block() { return errno == EAGAIN || errno == EINTR; }
 
+Result<std::size_t> write_socket(int socket, wire::Bytes bytes) {
+  const ssize_t count = ::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (count < 0) return would_block() ? Result<std::size_t>{0} : fail_errno("the connection broke");
+  return static_cast<std::size_t>(count);
+}
+
 }  // namespace
 
 StreamContext::StreamContext(Poller& poller, StreamListener& listener, TlsContext tls,
@@ -45,12 +51,18 @@ Stream::Stream(StreamContext& context, Fd socket, std::optional<NodeId> dialled)
       state_(dialled ? State::connecting : State::greeting) {}
 
 Result<std::unique_ptr<Stream>> Stream::start(StreamContext& context, Fd socket,
-                                              std::optional<NodeId> dialled) {
+                                              std::optional<NodeId> dialled, Way way) {
   const int fd = socket.get();
-  const int on = 1;
-  ::setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   std::unique_ptr<Stream> stream{new Stream{context, std::move(socket), dialled}};
-  stream->limit_silence();
+  if (way == Way::shortcut && context.bell) {
+    auto shortcut = Shortcut::offer(fd, context.ring_bytes, *context.bell, *stream);
+    FDSM_TRY(shortcut);
+    stream->shortcut_ = std::move(*shortcut);
+  } else {
+    const int on = 1;
+    ::setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+    stream->limit_silence();
+  }
   FDSM_TRY(
       context.poller.watch(fd, dialled ? EPOLLOUT : EPOLLIN, [self = stream.get()](std::uint32_t events) {
         if (auto done = self->on_events(events); !done) self->abort(done.error());
@@ -61,12 +73,12 @@ Result<std::unique_ptr<Stream>> Stream::start(StreamContext& context, Fd socket,
 // TCP's retries back off for minutes. Giving up and dialling again notices a healed network at once.
 void Stream::limit_silence() {
   const auto limit = static_cast<unsigned>(std::max<Duration>(context_.silence, 500ms) / 1ms);
-  if (socket_) ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit, sizeof limit);
+  if (socket_ && !shortcut_) ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit, sizeof limit);
 }
 
 void Stream::send(wire::Bytes frames) {
-  tls_->encrypt(frames, context_.to_send);
-  if (const auto done = transmit(); !done) abort(done.error());
+  if (!shortcut_) tls_->encrypt(frames, context_.to_send);
+  if (const auto done = shortcut_ ? pass_on(frames) : transmit(); !done) abort(done.error());
 }
 
 void Stream::abort(const Error& cause) {
@@ -87,8 +99,33 @@ void Stream::close() {
 
 Result<> Stream::on_events(std::uint32_t events) {
   if (state_ == State::connecting) return on_connected();
+  if (shortcut_ && !shortcut_->joined()) return shortcut_->join(socket_.get());
+  if (on_rings()) {
+    // Nothing more comes on the socket but its end.
+    FDSM_TRY(use_rings());
+    return fail(Error{"it closed the connection", ECONNRESET});
+  }
   if ((events & EPOLLOUT) != 0) FDSM_TRY(drain_backlog());
   if ((events & ~EPOLLOUT) != 0) return on_readable();
+  return {};
+}
+
+void Stream::on_bell() {
+  if (const auto done = use_rings(); !done) abort(done.error());
+}
+
+Result<> Stream::use_rings() {
+  if (on_rings()) FDSM_TRY(drain_backlog());
+  // What was there at the bell lies in at most two stretches, and whatever comes later rings again.
+  for (int stretch = 0; stretch < 2 && on_rings(); ++stretch) {
+    const auto input = shortcut_->peek();
+    FDSM_TRY(input);
+    if (input->empty()) break;
+    context_.traffic.bytes_received += input->size();
+    active_ = true;
+    FDSM_TRY(deliver_frames(*input));
+    shortcut_->release(input->size());
+  }
   return {};
 }
 
@@ -146,8 +183,10 @@ Result<> Stream::read_records(wire::Bytes input) {
   FDSM_TRY(decrypted);
   FDSM_TRY(replied);
   if (state_ == State::securing && tls_->established()) {
+    if (shortcut_ && !backlog_.empty()) return fail(Error{"the handshake did not fit its socket", ENOBUFS});
     state_ = State::open;
     context_.listener.on_open(*this);
+    if (shortcut_) return use_rings();  // Its first frames may have overtaken the handshake's end.
   }
   return deliver_frames(context_.plain.bytes());
 }
@@ -169,13 +208,18 @@ wire::Greeting Stream::own_greeting() const {
 }
 
 Result<> Stream::transmit() {
-  wire::Bytes bytes = context_.to_send.bytes();
+  FDSM_TRY(pass_on(context_.to_send.bytes()));
+  context_.to_send.clear(kept_buffer);
+  return {};
+}
+
+Result<> Stream::pass_on(wire::Bytes bytes) {
   if (bytes.empty()) return {};
   if (backlog_.empty()) {
     const auto sent = write(bytes);
     FDSM_TRY(sent);
     bytes = bytes.subspan(*sent);
-    if (!bytes.empty()) context_.poller.change(socket_.get(), EPOLLIN | EPOLLOUT);
+    if (!bytes.empty()) await_room(true);
   }
   if (!bytes.empty()) {
     // Small frames join the last piece, so that a backlog of them drains in few calls.
@@ -184,7 +228,6 @@ Result<> Stream::transmit() {
     backlog_bytes_ += bytes.size();
     context_.traffic.backlog_bytes += bytes.size();
   }
-  context_.to_send.clear(kept_buffer);
   return {};
 }
 
@@ -199,16 +242,20 @@ Result<> Stream::drain_backlog() {
     backlog_.pop_front();
     backlog_sent_ = 0;
   }
-  context_.poller.change(socket_.get(), EPOLLIN);
+  await_room(false);
   return {};
 }
 
+void Stream::await_room(bool wanted) {
+  if (!on_rings()) context_.poller.change(socket_.get(), wanted ? EPOLLIN | EPOLLOUT : EPOLLIN);
+}
+
 Result<std::size_t> Stream::write(wire::Bytes bytes) {
-  const ssize_t count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  if (count < 0) return would_block() ? Result<std::size_t>{0} : fail_errno("the connection broke");
-  context_.traffic.bytes_sent += static_cast<std::size_t>(count);
+  auto count = on_rings() ? shortcut_->write(bytes) : write_socket(socket_.get(), bytes);
+  if (!count || *count == 0) return count;
+  context_.traffic.bytes_sent += *count;
   active_ = true;
-  return static_cast<std::size_t>(count);
+  return count;
 }
 
 }  // namespace fdsm::net

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "system/poller.h"
+#include "transport/shortcut.h"
 #include "transport/tcp.h"
 #include "transport/tls.h"
 #include "wire/splitter.h"
@@ -41,6 +42,8 @@ struct StreamContext {
   Duration silence;  ///< How long sent data may go unacknowledged.
   wire::Greeting greeting;
   Traffic traffic;
+  std::optional<Bell> bell;  ///< For shortcuts.
+  std::size_t ring_bytes = 0;
   /// Streams that had more than their share to read, in the last poll and in this one so far.
   std::size_t busy_before = 0;
   std::size_t busy = 0;
@@ -49,27 +52,32 @@ struct StreamContext {
   wire::Buffer to_send;
 };
 
-class Stream {
+class Stream final : private Bell::Listener {
  public:
   enum class State : std::uint8_t { connecting, greeting, securing, open, closed };
+  enum class Way : std::uint8_t { tcp, shortcut };
 
   /// For a socket that is connecting to `dialled`, or else one that was accepted.
   [[nodiscard]] static Result<std::unique_ptr<Stream>> start(StreamContext& context, Fd socket,
-                                                             std::optional<NodeId> dialled);
-  ~Stream() { close(); }
+                                                             std::optional<NodeId> dialled,
+                                                             Way way = Way::tcp);
+  ~Stream() override { close(); }
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
 
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool dialled() const { return dialled_; }
+  [[nodiscard]] Way way() const { return shortcut_ ? Way::shortcut : Way::tcp; }
   /// Of an accepted stream, this is only a claim until it is open.
   [[nodiscard]] NodeId peer() const { return peer_; }
-  [[nodiscard]] std::string remote_host() const { return net::remote_host(socket_.get()); }
+  [[nodiscard]] std::string remote_host() const {
+    return shortcut_ ? "this machine" : net::remote_host(socket_.get());
+  }
   [[nodiscard]] std::size_t backlog() const { return backlog_bytes_; }
   /// Whether any bytes have passed since the last time of asking.
   [[nodiscard]] bool take_activity() { return std::exchange(active_, false); }
 
-  /// Sends whole frames on an open stream, in one system call. What the socket cannot take joins the backlog.
+  /// Sends whole frames on an open stream, in at most one system call. What does not fit joins the backlog.
   void send(wire::Bytes frames);
   /// Closes it, and tells the listener.
   void abort(const Error& cause);
@@ -81,6 +89,9 @@ class Stream {
   Stream(StreamContext& context, Fd socket, std::optional<NodeId> dialled);
 
   [[nodiscard]] Result<> on_events(std::uint32_t events);
+  void on_bell() override;
+  [[nodiscard]] Result<> use_rings();
+  [[nodiscard]] bool on_rings() const { return shortcut_ && state_ == State::open; }
   [[nodiscard]] Result<> on_connected();
   [[nodiscard]] Result<> on_readable();
   [[nodiscard]] Result<> read_greeting(wire::Bytes& input);
@@ -88,7 +99,9 @@ class Stream {
   [[nodiscard]] Result<> deliver_frames(wire::Bytes plain);
   [[nodiscard]] wire::Greeting own_greeting() const;
   [[nodiscard]] Result<> transmit();
+  [[nodiscard]] Result<> pass_on(wire::Bytes bytes);
   [[nodiscard]] Result<> drain_backlog();
+  void await_room(bool wanted);
   [[nodiscard]] Result<std::size_t> write(wire::Bytes bytes);
 
   StreamContext& context_;
@@ -97,6 +110,7 @@ class Stream {
   NodeId peer_;
   State state_;
   bool active_ = false;
+  std::unique_ptr<Shortcut> shortcut_;  ///< Outlasts close(), which may come while its bytes are being read.
   std::optional<TlsSession> tls_;
   wire::Splitter partial_;  ///< For the greeting, and then frames.
   std::list<std::vector<std::byte>> backlog_;

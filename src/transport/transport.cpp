@@ -9,6 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using State = Stream::State;
+using Way = Stream::Way;
 
 /// A handshake costs about 0.3 ms, so a turn starts only a few, and heartbeats go on during a storm of them.
 constexpr int handshakes_a_turn = 8;
@@ -43,6 +44,8 @@ Transport::Transport(Poller& poller, TlsContext tls, const ClusterConfig& config
 
 Transport::~Transport() {
   if (listener_) context_.poller.forget(listener_.get());
+  if (shortcut_listener_) context_.poller.forget(shortcut_listener_.get());
+  if (context_.bell) context_.poller.forget(context_.bell->event());
   if (deputy_) context_.poller.forget(deputy_->answers_fd());
 }
 
@@ -69,6 +72,8 @@ Result<> Transport::listen(const std::string& choice, const ClusterKey& key) {
   } else {
     source_ = *address;
   }
+  // First, or a neighbour that dialled in between would stay on TCP. That is also the way if this fails.
+  if (config_.tuning.shared_memory) std::ignore = open_shortcuts();
   auto socket = listen_on(*address, own.port);
   FDSM_TRY(socket);
   listener_ = std::move(*socket);
@@ -76,7 +81,26 @@ Result<> Transport::listen(const std::string& choice, const ClusterKey& key) {
     hooks_.log(Severity::warning,
                started.error().message + "; peers may give this node up when it is overloaded");
   }
-  return context_.poller.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept(); });
+  return context_.poller.watch(listener_.get(), EPOLLIN,
+                               [this](std::uint32_t) { accept(listener_.get(), Way::tcp); });
+}
+
+Result<> Transport::open_shortcuts() {
+  auto socket = listen_for_shortcuts(config_.hosts[raw(self_)]);
+  FDSM_TRY(socket);
+  auto bell = Bell::create();
+  FDSM_TRY(bell);
+  FDSM_TRY(context_.poller.watch(bell->event(), EPOLLIN | EPOLLET, [](std::uint32_t) {}));
+  context_.bell = std::move(*bell);
+  FDSM_TRY(context_.poller.watch(socket->get(), EPOLLIN,
+                                 [this](std::uint32_t) { accept(shortcut_listener_.get(), Way::shortcut); }));
+  shortcut_listener_ = std::move(*socket);
+  return {};
+}
+
+void Transport::watch_listeners(std::uint32_t events) {
+  context_.poller.change(listener_.get(), events);
+  if (shortcut_listener_) context_.poller.change(shortcut_listener_.get(), events);
 }
 
 Result<> Transport::start_deputy(const Address& address, const ClusterKey& key) {
@@ -96,6 +120,7 @@ void Transport::ask_deputy(NodeId node, Time now) {
 
 void Transport::set_hosts(const std::vector<HostConfig>& hosts) {
   config_.hosts = hosts;
+  context_.ring_bytes = ring_size(std::ranges::count(hosts, hosts[raw(self_)].address, &HostConfig::address));
   for (std::size_t i = 0; i < hosts.size(); ++i) {
     if (i == remotes_.size()) remotes_.push_back({.route = Route{hosts[i]}});
     if (!remotes_[i].route.leads_to(hosts[i])) remotes_[i].route = Route{hosts[i]};
@@ -172,8 +197,8 @@ void Transport::clear_waiting(Remote& remote) {
 
 // Making connections.
 
-Result<Stream*> Transport::adopt(Fd socket, std::optional<NodeId> dialled) {
-  auto stream = Stream::start(context_, std::move(socket), dialled);
+Result<Stream*> Transport::adopt(Fd socket, std::optional<NodeId> dialled, Way way) {
+  auto stream = Stream::start(context_, std::move(socket), dialled, way);
   FDSM_TRY(stream);
   const Time now = boot_time();
   next_sweep_ = std::min(next_sweep_, now + busy_sweep_pause);
@@ -181,13 +206,13 @@ Result<Stream*> Transport::adopt(Fd socket, std::optional<NodeId> dialled) {
   return streams_.back().stream.get();
 }
 
-void Transport::accept() {
+void Transport::accept(int listener, Way way) {
   for (int i = 0; i < handshakes_a_turn; ++i) {
-    Fd socket{::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+    Fd socket{::accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
     if (!socket && (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS)) {
       warn_rarely(fail_errno("cannot accept a connection").value().message +
                   "; `fdsm doctor` checks the limits");
-      context_.poller.change(listener_.get(), 0);
+      watch_listeners(0);
       listener_paused_ = true;
     }
     if (!socket) return;
@@ -197,7 +222,7 @@ void Transport::accept() {
       });
       oldest->stream->abort({"too many handshakes are in progress", EBUSY});
     }
-    if (adopt(std::move(socket), {})) ++strangers_;
+    if (adopt(std::move(socket), {}, way)) ++strangers_;
   }
 }
 
@@ -209,18 +234,32 @@ void Transport::dial(NodeId node, Time now) {
   Remote& remote = remotes_[raw(node)];
   remote.dial_planned = false;
   if (remote.current != nullptr || remote.dialling != nullptr || remote.waiting.empty()) return;
+  if (take_shortcut(node, remote)) return;
   const auto address = remote.route.address(now);
   if (!address) return dial_failed(node, address.error());
   if (!*address) return plan_dial(node, now + lookup_pause);
-  const auto stream =
-      net::dial(**address, source_).and_then([&](Fd socket) { return adopt(std::move(socket), node); });
+  const auto stream = net::dial(**address, source_).and_then([&](Fd socket) {
+    return adopt(std::move(socket), node, Way::tcp);
+  });
   if (!stream) return dial_failed(node, stream.error());
   remote.dialling = *stream;
+}
+
+bool Transport::take_shortcut(NodeId node, Remote& remote) {
+  const HostConfig& host = config_.hosts[raw(node)];
+  if (!context_.bell || host.address != config_.hosts[raw(self_)].address ||
+      std::exchange(remote.shortcut_failed, false))
+    return false;
+  remote.dialling = dial_shortcut(host)
+                        .and_then([&](Fd socket) { return adopt(std::move(socket), node, Way::shortcut); })
+                        .value_or(nullptr);
+  return remote.dialling != nullptr;
 }
 
 void Transport::dial_failed(NodeId node, const Error& cause) {
   Remote& remote = remotes_[raw(node)];
   const Time now = boot_time();
+  remote.shortcut_failed = remote.dialling != nullptr && remote.dialling->way() == Way::shortcut;
   remote.dialling = nullptr;
   remote.backoff =
       cause.code == 0 ? longest_backoff : std::clamp(2 * remote.backoff, first_backoff, longest_backoff);
@@ -323,7 +362,7 @@ Time Transport::next_timeout() const {
 }
 
 void Transport::sweep(Time now) {
-  if (std::exchange(listener_paused_, false)) context_.poller.change(listener_.get(), EPOLLIN);
+  if (std::exchange(listener_paused_, false)) watch_listeners(EPOLLIN);
   follow_grace();
   dials_ = std::ranges::count(streams_, State::connecting,
                               [](const Entry& entry) { return entry.stream->state(); });

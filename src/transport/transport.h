@@ -1,4 +1,4 @@
-// The Network port: batches over TCP, on connections that are made when first needed.
+// The Network port: batches over TCP or a shortcut, on connections that are made when first needed.
 #pragma once
 
 #include <deque>
@@ -15,7 +15,7 @@
 namespace fdsm::net {
 
 struct TransportHooks {
-  /// These three are called only from the poller and from tend(), never from send().
+  /// These three are called only from the poller, collect() and tend(), never from send().
   std::function<void(Batch)> receive;
   std::function<void(NodeId)> connection_lost;
   std::function<void(DeputyAnswer)> deputy_answered;
@@ -31,7 +31,7 @@ struct TransportCounters {
   std::uint64_t batches_dropped = 0;
 };
 
-/// One thread drives it: poll, then tend(), then send() at will.
+/// One thread drives it: poll, collect(), then tend(), then send() at will.
 class Transport final : public Network, private StreamListener {
  public:
   /// Batches for a peer are dropped while this much waits for it, or for all peers together.
@@ -51,6 +51,14 @@ class Transport final : public Network, private StreamListener {
   /// Added to the timeouts of connections.
   void set_grace(Duration grace) { grace_ = grace; }
   void set_hosts(const std::vector<HostConfig>& hosts);
+
+  /// Takes what has come by shortcuts, which the poller does not see. True if anything had.
+  bool collect() { return context_.bell && context_.bell->collect(); }
+  /// If this returns true, shortcuts end the poller's next wait. Call woke() after it.
+  [[nodiscard]] bool may_sleep() { return !context_.bell || context_.bell->may_sleep(); }
+  void woke() {
+    if (context_.bell) context_.bell->woke();
+  }
 
   /// Dials, ends what has waited too long, and reports lost connections. True if it reported any.
   bool tend(Time now);
@@ -76,6 +84,7 @@ class Transport final : public Network, private StreamListener {
     bool dial_planned = false;
     bool dropped = false;  ///< Batches were dropped, and the core has yet to hear of it.
     bool was_open = false;
+    bool shortcut_failed = false;  ///< The next dial goes by TCP.
     Duration backoff{};
     Time next_dial{};
     std::string trouble;  ///< The last failure in the log.
@@ -89,9 +98,12 @@ class Transport final : public Network, private StreamListener {
 
   [[nodiscard]] Result<> listen(const std::string& choice, const ClusterKey& key);
   [[nodiscard]] Result<> start_deputy(const Address& address, const ClusterKey& key);
-  void accept();
+  [[nodiscard]] Result<> open_shortcuts();
+  void accept(int listener, Stream::Way way);
+  void watch_listeners(std::uint32_t events);
   void send_frames(NodeId to, std::span<const Batch> batches);
-  [[nodiscard]] Result<Stream*> adopt(Fd socket, std::optional<NodeId> dialled);
+  [[nodiscard]] Result<Stream*> adopt(Fd socket, std::optional<NodeId> dialled, Stream::Way way);
+  [[nodiscard]] bool take_shortcut(NodeId node, Remote& remote);
   void plan_dial(NodeId node, Time when);
   void dial(NodeId node, Time now);
   void dial_failed(NodeId node, const Error& cause);
@@ -111,6 +123,7 @@ class Transport final : public Network, private StreamListener {
   wire::Bounds bounds_;
   StreamContext context_;
   Fd listener_;
+  Fd shortcut_listener_;
   std::unique_ptr<Deputy> deputy_;
   std::optional<Address> source_;
   std::deque<Remote> remotes_;

@@ -3,6 +3,7 @@
 
 #include <netinet/in.h>
 
+#include <fstream>
 #include <future>
 
 #include "../wire/samples.h"
@@ -43,8 +44,20 @@ struct Endpoint {
   [[nodiscard]] bool logged(std::string_view text) const { return log.find(text) != std::string::npos; }
 };
 
-class Transports : public ScratchCluster, public StreamListener {
+std::ptrdiff_t rings_mapped() {
+  std::ifstream maps{"/proc/self/maps"};
+  std::ptrdiff_t count = 0;
+  for (std::string line; std::getline(maps, line);)
+    count += line.find("fdsm-ring") != std::string::npos ? 1 : 0;
+  return count;
+}
+
+class Transports : public ScratchCluster,
+                   public StreamListener,
+                   public testing::WithParamInterface<Stream::Way> {
  protected:
+  Transports() { config.tuning.shared_memory = GetParam() == Stream::Way::shortcut; }
+
   Endpoint& start(std::uint16_t node) {
     Endpoint& end = endpoints_.emplace_back();
     TransportHooks hooks{.receive = [&](Batch batch) { end.received.push_back(std::move(batch)); },
@@ -59,9 +72,11 @@ class Transports : public ScratchCluster, public StreamListener {
     const Time deadline = boot_time() + 60s;
     while (!condition() && boot_time() < deadline) {
       poller_.poll(20us);
+      if (context_) context_->bell->collect();
       for (Endpoint& end : endpoints_) {
         if (!end.transport || end.paused) continue;
         end.poller.poll({});
+        end.transport->collect();
         end.transport->tend(boot_time());
       }
     }
@@ -77,7 +92,10 @@ class Transports : public ScratchCluster, public StreamListener {
     faulty_.reset();
     context_.emplace(poller_, *this, TlsContext::create(key).value(), config, NodeId{1});
     context_->greeting.version = version;
-    faulty_ = Stream::start(*context_, dial_node_zero(), NodeId{0}).value();
+    context_->bell = Bell::create().value();
+    context_->ring_bytes = ring_size(1);
+    Fd socket = GetParam() == Stream::Way::tcp ? dial_node_zero() : dial_shortcut(config.hosts[0]).value();
+    faulty_ = Stream::start(*context_, std::move(socket), NodeId{0}, GetParam()).value();
     EXPECT_TRUE(eventually([&] { return faulty_->state() >= Stream::State::open; }));
     return *faulty_;
   }
@@ -109,7 +127,53 @@ class Transports : public ScratchCluster, public StreamListener {
   std::unique_ptr<Stream> faulty_;
 };
 
-TEST_F(Transports, DeputyVouchesForANodeThatRunsAndTakesNoTurn) {
+INSTANTIATE_TEST_SUITE_P(, Transports, testing::Values(Stream::Way::tcp, Stream::Way::shortcut),
+                         [](const auto& way) { return way.param == Stream::Way::tcp ? "Tcp" : "Shortcut"; });
+
+TEST_P(Transports, OnlyNodesOfOneAddressShareMemory) {
+  config.hosts[2].address = "127.0.0.1";
+  config.hosts[2].port = unused_port();
+  Endpoint& a = start(0);
+  expect_delivery(a, 0, start(2), 2);
+  EXPECT_EQ(rings_mapped(), 0);
+  expect_delivery(a, 0, start(1), 1);
+  EXPECT_EQ(rings_mapped(), GetParam() == Stream::Way::shortcut ? 4 : 0);
+}
+
+TEST_P(Transports, ANodeThatTakesNoShortcutsIsReachedByTcp) {
+  Endpoint& a = start(0);
+  config.tuning.shared_memory = false;
+  Endpoint& b = start(1);
+  expect_delivery(a, 0, b, 1);
+  expect_delivery(b, 1, a, 0);
+  EXPECT_EQ(rings_mapped(), 0);
+}
+
+TEST_P(Transports, ABatchEndsTheSleepOfItsReceiver) {
+  Endpoint& a = start(0);
+  Endpoint& b = start(1);
+  expect_delivery(a, 0, b, 1);
+  for (std::size_t serial = 1; serial <= 3; ++serial) {
+    ASSERT_TRUE(eventually([&] { return b.transport->may_sleep(); }));
+    a.transport->send(NodeId{1}, batch_from(0, serial));
+    ASSERT_GT(b.poller.poll(60s), 0);
+    b.transport->woke();
+    b.transport->collect();
+    EXPECT_EQ(b.received.back().first, serial);
+  }
+}
+
+TEST_P(Transports, WhatAPeerSentBeforeItEndedStillArrives) {
+  Endpoint& a = start(0);
+  Endpoint& b = start(1);
+  expect_delivery(a, 0, b, 1);
+  a.transport->send(NodeId{1}, batch_from(0, 2));
+  a.transport.reset();
+  ASSERT_TRUE(eventually([&] { return !b.lost.empty(); }));
+  EXPECT_EQ(b.received.back().first, 2);
+}
+
+TEST_P(Transports, DeputyVouchesForANodeThatRunsAndTakesNoTurn) {
   Endpoint& asker = start(0);
   start(1).paused = true;
   EXPECT_TRUE(eventually([&] {
@@ -121,7 +185,7 @@ TEST_F(Transports, DeputyVouchesForANodeThatRunsAndTakesNoTurn) {
   EXPECT_EQ(asker.answers.back().asked_at, Time{7s});
 }
 
-TEST_F(Transports, DeputyDoesNotVouchForANodeThatIsBlocked) {
+TEST_P(Transports, DeputyDoesNotVouchForANodeThatIsBlocked) {
   Endpoint& asker = start(0);
   std::promise<void> started;
   std::promise<void> released;
@@ -142,7 +206,7 @@ TEST_F(Transports, DeputyDoesNotVouchForANodeThatIsBlocked) {
   released.set_value();
 }
 
-TEST_F(Transports, DeputyIgnoresQuestionsWithAnotherKey) {
+TEST_P(Transports, DeputyIgnoresQuestionsWithAnotherKey) {
   start(0);
   Endpoint& member = start(1);
   key[0] ^= 1;
@@ -155,7 +219,7 @@ TEST_F(Transports, DeputyIgnoresQuestionsWithAnotherKey) {
   EXPECT_TRUE(stranger.answers.empty());
 }
 
-TEST_F(Transports, BatchesSentTogetherArriveOneByOne) {
+TEST_P(Transports, BatchesSentTogetherArriveOneByOne) {
   Endpoint& a = start(0);
   Endpoint& b = start(1);
   a.transport->send_together(NodeId{1}, {batch_from(0, 1), batch_from(0, 2, 1), batch_from(0, 3)});
@@ -163,7 +227,7 @@ TEST_F(Transports, BatchesSentTogetherArriveOneByOne) {
   for (std::uint64_t index = 0; index < 3; ++index) EXPECT_EQ(b.received[index].first, index + 1);
 }
 
-TEST_F(Transports, BatchesOfAnySizeArriveWholeAndInOrder) {
+TEST_P(Transports, BatchesOfAnySizeArriveWholeAndInOrder) {
   Endpoint& a = start(0);
   Endpoint& b = start(1);
   expect_delivery(a, 0, b, 1);
@@ -177,7 +241,7 @@ TEST_F(Transports, BatchesOfAnySizeArriveWholeAndInOrder) {
   EXPECT_EQ(a.transport->counters().handshakes, 1) << "the replies did not share the connection";
 }
 
-TEST_F(Transports, NodesThatDialEachOtherAtOnceLoseNothingAndKeepOneConnection) {
+TEST_P(Transports, NodesThatDialEachOtherAtOnceLoseNothingAndKeepOneConnection) {
   const auto descriptors = [] {
     return std::ranges::distance(std::filesystem::directory_iterator{"/proc/self/fd"});
   };
@@ -187,13 +251,15 @@ TEST_F(Transports, NodesThatDialEachOtherAtOnceLoseNothingAndKeepOneConnection) 
   a.transport->send(NodeId{1}, batch_from(0, 1));
   b.transport->send(NodeId{0}, batch_from(1, 1));
   ASSERT_TRUE(eventually([&] { return a.received.size() == 1 && b.received.size() == 1; }));
-  EXPECT_TRUE(eventually([&] { return descriptors() == before + 2; }));
+  // Each end has a socket, and with a shortcut the other's eventfd.
+  const int for_one = GetParam() == Stream::Way::tcp ? 2 : 4;
+  EXPECT_TRUE(eventually([&] { return descriptors() == before + for_one; }));
   expect_delivery(a, 0, b, 1);
   expect_delivery(b, 1, a, 0);
   EXPECT_TRUE(a.lost.empty() && b.lost.empty());
 }
 
-TEST_F(Transports, APeerThatRestartsIsReportedAndReachedAgain) {
+TEST_P(Transports, APeerThatRestartsIsReportedAndReachedAgain) {
   Endpoint& a = start(0);
   Endpoint& b = start(1);
   expect_delivery(a, 0, b, 1);
@@ -205,7 +271,7 @@ TEST_F(Transports, APeerThatRestartsIsReportedAndReachedAgain) {
   EXPECT_THAT(a.log, HasSubstr("connected to node 1"));
 }
 
-TEST_F(Transports, AHostIsFoundByItsName) {
+TEST_P(Transports, AHostIsFoundByItsName) {
   for (HostConfig& host : config.hosts) host.address = "localhost";
   // Unlike the cluster's own address, this one is shared with whatever else runs here.
   config.hosts[0].port = unused_port();
@@ -215,7 +281,7 @@ TEST_F(Transports, AHostIsFoundByItsName) {
   expect_delivery(a, 0, start(1), 1);
 }
 
-TEST_F(Transports, APeerThatStopsReadingFillsOnlyItsOwnBoundedQueue) {
+TEST_P(Transports, APeerThatStopsReadingFillsOnlyItsOwnBoundedQueue) {
   Endpoint& a = start(0);
   Endpoint& slow = start(1);
   expect_delivery(a, 0, slow, 1);
@@ -230,7 +296,7 @@ TEST_F(Transports, APeerThatStopsReadingFillsOnlyItsOwnBoundedQueue) {
   expect_delivery(a, 0, slow, 1);
 }
 
-TEST_F(Transports, AWrongKeyIsNamedAtBothEnds) {
+TEST_P(Transports, AWrongKeyIsNamedAtBothEnds) {
   Endpoint& a = start(0);
   key[0] ^= 1;
   Endpoint& b = start(1);
@@ -241,14 +307,14 @@ TEST_F(Transports, AWrongKeyIsNamedAtBothEnds) {
   EXPECT_TRUE(a.received.empty());
 }
 
-TEST_F(Transports, AWrongVersionIsNamedAtBothEnds) {
+TEST_P(Transports, AWrongVersionIsNamedAtBothEnds) {
   const Endpoint& a = start(0);
   EXPECT_EQ(start_faulty_peer(99).state(), Stream::State::closed);
   EXPECT_THAT(a.log, HasSubstr("protocol version 99"));
   EXPECT_THAT(faulty_peers_cause, HasSubstr("not 99"));
 }
 
-TEST_F(Transports, BadFramesEndTheirConnectionAndNothingElse) {
+TEST_P(Transports, BadFramesEndTheirConnectionAndNothingElse) {
   Endpoint& a = start(0);
   wire::Buffer frames;
   wire::append_frame(frames, [](wire::Buffer& out) { out.append("nonsense", 8); });
@@ -263,7 +329,7 @@ TEST_F(Transports, BadFramesEndTheirConnectionAndNothingElse) {
   expect_delivery(start(2), 2, a, 0);
 }
 
-TEST_F(Transports, SilentAndForeignClientsHoldNothingUp) {
+TEST_P(Transports, SilentAndForeignClientsHoldNothingUp) {
   Endpoint& a = start(0);
   const Fd silent = dial_node_zero();
   const Fd foreign = dial_node_zero();

@@ -1,0 +1,48 @@
+// The way between two nodes of one address: a Unix socket for the handshake and for news of the other's end,
+// and a ring each way for frames. Only processes of one user and one network namespace can take it.
+#pragma once
+
+#include <optional>
+
+#include "config/config.h"
+#include "transport/bell.h"
+#include "transport/ring.h"
+
+namespace fdsm::net {
+
+[[nodiscard]] Result<Fd> listen_for_shortcuts(const HostConfig& host);
+/// Connected at once, or not at all.
+[[nodiscard]] Result<Fd> dial_shortcut(const HostConfig& host);
+
+/// The size of each ring of a node that shares its address with that many.
+[[nodiscard]] std::size_t ring_size(std::size_t neighbours);
+
+class Shortcut {
+ public:
+  /// Sends the other end the ring that it is to write, and a rope of the bell, which must outlive this.
+  [[nodiscard]] static Result<std::unique_ptr<Shortcut>> offer(int socket, std::size_t ring_bytes, Bell& bell,
+                                                               Bell::Listener& listener);
+  ~Shortcut() { bell_.remove(own_rope_); }
+  Shortcut(const Shortcut&) = delete;
+  Shortcut& operator=(const Shortcut&) = delete;
+
+  /// Takes the other end's offer, which is the first thing to come on the socket.
+  [[nodiscard]] Result<> join(int socket);
+  [[nodiscard]] bool joined() const { return rope_.has_value(); }
+
+  /// These need it to be joined. If not all the bytes fit, the bell rings when there is room.
+  [[nodiscard]] Result<std::size_t> write(wire::Bytes bytes);
+  [[nodiscard]] Result<wire::Bytes> peek() const { return in_.peek(); }
+  void release(std::size_t count);
+
+ private:
+  Shortcut(Ring in, Bell& bell, std::uint32_t rope) : in_(std::move(in)), bell_(bell), own_rope_(rope) {}
+
+  Ring in_;
+  std::optional<Ring> out_;
+  std::optional<Rope> rope_;
+  Bell& bell_;
+  std::uint32_t own_rope_;
+};
+
+}  // namespace fdsm::net
