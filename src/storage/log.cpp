@@ -14,6 +14,8 @@ constexpr double space_factor = 1.35;
 constexpr std::uint64_t slack_segments = 6;
 /// Reading over a gap of this size is cheaper than a second read.
 constexpr std::uint64_t widest_gap = 64 << 10;
+/// A log that writes only shorter frames would waste a huge page.
+constexpr std::uint64_t long_frame = 128 << 10;
 
 // With g++ 12, std::ranges::copy of a span goes a byte at a time.
 void copy_bytes(std::span<const std::byte> from, std::byte* to) { std::copy_n(from.data(), from.size(), to); }
@@ -21,9 +23,7 @@ void copy_bytes(std::span<const std::byte> from, std::byte* to) { std::copy_n(fr
 }  // namespace
 
 Log::Log(std::unique_ptr<Device> device, Geometry geometry)
-    : device_(std::move(device)),
-      geometry_(geometry),
-      buffer_(AlignedBuffer::contiguous(geometry.segment_size)) {}
+    : device_(std::move(device)), geometry_(geometry), buffer_(geometry.segment_size) {}
 
 std::vector<Log::Found> Log::recover(std::uint64_t witnessed) {
   // A process that was killed may have left frames that can be read and are not durable.
@@ -313,6 +313,8 @@ void Log::write_frame() {
 
   if (end > segment.allocated) disk_bytes_ += end - std::exchange(segment.allocated, end);
   frame_ = {.position = frame_.position + length, .sequence = frame_.sequence + 1};
+  if (length >= long_frame && !std::exchange(contiguous_, true))
+    buffer_ = AlignedBuffer::contiguous(geometry_.segment_size);
 }
 
 }  // namespace fdsm::storage

@@ -84,6 +84,7 @@ class Log {
   std::vector<std::uint32_t> holes_;  ///< Free, with no space on the disk.
 
   AlignedBuffer buffer_;
+  bool contiguous_ = false;
   FrameHeader frame_;           ///< The one in the buffer.
   std::uint32_t head_ = ~0U;    ///< The segment in hand.
   std::uint64_t head_end_ = 0;  ///< In the file.
