@@ -1,5 +1,7 @@
 #include "coherence/frames.h"
 
+#include <fmt/format.h>
+
 #include "core/invariant.h"
 
 namespace fdsm {
@@ -129,6 +131,12 @@ void Frames::served(Page& page) {
   if (demand.read || demand.write) return;
   const Duration waited = context_.now - std::exchange(demand.faulted_at, Time{});
   ++(waited == Duration{} ? context_.counters.local_faults : context_.counters.demand_faults);
+  if (waited > context_.settings.lease) {
+    context_.ports.programs.note(
+        Severity::detail,
+        fmt::format("a thread waited {} ms for page {} of shard {}", waited / std::chrono::milliseconds{1},
+                    raw(page.id), raw(context_.layout.shard_of(page.id))));
+  }
   context_.counters.wait_ns += static_cast<std::uint64_t>(waited.count());
 }
 

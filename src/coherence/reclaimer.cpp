@@ -7,13 +7,6 @@ namespace {
 constexpr std::size_t most_pages = 65536;
 constexpr int leases_kept = 40;
 
-void append(std::vector<VersionRun>& runs, PageId page, Version version) {
-  if (runs.empty() || runs.back().version != version ||
-      raw(runs.back().first) + runs.back().pages != raw(page))
-    runs.push_back({page, 0, version});
-  ++runs.back().pages;
-}
-
 }  // namespace
 
 void Reclaimer::set_aside(Page& page) {
@@ -55,9 +48,8 @@ void Reclaimer::on(Peer from, const msg::Reclaim& reclaim, const Tenancy& tenanc
   const ShardId shard = context_.layout.shard_of(reclaim.subject.page);
   msg::Reclaimed answer{reclaim.subject, reclaim.serial};
   for (const VersionRun& run : reclaim.held) {
-    for (std::uint64_t index = raw(run.first); index < raw(run.first) + run.pages; ++index) {
-      const PageId id{index};
-      if (index >= context_.layout.pages() || context_.layout.shard_of(id) != shard) break;
+    run.for_each([&](PageId id) {
+      if (context_.layout.shard_of(id) != shard) return;
       Page& page = table_[id];
       router_.claim_if_first_owner(page, tenancy);
       if (offers(page, run.version)) {
@@ -66,7 +58,7 @@ void Reclaimer::on(Peer from, const msg::Reclaim& reclaim, const Tenancy& tenanc
         append(answer.current, id, run.version);
       }
       table_.tidy(page);
-    }
+    });
   }
   links_.send(from, std::move(answer));
 }
@@ -76,7 +68,7 @@ void Reclaimer::on(Peer from, const msg::Reclaimed& answer) {
   if (entry == shards_.end() || entry->second.serial != answer.serial) return;
   auto run = answer.current.begin();
   for (auto& [id, remnant] : entry->second.pages) {
-    while (run != answer.current.end() && raw(run->first) + run->pages <= raw(id)) ++run;
+    while (run != answer.current.end() && run->end() <= raw(id)) ++run;
     // An invalidation that overtook this answer has been waiting for it, or else has called the read off.
     Page* page = awaiting(id, answer.serial);
     if (page == nullptr || run == answer.current.end() || id < run->first) continue;

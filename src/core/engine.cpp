@@ -83,9 +83,9 @@ struct Engine::Parts {
     keeper.on(from, release);
     if (release.writer) steward.notice(release.shard);
   }
-  void dispatch(Peer /*from*/, msg::Opened opened) {
+  void dispatch(Peer from, msg::Opened opened) {
     directory.learn(opened.shard, opened.view);
-    tenancies.ask_again(opened.shard);
+    tenancies.ask_again(opened.shard, from.node);
   }
 
   bool deliver() {

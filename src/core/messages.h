@@ -6,6 +6,7 @@
 
 #include "core/layout.h"
 #include "core/types.h"
+#include "core/version_runs.h"
 
 namespace fdsm {
 
@@ -43,13 +44,6 @@ struct Gate {
 struct Subject {
   PageId page{};
   Generation generation{};
-};
-
-/// Consecutive pages with the same version.
-struct VersionRun {
-  PageId first{};
-  std::uint32_t pages = 0;
-  Version version;
 };
 
 namespace msg {
@@ -245,6 +239,7 @@ struct Vacate {
   ShardId shard{};
   View view;
   Tenant tenant;
+  bool gathers = false;  ///< The sender will tell the other keepers of the release.
 };
 
 /// The tenant has saved everything and holds nothing. From a writer, it also calls for a reset.
@@ -333,7 +328,16 @@ struct Complain {
 struct Recall {
   ShardId shard{};
   Generation generation{};
-  View view;  ///< The one that the steward builds on.
+  View view;             ///< The one that the steward builds on.
+  bool gathers = false;  ///< The shard is crowded, so at first only the steward recalls its tenants.
+};
+
+/// The releases that a steward has gathered.
+struct Released {
+  ShardId shard{};
+  Generation generation{};
+  std::vector<Tenant> tenants;
+  bool last = false;  ///< It expects no more.
 };
 
 struct Recalled {
@@ -348,9 +352,9 @@ struct Recalled {
   Rewind wanted;
   Generation served{};  ///< The one that it served last, once all leases on earlier ones must be over.
   /// Its tenants that released, and writers whose leases ran out.
-  std::vector<Incarnation> released;
+  std::vector<Tenant> released;
   struct Loss {
-    Incarnation incarnation{};
+    Tenant tenant;
     std::uint32_t attempt = 0;
   };
   std::vector<Loss> lost;
@@ -366,17 +370,13 @@ struct Seal {
 };
 
 struct Sealed {
-  struct Entry {
-    PageId page{};
-    Version version;
-    bool held = false;       ///< This keeper has the bytes.
-    bool confirmed = false;  ///< It is known to have been on three keepers.
-  };
   ShardId shard{};
   Generation generation{};
   View recorded;
-  std::vector<Entry> listed;       ///< Versions of its record, and saves.
-  std::vector<PageVersion> spare;  ///< Other versions whose bytes it has.
+  /// Versions of its record, and saves: those known to have been on three keepers, and the others.
+  std::vector<VersionRun> confirmed;
+  std::vector<VersionRun> unconfirmed;
+  std::vector<VersionRun> held;  ///< Any versions whose bytes it has.
 };
 
 struct Mend {
@@ -394,7 +394,9 @@ struct Mended {
 
 struct Accept {
   ShardId shard{};
-  Record record;
+  View view;  ///< These make up the Record.
+  Era era;
+  std::vector<VersionRun> versions;
 };
 
 /// Answers Accept, and Open once the keeper counts.
@@ -449,7 +451,7 @@ using Message =
                  msg::Inquire, msg::Standing, msg::Complain, msg::Recall, msg::Recalled, msg::Seal,
                  msg::Sealed, msg::Mend, msg::Mended, msg::Accept, msg::Accepted, msg::Open, msg::Arrive,
                  msg::Depart, msg::Hurry, msg::Next, msg::Upcoming, msg::Stocktake, msg::Stock, msg::Reclaim,
-                 msg::Reclaimed>;
+                 msg::Reclaimed, msg::Released>;
 
 /// All that one node has for another in one turn. Every batch is also a heartbeat, and the answer to one.
 struct Batch {

@@ -25,7 +25,10 @@ void Keeper::on(Peer from, const msg::Recall& recall) {
     kept.promised = recall.generation;
     kept.steward = from;
     kept.recalled_from = recall.view;
-    kept.vacate_sent_at = Time{};
+    kept.gathering = recall.gathers;
+    kept.next_vacate =
+        context_.now +
+        (recall.gathers && from != context_.self ? context_.lease_over(3) + context_.grace : Duration{});
   }
   const bool was_drained = kept.drained;
   if (kept.promised > kept.served.generation) drain(recall.shard, kept);
@@ -36,22 +39,50 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
   if (kept.drained) return;
   const Time now = context_.now;
   const Duration lease = context_.settings.lease;
-  const bool remind = now - kept.vacate_sent_at >= context_.lease_over(6) + context_.grace / 4;
-  if (remind) kept.vacate_sent_at = now;
+  const bool remind = now >= kept.next_vacate;
+  if (remind) kept.next_vacate = now + context_.lease_over(6) + context_.grace / 4;
+  const bool gathers = kept.gathering && kept.steward == context_.self;
   const Duration idle = now - std::max(kept.promised_at, kept.saved_at);
   const bool capped = now - kept.promised_at > recall_cap * lease;
 
   bool drained = counts(id) || outlived_predecessors();
+  bool expects_more = false;
   for (auto& [tenant, registration] : kept.tenants) {
     if (over(tenant, registration)) continue;
     drained = false;
-    if (remind) links_.post(tenant.node, msg::Vacate{id, kept.served, {tenant, registration.number}});
+    expects_more = expects_more || !links_.fading(tenant);
+    if (remind)
+      links_.post(tenant.node, msg::Vacate{id, kept.served, {tenant, registration.number}, gathers});
     if (capped || idle > lease + links_.grace(tenant.node))
       links_.close_session(tenant, registration.session);
   }
+  if (gathers && (remind || !expects_more)) pass_on_releases(id, kept, !expects_more);
   if (!drained) return;
   kept.drained = true;
   answer_recall(id, kept, kept.steward.node, kept.promised, false);
+}
+
+// Five keepers that each recall hundreds of tenants from each of hundreds of shards fill the network for
+// seconds.
+void Keeper::pass_on_releases(ShardId id, KeptShard& kept, bool last) {
+  kept.gathering = !last;
+  msg::Released released{id, kept.served.generation, {}, last};
+  for (const auto& [tenant, registration] : kept.tenants) {
+    if (registration.state == Registration::State::released)
+      released.tenants.push_back({tenant, registration.number});
+  }
+  for (const Seat& seat : kept.served.seats) {
+    if (seat.node != context_.self.node) links_.post(seat.node, released);
+  }
+}
+
+void Keeper::on(Peer /*from*/, const msg::Released& released) {
+  KeptShard* kept = find(released.shard);
+  if (kept == nullptr || released.generation != kept->served.generation) return;
+  for (const Tenant& tenant : released.tenants) kept->release(tenant);
+  // Any that are left are unknown to the steward, or cannot hear it.
+  if (released.last) kept->next_vacate = Time{};
+  if (kept->recalling()) drain(released.shard, *kept);
 }
 
 void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generation generation,
@@ -71,9 +102,9 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
   if (context_.now > kept.served_since + context_.lease_with_drift()) answer.served = kept.served.generation;
   for (const auto& [tenant, registration] : kept.tenants) {
     if (registration.state == Registration::State::released) {
-      answer.released.push_back(tenant.incarnation);
+      answer.released.push_back({tenant, registration.number});
     } else if (registration.state == Registration::State::run_out && registration.writer) {
-      answer.lost.push_back({tenant.incarnation, registration.attempt});
+      answer.lost.push_back({{tenant, registration.number}, registration.attempt});
     }
   }
   links_.post(to, std::move(answer));
@@ -126,15 +157,18 @@ void Keeper::on(Peer from, const msg::Mend& mend) {
 }
 
 void Keeper::on(Peer from, const msg::Accept& accept) {
-  const View& view = accept.record.view;
+  const View& view = accept.view;
   KeptShard& kept = shard(accept.shard);
   if (!keeping_ || view.generation < std::max(kept.promised, kept.served.generation)) return;
   kept.recall_heard_at = context_.now;
   if (kept.shelf.recorded().generation < view.generation) {
     kept.promised = kept.sealed = view.generation;
     kept.steward = from;
-    context_.ports.disk.put_record(accept.shard, accept.record);
-    kept.shelf.apply(accept.record);
+    Record record{view, accept.era};
+    for (const VersionRun& run : accept.versions)
+      run.for_each([&](PageId page) { record.versions.push_back({page, run.version}); });
+    context_.ports.disk.put_record(accept.shard, record);
+    kept.shelf.apply(record);
     directory_.learn(accept.shard, view);
   }
   reply_when_durable(from.node, msg::Accepted{accept.shard, view.generation});
@@ -158,8 +192,7 @@ void Keeper::on(Peer from, const msg::Open& open) {
   if (seat_of(open.view.seats, context_.self.node)) {
     if (!counts(open.shard) || kept->shelf.recorded().generation != generation) return;
     // Those who asked before it counted would otherwise wait for their timers.
-    for (const NodeId node : std::exchange(kept->waiting, {}))
-      links_.post(node, msg::Opened{open.shard, open.view});
+    answer_waiting(open.shard, *kept);
     links_.post(from.node, msg::Accepted{open.shard, generation, true});
   } else if (open.mended && generation >= std::max(kept->promised, directory_.view(open.shard).generation) &&
              generation > kept->shelf.recorded().generation) {

@@ -18,14 +18,16 @@ std::vector<Sighting> gather(std::span<const msg::Sealed* const> reports, Genera
     const msg::Sealed* report = reports[index];
     if (report == nullptr) continue;
     const auto bit = static_cast<std::uint8_t>(1U << index);
-    for (const msg::Sealed::Entry& entry : report->listed) {
-      // A keeper that missed the highest record still lists versions which that record made void.
-      const bool candidate = report->recorded.generation == recorded || entry.version.generation >= recorded;
-      all.push_back(
-          {{entry.page, entry.version, entry.held ? bit : std::uint8_t{}, candidate && entry.confirmed},
-           candidate});
+    for (const auto* listed : {&report->confirmed, &report->unconfirmed}) {
+      for (const VersionRun& run : *listed) {
+        // A keeper that missed the highest record still lists versions which that record made void.
+        const bool candidate = report->recorded.generation == recorded || run.version.generation >= recorded;
+        const bool confirmed = candidate && listed == &report->confirmed;
+        run.for_each([&](PageId page) { all.push_back({{page, run.version, 0, confirmed}, candidate}); });
+      }
     }
-    for (const PageVersion& spare : report->spare) all.push_back({{spare.page, spare.version, bit}});
+    for (const VersionRun& run : report->held)
+      run.for_each([&](PageId page) { all.push_back({{page, run.version, bit}}); });
   }
   std::ranges::sort(all, [](const Sighting& a, const Sighting& b) {
     return std::tie(a.entry.page, b.entry.version) < std::tie(b.entry.page, a.entry.version);

@@ -5,6 +5,13 @@ namespace fdsm {
 
 using State = Registration::State;
 
+void KeptShard::release(const Tenant& tenant) {
+  Registration& registration = tenants[tenant.peer];
+  if (tenant.number < registration.number) return;
+  registration.number = tenant.number;
+  registration.state = State::released;
+}
+
 Keeper::Keeper(Context& context, Links& links, Directory& directory, const Recovered& recovered)
     : context_(context),
       links_(links),
@@ -42,21 +49,27 @@ void Keeper::follow_view(ShardId id) {
   if (!view.opened) return;
 
   for (const auto& [tenant, registration] : kept.tenants) {
-    if (registration.state != State::released) kept.waiting.insert(tenant.node);
+    if (registration.state != State::released || (registration.writer && view.steward == context_.self))
+      kept.waiting.insert(tenant.node);
     // One whose end was proved has cost no lease, and does harm only by leaving no generation time to age.
     const bool costly =
         !links_.outlived(tenant) || context_.now < kept.served_since + 2 * context_.settings.lease;
     if (registration.writer && registration.state == State::run_out && costly)
       kept.bars.strike(tenant.node, context_.now, context_.settings.lease);
   }
-  for (const NodeId node : kept.waiting) links_.post(node, msg::Opened{id, view});
-  kept.waiting.clear();
   kept.tenants.clear();
   kept.served = view;
   kept.served_since = context_.now;
   kept.drained = kept.reset_demanded = kept.steward_unreachable = false;
   // If the steward dies before it registers, the shard still needs a reset.
   if (seated) kept.tenants[view.steward] = {.session = links_.session(view.steward), .writer = true};
+  answer_waiting(id, kept);
+}
+
+void Keeper::answer_waiting(ShardId id, KeptShard& kept) {
+  for (const auto& [peer, request] : std::exchange(kept.applicants, {})) on(peer, request);
+  for (const NodeId node : std::exchange(kept.waiting, {}))
+    links_.post(node, msg::Opened{id, directory_.view(id)});
 }
 
 bool Keeper::counts(ShardId shard) const {
@@ -95,7 +108,13 @@ void Keeper::on(Peer from, const msg::Register& request) {
   const View& view = directory_.view(request.shard);
   if (!serving(request.shard) || (request.bound && request.view.generation != view.generation)) {
     correct(from.node, request.shard, request.view);
-    if (KeptShard* kept = find(request.shard)) kept->waiting.insert(from.node);
+    KeptShard* kept = find(request.shard);
+    if (kept == nullptr || links_.superseded(from)) return;
+    if (request.bound || !seat_of(view.seats, context_.self.node)) {
+      kept->waiting.insert(from.node);
+    } else {
+      kept->applicants[from] = request;
+    }
     return;
   }
 
@@ -139,11 +158,8 @@ void Keeper::on(Peer from, const msg::Release& release) {
     if (view.generation <= release.generation) kept->reset_demanded = true;
   }
   if (release.generation != kept->served.generation) return;
-  Registration& registration = kept->tenants[from];
-  if (release.number < registration.number) return;
-  registration.number = release.number;
-  registration.state = State::released;
-  if (kept->promised > kept->served.generation && kept->steward != Peer{}) drain(release.shard, *kept);
+  kept->release({from, release.number});
+  if (kept->recalling()) drain(release.shard, *kept);
 }
 
 bool Keeper::over(Peer tenant, Registration& registration) {
@@ -189,7 +205,8 @@ bool Keeper::misses_a_writer(const KeptShard& kept) const {
   return std::ranges::any_of(kept.tenants, [&](const auto& entry) {
     const Registration& registration = entry.second;
     return registration.writer && (registration.state == State::run_out ||
-                                   links_.session_end(entry.first, registration.session) < context_.now);
+                                   links_.session_end(entry.first, registration.session) < context_.now ||
+                                   (crowded(kept) && links_.fading(entry.first)));
   });
 }
 
@@ -301,7 +318,7 @@ void Keeper::tick() {
   }
   if (!keeping_) return;
   for (auto& [id, kept] : shards_) {
-    if (kept.promised > kept.served.generation && kept.steward != Peer{}) drain(id, kept);
+    if (kept.recalling()) drain(id, kept);
   }
 }
 

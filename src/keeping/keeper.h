@@ -25,6 +25,9 @@ struct Registration {
 struct KeptShard {
   explicit KeptShard(Disk& disk) : shelf(disk) {}
 
+  void release(const Tenant& tenant);
+  [[nodiscard]] bool recalling() const { return promised > served.generation && steward != Peer{}; }
+
   Shelf shelf;
   Generation admitted{};  ///< The last reset that this incarnation caught up in.
   Generation joined{};    ///< The last that it took part in. That one admits it once the copies are made,
@@ -38,14 +41,16 @@ struct KeptShard {
   Seats seats_before{};
   Time promised_at{};
   Time recall_heard_at{};
-  Time vacate_sent_at{};
+  Time next_vacate{};
+  bool gathering = false;  ///< The steward has yet to pass on the last releases.
   Time saved_at{};
   bool drained = false;
 
   View served;  ///< The generation that `tenants` belong to.
   Time served_since{};
   boost::container::flat_map<Peer, Registration> tenants;
-  boost::container::flat_set<NodeId> waiting;  ///< To be told when a generation opens.
+  boost::container::flat_set<NodeId> waiting;                  ///< To be told when a generation opens,
+  boost::container::flat_map<Peer, msg::Register> applicants;  ///< or to be registered in it.
 
   Bars bars;
   bool reset_demanded = false;
@@ -65,6 +70,7 @@ class Keeper {
   bool on(Peer from, const msg::Save& save);
   void on(Peer from, const msg::Fetch& fetch);
   void on(Peer from, const msg::Recall& recall);
+  void on(Peer from, const msg::Released& released);
   void on(Peer from, const msg::Seal& seal);
   void on(Peer from, const msg::Mend& mend);
   void on(Peer from, const msg::Accept& accept);
@@ -84,7 +90,11 @@ class Keeper {
   [[nodiscard]] bool refilling(ShardId shard) const;
   /// It counts, and the newest generation is open.
   [[nodiscard]] bool serving(ShardId shard) const;
-  /// Some writer's lease has run out.
+  /// Its tenants take long to recall.
+  [[nodiscard]] bool crowded(const KeptShard& kept) const {
+    return kept.tenants.size() > context_.settings.crowd;
+  }
+  /// Some writer's lease has run out, or in a crowded shard is about to.
   [[nodiscard]] bool misses_a_writer(const KeptShard& kept) const;
   /// Some writer is known to have ended.
   [[nodiscard]] bool outlived_a_writer(const KeptShard& kept) const;
@@ -121,7 +131,9 @@ class Keeper {
   void take_seat(ShardId id, KeptShard& kept);
   /// Its disk is not known to have lost anything of the shard.
   [[nodiscard]] bool intact(const KeptShard& kept) const;
+  void answer_waiting(ShardId id, KeptShard& kept);
   void drain(ShardId id, KeptShard& kept);
+  void pass_on_releases(ShardId id, KeptShard& kept, bool last);
   void answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generation generation, bool refused);
 
   Context& context_;

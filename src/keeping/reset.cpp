@@ -7,7 +7,7 @@
 namespace fdsm {
 
 Reset::Reset(Context& context, Links& links, Directory& directory, ShardId shard, Generation generation,
-             std::optional<Replacement> replacement)
+             std::optional<Replacement> replacement, bool gathers)
     : context_(context),
       links_(links),
       directory_(directory),
@@ -15,6 +15,7 @@ Reset::Reset(Context& context, Links& links, Directory& directory, ShardId shard
       base_(directory.view(shard)),
       view_{generation, context.self, base_.seats},
       replacement_(replacement),
+      gathers_(gathers),
       wanted_(base_.rewind) {
   for (const Seat& seat : base_.seats) members_.push_back({.peer = {seat.node}});
   if (replacement) members_.push_back({.peer = {replacement->by}});
@@ -42,27 +43,23 @@ void Reset::remind() {
                          (reminded_at_ - phase_began_) / context_.lease_over(2);
   reminded_at_ = context_.now;
   // The outgoing keeper would take silence for this steward's death, and start a rival reset.
-  if (outgoing_ && phase_ != Phase::open && !first)
-    links_.post(*outgoing_, msg::Recall{shard_, view_.generation, base_});
-  if (const auto seat = newcomer())
-    links_.post(members_[*seat].recalled.seats_before[*seat].node,
-                msg::Recall{shard_, view_.generation, base_});
+  if (outgoing_ && phase_ != Phase::open && !first) links_.post(*outgoing_, recall());
+  if (const auto seat = newcomer()) links_.post(members_[*seat].recalled.seats_before[*seat].node, recall());
   for (const Member& member : members_) {
     const NodeId node = member.peer.node;
     if (phase_ == Phase::open) {
       if (member.caught_up != Incarnation{} || !links_.can_keep(node)) continue;
       const bool has_record = record_.view.generation == view_.generation;
-      if (!member.accepted && !first && long_wait && has_record)
-        links_.post(node, msg::Accept{shard_, record_});
+      if (!member.accepted && !first && long_wait && has_record) links_.post(node, record_);
       links_.post(node, opening());
       continue;
     }
-    if (phase_ == Phase::recalling || !first) links_.post(node, msg::Recall{shard_, view_.generation, base_});
+    if (phase_ == Phase::recalling || !first) links_.post(node, recall());
     if (!first && !long_wait) continue;
     if (phase_ == Phase::sealing && member.answered() && !member.sealed) {
       links_.post(node, msg::Seal{shard_, view_.generation, member.peer.incarnation});
     }
-    if (phase_ == Phase::accepting && !member.accepted) links_.post(node, msg::Accept{shard_, record_});
+    if (phase_ == Phase::accepting && !member.accepted) links_.post(node, record_);
   }
 }
 
@@ -199,11 +196,14 @@ void Reset::end_lost_attempts() {
   for (const Member& member : members_) {
     for (const msg::Recalled::Loss& loss : member.recalled.lost) {
       const bool released = std::ranges::any_of(members_, [&](const Member& other) {
-        return std::ranges::count(other.recalled.released, loss.incarnation) != 0;
+        return std::ranges::any_of(other.recalled.released, [&](const Tenant& tenant) {
+          return tenant.peer == loss.tenant.peer && tenant.number >= loss.tenant.number;
+        });
       });
       if (released) continue;
       era.ended = std::max(era.ended, loss.attempt);
-      if (!cold_ && member.recalled.served == base_.generation) lapsed_.push_back(loss.incarnation);
+      if (!cold_ && member.recalled.served == base_.generation)
+        lapsed_.push_back(loss.tenant.peer.incarnation);
     }
   }
   // Too few keepers remember who was writing.
@@ -252,7 +252,7 @@ void Reset::try_choosing() {
   // the copies are made.
   mending_.emplace(context_, links_, view_.generation, view_.seats, Mending::Pace::urgent);
   for (const Chosen& chosen : versions) {
-    record_.versions.push_back({chosen.page, chosen.version});
+    append(record_.versions, chosen.page, chosen.version);
     if (static_cast<std::size_t>(std::popcount(chosen.holders)) >= quorum) continue;
     if (chosen.confirmed && (!(leaver_works || cold_ || joint_) || chosen.holders == 0)) {
       thin_.push_back(chosen);
@@ -261,6 +261,7 @@ void Reset::try_choosing() {
     }
   }
   for (Member& member : members_) member.sealed.reset();
+  record_.shard = shard_;
   record_.view = view_;
   record_.era = context_.era;
   enter(Phase::mending);

@@ -19,7 +19,7 @@ class Reset {
   enum class Phase : std::uint8_t { recalling, sealing, mending, accepting, open, abandoned };
 
   Reset(Context& context, Links& links, Directory& directory, ShardId shard, Generation generation,
-        std::optional<Replacement> replacement);
+        std::optional<Replacement> replacement, bool gathers);
 
   void on(Peer from, const msg::Recalled& recalled);
   void on(Peer from, msg::Sealed sealed);
@@ -57,6 +57,7 @@ class Reset {
 
   Member* member(NodeId node);
   void enter(Phase phase);
+  [[nodiscard]] msg::Recall recall() const { return {shard_, view_.generation, base_, gathers_}; }
   void remind();
   /// Whether enough members have `done`: three that count, or all in a cold start.
   template <class Done>
@@ -87,6 +88,7 @@ class Reset {
   const View base_;
   View view_;
   std::optional<Replacement> replacement_;
+  const bool gathers_;  ///< As in msg::Recall.
   std::optional<NodeId> outgoing_;
   Member left_;                  ///< The outgoing keeper as it answered the recall, if it did.
   std::vector<Member> members_;  ///< By seat, and until sealing the replacement after them.
@@ -101,7 +103,7 @@ class Reset {
   std::array<std::int64_t, raw(Phase::open)> spent_ms_{};  ///< By phase.
   Time reminded_at_{};
   Time quorum_at_ = never;
-  Record record_;
+  msg::Accept record_;
   std::vector<Chosen> thin_;
   std::optional<Mending> mending_;
 };

@@ -84,11 +84,8 @@ void Shelf::apply(const Record& record) {
 void Shelf::report(msg::Sealed& sealed) const {
   sealed.recorded = recorded_;
   pages_.for_each([&](PageId page, const Kept& kept) {
-    if (kept.listed) {
-      sealed.listed.push_back({page, kept.version(), kept.handle != Handle{}, kept.confirmed});
-    } else {
-      sealed.spare.push_back({page, kept.version()});
-    }
+    if (kept.listed) append(kept.confirmed ? sealed.confirmed : sealed.unconfirmed, page, kept.version());
+    if (kept.handle != Handle{}) append(sealed.held, page, kept.version());
   });
 }
 

@@ -17,13 +17,13 @@ Generation generation_after(Generation highest, Peer steward) {
 
 // Each replacement recalls all the shard's tenants, and an absent keeper's shards all share a few stewards.
 // With hundreds of tenants, doing them all at once fills those stewards' links, so they are spread over some
-// leases.
+// leases. Shards that started out with the same keepers go together, and so share their packets.
 Duration replace_after(const Context& context, ShardId shard) {
   constexpr std::size_t hosts_a_lease = 100;
   constexpr std::size_t most_leases = 4;
   constexpr std::uint64_t steps = 64;
   const auto leases = static_cast<int>(std::min(context.hosts.size() / hosts_a_lease, most_leases));
-  const auto step = static_cast<int>(scramble(raw(shard)) % steps);
+  const auto step = static_cast<int>(scramble(raw(shard) % context.settings.founders) % steps);
   return context.settings.replace_after + context.lease_over(steps) * leases * step;
 }
 
@@ -142,8 +142,9 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
     change.reset();
   }
   const Generation highest = std::max({view.generation, kept.promised, watch.highest_refusal});
-  watch.reset = std::make_unique<Reset>(context_, links_, directory_, shard,
-                                        generation_after(highest, context_.self), change);
+  watch.reset =
+      std::make_unique<Reset>(context_, links_, directory_, shard, generation_after(highest, context_.self),
+                              change, keeper_.counts(shard) && keeper_.crowded(kept));
   running_.insert(shard);
 }
 
@@ -158,10 +159,14 @@ bool Steward::my_turn(ShardId shard, const KeptShard& kept, const Watch& watch) 
   bool before_me = true;
   // Going on round the seats keeps two stewards that are hard to reach from handing over to each other.
   const std::size_t first = kept.steward_unreachable ? seat_of(view.seats, view.steward.node).value_or(0) : 0;
+  // A dead steward's shards have the same four other keepers, who share them out.
+  const std::size_t turn = raw(shard) / context_.settings.founders;
   for (std::size_t step = 0; step < keeper_count; ++step) {
-    const Seat& seat = view.seats[(first + step) % keeper_count];
+    const std::size_t place = step == 0 || first != 0 ? step : 1 + (step - 1 + turn) % (keeper_count - 1);
+    const Seat& seat = view.seats[(first + place) % keeper_count];
     before_me = before_me && seat.node != context_.self.node;
-    if ((before_me || goes_last(context_.self.node)) && links_.can_keep(seat.node) && !goes_last(seat.node))
+    if ((before_me || goes_last(context_.self.node)) && links_.can_keep(seat.node) && !goes_last(seat.node) &&
+        !links_.fading(links_.peer(seat.node)))
       ++ahead;
   }
   Time start = watch.due_since;

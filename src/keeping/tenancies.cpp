@@ -27,6 +27,11 @@ std::optional<Subject> subject_of(const Layout& layout, const Kind& message) {
   return std::nullopt;
 }
 
+msg::Register request_of(ShardId shard, const Tenancy& tenancy) {
+  return {shard,           tenancy.view,           tenancy.number,
+          tenancy.bound(), tenancy.wants_to_write, tenancy.wanted_attempt};
+}
+
 }  // namespace
 
 using State = Tenancy::State;
@@ -130,8 +135,7 @@ bool Tenancies::supported(const Tenancy& tenancy, std::size_t seat) const {
 
 void Tenancies::ask(ShardId shard, Tenancy& tenancy, bool everyone) {
   tenancy.asked_at = context_.now;
-  const msg::Register request{shard,           tenancy.view,           tenancy.number,
-                              tenancy.bound(), tenancy.wants_to_write, tenancy.wanted_attempt};
+  const msg::Register request = request_of(shard, tenancy);
   std::size_t reachable = 0;
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     const NodeId keeper = tenancy.view.seats[seat].node;
@@ -151,11 +155,12 @@ void Tenancies::ask(ShardId shard, Tenancy& tenancy, bool everyone) {
 
 void Tenancies::on(Peer from, const msg::Registered& registered) {
   Tenancy* tenancy = tenancies_[raw(registered.shard)].get();
-  // The first news of a shard: the other keepers were asked too, and need not be asked again.
-  if (tenancy != nullptr && tenancy->view.generation == Generation{} &&
+  // The other keepers were asked too, and need not be asked again.
+  if (tenancy != nullptr && !tenancy->bound() && tenancy->view.generation < registered.view.generation &&
       tenancy->number == registered.number &&
       std::ranges::equal(tenancy->view.seats, registered.view.seats, {}, &Seat::node, &Seat::node)) {
     tenancy->view = registered.view;
+    tenancy->support = {};
   }
   directory_.learn(registered.shard, registered.view);
   tenancy = tenancies_[raw(registered.shard)].get();
@@ -198,7 +203,7 @@ void Tenancies::review(ShardId shard, Tenancy& tenancy) {
 
 void Tenancies::on(Peer from, const msg::Vacate& vacate) {
   if (vacate.tenant.peer != context_.self) return;
-  const Tenancy* tenancy = find(vacate.shard);
+  Tenancy* tenancy = tenancies_[raw(vacate.shard)].get();
   // Keepers note the steward as a tenant before they know its number.
   const bool meant =
       tenancy != nullptr && (tenancy->number == vacate.tenant.number || vacate.tenant.number == 0);
@@ -207,6 +212,7 @@ void Tenancies::on(Peer from, const msg::Vacate& vacate) {
   }
   if (tenancy->view.generation < vacate.view.generation) return directory_.learn(vacate.shard, vacate.view);
   if (tenancy->state == State::active) ++context_.counters.recalls;
+  tenancy->gatherer = vacate.gathers ? std::optional{from.node} : std::nullopt;
   this->vacate(vacate.shard);
 }
 
@@ -220,10 +226,11 @@ void Tenancies::vacate(ShardId shard) {
   for (Occupant* occupant : occupants_) occupant->withdraw(shard);
 }
 
-void Tenancies::ask_again(ShardId shard) {
-  Tenancy* tenancy = tenancies_[raw(shard)].get();
-  if (tenancy != nullptr && !tenancy->bound() && tenancy->asked_at != context_.now)
-    ask(shard, *tenancy, false);
+void Tenancies::ask_again(ShardId shard, NodeId keeper) {
+  const Tenancy* tenancy = find(shard);
+  if (tenancy != nullptr && !tenancy->bound() && tenancy->asked_at != context_.now &&
+      seat_of(tenancy->view.seats, keeper))
+    links_.post(keeper, request_of(shard, *tenancy));
 }
 
 bool Tenancies::advance() {
@@ -249,11 +256,11 @@ bool Tenancies::advance() {
   return worked;
 }
 
-void Tenancies::tell_released(ShardId shard, const Tenancy& tenancy) {
-  for (const Seat& seat : directory_.view(shard).seats) {
-    links_.post(seat.node,
-                msg::Release{shard, tenancy.view.generation, tenancy.number, tenancy.wants_to_write});
-  }
+void Tenancies::tell_released(ShardId shard, Tenancy& tenancy) {
+  tenancy.asked_at = context_.now;
+  const msg::Release release{shard, tenancy.view.generation, tenancy.number, tenancy.wants_to_write};
+  if (tenancy.gatherer) return links_.post(*tenancy.gatherer, release);
+  for (const Seat& seat : directory_.view(shard).seats) links_.post(seat.node, release);
 }
 
 void Tenancies::end(ShardId shard) {
@@ -278,8 +285,12 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   const Time now = context_.now;
   for (const Seat& seat : tenancy.view.seats) links_.keep_in_touch(seat.node);
   if (tenancy.state == State::released) {
-    if (now - tenancy.asked_at < context_.lease_over(6)) return;
-    tenancy.asked_at = now;
+    // A steward that is at work says when the shard opens.
+    const bool expected = tenancy.gatherer && links_.responsive(*tenancy.gatherer);
+    if (now - tenancy.asked_at <
+        (expected ? context_.settings.lease * 2 / 3 + context_.grace : context_.lease_over(6)))
+      return;
+    tenancy.gatherer.reset();
     return tell_released(shard, tenancy);
   }
 

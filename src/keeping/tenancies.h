@@ -38,6 +38,7 @@ struct Tenancy {
   Time active_since{};
   Time asked_at{};
   Time used_at{};
+  std::optional<NodeId> gatherer;  ///< The one keeper to tell of its release.
   bool lapsed = false;
   bool awaited = false;
 
@@ -82,7 +83,7 @@ class Tenancies {
   void on(Peer from, const msg::Registered& registered);
   void on(Peer from, const msg::Vacate& vacate);
   /// A keeper that could not register this node may be able to now.
-  void ask_again(ShardId shard);
+  void ask_again(ShardId shard, NodeId keeper);
   /// True if it did anything.
   bool advance();
   void tick();
@@ -100,7 +101,7 @@ class Tenancies {
   [[nodiscard]] bool supported(const Tenancy& tenancy, std::size_t seat) const;
   void review(ShardId shard, Tenancy& tenancy);
   void watch(ShardId shard, Tenancy& tenancy);
-  void tell_released(ShardId shard, const Tenancy& tenancy);
+  void tell_released(ShardId shard, Tenancy& tenancy);
   void end(ShardId shard);
   void report_unreachable();
   [[nodiscard]] Occupant::Holdings holdings(ShardId shard) const;

@@ -81,6 +81,13 @@ Time Links::session_end(Peer tenant, std::uint64_t session) const {
   return link->session.heard_at() + context_.lease_with_drift() + grace(*link);
 }
 
+bool Links::fading(Peer tenant) const {
+  const Link* link = find(tenant.node);
+  if (link == nullptr || link->incarnation != tenant.incarnation) return true;
+  const Duration patience = link->patience.unanswered() ? Duration{} : grace(*link);
+  return context_.now - link->session.heard_at() > context_.settings.lease * 3 / 5 + patience;
+}
+
 void Links::close_session(Peer tenant, std::uint64_t session) {
   Link& link = this->link(tenant.node);
   if (link.incarnation != tenant.incarnation || link.session.number() != session) return;

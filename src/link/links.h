@@ -86,6 +86,8 @@ class Links {
   /// As a keeper: the session that a registration made now belongs to, and when one's leases run out.
   [[nodiscard]] std::uint64_t session(Peer tenant);
   [[nodiscard]] Time session_end(Peer tenant, std::uint64_t session) const;
+  /// Most of a lease has passed without a word from it, so it is probably gone.
+  [[nodiscard]] bool fading(Peer tenant) const;
   /// Nothing renews that session from now on, so its end is final.
   void close_session(Peer tenant, std::uint64_t session);
 

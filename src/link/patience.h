@@ -22,6 +22,10 @@ class Patience {
   [[nodiscard]] bool ignored_greeting(const Context& context) const {
     return answered_at_ == Time{} && context.now - context.lease_over(3) > first_asked_at_;
   }
+  /// A deputy that can be reached has let two questions pass.
+  [[nodiscard]] bool unanswered() const {
+    return answered_at_ != Time{} && unanswered_since_ != never && unanswered_ > 1;
+  }
   [[nodiscard]] Time asked_at() const { return asked_at_; }
   void note_question(Time now);
   void take_answer(const Context& context, Time asked_at, bool held_up, Duration missed);

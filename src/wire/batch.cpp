@@ -18,6 +18,10 @@ struct BatchRules {
   [[nodiscard]] const char* fault(PageId page) const {
     return unless(raw(page) < bounds.pages, "names a page beyond the block");
   }
+  [[nodiscard]] const char* fault(const VersionRun& run) const {
+    return unless(run.pages <= Layout::most_shard_pages && run.end() <= bounds.pages,
+                  "has too long a run of pages");
+  }
   [[nodiscard]] const char* fault(ShardId shard) const {
     return unless(raw(shard) < bounds.shards, "names a shard beyond the block");
   }

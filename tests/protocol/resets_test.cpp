@@ -236,7 +236,7 @@ TEST(Resets, KeeperThatIsBackEmptyIsNotAdmittedByTheResetBefore) {
   story.host(keepers[2]).start();
   const Batch late{.from = story.host(keepers[0]).peer(),
                    .to = {keepers[2]},
-                   .casual = {msg::Accept{ShardId{0}, {old_opening.view}}, old_opening}};
+                   .casual = {msg::Accept{ShardId{0}, old_opening.view}, old_opening}};
   story.fabric().send(keepers[0], keepers[2], late);
   EXPECT_EQ(story.read(keepers[1], 10s), std::nullopt);
   story.fabric().heal();

@@ -19,6 +19,13 @@ class Filler {
   /// Every plain 16-bit number is an offset in a page.
   void fill(std::uint16_t& offset) { offset = static_cast<std::uint16_t>(8 * below(page_size / 8)); }
 
+  void fill(VersionRun& run) {
+    fill(run.first);
+    run.pages =
+        static_cast<std::uint32_t>(below(std::min(bounds.pages - raw(run.first), Layout::most_shard_pages)));
+    fill(run.version);
+  }
+
   void fill(SharedBytes& bytes) {
     if (below(4) != 0) return;
     auto page = std::make_shared<PageBytes>();

@@ -85,6 +85,8 @@ TEST(Wire, IdsThatTheClusterLacksAreRefused) {
   EXPECT_EQ(refusal(msg::Saved{.page = PageId{bounds.pages - 1}}), "accepted");
   EXPECT_THAT(refusal(msg::Saved{.page = PageId{bounds.pages}}), HasSubstr("a page beyond"));
   EXPECT_THAT(refusal(msg::Vacate{.shard = ShardId{bounds.shards}}), HasSubstr("a shard beyond"));
+  EXPECT_EQ(refusal(msg::Accept{.versions = {{PageId{bounds.pages - 2}, 2}}}), "accepted");
+  EXPECT_THAT(refusal(msg::Accept{.versions = {{PageId{bounds.pages - 2}, 3}}}), HasSubstr("too long a run"));
 }
 
 TEST(Wire, OperationsMustLieInsideTheirPage) {
