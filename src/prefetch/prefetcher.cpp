@@ -90,7 +90,9 @@ void Prefetcher::wait(const call::Wait& wait) {
 
 // A page of nothing but flags is no use until it is written again, which a copy here would only delay.
 void Prefetcher::waited(PageId page) {
-  if (only_flags(page)) coherence_.relinquish(page);
+  // A program that has gone on to a second flag in the page may have hundreds more to look at.
+  if (only_flags(page) && std::ranges::count(round_, page, &call::Wait::page) <= 1)
+    coherence_.relinquish(page);
 }
 
 bool Prefetcher::only_flags(PageId page) {
