@@ -16,9 +16,10 @@ Task survey_until_whole(Process& process, std::shared_ptr<bool> whole) {
 
 }  // namespace
 
-Cluster::Cluster(World& world, const Settings& settings)
+Cluster::Cluster(World& world, const Settings& settings, std::size_t domain_size)
     : world_(world),
       settings_(settings),
+      domain_size_(domain_size),
       layout_(settings.block_pages, settings.founders),
       witness_(world),
       fabric_(world, *this) {
@@ -26,7 +27,7 @@ Cluster::Cluster(World& world, const Settings& settings)
 }
 
 Machine& Cluster::add_machine() {
-  hosts_.push_back({.domain = static_cast<std::uint32_t>(size())});
+  hosts_.push_back({.domain = static_cast<std::uint32_t>(size() / domain_size_)});
   return machines_.emplace_back(world_, *this, NodeId{static_cast<std::uint16_t>(size())});
 }
 
@@ -89,6 +90,12 @@ void Cluster::require_exclusive(const Machine& user, PageId page, Access access)
                    "ownership: nodes {} and {} can both use page {}, and one can write it", raw(user.id()),
                    raw(other.id()), raw(page));
   }
+}
+
+std::uint64_t Cluster::total(std::uint64_t Counters::* counter) const {
+  std::uint64_t sum = 0;
+  for (const Machine& machine : machines_) sum += machine.up() ? machine.engine().counters().*counter : 0;
+  return sum;
 }
 
 void Cluster::describe() {

@@ -9,8 +9,8 @@ namespace fdsm::sim {
 
 class Cluster {
  public:
-  /// Formats `settings.founders` machines, none of them started yet.
-  Cluster(World& world, const Settings& settings);
+  /// Formats `settings.founders` machines, none of them started yet. So many in a row share a domain.
+  Cluster(World& world, const Settings& settings, std::size_t domain_size = 1);
 
   [[nodiscard]] World& world() { return world_; }
   [[nodiscard]] const Settings& settings() const { return settings_; }
@@ -32,6 +32,8 @@ class Cluster {
   [[nodiscard]] bool becomes_whole(NodeId node, Duration limit);
   /// Fails the run if a program on another machine could make a conflicting access at this instant.
   void require_exclusive(const Machine& user, PageId page, Access access);
+  /// Over the machines that are up.
+  [[nodiscard]] std::uint64_t total(std::uint64_t Counters::* counter) const;
   /// Traces what every engine is waiting for.
   void describe();
 
@@ -49,6 +51,7 @@ class Cluster {
 
   World& world_;
   Settings settings_;
+  std::size_t domain_size_;
   Layout layout_;
   Witness witness_;
   Fabric fabric_;

@@ -1,5 +1,6 @@
 #include "world/fabric.h"
 
+#include "link/weight.h"
 #include "world/cluster.h"
 #include "world/show.h"
 
@@ -8,23 +9,62 @@ namespace {
 constexpr std::size_t most_buffered = 32;
 }
 
-void Fabric::send(NodeId from, NodeId to, Batch batch) {
-  if (!world_.require(to != from && raw(to) < cluster_.size(), "contract: sent to node {}", raw(to))) return;
-  const Ends ends{from, to};
-  if (tap && !tap(from, to, batch)) return trace("tapped", ends, batch);
+Uplinks& Fabric::limit(Capacity capacity) {
+  return uplinks_.emplace(world_, cluster_.hosts(), capacity, conditions.latency);
+}
+
+bool Fabric::leaves(Ends ends, Batch& batch) {
+  const auto [from, to] = ends;
+  if (!world_.require(to != from && raw(to) < cluster_.size(), "contract: sent to node {}", raw(to)))
+    return false;
+  const auto ends_here = [&](const char* how) {
+    trace(how, ends, batch);
+    return false;
+  };
+  if (tap && !tap(from, to, batch)) return ends_here("tapped");
   cluster_.witness().sent(batch);
-  Random& random = world_.random;
   if (Link& link = links_[ends]; link.cut) {
     trace("cut", ends, batch);
     if (conditions.cuts_buffer && link.buffered.size() < most_buffered)
       link.buffered.push_back(std::move(batch));
-    return;
+    return false;
   }
-  if (random.percent(conditions.loss_percent)) return trace("lost", ends, batch);
+  return !world_.random.percent(conditions.loss_percent) || ends_here("lost");
+}
+
+void Fabric::send(NodeId from, NodeId to, Batch batch) {
+  if (uplinks_) {
+    std::vector<Batch> batches;
+    batches.push_back(std::move(batch));
+    return send(from, to, std::move(batches));
+  }
+  const Ends ends{from, to};
+  if (!leaves(ends, batch)) return;
+  Random& random = world_.random;
   const Duration lease = cluster_.settings().lease;
   if (random.percent(conditions.repeat_percent)) carry(ends, batch, random.scaled(3 * lease));
   const bool straggles = random.percent(conditions.straggler_percent);
   carry(ends, std::move(batch), straggles ? random.scaled(3 * lease) : 0ns);
+}
+
+void Fabric::send(NodeId from, NodeId to, std::vector<Batch> batches) {
+  if (!uplinks_) {
+    for (Batch& batch : batches) send(from, to, std::move(batch));
+    return;
+  }
+  const Ends ends{from, to};
+  std::erase_if(batches, [&](Batch& batch) { return !leaves(ends, batch); });
+  std::size_t bytes = 0;
+  for (const Batch& batch : batches) {
+    bytes += header_weight;
+    for (const Message& message : batch.numbered) bytes += weight(message);
+    for (const Message& message : batch.casual) bytes += weight(message);
+  }
+  if (batches.empty()) return;
+  uplinks_->stream(from, to, bytes,
+                   [this, ends, packet = std::make_shared<std::vector<Batch>>(std::move(batches))] {
+                     for (Batch& batch : *packet) deliver(ends, std::move(batch));
+                   });
 }
 
 void Fabric::ask_deputy(NodeId from, NodeId to, Time asked_at) {
@@ -32,12 +72,18 @@ void Fabric::ask_deputy(NodeId from, NodeId to, Time asked_at) {
       links_[{to, from}].cut || world_.random.percent(conditions.loss_percent)) {
     return;
   }
+  if (!uplinks_) return consult_deputy(from, to, asked_at);
+  uplinks_->packet(from, to, 0, [=, this] { consult_deputy(from, to, asked_at); });
+}
+
+void Fabric::consult_deputy(NodeId from, NodeId to, Time asked_at) {
   const Machine& subject = cluster_.machine(to);
   if (!subject.up() || (subject.paused() && !subject.starved())) return;
   Machine& asker = cluster_.machine(from);
-  asker.later(2 * conditions.latency, [&asker, answer = DeputyAnswer{to, asked_at, subject.starved()}] {
-    asker.input().deputy_answered(answer);
-  });
+  const auto tell = [&asker, answer = DeputyAnswer{to, asked_at, subject.starved()}] {
+    if (asker.up()) asker.input().deputy_answered(answer);
+  };
+  uplinks_ ? uplinks_->packet(to, from, 0, tell) : asker.later(2 * conditions.latency, tell);
 }
 
 void Fabric::carry(Ends ends, Batch batch, Duration extra) {
@@ -46,17 +92,20 @@ void Fabric::carry(Ends ends, Batch batch, Duration extra) {
   if (!conditions.reorders) arrival = link.last_arrival = std::max(arrival, link.last_arrival);
   world_.after(arrival + extra - world_.now(),
                [this, ends, &link, connection = link.connection, batch = std::move(batch)]() mutable {
-                 Machine& receiver = cluster_.machine(ends.second);
                  if (connection != link.connection) return trace("broken", ends, batch);
-                 if (!receiver.up()) {
-                   trace("down", ends, batch);
-                   if (receiver.refuses_connections) report_loss(ends.first, ends.second);
-                   return;
-                 }
-                 trace("gets", ends, batch);
-
-                 receiver.input().receive(std::move(batch));
+                 deliver(ends, std::move(batch));
                });
+}
+
+void Fabric::deliver(Ends ends, Batch batch) {
+  Machine& receiver = cluster_.machine(ends.second);
+  if (!receiver.up()) {
+    trace("down", ends, batch);
+    if (receiver.refuses_connections) report_loss(ends.first, ends.second);
+    return;
+  }
+  trace("gets", ends, batch);
+  receiver.input().receive(std::move(batch));
 }
 
 void Fabric::cut(NodeId from, NodeId to) { links_[{from, to}].cut = true; }

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "core/messages.h"
-#include "world/world.h"
+#include "world/uplinks.h"
 
 namespace fdsm::sim {
 
@@ -37,6 +37,8 @@ class Fabric {
   Fabric(World& world, Cluster& cluster) : world_(world), cluster_(cluster) {}
 
   void send(NodeId from, NodeId to, Batch batch);
+  /// In one packet.
+  void send(NodeId from, NodeId to, std::vector<Batch> batches);
   void ask_deputy(NodeId from, NodeId to, Time asked_at);
 
   /// One direction only.
@@ -48,6 +50,9 @@ class Fabric {
   /// Loses what is in flight between the two, and tells both.
   void break_connection(NodeId one, NodeId other);
   void report_loss(NodeId to, NodeId about);
+
+  /// From now on machines have that capacity, and packets are neither repeated nor reordered.
+  Uplinks& limit(Capacity capacity);
 
   Conditions conditions;
   /// Sees each batch before it leaves, and may inject a fault there. False loses the batch.
@@ -62,13 +67,18 @@ class Fabric {
   };
   using Ends = std::pair<NodeId, NodeId>;
 
+  /// False if the batch goes no further for now.
+  bool leaves(Ends ends, Batch& batch);
   void carry(Ends ends, Batch batch, Duration extra);
+  void deliver(Ends ends, Batch batch);
+  void consult_deputy(NodeId from, NodeId to, Time asked_at);
   void reopen(Ends ends, Link& link);
   void trace(const char* what, Ends ends, const Batch& batch) const;
 
   World& world_;
   Cluster& cluster_;
   std::map<Ends, Link> links_;
+  std::optional<Uplinks> uplinks_;
 };
 
 }  // namespace fdsm::sim

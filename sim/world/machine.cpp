@@ -141,7 +141,8 @@ void Machine::send(NodeId to, Batch batch) {
 }
 
 void Machine::send_together(NodeId to, std::vector<Batch> batches) {
-  for (Batch& batch : batches) send(to, std::move(batch));
+  std::erase_if(batches, [this](const Batch&) { return !survives_effect(); });
+  cluster_.fabric().send(id(), to, std::move(batches));
 }
 
 void Machine::ask_deputy(NodeId node, Time now) { cluster_.fabric().ask_deputy(id(), node, now); }
