@@ -30,7 +30,7 @@ Settings choose_settings(Random& random, std::size_t hosts) {
   // Both are far above what a few hosts reach.
   settings.crowd = random.one_of<std::size_t>({1, 2, 3, 24});
   settings.tolerated_waste = random.one_of({0, 1, 16});
-  if (random.percent(50)) settings.direct_peers = 2;
+  if (random.percent(50)) settings.direct_peers = random.one_of<std::size_t>({0, 2, 2});
   return settings;
 }
 

@@ -82,7 +82,8 @@ bool Cluster::becomes_whole(NodeId node, Duration limit) {
 
 void Cluster::require_exclusive(const Machine& user, PageId page, Access access) {
   const Access conflicting = access == Access::write ? Access::read : Access::write;
-  for (Machine& other : machines_) {
+  for (const NodeId holder : holders_[page]) {
+    Machine& other = machine(holder);
     if (&other == &user || !other.up()) continue;
     const FakeMemory::Page* held = other.memory().usable(page, conflicting);
     if (held == nullptr) continue;

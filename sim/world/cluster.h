@@ -30,6 +30,7 @@ class Cluster {
 
   /// Asks `node` for surveys until every shard is whole.
   [[nodiscard]] bool becomes_whole(NodeId node, Duration limit);
+  void note_holder(PageId page, NodeId node) { holders_[page].insert(node); }
   /// Fails the run if a program on another machine could make a conflicting access at this instant.
   void require_exclusive(const Machine& user, PageId page, Access access);
   /// Over the machines that are up.
@@ -57,6 +58,7 @@ class Cluster {
   Fabric fabric_;
   std::vector<Host> hosts_;
   std::deque<Machine> machines_;
+  std::unordered_map<PageId, std::set<NodeId>> holders_;  ///< Those that have ever held it.
   std::uint64_t incarnations_ = 0;
 };
 

@@ -22,6 +22,7 @@ void FakeMemory::install(std::span<const Frame> frames) {
     machine_.trace("memory install p{} access {}", raw(frame.page), raw(frame.access));
     const auto [page, fresh] = pages_.try_emplace(frame.page, Page{.bytes = frame.bytes});
     world_.require(fresh, "contract: installed page {}, which is held", raw(frame.page));
+    machine_.cluster().note_holder(frame.page, machine_.id());
     raise(frame.page, page->second, frame.access);
   }
 }

@@ -47,6 +47,7 @@ namespace fdsm {
   X(batches_sent, "Batches to other nodes")                                                   \
   X(heartbeats_sent, "Those of them that carried no message")                                 \
   X(heartbeats_enclosed, "Heartbeats that went inside a batch to another node")               \
+  X(messages_enclosed, "Messages that went so")                                               \
   X(deputies_asked, "Questions to the deputies of nodes that were missed")                    \
   X(deputies_unheard, "Peers now whose deputies have never answered, as when UDP is blocked") \
   X(nodes_vouched_for, "Answers that a missed node was only held up")                         \

@@ -459,7 +459,8 @@ struct Batch {
   Peer to;  ///< Its incarnation is zero until the sender has heard from that node.
   bool relayed = false;
   NodeId via{};           ///< The relay, if there is one.
-  bool enclosed = false;  ///< A bare heartbeat, which the relay may hold until it has company.
+  bool enclosed = false;  ///< The relay is a courier, and may hold it until it has company.
+  bool in_round = false;  ///< A bare heartbeat, which may wait for the rest of its round.
   /// The sender has had no answer for long, and will take no renewal from an echo older than this batch.
   bool unanswered = false;
   bool wants_answer = false;
@@ -468,6 +469,7 @@ struct Batch {
   Time echo{};                ///< The newest `sent_at` that the sender has had from the receiver.
   Duration held{};            ///< Since the sender had that batch.
   Time direct_echo{};         ///< The same, among batches that were not relayed.
+  Time enclosed_echo{};       ///< And among those that a courier brought.
   std::uint64_t session = 0;  ///< The echo renews the registrations made in this session.
   Duration grace{};           ///< The sender is overloaded, and asks for this much more patience.
   Incarnation outlived{};     ///< An earlier start of the sender, whose leases nothing can use any more.

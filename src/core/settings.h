@@ -54,7 +54,7 @@ struct Settings {
   std::size_t crowd = 24;
   /// Calls pass by once this many more copies were wasted than used.
   int tolerated_waste = 16;
-  /// With more peers than this, a node sends its heartbeats in rounds.
+  /// With more peers than this, a node sends its heartbeats in rounds, and small batches by couriers.
   std::size_t direct_peers = 64;
   Tuning tuning;
 };

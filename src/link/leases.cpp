@@ -29,8 +29,8 @@ void Links::take_heartbeat(const Batch& batch, Link& link) {
   if (context_.now - link.sent_at > context_.lease_over(2)) link.unechoed_since = never;
   // Each renewal meanwhile adds to the wait for its lease. A wrong guess lasts only until its next echo.
   link.deaf = !hears && link.unechoed_since != never &&
-              context_.now - link.unechoed_since >
-                  context_.lease_over(10) + grace(link) + (batch.enclosed ? 3 * rounds_.hold() : Duration{});
+              context_.now - link.unechoed_since > context_.lease_over(10) + grace(link) + slack(link) +
+                                                       (batch.in_round ? 3 * rounds_.hold() : Duration{});
   if (!link.deaf) {
     link.session.renew(std::max(sent_by, link.session.heard_at()));
   } else if (newest && batch.unanswered && batch.to.incarnation == context_.self.incarnation) {

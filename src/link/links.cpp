@@ -26,6 +26,7 @@ Links::Link& Links::link(NodeId node) {
   auto& slot = links_[raw(node)];
   if (!slot) {
     slot = std::make_unique<Link>();
+    slot->node = node;
     slot->able_at = context_.now;
   }
   return *slot;
@@ -43,14 +44,16 @@ bool Links::meet(Peer peer, Link& link) {
     link.session.outlive(context_.lease_with_drift());
     link.numbered.discard();
     link.casual.clear();
+    link.connected_until = link.direct_until = Time{};
   }
   link.incarnation = peer.incarnation;
   link.met_at = context_.now;
   link.keeping = true;
   link.settled = {};
   link.numbered.rewind();
-  link.echo = link.direct_echo = link.answered = link.answered_directly = Time{};
-  link.waiting_since = link.waiting_directly_since = link.unechoed_since = never;
+  link.echo = link.direct_echo = link.enclosed_echo = link.answered = link.answered_directly = Time{};
+  link.waiting_since = link.waiting_directly_since = link.unechoed_since = link.unechoed_enclosed_since =
+      never;
   link.deaf = false;
   link.patience = {};
   link.promise = {.incarnation = peer.incarnation};
@@ -125,10 +128,20 @@ void Links::receive(Batch batch) {
     link.direct_echo = std::max(link.direct_echo, batch.sent_at);
     link.reached_at = context_.now;
   }
+  if (batch.enclosed) {
+    link.enclosed_echo = std::max(link.enclosed_echo, batch.sent_at);
+  } else {
+    note_connected(link);
+  }
   link.outlived = std::max(link.outlived, batch.outlived);
   take_heartbeat(batch, link);
   link.owed = link.owed || batch.wants_answer;
-  if (batch.prompt) schedule(batch.from.node, link);
+  if (batch.prompt) {
+    // The way that it came has just worked.
+    if (!batch.enclosed) link.probe_route = batch.from.node;
+    if (!link.probe_route && raw(batch.via) < context_.hosts.size()) link.probe_route = batch.via;
+    schedule(batch.from.node, link);
+  }
 
   if (batch.to.incarnation != Incarnation{} && batch.to.incarnation != context_.self.incarnation) {
     if (batch.to.incarnation > context_.self.incarnation) successor_ = batch.to.incarnation;
@@ -140,21 +153,24 @@ void Links::receive(Batch batch) {
   link.settled.saves = std::max(link.settled.saves, batch.saves_settled);
   link.settled.bundles = std::max(link.settled.bundles, batch.bundles_settled);
   if (batch.to.incarnation == context_.self.incarnation) take_answer(batch, link);
-  if (!batch.enclosed) take_messages(batch, link);
+  if (!batch.in_round) take_messages(batch, link);
 }
 
 void Links::take_answer(const Batch& batch, Link& link) {
   if (batch.echo > context_.now) return;
   take_renewal(batch, link);
 
-  // A heartbeat from a round says nothing about the route that messages take, and may overtake them.
-  const bool from_round = batch.echo <= link.enclosed_at;
+  check_couriers(batch, link);
+
+  // What a courier brought says nothing about the link's own route, and may overtake messages on that.
+  const bool by_courier = batch.echo == batch.enclosed_echo;
   const bool news = batch.echo > link.answered;
   if (news) {
     link.answered = batch.echo;
-    if (!batch.relayed && !from_round) congestion_.note(batch.echo, batch.held);
-    if (!from_round && batch.direct_echo < batch.echo && link.detour.confirm(batch.echo))
+    if (!batch.relayed && !by_courier) congestion_.note(batch.echo, batch.held);
+    if (!by_courier && batch.direct_echo < batch.echo && link.detour.confirm(batch.echo))
       good_relay_ = link.detour.relay();
+    if (!by_courier) note_connected(link);
     link.waiting_since = never;
   }
   if (batch.direct_echo > link.answered_directly) {
@@ -163,15 +179,23 @@ void Links::take_answer(const Batch& batch, Link& link) {
     if (!batch.relayed || batch.direct_echo >= link.waiting_directly_since)
       link.waiting_directly_since = never;
   }
-  if (news && from_round) link.waiting_since = link.waiting_directly_since;
+  if (news && by_courier) {
+    // Couriers reach it, so a route that is not in use need not be mended.
+    if (!connected(link)) {
+      link.waiting_directly_since = never;
+      link.couriered = true;
+    }
+    link.waiting_since = link.waiting_directly_since;
+  }
 
-  const Time seen = from_round ? batch.direct_echo : batch.echo;
+  const Time seen = by_courier && !link.couriered ? batch.direct_echo : batch.echo;
   if (const std::size_t lost = link.numbered.take_acknowledgement(batch.acknowledged, seen); lost > 0) {
     context_.counters.messages_resent += lost;
     schedule(batch.from.node, link);
   }
   // No direct batch may follow for a while, to show that these are stuck.
-  if (const auto under_way = link.numbered.under_way(); batch.enclosed && !under_way.empty()) {
+  if (const auto under_way = link.numbered.under_way();
+      batch.enclosed && !link.couriered && !under_way.empty()) {
     link.waiting_directly_since = std::min(link.waiting_directly_since, under_way.front().sent_at);
   }
 }
@@ -179,7 +203,11 @@ void Links::take_answer(const Batch& batch, Link& link) {
 void Links::take_messages(Batch& batch, Link& link) {
   for (Message& message : batch.casual) deliveries_.push_back({batch.from, std::move(message)});
   const auto fresh = link.numbered.take_messages(batch);
-  if (!fresh) return ping(batch.from.node);  // Shows it the gap.
+  if (!fresh) {
+    // Shows it the gap, unless a courier may only have been quicker.
+    if (!batch.enclosed || !batch.numbered.empty()) ping(batch.from.node);
+    return;
+  }
   for (Message& message : *fresh) deliveries_.push_back({batch.from, std::move(message)});
   // The sender holds on to each message's page until it hears.
   if (link.numbered.expected() % messages_per_acknowledgement < fresh->size())
@@ -200,6 +228,7 @@ Batch Links::header(NodeId node, Link& link, Settled settled, bool keeping) cons
               .echo = link.echo,
               .held = context_.now - link.echo_heard_at,
               .direct_echo = link.direct_echo,
+              .enclosed_echo = link.enclosed_echo,
               .session = link.deaf ? 0 : link.session.number(),
               .grace = context_.grace,
               .outlived = find(context_.self.node)->outlived,
@@ -219,10 +248,16 @@ void Links::note_sent(Link& link, bool wants_answer) const {
   link.owed = false;
 }
 
-void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std::size_t share) {
+void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std::size_t share,
+                     std::optional<NodeId> courier) {
   const Time now = context_.now;
-  if (untried(link)) leave_direct_route(node, link);
-  const auto relay = relay_in_use(link);
+  if (courier) {
+    link.couriered = link.couriered || link.numbered.unsent() > 0;
+  } else if ((link.numbered.unsent() > 0 || !link.casual.empty()) && std::exchange(link.couriered, false)) {
+    link.numbered.resend();  // Or this batch would overtake them.
+  }
+  if (!courier && untried(link)) leave_direct_route(node, link);
+  const auto relay = courier ? std::nullopt : relay_in_use(link);
   if (relay) link.detour.note_use(now);
   // An empty batch keeps trying the direct route.
   if (relay && (link.prompt || now - link.probed_at >= context_.lease_over(6))) {
@@ -243,9 +278,13 @@ void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std
 
     batch.wants_answer = batch.wants_answer || casual > 0;
     note_sent(link, batch.wants_answer);
+    context_.counters.messages_sent += casual + batch.numbered.size();
+    if (courier) {
+      enclose(std::move(batch), link, *courier);
+      continue;
+    }
     if (batch.wants_answer) link.waiting_directly_since = std::min(link.waiting_directly_since, now);
     ++context_.counters.batches_sent;
-    context_.counters.messages_sent += casual + batch.numbered.size();
     if (casual + batch.numbered.size() == 0) ++context_.counters.heartbeats_sent;
     batch.relayed = relay.has_value();
     batch.via = relay.value_or(node);
@@ -261,7 +300,9 @@ void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std
   link.casual.clear();
   if (link.casual.capacity() > 16) link.casual.shrink_to_fit();
   link.sent_directly_at = now;
-  link.enclosures.clear();
+  if (!link.enclosures.empty())
+    context_.ports.network.send_together(node, std::exchange(link.enclosures, {}));
+  link.probe_route.reset();
   link.prompt = link.listed = false;
 }
 
@@ -270,17 +311,27 @@ void Links::flush(Settled settled, bool keeping) {
   self.settled = settled;
   self.keeping = keeping;
   if (rounds_.begins()) begin_round(settled, keeping);
-  for (const NodeId node : rounds_.take_due()) {
-    Link& link = this->link(node);
-    if (!link.enclosures.empty() || context_.now - link.sent_at > context_.lease_over(10))
-      schedule(node, link);
-  }
   // A turn that sent every copy that it owes would keep the node from its heartbeats for seconds.
   const std::size_t share =
       std::max(numbered_per_turn / std::max<std::size_t>(scheduled_.size(), 1), least_share);
-  for (const NodeId node : std::exchange(scheduled_, {})) {
+  // Neighbours come last, so that they take along what is enclosed meanwhile.
+  std::vector<NodeId> direct;
+  const auto sort_out = [&] {
+    while (!scheduled_.empty()) {
+      for (const NodeId node : std::exchange(scheduled_, {})) {
+        Link& link = this->link(node);
+        const auto courier = link.enclosures.empty() ? choose_courier(link) : std::nullopt;
+        courier ? transmit(node, link, settled, keeping, link.numbered.unsent(), courier)
+                : direct.push_back(node);
+      }
+    }
+  };
+  sort_out();
+  dispatch_enclosures();
+  sort_out();
+  for (const NodeId node : direct) {
     Link& link = this->link(node);
-    transmit(node, link, settled, keeping, share);
+    transmit(node, link, settled, keeping, share, std::nullopt);
     if (link.numbered.unsent() > 0) schedule(node, link);
   }
   if (!scheduled_.empty()) context_.wake_at(context_.now);

@@ -6,6 +6,7 @@
 
 #include "core/context.h"
 #include "core/messages.h"
+#include "link/allowance.h"
 #include "link/congestion.h"
 #include "link/detour.h"
 #include "link/numbered_channel.h"
@@ -93,6 +94,7 @@ class Links {
 
  private:
   struct Link {
+    NodeId node{};
     Incarnation incarnation{};
     Incarnation outlived{};
     Time met_at{};
@@ -102,10 +104,11 @@ class Links {
 
     NumberedChannel numbered;
     std::vector<Message> casual;
-    std::vector<Batch> enclosures;  ///< Heartbeats that leave with the next batch.
+    std::vector<Batch> enclosures;  ///< Other links' batches, which leave with its next.
 
     Time echo{};  ///< By its clock.
     Time direct_echo{};
+    Time enclosed_echo{};
     Time echo_heard_at{};  ///< By ours, as are the rest.
     Time answered{};
     Time answered_directly{};
@@ -113,8 +116,7 @@ class Links {
     Time waiting_directly_since = never;
     Time sent_at{};
     Time sent_directly_at{};  ///< Outside a round.
-    Time enclosed_at{};       ///< When a heartbeat last went in a round.
-    Time direct_until{};      ///< Until then they also go directly, because one may have been lost.
+    Time direct_until{};      ///< Until then couriers are not trusted, because they may have lost something.
     Time probed_at{};
     Time reached_at{};  ///< When a batch of its last came directly, and by a detour.
     Time relayed_at{};
@@ -130,6 +132,17 @@ class Links {
     bool prompt = false;
     bool listed = false;
     Detour detour;
+
+    Time enclosed_at{};  ///< When a batch last went by a courier.
+    Time unechoed_enclosed_since = never;
+    Time other_corner_until{};
+    Time connected_until{};  ///< Until then its own route, which is direct or by a detour, needs no dial.
+    Time dialled_at{};       ///< For a probe.
+    Time busy_until{};       ///< Each batch of messages moves it on.
+    NodeId last_courier{};
+    std::optional<NodeId>
+        probe_route;         ///< The first hop of the next batch, if that is a probe or answers one.
+    bool couriered = false;  ///< The numbered messages that are under way went by a courier.
 
     Promise promise;
     Session session;
@@ -170,14 +183,38 @@ class Links {
   [[nodiscard]] bool rounds_suffice(const Link& link) const;
   /// The relay that its batches take now, if any.
   [[nodiscard]] std::optional<NodeId> relay_in_use(const Link& link) const;
-  void begin_round(Settled settled, bool keeping);
-  void pass_on(Batch batch);
   /// Sends at most `share` numbered messages.
-  void transmit(NodeId node, Link& link, Settled settled, bool keeping, std::size_t share);
+  void transmit(NodeId node, Link& link, Settled settled, bool keeping, std::size_t share,
+                std::optional<NodeId> courier);
+
+  [[nodiscard]] bool connected(const Link& link) const;
+  void note_connected(Link& link) const;
+  [[nodiscard]] bool may_dial(bool needed);
+  /// How much later its answers may be, because couriers carry them.
+  [[nodiscard]] Duration slack(const Link& link) const;
+  [[nodiscard]] bool doubtful(NodeId courier) const;
+  /// The better of the two corners. Nothing for a neighbour.
+  [[nodiscard]] std::optional<NodeId> courier(const Link& link);
+  void change_corner(Link& link) const;
+  void shun_couriers(Link& link) const;
+  /// For what waits to be sent now. Nothing if it is to take the link's own route.
+  [[nodiscard]] std::optional<NodeId> choose_courier(Link& link);
+  [[nodiscard]] bool worth_own_route(const Link& link, std::size_t load, bool troubled);
+  /// Picks the route of a late link's next batch. True if that is its own. Its probes are `pause` apart.
+  bool aim_probe(Link& link, Duration pause);
+  [[nodiscard]] bool probes_own_route(Link& link, Duration pause);
+  /// Changes the route if the peer shows that a courier has lost something.
+  void check_couriers(const Batch& batch, Link& link);
+  void enclose(Batch batch, Link& link, NodeId courier);
+  void pass_on(Batch batch);
+  void dispatch_enclosures();
+  void begin_round(Settled settled, bool keeping);
 
   Context& context_;
   Rounds rounds_{context_};
   Congestion congestion_{context_};
+  Allowance dials_;
+  Allowance lone_packets_;
   std::vector<std::unique_ptr<Link>> links_;
   std::vector<NodeId> scheduled_;
   std::vector<NodeId> lingering_;

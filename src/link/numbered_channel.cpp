@@ -3,6 +3,14 @@
 #include <utility>
 
 namespace fdsm {
+namespace {
+constexpr std::size_t most_early_batches = 16;
+}
+
+void NumberedChannel::rewind() {
+  sent_ = expected_ = 0;
+  early_.clear();
+}
 
 void NumberedChannel::discard() {
   oldest_ += unacknowledged_.size();
@@ -37,9 +45,21 @@ std::size_t NumberedChannel::take_acknowledgement(std::uint64_t acknowledged, Ti
 
 std::optional<std::span<Message>> NumberedChannel::take_messages(Batch& batch) {
   expected_ = std::max(expected_, batch.oldest);
-  if (batch.first > expected_) return std::nullopt;
+  if (batch.first > expected_) {
+    if (!batch.numbered.empty() && early_.size() < most_early_batches) {
+      const auto place =
+          std::ranges::upper_bound(early_, batch.first, {}, [](auto& early) { return early.first; });
+      early_.emplace(place, batch.first, std::move(batch.numbered));
+    }
+    return std::nullopt;
+  }
   const std::size_t repeated = std::min<std::uint64_t>(expected_ - batch.first, batch.numbered.size());
   expected_ += batch.numbered.size() - repeated;
+  for (; !early_.empty() && early_.front().first <= expected_; early_.erase(early_.begin())) {
+    auto& [first, messages] = early_.front();
+    for (; expected_ < first + messages.size(); ++expected_)
+      batch.numbered.push_back(std::move(messages[expected_ - first]));
+  }
   return std::span{batch.numbered}.subspan(repeated);
 }
 

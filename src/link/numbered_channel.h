@@ -21,7 +21,10 @@ class NumberedChannel {
   /// The other end has a new incarnation, which must get nothing that was meant for the last.
   void discard();
   /// Starts again from the oldest message, and takes whatever number the other end starts with.
-  void rewind() { sent_ = expected_ = 0; }
+  void rewind();
+
+  /// What is under way is unsent again.
+  void resend() { sent_ = 0; }
 
   /// Fills in the batch's three numbers.
   void stamp(Batch& batch) const;
@@ -30,12 +33,16 @@ class NumberedChannel {
   /// The other end has all messages below `acknowledged`, and has seen the batch from `seen`. Returns how
   /// many that shows to be lost. They are unsent again.
   std::size_t take_acknowledgement(std::uint64_t acknowledged, Time seen);
-  /// The batch's messages that are new, or nothing if some before them are missing.
+  /// The batch's messages that are new, or nothing if some before them are missing. Those that a courier
+  /// brought too early follow when the gap is filled.
   [[nodiscard]] std::optional<std::span<Message>> take_messages(Batch& batch);
 
   [[nodiscard]] bool empty() const { return unacknowledged_.empty(); }
   [[nodiscard]] std::size_t unsent() const { return unacknowledged_.size() - sent_; }
   [[nodiscard]] auto under_way() const { return unacknowledged_ | std::views::take(sent_); }
+  [[nodiscard]] auto waiting() const {
+    return unacknowledged_ | std::views::drop(sent_) | std::views::transform(&Entry::message);
+  }
   [[nodiscard]] std::uint64_t expected() const { return expected_; }
 
  private:
@@ -44,6 +51,7 @@ class NumberedChannel {
   std::uint64_t oldest_ = 0;  ///< The number of the first of those.
   std::size_t sent_ = 0;      ///< How many of them are on their way.
   std::uint64_t expected_ = 0;
+  std::vector<std::pair<std::uint64_t, std::vector<Message>>> early_;  ///< By their first numbers.
 };
 
 }  // namespace fdsm

@@ -4,10 +4,26 @@ namespace fdsm {
 
 void Rounds::count_peers(std::size_t peers) { active_ = peers > context_.settings.direct_peers; }
 
-std::optional<NodeId> Rounds::courier(NodeId node) const {
+Duration Rounds::gap() const {
+  const Duration trip = context_.round_trip;
+  return std::clamp(std::min(2 * trip, hold() + trip / 4), hold() / 25, context_.lease_over(10));
+}
+
+bool Rounds::adjacent(NodeId node) const {
+  const std::size_t hosts = context_.hosts.size();
+  if (hosts <= context_.settings.direct_peers || raw(node) >= hosts) return true;
+  const NodeId self = context_.self.node;
+  const auto is_an_end = [&](std::optional<NodeId> corner) { return corner == self || corner == node; };
+  return is_an_end(corner(self, node)) || is_an_end(corner(node, self));
+}
+
+void Rounds::hurry(NodeId node) {
+  if (std::ranges::find(hurried_, node) == hurried_.end()) hurried_.push_back(node);
+}
+
+std::optional<NodeId> Rounds::corner(NodeId row, NodeId column) const {
   const std::size_t width = context_.group_width();
-  const std::size_t self = raw(context_.self.node);
-  std::size_t index = self - self % width + raw(node) % width;
+  std::size_t index = raw(row) - raw(row) % width + raw(column) % width;
   if (index >= context_.hosts.size() && index >= width) index -= width;  // The last row is short.
   if (index >= context_.hosts.size() || context_.hosts[index].lost) return std::nullopt;
   return static_cast<NodeId>(index);

@@ -20,8 +20,14 @@ class Rounds {
   /// The longest that a heartbeat waits on its way, at a node that is not overloaded.
   [[nodiscard]] Duration hold() const { return context_.lease_over(60); }
 
-  /// Who takes this node's heartbeats for `node`. That may be either of the two, or nobody.
-  [[nodiscard]] std::optional<NodeId> courier(NodeId node) const;
+  /// The least time between two packets to one neighbour, if they carry only what was enclosed. It follows
+  /// the round trip, so a network that fills up gets fewer and fuller packets.
+  [[nodiscard]] Duration gap() const;
+
+  /// The node in the row of one and the column of the other, unless it is lost. It may be either of the two.
+  [[nodiscard]] std::optional<NodeId> corner(NodeId row, NodeId column) const;
+  /// No courier stands between this node and that one.
+  [[nodiscard]] bool adjacent(NodeId node) const;
 
   /// True once for each round.
   [[nodiscard]] bool begins();
@@ -32,6 +38,9 @@ class Rounds {
   void forward_soon(NodeId node);
   /// The nodes for which it has waited long enough.
   [[nodiscard]] boost::container::flat_set<NodeId> take_due();
+  /// Something for that node must not wait for a round.
+  void hurry(NodeId node);
+  [[nodiscard]] std::vector<NodeId>& hurried() { return hurried_; }
 
  private:
   Context& context_;
@@ -39,6 +48,7 @@ class Rounds {
   Time next_round_{};
   Time forward_at_ = never;
   boost::container::flat_set<NodeId> waiting_;
+  std::vector<NodeId> hurried_;
 };
 
 }  // namespace fdsm

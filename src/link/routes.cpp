@@ -1,4 +1,4 @@
-// Which way a batch goes: directly, in a round, or through a relay.
+// Which way a batch goes: directly, or through a relay when that fails.
 #include <ranges>
 
 #include "link/links.h"
@@ -8,15 +8,12 @@ namespace {
 
 /// By then the keepers have either reset the shard or let the receiver's lease run out.
 constexpr int stranded_leases = 8;
+constexpr int direct_leases = 4;
 
 }  // namespace
 
-void Links::pass_on(Batch batch) {
-  if (!batch.enclosed) return passing_.push_back(std::move(batch));
-  if (raw(batch.to.node) >= context_.hosts.size()) return;
-  rounds_.notice_round();
-  rounds_.forward_soon(batch.to.node);
-  link(batch.to.node).enclosures.push_back(std::move(batch));
+void Links::shun_couriers(Link& link) const {
+  link.direct_until = context_.now + direct_leases * context_.settings.lease;
 }
 
 void Links::doubt_direct_route(Link& link) {
@@ -26,13 +23,13 @@ void Links::doubt_direct_route(Link& link) {
 }
 
 bool Links::untried(const Link& link) const {
-  return context_.now < wary_until_ && !link.numbered.empty() && link.answered_directly < wary_since_ &&
-         !overdue(link, link.waiting_directly_since);
+  return context_.now < wary_until_ && !link.numbered.empty() && !link.couriered &&
+         link.answered_directly < wary_since_ && !overdue(link, link.waiting_directly_since);
 }
 
 // A peer that had been quiet for a heartbeat's pause answers at its next tick.
 bool Links::late_to_wake(const Link& link) const {
-  return !link.numbered.empty() && link.waiting_since != never &&
+  return !link.numbered.empty() && !link.couriered && link.waiting_since != never &&
          (link.echo == Time{} || link.session.heard_at() + context_.lease_over(5) < link.waiting_since) &&
          context_.now - link.waiting_since > context_.lease_over(6) &&
          !overdue(link, link.waiting_directly_since);
@@ -63,38 +60,13 @@ std::optional<NodeId> Links::relay_in_use(const Link& link) const {
 }
 
 bool Links::rounds_suffice(const Link& link) const {
+  if (!connected(link)) return true;
   // Only a later batch on the same route can show that a message was lost.
   const auto under_way = link.numbered.under_way();
-  if (!under_way.empty() && context_.now - under_way.front().sent_at > context_.lease_over(4) + grace(link))
+  if (!under_way.empty() && !link.couriered &&
+      context_.now - under_way.front().sent_at > context_.lease_over(4) + grace(link))
     return false;
   return !link.deaf && context_.now >= link.direct_until && !overdue(link, link.waiting_directly_since);
-}
-
-void Links::begin_round(Settled settled, bool keeping) {
-  for (std::size_t index = 0; index < links_.size(); ++index) {
-    const NodeId node{static_cast<std::uint16_t>(index)};
-    Link* link = links_[index].get();
-    if (link == nullptr || node == context_.self.node || link->listed || !(wanted(*link) || link->owed))
-      continue;
-    const auto courier = rounds_.courier(node);
-    if (!courier || link->answered == Time{} || relay_in_use(*link)) continue;
-    if (courier == context_.self.node) {
-      rounds_.forward_soon(node);
-      continue;
-    }
-    keep_in_touch(*courier);
-    if (!can_relay(*courier)) continue;
-    schedule(*courier, this->link(*courier));
-    if (courier == node) continue;
-
-    Batch batch = header(node, *link, settled, keeping);
-    batch.relayed = batch.enclosed = true;
-    batch.via = *courier;
-    note_sent(*link, batch.wants_answer);
-    link->enclosed_at = context_.now;
-    ++context_.counters.heartbeats_enclosed;
-    this->link(*courier).enclosures.push_back(std::move(batch));
-  }
 }
 
 std::vector<std::pair<Peer, const Message*>> Links::stranded() const {

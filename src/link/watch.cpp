@@ -7,7 +7,6 @@
 namespace fdsm {
 namespace {
 
-constexpr int direct_leases = 4;
 constexpr std::size_t peers_a_broken_route = 64;
 /// What a tick may send to single nodes. A full network makes every link late, and must not get more for
 /// that.
@@ -30,6 +29,7 @@ void Links::begin_turn() {
       link->able_at += gap;
       if (link->waiting_since != never) link->waiting_since += gap;
       if (link->unechoed_since != never) link->unechoed_since += gap;
+      link->unechoed_enclosed_since = never;
       if (link->waiting_directly_since != never) link->waiting_directly_since += gap;
     }
   }
@@ -51,7 +51,7 @@ void Links::connection_lost(NodeId node) {
 
 bool Links::overdue(const Link& link, Time waiting_since) const {
   return waiting_since != never &&
-         context_.now - waiting_since > context_.settings.lease * 2 / 5 + grace(link);
+         context_.now - waiting_since > context_.settings.lease * 2 / 5 + grace(link) + slack(link);
 }
 
 std::vector<NodeId> Links::ration(std::size_t most, auto due, auto last) {
@@ -91,6 +91,10 @@ void Links::tick() {
       leave_direct_route(node, link);
       if (link.prompt) schedule(node, link);
     }
+    // The answer will show what a courier has lost.
+    if (link.couriered && !link.numbered.under_way().empty() && doubtful(link.last_courier) &&
+        courier(link) != link.last_courier)
+      ping(node);
     const bool goes_round = link.answered > link.answered_directly && !overdue(link, link.answered) &&
                             overdue(link, link.waiting_directly_since);
     if (goes_round || (link.relayed_at > link.reached_at && !overdue(link, link.relayed_at))) ++detours;
@@ -158,9 +162,10 @@ void Links::send_heartbeats() {
 }
 
 bool Links::late(const Link& link) const {
-  const Duration allowed = link.incarnation == Incarnation{} ? Duration{} : context_.settings.lease * 3 / 10;
+  const bool first_dial = link.incarnation == Incarnation{} && link.enclosed_at == Time{};
+  const Duration allowed = first_dial ? Duration{} : context_.settings.lease * 3 / 10;
   return wanted(link) && link.waiting_since != never &&
-         context_.now - link.waiting_since > allowed + grace(link);
+         context_.now - link.waiting_since > allowed + grace(link) + slack(link);
 }
 
 std::size_t Links::probe_late_links() {
@@ -179,15 +184,18 @@ std::size_t Links::probe_late_links() {
            overdue(link, link.waiting_directly_since) &&
            now - link.left_at > context_.lease_over(15) + grace(link);
   };
+  const auto pause_for = [&](const Link& link) { return long_gone(link) ? context_.lease_over(6) : pause; };
   const auto due = [&](const Link& link) {
-    return (late(link) || guessing(link)) &&
-           now - link.probed_at >= (long_gone(link) ? context_.lease_over(6) : pause);
+    return (late(link) || guessing(link)) && now - link.probed_at >= pause_for(link);
   };
   for (const NodeId node : ration(probes_a_tick, due, &Link::probed_at)) {
     Link& link = this->link(node);
     link.probed_at = now;
-    if (link.answered != Time{}) link.direct_until = now + direct_leases * context_.settings.lease;
-    if (guessing(link) || overdue(link, link.waiting_since)) try_next_relay(node, link, good_relay_);
+    if (long_gone(link)) link.connected_until = Time{};
+    if (aim_probe(link, pause_for(link))) {
+      if (link.answered != Time{} || link.enclosed_at != Time{}) shun_couriers(link);
+      if (guessing(link) || overdue(link, link.waiting_since)) try_next_relay(node, link, good_relay_);
+    }
     ping(node);
   }
   return lately_late;
