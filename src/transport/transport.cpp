@@ -16,6 +16,8 @@ constexpr int handshakes_a_turn = 8;
 constexpr std::size_t most_strangers = 2048;
 constexpr Duration first_backoff = 2ms;
 constexpr Duration longest_backoff = 150ms;
+/// In a large cluster, so that all nodes together dial a dead one about a thousand times a second.
+constexpr Duration backoff_a_host = 1ms;
 /// A node that is cut off from hundreds of peers spreads its fresh dials.
 constexpr Duration redial_pause = 5ms;
 constexpr Duration lookup_pause = 2ms;
@@ -261,9 +263,11 @@ void Transport::dial_failed(NodeId node, const Error& cause) {
   const Time now = boot_time();
   remote.shortcut_failed = remote.dialling != nullptr && remote.dialling->way() == Way::shortcut;
   remote.dialling = nullptr;
-  remote.backoff =
-      cause.code == 0 ? longest_backoff : std::clamp(2 * remote.backoff, first_backoff, longest_backoff);
-  remote.next_dial = cause.code == ETIMEDOUT ? now : now + remote.backoff;
+  const Duration longest = std::max<Duration>(longest_backoff, backoff_a_host * std::ssize(remotes_));
+  remote.backoff = cause.code == 0 ? longest_backoff : std::clamp(2 * remote.backoff, first_backoff, longest);
+  // A node that many peers refuse spreads those dials too.
+  refused_until_ = std::clamp(refused_until_ + redial_pause, now, now + config_.lease);
+  remote.next_dial = cause.code == ETIMEDOUT ? now : std::max(now + remote.backoff, refused_until_);
   remote.route.failed(now);
   if (remote.current != nullptr) return;
   // Nodes never start at quite the same moment, so the first few refusals are no news and lose nothing.

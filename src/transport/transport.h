@@ -136,6 +136,7 @@ class Transport final : public Network, private StreamListener {
   std::ptrdiff_t dials_ = 0;   ///< Unanswered, as of the latest sweep.
   bool listener_paused_ = false;
   Duration grace_{};
+  Time refused_until_{};
   Time next_sweep_{};
   std::map<std::string, Time> warned_;
   TransportCounters counters_;
