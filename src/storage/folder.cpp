@@ -60,15 +60,12 @@ std::string Folder::label(std::string_view format, Origin origin) const {
                                    origin == Origin::founder ? "founder" : "replacement"));
 }
 
-Result<std::optional<Origin>> Folder::read_label() const {
+Result<std::optional<Label>> Folder::read_label() const {
   const Result<std::string> text = read_file(path_ / label_name);
-  if (!text) return text.error().code == ENOENT ? Result<std::optional<Origin>>{} : fail(text.error());
+  if (!text) return text.error().code == ENOENT ? Result<std::optional<Label>>{} : fail(text.error());
   for (const Origin origin : {Origin::founder, Origin::replacement}) {
-    if (*text == label(format_line, origin)) return origin;
-    if (*text != label(first_format_line, origin)) continue;
-    // An older fdsm must refuse the folder from now on. It would take the new entries for damage.
-    FDSM_TRY(write_label(origin));
-    return origin;
+    if (*text == label(format_line, origin)) return Label{.origin = origin};
+    if (*text == label(first_format_line, origin)) return Label{.origin = origin, .outdated = true};
   }
   if (*text != with_checksum(text->substr(0, text->rfind("checksum ")))) return std::nullopt;
 

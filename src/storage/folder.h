@@ -11,14 +11,18 @@ enum class Origin : std::uint8_t {
   replacement,  ///< Took the place of a folder that was lost.
 };
 
+struct Label {
+  Origin origin{};
+  bool outdated = false;  ///< It names an earlier format.
+};
+
 class Folder {
  public:
   /// Makes it if it is missing. It stays locked for as long as this object lives.
   [[nodiscard]] static Result<Folder> lock(const std::filesystem::path& path, const Identity& identity);
 
   /// Empty if the label is missing or damaged; an error if it is sound and not this node's.
-  /// One of an earlier format is brought up to date.
-  [[nodiscard]] Result<std::optional<Origin>> read_label() const;
+  [[nodiscard]] Result<std::optional<Label>> read_label() const;
   [[nodiscard]] Result<> write_label(Origin origin) const;
   [[nodiscard]] std::uint64_t identity_hash() const;
 

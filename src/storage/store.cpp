@@ -35,12 +35,14 @@ Result<Opened> replace_log(const Folder& folder, std::string warning) {
   return opened;
 }
 
-Result<Opened> open_on_disk(const Folder& folder, std::optional<Origin> origin, bool first_start) {
-  if (!origin) return replace_log(folder, "the data folder is blank, or its identity file is damaged");
+Result<Opened> open_on_disk(const Folder& folder, std::optional<Label> label, bool first_start) {
+  if (!label) return replace_log(folder, "the data folder is blank, or its identity file is damaged");
+  // An older fdsm must refuse the folder from now on. It would take the new entries for damage.
+  if (label->outdated) FDSM_TRY(folder.write_label(label->origin));
   if (first_start) create_witness(folder);
   try {
     Opened opened = start_log(folder);
-    opened.recovered.intact = origin == Origin::founder;
+    opened.recovered.intact = label->origin == Origin::founder;
     if (!opened.recovered.intact) opened.warning = "the data folder took the place of one that was lost";
     return opened;
   } catch (const Damage& damage) {
@@ -51,14 +53,14 @@ Result<Opened> open_on_disk(const Folder& folder, std::optional<Origin> origin, 
   }
 }
 
-Result<Opened> open_in_memory(const Folder& folder, std::optional<Origin> origin, bool first_start) {
+Result<Opened> open_in_memory(const Folder& folder, std::optional<Label> label, bool first_start) {
   // The log would miss this run's saves, and look intact at the next start on disk.
   if (fs::exists(folder.log())) {
     return fail(fmt::format("{} holds a store on disk; keep to durability 'disk', or use a new folder",
                             folder.log().parent_path().string()));
   }
   fs::remove(folder.witness());
-  if (!origin) FDSM_TRY(folder.write_label(Origin::replacement));
+  if (!label) FDSM_TRY(folder.write_label(Origin::replacement));
   return Opened{make_memory_store(),
                 {.intact = first_start},
                 first_start ? "" : "a store in memory keeps nothing across a restart"};
@@ -82,11 +84,12 @@ Result<> format(const fs::path& path, const Identity& identity) {
 Result<Opened> open(const fs::path& path, const Identity& identity, Durability durability) try {
   Result<Folder> folder = Folder::lock(path, identity);
   FDSM_TRY(folder);
-  const auto origin = folder->read_label();
-  FDSM_TRY(origin);
-  const bool first_start = *origin == Origin::founder && folder->unstarted() && !holds_frames(*folder);
-  Result<Opened> opened = durability == Durability::disk ? open_on_disk(*folder, *origin, first_start)
-                                                         : open_in_memory(*folder, *origin, first_start);
+  const auto label = folder->read_label();
+  FDSM_TRY(label);
+  const bool first_start =
+      *label && (*label)->origin == Origin::founder && folder->unstarted() && !holds_frames(*folder);
+  Result<Opened> opened = durability == Durability::disk ? open_on_disk(*folder, *label, first_start)
+                                                         : open_in_memory(*folder, *label, first_start);
   FDSM_TRY(opened);
   FDSM_TRY(folder->mark_started());
   opened->recovered.first_start = first_start && opened->recovered.intact;

@@ -151,6 +151,13 @@ TEST_F(InFolder, AFolderOfEachFormatOpensWholeAndIsThenOfTheNewest) {
   }
 }
 
+TEST_F(InFolder, ARefusedStartLeavesTheFolderToTheOlderVersion) {
+  fs::remove_all(folder);
+  fs::copy(fs::path{GOLDEN_FOLDERS} / "format-1", folder);
+  EXPECT_NE(refusal(me, Durability::memory).find("holds a store on disk"), std::string::npos);
+  EXPECT_TRUE(read_file(folder / "identity").value().starts_with("fdsm store format 1\n"));
+}
+
 TEST_F(InFolder, ANewerFormatIsRefused) {
   const std::string text = "fdsm store format 3\nwhatever it needs\n";
   std::ofstream(folder / "identity") << fmt::format("{}checksum {:016x}\n", text,
