@@ -5,6 +5,12 @@
 #include "world/cluster.h"
 
 namespace fdsm::sim {
+namespace {
+
+// From getting a processor to repeating the instruction.
+constexpr Duration returning = 10us;
+
+}  // namespace
 
 FakeMemory::Page& FakeMemory::held(PageId page, const char* action) {
   world_.require(pages_.contains(page), "contract: {} of page {}, which is not held", action, raw(page));
@@ -87,8 +93,21 @@ void FakeMemory::mark_saved(PageId id) {
 }
 
 Awaited FakeMemory::awaited(PageId page) {
-  const auto woken = [page](const Waiter& waiter) { return waiter.page == page && waiter.woken; };
-  return std::ranges::any_of(waiters_, woken) ? Awaited::later : Awaited::no;
+  const Time now = world_.now();
+  const auto seen = seen_running_until_.find(page);
+  Awaited furthest = seen != seen_running_until_.end() && now < seen->second ? Awaited::running : Awaited::no;
+  for (const Waiter& waiter : waiters_) {
+    if (waiter.page != page || !waiter.woken) continue;
+    // One that is overdue has been paused.
+    const bool on_its_way = now < waiter.runs_at;
+    furthest = std::max(furthest, on_its_way && waiter.runs_at - now < returning ? Awaited::running
+                                  : on_its_way && waiter.has_idle_core           ? Awaited::imminent
+                                                                                 : Awaited::later);
+  }
+  if (furthest == Awaited::running) world_.count("holds for a running thread");
+  if (furthest == Awaited::imminent) world_.count("holds for an imminent thread");
+  if (furthest == Awaited::later) world_.count("holds for a thread without a processor");
+  return furthest;
 }
 
 void FakeMemory::set_deadline(Time deadline) {
@@ -142,9 +161,14 @@ void FakeMemory::when_usable(Process& process, PageId page, Access access, World
 
 void FakeMemory::wake(std::list<Waiter>::iterator waiter) {
   if (std::exchange(waiter->woken, true)) return;
-  waiter->process->later(world_.random.scaled(200us), [this, waiter] {
+  const Duration delay = world_.random.scaled(200us);
+  waiter->runs_at = world_.now() + delay;
+  waiter->has_idle_core = world_.random.percent(50);
+  waiter->process->later(delay, [this, waiter] {
     Waiter woken = std::move(*waiter);
     waiters_.erase(waiter);
+    // The node cannot see the instruction end, and takes the thread to be running for a while longer.
+    if (!woken.parked) seen_running_until_[woken.page] = world_.now() + world_.random.scaled(400us);
     when_usable(*woken.process, woken.page, woken.access, std::move(woken.then));
   });
 }

@@ -50,6 +50,8 @@ class FakeMemory final : public Memory {
     World::Action then;
     bool parked = false;  ///< It waits for the deadline to rise, not for the page.
     bool woken = false;
+    bool has_idle_core = false;
+    Time runs_at{};  ///< By the world's clock, once it is woken.
   };
 
   [[nodiscard]] bool stopped(const Process& process) const;
@@ -63,6 +65,7 @@ class FakeMemory final : public Memory {
   Machine& machine_;
   std::map<PageId, Page> pages_;
   std::list<Waiter> waiters_;
+  std::map<PageId, Time> seen_running_until_;
   Time deadline_{};
   std::vector<LockLimit> limits_;
 };

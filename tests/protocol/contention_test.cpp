@@ -51,6 +51,13 @@ TEST_F(Crowd, WritersGoRoundInTurnAndTheirRequestsDoNotChaseThePage) {
   EXPECT_LE(sum(&Counters::hops) - hops, 5 * crowd);
 }
 
+TEST_F(Crowd, APageWaitsForItsWokenThreadHoweverFarThatIsFromRunning) {
+  EXPECT_EQ(next_turns(crowd).size(), crowd);
+  for (const char* thread : {"a running thread", "an imminent thread", "a thread without a processor"}) {
+    EXPECT_TRUE(story.cluster().world().tally().contains(std::string("holds for ") + thread)) << thread;
+  }
+}
+
 TEST_F(Crowd, NobodyIsForgottenWhenTheLastInTheQueueDies) {
   story.host(turns[turns.size() - 2]).crash();
   next_turns(3 * crowd);
