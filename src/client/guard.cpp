@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 constexpr Duration least_margin = 1ms;
 // How often to look for a new deadline while threads are parked.
 constexpr Duration parked_poll = 1ms;
-// Threads that libc starts for itself, or that come from a raw clone, pass through no hook.
+// A program that makes its own system calls can start a thread, or block the signal, unseen.
 constexpr Duration scan_every = 1s;
 
 }  // namespace
@@ -22,7 +22,7 @@ constexpr Duration scan_every = 1s;
 Guard::Guard(const NodeLink& link, bool sees_new_threads)
     : link_(link),
       margin_(std::max(least_margin, link.lease() / 100)),
-      kills_(!sees_new_threads),
+      always_kills_(!sees_new_threads),
       stop_(::eventfd(0, EFD_CLOEXEC)) {}
 
 Result<std::unique_ptr<Guard>> Guard::start(const NodeLink& link, bool sees_new_threads,
@@ -47,7 +47,7 @@ Guard::~Guard() {
 }
 
 void Guard::run() {
-  if (!thread_timers::open() || !thread_timers::cover_all()) kills_ = true;
+  if (!thread_timers::open() || !thread_timers::cover_all()) always_kills_ = true;
   has_timers_ = thread_timers::kill_at(never);
   Time next = has_timers_ ? follow_deadline() : Time{};
   started_ = true;
@@ -68,12 +68,12 @@ void Guard::run() {
 
 Time Guard::follow_deadline() {
   const Time now = boot_time();
-  if (now >= next_scan_) {
-    thread_timers::cover_all();
-    next_scan_ = now + scan_every;
-  }
+  look_for_escapes(now);
   if (link_.channel().fenced) link_.end();
-  kills_ = kills_ || thread_timers::missed_a_thread();
+  if (const bool kills = always_kills_ || deaf_ || thread_timers::missed_a_thread();
+      std::exchange(kills_, kills) != kills) {
+    thread_timers::kill_at(kills ? running_until_ : never);
+  }
   // Parking comes well before the kill, so that there is time to see that it has worked.
   const Duration park_early = margin_ + (kills_ ? link_.lease() / 12 : Duration{});
   const Time deadline = link_.channel().deadline;
@@ -85,6 +85,24 @@ Time Guard::follow_deadline() {
     call_off_kill_if_parked();
   }
   return std::clamp(running_until_, now + parked_poll, now + std::max(parked_poll, link_.lease() / 20));
+}
+
+void Guard::look_for_escapes(Time now) {
+  const bool expired = now >= running_until_;
+  // Within the margin, a thread that is found only now is still parked in time.
+  if (now >= scanned_at_ + scan_every || (expired && scanned_at_ < running_until_ + margin_)) {
+    thread_timers::cover_all();
+    scanned_at_ = now;
+  }
+  // Parked threads block the signal too.
+  if (expired) next_hearing_ = now + scan_every;
+  if (now < next_hearing_) return;
+  next_hearing_ = now + scan_every;
+  deaf_ = thread_timers::find_deaf_thread();
+  if (deaf_ && !std::exchange(warned_, true)) {
+    say("a thread blocks signal 33, which guards the mapping. While it does, this process is killed if it or "
+        "its node is paused for a third of a lease");
+  }
 }
 
 void Guard::call_off_kill_if_parked() {

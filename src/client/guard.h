@@ -30,14 +30,19 @@ class Guard {
   void run();
   /// Returns when to look again.
   Time follow_deadline();
+  void look_for_escapes(Time now);
   void call_off_kill_if_parked();
 
   const NodeLink& link_;
   Duration margin_;
-  bool kills_;
+  bool always_kills_;
+  bool kills_ = false;
+  bool deaf_ = false;  ///< Some thread cannot be parked.
+  bool warned_ = false;
   bool has_timers_ = false;
   Time running_until_{};
-  Time next_scan_{};
+  Time scanned_at_{};
+  Time next_hearing_{};
   Fd stop_;
   std::atomic<bool> started_{false};
   std::thread thread_;

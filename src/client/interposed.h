@@ -3,8 +3,10 @@
 
 #include <dlfcn.h>
 
+#include <array>
 #include <atomic>
 #include <cstdint>
+#include <span>
 
 namespace fdsm {
 
@@ -14,27 +16,56 @@ namespace fdsm {
 /// For a library that was loaded after libc. False if some calls may still go straight to libc.
 [[nodiscard]] bool step_in_front_of_libc();
 
-/// File calls pass buffers in the block's first `bytes` through ordinary memory. Zero while it is not mapped.
-void set_mapped_bytes(std::uint64_t bytes);
+/// For the libraries that pin memory, which a program may have linked or loaded before this one.
+void step_in_front_of_pinners();
+
+struct Route {
+  void* from;
+  void* to;
+};
+/// Rebinds the calls of every object, present and future. False if some may still go the old way.
+[[nodiscard]] bool divert(std::span<const Route> routes);
+
+/// The arguments of a system call. Each `admits` says why, and sets errno, when it refuses one.
+using Arguments = std::array<std::uintptr_t, 6>;
+[[nodiscard]] bool admits_change_of_mapping(long number, const Arguments& arguments);
+[[nodiscard]] bool admits_pinning(long number, const Arguments& arguments);
+
+bool refuse_asynchronous_read();
+
+/// libc's syscall(), with nothing checked.
+long unchecked_syscall(long number, const Arguments& arguments);
+
+template <class T>
+std::uintptr_t word(T* pointer) {
+  return reinterpret_cast<std::uintptr_t>(pointer);
+}
+
+template <class T>
+T* at(std::uintptr_t address) {
+  return reinterpret_cast<T*>(address);  // NOLINT(performance-no-int-to-ptr)
+}
 
 /// The definition that the library's own hides.
 template <class Function>
 class Next {
  public:
-  constexpr explicit Next(const char* name) : name_(name) {}
+  constexpr explicit Next(const char* name, const char* library = "libc.so.6")
+      : name_(name), library_(library) {}
 
   template <class... Argument>
   auto operator()(Argument... arguments) {
-    return find()(arguments...);
+    return find(RTLD_LAZY)(arguments...);
   }
 
-  Function* find() {
+  /// Null if its library is not loaded, unless `mode` allows loading it.
+  Function* find(int mode = RTLD_LAZY | RTLD_NOLOAD) {
     Function* function = found_.load(std::memory_order_relaxed);
     if (function != nullptr) return function;
     function = reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name_));
-    // If libc comes before the library in the search order, only the library's own calls end up here.
-    if (function == nullptr) {
-      function = reinterpret_cast<Function*>(::dlsym(::dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD), name_));
+    // Its home comes before the library in the search order, or is not in it.
+    if (void* const home = function == nullptr ? ::dlopen(library_, mode) : nullptr) {
+      function = reinterpret_cast<Function*>(::dlsym(home, name_));
     }
     found_.store(function, std::memory_order_relaxed);
     return function;
@@ -42,7 +73,19 @@ class Next {
 
  private:
   const char* name_;
+  const char* library_;
   std::atomic<Function*> found_{nullptr};
 };
 
+/// Looking a symbol up takes the loader's lock, which a signal handler or the guard's thread must not wait
+/// for. And once the library has stepped in front of libc, it would find the library's own.
+template <class... Function>
+bool look_up_early(Next<Function>&... next) {
+  return ((next.find() != nullptr) & ...);
+}
+
 }  // namespace fdsm
+
+/// Exports `function` as `name@version`, which serves the calls that were linked with that version. dlsym
+/// and the linker pass it over, and find the real one.
+#define FDSM_STAND_IN(function, versioned_name) asm(".symver " #function ", " versioned_name)

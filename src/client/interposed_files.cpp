@@ -10,37 +10,18 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <climits>
 #include <cstdio>
 #include <cstring>
 #include <span>
 
 #include "client/interposed.h"
-#include "paging/userfault.h"
+#include "client/mapped_range.h"
 
 namespace fdsm {
 namespace {
 
 // Larger calls are made in pieces. It is a multiple of any block size, and larger than any datagram.
 constexpr std::size_t longest_piece = std::size_t{4} << 20;
-
-constinit std::atomic<std::uint64_t> mapped_bytes{0};
-
-bool in_block(const void* buffer) {
-  return reinterpret_cast<std::uintptr_t>(buffer) - block_address <
-         mapped_bytes.load(std::memory_order_relaxed);
-}
-
-using Buffers = std::span<const iovec>;
-
-Buffers buffers_of(const iovec* list, int count) {
-  const bool possible = mapped_bytes.load(std::memory_order_relaxed) != 0 && count > 0 && count <= IOV_MAX;
-  return possible && list != nullptr ? Buffers{list, static_cast<std::size_t>(count)} : Buffers{};
-}
-
-bool in_block(Buffers buffers) {
-  return std::ranges::any_of(buffers, [](const iovec& buffer) { return in_block(buffer.iov_base); });
-}
 
 /// Page-aligned for O_DIRECT, and from mmap because these calls are allowed in signal handlers.
 class Scratch {
@@ -120,25 +101,32 @@ std::size_t pass_items(Way way, NextCall& next, const void* buffer, std::size_t 
   return static_cast<std::size_t>(std::max<ssize_t>(done, 0)) / size;
 }
 
+template <class NextCall>
+ssize_t pass_flagged(Way way, NextCall& next, int fd, const iovec* list, int count, off_t offset, int flags) {
+  if (!in_block(buffers_of(list, count))) return next(fd, list, count, offset, flags);
+  return bounce(way, buffers_of(list, count), [&](void* piece, size_t length, off_t done) {
+    const iovec one{.iov_base = piece, .iov_len = length};
+    return next(fd, &one, 1, offset < 0 ? offset : offset + done, flags);  // -1 is the file's position.
+  });
+}
+
 using ItemCall = std::size_t(void*, std::size_t, std::size_t, FILE*);
 constinit Next<ssize_t(int, void*, std::size_t)> next_read{"read"}, next_write{"write"};
 constinit Next<ssize_t(int, void*, std::size_t, off_t)> next_pread{"pread"}, next_pwrite{"pwrite"};
 constinit Next<ssize_t(int, const iovec*, int)> next_readv{"readv"}, next_writev{"writev"};
 constinit Next<ssize_t(int, const iovec*, int, off_t)> next_preadv{"preadv"}, next_pwritev{"pwritev"};
+using FlaggedCall = ssize_t(int, const iovec*, int, off_t, int);
+constinit Next<FlaggedCall> next_preadv2{"preadv2"}, next_pwritev2{"pwritev2"};
 constinit Next<ssize_t(int, void*, std::size_t, int)> next_recv{"recv"}, next_send{"send"};
 constinit Next<ItemCall> next_fread{"fread"}, next_fwrite{"fwrite"};
 constinit Next<ItemCall> next_fread_unlocked{"fread_unlocked"}, next_fwrite_unlocked{"fwrite_unlocked"};
 
-// Looking a symbol up takes the loader's lock, which a signal handler or the guard's thread must not wait
-// for. And once the library has stepped in front of libc, it would find the library's own.
 [[maybe_unused]] const bool looked_up_early =
-    [](auto&... next) { return (next.find() && ...); }(
-        next_read, next_write, next_pread, next_pwrite, next_readv, next_writev, next_preadv, next_pwritev,
-        next_recv, next_send, next_fread, next_fwrite, next_fread_unlocked, next_fwrite_unlocked);
+    look_up_early(next_preadv2, next_pwritev2, next_read, next_write, next_pread, next_pwrite, next_readv,
+                  next_writev, next_preadv, next_pwritev, next_recv, next_send, next_fread, next_fwrite,
+                  next_fread_unlocked, next_fwrite_unlocked);
 
 }  // namespace
-
-void set_mapped_bytes(std::uint64_t bytes) { mapped_bytes = bytes; }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
@@ -202,6 +190,14 @@ ssize_t pwritev(int fd, const iovec* list, int count, off_t offset) {
   });
 }
 
+ssize_t preadv2(int fd, const iovec* list, int count, off_t offset, int flags) {
+  return pass_flagged(Way::in, next_preadv2, fd, list, count, offset, flags);
+}
+
+ssize_t pwritev2(int fd, const iovec* list, int count, off_t offset, int flags) {
+  return pass_flagged(Way::out, next_pwritev2, fd, list, count, offset, flags);
+}
+
 size_t fread(void* buffer, size_t size, size_t count, FILE* file) {
   return pass_items(Way::in, next_fread, buffer, size, count, file);
 }
@@ -223,6 +219,8 @@ size_t(fwrite_unlocked)(const void* buffer, size_t size, size_t count, FILE* fil
 [[gnu::alias("pwrite")]] ssize_t pwrite64(int, const void*, size_t, off64_t);
 [[gnu::alias("preadv")]] ssize_t preadv64(int, const iovec*, int, off64_t);
 [[gnu::alias("pwritev")]] ssize_t pwritev64(int, const iovec*, int, off64_t);
+[[gnu::alias("preadv2")]] ssize_t preadv64v2(int, const iovec*, int, off64_t, int);
+[[gnu::alias("pwritev2")]] ssize_t pwritev64v2(int, const iovec*, int, off64_t, int);
 
 }  // extern "C"
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -40,9 +40,7 @@ struct Start {
   }
 };
 
-// Once the library has stepped in front of libc, a look-up would find the library's own.
-[[maybe_unused]] const bool looked_up_early =
-    next_pthread_create.find() != nullptr && next_thrd_create.find() != nullptr;
+[[maybe_unused]] const bool looked_up_early = look_up_early(next_pthread_create, next_thrd_create);
 
 bool a_new_thread_comes_through() {
   // Others, such as a sanitizer, may stand in front of the library and still pass the call on. So try it.

@@ -18,15 +18,14 @@ namespace {
 
 using Address = ElfW(Addr);
 
-// The 64-bit twins of the file calls share their addresses.
+// The 64-bit twins share their addresses.
+// The calls that change mappings are left out, since dlsym would then find them: see interposed_memory.cpp.
 constexpr std::array interposed{
-    "pthread_create", "thrd_create", "read", "write", "pread", "pwrite", "readv",          "writev",
-    "preadv",         "pwritev",     "recv", "send",  "fread", "fwrite", "fread_unlocked", "fwrite_unlocked"};
-
-template <class T>
-T* at(Address address) {
-  return reinterpret_cast<T*>(address);  // NOLINT(performance-no-int-to-ptr)
-}
+    "pthread_create", "thrd_create", "clone",     "timer_create",   "mq_notify",      "getaddrinfo_a",
+    "aio_read",       "aio_write",   "aio_fsync", "lio_listio",     "syscall",        "mprotect",
+    "pkey_mprotect",  "read",        "write",     "pread",          "pwrite",         "readv",
+    "writev",         "preadv",      "pwritev",   "preadv2",        "pwritev2",       "recv",
+    "send",           "fread",       "fwrite",    "fread_unlocked", "fwrite_unlocked"};
 
 class Diversion {
  public:
@@ -55,7 +54,7 @@ class Diversion {
     }
   }
 
-  /// Nothing that was found still leads to libc.
+  /// Nothing that was found still leads the old way.
   [[nodiscard]] bool complete() const { return complete_; }
 
  private:
@@ -65,7 +64,7 @@ class Diversion {
     for (const auto& relocation : std::span{first, bytes / sizeof *first}) {
       if (ELF64_R_SYM(relocation.r_info) == 0 || relocation.r_offset % sizeof(Address) != 0) continue;
       auto* const slot = at<Address>(base + relocation.r_offset);
-      const auto route = std::ranges::find(routes_, read_slot(slot), &Route::first);
+      const auto route = std::ranges::find(routes_, read_slot(slot), &Change::first);
       if (route != routes_.end()) overwrite(slot, route->second);
     }
   }
@@ -81,9 +80,9 @@ class Diversion {
     return done;
   }
 
-  using Route = std::pair<Address, Address>;
+  using Change = std::pair<Address, Address>;
   Fd memory_{::open("/proc/self/mem", O_WRONLY | O_CLOEXEC)};
-  std::vector<Route> routes_;
+  std::vector<Change> routes_;
   bool complete_ = true;
 };
 
@@ -93,10 +92,20 @@ bool divert_libc() {
   void* const library = ::dlopen(self.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
   void* const libc = ::dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD);
   if (library == nullptr || libc == nullptr) return false;
+  std::array<Route, interposed.size()> routes{};
+  std::ranges::transform(interposed, routes.begin(), [&](const char* name) {
+    return Route{::dlsym(libc, name), ::dlsym(library, name)};
+  });
+  return divert(routes);
+}
+
+}  // namespace
+
+bool divert(std::span<const Route> routes) {
   Diversion diversion;
-  for (const char* name : interposed) diversion.add(::dlsym(libc, name), ::dlsym(library, name));
-  // This waits for the loader's lock, and so for any object that another thread is still binding to libc.
-  ::dlclose(libc);
+  for (const Route& route : routes) diversion.add(route.from, route.to);
+  // This waits for the loader's lock, and so for any object that another thread is still binding.
+  ::dlclose(::dlopen(nullptr, RTLD_LAZY));
   ::dl_iterate_phdr(
       [](dl_phdr_info* object, std::size_t, void* state) {
         static_cast<Diversion*>(state)->rebind(*object);
@@ -105,8 +114,6 @@ bool divert_libc() {
       &diversion);
   return diversion.complete();
 }
-
-}  // namespace
 
 bool step_in_front_of_libc() {
   static const bool done = divert_libc();

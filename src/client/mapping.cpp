@@ -4,6 +4,7 @@
 
 #include "client/exchange.h"
 #include "client/interposed.h"
+#include "client/mapped_range.h"
 
 namespace fdsm {
 
@@ -49,16 +50,19 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   auto guard = Guard::start(link_, sees_new_threads(), in_time);
   FDSM_TRY(guard);
   guard_ = std::move(*guard);
+  step_in_front_of_pinners();
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
-  set_mapped_bytes(bytes);
+  mapped_bytes = bytes;
   return {};
 }
 
 Mapping::~Mapping() {
   if (base() == nullptr) return;
-  set_mapped_bytes(0);
+  mapped_bytes = 0;
   (void)region_.set_protection(PROT_NONE);
-  if (userfault_.fd() >= 0) link_.channel().mapped = false;
+  if (userfault_.fd() < 0) return;
+  link_.channel().mapped = false;
+  userfault_.stop_watching(region_);
 }
 
 }  // namespace fdsm

@@ -24,15 +24,21 @@ std::atomic<unsigned> forks{0};
 
 }  // namespace
 
+void say(std::string_view first, std::string_view second, std::string_view third) {
+  const auto part = [](std::string_view text) { return iovec{const_cast<char*>(text.data()), text.size()}; };
+  const std::array parts{part("fdsm: "), part(first), part(second), part(third), part("\n")};
+  pollfd output{.fd = STDERR_FILENO, .events = POLLOUT};
+  if (::poll(&output, 1, 0) == 1 && output.revents == POLLOUT) {
+    [[maybe_unused]] const ssize_t written = ::writev(STDERR_FILENO, parts.data(), parts.size());
+  }
+}
+
 void end_process(std::string_view why, std::string_view detail) {
   static std::atomic<bool> said{false};
-  const auto part = [](std::string_view text) { return iovec{const_cast<char*>(text.data()), text.size()}; };
-  const std::array parts{part("fdsm: ending this process: "), part(why), part(detail), part("\n")};
-  pollfd output{.fd = STDERR_FILENO, .events = POLLOUT};
   if (said.exchange(true)) {
     std::this_thread::sleep_for(100ms);  // Lets the first thread finish its line.
-  } else if (::poll(&output, 1, 0) == 1 && output.revents == POLLOUT) {
-    [[maybe_unused]] const ssize_t written = ::writev(STDERR_FILENO, parts.data(), parts.size());
+  } else {
+    say("ending this process: ", why, detail);
   }
   ::kill(::getpid(), SIGKILL);
   ::_exit(128 + SIGKILL);  // The first process of a container ignores its own signals.

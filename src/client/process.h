@@ -7,6 +7,9 @@
 
 namespace fdsm {
 
+/// Writes a line on standard error, unless that would block. Takes no lock and allocates nothing.
+void say(std::string_view first, std::string_view second = {}, std::string_view third = {});
+
 /// Says why on standard error, and dies of SIGKILL. Takes no lock and allocates nothing.
 [[noreturn]] void end_process(std::string_view why, std::string_view detail = {});
 

@@ -8,25 +8,20 @@
 #include <algorithm>
 #include <charconv>
 #include <csignal>
+#include <cstdio>
 #include <cstring>
 #include <mutex>
 #include <span>
 
 #include "channel/futex.h"
+#include "client/interposed.h"
 #include "system/fd.h"
 
 namespace fdsm::thread_timers {
 namespace {
 
-// glibc keeps this signal for setuid, and leaves it out of every mask that a program builds. So no
-// pthread_sigmask, sigwait or handler's mask can hold it back. glibc installs its handler once, with the
-// first thread, and refuses to change it, hence the raw system calls.
-constexpr int park_signal = 33;
 constexpr std::size_t most_threads = 32768;
 constexpr int no_timer = -1;
-
-using SignalMask = std::uint64_t;
-constexpr SignalMask bit(int signal) { return SignalMask{1} << (signal - 1); }
 
 using Handler = void (*)(int, siginfo_t*, void*);
 
@@ -67,10 +62,12 @@ constinit std::atomic<Handler> libc_handler{nullptr};
 
 SignalMask change_mask(int how, SignalMask mask) {
   SignalMask before = 0;
-  ::syscall(SYS_rt_sigprocmask, how, &mask, &before, sizeof mask);
+  unchecked_syscall(SYS_rt_sigprocmask,
+                    {static_cast<unsigned>(how), word(&mask), word(&before), sizeof mask});
   return before;
 }
 
+// glibc installs its handler for the signal once, with the first thread, and refuses to change it.
 bool change_action(int signal, const KernelAction* next, KernelAction* before) {
   return ::syscall(SYS_rt_sigaction, signal, next, before, sizeof(SignalMask)) == 0;
 }
@@ -178,6 +175,42 @@ bool cover(int thread) {
   return true;
 }
 
+/// An exited thread may have had this id, and its timers would signal nobody.
+void cover_afresh(int thread) {
+  const Locked locked;
+  if (!state.is_open || thread == state.mover) return;
+  drop([&](int other) { return other == thread; });
+  if (!cover(thread) && state.missed) set_timer(state.kill_timer, state.until);
+}
+
+struct Signals {
+  bool blocked = false;
+  bool pending = false;
+};
+
+/// What the kernel says of the park signal. Nothing for a thread that has exited or is stuck in the kernel.
+Signals signals_of(int thread) {
+  std::array<char, 4096> text{};
+  std::snprintf(text.data(), text.size(), "/proc/self/task/%d/status", thread);
+  const Fd file{::open(text.data(), O_RDONLY | O_CLOEXEC)};
+  const std::string_view status{text.data(), static_cast<std::size_t>(std::max<ssize_t>(
+                                                 ::read(file.get(), text.data(), text.size()), 0))};
+  const auto field = [&](std::string_view name) {
+    const std::size_t place = status.find(name);
+    return place == std::string_view::npos ? std::string_view{} : status.substr(place + name.size());
+  };
+  const auto has_signal = [](std::string_view digits) {
+    SignalMask mask = 0;
+    std::from_chars(digits.begin(), digits.end(), mask, 16);
+    return (mask & bit(park_signal)) != 0;
+  };
+  const std::string_view activity = field("\nState:\t");
+  // The kernel's workers for io_uring block every signal, and run no code of the program.
+  if (status.starts_with("Name:\tiou-") || !(activity.starts_with('R') || activity.starts_with('S')))
+    return {};
+  return {.blocked = has_signal(field("\nSigBlk:\t")), .pending = has_signal(field("\nSigPnd:\t"))};
+}
+
 void publish(Time until) {
   state.until = until;
   ++state.moves;
@@ -206,16 +239,16 @@ void close() {
 
 void cover_this_thread() {
   if (!state.is_open) return;
-  {
-    const Locked locked;
-    const int self = ::gettid();
-    if (!state.is_open || self == state.mover) return;
-    // An exited thread may have had this id, and its timers would signal nobody.
-    drop([&](int thread) { return thread == self; });
-    if (!cover(self)) set_timer(state.kill_timer, state.until);
-  }
-  wait_while_expired();
+  const int self = ::gettid();
+  cover_afresh(self);
+  if (self != state.mover) wait_while_expired();
 }
+
+void cover_new_thread(int thread) { cover_afresh(thread); }
+
+Tripwire::Tripwire() : timer_(create_timer(SIGKILL, 0)) { set_timer(timer_, state.until); }
+Tripwire::~Tripwire() { delete_timer(timer_); }
+bool Tripwire::set() const { return timer_ != no_timer; }
 
 void wait_while_expired() {
   for (std::uint32_t moves = state.moves; boot_time() >= state.until.load(); moves = state.moves) {
@@ -245,6 +278,26 @@ std::optional<std::size_t> cover_all() {
 }
 
 bool missed_a_thread() { return state.missed; }
+
+bool find_deaf_thread() {
+  // A copy, so that new threads need not wait while the files are read.
+  static std::array<int, most_threads> threads;
+  std::size_t count = 0;
+  {
+    const Locked locked;
+    for (const Cover& cover : in_use()) threads[count++] = cover.thread;
+  }
+  bool found = false;
+  for (const int thread : std::span{threads}.first(count)) {
+    // libc blocks every signal for moments. So send it one, which it takes as soon as it can and ignores.
+    const Signals signals = signals_of(thread);
+    siginfo_t probe{.si_signo = park_signal, .si_code = SI_TIMER};
+    if (signals.blocked && !signals.pending)
+      ::syscall(SYS_rt_tgsigqueueinfo, ::getpid(), thread, park_signal, &probe);
+    found = found || (signals.blocked && signals.pending);
+  }
+  return found;
+}
 
 void run_until(Time time) {
   const Locked locked;

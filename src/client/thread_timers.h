@@ -2,11 +2,19 @@
 // moved on. Nothing here allocates or takes a lock of libc, because a parked thread may be holding it.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
 #include "core/types.h"
 
 namespace fdsm::thread_timers {
+
+/// glibc keeps this signal for setuid, and leaves it out of every mask that a program builds. So no
+/// pthread_sigmask, sigwait or handler's mask can hold it back.
+inline constexpr int park_signal = 33;
+
+using SignalMask = std::uint64_t;
+constexpr SignalMask bit(int signal) { return SignalMask{1} << (signal - 1); }
 
 /// Call it on the thread that will move the timers, which gets none. False if threads cannot be parked.
 bool open();
@@ -15,6 +23,21 @@ void close();
 
 /// Does nothing unless open. May park the caller.
 void cover_this_thread();
+/// Kills the process if its time runs out while this lives. For starting a thread that cannot cover itself.
+class Tripwire {
+ public:
+  Tripwire();
+  Tripwire(const Tripwire&) = delete;
+  Tripwire& operator=(const Tripwire&) = delete;
+  ~Tripwire();
+
+  /// False if the process has no timer to spare.
+  [[nodiscard]] bool set() const;
+
+ private:
+  int timer_;
+};
+void cover_new_thread(int thread);
 /// For a thread whose timer is new: one that is set in the past takes a moment to fire.
 void wait_while_expired();
 /// Gives a timer to each thread that has none. Returns how many threads should have one, if they can be
@@ -22,6 +45,9 @@ void wait_while_expired();
 std::optional<std::size_t> cover_all();
 /// Whether some thread has ever had to go without, since open().
 [[nodiscard]] bool missed_a_thread();
+
+/// Whether some thread has kept the signal blocked ever since the last call. For the moving thread.
+[[nodiscard]] bool find_deaf_thread();
 
 /// Threads may run until this time. It never falls.
 void run_until(Time time);

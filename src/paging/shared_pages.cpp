@@ -145,10 +145,24 @@ bool SharedPages::faulting(ProcessId process) const {
          });
 }
 
+bool SharedPages::read_messages(const Mapper& mapper, std::vector<Fault>& faults) {
+  const Tampering tampering = mapper.userfault.read_faults(faults);
+  if (tampering == Tampering::none) return true;
+  if (tampering == Tampering::emptying) {
+    // Reading the message has let the call go on, and the kernel does not say whether it zeroes the pages.
+    listener_.deadline(Time{});
+    listener_.escaped(mapper.process, "it dropped pages of the block with madvise");
+    INVARIANT(false, "a program has used madvise on the block, and may have zeroed this node's pages");
+  }
+  listener_.escaped(mapper.process, tampering == Tampering::broken
+                                        ? "its userfaultfd does not work"
+                                        : "it moved, unmapped or mapped over a part of the block");
+  return false;
+}
+
 void SharedPages::read_faults(ProcessId process) {
   Mapper& mapper = *find(process);
-  if (!mapper.userfault.read_faults(faults_))
-    return listener_.escaped(process, "its userfaultfd does not work");
+  if (!read_messages(mapper, faults_)) return;
   for (const Fault& fault : faults_) {
     if (mapper.retired) return;
     if (!layout_.in_block(fault.page)) return listener_.escaped(process, "it faulted outside the block");
@@ -321,7 +335,10 @@ void SharedPages::protect(std::span<const PageId> pages) {
 }
 
 void SharedPages::protect_in(const Mapper& mapper, PageRun run) {
-  const int error = mapper.userfault.protect(run);
+  int error = 0;
+  // The process is about to be ended, so its faults may go unanswered.
+  for (std::vector<Fault> dropped; (error = mapper.userfault.protect(run)) == EAGAIN;)
+    (void)read_messages(mapper, dropped);
   if (error == 0 || error == ESRCH) return;
   listener_.escaped(mapper.process, "its pages cannot be write-protected (" +
                                         std::generic_category().message(error) +

@@ -86,6 +86,8 @@ class SharedPages final : public Memory {
   template <class AccessAfter>
   void find_satisfied(AccessAfter&& access_after);
   void wake_satisfied(const Mapper* already_woken);
+  /// False if the process has escaped.
+  [[nodiscard]] bool read_messages(const Mapper& mapper, std::vector<Fault>& faults);
   void resolve(Mapper& mapper, const Fault& fault);
   [[nodiscard]] bool map_held(Mapper& mapper, PageRun run, Access access);
 

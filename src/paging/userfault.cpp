@@ -12,8 +12,9 @@ namespace {
 // Newer than Debian 12's headers.
 constexpr std::uint64_t continue_mode_wp = 2;
 
-constexpr std::uint64_t needed_features = UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_MINOR_SHMEM |
-                                          UFFD_FEATURE_WP_HUGETLBFS_SHMEM | UFFD_FEATURE_THREAD_ID;
+constexpr std::uint64_t needed_features =
+    UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_MINOR_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM |
+    UFFD_FEATURE_THREAD_ID | UFFD_FEATURE_EVENT_REMAP | UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_EVENT_REMOVE;
 
 int control(int fd, unsigned long request, void* argument) {
   return ::ioctl(fd, request, argument) == 0 ? 0 : errno;
@@ -79,6 +80,11 @@ Result<Userfault> Userfault::watch(const Region& region) {
   return Userfault{std::move(fd), base, kernel_faults};
 }
 
+void Userfault::stop_watching(const Region& region) const {
+  uffdio_range range{.start = base_, .len = region.size()};
+  control(fd(), UFFDIO_UNREGISTER, &range);
+}
+
 std::uint64_t Userfault::copy(PageRun run, const std::byte* bytes, Access access) const {
   const uffdio_range range = range_of(base_, run);
   uffdio_copy request{.dst = range.start,
@@ -98,9 +104,7 @@ int Userfault::map(PageRun run, Access access) const {
 
 int Userfault::protect(PageRun run) const {
   uffdio_writeprotect request{.range = range_of(base_, run), .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-  int error = EAGAIN;
-  while (error == EAGAIN) error = control(fd(), UFFDIO_WRITEPROTECT, &request);
-  return error;
+  return control(fd(), UFFDIO_WRITEPROTECT, &request);
 }
 
 int Userfault::unprotect(PageRun run) const {
@@ -113,21 +117,27 @@ void Userfault::wake(PageId page) const {
   control(fd(), UFFDIO_WAKE, &range);
 }
 
-bool Userfault::read_faults(std::vector<Fault>& faults) const {
+Tampering Userfault::read_faults(std::vector<Fault>& faults) const {
   faults.clear();
   std::array<uffd_msg, 64> messages;  // NOLINT(*-member-init): the kernel fills it.
   const ssize_t length = ::read(fd(), messages.data(), sizeof messages);
-  if (length <= 0) return length < 0 && (errno == EAGAIN || errno == EINTR);
+  if (length <= 0)
+    return length < 0 && (errno == EAGAIN || errno == EINTR) ? Tampering::none : Tampering::broken;
+  Tampering tampering = Tampering::none;
   for (const uffd_msg& message :
        std::span{messages}.first(static_cast<std::size_t>(length) / sizeof(uffd_msg))) {
-    if (message.event != UFFD_EVENT_PAGEFAULT) return false;
+    if (message.event != UFFD_EVENT_PAGEFAULT) {
+      tampering =
+          std::max(tampering, message.event == UFFD_EVENT_REMOVE ? Tampering::emptying : Tampering::remapped);
+      continue;
+    }
     const auto& fault = message.arg.pagefault;
     faults.push_back({.page = PageId{(fault.address - base_) / page_size},
                       .access = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0 ? Access::write : Access::read,
                       .was_mapped = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0,
                       .thread = static_cast<int>(fault.feat.ptid)});
   }
-  return true;
+  return tampering;
 }
 
 }  // namespace fdsm

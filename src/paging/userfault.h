@@ -24,8 +24,17 @@ struct Fault {
   int thread = 0;
 };
 
+/// What a userfaultfd has to say besides faults.
+enum class Tampering : std::uint8_t {
+  none,
+  broken,    ///< This is not a working userfaultfd.
+  remapped,  ///< Some of the mapping has been moved, unmapped or replaced.
+  emptying,  ///< madvise is about to drop pages, perhaps from the file itself.
+};
+
 /// Most changes return zero or an errno. All wake the threads that wait in what they mapped or made writable.
-/// ESRCH means that the process has exited or called exec.
+/// ESRCH means that the process has exited or called exec, and EAGAIN that read_faults has tampering to
+/// report.
 class Userfault {
  public:
   Userfault() = default;
@@ -35,6 +44,9 @@ class Userfault {
   /// Makes every access to `region`, a mapping of a memory file, wait unless the node has allowed it.
   /// Failures say what the kernel lacks.
   [[nodiscard]] static Result<Userfault> watch(const Region& region);
+
+  /// Call it before unmapping the region, which would otherwise wait for the node.
+  void stop_watching(const Region& region) const;
 
   [[nodiscard]] int fd() const { return fd_.get(); }
   [[nodiscard]] bool serves_kernel_faults() const { return kernel_faults_; }
@@ -49,8 +61,8 @@ class Userfault {
   [[nodiscard]] int unprotect(PageRun run) const;
   void wake(PageId page) const;
 
-  /// Fills `faults` with some of those that wait. Never blocks. False if this is not a working userfaultfd.
-  [[nodiscard]] bool read_faults(std::vector<Fault>& faults) const;
+  /// Fills `faults` with some of those that wait. Never blocks.
+  [[nodiscard]] Tampering read_faults(std::vector<Fault>& faults) const;
 
  private:
   Fd fd_;

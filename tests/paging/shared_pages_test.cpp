@@ -3,11 +3,13 @@
 #include "paging/shared_pages.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <csignal>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "paging/probe.h"
@@ -31,6 +33,8 @@ struct Process {
   ProcessId id{};
   Userfault userfault;
   Region region;
+
+  ~Process() { userfault.stop_watching(region); }
 
   [[nodiscard]] std::atomic_ref<std::uint64_t> word(PageId at = page) const {
     return std::atomic_ref{*reinterpret_cast<std::uint64_t*>(region.data() + raw(at) * page_size)};
@@ -318,11 +322,16 @@ TEST_P(Paging, AnInstructionThatNeedsTwoPagesKeepsTheLowerOne) {
 TEST_P(Paging, AProcessThatReplacesPartOfItsMappingIsReported) {
   install(1, Access::write);
   void* const place = first.region.data() + raw(page) * page_size;
-  ASSERT_EQ(::mmap(place, page_size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, pages->block_file(),
-                   raw(page) * page_size),
-            place);
+  auto replaced = std::async(std::launch::async, [&] {
+    return ::mmap(place, page_size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, pages->block_file(),
+                  raw(page) * page_size);
+  });
+  // The call waits for the node, which here is busy with something else than reading faults.
+  pollfd told{.fd = first.userfault.fd(), .events = POLLIN};
+  ASSERT_EQ(::poll(&told, 1, -1), 1);
   pages->protect(just_page);
-  EXPECT_EQ(escaped, std::vector{first.id});
+  EXPECT_EQ(replaced.get(), place);
+  EXPECT_EQ(std::set(escaped.begin(), escaped.end()), std::set{first.id});
 }
 
 INSTANTIATE_TEST_SUITE_P(Kernels, Paging, testing::Bool(),

@@ -1,0 +1,229 @@
+// Ways round the mapping's protection. Each must work, be refused or end the process, and harm no data.
+#include <aio.h>
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <infiniband/verbs.h>
+#include <liburing.h>
+#include <linux/aio_abi.h>
+#include <sys/syscall.h>
+
+#include "bare_syscall.h"
+#include "program.h"
+
+namespace fdsm::test {
+namespace {
+
+using testing::IsSubstring;
+
+constexpr int fixed = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
+constexpr int move_to = MREMAP_MAYMOVE | MREMAP_FIXED;
+
+void* spare_page() { return ::mmap(nullptr, page, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); }
+
+int file_of_sevens() {
+  const int file = ::memfd_create("sevens", 0);
+  const std::vector<std::uint64_t> words(page / 8, 7);
+  REQUIRE(::write(file, words.data(), page) == page);
+  return file;
+}
+
+class Escapes : public testing::Test {
+ protected:
+  Escapes() { Program{cluster, 1}.write(page, 5); }
+
+  /// Runs `attempt` on the second page, which its process holds for writing.
+  Child start(const std::function<void(char* second_page)>& attempt) {
+    return Child{[&] {
+      Program dsm{cluster, 0};
+      ++dsm.word(page + 8);
+      attempt(dsm.map() + page);
+      REQUIRE(dsm.word(page) == 5);
+      ++dsm.word(page + 16);
+    }};
+  }
+
+  void expect_refused(const std::function<void(char* second_page)>& attempt) {
+    const std::uint64_t before = Program{cluster, 1}.read(page + 16);
+    Child program = start(attempt);
+    EXPECT_SUCCEEDS(program);
+    EXPECT_PRED_FORMAT2(IsSubstring, "fdsm: refusing", program.errors());
+    EXPECT_EQ(Program(cluster, 1).read(page + 16), before + 1);
+    EXPECT_EQ(Program(cluster, 1).read(page), 5);
+  }
+
+  /// The process does nothing more that could give it away.
+  void expect_ended(const std::function<void(char* second_page)>& attempt) {
+    Child program = start([&](char* at) {
+      attempt(at);
+      std::this_thread::sleep_for(10s);
+      ::_exit(0);
+    });
+    ASSERT_EQ(program.wait(), Child::killed) << program.errors();
+    wait_until([&] { return program.errors().ends_with("\n"); });
+    EXPECT_PRED_FORMAT2(IsSubstring, "of the block", program.errors());
+    EXPECT_EQ(Program(cluster, 1).read(page), 5);
+  }
+
+  LocalCluster cluster;
+};
+
+TEST_F(Escapes, CallsThatWouldChangeTheMappingAreRefused) {
+  expect_refused([](char* at) {
+    REQUIRE(::mremap(at, page, page, move_to, spare_page()) == MAP_FAILED && errno == EPERM);
+    REQUIRE(::mremap(spare_page(), page, page, move_to, at) == MAP_FAILED);
+    REQUIRE(::mremap(at, 0, page, MREMAP_MAYMOVE) == MAP_FAILED);
+  });
+  expect_refused([](char* at) { REQUIRE(::mmap(at, page, PROT_READ, fixed, -1, 0) == MAP_FAILED); });
+  expect_refused([](char* at) { REQUIRE(::munmap(at - 2 * page, 3 * page) == -1); });
+  expect_refused([](char* at) { REQUIRE(::mprotect(at, page, PROT_READ) == -1); });
+  expect_refused([](char* at) { REQUIRE(::madvise(at, page, MADV_REMOVE) == -1); });
+  expect_refused([](char* at) { REQUIRE(::syscall(SYS_madvise, at, page, MADV_REMOVE) == -1); });
+}
+
+TEST_F(Escapes, AdviceAndLockingAndOtherMemoryAreLeftToWork) {
+  Child program = start([](char* at) {
+    for (const int advice : {MADV_DONTNEED, MADV_WILLNEED, MADV_HUGEPAGE})
+      REQUIRE(::madvise(at, page, advice) == 0);
+    REQUIRE(::mlock(at, page) == 0);
+    char* const neighbour = at - 2 * page;
+    REQUIRE(::mmap(neighbour, page, PROT_READ, fixed, -1, 0) == neighbour);
+    REQUIRE(::mprotect(neighbour, page, PROT_NONE) == 0 && ::madvise(neighbour, page, MADV_DONTNEED) == 0);
+    void* const target = spare_page();
+    REQUIRE(::mremap(neighbour, page, page, move_to, target) == target && ::munmap(target, page) == 0);
+  });
+  EXPECT_SUCCEEDS(program);
+  EXPECT_EQ(program.errors(), "");
+  EXPECT_EQ(Program(cluster, 1).read(page + 16), 1);
+}
+
+TEST_F(Escapes, AProcessThatChangesTheMappingBehindTheLibrarysBackIsEnded) {
+  expect_ended([](char* at) { bare_syscall(SYS_mremap, at, page, page, move_to, spare_page()); });
+  expect_ended([](char* at) { bare_syscall(SYS_mremap, at, 0, page, MREMAP_MAYMOVE); });
+  expect_ended([](char* at) { bare_syscall(SYS_mmap, at, page, PROT_READ, fixed, -1, 0); });
+  expect_ended([](char* at) { bare_syscall(SYS_munmap, at, page); });
+}
+
+TEST_F(Escapes, PagesThatAreEmptiedBehindTheLibrarysBackAreNeverSaved) {
+  expect_ended([](char* at) { bare_syscall(SYS_madvise, at, page, MADV_REMOVE); });
+}
+
+TEST_F(Escapes, AChildOfForkNeverInheritsTheBlock) {
+  Child program = start([](char* at) {
+    REQUIRE(bare_syscall(SYS_madvise, at, page, MADV_DOFORK) == 0);
+    Child heir{[&] {
+      (void)std::signal(SIGSEGV, SIG_DFL);
+      *static_cast<volatile char*>(at) = 9;
+    }};
+    REQUIRE(heir.wait() == 128 + SIGSEGV);
+  });
+  EXPECT_SUCCEEDS(program);
+}
+
+// MPI libraries overwrite the code that dlsym finds, to learn when malloc gives memory back.
+TEST(EscapesByName, LookingUpTheMemoryCallsStillFindsLibc) {
+  for (const char* name : {"mmap", "munmap", "mremap", "madvise"}) {
+    Dl_info object{};
+    ASSERT_NE(::dladdr(::dlsym(RTLD_DEFAULT, name), &object), 0);
+    EXPECT_FALSE(std::string_view{object.dli_fname}.find("libfdsm") != std::string_view::npos) << name;
+  }
+}
+
+TEST_F(Escapes, AsynchronousReadsIntoTheBlockAreRefused) {
+  expect_refused([](char* at) {
+    aiocb request{.aio_fildes = file_of_sevens(), .aio_lio_opcode = LIO_READ, .aio_buf = at, .aio_nbytes = 8};
+    REQUIRE(::aio_read(&request) == -1 && errno == EFAULT);
+    const std::array list{&request};
+    REQUIRE(::lio_listio(LIO_WAIT, list.data(), 1, nullptr) == -1 && errno == EFAULT);
+  });
+  expect_refused([](char* at) {
+    aio_context_t context = 0;
+    REQUIRE(::syscall(SYS_io_setup, 1, &context) == 0);
+    iocb request{.aio_lio_opcode = IOCB_CMD_PREAD,
+                 .aio_fildes = static_cast<std::uint32_t>(file_of_sevens()),
+                 .aio_buf = reinterpret_cast<std::uintptr_t>(at),
+                 .aio_nbytes = page};
+    const std::array list{&request};
+    REQUIRE(::syscall(SYS_io_submit, context, 1, list.data()) == -1 && errno == EFAULT);
+    std::uint64_t outside = 0;
+    request.aio_buf = reinterpret_cast<std::uintptr_t>(&outside);
+    request.aio_nbytes = sizeof outside;
+    REQUIRE(::syscall(SYS_io_submit, context, 1, list.data()) == 1 && outside == 7);
+  });
+}
+
+TEST_F(Escapes, ARingNeitherRegistersTheBlockNorReadsIntoIt) {
+  io_uring probe{};
+  if (::io_uring_queue_init(1, &probe, 0) != 0) GTEST_SKIP() << "io_uring is turned off";
+  ::io_uring_queue_exit(&probe);
+  for (const unsigned flags : {0U, IORING_SETUP_SQE128}) {
+    expect_refused([&](char* at) {
+      io_uring ring{};
+      REQUIRE(::io_uring_queue_init(4, &ring, flags) == 0);
+      const iovec whole{.iov_base = at, .iov_len = page};
+      REQUIRE(::io_uring_register_buffers(&ring, &whole, 1) == -EFAULT);
+      REQUIRE(::syscall(SYS_io_uring_register, ring.ring_fd, IORING_REGISTER_BUFFERS, &whole, 1) == -1);
+      const int file = file_of_sevens();
+      std::uint64_t outside = 0;
+      ::io_uring_prep_read(::io_uring_get_sqe(&ring), file, &outside, sizeof outside, 0);
+      ::io_uring_prep_read(::io_uring_get_sqe(&ring), file, at, page, 0);
+      ::io_uring_prep_readv(::io_uring_get_sqe(&ring), file, &whole, 1, 0);
+      // The kernel stops at an entry with a bad address.
+      for (int submitted = 0; submitted < 3;) submitted += ::io_uring_submit(&ring);
+      io_uring_cqe* done = nullptr;
+      REQUIRE(::io_uring_wait_cqe_nr(&ring, &done, 3) == 0);
+      int sum = 0;
+      for (; ::io_uring_peek_cqe(&ring, &done) == 0; ::io_uring_cq_advance(&ring, 1)) sum += done->res;
+      REQUIRE(outside == 7 && sum == 8 - 2 * EFAULT);
+    });
+  }
+}
+
+TEST_F(Escapes, TheBlockIsNotRegisteredForRdma) {
+  // The refusal comes before the device is looked at, so none is needed.
+  expect_refused([](char* at) {
+    REQUIRE((ibv_reg_mr)(nullptr, at, page, IBV_ACCESS_LOCAL_WRITE) == nullptr && errno == EFAULT);
+    REQUIRE(::ibv_reg_mr_iova2(nullptr, at, page, 0, IBV_ACCESS_LOCAL_WRITE) == nullptr && errno == EFAULT);
+  });
+}
+
+TEST_F(Escapes, PagesThatAPipeHasPinnedKeepTheirBytes) {
+  Child program = start([&](char* at) {
+    std::array<int, 2> ends{};
+    const iovec first_word{.iov_base = at, .iov_len = 8};
+    REQUIRE(::pipe(ends.data()) == 0 && ::vmsplice(ends[1], &first_word, 1, 0) == 8);
+    Child taker{[&] { Program{cluster, 1}.word(page + 24) = 1; }};
+    REQUIRE(taker.wait() == 0);
+    std::uint64_t word = 0;
+    REQUIRE(::read(ends[0], &word, 8) == 8 && word == 5);
+  });
+  EXPECT_SUCCEEDS(program);
+}
+
+// The kernel pins the page, and the disk stores to it after the node has taken it away.
+TEST_F(Escapes, NoDirectReadIsLostWhileAnotherNodeWantsThePage) {
+  const std::string path = cluster.folder() / "numbered";
+  constexpr std::uint64_t rounds = 300;
+  std::string text;
+  for (std::uint64_t round = 0; round < rounds; ++round) text.append(page, static_cast<char>(round));
+  ASSERT_TRUE(write_private_file(path, text));
+  const Fd file{::open(path.c_str(), O_RDONLY | O_DIRECT)};
+  if (!file) GTEST_SKIP() << "the temporary folder has no direct I/O";
+  const Child rival{[&] {
+    for (Program dsm{cluster, 1};;) ++dsm.word(2 * page + 2048);
+  }};
+  Child program{[&] {
+    Program dsm{cluster, 0};
+    const iovec target{.iov_base = dsm.map() + 2 * page, .iov_len = 1024};
+    for (std::uint64_t round = 0; round < rounds; ++round) {
+      const auto offset = static_cast<off_t>(round * page);
+      REQUIRE((round % 2 == 0 ? ::preadv(file.get(), &target, 1, offset)
+                              : ::preadv2(file.get(), &target, 1, offset, 0)) == 1024);
+      REQUIRE(std::memcmp(target.iov_base, &text[offset], 1024) == 0);
+      REQUIRE(fdsm_sync(dsm) == FDSM_OK && std::memcmp(target.iov_base, &text[offset], 1024) == 0);
+    }
+  }};
+  EXPECT_SUCCEEDS(program);
+}
+
+}  // namespace
+}  // namespace fdsm::test

@@ -1,0 +1,184 @@
+// Threads that pthread_create did not start, or that block the guard's signal, never load a stale value.
+#include <aio.h>
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <mqueue.h>
+#include <netdb.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <threads.h>
+
+#include "bare_syscall.h"
+#include "program.h"
+
+namespace fdsm::test {
+namespace {
+
+struct Board {
+  std::atomic<std::uint64_t> acknowledged;
+  std::atomic<std::uint64_t> seen;
+  std::atomic<std::uint64_t> stale;
+};
+
+Board* board = nullptr;
+const volatile std::uint64_t* first_word = nullptr;
+
+[[noreturn]] void load_for_ever() {
+  for (;;) {
+    const std::uint64_t floor = board->acknowledged;
+    const std::uint64_t value = *first_word;
+    if (value < floor) ++board->stale;
+    board->seen = value;
+  }
+}
+
+int thread_body(void*) { load_for_ever(); }
+
+sigevent by_thread() {
+  sigevent event{.sigev_value = {.sival_int = 42}, .sigev_notify = SIGEV_THREAD};
+  event.sigev_notify_function = [](sigval value) {
+    REQUIRE(value.sival_int == 42);
+    load_for_ever();
+  };
+  return event;
+}
+
+void start_c11() {
+  thrd_t thread{};
+  REQUIRE(::thrd_create(&thread, thread_body, nullptr) == thrd_success);
+}
+
+void start_timer() {
+  sigevent event = by_thread();
+  timer_t timer{};
+  const itimerspec soon{.it_value = {.tv_nsec = 1}};
+  REQUIRE(::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0 &&
+          ::timer_settime(timer, 0, &soon, nullptr) == 0);
+}
+
+void start_aio() {
+  static aiocb request{.aio_fildes = ::memfd_create("empty", 0), .aio_sigevent = by_thread()};
+  REQUIRE(::aio_write(&request) == 0);
+}
+
+void start_queue() {
+  const std::string name = "/fdsm-test-" + std::to_string(::getpid());
+  const mqd_t queue = ::mq_open(name.c_str(), O_CREAT | O_RDWR, 0600, nullptr);
+  const sigevent event = by_thread();
+  REQUIRE(::mq_unlink(name.c_str()) == 0 && ::mq_notify(queue, &event) == 0 &&
+          ::mq_send(queue, "", 0, 0) == 0);
+}
+
+void start_lookup() {
+  static const addrinfo numeric{.ai_flags = AI_NUMERICHOST};
+  static gaicb request{.ar_name = "127.0.0.1", .ar_request = &numeric};
+  std::array list{&request};
+  sigevent event = by_thread();
+  REQUIRE(::getaddrinfo_a(GAI_NOWAIT, list.data(), 1, &event) == 0);
+}
+
+alignas(16) std::array<char, 1 << 18> stack;
+constexpr int as_thread = CLONE_VM | CLONE_SIGHAND | CLONE_THREAD | CLONE_FS | CLONE_FILES;
+
+void start_clone() {
+  REQUIRE(::clone([](void*) { return 0; }, stack.end(), CLONE_VM | SIGCHLD, nullptr) == -1 && errno == EPERM);
+  REQUIRE(::clone(thread_body, stack.end(), as_thread, nullptr) > 0);
+}
+
+void start_hidden() {
+  // glibc's other name for the call, which the library does not stand in front of.
+  const auto hidden = reinterpret_cast<decltype(&::clone)>(::dlsym(RTLD_DEFAULT, "__clone"));
+  REQUIRE(hidden(thread_body, stack.end(), as_thread, nullptr) > 0);
+}
+
+constexpr std::uint64_t all_signals = ~std::uint64_t{0};
+
+void start_masked() {
+  REQUIRE(::syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, nullptr, 8) == 0);
+  load_for_ever();
+}
+
+void start_deaf() {
+  REQUIRE(bare_syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, nullptr, 8) == 0);
+  load_for_ever();
+}
+
+class OddThread {
+ public:
+  explicit OddThread(void (*start)())
+      : reader_([&] {
+          board = &*board_;
+          Program dsm{cluster_, 0};
+          dsm.word(0) = 1;
+          Program::check(fdsm_sync(dsm));
+          first_word = reinterpret_cast<std::uint64_t*>(dsm.map());
+          for (start();;) ::pause();
+        }) {
+    await(1);
+  }
+
+  /// Another node rewrites the word while this one is paused, and the program too if `both`.
+  void rewrite(bool both) {
+    if (both) reader_.stop();
+    cluster_.pause(0);
+    Program{cluster_, 1}.write(0, 2);
+    board_->acknowledged = 2;
+    reader_.signal(SIGCONT);
+    std::this_thread::sleep_for(50ms);
+    cluster_.resume(0);
+    await(2);
+    EXPECT_EQ(board_->stale, 0);
+  }
+
+  Child& reader() { return reader_; }
+
+ private:
+  void await(std::uint64_t value) {
+    wait_until([&] { return board_->seen == value || !reader_.running(); });
+  }
+
+  LocalCluster cluster_{5, "1M", {"--lease", "300ms"}};
+  Shared<Board> board_;
+  Child reader_;
+};
+
+struct Kind {
+  const char* name;
+  void (*start)();
+};
+
+class OddThreads : public testing::TestWithParam<Kind> {};
+
+TEST_P(OddThreads, AreParkedFromTheirFirstInstruction) {
+  OddThread thread{GetParam().start};
+  thread.rewrite(true);
+  EXPECT_TRUE(thread.reader().running()) << thread.reader().errors();
+}
+
+INSTANTIATE_TEST_SUITE_P(Threads, OddThreads,
+                         testing::Values(Kind{"c11", start_c11}, Kind{"timer", start_timer},
+                                         Kind{"aio", start_aio}, Kind{"queue", start_queue},
+                                         Kind{"lookup", start_lookup}, Kind{"clone", start_clone},
+                                         Kind{"masked", start_masked}),
+                         [](const auto& info) { return info.param.name; });
+
+TEST(Threads, OneThatNoCallAnnouncedIsFoundWhenTheNodeStalls) {
+  OddThread thread{start_hidden};
+  thread.rewrite(false);
+  EXPECT_TRUE(thread.reader().running()) << thread.reader().errors();
+}
+
+TEST(Threads, OneThatBlocksTheSignalUnseenIsReportedAndEndsItsProcessAtTheDeadline) {
+  OddThread thread{start_deaf};
+  const auto reported = [&] {
+    return thread.reader().errors().find("blocks signal 33") != std::string::npos;
+  };
+  for (int tries = 0; tries < 300 && !reported(); ++tries) std::this_thread::sleep_for(100ms);
+  EXPECT_TRUE(reported());
+  thread.rewrite(true);
+  ASSERT_FALSE(thread.reader().running());
+  EXPECT_EQ(thread.reader().wait(), Child::killed);
+}
+
+}  // namespace
+}  // namespace fdsm::test
