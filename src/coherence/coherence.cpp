@@ -233,7 +233,10 @@ void Coherence::step(Page& page) {
   owner_.advance(page, *tenancy);
 }
 
-void Coherence::begin_turn() { steps_left_ = steps_per_turn; }
+void Coherence::begin_turn() {
+  steps_left_ = steps_per_turn;
+  reclaimer_.go_on_packing();
+}
 
 bool Coherence::advance() {
   bool worked = false;
@@ -270,7 +273,8 @@ void Coherence::tick() {
 Occupant::Holdings Coherence::holdings(ShardId shard) const {
   const PageTable::Shard* pages = table_.find(shard);
   if (pages == nullptr) return {};
-  return {pages->loaded > 0 || !pages->awaiting_tenancy.empty(), pages->resident > 0, pages->dirty > 0};
+  return {pages->loaded > 0 || !pages->awaiting_tenancy.empty(), pages->resident > 0,
+          pages->dirty > 0 || reclaimer_.packing(shard)};
 }
 
 void Coherence::resume(ShardId shard) {
@@ -298,6 +302,7 @@ void Coherence::withdraw(ShardId shard) {
       frames_.conceal(*page);
     }
   }
+  if (!lapsed) reclaimer_.pack(shard);
   frames_.apply();
 }
 
@@ -317,10 +322,10 @@ void Coherence::forfeit(ShardId shard) {
     return page->dirty != 0 && frames_.fingerprint(frames_.snapshot(*page)) != page->fingerprint;
   });
   if (lost) users_.stores_lost(shard);
+  reclaimer_.finish_packing(shard);
 
   for (Page* page : pages) {
     const PageId id = page->id;
-    reclaimer_.set_aside(*page);
     frames_.unload(*page);
     frames_.clean(*page);
     Demand demand = page->activity ? std::move(page->demand()) : Demand{};

@@ -1,19 +1,52 @@
 #include "coherence/reclaimer.h"
 
+#include <ranges>
+
 namespace fdsm {
 namespace {
 
-/// Setting a page aside copies it, and a restore must not keep a large node from its heartbeats.
-constexpr std::size_t most_pages = 65536;
+constexpr std::size_t pages_per_turn = 256;
 constexpr int leases_kept = 40;
 
 }  // namespace
 
-void Reclaimer::set_aside(Page& page) {
-  if (!context_.settings.tuning.reclaim || !page.loaded() || page.dirty != 0 || page.leaving ||
-      pages_ >= most_pages) {
-    return;
+void Reclaimer::pack(ShardId shard) {
+  const PageTable::Shard* pages = table_.find(shard);
+  if (!context_.settings.tuning.reclaim || pages == nullptr || pages->resident == 0) return;
+  if (unpacked_.empty()) packing_until_ = context_.now + context_.lease_over(10);
+  std::vector<std::pair<bool, PageId>> ranked;
+  for (const auto& [id, page] : pages->pages) {
+    if (page->resident()) ranked.emplace_back(page->role == Role::reader || !page->copy_set.empty(), id);
   }
+  std::ranges::sort(ranked);
+  std::ranges::copy(ranked | std::views::values, std::back_inserter(unpacked_[shard]));
+  context_.wake_at(context_.now + Duration{1});
+}
+
+// Everyone waits for the last release, and on a virtual machine a page of fresh memory can take 20 us.
+void Reclaimer::go_on_packing() {
+  if (context_.now > packing_until_ || over_limit()) unpacked_.clear();
+  for (std::size_t room = pages_per_turn; room > 0 && !unpacked_.empty();) {
+    const auto smallest =
+        std::ranges::min_element(unpacked_, {}, [](const auto& entry) { return entry.second.size(); });
+    for (std::vector<PageId>& ids = smallest->second; room > 0 && !ids.empty(); --room, ids.pop_back()) {
+      if (Page* page = table_.find(ids.back())) set_aside(*page);
+    }
+    if (smallest->second.empty()) unpacked_.erase(smallest);
+  }
+  if (!unpacked_.empty()) context_.wake_at(context_.now + Duration{1});
+}
+
+void Reclaimer::finish_packing(ShardId shard) {
+  unpacked_.erase(shard);
+  if (!context_.settings.tuning.reclaim) return;
+  for (const auto& [id, page] : table_.shard(shard).pages) {
+    if (page->stashed) set_aside(*page);
+  }
+}
+
+void Reclaimer::set_aside(Page& page) {
+  if (!page.loaded() || page.dirty != 0 || page.leaving) return;
   Remnants& remnants = shards_[context_.layout.shard_of(page.id)];
   remnants.since = context_.now;
   const Remnant remnant{page.version, frames_.snapshot(page), page.resident()};
@@ -103,8 +136,7 @@ void Reclaimer::drop(Shards::iterator shard) {
 void Reclaimer::tick() {
   for (auto next = shards_.begin(); next != shards_.end();) {
     const auto shard = next++;
-    if (context_.now - shard->second.since > leases_kept * context_.settings.lease ||
-        pages_ + context_.counters.resident_pages > context_.settings.resident_limit) {
+    if (context_.now - shard->second.since > leases_kept * context_.settings.lease || over_limit()) {
       drop(shard);
     }
   }

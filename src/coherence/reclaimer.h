@@ -13,8 +13,13 @@ class Reclaimer {
   Reclaimer(Context& context, Links& links, PageTable& table, Frames& frames, Router& router)
       : context_(context), links_(links), table_(table), frames_(frames), router_(router) {}
 
-  /// For a page that is not writable, as its tenancy ends.
-  void set_aside(Page& page);
+  /// Starts to copy the pages of a shard that is being recalled out of the programs' memory.
+  void pack(ShardId shard);
+  [[nodiscard]] bool packing(ShardId shard) const { return unpacked_.contains(shard); }
+  /// Call it once a turn.
+  void go_on_packing();
+  /// The tenancy ends. Of the pages that are left, it takes only those that need no copying.
+  void finish_packing(ShardId shard);
   /// Call it before asking for any page under that tenancy.
   void ask(ShardId shard, const Tenancy& tenancy);
   void on(Peer from, const msg::Reclaim& reclaim, const Tenancy& tenancy);
@@ -40,6 +45,10 @@ class Reclaimer {
   [[nodiscard]] static bool offers(const Page& page, Version version);
   /// The page, if it still waits for that read.
   [[nodiscard]] Page* awaiting(PageId id, std::uint64_t serial);
+  [[nodiscard]] bool over_limit() const {
+    return pages_ + context_.counters.resident_pages > context_.settings.resident_limit;
+  }
+  void set_aside(Page& page);
   void drop(Shards::iterator shard);
 
   Context& context_;
@@ -49,6 +58,8 @@ class Reclaimer {
   Router& router_;
   Shards shards_;
   std::size_t pages_ = 0;
+  std::map<ShardId, std::vector<PageId>> unpacked_;  ///< The most valuable last.
+  Time packing_until_{};
 };
 
 }  // namespace fdsm

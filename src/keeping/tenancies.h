@@ -51,7 +51,7 @@ class Occupant {
   struct Holdings {
     bool anything = false;
     bool visible = false;  ///< Programs can use some of it without asking.
-    bool unsaved = false;
+    bool unsaved = false;  ///< Or it needs another moment before it can release.
   };
   virtual ~Occupant() = default;
   [[nodiscard]] virtual Holdings holdings(ShardId shard) const = 0;
