@@ -27,7 +27,7 @@ Coherence::Coherence(Context& context, Links& links, Tenancies& tenancies, Saver
       combiner_(context, links),
       owner_(context, links, saver, table_, frames_, router_, invalidation_, local_, gates_, combiner_),
       requester_(context, links, table_, frames_, router_, invalidation_, local_, combiner_, saver),
-      reclaimer_(context, links, table_, frames_, router_) {}
+      reclaimer_(context, links, keeper, table_, frames_, router_) {}
 
 Demand& Coherence::demand(PageId page) {
   Page& entry = table_[page];
@@ -92,7 +92,9 @@ bool Coherence::too_early(Peer from, Kind& message) {
 void Coherence::on(Peer from, msg::Reclaim reclaim) {
   if (too_early(from, reclaim)) return;
   const Tenancy* tenancy = admit(reclaim.subject);
-  if (tenancy != nullptr && tenancy->state == Tenancy::State::active) reclaimer_.on(from, reclaim, *tenancy);
+  if (tenancy != nullptr && tenancy->state == Tenancy::State::active &&
+      tenancy->view.steward == context_.self)
+    reclaimer_.on(from, reclaim, *tenancy);
 }
 
 void Coherence::on(Peer from, const msg::Reclaimed& answer) {

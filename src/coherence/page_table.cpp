@@ -76,6 +76,7 @@ void PageTable::forfeit(ShardId id) {
   Shard& shard = this->shard(id);
   dormant_ -= std::exchange(shard.dormant, {}).size();
   shard.usual_owner = {};
+  shard.reclaimed.clear();
 }
 
 void PageTable::put_away(Page& page) {

@@ -4,6 +4,7 @@
 #include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <map>
 #include <queue>
 
 #include "coherence/page.h"
@@ -26,10 +27,16 @@ class PageTable {
     std::uint32_t interval = 0;
     NodeId node{};
   };
+  struct Reclaimed {
+    Reader reader;
+    std::vector<VersionRun> pages;
+  };
   struct Shard {
     boost::unordered_flat_map<PageId, std::unique_ptr<Page>> pages;
     PageRuns<Dormant> dormant;
     std::vector<PageId> awaiting_tenancy;
+    /// At the steward: the copy sets of the pages that nobody has asked for in this generation.
+    std::map<Peer, Reclaimed> reclaimed;
     std::size_t loaded = 0;
     std::size_t resident = 0;
     std::size_t dirty = 0;

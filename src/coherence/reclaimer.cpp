@@ -80,31 +80,34 @@ bool Reclaimer::offers(const Page& page, Version version) {
 void Reclaimer::on(Peer from, const msg::Reclaim& reclaim, const Tenancy& tenancy) {
   const ShardId shard = context_.layout.shard_of(reclaim.subject.page);
   msg::Reclaimed answer{reclaim.subject, reclaim.serial};
+  // Entries for every page and reader would keep the steward of a shard that everyone reads busy for a
+  // second.
+  PageTable::Reclaimed untouched{{{from, reclaim.number}, reclaim.serial}};
   for (const VersionRun& run : reclaim.held) {
     run.for_each([&](PageId id) {
       if (context_.layout.shard_of(id) != shard) return;
-      Page& page = table_[id];
-      router_.claim_if_first_owner(page, tenancy);
-      if (offers(page, run.version)) {
-        // Looking for an earlier entry of this reader would take seconds for a shard that everyone reads.
-        page.copy_set.push_back({{from, reclaim.number}, reclaim.serial});
-        append(answer.current, id, run.version);
+      Page* page = table_.find(id);
+      if (page == nullptr || !page->was_owner) {
+        if (keeper_.first_version(id, tenancy.view.generation) != run.version) return;
+        append(untouched.pages, id, run.version);
+      } else {
+        if (!offers(*page, run.version)) return;
+        page->copy_set.push_back(untouched.reader);
       }
-      table_.tidy(page);
+      append(answer.current, id, run.version);
     });
   }
+  if (!untouched.pages.empty()) table_.shard(shard).reclaimed[from] = std::move(untouched);
   links_.send(from, std::move(answer));
 }
 
 void Reclaimer::on(Peer from, const msg::Reclaimed& answer) {
   const auto entry = shards_.find(context_.layout.shard_of(answer.subject.page));
   if (entry == shards_.end() || entry->second.serial != answer.serial) return;
-  auto run = answer.current.begin();
   for (auto& [id, remnant] : entry->second.pages) {
-    while (run != answer.current.end() && run->end() <= raw(id)) ++run;
     // An invalidation that overtook this answer has been waiting for it, or else has called the read off.
     Page* page = awaiting(id, answer.serial);
-    if (page == nullptr || run == answer.current.end() || id < run->first) continue;
+    if (page == nullptr || !covers(answer.current, id)) continue;
     page->role = Role::reader;
     page->serial = answer.serial;
     page->version = remnant.version;

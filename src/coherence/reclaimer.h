@@ -10,8 +10,9 @@ namespace fdsm {
 
 class Reclaimer {
  public:
-  Reclaimer(Context& context, Links& links, PageTable& table, Frames& frames, Router& router)
-      : context_(context), links_(links), table_(table), frames_(frames), router_(router) {}
+  Reclaimer(Context& context, Links& links, const Keeper& keeper, PageTable& table, Frames& frames,
+            Router& router)
+      : context_(context), links_(links), keeper_(keeper), table_(table), frames_(frames), router_(router) {}
 
   /// Starts to copy the pages of a shard that is being recalled out of the programs' memory.
   void pack(ShardId shard);
@@ -53,6 +54,7 @@ class Reclaimer {
 
   Context& context_;
   Links& links_;
+  const Keeper& keeper_;
   PageTable& table_;
   Frames& frames_;
   Router& router_;

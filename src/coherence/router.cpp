@@ -21,6 +21,9 @@ void Router::claim_if_first_owner(Page& page, const Tenancy& tenancy) {
   page.epoch = 0;
   page.version = *version;
   page.fingerprint = {};
+  for (const auto& [peer, reclaimed] : table_.shard_of(page).reclaimed) {
+    if (covers(reclaimed.pages, page.id)) page.copy_set.push_back(reclaimed.reader);
+  }
   if (version->serial == 0) frames_.fill(page, nullptr);
 }
 

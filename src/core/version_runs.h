@@ -30,4 +30,10 @@ inline void append(std::vector<VersionRun>& runs, PageId page, Version version) 
   ++run->pages;
 }
 
+/// For runs in order, with one version a page.
+[[nodiscard]] inline bool covers(const std::vector<VersionRun>& runs, PageId page) {
+  const auto run = std::ranges::upper_bound(runs, raw(page), {}, &VersionRun::end);
+  return run != runs.end() && run->first <= page;
+}
+
 }  // namespace fdsm
