@@ -18,9 +18,14 @@ inline constexpr std::size_t header_weight = 180;
         if constexpr (requires { kind.body; }) sum += page(kind.body.bytes);
         if constexpr (requires { kind.copy_set; }) sum += entry * kind.copy_set.size();
         if constexpr (requires { kind.others; }) sum += entry * kind.others.size();
-        if constexpr (requires { kind.listed; }) sum += entry * (kind.listed.size() + kind.spare.size());
-        if constexpr (requires { kind.record; }) sum += entry * kind.record.versions.size();
-        if constexpr (requires { kind.released; }) sum += sizeof(Incarnation) * kind.released.size();
+        using Kind = std::decay_t<decltype(kind)>;
+        if constexpr (std::same_as<Kind, msg::Sealed>)
+          sum += entry * (kind.confirmed.size() + kind.unconfirmed.size() + kind.held.size());
+        if constexpr (std::same_as<Kind, msg::Accept>) sum += entry * kind.versions.size();
+        if constexpr (std::same_as<Kind, msg::Reclaim>) sum += entry * kind.held.size();
+        if constexpr (std::same_as<Kind, msg::Reclaimed>) sum += entry * kind.current.size();
+        if constexpr (std::same_as<Kind, msg::Recalled>) sum += entry * kind.released.size();
+        if constexpr (std::same_as<Kind, msg::Released>) sum += entry * kind.tenants.size();
         if constexpr (requires { kind.operations; }) {
           for (const Operation& operation : kind.operations) sum += entry + operation.data.size();
         }
