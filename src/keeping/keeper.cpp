@@ -6,6 +6,8 @@ namespace fdsm {
 using State = Registration::State;
 
 void KeptShard::release(const Tenant& tenant) {
+  const auto applicant = applicants.find(tenant.peer);
+  if (applicant != applicants.end() && applicant->second.number <= tenant.number) applicants.erase(applicant);
   Registration& registration = tenants[tenant.peer];
   if (tenant.number < registration.number) return;
   registration.number = tenant.number;
@@ -105,11 +107,12 @@ bool Keeper::correct(NodeId node, ShardId shard, const View& view) {
 
 void Keeper::on(Peer from, const msg::Register& request) {
   directory_.learn(request.shard, request.view);
+  if (links_.superseded(from)) return;  // Its successor would get the answer.
   const View& view = directory_.view(request.shard);
   if (!serving(request.shard) || (request.bound && request.view.generation != view.generation)) {
     correct(from.node, request.shard, request.view);
     KeptShard* kept = find(request.shard);
-    if (kept == nullptr || links_.superseded(from)) return;
+    if (kept == nullptr) return;
     if (request.bound || !seat_of(view.seats, context_.self.node)) {
       kept->waiting.insert(from.node);
     } else {
@@ -159,6 +162,10 @@ void Keeper::on(Peer from, const msg::Release& release) {
   }
   if (release.generation != kept->served.generation) return;
   kept->release({from, release.number});
+  // It may have asked as a writer under a tenancy that never joined this generation.
+  Registration& registration = kept->tenants[from];
+  if (!release.writer && registration.number == release.number && from != kept->served.steward)
+    registration.writer = false;
   if (kept->recalling()) drain(release.shard, *kept);
 }
 

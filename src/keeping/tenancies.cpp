@@ -164,10 +164,13 @@ void Tenancies::on(Peer from, const msg::Registered& registered) {
   }
   directory_.learn(registered.shard, registered.view);
   tenancy = tenancies_[raw(registered.shard)].get();
-  if (tenancy == nullptr || tenancy->number != registered.number ||
-      tenancy->view.generation != registered.view.generation) {
+  if (tenancy == nullptr || tenancy->number != registered.number) {
+    // Nothing renews that registration, and a writer whose lease runs out ends its job's attempt.
+    if (registered.accepted && registered.writer)
+      links_.post(from.node, msg::Release{registered.shard, registered.view.generation, registered.number});
     return;
   }
+  if (tenancy->view.generation != registered.view.generation) return;
   const auto seat = seat_of(tenancy->view.seats, from.node);
   if (!seat || tenancy->state == State::released) return;
   if (!registered.accepted) return vacate(registered.shard);

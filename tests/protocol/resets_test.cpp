@@ -176,6 +176,36 @@ TEST(Resets, RankPastABarrierNeverLoadsBytesFromBeforeItsNeighboursLostStore) {
   EXPECT_TRUE(neighbour.fenced());
 }
 
+// The keeper that is catching up could answer the rank's first request only in the next generation.
+TEST(Resets, RankThatHasLeftAShardIsNotMissedThere) {
+  for (const bool hears_release : {true, false}) {
+    SCOPED_TRACE(hears_release);
+    Story story{7};
+    const NodeId host = story.bystanders()[0];
+    const NodeId keeper = story.keepers()[4];
+    story.host(keeper).crash();
+    story.host(keeper).start();
+    story.wait(500ms);
+    const Generation before = story.view().generation;
+    Process& rank = story.map(host);
+    rank.join({1, 0, {host}});
+    ASSERT_TRUE(story.store(rank, 7));
+    ASSERT_EQ(story.view().generation, before);
+    // The keeper hears either of the rank's leaving, or its answer to a late registration.
+    story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+      return from == host && to == keeper && carries<msg::Release>(batch) &&
+             (story.view().generation > before && story.view().opened) == hears_release;
+    });
+    ASSERT_TRUE(story.becomes_whole(keeper));
+
+    const Generation whole = story.view().generation;
+    story.wait(10s);
+    EXPECT_EQ(story.view().generation, whole);
+    EXPECT_EQ(story.load(rank), 7U);
+    EXPECT_FALSE(rank.fenced());
+  }
+}
+
 // It takes the page and dies, as fast as it can. Unbarred, it would stop the shard nearly all the time.
 TEST(Resets, NodeThatKeepsCausingThemIsBarredForADoublingTime) {
   for (const bool keeper : {false, true}) {
