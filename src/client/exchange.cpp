@@ -12,7 +12,10 @@ using namespace std::chrono_literals;
 using Kind = Request::Kind;
 using State = Slot::State;
 
-constexpr std::size_t common_slots = Channel::slot_count - 64;
+constexpr std::size_t slots_a_pool = 64;
+// How often a thread that has no slot looks for one, if it is first in line, and at its timeout otherwise.
+constexpr Duration first_in_line_poll = 200us;
+constexpr Duration slotless_poll = 20ms;
 // How long a call that has timed out waits to hear from its node whether anything happened.
 constexpr Duration cancel_grace = 200ms;
 // Requests of a long call that are posted before the node is first woken for them.
@@ -21,6 +24,8 @@ constexpr std::size_t ring_every = 32;
 // A thread goes back to the slot that it had last, which is in its cache and likely free.
 thread_local std::size_t usual_slot = 0;
 thread_local Spin spin;
+// Only a guess, since any thread may unlock.
+thread_local std::size_t locks_held = 0;
 
 bool has_effects(Kind kind) {
   return kind != Kind::read && kind != Kind::wait && kind != Kind::where && kind != Kind::survey &&
@@ -57,9 +62,36 @@ Exchange::~Exchange() {
 }
 
 Reply Exchange::ask(const Request& request) {
-  const bool may_wait_long = request.kind == Kind::lock || request.kind == Kind::wait;
-  return one([&](Channel::Payload&) { return request; }, [](const Channel::Payload&) {},
-             may_wait_long ? Pool::common : Pool::all);
+  if (request.kind == Kind::wait) return wait_for_word(request);
+  const bool locks = request.kind == Kind::lock;
+  const Reply reply = one([&](Channel::Payload&) { return request; }, [](const Channel::Payload&) {},
+                          !locks            ? Pool::all
+                          : locks_held == 0 ? Pool::first_locks
+                                            : Pool::common);
+  if (locks && (reply.outcome == Outcome::ok || reply.outcome == Outcome::holder_died)) ++locks_held;
+  if (request.kind == Kind::unlock && locks_held > 0) --locks_held;
+  return reply;
+}
+
+Reply Exchange::wait_for_word(const Request& request) {
+  // Those that have the slots may all be waiting for this thread, so without one it reads the word instead.
+  for (;; std::this_thread::sleep_for(slotless_poll)) {
+    if (const Outcome stopped = standing(); stopped != Outcome::ok) return {.outcome = stopped};
+    if (const auto slot = try_claim(Pool::waits)) {
+      post(*slot, 0, request);
+      return await();
+    }
+    std::uint64_t word = 0;
+    started_ = 0;
+    const Reply reply = one(
+        [&](Channel::Payload&) {
+          return Request{
+              .kind = Kind::read, .offset = request.offset, .length = sizeof word, .page = request.page};
+        },
+        [&](const Channel::Payload& payload) { std::memcpy(&word, payload.data(), sizeof word); },
+        Pool::common);
+    if (reply.outcome != Outcome::ok || word >= request.value) return reply;
+  }
 }
 
 void Exchange::hint(const Request& request) {
@@ -83,7 +115,7 @@ Outcome Exchange::standing() {
 }
 
 std::optional<std::size_t> Exchange::try_claim(Pool pool) {
-  const std::size_t limit = pool == Pool::all ? Channel::slot_count : common_slots;
+  const std::size_t limit = Channel::slot_count - (raw(Pool::all) - raw(pool)) * slots_a_pool;
   for (std::size_t step = 0; step < limit; ++step) {
     const std::size_t index = (next_slot_ + step) % limit;
     Slot& slot = link_.channel().slots[index];
@@ -99,13 +131,22 @@ std::optional<std::size_t> Exchange::try_claim(Pool pool) {
 }
 
 std::optional<std::size_t> Exchange::claim(Pool pool, Outcome& stopped) {
-  for (;;) {
-    stopped = standing();
-    if (stopped != Outcome::ok) return std::nullopt;
-    const auto slot = try_claim(pool);
-    if (slot || posted_ != collected_) return slot;
-    std::this_thread::sleep_for(200us);
+  stopped = standing();
+  if (stopped != Outcome::ok) return std::nullopt;
+  NodeLink::Line& line = link_.lines_[raw(pool)];
+  // A thread that has just freed a slot would otherwise always have it back first.
+  const auto at_once = line.length.load(std::memory_order_relaxed) == 0 ? try_claim(pool) : std::nullopt;
+  if (at_once || posted_ != collected_) return at_once;
+
+  ++line.length;
+  std::optional<std::size_t> slot;
+  for (std::unique_lock first{line.front, std::defer_lock}; !slot && stopped == Outcome::ok;) {
+    if (first || first.try_lock_for(slotless_poll)) slot = try_claim(pool);
+    if (first && !slot) std::this_thread::sleep_for(first_in_line_poll);
+    if (!slot) stopped = standing();
   }
+  --line.length;
+  return slot;
 }
 
 void Exchange::post(std::size_t slot, std::size_t index, const Request& request) {

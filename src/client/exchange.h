@@ -7,8 +7,9 @@ namespace fdsm {
 
 class Exchange {
  public:
-  /// Some slots are kept for requests that others may be waiting for, such as an unlock.
-  enum class Pool : std::uint8_t { common, all };
+  /// Each has the slots of the one before, and some more. So requests that wait for other threads cannot
+  /// crowd out those that they wait for.
+  enum class Pool : std::uint8_t { waits, first_locks, common, all };
 
   Exchange(NodeLink& link, Timeout timeout);
   Exchange(const Exchange&) = delete;
@@ -81,6 +82,7 @@ class Exchange {
     Request::Kind kind;
   };
 
+  [[nodiscard]] Reply wait_for_word(const Request& request);
   [[nodiscard]] std::optional<std::size_t> try_claim(Pool pool);
   /// Waits only if nothing is in flight. Sets `stopped` if no more requests may start.
   [[nodiscard]] std::optional<std::size_t> claim(Pool pool, Outcome& stopped);

@@ -1,6 +1,7 @@
 // The Connection itself: the socket, the shared files, and the thread that notices the node's death.
 #pragma once
 
+#include <mutex>
 #include <thread>
 
 #include "channel/handshake.h"
@@ -57,6 +58,12 @@ class NodeLink final : public Connection {
  private:
   friend class Exchange;
 
+  /// The threads that wait for a slot of one pool.
+  struct Line {
+    std::atomic<std::size_t> length{0};
+    std::timed_mutex front;
+  };
+
   NodeLink(Fd socket, const Welcome& welcome, Timeout patience);
   [[nodiscard]] Result<> map_files(std::vector<Fd> files);
   void watch();
@@ -82,6 +89,7 @@ class NodeLink final : public Connection {
   std::atomic<bool> rank_{false};
   std::atomic<bool> closing_{false};
   std::atomic<std::uint32_t> interrupts_{0};
+  std::array<Line, 4> lines_;
   std::thread watcher_;
 };
 

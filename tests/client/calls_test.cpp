@@ -68,6 +68,49 @@ TEST(Calls, LongUnalignedWritesFromManyThreadsAreReadBackElsewhere) {
   }
 }
 
+TEST(Calls, MoreThreadsThanSlotsMayWaitWithoutBlockingTheOneTheyWaitFor) {
+  constexpr std::uint64_t crowd = 1100;
+  const LocalCluster cluster{5, "16M", {"--durability", "memory"}};
+  const Program dsm{cluster, 0};
+  fdsm_set_timeout(dsm, 60'000);
+  std::atomic<std::uint64_t> started{0};
+  const auto gather = [&](const std::function<void(std::uint64_t)>& body) {
+    std::vector<std::jthread> threads;
+    started = 0;
+    for (std::uint64_t index = 0; index < crowd; ++index) {
+      threads.emplace_back([&, body, index] {
+        ++started;
+        body(index);
+      });
+    }
+    wait_until([&] { return started == crowd; });
+    std::this_thread::sleep_for(200ms);
+    return threads;
+  };
+
+  ASSERT_EQ(fdsm_lock(dsm, 1), FDSM_OK);
+  auto threads = gather([&](std::uint64_t) {
+    Program::check(fdsm_lock(dsm, 1));
+    dsm.write(0, dsm.read(0) + 1);
+    Program::check(fdsm_unlock(dsm, 1));
+  });
+  EXPECT_EQ(dsm.read(5 * page), 0);
+  EXPECT_EQ(fdsm_lock(dsm, 2), FDSM_OK);
+  EXPECT_EQ(fdsm_unlock(dsm, 2), FDSM_OK);
+  EXPECT_EQ(fdsm_unlock(dsm, 1), FDSM_OK);
+  threads.clear();
+  EXPECT_EQ(dsm.read(0), crowd);
+
+  // The last to come is the first whose turn it is.
+  threads = gather([&](std::uint64_t index) {
+    Program::check(fdsm_wait_at_least(dsm, page, crowd - index));
+    dsm.add(page, 1);
+  });
+  dsm.add(page, 1);
+  threads.clear();
+  EXPECT_EQ(dsm.read(page), crowd + 1);
+}
+
 TEST(Calls, ACachedReadIsNeverTornOrOld) {
   const LocalCluster cluster;
   const Program writer{cluster, 0};
