@@ -95,7 +95,8 @@ void Inquiries::take_witness(Inquiry& inquiry, Peer from, const msg::Standing& s
 
 void Inquiries::tick() {
   for (auto& [call, inquiry] : inquiries_) {
-    if (context_.now - inquiry.asked_at < context_.lease_over(6)) continue;
+    if (context_.now - inquiry.asked_at < repeat_after(context_.lease_over(6), inquiry.unanswered.size()))
+      continue;
     // A spread troubles the shards only if some node has not answered at once.
     if (inquiry.kind == Inquiry::Kind::spread && inquiry.asked_at == inquiry.began) {
       for (std::uint32_t shard = 0; shard < context_.layout.shards(); ++shard)

@@ -83,4 +83,10 @@ struct Context {
   return value ^ (value >> 31);
 }
 
+/// How long to wait before sending a message again that goes out for each of `shards`. With many thousands of
+/// them, repeats at the usual rate would leave no time to answer.
+[[nodiscard]] constexpr Duration repeat_after(Duration usual, std::size_t shards) {
+  return usual * static_cast<int>(std::max<std::size_t>(1, shards / 1024));
+}
+
 }  // namespace fdsm

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t concurrent_resets = 256;
 constexpr std::size_t concurrent_mendings = 4;
+// A few hosts with a huge block keep far more, and look at them in rotation.
+constexpr std::size_t shards_a_tick = 2048;
 
 // A counter, then the steward and some bits of its incarnation, so that no two resets share a generation.
 Generation generation_after(Generation highest, Peer steward) {
@@ -118,7 +120,8 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
   const bool under_way =
       kept.promised > view.generation &&
       now - kept.recall_heard_at < context_.lease_over(3) + links_.grace(kept.steward.node);
-  if (need != Need::none && !under_way && now - watch.complained_at >= context_.lease_over(10)) {
+  if (need != Need::none && !under_way &&
+      now - watch.complained_at >= repeat_after(context_.lease_over(10), keeper_.shards().size())) {
     watch.complained_at = now;
     for (const Seat& seat : view.seats) {
       if (seat.node != context_.self.node)
@@ -207,7 +210,12 @@ void Steward::advance() {
 }
 
 void Steward::tick() {
-  for (const auto& [shard, kept] : keeper_.shards()) notice(shard);
+  const auto& shards = keeper_.shards();
+  auto next = shards.upper_bound(last_looked_at_);
+  for (std::size_t count = 0; count < std::min(shards.size(), shards_a_tick); ++count, ++next) {
+    if (next == shards.end()) next = shards.begin();
+    notice(last_looked_at_ = next->first);
+  }
   // Mending may be waiting for a keeper that is away, so the others get their turn.
   if (mending_.size() == concurrent_mendings)
     mending_.erase(mending_.nth(context_.random() % concurrent_mendings));

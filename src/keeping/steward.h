@@ -51,6 +51,7 @@ class Steward {
   Keeper& keeper_;
   std::map<ShardId, Watch> watches_;
   boost::container::flat_set<ShardId> noticed_;
+  ShardId last_looked_at_{};
   boost::container::flat_set<ShardId> running_;  ///< Resets that have not opened.
   boost::container::flat_set<ShardId> mending_;  ///< Open shards whose turn it is to copy.
 };

@@ -193,5 +193,16 @@ TEST(EarlySaves, CheckpointFindsOnlyThePageThatKeepsChanging) {
   EXPECT_EQ(story.read(story.keepers()[0]), 12);
 }
 
+TEST(Overload, OpeningAHugeBlockTakesNoMoreMessagesAShardThanASmallOne) {
+  const auto messages_a_shard = [](std::uint64_t shards) {
+    Story story{keeper_count, 1, shards * Layout::most_shard_pages / 16};
+    std::uint64_t messages = 0;
+    for (const Machine& machine : story.cluster().machines())
+      messages += machine.engine().counters().messages_sent;
+    return messages / story.cluster().layout().shards();
+  };
+  EXPECT_LE(messages_a_shard(16384), messages_a_shard(1024) * 5 / 4);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
