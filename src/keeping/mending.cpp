@@ -38,7 +38,7 @@ void Mending::finish(std::map<PageVersion, Active>::iterator entry) {
   active_.erase(entry);
 }
 
-void Mending::advance(std::uint8_t targets) {
+void Mending::advance(std::uint8_t targets, std::size_t shares) {
   targets_ = targets;
   if (context_.now - checked_at_ >= context_.lease_over(30)) {
     checked_at_ = context_.now;
@@ -50,8 +50,9 @@ void Mending::advance(std::uint8_t targets) {
     }
   }
   // Starting in lumps keeps the copies in few batches and few commits.
-  if (active_.size() > window() / 2) return;
-  for (; !waiting_.empty() && active_.size() < window(); waiting_.pop_front()) {
+  const std::size_t room = shares * window();
+  if (active_.size() > room / 2) return;
+  for (; !waiting_.empty() && active_.size() < room; waiting_.pop_front()) {
     const Chosen& chosen = waiting_.front();
     const PageVersion subject{chosen.page, chosen.version};
     const std::size_t source = seat_of(seats_, context_.self.node).value_or(0);

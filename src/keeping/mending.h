@@ -21,8 +21,8 @@ class Mending {
       : context_(context), links_(links), generation_(generation), seats_(seats), pace_(pace) {}
 
   void add(const Chosen& chosen);
-  /// Copies to the seats in `targets`.
-  void advance(std::uint8_t targets);
+  /// Copies to the seats in `targets`. Each share allows one window of copies to be under way.
+  void advance(std::uint8_t targets, std::size_t shares);
   void on(Peer from, const msg::Fetched& fetched);
   void on(Peer from, const msg::Mended& mended);
   [[nodiscard]] bool done() const { return waiting_.empty() && active_.empty(); }

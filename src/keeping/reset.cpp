@@ -315,8 +315,10 @@ void Reset::open() {
   if (!first) context_.ports.programs.note(outgoing_ ? Severity::notice : Severity::detail, std::move(what));
 }
 
-void Reset::finish_in_background(bool may_mend) {
-  if (may_mend && mending_) mending_->advance(seats_where(&Member::accepted));
+void Reset::finish_in_background(std::size_t shares) {
+  // A crowd of tenants comes back all at once, and would queue behind the copies.
+  const bool rush = gathers_ && context_.now - phase_began_ < context_.settings.lease;
+  if (shares > 0 && !rush && mending_) mending_->advance(seats_where(&Member::accepted), shares);
   if (mending_ && mending_->only_seeks() && !std::exchange(refilled_, true)) remind();
   if (mending_ && mending_->done()) mending_.reset();
 
@@ -365,16 +367,16 @@ bool Reset::hopeless() const {
   return !enough(still_here) || (phase_ == Phase::mending && std::ranges::any_of(members_, took_bytes_away));
 }
 
-void Reset::advance(const Shelf& shelf, bool may_mend) {
+void Reset::advance(const Shelf& shelf, std::size_t shares) {
   const Generation newest = directory_.view(shard_).generation;
   if (newest > base_.generation && newest != view_.generation) phase_ = Phase::abandoned;
   if (phase_ == Phase::abandoned) return;
-  if (phase_ == Phase::open) return finish_in_background(may_mend);
+  if (phase_ == Phase::open) return finish_in_background(shares);
 
   if (phase_ == Phase::recalling) try_sealing();
   if (phase_ == Phase::sealing) try_choosing();
   if (phase_ == Phase::mending) {
-    mending_->advance(seats_where(&Member::reported) | seats_where(&Member::late));
+    mending_->advance(seats_where(&Member::reported) | seats_where(&Member::late), 1);
     if (mending_->done()) enter(Phase::accepting);
   }
   // The steward serves first versions from its own shelf, so that must have the record. Its disk may be slow.

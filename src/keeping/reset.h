@@ -28,8 +28,8 @@ class Reset {
   void on_mending(Peer from, const Answer& answer) {
     if (mending_) mending_->on(from, answer);
   }
-  /// Once the shard is open, copies go on in the background if `may_mend`.
-  void advance(const Shelf& shelf, bool may_mend);
+  /// Once the shard is open, copies go on in the background, with so many shares of the steward's effort.
+  void advance(const Shelf& shelf, std::size_t shares);
 
   [[nodiscard]] Phase phase() const { return phase_; }
   [[nodiscard]] Generation generation() const { return view_.generation; }
@@ -77,7 +77,7 @@ class Reset {
   [[nodiscard]] bool stranded() const;
   /// Keepers that it depends on have gone, so another reset must start afresh.
   [[nodiscard]] bool hopeless() const;
-  void finish_in_background(bool may_mend);
+  void finish_in_background(std::size_t shares);
   [[nodiscard]] msg::Open opening() const;
   [[nodiscard]] std::uint8_t seats_where(bool Member::* flag) const;
 

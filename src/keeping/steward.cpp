@@ -22,7 +22,7 @@ Generation generation_after(Generation highest, Peer steward) {
 // leases. Shards that started out with the same keepers go together, and so share their packets.
 Duration replace_after(const Context& context, ShardId shard) {
   constexpr std::size_t hosts_a_lease = 100;
-  constexpr std::size_t most_leases = 4;
+  constexpr std::size_t most_leases = 3;
   constexpr std::uint64_t steps = 64;
   const auto leases = static_cast<int>(std::min(context.hosts.size() / hosts_a_lease, most_leases));
   const auto step = static_cast<int>(scramble(raw(shard) % context.settings.founders) % steps);
@@ -190,7 +190,8 @@ void Steward::drive(ShardId shard, Watch& watch) {
   if (!watch.reset) return;
   const bool opened = watch.reset->phase() == Reset::Phase::open;
   if (opened && !watch.reset->mended() && mending_.size() < concurrent_mendings) mending_.insert(shard);
-  watch.reset->advance(keeper_.find(shard)->shelf, mending_.contains(shard));
+  watch.reset->advance(keeper_.find(shard)->shelf,
+                       mending_.contains(shard) ? concurrent_mendings / mending_.size() : 0);
   if (watch.reset->phase() == Reset::Phase::abandoned) watch.reset.reset();
   if (!watch.reset || watch.reset->phase() == Reset::Phase::open) running_.erase(shard);
   if (!watch.reset || watch.reset->mended()) mending_.erase(shard);
