@@ -1,0 +1,39 @@
+# Resetting shards that everyone uses
+
+**Problem.** With 400 tidewater clients at full load, a healthy client waited 3 to 8 s after one machine failed, where 2 s is
+promised and 16 nodes take 1.64 s. Tidewater's Zipf reads make every node a tenant of every shard, and its hot pages lie in three shards
+that everyone reads and writes. A machine of four nodes is the steward or a writer of about 330 shards.
+
+All runs below are single runs on 100 machines of 4 cores with four nodes each, 160 MB a rank, and the processors 97% busy. With no failure the
+longest wait there is 0.3 to 0.6 s. Each reset logs the time of its phases, and each thread that waited over a lease logs its page; every
+step below came from those two lines.
+
+| step | what the logs showed | longest wait |
+| --- | --- | --- |
+| Before | After a reset every node rereads the hot pages from one steward: 400 x 12 MB | 3 to 8 s |
+| Clean copies outlast the reset (`coherence/reclaimer`) | The recall now dominated, with a median of 620 ms: five keepers each recalled 400 tenants from each shard | 4.2 s, and 6.0 s while seats were filled |
+| The steward alone recalls a crowd and passes the releases on; registrations that come early are kept; seals list runs of versions; the recall begins at 0.6 of the missing writer's lease | Single turns of a tenant took 1.5 s | 2.2, 3.9 and 3.3 s; 1.4 s while seats were filled |
+| A tenant sets its pages aside a few at a time, for a tenth of a lease at most | Those turns were copying pages into fresh memory, at 20 µs each | 2.17 s |
+| The steward enters a reclaimed copy in a copy set only when the page is asked for | | 2.01 s; two machines 2.34 s; a pause 2.55 s |
+
+## Keeping copies through a reset
+
+| option | verdict |
+| --- | --- |
+| Relay the rereads through other readers | Already there. It spreads the bytes, and all 4.8 GB still cross a full network |
+| Each request names the version that its sender has, and the grant comes without bytes | Built, and kept for pages that are asked for one by one. Alone it leaves 3,000 requests a node at one steward |
+| One message for the shard, listing runs of versions | Chosen. The answer is an ordinary read of all those pages: the reader is in the copy set before it is told |
+| Keep the rights too, and reset only the dead node's pages | Not built. Nobody knows which pages a dead node owned, or which grants were on their way to it; finding out is the recall |
+
+Versions can be compared across generations because a reset's record keeps each chosen version's name. A restore chooses older versions, so the copies then
+do not match and are dropped.
+
+## Beginning early
+
+A recall is safe at any time, so it need not wait for the missing writer's lease to end. In a crowded shard it begins when that lease is 0.6 gone, and the
+healthy tenants release while the rest of it runs. The price is a needless reset if the writer comes back in between. Shards with few tenants still wait, since their recall is short.
+
+*A bug that this brought:* a registration that was kept during a reset could be made in the next generation, after its tenancy had ended. Nothing renewed it, so it ran out
+and ended a healthy job's attempt. A review found it; the tenant now releases a registration that it does not know.
+
+*Wrong guess:* that the rest was the lease. With 1.2 s in place of 1.5 s the waits were 2.64, 1.91 and 2.95 s.
