@@ -2,7 +2,7 @@
 
 **Problem.** With 400 tidewater clients at full load, a healthy client waited 3 to 8 s after one machine failed, where 2 s is
 promised and 16 nodes take 1.64 s. Tidewater's Zipf reads make every node a tenant of every shard, and its hot pages lie in three shards
-that everyone reads and writes. A machine of four nodes is the steward or a writer of about 330 shards.
+that everyone reads and writes. A machine of four nodes is, by count, the steward or a writer of about 330 shards.
 
 All runs below are single runs on 100 machines of 4 cores with four nodes each, 160 MB a rank, and the processors 97% busy. With no failure the
 longest wait there is 0.3 to 0.6 s. Each reset logs the time of its phases, and each thread that waited over a lease logs its page; every
@@ -21,7 +21,7 @@ step below came from those two lines.
 | option | verdict |
 | --- | --- |
 | Relay the rereads through other readers | Already there. It spreads the bytes, and all 4.8 GB still cross a full network |
-| Each request names the version that its sender has, and the grant comes without bytes | Built, and kept for pages that are asked for one by one. Alone it leaves 3,000 requests a node at one steward |
+| Each request names the version that its sender has, and the answer comes without bytes | Kept for a reader that asks to write. For the rereads it would leave 3,000 requests a node at one steward |
 | One message for the shard, listing runs of versions | Chosen. The answer is an ordinary read of all those pages: the reader is in the copy set before it is told |
 | Keep the rights too, and reset only the dead node's pages | Not built. Nobody knows which pages a dead node owned, or which grants were on their way to it; finding out is the recall |
 
