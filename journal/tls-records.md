@@ -1,4 +1,4 @@
-# TLS records outside OpenSSL
+# TLS records outside OpenSSL, and back in
 
 **The problem.** In a profile of tidewater at 64 nodes, OpenSSL took 13.5% of all processor time, and under half of that was the cipher. The rest was its
 work for each record: parameters looked up by name, buffers allocated and freed, two copies. A node that shares its core runs all that from cold
@@ -20,3 +20,8 @@ between are the records of RFC 8446, as kernel TLS takes them over. The tests pu
 padding and every way of cutting the bytes. They also change, repeat, skip and reflect records.
 
 The library's usual start, `init_mb_mgr_auto`, paged in 3 MB of other ciphers and took an idle node over 25 MB. So the node picks the functions itself.
+
+## Taken back
+
+The framing of 0a9c7e0 is gone again, and OpenSSL makes the records. Its gain was measured on one machine, and there the nodes now use
+shared memory and encrypt nothing. What was left was 380 lines of our own in the one place where a slip goes unseen, and a library that exists only for x86-64.

@@ -3,11 +3,9 @@
 set -euo pipefail
 
 list=$(dirname "$0")/debian-packages.txt
-architecture=$(dpkg --print-architecture 2>/dev/null || true)
 wanted=()
 for purpose in "${@:-build}"; do
-  if ! names=$(awk -v purpose="$purpose" -v here="$purpose:$architecture" \
-    '$1 == purpose || $1 == here { $1 = ""; printf "%s", $0; n++ } END { exit !n }' "$list"); then
+  if ! names=$(awk -v purpose="$purpose" '$1 == purpose { $1 = ""; printf "%s", $0; n++ } END { exit !n }' "$list"); then
     echo "fdsm: '$purpose' is not a purpose in $list" >&2
     exit 2
   fi

@@ -77,8 +77,9 @@ void Stream::limit_silence() {
 }
 
 void Stream::send(wire::Bytes frames) {
-  if (!shortcut_) tls_->encrypt(frames, context_.to_send);
-  if (const auto done = shortcut_ ? pass_on(frames) : transmit(); !done) abort(done.error());
+  const auto done = shortcut_ ? pass_on(frames)
+                              : tls_->encrypt(frames, context_.to_send).and_then([&] { return transmit(); });
+  if (!done) abort(done.error());
 }
 
 void Stream::abort(const Error& cause) {

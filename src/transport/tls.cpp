@@ -20,75 +20,9 @@ bool means_wrong_key(unsigned long error) {
 
 }  // namespace
 
-class TlsHandshake {
- public:
-  TlsHandshake(const TlsContext& context, const wire::Greeting& identity, bool dialler,
-               TlsRecords::Options options)
-      : key_(context.key_),
-        identity_(identity),
-        options_(options),
-        ssl_(SSL_new(context.context_.get()), SSL_free) {
-    BIO* bio = ssl_ ? BIO_new(buffers()) : nullptr;
-    if (bio == nullptr) throw std::bad_alloc{};
-    BIO_set_data(bio, this);
-    BIO_set_init(bio, 1);
-    SSL_set_bio(ssl_.get(), bio, bio);
-    // No certificate is trusted or offered, so only the key will do.
-    if (dialler) SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
-    (dialler ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
-  }
-  ~TlsHandshake() { OPENSSL_cleanse(&secrets_, sizeof secrets_); }
-  TlsHandshake(const TlsHandshake&) = delete;
-  TlsHandshake& operator=(const TlsHandshake&) = delete;
-
-  static void set_callbacks(SSL_CTX* context) {
-    SSL_CTX_set_psk_use_session_callback(context, offer_key);
-    SSL_CTX_set_psk_find_session_callback(context, find_key);
-    SSL_CTX_set_keylog_callback(context, note_secret);
-  }
-
-  /// Fills `records` once it is over. OpenSSL reads no further than its last record, and the rest stays in
-  /// `received`.
-  Result<> advance(wire::Bytes& received, wire::Buffer& to_send, std::optional<TlsRecords>& records) {
-    input_ = received;
-    output_ = &to_send;
-    // SSL_get_error would take anything that is left in this thread's queue for this session's failure.
-    ERR_clear_error();
-    const int status = SSL_do_handshake(ssl_.get());
-    received = input_;
-    if (status != 1) return check(status);
-    if (SSL_session_reused(ssl_.get()) != 1) return fail("it did not prove that it has the cluster key");
-    const auto& own = secrets_[SSL_is_server(ssl_.get()) == 1 ? 1 : 0];
-    const auto& theirs = secrets_[SSL_is_server(ssl_.get()) == 1 ? 0 : 1];
-    if (!own || !theirs) return fail("TLS failed: OpenSSL did not hand over the traffic secrets");
-    records.emplace(*own, *theirs, options_);
-    return {};
-  }
-
- private:
-  [[nodiscard]] Result<> check(int status) const {
-    if (SSL_get_error(ssl_.get(), status) == SSL_ERROR_WANT_READ) return {};
-    if (!means_wrong_key(ERR_peek_error())) return fail("TLS failed: " + take_openssl_error());
-    ERR_clear_error();
-    return fail("it has a different cluster key; copy the file `key` of the cluster's folder to every host");
-  }
-
-  static TlsHandshake& of(BIO* bio) { return *static_cast<TlsHandshake*>(BIO_get_data(bio)); }
-  static TlsHandshake& of(const SSL* ssl) { return of(SSL_get_rbio(ssl)); }
-
-  // OpenSSL's one way to hand secrets over is a line of text: a label, the session, and the secret in hex.
-  static void note_secret(const SSL* ssl, const char* line) {
-    const std::string_view text{line};
-    const bool servers = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
-    if (!servers && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
-    std::optional<TrafficSecret>& secret = of(ssl).secrets_[servers ? 1 : 0];
-    std::size_t size = 0;
-    if (OPENSSL_hexstr2buf_ex(reinterpret_cast<unsigned char*>(&secret.emplace()), sizeof(TrafficSecret),
-                              &size, line + text.rfind(' ') + 1, '\0') != 1 ||
-        size != sizeof(TrafficSecret)) {
-      secret.reset();
-    }
-  }
+struct TlsCallbacks {
+  static TlsSession& of(BIO* bio) { return *static_cast<TlsSession*>(BIO_get_data(bio)); }
+  static TlsSession& of(SSL* ssl) { return of(SSL_get_rbio(ssl)); }
 
   static int read(BIO* bio, char* to, std::size_t room, std::size_t* count) {
     wire::Bytes& input = of(bio).input_;
@@ -150,14 +84,6 @@ class TlsHandshake {
     *session = as_greeted ? session_from_key(ssl) : nullptr;
     return *session != nullptr ? 1 : 0;
   }
-
-  const ClusterKey& key_;
-  wire::Greeting identity_;
-  TlsRecords::Options options_;
-  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
-  std::array<std::optional<TrafficSecret>, 2> secrets_;  ///< The dialler's, then the other end's.
-  wire::Bytes input_;
-  wire::Buffer* output_ = nullptr;
 };
 
 Result<TlsContext> TlsContext::create(const ClusterKey& key) {
@@ -173,21 +99,71 @@ Result<TlsContext> TlsContext::create(const ClusterKey& key) {
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
-  TlsHandshake::set_callbacks(context);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_psk_use_session_callback(context, TlsCallbacks::offer_key);
+  SSL_CTX_set_psk_find_session_callback(context, TlsCallbacks::find_key);
   return result;
 }
 
 TlsSession::TlsSession(const TlsContext& context, const wire::Greeting& identity, bool dialler,
-                       TlsRecords::Options options)
-    : handshake_(std::make_unique<TlsHandshake>(context, identity, dialler, options)) {}
+                       std::uint64_t records_per_key)
+    : key_(context.key_),
+      identity_(identity),
+      records_per_key_(records_per_key),
+      ssl_(SSL_new(context.context_.get())) {
+  BIO* bio = ssl_ != nullptr ? BIO_new(TlsCallbacks::buffers()) : nullptr;
+  if (bio == nullptr) throw std::bad_alloc{};
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_, bio, bio);
+  // No certificate is trusted or offered, so only the key will do.
+  if (dialler) SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);
+  (dialler ? SSL_set_connect_state : SSL_set_accept_state)(ssl_);
+}
 
-TlsSession::~TlsSession() = default;
+TlsSession::~TlsSession() { SSL_free(ssl_); }
 
 Result<> TlsSession::receive(wire::Bytes received, wire::Buffer& plain, wire::Buffer& to_send) {
-  if (!records_) FDSM_TRY(handshake_->advance(received, to_send, records_));
-  if (!records_) return {};
-  handshake_.reset();
-  return records_->open(received, plain);
+  input_ = received;
+  output_ = &to_send;
+  // SSL_get_error would take anything that is left in this thread's queue for this session's failure.
+  if (ERR_peek_error() != 0) ERR_clear_error();
+  if (!established_) FDSM_TRY(shake_hands());
+  // There is room for any record, and OpenSSL reads no further than one, so nothing stays behind in it.
+  while (established_ && !input_.empty()) {
+    std::size_t count = 0;
+    const int status =
+        SSL_read_ex(ssl_, plain.room(SSL3_RT_MAX_PLAIN_LENGTH), SSL3_RT_MAX_PLAIN_LENGTH, &count);
+    if (status != 1) return check(status);
+    plain.extend(count);
+  }
+  return {};
+}
+
+Result<> TlsSession::encrypt(wire::Bytes plain, wire::Buffer& to_send) {
+  output_ = &to_send;
+  records_ += 1 + plain.size() / SSL3_RT_MAX_PLAIN_LENGTH;
+  if (records_ > records_per_key_ && SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1) records_ = 0;
+  std::size_t count = 0;
+  if (SSL_write_ex(ssl_, plain.data(), plain.size(), &count) == 1) return {};
+  return fail("cannot encrypt: " + take_openssl_error());
+}
+
+Result<> TlsSession::shake_hands() {
+  const int status = SSL_do_handshake(ssl_);
+  if (status != 1) return check(status);
+  if (SSL_session_reused(ssl_) != 1) return fail("it did not prove that it has the cluster key");
+  established_ = true;
+  return {};
+}
+
+Result<> TlsSession::check(int status) const {
+  if (SSL_get_error(ssl_, status) == SSL_ERROR_WANT_READ) return {};
+  if (!established_ && means_wrong_key(ERR_peek_error())) {
+    ERR_clear_error();
+    return fail("it has a different cluster key; copy the file `key` of the cluster's folder to every host");
+  }
+  return fail("TLS failed: " + take_openssl_error());
 }
 
 }  // namespace fdsm::net

@@ -1,14 +1,11 @@
-// TLS 1.3 under the cluster's key, from buffer to buffer. OpenSSL shakes hands, and TlsRecords goes on from
-// there. It makes no system call.
+// TLS 1.3 under the cluster's key, from buffer to buffer. It makes no system call.
 #pragma once
 
 #include <openssl/types.h>
 
 #include <memory>
-#include <optional>
 
 #include "config/config.h"
-#include "transport/tls_records.h"
 #include "wire/greeting.h"
 
 namespace fdsm::net {
@@ -19,33 +16,42 @@ class TlsContext {
   [[nodiscard]] static Result<TlsContext> create(const ClusterKey& key);
 
  private:
-  friend class TlsHandshake;
+  friend class TlsSession;
   ClusterKey key_{};
   std::shared_ptr<SSL_CTX> context_;
 };
 
-class TlsHandshake;
-
 class TlsSession {
  public:
-  /// Both ends must name the same `identity`: the dialler's greeting.
+  /// Both ends must name the same `identity`: the dialler's greeting. AES-GCM is good for 2^24.5 records a
+  /// key (RFC 8446, 5.5), and OpenSSL does not change keys by itself.
   TlsSession(const TlsContext& context, const wire::Greeting& identity, bool dialler,
-             TlsRecords::Options options = {});
+             std::uint64_t records_per_key = 1U << 23);
   ~TlsSession();
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
   /// The other end has proved that it has the key.
-  [[nodiscard]] bool established() const { return records_.has_value(); }
+  [[nodiscard]] bool established() const { return established_; }
   /// Consumes all of `received`, which may be empty or end inside a record. Appends what it decrypts to
   /// `plain`, and what must be sent in reply, after a failure too, to `to_send`.
   [[nodiscard]] Result<> receive(wire::Bytes received, wire::Buffer& plain, wire::Buffer& to_send);
   /// Once established.
-  void encrypt(wire::Bytes plain, wire::Buffer& to_send) { records_->seal(plain, to_send); }
+  [[nodiscard]] Result<> encrypt(wire::Bytes plain, wire::Buffer& to_send);
 
  private:
-  std::optional<TlsRecords> records_;
-  std::unique_ptr<TlsHandshake> handshake_;  ///< Until it is over.
+  friend struct TlsCallbacks;
+  [[nodiscard]] Result<> shake_hands();
+  [[nodiscard]] Result<> check(int status) const;
+
+  const ClusterKey& key_;
+  wire::Greeting identity_;
+  std::uint64_t records_per_key_;
+  std::uint64_t records_ = 0;
+  SSL* ssl_ = nullptr;
+  bool established_ = false;
+  wire::Bytes input_;
+  wire::Buffer* output_ = nullptr;
 };
 
 }  // namespace fdsm::net

@@ -22,7 +22,7 @@ Data random_data(std::size_t size) {
   return data;
 }
 
-/// An end that leaves everything to OpenSSL, records included.
+/// An end with OpenSSL's own buffers and defaults.
 class Reference {
  public:
   explicit Reference(bool dialler) {
@@ -75,8 +75,7 @@ class Reference {
 };
 
 struct Connection {
-  Connection(bool dialler, Gcm::Library library)
-      : session{context, {}, dialler, {records_per_key, library}}, reference{!dialler} {
+  explicit Connection(bool dialler) : session{context, {}, dialler, records_per_key}, reference{!dialler} {
     for (int round = 0; round < 3; ++round) {
       wire::Buffer reply;
       EXPECT_TRUE(session.receive(reference.encrypt({}), plain, reply));
@@ -88,7 +87,7 @@ struct Connection {
   /// Returns how many bytes that took.
   std::size_t send(const Data& message) {
     wire::Buffer sent;
-    session.encrypt(message, sent);
+    EXPECT_TRUE(session.encrypt(message, sent));
     EXPECT_EQ(reference.receive(sent.bytes()), message);
     return sent.size();
   }
@@ -114,14 +113,12 @@ struct Connection {
   wire::Buffer plain;
 };
 
-class Tls : public testing::TestWithParam<std::tuple<bool, Gcm::Library>> {
+class Tls : public testing::TestWithParam<bool> {
  protected:
-  static Connection connect() { return {std::get<bool>(GetParam()), std::get<Gcm::Library>(GetParam())}; }
+  static Connection connect() { return Connection{GetParam()}; }
   Connection connection = connect();
 };
-INSTANTIATE_TEST_SUITE_P(EitherEndAndLibrary, Tls,
-                         testing::Combine(testing::Bool(),
-                                          testing::Values(Gcm::Library::fastest, Gcm::Library::openssl)));
+INSTANTIATE_TEST_SUITE_P(EitherEnd, Tls, testing::Bool());
 
 TEST_P(Tls, AgreesWithOpensslHoweverTheBytesAreCut) {
   for (const std::size_t size : {1, 15, 16, 255, 4096, 16383, 16384, 16385, 100'000}) {
@@ -183,15 +180,17 @@ TEST_P(Tls, ARecordCannotBeRepeatedSkippedOrSentBack) {
 
   Connection mirrored = connect();
   wire::Buffer own;
-  mirrored.session.encrypt(random_data(9), own);
+  ASSERT_TRUE(mirrored.session.encrypt(random_data(9), own));
   EXPECT_FALSE(mirrored.receive(own.bytes()));
 }
 
 TEST_P(Tls, ImpossibleLengthsAndAlertsEndTheConnection) {
   for (const unsigned length : {0U, 16U, 16402U, 65535U}) {
-    const Data header{std::byte{23}, std::byte{3}, std::byte{3}, static_cast<std::byte>(length >> 8),
-                      static_cast<std::byte>(length)};
-    EXPECT_FALSE(connect().receive(header)) << length;
+    Data record{std::byte{23}, std::byte{3}, std::byte{3}, static_cast<std::byte>(length >> 8),
+                static_cast<std::byte>(length)};
+    // A length within the standard's limit may be judged only once the body is there.
+    if (length <= SSL3_RT_MAX_TLS13_ENCRYPTED_LENGTH) record.resize(record.size() + length);
+    EXPECT_FALSE(connect().receive(record)) << length;
   }
   SSL_shutdown(connection.reference.ssl());
   EXPECT_FALSE(connection.receive(connection.reference.encrypt({})));
