@@ -14,6 +14,7 @@ class Setup:
     prefix: Path  # Of the build or installation.
     isolated: bool
     nodes: int
+    one_address: bool
     durability: str
     lease: float
     seed: int
@@ -40,7 +41,7 @@ class Cluster:
         self.folder = folder
         self.dir = folder / "cluster"
         self.fdsm = setup.program("fdsm")
-        self.network = Network(setup.isolated)
+        self.network = Network(setup.isolated, setup.one_address)
         self.members = list(range(setup.nodes))
         self.running: dict[int, Process] = {}
         self._next_node = setup.nodes
@@ -62,7 +63,7 @@ class Cluster:
         log = self.folder / "founding.log"
         self._starters = [
             Process.start([self.fdsm, "cluster", "up", *self.site_options(node)], log)
-            for node in self.members
+            for node in (self.members[:1] if self.setup.one_address else self.members)
         ]
         statuses = [starter.wait("fdsm cluster up") for starter in self._starters]
         self._find_nodes()
@@ -137,7 +138,8 @@ class Cluster:
 
     def add(self) -> int:
         node, self._next_node = self._next_node, self._next_node + 1
-        run(self.fdsm, "cluster", "add", "--dir", self.dir, self.network.address(node))
+        slots = len(self.members) + 1 if self.setup.one_address else 1
+        run(self.fdsm, "cluster", "add", "--dir", self.dir, f"{self.network.address(node)}:{slots}")
         self.start(node)
         self.members.append(node)
         return node

@@ -143,6 +143,7 @@ def parser() -> argparse.ArgumentParser:
     add = running.add_argument
     add("scenarios", nargs="+", choices=[*SCENARIOS, "all"], metavar="SCENARIO", help="all: all but soaks")
     add("--nodes", type=within(6, 200, int), default=7, help="[7]")
+    add("--one-address", action="store_true", help="nodes talk through shared memory; no links are cut")
     add("--durability", choices=["disk", "memory", "both"], default="disk", help="[disk]")
     add("--lease", type=within(0.05, 30, float), default=load.DEFAULT_LEASE, metavar="SECONDS", help="[1.5]")
     add("--memory", metavar="SIZE", help="each node's limit; a small one makes it drop pages")

@@ -4,7 +4,7 @@ import signal
 from pathlib import Path
 
 from .cluster import Cluster, Setup
-from .system import Process, Word, eventually, kill, require
+from .system import Process, Skipped, Word, eventually, kill, require
 
 
 class Job(Cluster):
@@ -23,6 +23,8 @@ class Job(Cluster):
         self._bytes_read = 0
 
     def found(self) -> None:
+        if self.setup.one_address:
+            raise Skipped("each launcher needs an address of its own")
         for node in self.members:
             self.start(node)
 

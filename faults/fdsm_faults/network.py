@@ -1,4 +1,4 @@
-"""Cuts links between nodes, each of which has a loopback address of its own."""
+"""Gives nodes their loopback addresses, and cuts links between them."""
 
 import random
 import shutil
@@ -15,14 +15,15 @@ def links(senders: list[int], receivers: list[int], both_ways: bool = True) -> l
 
 
 class Network:
-    def __init__(self, isolated: bool) -> None:
+    def __init__(self, isolated: bool, one_address: bool) -> None:
         """Rules are only ever made in a network namespace of our own."""
-        self.can_cut = isolated and shutil.which("nft") is not None
+        self.can_cut = isolated and not one_address and shutil.which("nft") is not None
+        self._one_address = one_address
         self._prefix = "127.{}.{}.".format(*(random.SystemRandom().randint(1, 254) for _ in range(2)))
         self._cuts: Counter[Link] = Counter()
 
     def address(self, node: int) -> str:
-        return f"{self._prefix}{node + 1}"
+        return f"{self._prefix}{1 if self._one_address else node + 1}"
 
     def cut(self, some: list[Link]) -> None:
         self._cuts += Counter(some)

@@ -9,6 +9,7 @@ endfunction()
 
 fdsm_fault_test(storm.disk storm --seconds 20 --lease 0.6 --seed 1)
 fdsm_fault_test(storm.memory storm --seconds 15 --lease 0.6 --seed 2 --durability memory)
+fdsm_fault_test(storm.rings storm --seconds 15 --lease 0.6 --seed 3 --one-address)
 fdsm_fault_test(pairs pairs --lease 0.6)
 fdsm_fault_test(fencing former-owner paused-locks --lease 0.8)
 fdsm_fault_test(quorum three-keepers most-gone --lease 0.8)

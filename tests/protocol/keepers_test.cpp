@@ -81,6 +81,7 @@ TEST(Keepers, OneThatWasReplacedWhileAwayBringsBackTheLastCopy) {
   // The first client still has the bytes of its own read.
   const NodeId stranger = keepers[4];
   EXPECT_EQ(story.read(stranger, 10s), std::nullopt);
+  EXPECT_EQ(story.read(client, 10s).value_or(7), 7U);
   story.fabric().heal();
   EXPECT_EQ(story.read(stranger, 60s), 7U);
   EXPECT_EQ(story.read(client), 7U);
