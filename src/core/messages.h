@@ -472,6 +472,9 @@ struct Batch {
   Time enclosed_echo{};       ///< And among those that a courier brought.
   std::uint64_t session = 0;  ///< The echo renews the registrations made in this session.
   Duration grace{};           ///< The sender is overloaded, and asks for this much more patience.
+  Duration round_trip{};      ///< What the sender's network has lately taken.
+  bool deputy_heard = false;  ///< The receiver's deputy has answered the sender.
+  bool deputy_known = false;  ///< The sender's has answered some other machine.
   Incarnation outlived{};     ///< An earlier start of the sender, whose leases nothing can use any more.
   Era era;
   bool keeping = true;  ///< False once the sender's disk has failed.

@@ -22,7 +22,8 @@ constexpr int other_corner_leases = 4;
 }  // namespace
 
 bool Links::connected(const Link& link) const {
-  return context_.now < link.connected_until || rounds_.adjacent(link.node);
+  return (context_.now < link.connected_until && context_.now >= link.set_aside_until) ||
+         rounds_.adjacent(link.node);
 }
 
 void Links::note_connected(Link& link) const { link.connected_until = context_.now + connection_life; }
@@ -34,7 +35,21 @@ bool Links::may_dial(bool needed) {
 
 Duration Links::slack(const Link& link) const {
   if (context_.now - link.enclosed_at > context_.settings.lease) return {};
-  return 4 * rounds_.gap() + 2 * context_.round_trip;
+  return 4 * rounds_.gap(round_trip(link)) + 2 * round_trip(link);
+}
+
+int Links::thrift(const Link& link) const {
+  const auto shares = static_cast<int>(context_.hosts.size() / peers_a_share);
+  return shares > 1 && !rounds_.adjacent(link.node) ? shares : 1;
+}
+
+bool Links::same_machine(NodeId node) const {
+  return context_.host(node).domain == context_.host(context_.self.node).domain;
+}
+
+bool Links::one_machine() const {
+  return std::ranges::adjacent_find(context_.hosts, std::not_equal_to{}, &Host::domain) ==
+         context_.hosts.end();
 }
 
 // Going round it costs next to nothing, so this needs far less than the verdict on a node.
@@ -44,7 +59,7 @@ bool Links::doubtful(NodeId courier) const {
   const Duration pause = context_.settings.lease * 3 / 10;
   const Time asked = link->waiting_directly_since;
   const Time due = std::clamp(link->reached_at + pause, asked + context_.lease_over(15), asked + pause);
-  return context_.now > due + 3 * context_.round_trip;
+  return context_.now > due + 3 * round_trip(*link) + rounds_.gap(round_trip(*link));
 }
 
 std::optional<NodeId> Links::courier(const Link& link) {
@@ -54,7 +69,11 @@ std::optional<NodeId> Links::courier(const Link& link) {
   if (!first || (second && context_.now < link.other_corner_until)) std::swap(first, second);
   if (!first) return std::nullopt;
   keep_in_touch(*first);
-  return second && doubtful(*first) && !doubtful(*second) ? second : first;
+  if (!second || doubtful(*second)) return first;
+  // Two thirds of what a courier handles is other nodes' business, which a slow one is spared.
+  const Duration delay = this->link(*first).round_trip;
+  const bool slow = delay > context_.lease_over(15) && delay > 2 * this->link(*second).round_trip;
+  return slow || doubtful(*first) ? second : first;
 }
 
 void Links::change_corner(Link& link) const {
@@ -80,9 +99,13 @@ std::optional<NodeId> Links::choose_courier(Link& link) {
   link.busy_until = std::min(link.busy_until, now + 2 * context_.settings.lease);
 
   // A courier could overtake the messages that are under way, and cannot show that they were lost.
-  const bool ordered =
+  bool ordered =
       (link.numbered.unsent() > 0 || link.prompt) && !link.numbered.under_way().empty() && !link.couriered;
-  if (!ordered && load <= dial_weight) {
+  if (ordered && strained(link)) {
+    weigh(link.numbered.under_way() | std::views::transform(&NumberedChannel::Entry::message));
+    ordered = load > packet_weight;
+  }
+  if (now < link.set_aside_until || (!ordered && load <= dial_weight)) {
     if (link.probe_route && load <= packet_weight) return link.probe_route;
     const auto courier = this->courier(link);
     if (courier &&
@@ -94,16 +117,30 @@ std::optional<NodeId> Links::choose_courier(Link& link) {
 }
 
 bool Links::worth_own_route(const Link& link, std::size_t load, bool troubled) {
+  if (context_.now < link.set_aside_until) return false;
   const bool plain = load > packet_weight || !rounds_.active();
   if (!connected(link)) {
-    if (late(link)) return false;
+    if (late(link) || strained(link)) return false;
     const bool busy = link.busy_until > context_.now + context_.settings.lease;
     return (troubled || plain || busy) && may_dial(troubled);
   }
-  if (troubled || plain || context_.host(link.node).domain == context_.host(context_.self.node).domain)
-    return true;
+  if (load > packet_weight || same_machine(link.node)) return true;
+  if (strained(link)) return false;
+  if (troubled || plain) return true;
   const std::size_t burst = context_.settings.direct_peers / 2;
-  return lone_packets_.take(context_.now, rounds_.gap() / std::max<std::size_t>(burst, 1), burst);
+  return lone_packets_.take(context_.now, rounds_.gap(round_trip(link)) / std::max<std::size_t>(burst, 1),
+                            burst);
+}
+
+bool Links::fall_back_on_couriers(Link& link) {
+  if (context_.now < link.direct_until || !connected(link)) return false;
+  const auto courier = this->courier(link);
+  if (!courier || doubtful(*courier)) return false;
+  link.set_aside_until = context_.now + other_corner_leases * thrift(link) * context_.settings.lease;
+  link.left_at = link.dialled_at = context_.now;
+  link.waiting_directly_since = never;
+  link.couriered = link.prompt = true;
+  return true;
 }
 
 // Most late links have a dead node at their end or on their way, and dialling helps with neither.
@@ -113,9 +150,8 @@ bool Links::probes_own_route(Link& link, Duration pause) {
   if (!courier) return true;
   const bool only_by_couriers = link.waiting_directly_since == never;
   if (only_by_couriers && !overdue(link, link.waiting_since) && !doubtful(*courier)) return false;
-  if (connected(link)) return true;
-  const std::size_t thrift = std::max<std::size_t>(1, context_.hosts.size() / spare_dials);
-  if (now - link.dialled_at < thrift * pause || !may_dial(true)) return false;
+  if (connected(link) && thrift(link) == 1) return true;
+  if (now - link.dialled_at < thrift(link) * pause || !(connected(link) || may_dial(true))) return false;
   link.dialled_at = now;
   return true;
 }
@@ -179,7 +215,7 @@ void Links::dispatch_enclosures() {
   std::erase_if(rounds_.hurried(), [&](NodeId node) {
     Link& link = this->link(node);
     if (link.enclosures.empty()) return true;
-    const Time due = link.sent_directly_at + rounds_.gap();
+    const Time due = link.sent_directly_at + rounds_.gap(round_trip(link));
     due <= context_.now ? schedule(node, link) : context_.wake_at(due);
     return due <= context_.now;
   });

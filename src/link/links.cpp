@@ -44,7 +44,7 @@ bool Links::meet(Peer peer, Link& link) {
     link.session.outlive(context_.lease_with_drift());
     link.numbered.discard();
     link.casual.clear();
-    link.connected_until = link.direct_until = Time{};
+    link.connected_until = link.direct_until = link.set_aside_until = Time{};
   }
   link.incarnation = peer.incarnation;
   link.met_at = context_.now;
@@ -56,6 +56,7 @@ bool Links::meet(Peer peer, Link& link) {
       never;
   link.deaf = false;
   link.patience = {};
+  link.round_trip = {};
   link.promise = {.incarnation = peer.incarnation};
   link.session.renew(context_.now);
   return true;
@@ -175,6 +176,7 @@ void Links::take_answer(const Batch& batch, Link& link) {
   }
   if (batch.direct_echo > link.answered_directly) {
     link.answered_directly = batch.direct_echo;
+    if (batch.direct_echo > link.left_at) link.set_aside_until = Time{};
     // A relayed answer may be the first news of a batch from before the direct route broke.
     if (!batch.relayed || batch.direct_echo >= link.waiting_directly_since)
       link.waiting_directly_since = never;
@@ -231,6 +233,9 @@ Batch Links::header(NodeId node, Link& link, Settled settled, bool keeping) cons
               .enclosed_echo = link.enclosed_echo,
               .session = link.deaf ? 0 : link.session.number(),
               .grace = context_.grace,
+              .round_trip = context_.round_trip,
+              .deputy_heard = link.patience.deputy_heard(),
+              .deputy_known = deputy_known_,
               .outlived = find(context_.self.node)->outlived,
               .era = context_.era,
               .keeping = keeping,
@@ -251,11 +256,10 @@ void Links::note_sent(Link& link, bool wants_answer) const {
 void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std::size_t share,
                      std::optional<NodeId> courier) {
   const Time now = context_.now;
-  if (courier) {
-    link.couriered = link.couriered || link.numbered.unsent() > 0;
-  } else if ((link.numbered.unsent() > 0 || !link.casual.empty()) && std::exchange(link.couriered, false)) {
-    link.numbered.resend();  // Or this batch would overtake them.
-  }
+  // Messages must not overtake those that are under way on another route.
+  const bool has_messages = link.numbered.unsent() > 0 || (!courier && !link.casual.empty());
+  if (has_messages && std::exchange(link.couriered, courier.has_value()) != courier.has_value())
+    link.numbered.resend();
   if (!courier && untried(link)) leave_direct_route(node, link);
   const auto relay = courier ? std::nullopt : relay_in_use(link);
   if (relay) link.detour.note_use(now);
@@ -321,8 +325,11 @@ void Links::flush(Settled settled, bool keeping) {
       for (const NodeId node : std::exchange(scheduled_, {})) {
         Link& link = this->link(node);
         const auto courier = link.enclosures.empty() ? choose_courier(link) : std::nullopt;
-        courier ? transmit(node, link, settled, keeping, link.numbered.unsent(), courier)
-                : direct.push_back(node);
+        if (!courier) {
+          direct.push_back(node);
+          continue;
+        }
+        transmit(node, link, settled, keeping, SIZE_MAX, courier);
       }
     }
   };

@@ -93,6 +93,9 @@ class Links {
   void close_session(Peer tenant, std::uint64_t session);
 
  private:
+  /// What every node does about one that is late is spread over a time that grows with each so many nodes.
+  static constexpr std::size_t peers_a_share = 64;
+
   struct Link {
     NodeId node{};
     Incarnation incarnation{};
@@ -137,6 +140,8 @@ class Links {
     Time unechoed_enclosed_since = never;
     Time other_corner_until{};
     Time connected_until{};  ///< Until then its own route, which is direct or by a detour, needs no dial.
+    Time set_aside_until{};  ///< Its own route has failed, and couriers stand in.
+    Duration round_trip{};   ///< As it reports its own network.
     Time dialled_at{};       ///< For a probe.
     Time busy_until{};       ///< Each batch of messages moves it on.
     NodeId last_courier{};
@@ -192,6 +197,15 @@ class Links {
   [[nodiscard]] bool may_dial(bool needed);
   /// How much later its answers may be, because couriers carry them.
   [[nodiscard]] Duration slack(const Link& link) const;
+  [[nodiscard]] Duration round_trip(const Link& link) const {
+    return std::max(link.round_trip, context_.round_trip);
+  }
+  /// One end has a queue, which lone packets and dials would lengthen.
+  [[nodiscard]] bool strained(const Link& link) const { return round_trip(link) > context_.lease_over(30); }
+  /// How many times less often it may be troubled, because so many others may do the same.
+  [[nodiscard]] int thrift(const Link& link) const;
+  [[nodiscard]] bool same_machine(NodeId node) const;
+  [[nodiscard]] bool one_machine() const;
   [[nodiscard]] bool doubtful(NodeId courier) const;
   /// The better of the two corners. Nothing for a neighbour.
   [[nodiscard]] std::optional<NodeId> courier(const Link& link);
@@ -200,6 +214,8 @@ class Links {
   /// For what waits to be sent now. Nothing if it is to take the link's own route.
   [[nodiscard]] std::optional<NodeId> choose_courier(Link& link);
   [[nodiscard]] bool worth_own_route(const Link& link, std::size_t load, bool troubled);
+  /// Sets the link's own route aside, unless couriers have failed it too.
+  bool fall_back_on_couriers(Link& link);
   /// Picks the route of a late link's next batch. True if that is its own. Its probes are `pause` apart.
   bool aim_probe(Link& link, Duration pause);
   [[nodiscard]] bool probes_own_route(Link& link, Duration pause);
@@ -221,6 +237,7 @@ class Links {
   Time linger_until_ = never;
   std::vector<Delivery> deliveries_;
   std::vector<Batch> passing_;
+  bool deputy_known_ = false;
   Time last_turn_;
   Time consulted_at_{};
   Duration slowest_deputy_{};  ///< Lately.

@@ -10,7 +10,8 @@ constexpr int leases_between_greetings = 4;
 
 }  // namespace
 
-void Patience::take_request(const Context& context, Duration wanted) {
+void Patience::take_request(const Context& context, Duration wanted, bool known) {
+  reachable_ = reachable_ || known;
   // A batch from the end of a long turn was made before the node knew that it was late.
   const Duration least = context.now < vouched_until_ ? grace_ : Duration{};
   grace_ = std::clamp(wanted, least, most_leases * context.settings.lease);
@@ -18,7 +19,7 @@ void Patience::take_request(const Context& context, Duration wanted) {
   gone_ = false;
 }
 
-bool Patience::review(const Context& context, Duration missed, Duration slowest) {
+bool Patience::review(const Context& context, Duration missed, Duration slowest, int thrift) {
   const Time now = context.now;
   const Duration lease = context.settings.lease;
   const Duration notice = lease * 2 / 5;
@@ -27,16 +28,19 @@ bool Patience::review(const Context& context, Duration missed, Duration slowest)
     return false;
   }
   if (missed > lease + grace(context.grace)) return false;
-  if (unanswered_since_ == never) return now - answered_at_ >= notice;
+  if (unanswered_since_ == never) {
+    const bool running_out = missed > lease - notice + grace(context.grace);
+    return now - answered_at_ >= notice * (running_out ? 1 : thrift);
+  }
 
   const Duration allowance = 3 * std::max(slowest - context.lease_over(15), Duration{});
-  gone_ = gone_ || (answered_at_ != Time{} && unanswered_ >= least_questions &&
+  gone_ = gone_ || (reachable_ && unanswered_ >= least_questions &&
                     now - unanswered_since_ > lease - notice + allowance);
-  return now - asked_at_ >= context.lease_over(8) + allowance / 8;
+  return now - asked_at_ >= context.lease_over(8) + allowance / 3;
 }
 
-bool Patience::needs_greeting(const Context& context) const {
-  return answered_at_ == Time{} &&
+bool Patience::needs_greeting(const Context& context, bool neighbour) const {
+  return (!reachable_ || (neighbour && answered_at_ == Time{})) &&
          (asked_at_ == Time{} || context.now - asked_at_ > leases_between_greetings * context.settings.lease);
 }
 
@@ -51,6 +55,7 @@ void Patience::take_answer(const Context& context, Time asked_at, bool held_up, 
   const Duration lease = context.settings.lease;
   if (asked_at > asked_at_ || context.now - asked_at > most_leases * lease) return;
   answered_at_ = context.now;
+  reachable_ = true;
   unanswered_since_ = never;
   gone_ = false;
   // An answer that was slow shows a node that is there, behind a full network.

@@ -12,19 +12,21 @@ class Patience {
   /// `own` is what this node adds because it is overloaded itself.
   [[nodiscard]] Duration grace(Duration own) const { return gone_ ? Duration{} : std::max(own, grace_); }
 
-  /// The node's newest batch has come, and asks for so much.
-  void take_request(const Context& context, Duration wanted);
+  /// The node's newest batch has come, and asks for so much. Its deputy may be `known` to answer others.
+  void take_request(const Context& context, Duration wanted, bool known);
   /// Call it at every tick, with how long the node has been missed. True if its deputy should be asked now.
-  /// `slowest` is how long deputies have lately taken to answer.
-  [[nodiscard]] bool review(const Context& context, Duration missed, Duration slowest);
-  /// Its silence will mean nothing until it has answered once.
-  [[nodiscard]] bool needs_greeting(const Context& context) const;
+  /// `slowest` is how long deputies have lately taken to answer. One that has answered is left alone for
+  /// `thrift` times as long as usual.
+  [[nodiscard]] bool review(const Context& context, Duration missed, Duration slowest, int thrift);
+  /// Its silence will mean nothing until it has answered once. Its neighbours find that out for the rest.
+  [[nodiscard]] bool needs_greeting(const Context& context, bool neighbour) const;
+  [[nodiscard]] bool deputy_heard() const { return answered_at_ != Time{}; }
   [[nodiscard]] bool ignored_greeting(const Context& context) const {
     return answered_at_ == Time{} && context.now - context.lease_over(3) > first_asked_at_;
   }
   /// A deputy that can be reached has let two questions pass.
   [[nodiscard]] bool unanswered() const {
-    return answered_at_ != Time{} && unanswered_since_ != never && unanswered_ > 1;
+    return reachable_ && unanswered_since_ != never && unanswered_ > 1;
   }
   [[nodiscard]] Time asked_at() const { return asked_at_; }
   void note_question(Time now);
@@ -38,10 +40,10 @@ class Patience {
   Time asked_at_{};
   Time unanswered_since_ = never;
   int unanswered_ = 0;
-  Time answered_at_{};  ///< Zero until the deputy has shown that it can be reached; a firewall may prevent
-                        ///< that.
+  Time answered_at_{};
   Time vouched_until_{};
-  bool gone_ = false;  ///< The node and its deputy are both silent, so load is not the cause.
+  bool reachable_ = false;  ///< Its deputy has shown that; a firewall may prevent it.
+  bool gone_ = false;       ///< The node and its deputy are both silent, so load is not the cause.
 };
 
 }  // namespace fdsm

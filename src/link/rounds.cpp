@@ -4,17 +4,19 @@ namespace fdsm {
 
 void Rounds::count_peers(std::size_t peers) { active_ = peers > context_.settings.direct_peers; }
 
-Duration Rounds::gap() const {
-  const Duration trip = context_.round_trip;
-  return std::clamp(std::min(2 * trip, hold() + trip / 4), hold() / 25, context_.lease_over(10));
+Duration Rounds::gap(Duration round_trip) const {
+  return std::clamp(std::min(3 * round_trip, 2 * hold() + round_trip / 2), hold() / 25,
+                    context_.lease_over(5));
+}
+
+bool Rounds::in_line(NodeId one, NodeId other) const {
+  const auto is_an_end = [&](std::optional<NodeId> corner) { return corner == one || corner == other; };
+  return is_an_end(corner(one, other)) || is_an_end(corner(other, one));
 }
 
 bool Rounds::adjacent(NodeId node) const {
   const std::size_t hosts = context_.hosts.size();
-  if (hosts <= context_.settings.direct_peers || raw(node) >= hosts) return true;
-  const NodeId self = context_.self.node;
-  const auto is_an_end = [&](std::optional<NodeId> corner) { return corner == self || corner == node; };
-  return is_an_end(corner(self, node)) || is_an_end(corner(node, self));
+  return hosts <= context_.settings.direct_peers || raw(node) >= hosts || in_line(context_.self.node, node);
 }
 
 void Rounds::hurry(NodeId node) {

@@ -22,10 +22,12 @@ class Rounds {
 
   /// The least time between two packets to one neighbour, if they carry only what was enclosed. It follows
   /// the round trip, so a network that fills up gets fewer and fuller packets.
-  [[nodiscard]] Duration gap() const;
+  [[nodiscard]] Duration gap(Duration round_trip) const;
 
   /// The node in the row of one and the column of the other, unless it is lost. It may be either of the two.
   [[nodiscard]] std::optional<NodeId> corner(NodeId row, NodeId column) const;
+  /// They share a row or a column.
+  [[nodiscard]] bool in_line(NodeId one, NodeId other) const;
   /// No courier stands between this node and that one.
   [[nodiscard]] bool adjacent(NodeId node) const;
 

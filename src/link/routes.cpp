@@ -13,6 +13,7 @@ constexpr int direct_leases = 4;
 }  // namespace
 
 void Links::shun_couriers(Link& link) const {
+  link.set_aside_until = Time{};
   link.direct_until = context_.now + direct_leases * context_.settings.lease;
 }
 
@@ -51,7 +52,12 @@ bool Links::can_relay(NodeId node) const {
 }
 
 void Links::try_next_relay(NodeId target, Link& link, std::optional<NodeId> guess) {
-  const auto usable = [&](NodeId node) { return node != target && can_relay(node); };
+  // In a large cluster, any other would first have to dial it.
+  const bool choosy = context_.hosts.size() >= 2 * peers_a_share &&
+                      context_.now - link.waiting_since < 2 * context_.settings.lease;
+  const auto usable = [&](NodeId node) {
+    return node != target && can_relay(node) && (!choosy || rounds_.in_line(node, target));
+  };
   link.detour.try_next(guess, links_.size(), usable, context_.random);
 }
 

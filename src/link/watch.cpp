@@ -88,7 +88,7 @@ void Links::tick() {
       ++context_.counters.deputies_unheard;
     if (link.tenant && session_end(peer(node), link.session.number()) < context_.now) link.tenant = false;
     if (untried(link) || (calm && grace(link) == Duration{} && late_to_wake(link))) {
-      leave_direct_route(node, link);
+      if (!fall_back_on_couriers(link)) leave_direct_route(node, link);
       if (link.prompt) schedule(node, link);
     }
     // The answer will show what a courier has lost.
@@ -123,11 +123,15 @@ void Links::consult_deputies() {
   const bool crawling = context_.now - std::exchange(consulted_at_, context_.now) > context_.lease_over(12);
   const auto due = [&](Link& link) {
     if (crawling && missed_for(link) < grace(link)) return false;
-    return link.incarnation != Incarnation{} && link.patience.review(context_, missed_for(link), slowest);
+    // Every node that a slow one is late for would ask, and bury it.
+    const Duration queue = std::max(link.round_trip - context_.lease_over(15), Duration{});
+    const Duration missed = std::min(missed_for(link), context_.now - link.echo_heard_at - queue);
+    return link.incarnation != Incarnation{} &&
+           link.patience.review(context_, missed, std::max(slowest, link.round_trip), thrift(link));
   };
   const auto unknown = [&](Link& link) {
     return context_.now - link.echo_heard_at < context_.lease_over(3) &&
-           link.patience.needs_greeting(context_);
+           link.patience.needs_greeting(context_, rounds_.adjacent(link.node));
   };
   const auto asked_at = [](Link& link) { return link.patience.asked_at(); };
   std::vector<NodeId> nodes = ration(questions_a_tick, due, asked_at);
@@ -186,14 +190,17 @@ std::size_t Links::probe_late_links() {
   };
   const auto pause_for = [&](const Link& link) { return long_gone(link) ? context_.lease_over(6) : pause; };
   const auto due = [&](const Link& link) {
-    return (late(link) || guessing(link)) && now - link.probed_at >= pause_for(link);
+    return (late(link) || guessing(link)) &&
+           now - link.probed_at >= pause_for(link) * std::max(thrift(link) / 3, 1);
   };
   for (const NodeId node : ration(probes_a_tick, due, &Link::probed_at)) {
     Link& link = this->link(node);
     link.probed_at = now;
     if (long_gone(link)) link.connected_until = Time{};
-    if (aim_probe(link, pause_for(link))) {
-      if (link.answered != Time{} || link.enclosed_at != Time{}) shun_couriers(link);
+    if (overdue(link, link.waiting_directly_since) && fall_back_on_couriers(link)) {
+      link.probe_route = courier(link);
+    } else if (aim_probe(link, pause_for(link))) {
+      if (link.unechoed_enclosed_since != never) shun_couriers(link);
       if (guessing(link) || overdue(link, link.waiting_since)) try_next_relay(node, link, good_relay_);
     }
     ping(node);

@@ -70,9 +70,15 @@ Result<std::unique_ptr<Stream>> Stream::start(StreamContext& context, Fd socket,
   return stream;
 }
 
+void Stream::allow(Duration grace) {
+  if (grace <= grace_ && (grace > Duration{} || grace_ == Duration{})) return;
+  grace_ = 2 * grace;
+  limit_silence();
+}
+
 // TCP's retries back off for minutes. Giving up and dialling again notices a healed network at once.
 void Stream::limit_silence() {
-  const auto limit = static_cast<unsigned>(std::max<Duration>(context_.silence, 500ms) / 1ms);
+  const auto limit = static_cast<unsigned>(std::max<Duration>(context_.silence + grace_, 500ms) / 1ms);
   if (socket_ && !shortcut_) ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit, sizeof limit);
 }
 

@@ -84,6 +84,8 @@ class Stream final : private Bell::Listener {
   void close();
   /// Applies the context's `silence`.
   void limit_silence();
+  /// The peer is overloaded, and asks for so much more.
+  void allow(Duration grace);
 
  private:
   Stream(StreamContext& context, Fd socket, std::optional<NodeId> dialled);
@@ -110,6 +112,7 @@ class Stream final : private Bell::Listener {
   NodeId peer_;
   State state_;
   bool active_ = false;
+  Duration grace_{};
   std::unique_ptr<Shortcut> shortcut_;  ///< Outlasts close(), which may come while its bytes are being read.
   std::optional<TlsSession> tls_;
   wire::Splitter partial_;  ///< For the greeting, and then frames.

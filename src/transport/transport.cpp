@@ -188,6 +188,11 @@ Result<> Transport::on_frame(Stream& stream, wire::Bytes payload) {
   if (batch->from.node != stream.peer() && !batch->relayed) {
     return fail(fmt::format("it sent a batch in the name of node {}", raw(batch->from.node)));
   }
+  if (raw(batch->from.node) < remotes_.size()) {
+    Remote& sender = remotes_[raw(batch->from.node)];
+    sender.grace = std::clamp<Duration>(batch->grace, {}, config_.lease * 4);
+    if (sender.current != nullptr) sender.current->allow(sender.grace);
+  }
   hooks_.receive(std::move(*batch));
   return {};
 }
@@ -263,6 +268,7 @@ void Transport::dial_failed(NodeId node, const Error& cause) {
   const Time now = boot_time();
   remote.shortcut_failed = remote.dialling != nullptr && remote.dialling->way() == Way::shortcut;
   remote.dialling = nullptr;
+  remote.grace /= 2;
   const Duration longest = std::max<Duration>(longest_backoff, backoff_a_host * std::ssize(remotes_));
   remote.backoff = cause.code == 0 ? longest_backoff : std::clamp(2 * remote.backoff, first_backoff, longest);
   // A node that many peers refuse spreads those dials too.
@@ -401,11 +407,14 @@ std::optional<Error> Transport::overdue(Entry& entry, Time now) {
   Duration patience = handshake_patience + grace_;
   if (stream.state() == State::closed) return {};
   // The kernel repeats a lost SYN only after a second. A fresh dial finds a healed network sooner.
-  if (stream.state() == State::connecting)
-    patience = std::max<Duration>({config_.lease / 6 + grace_ / 2, 100ms, dials_ * redial_pause});
+  const Remote* remote = remote_of(stream);
+  if (stream.state() == State::connecting) {
+    const Duration grace = std::max(grace_, remote != nullptr ? remote->grace : Duration{});
+    patience = std::max<Duration>(
+        {config_.lease / 6 + grace / 2, 100ms, dials_ * redial_pause, backoff_a_host * std::ssize(remotes_)});
+  }
   if (stream.state() == State::open) {
     if (stream.take_activity()) entry.since = now;
-    const Remote* remote = remote_of(stream);
     patience = remote != nullptr && remote->spare == &stream ? spare_patience + grace_ : idle_patience;
   }
   if (now - entry.since < patience) return {};

@@ -85,6 +85,7 @@ class Transport final : public Network, private StreamListener {
     bool dropped = false;  ///< Batches were dropped, and the core has yet to hear of it.
     bool was_open = false;
     bool shortcut_failed = false;  ///< The next dial goes by TCP.
+    Duration grace{};              ///< What it last asked for.
     Duration backoff{};
     Time next_dial{};
     std::string trouble;  ///< The last failure in the log.
