@@ -194,7 +194,7 @@ void Links::enclose(Batch batch, Link& link, NodeId courier) {
 }
 
 void Links::pass_on(Batch batch) {
-  if (!batch.enclosed) return passing_.push_back(std::move(batch));
+  if (!batch.enclosed || batch.via != context_.self.node) return passing_.push_back(std::move(batch));
   if (raw(batch.to.node) >= context_.hosts.size()) return;
   if (batch.in_round) {
     if (rounds_.corner(batch.from.node, batch.to.node) == context_.self.node) rounds_.notice_round();

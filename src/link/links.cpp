@@ -107,7 +107,7 @@ void Links::ping(NodeId node) {
 
 void Links::receive(Batch batch) {
   if (batch.to.node != context_.self.node) {
-    if (batch.relayed && batch.via == context_.self.node) pass_on(std::move(batch));
+    if (batch.relayed && (batch.via == context_.self.node || batch.enclosed)) pass_on(std::move(batch));
     return;
   }
   Link& link = this->link(batch.from.node);
@@ -304,8 +304,10 @@ void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std
   link.casual.clear();
   if (link.casual.capacity() > 16) link.casual.shrink_to_fit();
   link.sent_directly_at = now;
+  // Their senders cannot see that this route is broken.
   if (!link.enclosures.empty())
-    context_.ports.network.send_together(node, std::exchange(link.enclosures, {}));
+    context_.ports.network.send_together(relay && responsive(node) ? *relay : node,
+                                         std::exchange(link.enclosures, {}));
   link.probe_route.reset();
   link.prompt = link.listed = false;
 }

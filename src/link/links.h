@@ -181,6 +181,8 @@ class Links {
   [[nodiscard]] Duration grace(const Link& link) const { return link.patience.grace(context_.grace); }
   [[nodiscard]] bool overdue(const Link& link, Time waiting_since) const;
   [[nodiscard]] bool can_relay(NodeId node) const;
+  /// It is heard, and promptly, so a missing answer is the route's fault.
+  [[nodiscard]] bool within_earshot(const Link& link) const;
   void try_next_relay(NodeId target, Link& link, std::optional<NodeId> guess);
   [[nodiscard]] Batch header(NodeId node, Link& link, Settled settled, bool keeping) const;
   void note_sent(Link& link, bool wants_answer) const;

@@ -51,12 +51,22 @@ bool Links::can_relay(NodeId node) const {
          !overdue(*link, link->waiting_directly_since);
 }
 
+bool Links::within_earshot(const Link& link) const {
+  return !overdue(link, link.echo_heard_at) && !strained(link);
+}
+
 void Links::try_next_relay(NodeId target, Link& link, std::optional<NodeId> guess) {
   // In a large cluster, any other would first have to dial it.
   const bool choosy = context_.hosts.size() >= 2 * peers_a_share &&
                       context_.now - link.waiting_since < 2 * context_.settings.lease;
+  // A node that is known to be alive is worth a dial to one that only couriers have reached so far.
+  const auto worth_a_dial = [&](NodeId node) {
+    return within_earshot(link) && !rounds_.adjacent(node) && responsive(node) &&
+           !overdue(*find(node), find(node)->waiting_directly_since);
+  };
   const auto usable = [&](NodeId node) {
-    return node != target && can_relay(node) && (!choosy || rounds_.in_line(node, target));
+    return node != target && (can_relay(node) || worth_a_dial(node)) &&
+           (!choosy || rounds_.in_line(node, target));
   };
   link.detour.try_next(guess, links_.size(), usable, context_.random);
 }

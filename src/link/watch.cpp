@@ -202,6 +202,9 @@ std::size_t Links::probe_late_links() {
     } else if (aim_probe(link, pause_for(link))) {
       if (link.unechoed_enclosed_since != never) shun_couriers(link);
       if (guessing(link) || overdue(link, link.waiting_since)) try_next_relay(node, link, good_relay_);
+      // Couriers have taken as long to fail as its direct route would now take again.
+      if (link.couriered && overdue(link, link.waiting_since) && within_earshot(link))
+        doubt_direct_route(link);
     }
     ping(node);
   }

@@ -1,0 +1,77 @@
+// Clusters that are large enough for couriers.
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+/// A square of nine by nine, in which every node is a tenant of enough shards to use couriers.
+class Square : public Story {
+ public:
+  static constexpr std::uint64_t width = 9;
+
+  explicit Square(std::uint64_t seed) : Story{width * width, seed, width * width} {
+    const Layout& layout = cluster().layout();
+    for (Machine& machine : cluster().machines()) {
+      Process& process = attach(machine.id());
+      for (std::uint64_t shard = 1; shard < layout.shards(); ++shard)
+        begin(process.read(PageId{shard * layout.shard_pages()}));
+    }
+    wait(2s);
+  }
+
+  static NodeId at(std::uint64_t row, std::uint64_t column) {
+    return static_cast<NodeId>(row * width + column);
+  }
+};
+
+TEST(Couriers, BothCornersLoseTheirLinkToTheOwnerAndTakeTheirOwnDetours) {
+  Square story{1};
+  const NodeId owner = Square::at(2, 3);
+  const NodeId reader = Square::at(6, 7);
+  ASSERT_TRUE(story.store(story.map(owner), 1));
+  for (const NodeId node : {Square::at(6, 3), Square::at(2, 7), reader}) story.fabric().cut(node, owner);
+  std::size_t carried = 0;
+  story.fabric().tap = [&](NodeId from, NodeId to, const Batch& batch) {
+    carried += batch.enclosed && batch.to.node == owner && to == owner && from != batch.via ? 1 : 0;
+    return true;
+  };
+  story.wait(8s);
+  EXPECT_EQ(story.read(reader, 100ms), 1U);
+  EXPECT_GT(carried, 0U);
+}
+
+// The owner has lately had no use for a connection to any node that still reaches the reader.
+TEST(Couriers, ARelayIsFoundOutsideTheRowAndTheColumn) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Square story{seed};
+    const NodeId owner = Square::at(2, 3);
+    const NodeId reader = Square::at(6, 7);
+    Process& process = story.map(owner);
+    ASSERT_TRUE(story.store(process, 1));
+    story.wait(3s);
+    story.fabric().cut(owner, reader);
+    for (std::uint64_t place = 0; place < Square::width; ++place) {
+      for (const NodeId neighbour : {Square::at(2, place), Square::at(place, 3)})
+        story.fabric().cut(neighbour, reader);
+    }
+    const Generation generation = story.view().generation;
+    EXPECT_EQ(story.read(reader), 1U) << "seed " << seed;
+    EXPECT_EQ(story.view().generation, generation) << "seed " << seed;
+  }
+}
+
+TEST(Couriers, DeadCourierDelaysNobodyOnceItHasMissedAHeartbeat) {
+  Square story{1};
+  const NodeId owner = Square::at(2, 3);
+  Process& process = story.map(owner);
+  ASSERT_TRUE(story.store(process, 1));
+  story.destroy(Square::at(6, 3));
+  story.wait(500ms);
+  for (std::uint64_t column = 0; column < Square::width; ++column) {
+    if (column == 3) continue;
+    EXPECT_EQ(story.read(Square::at(6, column), 50ms), 1U) << "column " << column;
+  }
+}
+
+}  // namespace
+}  // namespace fdsm::sim
