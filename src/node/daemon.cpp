@@ -45,7 +45,7 @@ Incarnation new_incarnation(NodeId node, Incarnation above) {
 /// Must run before any thread starts, since threads inherit the signal mask. Returns where signals arrive.
 Result<Fd> prepare_process() {
   ::umask(077);
-  raise_descriptor_limit();
+  reserve_descriptors(raise_descriptor_limit());
   ::prctl(PR_SET_TIMERSLACK, 1);
   ask_for_short_slices();
   std::signal(SIGPIPE, SIG_IGN);

@@ -25,13 +25,14 @@ class Heap {
     // What one thread has freed is then of use to the other, and the store's thread gets huge pages too.
     ::mallopt(M_ARENA_MAX, 1);
     // What the node allocates first, it uses most, so that must not lie before the first huge page.
-    filler_ = std::make_unique_for_overwrite<Bytes>(start_ - top());
+    filler_ = std::make_unique_for_overwrite<Bytes>(filler_bytes_);
   }
 
   /// A few times a second, with the node's count of turns.
   void note_pace(std::uint64_t turns) {
     const bool fast = turns - std::exchange(turns_, turns) > busy_turns;
-    if (!busy()) fast_spells_ = fast ? fast_spells_ + 1 : 0;
+    if (!busy())
+      fast_spells_ = fast && ::mallinfo2().uordblks > filler_bytes_ + tiny_heap ? fast_spells_ + 1 : 0;
   }
 
   /// After each turn, so that little is left to be copied into huge pages. It makes a system call only if the
@@ -47,6 +48,8 @@ class Heap {
  private:
   using Bytes = std::byte[];  // NOLINT(*-avoid-c-arrays)
 
+  /// So little fits the TLB anyway, and a huge page can stop the node for several milliseconds.
+  static constexpr std::size_t tiny_heap = 4 << 20;
   static constexpr std::ptrdiff_t small_heap = 24 << 20;
   static constexpr std::uint64_t busy_turns = 50;
   static constexpr int collapse =
@@ -58,6 +61,7 @@ class Heap {
 
   std::byte* start_ = top() + (huge_page - reinterpret_cast<std::uintptr_t>(top()) % huge_page);
   std::byte* advised_ = start_;
+  std::size_t filler_bytes_ = start_ - top();
   std::unique_ptr<Bytes> filler_;
   std::uint64_t turns_ = 0;
   int fast_spells_ = 0;
