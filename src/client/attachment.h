@@ -17,6 +17,7 @@ struct Attachment : fdsm_handle {
   std::unique_ptr<NodeLink> link;
   std::mutex mapping_mutex;
   std::unique_ptr<Mapping> mapping;
+  std::atomic<std::uint64_t> last_awaited = 0;  ///< The value of the last wait that went to the node.
 
   [[nodiscard]] std::uint64_t size() const { return link->layout().block_pages() * page_size; }
 };

@@ -92,7 +92,10 @@ void Requester::advance(Page& page, const Tenancy& tenancy) {
   answer_others(page, tenancy);
   if (!active || page.ready) return;
 
-  if (page.leaving && page.role == Role::reader && !demand.needs_bytes() && !frames_.held(page)) {
+  // Waiters that this copy has not satisfied are after the version that was subscribed to.
+  const bool outdated = demand.subscription && !demand.read && demand.reads.empty();
+  if (page.leaving && page.role == Role::reader && (outdated || !demand.needs_bytes()) &&
+      !frames_.held(page)) {
     links_.send(page.hint, msg::Dropped{{page.id, tenancy.view.generation}, page.serial}, Haste::with_next);
     drop_copy(page);
   }

@@ -4,7 +4,8 @@ namespace fdsm {
 namespace {
 
 constexpr std::size_t most_habits = 65536;
-constexpr std::uint8_t highest_trust = 6;
+constexpr std::uint8_t trust_step = 3;
+constexpr std::uint8_t highest_trust = 2 * trust_step;
 /// A page that is reread later than this after its invalidation is not being exchanged in step.
 constexpr std::uint32_t promptly = 2;
 
@@ -17,10 +18,12 @@ void Habits::wanted(PageId page, Access access) {
   }
   const Page* entry = coherence_.find(page);
   if (entry == nullptr || entry->role != Role::none || entry->lost_at == 0) return;
-  if (beats_ > entry->lost_at - 1 && beats_ - (entry->lost_at - 1) <= promptly) {
-    if (habits_.size() >= most_habits) forget();
-    habits_.try_emplace(page);
-  }
+  if (beats_ > entry->lost_at - 1 && beats_ - (entry->lost_at - 1) <= promptly) adopt(page);
+}
+
+void Habits::adopt(PageId page) {
+  if (habits_.size() >= most_habits) forget();
+  habits_.try_emplace(page);
 }
 
 bool Habits::copy_arrived(Page& page, Arrival arrival) {
@@ -48,12 +51,14 @@ bool Habits::renew(Page& page, Habit& habit) {
   if (!std::exchange(habit.on_trial, false)) return true;
   // A copy that brought nothing new may have come while the program was busy with something else.
   if (!page.resident() && habit.resting) return true;
+  // So may any copy, between one loop and the next. The following ones are on trial too.
+  if (!page.resident() && habit.trust > 0) return habit.trust -= trust_step, true;
   page.overshot = !page.resident();
   if (page.overshot) {
     habits_.erase(page.id);
     return false;
   }
-  habit.trust = std::min<std::uint8_t>(habit.trust + 3, highest_trust);
+  habit.trust = std::min<std::uint8_t>(habit.trust + trust_step, highest_trust);
   habit.until_test = static_cast<std::uint8_t>((1U << habit.trust) + context_.random() % (1U << habit.trust));
   return true;
 }
@@ -68,6 +73,8 @@ void Habits::copy_invalidated(Page& page, std::uint64_t owner_beat) {
   const std::uint32_t beats = beats_ - (owner_beat < context_.beat && beats_ > 0 ? 1 : 0);
   page.lost_at = beats + 1;
   const auto entry = habits_.find(page.id);
+  // A program that is already waiting for the next version will not ask for it again.
+  if (entry == habits_.end() && page.read_mapped && !page.demand().waiters.empty()) return adopt(page.id);
   if (entry == habits_.end()) return;
   Habit& habit = entry->second;
   const bool in_step = habit.born <= beats;

@@ -48,6 +48,7 @@ class Habits final : public CopyWatcher {
     std::uint8_t rests = 0;  ///< Such copies, since one was dropped at the right time.
   };
 
+  void adopt(PageId page);
   /// Asks for the version after this one, to come by the owner's first beat after `beat`.
   void subscribe(Page& page, Habit& habit, std::uint64_t beat);
   /// False, and the habit is gone, if the copy that is ending was on trial and went unused.
