@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "transport/tcp.h"
 #include "wire/batch.h"
 #include "wire/frame.h"
 
@@ -61,6 +62,7 @@ Result<std::unique_ptr<Stream>> Stream::start(StreamContext& context, Fd socket,
   } else {
     const int on = 1;
     ::setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+    widen_window(fd);
     stream->limit_silence();
   }
   FDSM_TRY(

@@ -12,6 +12,8 @@
 namespace fdsm::net {
 namespace {
 
+constexpr int least_window = 512 << 10;
+
 bool is_ip(const sockaddr* address) {
   return address != nullptr && (address->sa_family == AF_INET || address->sa_family == AF_INET6);
 }
@@ -158,6 +160,13 @@ Result<Fd> dial(const Address& target, const std::optional<Address>& source) {
     return fail_errno("cannot connect");
   }
   return socket;
+}
+
+// Linux starts with a window of about 50 KB, and leaves it there on a connection that mostly carries small
+// batches. Where a segment is larger than that, every burst waits 200 ms for a probe. SO_RCVBUF would end the
+// kernel's own tuning, but a high mark for reading widens the window for good and leaves the tuning on.
+void widen_window(int socket) {
+  for (const int mark : {least_window, 1}) ::setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
 }
 
 std::string remote_host(int socket) {

@@ -58,4 +58,7 @@ class Lookup {
 /// The address at the other end, or "an unknown address".
 [[nodiscard]] std::string remote_host(int socket);
 
+/// Lets the peer have several of the largest segments under way from the start.
+void widen_window(int socket);
+
 }  // namespace fdsm::net
