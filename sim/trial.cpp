@@ -27,10 +27,15 @@ Settings choose_settings(Random& random, std::size_t hosts) {
       .reclaim = random.percent(85),
       .prefetch = random.percent(75),
       .hold = random.one_of<Duration>({0us, 20us, 20us, 1ms})};
-  // Both are far above what a few hosts reach.
+  // The defaults are far above what a few hosts reach.
   settings.crowd = random.one_of<std::size_t>({1, 2, 3, 24});
   settings.tolerated_waste = random.one_of({0, 1, 16});
   if (random.percent(50)) settings.direct_peers = random.one_of<std::size_t>({0, 2, 2});
+  if (random.percent(40)) {
+    settings.direct_invalidations = random.between(0, 2);
+    settings.copies_per_burst = random.one_of<std::size_t>({0, 0, 2});
+    settings.first_relays = random.between(1, 2);
+  }
   return settings;
 }
 

@@ -3,11 +3,6 @@
 #include <bit>
 
 namespace fdsm {
-namespace {
-
-constexpr std::size_t most_direct = 32;
-
-}  // namespace
 
 void Invalidation::send(const Page& page, const Tenancy& tenancy, const Round& round, const Reader& to,
                         std::vector<Reader> others) {
@@ -33,6 +28,7 @@ void Invalidation::begin(Page& page, const Tenancy& tenancy) {
   round.targets.reserve(page.copy_set.size());
   for (const Reader& reader : page.copy_set) round.targets.push_back({reader, reader.tenant.peer});
   page.copy_set.clear();
+  const std::size_t most_direct = context_.settings.direct_invalidations;
   if (page.copy_set.capacity() > most_direct) page.copy_set.shrink_to_fit();
   in_round_.insert(page.id);
 

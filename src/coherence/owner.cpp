@@ -9,10 +9,7 @@ namespace {
 using Kind = msg::Request::Kind;
 using Verdict = PageUsers::Verdict;
 
-/// An owner that sends more copies than this in a burst has readers of its hot pages pass them on.
-constexpr std::size_t copies_per_burst = 128;
 constexpr Duration burst = std::chrono::milliseconds{10};
-constexpr std::size_t first_relays = 8;
 /// Far more requests are likely to follow for such a page, and for those beside it.
 constexpr std::size_t popular_readers = 64;
 constexpr std::size_t popular_copies_per_burst = 16;
@@ -279,8 +276,9 @@ bool Owner::answer_in_passing(Page& page, const msg::Request& request) {
 
 const Reader* Owner::pick_relay(std::span<const Reader> earlier, const Reader& reader) const {
   const bool popular = earlier.size() >= popular_readers;
-  if (!context_.settings.tuning.relay_reads || earlier.size() < first_relays ||
-      burst_copies_ < (popular ? popular_copies_per_burst : copies_per_burst)) {
+  const Settings& settings = context_.settings;
+  if (!settings.tuning.relay_reads || earlier.size() < settings.first_relays ||
+      burst_copies_ < (popular ? popular_copies_per_burst : settings.copies_per_burst)) {
     return nullptr;
   }
   // The first reader among its neighbours, which is much the same one for pages that are read together.
@@ -288,7 +286,7 @@ const Reader* Owner::pick_relay(std::span<const Reader> earlier, const Reader& r
   const std::size_t group = raw(reader.tenant.peer.node) / width;
   const auto first = std::ranges::find(
       earlier, group, [&](const Reader& other) { return raw(other.tenant.peer.node) / width; });
-  const Reader& relay = first != earlier.end() ? *first : earlier[group % first_relays];
+  const Reader& relay = first != earlier.end() ? *first : earlier[group % settings.first_relays];
   return links_.silent(relay.tenant.peer) ? nullptr : &relay;
 }
 

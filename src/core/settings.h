@@ -52,6 +52,12 @@ struct Settings {
   std::uint64_t dirty_limit = std::uint64_t{1} << 16;
   /// Operations go through delegates once this many nodes share one save.
   std::size_t crowd = 24;
+  /// Larger copy sets are invalidated through delegates.
+  std::size_t direct_invalidations = 32;
+  /// An owner that sends more copies than this in a burst has the first readers of its hot pages pass them
+  /// on.
+  std::size_t copies_per_burst = 128;
+  std::size_t first_relays = 8;
   /// Calls pass by once this many more copies were wasted than used.
   int tolerated_waste = 16;
   /// With more peers than this, a node sends its heartbeats in rounds, and small batches by couriers.
