@@ -7,7 +7,7 @@
 namespace fdsm {
 
 Reset::Reset(Context& context, Links& links, Directory& directory, ShardId shard, Generation generation,
-             std::optional<Replacement> replacement, bool gathers)
+             std::optional<Replacement> replacement, bool gathers, Duration rush)
     : context_(context),
       links_(links),
       directory_(directory),
@@ -16,6 +16,7 @@ Reset::Reset(Context& context, Links& links, Directory& directory, ShardId shard
       view_{generation, context.self, base_.seats},
       replacement_(replacement),
       gathers_(gathers),
+      rush_(rush),
       wanted_(base_.rewind) {
   for (const Seat& seat : base_.seats) members_.push_back({.peer = {seat.node}});
   if (replacement) members_.push_back({.peer = {replacement->by}});
@@ -316,9 +317,8 @@ void Reset::open() {
 }
 
 void Reset::finish_in_background(std::size_t shares) {
-  // A crowd of tenants comes back all at once, and would queue behind the copies.
-  const bool rush = gathers_ && context_.now - phase_began_ < context_.settings.lease;
-  if (shares > 0 && !rush && mending_) mending_->advance(seats_where(&Member::accepted), shares);
+  if (shares > 0 && mending_ && context_.now - phase_began_ >= rush_)
+    mending_->advance(seats_where(&Member::accepted), shares);
   if (mending_ && mending_->only_seeks() && !std::exchange(refilled_, true)) remind();
   if (mending_ && mending_->done()) mending_.reset();
 
@@ -387,8 +387,10 @@ void Reset::advance(const Shelf& shelf, std::size_t shares) {
 
   if (hopeless()) {
     phase_ = Phase::abandoned;
-  } else if (context_.now - reminded_at_ >= context_.lease_over(10) && !stranded()) {
-    remind();
+  } else if (context_.now - reminded_at_ >= context_.lease_over(10)) {
+    if (!stranded()) return remind();
+    // A keeper that is back with an empty disk may not know of its seat, and so calls nobody.
+    for (const Member& member : members_) links_.keep_in_touch(member.peer.node);
   }
 }
 

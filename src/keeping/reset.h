@@ -18,8 +18,9 @@ class Reset {
  public:
   enum class Phase : std::uint8_t { recalling, sealing, mending, accepting, open, abandoned };
 
+  /// Copying in the background begins once the shard has been open for `rush`.
   Reset(Context& context, Links& links, Directory& directory, ShardId shard, Generation generation,
-        std::optional<Replacement> replacement, bool gathers);
+        std::optional<Replacement> replacement, bool gathers, Duration rush);
 
   void on(Peer from, const msg::Recalled& recalled);
   void on(Peer from, msg::Sealed sealed);
@@ -89,6 +90,7 @@ class Reset {
   View view_;
   std::optional<Replacement> replacement_;
   const bool gathers_;  ///< As in msg::Recall.
+  const Duration rush_;
   std::optional<NodeId> outgoing_;
   Member left_;                  ///< The outgoing keeper as it answered the recall, if it did.
   std::vector<Member> members_;  ///< By seat, and until sealing the replacement after them.

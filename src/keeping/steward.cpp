@@ -145,9 +145,13 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
     change.reset();
   }
   const Generation highest = std::max({view.generation, kept.promised, watch.highest_refusal});
-  watch.reset =
-      std::make_unique<Reset>(context_, links_, directory_, shard, generation_after(highest, context_.self),
-                              change, keeper_.counts(shard) && keeper_.crowded(kept));
+  const bool crowded = keeper_.counts(shard) && keeper_.crowded(kept);
+  // A crowd comes back all at once, and would queue behind the copies. But if each of a series of resets held
+  // those up, they would never be made.
+  const Duration lease = context_.settings.lease;
+  const Duration rush = crowded && now - watch.view_since > 3 * lease ? lease : Duration{};
+  watch.reset = std::make_unique<Reset>(context_, links_, directory_, shard,
+                                        generation_after(highest, context_.self), change, crowded, rush);
   running_.insert(shard);
 }
 

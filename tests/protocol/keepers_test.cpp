@@ -87,6 +87,50 @@ TEST(Keepers, OneThatWasReplacedWhileAwayBringsBackTheLastCopy) {
   EXPECT_EQ(story.read(client), 7U);
 }
 
+// Its replacement is tried once a lease, and fails until the two empty keepers have been refilled.
+TEST(Keepers, ACrowdedShardIsRefilledAlthoughARetirementKeepsResettingIt) {
+  Story story{40};
+  const std::vector<NodeId> keepers = story.keepers();
+  story.write_only_to({keepers[0], keepers[1], keepers[2]}, 7);
+  const auto crowd_reads_for = [&](Duration time) {
+    for (const Time end = story.now() + time; story.now() < end; story.wait(100ms)) {
+      for (const NodeId node : story.bystanders()) {
+        if (!story.host(node).up()) continue;
+        ASSERT_EQ(story.read(node), 7U);
+      }
+    }
+  };
+  crowd_reads_for(2s);
+  story.host(keepers[0]).disk().latency = 10ms;
+  for (const NodeId keeper : {keepers[1], keepers[2]}) {
+    story.destroy(keeper);
+    story.host(keeper).start();
+  }
+  story.cluster().retire(keepers[4]);
+  crowd_reads_for(15s);
+  EXPECT_EQ(std::ranges::count(story.keepers(), keepers[4]), 0);
+}
+
+// It has only ever been told of its seat, and that is lost with its disk. The others must go on calling it.
+TEST(Keepers, ANewcomerThatIsBackLateAndEmptyAfterAPowerCutIsFound) {
+  Story story{6};
+  const std::vector<NodeId> founders = story.keepers();
+  const NodeId newcomer = story.bystanders()[0];
+  ASSERT_TRUE(story.write(founders[0], 7));
+  story.cluster().retire(founders[4]);
+  ASSERT_TRUE(story.wait_until([&] { return story.keepers() != founders; }, 10s));
+  ASSERT_TRUE(story.becomes_whole(founders[0]));
+  story.destroy(founders[4]);
+  story.destroy(newcomer);
+  for (const NodeId keeper : std::span{founders}.first(4)) story.host(keeper).crash();
+  for (const NodeId keeper : std::span{founders}.first(4)) story.host(keeper).start();
+  story.wait(10s);
+  const Generation before = story.view().generation;
+  story.host(newcomer).start();
+  EXPECT_TRUE(story.wait_until([&] { return story.view().generation > before; }, 10s));
+  EXPECT_EQ(story.read(founders[0]), 7U);
+}
+
 TEST(Keepers, OneThatSleptThroughAResetIsCountedAgain) {
   Story story{5};
   const std::vector<NodeId> keepers = story.keepers();
