@@ -261,7 +261,8 @@ void Links::transmit(NodeId node, Link& link, Settled settled, bool keeping, std
   if (has_messages && std::exchange(link.couriered, courier.has_value()) != courier.has_value())
     link.numbered.resend();
   if (!courier && untried(link)) leave_direct_route(node, link);
-  const auto relay = courier ? std::nullopt : relay_in_use(link);
+  std::optional<NodeId> relay;
+  if (!courier) relay = relay_in_use(link);
   if (relay) link.detour.note_use(now);
   // An empty batch keeps trying the direct route.
   if (relay && (link.prompt || now - link.probed_at >= context_.lease_over(6))) {

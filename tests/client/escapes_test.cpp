@@ -73,7 +73,11 @@ TEST_F(Escapes, CallsThatWouldChangeTheMappingAreRefused) {
     REQUIRE(::mremap(spare_page(), page, page, move_to, at) == MAP_FAILED);
     REQUIRE(::mremap(at, 0, page, MREMAP_MAYMOVE) == MAP_FAILED);
   });
+#ifdef __SANITIZE_ADDRESS__  // It stands in front of mmap, and passes the call straight to libc.
+  expect_ended([](char* at) { std::ignore = ::mmap(at, page, PROT_READ, fixed, -1, 0); });
+#else
   expect_refused([](char* at) { REQUIRE(::mmap(at, page, PROT_READ, fixed, -1, 0) == MAP_FAILED); });
+#endif
   expect_refused([](char* at) { REQUIRE(::munmap(at - 2 * page, 3 * page) == -1); });
   expect_refused([](char* at) { REQUIRE(::mprotect(at, page, PROT_READ) == -1); });
   expect_refused([](char* at) { REQUIRE(::madvise(at, page, MADV_REMOVE) == -1); });
