@@ -168,7 +168,11 @@ void Links::take_answer(const Batch& batch, Link& link) {
   const bool news = batch.echo > link.answered;
   if (news) {
     link.answered = batch.echo;
-    if (!batch.relayed && !by_courier) congestion_.note(batch.echo, batch.held);
+    // A full network is slow, but moves. Batches that have waited out a cut say nothing about it.
+    if (link.waiting_since < context_.now - context_.settings.lease - grace(link))
+      link.mended_at = context_.now;
+    if (!batch.relayed && !by_courier && batch.echo >= link.mended_at)
+      congestion_.note(batch.echo, batch.held);
     if (!by_courier && batch.direct_echo < batch.echo && link.detour.confirm(batch.echo))
       good_relay_ = link.detour.relay();
     if (!by_courier) note_connected(link);

@@ -142,6 +142,7 @@ class Links {
     Time connected_until{};  ///< Until then its own route, which is direct or by a detour, needs no dial.
     Time set_aside_until{};  ///< Its own route has failed, and couriers stand in.
     Duration round_trip{};   ///< As it reports its own network.
+    Time mended_at{};        ///< When it first answered after a long silence.
     Time dialled_at{};       ///< For a probe.
     Time busy_until{};       ///< Each batch of messages moves it on.
     NodeId last_courier{};

@@ -168,5 +168,22 @@ TEST(Cuts, StragglerFromBeforeACutDoesNotPutOffTheReset) {
   EXPECT_EQ(story.outcome(write, Story::bound - 1s), Outcome::ok);
 }
 
+// Their round trips would pass for those of a full network, in which a silent node is waited for much longer.
+TEST(Cuts, BatchesThatWaitedOutACutDoNotPutOffTheNextReset) {
+  Story story{7};
+  const NodeId victim = story.keepers()[4];
+  story.fabric().conditions.cuts_buffer = true;
+  for (const NodeId keeper : story.keepers()) {
+    if (keeper != victim) story.fabric().cut(victim, keeper);
+  }
+  for (const NodeId node : story.bystanders()) story.fabric().cut(victim, node);
+  story.wait(6s);
+  story.fabric().heal();
+  ASSERT_TRUE(story.store(story.map(victim), 1));
+  story.wait(500ms);
+  story.destroy(victim);
+  EXPECT_TRUE(story.write(story.bystanders()[0], 2));
+}
+
 }  // namespace
 }  // namespace fdsm::sim
