@@ -29,6 +29,7 @@ struct Context {
   std::uint32_t attempt = 0;  ///< Of this node's ranks; zero until it has had any.
   std::uint64_t beat = 0;     ///< Rises whenever its programs synchronise with others.
   Time beat_at{};
+  Time in_step_until{};  ///< Until then its programs count as meeting others many times a second.
   Counters counters{};
   Time wake = never;
   Time input_due_by{};

@@ -15,6 +15,10 @@ constexpr std::size_t most_contested = 1024;
 /// Other nodes may be waiting for a page of this one's meanwhile.
 constexpr std::size_t drops_per_turn = 48;
 constexpr Duration read_then_write = std::chrono::microseconds{500};
+/// So many quick beats in a row are a loop, and not just the start or the end of a step.
+constexpr std::uint64_t beats_in_step = 4;
+/// A node that sends more between two beats is short of bandwidth, and not of time.
+constexpr std::uint64_t most_batches_in_step = 128;
 /// A beat is a barrier's number, then a count of the rounds of waits since.
 constexpr int round_bits = 24;
 
@@ -129,6 +133,7 @@ bool Prefetcher::worth_waiting() {
 
 void Prefetcher::beat(std::uint64_t beat) {
   beaten_ = true;
+  note_pace();
   context_.beat_at = context_.now;
   publishing_ = true;
 
@@ -139,6 +144,13 @@ void Prefetcher::beat(std::uint64_t beat) {
   context_.beat = beat;
   coherence_.publish();
   save_contested();
+}
+
+void Prefetcher::note_pace() {
+  const std::uint64_t sent = context_.counters.batches_sent + context_.counters.messages_enclosed;
+  const bool light = sent - std::exchange(sent_by_beat_, sent) <= most_batches_in_step;
+  quick_beats_ = light && context_.now - context_.beat_at < context_.lease_over(6) ? quick_beats_ + 1 : 0;
+  if (quick_beats_ >= beats_in_step) context_.in_step_until = context_.now + 2 * context_.settings.lease;
 }
 
 // Other nodes will want these back. They would ask one page at a time, and wait for a save each time.
@@ -152,6 +164,7 @@ void Prefetcher::save_contested() {
 
 void Prefetcher::forget() {
   context_.beat = 0;
+  context_.in_step_until = {};
   habits_.forget();
   early_saves_.forget();
   guesses_.clear();

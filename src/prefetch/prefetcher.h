@@ -45,6 +45,7 @@ class Prefetcher {
   void beat(std::uint64_t beat);
   [[nodiscard]] bool only_flags(PageId page);
   void foresee_round(const call::Wait& first);
+  void note_pace();
   void save_contested();
   void anticipate_write(Page& page, Access access, bool may_write);
   bool follow_guesses();
@@ -67,6 +68,8 @@ class Prefetcher {
   /// Pages that programs have faulted on since the last beat, because another node had used them.
   std::vector<PageId> contested_;
 
+  std::uint64_t quick_beats_ = 0;
+  std::uint64_t sent_by_beat_ = 0;
   bool beaten_ = false;      ///< There has been a beat since the last checkpoint.
   bool publishing_ = false;  ///< The last beat's pages have yet to be looked at.
   bool save_early_ = false;  ///< The last beat has yet to start its early saves.
