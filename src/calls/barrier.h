@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "calls/barrier_tree.h"
 #include "link/links.h"
 
 namespace fdsm {
@@ -25,14 +26,14 @@ class Barrier {
 
  private:
   void advance();
+  void report();
   void pass();
 
   Context& context_;
   Links& links_;
   std::uint32_t attempt_ = 0;
   std::size_t local_ranks_ = 1;
-  std::optional<NodeId> parent_;
-  std::vector<NodeId> children_;
+  BarrierPlace place_;
   std::map<NodeId, msg::Arrive> arrivals_;
   std::uint64_t reached_ = 0;
   std::uint64_t reported_ = 0;

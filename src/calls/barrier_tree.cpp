@@ -1,0 +1,55 @@
+#include "calls/barrier_tree.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fdsm {
+namespace {
+
+/// A parent handles its children's packets one by one, and about this many cost as much as another level.
+constexpr std::size_t widest_group = 12;
+constexpr std::size_t widest_flat_tree = 20;
+
+/// The narrowest that needs no more levels than the widest would.
+std::size_t tree_width(std::size_t nodes) {
+  const double levels = std::ceil(std::log(static_cast<double>(nodes)) / std::log(double{widest_group}));
+  return static_cast<std::size_t>(std::ceil(std::pow(static_cast<double>(nodes), 1 / levels)));
+}
+
+}  // namespace
+
+BarrierPlace barrier_place(NodeId self, std::vector<NodeId> nodes,
+                           const std::function<std::uint32_t(NodeId)>& domain_of) {
+  std::ranges::sort(nodes);
+  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
+  BarrierPlace place;
+  // Cuts the list into groups of neighbours, and leaves only the first of each in it.
+  const auto gather = [&](std::size_t width, bool by_domain) {
+    std::vector<NodeId> heads;
+    std::size_t members = 0;
+    for (const NodeId node : nodes) {
+      if (heads.empty() || members == width || (by_domain && domain_of(node) != domain_of(heads.back()))) {
+        heads.push_back(node);
+        members = 1;
+        continue;
+      }
+      ++members;
+      if (node == self) place.parent = heads.back();
+      if (heads.back() == self) place.children.push_back(node);
+    }
+    nodes = std::move(heads);
+  };
+
+  if (std::ranges::adjacent_find(nodes, std::not_equal_to{}, domain_of) != nodes.end())
+    gather(widest_group, true);
+  if (nodes.size() <= widest_flat_tree) {
+    gather(widest_flat_tree, false);
+  } else {
+    for (const std::size_t width = tree_width(nodes.size()); nodes.size() > width;) gather(width, false);
+  }
+  if (std::erase(nodes, self) > 0) place.equals = std::move(nodes);
+  std::ranges::reverse(place.children);
+  return place;
+}
+
+}  // namespace fdsm

@@ -1,0 +1,80 @@
+// Nobody leaves a barrier before everybody has reached it, and the news takes few hops.
+#include "calls/barrier_tree.h"
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+std::vector<NodeId> first_nodes(std::size_t count) {
+  std::vector<NodeId> nodes(count);
+  for (std::size_t index = 0; index < count; ++index) nodes[index] = static_cast<NodeId>(index);
+  return nodes;
+}
+
+/// Checks that the places agree, and gives the most hops between machines from an arrival to a departure.
+std::size_t most_hops(std::size_t count, std::uint32_t slots) {
+  const auto domain_of = [&](NodeId node) { return raw(node) / slots; };
+  const std::vector<NodeId> nodes = first_nodes(count);
+  std::vector<BarrierPlace> places;
+  places.reserve(count);
+  for (const NodeId node : nodes) places.push_back(barrier_place(node, nodes, domain_of));
+  const auto tops = static_cast<std::size_t>(
+      std::ranges::count_if(places, [](const BarrierPlace& place) { return !place.parent; }));
+  std::size_t children = 0;
+  std::size_t depth = 0;
+  for (const NodeId node : nodes) {
+    const BarrierPlace& place = places[raw(node)];
+    EXPECT_EQ(place.equals.size(), place.parent ? 0 : tops - 1);
+    for (const NodeId equal : place.equals) EXPECT_FALSE(places[raw(equal)].parent);
+    for (const NodeId child : place.children) EXPECT_EQ(places[raw(child)].parent, node);
+    children += place.children.size();
+    std::size_t hops = 0;
+    for (NodeId at = node; const auto parent = places[raw(at)].parent; at = *parent)
+      hops += domain_of(at) != domain_of(*parent) ? 1 : 0;
+    depth = std::max(depth, hops);
+  }
+  EXPECT_EQ(children + tops, count);
+  return 2 * depth + (tops > 1 ? 1 : 0);
+}
+
+TEST(BarrierTree, PlacesAgreeAtEverySize) {
+  for (std::size_t count = 1; count <= 170; ++count) {
+    for (const std::uint32_t slots : {1, 3, 16, 1000}) EXPECT_LE(most_hops(count, slots), 5) << count;
+  }
+}
+
+TEST(BarrierTree, FourHundredNodesNeedFewHopsBetweenMachines) {
+  EXPECT_EQ(most_hops(400, 4), 3);
+  EXPECT_EQ(most_hops(400, 1), 5);
+}
+
+Task meet(Process& process, Duration lateness, std::size_t& reached, std::vector<std::size_t>& seen) {
+  co_await process.sleep(lateness);
+  ++reached;
+  co_await process.call(call::Barrier{});
+  seen.push_back(reached);
+}
+
+TEST(Barrier, WaitsForALateRankAndOutlastsLostMessages) {
+  constexpr std::uint32_t ranks = 30;
+  const std::vector<NodeId> nodes = first_nodes(ranks);
+  for (const std::uint32_t late : {0, 6, 29}) {
+    std::size_t reached = 0;
+    std::vector<std::size_t> seen;
+    Story story{ranks};
+    std::set<std::pair<NodeId, NodeId>> lost;
+    story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+      return (carries<msg::Arrive>(batch) || carries<msg::Depart>(batch)) && lost.emplace(from, to).second;
+    });
+    for (std::uint32_t rank = 0; rank < ranks; ++rank) {
+      Process& process = story.map(nodes[rank]);
+      process.join({1, rank, nodes});
+      process.start_thread(meet(process, rank == late ? 3s : 0s, reached, seen));
+    }
+    ASSERT_TRUE(story.wait_until([&] { return seen.size() == ranks; }, 6s));
+    EXPECT_EQ(std::ranges::count(seen, ranks), ranks);
+  }
+}
+
+}  // namespace
+}  // namespace fdsm::sim
