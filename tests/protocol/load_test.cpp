@@ -149,6 +149,35 @@ TEST(Rounds, HeartbeatsOfEveryNodeToEveryOtherShareFewPackets) {
   EXPECT_EQ(total(&Counters::lapses), 0);
 }
 
+Task meet_often(Process& process, std::uint64_t& barriers) {
+  for (;; ++barriers) co_await process.call(call::Barrier{});
+}
+
+TEST(Rounds, RanksInStepUseNoCouriersThoughRoundTripsAreLong) {
+  constexpr std::uint64_t hosts = 100;
+  Story story{hosts};
+  // Neither in a row nor in a column.
+  const std::vector nodes{NodeId{11}, NodeId{77}};
+  std::array<std::uint64_t, 2> barriers{};
+  story.fabric().tap = [&](NodeId /*from*/, NodeId to, const Batch& batch) {
+    Machine& receiver = story.host(to);
+    receiver.later(30ms, [&receiver, batch] { receiver.input().receive(batch); });
+    return false;
+  };
+  for (std::uint32_t rank = 0; rank < nodes.size(); ++rank) {
+    Process& process = story.map(nodes[rank]);
+    process.join({1, rank, nodes});
+    process.start_thread(meet_often(process, barriers[rank]));
+  }
+  story.wait(3s);
+  const Counters& counters = story.host(nodes[1]).engine().counters();
+  const std::uint64_t enclosed = counters.messages_enclosed;
+  const std::uint64_t passed = barriers[1];
+  story.wait(3s);
+  EXPECT_EQ(counters.messages_enclosed, enclosed);
+  EXPECT_GT(barriers[1] - passed, 45);
+}
+
 struct Steps {
   std::uint64_t saves_at_checkpoint = 0;  ///< These are of the last step.
   std::uint64_t saves_in_all = 0;
