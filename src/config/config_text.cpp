@@ -13,7 +13,7 @@ namespace fdsm {
 namespace {
 
 constexpr std::array<std::string_view, 3> routing_names{"hints", "reversal", "home"};
-constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 9> switches{{
+constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 10> switches{{
     {"ship_operations", &Tuning::ship_operations},
     {"combine_operations", &Tuning::combine_operations},
     {"pass_by", &Tuning::pass_by},
@@ -22,6 +22,7 @@ constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 9> switches{{
     {"reclaim", &Tuning::reclaim},
     {"early_saves", &Tuning::early_saves},
     {"shared_memory", &Tuning::shared_memory},
+    {"compress", &Tuning::compress},
     {"prefetch", &Tuning::prefetch},
 }};
 

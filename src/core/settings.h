@@ -36,6 +36,7 @@ struct Tuning {
   bool prefetch = true;
   bool early_saves = true;
   bool shared_memory = true;  ///< Between nodes of one address, in place of TCP.
+  bool compress = true;       ///< Batches for other machines.
   /// The least time that a contended page stays after a fault.
   Duration hold = std::chrono::microseconds{20};
 };

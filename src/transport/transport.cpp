@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "wire/frame.h"
+#include "wire/packing.h"
 
 namespace fdsm::net {
 namespace {
@@ -160,8 +161,16 @@ void Transport::send_frames(NodeId to, std::span<const Batch> batches) {
     return;
   }
   frame_.clear(kept_frame);
-  for (const Batch& batch : batches)
-    wire::append_frame(frame_, [&](wire::Buffer& out) { wire::encode_batch(batch, out); });
+  const bool packs =
+      config_.tuning.compress && config_.hosts[raw(to)].address != config_.hosts[raw(self_)].address;
+  for (const Batch& batch : batches) {
+    wire::append_frame(frame_, [&](wire::Buffer& out) {
+      if (!packs) return wire::encode_batch(batch, out);
+      unpacked_.clear(kept_frame);
+      wire::encode_batch(batch, unpacked_);
+      wire::pack(unpacked_.bytes(), out);
+    });
+  }
   if (frame_.size() > wire::largest_frame) {
     ++counters_.batches_dropped;
     warn_rarely(fmt::format("a batch for {} is too large to send", config_.name(to)));
@@ -183,7 +192,10 @@ Result<> Transport::on_frame(Stream& stream, wire::Bytes payload) {
     if (answered) stream.send(frame_.bytes());
     return answered;
   }
-  auto batch = wire::decode_batch(payload, bounds_);
+  unpacked_.clear(kept_frame);
+  auto batch = wire::unpack(payload, unpacked_).and_then([&](wire::Bytes plain) {
+    return wire::decode_batch(plain, bounds_);
+  });
   FDSM_TRY(batch);
   if (batch->from.node != stream.peer() && !batch->relayed) {
     return fail(fmt::format("it sent a batch in the name of node {}", raw(batch->from.node)));

@@ -132,6 +132,7 @@ class Transport final : public Network, private StreamListener {
   std::set<std::pair<Time, NodeId>> planned_dials_;
   std::vector<NodeId> lost_;
   wire::Buffer frame_;
+  wire::Buffer unpacked_;
   std::size_t waiting_bytes_ = 0;
   std::size_t strangers_ = 0;  ///< Accepted streams that are not open yet.
   std::ptrdiff_t dials_ = 0;   ///< Unanswered, as of the latest sweep.

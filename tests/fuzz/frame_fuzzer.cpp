@@ -3,12 +3,17 @@
 #include "../wire/samples.h"
 #include "core/invariant.h"
 #include "wire/frame.h"
+#include "wire/packing.h"
 
 namespace {
 
 using namespace fdsm::wire;
 
-void check(Bytes payload) {
+void check(Bytes frame) {
+  Buffer room;
+  const auto plain = unpack(frame, room);
+  if (!plain) return;
+  const Bytes payload = *plain;
   const auto batch = decode_batch(payload, samples::bounds);
   if (!batch) return;
   // Not the payload itself, since a page of zeros may have been spelled out.

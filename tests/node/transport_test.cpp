@@ -140,6 +140,25 @@ TEST_P(Transports, OnlyNodesOfOneAddressShareMemory) {
   EXPECT_EQ(rings_mapped(), GetParam() == Stream::Way::shortcut ? 4 : 0);
 }
 
+TEST_P(Transports, OnlyBatchesForOtherAddressesAreCompressed) {
+  config.hosts[2].address = "127.0.0.1";
+  config.hosts[2].port = unused_port();
+  Endpoint& a = start(0);
+  auto page = std::make_shared<PageBytes>();
+  page->fill(std::byte{7});
+  for (const std::uint16_t node : {1, 2}) {
+    Endpoint& other = start(node);
+    expect_delivery(a, 0, other, node);
+    const std::uint64_t before = a.transport->traffic().bytes_sent;
+    Batch batch = batch_from(0, 78);
+    batch.numbered.emplace_back(msg::Copy{.bytes = page});
+    a.transport->send(NodeId{node}, batch);
+    ASSERT_TRUE(eventually([&] { return other.received.back().first == 78; }));
+    EXPECT_EQ(*std::get<msg::Copy>(other.received.back().numbered.back()).bytes, *page);
+    EXPECT_EQ(a.transport->traffic().bytes_sent - before < page_size, node == 2);
+  }
+}
+
 TEST_P(Transports, ANodeThatTakesNoShortcutsIsReachedByTcp) {
   Endpoint& a = start(0);
   config.tuning.shared_memory = false;

@@ -5,6 +5,7 @@
 #include "samples.h"
 #include "wire/frame.h"
 #include "wire/greeting.h"
+#include "wire/packing.h"
 
 namespace fdsm::wire {
 namespace {
@@ -50,6 +51,49 @@ TEST(Wire, APageKeepsItsBytesAndAPageOfZerosTakesNoRoom) {
   page->back() = std::byte{7};
   EXPECT_EQ(encoded(batch).size(), of_zeros.size() + page_size);
   EXPECT_EQ(*std::get<msg::Copy>(decode_batch(encoded(batch), bounds)->numbered[0]).bytes, *page);
+}
+
+Buffer packed(Bytes plain) {
+  Buffer out;
+  pack(plain, out);
+  return out;
+}
+
+std::vector<std::byte> batch_of_pages(std::size_t noise) {
+  std::mt19937_64 random{1};
+  Batch batch;
+  while (batch.numbered.size() < 8) {
+    auto page = std::make_shared<PageBytes>();
+    std::generate_n(page->begin(), noise, [&] { return static_cast<std::byte>(random()); });
+    batch.numbered.emplace_back(msg::Copy{.bytes = page});
+  }
+  return encoded(batch);
+}
+
+TEST(Packing, HalfEmptyPagesShrinkAndNoiseGoesAsItIs) {
+  const auto half_empty = batch_of_pages(page_size / 2);
+  const Buffer small = packed(half_empty);
+  EXPECT_LT(small.size(), half_empty.size() * 2 / 3);
+  Buffer room;
+  EXPECT_TRUE(std::ranges::equal(unpack(small.bytes(), room).value(), half_empty));
+
+  const auto noise = batch_of_pages(page_size);
+  EXPECT_TRUE(std::ranges::equal(packed(noise).bytes(), noise));
+  EXPECT_TRUE(std::ranges::equal(unpack(noise, room).value(), noise));
+}
+
+TEST(Packing, AFrameThatIsCutShortOrLiesAboutItsSizeIsRefused) {
+  const auto plain = batch_of_pages(100);
+  Buffer frame = packed(plain);
+  Buffer room;
+  constexpr std::size_t length_at = 2;
+  for (std::size_t size = length_at + sizeof(FrameLength); size < frame.size(); ++size)
+    ASSERT_FALSE(unpack(frame.bytes().first(size), room)) << size;
+  for (const std::size_t claim : {std::size_t{0}, plain.size() - 1, plain.size() + 1, largest_frame + 1}) {
+    const auto length = static_cast<FrameLength>(claim);
+    std::memcpy(frame.data() + length_at, &length, sizeof length);
+    EXPECT_FALSE(unpack(frame.bytes(), room)) << claim;
+  }
 }
 
 TEST(Wire, ABatchThatIsCutShortOrTooLongIsRefused) {
