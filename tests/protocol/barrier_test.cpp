@@ -29,8 +29,10 @@ std::size_t most_hops(std::size_t count, std::uint32_t slots) {
     for (const NodeId child : place.children) EXPECT_EQ(places[raw(child)].parent, node);
     children += place.children.size();
     std::size_t hops = 0;
-    for (NodeId at = node; const auto parent = places[raw(at)].parent; at = *parent)
-      hops += domain_of(at) != domain_of(*parent) ? 1 : 0;
+    for (NodeId at = node; places[raw(at)].parent;) {
+      const NodeId parent = places[raw(at)].parent.value_or(at);
+      hops += domain_of(std::exchange(at, parent)) != domain_of(parent) ? 1 : 0;
+    }
     depth = std::max(depth, hops);
   }
   EXPECT_EQ(children + tops, count);
