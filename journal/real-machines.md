@@ -21,7 +21,7 @@ for 400 hosts were never tried as written, and nothing was tuned at that scale.
 | 1,000 nodes | Tidewater was correct with `--lease 30s`. The ocean, with `--lease 10s`, restarted 2.2 s after a node was killed, and gave the serial digest |
 
 *Wrong guess:* that neighbour waits would halve the step, as the targets expect. They remove a barrier that was not on
-the critical path.
+the critical path. A fault also hid their gain: see [lock-step.md](lock-step.md).
 
 ## 100 and 400 machines
 
