@@ -5,7 +5,9 @@ namespace fdsm {
 void Rounds::count_peers(std::size_t peers) { active_ = peers > context_.settings.direct_peers; }
 
 Duration Rounds::gap(Duration round_trip) const {
-  return std::clamp(std::min(3 * round_trip, 2 * hold() + round_trip / 2), hold() / 25,
+  // A wait lengthens the round trips of programs too, so it is worth little until the network has a queue.
+  const Duration queue = std::max(round_trip - context_.lease_over(75), Duration{});
+  return std::clamp(std::min(round_trip / 3 + 3 * queue, 2 * hold() + round_trip / 2), hold() / 25,
                     context_.lease_over(5));
 }
 
