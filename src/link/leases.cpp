@@ -9,7 +9,7 @@ namespace fdsm {
 void Links::take_heartbeat(const Batch& batch, Link& link) {
   const bool newest = batch.sent_at > link.echo;
   // A straggler from before a silence gives its sender no lease from later than it was sent.
-  Time sent_by = context_.now;
+  Time sent_by = batch.sent_at < link.echo ? link.echo_heard_at : context_.now;
   if (newest && link.echo != Time{} && overdue(link, link.echo_heard_at)) {
     const Duration apart = batch.sent_at - link.echo;
     sent_by = std::min(sent_by, link.echo_heard_at + apart + apart / 16);

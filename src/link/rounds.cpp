@@ -7,7 +7,7 @@ void Rounds::count_peers(std::size_t peers) { active_ = peers > context_.setting
 Duration Rounds::gap(Duration round_trip) const {
   // A wait lengthens the round trips of programs too, so it is worth little until the network has a queue.
   const Duration queue = std::max(round_trip - context_.lease_over(75), Duration{});
-  return std::clamp(std::min(round_trip / 3 + 3 * queue, 2 * hold() + round_trip / 2), hold() / 25,
+  return std::clamp(std::min(round_trip / 3 + 3 * queue, 2 * hold() + round_trip / 2), hold() / 100,
                     context_.lease_over(5));
 }
 
