@@ -43,6 +43,8 @@ std::size_t choose_hosts(Random& random) {
   return random.below(200) == 0 ? random.between(40, 70) : random.one_of({5, 5, 5, 5, 6, 6, 7, 8, 9});
 }
 
+std::size_t nodes_a_machine(std::uint64_t seed) { return seed % 5 == 1 ? 2 + seed / 5 % 4 : 1; }
+
 Task write_and_read(Process& process, Address address) {
   co_await learn_era(process);
   const Answer written = co_await process.fetch_add(address, 1);
@@ -61,7 +63,8 @@ class Trial {
             random_.one_of({Weather::calm, Weather::one_failure, Weather::overload, Weather::storm,
                             Weather::storm, Weather::storm, Weather::storm, Weather::storm}))),
         load_(options.load.value_or(random_.percent(30) ? Load::job : Load::clients)),
-        cluster_(world_, choose_settings(random_, options.hosts.value_or(choose_hosts(random_)))),
+        cluster_(world_, choose_settings(random_, options.hosts.value_or(choose_hosts(random_))),
+                 nodes_a_machine(seed)),
         faults_(cluster_),
         lease_(cluster_.settings().lease),
         beat_(lease_ / random_.one_of({2, 3, 5})),
@@ -161,12 +164,11 @@ class Trial {
     const PageId page{requester->engine().era().informed ? random_.below(cluster_.layout().block_pages())
                                                          : 0};
     const ShardId shard = cluster_.layout().shard_of(page);
+    if (!cluster_.witness().view(shard).opened) return;
     std::vector<NodeId> keepers;
     for (const Seat& seat : cluster_.witness().view(shard).seats) {
       Machine& keeper = cluster_.machine(seat.node);
-      if (keeper.up() && keeper.disk().healthy() &&
-
-          cluster_.witness().caught_up(shard, keeper.peer())) {
+      if (keeper.up() && keeper.disk().healthy() && cluster_.witness().caught_up(shard, keeper.peer())) {
         keepers.insert(keepers.begin() + random_.below(keepers.size() + 1), seat.node);
       }
     }
