@@ -86,7 +86,7 @@ class Trial {
   }
 
  private:
-  /// What one failure may cost a request: 2 s at the default lease.
+  /// What one failure may cost a request. That is within 2 s at the default lease.
   [[nodiscard]] Duration failure_bound() const { return lease_ * 4 / 3; }
 
   [[nodiscard]] Duration patience() const { return 2 * cluster_.settings().replace_after + 30 * lease_; }

@@ -145,7 +145,7 @@ def parser() -> argparse.ArgumentParser:
     add("--nodes", type=within(6, 200, int), default=7, help="[7]")
     add("--one-address", action="store_true", help="nodes talk through shared memory; no links are cut")
     add("--durability", choices=["disk", "memory", "both"], default="disk", help="[disk]")
-    add("--lease", type=within(0.05, 30, float), default=load.DEFAULT_LEASE, metavar="SECONDS", help="[1.5]")
+    add("--lease", type=within(0.05, 30, float), default=load.DEFAULT_LEASE, metavar="SECONDS", help="[1.25]")
     add("--memory", metavar="SIZE", help="each node's limit; a small one makes it drop pages")
     add("--pages", type=within(8, Cluster.size // 4096, int), default=64, help="that a random load uses [64]")
     add("--seed", type=within(0, 10**9, int), default=1, help="chooses the faults and operations [1]")

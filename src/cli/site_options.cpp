@@ -21,7 +21,7 @@ void add_site_options(CLI::App& command, launch::SiteOptions& options, CLI::Opti
       .add_option("--durability", options.durability,
                   "disk syncs each save; memory survives any two crashes, but no power cut [disk]")
       ->type_name("disk|memory");
-  add_duration(command, "--lease", options.lease, "How long a silent host is waited for [1.5s]")
+  add_duration(command, "--lease", options.lease, "How long a silent host is waited for [1.25s]")
       ->check(above_zero(parse_duration));
   add_size(command, "--memory,--memory-limit", options.memory,
            "Most memory for one node's pages [half of the machine's, shared]")

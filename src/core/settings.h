@@ -45,7 +45,7 @@ struct Settings {
   std::uint64_t block_pages = 0;
   /// The first `founders` hosts decide where shards start out.
   std::size_t founders = 0;
-  Duration lease = std::chrono::milliseconds{1500};
+  Duration lease = std::chrono::milliseconds{1250};
   /// How long a keeper may stay away before another host takes its seats.
   Duration replace_after = std::chrono::seconds{10};
   /// The most pages that this node holds in memory as copies or as their owner.

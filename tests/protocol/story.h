@@ -19,7 +19,8 @@ bool carries(const Batch& batch) {
 /// The test fails if any of the simulator's own checks does. FDSM_TRACE=1 prints every message.
 class Story {
  public:
-  /// What one failure may cost a request at the default lease.
+  /// The stories' times are written for the longest lease at which one failure may cost only `bound`.
+  static constexpr Duration lease = 1500ms;
   static constexpr Duration bound = 2s;
   static constexpr Address word{PageId{3}, 0};
 

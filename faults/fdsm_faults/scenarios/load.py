@@ -13,7 +13,9 @@ from ..system import Process, Skipped, Word, eventually, kill, require, run
 from ..trial import Trial
 
 REST_US = 1000
-LONGEST_WAIT, LONGEST_LOCK_WAIT, DEFAULT_LEASE = 2.0, 4.0, 1.5
+DEFAULT_LEASE = 1.25
+# The waits hold for any lease up to this, and grow with a longer one.
+LONGEST_WAIT, LONGEST_LOCK_WAIT, LONGEST_LEASE = 2.0, 4.0, 1.5
 
 
 def storm(trial: Trial) -> None:
@@ -125,7 +127,7 @@ def bounded_wait(trial: Trial) -> None:
     trial.read_back()
     histories = trial.judge()
 
-    scale = max(1, trial.setup.lease / DEFAULT_LEASE)
+    scale = max(1, trial.setup.lease / LONGEST_LEASE)
     nodes = {client.number: client.node for client in trial.recorders.clients}
     for name, victim, began, ended in windows:
         ops = [
