@@ -15,6 +15,7 @@ step below came from those two lines.
 | The steward alone recalls a crowd and passes the releases on; registrations that come early are kept; seals list runs of versions; the recall begins at 0.6 of the missing writer's lease | Single turns of a tenant took 1.5 s | 2.2, 3.9 and 3.3 s; 1.4 s while seats were filled |
 | A tenant sets its pages aside a few at a time, for a tenth of a lease at most | Those turns were copying pages into fresh memory, at 20 µs each | 2.17 s |
 | The steward enters a reclaimed copy in a copy set only when the page is asked for | | 2.01 s; two machines 2.34 s; a pause 2.55 s |
+| Copying in the background waits a lease after a crowded shard opens. With it came a wider first TCP window, and fixes to the couriers | The slow shards had been the dead steward's. They pass to the same few machines, which at once began to copy 400 MB. Now every recall ends with the dead node's lease | 1.89, 1.96 and 1.97 s |
 
 ## Keeping copies through a reset
 
@@ -36,4 +37,21 @@ healthy tenants release while the rest of it runs. The price is a needless reset
 *A bug that this brought:* a registration that was kept during a reset could be made in the next generation, after its tenancy had ended. Nothing renewed it, so it ran out
 and ended a healthy job's attempt. A review found it; the tenant now releases a registration that it does not know.
 
-*Wrong guess:* that the rest was the lease. With 1.2 s in place of 1.5 s the waits were 2.64, 1.91 and 2.95 s.
+*And one from the wait before copying:* a replacement is due one lease after a shard opens, so it restarted the reset just before the copies began, for ever. A
+simulator seed found it. Only a shard that has been open for three leases now waits.
+
+## The lease
+
+*Wrong guess:* that a shorter lease would cure the tail. Before the last row above, 1.2 s in place of 1.5 s gave 2.64, 1.91 and 2.95 s.
+
+After it, the three failures went like this, in seconds from the loss of power:
+
+| | median | latest |
+| --- | --- | --- |
+| The recall begins | 0.67 to 0.79 | 0.88 |
+| Three keepers are drained | 1.47 to 1.49 | 1.53 |
+| The shard opens | 1.49 to 1.51 | 1.63 |
+| A thread that waited over a lease has its page, counted from its fault | 1.63 to 1.66 | 1.97 |
+
+So three quarters of the wait is the lease, and the rest is about one ordinary longest wait, which no reset can avoid. A margin of 30 ms is no promise, and the default went from
+1.5 to 1.25 s. That costs a fifth more heartbeats when idle, and a node that stands still with its deputy is given up a quarter of a second sooner.
