@@ -161,7 +161,8 @@ bool Owner::settle(Page& page, bool urgent) {
   if (page.dirty == 0) return true;
   if (!protect(page)) return false;
   if (!urgent && saver_.room() == 0) {
-    if (!std::exchange(page.traffic().backlogged, true)) backlog_.push_back(page.id);
+    if (!std::exchange(page.traffic().backlogged, true))
+      backlog_.insert(page.traffic().queue.empty() ? backlog_.end() : backlog_.begin(), page.id);
     return false;
   }
   const SharedBytes& bytes = frames_.snapshot(page);
@@ -205,6 +206,7 @@ void Owner::save(Page& page, Body body, Fingerprint fingerprint, std::function<v
   if (!page.traffic().queue.empty() || !page.demand().empty()) context_.expect_input(saver_.usual_wait());
   const bool background = page.save_for == Forecast::checkpoint && !frames_.wants_saving(page) &&
                           page.traffic().queue.empty() && page.demand().empty();
+  const SaveOptions options{.background = background, .tells_steward = !page.saved_in_epoch};
   auto finish = [this, &page, version, fingerprint, body, done = std::move(done)] {
     page.traffic().saving = false;
     page.version = version;
@@ -218,13 +220,13 @@ void Owner::save(Page& page, Body body, Fingerprint fingerprint, std::function<v
     table_.wake(page);
   };
   if (!page.traffic().round)
-    return saver_.save(page.id, version, page.epoch, std::move(body), std::move(finish), background);
+    return saver_.save(page.id, version, page.epoch, std::move(body), std::move(finish), options);
   // Nobody sees the new version until the last copy of the old one has gone, or a reset has voided them all.
   const auto await_round = [this, &page, finish = std::move(finish)] {
     page.traffic().after_round = finish;
     table_.wake(page);
   };
-  saver_.save(page.id, version, page.epoch, std::move(body), await_round, background);
+  saver_.save(page.id, version, page.epoch, std::move(body), await_round, options);
 }
 
 bool Owner::take_turn(Page& page, const Tenancy& tenancy) {
@@ -254,8 +256,10 @@ bool Owner::take_turn(Page& page, const Tenancy& tenancy) {
 }
 
 bool Owner::serve_reads(Page& page) {
-  if (!settle(page)) return false;
   auto& queue = page.traffic().queue;
+  // A beat may release thousands of subscriptions at once.
+  const auto pushed = [](const msg::Request& request) { return request.gate.kind == Gate::Kind::change; };
+  if (!settle(page, !saver_.flooded() || !std::ranges::all_of(queue, pushed))) return false;
   const auto end =
       std::ranges::find_if(queue, [](const msg::Request& request) { return request.kind != Kind::read; });
   std::for_each(queue.begin(), end, [&](const msg::Request& request) { send_copy(page, request); });

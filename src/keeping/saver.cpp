@@ -7,7 +7,7 @@
 namespace fdsm {
 namespace {
 
-constexpr std::size_t background_saves = 768;
+constexpr std::size_t most_lone_saves = 3;
 constexpr std::uint64_t pages_per_turn = 256;
 constexpr std::uint8_t all_seats = (1U << keeper_count) - 1;
 
@@ -36,47 +36,61 @@ Version Saver::next_version(PageId page, Version last) const {
 }
 
 // The steward first, because saves tell it who the owner is, and then this node, which costs no packet. The
-// rest take turns by runs of pages, so that a busy shard loads them evenly.
-Saver::SeatSet Saver::pick_keepers(PageId page) const {
-  const Tenancy& tenancy = this->tenancy(page);
-  const std::uint64_t turn = scramble(raw(page) / pages_per_turn);
-  const Seats& seats = tenancy.view.seats;
-  std::array<int, keeper_count> cost{};
+// rest take turns by runs of pages, so that a busy shard loads them evenly. Machines differ in speed and in
+// load, so between them the least busy come first, and the steward only when it has something to learn.
+Saver::SeatSet Saver::pick_keepers(const Saving& saving, bool tells_steward) {
+  const Tenancy& tenancy = this->tenancy(saving.message.page);
+  const std::uint64_t turn = scramble(raw(saving.message.page) / pages_per_turn);
+  std::array<std::pair<int, int>, keeper_count> cost{};
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
-    const NodeId node = seats[seat].node;
+    auto& [trouble, preference] = cost[seat];
+    const NodeId node = saving.keepers[seat];
     const auto slow = progress_.find(node);
-    if (!links_.can_keep(node)) cost[seat] += 1000;
-    if (tenancy.support[seat].incarnation != links_.peer(node).incarnation) cost[seat] += 200;
-    if (slow != progress_.end() && slow->second.slow_until > context_.now) cost[seat] += 100;
-    if (links_.slow_disk(node)) cost[seat] += 50;
-    if (node != tenancy.view.steward.node)
-      cost[seat] += node == context_.self.node ? 1 : 2 + static_cast<int>(turn >> (4 * seat) & 15U);
+    if (!links_.can_keep(node)) trouble += 1000;
+    if (tenancy.support[seat].incarnation != links_.peer(node).incarnation) trouble += 200;
+    if (slow != progress_.end() && slow->second.slow_until > context_.now) trouble += 100;
+    if (links_.slow_disk(node)) trouble += 50;
+    if (node == tenancy.view.steward.node && (tells_steward || !saving.far)) continue;
+    preference = 1;
+    if (node == context_.self.node) continue;
+    preference = 2 + static_cast<int>(turn >> (4 * seat) & 15U);
+    if (saving.far)
+      preference += 16 * (saving.lone ? keeper_loads_.slowness(node) : keeper_loads_.backlog(node));
   }
+  // All ranks wait for the slowest keeper of any of them, unless each has one to spare.
   SeatSet picked = 0;
-  for (std::size_t count = 0; count < quorum; ++count) {
+  for (std::size_t count = 0; count < quorum + (saving.lone ? 1 : 0); ++count) {
     const auto best = static_cast<std::size_t>(std::ranges::min_element(cost) - cost.begin());
+    // A spare that shares a domain could complete a save which the loss of that domain would undo.
+    if (count == quorum && cost[best].first > 0) break;
     picked |= static_cast<SeatSet>(1U << best);
-    cost[best] += 10000;
+    cost[best].first += 10000;
     for (std::size_t seat = 0; seat < keeper_count; ++seat) {
-      if (context_.host(seats[seat].node).domain == context_.host(seats[best].node).domain) cost[seat] += 500;
+      if (context_.host(saving.keepers[seat]).domain == context_.host(saving.keepers[best]).domain)
+        cost[seat].first += 20;  // Less than any trouble, which would make the save wait for its hedge.
     }
   }
   return picked;
 }
 
 void Saver::save(PageId page, Version version, std::uint64_t epoch, Body body, std::function<void()> done,
-                 bool background) {
+                 SaveOptions options) {
   const std::uint64_t number = next_number_++;
-  in_background_ += background ? 1 : 0;
   const bool fresh = numbers_.emplace(page, number).second;
   INVARIANT(fresh, "a page had two saves under way");
   ++saves_in_shard_[context_.layout.shard_of(page)];
-  const SeatSet seats = pick_keepers(page);
-  Saving saving{.message = {page, version, epoch, number, std::move(body), background,
+  Saving saving{.message = {page, version, epoch, number, std::move(body), options.background,
                             context_.now == context_.beat_at ? context_.beat : 0},
                 .done = std::move(done),
-                .first_asked = seats,
                 .began = context_.now};
+  std::ranges::transform(tenancy(page).view.seats, saving.keepers.begin(), &Seat::node);
+  saving.far = std::ranges::any_of(saving.keepers, [&](NodeId node) {
+    return context_.host(node).domain != context_.host(context_.self.node).domain;
+  });
+  saving.lone = saving.far && !options.background && context_.now < context_.in_step_until &&
+                saves_.size() - in_background_ < most_lone_saves;
+  in_background_ += options.background ? 1 : 0;
+  const SeatSet seats = saving.first_asked = pick_keepers(saving, options.tells_steward);
   send(saves_.emplace_hint(saves_.end(), number, std::move(saving))->second, seats);
 }
 
@@ -84,9 +98,18 @@ void Saver::send(Saving& saving, SeatSet seats) {
   const View& view = tenancy(saving.message.page).view;
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     if ((seats >> seat & 1U) != 0) links_.post(view.seats[seat].node, saving.message);
+    if (saving.far && ((seats & ~saving.asked) >> seat & 1U) != 0) keeper_loads_.asked(saving.keepers[seat]);
   }
   saving.asked |= seats;
   saving.sent_at = context_.now;
+}
+
+void Saver::stop_waiting(const Saving& saving, SeatSet seats, Duration wait) {
+  for (std::size_t seat = 0; saving.far && seat < keeper_count; ++seat) {
+    if (((seats & saving.asked & ~saving.stored) >> seat & 1U) == 0) continue;
+    keeper_loads_.done(saving.keepers[seat]);
+    if (saving.lone) keeper_loads_.timed(saving.keepers[seat], wait);
+  }
 }
 
 void Saver::on(Peer from, const msg::Saved& saved) {
@@ -99,12 +122,15 @@ void Saver::on(Peer from, const msg::Saved& saved) {
   const auto seat = seat_of(tenancy(saved.page).view.seats, from.node);
   if (saving.message.version != saved.version || !seat) return;
   if (!saving.hedged) progress.reached = std::max(progress.reached, saving.sent_at);
+  const Duration wait = context_.now - saving.began;
+  stop_waiting(saving, static_cast<SeatSet>(1U << *seat), wait);
   saving.stored |= static_cast<SeatSet>(1U << *seat);
   if (static_cast<std::size_t>(std::popcount(saving.stored)) < quorum) return;
 
-  if (saving.stored == saving.first_asked) {
-    longest_wait_ = std::clamp((context_.now - saving.began) * 3 / 2, longest_wait_, context_.lease_over(4));
-  }
+  stop_waiting(saving, all_seats, wait * 5 / 4);  // A guess at those that are still to answer.
+  if (saving.far) keeper_loads_.finished(wait);
+  if ((saving.stored & ~saving.first_asked) == 0)
+    longest_wait_ = std::clamp(wait * 3 / 2, longest_wait_, context_.lease_over(4));
   if (saving.message.background) {
     --in_background_;
   } else {
@@ -205,7 +231,10 @@ void Saver::advance() {
   context_.wake_at(next_check_);
 }
 
-std::size_t Saver::room() const { return background_saves - std::min(saves_.size(), background_saves); }
+std::size_t Saver::room() const {
+  const std::size_t window = keeper_loads_.window();
+  return window - std::min(saves_.size(), window);
+}
 
 std::uint64_t Saver::settled() const { return saves_.empty() ? next_number_ : saves_.begin()->first; }
 
@@ -217,7 +246,11 @@ void Saver::forfeit(ShardId shard) {
   const auto here = [&](PageId page) { return context_.layout.shard_of(page) == shard; };
   std::erase_if(loads_, [&](const auto& entry) { return here(entry.first); });
   if (saves_in_shard_.erase(shard) == 0) return;
-  std::erase_if(saves_, [&](const auto& entry) { return here(entry.second.message.page); });
+  std::erase_if(saves_, [&](const auto& entry) {
+    const Saving& saving = entry.second;
+    if (here(saving.message.page)) stop_waiting(saving, all_seats, context_.now - saving.began);
+    return here(saving.message.page);
+  });
   erase_if(numbers_, [&](const auto& entry) { return here(entry.first); });
   in_background_ =
       std::ranges::count_if(saves_, [](const auto& entry) { return entry.second.message.background; });

@@ -5,9 +5,15 @@
 #include <functional>
 #include <map>
 
+#include "keeping/keeper_loads.h"
 #include "keeping/tenancies.h"
 
 namespace fdsm {
+
+struct SaveOptions {
+  bool background = false;    ///< Nobody waits for it yet.
+  bool tells_steward = true;  ///< The steward may not know that this node owns the page.
+};
 
 /// A page has at most one save or load under way. Each ends in its callback, unless the tenancy ends first.
 class Saver final : public Occupant {
@@ -17,10 +23,12 @@ class Saver final : public Occupant {
   /// The version that follows `last`, if it were made now.
   [[nodiscard]] Version next_version(PageId page, Version last) const;
   void save(PageId page, Version version, std::uint64_t epoch, Body body, std::function<void()> done,
-            bool background = false);
+            SaveOptions options = {});
   void load(PageId page, Version version, std::function<void(Body)> done);
   /// How many more saves may start that no other node waits for. The limit keeps them from delaying others.
   [[nodiscard]] std::size_t room() const;
+  /// So many saves are awaited that one more would only stand in a queue.
+  [[nodiscard]] bool flooded() const { return saves_.size() - in_background_ >= keeper_loads_.window(); }
   /// No retry of that bundle can still be on its way to the page, so later versions need not carry its
   /// receipt.
   [[nodiscard]] bool needless(PageId page, const Receipt& receipt) const;
@@ -44,6 +52,9 @@ class Saver final : public Occupant {
   struct Saving {
     msg::Save message;
     std::function<void()> done;
+    std::array<NodeId, keeper_count> keepers{};
+    bool far = false;   ///< Some of them are on other machines.
+    bool lone = false;  ///< One of the few that ranks in step wait for.
     SeatSet asked = 0;
     SeatSet stored = 0;
     SeatSet first_asked = 0;
@@ -66,8 +77,9 @@ class Saver final : public Occupant {
   };
 
   [[nodiscard]] const Tenancy& tenancy(PageId page) const;
-  [[nodiscard]] SeatSet pick_keepers(PageId page) const;
+  [[nodiscard]] SeatSet pick_keepers(const Saving& saving, bool tells_steward);
   void send(Saving& saving, SeatSet seats);
+  void stop_waiting(const Saving& saving, SeatSet seats, Duration wait);
   /// Whether every keeper that has yet to answer is working through earlier saves.
   [[nodiscard]] bool queued(const Saving& saving, Duration patience);
   void hedge(Saving& saving);
@@ -81,6 +93,7 @@ class Saver final : public Occupant {
   boost::unordered_flat_map<ShardId, std::size_t> saves_in_shard_;
   std::map<PageId, Loading> loads_;
   boost::unordered_flat_map<NodeId, Progress> progress_;
+  KeeperLoads keeper_loads_;
   std::uint64_t next_number_ = 1;
   std::size_t in_background_ = 0;
   Duration usual_wait_{};

@@ -25,7 +25,8 @@ class Story {
   static constexpr Address word{PageId{3}, 0};
 
   /// Returns once the cluster is whole.
-  explicit Story(std::size_t hosts, std::uint64_t seed = 1, std::uint64_t shards = 1);
+  explicit Story(std::size_t hosts, std::uint64_t seed = 1, std::uint64_t shards = 1,
+                 std::size_t domain_size = 1);
   ~Story();
 
   [[nodiscard]] Cluster& cluster() { return cluster_; }

@@ -1,0 +1,79 @@
+// Which keepers a save goes to, and how many saves go at once.
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+Task save_at_every_beat(Process& process, std::uint64_t& rounds) {
+  for (;; ++rounds) {
+    co_await process.touch(Story::word.page, Access::write);
+    process.store(Story::word, rounds + 1);
+    co_await process.call(call::Barrier{});
+    co_await process.call(call::Sync{});
+  }
+}
+
+void start_rank(Story& story, NodeId node, std::uint64_t& rounds) {
+  Process& process = story.map(node);
+  process.join({1, 0, {node}});
+  process.start_thread(save_at_every_beat(process, rounds));
+}
+
+TEST(Saves, RankInStepDoesNotWaitForTwoSlowKeepers) {
+  constexpr Duration slow = 5ms;
+  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
+    std::uint64_t rounds = 0;
+    Story story{6};
+    for (const std::size_t step : {0, 1})
+      story.host(story.keepers()[(seat + step) % keeper_count]).disk().latency = slow;
+    start_rank(story, story.bystanders()[0], rounds);
+    story.wait(500ms);
+    EXPECT_GT(rounds, 3 * (500ms / slow)) << seat;
+  }
+}
+
+TEST(Saves, SpareKeeperNeverStandsInForADomain) {
+  std::uint64_t rounds = 0;
+  Story story{6, 1, 1, 2};
+  std::map<std::uint64_t, std::multiset<std::uint32_t>> domains;
+  story.lose([&](NodeId /*from*/, NodeId to, const Batch& batch) {
+    for (const Message& message : batch.casual) {
+      if (const auto* save = std::get_if<msg::Save>(&message))
+        domains[save->number].insert(story.cluster().hosts()[raw(to)].domain);
+    }
+    return false;
+  });
+  start_rank(story, story.bystanders()[0], rounds);
+  ASSERT_TRUE(story.wait_until([&] { return rounds == 50; }, 1s));
+  ASSERT_GE(domains.size(), 50);
+  for (const auto& [number, asked] : domains) EXPECT_EQ(asked, (std::multiset<std::uint32_t>{0, 1, 2}));
+}
+
+constexpr std::uint64_t field_pages = 2000;
+
+Task rewrite_field(Process& process, std::uint64_t& sweeps) {
+  for (;; ++sweeps) {
+    for (std::uint64_t page = 0; page < field_pages; ++page) {
+      co_await process.touch(PageId{page}, Access::write);
+      process.store({PageId{page}, 0}, sweeps + 1);
+    }
+    co_await process.call(call::Sync{});
+  }
+}
+
+TEST(Saves, SlowKeeperGetsLittleOfTheBulk) {
+  std::uint64_t sweeps = 0;
+  Story story{keeper_count + 1, 1, field_pages / 16};
+  Process& process = story.map(NodeId{0});
+  process.start_thread(rewrite_field(process, sweeps));
+  const Counters& counters = story.host(NodeId{1}).engine().counters();
+  story.host(NodeId{1}).disk().latency = 5ms;
+  ASSERT_TRUE(story.wait_until([&] { return sweeps == 1; }, 60s));
+  const std::uint64_t at_first = counters.saves_kept;
+  ASSERT_TRUE(story.wait_until([&] { return sweeps == 2; }, 60s));
+  // It is the steward of a sixth of the pages, and a keeper of five sixths.
+  EXPECT_LT(counters.saves_kept - at_first, field_pages / 6);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
