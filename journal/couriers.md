@@ -1,0 +1,66 @@
+# Couriers
+
+**The problem.** A program that reads all over the block makes every node a peer of every other. With 1,000 nodes on 100 machines that is
+half a million connections, each costing eight packets to make, and then lone packets of one request each. The machines' packets ran out
+within seconds of the start, and a rank was lost with no failure ([overload.md](overload.md)).
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Ration the dials, and let messages wait for theirs | Not built: at 20 dials a second a first read could wait most of a minute |
+| One connection between two machines, shared by their nodes | Not built. It would help ten nodes on a machine, and not at all the usual one |
+| UDP for small messages | Not built: it saves the handshake and the acknowledgement but no lone packet, and needs its own encryption and congestion control |
+| **Send small batches along the rows and columns that heartbeats already take** | **Chosen.** A node needs 2√N connections, and what goes the same way shares a packet. Each such byte travels twice |
+
+A pair gets a connection of its own for a large batch, for steady traffic, or when couriers fail it, at a rationed rate. Ranks that meet at
+quick barriers never use couriers, because there every hop is on the critical path.
+
+In the simulator, `fdsm-census --hosts 400 --hosts-a-machine 10 --roamers 2`, for one node:
+
+| | before | with the first couriers |
+| --- | --- | --- |
+| Connections | 399 | 102 |
+| Packets a second at the start; in the steady phase | 2,697; 2,517 | 1,269; 2,120 |
+| Loads a second in the steady phase | 224 | 125 |
+| Longest queue at a machine, after another has died | 1.26 s | 0.50 s |
+
+## How long to hold a packet
+
+The third row was a warning. The first version kept three round trips between two packets to one neighbour, to fill them. But a program's threads each
+wait for their page, so a hold lowers their rate unless it shortens a queue by more. These are tidewater clients with 16 threads, on machines of 4 cores.
+The setting changed every three or four seconds within one run, in turns; all pairs were connected.
+
+| 240 nodes on 24 machines | faults a second | packets a second a machine |
+| --- | --- | --- |
+| Three round trips | 224,000 | 34,000 |
+| One | 262,000 | 42,000 |
+| 0.3 | 277,000 | 43,000 |
+| No couriers | 278,000 | 45,000 |
+
+**Chosen:** a third of a round trip, plus three times what the round trip has beyond 20 ms.
+
+*Wrong guess:* that fewer and larger packets are faster whenever the machines are busy. In a run where three round trips gave about 215,000 and no couriers 268,000, each of
+these saved packets and none gained: eight round trips (166,000), holding direct batches too (191,000 to 198,000), sending pages by courier (199,000), a node that takes
+a turn only every 1 or 3 ms (206,000 and 210,000). Asking the kernel to delay its acknowledgements changed nothing.
+
+## Broken links
+
+With 35% of one host's links cut, `fdsm-sim` found requests that missed the 2 s bound, in 8 of 6,000 seeds with couriers forced on, and 3 of 200 with 100 hosts.
+
+| cause | now |
+| --- | --- |
+| A courier whose onward link was broken dropped what it carried, and the sender could not see why | It uses that link's relay |
+| Only nodes that had lately answered directly were tried as relays. With couriers those are one row and one column | A peer that can be heard is worth a dial to any relay |
+| Couriers were given up after 0.6 s, and then the direct route after another 0.6 s | The direct route and a relay are tried together |
+
+Afterwards 2 of 30,000 such seeds missed it, by 0.2 s at the default lease, and none of 200 with 100 hosts. One of 500 missed it with 50 hosts and no direct dials at all.
+
+*Wrong guess:* that dead couriers held up the recalls after a crash. A courier is avoided once it has missed one heartbeat, which is before any recall begins.
+With 240 nodes the recalls took 0.7 s, and ended as the dead writers' leases did.
+
+## A stall that was blamed on them
+
+With 150 writers of one word, the longest wait had grown from 3 or 4 medians to 20 to 110, and the couriers' dials were suspected. Sending those heartbeats directly
+changed little. The long waits all came 0.6 s into the run, and a log of slow turns showed every node spending 4 to 6 ms of processor time just then, to move its heap into huge pages.
+A heap of under 4 MB now keeps small pages. A node also sizes its table of descriptors at its start, since the kernel makes a process with threads wait each time that table doubles.
