@@ -56,9 +56,9 @@ bool Links::within_earshot(const Link& link) const {
 }
 
 void Links::try_next_relay(NodeId target, Link& link, std::optional<NodeId> guess) {
+  const Duration waited = link.waiting_since == never ? Duration{} : context_.now - link.waiting_since;
   // In a large cluster, any other would first have to dial it.
-  const bool choosy = context_.hosts.size() >= 2 * peers_a_share &&
-                      context_.now - link.waiting_since < 2 * context_.settings.lease;
+  const bool choosy = context_.hosts.size() >= 2 * peers_a_share && waited < 2 * context_.settings.lease;
   // A node that is known to be alive is worth a dial to one that only couriers have reached so far.
   const auto worth_a_dial = [&](NodeId node) {
     return within_earshot(link) && !rounds_.adjacent(node) && responsive(node) &&
@@ -68,7 +68,13 @@ void Links::try_next_relay(NodeId target, Link& link, std::optional<NodeId> gues
     return node != target && (can_relay(node) || worth_a_dial(node)) &&
            (!choosy || rounds_.in_line(node, target));
   };
-  link.detour.try_next(guess, links_.size(), usable, context_.random);
+  // What is broken or full is most often the way between two machines, which their other nodes share.
+  const auto elsewhere = [&](NodeId node) {
+    return !same_machine(node) && context_.host(node).domain != context_.host(target).domain && usable(node);
+  };
+  const bool recent = waited < context_.settings.lease;
+  if (recent) link.detour.try_next(guess, links_.size(), elsewhere, context_.random);
+  if (!recent || !link.detour.relay()) link.detour.try_next(guess, links_.size(), usable, context_.random);
 }
 
 std::optional<NodeId> Links::relay_in_use(const Link& link) const {

@@ -149,6 +149,27 @@ TEST(Cuts, BrokenLinkToAQuietPeerIsNoticedWithinAFifthOfALease) {
   EXPECT_EQ(story.read(hosts[1], 350ms), 1U);
 }
 
+TEST(Cuts, FirstRelayBetweenTwoMachinesIsOnAThird) {
+  constexpr std::size_t nodes_a_machine = 10;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story{5 * nodes_a_machine, seed, 50, nodes_a_machine};
+    ASSERT_TRUE(story.store(story.map(NodeId{11}), 1));
+    for (std::uint16_t one = 10; one < 20; ++one) {
+      for (std::uint16_t other = 20; other < 30; ++other) story.fabric().cut(NodeId{one}, NodeId{other});
+    }
+    std::size_t futile = 0;
+    story.fabric().tap = [&](NodeId, NodeId, const Batch& batch) {
+      const std::size_t machine = raw(batch.via) / nodes_a_machine;
+      futile += batch.relayed && (machine == 1 || machine == 2) ? 1 : 0;
+      return true;
+    };
+    EXPECT_EQ(story.read(NodeId{22}), 1U) << "seed " << seed;
+    story.wait(1s);
+    EXPECT_GT(story.cluster().total(&Counters::batches_relayed), 0U) << "seed " << seed;
+    EXPECT_EQ(futile, 0U) << "seed " << seed;
+  }
+}
+
 TEST(Cuts, StragglerFromBeforeACutDoesNotPutOffTheReset) {
   Story story{7};
   const std::vector<NodeId> hosts = story.bystanders();
