@@ -40,7 +40,7 @@ bool Patience::review(const Context& context, Duration missed, Duration slowest,
 }
 
 bool Patience::needs_greeting(const Context& context, bool neighbour) const {
-  return (!reachable_ || (neighbour && answered_at_ == Time{})) &&
+  return unproved(neighbour) &&
          (asked_at_ == Time{} || context.now - asked_at_ > leases_between_greetings * context.settings.lease);
 }
 

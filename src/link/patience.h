@@ -21,8 +21,8 @@ class Patience {
   /// Its silence will mean nothing until it has answered once. Its neighbours find that out for the rest.
   [[nodiscard]] bool needs_greeting(const Context& context, bool neighbour) const;
   [[nodiscard]] bool deputy_heard() const { return answered_at_ != Time{}; }
-  [[nodiscard]] bool ignored_greeting(const Context& context) const {
-    return answered_at_ == Time{} && context.now - context.lease_over(3) > first_asked_at_;
+  [[nodiscard]] bool ignored_greeting(const Context& context, bool neighbour) const {
+    return unproved(neighbour) && context.now - context.lease_over(3) > first_asked_at_;
   }
   /// A deputy that can be reached has let two questions pass.
   [[nodiscard]] bool unanswered() const {
@@ -35,6 +35,10 @@ class Patience {
   void forgive(Duration gap);
 
  private:
+  [[nodiscard]] bool unproved(bool neighbour) const {
+    return !reachable_ || (neighbour && answered_at_ == Time{});
+  }
+
   Duration grace_{};
   Time first_asked_at_ = never;
   Time asked_at_{};

@@ -84,7 +84,8 @@ void Links::tick() {
     if (!links_[index] || node == context_.self.node) continue;
     Link& link = *links_[index];
     if (can_keep(node)) link.able_at = context_.now;
-    if (!overdue(link, link.echo_heard_at) && link.patience.ignored_greeting(context_))
+    if (!overdue(link, link.echo_heard_at) &&
+        link.patience.ignored_greeting(context_, rounds_.adjacent(node)))
       ++context_.counters.deputies_unheard;
     if (link.tenant && session_end(peer(node), link.session.number()) < context_.now) link.tenant = false;
     if (untried(link) || (calm && grace(link) == Duration{} && late_to_wake(link))) {
