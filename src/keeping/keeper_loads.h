@@ -20,6 +20,7 @@ class KeeperLoads {
     delay += (std::min<Duration>(wait, 4 * delay + least_outlier) - delay) / 4;
   }
   void finished(Duration wait) { quickest_ = std::min(quickest_, wait); }
+  [[nodiscard]] Duration quickest() const { return quickest_; }
 
   /// For one of many saves: the packets that the keeper has yet to answer. Lower is better.
   [[nodiscard]] int backlog(NodeId keeper) { return loads_[keeper].unanswered / saves_a_packet; }
@@ -41,7 +42,7 @@ class KeeperLoads {
   static constexpr Duration notable_delay = std::chrono::microseconds{100};
   static constexpr Duration least_outlier = std::chrono::milliseconds{4};
   static constexpr Duration time_a_save = std::chrono::microseconds{12};
-  static constexpr std::size_t narrowest_window = 192;
+  static constexpr std::size_t narrowest_window = 320;
   static constexpr std::size_t widest_window = 768;
 
   struct Load {

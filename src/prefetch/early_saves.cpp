@@ -10,6 +10,11 @@ constexpr std::uint64_t quiet_beats = 4;
 constexpr std::uint64_t fewest_beats = 2 * quiet_beats;
 /// Smaller lumps would not be worth their system calls.
 constexpr std::size_t least_lump = 16;
+/// Between beats that come closer together than this many saves, bulk delays every rank by more than it
+/// spares the checkpoint.
+constexpr int saves_in_a_lull = 16;
+/// The next lot goes when these are stored, so that little is in the way when the lull ends.
+constexpr std::size_t pages_a_lot = 96;
 
 }  // namespace
 
@@ -22,8 +27,8 @@ void EarlySaves::plan() {
   std::ranges::sort(planned_);
 }
 
-bool EarlySaves::beat() {
-  if (++beats_ >= expected_ || expected_ < fewest_beats || !worthwhile()) return false;
+void EarlySaves::beat() {
+  if (++beats_ >= expected_ || expected_ < fewest_beats || !worthwhile()) return;
   if (beats_ == std::max(expected_ / 16 + 2, expected_ - std::min(expected_, longest_window))) plan();
   const std::uint64_t beats_left = std::max<std::uint64_t>(1, (expected_ - beats_) * 7 / 8);
   const std::size_t lump = std::max<std::size_t>(least_lump, planned_.size() / beats_left + 1);
@@ -32,9 +37,22 @@ bool EarlySaves::beat() {
     if (const Page* page = candidate(planned_.front().page))
       watched_.push_back({page->id, coherence_.frames().glance(*page), beats_});
   }
+}
+
+bool EarlySaves::advance() {
+  const auto ripe = [&] { return !watched_.empty() && watched_.front().beat + quiet_beats <= beats_; };
+  if (!ripe() || saver_.in_background() > 0) return false;
+  const Duration lull = saves_in_a_lull * std::min(saver_.quickest(), context_.lease_over(100));
+  const Time due = std::max(context_.beat_at + lull, last_lot_at_ + Duration{1});
+  if (context_.now < due) {
+    context_.wake_at(due);
+    return false;
+  }
+  last_lot_at_ = context_.now;
+  context_.wake_at(context_.now + Duration{1});  // In case none of this lot needs saving.
 
   const std::size_t before = saved_.size();
-  for (; !watched_.empty() && watched_.front().beat + quiet_beats <= beats_; watched_.pop_front()) {
+  for (std::size_t count = 0; count < pages_a_lot && ripe(); ++count, watched_.pop_front()) {
     const Watched& watched = watched_.front();
     Page* page = candidate(watched.page);
     if (page == nullptr || watched.fingerprint == page->fingerprint ||

@@ -1,6 +1,6 @@
-// A time-stepped program writes most of its pages early in a step, and then spends many beats on small
-// exchanges while its network and disks idle. Those pages are saved a few at each beat, so that the
-// checkpoint finds them clean. They are ordinary saves: a wrong guess costs a fault and a second save.
+// A time-stepped program writes most of its pages early in a step. Those are saved in the lulls that follow,
+// while it computes or waits long for others, so that the checkpoint finds them clean. They are ordinary
+// saves: a wrong guess costs a fault and a second save.
 #pragma once
 
 #include <deque>
@@ -11,10 +11,13 @@ namespace fdsm {
 
 class EarlySaves {
  public:
-  EarlySaves(Context& context, Coherence& coherence) : context_(context), coherence_(coherence) {}
+  EarlySaves(Context& context, Coherence& coherence, const Saver& saver)
+      : context_(context), coherence_(coherence), saver_(saver) {}
 
+  /// Looks for pages that have stopped changing.
+  void beat();
   /// True if it started any saves.
-  bool beat();
+  bool advance();
   /// A checkpoint is over, and programs may store again.
   void checkpointed();
   void forget();
@@ -42,6 +45,8 @@ class EarlySaves {
 
   Context& context_;
   Coherence& coherence_;
+  const Saver& saver_;
+  Time last_lot_at_{};
   std::uint64_t beats_ = 0;     ///< Since the last checkpoint, as are all beats here.
   std::uint64_t expected_ = 0;  ///< Between the last two.
   std::deque<Planned> planned_;

@@ -29,7 +29,7 @@ Prefetcher::Prefetcher(Context& context, Coherence& coherence, const Saver& save
       coherence_(coherence),
       saver_(saver),
       habits_(context, coherence),
-      early_saves_(context, coherence) {
+      early_saves_(context, coherence, saver) {
   coherence.watch_copies(habits_);
 }
 
@@ -181,7 +181,8 @@ bool Prefetcher::advance() {
   const bool yielding = context_.now == dropped_at_ || (context_.now == context_.beat_at && saver_.awaited());
   bool worked = !yielding && habits_.drop_copies(drops_per_turn);
   if (worked) dropped_at_ = context_.now;
-  if (!yielding && std::exchange(save_early_, false)) worked = early_saves_.beat() || worked;
+  if (!yielding && std::exchange(save_early_, false)) early_saves_.beat();
+  worked = early_saves_.advance() || worked;
   if (habits_.dropping() || save_early_) context_.wake_at(context_.now + Duration{1});
   return follow_guesses() || worked;
 }

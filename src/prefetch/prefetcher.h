@@ -72,7 +72,7 @@ class Prefetcher {
   std::uint64_t sent_by_beat_ = 0;
   bool beaten_ = false;      ///< There has been a beat since the last checkpoint.
   bool publishing_ = false;  ///< The last beat's pages have yet to be looked at.
-  bool save_early_ = false;  ///< The last beat has yet to start its early saves.
+  bool save_early_ = false;  ///< The last beat has yet to look for pages to save early.
   Time dropped_at_{};
   Time wait_until_ = never;
 };

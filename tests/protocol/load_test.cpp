@@ -187,7 +187,7 @@ struct Steps {
 constexpr std::uint64_t field_pages = 12;
 
 /// Writes a field, then one more page between each two of forty barriers.
-Task step_with_subcycles(Process& process, Steps& steps) {
+Task step_with_subcycles(Process& process, Duration work, Steps& steps) {
   const Counters& counters = process.machine().engine().counters();
   for (std::uint64_t step = 1; step <= 12; ++step) {
     const std::uint64_t at_start = counters.saves;
@@ -197,7 +197,7 @@ Task step_with_subcycles(Process& process, Steps& steps) {
     }
     for (std::uint64_t subcycle = 0; subcycle < 40; ++subcycle) {
       co_await process.call(call::Barrier{});
-      co_await process.sleep(2ms);
+      co_await process.sleep(work);
       co_await process.touch(PageId{field_pages}, Access::write);
       process.store({PageId{field_pages}, 0}, step * 100 + subcycle);
     }
@@ -209,17 +209,28 @@ Task step_with_subcycles(Process& process, Steps& steps) {
   steps.finished = true;
 }
 
-TEST(EarlySaves, CheckpointFindsOnlyThePageThatKeepsChanging) {
+Steps run_steps(Duration work) {
   Steps steps;
   Story story{6};
   const NodeId node = story.bystanders()[0];
   Process& process = story.map(node);
   process.join({1, 0, {node}});
-  process.start_thread(step_with_subcycles(process, steps));
-  ASSERT_TRUE(story.wait_until([&] { return steps.finished; }, 20s));
+  process.start_thread(step_with_subcycles(process, work, steps));
+  EXPECT_TRUE(story.wait_until([&] { return steps.finished; }, 20s));
+  EXPECT_EQ(story.read(story.keepers()[0]), 12);
+  return steps;
+}
+
+TEST(EarlySaves, CheckpointFindsOnlyThePageThatKeepsChanging) {
+  const Steps steps = run_steps(20ms);
   EXPECT_EQ(steps.saves_at_checkpoint, 1);
   EXPECT_EQ(steps.saves_in_all, field_pages + 1);
-  EXPECT_EQ(story.read(story.keepers()[0]), 12);
+}
+
+TEST(EarlySaves, QuickBeatsAreLeftAlone) {
+  const Steps steps = run_steps(2ms);
+  EXPECT_EQ(steps.saves_at_checkpoint, field_pages + 1);
+  EXPECT_EQ(steps.saves_in_all, field_pages + 1);
 }
 
 TEST(Overload, OpeningAHugeBlockTakesNoMoreMessagesAShardThanASmallOne) {
