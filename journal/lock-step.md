@@ -57,7 +57,8 @@ Better compression was tried on a dump of four tiles. LZ4 leaves 70% at 5.6 GB/s
 ## 400 ranks on 100 machines
 
 These machines were about twice as fast as those of [real-machines.md](real-machines.md): the code that had made 855 steps an hour on
-100 made 1,751, and the twin 9,706, in single runs of 15 steps. They also slowed by a tenth or more within the quarter of an hour. Each
+100 made 1,751, and the twin 9,706, in single runs of 15 steps. Those include the slow first steps, which the tables leave out. The machines also
+slowed by a tenth or more within the quarter of an hour. Each
 table is one run, and each row adds to the one above unless it says otherwise.
 
 | barriers | step | subcycle, ms | checkpoint |
@@ -67,7 +68,7 @@ table is one run, and each row adds to the one above unless it says otherwise.
 | Bulk goes to the keepers with the fewest unanswered saves, and the steward gets no preference | 1.70 (1.69 to 1.83) | 5.4 | 0.50 |
 | A fourth keeper for each lone save | 1.59 (1.53 to 1.71) | 5.2 | 0.50 |
 | As the third row, but the old barrier, and the steward always saves | 1.67 (1.62 to 1.84) | 6.5 | 0.47 |
-| As the third row, but with couriers and no LZ4 | 2.93 (2.91 to 3.29) | 13.7 | 0.75 |
+| As the third row, but with couriers (before their hold was shortened) and no LZ4 | 2.93 (2.91 to 3.29) | 13.7 | 0.75 |
 
 | neighbour waits, no early saves | step |
 | --- | --- |
