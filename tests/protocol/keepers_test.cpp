@@ -63,6 +63,21 @@ TEST(Keepers, OneWithASlowDiskIsAvoidedByWritersThatHaveNotMetItYet) {
   EXPECT_EQ(story.host(hosts[1]).engine().counters().saves_hedged, 0U);
 }
 
+TEST(Keepers, ASlowDiskIsSparedEvenIfItIsTheOnlyOneOnItsMachine) {
+  for (std::size_t slow = 0; slow < keeper_count; ++slow) {
+    SCOPED_TRACE(slow);
+    Story story{6, 1, 1, 2};
+    const NodeId writer = story.bystanders()[0];
+    story.host(story.keepers()[slow]).disk().latency = 5s;
+    ASSERT_TRUE(story.write(writer, 1));
+    story.wait(1s);
+    const Counters& counters = story.host(writer).engine().counters();
+    const std::uint64_t hedged = counters.saves_hedged;
+    for (std::uint64_t value = 2; value < 5; ++value) ASSERT_TRUE(story.write(writer, value));
+    EXPECT_EQ(counters.saves_hedged, hedged);
+  }
+}
+
 TEST(Keepers, OneThatWasReplacedWhileAwayBringsBackTheLastCopy) {
   Story story{9};
   const std::vector<NodeId> keepers = story.keepers();
