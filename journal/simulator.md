@@ -102,6 +102,22 @@ Seeds 1 to 1,000,000 at e882d98 broke no safety check, and 18 of liveness. In 17
 writing again, unchanged, pushed each other over the dirty limit. In one, a batch from before a partition arrived 0.7 s
 late and renewed its sender's lease from then. With both fixed, at 8bd74c1, the same million passed in ten minutes.
 
+## Paths that the seeds did not reach
+
+`--paths` showed relayed copies in 30 of 60,000 seeds, because a relay needs nine readers and a burst. No seed had two nodes
+on one machine, and no fault test had two at one address, so none met a ring. Two seeds in five now lower the thresholds, and
+18,865 of 100,000 relay a copy; one in five shares machines. None of this broke a safety check. These runs found:
+
+| find | how often | fix |
+| --- | --- | --- |
+| **A crowded shard never got its third copies.** It put them off for a lease after each reset, and a replacement that needed them reset it once a lease | 4 in 100,000 | They are put off only after a generation that has lasted three leases. Half a lease of delay was set aside: it only moves the race |
+| **After a power cut a shard stayed closed.** Four stewards fell silent for lack of the fifth keeper, and with that stopped their heartbeats. The fifth came back empty, and knew nothing of its seat | 1 in 100,000 | A silent steward keeps in touch |
+| Batches that had waited out a cut passed for round trips of 3 s. Their sender was then cut off again, and waited for 13 s | 1 in 100,000 | A link whose echoes stood still for a lease gives no samples of that time |
+| With three machines, every save went to a slow disk that was alone on its machine, and waited for its hedge | 1 in 200,000 | Spreading counts for less than any trouble |
+
+One cause of late answers is left, in about one seed of 200,000. A writer with unsaved stores reaches only two keepers, and the
+reset needs one of those. That keeper goes on renewing it for an idle lease, and then waits out that renewal.
+
 ## Wrong guesses
 
 - Many seeds do not make up for aimed ones. Of 30 planted bugs, 20 fell within 400 seeds and 7 within 3,100, but three
@@ -114,4 +130,4 @@ late and renewed its sender's lease from then. With both fixed, at 8bd74c1, the 
 
 ## Known limits
 
-- The simulator has no limits on CPU time or bandwidth; its overload is stalls of up to a third of a lease.
+- The seeds have no limits on CPU time or bandwidth; their overload is stalls of up to a third of a lease.
