@@ -41,6 +41,7 @@ void Barrier::report() {
 
 void Barrier::pass() {
   passed_ = reported_;
+  context_.met = context_.beat;
   ++context_.counters.barriers;
   for (const NodeId child : place_.children) links_.post(child, msg::Depart{attempt_, passed_});
 }

@@ -29,7 +29,8 @@ struct Context {
   std::uint32_t attempt = 0;  ///< Of this node's ranks; zero until it has had any.
   std::uint64_t beat = 0;     ///< Rises whenever its programs synchronise with others.
   Time beat_at{};
-  Time in_step_until{};  ///< Until then its programs count as meeting others many times a second.
+  std::uint64_t met = 0;  ///< The latest beat that a barrier has shown all ranks to have reached.
+  Time in_step_until{};   ///< Until then its programs count as meeting others many times a second.
   Counters counters{};
   Time wake = never;
   Time input_due_by{};
@@ -61,6 +62,10 @@ struct Context {
   /// Hosts that this node has not been told of yet each count as a machine of their own.
   [[nodiscard]] Host host(NodeId node) const {
     return raw(node) < hosts.size() ? hosts[raw(node)] : Host{.domain = ~std::uint32_t{raw(node)}};
+  }
+
+  [[nodiscard]] bool one_machine() const {
+    return std::ranges::all_of(hosts, [&](const Host& host) { return host.domain == hosts.front().domain; });
   }
 
   /// Where one node would have to deal with all the others, it deals with groups of this many neighbours.

@@ -26,7 +26,10 @@ void GroupCommit::note(NodeId sender, const msg::Save& save) {
 }
 
 bool GroupCommit::begin() {
-  if (context_.now < due_) {
+  // Saves leave with their rank's arrival. Any that is missing after the barrier was of an unchanged page.
+  const bool all_in = gathering_ != 0 && gathering_ == context_.met;
+  if (all_in) gathering_ = 0;
+  if (!all_in && context_.now < due_) {
     context_.wake_at(due_);
     return false;
   }

@@ -28,7 +28,8 @@ void EarlySaves::plan() {
 }
 
 void EarlySaves::beat() {
-  if (++beats_ >= expected_ || expected_ < fewest_beats || !worthwhile()) return;
+  // On one machine every beat waits for the same disk and cores, so there is no idle time to fill.
+  if (++beats_ >= expected_ || expected_ < fewest_beats || context_.one_machine()) return;
   if (beats_ == std::max(expected_ / 16 + 2, expected_ - std::min(expected_, longest_window))) plan();
   const std::uint64_t beats_left = std::max<std::uint64_t>(1, (expected_ - beats_) * 7 / 8);
   const std::size_t lump = std::max<std::size_t>(least_lump, planned_.size() / beats_left + 1);
@@ -62,12 +63,6 @@ bool EarlySaves::advance() {
     saved_.push_back({page->id, page->version.serial + 1, beats_});
   }
   return saved_.size() > before;
-}
-
-// On one machine every beat waits for the same disk and cores, so there is no idle time to fill.
-bool EarlySaves::worthwhile() const {
-  return std::ranges::any_of(context_.hosts,
-                             [&](const Host& host) { return host.domain != context_.hosts.front().domain; });
 }
 
 // Pages that other nodes wait for are saved when they ask.

@@ -39,7 +39,6 @@ class EarlySaves {
     std::uint64_t beat = 0;
   };
 
-  [[nodiscard]] bool worthwhile() const;
   [[nodiscard]] Page* candidate(PageId id);
   void plan();
 

@@ -14,6 +14,7 @@ constexpr std::size_t longest_round = 64;
 constexpr std::size_t most_contested = 1024;
 /// Other nodes may be waiting for a page of this one's meanwhile.
 constexpr std::size_t drops_per_turn = 48;
+constexpr Duration longest_drop_delay = std::chrono::microseconds{400};
 constexpr Duration read_then_write = std::chrono::microseconds{500};
 /// So many quick beats in a row are a loop, and not just the start or the end of a step.
 constexpr std::uint64_t beats_in_step = 4;
@@ -175,15 +176,24 @@ std::size_t Prefetcher::window() const {
   return std::clamp<std::size_t>(context_.settings.resident_limit / 8, 1, allowance_);
 }
 
+// Among the nodes of one machine, a beat's saves reach their keepers just as those drop their own copies,
+// which takes far longer than the hop. So the drops wait for the barrier, and overlap with the syncs.
+Time Prefetcher::drops_begin() const {
+  if (!habits_.dropping() || context_.met == context_.beat || !context_.one_machine()) return {};
+  return context_.beat_at + std::min(saver_.usual_wait() / 2, longest_drop_delay);
+}
+
 bool Prefetcher::advance() {
   if (std::exchange(publishing_, false)) return true;
   // Others wait for this node's saves, so those leave a turn before the kernel is asked to drop anything.
-  const bool yielding = context_.now == dropped_at_ || (context_.now == context_.beat_at && saver_.awaited());
+  const Time drop_at = drops_begin();
+  const bool yielding = context_.now < drop_at || context_.now == dropped_at_ ||
+                        (context_.now == context_.beat_at && saver_.awaited());
   bool worked = !yielding && habits_.drop_copies(drops_per_turn);
   if (worked) dropped_at_ = context_.now;
   if (!yielding && std::exchange(save_early_, false)) early_saves_.beat();
   worked = early_saves_.advance() || worked;
-  if (habits_.dropping() || save_early_) context_.wake_at(context_.now + Duration{1});
+  if (habits_.dropping() || save_early_) context_.wake_at(std::max(drop_at, context_.now + Duration{1}));
   return follow_guesses() || worked;
 }
 

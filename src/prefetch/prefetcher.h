@@ -47,6 +47,7 @@ class Prefetcher {
   void foresee_round(const call::Wait& first);
   void note_pace();
   void save_contested();
+  [[nodiscard]] Time drops_begin() const;
   void anticipate_write(Page& page, Access access, bool may_write);
   bool follow_guesses();
   [[nodiscard]] Step judge(const Guess& guess);
