@@ -119,8 +119,9 @@ std::optional<NodeId> Links::choose_courier(Link& link) {
 bool Links::worth_own_route(const Link& link, std::size_t load, bool troubled) {
   if (context_.now < link.set_aside_until) return false;
   // Ranks in step have few peers, and all of them wait for whichever batch is the last.
-  if (context_.now < context_.in_step_until && load > 0 && !late(link))
-    return connected(link) || may_dial(false);
+  const bool urgent = context_.now < context_.in_step_until;
+  const bool affordable = rounds_.roomy() && grace(link) == Duration{} && !troubled;
+  if ((urgent || affordable) && load > 0 && !late(link)) return connected(link) || may_dial(false);
   const bool plain = load > packet_weight || !rounds_.active();
   if (!connected(link)) {
     if (late(link) || strained(link)) return false;

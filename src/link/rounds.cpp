@@ -1,12 +1,20 @@
 #include "link/rounds.h"
 
+#include <algorithm>
+
 namespace fdsm {
 
-void Rounds::count_peers(std::size_t peers) { active_ = peers > context_.settings.direct_peers; }
+void Rounds::count_peers(std::size_t peers) {
+  const std::size_t direct = context_.settings.direct_peers;
+  active_ = peers > direct;
+  const auto sharing = static_cast<std::size_t>(
+      std::ranges::count(context_.hosts, context_.host(context_.self.node).domain, &Host::domain));
+  roomy_ = sharing * context_.hosts.size() <= direct * direct;
+}
 
 Duration Rounds::gap(Duration round_trip) const {
   // A wait lengthens the round trips of programs too, so it is worth little until the network has a queue.
-  const Duration queue = std::max(round_trip - context_.lease_over(75), Duration{});
+  const Duration queue = std::max(round_trip - context_.lease_over(roomy_ ? 20 : 75), Duration{});
   return std::clamp(std::min(round_trip / 3 + 3 * queue, 2 * hold() + round_trip / 2), hold() / 100,
                     context_.lease_over(5));
 }

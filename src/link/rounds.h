@@ -17,6 +17,8 @@ class Rounds {
   /// Call it at every tick, with the number of peers that need heartbeats.
   void count_peers(std::size_t peers);
   [[nodiscard]] bool active() const { return active_; }
+  /// This machine could afford a connection from each of its nodes to every other node.
+  [[nodiscard]] bool roomy() const { return roomy_; }
   /// The longest that a heartbeat waits on its way, at a node that is not overloaded.
   [[nodiscard]] Duration hold() const { return context_.lease_over(60); }
 
@@ -47,6 +49,7 @@ class Rounds {
  private:
   Context& context_;
   bool active_ = false;
+  bool roomy_ = false;
   Time next_round_{};
   Time forward_at_ = never;
   boost::container::flat_set<NodeId> waiting_;
