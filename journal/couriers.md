@@ -38,11 +38,30 @@ The setting changed every three or four seconds within one run, in turns; all pa
 | 0.3 | 277,000 | 43,000 |
 | No couriers | 278,000 | 45,000 |
 
-**Chosen:** a third of a round trip, plus three times what the round trip has beyond 20 ms.
+**Chosen:** a third of a round trip, plus three times what the round trip has beyond a 75th of a lease (a 20th on a roomy machine, below).
 
 *Wrong guess:* that fewer and larger packets are faster whenever the machines are busy. In a run where three round trips gave about 215,000 and no couriers 268,000, each of
 these saved packets and none gained: eight round trips (166,000), holding direct batches too (191,000 to 198,000), sending pages by courier (199,000), a node that takes
 a turn only every 1 or 3 ms (206,000 and 210,000). Asking the kernel to delay its acknowledgements changed nothing.
+
+## When to do without them
+
+Even so, a job with barriers lost a third of its rate at 400 ranks: half the processors were idle, and each step waited for reads that took two hops each way.
+But dialling freely was the worse choice at 1,000. Both are on 100 machines of 4 cores, in single runs on builds a few commits apart. One build's runs differed by 20%.
+
+| faults a second | 400 ranks of a job, 7 s | 1,000 clients |
+| --- | --- | --- |
+| Dial only for large or steady traffic | 564,000 | 480,000 and 450,000; longest wait 2.8 s |
+| Dial for any message at the rationed rate, and use couriers until then or above 100 ms of round trip | 744,000, 744,000 and 809,000 | 240,000; longest wait 8.4 s |
+| The same, with no such limit on the round trip | 938,000 | |
+| No couriers for messages | 676,000 to 839,000 | |
+| 870cbbc, before couriers | 888,000 to 1,059,000 | |
+
+**Chosen:** a machine is *roomy* if its nodes times the cluster's are at most 4,096. There a node dials for any message, and takes a courier only until its turn to dial comes, or while
+either end is overloaded. Elsewhere the first row holds. The limit lies between sizes that were measured, 2,400 and 10,000, and was not searched for.
+
+What remains of the gap to 870cbbc was not traced in full. It is not the rings within a machine: without them the rate was 662,000. A profile showed OpenSSL's records taking 3.3% of a
+machine, where the cipher that they replaced took 0.7%.
 
 ## Broken links
 
@@ -53,6 +72,9 @@ With 35% of one host's links cut, `fdsm-sim` found requests that missed the 2 s 
 | A courier whose onward link was broken dropped what it carried, and the sender could not see why | It uses that link's relay |
 | Only nodes that had lately answered directly were tried as relays. With couriers those are one row and one column | A peer that can be heard is worth a dial to any relay |
 | Couriers were given up after 0.6 s, and then the direct route after another 0.6 s | The direct route and a relay are tried together |
+
+On real machines one machine's packets to two others stalled for 1.5 s, and 23 sessions of healthy nodes were ended. The first relays that a node would try
+were in its row, and so on those same machines. For its first lease, the search now keeps to relays on a third machine.
 
 Afterwards 2 of 30,000 such seeds missed it, by 0.2 s at the default lease, and none of 200 with 100 hosts. One of 500 missed it with 50 hosts and no direct dials at all.
 

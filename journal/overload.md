@@ -82,8 +82,8 @@ asked for patience. Late answers brought probes, relayed probes and direct heart
 | TCP's timeout and the patience with a dial grow with that grace, and with the number of unanswered dials | A fresh connection costs eight packets |
 
 With 400 nodes on 100 machines, cutting off a tenth for 5 s used to fence 11 healthy processes and leave the cluster at a standstill for the
-remaining 25 s. Afterwards it fenced none, and the rate was back in 16 s. One run each. **1,000 nodes on 100 machines still lose a rank** at the
-default lease: ten nodes share 30,000 packets a second, and the burst of connections and registrations at the start exceeds that for seconds.
+remaining 25 s. Afterwards it fenced none, and the rate was back in 16 s. One run each. 1,000 nodes on 100 machines still lost a rank:
+ten nodes share 30,000 packets a second, and the burst of connections and registrations at the start exceeded that for seconds. [couriers.md](couriers.md) ended that.
 
 *Wrong guess:* the first ration made things worse. A new link counted as late while it connected, a late link left the rounds, and so a thousand
 links shared 480 heartbeats a second. A late link now keeps its place in the rounds, and gets direct heartbeats as well.

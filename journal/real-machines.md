@@ -46,7 +46,7 @@ moved 30 MB/s, and the plain program 25 MB/s in single pages, so by this rough m
 A tunnel carries half as much with four times the peers, the busiest keeper receives twice the median, and each of the 120 subcycles waits for the
 slowest of 400 saves. Spreading a rank's saves more evenly over keepers is the next thing to try.
 
-What broke at each size is in [scale.md](scale.md) and [overload.md](overload.md). Still broken: 1,002 tidewater clients on 334 machines did not
+What broke at each size is in [scale.md](scale.md) and [overload.md](overload.md). Before [couriers.md](couriers.md), 1,002 tidewater clients on 334 machines did not
 recover in 90 s from a crash that came as they started. Resets kept following each other, with 1,000 tenants to recall in each.
 
 ## The baseline

@@ -36,7 +36,11 @@ among 1,000 ranks on 1,000 nodes runs at the default lease with nobody fenced.
 | 400 | After any crash the hot pages' shard is reset, and every node rereads 2,600 pages. The steward sent 35% of the million copies itself, which filled its link for 10 s | It relays nearly all copies of a page with 64 readers, and readers do not ask again while late copies keep coming. The million requests still pass through it |
 | 400 | Ten seconds after a crash, 200 replacements began at once on 16 neighbours, each recalling 400 tenants. Four healthy nodes lost leases, and clients waited 9.7 s | They are spread over four leases |
 | 400 | Four bound nodes on four cores polled with half the machine, and took it from the network's threads: 651,000 faults a second against 731,000 unbound, and 855 steps an hour against 920 | No binding when the cluster spans machines |
+| 400 | Couriers, made for 1,000 nodes, cost a job a third of its rate | Not used where a machine can afford all its connections: [couriers.md](couriers.md) |
 | 1,000 | Probes and dials kept a full network full | [overload.md](overload.md) |
+| 1,000 | Half a million connections at once lost a rank with no failure | [couriers.md](couriers.md) |
+| 1,000 | Every peer of one slow node questioned, probed and dialled it | Each does so less often, the more hosts there are. Only its row and column greet its deputy |
+| 1,000 | A stall between two machines ended healthy nodes' sessions | Relays are first sought on a third machine |
 
 A shard's steward still takes a copy of every save in it, so 16 MB of contiguous pages cannot be rewritten faster than one machine receives.
 Striping pages over shards would spread that, but a rank's 160 MB would then have hundreds of keepers to send heartbeats to, where it now has about
@@ -63,12 +67,31 @@ simulator's seeds now use rounds from three peers on.
 The more peers a node is in touch with, the longer it searches for the only relay across a cut. Relaying copies from 32 readers on raised the misses of
 `Cuts.TheOnlyRelayInACrowdIsFoundWithinTheBound` from 2 to 26 in 400 seeds, so the threshold is 64. Larger clusters have that weakness anyway.
 
+## 1,000 nodes through a crash
+
+Tidewater clients with 24 MB each, ten nodes on each of 100 machines of 4 cores, and a lease of 1.25 s. One machine lost power 19 s into the load. One run:
+
+| what | measured |
+| --- | --- |
+| Wrong reads; healthy clients fenced | None; none |
+| Faults a second, before and after | 520,000; 480,000 |
+| Longest wait at the crash; 4 s later; while warming up | 2.4 s; 2.8 s; 2.1 s |
+| All shards whole | After 17 s |
+| The busiest node's processor time to the median | 1.6 |
+| A node's memory; its connections | 96 MB; 847 |
+
+The 2 s bound does not hold at this size. In a second run, with no failure, 150 shards were reset at once, apparently because one machine was slow for under a second. That cost waits of 2.3 s, and fenced nobody.
+
+A row does not stay in step under this load. A node sent 950 packets a second with nothing but others' heartbeats, in the run that counted them, where 250 would do: a third of
+its machine's packets. Holding them for longer when round trips are long is the next thing to try.
+
 ## What would break at 10,000
 
 | what | why | a way out |
 | --- | --- | --- |
-| Programs that read all over the block | 10,000 connections at every node, and 10 MB a second of heartbeats, though in few packets | Readers' leases through a tree, or giving up copies to end tenancies |
-| A reset of a shard that everyone reads | Every copy is dropped and fetched again through one steward | Let a tenant keep a clean copy by naming its version |
+| Programs that read all over the block | Each node would send 7 MB a second of heartbeats and pass on as much again. Connections to busy peers are rationed but not capped, and at 1,000 nodes most pairs had one within a minute | Readers' leases through a tree, or giving up copies to end tenancies; a cap on connections |
+| A reset of a shard that everyone reads | One steward recalls all 10,000 tenants, and each registers again with five keepers | Recall and register along the rows |
+| Early recalls | Some machine is always slow for most of a lease, and resets every crowded shard that it writes | Begin early only when the writer's deputy is silent to several keepers |
 | Starting a job | Every launcher changes the one job record. 400 hosts take 15 to 20 s | Gather through a tree |
 | The views of all shards at every node | 160,000 shards take about 20 MB, and a new keeper is announced to every node for each shard | Keep only those in use, and learn by redirect |
 | The survey before each attempt | One node asks every shard, and all five keepers when the answer is late | Ask through the barrier's tree |
