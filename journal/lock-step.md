@@ -102,3 +102,6 @@ table is one run, and each row adds to the one above unless it says otherwise.
 Of 1.7 s, the subcycles take 0.8, and 11 MB a rank, three times over, about 0.5. The sums take 0.27, for about sixty handoffs in a row, and the halos 0.15.
 Neighbour waits gain little over barriers, because the slowest machine sets the pace either way: the twin's subcycle took 2.8 ms here. The next things to try are
 a copy of each save on the writer's own machine, which cut the bytes by a quarter, and a handoff whose keepers answer the next owner.
+
+Of all this, only the waits and the top of a large barrier act on one machine. In three alternating pairs on a busy one, 16 ranks with neighbour waits made 8,420 to
+9,421 steps an hour with the change to the waits, and 6,960 to 8,980 without. Barriers, which it hardly touches, ranged as widely, so that shows nothing.
