@@ -32,6 +32,9 @@ constexpr auto trim_period = std::chrono::seconds{5};
 constexpr std::size_t kept_spares = 2;
 /// Emptying a segment wins at least a quarter of one, so at this pace compaction keeps up with any writer.
 constexpr std::uint64_t bytes_per_compaction = Geometry{}.segment_size / 4;
+/// A busy log may waste what it has written lately, up to this much. Most of what compaction would copy out
+/// of young segments is about to be erased, and copying it halves the speed of saves.
+constexpr std::uint64_t most_leeway = 64 << 20;
 
 /// The memory that requests hold while they wait.
 std::uint64_t weight(const std::vector<Request>& requests) {
@@ -42,6 +45,18 @@ std::uint64_t weight(const std::vector<Request>& requests) {
     }
   }
   return bytes;
+}
+
+/// Pages that have waited in the queue have left the caches, and LZ4 reads them in no order that the
+/// processor foresees. This fetches the first of those requests' pages.
+void warm_next_page(std::span<const Request> requests) {
+  for (const Request& request : requests) {
+    const auto* put = std::get_if<request::Put>(&request);
+    if (put == nullptr) continue;
+    for (std::size_t at = 0; put->body.bytes && at < page_size; at += 64)
+      __builtin_prefetch(&(*put->body.bytes)[at]);
+    return;
+  }
 }
 
 template <class Items>
@@ -128,7 +143,10 @@ class DiskThread {
   }
 
   void do_round() {
-    for (const Request& request : round_) catalogue_.apply(request);
+    for (std::span<const Request> rest{round_}; !rest.empty(); rest = rest.subspan(1)) {
+      if (std::holds_alternative<request::Put>(rest.front())) warm_next_page(rest.subspan(1));
+      catalogue_.apply(rest.front());
+    }
     if (auto tickets = catalogue_.commit(); !tickets.empty()) {
       const std::scoped_lock lock(mutex_);
       if (failure_.empty()) move_onto(done_.tickets, tickets);
@@ -142,6 +160,7 @@ class DiskThread {
     const std::uint64_t bytes = weight(round_);
     if (backlog_ == bytes) catalogue_.log().write_frame();
     backlog_ -= bytes;
+    written_ += bytes;
     compaction_credit_ = 1 + bytes / bytes_per_compaction;
     round_.clear();
     catalogue_.finish_round();
@@ -151,7 +170,7 @@ class DiskThread {
   void tidy() {
     Log& log = catalogue_.log();
     do {
-      untidy_ = log.compact_one();
+      untidy_ = log.compact_one(std::min(std::max(written_, written_before_), most_leeway));
     } while (untidy_ && compaction_credit_-- > 1);
     compaction_credit_ = 0;
 
@@ -162,6 +181,8 @@ class DiskThread {
       catalogue_.sync();
       fewest_spares_ = log.spare_segments();
       next_trim_ = Clock::now() + trim_period;
+      written_before_ = std::exchange(written_, 0);
+      untidy_ = true;
     }
     if (surplus_ > 0) surplus_ = log.trim(1) == 1 ? surplus_ - 1 : 0;
     untidy_ = untidy_ || surplus_ > 0;
@@ -200,6 +221,8 @@ class DiskThread {
   Spin spin_;
   bool untidy_ = false;
   std::uint64_t compaction_credit_ = 0;
+  std::uint64_t written_ = 0;  ///< In this period between trims, and in the last.
+  std::uint64_t written_before_ = 0;
   std::size_t fewest_spares_ = 0;
   std::size_t surplus_ = 0;
   Clock::time_point next_trim_ = Clock::now() + trim_period;

@@ -12,6 +12,8 @@ namespace {
 /// Compaction starts when occupied segments exceed the live data by this much.
 constexpr double space_factor = 1.35;
 constexpr std::uint64_t slack_segments = 6;
+/// A segment with less than this part of it live is worth emptying, whatever the leeway.
+constexpr std::uint32_t nearly_empty = 16;
 /// Reading over a gap of this size is cheaper than a second read.
 constexpr std::uint64_t widest_gap = 64 << 10;
 /// A log that writes only shorter frames would waste a huge page.
@@ -169,14 +171,18 @@ void Log::sync() {
   for (const std::uint32_t segment : std::exchange(released_, {})) make_free(segment);
 }
 
-bool Log::compact_one() {
-  const double allowed = space_factor * static_cast<double>(live_bytes_) / geometry_.segment_size;
-  if (static_cast<double>(occupied_segments_) <= allowed + slack_segments) return false;
+bool Log::compact_one(std::uint64_t leeway) {
+  const auto wastes = [&](std::uint64_t extra) {
+    const double allowed = space_factor * static_cast<double>(live_bytes_) + static_cast<double>(extra);
+    return static_cast<double>(occupied_segments_) > allowed / geometry_.segment_size + slack_segments;
+  };
+  if (!wastes(0)) return false;
   const auto cost = [&](std::uint32_t index) {
     return index == head_ || segments_[index].live_bytes == 0 ? ~0U : segments_[index].live_bytes;
   };
   const auto victim =
       std::ranges::min(std::views::iota(0U, static_cast<std::uint32_t>(segments_.size())), {}, cost);
+  if (cost(victim) > geometry_.segment_size / nearly_empty && !wastes(leeway)) return false;
 
   std::vector<std::uint32_t> slots = segments_[victim].slots;
   std::erase_if(slots, [&](std::uint32_t slot) {
@@ -298,8 +304,8 @@ void Log::write_frame() {
   const std::uint64_t offset = frame_.position - geometry_.start_of(head_);
   const std::uint64_t length = round_up(frame_.length(), block_size);
   // A write that needs new space also waits for the file system's journal. Zeros written ahead spare the
-  // frames that follow.
-  const std::uint64_t end = offset + length <= segment.allocated
+  // frames that follow, if many of those will fit in them.
+  const std::uint64_t end = offset + length <= segment.allocated || length > geometry_.segment_size / 32
                                 ? offset + length
                                 : round_up(offset + length, geometry_.segment_size / 4);
   const auto bytes = buffer_.bytes().first(end - offset);

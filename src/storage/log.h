@@ -36,7 +36,8 @@ class Log {
   void sync();
 
   /// Empties the segment with the least live data, if too much space is wasted. Returns whether it did.
-  bool compact_one();
+  /// Up to `leeway` bytes more may be wasted, where emptying would cost much.
+  bool compact_one(std::uint64_t leeway = 0);
   /// Frees emptied segments without waiting for the one in hand to fill up.
   void settle();
   /// Gives up to `most` free segments' space back to the file system, and returns how many.

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <fstream>
+#include <thread>
 
 #include "samples.h"
 #include "system/files.h"
@@ -133,6 +134,27 @@ TEST_P(EitherDurability, AFolderInUseOrOfAnotherNodeIsRefusedAndLeftAlone) {
   const Opened opened = start(GetParam());
   EXPECT_TRUE(opened.recovered.first_start);
   EXPECT_NE(refusal(me, GetParam()).find("in use"), std::string::npos);
+}
+
+TEST_F(InFolder, ABusyLogWastesBoundedSpaceAndGivesItBackWhenIdle) {
+  const auto store = start().store;
+  const Body passing = full_page(0);
+  std::vector<Handle> kept;
+  // One page in eight stays, which makes 16 MiB, and every segment costly to empty.
+  for (std::uint64_t serial = 1; serial <= 32768; ++serial) {
+    const Handle handle =
+        store->put(PageId{serial}, version_of(serial), serial % 8 == 0 ? full_page(serial) : passing);
+    serial % 8 == 0 ? kept.push_back(handle) : store->erase(handle);
+    if (serial % 256 == 0) commit(*store);
+  }
+  EXPECT_GT(store->usage().disk_bytes, 64 << 20);
+  EXPECT_LT(store->usage().disk_bytes, 108 << 20);
+
+  for (int look = 0; look < 1200 && store->usage().disk_bytes > 34 << 20; ++look)
+    std::this_thread::sleep_for(std::chrono::milliseconds{100});
+  EXPECT_LE(store->usage().disk_bytes, 34 << 20);
+  for (std::uint64_t serial = 0; const Handle handle : kept)
+    EXPECT_TRUE(holds(*store, handle, full_page(serial += 8)));
 }
 
 TEST_F(InFolder, EverythingCommittedIsThereAfterEachRestart) {
