@@ -77,8 +77,23 @@ void Stream::limit_silence() {
 }
 
 void Stream::send(wire::Bytes frames) {
-  if (!shortcut_) tls_->encrypt(frames, context_.to_send);
-  if (const auto done = shortcut_ ? pass_on(frames) : transmit(); !done) abort(done.error());
+  if (const auto done = send_now(frames); !done) abort(done.error());
+}
+
+Result<> Stream::send_now(wire::Bytes frames) {
+  if (shortcut_) return pass_on(frames);
+  tls_->encrypt(frames, context_.to_send);
+  return transmit();
+}
+
+void Stream::send_later(std::size_t size, std::function<void(wire::Buffer&)> fill) {
+  later_.push_back({size, std::move(fill)});
+  count_backlog(static_cast<std::ptrdiff_t>(size));
+}
+
+void Stream::count_backlog(std::ptrdiff_t change) {
+  backlog_bytes_ += change;
+  context_.traffic.backlog_bytes += change;
 }
 
 void Stream::abort(const Error& cause) {
@@ -95,6 +110,7 @@ void Stream::close() {
   socket_.reset();
   context_.traffic.backlog_bytes -= std::exchange(backlog_bytes_, 0);
   backlog_.clear();
+  later_.clear();
 }
 
 Result<> Stream::on_events(std::uint32_t events) {
@@ -225,8 +241,7 @@ Result<> Stream::pass_on(wire::Bytes bytes) {
     // Small frames join the last piece, so that a backlog of them drains in few calls.
     if (backlog_.empty() || backlog_.back().size() + bytes.size() > read_size) backlog_.emplace_back();
     backlog_.back().insert(backlog_.back().end(), bytes.begin(), bytes.end());
-    backlog_bytes_ += bytes.size();
-    context_.traffic.backlog_bytes += bytes.size();
+    count_backlog(std::ssize(bytes));
   }
   return {};
 }
@@ -236,13 +251,21 @@ Result<> Stream::drain_backlog() {
     const auto sent = write(wire::Bytes{backlog_.front()}.subspan(backlog_sent_));
     FDSM_TRY(sent);
     backlog_sent_ += *sent;
-    backlog_bytes_ -= *sent;
-    context_.traffic.backlog_bytes -= *sent;
+    count_backlog(-static_cast<std::ptrdiff_t>(*sent));
     if (backlog_sent_ < backlog_.front().size()) return {};
     backlog_.pop_front();
     backlog_sent_ = 0;
   }
-  await_room(false);
+  while (backlog_.empty() && !later_.empty()) {
+    // Small frames share a system call.
+    context_.frames.clear(kept_buffer);
+    for (; !later_.empty() && context_.frames.size() < least_read_size; later_.pop_front()) {
+      count_backlog(-static_cast<std::ptrdiff_t>(later_.front().size));
+      later_.front().fill(context_.frames);
+    }
+    FDSM_TRY(send_now(context_.frames.bytes()));
+  }
+  if (backlog_.empty()) await_room(false);
   return {};
 }
 

@@ -49,6 +49,7 @@ struct StreamContext {
   std::size_t busy = 0;
   wire::Buffer received;
   wire::Buffer plain;
+  wire::Buffer frames;
   wire::Buffer to_send;
 };
 
@@ -79,6 +80,9 @@ class Stream final : private Bell::Listener {
 
   /// Sends whole frames on an open stream, in at most one system call. What does not fit joins the backlog.
   void send(wire::Bytes frames);
+  /// The only way to send while there is a backlog. `fill` appends that many bytes of frames once their turn
+  /// has come, and till then they need take no memory of their own.
+  void send_later(std::size_t size, std::function<void(wire::Buffer&)> fill);
   /// Closes it, and tells the listener.
   void abort(const Error& cause);
   void close();
@@ -86,6 +90,11 @@ class Stream final : private Bell::Listener {
   void limit_silence();
 
  private:
+  struct Later {
+    std::size_t size = 0;
+    std::function<void(wire::Buffer&)> fill;
+  };
+
   Stream(StreamContext& context, Fd socket, std::optional<NodeId> dialled);
 
   [[nodiscard]] Result<> on_events(std::uint32_t events);
@@ -98,9 +107,11 @@ class Stream final : private Bell::Listener {
   [[nodiscard]] Result<> read_records(wire::Bytes input);
   [[nodiscard]] Result<> deliver_frames(wire::Bytes plain);
   [[nodiscard]] wire::Greeting own_greeting() const;
+  [[nodiscard]] Result<> send_now(wire::Bytes frames);
   [[nodiscard]] Result<> transmit();
   [[nodiscard]] Result<> pass_on(wire::Bytes bytes);
   [[nodiscard]] Result<> drain_backlog();
+  void count_backlog(std::ptrdiff_t change);
   void await_room(bool wanted);
   [[nodiscard]] Result<std::size_t> write(wire::Bytes bytes);
 
@@ -114,8 +125,9 @@ class Stream final : private Bell::Listener {
   std::optional<TlsSession> tls_;
   wire::Splitter partial_;  ///< For the greeting, and then frames.
   std::list<std::vector<std::byte>> backlog_;
-  std::size_t backlog_sent_ = 0;  ///< Of its first piece.
-  std::size_t backlog_bytes_ = 0;
+  std::size_t backlog_sent_ = 0;   ///< Of its first piece.
+  std::list<Later> later_;         ///< Behind those.
+  std::size_t backlog_bytes_ = 0;  ///< Of both.
 };
 
 }  // namespace fdsm::net

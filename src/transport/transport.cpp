@@ -31,6 +31,10 @@ constexpr Duration warning_pause = 10s;
 constexpr std::size_t most_warnings = 32;
 constexpr std::size_t kept_frame = 4 << 20;
 
+void append_batch(const Batch& batch, wire::Buffer& frames) {
+  wire::append_frame(frames, [&](wire::Buffer& out) { wire::encode_batch(batch, out); });
+}
+
 }  // namespace
 
 Transport::Transport(Poller& poller, TlsContext tls, const ClusterConfig& config, NodeId self,
@@ -149,7 +153,7 @@ void Transport::send(NodeId to, Batch batch) { send_frames(to, {&batch, 1}); }
 
 void Transport::send_together(NodeId to, std::vector<Batch> batches) { send_frames(to, batches); }
 
-void Transport::send_frames(NodeId to, std::span<const Batch> batches) {
+void Transport::send_frames(NodeId to, std::span<Batch> batches) {
   if (raw(to) >= remotes_.size()) {
     return warn_rarely(fmt::format("peers speak of node {}, which this host's cluster.toml lacks", raw(to)));
   }
@@ -159,17 +163,30 @@ void Transport::send_frames(NodeId to, std::span<const Batch> batches) {
     if (!std::exchange(remote.dropped, true)) next_sweep_ = {};
     return;
   }
-  frame_.clear(kept_frame);
-  for (const Batch& batch : batches)
-    wire::append_frame(frame_, [&](wire::Buffer& out) { wire::encode_batch(batch, out); });
-  if (frame_.size() > wire::largest_frame) {
+  const auto fits = [&](std::size_t size) {
+    if (size <= wire::largest_frame) return true;
     ++counters_.batches_dropped;
     warn_rarely(fmt::format("a batch for {} is too large to send", config_.name(to)));
-  } else if (remote.current != nullptr) {
-    remote.current->send(frame_.bytes());
+    return false;
+  };
+  if (remote.current != nullptr && remote.current->backlog() != 0) {
+    // The core holds on to the pages anyway, and the same ones go to three keepers.
+    for (Batch& batch : batches) {
+      const std::size_t size = sizeof(wire::FrameLength) + wire::encoded_size(batch);
+      if (fits(size))
+        remote.current->send_later(size,
+                                   [kept = std::move(batch)](wire::Buffer& out) { append_batch(kept, out); });
+    }
+    return;
+  }
+  context_.frames.clear(kept_frame);
+  for (const Batch& batch : batches) append_batch(batch, context_.frames);
+  if (!fits(context_.frames.size())) return;
+  if (remote.current != nullptr) {
+    remote.current->send(context_.frames.bytes());
   } else {
-    remote.waiting.append(frame_.bytes());
-    waiting_bytes_ += frame_.size();
+    remote.waiting.append(context_.frames.bytes());
+    waiting_bytes_ += context_.frames.size();
     if (remote.dialling == nullptr) plan_dial(to, remote.next_dial);
   }
 }
@@ -178,9 +195,9 @@ Result<> Transport::on_frame(Stream& stream, wire::Bytes payload) {
   if (stream.peer() == wire::observer) {
     if (stream.backlog() != 0) return fail("it asks faster than it reads");
     Result<> answered;
-    frame_.clear(kept_frame);
-    wire::append_frame(frame_, [&](wire::Buffer& out) { answered = hooks_.observe(payload, out); });
-    if (answered) stream.send(frame_.bytes());
+    context_.frames.clear(kept_frame);
+    wire::append_frame(context_.frames, [&](wire::Buffer& out) { answered = hooks_.observe(payload, out); });
+    if (answered) stream.send(context_.frames.bytes());
     return answered;
   }
   auto batch = wire::decode_batch(payload, bounds_);

@@ -101,7 +101,7 @@ class Transport final : public Network, private StreamListener {
   [[nodiscard]] Result<> open_shortcuts();
   void accept(int listener, Stream::Way way);
   void watch_listeners(std::uint32_t events);
-  void send_frames(NodeId to, std::span<const Batch> batches);
+  void send_frames(NodeId to, std::span<Batch> batches);
   [[nodiscard]] Result<Stream*> adopt(Fd socket, std::optional<NodeId> dialled, Stream::Way way);
   [[nodiscard]] bool take_shortcut(NodeId node, Remote& remote);
   void plan_dial(NodeId node, Time when);
@@ -130,7 +130,6 @@ class Transport final : public Network, private StreamListener {
   std::vector<Entry> streams_;
   std::set<std::pair<Time, NodeId>> planned_dials_;
   std::vector<NodeId> lost_;
-  wire::Buffer frame_;
   std::size_t waiting_bytes_ = 0;
   std::size_t strangers_ = 0;  ///< Accepted streams that are not open yet.
   std::ptrdiff_t dials_ = 0;   ///< Unanswered, as of the latest sweep.

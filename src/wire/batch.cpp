@@ -39,6 +39,12 @@ struct BatchRules {
 
 void encode_batch(const Batch& batch, Buffer& out) { encode(batch, out); }
 
+std::size_t encoded_size(const Batch& batch) {
+  Measure measure;
+  encode(batch, measure);
+  return measure.size;
+}
+
 Result<Batch> decode_batch(Bytes payload, const Bounds& bounds) {
   Result<Batch> batch;
   if (const char* fault = Decoder{payload, BatchRules{bounds}}.decode(*batch)) {

@@ -15,6 +15,7 @@ struct Bounds {
 };
 
 void encode_batch(const Batch& batch, Buffer& out);
+[[nodiscard]] std::size_t encoded_size(const Batch& batch);
 
 /// Accepts any bytes. In the result every kind and id is in range, and every operation lies inside its page.
 [[nodiscard]] Result<Batch> decode_batch(Bytes payload, const Bounds& bounds);

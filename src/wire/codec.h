@@ -67,14 +67,20 @@ void for_each_part(T& whole, Visit&& visit) {
 
 }  // namespace detail
 
-template <class T>
-void encode(const T& value, Buffer& out) {
+/// Takes a Buffer's place, to tell how long an encoding would be.
+struct Measure {
+  void append(const void* /*from*/, std::size_t count) { size += count; }
+  std::size_t size = 0;
+};
+
+template <class T, class Output>
+void encode(const T& value, Output& out) {
   if constexpr (detail::Number<T>) {
     out.append(&value, sizeof value);
   } else if constexpr (std::is_same_v<T, SharedBytes>) {
     const bool present = value && !detail::all_zero(*value);
     encode(present, out);
-    if (present) out.append(*value);
+    if (present) out.append(value->data(), page_size);
   } else if constexpr (detail::List<T>) {
     encode(static_cast<std::uint32_t>(value.size()), out);
     if constexpr (detail::ByteList<T>) {

@@ -28,6 +28,7 @@ TEST(Wire, EveryKindOfMessageComesBackAsItWasSent) {
     const auto decoded = decode_batch(bytes, bounds);
     ASSERT_TRUE(decoded) << "seed " << seed << ": " << decoded.error().message;
     ASSERT_EQ(encoded(*decoded), bytes) << "seed " << seed;
+    ASSERT_EQ(encoded_size(*decoded), bytes.size()) << "seed " << seed;
     for (const Message& message : decoded->casual) kinds.insert(message.index());
   }
   EXPECT_EQ(kinds.size(), std::variant_size_v<Message>);
