@@ -47,11 +47,6 @@ bool Links::same_machine(NodeId node) const {
   return context_.host(node).domain == context_.host(context_.self.node).domain;
 }
 
-bool Links::one_machine() const {
-  return std::ranges::adjacent_find(context_.hosts, std::not_equal_to{}, &Host::domain) ==
-         context_.hosts.end();
-}
-
 // Going round it costs next to nothing, so this needs far less than the verdict on a node.
 bool Links::doubtful(NodeId courier) const {
   const Link* link = find(courier);

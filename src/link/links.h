@@ -208,7 +208,6 @@ class Links {
   /// How many times less often it may be troubled, because so many others may do the same.
   [[nodiscard]] int thrift(const Link& link) const;
   [[nodiscard]] bool same_machine(NodeId node) const;
-  [[nodiscard]] bool one_machine() const;
   [[nodiscard]] bool doubtful(NodeId courier) const;
   /// The better of the two corners. Nothing for a neighbour.
   [[nodiscard]] std::optional<NodeId> courier(const Link& link);
