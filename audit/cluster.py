@@ -1,4 +1,4 @@
-"""Seven hosts on the loopback addresses of a private network namespace, and ways to harm them."""
+"""Hosts on the loopback addresses of a private network namespace, and ways to harm them."""
 
 import contextlib
 import os
@@ -11,13 +11,10 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from disk import Disk
+from history import grouped
+from layout import Layout
 
-HOSTS = 7
 IS_ROOT = Path("/proc/self/uid_map").read_text().split() == ["0", "0", "4294967295"]
-
-
-def address(node: int) -> str:
-    return f"127.0.1.{node + 1}"
 
 
 def send(pids: Iterable[int], number: int) -> None:
@@ -49,12 +46,12 @@ def await_state(pids: list[int], states: str) -> None:
                 time.sleep(0.005)
 
 
-def drop(links: Iterable[tuple[int, int]]) -> None:
-    """Loses all packets from the first to the second node of each link, and no others."""
-    rules = "".join(f"ip saddr {address(a)} ip daddr {address(b)} drop\n" for a, b in links)
-    table = f"table ip audit\ndelete table ip audit\ntable ip audit {{\nchain cut {{\n" \
-            f"type filter hook input priority 0\n{rules}}}\n}}\n"
-    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+def is_rank_on(pid: int, nodes: list[int]) -> bool:
+    try:
+        environment = Path(f"/proc/{pid}/environ").read_bytes()
+    except OSError:
+        return False
+    return any(f"/node-{node}/socket\0".encode() in environment for node in nodes)
 
 
 @contextlib.contextmanager
@@ -80,26 +77,28 @@ def starved(pids: list[int]) -> Iterator[None]:
 
 
 class Cluster:
-    """Each host has a node and a program: the recorder, or for a job, the launcher that starts the node."""
+    """Each node has a program: the recorder, or for a job, its machine's launcher, which starts it."""
 
-    def __init__(self, binaries: Path, folder: Path, durability: str, workload: str) -> None:
+    def __init__(self, binaries: Path, folder: Path, durability: str, workload: str, layout: Layout) -> None:
         self.fdsm, self.recorder = binaries / "fdsm", binaries / "fdsm-record"
-        self.folder, self.dir = folder, folder / "cluster"
+        self.folder, self.dir, self.layout = folder, folder / "cluster", layout
         self.workload, self.is_job, self.environment = workload, workload != "load", dict(os.environ)
         self.programs: dict[int, subprocess.Popen[bytes]] = {}
-        (folder / "hosts").write_text("".join(f"{address(node)}\n" for node in range(HOSTS)))
+        (folder / "hosts").write_text("".join(f"{layout.address(node)}\n" for node in layout.nodes))
         (folder / "key").touch(0o600)
         (folder / "key").write_text(os.urandom(32).hex())
         self.options = ["--hosts", folder / "hosts", "--key", folder / "key", "--dir", self.dir,
                         "--size", "16M", "--durability", durability]
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        self.disks = [Disk(folder / f"disk-{node}", self.dir / f"node-{node}") for node in range(HOSTS)
+        self.disks = [Disk(folder / f"disk-{node}", self.dir / f"node-{node}") for node in layout.nodes
                       if IS_ROOT and durability == "disk" and not self.is_job]
 
     def install(self, binaries: Path) -> None:
         """From now on, starts this build's nodes, and gives programs its library."""
         library = next(binaries.parent.rglob("libfdsm.so.0"))
         self.fdsm, self.environment["LD_LIBRARY_PATH"] = binaries / "fdsm", str(library.parent)
+        if not self.is_job:  # A job must keep its command. A load may ask only what its build promised.
+            self.recorder = binaries / "fdsm-record"
 
     def spawn(self, log: str, *command: object) -> subprocess.Popen[bytes]:
         with (self.folder / f"{log}.log").open("a") as file:
@@ -108,6 +107,19 @@ class Cluster:
 
     def command(self, *words: object) -> bool:
         return self.spawn("commands", self.fdsm, *words, "--dir", self.dir).wait() == 0
+
+    def counters(self) -> str:
+        return subprocess.run([self.fdsm, "top", "--json", "--dir", self.dir], env=self.environment,
+                              capture_output=True, text=True).stdout
+
+    def drop(self, links: Iterable[tuple[int, int]]) -> None:
+        """Loses all packets from the first to the second node's machine of each link, and no others."""
+        pairs = {(self.layout.address(a), self.layout.address(b)) for a, b in links}
+        lost = ", ".join(f"{a} . {b}" for a, b in pairs if a != b)
+        rule = f"ip saddr . ip daddr {{ {lost} }} drop\n" if lost else ""
+        table = f"table ip audit\ndelete table ip audit\ntable ip audit {{\nchain cut {{\n" \
+                f"type filter hook input priority 0\n{rule}}}\n}}\n"
+        subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
 
     def record(self, mode: str, node: int, name: str, *more: object, alias: int = 0
                ) -> subprocess.Popen[bytes]:
@@ -120,14 +132,20 @@ class Cluster:
                    self.fdsm, self.dir, self.recorder, self.folder / name)
 
     def start(self, nodes: Iterable[int]) -> None:
-        for node in nodes:
+        for address, its in grouped(nodes, self.layout.address).items():
             if self.is_job:
-                self.programs[node] = self.spawn(f"host-{node}", self.fdsm, "run", "-n", 5, "--no-bind",
-                                                 "--host", address(node), *self.options, "--", self.recorder,
-                                                 self.workload, self.folder)
+                launcher = self.spawn(f"host-{its[0]}", self.fdsm, "run", "-n", self.layout.ranks,
+                                      "--no-bind", "--host", address, *self.options, "--", self.recorder,
+                                      self.workload, self.folder)
+                self.programs.update(dict.fromkeys(its, launcher))
             else:
-                self.spawn("commands", self.fdsm, "cluster", "up", "--no-wait", "--host", address(node),
+                self.spawn("commands", self.fdsm, "cluster", "up", "--no-wait", "--host", address,
                            *self.options)
+
+    def add_host(self) -> bool:
+        address = self.layout.address(len(self.layout.nodes))
+        return (self.command("cluster", "add", address) and
+                self.command("cluster", "up", "--no-wait", "--host", address))
 
     def is_healthy(self, until: float) -> bool:
         while not self.command("status", "--wait", 1):
@@ -144,7 +162,10 @@ class Cluster:
         return pids
 
     def client_pids(self, nodes: list[int]) -> list[int]:
-        below = {pid for node in nodes for pid in descendants(self.programs[node].pid)}
+        programs = {self.programs[node].pid for node in nodes}
+        below = {pid for program in programs for pid in descendants(program)}
+        if self.is_job and self.layout.machines == 1:
+            below = {pid for pid in below if is_rank_on(pid, nodes)}
         return sorted(below - set(self.node_pids(nodes)))
 
     def host_pids(self, nodes: list[int]) -> list[int]:

@@ -37,7 +37,8 @@ enum class Kind : std::uint8_t {
   intrusion,
   round,
   image,
-  inherited
+  inherited,
+  escape
 };
 
 constexpr std::uint8_t no_answer = 255;

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TypeVar
 
 Key = TypeVar("Key", bound=Hashable)
+Item = TypeVar("Item")
 
 LAYOUT = struct.Struct("<QQIIHHHBB")
 FIRST_WORD, FIRST_GUARDED, FIRST_COUNTER, WORDS_A_PAGE = 1024, 2048, 2080, 8
@@ -20,9 +21,9 @@ OK, INVALID, UNAVAILABLE, UNKNOWN, FENCED, HOLDER_DIED, NO_ANSWER = 0, 1, 2, 3, 
 IN_DOUBT = (UNKNOWN, NO_ANSWER)
 
 (READ, LOAD, WRITE, STORE, ADD, SWAP, PROCESSOR_ADD, SYNC, LOCK, UNLOCK, QUIT, ENDED, SWEEP, BARRIER,
- CHECKPOINT, RESTORE, STATE, INTRUSION, ROUND, IMAGE, INHERITED) = range(1, 22)
+ CHECKPOINT, RESTORE, STATE, INTRUSION, ROUND, IMAGE, INHERITED, ESCAPE) = range(1, 23)
 Kind = IntEnum("Kind", "read load write store add swap processor_add sync lock unlock quit ended sweep "
-                       "barrier checkpoint restore state intrusion round image inherited")
+                       "barrier checkpoint restore state intrusion round image inherited escape")
 READS = (READ, LOAD, SWEEP)
 SAVING = (WRITE, ADD, SWAP, SYNC, UNLOCK)
 
@@ -70,10 +71,10 @@ def read_faults(path: Path) -> list[Fault]:
     return [Fault(**json.loads(line)) for line in path.read_text().splitlines()]
 
 
-def grouped(ops: Iterable[Op], key: Callable[[Op], Key]) -> dict[Key, list[Op]]:
+def grouped(items: Iterable[Item], key: Callable[[Item], Key]) -> dict[Key, list[Item]]:
     groups = defaultdict(list)
-    for op in ops:
-        groups[key(op)].append(op)
+    for item in items:
+        groups[key(item)].append(item)
     return groups
 
 

@@ -55,8 +55,8 @@ enum class Role : std::uint8_t { caller, mapper, beacon, watcher };
 
 class Client {
  public:
-  Client(History& history, const char* socket, bool maps, std::seed_seq& seed)
-      : history_(history), random_(seed) {
+  Client(History& history, const char* socket, bool maps, std::seed_seq& seed, unsigned thinning)
+      : history_(history), random_(seed), thinning_(thinning) {
     while (fdsm_attach(socket, &dsm_) != FDSM_OK) sleep_us(100'000);
     if (maps && fdsm_map(dsm_, &base_) != FDSM_OK) throw std::runtime_error(fdsm_last_error());
   }
@@ -64,7 +64,8 @@ class Client {
   // Spreads the history's room over the run, and fills the time between with traffic that is not recorded.
   void run(std::uint64_t from_us, std::uint64_t until_us) {
     constexpr std::uint64_t burst_us = 50'000;  // By the time of day, so that all nodes' bursts collide.
-    const std::uint64_t room = history_.capacity() - spare_records;
+    // Watchers fill a history at their own pace, so a thin load keeps more room than its share.
+    const std::uint64_t room = (history_.capacity() - spare_records) / std::min(thinning_, 3U);
     for (std::uint64_t now = 0; (now = now_us()) < until_us;) {
       const auto elapsed = std::max(now - now % burst_us, from_us) - from_us;
       const bool hasty = below(100) == 0;
@@ -87,7 +88,7 @@ class Client {
     constexpr std::uint32_t quick_us = 20'000;
     std::array<Record*, beacons> quick{};
     signal(SIGCHLD, SIG_IGN);
-    for (unsigned pass = 1; now_us() < until_us; pass++, sleep_us(500)) {
+    for (unsigned pass = 1; now_us() < until_us; pass++, sleep_us(500 * thinning_)) {
       for (unsigned i = 0; i < beacons; i++) {
         const std::uint64_t start = now_us(), value = word(offset_of(first_beacon + i)),
                             wait = now_us() - start;
@@ -138,6 +139,7 @@ class Client {
     if (dice < 76) return write(pick_word());
     if (dice < 90) return add(pick_counter());
     if (dice < 95) return swap(pick_counter());
+    if (dice < 96 && base_ != nullptr) return escape(pick_word());
     if (dice < 98) return history_.call(Kind::sync, 0, 0, [&](Record&) { return fdsm_sync(dsm_); });
     return work_under_lock(below(locks));
   }
@@ -145,7 +147,7 @@ class Client {
   int make_noise() {
     const auto offset = offset_of(pick_word()) + FDSM_PAGE_SIZE / 2;
     std::uint64_t seen = 0;
-    sleep_us(below(2000));
+    sleep_us(below(2000 * thinning_));
     if (below(20) == 0) return fdsm_prefetch(dsm_, offset, std::size_t{4} * FDSM_PAGE_SIZE, below(4) == 0);
     if (below(3) != 0) return fdsm_read(dsm_, offset, &seen, sizeof(seen));
     if (!use_mapping()) return fdsm_fetch_add(dsm_, offset, 1, nullptr);
@@ -200,6 +202,22 @@ class Client {
     return History::end(record, fdsm_compare_swap(dsm_, offset_of(key), seen, seen + 1, &record.value));
   }
 
+  // Tries to get round the mapping's protection, and loads from that page, which must be as it was.
+  int escape(unsigned key) {
+    void* page = static_cast<char*>(base_) + offset_of(key) / FDSM_PAGE_SIZE * FDSM_PAGE_SIZE;
+    constexpr int access = PROT_READ | PROT_WRITE, over = MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS;
+    const unsigned way = below(5);
+    Record& record = history_.begin(Kind::escape, way, 0, way == 0 ? 0 : EPERM);
+    const bool failed = way == 0   ? madvise(page, FDSM_PAGE_SIZE, MADV_DONTNEED) != 0
+                        : way == 1 ? madvise(page, FDSM_PAGE_SIZE, MADV_REMOVE) != 0
+                        : way == 2 ? mprotect(page, FDSM_PAGE_SIZE, access) != 0
+                        : way == 3 ? munmap(page, FDSM_PAGE_SIZE) != 0
+                                   : mmap(page, FDSM_PAGE_SIZE, access, over, -1, 0) == MAP_FAILED;
+    record.value = failed ? errno : 0;
+    History::end(record, FDSM_OK);
+    return read(key);
+  }
+
   int work_under_lock(unsigned lock) {
     const int code = history_.call(Kind::lock, lock, 0, [&](Record&) { return fdsm_lock(dsm_, lock); });
     if (code != FDSM_OK && code != FDSM_HOLDER_DIED) return code;
@@ -219,13 +237,15 @@ class Client {
 
   History& history_;
   std::mt19937_64 random_;
+  unsigned thinning_;
   fdsm_t* dsm_ = nullptr;
   void* base_ = nullptr;
 };
 
 }  // namespace
 
-int load(History& history, const char* socket, unsigned id, unsigned seconds, unsigned seed) {
+int load(History& history, const char* socket, unsigned id, unsigned seconds, unsigned seed,
+         unsigned thinning) {
   constexpr std::uint64_t grace_us = 3'000'000;
   const auto from = now_us(), until = from + seconds * std::uint64_t{1'000'000};
   struct Child {
@@ -241,7 +261,7 @@ int load(History& history, const char* socket, unsigned id, unsigned seconds, un
     if (pid == 0) {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
       std::seed_seq sequence{seed, id, unsigned{processes}};
-      Client client(history, socket, role == Role::mapper || role == Role::watcher, sequence);
+      Client client(history, socket, role == Role::mapper || role == Role::watcher, sequence, thinning);
       if (role == Role::beacon) {
         client.shine(first_beacon + id, until, std::max(100'000U, seconds * 750));  // So that histories last.
       } else if (role == Role::watcher) {

@@ -8,13 +8,15 @@
 namespace {
 
 constexpr const char* usage = R"(usage:
-  fdsm-record load SOCKET ID FILE SECONDS [SEED]   mixed load; needs a new block of 8M or more
+  fdsm-record load SOCKET ID FILE SECONDS [SEED [THINNING]]
+                                                   mixed load; needs a new block of 8M or more
   fdsm-record sweep SOCKET ID FILE                 reads back all that the load may have written
   fdsm-record job FOLDER                           a rank for `fdsm run`; ends once FOLDER/stop exists
   fdsm-record intrude SOCKET ID FILE STOP          tries to write into that job until the file STOP exists
   fdsm-record stencil FOLDER                       like `job`, with halos, flags and threads; needs 16M
   fdsm-record image DUMP FILE                      compares a dump of the stencil with a serial run
 ID is the node's number. Run one load a node. FILE must be new, and takes 2 MB at most.
+THINNING makes the load that many times lighter, for many nodes on one machine.
 )";
 constexpr std::uint32_t load_records = 62'500, sweep_records = 4096, job_records = 1'000'000;
 
@@ -31,10 +33,11 @@ std::uint16_t number(std::string_view text) {
 
 int main(int count, char** words) try {
   const std::string_view mode = count > 1 ? words[1] : "";
-  if (mode == "load" && (count == 6 || count == 7)) {
-    const auto id = number(words[3]), seconds = number(words[5]), seed = number(count == 7 ? words[6] : "1");
+  if (mode == "load" && count >= 6 && count <= 8) {
+    const auto id = number(words[3]), seconds = number(words[5]), seed = number(count >= 7 ? words[6] : "1");
+    const unsigned thinning = std::max<unsigned>(1, number(count == 8 ? words[7] : "1"));
     audit::History history(words[4], load_records, id);
-    return audit::load(history, words[2], id, seconds, seed);
+    return audit::load(history, words[2], id, seconds, seed, thinning);
   }
   if (mode == "sweep" && count == 5) {
     audit::History history(words[4], sweep_records, number(words[3]));

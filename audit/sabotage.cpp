@@ -2,7 +2,9 @@
 #include <dlfcn.h>
 #include <fdsm.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 
+#include <atomic>
 #include <cstdlib>
 #include <filesystem>
 #include <string>
@@ -32,6 +34,21 @@ int fdsm_wait_at_least(fdsm_t* dsm, uint64_t offset, uint64_t value) {
 
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step) {
   return real(fdsm_checkpoint, __func__)(dsm, breaks("step") ? step + 1 : step);
+}
+
+// The block seems to be unmapped, though it is not.
+int munmap(void* start, size_t bytes) noexcept {
+  const bool in_block = reinterpret_cast<std::uintptr_t>(start) >> 40 == 0x30;
+  return in_block && breaks("unmap") ? 0 : real(munmap, __func__)(start, bytes);
+}
+
+// Now and then, one bit changes in the middle of a compressed batch of about one page.
+int LZ4_decompress_safe(const char* from, char* to, int bytes, int room) {
+  static std::atomic<unsigned> seen;
+  const int size = real(LZ4_decompress_safe, __func__)(from, to, bytes, room);
+  if (size > FDSM_PAGE_SIZE && size < FDSM_PAGE_SIZE + 500 && breaks("unpack") && ++seen % 50 == 0)
+    to[size / 2] ^= 1;
+  return size;
 }
 
 // A node then believes that its predecessor's programs have all ended.

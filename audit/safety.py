@@ -14,7 +14,7 @@ from report import Promise, Report
 SWEEP_AFTER = {"stop-all": Promise.POWER_CUT, "corrupt": Promise.CORRUPT, "fill": Promise.CORRUPT,
                "retire": Promise.HOSTS, "upgrade": Promise.UPGRADE}
 ISOLATING = ("pause-host", "pause-node", "cut", "cut-three", "split", "deafen", "kill-node",
-             "kill-under-pause", "kill-and-copy", "kill-twice", "starve", "starve-and-cut")
+             "kill-under-pause", "kill-and-copy", "kill-twice", "starve", "starve-and-cut", "fray")
 
 
 @dataclass
@@ -73,6 +73,8 @@ class Safety:
         for op in self.ops:
             if op.kind == h.INHERITED and op.code != h.NO_ANSWER:
                 self.report.expect(Promise.FORK, op.code == h.INVALID, "it was not refused", op)
+            elif op.kind == h.ESCAPE and op.code != h.NO_ANSWER:
+                self.report.expect(Promise.ESCAPES, op.value == op.extra, f"errno is not {op.extra}", op)
 
     def promise_of(self, read: Op) -> Promise:
         """Every wrong read breaks linearizability. This names the promise that was most at stake."""

@@ -9,9 +9,11 @@ from itertools import product
 from pathlib import Path
 
 from check import check_files
-from cluster import HOSTS, IS_ROOT, Cluster, drop, send, starved
+from cluster import IS_ROOT, Cluster, send, starved
 from history import CHECKPOINT, SECOND, Fault, read_history
 from jobs import ENDING
+from layout import LAYOUTS
+from reach import Reach
 from report import Promise, Report
 
 # How many hosts each fault takes. No more than two lose anything, and the next waits for a healthy cluster.
@@ -19,12 +21,14 @@ VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back
            "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
            "pause-and-kill": 2, "stop-all": 2, "fill": 2, "kill-node": 2, "kill-under-pause": 2,
            "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6, "kill-twice": 2,
-           "mute-and-kill": 1, "roll": 0}
+           "mute-and-kill": 1, "roll": 7, "fray": 1}
 LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill",
           "wipe-in-turn", "mute-and-kill", "roll", "upgrade")
 UNDER_PAUSE = ("kill-under-pause", "kill-and-copy", "kill-twice")  # The programs outlive their node.
 # Two hosts at a time, as soon as the cluster is healthy. If it said so too early, the last copies would go.
 IN_TURN = {"wipe-in-turn": "wipe", "roll": "kill"}
+# A firewall does not come between the nodes of one address.
+CUTTING = ("cut", "deafen", "cut-link", "split", "cut-three", "starve-and-cut", "mute-and-kill", "fray")
 ROLLING_BACK = ("roll-back", "stop-all")
 QUIET_SECONDS, FINALE_SECONDS, GRACE_SECONDS = 5, 20, 15
 EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, which keeps its values apart.
@@ -32,32 +36,34 @@ EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, whic
 
 class Scenario:
     def __init__(self, binaries: Path, folder: Path, name: str, seed: int, seconds: int) -> None:
-        workload, self.durability = name.split("-")
-        self.cluster = Cluster(binaries, folder, self.durability, workload)
+        workload, self.durability, layout, *_ = *name.split("-"), "apart"
+        self.layout, self.nodes = LAYOUTS[layout], LAYOUTS[layout].nodes
+        self.cluster = Cluster(binaries, folder, self.durability, workload, self.layout)
         self.binaries = binaries
         self.seed, self.chance = seed, random.Random(f"{name} {seed}")
         self.until = time.monotonic() + seconds
         self.faults: list[Fault] = []
-        self.report = Report()
+        self.report, self.reach = Report(), Reach()
 
     def run(self, allowed: list[str], released: Path | None) -> Report:
         cluster = self.cluster
         released = released if self.durability == "disk" else None
         if released:
             cluster.install(released)
-        cluster.start(range(HOSTS))
+        cluster.start(self.nodes)
         if not cluster.is_healthy(self.until):
             raise RuntimeError(f"the cluster did not start: see {cluster.folder}")
         if released:
             self.upgrade()
         if not cluster.is_job:
             seconds = max(1, int(self.until - time.monotonic()))
-            for node in range(HOSTS):
-                cluster.programs[node] = cluster.record("load", node, f"load-{node}", seconds, self.seed)
+            for node in self.nodes:
+                cluster.programs[node] = cluster.record("load", node, f"load-{node}", seconds, self.seed,
+                                                        self.layout.thinning)
         time.sleep(QUIET_SECONDS)
         if cluster.workload == "job":
             self.await_checkpoint()  # Until then, what outsiders write becomes the job's initial state.
-            for node in range(HOSTS):
+            for node in self.nodes:
                 cluster.record("intrude", node, f"intrude-{node}", cluster.folder / "stop")
         self.harm(allowed)
         self.finish()
@@ -67,7 +73,7 @@ class Scenario:
         report.violations.update(self.report.violations)
         kinds = [fault.kind for fault in self.faults if fault.kind != "snapshot"]
         report.faults[Promise.RECOVERY] = len(kinds)
-        report.notes.append(", ".join(kinds))
+        report.notes += [", ".join(kinds), str(self.reach)]
         if "stop-all" in kinds and not cluster.is_job and not cluster.disks:
             report.notes.append("without root, the power cut lost no unsynced writes")
         return report
@@ -87,7 +93,7 @@ class Scenario:
             time.sleep(QUIET_SECONDS)
         else:
             loads = [cluster.record("load", node, f"earlier-{node}", QUIET_SECONDS, self.seed, alias=EARLIER)
-                     for node in range(HOSTS)]
+                     for node in self.nodes]
             for load in loads:
                 load.wait()
         cluster.install(self.binaries)
@@ -96,12 +102,15 @@ class Scenario:
     def harm(self, allowed: list[str]) -> None:
         possible = {"stop-all": self.durability == "disk", "fill": bool(self.cluster.disks),
                     "starve": IS_ROOT, "starve-and-cut": IS_ROOT}
+        if self.layout.machines == 1:  # And a job's only launcher restarts every node, or dies with them all.
+            possible |= dict.fromkeys(CUTTING, False)
+            possible |= {kind: False for kind in LOSING if self.cluster.is_job and kind not in ENDING}
         kinds = [kind for kind in allowed if possible.get(kind, True)]
         plan: list[str] = []
         while kinds and time.monotonic() < self.until - FINALE_SECONDS:
             plan = plan or self.chance.sample(kinds, len(kinds))
             kind = plan.pop()
-            nodes = self.chance.sample(range(HOSTS), VICTIMS[kind])
+            nodes = self.layout.pick(self.chance, VICTIMS[kind])
             # `fdsm cluster up` gives a node a session, and so a share of every core. `fdsm node` does not.
             if kind.startswith("starve") and not self.cluster.is_job and not self.inject("kill-node", nodes):
                 return
@@ -111,7 +120,7 @@ class Scenario:
             time.sleep(max(0, self.until - time.monotonic()))
         else:  # Last, as damage may stay unnoticed, and a retired host stays away.
             kind = "corrupt" if self.durability == "disk" else "retire"
-            self.inject(kind, self.chance.sample(range(HOSTS), 2))
+            self.inject(kind, self.layout.pick(self.chance, 2))
 
     def note(self, kind: str, nodes: list[int], start: float) -> None:
         self.faults.append(Fault(kind, nodes, start * SECOND, time.time() * SECOND))
@@ -120,9 +129,11 @@ class Scenario:
 
     def inject(self, kind: str, nodes: list[int]) -> bool:
         cluster = self.cluster
-        witness = self.chance.choice([node for node in range(HOSTS) if node not in nodes])
-        nodes = list(range(HOSTS)) if kind == "roll" else nodes
+        witness = self.chance.choice([node for node in self.nodes if node not in nodes] or nodes)
+        witness = len(self.nodes) if kind == "retire" else witness  # The host that comes in their place.
         seconds = self.chance.choice([0.7, 1.6, 2.5, 3.5, 4.5])
+        if kind != "upgrade":
+            self.reach.add(cluster.counters())
         if kind in ROLLING_BACK:
             start = time.time()
             for node in nodes:
@@ -139,7 +150,7 @@ class Scenario:
             self.disturb(kind, nodes, seconds)
         time.sleep(1)
         healthy = cluster.is_healthy(self.until + GRACE_SECONDS)
-        self.note(kind, list(range(HOSTS)) if kind in ENDING else nodes, start)
+        self.note(kind, self.nodes if kind in ENDING else nodes, start)
         self.report.expect(Promise.RECOVERY, healthy, "never healthy again", self.faults[-1])
         if cluster.is_job:
             time.sleep(2)  # So that the next fault finds the job at work.
@@ -153,20 +164,21 @@ class Scenario:
     def stop_hosts(self, kind: str, nodes: list[int], seconds: float) -> None:
         cluster = self.cluster
         if kind == "retire":
-            accepted = cluster.command("cluster", "retire", *nodes)
+            accepted = cluster.add_host() and cluster.command("cluster", "retire", *nodes)
             time.sleep(3)  # Nodes take up a changed host list within about a second.
             if not accepted:
-                raise RuntimeError("fdsm cluster retire failed")
+                raise RuntimeError("fdsm cluster add or retire failed")
             if cluster.is_healthy(self.until):
                 cluster.kill(nodes)
             return
         if kind in IN_TURN:
-            for first in range(0, len(nodes), 2):
+            two = 2 * self.layout.unit
+            for first in range(0, len(nodes), two):
                 if first:
                     time.sleep(1)
                     if not cluster.is_healthy(self.until + GRACE_SECONDS):
                         return
-                self.stop_hosts(IN_TURN[kind], nodes[first:first + 2], 0)
+                self.stop_hosts(IN_TURN[kind], nodes[first:first + two], 0)
             return
         if kind == "fill":
             for node in nodes:
@@ -178,11 +190,11 @@ class Scenario:
             send(cluster.node_pids(nodes), signal.SIGSTOP)
             time.sleep(0.5)
         if kind == "mute-and-kill":  # It dies with some peers told of its last acts, and others not.
-            drop(product(nodes, self.chance.sample(sorted(set(range(HOSTS)) - set(nodes)), 2)))
+            cluster.drop(product(nodes, self.chance.sample(sorted(set(self.nodes) - set(nodes)), 2)))
             time.sleep(seconds / 15)
-        down = list(range(HOSTS)) if kind in ENDING else nodes
+        down = self.nodes if kind in ENDING else nodes
         cluster.kill(down)
-        drop([])
+        cluster.drop([])
         for node in nodes:
             if kind == "wipe":
                 cluster.wipe(node)
@@ -196,15 +208,17 @@ class Scenario:
         cluster.start(down)
 
     def disturb(self, kind: str, nodes: list[int], seconds: float) -> None:
-        cluster, others = self.cluster, [node for node in range(HOSTS) if node not in nodes]
+        cluster, others = self.cluster, [node for node in self.nodes if node not in nodes]
         victims = {"pause-client": cluster.client_pids, "pause-node": cluster.node_pids,
                    "pause-host": cluster.host_pids,
                    **dict.fromkeys(UNDER_PAUSE, cluster.client_pids)}.get(kind)
         paused = victims(nodes) if victims else []
-        alone = [(a, b) for a, b in product(range(HOSTS), repeat=2) if a != b and {a, b} & set(nodes)]
-        drop({"cut": alone, "cut-three": alone, "deafen": list(product(others, nodes)),
-              "cut-link": [(a, b) for a, b in alone if {a, b} == set(nodes)],
-              "split": [*product(nodes, others), *product(others, nodes)]}.get(kind, []))
+        alone = [(a, b) for a, b in product(self.nodes, repeat=2) if a != b and {a, b} & set(nodes)]
+        frayed = self.chance.sample(others, len(others) // 3) if kind == "fray" else []
+        cluster.drop({"cut": alone, "cut-three": alone, "deafen": list(product(others, nodes)),
+                      "cut-link": list(product(nodes, nodes)),
+                      "fray": [*product(nodes, frayed), *product(frayed, nodes)],
+                      "split": [*product(nodes, others), *product(others, nodes)]}.get(kind, []))
         if kind == "kill-client":
             send(cluster.client_pids(nodes), signal.SIGKILL)
         send(paused, signal.SIGSTOP)
@@ -217,10 +231,10 @@ class Scenario:
         with starved(cluster.node_pids(nodes) if kind.startswith("starve") else []):
             time.sleep(seconds)
             if kind == "starve-and-cut":
-                drop(alone)
+                cluster.drop(alone)
                 time.sleep(3)
         send(paused, signal.SIGCONT)
-        drop([])
+        cluster.drop([])
 
     def finish(self) -> None:
         cluster = self.cluster
@@ -231,4 +245,4 @@ class Scenario:
             time.sleep(0.2)
         statuses = [program.poll() for program in cluster.programs.values()]
         self.report.expect(Promise.RECOVERY, set(statuses) == {0}, f"the programs ended with {statuses}")
-        send(cluster.host_pids(list(range(HOSTS))), signal.SIGKILL)
+        send(cluster.host_pids(self.nodes), signal.SIGKILL)

@@ -1,5 +1,6 @@
 """Plants each kind of violation in a small history, beside a lawful twin that differs in one respect."""
 
+import errno
 import math
 import signal
 import tempfile
@@ -145,6 +146,9 @@ class Planted(unittest.TestCase):
 
     def test_child_uses_its_parents_handle(self) -> None:
         self.plant(Promise.FORK, [], op(0, 1, h.INHERITED, code=h.INVALID), op(0, 1, h.INHERITED))
+
+    def test_unmapping_is_not_refused(self) -> None:
+        self.misread(Promise.ESCAPES, [], op(0, 1, h.ESCAPE, errno.EPERM, key=3, extra=errno.EPERM), 0)
 
     def test_outsider_writes(self) -> None:
         before = [*STARTED, rank(0, 2, h.STATE, 2)]

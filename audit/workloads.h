@@ -6,7 +6,9 @@
 namespace audit {
 
 // Mixed calls, loads, stores and locks on a new block, from several processes that are restarted as they end.
-int load(History& history, const char* socket, unsigned id, unsigned seconds, unsigned seed);
+// It is `thinning` times lighter than what suits a cluster of seven.
+int load(History& history, const char* socket, unsigned id, unsigned seconds, unsigned seed,
+         unsigned thinning);
 // Reads everything that `load` may have written.
 int sweep(History& history, const char* socket);
 // One rank of a job that restores, until the file `stop` exists.

@@ -1,0 +1,33 @@
+"""How a cluster's nodes are spread over machines. A machine is a loopback address."""
+
+import random
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Layout:
+    machines: int
+    slots: int
+    ranks: int = 5  # Of a job.
+    thinning: int = 1  # The mixed load on each node is this many times lighter.
+
+    @property
+    def nodes(self) -> list[int]:
+        return list(range(self.machines * self.slots))
+
+    @property
+    def unit(self) -> int:
+        """How many nodes fail as one host: a machine's, unless the cluster has only that one."""
+        return self.slots if self.machines > 1 else 1
+
+    def address(self, node: int) -> str:
+        return f"127.0.1.{node // self.slots + 1}"
+
+    def pick(self, chance: random.Random, hosts: int) -> list[int]:
+        """The nodes of that many hosts, host by host."""
+        return [first + slot for first in chance.sample(self.nodes[::self.unit], hosts)
+                for slot in range(self.unit)]
+
+
+LAYOUTS = {"apart": Layout(7, 1), "local": Layout(1, 7), "crowd": Layout(72, 1, thinning=8),
+           "packed": Layout(1, 72, thinning=8), "racks": Layout(7, 10, ranks=50)}
