@@ -27,8 +27,7 @@ Two runs each, before the faster TLS records (transport.md):
 `SCHED_BATCH` stops a waking process from interrupting the one that woke it. It needs both sides: 56,500 additions a second became 64,200 with the nodes alone, 57,600 with
 the ranks alone and 74,600 with both. The ocean as 32 ranks on 16 cores took 5.0 and 5.1 s with it, and 5.2 and 5.4 s without. Threads that keep leases alive are exempt.
 
-Yielding once after an answer, so that the caller's next request needs no doorbell, gained nothing. Shared memory between the nodes of one machine was not built:
-loopback stands in for the network here, and the peers use TCP.
+Yielding once after an answer, so that the caller's next request needs no doorbell, gained nothing. These figures are all over TCP; [rings.md](rings.md) came later.
 
 ## Polling
 

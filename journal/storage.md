@@ -47,6 +47,19 @@ Through the `Disk` port, with its thread and eventfd, on the same machine while 
 | Load of one page | 133 µs |
 | Recovery of 570 MB, all of it checked | 0.6 s |
 
+## Compacting too soon
+
+Under saturated writes most of what compaction copied was erased moments later. A busy log may now waste what it wrote in the last five seconds.
+`fdsm bench write-saturated` on 16 otherwise idle cores, in turns:
+
+| extra waste allowed | writes a second |
+| --- | --- |
+| None | 70,598; 79,893; 89,200 |
+| Up to 64 MiB | 118,912; 133,984; 135,261 |
+| **Up to 64 MiB, and no more than the live data** | 108,605; 111,679; 130,682 |
+
+The second failed the test that a small log stays small: 4 MB of pages took 64 MB. The test stayed, and the design changed.
+
 ## What went wrong, and what is left
 
 - A record was first assumed to fit in a segment. A shard of 16,384 pages has one of over 1 MB, so entries are cut into pieces.
