@@ -86,3 +86,6 @@ With 240 nodes the recalls took 0.7 s, and ended as the dead writers' leases did
 With 150 writers of one word, the longest wait had grown from 3 or 4 medians to 20 to 110, and the couriers' dials were suspected. Sending those heartbeats directly
 changed little. The long waits all came 0.6 s into the run, and a log of slow turns showed every node spending 4 to 6 ms of processor time just then, to move its heap into huge pages.
 A heap of under 4 MB now keeps small pages. A node also sizes its table of descriptors at its start, since the kernel makes a process with threads wait each time that table doubles.
+
+In four alternating runs on 16 idle cores, with memory durability, the longest wait was 5.8, 7.0, 22 and 39 medians before, and 4.9 to 6.6 after. Tidewater at 64 nodes made
+20,900 to 21,500 faults a CPU-second before and 20,700 to 21,000 after, which is 2% fewer.
