@@ -64,11 +64,33 @@ std::optional<NodeId> Links::courier(const Link& link) {
   if (!first || (second && context_.now < link.other_corner_until)) std::swap(first, second);
   if (!first) return std::nullopt;
   keep_in_touch(*first);
-  if (!second || doubtful(*second)) return first;
+  if (!second || doubtful(*second)) {
+    // If most neighbours are silent the fault is at this end, and dialling everyone would make it worse.
+    return doubtful(*first) && neighbours_answer_ ? std::nullopt : first;
+  }
   // Two thirds of what a courier handles is other nodes' business, which a slow one is spared.
   const Duration delay = this->link(*first).round_trip;
   const bool slow = delay > context_.lease_over(15) && delay > 2 * this->link(*second).round_trip;
   return slow || doubtful(*first) ? second : first;
+}
+
+void Links::review_neighbours() {
+  std::size_t neighbours = 0;
+  std::size_t silent = 0;
+  for (const auto& link : links_) {
+    if (!link || link->answered == Time{} || !rounds_.adjacent(link->node)) continue;
+    ++neighbours;
+    silent += doubtful(link->node) ? 1 : 0;
+  }
+  neighbours_answer_ = 2 * silent <= neighbours;
+}
+
+bool Links::lost_by_courier(const Link& link) {
+  if (link.enclosed_at <= link.sent_directly_at && !link.couriered) return false;
+  if (link.enclosed_at == Time{} || !doubtful(link.last_courier)) return false;
+  const auto other = courier(link);
+  if (!other) return link.enclosed_at > link.sent_directly_at && (wanted(link) || link.tenant);
+  return link.couriered && !link.numbered.under_way().empty() && other != link.last_courier;
 }
 
 void Links::change_corner(Link& link) const {

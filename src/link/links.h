@@ -209,8 +209,11 @@ class Links {
   [[nodiscard]] int thrift(const Link& link) const;
   [[nodiscard]] bool same_machine(NodeId node) const;
   [[nodiscard]] bool doubtful(NodeId courier) const;
-  /// The better of the two corners. Nothing for a neighbour.
+  /// The better of the two corners. Nothing for a neighbour, or if both are silent.
   [[nodiscard]] std::optional<NodeId> courier(const Link& link);
+  void review_neighbours();
+  /// Its last courier has fallen silent, and the link cannot wait for the next round.
+  [[nodiscard]] bool lost_by_courier(const Link& link);
   void change_corner(Link& link) const;
   void shun_couriers(Link& link) const;
   /// For what waits to be sent now. Nothing if it is to take the link's own route.
@@ -240,6 +243,7 @@ class Links {
   std::vector<Delivery> deliveries_;
   std::vector<Batch> passing_;
   bool deputy_known_ = false;
+  bool neighbours_answer_ = true;
   Time last_turn_;
   Time consulted_at_{};
   Duration slowest_deputy_{};  ///< Lately.

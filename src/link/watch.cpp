@@ -69,6 +69,7 @@ std::vector<NodeId> Links::ration(std::size_t most, auto due, auto last) {
 void Links::tick() {
   context_.round_trip = congestion_.round_trip();
   context_.reckon_grace();
+  review_neighbours();
   send_heartbeats();
   const std::size_t late_links = probe_late_links();
   consult_deputies();
@@ -93,9 +94,7 @@ void Links::tick() {
       if (link.prompt) schedule(node, link);
     }
     // The answer will show what a courier has lost.
-    if (link.couriered && !link.numbered.under_way().empty() && doubtful(link.last_courier) &&
-        courier(link) != link.last_courier)
-      ping(node);
+    if (lost_by_courier(link)) ping(node);
     const bool goes_round = link.answered > link.answered_directly && !overdue(link, link.answered) &&
                             overdue(link, link.waiting_directly_since);
     if (goes_round || (link.relayed_at > link.reached_at && !overdue(link, link.relayed_at))) ++detours;

@@ -60,6 +60,36 @@ TEST(Couriers, ARelayIsFoundOutsideTheRowAndTheColumn) {
   }
 }
 
+// Slow round trips tell a node to avoid dials and lone packets, which must not keep it to dead couriers.
+TEST(Couriers, WriterKeepsItsLeaseWhenTwoKeepersAndAllCouriersToTheOthersAreCutOff) {
+  Square story{1};
+  story.fabric().conditions.latency = 30ms;
+  const NodeId writer = Square::at(6, 7);
+  Process& process = story.map(writer);
+  ASSERT_TRUE(story.store(process, 1));
+  story.wait(2s);
+  const std::vector<NodeId> keepers = story.keepers();
+  std::set<NodeId> lost{keepers[3], keepers[4]};
+  for (const NodeId keeper : std::span(keepers).first(3)) {
+    lost.insert(Square::at(6, raw(keeper) % Square::width));
+    lost.insert(Square::at(raw(keeper) / Square::width, 7));
+  }
+  ASSERT_FALSE(lost.contains(writer));
+  ASSERT_TRUE(
+      std::ranges::none_of(std::span(keepers).first(3), [&](NodeId node) { return lost.contains(node); }));
+  std::set<NodeId> reached;
+  story.fabric().isolate(lost);
+  story.fabric().tap = [&](NodeId from, NodeId to, const Batch&) {
+    if (from == writer) reached.insert(to);
+    return true;
+  };
+  story.wait(900ms);
+  for (const NodeId keeper : std::span(keepers).first(3)) EXPECT_TRUE(reached.contains(keeper));
+  story.wait(4s);
+  EXPECT_FALSE(process.fenced());
+  EXPECT_EQ(story.read(Square::at(8, 8), 2 * Story::bound), 1U);
+}
+
 TEST(Couriers, DeadCourierDelaysNobodyOnceItHasMissedAHeartbeat) {
   Square story{1};
   const NodeId owner = Square::at(2, 3);
