@@ -16,9 +16,9 @@ from scenario import VICTIMS, Scenario
 
 SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk", "stencil-memory",
              "load-disk-local", "stencil-disk-local")
-LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks")  # See layout.py.
+LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks")  # Run only when named.
 SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap")  # See sabotage.cpp.
-CHECKING_SECONDS = 80
+CHECKING_SECONDS = 200
 # A scenario's packets and processes cannot leave its namespaces. The shell reaps orphans there.
 ISOLATED = ["unshare", *(["--map-root-user"] if os.geteuid() else []), "--net", "--pid", "--fork",
             "--kill-child", "--mount-proc", "sh", "-c", '"$@"; exit', "sh"]
@@ -45,8 +45,7 @@ def watch(children: list[subprocess.Popen[bytes]], folder: Path, until: float) -
 
 def audit(options: argparse.Namespace) -> int:
     folder, total, failed = Path(tempfile.mkdtemp(prefix="fdsm-audit-")), Report(), False
-    names = options.only or (LARGE if options.large else SCENARIOS)
-    environment = {**os.environ, "FDSM_AUDIT_OUTSIDE": network()}
+    names, environment = options.only or SCENARIOS, {**os.environ, "FDSM_AUDIT_OUTSIDE": network()}
     children = [subprocess.Popen([*ISOLATED, sys.executable, "-B", __file__, *sys.argv[1:],
                                   "--inside", folder / name], env=environment, start_new_session=True)
                 for name in names]
@@ -75,7 +74,6 @@ def main() -> int:
     parser.add_argument("--released", type=Path, help="the last release's build/bin, to upgrade from")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=200, help="how long the clusters run [200]")
-    parser.add_argument("--large", action="store_true", help="run the clusters of 70 nodes and more")
     parser.add_argument("--only", choices=SCENARIOS + LARGE, action="append")
     parser.add_argument("--fault", choices=VICTIMS, action="append", help="inject only these kinds")
     parser.add_argument("--sabotage", choices=SABOTAGE, help="break the system, to see the audit fail")

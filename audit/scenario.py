@@ -21,16 +21,16 @@ VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back
            "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
            "pause-and-kill": 2, "stop-all": 2, "fill": 2, "kill-node": 2, "kill-under-pause": 2,
            "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6, "kill-twice": 2,
-           "mute-and-kill": 1, "roll": 7, "fray": 1}
+           "mute-and-kill": 1, "roll": 7, "fray": 1, "stay-away": 2}
 LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill",
-          "wipe-in-turn", "mute-and-kill", "roll", "upgrade")
+          "wipe-in-turn", "mute-and-kill", "roll", "upgrade", "stay-away")
 UNDER_PAUSE = ("kill-under-pause", "kill-and-copy", "kill-twice")  # The programs outlive their node.
 # Two hosts at a time, as soon as the cluster is healthy. If it said so too early, the last copies would go.
 IN_TURN = {"wipe-in-turn": "wipe", "roll": "kill"}
 # A firewall does not come between the nodes of one address.
 CUTTING = ("cut", "deafen", "cut-link", "split", "cut-three", "starve-and-cut", "mute-and-kill", "fray")
 ROLLING_BACK = ("roll-back", "stop-all")
-QUIET_SECONDS, FINALE_SECONDS, GRACE_SECONDS = 5, 20, 15
+QUIET_SECONDS, FINALE_SECONDS, GRACE_SECONDS, REPLACE_SECONDS = 5, 20, 15, 10
 EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, which keeps its values apart.
 
 
@@ -66,6 +66,7 @@ class Scenario:
             for node in self.nodes:
                 cluster.record("intrude", node, f"intrude-{node}", cluster.folder / "stop")
         self.harm(allowed)
+        self.reach.add(cluster.counters())
         self.finish()
         histories = sorted(cluster.folder.glob("*.history"))
         report = check_files(histories, self.faults, 0, True)
@@ -205,6 +206,9 @@ class Scenario:
             if cluster.disks:
                 cluster.disks[node].settle()
         time.sleep(seconds)
+        if kind == "stay-away":  # Until other hosts have taken their places, and their disks are out of date.
+            time.sleep(REPLACE_SECONDS)
+            cluster.is_healthy(self.until)
         cluster.start(down)
 
     def disturb(self, kind: str, nodes: list[int], seconds: float) -> None:
