@@ -81,6 +81,14 @@ Afterwards 2 of 30,000 such seeds missed it, by 0.2 s at the default lease, and 
 *Wrong guess:* that dead couriers held up the recalls after a crash. A courier is avoided once it has missed one heartbeat, which is before any recall begins.
 With 240 nodes the recalls took 0.7 s, and ended as the dead writers' leases did.
 
+## Both couriers gone
+
+With 400 clients on 100 machines, three machines dead and ten more cut off for 7 s, 33 healthy clients were fenced. Seven in ten of the sessions that were wrongly ended were
+between nodes whose two couriers were both gone. Round trips were long, and a node then avoided dials and lone packets even so. Its Release never arrived, or it could not save.
+
+A node now goes directly, with no ration, when both corners are silent. It does not if most of its neighbours are, since the fault is then likely its own. In the simulator, with 256 hosts, 20 ms
+of latency and 13% cut off, live pairs were out of touch for 0.75 s or more 435 and 1,119 times in two seeds before, and 24 and 11 times after.
+
 ## A stall that was blamed on them
 
 With 150 writers of one word, the longest wait had grown from 3 or 4 medians to 20 to 110, and the couriers' dials were suspected. Sending those heartbeats directly
