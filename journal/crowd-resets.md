@@ -17,6 +17,8 @@ step below came from those two lines.
 | The steward enters a reclaimed copy in a copy set only when the page is asked for | | 2.01 s; two machines 2.34 s; a pause 2.55 s |
 | Copying in the background waits a lease after a crowded shard opens. With it came a wider first TCP window, and fixes to the couriers | The slow shards had been the dead steward's. They pass to the same few machines, which at once began to copy 400 MB. Now every recall ends with the dead node's lease | 1.89, 1.96 and 1.97 s |
 
+The last row is from another day, on machines that were at first twice as fast, so it overstates its step. Half an hour later on those machines, the code of the first row gave 3.8 s.
+
 ## Keeping copies through a reset
 
 | option | verdict |
@@ -55,3 +57,8 @@ After it, the three failures went like this, in seconds from the loss of power:
 
 So three quarters of the wait is the lease, and the rest is about one ordinary longest wait, which no reset can avoid. A margin of 30 ms is no promise, and the default went from
 1.5 to 1.25 s. That costs a fifth more heartbeats when idle, and a node that stands still with its deputy is given up a quarter of a second sooner.
+
+It was not enough once the machines had slowed by a third. Ten single failures then cost 1.39 to 2.35 s, and four of them over 2 s. Every shard still opened within 0.2 to 0.3 s of
+the lease's end, in the two that were looked at, apart from a few at a slow steward. The rest is the queue in front of that steward and on the hot pages. A lease of 1 s would
+take another quarter of a second off, but the job's rate may already have paid for 1.25 s ([real-machines.md](real-machines.md)). Spreading a dead
+steward's shards over more than its four neighbours is the next thing to try.
