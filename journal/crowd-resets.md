@@ -58,7 +58,7 @@ After it, the three failures went like this, in seconds from the loss of power:
 So three quarters of the wait is the lease, and the rest is about one ordinary longest wait, which no reset can avoid. A margin of 30 ms is no promise, and the default went from
 1.5 to 1.25 s. That costs a fifth more heartbeats when idle, and a node that stands still with its deputy is given up a quarter of a second sooner.
 
-It was not enough once the machines had slowed by a third. Ten single failures then cost 1.39 to 2.35 s, and four of them over 2 s. Every shard still opened within 0.2 to 0.3 s of
+It was not enough once the machines had slowed by a third. Eleven single failures then cost 1.39 to 2.35 s, and four of them over 2 s. Every shard still opened within 0.2 to 0.3 s of
 the lease's end, in the two that were looked at, apart from a few at a slow steward. The rest is the queue in front of that steward and on the hot pages. A lease of 1 s would
 take another quarter of a second off, but the job's rate may already have paid for 1.25 s ([real-machines.md](real-machines.md)). Spreading a dead
 steward's shards over more than its four neighbours is the next thing to try.

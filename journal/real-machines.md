@@ -49,6 +49,27 @@ slowest of 400 saves. Spreading a rank's saves more evenly over keepers is the n
 What broke at each size is in [scale.md](scale.md) and [overload.md](overload.md). Before [couriers.md](couriers.md), 1,002 tidewater clients on 334 machines did not
 recover in 90 s from a crash that came as they started. Resets kept following each other, with 1,000 tenants to recall in each.
 
+## A quarter of tidewater's rate, lost and not found
+
+After the changes of [crowd-resets.md](crowd-resets.md) and [couriers.md](couriers.md), 400 ranks on 100 machines made 657,000 faults a second, and 870cbbc made 1,083,000
+straight afterwards. Nobody had run the job: all the work had been on clients outside one. Each line below is one series of 7 s runs on a block of 16 GB, in thousands of
+faults a second. Compare only within a line.
+
+| 870cbbc | the new code, and what was changed in it |
+| --- | --- |
+| 1,059 | As it was, 564. No couriers for messages, 839 and 938. With 768 saves at once as before, 743; and the old choice of keepers, 630 |
+| 692, 841; with the wider TCP window 775 | With the rule that was then chosen for couriers, 600. Without the wider window, 606. A lease of 1.5 s, 724. Only the changes to resets and the rings, 735 |
+| 855 | 622. Direct even when overloaded, 535 and 584; and with 192 saves at once, 635 and 502 |
+| 539 | No couriers but for heartbeats, 505; with the old saver too, 533; with no early saves, 442; with no compression, 413. Our own TLS records, 517 |
+
+Couriers were the largest part, and that was mended. In profiles of five machines, OpenSSL's records took 13% of a node's time where our own had taken 4%, and compression 2%.
+The shorter lease may cost a tenth, by one run. The rest is within what the machines do by themselves: 870cbbc alone ranged from 539 to 1,083.
+
+*Wrong guess:* that the rule for couriers had cost clients outside a job a third of their rate, since they fell from 550,000 to 350,000 when it came. In turns the two
+rules gave 380,000 and 390,000. The machines had slowed.
+
+Changing options at each checkpoint within one run, as [lock-step.md](lock-step.md) did, is the only method that told a tenth apart on these machines.
+
 ## The baseline
 
 The tag `baseline` is 5c3b647, the first commit with the README, and so with everything that the first milestone asks

@@ -25,3 +25,6 @@ The library's usual start, `init_mb_mgr_auto`, paged in 3 MB of other ciphers an
 
 The framing of 0a9c7e0 is gone again, and OpenSSL makes the records. Its gain was measured on one machine, and there the nodes now use
 shared memory and encrypt nothing. What was left was 380 lines of our own in the one place where a slip goes unseen, and a library that exists only for x86-64.
+
+Between machines that has a price: 13% of a node's processor time under tidewater, where it was 4% ([real-machines.md](real-machines.md)). A newer OpenSSL, which has VAES, or the
+kernel's TLS would be the way to get it back.
