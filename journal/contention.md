@@ -75,6 +75,30 @@ while a store is saved before it is seen. Central-DSM's 8,720 *(notes)* has no f
 without the writer's addition, presumably because its thread was held up. Taking 10 µs on a processor for proof that a thread had run lost 20 to 40 turns a run. A writer now has
 400 µs unless the page changes, and the least hold counts from the change.
 
+### Two rounds for one store
+
+The audit found stores that waited 1.05 to 1.34 s for a page that 72 nodes write, with no fault, while 167 to 411 later writes finished. Most of those
+were calls, which share the next save wherever they stand in the queue. But a trace of that page showed a defect too. A writer that has just had its turn waits at
+the last one of the queue that it handed on. When the page got there, its request went to the *end* of the queue that had formed meanwhile, and waited a second round.
+The rule of last turns could not help, since it stops at a read or an older writer. `stores` never shows this, because there every writer waits that way. 0.1.0 has it too.
+
+Such requests now go ahead of the queue that comes with the grant. Those that only overtook the grant name its epoch, and still go behind, or they could starve the rest.
+`MixedCrowd` counts the turns. These are from one traced run each of `audit/audit.py BIN --seed 2 --seconds 70 --only load-memory-crowd --fault kill-client`:
+
+| requests for the page | before | after |
+| --- | --- | --- |
+| That waited at the last writer: median handoffs until served | 44 | 28 |
+| Of those, passed twice by one node | 2,089 of 2,751 | 0 of 2,376 |
+| The others: median handoffs | 24 | 29 |
+| Of those, passed twice | 0 of 6,874 | 8 of 7,344 |
+
+In seven alternating runs on a shared machine, `stores` made 1,696 to 2,263 handoffs a second against 1,739 to 1,944 before. The audit's command then passed, but at a load of 59 where it had failed at 159.
+
+A round still takes as long as its holds. In those runs 1,010 and 698 holds of the page or a copy ran to their limit of 20 ms, beside some 9,900 handoffs. The trace does not tell threads without a processor
+from threads that go between a few hot pages, which `paging/faulter` takes for one instruction that needs two. A thread that misses its hold waits another round.
+
+*Wrong guesses:* a chase, delegates and couriers. One request in 14,000 took six hops and went to the last writer, and no shipped operation waited over 0.23 s.
+
 ## Locks (`locks`)
 
 A section has two saves in series, the page's and the lock's, and then the next holder fetched the page: nine one-way trips and four local wake-ups. Now a release

@@ -75,9 +75,14 @@ void Owner::take(Page& page, msg::Grant grant) {
   traffic.reading = 0;
   if (grant.serial == traffic.owning) traffic.owning = 0;
   if (grant.serial != 0) queue_turn(page, true);
-  traffic.queue.reserve(traffic.queue.size() + grant.queue.size() + 1);
+  traffic.queue.reserve(traffic.queue.size() + grant.queue.size() + traffic.parked.size() + 1);
+  // Those that waited here while this node was last in the queue go ahead of what has joined it since.
+  std::vector<msg::Request> parked = std::exchange(traffic.parked, {});
+  const auto late = std::ranges::stable_partition(
+      parked, [&](const msg::Request& request) { return router_.waited_at_tail(request, grant.epoch); });
+  for (msg::Request& request : std::span(parked.begin(), late.begin())) enqueue(page, std::move(request));
   for (msg::Request& request : grant.queue) enqueue(page, std::move(request));
-  for (msg::Request& request : std::exchange(traffic.parked, {})) enqueue(page, std::move(request));
+  for (msg::Request& request : late) enqueue(page, std::move(request));
   table_.wake(page);
 }
 

@@ -103,6 +103,10 @@ bool Router::send_to_tail(const Page& page, msg::Request& request) {
   return true;
 }
 
+bool Router::waited_at_tail(const msg::Request& request, std::uint64_t epoch) const {
+  return context_.settings.tuning.routing != Routing::reversal && request.epoch < epoch;
+}
+
 void Router::note_handoff(Subject subject, std::uint64_t epoch, const std::vector<msg::Request>& queue) {
   const auto last =
       std::ranges::find(queue.rbegin(), queue.rend(), msg::Request::Kind::own, &msg::Request::kind);

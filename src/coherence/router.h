@@ -24,6 +24,8 @@ class Router {
   void learn(Page& page, Peer owner, std::uint64_t epoch) const;
   /// The page is about to leave for that epoch, with that queue.
   void note_handoff(Subject subject, std::uint64_t epoch, const std::vector<msg::Request>& queue);
+  /// Whether a parked request came to wait behind this node, rather than overtook its grant for that epoch.
+  [[nodiscard]] bool waited_at_tail(const msg::Request& request, std::uint64_t epoch) const;
   /// One of this node's requests was answered by that owner.
   void answered(Page& page, Peer owner, std::uint64_t epoch, std::uint8_t hops);
   [[nodiscard]] std::uint64_t next_serial() { return ++last_serial_; }

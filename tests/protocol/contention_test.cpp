@@ -64,6 +64,41 @@ TEST_F(Crowd, NobodyIsForgottenWhenTheLastInTheQueueDies) {
   EXPECT_EQ(next_turns(crowd - 1).size(), crowd - 1);
 }
 
+struct Waits {
+  std::vector<NodeId> turns;
+  /// The most turns that one other writer had during one store.
+  std::ptrdiff_t most_passes = 0;
+};
+
+/// Every so many stores, it ships an addition first. It then knows a later owner, and asks that one for the
+/// page.
+Task store_and_count(Process& process, std::uint64_t add_every, Waits& waits) {
+  for (std::uint64_t stores = 1;; ++stores) {
+    if (stores % add_every == 0) co_await process.fetch_add({Story::word.page, 1}, 1);
+    const std::size_t before = waits.turns.size();
+    co_await process.touch(Story::word.page, Access::write);
+    process.store(Story::word, waits.turns.size() + 1);
+    const auto meanwhile = std::span(waits.turns).subspan(before);
+    for (const NodeId other : meanwhile)
+      waits.most_passes = std::max(waits.most_passes, std::ranges::count(meanwhile, other));
+    waits.turns.push_back(process.machine().id());
+    co_await process.sleep(3ms);
+  }
+}
+
+TEST(MixedCrowd, NobodyHasTwoTurnsWhileAStoreWaits) {
+  Waits waits;
+  Story story{crowd + keeper_count};
+  for (const NodeId node : story.bystanders()) {
+    Process& process = story.map(node);
+    process.start_thread(store_and_count(process, 1 + raw(node) % 4, waits));
+  }
+  EXPECT_TRUE(story.wait_until([&] { return waits.turns.size() > 3 * crowd; }, Story::bound));
+  waits.most_passes = 0;
+  EXPECT_TRUE(story.wait_until([&] { return waits.turns.size() > 30 * crowd; }, Story::bound));
+  EXPECT_EQ(waits.most_passes, 1);
+}
+
 // The sections below find the page in place, so long as saving the lock takes longer than a handoff.
 class LockedPages : public testing::Test {
  protected:
