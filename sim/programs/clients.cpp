@@ -49,7 +49,9 @@ void Clients::keep_running() {
   if (winding_down_) return;
   for (auto& [node, client] : places_) {
     Machine& machine = cluster_.machine(node);
-    if (machine.up() && (client == nullptr || !client->process.alive())) client = &start_client(machine);
+    // A program attaches and maps only once its node has answered.
+    if (machine.up() && !machine.paused() && (client == nullptr || !client->process.alive()))
+      client = &start_client(machine);
   }
   world_.after(beat_ / 2 + random_.up_to(beat_), [this] { keep_running(); });
 }
