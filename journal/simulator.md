@@ -115,6 +115,15 @@ on one machine, and no fault test had two at one address, so none met a ring. Tw
 | Batches that had waited out a cut passed for round trips of 3 s. Their sender was then cut off again, and waited for 13 s | 1 in 100,000 | A link whose echoes stood still for a lease gives no samples of that time |
 | With three machines, every save went to a slow disk that was alone on its machine, and waited for its hedge | 1 in 200,000 | Spreading counts for less than any trouble |
 
+A million seeds at f433b7d then broke linearizability twice. One was the simulator's fault: a program mapped the block through a
+paused node, which in life cannot answer. The other **lost an acknowledged write**. Only the steward stored a replacement's record, but
+after a restart it told everyone the new set. It and a second holder were then declared lost. The cold reset counted the empty
+newcomer among its three, and never asked the retired keeper, which had the last copy. Such a reset now goes back to the seats of
+the last record that a survivor has. Giving up instead was set aside: it is as safe, but leaves the shard closed for ever. By
+argument, a gap is left if those two disks go back in time in place of being lost, since they then pass for witnesses.
+
+In one seed of that million, a healed shard was reset once a lease and never became whole. The cause is not known.
+
 One cause of late answers is left, in about one seed of 200,000. A writer with unsaved stores reaches only two keepers, and the
 reset needs one of those. That keeper goes on renewing it for an idle lease, and then waits out that renewal.
 

@@ -221,12 +221,40 @@ bool Reset::complete(std::span<const msg::Sealed* const> reports, const std::vec
          });
 }
 
+// A view spreads before its record is chosen. If no survivor has that record, it never was, and the
+// newcomer's empty shelf must not stand in for the keeper that it was to replace.
+bool Reset::return_to_recorded_seats() {
+  View recorded;
+  for (const Member& member : members_) {
+    if (member.sealed && member.sealed->recorded.generation > recorded.generation)
+      recorded = member.sealed->recorded;
+  }
+  std::size_t witnesses = 0;
+  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
+    const Member& member = members_[seat];
+    if (member.sealed && member.recalled.intact && member.peer.node == recorded.seats[seat].node) ++witnesses;
+  }
+  const bool same = std::ranges::equal(recorded.seats, view_.seats, {}, &Seat::node, &Seat::node);
+  if (recorded.generation == Generation{} || same || witnesses >= quorum) return false;
+
+  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
+    const NodeId node = recorded.seats[seat].node;
+    if (members_[seat].peer.node != node) members_[seat] = {.peer = {node}};
+  }
+  view_.seats = recorded.seats;
+  replacement_.reset();
+  enter(Phase::recalling);
+  return true;
+}
+
 void Reset::try_choosing() {
   if (!enough([](const Member& member) { return member.sealed.has_value(); })) return;
   const bool all_heard = std::ranges::all_of(members_, [&](const Member& member) {
     return member.sealed || !member.answered() || !links_.can_keep(member.peer.node);
   });
   if (!all_heard && !waited_for_stragglers()) return;
+
+  if (cold_ && return_to_recorded_seats()) return;
 
   std::array<const msg::Sealed*, keeper_count> reports{};
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
@@ -372,6 +400,9 @@ void Reset::advance(const Shelf& shelf, std::size_t shares) {
   if (newest > base_.generation && newest != view_.generation) phase_ = Phase::abandoned;
   if (phase_ == Phase::abandoned) return;
   if (phase_ == Phase::open) return finish_in_background(shares);
+
+  // A newcomer that has found itself unseated falls silent, so that a keeper takes over.
+  if (member(context_.self.node) == nullptr) return;
 
   if (phase_ == Phase::recalling) try_sealing();
   if (phase_ == Phase::sealing) try_choosing();

@@ -71,6 +71,8 @@ class Reset {
   void end_lost_attempts();
   [[nodiscard]] bool complete(std::span<const msg::Sealed* const> reports,
                               const std::vector<Chosen>& versions) const;
+  /// In a cold start. True if it has changed its members, and recalls them again.
+  [[nodiscard]] bool return_to_recorded_seats();
   void try_choosing();
   void call_off_replacement();
   void open();

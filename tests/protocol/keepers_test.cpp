@@ -259,6 +259,44 @@ TEST(Keepers, NewcomerThatNoOpeningReachedCountsOnlyTogetherWithTheOneThatItRepl
   EXPECT_EQ(story.read(keepers[2], 2 * Story::bound), 7U);
 }
 
+// Only the steward stored the new set, but told everyone of it. The leaver has the last copy.
+TEST(Keepers, ReplacementThatNoSurvivorRecordedIsUndoneWhenTwoHostsAreDeclaredLost) {
+  for (const std::size_t leaver : {1, 4}) {
+    SCOPED_TRACE(leaver);
+    Story story{8};
+    const std::vector<NodeId> keepers = story.keepers();
+    story.lose([&](NodeId, NodeId to, const Batch& batch) {
+      return carries<msg::Save>(batch) && to != keepers[0] && to != keepers[2] && to != keepers[leaver];
+    });
+    ASSERT_TRUE(story.write(keepers[0], 7));
+    story.wait(500ms);
+    story.host(keepers[leaver]).crash();
+    std::optional<NodeId> newcomer;
+    story.lose([&](NodeId, NodeId to, const Batch& batch) {
+      if (carries<msg::Accept>(batch) && std::ranges::count(keepers, to) == 0) newcomer = to;
+      return carries<msg::Accept>(batch) || carries<msg::Mend>(batch) ||
+             (newcomer && carries<msg::Seal>(batch));
+    });
+    story.cluster().retire(keepers[leaver]);
+    ASSERT_TRUE(story.wait_until([&] { return newcomer.has_value(); }, 10s));
+    story.wait(10ms);
+    story.host(keepers[0]).crash();
+    story.host(keepers[0]).start();
+    story.wait(3s);
+    story.host(newcomer.value_or(NodeId{})).crash();
+    for (const NodeId keeper : {keepers[0], keepers[2]}) {
+      story.destroy(keeper);
+      story.cluster().declare_lost(keeper);
+    }
+    story.lose_nothing();
+    story.host(newcomer.value_or(NodeId{})).start();
+    EXPECT_EQ(story.read(keepers[3], 10s), std::nullopt);
+    story.host(keepers[leaver]).start();
+    EXPECT_EQ(story.read(keepers[3], 10s), 7U);
+    EXPECT_TRUE(story.becomes_whole(keepers[3]));
+  }
+}
+
 TEST(Keepers, NewcomerWhoseDiskWasLostLongAgoIsNoThirdLossWhenItCrashesBeforeItsRecord) {
   Story story{6};
   const std::vector<NodeId> keepers = story.keepers();
