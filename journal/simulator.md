@@ -119,10 +119,11 @@ A million seeds at f433b7d then broke linearizability twice. One was the simulat
 paused node, which in life cannot answer. The other **lost an acknowledged write**. Only the steward stored a replacement's record, but
 after a restart it told everyone the new set. It and a second holder were then declared lost. The cold reset counted the empty
 newcomer among its three, and never asked the retired keeper, which had the last copy. Such a reset now goes back to the seats of
-the last record that a survivor has. Giving up instead was set aside: it is as safe, but leaves the shard closed for ever. By
-argument, a gap is left if those two disks go back in time in place of being lost, since they then pass for witnesses.
+the last record that a survivor has. Giving up instead was set aside: it is as safe, but leaves the shard closed for ever.
 
-In one seed of that million, a healed shard was reset once a lease and never became whole. The cause is not known.
+The first version went back only if fewer than three of the old set had reported. That is not enough: a disk that has gone back in
+time reports too. A seed of the same million showed it, as a shard that never became whole. So a cold reset always goes back, and then
+needs the keeper that was to leave, or an operator's word that it is lost.
 
 One cause of late answers is left, in about one seed of 200,000. A writer with unsaved stores reaches only two keepers, and the
 reset needs one of those. That keeper goes on renewing it for an idle lease, and then waits out that renewal.

@@ -229,13 +229,8 @@ bool Reset::return_to_recorded_seats() {
     if (member.sealed && member.sealed->recorded.generation > recorded.generation)
       recorded = member.sealed->recorded;
   }
-  std::size_t witnesses = 0;
-  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
-    const Member& member = members_[seat];
-    if (member.sealed && member.recalled.intact && member.peer.node == recorded.seats[seat].node) ++witnesses;
-  }
   const bool same = std::ranges::equal(recorded.seats, view_.seats, {}, &Seat::node, &Seat::node);
-  if (recorded.generation == Generation{} || same || witnesses >= quorum) return false;
+  if (recorded.generation == Generation{} || same) return false;
 
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     const NodeId node = recorded.seats[seat].node;

@@ -260,9 +260,10 @@ TEST(Keepers, NewcomerThatNoOpeningReachedCountsOnlyTogetherWithTheOneThatItRepl
 }
 
 // Only the steward stored the new set, but told everyone of it. The leaver has the last copy.
-TEST(Keepers, ReplacementThatNoSurvivorRecordedIsUndoneWhenTwoHostsAreDeclaredLost) {
-  for (const std::size_t leaver : {1, 4}) {
-    SCOPED_TRACE(leaver);
+TEST(Keepers, ReplacementThatNoSurvivorRecordedIsUndoneWhenTwoDisksAreLost) {
+  for (const std::size_t variant : {0, 1, 2, 3}) {
+    SCOPED_TRACE(variant);
+    const std::size_t leaver = variant % 2 == 0 ? 1 : 4;
     Story story{8};
     const std::vector<NodeId> keepers = story.keepers();
     story.lose([&](NodeId, NodeId to, const Batch& batch) {
@@ -284,9 +285,15 @@ TEST(Keepers, ReplacementThatNoSurvivorRecordedIsUndoneWhenTwoHostsAreDeclaredLo
     story.host(keepers[0]).start();
     story.wait(3s);
     story.host(newcomer.value_or(NodeId{})).crash();
-    for (const NodeId keeper : {keepers[0], keepers[2]}) {
-      story.destroy(keeper);
-      story.cluster().declare_lost(keeper);
+    story.destroy(keepers[0]);
+    story.cluster().declare_lost(keepers[0]);
+    if (variant < 2) {
+      story.destroy(keepers[2]);
+      story.cluster().declare_lost(keepers[2]);
+    } else {
+      story.host(keepers[2]).crash();
+      story.host(keepers[2]).disk().roll_back_to_formatting();
+      story.host(keepers[2]).start();
     }
     story.lose_nothing();
     story.host(newcomer.value_or(NodeId{})).start();
