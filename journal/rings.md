@@ -26,8 +26,8 @@ Medians of three runs in turn, on 16 cores of an AMD EPYC guest. docs/performanc
 | Tidewater, faults a CPU-second | 16,291 | 13,612 | 19,875 |
 | Tidewater, MB a node beyond its pages | 49 | | 58 |
 
-Two prices show. **TCP is slower than in the release.** The likely main cause is the return to OpenSSL's own records ([tls-records.md](tls-records.md)); it was not
-measured apart here. And **a busy node among 64 now misses the memory target of 50 MB**: a ring is smaller than a socket's buffer, so more waits in the sender's backlog.
+Two prices show. **TCP is slower than in the release.** The return to OpenSSL's own records explains 5 to 10% ([tls-records.md](tls-records.md)); the rest was not
+traced. And **a busy node among 64 now misses the memory target of 50 MB**: a ring is smaller than a socket's buffer, so more waits in the sender's backlog.
 
 The ocean gains least, because it waits for the disk ([one-disk.md](one-disk.md)). Without checkpoints a step took 206 ms, against 240 over TCP and 235 in the release.
 

@@ -27,4 +27,9 @@ The framing of 0a9c7e0 is gone again, and OpenSSL makes the records. Its gain wa
 shared memory and encrypt nothing. What was left was 380 lines of our own in the one place where a slip goes unseen, and a library that exists only for x86-64.
 
 Between machines that has a price: 13% of a node's processor time under tidewater, where it was 4% ([real-machines.md](real-machines.md)). A newer OpenSSL, which has VAES, or the
-kernel's TLS would be the way to get it back.
+kernel's TLS would be the way to get it back. On one machine with the rings off, in three pairs of runs on 16 cores:
+
+| | our own records | OpenSSL's |
+| --- | --- | --- |
+| Tidewater, 64 nodes, faults a CPU-second | 17,392 (15,426 to 17,599) | 15,734 (13,765 to 15,755) |
+| Zipf calls a second | 94,119 (87,588 to 105,021) | 89,530 (67,220 to 92,535) |
