@@ -64,6 +64,8 @@ struct Context {
     return raw(node) < hosts.size() ? hosts[raw(node)] : Host{.domain = ~std::uint32_t{raw(node)}};
   }
 
+  [[nodiscard]] bool same_machine(NodeId node) const { return host(node).domain == host(self.node).domain; }
+
   [[nodiscard]] bool one_machine() const {
     return std::ranges::all_of(hosts, [&](const Host& host) { return host.domain == hosts.front().domain; });
   }

@@ -84,9 +84,7 @@ void Saver::save(PageId page, Version version, std::uint64_t epoch, Body body, s
                 .done = std::move(done),
                 .began = context_.now};
   std::ranges::transform(tenancy(page).view.seats, saving.keepers.begin(), &Seat::node);
-  saving.far = std::ranges::any_of(saving.keepers, [&](NodeId node) {
-    return context_.host(node).domain != context_.host(context_.self.node).domain;
-  });
+  saving.far = std::ranges::any_of(saving.keepers, [&](NodeId node) { return !context_.same_machine(node); });
   saving.lone = saving.far && !options.background && context_.now < context_.in_step_until &&
                 saves_.size() - in_background_ < most_lone_saves;
   in_background_ += options.background ? 1 : 0;

@@ -43,10 +43,6 @@ int Links::thrift(const Link& link) const {
   return shares > 1 && !rounds_.adjacent(link.node) ? shares : 1;
 }
 
-bool Links::same_machine(NodeId node) const {
-  return context_.host(node).domain == context_.host(context_.self.node).domain;
-}
-
 // Going round it costs next to nothing, so this needs far less than the verdict on a node.
 bool Links::doubtful(NodeId courier) const {
   const Link* link = find(courier);
@@ -145,7 +141,7 @@ bool Links::worth_own_route(const Link& link, std::size_t load, bool troubled) {
     const bool busy = link.busy_until > context_.now + context_.settings.lease;
     return (troubled || plain || busy) && may_dial(troubled);
   }
-  if (load > packet_weight || same_machine(link.node)) return true;
+  if (load > packet_weight || context_.same_machine(link.node)) return true;
   if (strained(link)) return false;
   if (troubled || plain) return true;
   const std::size_t burst = context_.settings.direct_peers / 2;

@@ -20,7 +20,7 @@ void Links::take_heartbeat(const Batch& batch, Link& link) {
     link.patience.take_request(context_, batch.grace, batch.deputy_known);
     link.round_trip = std::clamp<Duration>(batch.round_trip, {}, 2 * context_.settings.lease);
     deputy_known_ = deputy_known_ || (batch.deputy_heard && batch.to == context_.self &&
-                                      (!same_machine(link.node) || context_.one_machine()));
+                                      (!context_.same_machine(link.node) || context_.one_machine()));
   }
   // An echo of something older does not answer for the last batch.
   // Nor is one that has come late, by a detour, any sign that it hears now.

@@ -207,7 +207,6 @@ class Links {
   [[nodiscard]] bool strained(const Link& link) const { return round_trip(link) > context_.lease_over(30); }
   /// How many times less often it may be troubled, because so many others may do the same.
   [[nodiscard]] int thrift(const Link& link) const;
-  [[nodiscard]] bool same_machine(NodeId node) const;
   [[nodiscard]] bool doubtful(NodeId courier) const;
   /// The better of the two corners. Nothing for a neighbour, or if both are silent.
   [[nodiscard]] std::optional<NodeId> courier(const Link& link);

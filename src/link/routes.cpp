@@ -70,7 +70,8 @@ void Links::try_next_relay(NodeId target, Link& link, std::optional<NodeId> gues
   };
   // What is broken or full is most often the way between two machines, which their other nodes share.
   const auto elsewhere = [&](NodeId node) {
-    return !same_machine(node) && context_.host(node).domain != context_.host(target).domain && usable(node);
+    return !context_.same_machine(node) && context_.host(node).domain != context_.host(target).domain &&
+           usable(node);
   };
   const bool recent = waited < context_.settings.lease;
   if (recent) link.detour.try_next(guess, links_.size(), elsewhere, context_.random);

@@ -122,10 +122,11 @@ void Links::consult_deputies() {
   // Where every node crawls, all miss each other, and their questions would take what processor time is left.
   const bool crawling = context_.now - std::exchange(consulted_at_, context_.now) > context_.lease_over(12);
   const auto due = [&](Link& link) {
-    if (crawling && missed_for(link) < grace(link)) return false;
+    const Duration absence = missed_for(link);
+    if (crawling && absence < grace(link)) return false;
     // Every node that a slow one is late for would ask, and bury it.
     const Duration queue = std::max(link.round_trip - context_.lease_over(15), Duration{});
-    const Duration missed = std::min(missed_for(link), context_.now - link.echo_heard_at - queue);
+    const Duration missed = std::min(absence, context_.now - link.echo_heard_at - queue);
     return link.incarnation != Incarnation{} &&
            link.patience.review(context_, missed, std::max(slowest, link.round_trip), thrift(link));
   };
