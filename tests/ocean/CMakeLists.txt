@@ -1,5 +1,6 @@
 fdsm_user_test(ocean.serial test_serial.py PROCESSORS 2 TIMEOUT 600 SANITIZED)
 fdsm_user_test(ocean.bad_input test_bad_input.py PROCESSORS 1 TIMEOUT 600 SANITIZED)
+fdsm_user_test(ocean.published test_published.py PROCESSORS 1 TIMEOUT 600 SANITIZED)
 fdsm_user_test(ocean.tcp test_tcp.py PROCESSORS 2 TIMEOUT 600 SANITIZED)
 fdsm_user_test(ocean.cluster test_cluster.py TIMEOUT 600 SANITIZED)
 fdsm_user_test(ocean.resume test_resume.py TIMEOUT 600 SANITIZED)

@@ -46,9 +46,9 @@ class BadData(OceanTest):
         flat = original(RELIEF).replace(b"ROSE", b"AIRT", 1)
         self.assert_refused(self.run_with(AIR, flat), AIR, "AIRT has 2 dimensions, and should have 3")
 
-    def test_too_few_levels(self) -> None:
+    def test_months_in_place_of_depths(self) -> None:
         shallow = original(AIR).replace(b"AIRT", b"TEMP", 1)
-        self.assert_refused(self.run_with(WATER, shallow), WATER, "TEMP has 12 layers, and should have 20")
+        self.assert_refused(self.run_with(WATER, shallow), WATER, "TEMP has the axis TIME")
 
     def test_no_values(self) -> None:
         size = 1081 * 540 * 4

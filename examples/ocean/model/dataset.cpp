@@ -1,155 +1,66 @@
 #include "dataset.h"
 
 #include <fmt/core.h>
-#include <netcdf.h>
 
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <span>
-#include <stdexcept>
 
 namespace ocean {
 namespace {
 
-constexpr std::size_t max_axis_length = 20'000;
+constexpr std::size_t most_values = 1'000'000'000;
 
-class NetcdfFile {
- public:
-  explicit NetcdfFile(const std::filesystem::path& path) : path_(path) {
-    // The library would also open a URL, so ask for a file first.
-    if (!std::filesystem::is_regular_file(path)) {
-      refuse("no such file. Install Debian's ferret-datasets, or name its data folder with --data");
-    }
-    check(nc_open(std::filesystem::canonical(path).c_str(), NC_NOWRITE, &id_), "not a readable NetCDF file");
+double even_step(const NetcdfFile& file, const std::vector<double>& points) {
+  const double step = (points.back() - points.front()) / static_cast<double>(points.size() - 1);
+  for (std::size_t n = 1; n < points.size(); n++) {
+    if (!(std::abs(points[n] - points[n - 1] - step) < 0.01 * step))
+      file.refuse("its grid is not evenly spaced");
   }
-  NetcdfFile(const NetcdfFile&) = delete;
-  ~NetcdfFile() { nc_close(id_); }
-
-  int id() const { return id_; }
-  [[noreturn]] void refuse(const std::string& cause) const {
-    throw std::runtime_error(fmt::format("{}: {}", path_.string(), cause));
-  }
-  void check(int status, const std::string& cause) const {
-    if (status != NC_NOERR) refuse(fmt::format("{} ({})", cause, nc_strerror(status)));
-  }
-
-  int variable(const std::string& name, std::span<int> dimensions) const {
-    int found = 0, rank = 0;
-    check(nc_inq_varid(id_, name.c_str(), &found), "has no variable " + name);
-    check(nc_inq_varndims(id_, found, &rank), "cannot read " + name);
-    if (rank != std::ssize(dimensions)) {
-      refuse(fmt::format("{} has {} dimensions, and should have {}", name, rank, dimensions.size()));
-    }
-    check(nc_inq_vardimid(id_, found, dimensions.data()), "cannot read " + name);
-    return found;
-  }
-
-  std::vector<double> axis(int dimension) const {
-    std::array<char, NC_MAX_NAME + 1> text{};
-    std::size_t length = 0;
-    check(nc_inq_dim(id_, dimension, text.data(), &length), "cannot read a dimension");
-    const std::string name = text.data();
-    if (length < 2 || length > max_axis_length) {
-      refuse(fmt::format("axis {} has {} points, and should have 2 to {}", name, length, max_axis_length));
-    }
-    std::vector<double> points(length);
-    const std::size_t start = 0;
-    check(nc_get_vara_double(id_, variable(name, {&dimension, 1}), &start, &length, points.data()),
-          "cannot read axis " + name);
-    if (std::ranges::adjacent_find(points, [](double a, double b) { return !(a < b); }) != points.end()) {
-      refuse(fmt::format("axis {} does not rise", name));
-    }
-    return points;
-  }
-
-  double even_step(const std::vector<double>& points) const {
-    const double step = (points.back() - points.front()) / static_cast<double>(points.size() - 1);
-    for (std::size_t n = 1; n < points.size(); n++) {
-      if (!(std::abs(points[n] - points[n - 1] - step) < 0.01 * step))
-        refuse("its grid is not evenly spaced");
-    }
-    return step;
-  }
-
-  // The library reads zeros past the end of a classic file that was cut short, so measure the file.
-  void check_complete() const {
-    int format = 0, variables = 0;
-    check(nc_inq_format(id_, &format), "cannot read its format");
-    if (format == NC_FORMAT_NETCDF4 || format == NC_FORMAT_NETCDF4_CLASSIC) return;
-    check(nc_inq_nvars(id_, &variables), "cannot list its variables");
-    std::size_t needed = 0;
-    for (int variable = 0; variable < variables; variable++) {
-      nc_type type = 0;
-      int rank = 0;
-      std::size_t bytes = 0, length = 0;
-      std::array<int, NC_MAX_VAR_DIMS> dimensions{};
-      check(nc_inq_var(id_, variable, nullptr, &type, &rank, dimensions.data(), nullptr), "bad variable");
-      check(nc_inq_type(id_, type, nullptr, &bytes), "bad type");
-      for (int n = 0; n < rank; n++) {
-        check(nc_inq_dimlen(id_, dimensions[n], &length), "bad dimension");
-        bytes *= length;
-      }
-      needed += bytes;
-    }
-    if (std::filesystem::file_size(path_) < needed) refuse("the file is cut short");
-  }
-
-  // The value that marks a gap, or NaN.
-  float gap_mark(int variable, const char* attribute) const {
-    std::size_t length = 0;
-    float mark = NAN;
-    if (nc_inq_attlen(id_, variable, attribute, &length) == NC_NOERR && length == 1) {
-      nc_get_att_float(id_, variable, attribute, &mark);
-    }
-    return mark;
-  }
-
- private:
-  std::filesystem::path path_;
-  int id_ = -1;
-};
+  return step;
+}
 
 }  // namespace
 
-Dataset::Dataset(const std::filesystem::path& path, const std::string& name, int layers) {
+Dataset::Dataset(const std::filesystem::path& path, const std::string& name, Quantity quantity,
+                 Layers layers) {
   const NetcdfFile file(path);
-  file.check_complete();
-  std::array<int, 3> dimensions{};
-  const int skipped = layers == 1 ? 1 : 0;
-  const int variable = file.variable(name, std::span(dimensions).subspan(skipped));
-
-  layers_ = layers == 1 ? std::vector{0.0} : file.axis(dimensions[0]);
-  if (std::ssize(layers_) < layers) {
-    file.refuse(fmt::format("{} has {} layers, and should have {}", name, layers_.size(), layers));
-  }
-  layers_.resize(layers);
-  const std::vector<double> latitudes = file.axis(dimensions[1]), longitudes = file.axis(dimensions[2]);
-  width_ = static_cast<int>(longitudes.size());
-  height_ = static_cast<int>(latitudes.size());
-  west_ = longitudes.front();
-  south_ = latitudes.front();
-  longitude_step_ = file.even_step(longitudes);
-  latitude_step_ = file.even_step(latitudes);
+  const auto [longitude, latitude, layer] = Axes(file, name, layers);
+  layers_ = layer ? layer->points : std::vector{0.0};
+  width_ = static_cast<int>(longitude.points.size());
+  height_ = static_cast<int>(latitude.points.size());
+  west_ = longitude.points.front();
+  south_ = latitude.points.front();
+  longitude_step_ = even_step(file, longitude.points);
+  latitude_step_ = even_step(file, latitude.points);
   const double period = std::round(360 / longitude_step_);
-  if (period < 2 || period > width_ || south_ > -75 || latitudes.back() < 75) {
+  if (period < 2 || period > width_ || south_ > -75 || latitude.points.back() < 75) {
     file.refuse(name + " does not cover the globe");
   }
   period_ = static_cast<int>(period);
+  const std::size_t area = static_cast<std::size_t>(width_) * height_;
+  if (area * layers_.size() > most_values)
+    file.refuse(fmt::format("{} has more than {} values", name, most_values));
 
-  const std::array<std::size_t, 3> start{}, count{layers_.size(), latitudes.size(), longitudes.size()};
-  values_.resize(count[0] * count[1] * count[2]);
-  file.check(nc_get_vara_float(file.id(), variable, start.data(), &count[skipped], values_.data()),
-             "cannot read " + name);
-  const float missing = file.gap_mark(variable, "missing_value"),
-              fill = file.gap_mark(variable, "_FillValue");
-  for (float& value : values_) {
-    if (value == missing || value == fill || !(std::abs(value) < NC_FILL_FLOAT)) value = NAN;
-  }
-  for (int layer = 0; layer < layers; layer++) {
-    const auto values = std::span(values_).subspan(layer * count[1] * count[2], count[1] * count[2]);
-    if (std::ranges::all_of(values, [](float value) { return std::isnan(value); })) {
-      file.refuse(fmt::format("{} has no values in layer {}", name, layer));
+  const Conversion convert(file, name, quantity);
+  std::vector<std::size_t> start(file.dimensions(name).size()), count(start.size(), 1);
+  count[longitude.dimension] = width_;
+  count[latitude.dimension] = height_;
+  const bool by_rows = latitude.dimension < longitude.dimension;
+  values_.reserve(area * layers_.size());
+  for (std::size_t n = 0; n < layers_.size(); n++) {
+    if (layer) start[layer->dimension] = layer->indices[n];
+    const std::vector<double> stored = file.read(name, start, count);
+    if (std::ranges::all_of(stored, [](double value) { return std::isnan(value); })) {
+      // Atlases have levels below the deepest measurement.
+      if (layers != Layers::depths || n < 2)
+        file.refuse(fmt::format("{} has no values in layer {}", name, n));
+      layers_.resize(n);
+      break;
+    }
+    for (const std::size_t j : latitude.indices) {
+      for (const std::size_t i : longitude.indices)
+        values_.push_back(static_cast<float>(convert(stored[by_rows ? j * width_ + i : i * height_ + j])));
     }
   }
 }

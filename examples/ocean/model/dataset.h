@@ -5,13 +5,17 @@
 #include <string>
 #include <vector>
 
+#include "axes.h"
+#include "units.h"
+
 namespace ocean {
 
 class Dataset {
  public:
-  // Reads a variable of (latitude, longitude), or of (depth or month, latitude, longitude) if it should have
-  // several layers. Throws, naming the file and the cause, if the file is missing or unsuitable.
-  Dataset(const std::filesystem::path& file, const std::string& variable, int layers = 1);
+  // Reads a variable, in the model's units. Throws, naming the file and the cause, if the file is missing or
+  // unsuitable.
+  Dataset(const std::filesystem::path& file, const std::string& variable, Quantity quantity,
+          Layers layers = Layers::none);
 
   // Gives `value` to the gaps poleward of a latitude.
   void fill_polar_gaps(double latitude, float value);
@@ -20,7 +24,7 @@ class Dataset {
 
   // Bilinear, in degrees. Gaps must have been filled.
   double at(double longitude, double latitude, int layer = 0) const;
-  // The depth or time of each layer, rising.
+  // The depth or month of each layer, rising.
   const std::vector<double>& layers() const { return layers_; }
 
  private:

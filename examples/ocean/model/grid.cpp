@@ -35,7 +35,7 @@ double level_top(int k, int nz) {
 }  // namespace
 
 Dataset read_relief(const std::filesystem::path& data) {
-  Dataset relief(data / "etopo20.cdf", "ROSE");
+  Dataset relief(data / "etopo20.cdf", "ROSE", Quantity::height);
   relief.fill_gaps();
   return relief;
 }

@@ -12,7 +12,6 @@ constexpr double air_conductance = 40, ice_conductivity = 2;    // W/m2/K, W/m/K
 constexpr double bottom_drag = 1e-3;                            // m/s.
 constexpr double top_speed = 2.5;                               // m/s.
 constexpr double level_of_no_motion = 1500;                     // Metres.
-constexpr int climatology_levels = 20;
 
 using Column = std::array<double, max_levels + 1>;
 
@@ -79,8 +78,9 @@ Water::Mixing Water::mixing(double diffusivity) const {
 }
 
 void Water::start(const std::filesystem::path& data, const Forcing& forcing) {
-  Dataset measured_temperature(data / "levitus_climatology.cdf", "TEMP", climatology_levels);
-  Dataset measured_salinity(data / "levitus_climatology.cdf", "SALT", climatology_levels);
+  Dataset measured_temperature(data / "levitus_climatology.cdf", "TEMP", Quantity::temperature,
+                               Layers::depths);
+  Dataset measured_salinity(data / "levitus_climatology.cdf", "SALT", Quantity::salinity, Layers::depths);
   measured_temperature.fill_gaps();
   measured_salinity.fill_gaps();
   for_each_column(tile_.box, [&](int i, int j) {

@@ -1,0 +1,189 @@
+#include "netcdf_file.h"
+
+#include <fmt/core.h>
+#include <netcdf.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <functional>
+#include <map>
+#include <numeric>
+#include <stdexcept>
+
+namespace ocean {
+namespace {
+
+constexpr std::size_t most_values = 400'000'000;  // In one read.
+
+bool is_real(nc_type type) { return type == NC_FLOAT || type == NC_DOUBLE; }
+
+// What the library leaves wherever nothing was written. Bytes have no such value.
+std::vector<double> default_fill(nc_type type) {
+  static const std::map<nc_type, double> fills{{NC_SHORT, NC_FILL_SHORT}, {NC_USHORT, NC_FILL_USHORT},
+                                               {NC_INT, NC_FILL_INT},     {NC_UINT, NC_FILL_UINT},
+                                               {NC_FLOAT, NC_FILL_FLOAT}, {NC_DOUBLE, NC_FILL_DOUBLE}};
+  return fills.contains(type) ? std::vector{fills.at(type)} : std::vector<double>{};
+}
+
+}  // namespace
+
+NetcdfFile::NetcdfFile(const std::filesystem::path& path) : path_(path) {
+  // The library would also open a URL, so ask for a file first.
+  if (!std::filesystem::is_regular_file(path)) {
+    refuse("no such file. Install Debian's ferret-datasets, or name its data folder with --data");
+  }
+  check(nc_open(std::filesystem::canonical(path).c_str(), NC_NOWRITE, &id_), "not a readable NetCDF file");
+  try {
+    check_complete();
+  } catch (...) {
+    nc_close(id_);
+    throw;
+  }
+}
+
+NetcdfFile::~NetcdfFile() { nc_close(id_); }
+
+void NetcdfFile::refuse(const std::string& cause) const {
+  throw std::runtime_error(fmt::format("{}: {}", path_.string(), cause));
+}
+
+void NetcdfFile::check(int status, const std::string& cause) const {
+  if (status != NC_NOERR) refuse(fmt::format("{} ({})", cause, nc_strerror(status)));
+}
+
+// The library reads zeros past the end of a classic file that was cut short, so measure the file.
+void NetcdfFile::check_complete() const {
+  int format = 0, variables = 0;
+  check(nc_inq_format(id_, &format), "cannot read its format");
+  if (format == NC_FORMAT_NETCDF4 || format == NC_FORMAT_NETCDF4_CLASSIC) return;
+  check(nc_inq_nvars(id_, &variables), "cannot list its variables");
+  std::size_t needed = 0;
+  for (int variable = 0; variable < variables; variable++) {
+    std::array<char, NC_MAX_NAME + 1> name{};
+    nc_type type = 0;
+    std::size_t bytes = 0;
+    check(nc_inq_var(id_, variable, name.data(), &type, nullptr, nullptr, nullptr), "bad variable");
+    check(nc_inq_type(id_, type, nullptr, &bytes), "bad type");
+    for (const Dimension& dimension : dimensions(name.data())) bytes *= dimension.length;
+    needed += bytes;
+  }
+  if (std::filesystem::file_size(path_) < needed) refuse("the file is cut short");
+}
+
+bool NetcdfFile::has(const std::string& variable) const {
+  int found = 0;
+  return nc_inq_varid(id_, variable.c_str(), &found) == NC_NOERR;
+}
+
+int NetcdfFile::find(const std::string& variable) const {
+  int found = 0;
+  check(nc_inq_varid(id_, variable.c_str(), &found), "has no variable " + variable);
+  return found;
+}
+
+std::vector<NetcdfFile::Dimension> NetcdfFile::dimensions(const std::string& variable) const {
+  int rank = 0;
+  std::array<int, NC_MAX_VAR_DIMS> ids{};
+  check(nc_inq_var(id_, find(variable), nullptr, nullptr, &rank, ids.data(), nullptr),
+        "cannot read " + variable);
+  std::vector<Dimension> found(rank);
+  for (int n = 0; n < rank; n++) {
+    std::array<char, NC_MAX_NAME + 1> name{};
+    check(nc_inq_dim(id_, ids[n], name.data(), &found[n].length), "cannot read a dimension");
+    found[n].name = name.data();
+  }
+  return found;
+}
+
+std::string NetcdfFile::text(const std::string& variable, const char* attribute) const {
+  const int id = find(variable);
+  nc_type type = 0;
+  std::size_t length = 0;
+  if (nc_inq_att(id_, id, attribute, &type, &length) != NC_NOERR || length == 0) return {};
+  const std::string failure = fmt::format("{}:{} is not text", variable, attribute);
+  if (type == NC_STRING) {
+    std::vector<char*> strings(length);
+    check(nc_get_att_string(id_, id, attribute, strings.data()), failure);
+    std::string first = strings[0] != nullptr ? strings[0] : "";
+    nc_free_string(length, strings.data());
+    return first;
+  }
+  // Salinity's unit is the number 1, and some files store it as one.
+  if (type != NC_CHAR) return fmt::format("{}", numbers(variable, attribute).front());
+  std::string found(length, '\0');
+  check(nc_get_att_text(id_, id, attribute, found.data()), failure);
+  return found.substr(0, found.find('\0'));
+}
+
+std::vector<double> NetcdfFile::numbers(const std::string& variable, const char* attribute) const {
+  const int id = find(variable);
+  std::size_t length = 0;
+  if (nc_inq_attlen(id_, id, attribute, &length) != NC_NOERR || length == 0) return {};
+  std::vector<double> found(length);
+  check(nc_get_att_double(id_, id, attribute, found.data()),
+        fmt::format("{}:{} is not a number", variable, attribute));
+  return found;
+}
+
+std::vector<double> NetcdfFile::read(const std::string& variable) const {
+  std::vector<std::size_t> count;
+  for (const Dimension& dimension : dimensions(variable)) count.push_back(dimension.length);
+  return read(variable, std::vector<std::size_t>(count.size()), count);
+}
+
+std::vector<double> NetcdfFile::read(const std::string& variable, std::span<const std::size_t> start,
+                                     std::span<const std::size_t> count) const {
+  const int id = find(variable);
+  const std::string failure = "cannot read " + variable;
+  const double size = std::accumulate(count.begin(), count.end(), 1.0, std::multiplies<double>{});
+  if (size > most_values) refuse(fmt::format("{} has more than {} values", variable, most_values));
+  std::vector<double> values(static_cast<std::size_t>(size));
+  nc_type type = 0;
+  std::size_t bytes = 0;
+  check(nc_inq_vartype(id_, id, &type), failure);
+  check(nc_inq_type(id_, type, nullptr, &bytes), failure);
+  check(nc_get_vara_double(id_, id, start.data(), count.data(), values.data()), failure);
+
+  const bool is_unsigned = !is_real(type) && text(variable, "_Unsigned") == "true";
+  const auto number_or = [&](const char* attribute, double otherwise) {
+    const std::vector<double> found = numbers(variable, attribute);
+    return found.empty() ? otherwise : found.front();
+  };
+  const double scale = number_or("scale_factor", 1), offset = number_or("add_offset", 0);
+  const auto unpack = [&](double stored) {
+    if (is_unsigned && stored < 0) stored += std::ldexp(1.0, static_cast<int>(8 * bytes));
+    return stored * scale + offset;
+  };
+
+  std::vector<double> gaps = numbers(variable, "_FillValue");
+  if (gaps.empty()) gaps = default_fill(type);
+  std::ranges::copy(numbers(variable, "missing_value"), std::back_inserter(gaps));
+  // Files mark the gaps among floats with a double, and the reverse.
+  const auto rounded = [&](double value) { return is_real(type) ? static_cast<float>(value) : value; };
+  std::ranges::transform(gaps, gaps.begin(), rounded);
+
+  // Limits are in stored units, unless they are real numbers for a variable of integers.
+  double lowest = -NC_FILL_FLOAT, highest = NC_FILL_FLOAT;
+  for (const std::string_view attribute : {"valid_range", "valid_min", "valid_max"}) {
+    std::vector<double> limits = numbers(variable, attribute.data());
+    if (limits.empty()) continue;
+    nc_type limit_type = 0;
+    check(nc_inq_atttype(id_, id, attribute.data(), &limit_type), failure);
+    const bool packed = is_real(type) || !is_real(limit_type);
+    if (attribute == "valid_min") limits = {limits.front(), HUGE_VAL};
+    if (attribute == "valid_max") limits = {-HUGE_VAL, limits.front()};
+    if (packed) std::ranges::transform(limits, limits.begin(), unpack);
+    lowest = std::max(lowest, std::ranges::min(limits));
+    highest = std::min(highest, std::ranges::max(limits));
+  }
+
+  for (double& value : values) {
+    const bool missing = std::ranges::find(gaps, rounded(value)) != gaps.end();
+    value = unpack(value);
+    if (missing || !(value >= lowest && value <= highest)) value = NAN;
+  }
+  return values;
+}
+
+}  // namespace ocean

@@ -1,0 +1,148 @@
+"""NetCDF files in the forms that data centres publish give the result of the plain ones."""
+
+from dataclasses import dataclass, field, replace
+
+import netCDF4
+import numpy as np
+from programs import OCEAN, SHORT, OceanTest, figures, run
+from test_bad_input import AIR, DATA, RELIEF, WATER, WINDS
+
+
+@dataclass
+class Variable:
+    axes: list
+    values: np.ndarray
+    attributes: dict = field(default_factory=dict)
+
+
+def load(name):
+    """The file's variables, with NaN in the gaps."""
+    with netCDF4.Dataset(DATA / name) as file:
+        return {
+            key: Variable(
+                list(variable.dimensions),
+                variable[: 12 if variable.dimensions[0] == "TIME" else None].filled(np.nan),
+                {"units": getattr(variable, "units", "")},
+            )
+            for key, variable in file.variables.items()
+        }
+
+
+def reorder(variables, axis, order):
+    for variable in variables.values():
+        if axis in variable.axes:
+            variable.values = np.take(variable.values, order, variable.axes.index(axis))
+
+
+def reverse(variables, axis):
+    reorder(variables, axis, np.arange(len(variables[axis].values))[::-1])
+
+
+class Published(OceanTest):
+    def run_with(self, name, variables):
+        for other in (RELIEF, WATER, AIR, WINDS):
+            (self.folder / other).unlink(missing_ok=True)
+            if other != name:
+                (self.folder / other).symlink_to(DATA / other)
+        with netCDF4.Dataset(self.folder / name, "w") as file:
+            for key, variable in variables.items():
+                for axis, length in zip(variable.axes, variable.values.shape):
+                    if axis not in file.dimensions:
+                        file.createDimension(axis, length)
+                attributes = dict(variable.attributes)
+                fill = attributes.pop("_FillValue", None)
+                stored = file.createVariable(key, variable.values.dtype, variable.axes, fill_value=fill)
+                stored.set_auto_maskandscale(False)
+                stored[:] = variable.values
+                for attribute, value in attributes.items():
+                    put = stored.setncattr_string if isinstance(value, str) else stored.setncattr
+                    put(attribute, value)
+        return run(OCEAN, "--serial", *SHORT, "--data", str(self.folder))
+
+    def assert_alike(self, result):
+        """For forms that round the values."""
+        found, plain = figures(result), figures(run(OCEAN, "--serial", *SHORT))
+        for name in ("sea_celsius", "ice_km3"):
+            self.assertAlmostEqual(float(found[name]) / float(plain[name]), 1, delta=0.002)
+
+    def test_packed(self):
+        air = load(AIR)
+        plain = air["AIRT"]
+        forms = (
+            (np.int16, -32767, {}),
+            (np.int16, 32766, {"missing_value": np.int16([32765, 32766])}),
+            (np.int16, 30000, {"valid_range": np.int16([-9000, 9000])}),
+            (np.int16, 30000, {"valid_range": np.float32([200, 330])}),
+            (np.int32, -99999, {"_FillValue": np.int32(-99999)}),
+        )
+        for kind, gap, marks in forms:
+            with self.subTest(marks):
+                packed = np.nan_to_num(np.round(plain.values * 100), nan=gap).astype(kind)
+                attributes = {"units": "K", "scale_factor": 0.01, "add_offset": 273.15, **marks}
+                air["AIRT"] = Variable(plain.axes, packed, attributes)
+                self.assert_alike(self.run_with(AIR, air))
+
+    def test_unsigned(self):
+        air = load(AIR)
+        packed = np.nan_to_num(np.round((air["AIRT"].values + 50) * 500), nan=65535).astype(np.uint16)
+        attributes = {"_Unsigned": "true", "_FillValue": -1, "scale_factor": 0.002, "add_offset": -50}
+        air["AIRT"] = Variable(air["AIRT"].axes, packed.view(np.int16), attributes)
+        self.assert_alike(self.run_with(AIR, air))
+
+    def test_units(self):
+        for name, key, attributes, convert in (
+            (AIR, "AIRT", {"units": "degrees_F"}, lambda celsius: celsius * 1.8 + 32),
+            (WINDS, "UWND", {"units": "knots"}, lambda speed: speed * 3600 / 1852),
+            (WINDS, "VWND", {"units": "m s**-1"}, lambda speed: speed),
+            (WATER, "SALT", {"units": "kg/kg"}, lambda salt: salt / 1000),
+            (WATER, "ZAXLEVITR", {"units": "cm", "positive": "up"}, lambda depth: depth * -100),
+            (RELIEF, "ROSE", {"units": "m", "positive": "down"}, lambda height: -height),
+        ):
+            with self.subTest(key):
+                variables = load(name)
+                converted = convert(variables[key].values.astype(np.float64))
+                variables[key] = replace(variables[key], values=converted, attributes=attributes)
+                self.assert_serial_digest(self.run_with(name, variables))
+
+    def test_axes_in_any_order_and_direction(self):
+        water = load(WATER)
+        for axis in water["TEMP"].axes:
+            reverse(water, axis)
+        water["TEMP"] = Variable(water["TEMP"].axes[::-1], water["TEMP"].values.T)
+        water["SALT"] = Variable(["time", *water["SALT"].axes], water["SALT"].values[np.newaxis])
+        self.assert_serial_digest(self.run_with(WATER, water))
+
+    def test_longitudes_that_start_anywhere(self):
+        winds = load(WINDS)
+        winds["FNOCX"].values = (winds["FNOCX"].values + 180) % 360 - 180
+        self.assert_serial_digest(self.run_with(WINDS, winds))
+        reorder(winds, "FNOCX", np.argsort(winds["FNOCX"].values))
+        self.assert_serial_digest(self.run_with(WINDS, winds))
+
+    def test_a_year_from_july_in_any_calendar(self):
+        air = load(AIR)
+        reorder(air, "TIME", (np.arange(12) + 6) % 12)
+        for calendar, units in (
+            ("standard", "hours since 1-1-1 00:00:0.0"),
+            ("proleptic_gregorian", "seconds since 1970-01-01T12:00:00"),
+            ("noleap", "days since 1850-03-01"),
+            ("360_day", "days since 1850-01-01"),
+        ):
+            with self.subTest(calendar):
+                date = type(netCDF4.num2date(0, units, calendar))
+                firsts = [date(2003 + month // 12, month % 12 + 1, 1) for month in range(6, 18)]
+                times = np.float64(netCDF4.date2num(firsts, units, calendar))
+                air["TIME"] = Variable(["TIME"], times, {"units": units, "calendar": calendar})
+                self.assert_serial_digest(self.run_with(AIR, air))
+
+    def test_what_cannot_be_read_is_named(self):
+        plain = load(AIR)
+        air = plain["AIRT"]
+        for change, cause in (
+            ({"AIRT": replace(air, attributes={"units": "W m-2"})}, "AIRT is in 'W m-2'"),
+            ({"AIRT": Variable(air.axes, air.values + 273.15)}, "Check its units"),
+            ({"AIRT": replace(air, values=np.nan_to_num(air.values, nan=-999))}, "the value -999"),
+            ({"TIME": Variable(["TIME"], np.arange(12.0), {"units": "days since 2001-1-1"})}, "month apart"),
+        ):
+            with self.subTest(cause):
+                self.assert_refused(self.run_with(AIR, plain | change), AIR, cause)
