@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <csignal>
 #include <cstdint>
 #include <span>
 
@@ -32,6 +33,20 @@ using Arguments = std::array<std::uintptr_t, 6>;
 [[nodiscard]] bool admits_pinning(long number, const Arguments& arguments);
 
 bool refuse_asynchronous_read();
+
+/// Swaps the function of a SIGEV_THREAD notification for one that first gives its thread a timer.
+[[nodiscard]] bool relay_notification(sigevent& event);
+
+/// Passes `call` a changed copy of `event`, or null.
+template <class Call>
+int with_relay(const sigevent* event, int failure, Call&& call) {
+  if (event == nullptr) return call(nullptr);
+  sigevent copy = *event;
+  return relay_notification(copy) ? call(&copy) : failure;
+}
+
+/// process_vm_readv or process_vm_writev.
+long copy_between_processes(long number, const Arguments& arguments);
 
 /// libc's syscall(), with nothing checked.
 long unchecked_syscall(long number, const Arguments& arguments);

@@ -1,6 +1,5 @@
 // libc starts the threads of SIGEV_THREAD notifications without calling pthread_create by name. So the
 // function of each is swapped for one that first gives its thread a timer.
-#include <aio.h>
 #include <mqueue.h>
 #include <netdb.h>
 
@@ -31,6 +30,15 @@ constexpr auto relays = []<std::size_t... index>(std::index_sequence<index...>) 
   return std::array<Callback, most_callbacks>{relay<index>...};
 }(std::make_index_sequence<most_callbacks>{});
 
+constinit Next<int(clockid_t, sigevent*, timer_t*)> next_timer_create{"timer_create"};
+constinit Next<int(mqd_t, const sigevent*)> next_mq_notify{"mq_notify"};
+constinit Next<int(int, gaicb**, int, sigevent*)> next_getaddrinfo_a{"getaddrinfo_a"};
+
+[[maybe_unused]] const bool looked_up_early =
+    look_up_early(next_timer_create, next_mq_notify, next_getaddrinfo_a);
+
+}  // namespace
+
 bool relay_notification(sigevent& event) {
   const Callback wanted = event.sigev_notify_function;
   if (event.sigev_notify != SIGEV_THREAD || wanted == nullptr) return true;
@@ -47,33 +55,6 @@ bool relay_notification(sigevent& event) {
                 ": the program has used 256 different functions for them");
 }
 
-/// Passes `call` a changed copy of `event`, or null.
-template <class Call>
-int with_relay(const sigevent* event, int failure, Call&& call) {
-  if (event == nullptr) return call(nullptr);
-  sigevent copy = *event;
-  return relay_notification(copy) ? call(&copy) : failure;
-}
-
-/// libc keeps no copy of a request, so this changes the caller's.
-bool prepare(aiocb& request, int operation) {
-  const bool reads_into_block = operation == LIO_READ && in_block(const_cast<void*>(request.aio_buf));
-  return reads_into_block ? refuse_asynchronous_read() : relay_notification(request.aio_sigevent);
-}
-
-constinit Next<int(clockid_t, sigevent*, timer_t*)> next_timer_create{"timer_create"};
-constinit Next<int(mqd_t, const sigevent*)> next_mq_notify{"mq_notify"};
-constinit Next<int(int, gaicb**, int, sigevent*)> next_getaddrinfo_a{"getaddrinfo_a"};
-constinit Next<int(aiocb*)> next_aio_read{"aio_read"}, next_aio_write{"aio_write"};
-constinit Next<int(int, aiocb*)> next_aio_fsync{"aio_fsync"};
-constinit Next<int(int, aiocb* const*, int, sigevent*)> next_lio_listio{"lio_listio"};
-
-[[maybe_unused]] const bool looked_up_early =
-    look_up_early(next_timer_create, next_mq_notify, next_getaddrinfo_a, next_aio_read, next_aio_write,
-                  next_aio_fsync, next_lio_listio);
-
-}  // namespace
-
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
 
@@ -89,28 +70,6 @@ int getaddrinfo_a(int mode, gaicb** list, int count, sigevent* event) {
   return with_relay(event, EAI_AGAIN,
                     [&](sigevent* relayed) { return next_getaddrinfo_a(mode, list, count, relayed); });
 }
-
-int aio_read(aiocb* request) noexcept { return prepare(*request, LIO_READ) ? next_aio_read(request) : -1; }
-int aio_write(aiocb* request) noexcept { return prepare(*request, LIO_WRITE) ? next_aio_write(request) : -1; }
-
-int aio_fsync(int operation, aiocb* request) noexcept {
-  return prepare(*request, LIO_NOP) ? next_aio_fsync(operation, request) : -1;
-}
-
-int lio_listio(int mode, aiocb* const list[], int count, sigevent* event) noexcept {
-  for (aiocb* const request : std::span{list, static_cast<std::size_t>(std::max(count, 0))}) {
-    if (request != nullptr && request->aio_lio_opcode != LIO_NOP &&
-        !prepare(*request, request->aio_lio_opcode))
-      return -1;
-  }
-  return with_relay(event, -1,
-                    [&](sigevent* relayed) { return next_lio_listio(mode, list, count, relayed); });
-}
-
-[[gnu::alias("aio_read")]] int aio_read64(aiocb64*) noexcept;
-[[gnu::alias("aio_write")]] int aio_write64(aiocb64*) noexcept;
-[[gnu::alias("aio_fsync")]] int aio_fsync64(int, aiocb64*) noexcept;
-[[gnu::alias("lio_listio")]] int lio_listio64(int, aiocb64* const[], int, sigevent*) noexcept;
 
 }  // extern "C"
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -1,9 +1,6 @@
-// Makes the usual file calls work on the block. For an ordinary user the kernel cannot wait for an absent
-// page, and fails with EFAULT or stops short; with O_DIRECT it stores behind the write protection. So a
-// buffer in the block is copied through ordinary memory, by plain loads and stores.
+// Makes the usual file calls work on the block: see bounce.h.
 #undef _FORTIFY_SOURCE  // It would define some of these functions inline.
 
-#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -14,76 +11,11 @@
 #include <cstring>
 #include <span>
 
+#include "client/bounce.h"
 #include "client/interposed.h"
-#include "client/mapped_range.h"
 
 namespace fdsm {
 namespace {
-
-// Larger calls are made in pieces. It is a multiple of any block size, and larger than any datagram.
-constexpr std::size_t longest_piece = std::size_t{4} << 20;
-
-/// Page-aligned for O_DIRECT, and from mmap because these calls are allowed in signal handlers.
-class Scratch {
- public:
-  explicit Scratch(std::size_t bytes)
-      : bytes_(std::max<std::size_t>(bytes, 1)),
-        data_(::mmap(nullptr, bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {}
-  Scratch(const Scratch&) = delete;
-  Scratch& operator=(const Scratch&) = delete;
-  ~Scratch() {
-    if (data() != nullptr) ::munmap(data_, bytes_);
-  }
-
-  [[nodiscard]] char* data() const { return data_ == MAP_FAILED ? nullptr : static_cast<char*>(data_); }
-
- private:
-  std::size_t bytes_;
-  void* data_;
-};
-
-enum class Way : std::uint8_t { in, out };
-
-/// Copies `bytes` between `scratch` and the buffers, from `skip` bytes into them.
-void copy(Way way, Buffers buffers, std::size_t skip, char* scratch, std::size_t bytes) {
-  for (const iovec& buffer : buffers) {
-    const std::size_t start = std::min(skip, buffer.iov_len);
-    const std::size_t count = std::min(bytes, buffer.iov_len - start);
-    char* const place = static_cast<char*>(buffer.iov_base) + start;
-    std::copy_n(way == Way::in ? scratch : place, count, way == Way::in ? place : scratch);
-    skip -= start;
-    scratch += count;
-    bytes -= count;
-  }
-}
-
-/// Calls `transfer(scratch, bytes, done)` until all is done or it falls short. Returns as read and write do.
-template <class Transfer>
-ssize_t bounce(Way way, Buffers buffers, Transfer&& transfer) {
-  std::size_t total = 0;
-  for (const iovec& buffer : buffers) total += buffer.iov_len;
-  const Scratch scratch{std::min(total, longest_piece)};
-  if (scratch.data() == nullptr) return -1;
-  std::size_t done = 0;
-  do {
-    const std::size_t wanted = std::min(total - done, longest_piece);
-    if (way == Way::out) copy(way, buffers, done, scratch.data(), wanted);
-    const ssize_t result = transfer(scratch.data(), wanted, static_cast<off_t>(done));
-    if (result < 0) return done > 0 ? static_cast<ssize_t>(done) : result;
-    const std::size_t moved = std::min(static_cast<std::size_t>(result), wanted);
-    if (way == Way::in) copy(way, buffers, done, scratch.data(), moved);
-    done += static_cast<std::size_t>(result);
-    if (static_cast<std::size_t>(result) != wanted) break;
-  } while (done < total);
-  return static_cast<ssize_t>(done);
-}
-
-/// `transfer` is as for bounce(), and gets the caller's own buffer if that is outside the block.
-template <class Transfer>
-ssize_t pass(Way way, const void* buffer, std::size_t bytes, Transfer&& transfer) {
-  const iovec whole{.iov_base = const_cast<void*>(buffer), .iov_len = bytes};
-  return in_block(buffer) ? bounce(way, {&whole, 1}, transfer) : transfer(whole.iov_base, bytes, 0);
-}
 
 template <class NextCall>
 std::size_t pass_items(Way way, NextCall& next, const void* buffer, std::size_t size, std::size_t count,

@@ -54,6 +54,8 @@ long checked(long number, const Arguments& arguments) {
   // address.
   if (number == SYS_rt_sigprocmask && static_cast<unsigned>(arguments[0]) <= SIG_SETMASK)
     return change_mask_but_for_parking(arguments);
+  if (number == SYS_process_vm_readv || number == SYS_process_vm_writev)
+    return copy_between_processes(number, arguments);
   if (!block_is_mapped()) return call();
   if (number == SYS_clone) return clone_guarded(arguments[0], call);
   if (number == SYS_clone3 && arguments[0] != 0)

@@ -86,18 +86,25 @@ class Diversion {
   bool complete_ = true;
 };
 
-bool divert_libc() {
+bool divert_libc(std::span<const char* const> names) {
   Dl_info self{};
   if (::dladdr(&interposed, &self) == 0) return false;
   void* const library = ::dlopen(self.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
   void* const libc = ::dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD);
   if (library == nullptr || libc == nullptr) return false;
-  std::array<Route, interposed.size()> routes{};
-  std::ranges::transform(interposed, routes.begin(), [&](const char* name) {
+  std::vector<Route> routes(names.size());
+  std::ranges::transform(names, routes.begin(), [&](const char* name) {
     return Route{::dlsym(libc, name), ::dlsym(library, name)};
   });
   return divert(routes);
 }
+
+// These reach the blocks of other processes, so they cannot wait until this one maps its own.
+[[maybe_unused]] const bool sees_copies_between_processes = [] {
+  constexpr std::array names{"process_vm_readv", "process_vm_writev"};
+  void* const libc = ::dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD);
+  return ::dlsym(RTLD_DEFAULT, names[0]) != ::dlsym(libc, names[0]) || divert_libc(names);
+}();
 
 }  // namespace
 
@@ -116,7 +123,7 @@ bool divert(std::span<const Route> routes) {
 }
 
 bool step_in_front_of_libc() {
-  static const bool done = divert_libc();
+  static const bool done = divert_libc(interposed);
   return done;
 }
 

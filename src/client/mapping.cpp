@@ -7,6 +7,13 @@
 #include "client/mapped_range.h"
 
 namespace fdsm {
+namespace {
+
+constinit std::atomic<const Mapping*> latest{nullptr};
+
+}  // namespace
+
+const Mapping* Mapping::current() { return block_is_mapped() ? latest.load() : nullptr; }
 
 std::unique_ptr<Mapping> Mapping::create(NodeLink& link, Timeout timeout, Outcome& outcome) {
   std::unique_ptr<Mapping> mapping{new Mapping(link)};
@@ -33,6 +40,9 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   }
   FDSM_TRY(region);
   region_ = std::move(*region);
+  auto nameplate = Nameplate::of(link_).show();
+  FDSM_TRY(nameplate);
+  nameplate_ = std::move(*nameplate);
   auto userfault = Userfault::watch(region_);
   FDSM_TRY(userfault);
   userfault_ = std::move(*userfault);
@@ -52,6 +62,7 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   guard_ = std::move(*guard);
   step_in_front_of_pinners();
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
+  latest = this;
   mapped_bytes = bytes;
   return {};
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/guard.h"
+#include "client/nameplate.h"
 #include "paging/userfault.h"
 
 namespace fdsm {
@@ -16,6 +17,14 @@ class Mapping {
   ~Mapping();
 
   [[nodiscard]] void* base() const { return region_.data(); }
+  [[nodiscard]] NodeLink& link() const { return link_; }
+  [[nodiscard]] bool serves_kernel_faults() const { return userfault_.serves_kernel_faults(); }
+  [[nodiscard]] const Nameplate& nameplate() const {
+    return *reinterpret_cast<const Nameplate*>(nameplate_.data());
+  }
+
+  /// This process's, or null.
+  [[nodiscard]] static const Mapping* current();
 
  private:
   explicit Mapping(NodeLink& link) : link_(link) {}
@@ -26,6 +35,7 @@ class Mapping {
   /// Kept open, because once the last copy is closed, as by the node's death, absent pages read as zeros.
   Userfault userfault_;
   std::unique_ptr<Guard> guard_;
+  Region nameplate_;
   Region region_;
 };
 

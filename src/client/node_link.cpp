@@ -82,6 +82,8 @@ std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, T
       return fail("the node's clock is not this process's; run both in one time namespace");
     }
     std::unique_ptr<NodeLink> opened{new NodeLink(std::move(*connected), welcome, patience)};
+    std::error_code ignored;
+    opened->socket_path_ = std::filesystem::canonical(path, ignored);
     FDSM_TRY(opened->map_files(std::move(*files)));
     opened->watcher_ = start_library_thread("fdsm-watch", [self = opened.get()] { self->watch(); });
     return opened;

@@ -1,6 +1,7 @@
 // The Connection itself: the socket, the shared files, and the thread that notices the node's death.
 #pragma once
 
+#include <filesystem>
 #include <mutex>
 #include <thread>
 
@@ -50,6 +51,8 @@ class NodeLink final : public Connection {
   [[nodiscard]] Channel& channel() const { return *reinterpret_cast<Channel*>(channel_.data()); }
   [[nodiscard]] const Holdings& table() const { return table_; }
   [[nodiscard]] int socket() const { return socket_.get(); }
+  /// Absolute, and with no symbolic link in it.
+  [[nodiscard]] const std::filesystem::path& socket_path() const { return socket_path_; }
   [[nodiscard]] int block_file() const { return block_file_.get(); }
 
   /// Says why the node is lost or has fenced the process, and dies. Takes no lock and allocates nothing.
@@ -72,6 +75,7 @@ class NodeLink final : public Connection {
   [[nodiscard]] bool must_end_on_loss() const { return rank_ || channel().mapped; }
 
   Fd socket_;
+  std::filesystem::path socket_path_;
   Welcome welcome_;
   Layout layout_;
   Timeout patience_;

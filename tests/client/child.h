@@ -24,6 +24,18 @@ namespace fdsm::test {
   ::_exit(1);
 }
 
+enum class User : std::uint8_t { same, ordinary };
+
+/// For a child, after it has attached and before it maps. Root's userfaultfd serves the kernel too.
+inline void become(User user) {
+  constexpr uid_t nobody = 65534;
+  if (user == User::same || ::geteuid() != 0) return;
+  REQUIRE(::setgid(nobody) == 0 && ::setuid(nobody) == 0);
+  // The kernel has just cleared these.
+  ::prctl(PR_SET_DUMPABLE, 1);
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+}
+
 template <class Condition>
 void wait_until(Condition&& condition) {
   while (!condition()) std::this_thread::sleep_for(std::chrono::milliseconds{1});

@@ -132,9 +132,46 @@ TEST(EscapesByName, LookingUpTheMemoryCallsStillFindsLibc) {
   }
 }
 
-TEST_F(Escapes, AsynchronousReadsIntoTheBlockAreRefused) {
+TEST_F(Escapes, AsynchronousFileCallsWorkOnAbsentPagesForAnOrdinaryUser) {
+  Child program{[&] {
+    Program dsm{cluster, 0};
+    become(User::ordinary);
+    char* const base = dsm.map();
+    const int file = file_of_sevens();
+    const auto result = [](aiocb& request) {
+      const aiocb* const list = &request;
+      while (::aio_error(&request) == EINPROGRESS) ::aio_suspend(&list, 1, nullptr);
+      return ::aio_return(&request);
+    };
+    static std::atomic<int> notified{0};
+    aiocb out{.aio_fildes = file, .aio_buf = base + page, .aio_nbytes = 8, .aio_offset = 8};
+    out.aio_sigevent.sigev_notify = SIGEV_THREAD;
+    out.aio_sigevent.sigev_notify_function = [](sigval) { ++notified; };
+    REQUIRE(::aio_write(&out) == 0 && result(out) == 8);
+    aiocb in{
+        .aio_fildes = file, .aio_lio_opcode = LIO_READ, .aio_buf = base + 9 * page, .aio_nbytes = 2 * page};
+    REQUIRE(::aio_read(&in) == 0 && result(in) == page);
+    REQUIRE(dsm.word(9 * page) == 7 && dsm.word(9 * page + 8) == 5);
+
+    std::uint64_t outside = 0;
+    aiocb plain{.aio_fildes = file, .aio_lio_opcode = LIO_READ, .aio_buf = &outside, .aio_nbytes = 8};
+    in.aio_buf = base + 900 * page;
+    const std::array list{&in, &plain};
+    REQUIRE(::lio_listio(LIO_NOWAIT, list.data(), 2, &out.aio_sigevent) == 0);
+    wait_until([] { return notified == 2; });
+    REQUIRE(outside == 7 && dsm.word(900 * page + 8) == 5);
+    in.aio_fildes = ::open("/dev/null", O_WRONLY);
+    REQUIRE(::lio_listio(LIO_WAIT, list.data(), 2, nullptr) == -1 && errno == EIO &&
+            ::aio_error(&in) == EBADF);
+  }};
+  EXPECT_SUCCEEDS(program);
+}
+
+TEST_F(Escapes, OtherAsynchronousReadsIntoTheBlockAreRefused) {
   expect_refused([](char* at) {
-    aiocb request{.aio_fildes = file_of_sevens(), .aio_lio_opcode = LIO_READ, .aio_buf = at, .aio_nbytes = 8};
+    std::array<int, 2> ends{};
+    REQUIRE(::pipe(ends.data()) == 0);
+    aiocb request{.aio_fildes = ends[0], .aio_lio_opcode = LIO_READ, .aio_buf = at, .aio_nbytes = 8};
     REQUIRE(::aio_read(&request) == -1 && errno == EFAULT);
     const std::array list{&request};
     REQUIRE(::lio_listio(LIO_WAIT, list.data(), 1, nullptr) == -1 && errno == EFAULT);

@@ -1,0 +1,153 @@
+// Makes process_vm_readv and process_vm_writev work on the block, as MPI uses them between the ranks of one
+// machine. The kernel would pin the other process's pages, and store to them after its node had taken them
+// away; or read them while that process is parked past its lease. But the block is the same everywhere, so
+// its bytes are reached from here, without that process.
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <cstring>
+
+#include "client/attachment.h"
+#include "client/bounce.h"
+#include "client/exchange.h"
+#include "client/interposed.h"
+
+namespace fdsm {
+namespace {
+
+bool may_be_in_a_block(const iovec& buffer) {
+  return word(buffer.iov_base) - block_address < Layout::max_block_bytes;
+}
+
+/// The block that another process maps. MPI would repeat a failed copy for ever, so a failure ends the
+/// process.
+class TheirBlock {
+ public:
+  explicit TheirBlock(const Nameplate& plate) : mapping_(Mapping::current()) {
+    if (mapping_ != nullptr && mapping_->nameplate().cluster == plate.cluster) return;
+    Outcome outcome{};
+    auto link = NodeLink::open(plate.socket.data(), outcome, Timeout{});
+    if (!link) give_up(last_error());
+    if (Nameplate::of(*link).cluster != plate.cluster) give_up("its socket leads to another cluster here");
+    visit_.emplace(std::move(link));
+  }
+
+  void copy(Way way, char* ordinary, std::uintptr_t address, std::size_t bytes) {
+    const std::uint64_t offset = address - block_address;
+    if (!visit_) {
+      std::memcpy(way == Way::in ? ordinary : at<char>(address),
+                  way == Way::in ? at<char>(address) : ordinary, bytes);
+    } else if ((way == Way::in ? fdsm_read(&*visit_, offset, ordinary, bytes)
+                               : fdsm_write(&*visit_, offset, ordinary, bytes)) != FDSM_OK) {
+      give_up(last_error());
+    }
+  }
+
+  /// The other process takes these stores for its own, and its fdsm_sync would not cover them.
+  void save() const {
+    // Only fdsm_interrupt makes this fail in a process that maps the block.
+    while (!visit_ &&
+           Exchange{mapping_->link(), {}}.ask({.kind = Request::Kind::sync}).outcome != Outcome::ok) {
+    }
+  }
+
+ private:
+  [[noreturn]] static void give_up(std::string_view why) {
+    end_process(
+        "it copies to or from the block of another process, as MPI does, and has not mapped that block: ",
+        why);
+  }
+
+  const Mapping* mapping_;
+  std::optional<Attachment> visit_;
+};
+
+class OtherProcess {
+ public:
+  OtherProcess(long number, pid_t process, Buffers buffers, const std::optional<Nameplate>& plate)
+      : number_(number), process_(process), rest_(buffers), block_bytes_(plate ? plate->block_bytes : 0) {
+    if (plate) block_.emplace(*plate);
+  }
+
+  [[nodiscard]] Way way() const { return number_ == SYS_process_vm_readv ? Way::in : Way::out; }
+
+  /// Goes on from where the last call stopped. Returns as read and write do.
+  ssize_t transfer(char* ordinary, std::size_t bytes) {
+    std::size_t done = 0;
+    while (done < bytes && !rest_.empty()) {
+      const std::size_t wanted = std::min(bytes - done, rest_.front().iov_len - skip_);
+      const ssize_t moved =
+          wanted == 0 ? 0 : move(ordinary + done, word(rest_.front().iov_base) + skip_, wanted);
+      if (moved < 0) return done > 0 ? static_cast<ssize_t>(done) : moved;
+      done += static_cast<std::size_t>(moved);
+      skip_ += static_cast<std::size_t>(moved);
+      if (static_cast<std::size_t>(moved) != wanted) break;
+      if (skip_ != rest_.front().iov_len) continue;
+      rest_ = rest_.subspan(1);
+      skip_ = 0;
+    }
+    return static_cast<ssize_t>(done);
+  }
+
+  void finish() const {
+    if (block_ && way() == Way::out) block_->save();
+  }
+
+ private:
+  ssize_t move(char* ordinary, std::uintptr_t address, std::size_t bytes) {
+    if (const std::uint64_t offset = address - block_address; block_ && offset < block_bytes_) {
+      bytes = std::min(bytes, block_bytes_ - offset);
+      block_->copy(way(), ordinary, address, bytes);
+      return static_cast<ssize_t>(bytes);
+    }
+    const iovec here{ordinary, bytes};
+    const iovec there{at<void>(address), bytes};
+    return unchecked_syscall(number_, {static_cast<unsigned>(process_), word(&here), 1, word(&there), 1});
+  }
+
+  long number_;
+  pid_t process_;
+  Buffers rest_;
+  std::size_t skip_ = 0;  ///< Of the first of them.
+  std::uint64_t block_bytes_;
+  std::optional<TheirBlock> block_;
+};
+
+}  // namespace
+
+long copy_between_processes(long number, const Arguments& arguments) {
+  const auto [pid, own_list, own_count, their_list, their_count, flags] = arguments;
+  if (own_list == 0 || their_list == 0 || own_count > IOV_MAX || their_count > IOV_MAX || flags != 0)
+    return unchecked_syscall(number, arguments);
+  const Buffers own{at<const iovec>(own_list), own_count};
+  const Buffers theirs{at<const iovec>(their_list), their_count};
+  const auto process = static_cast<pid_t>(pid);
+  const auto plate = std::ranges::any_of(theirs, may_be_in_a_block) ? Nameplate::of(process) : std::nullopt;
+  if (!plate && !in_block(own)) return unchecked_syscall(number, arguments);
+
+  OtherProcess other{number, process, theirs, plate};
+  const ssize_t result = bounce(
+      other.way(), own, [&](char* piece, std::size_t bytes, off_t) { return other.transfer(piece, bytes); });
+  if (result > 0) other.finish();
+  return result;
+}
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" {
+
+ssize_t process_vm_readv(pid_t process, const iovec* own, unsigned long own_count, const iovec* theirs,
+                         unsigned long their_count, unsigned long flags) noexcept {
+  return copy_between_processes(SYS_process_vm_readv, {static_cast<unsigned>(process), word(own), own_count,
+                                                       word(theirs), their_count, flags});
+}
+
+ssize_t process_vm_writev(pid_t process, const iovec* own, unsigned long own_count, const iovec* theirs,
+                          unsigned long their_count, unsigned long flags) noexcept {
+  return copy_between_processes(SYS_process_vm_writev, {static_cast<unsigned>(process), word(own), own_count,
+                                                        word(theirs), their_count, flags});
+}
+
+}  // extern "C"
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
+
+}  // namespace fdsm

@@ -1,0 +1,46 @@
+#include "client/nameplate.h"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include "client/interposed.h"
+#include "paging/userfault.h"
+
+namespace fdsm {
+namespace {
+
+constexpr std::uintptr_t nameplate_address = block_address + Layout::max_block_bytes;
+
+}  // namespace
+
+Nameplate Nameplate::of(const NodeLink& link) {
+  struct stat folder{};
+  ::stat(link.socket_path().parent_path().parent_path().c_str(), &folder);
+  Nameplate plate{.block_bytes = link.layout().block_pages() * page_size,
+                  .cluster = {folder.st_dev, folder.st_ino}};
+  link.socket_path().native().copy(plate.socket.data(), plate.socket.size() - 1);
+  return plate;
+}
+
+std::optional<Nameplate> Nameplate::of(pid_t process) {
+  Nameplate plate;
+  const iovec here{&plate, sizeof plate};
+  const iovec there{at<void>(nameplate_address), sizeof plate};
+  const long length = unchecked_syscall(SYS_process_vm_readv,
+                                        {static_cast<unsigned>(process), word(&here), 1, word(&there), 1});
+  if (length != sizeof plate || plate.magic != expected_magic) return std::nullopt;
+  plate.socket.back() = '\0';
+  return plate;
+}
+
+Result<Region> Nameplate::show() const {
+  const auto file = create_memory_file("fdsm-nameplate", sizeof *this);
+  FDSM_TRY(file);
+  auto region = Region::map(file->get(), sizeof *this, PROT_READ | PROT_WRITE, at<void>(nameplate_address));
+  if (region) new (region->data()) Nameplate{*this};
+  return region;
+}
+
+}  // namespace fdsm

@@ -1,0 +1,38 @@
+// Tells other processes of this machine whose block lies at the block's address here. They read it as they
+// read the rest of this process, with the same permission.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <climits>
+#include <optional>
+
+#include "client/node_link.h"
+
+namespace fdsm {
+
+struct Nameplate {
+  static constexpr std::uint64_t expected_magic = 0x6664736d'706c6174;
+
+  /// A cluster's folder, which holds the sockets of its nodes.
+  struct Cluster {
+    dev_t device = 0;
+    ino_t inode = 0;
+    bool operator==(const Cluster&) const = default;
+  };
+
+  std::uint64_t magic = expected_magic;
+  std::uint64_t block_bytes = 0;
+  Cluster cluster;
+  std::array<char, PATH_MAX> socket{};
+
+  [[nodiscard]] static Nameplate of(const NodeLink& link);
+  /// Nothing if that process does not map a block, or may not be read.
+  [[nodiscard]] static std::optional<Nameplate> of(pid_t process);
+
+  /// As this process's, for as long as the region lives.
+  [[nodiscard]] Result<Region> show() const;
+};
+
+}  // namespace fdsm
