@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "core/engine.h"
+#include "engine/engine.h"
 #include "world/disk.h"
 #include "world/memory.h"
 #include "world/process.h"

@@ -6,7 +6,7 @@
 #include "coherence/owner.h"
 #include "coherence/reclaimer.h"
 #include "coherence/requester.h"
-#include "core/engine.h"
+#include "core/contention.h"
 
 namespace fdsm {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
-#include "core/engine.h"
+#include "engine/engine.h"
 
 namespace fdsm {
 

@@ -3,7 +3,9 @@
 
 #include <string>
 
-#include "core/engine.h"
+#include "core/calls.h"
+#include "core/contention.h"
+#include "core/counters.h"
 
 namespace fdsm {
 

@@ -1,13 +1,14 @@
 # Patched copies of some of the core's files take the place of the library's own, in two test programs only.
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 set(mutants ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/mutants.py)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS bugs.toml)
+file(GLOB lists CONFIGURE_DEPENDS bugs/*.toml)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${lists})
 execute_process(COMMAND ${mutants} names OUTPUT_VARIABLE bugs COMMAND_ERROR_IS_FATAL ANY)
 execute_process(COMMAND ${mutants} files OUTPUT_VARIABLE files COMMAND_ERROR_IS_FATAL ANY)
 list(TRANSFORM files PREPEND ${PROJECT_SOURCE_DIR}/src/ OUTPUT_VARIABLE originals)
 list(TRANSFORM files PREPEND ${CMAKE_CURRENT_BINARY_DIR}/ OUTPUT_VARIABLE copies)
 add_custom_command(OUTPUT ${copies} COMMAND ${mutants} plant ${CMAKE_CURRENT_BINARY_DIR}
-                   DEPENDS mutants.py bugs.toml ${originals})
+                   DEPENDS mutants.py ${lists} ${originals})
 
 add_library(planted_core OBJECT ${copies})
 target_link_libraries(planted_core PUBLIC fdsm_sim)

@@ -1,4 +1,12 @@
-"""Plants the bugs of bugs.toml in copies of the core, and checks that the tests catch each."""
+"""Plants bugs in copies of the core, and checks that the tests catch each.
+
+The files in bugs/ list safety rules, each with a bug that breaks it:
+
+edits     [file under src/, text that it contains once, what that text becomes]. In the last, BUG is true
+          while this bug is switched on, and @ stands for the text that was found.
+scenario  The test that must catch the bug. Without one, some seed of the simulator must,
+simulate  with these options.
+"""
 
 import argparse
 import os
@@ -40,7 +48,7 @@ class Bug:
 
 
 def read_bugs() -> dict[str, Bug]:
-    table = tomllib.loads((HERE / "bugs.toml").read_text())
+    table = tomllib.loads("\n".join(file.read_text() for file in sorted(HERE.glob("bugs/*.toml"))))
     return {
         name: Bug(bug["rule"], [Edit(*edit) for edit in bug["edits"]], bug.get("scenario"),
                   bug.get("simulate", "").split())
@@ -68,7 +76,7 @@ def catch(name: str, bug: Bug, programs: Path) -> str | None:
     """Says what went wrong, unless a test that passes without the bug fails with it."""
     for edit in bug.edits:
         if not edit.applies():
-            return f"src/{edit.file} must contain `{edit.find}` once; bring bugs.toml up to date"
+            return f"src/{edit.file} must contain `{edit.find}` once; bring its bug up to date"
     if bug.scenario:
         command = [str(programs / "protocol_test_mutants"), f"--gtest_filter={bug.scenario}"]
         result = run(command, name)

@@ -1,4 +1,4 @@
-#include "core/engine.h"
+#include "engine/engine.h"
 
 #include <functional>
 
@@ -65,12 +65,14 @@ struct Engine::Parts {
   /// Each kind of message goes to the one part that has a handler for it.
   template <class Kind>
   void dispatch(Peer from, Kind message) {
-    const auto offer = [&]<class Part>(Part& part) {
-      if constexpr (Handles<Part&, Kind>) part.on(from, std::move(message));
-      return Handles<Part&, Kind>;
+    const auto offer = [&]<class... Part>(Part&... parts) {
+      static_assert((Handles<Part&, Kind> + ...) == 1, "each kind of message needs exactly one handler");
+      const auto hand = [&]<class One>(One& part) {
+        if constexpr (Handles<One&, Kind>) part.on(from, std::move(message));
+      };
+      (hand(parts), ...);
     };
-    offer(coherence) || offer(keeper) || offer(steward) || offer(tenancies) || offer(saver) || offer(locks) ||
-        offer(lock_tables) || offer(barrier) || offer(inquiries) || offer(stocktaking);
+    offer(coherence, keeper, steward, tenancies, saver, locks, lock_tables, barrier, inquiries, stocktaking);
   }
   void dispatch(Peer from, msg::Save save) {
     if (keeper.on(from, save))

@@ -5,18 +5,12 @@
 #include <optional>
 
 #include "core/calls.h"
+#include "core/contention.h"
 #include "core/counters.h"
 #include "core/ports.h"
 #include "core/settings.h"
 
 namespace fdsm {
-
-/// A page that this node has had to fetch, or to take back from readers, again and again.
-struct Contention {
-  PageId page{};
-  std::uint64_t transfers = 0;
-  std::vector<NodeId> rivals;
-};
 
 /// One thread drives it: give it whatever has happened, then read the clock, then call run(). Inputs only
 /// queue work, and all effects leave through the ports during run().

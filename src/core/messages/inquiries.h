@@ -1,0 +1,38 @@
+// Between any node and the keepers of a shard, about its state. Whoever needs an answer asks again.
+#pragma once
+
+#include <boost/mp11/list.hpp>
+
+#include "core/types.h"
+
+namespace fdsm::msg {
+
+/// How is the shard? It should have applied `rewind`.
+struct Inquire {
+  ShardId shard{};
+  Rewind rewind;
+};
+
+/// From a keeper that is serving.
+struct Standing {
+  ShardId shard{};
+  View view;
+  bool mended = false;        ///< Only the steward says so.
+  std::vector<Peer> present;  ///< The keepers that it believes healthy.
+  std::uint32_t edition = 0;  ///< Of its host list.
+};
+
+/// To the steward. See call::Stocktake.
+struct Stocktake {
+  ShardId shard{};
+  std::uint64_t nonce = 0;
+};
+
+struct Stock {
+  std::uint64_t nonce = 0;
+  SharedBytes pages;
+};
+
+using Inquiries = boost::mp11::mp_list<Inquire, Standing, Stocktake, Stock>;
+
+}  // namespace fdsm::msg

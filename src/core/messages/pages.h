@@ -1,0 +1,178 @@
+// Between tenants, about pages. These travel on the numbered channel, and so arrive once and in order.
+#pragma once
+
+#include <boost/mp11/list.hpp>
+
+#include "core/messages/tenancies.h"
+#include "core/version_runs.h"
+
+namespace fdsm {
+
+/// An entry of a copy set: who has a copy, and which of its requests that answered.
+struct Reader {
+  Tenant tenant;
+  std::uint64_t serial = 0;
+};
+
+/// Asks the owner to put off a read for a while, until the bytes are worth having. Only ever a hint.
+struct Gate {
+  enum class Kind : std::uint8_t {
+    open,
+    /// Until the owner's programs synchronise, having changed version `value` or reached `beat`. No time
+    /// limit.
+    change,
+    word,  ///< Until the word at `page` and `offset` is at least `value`.
+  };
+  Kind kind = Kind::open;
+  std::uint16_t offset = 0;
+  PageId page{};
+  std::uint64_t value = 0;
+  std::uint64_t beat = 0;
+  bool operator==(const Gate&) const = default;
+};
+
+/// Every message about a page names the generation that it belongs to, and is dropped in any other.
+struct Subject {
+  PageId page{};
+  Generation generation{};
+};
+
+namespace msg {
+
+struct Request {
+  enum class Kind : std::uint8_t { read, own, operate, locate };
+  Subject subject;
+  Kind kind = Kind::read;
+  Tenant from;
+  std::uint64_t serial = 0;  ///< For `operate`, the bundle's number.
+  std::uint64_t epoch = 0;   ///< The receiver owns the page in this epoch, has done so, or is about to.
+  std::uint8_t hops = 0;
+  bool via_steward = false;
+  bool urgent = false;  ///< A repeat of a late read: neither gated nor relayed.
+  Gate gate;
+  std::vector<Operation> operations;
+  /// The sender does not expect to come back to the page. Unless it has done just that, and found it
+  /// unchanged, a read gets the bytes but no copy, and operations do not bring it the page.
+  bool in_passing = false;
+  /// In passing, one more than the serial of the version that it last saw. For `own`, the epoch that ended
+  /// its last turn. Zero if there is none.
+  std::uint64_t last_seen = 0;
+  Peer via;      ///< The delegate that a bundle goes through, if any, and its results too.
+  Version held;  ///< For `own`: the sender keeps this version's bytes until it is answered.
+};
+
+struct Copy {
+  Subject subject;
+  std::uint64_t serial = 0;
+  Peer owner;
+  std::uint64_t epoch = 0;
+  std::uint8_t hops = 0;
+  bool refused = false;  ///< The reader that was to relay the bytes no longer has them.
+  SharedBytes bytes;
+  Version version;
+  std::uint64_t beat = 0;  ///< The owner's. Only for guessing what comes next.
+  bool in_passing =
+      false;  ///< The receiver is not in the copy set. Good only for calls that came before it asked.
+  bool stored = false;  ///< As in the owner's Page. Only for guessing, too.
+};
+
+/// The owner has put `reader` in the copy set, and asks another reader to send it the bytes.
+struct Relay {
+  Subject subject;
+  std::uint64_t serial = 0;  ///< Of the copy that the receiver has, or is about to get.
+  Reader reader;
+  std::uint64_t epoch = 0;
+  std::uint8_t hops = 0;
+  std::uint64_t beat = 0;
+  bool stored = false;
+};
+
+/// To the steward: a read of pages whose bytes the sender has from an earlier tenancy. Any one is the
+/// subject.
+struct Reclaim {
+  Subject subject;
+  std::uint64_t number = 0;  ///< Of the sender's tenancy.
+  std::uint64_t serial = 0;
+  std::vector<VersionRun> held;
+};
+
+struct Reclaimed {
+  Subject subject;
+  std::uint64_t serial = 0;
+  std::vector<VersionRun> current;  ///< The receiver is in these pages' copy sets.
+};
+
+/// A read that waits for a change is needed after all. It is to wait at this gate instead.
+struct Hurry {
+  Subject subject;
+  std::uint64_t serial = 0;
+  Gate gate;
+};
+
+struct Grant {
+  Subject subject;
+  std::uint64_t epoch = 0;
+  std::uint64_t serial = 0;  ///< Of the request that it answers; zero if it follows shipped operations.
+  std::uint8_t hops = 0;
+  Version version;
+  Body body;
+  std::vector<Reader> copy_set;
+  std::vector<Request> queue;
+  bool held = false;  ///< The request named this version, so the bytes are left out.
+};
+
+struct Invalidate {
+  Subject subject;
+  std::uint64_t round = 0;
+  std::uint64_t serial = 0;  ///< From the receiver's entry in the copy set.
+  Peer owner;
+  std::uint64_t epoch = 0;
+  std::vector<Reader> others;  ///< Readers that the receiver invalidates in turn, before it answers.
+  std::uint64_t beat = 0;      ///< The owner's.
+};
+
+struct Invalidated {
+  Subject subject;
+  std::uint64_t round = 0;
+  bool with_others = false;
+};
+
+/// A reader gave up its copy unasked.
+struct Dropped {
+  Subject subject;
+  std::uint64_t serial = 0;
+};
+
+struct Results {
+  Subject subject;
+  std::uint64_t bundle = 0;
+  std::uint64_t epoch = 0;
+  std::uint8_t hops = 0;
+  Words values;
+  std::uint64_t version = 0;  ///< The serial of the version that they made.
+  Peer writer;
+  Peer owner;
+  Peer next_via;  ///< The delegate for the writer's next bundle, if any.
+};
+
+struct Located {
+  Subject subject;
+  std::uint64_t epoch = 0;
+  std::vector<NodeId> readers;
+};
+
+/// Tells the steward of a handoff that no save will.
+struct Moved {
+  Subject subject;
+  Peer owner;
+  std::uint64_t epoch = 0;
+};
+
+/// The receiver is next but one in a queue of writers. It may be lost.
+struct Next {};
+
+using Pages = boost::mp11::mp_list<Request, Copy, Relay, Reclaim, Reclaimed, Hurry, Grant, Invalidate,
+                                   Invalidated, Dropped, Results, Located, Moved, Next>;
+
+}  // namespace msg
+}  // namespace fdsm

@@ -1,0 +1,82 @@
+// Between a tenant and a keeper, about its lease. These may be lost, repeated or overtaken.
+#pragma once
+
+#include <boost/mp11/list.hpp>
+
+#include "core/types.h"
+
+namespace fdsm {
+
+/// One registration of a node in a shard. A node discards its copies before it takes a new number.
+struct Tenant {
+  Peer peer;
+  std::uint64_t number = 0;
+  auto operator<=>(const Tenant&) const = default;
+};
+
+namespace msg {
+
+struct Register {
+  ShardId shard{};
+  View view;  ///< The newest that the tenant knows.
+  std::uint64_t number = 0;
+  bool bound = false;  ///< The tenancy belongs to that view's generation, and can join no other.
+  bool writer = false;
+  std::uint32_t attempt = 0;  ///< Of the ranks that may store under this tenancy.
+};
+
+struct Registered {
+  ShardId shard{};
+  View view;
+  std::uint64_t number = 0;
+  bool accepted = false;  ///< Otherwise this number is over for good.
+  bool writer = false;
+  std::uint32_t attempt = 0;
+  std::uint64_t session = 0;
+};
+
+/// The sender knows of a newer view than the receiver seems to.
+struct Opened {
+  ShardId shard{};
+  View view;
+};
+
+struct Vacate {
+  ShardId shard{};
+  View view;
+  Tenant tenant;
+  bool gathers = false;  ///< The sender will tell the other keepers of the release.
+};
+
+/// The tenant has saved everything and holds nothing. From a writer, it also calls for a reset.
+struct Release {
+  ShardId shard{};
+  Generation generation{};
+  std::uint64_t number = 0;
+  bool writer = false;
+};
+
+struct Evict {
+  ShardId shard{};
+  Generation generation{};
+  Tenant tenant;
+};
+
+struct Evicted {
+  ShardId shard{};
+  Generation generation{};
+  Tenant tenant;
+};
+
+/// No route leads from the sender to that tenant. If it still has its lease, only a reset can help.
+struct Unreachable {
+  ShardId shard{};
+  Generation generation{};
+  Peer tenant;
+};
+
+using Tenancies =
+    boost::mp11::mp_list<Register, Registered, Opened, Vacate, Release, Evict, Evicted, Unreachable>;
+
+}  // namespace msg
+}  // namespace fdsm
