@@ -11,7 +11,6 @@ namespace fdsm {
 struct PageState {
   enum Value : std::uint8_t {
     absent,
-    hidden,   ///< Held, but not for programs.
     saved,    ///< Readable, by explicit reads too.
     unsaved,  ///< Readable through the mapping only.
     writable,
@@ -19,7 +18,7 @@ struct PageState {
 
   [[nodiscard]] static constexpr Access access(Value state) {
     if (state == writable) return Access::write;
-    return state >= saved ? Access::read : Access::none;
+    return state == absent ? Access::none : Access::read;
   }
 };
 

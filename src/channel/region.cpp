@@ -3,7 +3,14 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <cstring>
+
 namespace fdsm {
+namespace {
+
+constexpr int populate_write = 23;  // MADV_POPULATE_WRITE, which a system's headers may lack.
+
+}  // namespace
 
 Result<Fd> create_memory_file(const char* name, std::uint64_t bytes) {
   Fd file{::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING)};
@@ -41,6 +48,13 @@ Result<Region> Region::map(int fd, std::uint64_t bytes, int protection, void* ad
 Result<> Region::set_protection(int protection) {
   if (::mprotect(data_, size_, protection) != 0) return fail_errno("cannot open a mapping for use");
   return {};
+}
+
+bool Region::write(std::uint64_t offset, std::span<const std::byte> bytes) {
+  // One call in place of a fault for each page. A kernel that does not know it takes the faults.
+  if (::madvise(data_ + offset, bytes.size(), populate_write) != 0 && errno != EINVAL) return false;
+  std::memcpy(data_ + offset, bytes.data(), bytes.size());
+  return true;
 }
 
 }  // namespace fdsm

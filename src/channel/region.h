@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "system/fd.h"
 #include "system/result.h"
@@ -29,6 +30,9 @@ class Region {
   [[nodiscard]] static Result<Region> map(int fd, std::uint64_t bytes, int protection,
                                           void* address = nullptr);
   [[nodiscard]] Result<> set_protection(int protection);
+  /// Copies into whole pages, which may be holes. False if there is no memory for them. Unlike a write to the
+  /// file, it never makes the kernel allocate a huge page.
+  [[nodiscard]] bool write(std::uint64_t offset, std::span<const std::byte> bytes);
 
   [[nodiscard]] std::byte* data() const { return data_; }
   [[nodiscard]] std::uint64_t size() const { return size_; }

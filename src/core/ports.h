@@ -34,8 +34,7 @@ class Network {
 struct Frame {
   PageId page{};
   SharedBytes bytes;
-  /// What programs may do with it from now on. With `none` it is held, but hidden from them.
-  Access access = Access::none;
+  Access access = Access::read;  ///< What programs may do with it from now on. Never `none`.
 };
 
 /// How far a thread that was woken for a page is from using it.

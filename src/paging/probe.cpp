@@ -1,24 +1,33 @@
 #include "paging/probe.h"
 
 #include <sys/mman.h>
-
-#include "paging/userfault.h"
+#include <sys/random.h>
 
 namespace fdsm {
 namespace {
 
-Result<PagingSupport> try_features() {
+/// The kernel stores there on the caller's behalf, so a refusal is an error and not a signal.
+bool store_lands(std::byte* place) { return ::getrandom(place, 1, GRND_INSECURE) == 1; }
+
+Result<PagingSupport> try_features(const Disturbance& disturb) {
   constexpr std::uint64_t bytes = 2 * page_size;
   const auto file = create_memory_file("fdsm-probe", bytes);
   FDSM_TRY(file);
-  const auto region = Region::map(file->get(), bytes, PROT_READ | PROT_WRITE);
+  auto region = Region::map(file->get(), bytes, PROT_READ | PROT_WRITE);
   FDSM_TRY(region);
-  const auto userfault = Userfault::watch(*region);
+  const auto userfault = Userfault::watch(*region, Userfault::Faults::fail);
   FDSM_TRY(userfault);
 
   static constexpr PageBytes zeros{};
-  if (userfault->copy({PageId{0}}, zeros.data(), Access::read) != 1) {
-    return fail_errno("userfaultfd cannot install a write-protected page");
+  if (userfault->copy({PageId{0}}, zeros.data(), Access::write) != 1 || !store_lands(region->data()) ||
+      userfault->protect({PageId{0}}) != 0) {
+    return fail_errno("userfaultfd cannot install a page and write-protect it");
+  }
+  FDSM_TRY(disturb(*region, *userfault));
+  if (store_lands(region->data())) {
+    return cannot_map(
+        "this kernel makes write-protected shared memory writable when it moves a page, which would lose "
+        "stores; update it to one with commit 51d3d5eb74ff, as Linux 6.1.8 and later have");
   }
   // Mapping a page that is already in the file write-protected has no feature bit, so try it.
   const bool shared_copies = ::pwrite(file->get(), zeros.data(), page_size, page_size) == page_size &&
@@ -28,8 +37,15 @@ Result<PagingSupport> try_features() {
 
 }  // namespace
 
-PagingSupport probe_paging() {
-  auto support = try_features();
+// Migration and NUMA balancing cannot be brought about at will. They rebuild an entry from the mapping's
+// default rights, and so does mprotect. The fault was that those rights included writing.
+Result<> rebuild_page_table(Region& region, const Userfault& /*userfault*/) {
+  FDSM_TRY(region.set_protection(PROT_READ));
+  return region.set_protection(PROT_READ | PROT_WRITE);
+}
+
+PagingSupport probe_paging(const Disturbance& disturb) {
+  auto support = try_features(disturb);
   return support ? *support : PagingSupport{.problem = support.error().message};
 }
 

@@ -1,7 +1,10 @@
 // What this kernel lets an ordinary process do with userfaultfd.
 #pragma once
 
+#include <functional>
 #include <string>
+
+#include "paging/userfault.h"
 
 namespace fdsm {
 
@@ -14,7 +17,11 @@ struct PagingSupport {
   bool kernel_faults = false;
 };
 
-/// Tries each feature on a scratch page.
-[[nodiscard]] PagingSupport probe_paging();
+/// Something that happens to a write-protected page, and must leave it so.
+using Disturbance = std::function<Result<>(Region&, const Userfault&)>;
+[[nodiscard]] Result<> rebuild_page_table(Region& region, const Userfault& userfault);
+
+/// Tries each feature on a scratch page. The kernel's version is never asked, because vendors backport.
+[[nodiscard]] PagingSupport probe_paging(const Disturbance& disturb = rebuild_page_table);
 
 }  // namespace fdsm

@@ -32,18 +32,24 @@ enum class Tampering : std::uint8_t {
   emptying,  ///< madvise is about to drop pages, perhaps from the file itself.
 };
 
+/// The error for a kernel that lacks something.
+[[nodiscard]] tl::unexpected<Error> cannot_map(const std::string& why);
+
 /// Most changes return zero or an errno. All wake the threads that wait in what they mapped or made writable.
 /// ESRCH means that the process has exited or called exec, and EAGAIN that read_faults has tampering to
 /// report.
 class Userfault {
  public:
+  /// What becomes of an access that is not allowed. Only a probe has them fail.
+  enum class Faults : std::uint8_t { wait, fail };
+
   Userfault() = default;
   Userfault(Fd fd, std::uintptr_t base, bool kernel_faults = false)
       : fd_(std::move(fd)), base_(base), kernel_faults_(kernel_faults) {}
 
   /// Makes every access to `region`, a mapping of a memory file, wait unless the node has allowed it.
   /// Failures say what the kernel lacks.
-  [[nodiscard]] static Result<Userfault> watch(const Region& region);
+  [[nodiscard]] static Result<Userfault> watch(const Region& region, Faults faults = Faults::wait);
 
   /// Call it before unmapping the region, which would otherwise wait for the node.
   void stop_watching(const Region& region) const;

@@ -205,19 +205,6 @@ TEST_P(Paging, ASecondProcessGetsAReadCopyWithoutTheCoreButCannotWriteIt) {
   EXPECT_EQ(finish(first.load()), 6);
 }
 
-TEST_P(Paging, AHiddenPageIsInTheFileButNoProgramSeesIt) {
-  install(5, Access::none);
-  auto load = second.load();
-  EXPECT_EQ(next_fault(), (Asked{second.id, page, Access::read}));
-  pages->update(page, holding(6));
-  pages->allow(just_page, Access::read);
-  EXPECT_EQ(finish(std::move(load)), 6);
-  auto store = second.store(7);
-  EXPECT_EQ(next_fault().access, Access::write);
-  pages->allow(just_page, Access::write);
-  finish(std::move(store));
-}
-
 TEST_P(Paging, ZerosLeftByReadingAHoleAreNeverShown) {
   const Region view = Region::map(pages->block_file(), layout.block_pages() * page_size, PROT_READ).value();
   EXPECT_EQ(view.data()[raw(page) * page_size], std::byte{0});
@@ -277,9 +264,7 @@ TEST_P(Paging, OneCallForScatteredPagesSparesThoseBetweenThem) {
 TEST_P(Paging, ExplicitReadsUseOnlySavedBytes) {
   const auto hit = [&] { return pages->table().read_saved(page, [] {}); };
   EXPECT_FALSE(hit());
-  install(1, Access::none);
-  EXPECT_FALSE(hit());
-  pages->allow(just_page, Access::read);
+  install(1, Access::read);
   EXPECT_TRUE(hit());
   pages->allow(just_page, Access::write);
   EXPECT_FALSE(hit());
