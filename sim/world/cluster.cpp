@@ -27,7 +27,8 @@ Cluster::Cluster(World& world, const Settings& settings, std::size_t domain_size
 }
 
 Machine& Cluster::add_machine() {
-  hosts_.push_back({.domain = static_cast<std::uint32_t>(size() / domain_size_)});
+  const auto group = static_cast<std::uint32_t>(size() / domain_size_);
+  hosts_.push_back({.domain = group, .machine = group});
   return machines_.emplace_back(world_, *this, NodeId{static_cast<std::uint16_t>(size())});
 }
 

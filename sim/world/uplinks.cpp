@@ -39,8 +39,8 @@ void Uplinks::shake_hands(NodeId from, NodeId to, Connection& connection, int pa
 }
 
 void Uplinks::packet(NodeId from, NodeId to, std::size_t bytes, World::Action arrive) {
-  const std::uint32_t source = hosts_[raw(from)].domain;
-  const std::uint32_t target = hosts_[raw(to)].domain;
+  const std::uint32_t source = hosts_[raw(from)].machine;
+  const std::uint32_t target = hosts_[raw(to)].machine;
   if (source == target) return world_.after(latency_ / 20, std::move(arrive));
   ++totals_.packets;
   totals_.bytes += bytes;

@@ -25,7 +25,6 @@ class Uplinks {
     Duration longest_queue{};
   };
 
-  /// Hosts of one domain share a machine.
   Uplinks(World& world, const std::vector<Host>& hosts, Capacity capacity, Duration latency)
       : world_(world), hosts_(hosts), capacity_(capacity), latency_(latency) {}
 

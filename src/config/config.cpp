@@ -96,12 +96,14 @@ std::string with_addresses(std::string_view text, const ClusterConfig& config) {
 std::uint32_t ClusterConfig::edition() const { return edition_of(core_hosts()); }
 
 std::vector<Host> ClusterConfig::core_hosts() const {
-  std::map<std::string_view, std::uint32_t> numbers;
+  std::map<std::string_view, std::uint32_t> domains;
+  std::map<std::string_view, std::uint32_t> machines;
   std::vector<Host> result;
   result.reserve(hosts.size());
   for (const HostConfig& host : hosts) {
-    const auto entry = numbers.try_emplace(domain_of(host), numbers.size()).first;
-    result.push_back({.domain = entry->second, .retired = host.retired, .lost = host.lost});
+    result.push_back({.domain = domains.try_emplace(domain_of(host), domains.size()).first->second,
+                      .machine = machines.try_emplace(host.address, machines.size()).first->second,
+                      .retired = host.retired, .lost = host.lost});
   }
   return result;
 }

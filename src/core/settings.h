@@ -6,9 +6,10 @@ namespace fdsm {
 
 /// One entry of the host list. Entries are only ever added or retired, never removed or reordered.
 struct Host {
-  std::uint32_t domain = 0;  ///< Nodes with the same domain fail together, as those of one machine do.
-  bool retired = false;      ///< Its seats move to other hosts.
-  bool lost = false;         ///< The operator says that it and its disk will never be back.
+  std::uint32_t domain = 0;   ///< Nodes with the same domain fail together, as those of one rack may.
+  std::uint32_t machine = 0;  ///< Nodes of one machine share its processors and its uplink.
+  bool retired = false;       ///< Its seats move to other hosts.
+  bool lost = false;          ///< The operator says that it and its disk will never be back.
 };
 
 /// Rises each time that a host is added, retired or declared lost.

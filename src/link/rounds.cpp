@@ -7,9 +7,7 @@ namespace fdsm {
 void Rounds::count_peers(std::size_t peers) {
   const std::size_t direct = context_.settings.direct_peers;
   active_ = peers > direct;
-  const auto sharing = static_cast<std::size_t>(
-      std::ranges::count(context_.hosts, context_.host(context_.self.node).domain, &Host::domain));
-  roomy_ = sharing * context_.hosts.size() <= direct * direct;
+  roomy_ = context_.nodes_on_this_machine() * context_.hosts.size() <= direct * direct;
 }
 
 Duration Rounds::gap(Duration round_trip) const {

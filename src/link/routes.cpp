@@ -70,7 +70,7 @@ void Links::try_next_relay(NodeId target, Link& link, std::optional<NodeId> gues
   };
   // What is broken or full is most often the way between two machines, which their other nodes share.
   const auto elsewhere = [&](NodeId node) {
-    return !context_.same_machine(node) && context_.host(node).domain != context_.host(target).domain &&
+    return !context_.same_machine(node) && context_.host(node).machine != context_.host(target).machine &&
            usable(node);
   };
   const bool recent = waited < context_.settings.lease;

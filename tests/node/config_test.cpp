@@ -47,6 +47,16 @@ TEST_F(Config, ComesBackFromItsFile) {
   EXPECT_NE(hosts[0].domain, hosts[1].domain);
 }
 
+TEST_F(Config, HostsOfOneRackAreStillSeparateMachines) {
+  config.hosts = {{.address = "a", .port = 1, .domain = "rack"},
+                  {.address = "b", .port = 1, .domain = "rack"},
+                  {.address = "b", .port = 2, .domain = "rack"}};
+  const std::vector<Host> hosts = config.core_hosts();
+  EXPECT_EQ(hosts[0].domain, hosts[1].domain);
+  EXPECT_NE(hosts[0].machine, hosts[1].machine);
+  EXPECT_EQ(hosts[1].machine, hosts[2].machine);
+}
+
 TEST_F(Config, AMistakeIsNamedWithItsLine) {
   const auto with = [&](const std::string& right, const std::string& wrong) {
     std::string text = to_toml(config);
