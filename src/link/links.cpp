@@ -5,6 +5,8 @@
 
 #include <utility>
 
+#include "link/weight.h"
+
 namespace fdsm {
 namespace {
 
@@ -71,6 +73,7 @@ void Links::send(Peer to, Message message, Haste haste) {
   if (!meet(to, link)) return;
   if (to.node == context_.self.node) return deliveries_.push_back({to, std::move(message)});
   link.numbered.push(std::move(message));
+  bulk_window_.note_urgent_traffic();
   if (haste == Haste::now) return schedule(to.node, link);
   if (lingering_.empty() || lingering_.back() != to.node) lingering_.push_back(to.node);
   linger_until_ = std::min(linger_until_, context_.now + context_.lease_over(150));
@@ -91,6 +94,14 @@ void Links::post(NodeId to, Message message) {
   Link& link = this->link(to);
   link.casual.push_back(std::move(message));
   schedule(to, link);
+}
+
+void Links::post_bulk(NodeId to, Message message) {
+  if (to == context_.self.node) return post(to, std::move(message));
+  Link& link = this->link(to);
+  if (link.bulk.empty()) with_bulk_.push_back(to);
+  bulk_window_.add(to, weight(message));
+  link.bulk.push_back(std::move(message));
 }
 
 void Links::keep_in_touch(NodeId node) {
@@ -168,6 +179,7 @@ void Links::take_answer(const Batch& batch, Link& link) {
   const bool news = batch.echo > link.answered;
   if (news) {
     link.answered = batch.echo;
+    bulk_window_.take_echo(link.node, batch.echo);
     // A full network is slow, but moves. Batches that have waited out a cut say nothing about it.
     if (link.waiting_since < context_.now - context_.settings.lease - grace(link))
       link.mended_at = context_.now;
@@ -214,6 +226,7 @@ void Links::take_messages(Batch& batch, Link& link) {
     if (!batch.enclosed || !batch.numbered.empty()) ping(batch.from.node);
     return;
   }
+  if (!fresh->empty()) bulk_window_.note_urgent_traffic();
   for (Message& message : *fresh) deliveries_.push_back({batch.from, std::move(message)});
   // The sender holds on to each message's page until it hears.
   if (link.numbered.expected() % messages_per_acknowledgement < fresh->size())
@@ -355,6 +368,14 @@ void Links::flush(Settled settled, bool keeping) {
     context_.ports.network.send(next, std::move(batch));
   }
   passing_.clear();
+  for (const NodeId node : std::exchange(with_bulk_, {})) {
+    Link& link = this->link(node);
+    link.casual = std::exchange(link.bulk, {});
+    link.prompt = true;
+    const bool listed = link.listed;
+    transmit(node, link, settled, keeping, share, std::nullopt);
+    link.listed = listed;
+  }
 }
 
 Peer Links::peer(NodeId node) const {

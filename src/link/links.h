@@ -7,6 +7,7 @@
 #include "core/context.h"
 #include "core/messages.h"
 #include "link/allowance.h"
+#include "link/bulk_window.h"
 #include "link/congestion.h"
 #include "link/detour.h"
 #include "link/numbered_channel.h"
@@ -42,6 +43,11 @@ class Links {
   void hasten(bool all);
   /// May be lost, repeated or overtaken.
   void post(NodeId to, Message message);
+  /// The same for what nobody waits for. It leaves last in the turn, and uses up room_for_bulk.
+  void post_bulk(NodeId to, Message message);
+  /// About how many bytes of bulk may be posted now without holding up other messages. If none, a turn comes
+  /// when there is room again.
+  [[nodiscard]] std::size_t room_for_bulk() { return bulk_window_.room(); }
   /// Keeps heartbeats going with that node for the next while.
   void keep_in_touch(NodeId node);
   /// Asks for a sign of life now.
@@ -107,6 +113,7 @@ class Links {
 
     NumberedChannel numbered;
     std::vector<Message> casual;
+    std::vector<Message> bulk;
     std::vector<Batch> enclosures;  ///< Other links' batches, which leave with its next.
 
     Time echo{};  ///< By its clock.
@@ -233,10 +240,12 @@ class Links {
   Context& context_;
   Rounds rounds_{context_};
   Congestion congestion_{context_};
+  BulkWindow bulk_window_{context_};
   Allowance dials_;
   Allowance lone_packets_;
   std::vector<std::unique_ptr<Link>> links_;
   std::vector<NodeId> scheduled_;
+  std::vector<NodeId> with_bulk_;
   std::vector<NodeId> lingering_;
   Time linger_until_ = never;
   std::vector<Delivery> deliveries_;
