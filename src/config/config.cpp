@@ -103,7 +103,8 @@ std::vector<Host> ClusterConfig::core_hosts() const {
   for (const HostConfig& host : hosts) {
     result.push_back({.domain = domains.try_emplace(domain_of(host), domains.size()).first->second,
                       .machine = machines.try_emplace(host.address, machines.size()).first->second,
-                      .retired = host.retired, .lost = host.lost});
+                      .retired = host.retired,
+                      .lost = host.lost});
   }
   return result;
 }

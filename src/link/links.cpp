@@ -160,7 +160,7 @@ void Links::receive(Batch batch) {
     return ping(batch.from.node);
   }
   context_.learn(batch.era);
-  link.keeping = link.keeping && batch.keeping;
+  if (batch.sent_at >= link.echo) link.keeping = batch.keeping;
   link.slow_disk = batch.slow_disk;
   link.settled.saves = std::max(link.settled.saves, batch.saves_settled);
   link.settled.bundles = std::max(link.settled.bundles, batch.bundles_settled);
