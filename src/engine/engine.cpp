@@ -219,6 +219,10 @@ void Engine::disk_failed() {
   parts_->inputs.emplace_back([this] { parts_->keeper.disk_failed(); });
 }
 
+void Engine::disk_resumed() {
+  parts_->inputs.emplace_back([this] { parts_->keeper.disk_resumed(); });
+}
+
 void Engine::attach(ProcessId process) {
   parts_->inputs.emplace_back([this, process] { parts_->processes.attach(process); });
 }

@@ -41,8 +41,10 @@ class Engine {
   void committed(std::uint64_t ticket);
   /// Empty if the version could not be read.
   void loaded(std::uint64_t token, std::optional<Body> body);
-  /// The disk is full or failing. The node keeps nothing from now on, but still serves its programs.
+  /// The disk is full or failing. The node keeps nothing meanwhile, but still serves its programs.
   void disk_failed();
+  /// The disk has lost nothing, and carries out all that it was given before and since it failed.
+  void disk_resumed();
 
   void attach(ProcessId process);
   /// Makes an attached process a rank.

@@ -307,12 +307,11 @@ void Keeper::committed(std::uint64_t ticket) {
   }
 }
 
-void Keeper::disk_failed() {
-  if (!std::exchange(keeping_, false)) return;
-  replies_.clear();
-  context_.ports.programs.note(Severity::warning,
-                               "the disk has failed; this node keeps no pages from now on");
-}
+void Keeper::disk_failed() { keeping_ = false; }
+
+// The disk has lost nothing, so this keeper is like one that has missed some messages. If a record was among
+// them, it asks for the reset that catches it up.
+void Keeper::disk_resumed() { keeping_ = true; }
 
 void Keeper::tick() {
   // Otherwise each owner of a page that keeps moving would wait to find that out for itself.

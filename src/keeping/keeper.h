@@ -79,6 +79,7 @@ class Keeper {
   void committed(std::uint64_t ticket);
   void loaded(std::uint64_t token, std::optional<Body> body);
   void disk_failed();
+  void disk_resumed();
   /// Starts to make this turn's writes durable.
   void commit();
   void tick();

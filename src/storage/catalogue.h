@@ -46,6 +46,11 @@ class Catalogue {
   /// The first call. Handles count up from one.
   [[nodiscard]] Recovered recover();
 
+  void when_full(const AwaitRoom& await_room) {
+    log_.when_full(await_room);
+    witness_.when_full(await_room);
+  }
+
   void apply(const Request& request);
   /// Returns the round's tickets, once they are durable.
   [[nodiscard]] std::vector<std::uint64_t> commit();

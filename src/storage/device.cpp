@@ -80,6 +80,19 @@ class File final : public Device {
 
 }  // namespace
 
+void Device::write_patiently(std::uint64_t offset, std::span<const std::byte> bytes,
+                             const AwaitRoom& await_room) {
+  for (;;) {
+    try {
+      return write(offset, bytes);
+    } catch (const std::system_error& error) {
+      const int code = error.code().value();
+      const bool full = code == ENOSPC || code == EDQUOT || code == EFBIG;
+      if (!full || !await_room || !await_room(error)) throw;
+    }
+  }
+}
+
 AlignedBuffer::AlignedBuffer(std::size_t size, std::size_t alignment)
     : bytes_(static_cast<std::byte*>(
           std::aligned_alloc(alignment, round_up(std::max<std::size_t>(size, 1), alignment)))),

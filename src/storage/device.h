@@ -5,9 +5,11 @@
 #include <cstdint>
 #include <cstdlib>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 #include <stdexcept>
+#include <system_error>
 
 namespace fdsm::storage {
 
@@ -23,6 +25,9 @@ struct Damage : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// Told why a write found no room. Returns true when it is time to try again, and false to give up.
+using AwaitRoom = std::function<bool(const std::system_error&)>;
+
 /// Every call blocks, and throws std::system_error if it fails.
 class Device {
  public:
@@ -36,6 +41,9 @@ class Device {
   virtual void sync() = 0;
   /// Gives space back to the file system. False if it does not take it.
   virtual bool punch(std::uint64_t offset, std::uint64_t bytes) = 0;
+
+  /// A write that was refused for want of room has spoilt nothing, so it alone may be tried again.
+  void write_patiently(std::uint64_t offset, std::span<const std::byte> bytes, const AwaitRoom& await_room);
 };
 
 enum class Caching : std::uint8_t {

@@ -30,6 +30,7 @@ constexpr std::size_t round_size = 2048;
 /// Segments that have stayed free for this long go back to the file system, but for a few.
 constexpr auto trim_period = std::chrono::seconds{5};
 constexpr std::size_t kept_spares = 2;
+constexpr auto full_disk_pause = std::chrono::milliseconds{100};
 /// Emptying a segment wins at least a quarter of one, so at this pace compaction keeps up with any writer.
 constexpr std::uint64_t bytes_per_compaction = Geometry{}.segment_size / 4;
 /// A busy log may waste what it has written lately, up to its live data and this much. Most of what
@@ -89,7 +90,8 @@ class DiskThread {
     const std::uint64_t backlog = backlog_ += weight(requests);
     move_onto(queue_, requests);
     if (backlog > backlog_limit_) {
-      fail("the disk is too slow: " + std::to_string(backlog_limit_ >> 20) + " MiB are waiting for it");
+      stall("the disk is too slow: " + std::to_string(backlog_limit_ >> 20) +
+            " MiB are waiting for it; it goes on by itself once they are written");
     }
     if (!failure_.empty()) refuse(queue_);
     lock.unlock();
@@ -107,13 +109,19 @@ class DiskThread {
 
   [[nodiscard]] std::string failure() const {
     const std::scoped_lock lock(mutex_);
-    return failure_;
+    return failure_.empty() ? stall_ : failure_ + "; mend the disk, and restart the node";
   }
   [[nodiscard]] Usage usage() const { return {live_bytes_, disk_bytes_}; }
 
  private:
   void run(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "fdsm-disk");
+    catalogue_.when_full([&](const std::system_error& error) {
+      std::unique_lock lock(mutex_);
+      stall(std::string{error.what()} + "; it goes on by itself once there is room");
+      wake_.wait_for(lock, stop, full_disk_pause, [] { return false; });
+      return !stop.stop_requested();
+    });
     try {
       while (take_round(stop)) {
         if (!round_.empty()) do_round();
@@ -134,6 +142,7 @@ class DiskThread {
     spin_.wait([this] { return untidy_ || backlog_ != 0; },
                [&] {
                  lock.lock();
+                 if (queue_.empty()) resume();
                  if (!untidy_) wake_.wait_until(lock, stop, next_trim_, [this] { return !queue_.empty(); });
                });
     const auto end = queue_.begin() + static_cast<std::ptrdiff_t>(std::min(queue_.size(), round_size));
@@ -194,7 +203,7 @@ class DiskThread {
     disk_bytes_ = catalogue_.log().disk_bytes();
   }
 
-  // These three need the mutex.
+  // These need the mutex.
   void announce() {
     if (!announced_.exchange(true)) ::eventfd_write(event_.get(), 1);
   }
@@ -202,7 +211,20 @@ class DiskThread {
   void fail(std::string reason) {
     if (!failure_.empty()) return;
     failure_ = std::move(reason);
-    done_.failed = true;
+    announce_state(false);
+  }
+
+  void stall(std::string reason) {
+    if (failure_.empty() && std::exchange(stall_, std::move(reason)).empty()) announce_state(false);
+  }
+
+  void resume() {
+    if (!std::exchange(stall_, {}).empty()) announce_state(true);
+  }
+
+  void announce_state(bool works) {
+    done_.resumed = works;
+    done_.failed = !works;
     announce();
   }
 
@@ -241,7 +263,8 @@ class DiskThread {
   std::condition_variable_any wake_;
   std::deque<Request> queue_;
   Completions done_;
-  std::string failure_;
+  std::string failure_;  ///< For good.
+  std::string stall_;    ///< Until the queue has been worked off.
 
   std::jthread thread_;
 };

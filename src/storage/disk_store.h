@@ -4,7 +4,8 @@
 
 namespace fdsm::storage {
 
-/// Pages that wait for the disk may take this much memory. A disk that falls further behind has failed.
+/// Pages that wait for the disk may take this much memory. A disk that falls further behind is taken out of
+/// use until it has caught up.
 inline constexpr std::uint64_t default_backlog_limit = std::uint64_t{1} << 30;
 
 /// Recovers the catalogue, which may throw, and gives it a thread of its own.

@@ -315,7 +315,7 @@ void Log::write_frame() {
   std::ranges::fill(bytes.subspan(frame_.length()), std::byte{0});
   segment.last_checksum = stamp_checksum(bytes.first(frame_.length()), geometry_.salt);
   segment.last_sequence = frame_.sequence;
-  device_->write(frame_.position, bytes);
+  device_->write_patiently(frame_.position, bytes, await_room_);
 
   if (end > segment.allocated) disk_bytes_ += end - std::exchange(segment.allocated, end);
   frame_ = {.position = frame_.position + length, .sequence = frame_.sequence + 1};

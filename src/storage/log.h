@@ -26,6 +26,8 @@ class Log {
   /// The first call. Returns every whole entry, oldest first; some of them may have been erased.
   [[nodiscard]] std::vector<Found> recover(std::uint64_t witnessed);
 
+  void when_full(AwaitRoom await_room) { await_room_ = std::move(await_room); }
+
   [[nodiscard]] EntryId append(std::span<const std::byte> entry);
   /// Leaves no record. A crash cannot lose both the entry and any that was appended before this call.
   void erase(EntryId id);
@@ -76,6 +78,7 @@ class Log {
 
   std::unique_ptr<Device> device_;
   Geometry geometry_;
+  AwaitRoom await_room_;
 
   std::deque<Place> places_;
   SlotPool slots_;

@@ -30,7 +30,11 @@ struct Completions {
   };
   std::vector<std::uint64_t> tickets;
   std::vector<Load> loads;
-  bool failed = false;  ///< Reported once. No commit completes after it.
+  /// The store should be given no more. It is full or far behind, or has failed for good; then no commit
+  /// completes any more.
+  bool failed = false;
+  bool resumed =
+      false;  ///< It has since carried out all that it was given. Never set together with `failed`.
 };
 
 struct Usage {
@@ -46,7 +50,7 @@ class Store : public Disk {
   [[nodiscard]] virtual int fd() const = 0;
   /// Makes no system call if nothing has finished.
   [[nodiscard]] virtual Completions take_completions() = 0;
-  /// Why the store has failed, for the log; empty while it works.
+  /// What is wrong with the store and what will mend it, for people; empty while it works.
   [[nodiscard]] virtual std::string failure() const = 0;
   [[nodiscard]] virtual Usage usage() const = 0;
 
@@ -55,9 +59,10 @@ class Store : public Disk {
   bool deliver(Receiver& engine) {
     Completions done = take_completions();
     for (const std::uint64_t ticket : done.tickets) engine.committed(ticket);
+    if (done.resumed) engine.disk_resumed();
     for (Completions::Load& load : done.loads) engine.loaded(load.token, std::move(load.body));
     if (done.failed) engine.disk_failed();
-    return !done.tickets.empty() || !done.loads.empty() || done.failed;
+    return !done.tickets.empty() || !done.loads.empty() || done.failed || done.resumed;
   }
 
   /// Holds the folder's lock until the store has stopped writing.

@@ -23,7 +23,7 @@ Witness::Witness(std::unique_ptr<Device> device, std::uint64_t owner)
 void Witness::advance(std::uint64_t sequence) {
   if (sequence <= note_.sequence) return;
   note_.sequence = sequence;
-  write(*device_, note_, owner_);
+  write(*device_, note_, owner_, await_room_);
   synced_ = false;
 }
 
@@ -31,10 +31,10 @@ void Witness::sync() {
   if (!std::exchange(synced_, true)) device_->sync();
 }
 
-void Witness::write(Device& device, Note note, std::uint64_t owner) {
+void Witness::write(Device& device, Note note, std::uint64_t owner, const AwaitRoom& await_room) {
   const auto bytes = std::as_writable_bytes(std::span(&note, 1));
   stamp_checksum(bytes, owner);
-  device.write(0, bytes);
+  device.write_patiently(0, bytes, await_room);
 }
 
 }  // namespace fdsm::storage

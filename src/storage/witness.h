@@ -16,6 +16,8 @@ class Witness {
   [[nodiscard]] std::uint64_t salt() const { return note_.salt; }
   [[nodiscard]] std::uint64_t sequence() const { return note_.sequence; }
 
+  void when_full(AwaitRoom await_room) { await_room_ = std::move(await_room); }
+
   /// Does not wait for the disk: a note that lags is still true.
   void advance(std::uint64_t sequence);
   void sync();
@@ -26,10 +28,11 @@ class Witness {
     std::uint64_t salt = 0;
     std::uint64_t sequence = 0;
   };
-  static void write(Device& device, Note note, std::uint64_t owner);
+  static void write(Device& device, Note note, std::uint64_t owner, const AwaitRoom& await_room = {});
 
   std::unique_ptr<Device> device_;
   std::uint64_t owner_;
+  AwaitRoom await_room_;
   Note note_;
   bool synced_ = true;
 };

@@ -35,7 +35,7 @@ TEST_P(FailingDisk, NothingIsAcknowledgedAfterOneErrorAlthoughARetryWouldSucceed
   Completions done = next_completions(*store);
   EXPECT_TRUE(done.failed);
   EXPECT_TRUE(done.tickets.empty());
-  EXPECT_EQ(store->failure(), std::generic_category().message(GetParam().error));
+  EXPECT_TRUE(store->failure().starts_with(std::generic_category().message(GetParam().error)));
 
   store->commit(3);
   store->load(4, handle);
@@ -47,8 +47,47 @@ TEST_P(FailingDisk, NothingIsAcknowledgedAfterOneErrorAlthoughARetryWouldSucceed
 }
 
 INSTANTIATE_TEST_SUITE_P(Errors, FailingDisk,
-                         testing::Values(Fault{Call::write, ENOSPC}, Fault{Call::write, EIO},
-                                         Fault{Call::sync, ENOSPC}, Fault{Call::sync, EIO}));
+                         testing::Values(Fault{Call::write, EIO}, Fault{Call::sync, ENOSPC},
+                                         Fault{Call::sync, EIO}));
+
+class FullDisk : public testing::TestWithParam<int> {};
+
+TEST_P(FullDisk, AcknowledgesNothingUntilThereIsRoomAndThenHasLostNothing) {
+  SimulatedFolder folder;
+  std::atomic<bool> full = false;
+  folder.log.before = [&](Call call) {
+    if (call == Call::write && full) throw std::system_error(GetParam(), std::generic_category());
+  };
+  auto store = start_disk_store(folder.catalogue()).store;
+  full = true;
+  const Handle handle = store->put(PageId{2}, version_of(2), full_page(2));
+  store->commit(2);
+  Completions done = next_completions(*store);
+  EXPECT_TRUE(done.failed);
+  EXPECT_TRUE(done.tickets.empty());
+  EXPECT_TRUE(store->failure().starts_with(std::generic_category().message(GetParam())));
+
+  full = false;
+  std::vector<std::uint64_t> tickets;
+  while (!done.resumed) {
+    done = next_completions(*store);
+    tickets.insert(tickets.end(), done.tickets.begin(), done.tickets.end());
+  }
+  EXPECT_EQ(tickets, std::vector<std::uint64_t>{2});
+  EXPECT_EQ(store->failure(), "");
+  EXPECT_TRUE(holds(*store, handle, full_page(2)));
+
+  // It can be stopped while it waits, too.
+  full = true;
+  store->put(PageId{3}, version_of(3), full_page(3));
+  store->commit(3);
+  EXPECT_TRUE(next_completions(*store).failed);
+  store.reset();
+  full = false;
+  EXPECT_EQ(start_disk_store(folder.catalogue()).recovered.versions.size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Errors, FullDisk, testing::Values(ENOSPC, EDQUOT, EFBIG));
 
 TEST(RottenDisk, APageThatChangedOnTheDiskIsNeverReturned) {
   SimulatedFolder folder;
@@ -62,7 +101,7 @@ TEST(RottenDisk, APageThatChangedOnTheDiskIsNeverReturned) {
   EXPECT_NE(store->failure().find("checksum"), std::string::npos);
 }
 
-TEST(StuckDisk, NeverHoldsUpTheCallerAndFailsAtTheBacklogLimit) {
+TEST(StuckDisk, NeverHoldsUpTheCallerAndIsOutOfUseFromTheBacklogLimitUntilItHasCaughtUp) {
   SimulatedFolder folder;
   std::promise<void> unstick;
   folder.log.before = [stuck = unstick.get_future().share()](Call) { stuck.wait(); };
@@ -72,10 +111,14 @@ TEST(StuckDisk, NeverHoldsUpTheCallerAndFailsAtTheBacklogLimit) {
     store->commit(serial);
   }
   const Completions done = next_completions(*store);
-  unstick.set_value();
   EXPECT_TRUE(done.failed);
   EXPECT_TRUE(done.tickets.empty());
   EXPECT_NE(store->failure().find("too slow"), std::string::npos);
+
+  unstick.set_value();
+  while (!next_completions(*store).resumed) {
+  }
+  EXPECT_EQ(store->failure(), "");
 }
 
 }  // namespace
