@@ -51,6 +51,7 @@ namespace fdsm {
   X(deputies_asked, "Questions to the deputies of nodes that were missed")                    \
   X(deputies_unheard, "Peers now whose deputies have never answered, as when UDP is blocked") \
   X(nodes_vouched_for, "Answers that a missed node was only held up")                         \
+  X(races, "Times that several ways to a node were tried at once")                            \
   X(batches_relayed, "Batches passed on between nodes that cannot reach each other")          \
   X(messages_resent, "Messages sent again for want of an acknowledgement")                    \
   X(messages_refused, "Messages that were late or made no sense")                             \
