@@ -5,6 +5,17 @@
 namespace fdsm::job {
 namespace {
 
+constexpr std::uint64_t first_format = 0x3162'6f6a'6d73'6466;  // "fdsmjob1"
+
+// Format 1 is the start of today's, with zeros after it. A run then took the block over at once.
+void upgrade_first_format(JobRecord& record) {
+  record.format = JobRecord::current_format;
+  record.begun = true;
+  record.last_job = {.command_digest = record.command_digest,
+                     .ranks = record.ranks,
+                     .finished = record.state == State::finished};
+}
+
 Tried<JobRecord> announce(Connection& connection, const JobRecord& record) {
   if (const Outcome outcome = connection.raise_era(record.era()); outcome != Outcome::ok) {
     return tl::unexpected{outcome};
@@ -32,6 +43,7 @@ void JobRecord::set_exclusive(bool wanted) {
 
 void JobRecord::close(State final_state, int exit_status, std::string_view why) {
   state = final_state;
+  if (final_state == State::finished) last_job.finished = true;
   status = static_cast<std::uint8_t>(exit_status);
   reason.set(why);
   pin = PinState::none;
@@ -49,15 +61,22 @@ tl::unexpected<Outcome> refuse(std::string_view cause) {
   return tl::unexpected{Outcome::invalid};
 }
 
-Tried<JobRecord> read_record(Connection& connection, Timeout timeout) {
-  const auto page = ask(connection, call::Read{connection.layout().control_page(record_page)}, timeout);
-  JOB_TRY(page);
+Tried<JobRecord> decode_record(std::span<const std::byte, page_size> page) {
   JobRecord record;
-  if (page->bytes) std::memcpy(static_cast<void*>(&record), page->bytes->data(), sizeof record);
+  std::memcpy(static_cast<void*>(&record), page.data(), sizeof record);
+  if (record.format == first_format) upgrade_first_format(record);
   if (record.revision != 0 && record.format != JobRecord::current_format) {
     return refuse("the job record was written by another version of fdsm");
   }
-  return announce(connection, record);
+  return record;
+}
+
+Tried<JobRecord> read_record(Connection& connection, Timeout timeout) {
+  const auto page = ask(connection, call::Read{connection.layout().control_page(record_page)}, timeout);
+  JOB_TRY(page);
+  const Tried<JobRecord> record = page->bytes ? decode_record(*page->bytes) : JobRecord{};
+  JOB_TRY(record);
+  return announce(connection, *record);
 }
 
 Tried<JobRecord> change_record(Connection& connection, JobRecord known,

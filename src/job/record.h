@@ -45,10 +45,33 @@ struct Text {
   [[nodiscard]] std::string get() const { return {letters.begin(), std::ranges::find(letters, '\0')}; }
 };
 
+/// The job whose work the block holds. A run changes it only when its job starts.
+struct LastJob {
+  std::uint64_t command_digest = 0;
+  std::uint64_t program_digest = 0;  ///< Zero if unknown.
+  std::uint32_t ranks = 0;           ///< Zero if there has been no job.
+  bool finished = false;
+  std::array<std::uint8_t, 3> unused{};
+};
+
+/// What one batch job, as Slurm numbers them, has erased with --fresh.
+struct Erasures {
+  std::uint64_t batch_job = 0;
+  std::uint32_t requeues = 0;  ///< How often it had been requeued at its last --fresh.
+  std::uint32_t count = 0;
+};
+
+/// So many hosts in a row, with so many nodes each.
+struct HostRun {
+  std::uint16_t hosts = 0;
+  std::uint16_t slots = 0;
+};
+using HostRuns = std::array<HostRun, 16>;
+
 /// Stored as it lies in memory; a page of zeros is the record of a new cluster. A *run* is one `fdsm run`, on
 /// all its hosts. It has one *attempt* for each time that it starts the ranks.
 struct JobRecord {
-  static constexpr std::uint64_t current_format = 0x3162'6f6a'6d73'6466;  // "fdsmjob1"
+  static constexpr std::uint64_t current_format = 0x3262'6f6a'6d73'6466;  // "fdsmjob2"
 
   std::uint64_t revision = 0;  ///< The word that every change compares.
   std::uint64_t format = 0;
@@ -77,13 +100,22 @@ struct JobRecord {
   bool wiping = false;  ///< The block must go back to zeros before the first attempt.
   PinState pin = PinState::none;
   bool after_loss = false;  ///< The last attempt was ended by a failure, and not to spread the ranks.
-  std::array<std::uint8_t, 3> unused{};
+  bool fresh = false;       ///< This run erases the block when its job starts.
+  bool begun = false;       ///< This run's job has started. Until then the run has changed nothing that lasts.
+  bool unlaunched = false;  ///< The ranks were started by another program, such as mpirun.
 
   NodeSet launchers;  ///< The hosts that take part, each named by its first node.
   NodeSet usable;     ///< The nodes that could take ranks now.
   NodeSet placed;     ///< Those that could when the attempt began. See placement.h.
-  Text<512> command;
-  Text<256> reason;  ///< Why the last attempt ended.
+  Text<512> command;  ///< Of `last_job`.
+  Text<256> reason;   ///< Why the last attempt ended.
+
+  // Format 1 ends here.
+  std::uint64_t program_digest = 0;
+  LastJob last_job;
+  Erasures erasures;
+  HostRuns host_runs{};  ///< Which of the first `homes` nodes share a machine. See placement.h.
+  std::array<std::uint32_t, 14> spare{};  ///< Zeros, for fields whose zero means what older records did.
 
   [[nodiscard]] bool active() const { return state == State::starting || state == State::running; }
   [[nodiscard]] bool runs(std::uint32_t which) const { return state == State::running && attempt == which; }
@@ -92,12 +124,15 @@ struct JobRecord {
   /// Ends the run, and lets other processes write again.
   void close(State final_state, int exit_status, std::string_view why);
 };
-static_assert(sizeof(JobRecord) == 3928, "another layout needs another current_format");
-static_assert(sizeof(JobRecord) <= page_size && std::has_unique_object_representations_v<JobRecord>);
+static_assert(sizeof(JobRecord) == page_size, "another layout needs another current_format");
+static_assert(std::has_unique_object_representations_v<JobRecord>);
 
 /// In a cluster's life. Stored versions have 32 bits for the number, and after a wrap a restore would choose
 /// the wrong ones. The margin is for handles whose record is out of date.
 inline constexpr std::uint32_t most_checkpoints = 4'290'000'000;
+
+/// The record that a page holds, in this format or an earlier one.
+[[nodiscard]] Tried<JobRecord> decode_record(std::span<const std::byte, page_size> page);
 
 /// Both tell the node the era of what they return.
 [[nodiscard]] Tried<JobRecord> read_record(Connection& connection, Timeout timeout = {});
