@@ -10,9 +10,9 @@ set -eu
 ranks=$1
 shift
 
-# A host's local disk is fastest. To resume after a requeue or in another allocation, use
-# the same hosts (--nodelist) and folder.
-folder=${FDSM_DIR:-/var/tmp/fdsm-$USER-$SLURM_JOB_ID}
+# From a folder that the hosts share, the job resumes after a requeue on whichever hosts it gets. A local disk is
+# faster and keeps the copies apart, but needs the same hosts (--nodelist).
+folder=${FDSM_DIR:-$SLURM_SUBMIT_DIR/fdsm-$SLURM_JOB_ID}
 
 # Without --no-kill, Slurm ends the job, and the step, when any host fails. Without the next two options it may
 # end all launchers when one exits. Losing the host that runs this script requeues the job in any case.

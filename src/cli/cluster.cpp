@@ -48,6 +48,7 @@ std::string listed(const Nodes& nodes) {
 }
 
 Result<int> up(const Options& options) {
+  if (!options.site.acts_for_host()) return 0;
   launch::raise_file_limit();
   const auto site = launch::open_site(options.site);
   FDSM_TRY(site);

@@ -20,9 +20,10 @@ void add_run(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("run", "Run a job: start nodes and ranks, and restart what fails");
   const auto options = std::make_shared<launch::RunOptions>();
   launch::Order& order = options->order;
-  command.add_option("-n,--ranks", order.ranks, "How many processes run the program, on all hosts together")
+  command
+      .add_option("-n,--ranks", order.ranks,
+                  "How many processes run the program, on all hosts together [with --slurm, its tasks]")
       ->type_name("RANKS")
-      ->required()
       ->check(CLI::Range(1U, job::most_ranks).description(""));
   auto* nodes = command
                     .add_option("--nodes", options->site.nodes,
@@ -33,8 +34,9 @@ void add_run(CLI::App& app) {
                   "The cluster's folder; a job resumes from it [temporary, removed after a success]")
       ->type_name("DIR");
   auto* resume = command.add_flag("--resume", order.resume,
-                                  "Carry on from DIR's block although the command or rank count differs");
-  command.add_flag("--fresh", order.fresh, "Erase DIR's block, checkpoint and array names first")
+                                  "Carry on from DIR's block although its job has finished, or differs");
+  command
+      .add_flag("--fresh", order.fresh, "Erase DIR's block, checkpoint and array names when the job starts")
       ->excludes(resume);
   command.add_flag("--label", options->label, "Start each line of output with its rank");
   command.add_flag("--no-bind", options->unbound, "Leave the ranks' cores and scheduling policy alone");

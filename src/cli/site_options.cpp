@@ -40,7 +40,9 @@ void add_site_options(CLI::App& command, launch::SiteOptions& options, CLI::Opti
           ->excludes(nodes);
   command.add_flag("--slurm", options.slurm, "Take the hosts from Slurm's environment")
       ->excludes(hosts, nodes);
-  command.add_option("--slots", options.slots, "Nodes on each host whose line gives no count [1]")
+  command
+      .add_option("--slots", options.slots,
+                  "Nodes on each host whose line gives no count [1; with --slurm, its tasks]")
       ->type_name("N")
       ->check(CLI::Range(std::size_t{1}, job::most_nodes).description(""));
   command.add_option("--host", options.host, "Which of them this is [found by name, then by address]")

@@ -101,7 +101,7 @@ struct JobRecord {
   PinState pin = PinState::none;
   bool after_loss = false;  ///< The last attempt was ended by a failure, and not to spread the ranks.
   bool fresh = false;       ///< This run erases the block when its job starts.
-  bool begun = false;       ///< This run's job has started. Until then the run has changed nothing that lasts.
+  bool begun = false;  ///< This run's job has started. Until then the run has changed nothing that lasts.
   bool unlaunched = false;  ///< The ranks were started by another program, such as mpirun.
 
   NodeSet launchers;  ///< The hosts that take part, each named by its first node.

@@ -14,6 +14,18 @@ using job::Tried;
 // Between the hosts' inquiries into a job that may be abandoned. The first usually settles it for all.
 constexpr Duration inquiry_stagger = std::chrono::milliseconds{20};
 
+Error describe_rival(const JobRecord& record, const Order& order) {
+  if (is_same_job(record, order)) {
+    return {fmt::format("other hosts wait to start this job {} --fresh; give the same command on every host",
+                        record.fresh ? "with" : "without")};
+  }
+  if (is_same_command(record, order))
+    return {"the job's other hosts have another build of its program than this one has"};
+  if (!record.begun) return {"other hosts wait to start another job on this cluster"};
+  return {fmt::format("another job is running on this cluster: {} of `{}`", counted(record.ranks, "rank"),
+                      record.command.get())};
+}
+
 }  // namespace
 
 Tried<Admission::Verdict> Admission::seek(Connection& connection, JobRecord& record) {
@@ -23,8 +35,12 @@ Tried<Admission::Verdict> Admission::seek(Connection& connection, JobRecord& rec
 Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, JobRecord& record) {
   const std::vector<NodeId> hosts = working_hosts(site_.config);
   const bool same = is_same_job(record, order_);
-  const bool gathering = same && record.attempts == 0 && (record.wiping || !order_.fresh);
-  if (gathering && hosts.size() != 1) return Join{};
+  // The launchers of a run that gathers may all have given up, so joining it is as good as beginning it.
+  const bool agreed = record.fresh == (record.begun ? order_.fresh : erases(record, order_));
+  if (same && agreed && record.attempts == 0 && hosts.size() != 1) {
+    const Result<> allowed = record.begun ? Result<>{} : check_may_follow(record, order_);
+    return allowed ? Verdict{Join{}} : allowed.error();
+  }
 
   const auto position = std::ranges::lower_bound(hosts, site_.host()) - hosts.begin();
   inquiry_due_ = inquiry_due_.value_or(boot_time() + position * inquiry_stagger);
@@ -34,12 +50,11 @@ Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, Job
   if (std::exchange(record, *after).run != after->run) return AskAgain{};
   if (!record.active()) {
     // It ended while this host was coming back. Starting it again would find the other hosts gone.
-    if (same && record.state != job::State::abandoned) return Ended{};
+    if (same && record.begun && record.state != job::State::abandoned) return Ended{};
     return AskAgain{};
   }
-  if (same) return Join{};
-  return Error{fmt::format("another job is running on this cluster: {} of `{}`",
-                           counted(record.ranks, "rank"), record.command.get())};
+  if (same && record.begun) return Join{};
+  return describe_rival(record, order_);
 }
 
 Tried<JobRecord> Admission::inquire(Connection& connection, const JobRecord& record) const {
@@ -52,6 +67,7 @@ Tried<JobRecord> Admission::inquire(Connection& connection, const JobRecord& rec
 Tried<Admission::Verdict> Admission::begin_next_run(Connection& connection, JobRecord& record) const {
   if (const Result<> allowed = check_may_follow(record, order_); !allowed) return allowed.error();
   const std::uint32_t last_run = record.run;
+  const bool fresh = erases(record, order_);
   const auto begin = [&](JobRecord& now) {
     if (now.run != last_run || now.active()) return false;
     begin_run(now, order_, site_.config);
@@ -60,8 +76,8 @@ Tried<Admission::Verdict> Admission::begin_next_run(Connection& connection, JobR
   const auto begun = job::change_record(connection, record, begin, call_timeout_);
   JOB_TRY(begun);
   record = *begun;
-  if (record.active() && record.run == last_run + 1 && is_same_job(record, order_)) return Join{};
-  return AskAgain{};
+  const bool ours = record.run == last_run + 1 && is_same_job(record, order_) && record.fresh == fresh;
+  return record.active() && ours ? Verdict{Join{}} : AskAgain{};
 }
 
 }  // namespace fdsm::launch

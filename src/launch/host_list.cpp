@@ -147,7 +147,7 @@ Result<HostList> parse_line(const std::string& line, unsigned default_slots) {
     }
   }
   for (ListedHost& host : hosts) {
-    if (host.slots == 0) host.slots = slots.value_or(default_slots);
+    if (host.slots == 0) host.slots = slots.value_or(std::max(default_slots, 1U));
   }
   return hosts;
 }
@@ -189,13 +189,6 @@ Result<HostList> parse_host_list(std::string_view text, const std::string& origi
 Result<HostList> read_host_file(const std::string& path, unsigned default_slots) {
   return read_file(path).and_then(
       [&](const auto& text) { return parse_host_list(text, path, default_slots); });
-}
-
-Result<HostList> slurm_hosts(unsigned slots) {
-  for (const char* name : {"SLURM_STEP_NODELIST", "SLURM_JOB_NODELIST"}) {
-    if (const char* list = std::getenv(name)) return parse_host_list(list, std::string{"$"} + name, slots);
-  }
-  return fail("--slurm needs $SLURM_JOB_NODELIST; start this command with srun");
 }
 
 Result<std::vector<HostConfig>> nodes_for(const HostList& hosts, const std::string& suffix,

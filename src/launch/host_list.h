@@ -15,12 +15,10 @@ struct ListedHost {
 using HostList = std::vector<ListedHost>;
 
 /// Takes `name`, `name slots=4 domain=rack1`, `name:4`, `a,b` and `n[001-400,405]`. A host without a count
-/// gets `default_slots`. `origin` names the text in errors, which also give the line.
+/// gets `default_slots`, and at least one. `origin` names the text in errors, which also give the line.
 [[nodiscard]] Result<HostList> parse_host_list(std::string_view text, const std::string& origin,
                                                unsigned default_slots);
 [[nodiscard]] Result<HostList> read_host_file(const std::string& path, unsigned default_slots);
-/// The hosts of the Slurm step or job that we run in.
-[[nodiscard]] Result<HostList> slurm_hosts(unsigned slots);
 
 /// A node for each slot, and more in turn until there are five. A host's nodes take the ports after
 /// `base_port`.

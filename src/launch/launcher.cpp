@@ -6,6 +6,7 @@
 #include "core/overloaded.h"
 #include "job/placement.h"
 #include "job/presence.h"
+#include "launch/program_digest.h"
 #include "launch/story.h"
 
 namespace fdsm::launch {
@@ -32,7 +33,7 @@ Tried<> listen_for_bell(Connection& connection, Wakeup& wakeup) {
 
 }  // namespace
 
-Launcher::Launcher(Supervisor& supervisor, Order order, Limits limits)
+Launcher::Launcher(Supervisor& supervisor, Order order, Limits limits, bool quiet)
     : supervisor_(supervisor),
       site_(supervisor.site()),
       order_(std::move(order)),
@@ -41,6 +42,7 @@ Launcher::Launcher(Supervisor& supervisor, Order order, Limits limits)
       own_nodes_(job::set_of(site_.nodes)),
       hosts_(working_hosts(site_.config)),
       call_timeout_(std::chrono::ceil<Timeout>(std::max<Duration>(site_.config.lease, 1s))),
+      narrator_(site_.config, quiet && order_.resume),
       link_(supervisor),
       bell_(supervisor,
             [this](Connection& connection) { return listen_for_bell(connection, supervisor_.wakeup()); }) {
@@ -226,6 +228,12 @@ Tried<> Launcher::start_attempt() {
     }
   }
   JOB_TRY(preparation_.prepare_block(*connection_, record_));
+  if (!record_.begun) {
+    narrator_.tell_start(describe_start(record_, order_));
+    JOB_TRY(change_if([](const JobRecord& now) { return now.state == State::starting && !now.begun; },
+                      [&](JobRecord& now) { begin_job(now, order_); }));
+    if (record_.wiping || !record_.begun || record_.state != State::starting) return {};
+  }
   const job::NodeSet suspects = preparation_.silent_nodes(record_);
   const std::optional<Era> era = connection_->era();
   if (!era) return tl::unexpected{Outcome::unavailable};
@@ -241,6 +249,10 @@ void Launcher::take_up_attempt() {
   pause_ = {};
   if (const job::NodeSet missing = needed & ~situation_.up; missing.any())
     return attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
+  if (digest_of_program(supervisor_.program().path, order_.command) != order_.program_digest) {
+    return end_run(
+        {1, "the program has changed since the job started; --resume carries on with the new one"});
+  }
   const auto started = supervisor_.start_ranks({record_.cluster, record_.attempt}, job::placement(record_));
   if (started) return;
   supervisor_.kill_ranks();

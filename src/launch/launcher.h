@@ -25,7 +25,7 @@ struct Ending {
 
 class Launcher {
  public:
-  Launcher(Supervisor& supervisor, Order order, Limits limits);
+  Launcher(Supervisor& supervisor, Order order, Limits limits, bool quiet);
   ~Launcher() { supervisor_.on_stop({}); }
   Launcher(const Launcher&) = delete;
   Launcher& operator=(const Launcher&) = delete;
@@ -70,7 +70,7 @@ class Launcher {
 
   Admission admission_{site_, order_, call_timeout_};
   Preparation preparation_{site_, call_timeout_};
-  Narrator narrator_{site_.config};
+  Narrator narrator_;
   Link link_;
   Errand bell_;
   std::optional<Ring> ring_;

@@ -18,6 +18,10 @@ std::uint32_t attempts_ended(const job::JobRecord& record) {
 
 }  // namespace
 
+void Narrator::tell_start(const std::string& how) {
+  if (!std::exchange(start_told_, true) && !how.empty()) say("{}", how);
+}
+
 void Narrator::join(const job::JobRecord& record) { ends_told_ = attempts_ended(record); }
 
 void Narrator::note_outage() { outage_since_ = outage_since_.value_or(boot_time()); }

@@ -8,8 +8,10 @@ namespace fdsm::launch {
 
 class Narrator {
  public:
-  explicit Narrator(const ClusterConfig& config) : config_(config) {}
+  Narrator(const ClusterConfig& config, bool start_is_known) : config_(config), start_told_(start_is_known) {}
 
+  /// Says it once.
+  void tell_start(const std::string& how);
   /// Restarts from before this host joined the run go untold.
   void join(const job::JobRecord& record);
   /// This host's ranks have stopped, so an outage begins now at the latest.
@@ -24,6 +26,7 @@ class Narrator {
   [[nodiscard]] std::vector<std::string> moved_ranks(const job::JobRecord& record) const;
 
   const ClusterConfig& config_;
+  bool start_told_;
   std::uint32_t ends_told_ = 0;
   std::optional<Time> outage_since_;
   std::optional<Time> waiting_since_;

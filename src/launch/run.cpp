@@ -2,6 +2,8 @@
 
 #include "job/placement.h"
 #include "job/presence.h"
+#include "launch/program_digest.h"
+#include "launch/slurm.h"
 #include "launch/story.h"
 #include "launch/tally.h"
 #include "system/files.h"
@@ -63,8 +65,8 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
 
   const bool alone = working_hosts(site.config).size() == 1;
   Order order = options.order;
-  if (alone && site.just_formatted) order.fresh = false;
-  Launcher launcher{**supervisor, order, options.limits};
+  order.blank = alone && site.just_formatted;
+  Launcher launcher{**supervisor, order, options.limits, options.quiet};
   const auto ending = launcher.run();
   FDSM_TRY(ending);
   if (ending->status != 0) say("the job has ended: {}", ending->reason);
@@ -78,16 +80,30 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   return ending->status;
 }
 
+Result<> complete_from_slurm(RunOptions& options) {
+  options.order.batch_job = slurm::batch_job();
+  if (options.order.ranks == 0 && options.site.slurm) options.order.ranks = slurm::tasks();
+  if (options.order.ranks == 0) return fail("-n is required: how many ranks run the program");
+  if (options.order.ranks > job::most_ranks)
+    return fail(fmt::format("a job can have at most {} ranks", job::most_ranks));
+  if (options.site.slurm && options.site.dir.empty())
+    return fail("--slurm needs --dir, the folder from which the job resumes after a time limit or a requeue");
+  return {};
+}
+
 }  // namespace
 
 Result<int> run_job(RunOptions options) {
   const Time began = boot_time();
+  if (!options.site.acts_for_host()) return 0;
+  FDSM_TRY(complete_from_slurm(options));
   const auto path = find_program(options.order.command.front());
   if (!path) {
     fmt::print(stderr, "fdsm: {}\n", path.error().message);
     return path.error().code == ENOENT ? 127 : 126;
   }
   const Program program{*path, options.order.command, options.order.ranks, options.label, !options.unbound};
+  options.order.program_digest = digest_of_program(*path, options.order.command);
   raise_file_limit();
 
   const bool temporary = options.site.dir.empty();
@@ -107,6 +123,7 @@ Result<int> run_job(RunOptions options) {
   if (temporary && (status == 0 || !site)) {
     fs::remove_all(options.site.dir, ignored);
   } else if (temporary) {
+    if (options.site.many_hosts()) fs::remove(site->folder.key(), ignored);  // A copy of one that lasts.
     say("the logs{} are kept in {}", site->config.durability == Durability::disk ? " and the block" : "",
         options.site.dir);
   }

@@ -5,6 +5,8 @@
 #include "launch/founding.h"
 #include "launch/host_list.h"
 #include "launch/identity.h"
+#include "launch/moving.h"
+#include "launch/slurm.h"
 #include "launch/story.h"
 #include "launch/this_host.h"
 #include "storage/store.h"
@@ -164,19 +166,33 @@ Result<ClusterKey> install_key(const ClusterFolder& folder, const SiteOptions& o
   return installed;
 }
 
-Result<> check_listed_hosts_belong(const Site& site, const std::vector<HostConfig>& listed) {
-  for (const HostConfig& host : listed) {
-    if (std::ranges::count(site.config.hosts, host.address, &HostConfig::address) == 0) {
-      return fail(fmt::format("{} is not a host of the cluster in {}; `fdsm cluster add` adds it",
-                              host.address, site.folder.root.string()));
-    }
-  }
-  return {};
+const HostConfig* first_missing(const std::vector<HostConfig>& nodes, const std::vector<HostConfig>& from) {
+  const auto missing = std::ranges::find_if(nodes, [&](const HostConfig& node) {
+    return !node.lost && std::ranges::count(from, node.address, &HostConfig::address) == 0;
+  });
+  return missing == nodes.end() ? nullptr : &*missing;
+}
+
+Result<> settle_on_listed_hosts(const ClusterFolder& folder, const std::vector<HostConfig>& listed,
+                                const ClusterKey& key, bool slurm) {
+  auto config = load_cluster(folder);
+  FDSM_TRY(config);
+  // A host file need not have the hosts that were added later, but an allocation is all there is.
+  if (!first_missing(listed, config->hosts) && !(slurm && first_missing(config->hosts, listed))) return {};
+  FDSM_TRY(move_if_stopped(folder, *config, listed, key));
+  FDSM_TRY(config = load_cluster(folder));
+  const HostConfig* stranger = first_missing(listed, config->hosts);
+  if (stranger == nullptr) return {};
+  return fail(fmt::format(
+      "{} is not a host of the cluster in {}. `fdsm cluster add` adds it; a cluster moves to other hosts by "
+      "itself only when it has stopped and they share its folder",
+      stranger->address, folder.root.string()));
 }
 
 Result<> open_among_hosts(Site& site, const SiteOptions& options) {
-  const auto list =
-      options.slurm ? slurm_hosts(options.slots) : read_host_file(options.host_file, options.slots);
+  const auto list = options.slurm ? slurm::hosts(options.slots, options.least_nodes != 0 ? options.least_nodes
+                                                                                         : job::most_nodes)
+                                  : read_host_file(options.host_file, options.slots);
   FDSM_TRY(list);
   const auto listed = nodes_for(*list, options.suffix, options.port);
   FDSM_TRY(listed);
@@ -185,8 +201,8 @@ Result<> open_among_hosts(Site& site, const SiteOptions& options) {
 
   const bool described = site.folder.holds_cluster();
   if (described) {
+    FDSM_TRY(settle_on_listed_hosts(site.folder, *listed, *key, options.slurm));
     FDSM_TRY(reopen(site, options));
-    FDSM_TRY(check_listed_hosts_belong(site, *listed));
   } else {
     const auto config = with_options({.founders = listed->size(), .hosts = *listed}, options);
     FDSM_TRY(config);
@@ -207,6 +223,8 @@ Result<> open_among_hosts(Site& site, const SiteOptions& options) {
 }
 
 }  // namespace
+
+bool SiteOptions::acts_for_host() const { return !many_hosts() || !host.empty() || slurm::act_for_host(); }
 
 NodeId Site::host() const { return nodes_beside(config, nodes.front()).front(); }
 

@@ -21,7 +21,7 @@ struct SiteOptions {
 
   std::string host_file;
   bool slurm = false;
-  unsigned slots = 1;
+  unsigned slots = 0;
   std::string suffix;
   std::string host;
   std::uint16_t port = 7400;
@@ -30,6 +30,8 @@ struct SiteOptions {
   Duration patience = std::chrono::minutes{10};
 
   [[nodiscard]] bool many_hosts() const { return slurm || !host_file.empty(); }
+  /// False in all but one of the tasks that Slurm has started on this host.
+  [[nodiscard]] bool acts_for_host() const;
 };
 
 struct Site {

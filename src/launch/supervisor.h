@@ -53,6 +53,7 @@ class Supervisor {
   Supervisor& operator=(const Supervisor&) = delete;
 
   [[nodiscard]] const Site& site() const { return site_; }
+  [[nodiscard]] const Program& program() const { return ranks_.program(); }
   [[nodiscard]] Situation situation();
   /// Notified whenever the situation changes.
   [[nodiscard]] Wakeup& wakeup() { return wakeup_; }

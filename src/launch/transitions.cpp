@@ -1,7 +1,5 @@
 #include "launch/transitions.h"
 
-#include <xxhash.h>
-
 #include "job/placement.h"
 #include "launch/site.h"
 #include "launch/story.h"
@@ -12,12 +10,6 @@ namespace {
 using job::JobRecord;
 using job::State;
 
-std::uint64_t digest_of(const std::vector<std::string>& command) {
-  std::string words;
-  for (const std::string& word : command) words.append(word).push_back('\0');
-  return XXH3_64bits(words.data(), words.size());
-}
-
 void restart(JobRecord& record, const std::string& why) {
   record.state = State::starting;
   record.pin = job::PinState::none;
@@ -26,34 +18,17 @@ void restart(JobRecord& record, const std::string& why) {
 
 }  // namespace
 
-bool is_same_job(const JobRecord& record, const Order& order) {
-  return record.ranks == order.ranks && record.command_digest == digest_of(order.command);
-}
-
-Result<> check_may_follow(const JobRecord& record, const Order& order) {
-  if (record.state == State::none || order.resume || order.fresh || is_same_job(record, order)) return {};
-  return fail(
-      fmt::format("this cluster holds another job: {} of `{}`{}. Add --resume to carry on from its block, or "
-                  "--fresh to erase it",
-                  counted(record.ranks, "rank"), record.command.get(),
-                  record.has_checkpoint ? fmt::format(", with a checkpoint at step {}", record.step) : ""));
-}
-
 void begin_run(JobRecord& record, const Order& order, const ClusterConfig& config) {
-  if (order.fresh || !is_same_job(record, order)) record.restores = false;
-  if (order.fresh) {
-    record.wiping = true;
-    record.has_checkpoint = false;
-    record.step = 0;
-    ++record.restore;
-  }
+  record.fresh = erases(record, order);
+  record.begun = false;
+  record.unlaunched = false;
   record.previous_state = record.state;
   record.previous_status = record.status;
   record.close(State::starting, 0, "");
   ++record.run;
   record.cluster = config.id;
   record.command_digest = digest_of(order.command);
-  record.command.set(fmt::format("{}", fmt::join(order.command, " ")));
+  record.program_digest = order.program_digest;
   record.ranks = order.ranks;
   record.homes = static_cast<std::uint32_t>(config.hosts.size());
   record.attempts = 0;

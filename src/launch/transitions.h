@@ -2,23 +2,11 @@
 #pragma once
 
 #include "config/config.h"
-#include "job/record.h"
+#include "launch/order.h"
 
 namespace fdsm::launch {
 
-/// What the user asked for. It is the same on every host.
-struct Order {
-  std::vector<std::string> command;
-  std::uint32_t ranks = 0;
-  bool resume = false;
-  bool fresh = false;
-  std::uint32_t most_stalls = 10;
-};
-
-[[nodiscard]] bool is_same_job(const job::JobRecord& record, const Order& order);
-/// Refuses to let one job carry on from another's block by accident.
-[[nodiscard]] Result<> check_may_follow(const job::JobRecord& record, const Order& order);
-
+/// Changes nothing that outlasts the run: see begin_job().
 void begin_run(job::JobRecord& record, const Order& order, const ClusterConfig& config);
 /// `ended` is the nodes' Era::ended, which they may have raised by themselves.
 /// `suspects` get no ranks if other nodes can take them.

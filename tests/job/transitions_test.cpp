@@ -16,6 +16,7 @@ class Transitions : public testing::Test {
     for (const char* name : {"a", "b", "c", "d", "e"}) config.hosts.push_back({.address = name, .port = 1});
     order.ranks = ranks;
     begin_run(record, order, config);
+    begin_job(record, order);
     begin_attempt(record, 0);
     record.restores = restores;
     record.set_exclusive(restores);
@@ -95,27 +96,6 @@ TEST_F(Transitions, ASuspectGetsNoRankSoItsLossCostsNoSecondRestart) {
   EXPECT_FALSE(could_spread(record, only(3))) << "only the suspect itself can show that it lives";
   lose_host(2);
   EXPECT_TRUE(record.runs(2));
-}
-
-TEST_F(Transitions, AFreshRunForgetsTheCheckpointButNotItsNumber) {
-  start(4, true);
-  record.checkpoint = 9;
-  record.has_checkpoint = true;
-  record.close(State::finished, 0, "");
-  order.fresh = true;
-  begin_run(record, order, config);
-  EXPECT_TRUE(record.wiping);
-  EXPECT_FALSE(record.has_checkpoint);
-  EXPECT_EQ(record.checkpoint, 9U);
-  EXPECT_EQ(record.restore, 1U);
-}
-
-TEST_F(Transitions, OnlyTheSameWordsAndRankCountResumeUnasked) {
-  start(4, true);
-  EXPECT_TRUE(check_may_follow(record, order));
-  EXPECT_FALSE(check_may_follow(record, {.command = {"model", "a", "b"}, .ranks = 4}));
-  EXPECT_FALSE(check_may_follow(record, {.command = order.command, .ranks = 5}));
-  EXPECT_TRUE(check_may_follow(record, {.command = {"other"}, .ranks = 5, .resume = true}));
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ foreach(program stepper impatient)
   target_link_libraries(test-${program} PRIVATE fdsm)
 endforeach()
 
-foreach(suite run restarts hosts cluster)
+foreach(suite run restarts resuming hosts slurm cluster)
   fdsm_user_test(launch.${suite} test_${suite}.py SANITIZED)
 endforeach()
 fdsm_user_test(launch.seams test_seams.py)

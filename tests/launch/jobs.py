@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import re
 import signal
 import time
@@ -106,3 +107,33 @@ class JobTest(UserTest):
         self.assertIn(words, output)
         self.assertEqual(ended, status, output)
         return output
+
+
+class HostsTest(JobTest):
+    """Loopback addresses stand for hosts."""
+
+    shared = False
+
+    def list_hosts(self, count: int, slots: int = 1) -> None:
+        self.prefix = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}."
+        self.host_file = self.folder / "hosts"
+        self.host_file.write_text(f"{self.prefix}[1-{count}] slots={slots}\r\n")
+
+    def dir_of(self, host: int) -> Path:
+        return self.dir if self.shared else self.folder / f"host-{host}"
+
+    def where(self, host: int, key: str = "key") -> list[Argument]:
+        place: list[Argument] = ["--host", f"{self.prefix}{host + 1}", "--dir", self.dir_of(host)]
+        return [*SMALL, "--hosts", self.host_file, "--key", self.folder / key, *place]
+
+    def launch(self, host: int, ranks: int, *options: Argument) -> Background:
+        command = [FDSM, "run", "-n", ranks, *self.where(host), *options, "--", STEPPER, self.stop_file]
+        return self.enterContext(Background(*command))
+
+    def bring_up(self, hosts: int) -> None:
+        commands = [
+            self.enterContext(Background(FDSM, "cluster", "up", *self.where(i))) for i in range(hosts)
+        ]
+        for host in range(hosts):
+            self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.dir_of(host))
+        self.assertEqual([command.finish() for command in commands], [(0, "")] * hosts)

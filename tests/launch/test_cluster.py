@@ -69,7 +69,7 @@ class Cluster(JobTest):
         run(*self.verb("forget", 5, "--yes"))
         self.assert_fails(1, "must not come back", *self.verb("up", "--node", 5))
         run(*self.verb("up"))
-        self.assertEqual(steps("begins", self.finish(self.start_stepper(6))), last)
+        self.assertEqual(steps("begins", self.finish(self.start_stepper(6, "--resume"))), last)
 
 
 if __name__ == "__main__":

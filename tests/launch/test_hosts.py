@@ -1,42 +1,13 @@
 """`--hosts`, with loopback addresses for hosts."""
 
-import os
-import random
 import shutil
 import unittest
-from pathlib import Path
 
-from jobs import SMALL, STEPPER, JobTest, eventually, from_outside, node_of_rank, steps
+from jobs import HostsTest, eventually, from_outside, node_of_rank, steps
 from user import FDSM, Argument, Background, attempt, run
 
 
-class Hosts(JobTest):
-    shared = False
-
-    def list_hosts(self, count: int, slots: int = 1) -> None:
-        self.prefix = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}."
-        self.host_file = self.folder / "hosts"
-        self.host_file.write_text(f"{self.prefix}[1-{count}] slots={slots}\r\n")
-
-    def dir_of(self, host: int) -> Path:
-        return self.dir if self.shared else self.folder / f"host-{host}"
-
-    def where(self, host: int, key: str = "key") -> list[Argument]:
-        place: list[Argument] = ["--host", f"{self.prefix}{host + 1}", "--dir", self.dir_of(host)]
-        return [*SMALL, "--hosts", self.host_file, "--key", self.folder / key, *place]
-
-    def launch(self, host: int, ranks: int, *options: Argument) -> Background:
-        command = [FDSM, "run", "-n", ranks, *self.where(host), *options, "--", STEPPER, self.stop_file]
-        return self.enterContext(Background(*command))
-
-    def bring_up(self, hosts: int) -> None:
-        commands = [
-            self.enterContext(Background(FDSM, "cluster", "up", *self.where(i))) for i in range(hosts)
-        ]
-        for host in range(hosts):
-            self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.dir_of(host))
-        self.assertEqual([command.finish() for command in commands], [(0, "")] * hosts)
-
+class Hosts(HostsTest):
     def test_a_spare_then_a_survivor_take_over_and_a_wiped_host_rejoins(self) -> None:
         self.list_hosts(6)
         hosts = [self.launch(host, 5) for host in range(6)]
@@ -148,17 +119,6 @@ class Hosts(JobTest):
         run(*status, "--wait", 60)
         run(FDSM, "cluster", "down", "--dir", self.dir_of(5))
         self.assertNotIn("missing", run(*status, "--wait", 60))
-
-    def test_slurm_names_the_hosts_and_this_one(self) -> None:
-        self.list_hosts(2)
-        command = [FDSM, "run", "-n", 2, *SMALL, "--slurm", "--key", self.folder / "key", "-q", "--"]
-        jobs = []
-        for host in 1, 2:
-            slurm = {"SLURM_JOB_NODELIST": f"{self.prefix}[1-2]", "SLURMD_NODENAME": f"{self.prefix}{host}"}
-            jobs.append(
-                self.enterContext(Background(*command, "printenv", "FDSM_RANK", env=os.environ | slurm))
-            )
-        self.assertEqual([job.finish() for job in jobs], [(0, "0\n"), (0, "1\n")])
 
 
 if __name__ == "__main__":

@@ -1,0 +1,99 @@
+#include "launch/moving.h"
+
+#include <map>
+
+#include "launch/site.h"
+#include "launch/story.h"
+#include "transport/observer.h"
+
+namespace fdsm::launch {
+namespace {
+
+constexpr Duration answer_patience = std::chrono::seconds{2};
+constexpr std::size_t most_hosts_asked = 8;
+
+struct Target {
+  std::string address;
+  std::uint16_t next_port = 0;
+  std::size_t nodes = 0;
+};
+
+std::vector<Target> targets_in(const std::vector<HostConfig>& listed) {
+  std::vector<Target> targets;
+  for (const HostConfig& node : listed) {
+    if (std::ranges::count(targets, node.address, &Target::address) == 0)
+      targets.push_back({node.address, node.port});
+  }
+  return targets;
+}
+
+/// The nodes that once had a host to themselves, in the order of their first.
+std::vector<std::vector<HostConfig*>> groups_in(ClusterConfig& config) {
+  std::map<std::pair<std::string, std::string>, std::size_t> positions;
+  std::vector<std::vector<HostConfig*>> groups;
+  for (HostConfig& node : config.hosts) {
+    const auto [position, first] = positions.try_emplace({node.address, node.domain}, groups.size());
+    if (first) groups.emplace_back();
+    groups[position->second].push_back(&node);
+  }
+  return groups;
+}
+
+// A node's lock shows it only where the file system's locks reach other hosts, so some hosts are asked too.
+bool may_be_running(const ClusterFolder& folder, const ClusterConfig& config, const ClusterKey& key) {
+  const std::vector<NodeId> hosts = working_hosts(config);
+  if (std::ranges::any_of(hosts, [&](NodeId host) { return running_pid(folder, host) != 0; })) return true;
+  std::vector<NodeId> asked;
+  for (std::size_t i = 0; i < most_hosts_asked; ++i)
+    asked.push_back(hosts[i * hosts.size() / most_hosts_asked]);
+  const auto reports = observe(config, key, {}, answer_patience,
+                               [&](NodeId node) { return std::ranges::count(asked, node) != 0; });
+  return !reports || std::ranges::any_of(*reports, [](const auto& report) { return report.has_value(); });
+}
+
+}  // namespace
+
+ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed) {
+  std::vector<Target> targets = targets_in(listed);
+  std::vector<std::vector<HostConfig*>> homeless;
+  for (const std::vector<HostConfig*>& group : groups_in(config)) {
+    const auto target = std::ranges::find(targets, group.front()->address, &Target::address);
+    const bool gone = std::ranges::all_of(group, &HostConfig::lost);
+    if (target != targets.end() && target->nodes == 0 && !gone) {
+      target->nodes = group.size();
+      for (const HostConfig* node : group)
+        target->next_port = std::max(target->next_port, static_cast<std::uint16_t>(node->port + 1));
+    } else {
+      homeless.push_back(group);
+    }
+  }
+  for (const std::vector<HostConfig*>& group : homeless) {
+    Target& target = *std::ranges::min_element(targets, {}, &Target::nodes);
+    const std::string own_domain = fmt::format("host of node {}", group.front() - config.hosts.data());
+    const bool gone = std::ranges::all_of(group, &HostConfig::lost);
+    for (HostConfig* node : group) {
+      // Which founders share a domain must never change.
+      if (node->domain.empty() && (gone || target.nodes != 0)) node->domain = own_domain;
+      node->address = gone ? "gone" : target.address;
+      if (!gone) node->port = target.next_port++;
+    }
+    if (!gone) target.nodes += group.size();
+  }
+  for (const HostConfig& node : listed) {
+    if (std::ranges::find(targets, node.address, &Target::address)->nodes == 0) config.hosts.push_back(node);
+  }
+  return config;
+}
+
+Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& config,
+                         const std::vector<HostConfig>& listed, const ClusterKey& key) {
+  for (std::size_t node = 0; node < config.founders; ++node) {
+    if (!config.hosts[node].lost && !std::filesystem::exists(folder.node(static_cast<NodeId>(node))))
+      return {};
+  }
+  // They may be the nodes of quicker hosts, which have moved the cluster already.
+  if (may_be_running(folder, config, key)) return {};
+  return save_cluster(folder, moved_to(config, listed));
+}
+
+}  // namespace fdsm::launch

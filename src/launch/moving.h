@@ -1,0 +1,17 @@
+// Carrying a stopped cluster over to other hosts, as in a batch system's next allocation.
+#pragma once
+
+#include "config/config.h"
+
+namespace fdsm::launch {
+
+/// The cluster with its nodes on the hosts of `listed`. A host that is still listed keeps its nodes, the
+/// others' go to the hosts that have fewest, and hosts that are left over get new nodes.
+[[nodiscard]] ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed);
+
+/// Does so to the folder's description, if the folder holds the files of every founder and no node runs.
+/// Hosts that share the folder race to write the same text.
+[[nodiscard]] Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& config,
+                                       const std::vector<HostConfig>& listed, const ClusterKey& key);
+
+}  // namespace fdsm::launch

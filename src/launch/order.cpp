@@ -1,0 +1,106 @@
+#include "launch/order.h"
+
+#include <xxhash.h>
+
+#include "launch/story.h"
+
+namespace fdsm::launch {
+namespace {
+
+using job::JobRecord;
+
+template <class Job>
+bool same_command(const Job& job, const Order& order) {
+  return job.ranks == order.ranks && job.command_digest == digest_of(order.command);
+}
+
+template <class Job>
+bool same_program(const Job& job, const Order& order) {
+  return job.program_digest == 0 || job.program_digest == order.program_digest;
+}
+
+bool in_same_batch_job(const JobRecord& record, const Order& order) {
+  return order.batch_job.id != 0 && record.erasures.batch_job == order.batch_job.id;
+}
+
+bool first_since_requeue(const JobRecord& record, const Order& order) {
+  return in_same_batch_job(record, order) && record.erasures.requeues < order.batch_job.requeues;
+}
+
+void note_erasures(JobRecord& record, const Order& order) {
+  job::Erasures& erasures = record.erasures;
+  if (record.fresh) {
+    const bool another = in_same_batch_job(record, order) && !first_since_requeue(record, order);
+    erasures = {.batch_job = order.batch_job.id, .count = another ? erasures.count + 1 : 1};
+  }
+  if (in_same_batch_job(record, order)) erasures.requeues = order.batch_job.requeues;
+}
+
+}  // namespace
+
+std::uint64_t digest_of(const std::vector<std::string>& command) {
+  std::string words;
+  for (const std::string& word : command) words.append(word).push_back('\0');
+  return XXH3_64bits(words.data(), words.size());
+}
+
+bool is_same_command(const JobRecord& record, const Order& order) { return same_command(record, order); }
+
+bool is_same_job(const JobRecord& record, const Order& order) {
+  return same_command(record, order) && same_program(record, order);
+}
+
+bool erases(const JobRecord& record, const Order& order) {
+  // A script that has erased twice is a series of runs, and its first must not go on from a later one.
+  const bool spent = first_since_requeue(record, order) && record.erasures.count == 1 && record.restores &&
+                     record.has_checkpoint;
+  return order.fresh && !spent;
+}
+
+Result<> check_may_follow(const JobRecord& record, const Order& order) {
+  const job::LastJob& last = record.last_job;
+  if (last.ranks == 0 || order.resume || erases(record, order)) return {};
+  const std::string job = fmt::format("{} of `{}`", counted(last.ranks, "rank"), record.command.get());
+  const std::string choice =
+      order.fresh
+          ? "This batch job did that work before it was requeued, so its --fresh erases nothing"
+          : fmt::format("Add --resume to carry on from its {}, or --fresh to erase it",
+                        record.has_checkpoint ? fmt::format("checkpoint at step {}", record.step) : "block");
+  if (!same_command(last, order))
+    return fail(fmt::format("this cluster holds another job: {}. {}", job, choice));
+  if (!same_program(last, order))
+    return fail(fmt::format("the program has changed since this cluster ran {}. {}", job, choice));
+  if (last.finished && !order.fresh)
+    return fail(fmt::format("this cluster's job has finished: {}. {}", job, choice));
+  return {};
+}
+
+std::string describe_start(const JobRecord& record, const Order& order) {
+  if (record.fresh) return "";
+  if (record.wiping)
+    return "an earlier --fresh had begun to erase the block, so the job starts on an empty one";
+  if (record.has_checkpoint) {
+    return fmt::format("resuming from the checkpoint of step {}{}", record.step,
+                       order.fresh ? "; --fresh erased the block before this batch job was requeued" : "");
+  }
+  if (record.last_job.ranks != 0) return "resuming on the block as the last job left it, with no checkpoint";
+  return order.resume ? "there is no earlier job or checkpoint to resume, so this one starts at step 0" : "";
+}
+
+void begin_job(JobRecord& record, const Order& order) {
+  if (record.fresh || !same_command(record.last_job, order)) record.restores = false;
+  if (record.fresh && !order.blank) {
+    record.wiping = true;
+    record.has_checkpoint = false;
+    record.step = 0;
+    ++record.restore;
+  }
+  note_erasures(record, order);
+  record.last_job = {.command_digest = record.command_digest,
+                     .program_digest = record.program_digest,
+                     .ranks = record.ranks};
+  record.command.set(fmt::format("{}", fmt::join(order.command, " ")));
+  record.begun = true;
+}
+
+}  // namespace fdsm::launch

@@ -1,0 +1,43 @@
+// What the user asked for, and what that lets a job do with the block that it finds.
+#pragma once
+
+#include "job/record.h"
+#include "system/result.h"
+
+namespace fdsm::launch {
+
+/// The batch job that we run in. A requeued one runs its script again from the top.
+struct BatchJob {
+  std::uint64_t id = 0;  ///< Zero outside one.
+  std::uint32_t requeues = 0;
+};
+
+/// It is the same on every host.
+struct Order {
+  std::vector<std::string> command;
+  std::uint64_t program_digest = 0;
+  std::uint32_t ranks = 0;
+  bool resume = false;
+  bool fresh = false;
+  bool blank = false;  ///< This launcher has just formatted the whole cluster, so there is nothing to erase.
+  BatchJob batch_job;
+  std::uint32_t most_stalls = 10;
+};
+
+[[nodiscard]] std::uint64_t digest_of(const std::vector<std::string>& command);
+/// Whether the record's run has this command and rank count.
+[[nodiscard]] bool is_same_command(const job::JobRecord& record, const Order& order);
+/// And this build of the program.
+[[nodiscard]] bool is_same_job(const job::JobRecord& record, const Order& order);
+
+/// True with --fresh, unless a requeued script would erase its own progress.
+[[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);
+/// Refuses to let a job build on the block's last one by accident.
+[[nodiscard]] Result<> check_may_follow(const job::JobRecord& record, const Order& order);
+/// What the user is told before begin_job(). Empty if the job takes over no earlier work.
+[[nodiscard]] std::string describe_start(const job::JobRecord& record, const Order& order);
+/// The block passes to the run's job, and an erasure can no longer be called off. For when the hosts have
+/// gathered and the cluster serves.
+void begin_job(job::JobRecord& record, const Order& order);
+
+}  // namespace fdsm::launch

@@ -1,0 +1,54 @@
+#include "launch/program_digest.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+
+#include "launch/process.h"
+
+namespace fdsm::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_code(const fs::path& file) {
+  std::error_code ignored;
+  if (!fs::is_regular_file(file, ignored)) return false;
+  constexpr auto endings = std::to_array<std::string_view>({".py", ".sh", ".jl", ".R"});
+  if (std::ranges::count(endings, file.extension().string()) != 0) return true;
+  std::string start(4, '\0');
+  std::ifstream{file, std::ios::binary}.read(start.data(), std::ssize(start));
+  return start.starts_with("#!") || start == "\177ELF";
+}
+
+bool belongs_to_system(const fs::path& file) {
+  std::error_code ignored;
+  const fs::path folder = fs::canonical(file, ignored).parent_path();
+  return folder == "/usr/bin" || folder == "/bin";
+}
+
+std::uint64_t digest_of_file(const fs::path& file, std::uint64_t digest) {
+  std::ifstream in{file, std::ios::binary};
+  std::string chunk(std::size_t{1} << 18, '\0');
+  while (in.read(chunk.data(), std::ssize(chunk)).gcount() > 0)
+    digest = XXH3_64bits_withSeed(chunk.data(), static_cast<std::size_t>(in.gcount()), digest);
+  return digest;
+}
+
+}  // namespace
+
+std::uint64_t digest_of_program(const std::string& path, const std::vector<std::string>& command) {
+  std::vector<fs::path> files;
+  for (std::size_t i = 1; i < command.size(); ++i) {
+    const fs::path file = is_code(command[i]) ? command[i] : find_program(command[i]).value_or("");
+    if (is_code(file) && !belongs_to_system(file)) files.push_back(file);
+  }
+  if (files.empty() || !belongs_to_system(path)) files.emplace_back(path);
+  std::uint64_t digest = 0;
+  for (const fs::path& file : files) digest = digest_of_file(file, digest);
+  return digest | 1;
+}
+
+}  // namespace fdsm::launch

@@ -1,0 +1,16 @@
+// Telling one build of a program from another.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace fdsm::launch {
+
+/// Covers the file at `path`, and the programs and scripts among its arguments, as in `python3 model.py` or
+/// `numactl ./model`. It leaves out the system's own tools, which hosts may have in different versions, and
+/// the libraries and modules that a program loads. Never zero.
+[[nodiscard]] std::uint64_t digest_of_program(const std::string& path,
+                                              const std::vector<std::string>& command);
+
+}  // namespace fdsm::launch

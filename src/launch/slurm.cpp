@@ -1,0 +1,72 @@
+#include "launch/slurm.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+#include <cstring>
+
+namespace fdsm::launch::slurm {
+namespace {
+
+std::string_view first_set(std::initializer_list<const char*> names) {
+  for (const char* name : names) {
+    if (const char* value = std::getenv(name)) return value;
+  }
+  return "";
+}
+
+/// The number that the text starts with, or zero.
+std::uint32_t number_at(std::string_view text) {
+  std::uint32_t number = 0;
+  std::from_chars(text.begin(), text.end(), number);
+  return number;
+}
+
+/// "4(x2),3" gives 4, 4 and 3.
+std::vector<unsigned> tasks_by_host() {
+  std::vector<std::string> parts;
+  boost::split(parts, first_set({"SLURM_STEP_TASKS_PER_NODE", "SLURM_TASKS_PER_NODE"}),
+               boost::is_any_of(","));
+  std::vector<unsigned> counts;
+  for (const std::string_view part : parts) {
+    const std::size_t times = part.find('x');
+    const std::size_t repeats = times == std::string::npos ? 1 : number_at(part.substr(times + 1));
+    counts.resize(std::min(counts.size() + repeats, job::most_nodes), number_at(part));
+  }
+  return counts;
+}
+
+}  // namespace
+
+Result<HostList> hosts(unsigned slots, std::size_t nodes_needed) {
+  const std::string_view names = first_set({"SLURM_STEP_NODELIST", "SLURM_JOB_NODELIST"});
+  if (names.empty()) return fail("--slurm needs $SLURM_JOB_NODELIST; start this command with srun");
+  auto list = parse_host_list(names, "Slurm's list of hosts", slots);
+  const std::vector<unsigned> counts = tasks_by_host();
+  if (!list || slots != 0 || counts.size() != list->size()) return list;
+  const std::size_t most = std::min(job::most_nodes / list->size(), (nodes_needed - 1) / list->size() + 1);
+  for (std::size_t i = 0; i < counts.size(); ++i)
+    (*list)[i].slots = std::clamp(counts[i], 1U, static_cast<unsigned>(most));
+  return list;
+}
+
+std::uint32_t tasks() { return number_at(first_set({"SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"})); }
+
+BatchJob batch_job() {
+  return {number_at(first_set({"SLURM_JOB_ID"})), number_at(first_set({"SLURM_RESTART_COUNT"}))};
+}
+
+bool act_for_host() {
+  if (number_at(first_set({"SLURM_LOCALID"})) != 0) return false;
+  if (std::ranges::any_of(tasks_by_host(), [](unsigned count) { return count > 1; })) {
+    // Slurm binds each task to its own processors. The kernel keeps us within those of the step.
+    cpu_set_t all;
+    std::memset(&all, 0xff, sizeof all);
+    ::sched_setaffinity(0, sizeof all, &all);
+  }
+  return true;
+}
+
+}  // namespace fdsm::launch::slurm

@@ -1,0 +1,20 @@
+// What Slurm tells a task, in its environment.
+#pragma once
+
+#include "launch/host_list.h"
+#include "launch/order.h"
+
+namespace fdsm::launch::slurm {
+
+/// The hosts of our step or job. Each has `slots`, or with zero one for each of its tasks, but no more than
+/// its share of `nodes_needed`.
+[[nodiscard]] Result<HostList> hosts(unsigned slots, std::size_t nodes_needed);
+/// Of our step, on all hosts. Zero if unknown.
+[[nodiscard]] std::uint32_t tasks();
+[[nodiscard]] BatchJob batch_job();
+
+/// A host needs one launcher. True in its first task, which takes over the processors of the others, and
+/// outside Slurm. The others have nothing to do.
+[[nodiscard]] bool act_for_host();
+
+}  // namespace fdsm::launch::slurm

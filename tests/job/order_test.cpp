@@ -1,0 +1,97 @@
+// Which state a job goes on from.
+#include <gtest/gtest.h>
+
+#include "launch/transitions.h"
+
+namespace fdsm::launch {
+namespace {
+
+using job::State;
+
+class Orders : public testing::Test {
+ protected:
+  void gather(const Order& order) { begin_run(record, order, {.hosts = {{.address = "a"}}}); }
+  /// Starts the job, lets it reach step 20, and ends it.
+  void run(const Order& order, State end) {
+    ASSERT_TRUE(check_may_follow(record, order));
+    gather(order);
+    begin_job(record, order);
+    erased = record.wiping;
+    begin_attempt(record, 0);
+    record.restores = record.has_checkpoint = true;
+    record.step = 20;
+    ++record.checkpoint;
+    record.close(end, 0, "");
+  }
+  std::string refusal(const Order& order) const {
+    const Result<> allowed = check_may_follow(record, order);
+    return allowed ? "none" : allowed.error().message;
+  }
+  static Order plain() { return {.command = {"model", "a b"}, .program_digest = 1, .ranks = 4}; }
+  template <class T>
+  static Order with(T Order::* field, std::type_identity_t<T> value, Order order = plain()) {
+    order.*field = std::move(value);
+    return order;
+  }
+  static Order fresh_in(BatchJob batch_job) {
+    return with(&Order::batch_job, batch_job, with(&Order::fresh, true));
+  }
+
+  job::JobRecord record;
+  bool erased = false;
+};
+
+TEST_F(Orders, OnlyTheSameUnfinishedJobResumesUnasked) {
+  run(plain(), State::failed);
+  EXPECT_EQ(refusal(plain()), "none");
+  EXPECT_EQ(describe_start(record, plain()), "resuming from the checkpoint of step 20");
+  for (const Order& other : {with(&Order::command, {"model", "a", "b"}), with(&Order::ranks, 5),
+                             with(&Order::program_digest, 3)}) {
+    EXPECT_NE(refusal(other), "none");
+    EXPECT_EQ(refusal(with(&Order::resume, true, other)), "none");
+  }
+  run(plain(), State::finished);
+  EXPECT_TRUE(refusal(plain()).starts_with("this cluster's job has finished"));
+}
+
+TEST_F(Orders, AFreshJobForgetsTheCheckpointButNotItsNumber) {
+  run(plain(), State::finished);
+  gather(with(&Order::fresh, true));
+  begin_job(record, with(&Order::fresh, true));
+  EXPECT_TRUE(record.wiping);
+  EXPECT_FALSE(record.has_checkpoint);
+  EXPECT_EQ(record.checkpoint, 1U);
+  EXPECT_EQ(record.restore, 1U);
+}
+
+TEST_F(Orders, ARunWhoseJobNeverStartedLeavesNoTrace) {
+  run(plain(), State::finished);
+  const Order other = with(&Order::ranks, 9);
+  gather(with(&Order::fresh, true, other));
+  record.close(State::abandoned, 1, "");
+  EXPECT_TRUE(record.restores && record.has_checkpoint);
+  EXPECT_TRUE(refusal(plain()).starts_with("this cluster's job has finished"));
+  EXPECT_TRUE(refusal(other).starts_with("this cluster holds another job: 4 ranks"));
+  run(with(&Order::resume, true), State::finished);
+  EXPECT_FALSE(erased);
+}
+
+TEST_F(Orders, ARequeuedScriptErasesOnce) {
+  for (std::uint32_t requeues = 0; requeues < 3; ++requeues) {
+    run(fresh_in({7, requeues}), State::failed);
+    EXPECT_EQ(erased, requeues == 0);
+  }
+  EXPECT_NE(refusal(with(&Order::program_digest, 3, fresh_in({7, 3}))), "none");
+  run(fresh_in({8, 3}), State::failed);
+  EXPECT_TRUE(erased) << "another batch job means its --fresh";
+}
+
+TEST_F(Orders, AScriptThatErasesForEachOfItsRunsStartsOverWhenRequeued) {
+  for (const std::uint32_t requeues : {0, 0, 1, 1}) {
+    run(fresh_in({7, requeues}), State::failed);
+    EXPECT_TRUE(erased);
+  }
+}
+
+}  // namespace
+}  // namespace fdsm::launch

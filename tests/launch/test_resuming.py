@@ -1,0 +1,67 @@
+"""A job goes on only from the state that the user means."""
+
+import os
+import signal
+import unittest
+
+from jobs import STEPPER, HostsTest, from_outside, rank_pid, steps
+from user import Background
+
+
+class Resuming(HostsTest):
+    def test_a_finished_job_needs_resume_or_fresh(self) -> None:
+        last = steps("ends", self.finish(self.start_stepper(2)))[0]
+        self.assert_fails(1, "job has finished", *self.command(2), STEPPER, self.stop_file)
+        resumed = self.finish(self.start_stepper(2, "--resume"))
+        self.assertIn(f"resuming from the checkpoint of step {last}\n", resumed)
+        self.assertEqual(steps("begins", resumed), [last])
+        fresh = self.finish(self.start_stepper(2, "--fresh"))
+        self.assertNotIn("resuming", fresh)
+        self.assertEqual(steps("begins", fresh), [0])
+
+    def test_a_rebuilt_program_neither_restarts_nor_resumes_unasked(self) -> None:
+        model = self.folder / "model"
+        model.write_text(f'#!/bin/sh\nexec {STEPPER} "$1"\n')
+        model.chmod(0o755)
+        with Background(*self.command(2), "env", model, self.stop_file) as job:
+            job.await_line("passed")
+            model.write_text(model.read_text() + "# edited\n")
+            os.kill(rank_pid(self.dir, 1), signal.SIGKILL)
+            status, output = job.finish()
+        self.assertEqual(status, 1, output)
+        self.assertIn("the program has changed", output)
+        self.assert_fails(1, "the program has changed", *self.command(2), "env", model, self.stop_file)
+        with Background(*self.command(2, "--resume"), model, self.stop_file) as job:
+            resumed = self.finish(job)
+        self.assertGreaterEqual(steps("begins", resumed)[0], max(steps("passed", output)))
+
+    def test_a_late_host_whose_job_never_starts_erases_nothing(self) -> None:
+        self.list_hosts(5)
+        self.bring_up(5)
+        last = steps("ends", self.finish(*[self.launch(host, 2, "--fresh") for host in range(5)]))
+        late = self.launch(4, 2, "--fresh", "--wait-for-hosts", "1s", "--give-up-after", "3s")
+        status, output = late.finish()
+        self.assertEqual(status, 1, output)
+        self.assertIn("gave up", output)
+        self.assertEqual([int(from_outside(self.dir_of(0), "peek"))], last)
+        self.assertIn("job has finished", self.launch(0, 2).finish()[1])
+        resumed = self.finish(*[self.launch(host, 2, "--resume") for host in range(5)])
+        self.assertEqual(steps("begins", resumed), last)
+
+    def test_resume_does_not_join_a_late_host_that_waits_with_fresh(self) -> None:
+        self.list_hosts(5)
+        self.bring_up(5)
+        last = steps("ends", self.finish(*[self.launch(host, 2) for host in range(5)]))
+        late = self.launch(0, 2, "--fresh", "--wait-for-hosts", "1s")
+        late.await_line("did not arrive")
+        for status, output in (job.finish() for job in [self.launch(i, 2, "--resume") for i in range(1, 5)]):
+            self.assertEqual(status, 1, output)
+            self.assertIn("with --fresh", output)
+        late.process.kill()
+        late.finish()
+        resumed = self.finish(*[self.launch(host, 2, "--resume") for host in range(5)])
+        self.assertEqual(steps("begins", resumed), last)
+
+
+if __name__ == "__main__":
+    unittest.main()

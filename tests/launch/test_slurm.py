@@ -1,0 +1,93 @@
+"""The README's line for Slurm, as printed, with a stand-in for srun and loopback addresses for hosts."""
+
+import os
+import random
+import re
+import signal
+import unittest
+from pathlib import Path
+
+from jobs import STEPPER, JobTest, steps
+from user import BUILD, FDSM, SOURCE, Background, run
+
+LINE = next(line for line in (SOURCE / "README.md").read_text().splitlines() if line.startswith("srun "))
+OCEAN = [str(BUILD / "bin" / "fdsm-ocean"), "--grid", "96x48x6", "--fields", "7", "--steps", "40"]
+
+
+class Slurm(JobTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.prefix = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}."
+        self.use_model(f"{STEPPER} {self.stop_file}")
+
+    def use_model(self, command: str) -> None:
+        (self.folder / "model").write_text(f"#!/bin/sh\nexec {command}\n")
+        (self.folder / "model").chmod(0o755)
+
+    def submit(self, tasks: dict[int, int], line: str = LINE, **slurm: str) -> Background:
+        environment = os.environ | slurm | {
+            "PATH": f"{Path(__file__).parent}:{FDSM.parent}:{os.environ['PATH']}",
+            "XDG_CONFIG_HOME": str(self.folder / "home"),
+            "ALLOCATION": " ".join(f"{self.prefix}{host}:{count}" for host, count in tasks.items()),
+        }
+        return self.enterContext(Background("sh", "-c", f"exec {line}", env=environment, cwd=self.folder))
+
+    def reach_time_limit(self, job: Background, words: str = "passed") -> str:
+        job.await_line(words)
+        job.process.terminate()
+        status, output = job.finish()
+        self.assertEqual(status, 143, output)
+        return output
+
+    def test_the_ocean_resumes_after_a_time_limit_and_ends_with_the_serial_digest(self) -> None:
+        self.use_model(" ".join([*OCEAN, "--verbose"]))
+        tasks = {1: 2, 2: 1, 3: 1, 4: 1, 5: 1}
+        self.assertNotIn("resuming", self.reach_time_limit(self.submit(tasks), "step=3 "))
+        status, output = self.submit(tasks).finish()
+        self.assertEqual(status, 0, output)
+        self.assertIn("6 ranks", output)
+        self.assertGreaterEqual(steps("resuming from the checkpoint of step", output)[0], 2)
+        self.assertIn(re.findall(r"digest=\w+", run(*OCEAN, "--serial"))[0], output)
+
+    def test_the_job_survives_a_host(self) -> None:
+        job = self.submit(dict.fromkeys(range(1, 6), 2))
+        job.await_line("passed")
+        os.kill(steps(f"{self.prefix}3 has pid", job.output)[0], signal.SIGKILL)
+        self.await_restart(job)
+        self.stop_file.touch()
+        self.assertRegex(job.finish()[1], r"(?s)ends at step.*finished in .* 10 ranks, 1 restart")
+
+    def test_the_job_resumes_on_other_hosts_and_on_fewer_or_more(self) -> None:
+        passed = 0
+        for hosts in [1, 2, 3, 4, 5], [4, 6, 7, 1, 8], [9, 10, 6], [1, 2, 3, 4, 5, 6]:
+            tasks = dict.fromkeys(hosts, 1)
+            output = self.reach_time_limit(self.submit(tasks, LINE.replace("--slurm", "--slurm -n 5")))
+            self.assertGreaterEqual(steps("begins", output)[0], passed)
+            passed = max(steps("passed", output))
+            described = re.findall(r"127\.\d+\.\d+\.(\d+)", (self.folder / "run1/cluster.toml").read_text())
+            self.assertEqual(set(map(int, described)), set(hosts))
+
+    def test_a_cluster_that_runs_stays_where_it_is(self) -> None:
+        job = self.submit(dict.fromkeys([1, 2, 3], 1))
+        job.await_line("passed")
+        status, output = self.submit(dict.fromkeys([4, 5, 6], 1)).finish()
+        self.assertEqual(status, 1, output)
+        self.assertIn("is not a host of the cluster", output)
+        self.assertIn("0 restarts", self.finish(job))
+
+    def test_a_requeued_script_with_fresh_keeps_its_progress(self) -> None:
+        line, tasks = LINE.replace("--slurm", "--slurm --fresh"), dict.fromkeys([1, 2, 3], 1)
+        first = self.reach_time_limit(self.submit(tasks, line, SLURM_JOB_ID="7"))
+        again = self.reach_time_limit(self.submit(tasks, line, SLURM_JOB_ID="7", SLURM_RESTART_COUNT="1"))
+        self.assertIn("resuming", again)
+        self.assertGreaterEqual(steps("begins", again)[0], max(steps("passed", first)))
+        self.assertEqual(steps("begins", self.finish(self.submit(tasks, line, SLURM_JOB_ID="8"))), [0])
+
+    def test_without_a_folder_to_resume_from_nothing_starts(self) -> None:
+        status, output = self.submit({1: 1}, LINE.replace("--dir run1", "")).finish()
+        self.assertEqual(status, 1, output)
+        self.assertIn("--slurm needs --dir", output)
+
+
+if __name__ == "__main__":
+    unittest.main()
