@@ -27,7 +27,7 @@ Faults::Faults(Cluster& cluster) : cluster_(cluster), world_(cluster.world()), r
 }
 
 void Faults::plan_storm(Duration beat, std::uint64_t beats) {
-  static constexpr std::array<Kind, 26> all{{
+  static constexpr std::array<Kind, 27> all{{
       {"power cut that costs disks", &Faults::cut_power_and_disks},
       {"instant restart", &Faults::bounce},
       {"flapping links", &Faults::flap_links},
@@ -51,6 +51,7 @@ void Faults::plan_storm(Duration beat, std::uint64_t beats) {
       {"broken connections", &Faults::break_connections},
       {"slow disk", &Faults::slow_disk},
       {"failing disk", &Faults::fail_disk},
+      {"full disks", &Faults::fill_disks},
       {"added host", &Faults::add_host},
       {"retired host", &Faults::retire_host},
       {"upset replacement", &Faults::upset_replacement},
@@ -167,6 +168,7 @@ void Faults::heal() {
   cluster_.fabric().heal();
   for (Machine& machine : cluster_.machines()) {
     machine.disk().latency = std::min<Duration>(machine.disk().latency, 1ms);
+    machine.disk().make_room();
     machine.call_off_crash();
     if (machine.disk().failed()) machine.crash();
     machine.resume();
@@ -359,6 +361,17 @@ void Faults::fail_disk(Machine& victim) {
   unharmed_ = true;
   if (!may_damage(victim)) return;
   victim.disk().fail();
+}
+
+// Nodes often share a file system.
+void Faults::fill_disks(Machine& victim) {
+  const std::uint64_t sharing = random_.one_of({0, 30, 100});
+  for (Machine& machine : cluster_.machines()) {
+    if (&machine != &victim && !random_.percent(sharing)) continue;
+    troubled_.insert(machine.id());
+    machine.disk().fill();
+    eventually([&machine] { machine.disk().make_room(); });
+  }
 }
 
 void Faults::add_host(Machine& /*victim*/) { cluster_.add_host(); }

@@ -90,6 +90,7 @@ class Faults {
   void break_connections(Machine& victim);
   void slow_disk(Machine& victim);
   void fail_disk(Machine& victim);
+  void fill_disks(Machine& victim);
   void add_host(Machine& victim);
   void retire_host(Machine& victim);
   void upset_replacement(Machine& victim);

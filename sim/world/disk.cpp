@@ -40,17 +40,35 @@ void FakeDisk::commit(std::uint64_t ticket) {
   last_ticket_ = ticket;
   busy_until_ = std::max(busy_until_, world_.now() + latency / 2 + world_.random.up_to(latency));
   machine_.later(busy_until_ - world_.now(), [this, ticket, entries = log_.size()] {
-    if (failed_) return machine_.input().disk_failed();
-    make_durable(entries);
-    machine_.input().committed(ticket);
+    when_there_is_room([this, ticket, entries] {
+      if (failed_) return machine_.input().disk_failed();
+      make_durable(entries);
+      machine_.input().committed(ticket);
+    });
   });
+}
+
+void FakeDisk::when_there_is_room(World::Action action) {
+  if (!full_) return action();
+  if (awaiting_room_.empty()) machine_.input().disk_failed();
+  awaiting_room_.push_back(std::move(action));
+}
+
+void FakeDisk::make_room() {
+  full_ = false;
+  const auto waiting = std::exchange(awaiting_room_, {});
+  if (waiting.empty() || !machine_.up()) return;
+  if (!failed_) machine_.input().disk_resumed();
+  for (const World::Action& action : waiting) action();
 }
 
 void FakeDisk::load(std::uint64_t token, Handle handle) {
   if (!world_.require(live_.contains(handle), "contract: loaded a handle that names nothing")) return;
   machine_.later(world_.random.up_to(latency),
                  [this, token, body = std::get<Put>(log_[raw(handle) - 1]).body] {
-                   machine_.input().loaded(token, failed_ ? std::nullopt : std::optional{body});
+                   when_there_is_room([this, token, body] {
+                     machine_.input().loaded(token, failed_ ? std::nullopt : std::optional{body});
+                   });
                  });
 }
 
@@ -113,6 +131,7 @@ Recovered FakeDisk::recover() {
     recovered.versions.push_back({put.page, put.version, handle});
   }
   last_ticket_ = 0;
+  awaiting_room_.clear();
   busy_until_ = {};
   return recovered;
 }

@@ -30,9 +30,12 @@ class FakeDisk final : public Disk {
   void roll_back_to_formatting();
   /// Nothing more becomes durable until it is wiped.
   void fail() { failed_ = true; }
+  /// Commits and loads wait until there is room again, and the keeper is told both times.
+  void fill() { full_ = true; }
+  void make_room();
   [[nodiscard]] bool failed() const { return failed_; }
   [[nodiscard]] bool healthy() const {
-    return !failed_ && latency <= 1ms && busy_until_ <= world_.now() + 10ms;
+    return !failed_ && !full_ && latency <= 1ms && busy_until_ <= world_.now() + 10ms;
   }
 
   Duration latency = 200us;
@@ -58,6 +61,7 @@ class FakeDisk final : public Disk {
 
   void append(Entry entry);
   void make_durable(std::size_t entries);
+  void when_there_is_room(World::Action action);
 
   World& world_;
   Machine& machine_;
@@ -71,6 +75,8 @@ class FakeDisk final : public Disk {
   bool intact_ = true;
   bool first_start_ = true;
   bool failed_ = false;
+  bool full_ = false;
+  std::vector<World::Action> awaiting_room_;
   bool rolls_back_ = false;
 };
 

@@ -63,6 +63,36 @@ TEST(Keepers, OneWithASlowDiskIsAvoidedByWritersThatHaveNotMetItYet) {
   EXPECT_EQ(story.host(hosts[1]).engine().counters().saves_hedged, 0U);
 }
 
+TEST(Keepers, OneWhoseDiskWasFullComesBackByItselfWithWhatItMissed) {
+  for (const Duration full_for : {1s, 20s}) {
+    Story story{5};
+    const std::vector<NodeId> keepers = story.keepers();
+    story.host(keepers[0]).disk().fill();
+    ASSERT_TRUE(story.write(keepers[0], 7));
+    story.wait(full_for);
+    ASSERT_TRUE(story.write(keepers[0], 8));
+    story.host(keepers[0]).disk().make_room();
+    EXPECT_TRUE(story.becomes_whole(keepers[4]));
+    story.destroy(keepers[1]);
+    story.destroy(keepers[2]);
+    EXPECT_EQ(story.read(keepers[4], 2 * Story::bound), 8U);
+    EXPECT_TRUE(story.write(keepers[4], 9, 2 * Story::bound));
+  }
+}
+
+TEST(Keepers, AWriteWaitsWhileAllTheirDisksAreFullAndEndsOnceThereIsRoom) {
+  Story story{6};
+  Process& writer = story.map(story.bystanders()[0]);
+  ASSERT_TRUE(story.store(writer, 7));
+  for (Machine& machine : story.cluster().machines()) machine.disk().fill();
+  const auto sync = story.begin(writer.call(call::Sync{}));
+  EXPECT_EQ(story.outcome(sync, 30s), std::nullopt);
+  for (Machine& machine : story.cluster().machines()) machine.disk().make_room();
+  EXPECT_EQ(story.outcome(sync), Outcome::ok);
+  EXPECT_TRUE(story.becomes_whole(story.keepers()[0]));
+  EXPECT_EQ(story.read(story.keepers()[0]), 7U);
+}
+
 TEST(Keepers, ASlowDiskIsSparedEvenIfItIsTheOnlyOneOnItsMachine) {
   for (std::size_t slow = 0; slow < keeper_count; ++slow) {
     SCOPED_TRACE(slow);
