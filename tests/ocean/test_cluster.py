@@ -15,6 +15,16 @@ class Cluster(OceanTest):
                 result = self.run_job(f"{ranks}-{sync}", ranks, "1G", *SHORT, "--sync", sync)
                 self.assert_serial_digest(result)
 
+    def test_global_arrays_give_the_serial_digest_and_map(self) -> None:
+        serial, shared = self.folder / "serial.png", self.folder / "shared.png"
+        figures(run(OCEAN, "--serial", *SHORT, f"--map={serial}"))
+        for ranks in (1, 3, 7):
+            with self.subTest(ranks=ranks):
+                options = (*SHORT, "--layout=global", f"--map={shared}")
+                size = run(OCEAN, *options, "--print-size", str(ranks)).stdout.strip()
+                self.assert_serial_digest(self.run_job(f"job-{ranks}", ranks, size, *options))
+                self.assertEqual(shared.read_bytes(), serial.read_bytes())
+
     def test_the_printed_size_is_enough_and_the_map_is_the_serial_one(self) -> None:
         size = run(OCEAN, *SHORT, "--print-size", "3").stdout.strip()
         shared, serial = self.folder / "shared.png", self.folder / "serial.png"

@@ -35,7 +35,8 @@ class Grid : public Shape {
 
   Box world() const { return {0, nx, 0, ny}; }
   // These take halo indices too. Beyond the north and south edges all is land.
-  double longitude(int i) const { return west_edge + ((i + nx) % nx + 0.5) * 360 / nx; }
+  int wrapped(int i) const { return (i + nx) % nx; }
+  double longitude(int i) const { return west_edge + (wrapped(i) + 0.5) * 360 / nx; }
   double latitude(int j) const { return south_edge + (j + 0.5) * (north_edge - south_edge) / ny; }
   int wet_levels(int i, int j) const { return wet_levels_(i, j); }
   const Row& row(int j) const { return rows_[j + ocean_halo]; }

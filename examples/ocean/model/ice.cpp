@@ -14,27 +14,27 @@ constexpr float patience = 30;           // A subcycle goes 1/patience of the wa
 
 }  // namespace
 
-Ice::Ice(const Grid& grid, const Tile& tile, State& state, const Water& water)
+Ice::Ice(const Grid& grid, const Box& tile, State& state, Coupling water, Array<float>& u, Array<float>& v)
     : grid_(grid),
       tile_(tile),
       state_(state),
       water_(water),
-      cells_{tile.box.west, tile.box.east + 1, tile.box.south, tile.box.north + 1},
-      u_(tile.box.grown(1)),
-      v_(tile.box.grown(1)),
+      cells_{tile.west, tile.east + 1, tile.south, tile.north + 1},
+      u_(u),
+      v_(v),
       strength_(cells_),
       stress_xx_(cells_),
       stress_yy_(cells_),
       stress_xy_(cells_),
-      push_u_(tile.box),
-      push_v_(tile.box),
-      lightness_(tile.box),
-      keep_(tile.box),
-      turn_(tile.box) {}
+      push_u_(tile),
+      push_v_(tile),
+      lightness_(tile),
+      keep_(tile),
+      turn_(tile) {}
 
-void Ice::begin_step() {
-  const Array<Surface>& old = water_.old_surface();
-  for_each_column(tile_.box.grown(1), [&](int i, int j) {
+void Ice::begin_step(const Box& box) {
+  const Array<Surface>& old = water_.old_surface;
+  for_each_column(box, [&](int i, int j) {
     u_(i, j) = old(i, j).ice_u;
     v_(i, j) = old(i, j).ice_v;
   });
@@ -43,7 +43,7 @@ void Ice::begin_step() {
     strength_(i, j) = static_cast<float>(ice_strength * thickness * std::min(thickness, 1.0));
     stress_xx_(i, j) = stress_yy_(i, j) = stress_xy_(i, j) = 0;
   });
-  for_each_column(tile_.box, [&](int i, int j) {
+  for_each_column(tile_, [&](int i, int j) {
     if (std::min({grid_.wet_levels(i, j), grid_.wet_levels(i + 1, j), grid_.wet_levels(i, j + 1),
                   grid_.wet_levels(i + 1, j + 1)}) == 0) {
       return;
@@ -51,9 +51,9 @@ void Ice::begin_step() {
     const double thickness =
         (old(i, j).ice + old(i + 1, j).ice + old(i, j + 1).ice + old(i + 1, j + 1).ice) / 4;
     const double lightness = grid_.dt / (ice_density * std::max(thickness, 0.1));
-    const double water_u = (water_.eastward_current()(i, j) + water_.eastward_current()(i, j + 1)) / 2;
-    const double water_v = (water_.northward_current()(i, j) + water_.northward_current()(i + 1, j)) / 2;
-    const Air& air = water_.air()(i, j);
+    const double water_u = (water_.eastward(i, j) + water_.eastward(i, j + 1)) / 2;
+    const double water_v = (water_.northward(i, j) + water_.northward(i + 1, j)) / 2;
+    const Air& air = water_.air(i, j);
     const double hold = patience + 1 + lightness * water_drag, spin = grid_.dt * grid_.row(j).coriolis;
     push_u_(i, j) =
         static_cast<float>(u_(i, j) + lightness * (air.stress_east + water_drag * water_u) - spin * water_v);
@@ -65,14 +65,13 @@ void Ice::begin_step() {
   });
 }
 
-void Ice::subcycle() {
+void Ice::relax_stress() {
   for_each_row(cells_, [&](int j) { relax_stress(j); });
-  for_each_row(tile_.box, [&](int j) { relax_drift(j); });
 }
 
-void Ice::write_edges(std::byte* strip) const { write_strip(grid_, tile_.ice, strip, u_, v_); }
-
-void Ice::take_halo(Inbox inbox) { fill_halo(grid_, tile_.ice, inbox, u_, v_); }
+void Ice::relax_drift() {
+  for_each_row(tile_, [&](int j) { relax_drift(j); });
+}
 
 void Ice::relax_stress(int j) {
   const auto per_dx = static_cast<float>(0.5 / grid_.row(j).dx), per_dy = static_cast<float>(0.5 / grid_.dy);
@@ -98,7 +97,7 @@ void Ice::relax_stress(int j) {
 void Ice::relax_drift(int j) {
   const auto per_dx = static_cast<float>(0.5 / grid_.row(j).dx_north),
              per_dy = static_cast<float>(0.5 / grid_.dy);
-  const int west = tile_.box.west, width = tile_.box.east - west, up = cells_.east - cells_.west;
+  const int west = tile_.west, width = tile_.east - west, up = cells_.east - cells_.west;
   const float *xx = &stress_xx_(west, j), *yy = &stress_yy_(west, j), *xy = &stress_xy_(west, j);
   const float *push_u = &push_u_(west, j), *push_v = &push_v_(west, j), *lightness = &lightness_(west, j);
   const float *keep = &keep_(west, j), *turn = &turn_(west, j);
@@ -116,7 +115,7 @@ void Ice::relax_drift(int j) {
 }
 
 void Ice::end_step() {
-  const Array<Surface>& old = water_.old_surface();
+  const Array<Surface>& old = water_.old_surface;
   const auto flow_east = [&](int i, int j) {
     const double speed = (u_(i, j) + u_(i, j - 1)) / 2;
     return grid_.dy * speed * old(speed > 0 ? i : i + 1, j).ice;
@@ -125,7 +124,7 @@ void Ice::end_step() {
     const double speed = (v_(i, j) + v_(i - 1, j)) / 2;
     return grid_.row(j).dx_north * speed * old(i, speed > 0 ? j : j + 1).ice;
   };
-  for_each_column(tile_.box, [&](int i, int j) {
+  for_each_column(tile_, [&](int i, int j) {
     if (grid_.wet_levels(i, j) == 0) return;
     Surface& surface = state_.surface(i, j);
     const double inflow = flow_east(i - 1, j) - flow_east(i, j) + flow_north(i, j - 1) - flow_north(i, j);

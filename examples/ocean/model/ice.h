@@ -1,7 +1,6 @@
 // Sea ice: a viscous-plastic sheet, whose drift is found by many cheap subcycles (modified EVP, on a B grid).
 #pragma once
 
-#include "halo.h"
 #include "state.h"
 #include "water.h"
 
@@ -11,13 +10,14 @@ constexpr int ice_subcycles = 120;
 
 class Ice {
  public:
-  Ice(const Grid& grid, const Tile& tile, State& state, const Water& water);
+  // `u` and `v` are for the drift, and reach a cell beyond the tile.
+  Ice(const Grid& grid, const Box& tile, State& state, Coupling water, Array<float>& u, Array<float>& v);
 
-  void begin_step();
-  // One subcycle is these three, with a halo exchange before the last.
-  void subcycle();
-  void write_edges(std::byte* strip) const;
-  void take_halo(Inbox inbox);
+  // Sets the drift within `box` to that of the old surface.
+  void begin_step(const Box& box);
+  // A subcycle is these two. The first reads the neighbours' drift, and the second changes the tile's.
+  void relax_stress();
+  void relax_drift();
   // Lets the drift carry the ice.
   void end_step();
 
@@ -26,11 +26,11 @@ class Ice {
   void relax_drift(int j);
 
   const Grid& grid_;
-  const Tile& tile_;
+  Box tile_;
   State& state_;
-  const Water& water_;
+  Coupling water_;
   Box cells_;  // Those around the tile's corners.
-  Array<float> u_, v_;
+  Array<float>&u_, &v_;
   Array<float> strength_, stress_xx_, stress_yy_, stress_xy_;
   // Constant within a step: the change of speed from wind and water, and from a unit of stress, and the
   // inverse of the implicit drag and Coriolis terms, which is zero on a coast.

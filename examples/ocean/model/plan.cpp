@@ -101,8 +101,9 @@ void connect(const Grid& grid, std::vector<Tile>& tiles, const HaloKind& kind) {
 
 }  // namespace
 
-Plan::Plan(const Grid& grid, int fields, int ranks)
-    : grid(grid), setup{grid, fields, ranks}, tiles(cut_tiles(grid, ranks)) {
+Plan::Plan(const Grid& grid, int fields, int ranks, Layout layout)
+    : grid(grid), setup{grid, fields, ranks, layout}, tiles(cut_tiles(grid, ranks)) {
+  if (layout == Layout::global) return;
   connect(grid, tiles, {&Tile::ocean, ocean_halo, sizeof(Surface), ocean_halo_fields * sizeof(double)});
   connect(grid, tiles, {&Tile::ice, 1, 2 * sizeof(float), 0});
 }

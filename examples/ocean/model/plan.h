@@ -36,9 +36,9 @@ struct Tile {
 
 struct Plan {
   // Throws if the grid is too small for that many ranks.
-  Plan(const Grid& grid, int fields, int ranks);
+  Plan(const Grid& grid, int fields, int ranks, Layout layout = Layout::packed);
 
-  StateLayout layout(int rank) const { return {setup, tiles[rank].box}; }
+  StateLayout layout(int rank) const { return {setup, rank, tiles[rank].box}; }
 
   const Grid& grid;
   Setup setup;

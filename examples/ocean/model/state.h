@@ -1,4 +1,4 @@
-// Everything that one rank carries from step to step, laid out in whole pages that no other rank writes.
+// Everything that ranks carry from step to step, and where it lies.
 #pragma once
 
 #include <cstdint>
@@ -34,10 +34,16 @@ struct RowSums {
   std::int64_t ice;          // Metres.
 };
 
+enum class Layout : int {
+  packed,  // Each rank has its tile of every field in whole pages that no other rank writes.
+  global,  // Each field is one array of the whole world.
+};
+
 // What a run was started with. A checkpoint is of no use to another.
 struct Setup {
   Shape shape;
   int fields = 0, ranks = 0;
+  Layout layout = Layout::packed;
   bool operator==(const Setup&) const = default;
 };
 
@@ -48,34 +54,48 @@ struct Header {
   double initial_salt;      // Rank 0 only.
 };
 
-// Offsets within a rank's state: the header and the row sums, the surface, then each field.
+// Offsets within a rank's state: the header and the row sums, the surface, then each field. In the global
+// layout all ranks have the same memory, with a header each, and four planes of working space at its end.
 struct StateLayout {
-  StateLayout(const Setup& setup, const Box& tile)
-      : surface(sizeof(Header) + setup.shape.ny * sizeof(RowSums)),
-        fields(whole_pages(surface + tile.columns() * sizeof(Surface))),
-        field_bytes(whole_pages(tile.columns() * setup.shape.nz * sizeof(double))),
-        bytes(field(setup.fields)) {}
+  StateLayout(const Setup& setup, int rank, const Box& tile) : extent(tile) {
+    const bool global = setup.layout == Layout::global;
+    surface = sizeof(Header) + setup.shape.ny * sizeof(RowSums);
+    if (global) {
+      extent = {0, setup.shape.nx, 0, setup.shape.ny};
+      header = rank * whole_pages(surface);
+      surface = setup.ranks * whole_pages(surface);
+      plane_bytes = extent.grown(1).columns() * sizeof(double);
+    }
+    fields = whole_pages(surface + extent.columns() * sizeof(Surface));
+    field_bytes = whole_pages(extent.columns() * setup.shape.nz * sizeof(double));
+    planes = field(setup.fields);
+    bytes = plane(4);
+  }
 
   std::size_t field(int index) const { return fields + index * field_bytes; }
+  std::size_t plane(int index) const { return planes + index * plane_bytes; }
 
-  std::size_t surface, fields, field_bytes, bytes;
+  Box extent;  // Of the surface and the fields.
+  std::size_t header = 0, surface = 0, fields = 0, field_bytes = 0, planes = 0, plane_bytes = 0, bytes = 0;
 };
 
 // A view of a rank's state. Cells on land or under the sea floor are never touched.
 struct State {
-  State(const Setup& setup, const Box& box, std::byte* memory)
+  State(const Setup& setup, int rank, const Box& box, std::byte* memory)
       : tile(box),
-        layout(setup, box),
-        header(*reinterpret_cast<Header*>(memory)),
-        last_sums(reinterpret_cast<RowSums*>(memory + sizeof(Header))),
-        surface(box, 1, memory + layout.surface) {
+        layout(setup, rank, box),
+        memory(memory),
+        header(*reinterpret_cast<Header*>(memory + layout.header)),
+        last_sums(reinterpret_cast<RowSums*>(memory + layout.header + sizeof(Header))),
+        surface(layout.extent, 1, memory + layout.surface) {
     for (int index = 0; index < setup.fields; index++) {
-      fields.emplace_back(box, setup.shape.nz, memory + layout.field(index));
+      fields.emplace_back(layout.extent, setup.shape.nz, memory + layout.field(index));
     }
   }
 
   Box tile;
   StateLayout layout;
+  std::byte* memory;
   Header& header;
   RowSums* last_sums;  // Rank 0 only: the last step's totals for every row of the world.
   Array<Surface> surface;

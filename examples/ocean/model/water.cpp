@@ -113,23 +113,29 @@ void Water::start(const std::filesystem::path& data, const Forcing& forcing) {
   }
 }
 
-void Water::begin_step(int tracer, std::byte* strip) {
+void Water::begin_step(int tracer, const Box& box) {
   tracer_field_ = tracer;
-  for_each_column(tile_.box, [&](int i, int j) {
-    const int levels = grid_.wet_levels(i, j);
+  for_each_column(box, [&](int i, int j) {
+    const int levels = grid_.wet_levels(i, j), from = grid_.wrapped(i);
     if (levels == 0) return;
-    surface_(i, j) = state_.surface(i, j);
-    std::copy_n(state_.fields[eastward].column(i, j), levels, u_.column(i, j));
-    std::copy_n(state_.fields[northward].column(i, j), levels, v_.column(i, j));
-    std::copy_n(state_.fields[temperature].column(i, j), levels, temperature_.column(i, j));
-    std::copy_n(state_.fields[salinity].column(i, j), levels, salinity_.column(i, j));
-    std::copy_n(state_.fields[tracer].column(i, j), levels, tracer_.column(i, j));
+    surface_(i, j) = state_.surface(from, j);
+    std::copy_n(state_.fields[eastward].column(from, j), levels, u_.column(i, j));
+    std::copy_n(state_.fields[northward].column(from, j), levels, v_.column(i, j));
+    std::copy_n(state_.fields[temperature].column(from, j), levels, temperature_.column(i, j));
+    std::copy_n(state_.fields[salinity].column(from, j), levels, salinity_.column(i, j));
+    std::copy_n(state_.fields[tracer].column(from, j), levels, tracer_.column(i, j));
   });
+}
+
+void Water::write_edges(std::byte* strip) const {
   write_strip(grid_, tile_.ocean, strip, surface_, u_, v_, temperature_, salinity_, tracer_);
 }
 
-void Water::take_halo(Inbox inbox, const Forcing& forcing) {
+void Water::take_halo(Inbox inbox) {
   fill_halo(grid_, tile_.ocean, inbox, surface_, u_, v_, temperature_, salinity_, tracer_);
+}
+
+void Water::take_forcing(const Forcing& forcing) {
   for_each_column(tile_.box.grown(2),
                   [&](int i, int j) { air_(i, j) = forcing.at(grid_.longitude(i), grid_.latitude(j)); });
   salt_fix_ = forcing.salt_fix;

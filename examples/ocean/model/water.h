@@ -11,6 +11,14 @@
 
 namespace ocean {
 
+// What the ice needs, a cell beyond its tile too: the surface before the step, the weather, and the currents
+// after it.
+struct Coupling {
+  const Array<Surface>& old_surface;
+  const Array<Air>& air;
+  const Array<double>&eastward, &northward;
+};
+
 class Water {
  public:
   Water(const Grid& grid, const Tile& tile, State& state);
@@ -18,17 +26,16 @@ class Water {
   // Fills the state with a sea at rest, at its measured temperatures and salinities.
   void start(const std::filesystem::path& data, const Forcing& forcing);
 
-  // A step is these three in order, with the halo exchange before the second. Since a tile reads only copies
-  // of the old fields, it updates the state in place.
-  void begin_step(int tracer, std::byte* strip);
-  void take_halo(Inbox inbox, const Forcing& forcing);
+  // A step is these in order. Since a tile reads only copies of the old fields, it updates the state in
+  // place. The first copies `box` from the state. If that leaves out the halo, the next two bring it in
+  // strips.
+  void begin_step(int tracer, const Box& box);
+  void write_edges(std::byte* strip) const;
+  void take_halo(Inbox inbox);
+  void take_forcing(const Forcing& forcing);
   void advance(std::span<RowSums> sums);  // One for each of the tile's rows.
 
-  // For the ice, halos included: the surface before the step, the weather, and the currents after it.
-  const Array<Surface>& old_surface() const { return surface_; }
-  const Array<Air>& air() const { return air_; }
-  const Array<double>& eastward_current() const { return new_u_; }
-  const Array<double>& northward_current() const { return new_v_; }
+  Coupling coupling() const { return {surface_, air_, new_u_, new_v_}; }
 
  private:
   struct Face {
