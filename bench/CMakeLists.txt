@@ -3,7 +3,7 @@ add_library(fdsm_bench_figures STATIC harness/figures.cpp harness/crew.cpp harne
 target_compile_options(fdsm_bench_figures PUBLIC -iquote${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(fdsm_bench_figures PUBLIC fmt::fmt Threads::Threads)
 
-file(GLOB workload_sources CONFIGURE_DEPENDS workloads/*.cpp tidewater/*.cpp)
+file(GLOB workload_sources CONFIGURE_DEPENDS workloads/*.cpp patterns/*.cpp tidewater/*.cpp)
 add_library(fdsm_bench_workloads STATIC harness/block.cpp harness/launch.cpp harness/rank.cpp catalogue.cpp
                                         ${workload_sources})
 target_link_libraries(fdsm_bench_workloads PUBLIC fdsm_bench_figures fdsm_config fdsm)

@@ -1,5 +1,6 @@
 #include "catalogue.h"
 
+#include "patterns/patterns.h"
 #include "tidewater/plan.h"
 #include "tidewater/tidewater.h"
 #include "workloads/workloads.h"
@@ -19,8 +20,19 @@ std::uint64_t ten_limits_a_rank(const Options& options) {
   return 10 * options.memory_limit / page_bytes * options.ranks;
 }
 
+constexpr unsigned job = takes_seconds | takes_strict;
 constexpr unsigned threaded = takes_seconds | takes_threads;
 constexpr unsigned tidewater_options = threaded | takes_hints | takes_mix;
+
+template <void (*Run)(Rank&, const Options&)>
+Workload pattern(const char* name, const char* summary, std::uint64_t rows = 0, std::uint64_t columns = 0) {
+  const auto mapped = [](Rank& rank, const Options& options) {
+    rank.map();
+    Run(rank, options);
+  };
+  const Options defaults{.ranks = 4, .seconds = 2, .rows = rows, .columns = columns};
+  return {name, summary, mapped, patterns::pages_needed, defaults, 1, rows != 0 ? job | takes_shape : job};
+}
 
 }  // namespace
 
@@ -29,7 +41,7 @@ const std::vector<Workload>& catalogue() {
   static const std::vector<Workload> workloads{
       {"tidewater", "Halos, hot pages, boundary pages and Zipf pages through the mapping, on a full block",
        tidewater::run_in_step, tidewater::Plan::pages_needed, {.ranks = 64, .seconds = 10, .threads = 16},
-       2, tidewater_options | takes_client},
+       2, tidewater_options | takes_client | takes_strict},
       {"failover", "Tidewater's clients while one node is killed: how long the others wait",
        nullptr, tidewater::Plan::pages_needed, {.ranks = 16, .seconds = 12, .threads = 16},
        2, tidewater_options},
@@ -49,29 +61,40 @@ const std::vector<Workload>& catalogue() {
       {"fetch-add", "Writers on one word, by fdsm_fetch_add",
        contended_adds, one_page, {.ranks = 150}},
       {"stores", "Writers on one page, by plain stores; an operation is a handoff after which a store landed",
-       contended_stores, one_page, {.ranks = 150}, 2},
+       contended_stores, one_page, {.ranks = 150}, 2, job},
       {"locks", "Writers on one page, under one lock",
-       locked_updates, pages_in_all, {.ranks = 150, .pages = 1}},
+       locked_updates, pages_in_all, {.ranks = 150, .pages = 1}, 1, job},
       {"lock-updates", "Updates of random pages, each under its own lock",
-       locked_updates, pages_in_all, {.ranks = 16, .pages = 1024}, 1, takes_seconds, "Pages, and locks"},
+       locked_updates, pages_in_all, {.ranks = 16, .pages = 1024}, 1, job, "Pages, and locks"},
       {"fan-out-write", "A write to a page that all the other nodes hold",
        fan_out_write, one_page, {.ranks = 351}, 2},
       {"fan-out-read", "All the other nodes reread pages that one rewrote; a wait is one node's whole reread",
        fan_out_read, pages_in_all, {.ranks = 351, .pages = 2000}, 2, takes_seconds | takes_hints,
        "Pages to rewrite"},
       {"barrier", "Barriers, one after another",
-       barriers, one_page, {.ranks = 400}},
+       barriers, one_page, {.ranks = 400}, 1, job},
       {"chains", "How many hops requests take while pages keep moving",
        chains, pages_a_rank, {.ranks = 64, .threads = 4, .pages = 64, .migrations = 10'000'000},
        2, takes_threads | takes_migrations, "Pages a rank"},
       {"stencil", "Sweeps from one grid to another, whose rows straddle pages; an operation is one sweep",
-       stencil, two_matrices, {.ranks = 16, .pages = 2048}, 1, takes_seconds, "Pages in the grid"},
+       stencil, two_matrices, {.ranks = 16, .pages = 2048}, 1, job, "Pages in the grid"},
       {"red-black", "The same in place, so that ranks read pages which their neighbours are writing",
-       red_black, pages_in_all, {.ranks = 16, .pages = 2048}, 1, takes_seconds, "Pages in the grid"},
+       red_black, pages_in_all, {.ranks = 16, .pages = 2048}, 1, job, "Pages in the grid"},
       {"transpose", "Transposing a matrix whose rows are shared out; an operation is one transposition",
-       transpose, two_matrices, {.ranks = 16, .pages = 32768}, 1, takes_seconds, "Pages in the matrix"},
+       transpose, two_matrices, {.ranks = 16, .pages = 32768}, 1, job, "Pages in the matrix"},
       {"pointer-chase", "Following a list through every rank's pages, relinked each round",
-       pointer_chase, pages_a_rank, {.ranks = 16, .pages = 1024}, 1, takes_seconds, "Pages a rank"},
+       pointer_chase, pages_a_rank, {.ranks = 16, .pages = 1024}, 1, job, "Pages a rank"},
+      pattern<patterns::split_rows>("split-rows", "A grid that is cut along its fast index, so that ranks share every page", 400, 804),
+      pattern<patterns::row_halo>("row-halo", "Four fields cut into bands of rows, updated in place, with halos of two rows", 400, 804),
+      pattern<patterns::column_halo>("column-halo", "A tile a rank, of which a neighbour reads one column", 1024, 256),
+      pattern<patterns::tiles>("tiles", "Sweeps from one grid to another, both cut in two directions", 500, 1500),
+      pattern<patterns::pipeline>("pipeline", "A wavefront along rows, with ranks spinning on their neighbours' flags", 1024, 2000),
+      pattern<patterns::elimination>("elimination", "Rows dealt out in turn; all read one, and update those below it", 200, 700),
+      pattern<patterns::allgather>("allgather", "Each rank rewrites its slice of a vector, and reads all of it out of order", 1, 14000),
+      pattern<patterns::slot_sum>("slot-sum", "A sum over all ranks by hand, with a page a rank"),
+      pattern<patterns::butterfly>("butterfly", "Pairs of rows at a distance that doubles each round", 256, 1000),
+      pattern<patterns::scatter>("scatter", "Single stores all over one array, as in a counting sort", 1024, 32),
+      pattern<patterns::histogram>("histogram", "The processor's atomic adds, at random places in one array", 1, 20000),
       {"sweep", "Writing and reading back a block ten times the memory limit",
        sweep, ten_limits_a_rank, {.memory_limit = 64 * mebibyte}},
       {"idle", "The memory and processor time of nodes that have a large block and nothing to do",

@@ -14,6 +14,8 @@ enum Takes : unsigned {
   takes_migrations = 8,
   takes_mix = 16,
   takes_client = 32,
+  takes_strict = 64,  ///< It stands for a job, and so begins with fdsm_restore.
+  takes_shape = 128,
 };
 
 struct Workload {

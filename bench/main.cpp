@@ -28,6 +28,14 @@ void add_workload_options(CLI::App& command, const Workload& workload, Options& 
   if (workload.pages_help != nullptr) {
     command.add_option("--pages", options.pages, workload.pages_help)->check(between(1, most_pages));
   }
+  if (takes(takes_shape)) {
+    command.add_option("--rows", options.rows, "Rows in all")->check(between(1, 1 << 20));
+    command.add_option("--columns", options.columns, "Words in a row")->check(between(1, 1 << 30));
+  }
+  if (takes(takes_strict)) {
+    command.add_flag("--strict", options.strict,
+                     "Never call fdsm_restore, so that every store is saved before another node sees it");
+  }
   if (takes(takes_hints)) command.add_flag("--no-hints", options.no_hints, "Never call fdsm_prefetch");
   if (takes(takes_migrations)) {
     command.add_option("--migrations", options.migrations, "Migrations in all")
@@ -96,6 +104,7 @@ void refuse_cluster_options(const CLI::App& command, const std::string& except) 
 void run_as_rank(const Workload& workload, Options options) {
   if (workload.run == nullptr)
     give_up("{} starts a cluster of its own; run it without `fdsm run`", workload.name);
+  options.strict = options.strict || (workload.takes & takes_strict) == 0;
   Rank rank{workload.name, options};
   options.ranks = rank.count;
   options.memory_limit = 0;

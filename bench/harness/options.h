@@ -13,10 +13,13 @@ struct Options {
   double seconds = 5;
   std::uint64_t threads = 1;
   std::uint64_t pages = 0;
+  std::uint64_t rows = 0;
+  std::uint64_t columns = 0;
   std::uint64_t migrations = 0;
   std::string order = "random";
   bool no_hints = false;
   bool spread_boundary = false;
+  bool strict = false;  ///< Never call fdsm_restore, so that every store is saved before it is seen.
   bool spoil = false;
 
   std::uint64_t rank_bytes = 0;  ///< Zero: an equal share of the block.

@@ -12,11 +12,15 @@
 namespace fdsm::bench {
 namespace {
 
-// The reserved pages: the number of the last round; a word a rank to exchange; a mailbox a rank.
+// The reserved pages: the numbers of the last round and of one to checkpoint; a word a rank to exchange; a
+// mailbox a rank.
 constexpr std::uint64_t last_round_place = 0;
+constexpr std::uint64_t checkpoint_round_place = 1;
 constexpr std::uint64_t table_page = 1;
 constexpr std::uint64_t mailbox_pages = 3;
 constexpr std::uint64_t mailbox_bytes = mailbox_pages * page_bytes;
+/// With rounds of up to five seconds, there is a checkpoint at least every thirty.
+constexpr double seconds_a_checkpoint = 25;
 
 std::uint64_t mailbox_page(std::uint64_t ranks, std::uint64_t rank) {
   return table_page + (ranks + page_words - 1) / page_words + rank * mailbox_pages;
@@ -50,7 +54,7 @@ Rank::Rank(std::string workload, const Options& options)
       index(fdsm_rank(handle())),
       count(fdsm_ranks(handle())),
       first_page(reserved_pages(count)),
-      seed(agree_on_seed()),
+      seed(agree_on_seed(!options.strict)),
       pattern(seed),
       workload_(std::move(workload)),
       options_(options) {
@@ -67,9 +71,12 @@ Rank::Rank(std::string workload, const Options& options)
   }
 }
 
-std::uint64_t Rank::agree_on_seed() const {
+std::uint64_t Rank::agree_on_seed(bool restoring) const {
   if (pages() < first_page) give_up("the block is too small for {} ranks; raise --size", count);
+  std::uint64_t step = 0;
+  if (restoring) must(fdsm_restore(handle(), &step), "fdsm_restore");
   if (leads()) write_word(last_round_place, 0);
+  if (leads()) write_word(checkpoint_round_place, 0);
   return exchange(fresh_seed())[0];
 }
 
@@ -131,7 +138,7 @@ void Rank::start_clock() {
   barrier();
   at_start_ = read_meters();
   barrier();
-  at_start_.clock_ns = now_ns();
+  checkpointed_at_ = at_start_.clock_ns = now_ns();
   deadline_ = at_start_.clock_ns + nanoseconds(options_.seconds);
 }
 
@@ -147,6 +154,18 @@ bool Rank::end_round() {
   if (leads() && now_ns() >= deadline_) write_word(last_round_place, round_);
   barrier();
   return read_word(last_round_place) != round_;
+}
+
+bool Rank::end_round_with_checkpoints() {
+  if (options_.strict) return end_round();
+  if (leads() && now_ns() >= checkpointed_at_ + nanoseconds(seconds_a_checkpoint))
+    write_word(checkpoint_round_place, round_ + 1);
+  const bool more = end_round();
+  if (!more || read_word(checkpoint_round_place) == round_) {
+    checkpointed_at_ = now_ns();
+    must(fdsm_checkpoint(handle(), round_), "fdsm_checkpoint");
+  }
+  return more;
 }
 
 Outcome Rank::collect(const Tally& tally) const {

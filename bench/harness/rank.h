@@ -18,6 +18,7 @@ namespace fdsm::bench {
 #define FDSM_BENCH_COUNTERS(X) \
   X(demand_faults)             \
   X(pages_fetched)             \
+  X(prefetches)                \
   X(upgrades)                  \
   X(requests)                  \
   X(hops) X(invalidations) X(copies_relayed) X(saves) X(pages_dropped) X(messages_sent) X(batches_sent)
@@ -84,6 +85,8 @@ class Rank : public Block {
   [[nodiscard]] std::uint64_t deadline() const { return deadline_; }
   /// All. A barrier that also tells every rank alike whether there is time for another round.
   bool end_round();
+  /// All. The same, with a checkpoint every so often and after the last round, unless the run is --strict.
+  bool end_round_with_checkpoints();
 
   /// All, after the checks. Only the leader's result is complete.
   [[nodiscard]] Outcome collect(const Tally& tally) const;
@@ -99,7 +102,7 @@ class Rank : public Block {
   };
   struct Report;
 
-  [[nodiscard]] std::uint64_t agree_on_seed() const;
+  [[nodiscard]] std::uint64_t agree_on_seed(bool restoring) const;
   [[nodiscard]] Reading read_meters() const;
 
   std::string workload_;
@@ -113,6 +116,7 @@ class Rank : public Block {
   Reading at_stop_;
   std::uint64_t deadline_ = 0;
   std::uint64_t round_ = 0;
+  std::uint64_t checkpointed_at_ = 0;
 };
 
 }  // namespace fdsm::bench

@@ -105,6 +105,7 @@ void run_in_step(Rank& rank, const Options& options) {
   rank.map();
   const std::uint64_t began = now_ns();
   plan.populate(rank, rank.pattern);
+  if (!options.strict) must(fdsm_checkpoint(rank.handle(), 0), "fdsm_checkpoint");
   rank.barrier();
   const double fill_seconds = ratio(now_ns() - began, 1e9);
   rank.spoil_on_request(plan.writes(1).back().first * page_words);
@@ -118,7 +119,7 @@ void run_in_step(Rank& rank, const Options& options) {
   rank.start_clock();
   do {
     stepper.step();
-  } while (rank.end_round());
+  } while (rank.end_round_with_checkpoints());
   rank.stop_clock();
 
   const Outcome outcome = rank.collect(stepper.take_tally());

@@ -95,8 +95,12 @@ void contended_stores(Rank& rank, const Options& /*options*/) {
   tally.operations = turns.size();
   tally.counts[0] = stores;
   const std::uint64_t passed_twice = count_passed_twice(order_turns(rank, turns));
+  const double jain_stores = jain_index(rank.exchange(stores));
   const Outcome outcome = rank.collect(tally);
-  rank.report(fairness(outcome).add("passed_twice", passed_twice).add("stores", outcome.total.counts[0]));
+  rank.report(fairness(outcome)
+                  .add("jain_stores", jain_stores)
+                  .add("passed_twice", passed_twice)
+                  .add("stores", outcome.total.counts[0]));
 }
 
 void locked_updates(Rank& rank, const Options& options) {

@@ -26,6 +26,12 @@ TINY = {
     "red-black": f"-n 3 {BRIEF} --pages 32",
     "transpose": f"-n 3 {BRIEF} --pages 32",
     "pointer-chase": f"-n 3 {BRIEF} --pages 32",
+    **dict.fromkeys(
+        ("split-rows", "row-halo", "column-halo", "tiles", "pipeline", "elimination", "allgather",
+         "butterfly", "scatter", "histogram"),
+        f"-n 3 {BRIEF} --rows 11 --columns 301",
+    ),
+    "slot-sum": f"-n 3 {BRIEF} --strict",
     "sweep": f"{BRIEF} --memory-limit 1M",
     "idle": BRIEF,
 }
