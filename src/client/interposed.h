@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstdint>
 #include <span>
+#include <string_view>
 
 namespace fdsm {
 
@@ -45,6 +46,10 @@ int with_relay(const sigevent* event, int failure, Call&& call) {
   return relay_notification(copy) ? call(&copy) : failure;
 }
 
+/// The names of the functions on mutexes, conditions, barriers and semaphores.
+[[nodiscard]] std::span<const char* const> calls_on_locks();
+long futex_call(const Arguments& arguments);
+
 /// process_vm_readv or process_vm_writev.
 long copy_between_processes(long number, const Arguments& arguments);
 
@@ -77,7 +82,11 @@ class Next {
   Function* find(int mode = RTLD_LAZY | RTLD_NOLOAD) {
     Function* function = found_.load(std::memory_order_relaxed);
     if (function != nullptr) return function;
-    function = reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name_));
+    // Before glibc 2.36, dlsym would find an older kind of condition here, of another size.
+    const std::string_view name{name_};
+    const bool has_older_kind = name.starts_with("pthread_cond_") && name != "pthread_cond_clockwait";
+    function = reinterpret_cast<Function*>(has_older_kind ? ::dlvsym(RTLD_NEXT, name_, "GLIBC_2.3.2")
+                                                          : ::dlsym(RTLD_NEXT, name_));
     // Its home comes before the library in the search order, or is not in it.
     if (void* const home = function == nullptr ? ::dlopen(library_, mode) : nullptr) {
       function = reinterpret_cast<Function*>(::dlsym(home, name_));

@@ -57,6 +57,7 @@ long checked(long number, const Arguments& arguments) {
   if (number == SYS_process_vm_readv || number == SYS_process_vm_writev)
     return copy_between_processes(number, arguments);
   if (!block_is_mapped()) return call();
+  if (number == SYS_futex) return futex_call(arguments);
   if (number == SYS_clone) return clone_guarded(arguments[0], call);
   if (number == SYS_clone3 && arguments[0] != 0)
     return clone_guarded(at<const clone_args>(arguments[0])->flags, call);

@@ -123,7 +123,7 @@ bool divert(std::span<const Route> routes) {
 }
 
 bool step_in_front_of_libc() {
-  static const bool done = divert_libc(interposed);
+  static const bool done = divert_libc(interposed) && divert_libc(calls_on_locks());
   return done;
 }
 

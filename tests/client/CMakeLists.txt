@@ -10,7 +10,7 @@ target_compile_definitions(secretive_reader PRIVATE SECRETIVE)
 target_link_libraries(secretive_reader PRIVATE OpenMP::OpenMP_CXX ${CMAKE_DL_LIBS})
 
 add_executable(client_tests calls_test.cpp escapes_test.cpp guard_test.cpp mapping_test.cpp odd_threads_test.cpp
-                            ordering_test.cpp other_processes_test.cpp)
+                            ordering_test.cpp other_processes_test.cpp shared_objects_test.cpp)
 # One library that pins memory comes before fdsm in the loader's search, and one after it.
 target_link_libraries(client_tests PRIVATE uring fdsm fdsm_test_cluster fdsm_system GTest::gtest_main ibverbs)
 target_compile_definitions(
@@ -18,7 +18,7 @@ target_compile_definitions(
                        SECRETIVE_READER="$<TARGET_FILE:secretive_reader>" LIBRARY="$<TARGET_FILE:fdsm>")
 add_dependencies(client_tests linked_reader loading_reader secretive_reader)
 
-foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes)
+foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes Locks)
   string(TOLOWER client_${suite} name)
   add_test(NAME ${name} COMMAND client_tests --gtest_filter=${suite}*)
   set_tests_properties(${name} PROPERTIES PROCESSORS 4 TIMEOUT 300)
