@@ -7,6 +7,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -49,6 +50,11 @@ int with_relay(const sigevent* event, int failure, Call&& call) {
 /// The names of the functions on mutexes, conditions, barriers and semaphores.
 [[nodiscard]] std::span<const char* const> calls_on_locks();
 long futex_call(const Arguments& arguments);
+
+/// Nothing unless it is a file call with a buffer in the block.
+std::optional<long> file_call_on_block(long number, const Arguments& arguments);
+/// Advice on the block that changes no byte, so that it is as right to do nothing.
+[[nodiscard]] bool is_idle_advice(std::uintptr_t start, int advice);
 
 /// process_vm_readv or process_vm_writev.
 long copy_between_processes(long number, const Arguments& arguments);

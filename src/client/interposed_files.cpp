@@ -2,6 +2,7 @@
 #undef _FORTIFY_SOURCE  // It would define some of these functions inline.
 
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -42,6 +43,59 @@ ssize_t pass_flagged(Way way, NextCall& next, int fd, const iovec* list, int cou
   });
 }
 
+Buffers buffers_in(const msghdr* message) {
+  return !block_is_mapped() || message == nullptr
+             ? Buffers{}
+             : buffers_of(message->msg_iov, static_cast<std::int64_t>(message->msg_iovlen));
+}
+
+/// `next(message)` is sendmsg or recvmsg. The address and the ancillary data go with the first piece.
+template <class NextCall>
+ssize_t pass_message(Way way, const msghdr* whole, int flags, NextCall&& next) {
+  auto* const message = const_cast<msghdr*>(whole);
+  if (!in_block(buffers_in(message))) return next(message);
+  return bounce(way, buffers_in(message), [&](void* piece, size_t length, off_t done) -> ssize_t {
+    if (done > 0 && way == Way::in && (flags & (MSG_WAITALL | MSG_PEEK)) != MSG_WAITALL) return 0;
+    iovec one{.iov_base = piece, .iov_len = length};
+    msghdr part = done == 0 ? *message : msghdr{};
+    part.msg_iov = &one;
+    part.msg_iovlen = 1;
+    const ssize_t result = next(&part);
+    if (way == Way::in && done == 0) {
+      message->msg_namelen = part.msg_namelen;
+      message->msg_controllen = part.msg_controllen;
+      message->msg_flags = part.msg_flags;
+    }
+    return result;
+  });
+}
+
+/// A second piece would see the same bytes again.
+std::size_t to_receive(const void* buffer, std::size_t bytes, int flags) {
+  return (flags & MSG_PEEK) != 0 && in_block(buffer) ? std::min(bytes, longest_piece) : bytes;
+}
+
+/// The system calls whose second and third arguments are a buffer, or a list of them.
+struct FileCall {
+  long number;
+  Way way;
+  bool takes_list = false;
+  bool takes_offset = false;  ///< As its fourth argument.
+};
+
+constexpr std::array file_calls{FileCall{SYS_read, Way::in},
+                                FileCall{SYS_write, Way::out},
+                                FileCall{SYS_recvfrom, Way::in},
+                                FileCall{SYS_sendto, Way::out},
+                                FileCall{SYS_pread64, Way::in, false, true},
+                                FileCall{SYS_pwrite64, Way::out, false, true},
+                                FileCall{SYS_readv, Way::in, true},
+                                FileCall{SYS_writev, Way::out, true},
+                                FileCall{SYS_preadv, Way::in, true, true},
+                                FileCall{SYS_pwritev, Way::out, true, true},
+                                FileCall{SYS_preadv2, Way::in, true, true},
+                                FileCall{SYS_pwritev2, Way::out, true, true}};
+
 using ItemCall = std::size_t(void*, std::size_t, std::size_t, FILE*);
 constinit Next<ssize_t(int, void*, std::size_t)> next_read{"read"}, next_write{"write"};
 constinit Next<ssize_t(int, void*, std::size_t, off_t)> next_pread{"pread"}, next_pwrite{"pwrite"};
@@ -50,15 +104,46 @@ constinit Next<ssize_t(int, const iovec*, int, off_t)> next_preadv{"preadv"}, ne
 using FlaggedCall = ssize_t(int, const iovec*, int, off_t, int);
 constinit Next<FlaggedCall> next_preadv2{"preadv2"}, next_pwritev2{"pwritev2"};
 constinit Next<ssize_t(int, void*, std::size_t, int)> next_recv{"recv"}, next_send{"send"};
+constinit Next<ssize_t(int, void*, std::size_t, int, sockaddr*, socklen_t*)> next_recvfrom{"recvfrom"};
+constinit Next<ssize_t(int, void*, std::size_t, int, const sockaddr*, socklen_t)> next_sendto{"sendto"};
+constinit Next<ssize_t(int, msghdr*, int)> next_recvmsg{"recvmsg"}, next_sendmsg{"sendmsg"};
 constinit Next<ItemCall> next_fread{"fread"}, next_fwrite{"fwrite"};
 constinit Next<ItemCall> next_fread_unlocked{"fread_unlocked"}, next_fwrite_unlocked{"fwrite_unlocked"};
 
-[[maybe_unused]] const bool looked_up_early =
-    look_up_early(next_preadv2, next_pwritev2, next_read, next_write, next_pread, next_pwrite, next_readv,
-                  next_writev, next_preadv, next_pwritev, next_recv, next_send, next_fread, next_fwrite,
-                  next_fread_unlocked, next_fwrite_unlocked);
+[[maybe_unused]] const bool looked_up_early = look_up_early(
+    next_preadv2, next_pwritev2, next_read, next_write, next_pread, next_pwrite, next_readv, next_writev,
+    next_preadv, next_pwritev, next_recv, next_send, next_fread, next_fwrite, next_fread_unlocked,
+    next_fwrite_unlocked, next_recvfrom, next_sendto, next_recvmsg, next_sendmsg);
 
 }  // namespace
+
+std::optional<long> file_call_on_block(long number, const Arguments& arguments) {
+  Arguments changed = arguments;
+  if (number == SYS_recvmsg || number == SYS_sendmsg) {
+    return pass_message(number == SYS_recvmsg ? Way::in : Way::out, at<msghdr>(arguments[1]),
+                        static_cast<int>(arguments[2]), [&](msghdr* message) {
+                          changed[1] = word(message);
+                          return unchecked_syscall(number, changed);
+                        });
+  }
+  const auto* const call = std::ranges::find(file_calls, number, &FileCall::number);
+  if (call == file_calls.end()) return std::nullopt;
+  iovec whole{.iov_base = at<void>(arguments[1]), .iov_len = arguments[2]};
+  if (number == SYS_recvfrom)
+    whole.iov_len = to_receive(whole.iov_base, whole.iov_len, static_cast<int>(arguments[3]));
+  const Buffers buffers = call->takes_list
+                              ? buffers_of(at<const iovec>(arguments[1]), static_cast<int>(arguments[2]))
+                              : Buffers{&whole, 1};
+  if (!in_block(buffers)) return std::nullopt;
+  return bounce(call->way, buffers, [&](void* piece, size_t length, off_t done) {
+    const iovec one{.iov_base = piece, .iov_len = length};
+    changed[1] = call->takes_list ? word(&one) : word(piece);
+    changed[2] = call->takes_list ? 1 : length;
+    if (call->takes_offset && static_cast<off_t>(arguments[3]) >= 0)
+      changed[3] = arguments[3] + static_cast<std::size_t>(done);
+    return unchecked_syscall(number, changed);
+  });
+}
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
@@ -86,14 +171,33 @@ ssize_t pwrite(int fd, const void* buffer, size_t bytes, off_t offset) {
 }
 
 ssize_t recv(int fd, void* buffer, size_t bytes, int flags) {
-  return pass(Way::in, buffer,
-              (flags & MSG_PEEK) != 0 && in_block(buffer) ? std::min(bytes, longest_piece) : bytes,
+  return pass(Way::in, buffer, to_receive(buffer, bytes, flags),
               [&](void* piece, size_t length, off_t) { return next_recv(fd, piece, length, flags); });
 }
 
 ssize_t send(int fd, const void* buffer, size_t bytes, int flags) {
   return pass(Way::out, buffer, bytes,
               [&](void* piece, size_t length, off_t) { return next_send(fd, piece, length, flags); });
+}
+
+ssize_t recvfrom(int fd, void* buffer, size_t bytes, int flags, sockaddr* from, socklen_t* size) {
+  return pass(Way::in, buffer, to_receive(buffer, bytes, flags), [&](void* piece, size_t length, off_t) {
+    return next_recvfrom(fd, piece, length, flags, from, size);
+  });
+}
+
+ssize_t sendto(int fd, const void* buffer, size_t bytes, int flags, const sockaddr* to, socklen_t size) {
+  return pass(Way::out, buffer, bytes, [&](void* piece, size_t length, off_t) {
+    return next_sendto(fd, piece, length, flags, to, size);
+  });
+}
+
+ssize_t recvmsg(int fd, msghdr* message, int flags) {
+  return pass_message(Way::in, message, flags, [&](msghdr* part) { return next_recvmsg(fd, part, flags); });
+}
+
+ssize_t sendmsg(int fd, const msghdr* message, int flags) {
+  return pass_message(Way::out, message, flags, [&](msghdr* part) { return next_sendmsg(fd, part, flags); });
 }
 
 ssize_t readv(int fd, const iovec* list, int count) {

@@ -24,12 +24,15 @@ constinit Next<int(void*, std::size_t, int, int)> next_pkey_mprotect{"pkey_mprot
 [[maybe_unused]] const bool looked_up_early =
     look_up_early(next_mmap, next_munmap, next_mremap, next_madvise, next_mprotect, next_pkey_mprotect);
 
-/// On shared memory these change no byte, so it is as right to do nothing.
 constexpr std::array hints{MADV_NORMAL,   MADV_RANDOM,   MADV_SEQUENTIAL, MADV_WILLNEED,
                            MADV_DONTNEED, MADV_HUGEPAGE, MADV_NOHUGEPAGE, MADV_DONTFORK,
                            MADV_DONTDUMP, MADV_COLD,     MADV_PAGEOUT};
 
 }  // namespace
+
+bool is_idle_advice(std::uintptr_t start, int advice) {
+  return in_block(start) && std::ranges::count(hints, advice) != 0;
+}
 
 bool admits_change_of_mapping(long number, const Arguments& arguments) {
   const auto keeps_off = [](std::string_view call, std::uintptr_t start, std::size_t bytes) {
@@ -81,7 +84,7 @@ void* checked_mremap(void* start, size_t bytes, size_t new_bytes, int flags, ...
 }
 
 int checked_madvise(void* start, size_t bytes, int advice) {
-  if (in_block(start) && std::ranges::count(hints, advice) != 0) return 0;
+  if (is_idle_advice(word(start), advice)) return 0;
   return admits_change_of_mapping(SYS_madvise, {word(start), bytes}) ? next_madvise(start, bytes, advice)
                                                                      : -1;
 }

@@ -58,6 +58,8 @@ long checked(long number, const Arguments& arguments) {
     return copy_between_processes(number, arguments);
   if (!block_is_mapped()) return call();
   if (number == SYS_futex) return futex_call(arguments);
+  if (const std::optional<long> result = file_call_on_block(number, arguments)) return *result;
+  if (number == SYS_madvise && is_idle_advice(arguments[0], static_cast<int>(arguments[2]))) return 0;
   if (number == SYS_clone) return clone_guarded(arguments[0], call);
   if (number == SYS_clone3 && arguments[0] != 0)
     return clone_guarded(at<const clone_args>(arguments[0])->flags, call);

@@ -2,7 +2,10 @@
 
 #include <sys/mman.h>
 
+#include <cstdlib>
+
 #include "client/exchange.h"
+#include "client/inheritance.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
 
@@ -11,9 +14,25 @@ namespace {
 
 constinit std::atomic<const Mapping*> latest{nullptr};
 
+/// Under these tools the kernel seems to lack what it has.
+Result<> check_for_tools() {
+  const char* const preloaded = std::getenv("LD_PRELOAD");
+  if (preloaded != nullptr && std::string_view{preloaded}.find("vgpreload_core") != std::string_view::npos) {
+    return fail(
+        "a program cannot map the block under valgrind, which does not pass on userfaultfd; explicit calls "
+        "work, and so does -fsanitize=address");
+  }
+  if (::dlsym(RTLD_DEFAULT, "__tsan_init") != nullptr) {
+    return fail(
+        "a program cannot map the block under ThreadSanitizer, which keeps the block's address for itself; "
+        "explicit calls work, and so does -fsanitize=address");
+  }
+  return {};
+}
+
 }  // namespace
 
-const Mapping* Mapping::current() { return block_is_mapped() ? latest.load() : nullptr; }
+const Mapping* Mapping::current() { return in_block(block_address) ? latest.load() : nullptr; }
 
 std::unique_ptr<Mapping> Mapping::create(NodeLink& link, Timeout timeout, Outcome& outcome) {
   std::unique_ptr<Mapping> mapping{new Mapping(link)};
@@ -29,6 +48,8 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   Exchange exchange{link_, timeout};
   const auto in_time = [&] { return (outcome = exchange.standing()) == Outcome::ok; };
   if (!in_time()) return fail("no node");
+  FDSM_TRY(check_for_tools());
+  inheritance::renounce();
 
   // Closed to all access until it is watched and guarded.
   const std::uint64_t bytes = link_.layout().block_pages() * page_size;
@@ -62,6 +83,7 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   guard_ = std::move(*guard);
   step_in_front_of_pinners();
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
+  inheritance::bequeath(this->nameplate());
   latest = this;
   mapped_bytes = bytes;
   return {};

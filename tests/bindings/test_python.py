@@ -125,6 +125,22 @@ print(os.wait()[1], block.fetch_add(block.offset_of(view), 1))
 """
         self.assertEqual(self.elsewhere(code), "0 0")
 
+    def test_forked_workers_share_their_parents_views_and_its_mutex(self) -> None:
+        code = """
+import ctypes, multiprocessing, time
+view, mutex, libc = block.array('pooled', 1), block.array('mutex', 5), ctypes.CDLL(None)
+def count(_):
+    libc.pthread_mutex_lock(ctypes.c_void_p(mutex.ctypes.data))
+    before = view[0]
+    time.sleep(0.001)
+    view[0] = before + 1
+    libc.pthread_mutex_unlock(ctypes.c_void_p(mutex.ctypes.data))
+with multiprocessing.get_context('fork').Pool(3) as pool:
+    pool.map_async(count, range(30)).get(60)
+print(int(view[0]))
+"""
+        self.assertEqual(self.elsewhere(code), "30")
+
 
 if __name__ == "__main__":
     unittest.main()

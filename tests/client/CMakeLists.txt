@@ -23,3 +23,5 @@ foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes Locks)
   add_test(NAME ${name} COMMAND client_tests --gtest_filter=${suite}*)
   set_tests_properties(${name} PROPERTIES PROCESSORS 4 TIMEOUT 300)
 endforeach()
+
+fdsm_user_test(client_tools test_tools.py)

@@ -1,6 +1,7 @@
 // The block as memory, and the traps around it.
 #include <fcntl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <numeric>
@@ -50,6 +51,47 @@ TEST(Mapping, AChildOfForkHasNeitherTheBlockNorTheHandleButCanAttach) {
     REQUIRE(dsm.word(0) == 2 && dsm.word(page) == 0);
   }};
   EXPECT_SUCCEEDS(parent);
+}
+
+TEST(Mapping, AChildOfForkMapsTheBlockWhenItFirstUsesAPointer) {
+  const LocalCluster cluster;
+  Child parent{[&] {
+    Program dsm{cluster, 0};
+    dsm.word(0) = 1;
+    char* const base = dsm.map();
+    const auto in_child = [](const std::function<void()>& body) {
+      Child child{body};
+      const int status = child.wait();
+      std::fputs(child.errors().c_str(), stderr);
+      return status;
+    };
+    REQUIRE(in_child([&] {
+              REQUIRE(dsm.word(0)++ == 1 && in_child([&] { REQUIRE(dsm.word(0) == 2); }) == 0);
+            }) == 0);
+    REQUIRE(in_child([&] { REQUIRE(::write(::memfd_create("out", 0), base + 9 * page, 8) == 8); }) == 0);
+    REQUIRE(in_child([&] { REQUIRE(in_child([&] { ++dsm.word(0); }) == 0); }) == 0);
+    REQUIRE(in_child([&] {
+              ++dsm.word(0);
+              ++Program{cluster, 1}.word(0);
+            }) == 0);
+    REQUIRE(in_child([&] {
+              std::array<std::jthread, 4> threads;
+              for (auto& thread : threads) thread = std::jthread{[&] { ++dsm.word(0); }};
+            }) == 0);
+    REQUIRE(dsm.word(0) == 9);
+
+    // Other faults go where they would have gone.
+    const auto stray = [&] { *static_cast<volatile char*>(base - page) = 1; };
+    (void)std::signal(SIGSEGV, SIG_DFL);
+    REQUIRE(in_child(stray) == 128 + SIGSEGV);
+    (void)std::signal(SIGSEGV, [](int) { ::_exit(7); });
+    REQUIRE(in_child(stray) == 7);
+
+    REQUIRE(::unlink(cluster.socket(0).c_str()) == 0);
+    REQUIRE(in_child([&] { ++dsm.word(0); }) == Child::killed);
+  }};
+  EXPECT_SUCCEEDS(parent);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "a child of fork", parent.errors());
 }
 
 TEST(Mapping, AProcessMayExecWithTheBlockMapped) {
@@ -155,8 +197,7 @@ TEST(Mapping, FileCallsWorkOnAbsentPagesForAnOrdinaryUser) {
   ASSERT_EQ(fdsm_write(Program{cluster, 1}, 0, words.data(), bytes), FDSM_OK);
   Child program{[&] {
     Program dsm{cluster, 0};
-    constexpr uid_t nobody = 65534;
-    if (::geteuid() == 0) REQUIRE(::setuid(nobody) == 0);
+    become(User::ordinary);
     char* const base = dsm.map();
     // glibc tells the other threads of this by the signal that the guard has taken over.
     REQUIRE(::setuid(::getuid()) == 0);
@@ -180,6 +221,24 @@ TEST(Mapping, FileCallsWorkOnAbsentPagesForAnOrdinaryUser) {
     std::array<int, 2> pair{};
     REQUIRE(::socketpair(AF_UNIX, SOCK_DGRAM, 0, pair.data()) == 0);
     REQUIRE(::send(pair[0], base, few, 0) == few && ::recv(pair[1], fresh, few, 0) == few && arrived());
+    REQUIRE(::sendto(pair[0], base, few, 0, nullptr, 0) == few);
+    REQUIRE(::recvfrom(pair[1], fresh, few, 0, nullptr, nullptr) == few && arrived());
+    iovec part{base, few + 1};
+    msghdr message{.msg_iov = &part, .msg_iovlen = 1};
+    REQUIRE(::sendmsg(pair[0], &message, 0) == few + 1);
+    part = {fresh, few};
+    REQUIRE(::recvmsg(pair[1], &message, 0) == few && message.msg_flags == MSG_TRUNC && arrived());
+
+    // By number, into and from pages that nobody has touched.
+    REQUIRE(::syscall(SYS_pread64, file, base + 7 * bytes, bytes, 0L) == bytes);
+    REQUIRE(std::memcmp(base + 7 * bytes, words.data(), bytes) == 0);
+    part = {fresh, few};
+    REQUIRE(::syscall(SYS_preadv, file, &part, 1L, 0L, 0L) == few && arrived());
+    part = {fresh, few};
+    REQUIRE(::send(pair[0], base, few, 0) == few && ::syscall(SYS_recvmsg, pair[1], &message, 0L) == few &&
+            arrived());
+    REQUIRE(::syscall(SYS_write, pair[0], base + 9 * bytes, few) == few);
+    REQUIRE(::syscall(SYS_madvise, base, page, MADV_WILLNEED) == 0);
     REQUIRE(std::fseek(stream, 0, SEEK_SET) == 0);
     REQUIRE(std::fwrite(base + 6 * bytes, 8, few / 8, stream) == few / 8 && std::fflush(stream) == 0);
     REQUIRE(::pread(file, words.data(), few, 0) == few && std::ranges::count(words, 0) == few / 8);

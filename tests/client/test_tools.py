@@ -1,0 +1,37 @@
+"""Programs under tools that rule the mapping out are told so, and can still make explicit calls."""
+
+import shutil
+import unittest
+
+from user import BUILD, FDSM, SOURCE, UserTest, attempt, run
+
+PROGRAM = r"""
+#include <fdsm.h>
+#include <stdio.h>
+int main(void) {
+  fdsm_t* dsm;
+  void* base;
+  if (fdsm_attach(NULL, &dsm) || fdsm_write(dsm, 0, "ice", 3)) return 1;
+  if (fdsm_map(dsm, &base) == FDSM_INVALID) puts(fdsm_last_error());
+  return fdsm_detach(dsm);
+}
+"""
+
+
+class Tools(UserTest):
+    def output(self, flags, tool):
+        source, program, library = self.folder / "a.c", self.folder / "a", BUILD / "lib"
+        source.write_text(PROGRAM)
+        link = [f"-I{SOURCE}/include", f"-L{library}", f"-Wl,-rpath,{library}", "-lfdsm"]
+        run("cc", *flags, source, "-o", program, *link)
+        status, printed = attempt(*tool, program)
+        if status != 1:
+            self.skipTest(f"the tool does not work on this machine: {printed}")
+        return run(FDSM, "run", "-n", 1, "--size", "4M", "--dir", self.folder / "c", "--", *tool, program)
+
+    def test_thread_sanitizer_is_named(self):
+        self.assertIn("under ThreadSanitizer", self.output(["-fsanitize=thread"], []))
+
+    @unittest.skipUnless(shutil.which("valgrind"), "valgrind is not installed")
+    def test_valgrind_is_named(self):
+        self.assertIn("under valgrind", self.output([], ["valgrind", "-q"]))
