@@ -58,18 +58,21 @@ Result<job::JobRecord> DataSession::job() const {
   return *record;
 }
 
-Result<> DataSession::settle(const DataOptions& options, const job::JobRecord& record) const {
+Result<job::JobRecord> DataSession::settle(const DataOptions& options) const {
+  auto record = job();
+  FDSM_TRY(record);
   if (options.restore) {
-    if (!record.has_checkpoint) return fail("there is no checkpoint to go back to");
+    if (!record->has_checkpoint) return fail("there is no checkpoint to go back to");
     FDSM_TRY(in_words(job::Participant{*connection_}.restore(timeout_)));
-  } else if (!options.as_is && record.restores && record.has_checkpoint &&
-             record.state != job::State::finished) {
+    return job();
+  }
+  if (!options.as_is && record->restores && record->has_checkpoint && !record->last_job.finished) {
     return fail(
         fmt::format("the last job did not finish, so the block may hold a half-done step. Pass --restore to "
                     "go back to its checkpoint at step {}, as the job itself would, or --as-is",
-                    record.step));
+                    record->step));
   }
-  return {};
+  return record;
 }
 
 }  // namespace fdsm::cli

@@ -37,13 +37,19 @@ class DataSession {
   [[nodiscard]] Result<job::JobRecord> job() const;
 
   /// With no job running: restores if the options ask for it, and refuses to go on from a half-done step
-  /// unless they ask for that.
-  [[nodiscard]] Result<> settle(const DataOptions& options, const job::JobRecord& record) const;
+  /// unless they ask for that. Returns the record as it then stands.
+  [[nodiscard]] Result<job::JobRecord> settle(const DataOptions& options) const;
 
  private:
   std::unique_ptr<Connection> connection_;
   Timeout timeout_{};
 };
+
+/// No job, checkpoint or restore came between these two records.
+[[nodiscard]] inline bool nothing_ran(const job::JobRecord& before, const job::JobRecord& after) {
+  return !before.active() && !after.active() && after.attempt == before.attempt &&
+         after.checkpoint == before.checkpoint && after.restore == before.restore;
+}
 
 /// Other parts' failures, as the command line reports them.
 template <class T>

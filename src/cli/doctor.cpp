@@ -1,6 +1,5 @@
 // fdsm doctor: checks this machine, and its reach to the others, and says what to change.
 #include <fmt/format.h>
-#include <linux/magic.h>
 #include <sys/statfs.h>
 #include <sys/utsname.h>
 
@@ -8,10 +7,12 @@
 
 #include "cli/command.h"
 #include "cli/local_node.h"
+#include "config/disks.h"
 #include "paging/probe.h"
 #include "system/clock.h"
 #include "system/files.h"
 #include "system/limits.h"
+#include "system/text.h"
 #include "transport/observer.h"
 
 namespace fdsm::cli {
@@ -77,12 +78,14 @@ void check_limits(Findings& findings, const ClusterConfig& config) {
   check_room(RLIMIT_FSIZE, "file size", "-f");
 }
 
-/// The median time to make a small write durable.
+/// The median time to make a small write durable. Fails if the folder's files cannot be locked.
 Result<Duration> time_syncs(const std::filesystem::path& folder) {
   std::string name = folder / ".fdsm-doctor-XXXXXX";
   const Fd file{::mkostemp(name.data(), O_CLOEXEC)};
-  if (!file) return fail_errno("cannot write in " + folder.string());
+  if (!file) return fail_errno("choose another --dir: cannot write in " + folder.string());
   ::unlink(name.c_str());
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (::fcntl(file.get(), F_SETLK, &lock) != 0) return fail_to_lock(folder);
   const PageBytes page{};
   std::array<Duration, 9> times{};
   for (Duration& time : times) {
@@ -96,22 +99,34 @@ Result<Duration> time_syncs(const std::filesystem::path& folder) {
   return times[times.size() / 2];
 }
 
+/// It may be a link to another disk.
+std::filesystem::path own_data_folder(const ClusterFolder& folder, const ClusterConfig& config) {
+  for (std::size_t i = 0; i < config.hosts.size(); ++i) {
+    if (running_pid(folder, static_cast<NodeId>(i)) != 0) return folder.data(static_cast<NodeId>(i));
+  }
+  return folder.data(NodeId{});
+}
+
 void check_disk(Findings& findings, const std::filesystem::path& folder, const ClusterConfig& config) {
   const auto sync = time_syncs(folder);
-  if (!sync) return findings.add(Verdict::fail, "disk", sync.error().message + "; choose another --dir");
+  if (!sync) return findings.add(Verdict::fail, "disk", sync.error().message);
   if (config.durability == Durability::memory) return;
   findings.check("disk", *sync < 5ms,
                  fmt::format("a synced write in {} takes {} us", folder.string(), *sync / 1us), Verdict::note,
                  "every save waits that long, so use a local SSD or --durability memory");
+  const Backing backing = backing_of(own_data_folder({folder}, config));
+  if (backing.kind == Backing::Kind::memory) {
+    findings.add(Verdict::fail, "disk",
+                 "that folder is in memory, so a reboot loses it; choose another --dir, or --durability memory");
+  }
+  if (backing.kind == Backing::Kind::network) {
+    findings.add(Verdict::note, "disk",
+                 fmt::format("that folder is on a network file system ({}), so all copies there fail together; "
+                             "link each node-I/data to a local disk",
+                             printable(backing.holder)));
+  }
   struct statfs system{};
   if (::statfs(folder.c_str(), &system) != 0) return;
-  if (system.f_type == TMPFS_MAGIC)
-    findings.add(Verdict::note, "disk", "that folder is in memory, so a power cut loses it");
-  if (system.f_type == NFS_SUPER_MAGIC) {
-    findings.add(
-        Verdict::note, "disk",
-        "that folder is on NFS, so all copies share one server; link each node-I/data to a local disk");
-  }
   // Three copies of a page's newest version and of its checkpoint, on this machine's share of the nodes.
   std::size_t local = 0;
   for (std::size_t i = 0; i < config.hosts.size(); ++i)

@@ -3,6 +3,7 @@
 #include "cli/progress.h"
 #include "dump/image.h"
 #include "dump/npy.h"
+#include "dump/step.h"
 #include "job/pin.h"
 
 namespace fdsm::cli {
@@ -23,18 +24,16 @@ class Dump {
     FDSM_TRY(file);
     const auto pin = pin_running_job();
     FDSM_TRY(pin);
-    const auto before = session_.job();
+    const auto before = *pin ? session_.job() : session_.settle(options_);
     FDSM_TRY(before);
-    if (!*pin) FDSM_TRY(session_.settle(options_, *before));
 
-    const auto size = write(*file, before->step);
+    step_ = *pin ? std::optional{(*pin)->step} : options_.restore ? std::optional{before->step} : std::nullopt;
+    const auto size = write(*file, *pin ? nullptr : &*before);
     FDSM_TRY(size);
     auto stood_still = *pin ? in_words(job::unpin(session_.connection(), **pin)) : no_job_since(*before);
     if (!stood_still || !*stood_still) return stood_still;
     FDSM_TRY(file->commit(*size));
-    say(fmt::format(
-        "wrote {}: {}{}", options_.file, outcome_,
-        *pin || options_.restore ? fmt::format(", the checkpoint at step {}", before->step) : ""));
+    say(fmt::format("wrote {}: {}{}", options_.file, outcome_, describe_step(*before)));
     return true;
   }
 
@@ -59,14 +58,21 @@ class Dump {
   }
 
   Result<bool> no_job_since(const job::JobRecord& before) const {
-    if (options_.as_is) return true;
-    return session_.job().map([&](const job::JobRecord& now) {
-      return !before.active() && !now.active() && now.attempt == before.attempt;
-    });
+    if (options_.as_is && !step_) return true;
+    return session_.job().map([&](const job::JobRecord& now) { return nothing_ran(before, now); });
   }
 
-  /// Returns the file's size.
-  Result<std::uint64_t> write(const dump::OutputFile& file, std::uint64_t step) {
+  [[nodiscard]] std::string describe_step(const job::JobRecord& record) const {
+    if (step_) return record.has_checkpoint ? fmt::format(", the checkpoint at step {}", *step_) : "";
+    if (format_ != Format::image) return "";
+    return fmt::format(
+        ". The block has been written since its checkpoint at step {}, so the image has no step, and `fdsm "
+        "load` will need --step",
+        record.step);
+  }
+
+  /// Returns the file's size. `unheld` is the record, unless a job is held at a checkpoint.
+  Result<std::uint64_t> write(const dump::OutputFile& file, const job::JobRecord* unheld) {
     const auto array = chosen_array();
     FDSM_TRY(array);
     const std::string header = format_ == Format::npy ? dump::npy_header(**array) : "";
@@ -79,9 +85,15 @@ class Dump {
     outcome_ = progress.outcome();
     if (format_ != Format::image) return extent.in_file + extent.bytes;
 
+    // After the reading, so that it sees any write that the reading saw.
+    if (unheld != nullptr) {
+      const auto step = dump::step_of_block(session_.cluster(), *unheld);
+      FDSM_TRY(step);
+      step_ = *step;
+    }
     const auto all = in_words(session_.directory().list());
     FDSM_TRY(all);
-    const auto trailer = dump::image_trailer({extent.bytes, step, summary->checksum, *all});
+    const auto trailer = dump::image_trailer({extent.bytes, step_, summary->checksum, *all});
     FDSM_TRY(file.write(extent.bytes, trailer));
     return extent.bytes + trailer.size();
   }
@@ -90,6 +102,7 @@ class Dump {
   Format format_;
   const DataSession& session_;
   std::string outcome_;
+  std::optional<std::uint64_t> step_;
 };
 
 Result<int> run_dump(const DataOptions& options) {

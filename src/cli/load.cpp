@@ -3,6 +3,7 @@
 #include "cli/progress.h"
 #include "dump/image.h"
 #include "dump/npy.h"
+#include "dump/step.h"
 #include "job/participant.h"
 
 namespace fdsm::cli {
@@ -20,7 +21,8 @@ struct Plan {
   dump::Extent erase;
   bool forget_names = false;
   std::vector<Array> names;  ///< To create, if they are missing.
-  std::optional<std::uint64_t> step;
+  std::optional<std::uint64_t> step;  ///< Of the checkpoint that it ends with.
+  std::string caveat;
 };
 
 /// What a plan is made from.
@@ -40,6 +42,11 @@ Result<> check_fit(const Situation& now, std::uint64_t needed) {
 Result<Plan> plan_image(const Situation& now) {
   const auto image = dump::inspect_image(now.file);
   FDSM_TRY(image);
+  if (!image->step && !now.options.step) {
+    return fail(now.file.name() +
+                " was dumped after writes that followed the last checkpoint, so only you know its step. Give "
+                "--step with the number of steps that it has done, or dump again with --restore");
+  }
   const auto stranger = std::ranges::mismatch(now.arrays, image->arrays, arrays::same).in1;
   if (stranger != now.arrays.end() && !now.options.replace) {
     return fail(
@@ -57,7 +64,10 @@ Result<Plan> plan_image(const Situation& now) {
               .erase = {.in_block = found->used_bytes, .bytes = now.block_bytes - found->used_bytes},
               .forget_names = stranger != now.arrays.end(),
               .names = image->arrays,
-              .step = image->step};
+              .step = image->step,
+              .caveat = image->step_unchecked && !now.options.step
+                            ? ". fdsm 0.1.0 wrote that step: if the job went past it, load again with --step"
+                            : ""};
 }
 
 Result<Plan> plan_npy(const Situation& now) {
@@ -85,6 +95,25 @@ Result<Plan> plan_raw(const Situation& now) {
   return Plan{.copy = {array->offset, 0, array->bytes}};
 }
 
+/// For a load that leaves the rest of the block as it is.
+Result<std::uint64_t> step_after_partial_load(const Plan& plan, const LoadOptions& options,
+                                              const DataSession& session, const job::JobRecord& record) {
+  if (!options.array && record.step != 0) {
+    return fail(fmt::format("raw bytes have no step, and the last checkpoint is at step {}; give --step",
+                            record.step));
+  }
+  // The rest of a last page that raw bytes do not fill stays too.
+  const std::uint64_t replaced = options.array ? plan.copy.bytes : plan.copy.bytes / page_size * page_size;
+  const auto step =
+      dump::step_of_block(session.cluster(), record, {.in_block = plan.copy.in_block, .bytes = replaced});
+  FDSM_TRY(step);
+  if (*step) return **step;
+  return fail(fmt::format(
+      "the block has been written since its checkpoint at step {}, and a load ends with a checkpoint. Give "
+      "--step with the number of steps that the block has done, or --restore to go back first",
+      record.step));
+}
+
 Result<> name_arrays(const Plan& plan, const DataSession& session) {
   arrays::Directory directory = session.directory();
   if (plan.forget_names) FDSM_TRY(in_words(directory.clear()));
@@ -98,7 +127,12 @@ Result<> name_arrays(const Plan& plan, const DataSession& session) {
 
 /// Returns what was done, in words.
 Result<std::string> carry_out(const Plan& plan, const Situation& now, const DataSession& session,
-                              const job::JobRecord& before) {
+                              job::JobRecord before) {
+  // With no checkpoint to go back to, a restore would take a load that was cut short for step zero.
+  if (!before.has_checkpoint) {
+    FDSM_TRY(in_words(job::Participant{session.connection()}.checkpoint(0, session.cluster().timeout)));
+    FDSM_TRY(session.job().map([&](const job::JobRecord& record) { before = record; }));
+  }
   Progress progress{"loading", plan.copy.bytes + plan.erase.bytes, now.options.quiet};
   // New names claim their place first. Old ones stay as long as the old checkpoint that they describe.
   if (!plan.forget_names) FDSM_TRY(name_arrays(plan, session));
@@ -106,14 +140,12 @@ Result<std::string> carry_out(const Plan& plan, const Situation& now, const Data
   FDSM_TRY(dump::fill_with_zeros(session.cluster(), plan.erase, std::ref(progress)));
   const auto after = session.job();
   FDSM_TRY(after);
-  if (after->active() || after->attempt != before.attempt || after->restore != before.restore) {
-    return fail("a job or a restore has started meanwhile");
-  }
+  if (!nothing_ran(before, *after)) return fail("a job, a checkpoint or a restore has started meanwhile");
   if (plan.forget_names) FDSM_TRY(name_arrays(plan, session));
-  const std::uint64_t step = now.options.step.value_or(plan.step.value_or(before.step));
+  const std::uint64_t step = now.options.step.value_or(plan.step.value_or(0));
   FDSM_TRY(in_words(job::Participant{session.connection()}.checkpoint(step, session.cluster().timeout)));
-  return fmt::format("loaded {}: {}, kept as the checkpoint at step {}", now.file.name(), progress.outcome(),
-                     step);
+  return fmt::format("loaded {}: {}, kept as the checkpoint at step {}{}", now.file.name(), progress.outcome(),
+                     step, plan.caveat);
 }
 
 Result<int> run_load(const LoadOptions& options) {
@@ -131,13 +163,17 @@ Result<int> run_load(const LoadOptions& options) {
   FDSM_TRY(all);
 
   const Situation now{options, *file, *all, session->block_bytes()};
-  const auto plan = *format == Format::image ? plan_image(now)
+  auto plan = *format == Format::image ? plan_image(now)
                     : *format == Format::npy ? plan_npy(now)
                                              : plan_raw(now);
   FDSM_TRY(plan);
   if (*format != Format::image) {  // An image leaves nothing of what was there.
-    FDSM_TRY(session->settle(options, *record));
-    FDSM_TRY(record = session->job());
+    FDSM_TRY(record = session->settle(options));
+    if (!options.step) {
+      const auto step = step_after_partial_load(*plan, options, *session, *record);
+      FDSM_TRY(step);
+      plan->step = *step;
+    }
   }
   const auto done = carry_out(*plan, now, *session, *record);
   if (!done) return fail(done.error().message + ". The block may hold part of the file; load it again");
@@ -154,7 +190,7 @@ void add_load(CLI::App& app) {
   options->add_to(command, "The file to read");
   command
       .add_option("--step", options->step,
-                  "The checkpoint's step. By default an image's own, or the last checkpoint's")
+                  "The checkpoint's step. By default an image's own, or the last checkpoint's if nothing was written since")
       ->check(CLI::NonNegativeNumber.description(""));
   command.add_flag("--replace", options->replace,
                    "Load an image even though the cluster has other arrays, and lose those");

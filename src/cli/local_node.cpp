@@ -13,12 +13,15 @@ Result<std::unique_ptr<Connection>> attach_locally(const ClusterFolder& folder, 
     const auto node = static_cast<NodeId>(i);
     if (::access(folder.socket(node).c_str(), F_OK) == 0) present.push_back(node);
   }
+  std::string refusal;
   for (std::size_t i = 0; i < present.size(); ++i) {
     const NodeId node = present[(turn + i) % present.size()];
-    if (const auto process = launch::Process::find(running_pid(folder, node)); process && process->stopped())
-      continue;
+    const auto process = launch::Process::find(running_pid(folder, node));
+    if (process && process->stopped()) continue;
     if (auto connection = Connection::attach(folder.socket(node).c_str())) return connection;
+    if (process) refusal = fmt::format("{} runs, but cannot be used: {}", config.name(node), last_error());
   }
+  if (!refusal.empty()) return fail(refusal);
   return fail(fmt::format("no node of {} answers on this machine; `fdsm cluster up` starts them",
                           folder.root.string()));
 }

@@ -1,12 +1,15 @@
 // fdsm status: whether every shard has its keepers, and what the cluster survives.
 #include <fmt/format.h>
 
+#include <map>
 #include <set>
 
 #include "cli/command.h"
 #include "cli/health.h"
 #include "cli/json.h"
 #include "cli/local_node.h"
+#include "system/text.h"
+#include "transport/observer.h"
 
 namespace fdsm::cli {
 namespace {
@@ -25,21 +28,68 @@ std::size_t count_domains(const ClusterConfig& config) {
   return domains.size();
 }
 
-/// A shard may lose two keepers, so it may lose as many whole domains as together hold no more than two.
-std::uint32_t domains_survived(const Health& health) {
-  constexpr std::uint32_t spare_keepers = keeper_count - quorum;
-  return is_healthy(health) ? spare_keepers / std::max(health.most_in_one_domain, 1U) : 0;
+/// What the nodes say of the disks under them.
+struct Disks {
+  bool known = false;             ///< Every node has answered.
+  bool outlast_reboot = true;
+  std::size_t most_together = 0;  ///< Nodes that depend on one machine or file server.
+  std::string file_system;        ///< A network file system that several nodes share.
+  std::size_t on_file_system = 0;
+};
+
+Disks ask_about_disks(const ClusterFolder& folder, const ClusterConfig& config) {
+  const auto keeps = [&](NodeId node) { return !config.hosts[raw(node)].retired && !config.hosts[raw(node)].lost; };
+  const auto reports = load_key(folder.key()).and_then([&](const ClusterKey& key) {
+    return observe(config, key, {}, std::chrono::seconds{10}, keeps);
+  });
+  if (!reports) return {};
+  const std::vector<Host> hosts = config.core_hosts();
+  Disks disks;
+  std::map<std::string, std::vector<std::uint32_t>> domains_on;
+  for (std::size_t node = 0; node < reports->size(); ++node) {
+    if (!keeps(static_cast<NodeId>(node))) continue;
+    if (!(*reports)[node]) return {};
+    const Backing& backing = (*reports)[node]->backing;
+    disks.outlast_reboot = disks.outlast_reboot && backing.kind != Backing::Kind::memory;
+    auto& domains = domains_on[backing.holder];
+    domains.push_back(hosts[node].domain);
+    // Keepers are spread by the host list, which allows for nodes that share a domain there.
+    if (std::ranges::count(domains, domains.front()) != std::ssize(domains))
+      disks.most_together = std::max(disks.most_together, domains.size());
+    if (backing.kind == Backing::Kind::network && domains.size() > std::max<std::size_t>(disks.on_file_system, 1)) {
+      disks.file_system = backing.holder;
+      disks.on_file_system = domains.size();
+    }
+  }
+  disks.known = true;
+  return disks;
 }
 
-std::string describe_survival(const Health& health, const ClusterConfig& config) {
+std::uint32_t most_keepers_together(const Health& health, const Disks& disks) {
+  return std::max({health.most_in_one_domain, 1U,
+                   static_cast<std::uint32_t>(std::min<std::size_t>(disks.most_together, keeper_count))});
+}
+
+/// A shard may lose two keepers, so it may lose as many whole machines as together hold no more than two.
+std::uint32_t machines_survived(const Health& health, const Disks& disks) {
+  constexpr std::uint32_t spare_keepers = keeper_count - quorum;
+  return is_healthy(health) && disks.known ? spare_keepers / most_keepers_together(health, disks) : 0;
+}
+
+std::string describe_survival(const Health& health, const Disks& disks) {
   if (!is_healthy(health)) return "fewer than two more failures, until every shard is whole again";
-  const std::uint32_t machines = domains_survived(health);
+  if (!disks.known) return "the loss of any two nodes; not every node has said what its disk is";
+  const std::uint32_t machines = machines_survived(health, disks);
   if (machines == 2) return "the loss of any two machines";
   if (machines == 1) return "the loss of any two nodes or any one machine; five machines would allow any two";
-  return fmt::format(
-      "the loss of any two nodes, but not of a machine: one has {} of a shard's five keepers{}",
-      health.most_in_one_domain,
-      config.durability == Durability::disk ? " (a reboot loses nothing that was saved)" : "");
+  if (disks.on_file_system > keeper_count - quorum) {
+    return fmt::format("the loss of any two nodes, but not of the file system that {} of them share ({})",
+                       disks.on_file_system, printable(disks.file_system));
+  }
+  return fmt::format("the loss of any two nodes, but not of a machine: one has {}{} of a shard's five keepers{}",
+                     most_keepers_together(health, disks) > health.most_in_one_domain ? "up to " : "",
+                     most_keepers_together(health, disks),
+                     disks.outlast_reboot ? " (a reboot loses nothing that was saved)" : "");
 }
 
 const char* describe_state(const Health& health) {
@@ -50,14 +100,16 @@ const char* describe_state(const Health& health) {
   return "degraded: every page is served, but some keepers are behind or away";
 }
 
-void print_text(const Health& health, const ClusterConfig& config) {
+void print_text(const Health& health, const Disks& disks, const ClusterConfig& config) {
   const std::size_t domains = count_domains(config);
   fmt::print("cluster   {:016x}: {} nodes on {} machine{}, a block of {}, {} durability, lease {}\n",
              config.id, config.hosts.size(), domains, domains == 1 ? "" : "s", format_size(config.size),
              name_of(config.durability), format_duration(config.lease));
   fmt::print("state     {}\n", describe_state(health));
   fmt::print("shards    {} in all, {} serving, {} whole\n", health.shards, health.serving, health.whole);
-  fmt::print("survives  {}\n", describe_survival(health, config));
+  fmt::print("survives  {}\n", describe_survival(health, disks));
+  if (disks.known && !disks.outlast_reboot && config.durability == Durability::disk)
+    fmt::print("disks     some nodes' folders are in memory, so a power cut loses their copies\n");
   if (!host_lists_agree(health)) {
     fmt::print(
         "hosts     nodes go by different host lists; if that lasts, give every host the same cluster.toml\n");
@@ -65,7 +117,7 @@ void print_text(const Health& health, const ClusterConfig& config) {
   for (const NodeId node : health.missing) fmt::print("missing   {}\n", config.name(node));
 }
 
-nlohmann::ordered_json to_json(const Health& health, const ClusterConfig& config) {
+nlohmann::ordered_json to_json(const Health& health, const Disks& disks, const ClusterConfig& config) {
   return {{"healthy", is_healthy(health)},
           {"cluster", fmt::format("{:016x}", config.id)},
           {"size", config.size},
@@ -78,7 +130,8 @@ nlohmann::ordered_json to_json(const Health& health, const ClusterConfig& config
           {"whole", health.whole},
           {"missing", numbers_of(health.missing)},
           {"survives_nodes", is_healthy(health) ? keeper_count - quorum : 0},
-          {"survives_machines", domains_survived(health)}};
+          {"survives_machines", machines_survived(health, disks)},
+ {"survives_power_cut", disks.known && disks.outlast_reboot}};
 }
 
 Result<int> run(const StatusArguments& arguments) {
@@ -86,11 +139,12 @@ Result<int> run(const StatusArguments& arguments) {
   const auto config = load_cluster(folder);
   const auto health =
       config.and_then([&](const ClusterConfig& loaded) { return survey(folder, loaded, arguments.wait); });
+  const Disks disks = health && is_healthy(*health) ? ask_about_disks(folder, *config) : Disks{};
   if (arguments.json) {
-    print_json(health ? to_json(*health, *config)
+    print_json(health ? to_json(*health, disks, *config)
                       : nlohmann::ordered_json{{"healthy", false}, {"error", health.error().message}});
   } else if (health) {
-    print_text(*health, *config);
+    print_text(*health, disks, *config);
   }
   FDSM_TRY(health);
   return is_healthy(*health) ? 0 : 1;

@@ -104,8 +104,8 @@ using ClusterKey = std::array<unsigned char, 32>;
 /// Gives a founder its first, empty data folder. Only for a new cluster: a node that finds its folder
 /// unformatted counts as having lost its disk, and catches up from the others.
 [[nodiscard]] Result<> format_node(const ClusterFolder& folder, const ClusterConfig& config, NodeId id);
-/// The pid of the process that runs that node from this folder, or zero. Never a stale pid: the node holds a
-/// lock on its pid file.
+/// The pid of the process on this machine that runs that node from this folder, or zero. Never a stale pid,
+/// nor another host's: the process holds a lock on the node's pid file.
 [[nodiscard]] int running_pid(const ClusterFolder& folder, NodeId id);
 
 }  // namespace fdsm

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "config/config.h"
+#include "config/disks.h"
 #include "system/files.h"
 
 namespace fdsm {
@@ -18,6 +19,35 @@ bool port_is_free(std::uint32_t address, std::uint16_t port) {
   const Fd probe{::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
   const sockaddr_in place{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(address)}};
   return ::bind(probe.get(), reinterpret_cast<const sockaddr*>(&place), sizeof place) == 0;
+}
+
+/// What a reader of /proc is refused, such as another user's files, counts as not open.
+bool has_open(int pid, int file) {
+  namespace fs = std::filesystem;
+  struct stat wanted{};
+  if (::fstat(file, &wanted) != 0) return false;
+  std::error_code gone;
+  // Each thread, because a killed process keeps its files until the last one has ended.
+  for (fs::directory_iterator thread{fmt::format("/proc/{}/task", pid), gone}, end; thread != end;
+       thread.increment(gone)) {
+    for (fs::directory_iterator link{thread->path() / "fd", gone}; link != end; link.increment(gone)) {
+      struct stat found{};
+      if (fs::read_symlink(*link, gone).filename() == "pid" && ::stat(link->path().c_str(), &found) == 0 &&
+          found.st_dev == wanted.st_dev && found.st_ino == wanted.st_ino) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+/// For a folder that is about to get its description. Which nodes are this host's is not known here, and
+/// each checks again for itself.
+Result<> check_some_node_durable(const ClusterFolder& folder, const ClusterConfig& config) {
+  Result<> durable = check_durable(folder, config, NodeId{});
+  for (std::size_t i = 1; !durable && i < config.hosts.size(); ++i)
+    durable = check_durable(folder, config, static_cast<NodeId>(i));
+  return durable;
 }
 
 }  // namespace
@@ -33,11 +63,15 @@ Result<ClusterConfig> load_cluster(const ClusterFolder& folder) {
         ENOENT});
   }
   FDSM_TRY(text);
+  // Root may look at anyone's cluster, and stop it. It can start nothing there: see make_private_folder().
+  if (::geteuid() != 0) FDSM_TRY(check_own_folder(folder.root));
   return parse_cluster(*text, folder.description());
 }
 
 Result<> save_cluster(const ClusterFolder& folder, const ClusterConfig& config) {
   FDSM_TRY(validate(config));
+  FDSM_TRY(check_own_folder(folder.root));
+  if (!folder.holds_cluster()) FDSM_TRY(check_some_node_durable(folder, config));
   return write_private_file(folder.description(), to_toml(config));
 }
 
@@ -93,6 +127,7 @@ Result<ClusterConfig> create_cluster(const ClusterFolder& folder, ClusterConfig 
   if (config.founders == 0) config.founders = config.hosts.size();
   config.size = (config.size + page_size - 1) / page_size * page_size;
   FDSM_TRY(validate(config));
+  FDSM_TRY(check_some_node_durable(folder, config));
   FDSM_TRY(make_private_folder(folder.root));
   FDSM_TRY(ensure_key(folder.key()));
   FDSM_TRY(write_private_file(folder.description(), to_toml(config), IfExists::keep));
@@ -108,6 +143,8 @@ storage::Identity store_identity(const ClusterConfig& config, NodeId id) {
 }
 
 Result<> format_node(const ClusterFolder& folder, const ClusterConfig& config, NodeId id) {
+  FDSM_TRY(check_durable(folder, config, id));
+  FDSM_TRY(check_own_folder(folder.root));
   FDSM_TRY(make_private_folder(folder.node(id)));
   return storage::format(folder.data(id), store_identity(config, id));
 }
@@ -116,7 +153,8 @@ int running_pid(const ClusterFolder& folder, NodeId id) {
   const Fd file{::open(folder.pid(id).c_str(), O_RDONLY | O_CLOEXEC)};
   flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
   if (!file || ::fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return 0;
-  return std::max(lock.l_pid, 0);
+  // Lustre and others give the number that the holder has on its own host, which here is anyone's.
+  return lock.l_pid > 0 && has_open(lock.l_pid, file.get()) ? lock.l_pid : 0;
 }
 
 }  // namespace fdsm

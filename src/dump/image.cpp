@@ -9,7 +9,9 @@ namespace {
 
 using arrays::Array;
 
-constexpr std::array<char, 8> image_mark{'f', 'd', 's', 'm', 'i', 'm', 'g', '1'};
+constexpr std::array<char, 8> first_image_mark{'f', 'd', 's', 'm', 'i', 'm', 'g', '1'};
+constexpr std::array<char, 8> image_mark{'f', 'd', 's', 'm', 'i', 'm', 'g', '2'};
+constexpr std::uint64_t no_step = UINT64_MAX;
 
 /// The file's last bytes. The arrays come just before.
 struct Footer {
@@ -44,7 +46,7 @@ bool could_be_directory(std::span<const Array> all, std::uint64_t block_bytes) {
 }  // namespace
 
 std::vector<std::byte> image_trailer(const Image& image) {
-  Footer footer{image.block_bytes, image.step, image.checksum, image.arrays.size()};
+  Footer footer{image.block_bytes, image.step.value_or(no_step), image.checksum, image.arrays.size()};
   footer.trailer_checksum = checksum_of(footer, image.arrays);
   std::vector<std::byte> trailer;
   std::ranges::copy(std::as_bytes(std::span{image.arrays}), std::back_inserter(trailer));
@@ -57,7 +59,7 @@ Result<Image> inspect_image(const InputFile& file) {
   if (file.size() >= sizeof footer) {
     FDSM_TRY(file.read(file.size() - sizeof footer, std::as_writable_bytes(std::span{&footer, 1})));
   }
-  if (footer.mark != image_mark) {
+  if (footer.mark != image_mark && footer.mark != first_image_mark) {
     return fail(file.name() +
                 " is not a dump of a whole block, or is cut short; for plain bytes, pass --format raw");
   }
@@ -68,6 +70,8 @@ Result<Image> inspect_image(const InputFile& file) {
     return fail(damaged + "its length is not what its trailer says");
   }
   Image image{footer.block_bytes, footer.step, footer.block_checksum, std::vector<Array>(footer.arrays)};
+  if (footer.step == no_step) image.step.reset();
+  image.step_unchecked = footer.mark == first_image_mark;
   FDSM_TRY(file.read(footer.block_bytes, std::as_writable_bytes(std::span{image.arrays})));
   if (checksum_of(footer, image.arrays) != footer.trailer_checksum ||
       !could_be_directory(image.arrays, image.block_bytes)) {

@@ -1,6 +1,7 @@
 // A dump of the whole block: its bytes, then a trailer that names its arrays. docs/data.md has the format.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "arrays/array.h"
@@ -10,9 +11,11 @@ namespace fdsm::dump {
 
 struct Image {
   std::uint64_t block_bytes = 0;
-  std::uint64_t step = 0;      ///< Of the last checkpoint.
+  std::optional<std::uint64_t> step;  ///< Only if the bytes are exactly that checkpoint.
   std::uint64_t checksum = 0;  ///< Of the block, as in Summary.
   std::vector<arrays::Array> arrays;
+  /// Format 1 gave every image the step of the last checkpoint, even one with later bytes.
+  bool step_unchecked = false;
 };
 
 [[nodiscard]] std::vector<std::byte> image_trailer(const Image& image);

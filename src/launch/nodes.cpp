@@ -3,10 +3,12 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 
+#include "config/disks.h"
 #include "launch/binding.h"
 #include "launch/story.h"
 #include "system/files.h"
 #include "system/parallel.h"
+#include "system/text.h"
 #include "system/unix_socket.h"
 
 namespace fdsm::launch {
@@ -41,6 +43,14 @@ std::string last_line_of(const std::filesystem::path& log) {
   return text.starts_with("fdsm: ") ? text.substr(text.find(' ') + 1) : text;
 }
 
+void mention_network_file_system(const Site& site, NodeId node) {
+  const Backing backing = backing_of(site.folder, site.config, node);
+  if (backing.kind != Backing::Kind::network) return;
+  say("{} is on a network file system ({}), so all the copies there are lost or out of reach together; give a "
+      "--dir on each host's own disk",
+      site.folder.root.string(), printable(backing.holder));
+}
+
 }  // namespace
 
 void NodeGroup::stop() {
@@ -56,6 +66,7 @@ void NodeGroup::stop() {
 }
 
 void NodeGroup::start(std::span<const NodeId> ids) {
+  if (nodes_.empty() && !ids.empty()) mention_network_file_system(site_, ids.front());
   // Nodes that ran at once would fill the cores with calls to peers that we have yet to start.
   std::vector<const Process*> held;
   for (const NodeId id : ids) {

@@ -17,6 +17,7 @@ bool still_named(int file, const std::filesystem::path& path) {
 }  // namespace
 
 Result<NodeLock> NodeLock::take(const ClusterFolder& folder, NodeId node) {
+  FDSM_TRY(check_own_folder(folder.root));
   FDSM_TRY(make_private_folder(folder.node(node)));
   const std::filesystem::path path = folder.pid(node);
   while (true) {
@@ -24,9 +25,11 @@ Result<NodeLock> NodeLock::take(const ClusterFolder& folder, NodeId node) {
     if (!file) return fail_errno("cannot open " + path.string());
     struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
     if (::fcntl(file.get(), F_SETLK, &lock) != 0) {
-      if (errno != EAGAIN && errno != EACCES) return fail_errno("cannot lock " + path.string());
-      return fail(Error{fmt::format("the folder {} is in use: node {} is already running as process {}",
-                                    folder.node(node).string(), raw(node), running_pid(folder, node)),
+      if (errno != EAGAIN && errno != EACCES) return fail_to_lock(path);
+      const int pid = running_pid(folder, node);
+      return fail(Error{fmt::format("the folder {} is in use: node {} is already running {}",
+                                    folder.node(node).string(), raw(node),
+                                    pid != 0 ? fmt::format("as process {}", pid) : "on another host"),
                         EBUSY});
     }
     // The last holder may have removed the file between the open and the lock.

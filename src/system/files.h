@@ -2,7 +2,10 @@
 #pragma once
 
 #include <fcntl.h>
+#include <grp.h>
+#include <pwd.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <array>
 #include <filesystem>
@@ -43,8 +46,45 @@ namespace fdsm {
   return !folder || ::fsync(folder.get()) == 0 || errno == EINVAL;
 }
 
+/// True if that is a group of this user alone, as most systems make one for each user.
+[[nodiscard]] inline bool is_own_group(gid_t id) {
+  std::vector<char> group_text(1 << 14);
+  std::vector<char> user_text(1 << 14);
+  group entry{};
+  passwd user{};
+  group* found_group = nullptr;
+  passwd* found_user = nullptr;
+  ::getgrgid_r(id, &entry, group_text.data(), group_text.size(), &found_group);
+  ::getpwuid_r(::geteuid(), &user, user_text.data(), user_text.size(), &found_user);
+  if (found_group == nullptr || found_user == nullptr) return false;
+  const std::string_view name = user.pw_name;
+  for (char** member = entry.gr_mem; *member != nullptr; ++member) {
+    if (name != *member) return false;
+  }
+  return user.pw_gid == id && name == entry.gr_name;
+}
+
+/// Refuses a folder in which another user could replace files.
+[[nodiscard]] inline Result<> check_own_folder(const std::filesystem::path& folder) {
+  struct stat status{};
+  if (::stat(folder.c_str(), &status) != 0) return fail_errno("cannot open the folder " + folder.string());
+  if (status.st_uid != ::geteuid()) {
+    return fail(folder.string() + " belongs to another user (" + std::to_string(status.st_uid) +
+                "), who could replace the key and the data; name a folder of your own, or one that does not "
+                "exist yet");
+  }
+  // With an access list, the group's bits bound what the users in that list may do.
+  const bool listed = ::getxattr(folder.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
+  if ((status.st_mode & S_IWOTH) != 0 ||
+      ((status.st_mode & S_IWGRP) != 0 && (listed || !is_own_group(status.st_gid)))) {
+    return fail("other users may write in " + folder.string() +
+                ", and could replace the key and the data; run `chmod go-w` on it, or name a new folder");
+  }
+  return {};
+}
+
 /// Durably makes a folder that only this user can enter, and any missing parents. One that exists keeps its
-/// mode.
+/// mode, and must pass check_own_folder().
 [[nodiscard]] inline Result<> make_private_folder(const std::filesystem::path& path) {
   const std::filesystem::path whole =
       !path.has_filename() && path.has_relative_path() ? path.parent_path() : path;
@@ -58,7 +98,18 @@ namespace fdsm {
       return fail_errno("cannot make the folder " + whole.string(), cause);
     }
   }
-  return {};
+  return check_own_folder(whole);
+}
+
+/// For when fcntl has just failed to lock a file in a cluster's folder, and not because another holds it.
+[[nodiscard]] inline tl::unexpected<Error> fail_to_lock(const std::filesystem::path& path, int code = errno) {
+  Error error = fail_errno("cannot lock " + path.string(), code).value();
+  if (code == ENOLCK || code == ENOSYS || code == EOPNOTSUPP || code == EINVAL) {
+    error.message +=
+        ". Its file system has no fcntl locks; give a --dir on a local disk, or mount it with locks (Lustre: "
+        "flock; NFS: a running lockd)";
+  }
+  return fail(std::move(error));
 }
 
 enum class IfExists : std::uint8_t { replace, keep };

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "config/disks.h"
 #include "core/calls.h"
 #include "core/contention.h"
 #include "core/counters.h"
@@ -30,6 +31,7 @@ struct NodeReport {
   std::uint32_t edition = 0;  ///< Of the host list that it goes by. See ClusterConfig.
   std::uint64_t cluster = 0;
   std::string disk_trouble;  ///< Why it keeps no pages now, and what will mend that. Empty if its disk works.
+  Backing backing;
 
   /// Zero if the node has no such counter.
   [[nodiscard]] std::uint64_t operator[](std::string_view name) const {

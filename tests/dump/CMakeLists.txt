@@ -1,2 +1,3 @@
 fdsm_user_test(dump.files test_files.py)
 fdsm_user_test(dump.jobs test_jobs.py)
+fdsm_user_test(dump.steps test_steps.py)

@@ -159,6 +159,9 @@ struct Located {
   Subject subject;
   std::uint64_t epoch = 0;
   std::vector<NodeId> readers;
+  /// The last checkpoint before the page's newest write, or the largest number if that is not saved yet. It is
+  /// the value of the call's answer.
+  std::uint32_t interval = 0;
 };
 
 /// Tells the steward of a handoff that no save will.

@@ -1,0 +1,102 @@
+"""A cluster's folder on the disks and among the users of a shared machine."""
+
+import json
+import os
+import tempfile
+import unittest
+from pathlib import Path
+
+from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, run
+
+NEW: list[Argument] = ["-n", 5, "--size", "4M"]
+
+
+def mounted_as(**behaviour: Argument) -> dict[str, str]:
+    """See odd_file_system.cpp."""
+    settings = {f"ODD_{name.upper()}": str(value) for name, value in behaviour.items()}
+    return {**os.environ, "LD_PRELOAD": str(BUILD / "lib" / "libtest-odd-file-system.so"), **settings}
+
+
+class Folders(UserTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.dir = self.folder / "cluster"
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.dir)
+
+    def refused(self, cause: str, *words: Argument, env: dict[str, str] | None = None) -> None:
+        status, output = attempt(FDSM, *words, env=env)
+        self.assertEqual((status, cause in output), (1, True), output)
+
+    def status(self, *options: str) -> str:
+        return run(FDSM, "status", "--dir", self.dir, "--wait", 60, *options)
+
+    def test_disk_durability_in_memory_is_refused_and_the_advice_works(self) -> None:
+        memory = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        self.refused("--durability memory", "cluster", "up", *NEW, "--dir", memory)
+        self.refused("--durability memory", "run", *NEW, "--dir", memory, "--", "true")
+        self.refused("--durability memory", "doctor", "--dir", memory)
+        run(FDSM, "run", *NEW, "--dir", memory, "--durability", "memory", "--", "true")
+
+    def test_a_cluster_that_was_moved_into_memory_opens_and_is_promised_no_reboot(self) -> None:
+        with cluster(self.dir, nodes=5):
+            self.assertIn("a reboot loses nothing", self.status())
+        run(FDSM, "cluster", "up", "--dir", self.dir, env=mounted_as(type=0x01021994))
+        self.assertNotIn("a reboot loses nothing", self.status())
+        self.assertFalse(json.loads(self.status("--json"))["survives_power_cut"])
+
+    def five_hosts(self, env: dict[str, str] | None) -> str:
+        addresses = [f"127.{os.getpid() % 250 + 1}.{os.getpid() // 250 % 250}.{i}" for i in range(1, 6)]
+        (self.folder / "hosts").write_text("\n".join(addresses))
+        up: list[Argument] = [FDSM, "cluster", "up", "--dir", self.dir, "--size", "4M"]
+        up += ["--hosts", self.folder / "hosts", "--key", self.folder / "key"]
+        hosts = [self.enterContext(Background(*up, "--host", address, env=env)) for address in addresses]
+        results = [host.finish() for host in hosts]
+        self.assertEqual([status for status, _ in results], [0] * 5, results)
+        return results[0][1]
+
+    def test_one_network_file_system_is_one_failure_domain(self) -> None:
+        self.assertIn("network file system (Lustre", self.five_hosts(mounted_as(type=0x0BD00BD0)))
+        self.assertIn("not of the file system that 5 of them share (Lustre", self.status())
+        self.assertEqual(json.loads(self.status("--json"))["survives_machines"], 0)
+
+    def test_five_addresses_of_one_machine_are_one_machine(self) -> None:
+        self.assertEqual(self.five_hosts(None), "")
+        self.assertIn("but not of a machine", self.status())
+
+    def test_a_process_that_has_the_pid_of_another_hosts_node_is_left_alone(self) -> None:
+        with cluster(self.dir, nodes=5), Background("sleep", 300) as bystander:
+            run(FDSM, "cluster", "down", "--dir", self.dir, env=mounted_as(holder=bystander.process.pid))
+            self.assertIsNone(bystander.process.poll())
+
+    def test_a_file_system_without_locks_is_named(self) -> None:
+        without = mounted_as(no_locks=1)
+        self.refused("no fcntl locks", "doctor", "--dir", self.folder, env=without)
+        self.refused("no fcntl locks", "cluster", "up", *NEW, "--dir", self.dir, env=without)
+        self.refused("no fcntl locks", "run", *NEW, "--dir", self.dir, "--", "true", env=without)
+
+    def test_a_folder_in_which_others_may_write_is_refused(self) -> None:
+        self.dir.mkdir()
+        for mode in 0o777, 0o1777:
+            self.dir.chmod(mode)
+            self.refused("chmod go-w", "cluster", "up", *NEW, "--dir", self.dir)
+        self.assertEqual(list(self.dir.iterdir()), [])
+        self.dir.chmod(0o755)
+        with cluster(self.dir, nodes=5):
+            pass
+        self.dir.chmod(0o757)
+        self.refused("chmod go-w", "cluster", "up", "--dir", self.dir)
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can make another user's folder")
+    def test_another_users_folder_is_refused(self) -> None:
+        self.dir.mkdir(0o700)
+        os.chown(self.dir, 65533, 65533)
+        self.refused("belongs to another user", "cluster", "up", *NEW, "--dir", self.dir)
+        self.refused("belongs to another user", "run", *NEW, "--dir", self.dir, "--", "true")
+        os.chown(self.dir, 0, 65533)
+        self.dir.chmod(0o770)
+        self.refused("other users may write", "cluster", "up", *NEW, "--dir", self.dir)
+        self.assertEqual(list(self.dir.iterdir()), [])
+
+
+if __name__ == "__main__":
+    unittest.main()
