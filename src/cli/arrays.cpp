@@ -3,6 +3,7 @@
 
 #include "cli/data.h"
 #include "config/units.h"
+#include "system/text.h"
 
 namespace fdsm::cli {
 namespace {
@@ -11,10 +12,10 @@ Result<int> list_arrays(const DataOptions& options) {
   const auto all = DataSession::open(options).and_then(
       [](const DataSession& session) { return in_words(session.directory().list()); });
   FDSM_TRY(all);
-  constexpr std::string_view row = "{:<24} {:<28} {:>12} {:>10}\n";
+  static constexpr std::string_view row = "{:<24} {:<28} {:>12} {:>10}\n";
   fmt::print(row, "NAME", "TYPE AND SHAPE", "OFFSET", "SIZE");
   for (const arrays::Array& array : *all) {
-    fmt::print(row, array.name, arrays::form_of(array), array.offset,
+    fmt::print(row, printable(array.name), arrays::form_of(array), array.offset,
                approximate_size(static_cast<double>(array.bytes)));
   }
   return 0;

@@ -1,6 +1,7 @@
 #include "cli/command.h"
 
 #include "config/units.h"
+#include "system/text.h"
 
 namespace fdsm::cli {
 namespace {
@@ -10,7 +11,7 @@ CLI::Option* add_parsed(CLI::App& command, const std::string& name, T& target, c
                         Result<T> (*parse)(std::string_view)) {
   const auto store = [&target, name, parse](const std::string& text) {
     const Result<T> value = parse(text);
-    if (!value) throw CLI::ValidationError(name, value.error().message);
+    if (!value) throw CLI::ValidationError(name, printable(value.error().message));
     target = *value;
   };
   return command.add_option_function<std::string>(name, store, help);
@@ -21,7 +22,7 @@ CLI::Option* add_parsed(CLI::App& command, const std::string& name, T& target, c
 void on_run(CLI::App& command, std::function<Result<int>()> action) {
   command.callback([action = std::move(action)] {
     const Result<int> status = action();
-    if (!status) std::cerr << "fdsm: " + status.error().message + "\n";
+    if (!status) std::cerr << "fdsm: " + printable_lines(status.error().message) + "\n";
     if (status != 0) throw CLI::RuntimeError(status.value_or(1));
   });
 }

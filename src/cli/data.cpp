@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
+
 #include "arrays/connected.h"
 #include "cli/local_node.h"
 #include "config/config.h"
@@ -30,8 +32,20 @@ void DataOptions::add_to(CLI::App& command, const std::string& file_help) {
   command.add_flag("-q,--quiet", quiet, "Print only errors");
 }
 
-Result<Format> DataOptions::format() const {
-  const Format usual = file.ends_with(".npy") ? Format::npy : array ? Format::raw : Format::image;
+Result<Format> DataOptions::format(bool name_must_fit) const {
+  static constexpr auto foreign = std::to_array<std::string_view>(
+      {".nc",   ".nc4",   ".cdf", ".netcdf", ".h5",   ".hdf",  ".hdf5",    ".he5", ".grb",
+       ".grib", ".grib2", ".npz", ".zarr",   ".mat",  ".fits", ".vtk",     ".tif", ".tiff",
+       ".png",  ".csv",   ".tsv", ".txt",    ".json", ".xlsx", ".parquet", ".pkl", ".gz",
+       ".tgz",  ".bz2",   ".xz",  ".zst",    ".lz4",  ".zip",  ".tar"});
+  const std::string ending = boost::to_lower_copy(std::filesystem::path{file}.extension().string());
+  if (name_must_fit && !chosen_format && std::ranges::count(foreign, ending) != 0) {
+    return fail(fmt::format(
+        "fdsm neither reads nor writes {} files. Use a .npy file with --array, and convert it with NumPy; or "
+        "keep this name, and give --format npy, raw or image",
+        ending));
+  }
+  const Format usual = ending == ".npy" ? Format::npy : array ? Format::raw : Format::image;
   const Format format = chosen_format.value_or(usual);
   if (format == Format::npy && !array) return fail("a .npy file holds one array; name it with --array");
   if (format == Format::image && array) return fail("an image holds the whole block; leave out --array");

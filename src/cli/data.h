@@ -22,7 +22,7 @@ struct DataOptions {
 
   void add_to(CLI::App& command, const std::string& file_help);
   /// As chosen, or else by the file's name and by whether an array is meant.
-  [[nodiscard]] Result<Format> format() const;
+  [[nodiscard]] Result<Format> format(bool name_must_fit) const;
 };
 
 /// An attachment to one of a folder's running nodes.

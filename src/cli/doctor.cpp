@@ -31,7 +31,7 @@ class Findings {
   }
   void add(Verdict verdict, std::string_view topic, const std::string& text) {
     constexpr std::array labels{"ok", "note", "FAIL"};
-    fmt::print("{:<4}  {:<8}  {}\n", labels[raw(verdict)], topic, text);
+    fmt::print("{:<4}  {:<8}  {}\n", labels[raw(verdict)], topic, printable(text));
     failed_ |= verdict == Verdict::fail;
   }
   [[nodiscard]] bool failed() const { return failed_; }
@@ -116,14 +116,16 @@ void check_disk(Findings& findings, const std::filesystem::path& folder, const C
                  "every save waits that long, so use a local SSD or --durability memory");
   const Backing backing = backing_of(own_data_folder({folder}, config));
   if (backing.kind == Backing::Kind::memory) {
-    findings.add(Verdict::fail, "disk",
-                 "that folder is in memory, so a reboot loses it; choose another --dir, or --durability memory");
+    findings.add(
+        Verdict::fail, "disk",
+        "that folder is in memory, so a reboot loses it; choose another --dir, or --durability memory");
   }
   if (backing.kind == Backing::Kind::network) {
-    findings.add(Verdict::note, "disk",
-                 fmt::format("that folder is on a network file system ({}), so all copies there fail together; "
-                             "link each node-I/data to a local disk",
-                             printable(backing.holder)));
+    findings.add(
+        Verdict::note, "disk",
+        fmt::format("that folder is on a network file system ({}), so all copies there fail together; "
+                    "link each node-I/data to a local disk",
+                    printable(backing.holder)));
   }
   struct statfs system{};
   if (::statfs(folder.c_str(), &system) != 0) return;

@@ -27,7 +27,9 @@ class Dump {
     const auto before = *pin ? session_.job() : session_.settle(options_);
     FDSM_TRY(before);
 
-    step_ = *pin ? std::optional{(*pin)->step} : options_.restore ? std::optional{before->step} : std::nullopt;
+    step_ = *pin               ? std::optional{(*pin)->step}
+            : options_.restore ? std::optional{before->step}
+                               : std::nullopt;
     const auto size = write(*file, *pin ? nullptr : &*before);
     FDSM_TRY(size);
     auto stood_still = *pin ? in_words(job::unpin(session_.connection(), **pin)) : no_job_since(*before);
@@ -106,7 +108,7 @@ class Dump {
 };
 
 Result<int> run_dump(const DataOptions& options) {
-  const auto format = options.format();
+  const auto format = options.format(/*name_must_fit=*/true);
   FDSM_TRY(format);
   const auto session = DataSession::open(options);
   FDSM_TRY(session);

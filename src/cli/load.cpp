@@ -5,6 +5,7 @@
 #include "dump/npy.h"
 #include "dump/step.h"
 #include "job/participant.h"
+#include "system/text.h"
 
 namespace fdsm::cli {
 namespace {
@@ -18,9 +19,10 @@ struct LoadOptions : DataOptions {
 
 struct Plan {
   dump::Extent copy;
+  dump::Source source;  ///< Only if the file's bytes are not copied as they are.
   dump::Extent erase;
   bool forget_names = false;
-  std::vector<Array> names;  ///< To create, if they are missing.
+  std::vector<Array> names;           ///< To create, if they are missing.
   std::optional<std::uint64_t> step;  ///< Of the checkpoint that it ends with.
   std::string caveat;
 };
@@ -71,11 +73,15 @@ Result<Plan> plan_image(const Situation& now) {
 }
 
 Result<Plan> plan_npy(const Situation& now) {
-  const auto array = dump::inspect_npy(now.file, *now.options.array).and_then([&](const Array& wanted) {
-    return in_words(arrays::place(wanted, now.arrays, now.block_bytes));
-  });
+  const auto contents = dump::inspect_npy(now.file, *now.options.array);
+  FDSM_TRY(contents);
+  const auto array = in_words(arrays::place(contents->array, now.arrays, now.block_bytes));
   FDSM_TRY(array);
-  return Plan{.copy = {array->offset, now.file.size() - array->bytes, array->bytes}, .names = {*array}};
+  const auto source = contents->lies_as_in_block() ? dump::Source{} : dump::rearranged(now.file, *contents);
+  FDSM_TRY(source);
+  return Plan{.copy = {array->offset, now.file.size() - array->bytes, array->bytes},
+              .source = *source,
+              .names = {*array}};
 }
 
 Result<Plan> plan_raw(const Situation& now) {
@@ -136,7 +142,8 @@ Result<std::string> carry_out(const Plan& plan, const Situation& now, const Data
   Progress progress{"loading", plan.copy.bytes + plan.erase.bytes, now.options.quiet};
   // New names claim their place first. Old ones stay as long as the old checkpoint that they describe.
   if (!plan.forget_names) FDSM_TRY(name_arrays(plan, session));
-  FDSM_TRY(dump::copy_in(now.file, session.cluster(), plan.copy, std::ref(progress)));
+  FDSM_TRY(plan.source ? dump::copy_in(plan.source, session.cluster(), plan.copy, std::ref(progress))
+                       : dump::copy_in(now.file, session.cluster(), plan.copy, std::ref(progress)));
   FDSM_TRY(dump::fill_with_zeros(session.cluster(), plan.erase, std::ref(progress)));
   const auto after = session.job();
   FDSM_TRY(after);
@@ -144,12 +151,13 @@ Result<std::string> carry_out(const Plan& plan, const Situation& now, const Data
   if (plan.forget_names) FDSM_TRY(name_arrays(plan, session));
   const std::uint64_t step = now.options.step.value_or(plan.step.value_or(0));
   FDSM_TRY(in_words(job::Participant{session.connection()}.checkpoint(step, session.cluster().timeout)));
-  return fmt::format("loaded {}: {}, kept as the checkpoint at step {}{}", now.file.name(), progress.outcome(),
-                     step, plan.caveat);
+  return fmt::format("loaded {}: {}, kept as the checkpoint at step {}{}", now.file.name(),
+                     progress.outcome(), step, plan.caveat);
 }
 
 Result<int> run_load(const LoadOptions& options) {
-  const auto format = options.format();
+  // An image says what it is, whatever its name.
+  const auto format = options.format(/*name_must_fit=*/options.array.has_value());
   FDSM_TRY(format);
   const auto file = dump::InputFile::open(options.file);
   FDSM_TRY(file);
@@ -158,14 +166,14 @@ Result<int> run_load(const LoadOptions& options) {
   auto record = session->job();
   FDSM_TRY(record);
   if (record->active())
-    return fail("a job is running (" + record->command.get() + "); load once it has ended");
+    return fail("a job is running (" + printable(record->command.get()) + "); load once it has ended");
   const auto all = in_words(session->directory().list());
   FDSM_TRY(all);
 
   const Situation now{options, *file, *all, session->block_bytes()};
   auto plan = *format == Format::image ? plan_image(now)
-                    : *format == Format::npy ? plan_npy(now)
-                                             : plan_raw(now);
+              : *format == Format::npy ? plan_npy(now)
+                                       : plan_raw(now);
   FDSM_TRY(plan);
   if (*format != Format::image) {  // An image leaves nothing of what was there.
     FDSM_TRY(record = session->settle(options));
@@ -190,7 +198,8 @@ void add_load(CLI::App& app) {
   options->add_to(command, "The file to read");
   command
       .add_option("--step", options->step,
-                  "The checkpoint's step. By default an image's own, or the last checkpoint's if nothing was written since")
+                  "The checkpoint's step. By default an image's own, or the last checkpoint's if nothing was "
+                  "written since")
       ->check(CLI::NonNegativeNumber.description(""));
   command.add_flag("--replace", options->replace,
                    "Load an image even though the cluster has other arrays, and lose those");

@@ -30,7 +30,7 @@ std::size_t count_domains(const ClusterConfig& config) {
 
 /// What the nodes say of the disks under them.
 struct Disks {
-  bool known = false;             ///< Every node has answered.
+  bool known = false;  ///< Every node has answered.
   bool outlast_reboot = true;
   std::size_t most_together = 0;  ///< Nodes that depend on one machine or file server.
   std::string file_system;        ///< A network file system that several nodes share.
@@ -38,7 +38,9 @@ struct Disks {
 };
 
 Disks ask_about_disks(const ClusterFolder& folder, const ClusterConfig& config) {
-  const auto keeps = [&](NodeId node) { return !config.hosts[raw(node)].retired && !config.hosts[raw(node)].lost; };
+  const auto keeps = [&](NodeId node) {
+    return !config.hosts[raw(node)].retired && !config.hosts[raw(node)].lost;
+  };
   const auto reports = load_key(folder.key()).and_then([&](const ClusterKey& key) {
     return observe(config, key, {}, std::chrono::seconds{10}, keeps);
   });
@@ -56,7 +58,8 @@ Disks ask_about_disks(const ClusterFolder& folder, const ClusterConfig& config) 
     // Keepers are spread by the host list, which allows for nodes that share a domain there.
     if (std::ranges::count(domains, domains.front()) != std::ssize(domains))
       disks.most_together = std::max(disks.most_together, domains.size());
-    if (backing.kind == Backing::Kind::network && domains.size() > std::max<std::size_t>(disks.on_file_system, 1)) {
+    if (backing.kind == Backing::Kind::network &&
+        domains.size() > std::max<std::size_t>(disks.on_file_system, 1)) {
       disks.file_system = backing.holder;
       disks.on_file_system = domains.size();
     }
@@ -86,10 +89,11 @@ std::string describe_survival(const Health& health, const Disks& disks) {
     return fmt::format("the loss of any two nodes, but not of the file system that {} of them share ({})",
                        disks.on_file_system, printable(disks.file_system));
   }
-  return fmt::format("the loss of any two nodes, but not of a machine: one has {}{} of a shard's five keepers{}",
-                     most_keepers_together(health, disks) > health.most_in_one_domain ? "up to " : "",
-                     most_keepers_together(health, disks),
-                     disks.outlast_reboot ? " (a reboot loses nothing that was saved)" : "");
+  return fmt::format(
+      "the loss of any two nodes, but not of a machine: one has {}{} of a shard's five keepers{}",
+      most_keepers_together(health, disks) > health.most_in_one_domain ? "up to " : "",
+      most_keepers_together(health, disks),
+      disks.outlast_reboot ? " (a reboot loses nothing that was saved)" : "");
 }
 
 const char* describe_state(const Health& health) {
@@ -131,7 +135,7 @@ nlohmann::ordered_json to_json(const Health& health, const Disks& disks, const C
           {"missing", numbers_of(health.missing)},
           {"survives_nodes", is_healthy(health) ? keeper_count - quorum : 0},
           {"survives_machines", machines_survived(health, disks)},
- {"survives_power_cut", disks.known && disks.outlast_reboot}};
+          {"survives_power_cut", disks.known && disks.outlast_reboot}};
 }
 
 Result<int> run(const StatusArguments& arguments) {

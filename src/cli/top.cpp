@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cli/json.h"
 #include "cli/local_node.h"
+#include "system/text.h"
 #include "transport/observer.h"
 
 namespace fdsm::cli {
@@ -135,7 +136,7 @@ std::string describe_page(PageId page, std::span<const arrays::Array> known, con
   if (array == nullptr) return fmt::format("offset {}", offset);
   const std::uint64_t element = arrays::element_type(array->type)->bytes;
   const std::uint64_t start = offset - array->offset;
-  return fmt::format("{}[{}..{}]", arrays::name_of(*array), start / element,
+  return fmt::format("{}[{}..{}]", printable(arrays::name_of(*array)), start / element,
                      std::min(start + page_size, array->bytes) / element - 1);
 }
 

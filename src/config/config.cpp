@@ -10,6 +10,7 @@
 
 #include "core/layout.h"
 #include "system/load.h"
+#include "system/text.h"
 
 namespace fdsm {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint64_t least_memory_limit = 1 << 20;
+constexpr std::size_t longest_address = 255;
 
 const std::string& domain_of(const HostConfig& host) {
   return host.domain.empty() ? host.address : host.domain;
@@ -46,8 +48,11 @@ std::optional<Flaw> flaw_in_hosts(const ClusterConfig& config) {
     const auto here = [i](std::string cause) { return Flaw{fmt::format("host[{}]", i), std::move(cause)}; };
     if (host.address.empty() || host.port == 0)
       return here(fmt::format("node {} needs an address and a port", i));
-    if (host.address.find_first_of(" \t/") != std::string::npos) {
-      return here(fmt::format("\"{}\" is not a host name or address", host.address));
+    if (printable(host.domain) != host.domain) return here("a domain may not hold control characters");
+    if (host.address.size() > longest_address || host.address.find_first_of(" /") != std::string::npos ||
+        printable(host.address) != host.address) {
+      return here(fmt::format("\"{}\" is not a host name or address",
+                              printable(host.address.substr(0, longest_address))));
     }
     if ((host.retired || host.lost) && --active < keeper_count) {
       return here(fmt::format("too few hosts are neither retired nor lost; add hosts until there are {}",

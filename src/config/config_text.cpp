@@ -8,9 +8,13 @@
 #include <sstream>
 
 #include "config/config.h"
+#include "system/text.h"
 
 namespace fdsm {
 namespace {
+
+constexpr std::size_t longest_description = 16 << 20;  // 256 bytes for each of the most hosts.
+constexpr std::size_t most_dots = 256;
 
 constexpr std::array<std::string_view, 3> routing_names{"hints", "reversal", "home"};
 constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 10> switches{{
@@ -102,7 +106,9 @@ class Reader {
 
   [[nodiscard]] tl::unexpected<Error> fail_at(const toml::source_region& place,
                                               std::string_view cause) const {
-    return fail(fmt::format("{}:{}: {}", origin_, place.begin.line, cause));
+    constexpr std::size_t longest = 400;  // It may quote the file.
+    return fail(fmt::format("{}:{}: {}{}", origin_, place.begin.line, printable(cause.substr(0, longest)),
+                            cause.size() > longest ? "..." : ""));
   }
 
  private:
@@ -137,6 +143,33 @@ class Reader {
 
   const std::string& origin_;
 };
+
+/// toml++ recurses once for each part of a dotted key, with no limit. Returns the line that has one dot too
+/// many outside strings and comments.
+std::optional<std::uint32_t> line_of_excess_dot(std::string_view text) {
+  std::size_t dots = 0;
+  std::string_view closing;  // What ends the string or comment that we are in.
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const std::string_view rest = text.substr(at);
+    if (closing.starts_with('"') && rest.front() == '\\') {
+      ++at;
+    } else if (!closing.empty() && rest.starts_with(closing)) {
+      // A string of several lines may end in one or two more quotes.
+      if (closing.size() == 3) at += std::min(rest.find_first_not_of(closing.front()), rest.size()) - 1;
+      closing = {};
+    } else if (!closing.empty()) {
+      continue;
+    } else if (rest.front() == '#') {
+      closing = "\n";
+    } else if (rest.front() == '"' || rest.front() == '\'') {
+      closing = rest.substr(0, rest.starts_with(std::string(3, rest.front())) ? 3 : 1);
+      at += closing.size() - 1;
+    } else if (rest.front() == '.' && ++dots > most_dots) {
+      return 1 + std::ranges::count(text.substr(0, at), '\n');
+    }
+  }
+  return std::nullopt;
+}
 
 std::string quoted(const std::string& text) {
   std::ostringstream out;
@@ -176,6 +209,14 @@ Result<> set_tuning(Tuning& tuning, std::string_view name, std::string_view valu
 
 Result<ClusterConfig> parse_cluster(std::string_view text, const std::string& origin) {
   const Reader reader{origin};
+  if (text.size() > longest_description)
+    return fail(fmt::format("{} is too large: a description takes {} at most", origin,
+                            format_size(longest_description)));
+  if (const auto line = line_of_excess_dot(text)) {
+    return fail(fmt::format(
+        "{}:{}: more than {} dots outside quotes; no setting has so deep a key, and addresses need quotes",
+        origin, *line, most_dots));
+  }
   try {
     return reader.read(toml::parse(text));
   } catch (const toml::parse_error& error) {

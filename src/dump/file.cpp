@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 namespace fdsm::dump {
@@ -30,6 +31,13 @@ Result<> InputFile::read(std::uint64_t at, std::span<std::byte> to) const {
     if (count > 0) done += static_cast<std::size_t>(count);
   }
   return {};
+}
+
+Result<std::shared_ptr<const std::byte>> InputFile::map() const {
+  void* const start = ::mmap(nullptr, size_, PROT_READ, MAP_SHARED, fd_.get(), 0);
+  if (start == MAP_FAILED) return fail_errno("cannot map " + name_);
+  return std::shared_ptr<const std::byte>{static_cast<std::byte*>(start),
+                                          [size = size_](std::byte* bytes) { ::munmap(bytes, size); }};
 }
 
 bool InputFile::is_hole(std::uint64_t at, std::uint64_t bytes) const {

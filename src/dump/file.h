@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <span>
 
 #include "system/fd.h"
@@ -18,6 +19,8 @@ class InputFile {
   [[nodiscard]] std::uint64_t size() const { return size_; }
   /// Fills all of `to`, or fails.
   [[nodiscard]] Result<> read(std::uint64_t at, std::span<std::byte> to) const;
+  /// All of it, for reading here and there.
+  [[nodiscard]] Result<std::shared_ptr<const std::byte>> map() const;
   /// True if the file system knows that these bytes are zeros.
   [[nodiscard]] bool is_hole(std::uint64_t at, std::uint64_t bytes) const;
 

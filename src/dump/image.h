@@ -12,7 +12,7 @@ namespace fdsm::dump {
 struct Image {
   std::uint64_t block_bytes = 0;
   std::optional<std::uint64_t> step;  ///< Only if the bytes are exactly that checkpoint.
-  std::uint64_t checksum = 0;  ///< Of the block, as in Summary.
+  std::uint64_t checksum = 0;         ///< Of the block, as in Summary.
   std::vector<arrays::Array> arrays;
   /// Format 1 gave every image the step of the last checkpoint, even one with later bytes.
   bool step_unchecked = false;

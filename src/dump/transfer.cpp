@@ -143,17 +143,16 @@ Result<Summary> store(Cluster cluster, const Piece& piece, const Stock& stock) {
   return {};
 }
 
-/// With no file, it copies zeros.
-Result<> overwrite(const InputFile* from, Cluster to, Extent extent, const OnProgress& progress) {
+/// `fill` returns false for a piece of zeros, and need not touch its buffer then.
+Result<> overwrite(Cluster to, Extent extent, const OnProgress& progress,
+                   const std::function<Result<bool>(const Piece&)>& fill) {
   const auto stock = Stock::take(to, extent);
   FDSM_TRY(stock);
   FDSM_TRY(for_each_piece(extent, progress, [&](const Piece& piece) -> Result<Summary> {
-    if (from == nullptr || from->is_hole(piece.in_file, piece.bytes)) {
-      if (piece.in_use(*stock).empty()) return {};
-      std::ranges::fill(piece.buffer, std::byte{});
-    } else {
-      FDSM_TRY(from->read(piece.in_file, piece.buffer));
-    }
+    const auto filled = fill(piece);
+    FDSM_TRY(filled);
+    if (!*filled && piece.in_use(*stock).empty()) return {};
+    if (!*filled) std::ranges::fill(piece.buffer, std::byte{});
     return store(to, piece, *stock);
   }));
   return {};
@@ -179,11 +178,21 @@ Result<Summary> copy_out(Cluster from, const OutputFile& to, Extent extent, cons
 }
 
 Result<> copy_in(const InputFile& from, Cluster to, Extent extent, const OnProgress& progress) {
-  return overwrite(&from, to, extent, progress);
+  return overwrite(to, extent, progress, [&](const Piece& piece) -> Result<bool> {
+    if (from.is_hole(piece.in_file, piece.bytes)) return false;
+    return from.read(piece.in_file, piece.buffer).map([] { return true; });
+  });
+}
+
+Result<> copy_in(const Source& from, Cluster to, Extent extent, const OnProgress& progress) {
+  return overwrite(to, extent, progress, [&](const Piece& piece) {
+    from(piece.skipped, piece.buffer);
+    return true;
+  });
 }
 
 Result<> fill_with_zeros(Cluster cluster, Extent extent, const OnProgress& progress) {
-  return overwrite(nullptr, cluster, extent, progress);
+  return overwrite(cluster, extent, progress, [](const Piece&) { return false; });
 }
 
 Result<Summary> summarise(const InputFile& file, Extent extent, const OnProgress& progress) {

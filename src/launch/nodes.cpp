@@ -46,7 +46,8 @@ std::string last_line_of(const std::filesystem::path& log) {
 void mention_network_file_system(const Site& site, NodeId node) {
   const Backing backing = backing_of(site.folder, site.config, node);
   if (backing.kind != Backing::Kind::network) return;
-  say("{} is on a network file system ({}), so all the copies there are lost or out of reach together; give a "
+  say("{} is on a network file system ({}), so all the copies there are lost or out of reach together; give "
+      "a "
       "--dir on each host's own disk",
       site.folder.root.string(), printable(backing.holder));
 }

@@ -30,7 +30,7 @@ Result<Fd> claim_host(const Site& site) {
   Fd file{::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)};
   struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
   if (file && ::fcntl(file.get(), F_SETLK, &lock) == 0) return file;
-  if (!file || ::fcntl(file.get(), F_GETLK, &lock) != 0) return fail_errno("cannot lock " + path.string());
+  if (!file || ::fcntl(file.get(), F_GETLK, &lock) != 0) return fail_to_lock(path);
   return fail(
       fmt::format("{} is in use by another `fdsm run` (pid {})", site.folder.root.string(), lock.l_pid));
 }

@@ -7,6 +7,7 @@
 #include <cstdio>
 
 #include "core/types.h"
+#include "system/text.h"
 
 namespace fdsm::launch {
 
@@ -17,7 +18,7 @@ void say(fmt::format_string<Args...> format, Args&&... args) {
   const auto milliseconds = now.time_since_epoch() / std::chrono::milliseconds{1} % 1000;
   const std::string line =
       fmt::format("fdsm: {:%T}.{:03} {}\n", fmt::localtime(std::chrono::system_clock::to_time_t(now)),
-                  milliseconds, fmt::format(format, std::forward<Args>(args)...));
+                  milliseconds, printable_lines(fmt::format(format, std::forward<Args>(args)...)));
   std::fputs(line.c_str(), stderr);
 }
 

@@ -27,10 +27,10 @@ Result<NodeLock> NodeLock::take(const ClusterFolder& folder, NodeId node) {
     if (::fcntl(file.get(), F_SETLK, &lock) != 0) {
       if (errno != EAGAIN && errno != EACCES) return fail_to_lock(path);
       const int pid = running_pid(folder, node);
-      return fail(Error{fmt::format("the folder {} is in use: node {} is already running {}",
-                                    folder.node(node).string(), raw(node),
-                                    pid != 0 ? fmt::format("as process {}", pid) : "on another host"),
-                        EBUSY});
+      return fail(Error{
+          fmt::format("the folder {} is in use: node {} is already running {}", folder.node(node).string(),
+                      raw(node), pid != 0 ? fmt::format("as process {}", pid) : "on another host"),
+          EBUSY});
     }
     // The last holder may have removed the file between the open and the lock.
     if (!still_named(file.get(), path)) continue;

@@ -4,6 +4,8 @@
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
+#include "system/text.h"
+
 namespace fdsm {
 
 Result<NodeLog> NodeLog::open(const std::filesystem::path& file, NodeId node, Options options) try {
@@ -28,7 +30,7 @@ Result<NodeLog> NodeLog::open(const std::filesystem::path& file, NodeId node, Op
 
 void NodeLog::write(Severity severity, std::string_view text) const {
   constexpr std::array levels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
-  logger_->log(levels[raw(severity)], text);
+  logger_->log(levels[raw(severity)], printable_lines(text));
 }
 
 }  // namespace fdsm

@@ -23,4 +23,12 @@ namespace fdsm {
   return shown;
 }
 
+/// Keeps line breaks, but indents what follows them, so that it cannot pass for a message of its own.
+[[nodiscard]] inline std::string printable_lines(std::string_view text) {
+  std::string shown;
+  for (std::size_t end = 0; (end = text.find('\n')) != std::string_view::npos; text.remove_prefix(end + 1))
+    shown += printable(text.substr(0, end)) + "\n  ";
+  return shown + printable(text);
+}
+
 }  // namespace fdsm

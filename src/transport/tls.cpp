@@ -91,10 +91,11 @@ Result<TlsContext> TlsContext::create(const ClusterKey& key) {
   result.key_ = key;
   result.context_ = {SSL_CTX_new(TLS_method()), SSL_CTX_free};
   SSL_CTX* context = result.context_.get();
+  // Each of these is allowed in FIPS mode, as X25519 is not.
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
-      SSL_CTX_set1_groups_list(context, "X25519") != 1) {
-    return fail("OpenSSL cannot provide TLS 1.3 with X25519 and AES-128-GCM: " + take_openssl_error());
+      SSL_CTX_set1_groups_list(context, "P-256") != 1) {
+    return fail("OpenSSL cannot provide TLS 1.3 with P-256 and AES-128-GCM: " + take_openssl_error());
   }
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

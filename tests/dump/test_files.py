@@ -4,6 +4,7 @@ import io
 import os
 import sys
 import unittest
+import warnings
 from pathlib import Path
 
 import fdsm
@@ -51,6 +52,35 @@ class Files(UserTest):
             self.put(kind, original)
             self.fdsm("dump", "--array", kind, "out.npy")
             np.testing.assert_array_equal(np.load(self.folder / "out.npy"), original, strict=True)
+
+    def test_every_layout_and_spelling_gives_what_numpy_reads(self) -> None:
+        values = np.random.default_rng(1).integers(0, 100, (37, 41, 103))
+        files = [npy(values.T), npy(values > 50), npy(np.asfortranarray((values + 3j).astype(">c16")))]
+        files += [npy(values.astype(">i2")), npy(np.asfortranarray(values[0].astype("f4")))]
+        for kind in "<u1", ">i1", "=f8", "f4", "float64", "<d", "B", "?":
+            header = f'{{"shape": (2L, 3L), "fortran_order": True, "descr": "{kind}"}}\n'.encode()
+            data = np.arange(6).astype(kind).tobytes()
+            files.append(b"\x93NUMPY\1\0" + len(header).to_bytes(2, "little") + header + data)
+        for number, content in enumerate(files):
+            with self.subTest(content[10:70]), warnings.catch_warnings():
+                warnings.simplefilter("ignore")  # About Python 2.
+                (self.folder / "IN.NPY").write_bytes(content)
+                self.fdsm("load", "--array", number, "IN.NPY")
+                self.fdsm("dump", "--array", number, "out.npy")
+                np.testing.assert_array_equal(np.load(self.folder / "out.npy"), np.load(io.BytesIO(content)))
+
+    def test_a_name_of_another_format_is_written_only_on_request(self) -> None:
+        self.put("ice", np.ones(3))
+        self.refused("neither reads nor writes .nc", "dump", "--array", "ice", "ice.nc")
+        self.refused("neither reads nor writes .h5", "dump", "all.H5")
+        self.fdsm("dump", "--format", "image", "all.nc")
+        self.fdsm("load", "all.nc")
+        self.assertEqual([file.name for file in self.folder.glob("*.nc*")], ["all.nc"])
+
+    def test_names_reach_the_terminal_as_text(self) -> None:
+        self.put("\x9b31m\u00e9\u6c37", np.ones(3))
+        self.assertIn("\\xc2\\x9b31m\u00e9\u6c37 ", self.fdsm("arrays"))
+        self.refused("\\x1b[2J", "load", "\x1b[2J")
 
     def test_raw_zeros_overwrite_an_array_and_spare_its_neighbour(self) -> None:
         self.put("ice", np.ones(1500))
@@ -111,10 +141,11 @@ class Files(UserTest):
             ("a.npy", npy(np.ones(9))[:-1], new, "71 bytes of data"),
             ("a.npy", npy(np.ones(9))[:40], new, "cut short"),
             ("a.npy", npy(np.ones(9)).replace(b"(9,)", b"(-9)"), new, "malformed"),
-            ("a.npy", npy(np.ones(9, ">f8")), new, "'>f8'"),
+            ("a.npy", npy(np.ones(9, "f2")), new, "'<f2'"),
+            ("a.npy", b"PK\3\4" + bytes(99), new, "a .npz archive"),
+            ("a.nc", b"x" * 48, ice, "neither reads nor writes .nc"),
             ("a.npy", npy(np.ones(9, "f4,f4")), new, "records"),
             ("a.npy", npy(np.array([None])), new, "'|O'"),
-            ("a.npy", npy(np.ones((2, 3), order="F")), ice, "Fortran order"),
             ("a.npy", npy(np.ones((0, 3))), new, "would be empty"),
             ("a.npy", npy(np.ones(MIB)), new, "no room for array 'new'"),
             ("a.npy", npy(np.ones((3, 2))), ice, "exists as float64[2, 3], not float64[3, 2]"),

@@ -74,6 +74,29 @@ class Folders(UserTest):
         self.refused("no fcntl locks", "cluster", "up", *NEW, "--dir", self.dir, env=without)
         self.refused("no fcntl locks", "run", *NEW, "--dir", self.dir, "--", "true", env=without)
 
+    def test_a_hostile_description_is_refused_in_a_line_of_text(self) -> None:
+        with cluster(self.dir, nodes=5):
+            pass
+        description = self.dir / "cluster.toml"
+        good, deep = description.read_text(), "a" + ".a" * 500_000
+        for text, cause in (
+            (f"{deep} = 1", "cluster.toml:1: more than 256 dots"),
+            (f"# '\n[{deep}]", "cluster.toml:2: more than 256 dots"),
+            (f'x = ["""a"""", "\\\\", {{{deep} = 1}}]', "more than 256 dots"),
+            ("x = " + "[" * 500_000, "cluster.toml:1:"),
+            (f'size = "{deep}"', "cluster.toml:1: size"),
+            ("#" * (17 << 20), "too large"),
+            ('"\\u001b[2J" = 1', "\\x1b[2J"),
+            (good.replace('address = "', 'address = "\\u001b\\n', 1), "not a host name"),
+            (good.replace('address = "', 'address = "' + "a" * 300, 1), "not a host name"),
+            (good + 'domain = "\\u009b"', "control characters"),
+        ):
+            with self.subTest(cause):
+                description.write_text(text)
+                status, output = attempt(FDSM, "status", "--dir", self.dir)
+                self.assertEqual((status, cause in output), (1, True), output[:999])
+                self.assertTrue(output[:-1].isprintable() and len(output) < 999, output[:999])
+
     def test_a_folder_in_which_others_may_write_is_refused(self) -> None:
         self.dir.mkdir()
         for mode in 0o777, 0o1777:

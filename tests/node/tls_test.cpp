@@ -27,7 +27,7 @@ class Reference {
  public:
   explicit Reference(bool dialler) {
     SSL_set_num_tickets(ssl(), 0);
-    SSL_set1_groups_list(ssl(), "X25519");
+    SSL_set1_groups_list(ssl(), "P-256");
     SSL_set_psk_use_session_callback(ssl(), [](SSL* ssl, const EVP_MD*, const unsigned char** identity,
                                                std::size_t* size, SSL_SESSION** session) {
       static const wire::Greeting greeting{};

@@ -159,8 +159,8 @@ struct Located {
   Subject subject;
   std::uint64_t epoch = 0;
   std::vector<NodeId> readers;
-  /// The last checkpoint before the page's newest write, or the largest number if that is not saved yet. It is
-  /// the value of the call's answer.
+  /// The last checkpoint before the page's newest write, or the largest number if that is not saved yet. It
+  /// is the value of the call's answer.
   std::uint32_t interval = 0;
 };
 
