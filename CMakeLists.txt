@@ -1,4 +1,4 @@
-cmake_minimum_required(VERSION 3.25)
+cmake_minimum_required(VERSION 3.20)
 project(fdsm VERSION 0.1.0 DESCRIPTION "Distributed shared memory that survives failures" LANGUAGES C CXX)
 
 option(FDSM_TESTS "Build the tests and the simulator" ON)
