@@ -5,25 +5,29 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
-#include "calls/barrier.h"
 #include "calls/inquiries.h"
 #include "calls/locks.h"
 #include "calls/stocktaking.h"
 #include "coherence/coherence.h"
+#include "collective/attendance.h"
+#include "collective/meetings.h"
 #include "prefetch/prefetcher.h"
 
 namespace fdsm {
 
+/// The engine still builds it under this name.
+using Barrier = Meetings;
+
 class Processes final : public PageUsers, public LockUsers {
  public:
   /// The parts are only remembered here, so they may be built later.
-  Processes(Context& context, Coherence& coherence, Prefetcher& prefetcher, Locks& locks, Barrier& barrier,
+  Processes(Context& context, Coherence& coherence, Prefetcher& prefetcher, Locks& locks, Meetings& meetings,
             Inquiries& inquiries, Stocktaking& stocktaking)
       : context_(context),
         coherence_(coherence),
         prefetcher_(prefetcher),
         locks_(locks),
-        barrier_(barrier),
+        meetings_(meetings),
         inquiries_(inquiries),
         stocktaking_(stocktaking) {}
 
@@ -62,11 +66,6 @@ class Processes final : public PageUsers, public LockUsers {
     boost::container::flat_set<PageId> section;     ///< Written under a lock, since the last unlock.
     std::uint64_t saved_mark = 0;                   ///< Once it is gone, its locks wait for this.
   };
-  /// A rank keeps its place among the barriers when it attaches again, or starts another program.
-  struct Progress {
-    std::uint64_t reached = 0;
-    std::uint64_t left = 0;
-  };
   struct Pending {
     ProcessId process{};
     Call call;
@@ -83,7 +82,7 @@ class Processes final : public PageUsers, public LockUsers {
   void retire(ProcessId id, Process& process);
   void note_stores(Process& process);
   [[nodiscard]] std::vector<msg::Moved> end_section(Process& process);
-  void reach_barrier(const Process& process);
+  void reach_barrier(CallId id, const Process& process, call::Barrier barrier);
   void update_freeze();
   [[nodiscard]] bool may_write(const Process& process, PageId page) const;
   [[nodiscard]] std::uint64_t mark_stores(const Process& process);
@@ -92,11 +91,11 @@ class Processes final : public PageUsers, public LockUsers {
   Coherence& coherence_;
   Prefetcher& prefetcher_;
   Locks& locks_;
-  Barrier& barrier_;
+  Meetings& meetings_;
   Inquiries& inquiries_;
   Stocktaking& stocktaking_;
   std::map<ProcessId, Process> processes_;
-  std::map<std::uint32_t, Progress> progress_;  ///< By rank, in this node's attempt.
+  Attendance attendance_;
   boost::unordered_flat_map<CallId, std::unique_ptr<Pending>> calls_;
   std::vector<CallId> blocked_;
   std::vector<ProcessId> retiring_;

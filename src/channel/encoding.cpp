@@ -1,6 +1,7 @@
 #include "channel/encoding.h"
 
-#include <cstring>
+#include "core/overloaded.h"
+#include "wire/codec.h"
 
 namespace fdsm {
 namespace {
@@ -8,95 +9,69 @@ namespace {
 using Kind = Request::Kind;
 constexpr std::size_t word_size = sizeof(std::uint64_t);
 
-/// Lays out plain values one after another. A list comes last, and fills the rest of the length.
-class Writer {
- public:
-  explicit Writer(Channel::Payload& payload) : payload_(payload) {}
+/// What does not fit is left out, and the other side then refuses the rest.
+std::uint32_t put_bytes(wire::Bytes bytes, Channel::Payload& payload) {
+  const std::size_t length = std::min(bytes.size(), payload.size());
+  std::copy_n(bytes.data(), length, payload.data());
+  return static_cast<std::uint32_t>(length);
+}
 
-  template <class... Value>
-  Writer& put(const Value&... values) {
-    (put_list(std::span{&values, 1}), ...);
-    return *this;
+wire::Bytes bytes_in(const Channel::Payload& payload, std::size_t length) {
+  return std::span{payload}.first(std::min(length, payload.size()));
+}
+
+template <class T>
+wire::Buffer encoded(const T& value) {
+  constexpr std::size_t usual_size = 128;
+  wire::Buffer buffer;
+  (void)buffer.room(usual_size);
+  wire::encode(value, buffer);
+  return buffer;
+}
+
+template <class T>
+std::uint32_t put(const T& value, Channel::Payload& payload) {
+  return put_bytes(encoded(value).bytes(), payload);
+}
+
+template <class T, class Rules = std::monostate>
+Result<T> get(const Channel::Payload& payload, std::size_t length, Rules rules = {}) {
+  T value;
+  if (const char* fault = wire::Decoder{bytes_in(payload, length), rules}.decode(value))
+    return fail(std::string{"the request "} + fault);
+  return value;
+}
+
+constexpr const char* unless(bool good, const char* fault) { return good ? nullptr : fault; }
+
+struct CallRules {
+  const Layout* layout;
+
+  [[nodiscard]] const char* fault(PageId page) const {
+    return unless(raw(page) < layout->pages(), "names no page");
   }
-
-  template <class List>
-  Writer& put_list(const List& list) {
-    const auto bytes = std::as_bytes(std::span{list});
-    const std::size_t count = std::min(bytes.size(), payload_.size() - length_);
-    std::copy_n(bytes.data(), count, payload_.data() + length_);
-    length_ += static_cast<std::uint32_t>(count);
-    return *this;
+  [[nodiscard]] const char* fault(ShardId shard) const {
+    return unless(raw(shard) < layout->shards(), "names no shard");
   }
-
-  [[nodiscard]] std::uint32_t length() const { return length_; }
-
- private:
-  Channel::Payload& payload_;
-  std::uint32_t length_ = 0;
+  [[nodiscard]] static const char* fault(const call::Restore& restore) {
+    return unless(restore.part < restore.parts, "names a part of a restore beyond its last");
+  }
 };
 
-class Reader {
- public:
-  explicit Reader(const Channel::Payload& payload) : payload_(payload) {}
-
-  template <class... Value>
-  Reader& get(Value&... values) {
-    ((std::memcpy(&values, payload_.data() + at_, sizeof values), at_ += sizeof values), ...);
-    return *this;
-  }
-
-  template <class List>
-  void get_list(List& list, std::size_t length) {
-    const std::size_t bytes = std::clamp(length, at_, payload_.size()) - at_;
-    list.resize(bytes / sizeof list[0]);
-    std::copy_n(payload_.data() + at_, list.size() * sizeof list[0],
-                reinterpret_cast<std::byte*>(list.data()));
-  }
-
- private:
-  const Channel::Payload& payload_;
-  std::size_t at_ = 0;
-};
-
-struct CallEncoder {
-  Channel::Payload& payload;
-
-  Request operator()(const call::Read& read) const {
-    return {.kind = Kind::read, .length = page_size, .page = read.page};
-  }
-  Request operator()(const call::Modify& modify) const {
-    return {.kind = Kind::modify,
-            .variety = raw(modify.operation.kind),
-            .offset = modify.operation.offset,
-            .length = Writer{payload}.put_list(modify.operation.data).length(),
-            .page = modify.page,
-            .value = modify.operation.operand};
-  }
-  Request operator()(const call::Wait& wait) const {
-    return {.kind = Kind::wait, .offset = wait.offset, .page = wait.page, .value = wait.value};
-  }
-  Request operator()(const call::Lock& lock) const {
-    return {.kind = Kind::lock, .variety = raw(lock.name.space), .value = lock.name.id};
-  }
-  Request operator()(const call::Unlock& unlock) const {
-    return {.kind = Kind::unlock, .variety = raw(unlock.name.space), .value = unlock.name.id};
-  }
-  Request operator()(const call::Restore& restore) const {
-    return {.kind = Kind::restore, .length = Writer{payload}.put(restore).length()};
-  }
-  Request operator()(const call::Where& where) const { return {.kind = Kind::where, .page = where.page}; }
-  Request operator()(const call::Sync& sync) const {
-    return {.kind = Kind::sync, .value = sync.whole_node ? 1U : 0U};
-  }
-  Request operator()(const call::Barrier& /*barrier*/) const { return {.kind = Kind::barrier}; }
-  Request operator()(const call::Freeze& /*freeze*/) const { return {.kind = Kind::freeze}; }
-  Request operator()(const call::Thaw& /*thaw*/) const { return {.kind = Kind::thaw}; }
-  Request operator()(const call::Spread& /*spread*/) const { return {.kind = Kind::spread}; }
-  Request operator()(const call::Survey& /*survey*/) const { return {.kind = Kind::survey}; }
-  Request operator()(const call::Stocktake& stocktake) const {
-    return {.kind = Kind::stocktake, .value = raw(stocktake.shard)};
-  }
-};
+Kind kind_of(const Call& call) {
+  return std::visit(Overloaded{
+                        [](const call::Read&) { return Kind::read; },
+                        [](const call::Modify&) { return Kind::modify; },
+                        [](const call::Wait&) { return Kind::wait; },
+                        [](const call::Lock&) { return Kind::lock; },
+                        [](const call::Unlock&) { return Kind::unlock; },
+                        [&]<class Other>(const Other&) {
+                          if (purpose_of(call)) return Kind::collective;
+                          return requires { Other::only_asks; } ? Kind::inquiry : Kind::command;
+                        },
+                    },
+                    call);
+}
 
 Result<> check_bytes(const Request& request, const Layout& layout) {
   const bool control = request.page >= layout.control_page(0) && raw(request.page) < layout.pages();
@@ -121,149 +96,106 @@ Result<Call> decode_modify(const Request& request, const Channel::Payload& paylo
   Operation operation{
       .kind = Operation::Kind{request.variety}, .offset = request.offset, .operand = request.value};
   if (operation.kind != Operation::Kind::write) FDSM_TRY(check_word(request));
-  if (operation.kind != Operation::Kind::fetch_add) Reader{payload}.get_list(operation.data, request.length);
+  if (operation.kind != Operation::Kind::fetch_add)
+    operation.data.assign(payload.begin(), payload.begin() + request.length);
   return call::Modify{request.page, std::move(operation)};
-}
-
-Result<Call> decode_lock(const Request& request) {
-  if (request.variety > raw(LockSpace::control) || request.value > UINT32_MAX) {
-    return fail("there is no such lock");
-  }
-  const LockName name{LockSpace{request.variety}, static_cast<std::uint32_t>(request.value)};
-  return request.kind == Kind::lock ? Call{call::Lock{name}} : Call{call::Unlock{name}};
-}
-
-Result<Call> decode_restore(const Channel::Payload& payload) {
-  call::Restore restore;
-  Reader{payload}.get(restore);
-  if (restore.part >= restore.parts) return fail("a restore's part must be below its number of parts");
-  return restore;
 }
 
 }  // namespace
 
 Request encode_call(const Call& call, Channel::Payload& payload) {
-  return std::visit(CallEncoder{payload}, call);
+  return std::visit(
+      Overloaded{
+          [&](const call::Read& read) {
+            return Request{.kind = Kind::read, .length = page_size, .page = read.page};
+          },
+          [&](const call::Modify& modify) {
+            return Request{.kind = Kind::modify,
+                           .variety = raw(modify.operation.kind),
+                           .offset = modify.operation.offset,
+                           .length = put_bytes(modify.operation.data, payload),
+                           .page = modify.page,
+                           .value = modify.operation.operand};
+          },
+          [&](const call::Wait& wait) {
+            return Request{.kind = Kind::wait, .offset = wait.offset, .page = wait.page, .value = wait.value};
+          },
+          [&](const auto&) { return Request{.kind = kind_of(call), .length = put(call, payload)}; },
+      },
+      call);
 }
 
 Result<Call> decode_call(const Request& request, const Channel::Payload& payload, const Layout& layout) {
-  switch (request.kind) {
-    case Kind::read:
-      FDSM_TRY(check_bytes(request, layout));
-      return call::Read{request.page};
-    case Kind::modify:
-      FDSM_TRY(check_bytes(request, layout));
-      return decode_modify(request, payload);
-    case Kind::wait:
-      FDSM_TRY(check_bytes(request, layout));
-      FDSM_TRY(check_word(request));
-      return call::Wait{request.page, request.offset, request.value};
-    case Kind::where:
-      if (raw(request.page) >= layout.pages()) return fail("there is no such page");
-      return call::Where{request.page};
-    case Kind::lock:
-    case Kind::unlock:
-      return decode_lock(request);
-    case Kind::restore:
-      return decode_restore(payload);
-    case Kind::spread:
-      return call::Spread{};
-    case Kind::sync:
-      return call::Sync{request.value != 0};
-    case Kind::barrier:
-      return call::Barrier{};
-    case Kind::freeze:
-      return call::Freeze{};
-    case Kind::thaw:
-      return call::Thaw{};
-    case Kind::survey:
-      return call::Survey{};
-    case Kind::stocktake:
-      if (request.value >= layout.shards()) return fail("there is no such shard");
-      return call::Stocktake{static_cast<ShardId>(request.value)};
-    default:
-      return fail("the node knows no request of kind " + std::to_string(raw(request.kind)));
+  if (request.kind > Kind::wait) {
+    Result<Call> call = get<Call>(payload, request.length, CallRules{&layout});
+    if (call && kind_of(*call) != request.kind) return fail("the request is not of the kind that it says");
+    return call;
   }
+  FDSM_TRY(check_bytes(request, layout));
+  if (request.kind == Kind::read) return call::Read{request.page};
+  if (request.kind == Kind::modify) return decode_modify(request, payload);
+  FDSM_TRY(check_word(request));
+  return call::Wait{request.page, request.offset, request.value};
 }
 
 Reply encode_answer(const Request& request, const Answer& answer, Channel::Payload& payload) {
-  Writer writer{payload};
-  if (const auto* place = std::get_if<Whereabouts>(&answer.report)) {
-    writer.put(place->shard, place->view, place->owner, place->epoch).put_list(place->readers);
-  } else if (const auto* health = std::get_if<Health>(&answer.report)) {
-    writer.put(health->shards, health->serving, health->whole, health->most_in_one_domain)
-        .put(health->oldest_edition, health->newest_edition)
-        .put_list(health->missing);
+  Reply reply{.outcome = answer.outcome, .value = answer.value};
+  if (answer.outcome == Outcome::invalid) {
+    const auto* refused = std::get_if<Refusal>(&answer.report);
+    reply.length = refused != nullptr ? encode_text(refused->cause, payload) : 0;
+    reply.value = raw(refused != nullptr ? refused->effect : Refusal::Effect::none);
   } else if (request.kind == Kind::read && answer.outcome == Outcome::ok) {
     static constexpr PageBytes zeros{};
-    writer.put_list(std::span{answer.bytes ? *answer.bytes : zeros}.subspan(request.offset, request.length));
-  } else if (request.kind == Kind::stocktake && answer.bytes) {
-    writer.put(*answer.bytes);
+    const std::span page{answer.bytes ? *answer.bytes : zeros};
+    reply.length = put_bytes(page.subspan(request.offset, request.length), payload);
+  } else if (request.kind > Kind::wait && (answer.bytes || answer.report.index() != 0)) {
+    reply.length = put(answer, payload);
   }
-  return {.outcome = answer.outcome, .length = writer.length(), .value = answer.value};
+  return reply;
 }
 
 Answer decode_answer(Request::Kind kind, const Reply& reply, const Channel::Payload& payload) {
   Answer answer{.outcome = reply.outcome, .value = reply.value};
   if (reply.length == 0 || reply.outcome == Outcome::invalid) return answer;
-  Reader reader{payload};
-  if (kind == Kind::read || kind == Kind::stocktake) {
-    auto bytes = std::make_shared<PageBytes>();
-    reader.get(*bytes);
-    answer.bytes = std::move(bytes);
-  } else if (kind == Kind::where) {
-    auto& place = answer.report.emplace<Whereabouts>();
-    reader.get(place.shard, place.view, place.owner, place.epoch).get_list(place.readers, reply.length);
-  } else if (kind == Kind::survey) {
-    auto& health = answer.report.emplace<Health>();
-    reader.get(health.shards, health.serving, health.whole, health.most_in_one_domain)
-        .get(health.oldest_edition, health.newest_edition)
-        .get_list(health.missing, reply.length);
-  }
+  if (kind != Kind::read) return get<Answer>(payload, reply.length).value_or(Answer{Outcome::unknown});
+  auto bytes = std::make_shared_for_overwrite<PageBytes>();
+  std::copy_n(payload.data(), page_size, bytes->data());
+  answer.bytes = std::move(bytes);
   return answer;
 }
 
 Request encode_join(const Membership& membership, Channel::Payload& payload) {
-  return {
-      .kind = Kind::join,
-      .length = Writer{payload}.put(membership.attempt, membership.rank).put_list(membership.nodes).length(),
-      .value = membership.nodes.size()};
+  return {.kind = Kind::join, .length = put(membership, payload), .value = membership.nodes.size()};
 }
 
 Result<Membership> decode_join(const Request& request, const Channel::Payload& payload) {
   if (request.value > Channel::max_ranks) {
     return fail("a job can have at most " + std::to_string(Channel::max_ranks) + " ranks");
   }
-  Membership membership;
-  Reader{payload}.get(membership.attempt, membership.rank).get_list(membership.nodes, request.length);
-  if (membership.attempt == 0) return fail("a job's attempts count from one");
-  if (membership.rank >= membership.nodes.size()) {
-    return fail("a job of " + std::to_string(membership.nodes.size()) + " ranks has no rank " +
-                std::to_string(membership.rank));
+  Result<Membership> membership = get<Membership>(payload, request.length);
+  FDSM_TRY(membership);
+  if (membership->attempt == 0) return fail("a job's attempts count from one");
+  if (membership->rank >= membership->nodes.size()) {
+    return fail("a job of " + std::to_string(membership->nodes.size()) + " ranks has no rank " +
+                std::to_string(membership->rank));
   }
   return membership;
 }
 
-std::uint32_t encode_era(Era era, Channel::Payload& payload) {
-  return Writer{payload}.put(era.ended, era.checkpoint, era.exclusive, std::uint8_t{era.informed}).length();
-}
+std::uint32_t encode_era(Era era, Channel::Payload& payload) { return put(era, payload); }
 
+// The empty era raises nothing.
 Era decode_era(const Channel::Payload& payload) {
-  Era era;
-  std::uint8_t informed = 0;
-  Reader{payload}.get(era.ended, era.checkpoint, era.exclusive, informed);
-  era.informed = informed != 0;
-  return era;
+  return get<Era>(payload, encoded(Era{}).size()).value_or(Era{});
 }
 
 std::uint32_t encode_text(std::string_view text, Channel::Payload& payload) {
-  return Writer{payload}.put_list(text).length();
+  return put_bytes(std::as_bytes(std::span{text}), payload);
 }
 
 std::string decode_text(std::uint32_t length, const Channel::Payload& payload) {
-  std::string text;
-  Reader{payload}.get_list(text, length);
-  return text;
+  const wire::Bytes bytes = bytes_in(payload, length);
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
 }  // namespace fdsm

@@ -8,12 +8,9 @@
 namespace fdsm {
 namespace {
 
-using Kind = Request::Kind;
-
-int ask(fdsm_t* dsm, const Request& request) {
-  return with_attachment(dsm, [&](Attachment& self) -> int {
-    return raw(Exchange{*self.link, self.timeout()}.ask(request).outcome);
-  });
+int make(fdsm_t* dsm, const Call& call) {
+  return with_attachment(
+      dsm, [&](Attachment& self) -> int { return raw(Exchange{*self.link, self.timeout()}.make(call)); });
 }
 
 int attach(const char* socket, fdsm_t** out) {
@@ -27,7 +24,8 @@ int attach(const char* socket, fdsm_t** out) {
     return raw(outcome);
   }
   auto attachment = std::make_unique<Attachment>(std::move(link));
-  if (const int code = join_job(*attachment->link, attachment->place); code != FDSM_OK) return code;
+  if (const int code = join_job(*attachment->link, socket == nullptr, attachment->place); code != FDSM_OK)
+    return code;
   *out = attachment.release();
   return FDSM_OK;
 }
@@ -105,16 +103,12 @@ int fdsm_map(fdsm_t* dsm, void** base) {
   });
 }
 
-int fdsm_sync(fdsm_t* dsm) { return ask(dsm, {.kind = Kind::sync}); }
-int fdsm_barrier(fdsm_t* dsm) { return ask(dsm, {.kind = Kind::barrier}); }
+int fdsm_sync(fdsm_t* dsm) { return make(dsm, call::Sync{}); }
+int fdsm_barrier(fdsm_t* dsm) { return make(dsm, call::Barrier{}); }
 
-int fdsm_lock(fdsm_t* dsm, uint32_t id) {
-  return ask(dsm, {.kind = Kind::lock, .variety = raw(LockSpace::program), .value = id});
-}
+int fdsm_lock(fdsm_t* dsm, uint32_t id) { return make(dsm, call::Lock{{LockSpace::program, id}}); }
 
-int fdsm_unlock(fdsm_t* dsm, uint32_t id) {
-  return ask(dsm, {.kind = Kind::unlock, .variety = raw(LockSpace::program), .value = id});
-}
+int fdsm_unlock(fdsm_t* dsm, uint32_t id) { return make(dsm, call::Unlock{{LockSpace::program, id}}); }
 
 int fdsm_counter(fdsm_t* dsm, const char* name, uint64_t* value) {
   return with_attachment(dsm, [&](Attachment& self) -> int {

@@ -65,6 +65,8 @@ class Exchange {
 
   /// For a request with no payload.
   Reply ask(const Request& request);
+  /// For a call whose outcome is all its answer.
+  Outcome make(const Call& call);
   /// Sends a request that has no reply. Drops it if no slot is free.
   void hint(const Request& request);
 

@@ -19,7 +19,7 @@ struct Place {
 
 /// Called once by fdsm_attach. Reads the job record, raises the era, and joins as a rank if the environment
 /// says so. Returns a code of the C API, and sets `place` on success.
-[[nodiscard]] int join_job(Connection& connection, std::unique_ptr<Place>& place);
+[[nodiscard]] int join_job(Connection& connection, bool default_socket, std::unique_ptr<Place>& place);
 
 /// Runs the body of a C function, which no exception may leave.
 template <class Body>

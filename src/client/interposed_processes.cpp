@@ -46,8 +46,7 @@ class TheirBlock {
   /// The other process takes these stores for its own, and its fdsm_sync would not cover them.
   void save() const {
     // Only fdsm_interrupt makes this fail in a process that maps the block.
-    while (!visit_ &&
-           Exchange{mapping_->link(), {}}.ask({.kind = Request::Kind::sync}).outcome != Outcome::ok) {
+    while (!visit_ && Exchange{mapping_->link(), {}}.make(call::Sync{}) != Outcome::ok) {
     }
   }
 

@@ -31,11 +31,16 @@ int as_participant(fdsm_t* dsm, Body body) {
 
 }  // namespace
 
-int join_job(Connection& connection, std::unique_ptr<Place>& place) {
+int join_job(Connection& connection, bool default_socket, std::unique_ptr<Place>& place) {
   auto joined = std::make_unique<JobPlace>(connection);
   if (const auto entered = joined->participant.enter(job::Ticket::from_environment()); !entered) {
     return code_of(entered);
   }
+  // A rank may well attach to another cluster by its socket. One that has no ticket at all has no such
+  // excuse.
+  const bool checks = default_socket || !job::Ticket::from_environment();
+  if (const int code = checks ? code_of(joined->participant.check_environment()) : FDSM_OK; code != FDSM_OK)
+    return code;
   joined->rank = static_cast<int>(joined->participant.rank());
   joined->ranks = static_cast<int>(joined->participant.ranks());
   place = std::move(joined);

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <variant>
 
 #include "core/layout.h"
+#include "core/purpose.h"
 #include "core/types.h"
 
 namespace fdsm {
@@ -16,6 +18,8 @@ struct Membership {
   std::vector<NodeId> nodes;  ///< Each rank's node. The same list in every rank of the attempt.
 };
 
+/// A call reaches the node field by field, so a new one needs only its struct and a place in `Call`. One that
+/// changes nothing says `only_asks`. If some of its values are wrong, channel/encoding.cpp must refuse them.
 namespace call {
 
 /// Answers with the page's saved bytes, all of them. For the block or a control page.
@@ -49,8 +53,12 @@ struct Unlock {
   /// The process never learnt that it had the lock, so news of a dead holder is for the next one.
   bool unused = false;
 };
-/// Answered at once outside a job. A barrier that follows a cancelled one resumes it.
-struct Barrier {};
+/// Meets the other ranks, and answers with a Combined if the meeting carries values. Answered at once outside
+/// a job. After a cancelled one, only the same again is valid, and resumes it.
+struct Barrier {
+  Purpose purpose;
+  std::vector<std::byte> values;  ///< Empty in a broadcast, except from its root.
+};
 /// Holds back all stores and writing calls on the block from this node, and saves what is dirty. Invalid if
 /// the process holds a program's lock. Lasts until Thaw, or until the process goes. Answers with the last
 /// checkpoint that the node knows of.
@@ -65,16 +73,20 @@ struct Restore {
 };
 /// Answers with a Whereabouts.
 struct Where {
+  static constexpr bool only_asks = true;
   PageId page{};
 };
 /// Answers with a Health, after a third of a lease at most.
-struct Survey {};
+struct Survey {
+  static constexpr bool only_asks = true;
+};
 /// Answers once every node knows this one's era, or three keepers of every shard have known it for a lease. A
 /// node that still holds a lease by then has heard it from them.
 struct Spread {};
 /// Answers with a bit for each of the shard's pages of the block, lowest first, or with no bytes if none is
 /// set. A page whose bit is clear held zeros at some moment of the call, as if it had been read.
 struct Stocktake {
+  static constexpr bool only_asks = true;
   ShardId shard{};
 };
 
@@ -107,11 +119,41 @@ struct Health {
   std::vector<NodeId> missing;  ///< Keepers that are away or not caught up.
 };
 
+/// The values of all ranks.
+struct Combined {
+  std::vector<std::byte> values;
+};
+
+/// Why a call is invalid.
+struct Refusal {
+  enum class Effect : std::uint8_t {
+    none,
+    ends_job,       ///< The rank must say why and exit with an error.
+    job_is_ending,  ///< The same, unless another rank does so first.
+  };
+  Effect effect = Effect::none;
+  std::string cause;
+};
+
 struct Answer {
   Outcome outcome = Outcome::ok;
   std::uint64_t value = 0;
   SharedBytes bytes;
-  std::variant<std::monostate, Whereabouts, Health> report;
+  std::variant<std::monostate, Whereabouts, Health, Combined, Refusal> report;
 };
+
+[[nodiscard]] inline Answer refusal(std::string cause, Refusal::Effect effect = Refusal::Effect::none) {
+  return {.outcome = Outcome::invalid, .report = Refusal{effect, std::move(cause)}};
+}
+
+/// What the ranks meet for, if the call is one that they all make together.
+[[nodiscard]] inline std::optional<Purpose> purpose_of(const Call& call) {
+  return std::visit(
+      [](const auto& made) -> std::optional<Purpose> {
+        if constexpr (requires { made.purpose; }) return made.purpose;
+        return std::nullopt;
+      },
+      call);
+}
 
 }  // namespace fdsm

@@ -19,7 +19,10 @@ using Clock = std::chrono::steady_clock;
 template <class Number>
 bool read_variable(const char* name, Number& number) {
   const char* text = std::getenv(name);
-  return text != nullptr && std::from_chars(text, text + std::strlen(text), number).ec == std::errc{};
+  if (text == nullptr) return false;
+  const char* end = text + std::strlen(text);
+  const auto [stop, error] = std::from_chars(text, end, number);
+  return error == std::errc{} && stop == end;
 }
 
 [[noreturn]] void end_rank(const Ticket& ticket) {
@@ -67,6 +70,20 @@ Tried<> Participant::enter(const std::optional<Ticket>& ticket) {
   return checked(joined);
 }
 
+Tried<> Participant::check_environment() const {
+  const auto claims = [](const char* name) { return std::getenv(name) != nullptr; };
+  if (!ticket_ && (claims("FDSM_RANK") || claims("FDSM_RANKS"))) {
+    return refuse(
+        "FDSM_RANK or FDSM_RANKS is set, but this process is no rank of a job on this cluster, and its "
+        "barriers "
+        "would wait for nobody; start it with `fdsm run`, or unset both");
+  }
+  if (std::uint32_t count = 0;
+      claims("FDSM_RANKS") && (!read_variable("FDSM_RANKS", count) || count != ranks()))
+    return refuse("FDSM_RANKS has been changed; this job has " + std::to_string(ranks()) + " ranks");
+  return {};
+}
+
 Tried<> Participant::enter_alone() {
   std::optional<Era> era = connection_.era();
   if (!era) return tl::unexpected{Outcome::unavailable};
@@ -83,22 +100,32 @@ Tried<> Participant::enter_alone() {
 Tried<> Participant::checkpoint(std::uint64_t step, Timeout timeout) {
   if (stages_.empty()) {
     task_ = Task::checkpoint;
+    meetings_ = 0;
     step_ = step;
     if (!ticket_) stages_.push_back(Stage::find_no_job);
     plan_checkpoint();
   }
+  if (task_ == Task::checkpoint && step != step_)
+    return refuse("the checkpoint of step " + std::to_string(step_) +
+                  " timed out; call it again to finish it");
   return carry_out(Task::checkpoint, timeout);
 }
 
 Tried<std::uint64_t> Participant::restore(Timeout timeout) {
   if (stages_.empty()) {
     task_ = Task::restore;
+    meetings_ = 0;
     if (!ticket_) stages_.push_back(Stage::find_no_job);
     if (rank() == 0) stages_.push_back(Stage::announce_restore);
     if (ticket_ && rank() == 0 && others_may_write()) stages_.push_back(Stage::spread);
     stages_.insert(stages_.end(), {Stage::barrier, Stage::choose_restore});
   }
   return carry_out(Task::restore, timeout).map([&] { return step_; });
+}
+
+Purpose Participant::purpose() const {
+  if (task_ == Task::restore) return {.kind = Purpose::Kind::restore, .part = meetings_};
+  return {.kind = Purpose::Kind::checkpoint, .argument = step_, .part = meetings_};
 }
 
 void Participant::plan_checkpoint() {
@@ -158,7 +185,7 @@ Tried<> Participant::perform(Stage stage, Timeout timeout) {
     case Stage::thaw:
       return make(call::Thaw{});
     case Stage::barrier:
-      return ranks() == 1 ? Tried<>{} : make(call::Barrier{});
+      return ranks() == 1 ? Tried<>{} : make(call::Barrier{purpose()}).map([&] { ++meetings_; });
     case Stage::commit:
       return commit(timeout);
     case Stage::outlast_pin:

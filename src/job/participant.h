@@ -28,6 +28,8 @@ class Participant {
   /// Makes the process the rank that the ticket names, and ends it if that attempt is over. A process with no
   /// ticket for this cluster stays alone, and waits for the job record only if the node has never seen it.
   [[nodiscard]] Tried<> enter(const std::optional<Ticket>& ticket);
+  /// Refuses a process that its environment calls something other than it has entered as.
+  [[nodiscard]] Tried<> check_environment() const;
 
   [[nodiscard]] std::uint32_t rank() const { return ticket_ ? ticket_->rank : 0; }
   [[nodiscard]] std::uint32_t ranks() const { return ticket_ ? record_.ranks : 1; }
@@ -54,6 +56,7 @@ class Participant {
   };
 
   Tried<> enter_alone();
+  [[nodiscard]] Purpose purpose() const;
   void plan_checkpoint();
   [[nodiscard]] bool others_may_write() const { return !ticket_ || record_.exclusive % 2 == 0; }
   Tried<> carry_out(Task task, Timeout timeout);
@@ -70,7 +73,8 @@ class Participant {
   JobRecord record_;  ///< As last seen. Only rank zero follows every change.
 
   Task task_ = Task::checkpoint;
-  std::deque<Stage> stages_;  ///< What is left of the task.
+  std::deque<Stage> stages_;    ///< What is left of the task.
+  std::uint32_t meetings_ = 0;  ///< That the task has been to.
   std::uint64_t step_ = 0;
   std::uint32_t next_checkpoint_ = 0;
 };

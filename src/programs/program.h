@@ -21,8 +21,8 @@ struct Program {
   bool ever_mapped = false;
   std::optional<std::uint32_t> rank;
   bool ending = false;
-  /// A barrier was passed after its caller had given up, so the next one is that same barrier.
-  bool barrier_passed = false;
+  /// A collective call ended after its caller had given up, so the next one must be that same call.
+  std::optional<std::pair<Purpose, Answer>> unclaimed;
   std::unordered_map<std::size_t, CallId> calls;  ///< By slot.
 
   [[nodiscard]] Channel& channel() const { return *reinterpret_cast<Channel*>(region.data()); }

@@ -1,11 +1,22 @@
 #include "programs/requests.h"
 
 #include "channel/encoding.h"
+#include "collective/tally.h"
 
 namespace fdsm {
 
 using Kind = Request::Kind;
 using State = Slot::State;
+
+namespace {
+
+LockName lock_of(const Call& call) {
+  if (const auto* lock = std::get_if<call::Lock>(&call)) return lock->name;
+  if (const auto* unlock = std::get_if<call::Unlock>(&call)) return unlock->name;
+  return {};
+}
+
+}  // namespace
 
 bool Requests::collect(Program& program) {
   return program.channel().posted.collect([&](std::size_t slot) { look_at(program, slot); });
@@ -55,12 +66,16 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
     default:
       break;
   }
-  if (request.kind == Kind::barrier && std::exchange(program.barrier_passed, false)) return Reply{};
-  if (request.kind == Kind::barrier || request.kind == Kind::wait) hooks_.meeting(program);
   auto call = decode_call(request, payload, layout_);
   FDSM_TRY(call);
+  const std::optional<Purpose> purpose = purpose_of(*call);
+  if (purpose && program.unclaimed) {
+    if (program.unclaimed->first != purpose) return fail(call_again(program.unclaimed->first));
+    return encode_answer(request, std::exchange(program.unclaimed, std::nullopt)->second, payload);
+  }
+  if (purpose || request.kind == Kind::wait) hooks_.meeting(program);
   const CallId id{++last_call_};
-  calls_.emplace(id, OpenCall{&program, slot, request});
+  calls_.emplace(id, OpenCall{&program, slot, request, lock_of(*call), purpose});
   program.calls.emplace(slot, id);
   engine_->call(program.id, id, std::move(*call));
   return std::nullopt;
@@ -109,18 +124,18 @@ Result<Reply> Requests::counter(const std::string& wanted) const {
 void Requests::answer(CallId id, const Answer& answer) {
   const auto found = calls_.find(id);
   if (found == calls_.end()) return;
-  const auto [program, slot, request] = found->second;
+  const auto [program, slot, request, lock, purpose] = found->second;
   calls_.erase(found);
   program->calls.erase(slot);
   if (reply(*program, slot, encode_answer(request, answer, program->channel().payloads[slot]))) return;
   // The caller was told `unknown` while this node was stalled. Make that true.
   const bool succeeded = answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died;
   const bool granted = succeeded && request.kind == Kind::lock;
-  if (granted || (answer.outcome == Outcome::unavailable && request.kind == Kind::unlock)) {
-    const LockName name{LockSpace{request.variety}, static_cast<std::uint32_t>(request.value)};
-    unwanted_locks_.emplace_back(program->id, call::Unlock{name, granted});
-  }
-  if (succeeded && request.kind == Kind::barrier) program->barrier_passed = true;
+  if (granted || (answer.outcome == Outcome::unavailable && request.kind == Kind::unlock))
+    unwanted_locks_.emplace_back(program->id, call::Unlock{lock, granted});
+  const auto* refused = std::get_if<Refusal>(&answer.report);
+  if (purpose && (succeeded || (refused != nullptr && refused->effect != Refusal::Effect::none)))
+    program->unclaimed.emplace(*purpose, answer);
 }
 
 bool Requests::free_unwanted_locks() {

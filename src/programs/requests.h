@@ -35,6 +35,8 @@ class Requests {
     Program* program = nullptr;
     std::size_t slot = 0;
     Request request;
+    LockName lock;
+    std::optional<Purpose> purpose;
   };
 
   void look_at(Program& program, std::size_t index);

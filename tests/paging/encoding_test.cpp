@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "wire/codec.h"
+
 namespace fdsm {
 namespace {
 
@@ -21,14 +23,28 @@ TEST(Encoding, TheNodeRefusesCallsThatTheCoreMustNotSee) {
            Request{.kind = Kind::modify, .variety = add, .offset = page_size},
            Request{.kind = Kind::modify, .variety = 3},
            Request{.kind = Kind::wait, .offset = 7},
-           Request{.kind = Kind::lock, .variety = 2},
-           Request{.kind = Kind::unlock, .value = std::uint64_t{1} << 32},
-           Request{.kind = Kind::where, .page = PageId{UINT64_MAX}},
+           Request{.kind = Kind::lock},
            Request{.kind = Kind{200}},
-           encode_call(call::Restore{.part = 2, .parts = 2}, payload),
        }) {
     EXPECT_FALSE(decode_call(request, payload, layout)) << "kind " << int{raw(request.kind)};
   }
+  for (const Call& call : std::vector<Call>{
+           call::Lock{{static_cast<LockSpace>(2), 0}},
+           call::Where{PageId{UINT64_MAX}},
+           call::Stocktake{ShardId{layout.shards()}},
+           call::Restore{.part = 2, .parts = 2},
+           call::Barrier{.values = std::vector<std::byte>(sizeof payload)},
+       }) {
+    EXPECT_FALSE(decode_call(encode_call(call, payload), payload, layout)) << "call " << call.index();
+  }
+}
+
+TEST(Encoding, AWriteCannotSkipItsChecksByPassingForAnotherCall) {
+  wire::Buffer bytes;
+  wire::encode(Call{call::Modify{PageId{}, {.offset = 4095, .data = std::vector<std::byte>(8)}}}, bytes);
+  std::ranges::copy(bytes.bytes(), payload.begin());
+  const Request request{.kind = Kind::command, .length = static_cast<std::uint32_t>(bytes.size())};
+  EXPECT_FALSE(decode_call(request, payload, layout));
 }
 
 TEST(Encoding, AWriteToAControlPageArrivesWhole) {

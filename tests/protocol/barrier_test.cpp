@@ -1,5 +1,5 @@
 // Nobody leaves a barrier before everybody has reached it, and the news takes few hops.
-#include "calls/barrier_tree.h"
+#include "collective/tree.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -15,15 +15,15 @@ std::vector<NodeId> first_nodes(std::size_t count) {
 std::size_t most_hops(std::size_t count, std::uint32_t slots) {
   const auto domain_of = [&](NodeId node) { return raw(node) / slots; };
   const std::vector<NodeId> nodes = first_nodes(count);
-  std::vector<BarrierPlace> places;
+  std::vector<TreePlace> places;
   places.reserve(count);
-  for (const NodeId node : nodes) places.push_back(barrier_place(node, nodes, domain_of));
+  for (const NodeId node : nodes) places.push_back(tree_place(node, nodes, domain_of));
   const auto tops = static_cast<std::size_t>(
-      std::ranges::count_if(places, [](const BarrierPlace& place) { return !place.parent; }));
+      std::ranges::count_if(places, [](const TreePlace& place) { return !place.parent; }));
   std::size_t children = 0;
   std::size_t depth = 0;
   for (const NodeId node : nodes) {
-    const BarrierPlace& place = places[raw(node)];
+    const TreePlace& place = places[raw(node)];
     EXPECT_EQ(place.equals.size(), place.parent ? 0 : tops - 1);
     for (const NodeId equal : place.equals) EXPECT_FALSE(places[raw(equal)].parent);
     for (const NodeId child : place.children) EXPECT_EQ(places[raw(child)].parent, node);

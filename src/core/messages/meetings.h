@@ -3,18 +3,23 @@
 
 #include <boost/mp11/list.hpp>
 
-#include "core/types.h"
+#include "core/purpose.h"
 
 namespace fdsm::msg {
 
+/// For the sender's ranks and all below it in the tree.
 struct Arrive {
   std::uint32_t attempt = 0;
-  std::uint64_t barrier = 0;
+  Lane lane{};
+  std::uint64_t number = 0;
+  Tally tally;
 };
 
 struct Depart {
   std::uint32_t attempt = 0;
-  std::uint64_t barrier = 0;
+  Lane lane{};
+  std::uint64_t number = 0;
+  Tally whole;
 };
 
 using Meetings = boost::mp11::mp_list<Arrive, Depart>;

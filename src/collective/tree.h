@@ -11,13 +11,13 @@
 namespace fdsm {
 
 /// One node's place. Every node of the job must work it out from the same list.
-struct BarrierPlace {
+struct TreePlace {
   std::optional<NodeId> parent;
   std::vector<NodeId> children;  ///< Those with the most behind them come first.
   std::vector<NodeId> equals;    ///< The other nodes that have no parent, if this one has none.
 };
 
-[[nodiscard]] BarrierPlace barrier_place(NodeId self, std::vector<NodeId> nodes,
-                                         const std::function<std::uint32_t(NodeId)>& domain_of);
+[[nodiscard]] TreePlace tree_place(NodeId self, std::vector<NodeId> nodes,
+                                   const std::function<std::uint32_t(NodeId)>& domain_of);
 
 }  // namespace fdsm

@@ -1,4 +1,4 @@
-#include "calls/barrier_tree.h"
+#include "collective/tree.h"
 
 #include <algorithm>
 #include <cmath>
@@ -18,11 +18,11 @@ std::size_t tree_width(std::size_t nodes) {
 
 }  // namespace
 
-BarrierPlace barrier_place(NodeId self, std::vector<NodeId> nodes,
-                           const std::function<std::uint32_t(NodeId)>& domain_of) {
+TreePlace tree_place(NodeId self, std::vector<NodeId> nodes,
+                     const std::function<std::uint32_t(NodeId)>& domain_of) {
   std::ranges::sort(nodes);
   nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
-  BarrierPlace place;
+  TreePlace place;
   // Cuts the list into groups of neighbours, and leaves only the first of each in it.
   const auto gather = [&](std::size_t width, bool by_domain) {
     std::vector<NodeId> heads;

@@ -1,0 +1,72 @@
+#include "collective/attendance.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "collective/tally.h"
+
+namespace fdsm {
+
+void Attendance::begin(const Membership& membership, NodeId self) {
+  *this = {};
+  ranks_ = static_cast<std::uint32_t>(membership.nodes.size());
+  for (std::uint32_t rank = 0; rank < ranks_; ++rank) {
+    if (membership.nodes[rank] == self) seats_[rank];
+  }
+}
+
+std::optional<Answer> Attendance::enter(std::uint32_t rank, const Purpose& purpose,
+                                        std::vector<std::byte> values) {
+  const auto found = seats_.find(rank);
+  if (found == seats_.end()) return refusal(fmt::format("rank {} does not belong on this node", rank));
+  Seat& seat = found->second;
+  if (seat.purpose && seat.calling) {
+    return refusal(fmt::format("another thread or process of rank {} is already waiting in {}", rank,
+                               call_of(*seat.purpose)));
+  }
+  if (seat.purpose && seat.purpose != purpose) return refusal(call_again(*seat.purpose));
+  const bool brings = purpose.kind != Purpose::Kind::broadcast || purpose.root == rank;
+  if (values.size() != (brings ? purpose.bytes : 0)) return refusal("the values have the wrong length");
+  seat.calling = true;
+  if (std::exchange(seat.purpose, purpose)) return std::nullopt;
+
+  seat.early = true;
+  ++present_;
+  Tally own = tally_of(rank, purpose, std::move(values));
+  tally_ ? merge(*tally_, std::move(own), ranks_) : void(tally_ = std::move(own));
+  return std::nullopt;
+}
+
+std::optional<Tally> Attendance::take_tally() {
+  if (present_ < seats_.size()) return std::nullopt;
+  present_ = 0;
+  for (auto& [rank, seat] : seats_) seat.early = false;
+  return std::exchange(tally_, std::nullopt);
+}
+
+bool Attendance::early(std::uint32_t rank) const {
+  const auto seat = seats_.find(rank);
+  return seat != seats_.end() && seat->second.early;
+}
+
+void Attendance::step_out(std::uint32_t rank) {
+  if (const auto seat = seats_.find(rank); seat != seats_.end()) seat->second.calling = false;
+}
+
+Answer Attendance::leave(std::uint32_t rank, const Tally& whole) {
+  seats_.at(rank) = {};
+  return answer_to(rank, whole);
+}
+
+Answer answer_to(std::uint32_t rank, const Tally& whole) {
+  if (!whole.agreed()) {
+    const bool named = rank == whole.first.rank || rank == whole.dissent.rank;
+    return refusal(describe_dissent(whole),
+                   named ? Refusal::Effect::ends_job : Refusal::Effect::job_is_ending);
+  }
+  if (whole.partials.empty()) return {};
+  return {.report = Combined{whole.partials.front().values}};
+}
+
+}  // namespace fdsm

@@ -1,0 +1,66 @@
+// A job's nodes meet through a tree: tallies go up, and the whole comes down. A barrier is the meeting that
+// carries no values. Messages name their meeting, so repeats do no harm.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+
+#include "collective/tree.h"
+#include "core/calls.h"
+#include "link/links.h"
+
+namespace fdsm {
+
+class Meetings {
+ public:
+  Meetings(Context& context, Links& links) : context_(context), links_(links) {}
+
+  /// For an attempt that is new to this node. Meetings of the one before are forgotten.
+  void begin(const Membership& membership);
+
+  /// Goes to the lane's next meeting, on behalf of all this node's ranks. The last one must have passed.
+  void meet(Tally ours, Lane lane = Lane::calls);
+  /// How many meetings it has gone to in this attempt.
+  [[nodiscard]] std::uint64_t reached(Lane lane = Lane::calls) const { return series(lane).reached; }
+  /// The tally of all ranks, from the moment that the last meeting has passed until the next meet(). Null
+  /// while it waits. The ranks may have disagreed.
+  [[nodiscard]] const Tally* passed(Lane lane = Lane::calls) const;
+
+  void on(Peer from, msg::Arrive arrive);
+  void on(Peer from, msg::Depart depart);
+  void tick();
+
+ private:
+  struct Arrival {
+    std::uint32_t attempt = 0;
+    std::uint64_t number = 0;
+    Tally tally;
+  };
+  struct Series {
+    Lane lane{};
+    std::uint64_t reached = 0;
+    std::uint64_t reported = 0;
+    std::uint64_t passed = 0;
+    Time reported_at{};
+    Tally ours;   ///< With the children's, once it is reported.
+    Tally whole;  ///< Of the meeting that passed last, for those who missed it.
+    /// By the lowest bit of the number, because an equal may be one meeting ahead.
+    std::array<boost::container::flat_map<NodeId, Arrival>, 2> arrivals;
+  };
+
+  [[nodiscard]] Series& series(Lane lane) { return series_.at(raw(lane)); }
+  [[nodiscard]] const Series& series(Lane lane) const { return series_.at(raw(lane)); }
+  void advance(Series& series);
+  /// Adds those nodes' tallies, if all have arrived.
+  bool collect(Series& series, const std::vector<NodeId>& nodes, Tally& into) const;
+  void report(Series& series);
+  void pass(Series& series, Tally whole);
+
+  Context& context_;
+  Links& links_;
+  std::uint32_t attempt_ = 0;
+  std::uint32_t ranks_ = 1;
+  TreePlace place_;
+  std::array<Series, 2> series_{Series{Lane::calls}, Series{Lane::background}};
+};
+
+}  // namespace fdsm

@@ -1,0 +1,66 @@
+// What a job's ranks meet for, and what they bring.
+#pragma once
+
+#include "core/types.h"
+
+namespace fdsm {
+
+/// In the order of the C API's codes, which start from one.
+enum class Element : std::uint8_t {
+  byte,
+  int8,
+  uint8,
+  int16,
+  uint16,
+  int32,
+  uint32,
+  int64,
+  uint64,
+  float32,
+  float64,
+  complex64,
+  complex128,
+};
+enum class Reduction : std::uint8_t { none, sum, min, max };
+
+/// The call that brings a rank to a meeting. Every rank must give the same, field for field.
+struct Purpose {
+  enum class Kind : std::uint8_t { barrier, allreduce, broadcast, checkpoint, checkpoint_start, restore };
+  Kind kind = Kind::barrier;
+  Element element = Element::byte;
+  Reduction reduction = Reduction::none;
+  std::uint32_t root = 0;
+  std::uint64_t argument = 0;  ///< The call's step, or its count of elements.
+  std::uint32_t part = 0;      ///< Which of the call's meetings this is.
+  std::uint32_t bytes = 0;     ///< Of the values that this meeting carries.
+  bool operator==(const Purpose&) const = default;
+};
+
+/// A job has two series of meetings, and neither waits for the other.
+enum class Lane : std::uint8_t {
+  calls,       ///< Those that its ranks wait in.
+  background,  ///< Those that its nodes hold while the ranks go on.
+};
+
+/// The values of `span` ranks from `first`, combined.
+struct Partial {
+  std::uint32_t first = 0;
+  std::uint32_t span = 1;
+  std::vector<std::byte> values;
+};
+
+/// What some ranks have brought to one meeting.
+struct Tally {
+  struct Voice {
+    std::uint32_t rank = 0;
+    Purpose purpose;
+  };
+  Voice first;    ///< The lowest rank.
+  Voice dissent;  ///< The lowest with another purpose, or else the first again.
+  /// In the order of the ranks. Once all have agreed there is one, unless the meeting carries no values.
+  std::vector<Partial> partials;
+
+  [[nodiscard]] bool agreed() const { return first.purpose == dissent.purpose; }
+};
+
+}  // namespace fdsm

@@ -1,0 +1,1 @@
+fdsm_user_test(collective.mistakes test_mistakes.py)

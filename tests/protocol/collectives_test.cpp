@@ -1,0 +1,166 @@
+// All ranks get the same result from a meeting, wherever they run and whenever they come, or all are told
+// that they differ.
+#include <cstring>
+
+#include "collective/elements.h"
+#include "collective/tally.h"
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+using Values = std::vector<std::byte>;
+
+Values values_of(double value) {
+  const auto bytes = std::bit_cast<std::array<std::byte, sizeof value>>(value);
+  return {bytes.begin(), bytes.end()};
+}
+
+Purpose reduction_of_one(Reduction reduction) {
+  return {.kind = Purpose::Kind::allreduce,
+          .element = Element::float64,
+          .reduction = reduction,
+          .argument = 1,
+          .bytes = sizeof(double)};
+}
+
+/// Of such different sizes that almost every order of adding them rounds differently.
+double term(std::uint32_t rank, std::uint32_t round) {
+  const std::uint64_t bits = scramble(1 + rank + 1000 * round);
+  return std::ldexp(static_cast<double>(static_cast<std::int64_t>(bits)), static_cast<int>(bits % 20));
+}
+
+double pairwise_sum(std::uint32_t ranks, std::uint32_t round) {
+  std::vector<double> terms(ranks);
+  for (std::uint32_t rank = 0; rank < ranks; ++rank) terms[rank] = term(rank, round);
+  for (std::uint32_t width = 1; width < ranks; width *= 2) {
+    for (std::uint32_t left = 0; left + width < ranks; left += 2 * width) terms[left] += terms[left + width];
+  }
+  return terms[0];
+}
+
+TEST(Tally, ASumHasTheSameBitsHoweverItsRanksAreGrouped) {
+  for (std::uint32_t ranks = 1; ranks <= 70; ++ranks) {
+    std::vector<fdsm::Tally> groups;
+    groups.reserve(ranks);
+    for (std::uint32_t rank = 0; rank < ranks; ++rank)
+      groups.push_back(tally_of(rank, reduction_of_one(Reduction::sum), values_of(term(rank, 0))));
+    while (groups.size() > 1) {
+      std::swap(groups.back(), groups[scramble(groups.size() * ranks) % groups.size()]);
+      fdsm::Tally other = std::move(groups.back());
+      groups.pop_back();
+      merge(groups[scramble(groups.size() + ranks) % groups.size()], std::move(other), ranks);
+    }
+    ASSERT_EQ(groups[0].partials.size(), 1) << ranks;
+    EXPECT_EQ(groups[0].partials[0].values, values_of(pairwise_sum(ranks, 0))) << ranks;
+  }
+}
+
+TEST(Tally, ExtremesDoNotDependOnTheOrder) {
+  const double nan = std::numeric_limits<double>::quiet_NaN();
+  for (const auto& [one, other, least, most] : std::initializer_list<std::array<double, 4>>{
+           {1, -2, -2, 1}, {0.0, -0.0, -0.0, 0.0}, {1, -nan, nan, nan}}) {
+    for (const auto& [left, right] : {std::pair{one, other}, std::pair{other, one}}) {
+      Values low = values_of(left);
+      Values high = low;
+      reduce(Element::float64, Reduction::min, low, values_of(right));
+      reduce(Element::float64, Reduction::max, high, values_of(right));
+      EXPECT_EQ(low, values_of(least));
+      EXPECT_EQ(high, values_of(most));
+    }
+  }
+}
+
+std::vector<Process*> start_ranks(Story& story, const std::vector<NodeId>& nodes) {
+  std::vector<Process*> ranks;
+  for (const NodeId node : nodes) {
+    Process& process = story.map(node);
+    process.join({1, static_cast<std::uint32_t>(ranks.size()), nodes});
+    ranks.push_back(&process);
+  }
+  return ranks;
+}
+
+constexpr std::uint32_t rounds = 12;
+
+Task sum_and_broadcast(Process& process, std::uint32_t rank, std::uint32_t ranks, std::size_t& right) {
+  for (std::uint32_t round = 0; round < rounds; ++round) {
+    co_await process.sleep(scramble(rank * rounds + round) % 500 * 1us);
+    const std::uint32_t root = 5 * round % ranks;
+    const bool sums = round % 3 != 0;
+    call::Barrier call{reduction_of_one(Reduction::sum), values_of(term(rank, round))};
+    if (!sums) {
+      call.purpose = {.kind = Purpose::Kind::broadcast, .root = root, .argument = 8, .bytes = 8};
+      if (rank != root) call.values.clear();
+    }
+    Answer answer = co_await process.call(call, 100us);
+    if (answer.outcome != Outcome::ok) answer = co_await process.call(call);
+    const auto* combined = std::get_if<Combined>(&answer.report);
+    const Values expected = values_of(sums ? pairwise_sum(ranks, round) : term(root, round));
+    right += combined != nullptr && combined->values == expected ? 1 : 0;
+  }
+}
+
+TEST(Collectives, ScatteredRanksAgreeThroughTimeoutsAndLostMessages) {
+  constexpr std::uint32_t ranks = 45;
+  for (const auto& [hosts, domain_size] : {std::pair{5U, 1U}, {30U, 1U}, {24U, 4U}}) {
+    std::size_t right = 0;
+    Story story{hosts, 1, 1, domain_size};
+    std::uint64_t batches = 0;
+    story.lose([&](NodeId, NodeId, const Batch& batch) {
+      return (carries<msg::Arrive>(batch) || carries<msg::Depart>(batch)) && scramble(++batches) % 20 == 0;
+    });
+    std::vector<NodeId> nodes(ranks);
+    for (std::uint32_t rank = 0; rank < ranks; ++rank) nodes[rank] = NodeId(scramble(rank) % hosts);
+    std::uint32_t rank = 0;
+    for (Process* process : start_ranks(story, nodes))
+      process->start_thread(sum_and_broadcast(*process, rank++, ranks, right));
+    EXPECT_TRUE(story.wait_until([&] { return right == ranks * rounds; }, 60s)) << hosts << ": " << right;
+  }
+}
+
+std::string cause_of(const std::optional<Answer>& answer, Refusal::Effect effect) {
+  const auto* refused = answer ? std::get_if<Refusal>(&answer->report) : nullptr;
+  return refused != nullptr && refused->effect == effect ? refused->cause : "no such refusal";
+}
+
+TEST(Collectives, NoRankGetsThroughWhenOneCallsSomethingElse) {
+  const std::vector nodes{NodeId{0}, NodeId{0}, NodeId{1}, NodeId{2}, NodeId{2}, NodeId{3}};
+  for (std::uint32_t odd = 1; odd < nodes.size(); ++odd) {
+    Story story{5};
+    std::vector<Pending<Answer>> calls;
+    for (Process* process : start_ranks(story, nodes)) {
+      const Purpose purpose{.kind = Purpose::Kind::checkpoint, .argument = calls.size() == odd ? 4U : 3U};
+      calls.push_back(story.begin(process->call(call::Barrier{purpose})));
+    }
+    for (std::uint32_t rank = 0; rank < nodes.size(); ++rank) {
+      const auto effect =
+          rank == 0 || rank == odd ? Refusal::Effect::ends_job : Refusal::Effect::job_is_ending;
+      EXPECT_TRUE(
+          cause_of(story.finish(calls[rank]), effect)
+              .starts_with(fmt::format(
+                  "rank 0 called fdsm_checkpoint(step 3) where rank {} called fdsm_checkpoint(step 4)",
+                  odd)));
+    }
+  }
+}
+
+TEST(Collectives, ARankIsInOneCallAtATimeAndMustFinishIt) {
+  Story story{5};
+  const std::vector<Process*> ranks = start_ranks(story, {NodeId{0}, NodeId{1}});
+  const auto refusal_of = [&](const Call& call) {
+    return cause_of(story.finish(story.begin(ranks[0]->call(call))), Refusal::Effect::none);
+  };
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Barrier{}, 10ms)), Outcome::unknown);
+  EXPECT_EQ(refusal_of(call::Barrier{{.kind = Purpose::Kind::restore}}),
+            "fdsm_barrier timed out; call it again to finish it");
+
+  const auto resumed = story.begin(ranks[0]->call(call::Barrier{}));
+  EXPECT_EQ(refusal_of(call::Barrier{}),
+            "another thread or process of rank 0 is already waiting in fdsm_barrier");
+  EXPECT_EQ(story.outcome(ranks[1]->call(call::Barrier{})), Outcome::ok);
+  EXPECT_EQ(story.outcome(resumed), Outcome::ok);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
