@@ -18,14 +18,17 @@ struct Entry {
   std::uint64_t ticket;
 };
 static_assert(sizeof(Entry) == 24 && std::endian::native == std::endian::little);
-/// Further locks that share the page wait for one of these to be freed.
+/// Further locks that share the page take the entry of a dead holder, or wait for one to be freed.
 constexpr std::size_t entries_per_page = page_size / sizeof(Entry);
+constexpr std::size_t deaths_offset = entries_per_page * sizeof(Entry);
 
 }  // namespace
 
 SharedBytes LockTables::encode(const Table& table) {
-  if (table.holders.empty()) return nullptr;
+  if (table.holders.empty() && table.deaths == Deaths{}) return nullptr;
   auto bytes = std::make_shared<PageBytes>();
+  static_assert(deaths_offset + sizeof table.deaths == page_size);
+  std::memcpy(bytes->data() + deaths_offset, &table.deaths, sizeof table.deaths);
   std::byte* at = bytes->data();
   for (const auto& [id, holder] : table.holders) {
     const Entry entry{
@@ -37,6 +40,7 @@ SharedBytes LockTables::encode(const Table& table) {
 }
 
 void LockTables::decode(const SharedBytes& bytes, Table& table) {
+  if (bytes) std::memcpy(&table.deaths, bytes->data() + deaths_offset, sizeof table.deaths);
   for (std::size_t index = 0; bytes && index < entries_per_page; ++index) {
     Entry entry{};
     std::memcpy(&entry, bytes->data() + index * sizeof entry, sizeof entry);
@@ -102,22 +106,35 @@ void LockTables::handle(Table& table, Peer from, const msg::LockRequest& request
   reply(Reply::released);
 }
 
-void LockTables::promote_waiters(Table& table, const Tenancy& tenancy) {
+bool LockTables::is_dead(const Table& table, ShardId shard, const Tenancy& tenancy,
+                         const Holder& holder) const {
+  if (holder.ticket == 0) return true;
   // A holder goes on under its old lease until it has reclaimed, and that lease is over by now.
   const bool unclaimed_are_dead = context_.now > tenancy.active_since + context_.lease_with_drift();
+  return !holder.reclaimed &&
+         (unclaimed_are_dead || keeper_.lapsed_before(shard, table.generation, holder.peer) ||
+          links_.outlived(holder.peer));
+}
+
+// Nobody may ever ask for a dead holder's lock again, as with those of a run that is over.
+bool LockTables::find_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const {
+  if (table.holders.size() < entries_per_page) return true;
+  const auto dead = std::ranges::find_if(
+      table.holders, [&](const auto& entry) { return is_dead(table, shard, tenancy, entry.second); });
+  if (dead == table.holders.end()) return false;
+  if (space == LockSpace::program) table.deaths.add(dead->first);
+  table.holders.erase(dead);
+  return true;
+}
+
+void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& tenancy) {
   for (auto entry = table.lines.begin(); entry != table.lines.end();) {
     auto& [name, line] = *entry;
     std::erase_if(line, [&](const Waiter& waiter) { return links_.superseded(waiter.peer); });
     const auto holder = table.holders.find(name.id);
     const bool known = holder != table.holders.end();
-    const auto lapsed = [&] {
-      const ShardId shard = context_.layout.shard_of(context_.layout.lock_page(entry->first));
-      return keeper_.lapsed_before(shard, table.generation, holder->second.peer) ||
-             links_.outlived(holder->second.peer);
-    };
-    const bool dead = known && (holder->second.ticket == 0 ||
-                                (!holder->second.reclaimed && (unclaimed_are_dead || lapsed())));
-    if (!line.empty() && (dead || (!known && table.holders.size() < entries_per_page))) {
+    const bool dead = known ? is_dead(table, shard, tenancy, holder->second) : table.deaths.may_have(name.id);
+    if (!line.empty() && (known ? dead : find_room(table, shard, tenancy, name.space))) {
       if (dead) ++context_.counters.locks_broken;
       tell_holder(table, name, table.holders[name.id] = {line.front().peer, line.front().ticket, dead, true});
       if (auto pages = table.sections.likely(name); !pages.empty())
@@ -148,7 +165,7 @@ void LockTables::step(PageId page, Table& table) {
   }
 
   for (const auto& [from, request] : std::exchange(table.inbox, {})) handle(table, from, request);
-  promote_waiters(table, *tenancy);
+  promote_waiters(table, context_.layout.shard_of(page), *tenancy);
   const auto answer = [this, replies = std::exchange(table.replies, {})] {
     for (const auto& [peer, reply] : replies) links_.send(peer, reply);
   };

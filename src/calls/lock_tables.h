@@ -37,6 +37,15 @@ class LockTables final : public Occupant {
     std::uint64_t ticket = 0;
     Time since{};
   };
+  /// The locks whose holders died and whose entries had to make room. It may name other locks too, since a
+  /// needless repair is harmless and a missed one is not.
+  struct Deaths {
+    std::array<std::uint64_t, 2> bits{};
+
+    void add(std::uint32_t id) { bits[id / 64 % 2] |= std::uint64_t{1} << id % 64; }
+    [[nodiscard]] bool may_have(std::uint32_t id) const { return (bits[id / 64 % 2] >> id % 64 & 1) != 0; }
+    bool operator==(const Deaths&) const = default;
+  };
   using Replies = std::vector<std::pair<Peer, msg::LockReply>>;
   struct Table {
     Generation generation{};
@@ -46,6 +55,7 @@ class LockTables final : public Occupant {
     bool changed = false;
     std::vector<std::pair<Peer, msg::LockRequest>> inbox;
     std::map<std::uint32_t, Holder> holders;
+    Deaths deaths;
     std::map<LockName, std::vector<Waiter>> lines;
     Replies replies;
     Sections sections;
@@ -53,7 +63,10 @@ class LockTables final : public Occupant {
 
   void step(PageId page, Table& table);
   void handle(Table& table, Peer from, const msg::LockRequest& request);
-  void promote_waiters(Table& table, const Tenancy& tenancy);
+  void promote_waiters(Table& table, ShardId shard, const Tenancy& tenancy);
+  [[nodiscard]] bool is_dead(const Table& table, ShardId shard, const Tenancy& tenancy,
+                             const Holder& holder) const;
+  [[nodiscard]] bool find_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const;
   static void tell_holder(Table& table, LockName name, const Holder& holder);
   [[nodiscard]] static SharedBytes encode(const Table& table);
   static void decode(const SharedBytes& bytes, Table& table);

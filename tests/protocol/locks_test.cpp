@@ -69,6 +69,33 @@ TEST(Locks, GrantThatItsCallerNeverSawPassesOnTheNewsOfADeath) {
   EXPECT_EQ(story.outcome(heir.call(lock)), Outcome::ok);
 }
 
+TEST(Locks, DeadHoldersNeverFillTheirPageAndNoDeathGoesUntold) {
+  for (const LockSpace space : {LockSpace::control, LockSpace::program}) {
+    Story story{8};
+    const Layout layout = story.cluster().layout();
+    std::vector<LockName> names;
+    for (std::uint32_t id = 0; names.size() < 200; ++id) {
+      if (layout.lock_page({space, id}) == layout.lock_page({space, 0})) names.push_back({space, id});
+    }
+    const std::vector<NodeId> hosts = story.bystanders();
+    for (const LockName name : names) {
+      Process& holder = story.attach(hosts[0]);
+      const auto outcome = story.outcome(holder.call(call::Lock{name}));
+      ASSERT_TRUE(outcome == Outcome::ok || outcome == Outcome::holder_died) << name.id;
+      holder.kill();
+    }
+    if (space == LockSpace::control) continue;
+    story.wait(100ms);
+    story.destroy(story.view().steward.node);
+    Process& heir = story.attach(hosts[1]);
+    for (const LockName name : names) {
+      ASSERT_EQ(story.outcome(heir.call(call::Lock{name}), 2 * Story::bound), Outcome::holder_died)
+          << name.id;
+      ASSERT_EQ(story.outcome(heir.call(call::Unlock{name})), Outcome::ok);
+    }
+  }
+}
+
 TEST(Locks, HolderThatWasCutOffIsNeverToldThatItsSectionWentWell) {
   for (const Call& call : {Call{unlock}, Call{call::Read{Story::word.page}}}) {
     Story story{8};
