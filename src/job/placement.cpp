@@ -1,32 +1,90 @@
 #include "job/placement.h"
 
+#include <numeric>
 #include <set>
 
 namespace fdsm::job {
+namespace {
 
-std::vector<NodeId> place_ranks(std::uint32_t ranks, std::uint32_t homes, const NodeSet& usable) {
+/// The usable nodes, in the order in which they should take another rank.
+class Vacancies {
+ public:
+  Vacancies(const HostRuns& host_runs, const NodeSet& usable, std::vector<std::uint32_t> load)
+      : usable_(usable), load_(std::move(load)) {
+    std::iota(machine_.begin(), machine_.end(), 0);
+    std::size_t node = 0;
+    for (const HostRun& run : host_runs) {
+      for (std::size_t i = 0; i < std::size_t{run.hosts} * run.slots && node < most_nodes; ++i, ++node)
+        machine_[node] = node - i % run.slots;
+    }
+    for (const NodeId usable_node : members(usable)) queue_.insert(entry(raw(usable_node)));
+  }
+
+  NodeId take_near(std::size_t home) {
+    const Cost least = queue_.begin()->first;
+    auto best = queue_.lower_bound({least, home});
+    const bool none_above = best == queue_.end() || best->first != least;
+    if (best != queue_.begin() && (none_above || home - std::prev(best)->second <= best->second - home))
+      --best;
+    const std::size_t node = best->second;
+
+    const std::size_t first = machine_[node];
+    std::size_t end = node;
+    while (end < most_nodes && machine_[end] == first) ++end;
+    for (std::size_t beside = first; beside < end; ++beside) queue_.erase(entry(beside));
+    if (load_[node]++ != 0) ++extra_[first];
+    for (std::size_t beside = first; beside < end; ++beside) {
+      if (usable_[beside]) queue_.insert(entry(beside));
+    }
+    return static_cast<NodeId>(node);
+  }
+
+ private:
+  using Cost = std::pair<std::uint32_t, std::uint32_t>;
+  [[nodiscard]] std::pair<Cost, std::size_t> entry(std::size_t node) const {
+    return {{load_[node], extra_[machine_[node]]}, node};
+  }
+
+  const NodeSet& usable_;
+  std::vector<std::uint32_t> load_;
+  std::vector<std::size_t> machine_ = std::vector<std::size_t>(most_nodes);  ///< Named by its first node.
+  std::vector<std::uint32_t> extra_ = std::vector<std::uint32_t>(most_nodes);
+  std::set<std::pair<Cost, std::size_t>> queue_;
+};
+
+}  // namespace
+
+std::vector<NodeId> place_ranks(const JobRecord& record, const NodeSet& usable) {
   if (usable.none()) return {};
+  const std::uint64_t ranks = record.ranks;
   std::vector<NodeId> nodes(ranks);
   std::vector<std::uint32_t> load(most_nodes);
-  std::vector<std::uint32_t> displaced;
-  for (std::uint32_t rank = 0; rank < ranks; ++rank) {
+  std::vector<NodeId*> displaced;
+  for (std::uint64_t rank = 0; rank < ranks; ++rank) {
     // Neighbouring ranks share a node, because they tend to share pages.
-    const std::uint64_t home = ranks <= homes ? rank : std::uint64_t{rank} * homes / ranks;
+    const std::uint64_t home = ranks <= record.homes ? rank : rank * record.homes / ranks;
+    nodes[rank] = static_cast<NodeId>(home);
     if (home < most_nodes && usable[home]) {
-      nodes[rank] = static_cast<NodeId>(home);
       ++load[home];
     } else {
-      displaced.push_back(rank);
+      displaced.push_back(&nodes[rank]);
     }
   }
-  std::set<std::pair<std::uint32_t, NodeId>> by_load;
-  for (const NodeId node : members(usable)) by_load.emplace(load[raw(node)], node);
-  for (const std::uint32_t rank : displaced) {
-    const auto [count, node] = by_load.extract(by_load.begin()).value();
-    nodes[rank] = node;
-    by_load.emplace(count + 1, node);
-  }
+  if (displaced.empty()) return nodes;
+  Vacancies vacancies{record.host_runs, usable, std::move(load)};
+  for (NodeId* node : displaced) *node = vacancies.take_near(raw(*node));
   return nodes;
+}
+
+HostRuns host_runs_of(std::span<const std::size_t> slots) {
+  HostRuns runs{};
+  std::size_t last = 0;
+  for (const std::size_t count : slots) {
+    if (runs[last].hosts != 0 && runs[last].slots != count && last + 1 < runs.size()) ++last;
+    ++runs[last].hosts;
+    runs[last].slots = std::max(runs[last].slots, static_cast<std::uint16_t>(count));
+  }
+  return runs;
 }
 
 std::uint32_t crowding(std::span<const NodeId> placement) {

@@ -5,15 +5,20 @@
 
 namespace fdsm::job {
 
-/// Each rank has a home among the first `homes` nodes. If that is not usable, it goes to the usable node with
-/// the fewest ranks, so spares are taken first. Empty if no node is usable.
-[[nodiscard]] std::vector<NodeId> place_ranks(std::uint32_t ranks, std::uint32_t homes,
-                                              const NodeSet& usable);
+/// Each rank has a home among the record's first `homes` nodes. If that is not usable, it goes to the usable
+/// node with the fewest ranks, so spares are taken first. Among those it goes to the machine with the fewest
+/// extra ranks, since the slowest machine sets the pace, and then as near to its home as it can. Empty if no
+/// node is usable.
+[[nodiscard]] std::vector<NodeId> place_ranks(const JobRecord& record, const NodeSet& usable);
 
 /// For the record's current attempt.
 [[nodiscard]] inline std::vector<NodeId> placement(const JobRecord& record) {
-  return place_ranks(record.ranks, record.homes, record.placed);
+  return place_ranks(record, record.placed);
 }
+
+/// From how many nodes each machine has, in order. If there are too many different counts, the last machines
+/// are taken for as large as the largest of them, which still keeps extra ranks apart.
+[[nodiscard]] HostRuns host_runs_of(std::span<const std::size_t> slots);
 
 /// The most ranks that share one node.
 [[nodiscard]] std::uint32_t crowding(std::span<const NodeId> placement);

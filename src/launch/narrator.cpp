@@ -46,7 +46,7 @@ void Narrator::follow(const job::JobRecord& record, bool speaks, bool started) {
 
 std::vector<std::string> Narrator::moved_ranks(const job::JobRecord& record) const {
   const std::vector<NodeId> placement = job::placement(record);
-  const std::vector<NodeId> homes = job::place_ranks(record.ranks, record.homes, ~job::NodeSet{});
+  const std::vector<NodeId> homes = job::place_ranks(record, ~job::NodeSet{});
   std::vector<std::string> moves;
   for (std::size_t rank = 0; rank < placement.size(); ++rank) {
     if (placement[rank] != homes[rank])

@@ -10,6 +10,15 @@ namespace {
 using job::JobRecord;
 using job::State;
 
+job::HostRuns host_runs_in(const ClusterConfig& config) {
+  std::vector<std::size_t> slots;
+  for (std::size_t node = 0; node < config.hosts.size(); ++node) {
+    if (node == 0 || config.hosts[node].address != config.hosts[node - 1].address) slots.push_back(0);
+    ++slots.back();
+  }
+  return job::host_runs_of(slots);
+}
+
 void restart(JobRecord& record, const std::string& why) {
   record.state = State::starting;
   record.pin = job::PinState::none;
@@ -31,6 +40,7 @@ void begin_run(JobRecord& record, const Order& order, const ClusterConfig& confi
   record.program_digest = order.program_digest;
   record.ranks = order.ranks;
   record.homes = static_cast<std::uint32_t>(config.hosts.size());
+  record.host_runs = host_runs_in(config);
   record.attempts = 0;
   record.stalls = 0;
   record.after_loss = false;
@@ -88,7 +98,7 @@ void remove_host(JobRecord& record, const Order& order, NodeId host, const job::
 
 bool could_spread(const JobRecord& record, const job::NodeSet& nodes) {
   if (record.state != State::running || !record.restores || (nodes & ~record.placed).none()) return false;
-  const auto better = job::place_ranks(record.ranks, record.homes, record.usable | nodes);
+  const auto better = job::place_ranks(record, record.usable | nodes);
   return job::crowding(better) < job::crowding(job::placement(record));
 }
 

@@ -17,7 +17,7 @@ class Hosts(HostsTest):
         self.assertEqual(node_of_rank(self.dir_of(5), 2), "node-5")
         hosts[5].process.kill()
         self.await_restart(hosts[0])
-        self.assertEqual(node_of_rank(self.dir_of(0), 2), "node-0")
+        self.assertEqual(node_of_rank(self.dir_of(1), 2), "node-1")
         shutil.rmtree(self.dir_of(2))
         hosts[2] = self.launch(2, 5)
         self.await_restart(hosts[0])

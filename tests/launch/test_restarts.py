@@ -38,7 +38,7 @@ class Restarts(JobTest):
         self.assertEqual(node_of_rank(self.dir, 2), "node-6")
         os.kill(node_pid(self.dir, 6), signal.SIGKILL)
         self.await_restart(job)
-        self.assertEqual(node_of_rank(self.dir, 2), "node-0")
+        self.assertEqual(node_of_rank(self.dir, 2), "node-1")
         self.finish(job)
 
     def test_a_paused_node_loses_its_rank_and_gets_it_back(self) -> None:
@@ -46,7 +46,7 @@ class Restarts(JobTest):
         paused = node_pid(self.dir, 4)
         os.kill(paused, signal.SIGSTOP)
         self.await_restart(job)
-        self.assertEqual(node_of_rank(self.dir, 4), "node-0")
+        self.assertEqual(node_of_rank(self.dir, 4), "node-3")
         os.kill(paused, signal.SIGCONT)
         self.await_restart(job)
         self.assertEqual(node_of_rank(self.dir, 4), "node-4")
