@@ -15,6 +15,15 @@ namespace {
 
 using Names = std::vector<std::string>;
 
+constexpr std::size_t longest_name = 253;
+constexpr std::size_t longest_list = 512 * job::most_nodes;
+
+/// The user's text for a message: in quotes, short, and with nothing that a terminal would act on.
+std::string shown(std::string_view text) {
+  constexpr std::size_t longest = 60;
+  return fmt::format("{:?}{}", text.substr(0, longest), text.size() > longest ? "..." : "");
+}
+
 std::optional<unsigned> number_in(std::string_view text) {
   unsigned number = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
@@ -25,7 +34,7 @@ std::optional<unsigned> number_in(std::string_view text) {
 Result<unsigned> slot_count(std::string_view text) {
   const auto count = number_in(text);
   if (count && *count >= 1 && *count <= job::most_nodes) return *count;
-  return fail(fmt::format("\"{}\" is not a number of slots from 1 to {}", text, job::most_nodes));
+  return fail(fmt::format("{} is not a number of slots from 1 to {}", shown(text), job::most_nodes));
 }
 
 bool is_ipv6(const std::string& text) {
@@ -46,8 +55,8 @@ Result<Names> numbers_of(const std::string& ranges) {
     const std::string first_text = part.substr(0, dash);
     const auto first = number_in(first_text);
     const auto last = dash == std::string::npos ? first : number_in(part.substr(dash + 1));
-    if (!first || !last)
-      return fail(fmt::format("\"{}\" is neither a number nor a range such as 001-400", part));
+    if (!first || !last || part.size() > longest_name)
+      return fail(fmt::format("{} is neither a number nor a range such as 001-400", shown(part)));
     if (*last < *first) return fail(fmt::format("the range {} runs backwards", part));
     if (numbers.size() + (*last - *first) >= job::most_nodes) return too_many();
     for (std::uint64_t n = *first; n <= *last; ++n)
@@ -56,34 +65,41 @@ Result<Names> numbers_of(const std::string& ranges) {
   return numbers;
 }
 
-Result<Names> expand(std::string pattern) {
+Result<Names> expand(const std::string_view pattern) {
+  const auto not_a_name = [&] { return fail(shown(pattern) + " is not a host name or address"); };
   Names names{""};
-  for (std::size_t open = 0; (open = pattern.find('[')) != std::string::npos;) {
-    const std::size_t close = pattern.find(']', open);
+  std::string_view rest = pattern;
+  for (std::size_t open = 0; (open = rest.find('[')) != std::string::npos;) {
+    const std::size_t close = rest.find(']', open);
     if (close == std::string::npos) return fail("a [ has no ]");
-    const auto numbers = numbers_of(pattern.substr(open + 1, close - open - 1));
+    const auto numbers = numbers_of(std::string{rest.substr(open + 1, close - open - 1)});
     FDSM_TRY(numbers);
     if (names.size() * numbers->size() > job::most_nodes) return too_many();
+    if (names.front().size() + open > longest_name) return not_a_name();
     Names longer;
     for (const std::string& name : names) {
-      for (const std::string& number : *numbers) longer.push_back(name + pattern.substr(0, open) += number);
+      for (const std::string& number : *numbers)
+        longer.push_back(fmt::format("{}{}{}", name, rest.substr(0, open), number));
     }
     names = std::move(longer);
-    pattern.erase(0, close + 1);
+    rest.remove_prefix(close + 1);
   }
   const auto legal = boost::is_alnum() || boost::is_any_of("._-");
   for (std::string& name : names) {
-    name += pattern;
-    if (name.empty() || name.size() > 253 || name.starts_with('-') || !boost::all(name, legal)) {
-      return fail(fmt::format("\"{}\" is not a host name or address", name));
-    }
+    name += rest;
+    if (name.empty() || name.size() > longest_name || name.starts_with('-') || !boost::all(name, legal))
+      return not_a_name();
   }
   return names;
 }
 
-/// `pattern`, `pattern:4`, an IPv6 address, or `[address]:4`. Without a count the slots are zero.
+/// `pattern`, `pattern:4`, `4*pattern`, an IPv6 address, or `[address]:4`. Without a count the slots are
+/// zero.
 Result<HostList> parse_entry(const std::string& entry) {
   if (is_ipv6(entry)) return HostList{{entry}};
+  if (const std::size_t star = entry.find('*');
+      star != std::string::npos && star == entry.rfind('*') && number_in(entry.substr(0, star)))
+    return parse_entry(entry.substr(star + 1) + ":" + entry.substr(0, star));
   const std::size_t colon = entry.find(':', entry.rfind(']') + 1);
   const std::string pattern = entry.substr(0, colon);
   const auto slots = colon == std::string::npos ? Result<unsigned>{0} : slot_count(entry.substr(colon + 1));
@@ -98,58 +114,112 @@ Result<HostList> parse_entry(const std::string& entry) {
   return hosts;
 }
 
-/// Splits at spaces and commas outside brackets, and keeps `slots = 4` together.
-Names words_of(const std::string& line) {
+/// Splits at spaces, and at commas outside brackets and bindings. Keeps `slots = 4` together.
+Result<Names> words_of(std::string_view line) {
   Names words{""};
   bool in_brackets = false;
   bool gap = false;
   for (const char letter : line) {
-    if (std::isspace(static_cast<unsigned char>(letter)) != 0 || (letter == ',' && !in_brackets)) {
+    std::string& word = words.back();
+    const bool parts = letter == ',' && !in_brackets && !word.starts_with("binding=");
+    if (std::isspace(static_cast<unsigned char>(letter)) != 0 || parts) {
       gap = !in_brackets;
       continue;
     }
-    std::string& word = words.back();
     const bool joined = letter == '=' || word.ends_with('=');
     if (std::exchange(gap, false) && !word.empty() && !joined) words.emplace_back();
     words.back() += letter;
     in_brackets = letter == '[' || (in_brackets && letter != ']');
+    if (words.size() > 2 * job::most_nodes) return too_many();
   }
   if (words.back().empty()) words.pop_back();
   return words;
 }
 
-Result<HostList> parse_line(const std::string& line, unsigned default_slots) {
-  HostList hosts;
-  std::optional<unsigned> slots;
-  for (const std::string& word : words_of(line.substr(0, line.find('#')))) {
-    if (number_in(word))
-      return fail(fmt::format("\"{0}\" is not a host name; for a count, write slots={0}", word));
-    const std::size_t equals = word.find('=');
-    if (equals == std::string::npos) {
-      const auto more = parse_entry(word);
-      FDSM_TRY(more);
-      hosts.insert(hosts.end(), more->begin(), more->end());
-      if (hosts.size() > job::most_nodes) return too_many();
-      continue;
+/// Grid Engine writes a host, its slots, a queue and the processors. LSF writes hosts and slots in turn.
+bool is_from_grid_engine(const Names& words) {
+  if (words.size() < 3 || !number_in(words[1])) return false;
+  const std::size_t at = words[2].find('@');
+  const auto machine = [](const std::string& name) { return name.substr(0, name.find('.')); };
+  return words[2].substr(0, at).ends_with(".q") ||
+         (at != std::string::npos && (machine(words[2].substr(at + 1)) == machine(words[0]) ||
+                                      words.size() == 3 || !number_in(words[3])));
+}
+
+/// The hosts of one line, as its words are read.
+class Line {
+ public:
+  Result<> take(const std::string& word) {
+    if (const std::size_t equals = word.find('='); equals != std::string::npos || number_in(word)) {
+      if (hosts_.empty()) return fail(shown(word) + " must follow a host name");
+      return equals == std::string::npos ? take_count(word) : take_setting(word, equals);
     }
-    if (hosts.empty()) return fail(fmt::format("\"{}\" must follow a host name", word));
-    const std::string setting = boost::to_lower_copy(word.substr(0, equals));
-    if (setting == "slots" || setting == "cpu" || setting == "count") {
-      const auto count = slot_count(word.substr(equals + 1));
-      FDSM_TRY(count);
-      if (slots || hosts.back().slots != 0) return fail("the number of slots is given twice");
-      slots = *count;
-    } else if (setting == "domain") {
-      if (word.ends_with('=')) return fail("domain= needs a name, such as that of a rack");
-      for (ListedHost& host : hosts) host.domain = word.substr(equals + 1);
-    } else if (!boost::contains(" max_slots max-slots user username binding ", " " + setting + " ")) {
-      return fail(fmt::format("\"{}\" is not a known setting; write slots=N or domain=NAME", word));
+    const auto more = parse_entry(word);
+    FDSM_TRY(more);
+    last_entry_ = hosts_.size();
+    hosts_.insert(hosts_.end(), more->begin(), more->end());
+    return hosts_.size() > job::most_nodes ? too_many() : Result<>{};
+  }
+
+  HostList finish(unsigned default_slots) && {
+    for (ListedHost& host : hosts_) {
+      if (host.slots == 0) host.slots = slots_.value_or(most_slots_.value_or(std::max(default_slots, 1U)));
+      host.domain = domain_;
     }
+    return std::move(hosts_);
   }
-  for (ListedHost& host : hosts) {
-    if (host.slots == 0) host.slots = slots.value_or(std::max(default_slots, 1U));
+
+ private:
+  Result<> take_count(const std::string& word) {
+    const auto count = uncontested(word);
+    FDSM_TRY(count);
+    for (ListedHost& host : std::span{hosts_}.subspan(last_entry_)) host.slots = *count;
+    return {};
   }
-  return hosts;
+
+  Result<> take_setting(const std::string& word, std::size_t equals) {
+    const std::string name = boost::replace_all_copy(boost::to_lower_copy(word.substr(0, equals)), "-", "_");
+    const std::string value = word.substr(equals + 1);
+    const auto among = [&](std::string_view names) { return boost::contains(names, " " + name + " "); };
+    if (among(" slots cpu count np ppn ")) return uncontested(value).map([&](unsigned n) { slots_ = n; });
+    if (among(" max_slots slots_max max_cpu cpu_max max_count count_max ")) {
+      // Open MPI takes it for the slots if they are not given, and zero for no limit.
+      if (const auto most = slot_count(value)) most_slots_ = *most;
+    } else if (among(" domain ")) {
+      if (value.empty()) return fail("domain= needs a name, such as that of a rack");
+      if (value.size() > longest_name) return fail(shown(value) + " is too long for the name of a domain");
+      domain_ = value;
+    } else if (among(" ifhn ")) {
+      const auto interface = parse_entry(value);
+      FDSM_TRY(interface);
+      if (hosts_.size() != 1 || interface->size() != 1) return fail("ifhn= names the interface of one host");
+      hosts_.front().name = interface->front().name;
+    } else if (!among(" user username user_name port binding boards sockets sockets_per_board cores "
+                      "cores_per_socket gpus ")) {
+      return fail(shown(word) + " is not a known setting; write slots=N or domain=NAME");
+    }
+    return {};
+  }
+
+  [[nodiscard]] Result<unsigned> uncontested(const std::string& count) const {
+    if (slots_ || hosts_.back().slots != 0) return fail("the number of slots is given twice");
+    return slot_count(count);
+  }
+
+  HostList hosts_;
+  std::size_t last_entry_ = 0;
+  std::optional<unsigned> slots_;
+  std::optional<unsigned> most_slots_;
+  std::string domain_;
+};
+
+Result<HostList> parse_line(std::string_view text, unsigned default_slots) {
+  auto words = words_of(text.substr(0, std::min(text.find('#'), text.find("//"))));
+  FDSM_TRY(words);
+  if (is_from_grid_engine(*words)) words->resize(2);
+  Line line;
+  for (const std::string& word : *words) FDSM_TRY(line.take(word));
+  return std::move(line).finish(default_slots);
 }
 
 }  // namespace
@@ -157,6 +227,7 @@ Result<HostList> parse_line(const std::string& line, unsigned default_slots) {
 Result<HostList> parse_host_list(std::string_view text, const std::string& origin, unsigned default_slots) {
   if (text.find('\0') != std::string::npos) return fail(origin + " is not plain text; save it as UTF-8");
   if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
+  if (text.size() > longest_list) return fail(origin + " is too long for a list of hosts");
   Names lines;
   boost::split(lines, boost::replace_all_copy(std::string{text}, "\r\n", "\n"), boost::is_any_of("\r\n"));
 
@@ -175,7 +246,7 @@ Result<HostList> parse_host_list(std::string_view text, const std::string& origi
       ListedHost& listed = hosts[position->second];
       if (listed.domain.empty()) listed.domain = host.domain;
       if (!host.domain.empty() && host.domain != listed.domain) {
-        return on_this_line({fmt::format("{} is in domain {} already", host.name, listed.domain)});
+        return on_this_line({fmt::format("{} is in domain {} already", host.name, shown(listed.domain))});
       }
       listed.slots += host.slots;
       slots += host.slots;

@@ -1,4 +1,4 @@
-// Lists of hosts, as Open MPI, MPICH and Slurm write them.
+// Lists of hosts, as Open MPI, MPICH, Slurm, LSF, PBS and Grid Engine write them.
 #pragma once
 
 #include "config/config.h"
@@ -14,8 +14,9 @@ struct ListedHost {
 /// In the order of first mention. A repeated name adds to that host's slots.
 using HostList = std::vector<ListedHost>;
 
-/// Takes `name`, `name slots=4 domain=rack1`, `name:4`, `a,b` and `n[001-400,405]`. A host without a count
-/// gets `default_slots`, and at least one. `origin` names the text in errors, which also give the line.
+/// Takes `name`, `name slots=4 domain=rack1`, `name:4`, `name 4`, `a,b` and `n[001-400,405]`. A host without
+/// a count gets `default_slots`, and at least one. `origin` names the text in errors, which also give the
+/// line.
 [[nodiscard]] Result<HostList> parse_host_list(std::string_view text, const std::string& origin,
                                                unsigned default_slots);
 [[nodiscard]] Result<HostList> read_host_file(const std::string& path, unsigned default_slots);

@@ -20,6 +20,29 @@ TEST(HostList, ReadsOpenMpiAndMpichForms) {
             "a*4 b*2 c*1 d*3 10.0.0.1*2 ");
 }
 
+TEST(HostList, PassesOverSettingsThatOnlyOtherLaunchersNeed) {
+  EXPECT_EQ(parsed("a slots=2 port=2222 // old\nb max-slots=3\nc:2 binding=user:0,1 user=me\nd np=4 gpus=1"),
+            "a*2 b*3 c*2 d*4 ");
+  EXPECT_EQ(parsed("a:2 ifhn=a-ib"), "a-ib*2 ");
+}
+
+TEST(HostList, ReadsLsfAndGridEngineForms) {
+  EXPECT_EQ(parsed("a 2 b 4 me@c 1\n3*d e"), "a*2 b*4 c*1 d*3 e*1 ");
+  EXPECT_EQ(parsed("a 2 all.q@a.lab UNDEFINED\nb.lab 4 long@b 0,0:0,1\nc 1 all.q <NULL>"),
+            "a*2 b.lab*4 c*1 ");
+}
+
+TEST(HostList, AVeryLongPatternIsRefusedInFewWords) {
+  for (const std::string piece : {"[1]", "x", " domain=x", ",a", "1*"}) {
+    std::string pattern = "n[1-8000]";
+    while (pattern.size() < 3'000'000) pattern += piece;
+    const std::string message = parsed(pattern);
+    EXPECT_TRUE(message.starts_with("hosts, line 1: ")) << piece;
+    EXPECT_LT(message.size(), 200U) << piece;
+  }
+  EXPECT_EQ(parsed(std::string(5'000'000, '\n')), "hosts is too long for a list of hosts");
+}
+
 TEST(HostList, ExpandsSlurmRanges) {
   EXPECT_EQ(parsed("n[008-010,099],m[9-10]:2"), "n008*1 n009*1 n010*1 n099*1 m9*2 m10*2 ");
   EXPECT_EQ(parsed("r[1-2]n[1-2]-ib slots=2"), "r1n1-ib*2 r1n2-ib*2 r2n1-ib*2 r2n2-ib*2 ");
@@ -33,7 +56,7 @@ TEST(HostList, HostsThatFailTogetherShareADomain) {
   std::string domains;
   for (const HostConfig& node : nodes.value()) domains += node.address + "@" + node.domain + " ";
   EXPECT_EQ(domains, "a@east a@east b@east c@ c@ ");
-  EXPECT_EQ(parsed("a domain=east\na domain=west"), "hosts, line 2: a is in domain east already");
+  EXPECT_EQ(parsed("a domain=east\na domain=west"), "hosts, line 2: a is in domain \"east\" already");
 }
 
 TEST(HostList, TakesFilesAsEditorsSaveThem) {
@@ -50,7 +73,10 @@ TEST(HostList, ErrorsNameTheLineAndTheCause) {
       {"b:many", "\"many\" is not a number of slots"},
       {"b slots=-1", "not a number of slots"},
       {"b slot=4", "\"slot=4\" is not a known setting"},
-      {"b 4", "write slots=4"},
+      {"4", "must follow a host name"},
+      {"b:2 4", "given twice"},
+      {"b\x1b[2J]", "\"2J\" is neither"},
+      {"b\a", "\"b\\x07\" is not a host name"},
       {"b:2 slots=4", "given twice"},
       {"slots=4", "must follow a host name"},
       {"n[5-1]", "runs backwards"},
