@@ -63,10 +63,11 @@ Result<std::vector<Fd>> receive_welcome(int socket, const std::string& path, Tim
 
 std::unique_ptr<Connection> Connection::attach(const char* socket, Outcome* outcome, Timeout patience) {
   Outcome ignored{};
-  return NodeLink::open(socket, outcome != nullptr ? *outcome : ignored, patience);
+  return NodeLink::open(socket, outcome != nullptr ? *outcome : ignored, patience, false);
 }
 
-std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, Timeout patience) {
+std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, Timeout patience,
+                                         bool with_view) {
   auto link = [&]() -> Result<std::unique_ptr<NodeLink>> {
     const char* const path = socket != nullptr ? socket : std::getenv("FDSM_SOCKET");
     if (path == nullptr || *path == '\0') {
@@ -84,7 +85,7 @@ std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, T
     std::unique_ptr<NodeLink> opened{new NodeLink(std::move(*connected), welcome, patience)};
     std::error_code ignored;
     opened->socket_path_ = std::filesystem::canonical(path, ignored);
-    FDSM_TRY(opened->map_files(std::move(*files)));
+    FDSM_TRY(opened->map_files(std::move(*files), with_view));
     opened->watcher_ = start_library_thread("fdsm-watch", [self = opened.get()] { self->watch(); });
     return opened;
   }();
@@ -102,8 +103,10 @@ NodeLink::NodeLink(Fd socket, const Welcome& welcome, Timeout patience)
       layout_(welcome.block_pages, welcome.founders),
       patience_(patience) {}
 
-Result<> NodeLink::map_files(std::vector<Fd> files) {
-  auto view = Region::map(files[Welcome::block].get(), layout_.block_pages() * page_size, PROT_READ);
+Result<> NodeLink::map_files(std::vector<Fd> files, bool with_view) {
+  auto view = with_view
+                  ? Region::map(files[Welcome::block].get(), layout_.block_pages() * page_size, PROT_READ)
+                  : Region{};
   FDSM_TRY(view);
   auto table = Region::map(files[Welcome::table].get(), Holdings::bytes(layout_.pages()), PROT_READ);
   FDSM_TRY(table);

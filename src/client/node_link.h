@@ -15,8 +15,10 @@ namespace fdsm {
 
 class NodeLink final : public Connection {
  public:
-  /// As Connection::attach.
-  [[nodiscard]] static std::unique_ptr<NodeLink> open(const char* socket, Outcome& outcome, Timeout patience);
+  /// As Connection::attach. Only read_cached() needs the view, which takes as much address space as the
+  /// block.
+  [[nodiscard]] static std::unique_ptr<NodeLink> open(const char* socket, Outcome& outcome, Timeout patience,
+                                                      bool with_view = true);
   NodeLink(const NodeLink&) = delete;
   NodeLink& operator=(const NodeLink&) = delete;
   ~NodeLink() override;
@@ -68,7 +70,7 @@ class NodeLink final : public Connection {
   };
 
   NodeLink(Fd socket, const Welcome& welcome, Timeout patience);
-  [[nodiscard]] Result<> map_files(std::vector<Fd> files);
+  [[nodiscard]] Result<> map_files(std::vector<Fd> files, bool with_view);
   void watch();
   void wake_all() const;
   /// A rank is never given an error that it did not ask for, and a mapping cannot give one.
