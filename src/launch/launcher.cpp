@@ -234,7 +234,9 @@ Tried<> Launcher::start_attempt() {
                       [&](JobRecord& now) { begin_job(now, order_); }));
     if (record_.wiping || !record_.begun || record_.state != State::starting) return {};
   }
-  const job::NodeSet suspects = preparation_.silent_nodes(record_);
+  const auto latest = job::read_record(*connection_, call_timeout_);
+  JOB_TRY(latest);
+  const job::NodeSet suspects = preparation_.suspects(*latest);
   const std::optional<Era> era = connection_->era();
   if (!era) return tl::unexpected{Outcome::unavailable};
   // A node may have died while we waited.

@@ -32,21 +32,31 @@ Tried<std::vector<std::string>> Preparation::hosts_to_wait_for(Connection& conne
 
 // A lost host's lock passes on a lease after its ranks were missed, and an attempt that counted on it would
 // wait that long for nothing. A host that is wrongly left out asks for its ranks back.
-job::NodeSet Preparation::silent_nodes(const JobRecord& record) const {
-  const job::NodeSet remote = record.usable & ~job::set_of(site_.nodes);
+job::NodeSet Preparation::suspects(const JobRecord& record) {
+  if (!record.after_loss) return {};
+  // If the lost host has left the record meanwhile, the others answer sooner than it would be given up on.
+  return silent_.valid() && record.usable == usable_when_asked_ ? silent_.get() : silent_nodes(record.usable);
+}
+
+job::NodeSet Preparation::silent_nodes(const job::NodeSet& usable) const {
+  const job::NodeSet remote = usable & ~job::set_of(site_.nodes);
   const auto key = load_key(site_.folder.key());
-  if (!record.after_loss || remote.none() || !key) return {};
+  if (remote.none() || !key) return {};
   const auto reports =
       observe(site_.config, *key, {}, site_.config.lease / 3, [&](NodeId node) { return remote[raw(node)]; });
   job::NodeSet silent;
   for (std::size_t node = 0; reports && node < reports->size(); ++node)
     silent[node] = remote[node] && !(*reports)[node];
   // So many at once means that this host is slow.
-  return 4 * silent.count() > record.usable.count() ? job::NodeSet{} : silent;
+  return 4 * silent.count() > usable.count() ? job::NodeSet{} : silent;
 }
 
 // Every shard must serve before an attempt begins, because a reset that came later could end it.
 Tried<> Preparation::prepare_block(Connection& connection, const JobRecord& record) {
+  if (record.after_loss) {
+    usable_when_asked_ = record.usable;
+    silent_ = std::async(std::launch::async, [this, usable = record.usable] { return silent_nodes(usable); });
+  }
   const Rewind rewind{.number = record.wiping ? record.restore : 0, .checkpoint = 0};
   const auto serving = job::ask(connection, call::Restore{rewind}, survey_timeout_);
   survey_timeout_ = serving ? call_timeout_ : std::min(2 * survey_timeout_, longest_survey * call_timeout_);

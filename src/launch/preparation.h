@@ -1,6 +1,8 @@
 // What the leading launcher sees to before it begins an attempt.
 #pragma once
 
+#include <future>
+
 #include "job/record.h"
 #include "launch/site.h"
 
@@ -15,13 +17,18 @@ class Preparation {
                                                                        const job::JobRecord& record) const;
   /// Waits for the shards, and erases the block and its names if the record asks for that.
   [[nodiscard]] job::Tried<> prepare_block(Connection& connection, const job::JobRecord& record);
-  /// Other hosts' nodes that had better get no ranks, although the record still counts on them.
-  [[nodiscard]] job::NodeSet silent_nodes(const job::JobRecord& record) const;
+  /// Other hosts' nodes that had better get no ranks, although the record still counts on them. Finding them
+  /// takes a while if there are any, so it begins with prepare_block().
+  [[nodiscard]] job::NodeSet suspects(const job::JobRecord& record);
 
  private:
+  [[nodiscard]] job::NodeSet silent_nodes(const job::NodeSet& usable) const;
+
   const Site& site_;
   Timeout call_timeout_;
   Timeout survey_timeout_ = call_timeout_;  ///< For hearing from every shard. It grows until that is enough.
+  std::future<job::NodeSet> silent_;
+  job::NodeSet usable_when_asked_;
 };
 
 }  // namespace fdsm::launch
