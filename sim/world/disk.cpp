@@ -24,9 +24,9 @@ void FakeDisk::erase(Handle handle) {
   append(Erase{handle});
 }
 
-void FakeDisk::put_seal(ShardId shard, Generation sealed) {
+void FakeDisk::put_seal(ShardId shard, Generation sealed, std::uint32_t started) {
   machine_.trace("disk seal s{} g{:x}", raw(shard), raw(sealed));
-  append(Seal{shard, sealed});
+  append(Seal{shard, sealed, started});
 }
 
 void FakeDisk::put_record(ShardId shard, const Record& record) {
@@ -118,6 +118,7 @@ Recovered FakeDisk::recover() {
       if (!world_.random.percent(resurrections)) live_.erase(erase->handle);
     } else if (const auto* seal = std::get_if<Seal>(&entry)) {
       shards[seal->shard].sealed = seal->sealed;
+      shards[seal->shard].started = seal->started;
     } else if (const auto* accept = std::get_if<Accept>(&entry)) {
       shards[accept->shard].record = accept->record;
     }

@@ -25,6 +25,8 @@ namespace fdsm {
   X(invalidations, "Invalidations sent")                                                      \
   X(operations_shipped, "Writes and atomics sent to an owner")                                \
   X(operations_repeated, "Bundles answered from a receipt after a reset")                     \
+  X(versions_lent, "Page versions let out before they were saved")                            \
+  X(debts_excused, "Versions that a checkpoint skipped for another node's later one")         \
   X(saves, "Page versions saved")                                                             \
   X(saves_hedged, "Saves also sent to the other keepers")                                     \
   X(saves_kept, "Page versions stored as a keeper")                                           \
@@ -57,6 +59,8 @@ namespace fdsm {
   X(messages_refused, "Messages that were late or made no sense")                             \
   X(resident_pages, "Pages in memory now")                                                    \
   X(dirty_pages, "Pages with unsaved stores now")                                             \
+  X(debts, "Versions that this node has yet to save now")                                     \
+  X(lost_pages_refused, "Requests refused for pages that were lost with an attempt")          \
   X(tenancies, "Shards in use now")
 
 struct Counters {

@@ -59,12 +59,14 @@ class Memory {
   virtual void protect(std::span<const PageId> pages) = 0;
   /// Takes held pages from every process and frees them. Threads that wait for them go on waiting.
   virtual void discard(std::span<const PageId> pages) = 0;
+  /// Advice: the process reads these pages, and they will be discarded when it next meets other ranks.
+  virtual void expect_discard(ProcessId /*process*/, std::span<const PageId> /*pages*/) {}
   /// Changes a held page that is not writable. Loads may race with this, so aligned words change whole.
   virtual void update(PageId page, const SharedBytes& bytes) = 0;
   /// A held page's bytes. Stores may race with the reader if the page is writable.
   [[nodiscard]] virtual const PageBytes& bytes(PageId page) = 0;
-  /// The bytes are saved, so explicit reads may use them without asking the core, up to the deadline. True of
-  /// a page installed or raised to read access; false from write access until this call.
+  /// The bytes are saved or lent, so explicit reads may use them without asking the core, up to the deadline.
+  /// True of a page installed or raised to read access; false from write access until this call.
   virtual void mark_saved(PageId page) = 0;
   /// For the thread that is furthest from using the page. Asked only while another node wants it.
   [[nodiscard]] virtual Awaited awaited(PageId page) = 0;
@@ -84,6 +86,7 @@ struct StoredVersion {
 struct StoredShard {
   ShardId shard{};
   Generation sealed{};
+  std::uint32_t started = 0;
   Record record;  ///< Its generation is zero if there is none.
 };
 
@@ -104,8 +107,8 @@ class Disk {
   virtual Handle put(PageId page, Version version, const Body& body) = 0;
   /// The space may be reused only once all earlier writes are durable.
   virtual void erase(Handle handle) = 0;
-  /// Each replaces the shard's last one.
-  virtual void put_seal(ShardId shard, Generation sealed) = 0;
+  /// Each replaces the shard's last one. A seal also holds the era's `started`.
+  virtual void put_seal(ShardId shard, Generation sealed, std::uint32_t started) = 0;
   virtual void put_record(ShardId shard, const Record& record) = 0;
   /// Leads to Engine::committed once all earlier writes are durable. Tickets rise.
   virtual void commit(std::uint64_t ticket) = 0;

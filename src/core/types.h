@@ -46,11 +46,13 @@ struct Peer {
 
 enum class Access : std::uint8_t { none, read, write };
 
-/// Names one saved state of a page.
+/// Names one state of a page. It is saved, or else it is a debt of the node that made it.
 struct Version {
   Generation generation{};
   std::uint64_t serial = 0;    ///< Zero: never written.
   std::uint32_t interval = 0;  ///< The last checkpoint before it.
+  /// Later versions may have been lent: seen by others without a save.
+  bool marked = false;
   auto operator<=>(const Version&) const = default;
 };
 
@@ -95,6 +97,13 @@ struct Operation {
   std::vector<std::byte> data;
 };
 
+/// A checkpoint whose versions keepers go on holding, because it is being dumped.
+struct Pin {
+  std::uint32_t number = 0;      ///< Rises with each change.
+  std::uint32_t checkpoint = 0;  ///< Zero if there is none.
+  auto operator<=>(const Pin&) const = default;
+};
+
 /// What every node must learn about the job before it acts on anything that came after. Each field only
 /// rises, and every batch carries all of them.
 struct Era {
@@ -102,7 +111,10 @@ struct Era {
   std::uint32_t checkpoint = 0;  ///< The last checkpoint in the job record.
   std::uint32_t exclusive = 0;   ///< Odd while a job that restores is running: others may only read.
   bool informed = false;         ///< Some node has read the job record since the whole cluster last stopped.
-  std::uint32_t started = 0;     ///< The highest attempt that any node has had ranks of. Not stored.
+  std::uint32_t started = 0;     ///< The highest attempt that any node has had ranks of.
+  std::uint32_t lender = 0;      ///< The last attempt that was allowed to lend.
+  std::uint32_t settled = 0;     ///< Nothing that this attempt or an earlier one has lent is missing.
+  Pin pin;
   bool operator==(const Era&) const = default;
 };
 
@@ -110,6 +122,7 @@ struct Era {
 struct Rewind {
   std::uint32_t number = 0;
   std::uint32_t checkpoint = 0;
+  std::uint32_t attempt = 0;  ///< The one that may lend afterwards, if any.
   bool operator==(const Rewind&) const = default;
 };
 

@@ -34,7 +34,10 @@ Era JobRecord::era() const {
   return {.ended = state == State::running ? attempt - 1 : attempt,
           .checkpoint = checkpoint,
           .exclusive = exclusive,
-          .informed = true};
+          .informed = true,
+          .lender = lender,
+          .settled = settled,
+          .pin = pinned};
 }
 
 void JobRecord::set_exclusive(bool wanted) {
@@ -44,6 +47,8 @@ void JobRecord::set_exclusive(bool wanted) {
 void JobRecord::close(State final_state, int exit_status, std::string_view why) {
   state = final_state;
   if (final_state == State::finished) last_job.finished = true;
+  // An attempt that never restored has not made good what an earlier one lost.
+  if (final_state == State::finished && lender == attempt) settle();
   status = static_cast<std::uint8_t>(exit_status);
   reason.set(why);
   pin = PinState::none;

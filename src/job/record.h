@@ -114,11 +114,20 @@ struct JobRecord {
   std::uint64_t program_digest = 0;
   LastJob last_job;
   Erasures erasures;
-  HostRuns host_runs{};  ///< Which of the first `homes` nodes share a machine. See placement.h.
-  std::array<std::uint32_t, 14> spare{};  ///< Zeros, for fields whose zero means what older records did.
+  HostRuns host_runs{};      ///< Which of the first `homes` nodes share a machine. See placement.h.
+  std::uint32_t lender = 0;  ///< These three are as in Era.
+  std::uint32_t settled = 0;
+  fdsm::Pin pinned;
+  bool strict = false;  ///< This run's job saves each store before another node sees it.
+  std::array<std::uint8_t, 3> unused{};
+  std::array<std::uint32_t, 9> spare{};  ///< Zeros, for fields whose zero means what older records did.
 
   [[nodiscard]] bool active() const { return state == State::starting || state == State::running; }
   [[nodiscard]] bool runs(std::uint32_t which) const { return state == State::running && attempt == which; }
+  /// Stores that other nodes have seen may be on no keeper.
+  [[nodiscard]] bool unsettled() const { return settled < lender; }
+  /// Says that no attempt so far has left anything out of the block.
+  void settle() { settled = attempt; }
   [[nodiscard]] Era era() const;
   void set_exclusive(bool wanted);
   /// Ends the run, and lets other processes write again.

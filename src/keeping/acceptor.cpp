@@ -120,7 +120,7 @@ void Keeper::on(Peer from, const msg::Seal& seal) {
   if (kept->sealed < seal.generation) {
     if (!seat_of(kept->recalled_from.seats, context_.self.node)) take_seat(seal.shard, *kept);
     kept->sealed = seal.generation;
-    context_.ports.disk.put_seal(seal.shard, seal.generation);
+    store_seal(seal.shard, *kept);
   }
   msg::Sealed sealed{seal.shard, seal.generation};
   kept->shelf.report(sealed);

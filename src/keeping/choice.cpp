@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "keeping/retention.h"
+
 namespace fdsm {
 namespace {
 
@@ -50,8 +52,9 @@ std::vector<Sighting> gather(std::span<const msg::Sealed* const> reports, Genera
 
 }  // namespace
 
-std::vector<Chosen> choose_versions(const Layout& layout, std::span<const msg::Sealed* const> reports,
-                                    Rewind wanted, Rewind& rewind) {
+std::vector<Chosen> choose_versions(const Layout& layout, const Era& era,
+                                    std::span<const msg::Sealed* const> reports, Rewind wanted,
+                                    Rewind& rewind) {
   View highest;
   for (const msg::Sealed* report : reports) {
     if (report != nullptr && report->recorded.generation > highest.generation) highest = report->recorded;
@@ -60,19 +63,16 @@ std::vector<Chosen> choose_versions(const Layout& layout, std::span<const msg::S
   rewind = rewinding ? wanted : highest.rewind;
 
   std::vector<Chosen> chosen;
-  std::size_t taken = 0;
+  std::optional<Retention> retention;
   for (const auto& [entry, candidate] : gather(reports, highest.generation)) {
-    if (!candidate) continue;
-    if (chosen.empty() || chosen.back().page != entry.page) taken = 0;
-    if (rewinding && layout.holds_program_locks(entry.page)) continue;
-    const bool rewound = rewinding && layout.in_block(entry.page);
-    if (rewound && entry.version.interval >= wanted.checkpoint) continue;
-    if (taken == (rewound ? 1 : 2) ||
-        (taken == 1 && entry.version.interval == chosen.back().version.interval)) {
+    if (!candidate || (rewinding && layout.holds_program_locks(entry.page))) continue;
+    if (rewinding && layout.in_block(entry.page) && entry.version.interval >= wanted.checkpoint) continue;
+    if (chosen.empty() || chosen.back().page != entry.page) {
+      retention.emplace(era, entry.version);
+    } else if (retention->span_of(entry.version) == retention->span_of(chosen.back().version)) {
       continue;
     }
     chosen.push_back(entry);
-    ++taken;
   }
   return chosen;
 }

@@ -15,9 +15,9 @@ struct Chosen {
   bool confirmed = false;
 };
 
-/// Each page's newest version and its newest from an earlier interval, after `wanted` if that is still to be
+/// The versions that are to be retained, each page's newest first, after `wanted` if that is still to be
 /// done. Null reports are keepers that were not heard. `rewind` receives the last restore that is in effect.
-[[nodiscard]] std::vector<Chosen> choose_versions(const Layout& layout,
+[[nodiscard]] std::vector<Chosen> choose_versions(const Layout& layout, const Era& era,
                                                   std::span<const msg::Sealed* const> reports, Rewind wanted,
                                                   Rewind& rewind);
 

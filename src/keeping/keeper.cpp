@@ -26,6 +26,7 @@ Keeper::Keeper(Context& context, Links& links, Directory& directory, const Recov
     kept.promised = kept.sealed = std::max(stored.sealed, stored.record.view.generation);
     directory.learn(stored.shard, kept.shelf.recorded());
     Era era = stored.record.era;
+    era.started = stored.started;
     era.informed = false;  // Checkpoints have been taken since.
     context.learn(era);
   }
@@ -145,8 +146,19 @@ void Keeper::on(Peer from, const msg::Register& request) {
     registration.writer = registration.writer || request.writer;
     registration.attempt = std::max(registration.attempt, request.attempt);
   }
-  links_.post(from.node, msg::Registered{request.shard, view, request.number, accepted, registration.writer,
-                                         registration.attempt, registration.session});
+  const msg::Registered answer{
+      request.shard,       view, request.number, accepted, registration.writer, registration.attempt,
+      registration.session};
+  if (answer.attempt <= stored_attempt_) return links_.post(from.node, answer);
+  // Keepers that have restarted cannot know whose stores were lost, and must then end every attempt that may
+  // have had any.
+  if (answer.attempt > storing_attempt_) store_seal(request.shard, shard(request.shard));
+  reply_when_durable(from.node, answer);
+}
+
+void Keeper::store_seal(ShardId id, const KeptShard& kept) {
+  context_.ports.disk.put_seal(id, kept.sealed, context_.era.started);
+  if (std::exchange(storing_attempt_, context_.era.started) < context_.era.started) attempt_ticket_ = ticket_;
 }
 
 void Keeper::on(Peer from, const msg::Release& release) {
@@ -248,7 +260,7 @@ void Keeper::confirm_saves(Peer saver, std::deque<Unconfirmed>& saves) {
     KeptShard& kept = shard(context_.layout.shard_of(save.page));
     // Saves of a replaced generation count as settled without having succeeded.
     if (keeping_ && save.version.generation >= std::max(kept.sealed, kept.served.generation)) {
-      kept.shelf.confirm(save.page, save.version);
+      kept.shelf.confirm(save.page, save.version, context_.era);
     }
   }
 }
@@ -302,6 +314,7 @@ void Keeper::commit() {
 
 void Keeper::committed(std::uint64_t ticket) {
   group_commit_.finished();
+  if (ticket >= attempt_ticket_) stored_attempt_ = storing_attempt_;
   for (; !replies_.empty() && replies_.front().ticket <= ticket; replies_.pop_front()) {
     links_.post(replies_.front().to, std::move(replies_.front().message));
   }

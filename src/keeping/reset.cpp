@@ -207,7 +207,7 @@ void Reset::end_lost_attempts() {
         lapsed_.push_back(loss.tenant.peer.incarnation);
     }
   }
-  // Too few keepers remember who was writing.
+  // Too few keepers remember who was writing, but three have stored its attempt.
   if (cold_ && base_.generation != Generation{}) era.ended = std::max(era.ended, context_.era.started);
   context_.learn(era);
 }
@@ -256,7 +256,8 @@ void Reset::try_choosing() {
     members_[seat].reported = members_[seat].sealed.has_value();
     if (members_[seat].reported) reports[seat] = &*members_[seat].sealed;
   }
-  const std::vector<Chosen> versions = choose_versions(context_.layout, reports, wanted_, view_.rewind);
+  const std::vector<Chosen> versions =
+      choose_versions(context_.layout, context_.era, reports, wanted_, view_.rewind);
   if (joint_ && !cold_ && !complete(reports, versions)) {
     phase_ = Phase::abandoned;
     return;

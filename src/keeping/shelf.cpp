@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "keeping/retention.h"
+
 namespace fdsm {
 
 const Shelf::Kept* Shelf::find(PageId page, Version version) const {
@@ -24,6 +26,7 @@ Shelf::Kept& Shelf::entry(PageId page, Version version) {
   if (at != versions.end() && at->version() == version) return *at;
   const Kept fresh{.generation = version.generation,
                    .serial = version.serial,
+                   .marked = version.marked,
                    .listed = version.generation >= recorded_.generation,
                    .interval = version.interval};
   return pages_.insert(page, static_cast<std::size_t>(at - versions.begin()), fresh);
@@ -51,22 +54,20 @@ void Shelf::store(PageId page, Version version, const Body& body) {
   if (kept.handle == Handle{}) kept.handle = disk_.put(page, version, body);
 }
 
-void Shelf::confirm(PageId page, Version version) {
+void Shelf::confirm(PageId page, Version version, const Era& era) {
   if (find(page, version) == nullptr) return;
   entry(page, version).confirmed = true;
 
-  // A restore needs the newest version of an earlier interval as well. A keeper that missed this
-  // generation's record cannot tell which older versions that record chose, and so leaves them all.
+  const Retention retention{era, newest(page)};
   std::optional<std::uint32_t> covered;
-  std::size_t intervals = 0;
   pages_.erase_if(page, [&](const Kept& kept) {
+    // A keeper that missed this generation's record cannot tell which older versions that record chose, and
+    // so leaves them all.
     const bool comparable =
         kept.listed && (recorded_.generation == version.generation || kept.generation == version.generation);
-    if (comparable && (intervals == 2 || covered == kept.interval)) return free_bytes(kept), true;
-    if (comparable && kept.confirmed) {
-      covered = kept.interval;
-      ++intervals;
-    }
+    const std::uint32_t span = retention.span_of(kept.version());
+    if (comparable && covered == span) return free_bytes(kept), true;
+    if (comparable && kept.confirmed) covered = span;
     return false;
   });
 }

@@ -12,14 +12,15 @@ class Shelf {
   /// Packed, because a keeper has one for every page that it stores.
   struct Kept {
     Generation generation{};
-    std::uint64_t serial : 57 = 0;  ///< Enough for a million saves a second, for 4,000 years.
+    std::uint64_t serial : 56 = 0;  ///< Enough for a million versions a second, for 2,000 years.
     std::uint64_t slot : page_slot_bits = 0;
+    bool marked : 1 = false;
     bool listed : 1 = false;     ///< In the record, or saved since. Otherwise it is held for a coming record.
     bool confirmed : 1 = false;  ///< Known to have been on three keepers.
     std::uint32_t interval = 0;
     Handle handle{};  ///< Zero if the record lists it and the bytes are elsewhere.
 
-    [[nodiscard]] Version version() const { return {generation, serial, interval}; }
+    [[nodiscard]] Version version() const { return {generation, serial, interval, marked}; }
   };
   static_assert(sizeof(Kept) == 24);
 
@@ -36,7 +37,7 @@ class Shelf {
 
   void store(PageId page, Version version, const Body& body);
   /// The version is on three keepers, so those that it makes needless can go.
-  void confirm(PageId page, Version version);
+  void confirm(PageId page, Version version, const Era& era);
   /// Keeps what the record lists and what was saved after it, and deletes the rest.
   void apply(const Record& record);
   void report(msg::Sealed& sealed) const;

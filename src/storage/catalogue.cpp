@@ -17,6 +17,7 @@ Recovered Catalogue::recover() {
       versions.emplace_back(*version, found.id);
     } else if (const auto* seal = std::get_if<SealKey>(&key)) {
       shards[seal->shard].sealed = seal->sealed;
+      shards[seal->shard].started = seal->started;
       replace(seals_[seal->shard], found.id);
     } else {
       replace(records_[std::get<RecordKey>(key).shard], found.id);

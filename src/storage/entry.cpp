@@ -21,9 +21,17 @@ constexpr int acceleration = 16;
 template <class Value, class Type>
 concept Is = std::is_same_v<std::remove_const_t<Value>, Type>;
 
-void fields(auto& archive, Is<Version> auto& value) {
-  auto& [generation, serial, interval] = value;
+constexpr std::uint64_t mark_bit = std::uint64_t{1} << 63;
+
+void fields(auto& archive, const Version& value) {
+  const auto& [generation, serial, interval, marked] = value;
+  archive(generation, serial | (marked ? mark_bit : 0), interval);
+}
+void fields(auto& archive, Version& value) {
+  auto& [generation, serial, interval, marked] = value;
   archive(generation, serial, interval);
+  marked = (serial & mark_bit) != 0;
+  serial &= ~mark_bit;
 }
 void fields(auto& archive, Is<PageVersion> auto& value) {
   auto& [page, version] = value;
@@ -45,7 +53,7 @@ void fields(auto& archive, Is<Seats> auto& seats) {
   for (auto& seat : seats) archive(seat);
 }
 void fields(auto& archive, Is<Rewind> auto& value) {
-  auto& [number, checkpoint] = value;
+  [[maybe_unused]] auto& [number, checkpoint, attempt_is_in_the_tail] = value;
   archive(number, checkpoint);
 }
 void fields(auto& archive, Is<View> auto& value) {
@@ -53,12 +61,19 @@ void fields(auto& archive, Is<View> auto& value) {
   archive(generation, steward, seats, rewind);
 }
 void fields(auto& archive, Is<Era> auto& value) {
-  [[maybe_unused]] auto& [ended, checkpoint, exclusive, informed, started_is_not_stored] = value;
+  [[maybe_unused]] auto& [ended, checkpoint, exclusive, informed, started_is_in_seals, lender_is_in_the_tail,
+                          settled_too, pin_too] = value;
   archive(ended, checkpoint, exclusive, informed);
 }
 void fields(auto& archive, Is<Record> auto& value) {
   auto& [view, era, versions] = value;
   archive(view, era, versions);
+}
+
+/// What follows a record's versions. Formats 1 and 2 have none, which reads as zeros.
+void tail(auto& archive, Is<Record> auto& record) {
+  auto& era = record.era;
+  archive(record.view.rewind.attempt, era.lender, era.settled, era.pin.number, era.pin.checkpoint);
 }
 
 template <class Value>
@@ -154,11 +169,13 @@ void encode_version(const PageVersion& key, const Body& body, std::vector<std::b
 }
 
 void encode_seal(const SealKey& key, std::vector<std::byte>& entry) {
-  Writer{entry}(Kind::seal, key.shard, key.sealed);
+  Writer{entry}(Kind::seal, key.shard, key.sealed, key.started);
 }
 
 void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& entry) {
-  Writer{entry}(Kind::record, shard, record);
+  Writer writer(entry);
+  writer(Kind::record, shard, record);
+  tail(writer, record);
 }
 
 EntryKey decode_key(std::span<const std::byte> entry) {
@@ -168,7 +185,8 @@ EntryKey decode_key(std::span<const std::byte> entry) {
     case Kind::packed_version:
       return reader.next<PageVersion>();
     case Kind::seal:
-      return SealKey{reader.next<ShardId>(), reader.next<Generation>()};
+      return SealKey{reader.next<ShardId>(), reader.next<Generation>(),
+                     reader.rest().empty() ? 0 : reader.next<std::uint32_t>()};
     case Kind::record:
       return RecordKey{reader.next<ShardId>()};
   }
@@ -206,6 +224,7 @@ Record decode_record(std::span<const std::byte> entry) {
   ShardId shard{};
   Record record;
   reader(shard, record);
+  if (!reader.rest().empty()) tail(reader, record);
   return record;
 }
 

@@ -12,6 +12,7 @@ namespace fdsm::storage {
 struct SealKey {
   ShardId shard{};
   Generation sealed{};
+  std::uint32_t started = 0;
 };
 struct RecordKey {
   ShardId shard{};

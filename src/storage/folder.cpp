@@ -14,9 +14,10 @@ namespace {
 constexpr const char* label_name = "identity";
 constexpr const char* unstarted_name = "unstarted";
 constexpr std::array file_names{label_name, "log", "witness"};
-constexpr std::string_view format_line = "fdsm store format 2\n";
-/// Format 2 only adds a kind of entry, so the label is all that has to change.
-constexpr std::string_view first_format_line = "fdsm store format 1\n";
+constexpr std::string_view format_line = "fdsm store format 3\n";
+/// Each format has only added to the one before, so the label is all that has to change.
+constexpr std::array<std::string_view, 3> known_formats{"fdsm store format 1\n", "fdsm store format 2\n",
+                                                        format_line};
 
 std::uint64_t hash(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
@@ -64,13 +65,15 @@ Result<std::optional<Label>> Folder::read_label() const {
   const Result<std::string> text = read_file(path_ / label_name);
   if (!text) return text.error().code == ENOENT ? Result<std::optional<Label>>{} : fail(text.error());
   for (const Origin origin : {Origin::founder, Origin::replacement}) {
-    if (*text == label(format_line, origin)) return Label{.origin = origin};
-    if (*text == label(first_format_line, origin)) return Label{.origin = origin, .outdated = true};
+    for (const std::string_view format : known_formats) {
+      if (*text == label(format, origin)) return Label{.origin = origin, .outdated = format != format_line};
+    }
   }
   if (*text != with_checksum(text->substr(0, text->rfind("checksum ")))) return std::nullopt;
 
   const auto line_at = [](std::string_view rest) { return std::string(rest.substr(0, rest.find('\n'))); };
-  if (!text->starts_with(format_line) && !text->starts_with(first_format_line)) {
+  if (std::ranges::none_of(known_formats,
+                           [&](std::string_view format) { return text->starts_with(format); })) {
     return fail(
         fmt::format("{} holds '{}', and this fdsm reads nothing after '{}'; use the fdsm that wrote it",
                     path_.string(), line_at(*text), line_at(format_line)));

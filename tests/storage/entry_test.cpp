@@ -24,8 +24,20 @@ TEST(Entries, VersionsAndSealsKeepTheirBytes) {
                  {.receipts = {receipt}}, entry);
   EXPECT_EQ(entry,
             stored({{1, 1}, {2, 8}, {3, 8}, {4, 8}, {5, 4}, {1, 4}, {6, 2}, {7, 8}, {8, 8}, {1, 4}, {9, 8}}));
-  encode_seal({ShardId{3}, Generation{4}}, entry);
-  EXPECT_EQ(entry, stored({{2, 1}, {3, 4}, {4, 8}}));
+  encode_seal({ShardId{3}, Generation{4}, 5}, entry);
+  EXPECT_EQ(entry, stored({{2, 1}, {3, 4}, {4, 8}, {5, 4}}));
+  EXPECT_EQ(std::get<SealKey>(decode_key(entry)).started, 5);
+  const SealKey of_format_2 = std::get<SealKey>(decode_key(stored({{2, 1}, {3, 4}, {4, 8}})));
+  EXPECT_EQ(of_format_2.sealed, Generation{4});
+  EXPECT_EQ(of_format_2.started, 0);
+}
+
+TEST(Entries, AMarkIsTheTopBitOfTheSerial) {
+  const PageVersion key{PageId{2}, {Generation{3}, 4, 5, true}};
+  std::vector<std::byte> entry;
+  encode_version(key, {}, entry);
+  EXPECT_EQ(entry, stored({{1, 1}, {2, 8}, {3, 8}, {0x8000'0000'0000'0004, 8}, {5, 4}, {0, 4}}));
+  EXPECT_EQ(std::get<PageVersion>(decode_key(entry)), key);
 }
 
 TEST(Entries, APageIsPackedOnlyIfThatIsShorterAndComesBackWhole) {
@@ -46,19 +58,33 @@ TEST(Entries, APageIsPackedOnlyIfThatIsShorterAndComesBackWhole) {
 
 TEST(Entries, ARecordKeepsItsBytesAndLeavesOutWhatARestartMustForget) {
   Record record = record_of(50, 0);
-  record.view.rewind = {.number = 5, .checkpoint = 6};
+  record.view.rewind = {.number = 5, .checkpoint = 6, .attempt = 31};
   record.view.opened = true;
-  record.era = {.ended = 7, .checkpoint = 8, .exclusive = 9, .informed = true, .started = 99};
+  record.era = {.ended = 7,
+                .checkpoint = 8,
+                .exclusive = 9,
+                .informed = true,
+                .started = 99,
+                .lender = 32,
+                .settled = 33,
+                .pin = {34, 35}};
   std::vector<std::byte> entry;
   encode_record(ShardId{4}, record, entry);
   // clang-format off
   EXPECT_EQ(entry, stored({{3, 1}, {4, 4}, {50, 8}, {2, 2}, {77, 8},
                            {10, 2}, {20, 8}, {11, 2}, {21, 8}, {12, 2}, {22, 8}, {13, 2}, {23, 8}, {14, 2}, {24, 8},
-                           {5, 4}, {6, 4}, {7, 4}, {8, 4}, {9, 4}, {1, 1}, {0, 4}}));
+                           {5, 4}, {6, 4}, {7, 4}, {8, 4}, {9, 4}, {1, 1}, {0, 4},
+                           {31, 4}, {32, 4}, {33, 4}, {34, 4}, {35, 4}}));
   // clang-format on
   const Record read = decode_record(entry);
   EXPECT_FALSE(read.view.opened);
   EXPECT_EQ(read.era.started, 0);
+  EXPECT_EQ(read.view.rewind, record.view.rewind);
+  EXPECT_EQ(read.era.pin, record.era.pin);
+  entry.resize(entry.size() - 20);
+  const Record of_format_2 = decode_record(entry);
+  EXPECT_EQ(of_format_2.view.rewind, (Rewind{5, 6, 0}));
+  EXPECT_EQ(of_format_2.era, (Era{7, 8, 9, true}));
 }
 
 }  // namespace

@@ -38,13 +38,13 @@ class InFolder : public testing::Test {
   /// The same writes made the golden folder.
   void write_samples() {
     const auto store = start().store;
-    store->put_seal(ShardId{1}, Generation{3});
+    store->put_seal(ShardId{1}, Generation{3}, 1);
     store->put_record(ShardId{2}, record_of(4, 1));
     for (std::uint64_t serial = 1; serial <= 12; ++serial) {
       store->put(PageId{serial << 30}, version_of(serial), body_of(serial));
       if (serial % 5 == 0) commit(*store);
     }
-    store->put_seal(ShardId{1}, Generation{9});
+    store->put_seal(ShardId{1}, Generation{9}, 2);
     store->put_record(ShardId{2}, record_of(8, 2500));
     commit(*store);
   }
@@ -54,6 +54,7 @@ class InFolder : public testing::Test {
     EXPECT_FALSE(recovered.first_start);
     ASSERT_EQ(recovered.shards.size(), 2);
     EXPECT_EQ(recovered.shards[0].sealed, Generation{9});
+    EXPECT_EQ(recovered.shards[0].started, 2);
     EXPECT_EQ(recovered.shards[0].record.view.generation, Generation{});
     EXPECT_EQ(recovered.shards[1].shard, ShardId{2});
     EXPECT_TRUE(same(recovered.shards[1].record, record_of(8, 2500)));
@@ -168,7 +169,7 @@ TEST_F(InFolder, AFolderOfEachFormatOpensWholeAndIsThenOfTheNewest) {
     fs::remove_all(folder);
     fs::copy(fs::path{GOLDEN_FOLDERS} / name, folder);
     expect_samples();
-    EXPECT_TRUE(read_file(folder / "identity").value().starts_with("fdsm store format 2\n"));
+    EXPECT_TRUE(read_file(folder / "identity").value().starts_with("fdsm store format 3\n"));
     expect_samples();
   }
 }
@@ -181,10 +182,10 @@ TEST_F(InFolder, ARefusedStartLeavesTheFolderToTheOlderVersion) {
 }
 
 TEST_F(InFolder, ANewerFormatIsRefused) {
-  const std::string text = "fdsm store format 3\nwhatever it needs\n";
+  const std::string text = "fdsm store format 4\nwhatever it needs\n";
   std::ofstream(folder / "identity") << fmt::format("{}checksum {:016x}\n", text,
                                                     XXH3_64bits(text.data(), text.size()));
-  EXPECT_NE(refusal(me).find("holds 'fdsm store format 3'"), std::string::npos);
+  EXPECT_NE(refusal(me).find("holds 'fdsm store format 4'"), std::string::npos);
 }
 
 TEST_F(InFolder, AChangeOfDurabilityCannotHideSavesThatTheLogLacks) {
