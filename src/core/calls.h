@@ -117,6 +117,8 @@ struct Health {
   std::uint32_t oldest_edition = 0;
   std::uint32_t newest_edition = 0;
   std::vector<NodeId> missing;  ///< Keepers that are away or not caught up.
+  /// Shards that will never serve again, because three of their keepers were declared lost. In order.
+  std::vector<ShardId> lost;
 };
 
 /// The values of all ranks.
