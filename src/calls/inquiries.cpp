@@ -134,6 +134,10 @@ Health Inquiries::health(const Inquiry& inquiry) const {
                              [&](const Seat& other) { return context_.host(other.node).domain; });
       health.most_in_one_domain = std::max(health.most_in_one_domain, static_cast<std::uint32_t>(together));
     }
+    const auto gone =
+        std::ranges::count(seats, true, [&](const Seat& seat) { return context_.host(seat.node).lost; });
+    if (present<quorum&& static_cast<std::size_t>(gone)> keeper_count - quorum)
+      health.lost.emplace_back(ShardId{index});
     health.serving += present >= quorum ? 1 : 0;
     health.whole += present == keeper_count && settled ? 1 : 0;
   }

@@ -118,7 +118,9 @@ constexpr std::string_view assumptions =
     "that no other\n"
     "keeper of the same pages has a disk that has gone back in time. If that is wrong, saved writes can be "
     "lost.\n"
-    "Pages that may have had all their copies there fail; they never read as old bytes.";
+    "Pages that had three of their five keepers there are lost for good, and never read as old bytes. `fdsm "
+    "status`\n"
+    "names them, and `fdsm dump --salvage` copies the rest.";
 
 Result<int> forget(const Options& options) {
   if (!options.sure) return fail(fmt::format("nothing was changed.\n{}\nIf so, give --yes.", assumptions));

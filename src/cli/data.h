@@ -18,6 +18,7 @@ struct DataOptions {
   std::optional<Format> chosen_format;
   bool restore = false;
   bool as_is = false;
+  bool salvage = false;
   bool quiet = false;
 
   void add_to(CLI::App& command, const std::string& file_help);

@@ -155,6 +155,11 @@ void check_reach(Findings& findings, const ClusterFolder& folder, const ClusterC
     const Result<NodeReport>& report = (*reports)[i];
     if (report) {
       reached.push_back(i);
+      if (!report->disk_trouble.empty()) {
+        findings.add(Verdict::fail, "disk",
+                     fmt::format("{} keeps no pages: {}", config.name(static_cast<NodeId>(i)),
+                                 printable(report->disk_trouble)));
+      }
       if ((*report)["deputies_unheard"] > 0) without_udp.push_back(i);
     } else if (!config.hosts[i].retired && !config.hosts[i].lost) {
       const int code = report.error().code;

@@ -1,5 +1,7 @@
 // fdsm dump
 #include "cli/data.h"
+#include "cli/health.h"
+#include "cli/lost_shards.h"
 #include "cli/progress.h"
 #include "dump/image.h"
 #include "dump/npy.h"
@@ -39,6 +41,45 @@ class Dump {
     return true;
   }
 
+  /// Deals with a cluster that has lost shards for good. False if that makes no difference to this dump.
+  Result<bool> try_despite_loss() {
+    const ClusterFolder folder{options_.dir};
+    const auto config = load_cluster(folder);
+    FDSM_TRY(config);
+    const auto forgotten = std::ranges::count(config->hosts, true, &HostConfig::lost);
+    if (static_cast<std::size_t>(forgotten) <= keeper_count - quorum) return false;
+    const auto health = survey(folder, *config, {});
+    FDSM_TRY(health);
+    if (health->lost.empty()) return false;
+    if (names_are_lost(*health) && options_.array)
+      return fail(
+          "the arrays' names were lost with three keepers; --salvage without --array copies the bytes that "
+          "are left");
+    if (options_.restore)
+      return fail("the block cannot be restored, as parts of it are lost; see `fdsm status`");
+
+    const auto array = chosen_array();
+    FDSM_TRY(array);
+    const std::string header = header_of(*array);
+    const dump::Extent extent = extent_of(*array, header);
+    const auto lost = lost_ranges(*health, *config, {extent.in_block, extent.in_block + extent.bytes});
+    if (lost.empty()) return false;
+    if (!options_.salvage || format_ == Format::image) {
+      return fail(fmt::format(
+          "{} went with three forgotten keepers. --salvage, with --format raw or --array, copies the rest",
+          describe(lost)));
+    }
+    auto file = dump::OutputFile::create(options_.file);
+    FDSM_TRY(file);
+    FDSM_TRY(file->write(0, std::as_bytes(std::span{header})));
+    Progress progress{"dumping", extent.bytes, options_.quiet};
+    FDSM_TRY(salvage(session_.cluster(), *file, extent, lost, std::ref(progress)));
+    FDSM_TRY(file->commit(extent.in_file + extent.bytes));
+    say(fmt::format("wrote {}: {}", options_.file, progress.outcome()));
+    fmt::print(stderr, "{} has bytes of 0xff in place of {}\n", options_.file, describe(lost));
+    return true;
+  }
+
   void say(std::string_view words) const {
     if (!options_.quiet) fmt::print(stderr, "{}\n", words);
   }
@@ -49,6 +90,16 @@ class Dump {
     const auto array = session_.directory().find(*options_.array);
     if (!array) return fail(array.error().cause + "; see `fdsm arrays`");
     return *array;
+  }
+
+  [[nodiscard]] std::string header_of(const std::optional<arrays::Array>& array) const {
+    return array && format_ == Format::npy ? dump::npy_header(*array) : "";
+  }
+
+  [[nodiscard]] dump::Extent extent_of(const std::optional<arrays::Array>& array,
+                                       std::string_view header) const {
+    return array ? dump::Extent{array->offset, header.size(), array->bytes}
+                 : dump::Extent{.bytes = session_.block_bytes()};
   }
 
   Result<std::optional<job::Pin>> pin_running_job() const {
@@ -77,10 +128,9 @@ class Dump {
   Result<std::uint64_t> write(const dump::OutputFile& file, const job::JobRecord* unheld) {
     const auto array = chosen_array();
     FDSM_TRY(array);
-    const std::string header = format_ == Format::npy ? dump::npy_header(**array) : "";
+    const std::string header = header_of(*array);
     FDSM_TRY(file.write(0, std::as_bytes(std::span{header})));
-    const dump::Extent extent = *array ? dump::Extent{(*array)->offset, header.size(), (*array)->bytes}
-                                       : dump::Extent{.bytes = session_.block_bytes()};
+    const dump::Extent extent = extent_of(*array, header);
     Progress progress{"dumping", extent.bytes, options_.quiet};
     const auto summary = dump::copy_out(session_.cluster(), file, extent, std::ref(progress));
     FDSM_TRY(summary);
@@ -113,6 +163,9 @@ Result<int> run_dump(const DataOptions& options) {
   const auto session = DataSession::open(options);
   FDSM_TRY(session);
   Dump dump{options, *format, *session};
+  const auto salvaged = dump.try_despite_loss();
+  FDSM_TRY(salvaged);
+  if (*salvaged) return 0;
   for (int tries = 0; tries < most_tries; ++tries) {
     const auto done = dump.try_once();
     FDSM_TRY(done);
@@ -128,6 +181,11 @@ void add_dump(CLI::App& app) {
   auto options = std::make_shared<DataOptions>();
   CLI::App& command = *app.add_subcommand("dump", "Copy the block, or one array, to a file");
   options->add_to(command, "The file to write. It is replaced only once the dump is whole");
+  command
+      .add_flag_callback(
+          "--salvage", [options] { options->salvage = options->as_is = true; },
+          "As --as-is, with bytes of 0xff in place of ranges that are lost for good")
+      ->excludes("--restore");
   command.footer(
       "A running job is held at its next checkpoint, and the dump is exactly that checkpoint.\n"
       "  fdsm dump --dir cluster block.fdsm\n"

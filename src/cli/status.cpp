@@ -8,6 +8,7 @@
 #include "cli/health.h"
 #include "cli/json.h"
 #include "cli/local_node.h"
+#include "cli/lost_shards.h"
 #include "system/text.h"
 #include "transport/observer.h"
 
@@ -35,7 +36,22 @@ struct Disks {
   std::size_t most_together = 0;  ///< Nodes that depend on one machine or file server.
   std::string file_system;        ///< A network file system that several nodes share.
   std::size_t on_file_system = 0;
+  std::map<NodeId, std::string> troubles;
 };
+
+/// Nodes that are missing may not answer, so it asks only briefly.
+Disks ask_about_troubles(const ClusterFolder& folder, const ClusterConfig& config, const Health& health) {
+  const auto reports = load_key(folder.key()).and_then([&](const ClusterKey& key) {
+    return observe(config, key, {}, std::chrono::seconds{1},
+                   [&](NodeId node) { return std::ranges::binary_search(health.missing, node); });
+  });
+  Disks disks;
+  for (std::size_t node = 0; reports && node < reports->size(); ++node) {
+    if (const auto& report = (*reports)[node]; report && !report->disk_trouble.empty())
+      disks.troubles[static_cast<NodeId>(node)] = report->disk_trouble;
+  }
+  return disks;
+}
 
 Disks ask_about_disks(const ClusterFolder& folder, const ClusterConfig& config) {
   const auto keeps = [&](NodeId node) {
@@ -98,6 +114,7 @@ std::string describe_survival(const Health& health, const Disks& disks) {
 
 const char* describe_state(const Health& health) {
   if (is_healthy(health)) return "healthy";
+  if (!health.lost.empty()) return "lost in part: some pages will never be served again";
   if (health.serving != health.shards) return "unavailable in part: operations on some pages wait";
   if (health.whole == health.shards)
     return "changing: every page is served, but the host list is not settled";
@@ -118,10 +135,24 @@ void print_text(const Health& health, const Disks& disks, const ClusterConfig& c
     fmt::print(
         "hosts     nodes go by different host lists; if that lasts, give every host the same cluster.toml\n");
   }
-  for (const NodeId node : health.missing) fmt::print("missing   {}\n", config.name(node));
+  for (const NodeId node : health.missing) {
+    const auto trouble = disks.troubles.find(node);
+    fmt::print("missing   {}{}\n", config.name(node),
+               trouble == disks.troubles.end() ? "" : ": " + printable(trouble->second));
+  }
+  if (health.lost.empty()) return;
+  fmt::print("lost      for good, with three forgotten keepers: {}{}\n",
+             describe(lost_ranges(health, config)),
+             names_are_lost(health) ? ", the arrays' names and the job record" : "");
+  fmt::print("          `fdsm dump --salvage` copies the rest, for a new cluster to load\n");
 }
 
 nlohmann::ordered_json to_json(const Health& health, const Disks& disks, const ClusterConfig& config) {
+  auto lost = nlohmann::ordered_json::array();
+  for (const ByteRange& range : lost_ranges(health, config))
+    lost.push_back({{"offset", range.begin}, {"bytes", range.end - range.begin}});
+  auto troubles = nlohmann::ordered_json::object();
+  for (const auto& [node, trouble] : disks.troubles) troubles[std::to_string(raw(node))] = trouble;
   return {{"healthy", is_healthy(health)},
           {"cluster", fmt::format("{:016x}", config.id)},
           {"size", config.size},
@@ -133,6 +164,8 @@ nlohmann::ordered_json to_json(const Health& health, const Disks& disks, const C
           {"serving", health.serving},
           {"whole", health.whole},
           {"missing", numbers_of(health.missing)},
+          {"disk_troubles", troubles},
+          {"lost", lost},
           {"survives_nodes", is_healthy(health) ? keeper_count - quorum : 0},
           {"survives_machines", machines_survived(health, disks)},
           {"survives_power_cut", disks.known && disks.outlast_reboot}};
@@ -143,7 +176,9 @@ Result<int> run(const StatusArguments& arguments) {
   const auto config = load_cluster(folder);
   const auto health =
       config.and_then([&](const ClusterConfig& loaded) { return survey(folder, loaded, arguments.wait); });
-  const Disks disks = health && is_healthy(*health) ? ask_about_disks(folder, *config) : Disks{};
+  const Disks disks = !health               ? Disks{}
+                      : is_healthy(*health) ? ask_about_disks(folder, *config)
+                                            : ask_about_troubles(folder, *config, *health);
   if (arguments.json) {
     print_json(health ? to_json(*health, disks, *config)
                       : nlohmann::ordered_json{{"healthy", false}, {"error", health.error().message}});

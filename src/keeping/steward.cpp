@@ -252,6 +252,8 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
   }
   if (!(keeper_.serving(shard) || keeper_.refilling(shard)) || view.rewind.number < inquiry.rewind.number) {
     kept->waiting.insert(from.node);
+    // Going by seats that have long been replaced, the sender could take the shard for lost.
+    if (std::ranges::any_of(context_.hosts, &Host::lost)) links_.post(from.node, msg::Opened{shard, view});
     return;
   }
 

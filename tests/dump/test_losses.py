@@ -1,0 +1,85 @@
+"""What an operator is told, and can still get out, when disks fill up or are lost."""
+
+import json
+import os
+import resource
+import signal
+import time
+import unittest
+from pathlib import Path
+
+import numpy as np
+from user import FDSM, Argument, UserTest, attempt, cluster, run
+
+SIZE = 4 << 20
+
+
+class Losses(UserTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.cluster = self.enterContext(cluster(self.folder / "cluster", nodes=8, size=str(SIZE)))
+        self.field = np.random.default_rng(1).random(SIZE // 8)
+        np.save(self.folder / "in.npy", self.field)
+
+    def fdsm(self, *words: Argument) -> tuple[int, str]:
+        return attempt(FDSM, *words, "--dir", self.cluster, cwd=self.folder)
+
+    def load(self) -> None:
+        run(FDSM, "load", "--array", "ice", "in.npy", "--dir", self.cluster, cwd=self.folder)
+
+    def pid(self, node: int) -> int:
+        return int(Path(self.cluster / f"node-{node}" / "pid").read_text())
+
+    def forget(self, *nodes: int) -> np.ndarray:
+        """Returns which elements are lost, once all the others are served."""
+        for node in nodes:
+            os.kill(self.pid(node), signal.SIGKILL)
+        while self.fdsm("cluster", "forget", *nodes, "--yes")[0] != 0:
+            time.sleep(0.05)  # Until they have died.
+        output = self.fdsm("status", "--json")[1]
+        lost = np.zeros(SIZE // 8, bool)
+        for part in json.loads(output)["lost"]:
+            lost[part["offset"] // 8:][: part["bytes"] // 8] = True
+        self.assertTrue(lost.any() and not lost.all(), output)
+        self.assertIn("for good", self.fdsm("status")[1])
+        return lost
+
+    def expect_the_rest(self, salvaged: np.ndarray, lost: np.ndarray) -> None:
+        np.testing.assert_array_equal(salvaged, np.where(lost, np.nan, self.field))
+
+    def test_what_three_forgotten_keepers_leave_of_an_array_is_dumped_only_on_request(self) -> None:
+        self.load()
+        lost = self.forget(5, 6, 7)
+        for words in (["--array", "ice", "out.npy"], ["--as-is", "image"], ["--salvage", "image"]):
+            status, output = self.fdsm("dump", *words)
+            self.assertEqual(status, 1, output)
+            self.assertIn("went with three forgotten keepers", output)
+        self.assertEqual(self.fdsm("dump", "--salvage", "--array", "ice", "out.npy")[0], 0)
+        self.expect_the_rest(np.load(self.folder / "out.npy"), lost)
+
+    def test_the_bytes_can_be_dumped_when_the_names_and_the_job_record_are_lost(self) -> None:
+        self.load()
+        lost = self.forget(0, 1, 2)
+        self.assertIn("names were lost", self.fdsm("dump", "--salvage", "--array", "ice", "out.npy")[1])
+        self.assertEqual(self.fdsm("dump", "--salvage", "--format", "raw", "out")[0], 0)
+        self.expect_the_rest(np.fromfile(self.folder / "out"), lost)
+
+    # A limit on the size of files stands in for a full disk.
+    def test_a_full_disk_is_named_and_its_keeper_comes_back_by_itself(self) -> None:
+        node = self.pid(3)
+        usual = resource.prlimit(node, resource.RLIMIT_FSIZE)
+        resource.prlimit(node, resource.RLIMIT_FSIZE, (512 << 10, usual[1]))
+        self.load()
+        for command in ("status", "doctor"):
+            while "File too large" not in (said := self.fdsm(command))[1]:
+                self.load()
+            self.assertEqual(said[0], 1, said[1])
+        resource.prlimit(node, resource.RLIMIT_FSIZE, usual)
+        self.assertEqual(self.fdsm("status", "--wait", "60")[0], 0)
+        self.assertEqual(self.pid(3), node)
+        self.assertEqual(self.fdsm("dump", "--array", "ice", "out.npy")[0], 0)
+        np.testing.assert_array_equal(np.load(self.folder / "out.npy"), self.field)
+
+
+if __name__ == "__main__":
+    unittest.main()
