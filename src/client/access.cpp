@@ -1,6 +1,6 @@
 // The C API's explicit reads, writes and atomics.
 #include "client/attachment.h"
-#include "client/exchange.h"
+#include "client/caller.h"
 
 namespace fdsm {
 namespace {
@@ -75,8 +75,8 @@ bool read_cached(const NodeLink& link, const Piece& piece, std::byte* to) {
 
 [[gnu::noinline]] int read_pages(Attachment& self, Range range, std::byte* to) {
   Outcome failed = Outcome::ok;
-  const Outcome stopped = Exchange{*self.link, self.timeout()}.many(
-      range.pages(), Exchange::Pool::common,
+  const Outcome stopped = Caller{*self.link, self.timeout()}.many(
+      range.pages(), Caller::Pool::common,
       [&](std::size_t index) {
         const Piece piece = range.piece(index);
         return !read_cached(*self.link, piece, to + piece.from_start);
@@ -101,8 +101,8 @@ bool read_cached(const NodeLink& link, const Piece& piece, std::byte* to) {
 int write_pages(Attachment& self, Range range, const std::byte* from) {
   Outcome failed = Outcome::ok;
   bool some_effect = false;
-  const Outcome stopped = Exchange{*self.link, self.timeout()}.many(
-      range.pages(), range.pages() == 1 ? Exchange::Pool::all : Exchange::Pool::common,
+  const Outcome stopped = Caller{*self.link, self.timeout()}.many(
+      range.pages(), range.pages() == 1 ? Caller::Pool::all : Caller::Pool::common,
       [](std::size_t) { return true; },
       [&](std::size_t index, Channel::Payload& payload) {
         const Piece piece = range.piece(index);
@@ -127,7 +127,7 @@ int write_pages(Attachment& self, Range range, const std::byte* from) {
 int apply_atomic(fdsm_t* dsm, std::uint64_t offset, Operation::Kind kind, std::uint64_t operand,
                  std::uint64_t desired, std::uint64_t* before) {
   return with_word(dsm, offset, [&](Attachment& self, const Piece& word) {
-    const Reply reply = Exchange{*self.link, self.timeout()}.one([&](Channel::Payload& payload) {
+    const Reply reply = Caller{*self.link, self.timeout()}.one([&](Channel::Payload& payload) {
       std::memcpy(payload.data(), &desired, word_size);
       return Request{.kind = Kind::modify,
                      .variety = raw(kind),
@@ -181,7 +181,7 @@ int fdsm_wait_at_least(fdsm_t* dsm, uint64_t offset, uint64_t value) {
     const bool cached = self.link->read_cached(word.page, word.offset, &now, word_size);
     if (cached && (now > value || (now == value && self.last_awaited == value))) return FDSM_OK;
     self.last_awaited = value;
-    return raw(Exchange{*self.link, self.timeout()}
+    return raw(Caller{*self.link, self.timeout()}
                    .ask({.kind = Kind::wait, .offset = word.offset, .page = word.page, .value = value})
                    .outcome);
   });
@@ -190,14 +190,14 @@ int fdsm_wait_at_least(fdsm_t* dsm, uint64_t offset, uint64_t value) {
 int fdsm_prefetch(fdsm_t* dsm, uint64_t offset, size_t bytes, int for_writing) {
   const Range range{offset, bytes};
   return with_range(dsm, range, [&](Attachment& self) -> int {
-    Exchange exchange{*self.link, {}};
-    if (const Outcome standing = exchange.standing(); standing != Outcome::ok) return raw(standing);
+    Caller caller{*self.link, {}};
+    if (const Outcome standing = caller.standing(); standing != Outcome::ok) return raw(standing);
     const Access wanted = for_writing != 0 ? Access::write : Access::read;
     std::uint64_t first = offset / page_size;
     const std::uint64_t end = first + range.pages();
     while (first < end && self.link->table().access(PageId{first}) >= wanted) ++first;
     if (first < end) {
-      exchange.hint(
+      caller.hint(
           {.kind = Kind::prefetch, .variety = raw(wanted), .page = PageId{first}, .value = end - first});
     }
     return FDSM_OK;

@@ -2,7 +2,7 @@
 #include <cstdlib>
 
 #include "client/attachment.h"
-#include "client/exchange.h"
+#include "client/caller.h"
 #include "client/interposed.h"
 
 namespace fdsm {
@@ -10,7 +10,7 @@ namespace {
 
 int make(fdsm_t* dsm, const Call& call) {
   return with_attachment(
-      dsm, [&](Attachment& self) -> int { return raw(Exchange{*self.link, self.timeout()}.make(call)); });
+      dsm, [&](Attachment& self) -> int { return raw(Caller{*self.link, self.timeout()}.make(call)); });
 }
 
 int attach(const char* socket, fdsm_t** out) {
@@ -94,7 +94,7 @@ const char* fdsm_last_error(void) { return last_error(); }
 int fdsm_map(fdsm_t* dsm, void** base) {
   return with_attachment(dsm, [&](Attachment& self) -> int {
     if (base == nullptr) return fail(Outcome::invalid, "there is nowhere to put the address");
-    if (self.link->inherited()) return raw(Exchange{*self.link, {}}.standing());
+    if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
     const std::lock_guard lock{self.mapping_mutex};
     Outcome outcome = Outcome::ok;
     if (!self.mapping) self.mapping = Mapping::create(*self.link, self.timeout(), outcome);

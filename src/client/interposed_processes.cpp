@@ -9,7 +9,7 @@
 
 #include "client/attachment.h"
 #include "client/bounce.h"
-#include "client/exchange.h"
+#include "client/caller.h"
 #include "client/interposed.h"
 
 namespace fdsm {
@@ -46,7 +46,7 @@ class TheirBlock {
   /// The other process takes these stores for its own, and its fdsm_sync would not cover them.
   void save() const {
     // Only fdsm_interrupt makes this fail in a process that maps the block.
-    while (!visit_ && Exchange{mapping_->link(), {}}.make(call::Sync{}) != Outcome::ok) {
+    while (!visit_ && Caller{mapping_->link(), {}}.make(call::Sync{}) != Outcome::ok) {
     }
   }
 

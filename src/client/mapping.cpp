@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#include "client/exchange.h"
+#include "client/caller.h"
 #include "client/inheritance.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
@@ -39,14 +39,14 @@ std::unique_ptr<Mapping> Mapping::create(NodeLink& link, Timeout timeout, Outcom
   outcome = Outcome::ok;
   const auto established = mapping->establish(timeout, outcome);
   if (established) return mapping;
-  // If the exchange with the node failed, it has set both already.
+  // If the call to the node failed, it has set both already.
   if (outcome == Outcome::ok) fail(outcome = Outcome::invalid, established.error().message);
   return nullptr;
 }
 
 Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
-  Exchange exchange{link_, timeout};
-  const auto in_time = [&] { return (outcome = exchange.standing()) == Outcome::ok; };
+  Caller caller{link_, timeout};
+  const auto in_time = [&] { return (outcome = caller.standing()) == Outcome::ok; };
   if (!in_time()) return fail("no node");
   FDSM_TRY(check_for_tools());
   inheritance::renounce();
@@ -73,7 +73,7 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
     fail(outcome = Outcome::unavailable, "the node is gone: " + sent.error().message);
     return sent;
   }
-  outcome = exchange.ask({.kind = Request::Kind::map}).outcome;
+  outcome = caller.ask({.kind = Request::Kind::map}).outcome;
   if (outcome != Outcome::ok) return fail("refused");
 
   link_.channel().mapped = true;

@@ -6,7 +6,7 @@
 #include <cstdlib>
 
 #include "channel/encoding.h"
-#include "client/exchange.h"
+#include "client/caller.h"
 #include "system/unix_socket.h"
 
 namespace fdsm {
@@ -163,24 +163,22 @@ Answer NodeLink::call(const Call& call, Timeout timeout) {
 
 std::vector<Answer> NodeLink::call_all(std::span<const Call> calls, Timeout timeout) {
   std::vector<Answer> answers(calls.size(), Answer{.outcome = Outcome::unavailable});
-  Exchange exchange{*this, timeout};
+  Caller caller{*this, timeout};
   const bool frees_others = calls.size() == 1 && (std::holds_alternative<call::Unlock>(calls[0]) ||
                                                   std::holds_alternative<call::Modify>(calls[0]));
-  const Outcome stopped = exchange.many(
-      calls.size(), frees_others ? Exchange::Pool::all : Exchange::Pool::common,
-      [](std::size_t) { return true; },
+  const Outcome stopped = caller.many(
+      calls.size(), frees_others ? Caller::Pool::all : Caller::Pool::common, [](std::size_t) { return true; },
       [&](std::size_t index, Channel::Payload& payload) { return encode_call(calls[index], payload); },
       [&](std::size_t index, Kind kind, const Reply& reply, const Channel::Payload& payload) {
         answers[index] = decode_answer(kind, reply, payload);
         return true;
       });
-  for (std::size_t index = exchange.started(); index < calls.size(); ++index)
-    answers[index].outcome = stopped;
+  for (std::size_t index = caller.started(); index < calls.size(); ++index) answers[index].outcome = stopped;
   return answers;
 }
 
 Outcome NodeLink::raise_era(Era era) {
-  return Exchange{*this, patience_}
+  return Caller{*this, patience_}
       .one([&](Channel::Payload& payload) {
         return Request{.kind = Kind::raise_era, .length = encode_era(era, payload)};
       })
@@ -189,21 +187,21 @@ Outcome NodeLink::raise_era(Era era) {
 
 std::optional<Era> NodeLink::era() {
   std::optional<Era> era;
-  Exchange{*this, patience_}.one([](Channel::Payload&) { return Request{.kind = Kind::era}; },
-                                 [&](const Channel::Payload& payload) { era = decode_era(payload); });
+  Caller{*this, patience_}.one([](Channel::Payload&) { return Request{.kind = Kind::era}; },
+                               [&](const Channel::Payload& payload) { era = decode_era(payload); });
   return era;
 }
 
 Outcome NodeLink::join(const Membership& membership) {
   const bool was_rank = rank_.exchange(true);
-  const Reply reply = Exchange{*this, patience_}.one(
+  const Reply reply = Caller{*this, patience_}.one(
       [&](Channel::Payload& payload) { return encode_join(membership, payload); });
   if (reply.outcome != Outcome::ok) rank_ = was_rank;
   return reply.outcome;
 }
 
 Reply NodeLink::ask_counter(std::string_view name, Timeout timeout) {
-  return Exchange{*this, timeout}.one([&](Channel::Payload& payload) {
+  return Caller{*this, timeout}.one([&](Channel::Payload& payload) {
     return Request{.kind = Kind::counter, .length = encode_text(name, payload)};
   });
 }

@@ -61,7 +61,7 @@ class NodeLink final : public Connection {
   [[noreturn]] void end() const;
 
  private:
-  friend class Exchange;
+  friend class Caller;
 
   /// The threads that wait for a slot of one pool.
   struct Line {

@@ -1,4 +1,4 @@
-#include "client/exchange.h"
+#include "client/caller.h"
 
 #include <sys/eventfd.h>
 #include <unistd.h>
@@ -61,24 +61,24 @@ const char* why_invalid(Kind kind) {
 }  // namespace
 
 // NOLINTNEXTLINE(*-member-init): a flight is written before it is read.
-Exchange::Exchange(NodeLink& link, Timeout timeout)
+Caller::Caller(NodeLink& link, Timeout timeout)
     : link_(link),
       deadline_(timeout == Timeout{} ? never : boot_time() + timeout),
       interrupts_before_(link.interrupts_),
       next_slot_(usual_slot) {}
 
-Exchange::~Exchange() {
+Caller::~Caller() {
   // Only an exception leaves requests in flight.
   if (holds_slot_) release();
   for (deadline_ = Time{}; posted_ != collected_; release()) (void)await();
 }
 
-Reply Exchange::ask(const Request& request) {
+Reply Caller::ask(const Request& request) {
   if (request.kind == Kind::wait) return wait_for_word(request);
   return one([&](Channel::Payload&) { return request; });
 }
 
-Outcome Exchange::make(const Call& call) {
+Outcome Caller::make(const Call& call) {
   const bool locks = std::holds_alternative<call::Lock>(call);
   const Reply reply = one([&](Channel::Payload& payload) { return encode_call(call, payload); },
                           [](const Channel::Payload&) {},
@@ -90,7 +90,7 @@ Outcome Exchange::make(const Call& call) {
   return reply.outcome;
 }
 
-Reply Exchange::wait_for_word(const Request& request) {
+Reply Caller::wait_for_word(const Request& request) {
   // Those that have the slots may all be waiting for this thread, so without one it reads the word instead.
   for (;; std::this_thread::sleep_for(slotless_poll)) {
     if (const Outcome stopped = standing(); stopped != Outcome::ok) return {.outcome = stopped};
@@ -111,7 +111,7 @@ Reply Exchange::wait_for_word(const Request& request) {
   }
 }
 
-void Exchange::hint(const Request& request) {
+void Caller::hint(const Request& request) {
   if (const auto slot = try_claim(Pool::common)) {
     post(*slot, 0, request);
     ++collected_;
@@ -119,7 +119,7 @@ void Exchange::hint(const Request& request) {
   }
 }
 
-Outcome Exchange::standing() {
+Outcome Caller::standing() {
   if (link_.inherited()) {
     return explain(Outcome::invalid, Kind::command,
                    "a child of fork cannot use its parent's handle; attach again");
@@ -131,7 +131,7 @@ Outcome Exchange::standing() {
   return Outcome::ok;
 }
 
-std::optional<std::size_t> Exchange::try_claim(Pool pool) {
+std::optional<std::size_t> Caller::try_claim(Pool pool) {
   const std::size_t limit = Channel::slot_count - (raw(Pool::all) - raw(pool)) * slots_a_pool;
   for (std::size_t step = 0; step < limit; ++step) {
     const std::size_t index = (next_slot_ + step) % limit;
@@ -147,7 +147,7 @@ std::optional<std::size_t> Exchange::try_claim(Pool pool) {
   return std::nullopt;
 }
 
-std::optional<std::size_t> Exchange::claim(Pool pool, Outcome& stopped) {
+std::optional<std::size_t> Caller::claim(Pool pool, Outcome& stopped) {
   stopped = standing();
   if (stopped != Outcome::ok) return std::nullopt;
   NodeLink::Line& line = link_.lines_[raw(pool)];
@@ -166,7 +166,7 @@ std::optional<std::size_t> Exchange::claim(Pool pool, Outcome& stopped) {
   return slot;
 }
 
-void Exchange::post(std::size_t slot, std::size_t index, const Request& request) {
+void Caller::post(std::size_t slot, std::size_t index, const Request& request) {
   Channel& channel = link_.channel();
   channel.slots[slot].request = request;
   channel.slots[slot].state.store(State::posted, std::memory_order_release);
@@ -177,12 +177,12 @@ void Exchange::post(std::size_t slot, std::size_t index, const Request& request)
   if (posted_ % ring_every == 0) ring();
 }
 
-void Exchange::ring() {
+void Caller::ring() {
   if (!std::exchange(rung_, true) && link_.table().node_asleep().load())
     ::eventfd_write(link_.doorbell_.get(), 1);
 }
 
-Reply Exchange::await() {
+Reply Caller::await() {
   const Flight flight = flights_[collected_ % window];
   Slot& slot = link_.channel().slots[flight.slot];
   if (slot.state.load() != State::answered) wait_for_answer(slot, flight.kind);
@@ -198,14 +198,14 @@ Reply Exchange::await() {
   return reply;
 }
 
-void Exchange::release() {
+void Caller::release() {
   if (!std::exchange(holds_slot_, false)) return;
   const std::size_t slot = flights_[(collected_ - 1) % window].slot;
   link_.channel().slots[slot].state.store(State::free, std::memory_order_release);
   next_slot_ = slot;
 }
 
-void Exchange::wait_for_answer(Slot& slot, Kind kind) {
+void Caller::wait_for_answer(Slot& slot, Kind kind) {
   const auto answered = [&] { return slot.state.load(std::memory_order_relaxed) == State::answered; };
   const auto go_to_sleep = [&] { (void)sleep(slot, deadline_, true); };
   ring();
@@ -215,7 +215,7 @@ void Exchange::wait_for_answer(Slot& slot, Kind kind) {
   pages_move ? go_to_sleep() : spin.wait(answered, go_to_sleep);
 }
 
-bool Exchange::sleep(Slot& slot, Time until, bool interruptible) const {
+bool Caller::sleep(Slot& slot, Time until, bool interruptible) const {
   while (slot.state.load() != State::answered) {
     slot.asleep = 1;
     const Duration left = until == never ? never : until - boot_time();
@@ -227,7 +227,7 @@ bool Exchange::sleep(Slot& slot, Time until, bool interruptible) const {
   return true;
 }
 
-Reply Exchange::give_up(const Flight& flight) {
+Reply Caller::give_up(const Flight& flight) {
   Channel& channel = link_.channel();
   Slot& slot = channel.slots[flight.slot];
   if (slot.change(State::posted, State::free)) return {.outcome = Outcome::unavailable};
@@ -244,7 +244,7 @@ Reply Exchange::give_up(const Flight& flight) {
   return slot.reply;
 }
 
-Outcome Exchange::explain(Outcome outcome, Kind kind, std::string_view from_node) const {
+Outcome Caller::explain(Outcome outcome, Kind kind, std::string_view from_node) const {
   if (outcome == Outcome::invalid) {
     fail(outcome, from_node.empty() ? why_invalid(kind) : from_node);
     return outcome;

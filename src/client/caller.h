@@ -5,16 +5,16 @@
 
 namespace fdsm {
 
-class Exchange {
+class Caller {
  public:
   /// Each has the slots of the one before, and some more. So requests that wait for other threads cannot
   /// crowd out those that they wait for.
   enum class Pool : std::uint8_t { waits, first_locks, common, all };
 
-  Exchange(NodeLink& link, Timeout timeout);
-  Exchange(const Exchange&) = delete;
-  Exchange& operator=(const Exchange&) = delete;
-  ~Exchange();
+  Caller(NodeLink& link, Timeout timeout);
+  Caller(const Caller&) = delete;
+  Caller& operator=(const Caller&) = delete;
+  ~Caller();
 
   /// Keeps up to a window of `count` requests in flight.
   ///
