@@ -175,12 +175,11 @@ int fdsm_compare_swap(fdsm_t* dsm, uint64_t offset, uint64_t expected, uint64_t 
 
 int fdsm_wait_at_least(fdsm_t* dsm, uint64_t offset, uint64_t value) {
   return with_word(dsm, offset, [&](Attachment& self, const Piece& word) -> int {
-    std::uint64_t now = 0;
     // The last of its neighbours to arrive finds all their words ready. Its node must still hear of the
     // round, or it would not send them what they are waiting for.
-    const bool cached = self.link->read_cached(word.page, word.offset, &now, word_size);
-    if (cached && (now > value || (now == value && self.last_awaited == value))) return FDSM_OK;
-    self.last_awaited = value;
+    const auto now = self.link->peek(word.page, word.offset);
+    if (now && (*now > value || (*now == value && self.last_awaited == value))) return FDSM_OK;
+    if (self.last_awaited.exchange(value) != value) self.link->about_to_meet();
     return raw(Caller{*self.link, self.timeout()}
                    .ask({.kind = Kind::wait, .offset = word.offset, .page = word.page, .value = value})
                    .outcome);

@@ -79,6 +79,7 @@ Reply Caller::ask(const Request& request) {
 }
 
 Outcome Caller::make(const Call& call) {
+  link_.about_to_make(call);
   const bool locks = std::holds_alternative<call::Lock>(call);
   const Reply reply = one([&](Channel::Payload& payload) { return encode_call(call, payload); },
                           [](const Channel::Payload&) {},

@@ -64,7 +64,8 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   auto nameplate = Nameplate::of(link_).show();
   FDSM_TRY(nameplate);
   nameplate_ = std::move(*nameplate);
-  auto userfault = Userfault::watch(region_);
+  auto userfault = Userfault::watch(
+      region_, link_.channel().unmaps.wanted ? Userfault::Mode::unmapping : Userfault::Mode::plain);
   FDSM_TRY(userfault);
   userfault_ = std::move(*userfault);
 

@@ -122,6 +122,25 @@ Result<> NodeLink::map_files(std::vector<Fd> files, bool with_view) {
   return {};
 }
 
+std::optional<std::uint64_t> NodeLink::peek(PageId page, std::size_t offset) const {
+  std::uint64_t word = 0;
+  if (read_cached(page, offset, &word, sizeof word)) return word;
+  if (!usable() || !rank_ || !channel().mapped) return std::nullopt;
+  const Time deadline = channel().deadline.load(std::memory_order_acquire);
+  if (table_.access(page) != Access::write) return std::nullopt;
+  auto& place = *reinterpret_cast<std::uint64_t*>(view_.data() + raw(page) * page_size + offset);
+  word = std::atomic_ref{place}.load(std::memory_order_acquire);
+  // If the page left meanwhile, the word is its last here, or the zero of a hole.
+  return word != 0 && table_.access(page) == Access::write && boot_time() < deadline ? std::optional{word}
+                                                                                     : std::nullopt;
+}
+
+// The meetings of a checkpoint or a restore are no beats, so the node keeps its copies through them.
+void NodeLink::about_to_make(const Call& call) {
+  const auto* barrier = std::get_if<call::Barrier>(&call);
+  if (barrier != nullptr && barrier->purpose.kind < Purpose::Kind::checkpoint) about_to_meet();
+}
+
 NodeLink::~NodeLink() {
   closing_ = true;
   // Unlike close, this reaches the node even while a child of fork has the socket too.
@@ -163,6 +182,7 @@ Answer NodeLink::call(const Call& call, Timeout timeout) {
 
 std::vector<Answer> NodeLink::call_all(std::span<const Call> calls, Timeout timeout) {
   std::vector<Answer> answers(calls.size(), Answer{.outcome = Outcome::unavailable});
+  for (const Call& call : calls) about_to_make(call);
   Caller caller{*this, timeout};
   const bool frees_others = calls.size() == 1 && (std::holds_alternative<call::Unlock>(calls[0]) ||
                                                   std::holds_alternative<call::Modify>(calls[0]));

@@ -10,6 +10,8 @@
 #include "channel/region.h"
 #include "client/connection.h"
 #include "client/process.h"
+#include "paging/unmapper.h"
+#include "paging/userfault.h"
 
 namespace fdsm {
 
@@ -47,6 +49,16 @@ class NodeLink final : public Connection {
     const std::byte* const from = view_.data() + raw(page) * page_size + offset;
     return table_.read_saved(page, [&] { std::memcpy(to, from, bytes); }) && boot_time() < deadline;
   }
+
+  /// A word of the block, if that takes no message. A rank that maps the block could load it anyway, so it
+  /// need not be saved, and ranks of one node wait for each other without closing each other's pages.
+  [[nodiscard]] std::optional<std::uint64_t> peek(PageId page, std::size_t offset) const;
+  /// Call it before a barrier or a round of waits. It unmaps the copies that the node will then give up.
+  void about_to_meet() {
+    if (!inherited() && channel().mapped.load(std::memory_order_relaxed))
+      unmapper_.catch_up(channel().unmaps);
+  }
+  void about_to_make(const Call& call);
 
   /// In a child of fork, which has none of the mappings and must leave the socket alone.
   [[nodiscard]] bool inherited() const { return fork_depth() != fork_depth_; }
@@ -90,6 +102,7 @@ class NodeLink final : public Connection {
   Region table_region_;
   Region channel_;
   Holdings table_;
+  Unmapper unmapper_{block_address};
 
   std::atomic<bool> lost_{false};
   std::atomic<bool> rank_{false};

@@ -1,6 +1,6 @@
-add_library(fdsm_userfault STATIC probe.cpp userfault.cpp)
+add_library(fdsm_userfault STATIC probe.cpp unmapper.cpp userfault.cpp)
 target_link_libraries(fdsm_userfault PUBLIC fdsm_channel)
 
 # The node's side.
-add_library(fdsm_paging STATIC faulter.cpp process_handle.cpp shared_pages.cpp)
+add_library(fdsm_paging STATIC faulter.cpp hole_alarm.cpp page_tables.cpp process_handle.cpp shared_pages.cpp)
 target_link_libraries(fdsm_paging PUBLIC fdsm_userfault fdsm_core)

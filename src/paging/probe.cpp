@@ -15,7 +15,7 @@ Result<PagingSupport> try_features(const Disturbance& disturb) {
   FDSM_TRY(file);
   auto region = Region::map(file->get(), bytes, PROT_READ | PROT_WRITE);
   FDSM_TRY(region);
-  const auto userfault = Userfault::watch(*region, Userfault::Faults::fail);
+  const auto userfault = Userfault::watch(*region, Userfault::Mode::probing);
   FDSM_TRY(userfault);
 
   static constexpr PageBytes zeros{};

@@ -5,17 +5,13 @@
 #include <vector>
 
 #include "channel/region.h"
+#include "channel/unmaps.h"
 #include "core/types.h"
 
 namespace fdsm {
 
 /// Where every process maps the block: far from what the loader, malloc and AddressSanitizer use.
 inline constexpr std::uintptr_t block_address = 0x3000'0000'0000;
-
-struct PageRun {
-  PageId first{};
-  std::uint64_t count = 1;
-};
 
 struct Fault {
   PageId page{};
@@ -40,8 +36,11 @@ enum class Tampering : std::uint8_t {
 /// report.
 class Userfault {
  public:
-  /// What becomes of an access that is not allowed. Only a probe has them fail.
-  enum class Faults : std::uint8_t { wait, fail };
+  enum class Mode : std::uint8_t {
+    plain,      ///< Accesses that are not allowed wait, and so does madvise.
+    unmapping,  ///< The process may unmap pages at will. Its node must have a HoleAlarm.
+    probing,    ///< Accesses that are not allowed fail.
+  };
 
   Userfault() = default;
   Userfault(Fd fd, std::uintptr_t base, bool kernel_faults = false)
@@ -49,7 +48,9 @@ class Userfault {
 
   /// Makes every access to `region`, a mapping of a memory file, wait unless the node has allowed it.
   /// Failures say what the kernel lacks.
-  [[nodiscard]] static Result<Userfault> watch(const Region& region, Faults faults = Faults::wait);
+  [[nodiscard]] static Result<Userfault> watch(const Region& region, Mode mode = Mode::plain);
+  /// Makes any access to a hole in `region` raise SIGBUS, where it would have filled the hole with zeros.
+  [[nodiscard]] static Result<Userfault> forbid_holes(const Region& region);
 
   /// Call it before unmapping the region, which would otherwise wait for the node.
   void stop_watching(const Region& region) const;
@@ -63,6 +64,8 @@ class Userfault {
   /// Maps pages that are in the file. For read access it needs Linux 6.4. Zero if the first page was mapped,
   /// whatever became of the rest.
   [[nodiscard]] int map(PageRun run, Access access) const;
+  /// The same, but true only if all were mapped.
+  [[nodiscard]] bool map_all(PageRun run, Access access) const;
   [[nodiscard]] int protect(PageRun run) const;
   [[nodiscard]] int unprotect(PageRun run) const;
   void wake(PageId page) const;

@@ -7,12 +7,14 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <csetjmp>
 #include <csignal>
 #include <future>
 #include <set>
 #include <thread>
 
 #include "paging/probe.h"
+#include "paging/unmapper.h"
 
 namespace fdsm {
 namespace {
@@ -22,6 +24,7 @@ using namespace std::chrono_literals;
 constexpr Layout layout{1024, 5};
 constexpr PageId page{7};
 constexpr std::array just_page{page};
+constexpr std::size_t most_spare = 300;
 
 SharedBytes holding(std::uint64_t word) {
   auto bytes = std::make_shared<PageBytes>();
@@ -33,8 +36,11 @@ struct Process {
   ProcessId id{};
   Userfault userfault;
   Region region;
+  Unmaps unmaps{};
 
   ~Process() { userfault.stop_watching(region); }
+
+  void meet() { Unmapper{reinterpret_cast<std::uintptr_t>(region.data())}.catch_up(unmaps); }
 
   [[nodiscard]] std::atomic_ref<std::uint64_t> word(PageId at = page) const {
     return std::atomic_ref{*reinterpret_cast<std::uint64_t*>(region.data() + raw(at) * page_size)};
@@ -68,6 +74,7 @@ class Paging : public testing::TestWithParam<bool> {
              .escaped = [this](ProcessId id, const std::string&) { escaped.push_back(id); },
              .trespassed = [this](ProcessId id) { trespassers.push_back(id); }})
             .value();
+    if (GetParam()) (void)pages->allow_unmapping(most_spare);
     attach(first, ProcessId{1});
     attach(second, ProcessId{2});
   }
@@ -76,10 +83,14 @@ class Paging : public testing::TestWithParam<bool> {
     process.id = id;
     process.region =
         Region::map(pages->block_file(), layout.block_pages() * page_size, PROT_READ | PROT_WRITE).value();
-    process.userfault = Userfault::watch(process.region).value();
+    process.userfault =
+        Userfault::watch(process.region,
+                         pages->unmapping_allowed() ? Userfault::Mode::unmapping : Userfault::Mode::plain)
+            .value();
     pages->add_mapper(
         id, ::getpid(),
-        {Fd{::dup(process.userfault.fd())}, reinterpret_cast<std::uintptr_t>(process.region.data())});
+        {Fd{::dup(process.userfault.fd())}, reinterpret_cast<std::uintptr_t>(process.region.data())},
+        process.unmaps);
   }
 
   template <class Done>
@@ -112,6 +123,22 @@ class Paging : public testing::TestWithParam<bool> {
     std::uint64_t word = 0;
     std::memcpy(&word, pages->bytes(at).data(), sizeof word);
     return word;
+  }
+
+  std::size_t pages_in_file() {
+    struct stat file{};
+    ::fstat(pages->block_file(), &file);
+    return static_cast<std::size_t>(file.st_blocks) * 512 / page_size;
+  }
+
+  /// The process's next load must wait for the page's next version.
+  void expect_out_of_reach(const Process& process) {
+    asked.clear();
+    auto load = process.load();
+    serve_until([&] { return !asked.empty() || load.wait_for(0s) == std::future_status::ready; });
+    EXPECT_EQ(std::exchange(asked, {}), (std::vector<Asked>{{process.id, page, Access::read}}));
+    install(77, Access::read);
+    EXPECT_EQ(finish(std::move(load)), 77);
   }
 
   std::unique_ptr<SharedPages> pages;
@@ -256,9 +283,7 @@ TEST_P(Paging, OneCallForScatteredPagesSparesThoseBetweenThem) {
   first.word(PageId{12}) = 1;  // It would wait for ever if it faulted.
   pages->discard(listed);
   EXPECT_EQ(first.word(PageId{12}).load(), 1);
-  struct stat file{};
-  ::fstat(pages->block_file(), &file);
-  EXPECT_EQ(file.st_blocks * 512, page_size);
+  EXPECT_EQ(pages_in_file(), 1);
 }
 
 TEST_P(Paging, ExplicitReadsUseOnlySavedBytes) {
@@ -319,6 +344,87 @@ TEST_P(Paging, AProcessThatReplacesPartOfItsMappingIsReported) {
   EXPECT_EQ(std::set(escaped.begin(), escaped.end()), std::set{first.id});
 }
 
+class Unmapping : public Paging {
+ protected:
+  void SetUp() override {
+    Paging::SetUp();
+    if (IsSkipped()) return;
+    if (!pages->unmapping_allowed()) GTEST_SKIP() << "needs an inotify instance";
+    install(1, Access::read);
+    EXPECT_EQ(finish(first.load()), 1);
+    pages->expect_discard(first.id, just_page);
+  }
+};
+
+TEST_P(Unmapping, ACopyThatItsReaderHasUnmappedNeedsNoHoleAndIsOutOfReach) {
+  first.meet();
+  pages->discard(just_page);
+  EXPECT_EQ(pages_in_file(), 1);
+  EXPECT_FALSE(pages->table().read_saved(page, [] {}));
+  expect_out_of_reach(first);
+  auto store = first.store(2);
+  EXPECT_EQ(next_fault().access, Access::write);
+  pages->allow(just_page, Access::write);
+  finish(std::move(store));
+}
+
+TEST_P(Unmapping, AReaderThatIsStillComputingLosesItsCopyAllTheSame) {
+  pages->discard(just_page);
+  expect_out_of_reach(first);
+}
+
+TEST_P(Unmapping, AThreadThatLoadsAfterTheUnmappingLosesTheCopyToo) {
+  first.meet();
+  EXPECT_EQ(finish(first.load()), 1);
+  pages->discard(just_page);
+  expect_out_of_reach(first);
+}
+
+TEST_P(Unmapping, AProcessThatWasNotAskedLosesTheCopyToo) {
+  EXPECT_EQ(finish(second.load()), 1);
+  EXPECT_EQ(next_fault(), (Asked{second.id, page, Access::read}));
+  first.meet();
+  pages->discard(just_page);
+  expect_out_of_reach(second);
+}
+
+TEST_P(Unmapping, EveryUserGetsTheNextVersionWithoutAFault) {
+  pages->expect_discard(second.id, just_page);
+  for (std::uint64_t version = 2; version < 3 * Unmaps::capacity; ++version) {
+    for (Process* process : {&first, &second}) process->meet();
+    pages->discard(just_page);
+    ASSERT_EQ(pages_in_file(), 1);
+    install(version, Access::read);
+    for (const Process* process : {&first, &second}) {
+      ASSERT_EQ(process->word().load(), version);  // It would wait for ever if it faulted.
+      pages->expect_discard(process->id, just_page);
+    }
+  }
+}
+
+TEST_P(Unmapping, PagesThatAreLeftInTheFileAreBounded) {
+  for (std::uint64_t at = 10; at < layout.block_pages(); ++at) {
+    const std::array one{PageId{at}};
+    install(at, Access::read, one[0]);
+    pages->expect_discard(first.id, one);
+    first.meet();
+    pages->discard(one);
+    ASSERT_LE(pages_in_file(), most_spare + 1);
+  }
+}
+
+TEST_P(Unmapping, TheNodeDiesBeforeItReadsAHoleThatAProgramPunched) {
+  ASSERT_EQ(::madvise(first.region.data() + raw(page) * page_size, page_size, MADV_REMOVE), 0);
+  struct sigaction action{};
+  static sigjmp_buf died;
+  action.sa_handler = [](int) { siglongjmp(died, 1); };
+  struct sigaction before{};
+  ::sigaction(SIGBUS, &action, &before);
+  if (sigsetjmp(died, 1) == 0) ADD_FAILURE() << "the node read " << held();
+  ::sigaction(SIGBUS, &before, nullptr);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kernels, Unmapping, testing::Values(true));
 INSTANTIATE_TEST_SUITE_P(Kernels, Paging, testing::Bool(),
                          [](const auto& info) { return info.param ? "since_6_4" : "before_6_4"; });
 

@@ -1,0 +1,29 @@
+// Pages that a process is asked to unmap when it next meets other ranks. Only a process can take pages out of
+// its own page table and leave them in the file, which costs a quarter of what a punched hole does.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "core/types.h"
+
+namespace fdsm {
+
+struct PageRun {
+  PageId first{};
+  std::uint64_t count = 1;
+};
+
+/// A ring that the node fills. Unmapping too much is harmless: it only costs a fault.
+struct Unmaps {
+  static constexpr std::size_t capacity = 1024;
+
+  /// Set by the node before its welcome. Without it the process must have its userfaultfd report madvise.
+  std::atomic<bool> wanted;
+  std::atomic<std::uint64_t> asked;
+  /// The process has unmapped the runs before this one, each at some time after it was asked.
+  std::atomic<std::uint64_t> done;
+  std::array<PageRun, capacity> runs;
+};
+
+}  // namespace fdsm

@@ -1,0 +1,85 @@
+#include "paging/page_tables.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace fdsm {
+
+PageTables::Processes PageTables::add(Unmaps* unmaps) {
+  const Processes process = ~taken_ & (taken_ + 1);
+  if (process == all_others) return process;
+  taken_ |= process;
+  if (unmaps == nullptr) return process;
+  // An earlier mapping of the same process may have left some undone.
+  const std::uint64_t count = unmaps->asked;
+  asked_.push_back({.process = process, .unmaps = unmaps, .count = count});
+  return process;
+}
+
+void PageTables::remove(Processes process) {
+  if (process == all_others) return;
+  taken_ &= ~process;
+  std::erase_if(asked_, [&](const Asked& asked) { return asked.process == process; });
+  erase_if(pages_, [&](auto& page) {
+    page.second.users &= ~process;
+    return (page.second.mapped &= ~process) == 0 && page.second.users == 0;
+  });
+}
+
+void PageTables::mapping(Processes process, PageRun run) {
+  for (std::uint64_t i = 0; i < run.count; ++i) {
+    Entry& entry = pages_[PageId{raw(run.first) + i}];
+    entry.mapped |= process;
+    entry.mapped_at = clock_;
+  }
+}
+
+void PageTables::punched(PageRun run) {
+  for (std::uint64_t i = 0; i < run.count; ++i) {
+    const auto page = pages_.find(PageId{raw(run.first) + i});
+    if (page == pages_.end()) continue;
+    page->second.mapped = 0;
+    // Among several processes, the wrong one would get the page next, and it would need a hole again.
+    if (page->second.users == 0 || std::popcount(taken_) < 2) pages_.erase(page);
+  }
+}
+
+void PageTables::ask_to_unmap(Processes process, std::span<const PageId> pages) {
+  const auto asked = std::ranges::find(asked_, process, &Asked::process);
+  if (asked == asked_.end()) return;
+  ++clock_;
+  for (std::size_t next = 0; next < pages.size() && asked->open.size() < Unmaps::capacity;) {
+    PageRun run{pages[next], 0};
+    for (; next < pages.size() && raw(pages[next]) == raw(run.first) + run.count; ++next, ++run.count)
+      pages_[pages[next]].users |= process;
+    asked->unmaps->runs[asked->count++ % Unmaps::capacity] = run;
+    asked->open.push_back({run, clock_});
+  }
+  asked->unmaps->asked.store(asked->count, std::memory_order_release);
+}
+
+void PageTables::catch_up() {
+  for (Asked& asked : asked_) {
+    const std::uint64_t done = asked.unmaps->done.load(std::memory_order_acquire);
+    for (; !asked.open.empty() && asked.count - asked.open.size() < done; asked.open.pop_front()) {
+      const auto& [run, asked_at] = asked.open.front();
+      for (std::uint64_t i = 0; i < run.count; ++i) {
+        const auto page = pages_.find(PageId{raw(run.first) + i});
+        // If it was mapped after the asking, that may have been after the unmapping too.
+        if (page != pages_.end() && page->second.mapped_at < asked_at) page->second.mapped &= ~asked.process;
+      }
+    }
+  }
+}
+
+PageTables::Processes PageTables::mapped(PageId page) const {
+  const auto found = pages_.find(page);
+  return found != pages_.end() ? found->second.mapped : 0;
+}
+
+PageTables::Processes PageTables::users(PageId page) const {
+  const auto found = pages_.find(page);
+  return found != pages_.end() ? found->second.users : 0;
+}
+
+}  // namespace fdsm

@@ -1,0 +1,61 @@
+// Which processes may have each page of the file in their page tables, so that only those need a system call,
+// and a page that none has needs no hole.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "channel/unmaps.h"
+
+namespace fdsm {
+
+class PageTables {
+ public:
+  /// A bit for each process.
+  using Processes = std::uint64_t;
+  /// Shared by those that find no bit free. They are never asked to unmap.
+  static constexpr Processes all_others = Processes{1} << 63;
+
+  /// Returns the process's bit. `unmaps` may be null.
+  [[nodiscard]] Processes add(Unmaps* unmaps);
+  void remove(Processes process);
+
+  /// Call it before the run is mapped.
+  void mapping(Processes process, PageRun run);
+  /// The pages are out of the file, and so of every page table.
+  void punched(PageRun run);
+  /// The pages are sorted. From now on the process counts among their users.
+  void ask_to_unmap(Processes process, std::span<const PageId> pages);
+  /// Takes note of what processes have unmapped.
+  void catch_up();
+
+  [[nodiscard]] Processes mapped(PageId page) const;
+  /// Those that will want the page mapped whenever it arrives. None unless it comes and goes in step.
+  [[nodiscard]] Processes users(PageId page) const;
+
+ private:
+  struct Entry {
+    Processes mapped = 0;
+    Processes users = 0;
+    std::uint64_t mapped_at = 0;
+  };
+  struct Ask {
+    PageRun run;
+    std::uint64_t at = 0;
+  };
+  struct Asked {
+    Processes process = 0;
+    Unmaps* unmaps = nullptr;
+    std::uint64_t count = 0;
+    std::deque<Ask> open;
+  };
+
+  boost::unordered_flat_map<PageId, Entry> pages_;
+  std::vector<Asked> asked_;
+  Processes taken_ = 0;
+  std::uint64_t clock_ = 0;
+};
+
+}  // namespace fdsm

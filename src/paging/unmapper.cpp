@@ -1,0 +1,60 @@
+#include "paging/unmapper.h"
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <span>
+
+namespace fdsm {
+namespace {
+
+constexpr long sys_pidfd_open = 434;
+constexpr long sys_process_madvise = 440;
+
+/// The library stands in front of madvise and syscall, and they leave the block alone.
+long direct_call(long number, long first, long second, long third, long fourth = 0) {
+  register long r10 __asm__("r10") = fourth;
+  register long r8 __asm__("r8") = 0;
+  __asm__ volatile("syscall"
+                   : "+a"(number)
+                   : "D"(first), "S"(second), "d"(third), "r"(r10), "r"(r8)
+                   : "rcx", "r11", "memory");
+  return number;
+}
+
+}  // namespace
+
+void Unmapper::catch_up(Unmaps& unmaps) {
+  if (unmaps.done.load(std::memory_order_relaxed) == unmaps.asked.load(std::memory_order_relaxed)) return;
+  const std::unique_lock lock{busy_, std::try_to_lock};
+  if (!lock) return;
+  if (!std::exchange(opened_, true))
+    self_.reset(static_cast<int>(std::max(direct_call(sys_pidfd_open, ::getpid(), 0, 0), -1L)));
+  const std::uint64_t asked = unmaps.asked.load(std::memory_order_acquire);
+  for (std::uint64_t done = unmaps.done; done < asked;) {
+    std::array<iovec, 64> room;  // NOLINT(*-member-init): filled next.
+    const std::span ranges{room.data(), std::min<std::uint64_t>(room.size(), asked - done)};
+    long bytes = 0;
+    for (iovec& range : ranges) {
+      const PageRun run = unmaps.runs[done++ % Unmaps::capacity];
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      range = {reinterpret_cast<void*>(base_ + raw(run.first) * page_size), run.count * page_size};
+      bytes += static_cast<long>(range.iov_len);
+    }
+    if (self_ && direct_call(sys_process_madvise, self_.get(), reinterpret_cast<long>(ranges.data()),
+                             std::ssize(ranges), MADV_DONTNEED) != bytes) {
+      self_.reset();
+    }
+    for (const iovec& range : self_ ? std::span<iovec>{} : ranges) {
+      // What is not reported as done, the node punches.
+      if (direct_call(SYS_madvise, reinterpret_cast<long>(range.iov_base), static_cast<long>(range.iov_len),
+                      MADV_DONTNEED) != 0)
+        return;
+    }
+    unmaps.done.store(done, std::memory_order_release);
+  }
+}
+
+}  // namespace fdsm
