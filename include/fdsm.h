@@ -69,13 +69,22 @@ int fdsm_wait_at_least(fdsm_t* dsm, uint64_t offset, uint64_t value);
 int fdsm_lock(fdsm_t* dsm, uint32_t id);
 int fdsm_unlock(fdsm_t* dsm, uint32_t id);
 
-/* Every rank of the job calls these three, from one thread. */
+/* Collective calls: every rank of the job makes the same ones in the same order, from one thread. Ranks that
+ * differ in the call, or in its step, count, type, op or root, end the job. After a timeout, make the same
+ * call again to finish it. */
 /* Waits for all ranks. Saves nothing. */
 int fdsm_barrier(fdsm_t* dsm);
 /* A barrier that saves all stores and keeps the block as it stands. FDSM_INVALID with a lock held. */
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step);
 /* Puts the block back to the last checkpoint and frees all locks. With none yet, takes one as step 0. */
 int fdsm_restore(fdsm_t* dsm, uint64_t* step);
+
+enum { FDSM_SUM = 1, FDSM_MIN = 2, FDSM_MAX = 3 };
+/* A barrier that also combines every rank's `count` elements of `type`, such as FDSM_FLOAT64, and leaves the
+ * result in place in each. A sum has the same bits in every rank, and on every run with that many ranks. */
+int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op);
+/* A barrier that also copies the root's bytes over every other rank's. */
+int fdsm_broadcast(fdsm_t* dsm, void* data, size_t bytes, int root);
 
 /* Named arrays: page-aligned pieces of the block, handed out from its start. Names outlive restores. */
 enum {

@@ -10,9 +10,11 @@
 #include <chrono>
 #include <complex>
 #include <concepts>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -55,6 +57,8 @@ consteval int type_code() {
     return std::same_as<T, std::complex<float>> ? FDSM_COMPLEX64 : FDSM_COMPLEX128;
   }
 }
+
+enum class Op : std::uint8_t { sum = FDSM_SUM, min = FDSM_MIN, max = FDSM_MAX };
 
 /// A span over a named array that also knows its shape. Valid until its Block is gone.
 template <class T, std::size_t Dimensions = 1>
@@ -165,6 +169,32 @@ class Block {
   }
 
   void barrier() { check(fdsm_barrier(handle())); }
+  /// Gives the result, as in `total = block.allreduce(mine)`.
+  template <class T>
+    requires(!std::ranges::range<T>)
+  [[nodiscard]] T allreduce(T value, Op op = Op::sum) {
+    allreduce(std::span{&value, 1}, op);
+    return value;
+  }
+  /// In place, on a vector, an array or a span.
+  template <std::ranges::contiguous_range Values>
+  void allreduce(Values&& values,
+                 Op op = Op::sum) {  // NOLINT(*-missing-std-forward): a span may be temporary.
+    check(fdsm_allreduce(handle(), std::ranges::data(values), std::ranges::size(values),
+                         type_code<std::ranges::range_value_t<Values>>(), static_cast<int>(op)));
+  }
+  /// In place, on one plain object, or on a range that has the same size in every rank.
+  template <class Data>
+  void broadcast(Data&& data, int root = 0) {  // NOLINT(*-missing-std-forward): as above.
+    if constexpr (std::ranges::contiguous_range<Data>) {
+      static_assert(std::is_trivially_copyable_v<std::ranges::range_value_t<Data>>);
+      const std::span all{std::ranges::data(data), std::ranges::size(data)};
+      check(fdsm_broadcast(handle(), all.data(), all.size_bytes(), root));
+    } else {
+      static_assert(std::is_lvalue_reference_v<Data>, "a temporary would lose the result");
+      broadcast(std::span{std::addressof(data), 1}, root);
+    }
+  }
   void checkpoint(std::uint64_t step) { check(fdsm_checkpoint(handle(), step)); }
   /// Returns the step of the checkpoint.
   std::uint64_t restore() {

@@ -73,31 +73,4 @@ void fan_out_read(Rank& rank, const Options& options) {
                   .add("messages_a_page", ratio(outcome.work.messages_sent, outcome.total.operations)));
 }
 
-void barriers(Rank& rank, const Options& /*options*/) {
-  constexpr std::uint64_t timed_a_round = 20;
-  constexpr std::uint64_t checked_rounds = 10;
-  Tally tally;
-  const std::uint64_t place = rank.first_page * page_words;
-  if (rank.leads()) rank.write_word(place, 0);
-  rank.start_clock();
-  do {
-    for (std::uint64_t i = 0; i < timed_a_round; ++i) timed(tally.waits, [&] { rank.barrier(); });
-    if (rank.leads()) tally.operations += timed_a_round + 1;
-  } while (rank.end_round());
-  rank.stop_clock();
-
-  // Nobody may leave before a rank that comes late has signed in.
-  rank.spoil_on_request(place);
-  for (std::uint64_t round = 1; round <= checked_rounds; ++round) {
-    if (hash(rank.seed, round) % rank.count == rank.index) {
-      std::this_thread::sleep_for(std::chrono::milliseconds{10});
-    }
-    rank.fetch_add(place, 1);
-    rank.barrier();
-    expect_equal("the number of arrivals", rank.read_word(place), round * rank.count);
-    rank.barrier();
-  }
-  rank.report(rank.collect(tally).figures());
-}
-
 }  // namespace fdsm::bench

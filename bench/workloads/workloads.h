@@ -21,8 +21,11 @@ void locked_updates(Rank& rank, const Options& options);
 
 void fan_out_write(Rank& rank, const Options& options);
 void fan_out_read(Rank& rank, const Options& options);
-void barriers(Rank& rank, const Options& options);
 void chains(Rank& rank, const Options& options);
+
+void barriers(Rank& rank, const Options& options);
+void allreduces(Rank& rank, const Options& options);
+void broadcasts(Rank& rank, const Options& options);
 
 void stencil(Rank& rank, const Options& options);
 void red_black(Rank& rank, const Options& options);

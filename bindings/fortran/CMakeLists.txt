@@ -9,7 +9,8 @@ target_link_libraries(fdsm_fortran PUBLIC fdsm)
 install(TARGETS fdsm_fortran EXPORT fdsmTargets)
 install(FILES ${modules}/fdsm.mod ${modules}/fdsm_c.mod DESTINATION ${CMAKE_INSTALL_LIBDIR}/fdsm/fortran)
 # Module files suit one compiler only. Users of another compile these.
-install(FILES fdsm_c.f90 fdsm.f90 point_at_array.inc DESTINATION ${CMAKE_INSTALL_DATADIR}/fdsm/fortran)
+file(GLOB included CONFIGURE_DEPENDS *.inc)
+install(FILES fdsm_c.f90 fdsm.f90 ${included} DESTINATION ${CMAKE_INSTALL_DATADIR}/fdsm/fortran)
 configure_file(fdsm-fortran.pc.in fdsm-fortran.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fdsm-fortran.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 

@@ -7,7 +7,7 @@ module fdsm
   implicit none
   private
 
-  public :: fdsm_block, fdsm_message, FDSM_PAGE_SIZE
+  public :: fdsm_block, fdsm_message, FDSM_PAGE_SIZE, FDSM_SUM, FDSM_MIN, FDSM_MAX
   public :: FDSM_OK, FDSM_INVALID, FDSM_UNAVAILABLE, FDSM_UNKNOWN, FDSM_FENCED, FDSM_HOLDER_DIED, FDSM_NOT_FOUND
 
   ! An attachment to this host's node. Its components are set by attach.
@@ -24,6 +24,18 @@ module fdsm
       array_complex32, array_complex64
     procedure, private :: array_int8, array_int16, array_int32, array_int64, array_real32, array_real64, &
       array_complex32, array_complex64
+    ! call dsm%allreduce(values [, op]) and dsm%broadcast(data [, root]) work in place, on a scalar or any array.
+    ! By default they take the sum, and the data of rank 0.
+    generic :: allreduce => allreduce_int8, allreduce_int16, allreduce_int32, allreduce_int64, &
+      allreduce_real32, allreduce_real64, allreduce_complex32, allreduce_complex64
+    procedure, private :: allreduce_int8, allreduce_int16, allreduce_int32, allreduce_int64, &
+      allreduce_real32, allreduce_real64, allreduce_complex32, allreduce_complex64
+    generic :: broadcast => broadcast_int8, broadcast_int16, broadcast_int32, broadcast_int64, &
+      broadcast_real32, broadcast_real64, broadcast_complex32, broadcast_complex64, &
+      broadcast_logical, broadcast_text
+    procedure, private :: broadcast_int8, broadcast_int16, broadcast_int32, broadcast_int64, &
+      broadcast_real32, broadcast_real64, broadcast_complex32, broadcast_complex64, &
+      broadcast_logical, broadcast_text
   end type
 
 contains
@@ -220,6 +232,111 @@ contains
     integer(c_int), parameter :: element = FDSM_COMPLEX128
     include 'point_at_array.inc'
   end subroutine
+
+  subroutine allreduce_int8(dsm, values, op, stat)
+    integer(int8), target, contiguous, intent(inout) :: values(..)
+    integer(c_int), parameter :: element = FDSM_INT8
+    include 'allreduce.inc'
+  end subroutine
+
+  subroutine allreduce_int16(dsm, values, op, stat)
+    integer(int16), target, contiguous, intent(inout) :: values(..)
+    integer(c_int), parameter :: element = FDSM_INT16
+    include 'allreduce.inc'
+  end subroutine
+
+  subroutine allreduce_int32(dsm, values, op, stat)
+    integer(int32), target, contiguous, intent(inout) :: values(..)
+    integer(c_int), parameter :: element = FDSM_INT32
+    include 'allreduce.inc'
+  end subroutine
+
+  subroutine allreduce_int64(dsm, values, op, stat)
+    integer(int64), target, contiguous, intent(inout) :: values(..)
+    integer(c_int), parameter :: element = FDSM_INT64
+    include 'allreduce.inc'
+  end subroutine
+
+  subroutine allreduce_real32(dsm, values, op, stat)
+    real(real32), target, contiguous, intent(inout) :: values(..)
+    integer(c_int), parameter :: element = FDSM_FLOAT32
+    include 'allreduce.inc'
+  end subroutine
+
+  subroutine allreduce_real64(dsm, values, op, stat)
+    real(real64), target, contiguous, intent(inout) :: values(..)
+    integer(c_int), parameter :: element = FDSM_FLOAT64
+    include 'allreduce.inc'
+  end subroutine
+
+  subroutine allreduce_complex32(dsm, values, op, stat)
+    complex(real32), target, contiguous, intent(inout) :: values(..)
+    integer(c_int), parameter :: element = FDSM_COMPLEX64
+    include 'allreduce.inc'
+  end subroutine
+
+  subroutine allreduce_complex64(dsm, values, op, stat)
+    complex(real64), target, contiguous, intent(inout) :: values(..)
+    integer(c_int), parameter :: element = FDSM_COMPLEX128
+    include 'allreduce.inc'
+  end subroutine
+
+  subroutine broadcast_int8(dsm, data, root, stat)
+    integer(int8), target, contiguous, intent(inout) :: data(..)
+    include 'broadcast.inc'
+  end subroutine
+
+  subroutine broadcast_int16(dsm, data, root, stat)
+    integer(int16), target, contiguous, intent(inout) :: data(..)
+    include 'broadcast.inc'
+  end subroutine
+
+  subroutine broadcast_int32(dsm, data, root, stat)
+    integer(int32), target, contiguous, intent(inout) :: data(..)
+    include 'broadcast.inc'
+  end subroutine
+
+  subroutine broadcast_int64(dsm, data, root, stat)
+    integer(int64), target, contiguous, intent(inout) :: data(..)
+    include 'broadcast.inc'
+  end subroutine
+
+  subroutine broadcast_real32(dsm, data, root, stat)
+    real(real32), target, contiguous, intent(inout) :: data(..)
+    include 'broadcast.inc'
+  end subroutine
+
+  subroutine broadcast_real64(dsm, data, root, stat)
+    real(real64), target, contiguous, intent(inout) :: data(..)
+    include 'broadcast.inc'
+  end subroutine
+
+  subroutine broadcast_complex32(dsm, data, root, stat)
+    complex(real32), target, contiguous, intent(inout) :: data(..)
+    include 'broadcast.inc'
+  end subroutine
+
+  subroutine broadcast_complex64(dsm, data, root, stat)
+    complex(real64), target, contiguous, intent(inout) :: data(..)
+    include 'broadcast.inc'
+  end subroutine
+
+  subroutine broadcast_logical(dsm, data, root, stat)
+    logical, target, contiguous, intent(inout) :: data(..)
+    include 'broadcast.inc'
+  end subroutine
+
+  subroutine broadcast_text(dsm, data, root, stat)
+    character(*), target, contiguous, intent(inout) :: data(..)
+    include 'broadcast.inc'
+  end subroutine
+
+  integer function or_else(given, usual)
+    integer, intent(in), optional :: given
+    integer, intent(in) :: usual
+    or_else = usual
+    if (present(given)) or_else = given
+  end function
 
   ! Finds or makes an array, and gives its address and its extents in Fortran's order.
   logical function locate(dsm, name, element, dimensions, shape, address, extents, stat)

@@ -12,6 +12,9 @@ module fdsm_c
     enumerator :: FDSM_INT8 = 1, FDSM_UINT8, FDSM_INT16, FDSM_UINT16, FDSM_INT32, FDSM_UINT32, FDSM_INT64, &
                   FDSM_UINT64, FDSM_FLOAT32, FDSM_FLOAT64, FDSM_COMPLEX64, FDSM_COMPLEX128
   end enum
+  enum, bind(c)
+    enumerator :: FDSM_SUM = 1, FDSM_MIN, FDSM_MAX
+  end enum
 
   type, bind(c) :: fdsm_array_t
     character(kind=c_char) :: name(64)
@@ -108,6 +111,18 @@ module fdsm_c
       import
       type(c_ptr), value :: dsm
       integer(c_int64_t), intent(out) :: step
+    end function
+    integer(c_int) function fdsm_allreduce(dsm, values, count, type, op) bind(c)
+      import
+      type(c_ptr), value :: dsm, values
+      integer(c_size_t), value :: count
+      integer(c_int), value :: type, op
+    end function
+    integer(c_int) function fdsm_broadcast(dsm, data, bytes, root) bind(c)
+      import
+      type(c_ptr), value :: dsm, data
+      integer(c_size_t), value :: bytes
+      integer(c_int), value :: root
     end function
     integer(c_int) function fdsm_array_create(dsm, name, type, dimensions, shape, entry) bind(c)
       import

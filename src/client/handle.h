@@ -4,6 +4,7 @@
 #include <atomic>
 #include <exception>
 #include <memory>
+#include <mutex>
 
 #include "client/connection.h"
 #include "fdsm.h"
@@ -38,6 +39,11 @@ struct fdsm_handle {
   fdsm::Connection& connection;
   std::unique_ptr<fdsm::Place> place;
   std::atomic<std::uint32_t> timeout_ms{0};
+
+  /// A reduction or a broadcast that timed out goes on from its next piece.
+  std::mutex collective_mutex{};
+  fdsm::Purpose last_collective{};
+  std::size_t pieces_done = 0;
 
   /// As set by fdsm_set_timeout.
   [[nodiscard]] fdsm::Timeout timeout() const { return fdsm::Timeout{timeout_ms.load()}; }

@@ -21,6 +21,8 @@ TINY = {
     "fan-out-write": f"-n 5 {BRIEF}",
     "fan-out-read": f"-n 5 {BRIEF} --pages 32",
     "barrier": f"-n 5 {BRIEF}",
+    "allreduce": f"-n 5 {BRIEF}",
+    "broadcast": f"-n 5 {BRIEF} --pages 40",
     "chains": "-n 5 --pages 4 --migrations 200 --order turns",
     "stencil": f"-n 3 {BRIEF} --pages 32",
     "red-black": f"-n 3 {BRIEF} --pages 32",

@@ -1,4 +1,4 @@
-// Runs as the one rank of a job.
+// Runs as the one rank of a job. The tests of collective calls also run on several.
 #include <gtest/gtest.h>
 
 #include <fdsm.hpp>
@@ -77,6 +77,24 @@ TEST(CxxBinding, LockGuardKeepsThreadsApart) {
     const std::jthread one{add}, two{add}, three{add};
   }
   EXPECT_EQ(count, 60);
+}
+
+TEST(CxxBinding, CollectivesTakeNumbersRangesAndPlainObjects) {
+  const int ranks = block().ranks();
+  const int rank = block().rank();
+  EXPECT_EQ(block().allreduce(rank + 1.0), ranks * (ranks + 1) / 2);
+  std::vector<std::int16_t> extremes{static_cast<std::int16_t>(rank), static_cast<std::int16_t>(-rank)};
+  block().allreduce(extremes, fdsm::Op::max);
+  EXPECT_EQ(extremes, (std::vector<std::int16_t>{static_cast<std::int16_t>(ranks - 1), 0}));
+  struct {
+    int from;
+    double twice;
+  } news{rank, 2.0 * rank};
+  block().broadcast(news, ranks - 1);
+  EXPECT_EQ(news.from, ranks - 1);
+  EXPECT_EQ(news.twice, 2 * (ranks - 1));
+  EXPECT_EQ(code_of([] { return block().allreduce(std::complex<float>{}, fdsm::Op::min); }), FDSM_INVALID);
+  EXPECT_EQ(code_of([&] { block().broadcast(news, ranks); }), FDSM_INVALID);
 }
 
 }  // namespace

@@ -45,6 +45,15 @@ class Mistakes(UserTest):
             "rank 0 called fdsm_checkpoint(step 0) where rank 1 called fdsm_restore",
         )
 
+    def test_reductions_and_broadcasts_that_differ(self):
+        for code, words in {
+            "block.allreduce(1.0 if rank else 1)": "int64) where rank 1 called fdsm_allreduce(sum of 1 f",
+            "block.allreduce(1, 'max' if rank else 'min')": "rank 1 called fdsm_allreduce(max of 1 int64)",
+            "block.broadcast(bytearray(3), rank)": "where rank 1 called fdsm_broadcast(3 bytes from rank 1)",
+            "block.broadcast(bytearray(500_000 + rank))": "where rank 1 called fdsm_broadcast(500001 bytes",
+        }.items():
+            self.assert_ends(2, code, words)
+
     def test_a_rank_that_is_set_by_hand_is_refused(self):
         with cluster(self.folder / "up", 5) as folder:
             socket = str(socket_of(folder))

@@ -2,15 +2,16 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import itertools
 import math
 import operator
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from ctypes import c_size_t, c_uint64, c_void_p
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Literal, TypeVar, cast
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -25,6 +26,8 @@ _DTYPES: dict[int, np.dtype[Any]] = {
 }
 _TYPE_CODES = {dtype: code for code, dtype in _DTYPES.items()}
 _DETACH_LIMIT_MS = 1000
+_OPS = {"sum": 1, "min": 2, "max": 3}
+_Values = TypeVar("_Values", bound="complex | np.number[Any] | NDArray[Any]")
 
 
 def _unsigned(what: str, value: int, bits: int = 64) -> int:
@@ -40,6 +43,26 @@ def _text(value: str | os.PathLike[str]) -> bytes:
     if b"\0" in encoded:
         raise Invalid(f"{value!r} holds a null character")
     return encoded
+
+
+def _type_code(dtype: DTypeLike) -> int:
+    code = _TYPE_CODES.get(np.dtype(dtype))
+    if code is None:
+        raise Invalid(f"arrays hold {', '.join(map(str, _TYPE_CODES))}; not {np.dtype(dtype)}")
+    return code
+
+
+@contextlib.contextmanager
+def _in_c_order(array: NDArray[Any]) -> Iterator[NDArray[Any]]:
+    """For a call that changes it. One that times out has changed a part, which its repeat leaves alone."""
+    if not array.flags.writeable:
+        raise Invalid("this call works in place, and the array is read-only")
+    packed = array if array.flags.c_contiguous else array.copy()
+    try:
+        yield packed
+    finally:
+        if packed is not array:
+            array[...] = packed
 
 
 @dataclass(frozen=True)
@@ -142,9 +165,7 @@ class Block:
 
     def array(self, name: str, shape: int | Sequence[int], dtype: DTypeLike = np.float64) -> NDArray[Any]:
         """Finds or makes the array. The result is the shared memory itself, not a copy."""
-        code = _TYPE_CODES.get(np.dtype(dtype))
-        if code is None:
-            raise Invalid(f"arrays hold {', '.join(map(str, _TYPE_CODES))}; not {np.dtype(dtype)}")
+        code = _type_code(dtype)
         extents = [
             _unsigned("an extent", extent) for extent in (shape if isinstance(shape, Sequence) else [shape])
         ]
@@ -232,6 +253,28 @@ class Block:
     def barrier(self) -> None:
         """Waits for all ranks. Saves nothing."""
         self._open.call(c.fdsm_barrier)
+
+    def allreduce(self, values: _Values, op: Literal["sum", "min", "max"] = "sum") -> _Values:
+        """A barrier that combines every rank's number, or array in place. Returns the result."""
+        if op not in _OPS:
+            raise Invalid(f"op must be one of {', '.join(_OPS)}; not {op!r}")
+        if not isinstance(values, (np.ndarray, np.number, int, float, complex)):
+            raise Invalid(f"allreduce takes a number or a NumPy array, not {type(values).__name__}")
+        with _in_c_order(np.asarray(values)) as array:
+            code = _type_code(array.dtype)
+            self._open.call(c.fdsm_allreduce, array.ctypes.data, array.size, code, _OPS[op])
+        if isinstance(values, np.ndarray):
+            return cast(_Values, values)
+        return cast(_Values, array[()] if isinstance(values, np.number) else array.item())
+
+    def broadcast(self, data: NDArray[Any] | bytearray, root: int = 0) -> None:
+        """A barrier that copies the root's data over every other rank's, which must be as long."""
+        if isinstance(data, bytearray):
+            data = np.frombuffer(data, np.uint8)
+        if not isinstance(data, np.ndarray) or data.dtype.hasobject:
+            raise Invalid("broadcast works in place, on a bytearray or a NumPy array that holds no objects")
+        with _in_c_order(data) as array:
+            self._open.call(c.fdsm_broadcast, array.ctypes.data, array.nbytes, _unsigned("a root", root, 31))
 
     def checkpoint(self, step: int) -> None:
         """A barrier that saves all stores and keeps the block as it stands."""

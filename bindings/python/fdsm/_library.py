@@ -48,6 +48,8 @@ _SIGNATURES: dict[str, tuple[type, list[type]]] = {
     "barrier": (c_int, [c_void_p]),
     "checkpoint": (c_int, [c_void_p, c_uint64]),
     "restore": (c_int, [c_void_p, _WORD]),
+    "allreduce": (c_int, [c_void_p, c_void_p, c_size_t, c_int, c_int]),
+    "broadcast": (c_int, [c_void_p, c_void_p, c_size_t, c_int]),
     "array_create": (c_int, [c_void_p, c_char_p, c_int, c_int, _WORD, _ENTRY]),
     "array_find": (c_int, [c_void_p, c_char_p, _ENTRY]),
     "array_list": (c_int, [c_void_p, _ENTRY, c_size_t, POINTER(c_size_t)]),

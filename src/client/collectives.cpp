@@ -1,0 +1,100 @@
+// The C API's reductions and broadcasts. Long ones go in pieces, a meeting for each.
+#include <bit>
+#include <utility>
+
+#include "arrays/array.h"
+#include "client/deadline.h"
+#include "client/handle.h"
+#include "collective/elements.h"
+
+namespace fdsm {
+namespace {
+
+static_assert(raw(Element::int8) == FDSM_INT8 && raw(Element::complex128) == FDSM_COMPLEX128);
+static_assert(raw(Reduction::sum) == FDSM_SUM && raw(Reduction::max) == FDSM_MAX);
+
+constexpr std::size_t largest_piece = std::size_t{128} << 10;
+/// Of one message. Where ranks are scattered over the nodes, a floating-point sum may have to bring each
+/// one's piece all the way up the tree.
+constexpr std::size_t most_in_pieces = std::size_t{8} << 20;
+
+std::size_t piece_bytes(const Purpose& purpose, std::size_t ranks) {
+  return order_matters(purpose) ? std::min(largest_piece, std::bit_floor(most_in_pieces / ranks))
+                                : largest_piece;
+}
+
+int carry(fdsm_t* dsm, const Purpose& whole, std::span<std::byte> data) {
+  const std::unique_lock alone{dsm->collective_mutex, std::try_to_lock};
+  if (!alone) return fail(Outcome::invalid, "another thread is in a reduction or a broadcast");
+  if (dsm->pieces_done != 0 && dsm->last_collective != whole)
+    return fail(Outcome::invalid, "a reduction or a broadcast timed out; call it again to finish it");
+  dsm->last_collective = whole;
+
+  const bool broadcasts = whole.kind == Purpose::Kind::broadcast;
+  const bool is_root = broadcasts && std::cmp_equal(whole.root, dsm->place->rank);
+  const std::size_t step = piece_bytes(whole, static_cast<std::size_t>(dsm->place->ranks));
+  const Deadline deadline{dsm->timeout()};
+  const std::size_t resumed_at = dsm->pieces_done;
+  do {
+    if (dsm->pieces_done > resumed_at && deadline.passed())
+      return fail(Outcome::unknown, "timed out; call it again to finish it");
+    const std::span rest = data.subspan(dsm->pieces_done * step);
+    const std::span piece = rest.first(std::min(step, rest.size()));
+    call::Barrier meeting{whole};
+    meeting.purpose.part = static_cast<std::uint32_t>(dsm->pieces_done);
+    meeting.purpose.bytes = static_cast<std::uint32_t>(piece.size());
+    if (!broadcasts || is_root) meeting.values.assign(piece.begin(), piece.end());
+    const Answer answer = dsm->connection.call(std::move(meeting), deadline.left());
+    if (answer.outcome == Outcome::unavailable && dsm->pieces_done != 0) return FDSM_UNKNOWN;
+    if (answer.outcome != Outcome::ok) return raw(answer.outcome);
+    if (!piece.empty() && !is_root) {
+      const std::vector<std::byte>& values = std::get<Combined>(answer.report).values;
+      std::copy_n(values.begin(), std::min(values.size(), piece.size()), piece.begin());
+    }
+  } while (++dsm->pieces_done * step < data.size());
+  dsm->pieces_done = 0;
+  return FDSM_OK;
+}
+
+}  // namespace
+}  // namespace fdsm
+
+using namespace fdsm;
+
+int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
+  return without_exceptions([&] {
+    if (dsm == nullptr || (values == nullptr && count != 0))
+      return fail(Outcome::invalid, "fdsm_allreduce was given a null pointer");
+    const arrays::ElementType* element = arrays::element_type(type);
+    if (element == nullptr) return fail(Outcome::invalid, std::to_string(type) + " is no element type");
+    if (op < FDSM_SUM || op > FDSM_MAX)
+      return fail(Outcome::invalid, std::to_string(op) + " is not FDSM_SUM, FDSM_MIN or FDSM_MAX");
+    if (element->kind == 'c' && op != FDSM_SUM)
+      return fail(Outcome::invalid, "complex numbers have no minimum or maximum");
+    if (count > PTRDIFF_MAX / element->bytes)
+      return fail(Outcome::invalid, "no memory holds " + std::to_string(count) + " elements");
+    return carry(dsm,
+                 {.kind = Purpose::Kind::allreduce,
+                  .element = static_cast<Element>(type),
+                  .reduction = static_cast<Reduction>(op),
+                  .argument = count},
+                 {static_cast<std::byte*>(values), count * element->bytes});
+  });
+}
+
+int fdsm_broadcast(fdsm_t* dsm, void* data, size_t bytes, int root) {
+  return without_exceptions([&] {
+    if (dsm == nullptr || (data == nullptr && bytes != 0))
+      return fail(Outcome::invalid, "fdsm_broadcast was given a null pointer");
+    if (root < 0 || root >= dsm->place->ranks) {
+      return fail(Outcome::invalid, "the root must be a rank from 0 to " +
+                                        std::to_string(dsm->place->ranks - 1) + ", not " +
+                                        std::to_string(root));
+    }
+    if (bytes > PTRDIFF_MAX)
+      return fail(Outcome::invalid, "no memory holds " + std::to_string(bytes) + " bytes");
+    return carry(
+        dsm, {.kind = Purpose::Kind::broadcast, .root = static_cast<std::uint32_t>(root), .argument = bytes},
+        {static_cast<std::byte*>(data), bytes});
+  });
+}

@@ -1,0 +1,105 @@
+"""Reductions and broadcasts between real processes."""
+
+import sys
+import textwrap
+import unittest
+
+from user import FDSM, UserTest, run
+
+PREAMBLE = """
+import fdsm, numpy as np, os, time
+block = fdsm.attach()
+rank, ranks = block.rank, block.ranks
+
+def values_of(rank, count, dtype=np.float64):
+    random = np.random.default_rng(rank)
+    if np.dtype(dtype).kind in "iu":
+        return np.frombuffer(random.bytes(count * np.dtype(dtype).itemsize), dtype).copy()
+    values = random.normal(size=count) * 10.0 ** random.integers(-6, 6, count)
+    return (values * (1 - 2j) if np.dtype(dtype).kind == "c" else values).astype(dtype)
+
+def in_pairs(terms):
+    while len(terms) > 1:
+        terms = [sum(terms[at + 1 : at + 2], terms[at]) for at in range(0, len(terms), 2)]
+    return terms[0]
+
+def check_sum(mine):
+    expected = in_pairs([values_of(other, mine.size, mine.dtype) for other in range(ranks)])
+    assert mine.tobytes() == expected.tobytes(), (mine.dtype, mine.size)
+"""
+
+
+class Values(UserTest):
+    def job(self, ranks, code, nodes=5):
+        program = PREAMBLE + textwrap.dedent(code)
+        options = ["-n", ranks, "--nodes", nodes, "--size", "16M"]
+        return run(FDSM, "run", *options, "--", sys.executable, "-uc", program, cwd=self.folder)
+
+    def test_a_sum_has_the_documented_bits_wherever_its_ranks_run(self):
+        for ranks, nodes in (1, 5), (7, 5), (7, 7), (13, 5):
+            self.job(
+                ranks,
+                """
+                for count in 0, 1, 16384, 40_001:
+                    check_sum(block.allreduce(values_of(rank, count)))
+                """,
+                nodes,
+            )
+
+    def test_every_type_and_op(self):
+        self.job(
+            6,
+            """
+            for dtype in "i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 c8 c16".split():
+                check_sum(block.allreduce(values_of(rank, 100, dtype)))
+                everybody = np.array([values_of(other, 100, dtype) for other in range(ranks)])
+                for op in [] if dtype[0] == "c" else ["min", "max"]:
+                    found = block.allreduce(values_of(rank, 100, dtype), op)
+                    assert (found == getattr(everybody, op)(axis=0)).all(), (dtype, op)
+            assert block.allreduce(rank) == 15 and block.allreduce(0.5) == 3.0
+            """,
+        )
+
+    def test_buffers_may_have_strides_or_lie_in_the_block(self):
+        self.job(
+            6,
+            """
+            rows = block.array("rows", (ranks, 20_001))
+            rows[rank] = values_of(rank, 20_001)
+            check_sum(block.allreduce(rows[rank]))
+            for root in 0, 5:
+                rows[rank] = values_of(rank, 20_001)
+                block.broadcast(rows[rank], root)
+                assert (rows[rank] == values_of(root, 20_001)).all()
+            table = np.full((4, 3), rank, order="CF"[rank % 2])
+            table[1] = [rank, 2 * rank, 3 * rank]
+            block.allreduce(table[:2])
+            assert table[1].tolist() == [15, 30, 45] and (table[2:] == rank).all()
+            """,
+        )
+
+    def test_a_long_sum_goes_on_after_each_timeout(self):
+        output = self.job(
+            2,
+            """
+            mine, timeouts = values_of(rank, 1_000_000), 0
+            while rank == 1 and not os.path.exists("late"):
+                time.sleep(0.01)
+            block.set_timeout(0.002)
+            while True:
+                try:
+                    block.allreduce(mine)
+                    break
+                except (fdsm.Unavailable, fdsm.Unknown):
+                    timeouts += 1
+                    open("late", "w").close()
+            block.set_timeout(None)
+            check_sum(mine)
+            print("rank", rank, "timed out" if timeouts else "did not")
+            """,
+        )
+        self.assertIn("timed out", output)
+
+
+if __name__ == "__main__":
+    unittest.main()
