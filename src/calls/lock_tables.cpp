@@ -148,7 +148,8 @@ void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& ten
 
 void LockTables::step(PageId page, Table& table) {
   const Tenancy* tenancy = tenancies_.in(context_.layout.shard_of(page), table.generation);
-  if (table.busy || tenancy == nullptr || tenancy->state != Tenancy::State::active) return;
+  if (table.busy || tenancy == nullptr) return;
+  if (tenancy->state != Tenancy::State::active) return table.unsaved ? save(page, table) : void();
   if (!table.loaded) {
     const auto version = keeper_.first_version(page, table.generation);
     if (!version) return;
@@ -158,6 +159,7 @@ void LockTables::step(PageId page, Table& table) {
       table.busy = true;
       return saver_.load(page, *version, [this, page, &table](const Body& body) {
         decode(body.bytes, table);
+        table.saved_empty = !encode(table);
         table.busy = false;
         ready_.insert(page);
       });
@@ -166,15 +168,39 @@ void LockTables::step(PageId page, Table& table) {
 
   for (const auto& [from, request] : std::exchange(table.inbox, {})) handle(table, from, request);
   promote_waiters(table, context_.layout.shard_of(page), *tenancy);
-  const auto answer = [this, replies = std::exchange(table.replies, {})] {
-    for (const auto& [peer, reply] : replies) links_.send(peer, reply);
-  };
-  if (!std::exchange(table.changed, false)) return answer();
+  if (!std::exchange(table.changed, false)) return answer(table);
+  // Only ranks hold programs' locks then. A recall has the table saved, and losing this node ends their
+  // attempt.
+  const bool lends =
+      context_.lending() && tenancy->attempt == context_.attempt && context_.layout.holds_program_locks(page);
+  if (!lends || !table.saved_empty) return save(page, table);
+  set_unsaved(page, table, !table.holders.empty());
+  answer(table);
+}
+
+void LockTables::answer(Table& table) {
+  for (const auto& [peer, reply] : std::exchange(table.replies, {})) links_.send(peer, reply);
+}
+
+void LockTables::set_unsaved(PageId page, Table& table, bool unsaved) {
+  if (std::exchange(table.unsaved, unsaved) == unsaved) return;
+  const ShardId shard = context_.layout.shard_of(page);
+  if (unsaved) {
+    ++unsaved_[shard];
+  } else if (--unsaved_[shard] == 0) {
+    unsaved_.erase(shard);
+  }
+}
+
+void LockTables::save(PageId page, Table& table) {
   table.busy = true;
   table.version = saver_.next_version(page, table.version);
+  const SharedBytes bytes = encode(table);
+  table.saved_empty = !bytes;
+  set_unsaved(page, table, false);
   context_.expect_input(saver_.usual_wait());
-  saver_.save(page, table.version, 0, {encode(table), {}}, [this, page, &table, answer] {
-    answer();
+  saver_.save(page, table.version, 0, {bytes, {}}, [this, page, &table] {
+    answer(table);
     table.busy = false;
     if (!table.inbox.empty()) ready_.insert(page);
   });
@@ -201,6 +227,7 @@ void LockTables::resume(ShardId shard) {
 }
 
 void LockTables::forfeit(ShardId shard) {
+  unsaved_.erase(shard);
   std::erase_if(tables_, [&](const auto& entry) { return context_.layout.shard_of(entry.first) == shard; });
 }
 

@@ -16,7 +16,6 @@
 namespace fdsm {
 
 /// The engine still builds it under this name.
-using Barrier = Meetings;
 
 class Processes final : public PageUsers, public LockUsers {
  public:
@@ -49,6 +48,8 @@ class Processes final : public PageUsers, public LockUsers {
   [[nodiscard]] Verdict judge(ProcessId process, PageId page) override;
   void finish(CallId call, Answer answer) override;
   void operation_ended(const PendingOperation& operation, Outcome outcome, std::uint64_t result) override;
+  void page_lost(PageId page) override;
+  bool fault_refused(ProcessId process, PageId page) override;
   void stores_lost(ShardId shard) override;
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
   void lock_coming(ProcessId process, const std::vector<msg::Moved>& pages) override;
@@ -85,6 +86,8 @@ class Processes final : public PageUsers, public LockUsers {
   void reach_barrier(CallId id, const Process& process, call::Barrier barrier);
   void update_freeze();
   [[nodiscard]] bool may_write(const Process& process, PageId page) const;
+  [[nodiscard]] bool may_lock(const Process& process, LockName name) const;
+  [[nodiscard]] bool waits_for_restore(const Process& process) const;
   [[nodiscard]] std::uint64_t mark_stores(const Process& process);
 
   Context& context_;

@@ -35,6 +35,8 @@ void add_run(CLI::App& app) {
       ->type_name("DIR");
   auto* resume = command.add_flag("--resume", order.resume,
                                   "Carry on from DIR's block although its job has finished, or differs");
+  command.add_flag("--no-lending", order.strict,
+                   "Save every store before another node sees it, also in a job that restores");
   command
       .add_flag("--fresh", order.fresh, "Erase DIR's block, checkpoint and array names when the job starts")
       ->excludes(resume);

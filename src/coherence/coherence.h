@@ -17,7 +17,7 @@ class Coherence final : public Occupant {
 
   /// Wakes the page, so that whatever the caller adds is seen.
   Demand& demand(PageId page);
-  void fault(PageId page, Access access);
+  void fault(ProcessId process, PageId page, Access access);
   /// False if the page has that access already, or has been asked for.
   bool prefetch(PageId page, Access access);
   /// Asks, once this node has no copy, for the version after the one with that serial. It comes at that beat
@@ -35,6 +35,7 @@ class Coherence final : public Occupant {
   void warm(PageId page) const { table_.warm(page); }
   [[nodiscard]] bool knows(PageId page) const { return table_.knows(page); }
   [[nodiscard]] Frames& frames() { return frames_; }
+  [[nodiscard]] Debts& debts() { return debts_; }
   [[nodiscard]] LocalWork& local() { return local_; }
   /// Sends subscribers what programs here have written.
   void publish() { gates_.beat(); }
@@ -48,6 +49,8 @@ class Coherence final : public Occupant {
   void on(Peer from, const msg::Reclaimed& answer);
   void on(Peer from, const msg::Hurry& hurry);
   void on(Peer from, msg::Grant grant);
+  void on(Peer /*from*/, const msg::Overtaken& overtaken) { debts_.on(overtaken); }
+  void on(Peer from, const msg::Lost& lost);
   void on(Peer /*from*/, const msg::Next& /*next*/) { context_.expect_input({}); }
   void on(Peer from, const msg::Invalidate& invalidate);
   void on(Peer from, const msg::Invalidated& answer) { invalidation_.on(from, answer); }
@@ -77,6 +80,7 @@ class Coherence final : public Occupant {
   template <class Kind>
   bool too_early(Peer from, Kind& message);
   void pass_on(msg::Request bundle);
+  void refuse(Page& page, const msg::Request& request);
   void step(Page& page);
   void locate(Page& page, const Tenancy& tenancy);
   void count_transfer(const Page& page, Peer from);
@@ -86,12 +90,14 @@ class Coherence final : public Occupant {
   Tenancies& tenancies_;
   PageUsers& users_;
   PageTable table_;
+  Debts debts_;
   Frames frames_;
   Router router_;
   Invalidation invalidation_;
   LocalWork local_;
   Gates gates_;
   Combiner combiner_;
+  Release release_;
   Owner owner_;
   Requester requester_;
   Reclaimer reclaimer_;

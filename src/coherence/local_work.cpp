@@ -30,7 +30,7 @@ bool LocalWork::serve_readers(Page& page) {
   const auto reached = [&](const Waiter& waiter) {
     return frames_.word(page, waiter.offset) >= waiter.value;
   };
-  if (page.dirty != 0) {
+  if (page.withheld()) {
     if (!demand.reads.empty() || std::ranges::any_of(demand.waiters, reached)) return true;
     if (!demand.waiters.empty()) table_.wake_at(page, context_.now + waiter_poll);
     return false;
@@ -116,15 +116,40 @@ Verdict LocalWork::next_bundle(Page& page) {
   }
   if (overall != Verdict::later) return overall;
   // One process's lock has come into doubt, which need not hold up the others.
-  if (demand.bundle->ever_sent) {
+  if (demand.bundle->sends != 0) {
     leave_out_doubtful(page);
     return next_bundle(page);
   }
+  unbundle(page);
+  return next_bundle(page);
+}
+
+void LocalWork::unbundle(Page& page) {
   Bundle bundle = end_bundle(page);
   std::erase_if(bundle.operations,
                 [](const PendingOperation& pending) { return pending.process == ProcessId{}; });
-  demand.operations.insert(demand.operations.begin(), bundle.operations.begin(), bundle.operations.end());
-  return next_bundle(page);
+  std::vector<PendingOperation>& waiting = page.demand().operations;
+  waiting.insert(waiting.begin(), bundle.operations.begin(), bundle.operations.end());
+}
+
+void LocalWork::bundle_refused(Page& page, std::uint64_t number) {
+  std::optional<Bundle>& bundle = page.demand().bundle;
+  if (!bundle || bundle->number != number || !std::exchange(bundle->sent, false)) return;
+  --bundle->sends;
+}
+
+void LocalWork::refuse(Page& page) {
+  Demand& demand = page.demand();
+  if (demand.bundle && demand.bundle->sends == 0) unbundle(page);
+  users_.page_lost(page.id);
+  for (const ProcessId process : std::exchange(demand.faulters, {})) {
+    if (!users_.fault_refused(process, page.id)) demand.faulters.push_back(process);
+  }
+  demand.subscription.reset();
+  if (demand.faulters.empty()) {
+    demand.read = demand.write = false;
+    demand.faulted_at = Time{};
+  }
 }
 
 // An earlier form may have been applied before a reset, so they stay until the results show which was.
@@ -149,11 +174,13 @@ Bundle LocalWork::end_bundle(Page& page) {
 
 msg::Request LocalWork::send_bundle(Page& page, const Tenancy& tenancy) {
   Bundle& bundle = *page.demand().bundle;
-  bundle.sent = bundle.ever_sent = true;
+  bundle.sent = true;
+  ++bundle.sends;
   msg::Request request{.subject = {page.id, tenancy.view.generation},
                        .kind = msg::Request::Kind::operate,
                        .from = {context_.self, tenancy.number},
                        .serial = bundle.number};
+  if (context_.layout.in_block(page.id)) request.interval = context_.interval(tenancy.view);
   request.operations.reserve(bundle.operations.size());
   for (const PendingOperation& pending : bundle.operations) {
     if (pending.last_form == 0) request.operations.push_back(pending.operation);

@@ -32,7 +32,8 @@ Page* PageTable::find(PageId id) {
   revived.epoch = dormant.epoch;
   if (dormant.owned) {
     revived.role = Role::owner;
-    revived.version = {Generation{dormant.generation_or_incarnation}, dormant.serial, dormant.interval};
+    revived.version = {Generation{dormant.generation_or_incarnation}, dormant.serial, dormant.interval,
+                       dormant.marked};
   } else {
     revived.hint = {dormant.node, Incarnation{dormant.generation_or_incarnation}};
   }
@@ -91,7 +92,8 @@ void PageTable::put_away(Page& page) {
          .generation_or_incarnation = owned ? raw(page.version.generation) : raw(page.hint.incarnation),
          .serial = page.version.serial,
          .interval = page.version.interval,
-         .node = page.hint.node});
+         .node = page.hint.node,
+         .marked = page.version.marked});
     ++dormant_;
   }
   erase(page);
@@ -129,6 +131,9 @@ std::vector<PageId> PageTable::take_ready(std::size_t most) {
   ready_.erase(ready_.begin(), end);
   if (most == 0 && !ready_.empty()) context_.wake_at(context_.now);
   std::ranges::sort(taken);
+  // An entry that was made anew may be here twice, and a second step would precede the first one's changes of
+  // access.
+  taken.erase(std::ranges::unique(taken).begin(), taken.end());
   return taken;
 }
 

@@ -26,6 +26,7 @@ class PageTable {
     std::uint64_t serial = 0;
     std::uint32_t interval = 0;
     NodeId node{};
+    bool marked = false;
   };
   struct Reclaimed {
     Reader reader;
@@ -40,6 +41,7 @@ class PageTable {
     std::size_t loaded = 0;
     std::size_t resident = 0;
     std::size_t dirty = 0;
+    std::size_t debts = 0;
     Peer usual_owner;  ///< Who last answered for a page that this node had no hint of.
     bool usual_owner_trusted = false;
   };

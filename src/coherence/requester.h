@@ -39,6 +39,9 @@ class Requester {
 
   /// True if the copy was taken.
   bool on(Page& page, msg::Copy copy);
+  void on(Page& page, const Tenancy& tenancy, const msg::Lost& lost);
+  /// The steward does not serve the page for now.
+  void refused(Page& page, const Tenancy& tenancy);
   /// Answers the invalidations and relay orders that have come, whatever the page's role is by now.
   void answer_others(Page& page, const Tenancy& tenancy);
   void advance(Page& page, const Tenancy& tenancy);

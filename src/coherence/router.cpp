@@ -12,10 +12,11 @@ constexpr Duration fresh_handoff = std::chrono::milliseconds{1};
 
 }  // namespace
 
-void Router::claim_if_first_owner(Page& page, const Tenancy& tenancy) {
-  if (page.was_owner || tenancy.view.steward != context_.self) return;
+bool Router::claim_if_first_owner(Page& page, const Tenancy& tenancy) {
+  if (page.was_owner || tenancy.view.steward != context_.self) return true;
   const auto version = keeper_.first_version(page.id, tenancy.view.generation);
-  if (!version) return;
+  if (!version) return true;
+  if (version->marked && marks_are_lost(tenancy.view)) return false;
   page.role = Role::owner;
   page.was_owner = true;
   page.epoch = 0;
@@ -25,6 +26,7 @@ void Router::claim_if_first_owner(Page& page, const Tenancy& tenancy) {
     if (covers(reclaimed.pages, page.id)) page.copy_set.push_back(reclaimed.reader);
   }
   if (version->serial == 0) frames_.fill(page, nullptr);
+  return true;
 }
 
 void Router::send(const Page& page, const Tenancy& tenancy, msg::Request request, bool to_steward) {

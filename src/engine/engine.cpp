@@ -31,10 +31,10 @@ struct Engine::Parts {
   Steward steward{context, links, directory, keeper};
   Tenancies tenancies{context, links, directory};
   Saver saver{context, links, tenancies};
-  Barrier barrier{context, links};
+  Meetings meetings{context, links};
   Inquiries inquiries{context, links, directory};
   Stocktaking stocktaking{context, links, directory, tenancies, keeper, coherence};
-  Processes processes{context, coherence, prefetcher, locks, barrier, inquiries, stocktaking};
+  Processes processes{context, coherence, prefetcher, locks, meetings, inquiries, stocktaking};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
   Prefetcher prefetcher{context, coherence, saver};
   LockTables lock_tables{context, links, tenancies, saver, keeper};
@@ -72,7 +72,7 @@ struct Engine::Parts {
       };
       (hand(parts), ...);
     };
-    offer(coherence, keeper, steward, tenancies, saver, locks, lock_tables, barrier, inquiries, stocktaking);
+    offer(coherence, keeper, steward, tenancies, saver, locks, lock_tables, meetings, inquiries, stocktaking);
   }
   void dispatch(Peer from, msg::Save save) {
     if (keeper.on(from, save))
@@ -120,7 +120,7 @@ struct Engine::Parts {
     steward.tick();
     coherence.tick();
     lock_tables.tick();
-    barrier.tick();
+    meetings.tick();
     inquiries.tick();
     stocktaking.tick();
     links.tick();
@@ -261,7 +261,7 @@ void Engine::raise_era(Era era) {
   const Era before = context.era;
   context.learn(era);
   if (context.era.ended == before.ended && context.era.exclusive == before.exclusive &&
-      context.era.informed == before.informed) {
+      context.era.informed == before.informed && context.era.settled == before.settled) {
     return;
   }
   parts_->inputs.emplace_back([this] {

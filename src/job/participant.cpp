@@ -176,6 +176,8 @@ Tried<> Participant::perform(Stage stage, Timeout timeout) {
     case Stage::freeze:
       if (record_.checkpoint >= most_checkpoints)
         return refuse("this cluster has used up its checkpoint numbers; `fdsm dump` it, and load a new one");
+      if (record_.unsettled() && (!ticket_ || record_.lender != ticket_->attempt))
+        return refuse("the last job did not finish, and some of its pages may be lost; restore first");
       // The node's number, since another handle of this rank may have taken checkpoints.
       return ask(connection_, call::Freeze{}, timeout).map([&](const Answer& frozen) {
         next_checkpoint_ = std::max(record_.checkpoint, static_cast<std::uint32_t>(frozen.value)) + 1;
@@ -205,7 +207,19 @@ Tried<> Participant::perform(Stage stage, Timeout timeout) {
     case Stage::choose_restore:
       return choose_restore(timeout);
     case Stage::rewind:
-      return make(call::Restore{{record_.restore, record_.checkpoint}, rank(), ranks()});
+      return make(call::Restore{
+          {record_.restore, record_.checkpoint, ticket_ && !record_.strict ? ticket_->attempt : 0},
+          rank(),
+          ranks()});
+    case Stage::reread:
+      return learn(read_record(connection_, timeout));
+    case Stage::settle:
+      return change(
+          [&](JobRecord& record) {
+            ticket_ && !record.strict ? void(record.lender = ticket_->attempt) : record.settle();
+            return true;
+          },
+          timeout);
   }
   return {};
 }
@@ -228,13 +242,13 @@ Tried<> Participant::commit(Timeout timeout) {
 
 Tried<> Participant::choose_restore(Timeout timeout) {
   if (rank() != 0) JOB_TRY(learn(read_record(connection_, timeout)));
-  if (record_.has_checkpoint) {
-    step_ = record_.step;
-    stages_.insert(stages_.end(), {Stage::rewind, Stage::barrier});
-  } else {
-    step_ = 0;
-    plan_checkpoint();
-  }
+  const bool lends = ticket_ && !record_.strict;
+  step_ = record_.has_checkpoint ? record_.step : 0;
+  if (!record_.has_checkpoint) plan_checkpoint();
+  if (record_.has_checkpoint || lends) stages_.insert(stages_.end(), {Stage::rewind, Stage::barrier});
+  if (rank() == 0) stages_.push_back(Stage::settle);
+  stages_.push_back(Stage::barrier);
+  if (rank() != 0) stages_.push_back(Stage::reread);
   return {};
 }
 

@@ -53,6 +53,8 @@ class Participant {
     announce_restore,
     choose_restore,
     rewind,
+    settle,
+    reread,
   };
 
   Tried<> enter_alone();

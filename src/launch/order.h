@@ -19,7 +19,8 @@ struct Order {
   std::uint32_t ranks = 0;
   bool resume = false;
   bool fresh = false;
-  bool blank = false;  ///< This launcher has just formatted the whole cluster, so there is nothing to erase.
+  bool strict = false;  ///< No lending.
+  bool blank = false;   ///< This launcher has just formatted the whole cluster, so there is nothing to erase.
   BatchJob batch_job;
   std::uint32_t most_stalls = 10;
 };

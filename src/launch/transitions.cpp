@@ -30,6 +30,7 @@ void restart(JobRecord& record, const std::string& why) {
 void begin_run(JobRecord& record, const Order& order, const ClusterConfig& config) {
   record.fresh = erases(record, order);
   record.begun = false;
+  record.strict = order.strict;
   record.unlaunched = false;
   record.previous_state = record.state;
   record.previous_status = record.status;
@@ -52,6 +53,7 @@ void begin_run(JobRecord& record, const Order& order, const ClusterConfig& confi
 }
 
 void begin_attempt(JobRecord& record, std::uint32_t ended, const job::NodeSet& suspects) {
+  if (record.wiping) record.settle();
   record.state = State::running;
   record.attempt = std::max(record.attempt, ended) + 1;
   ++record.attempts;

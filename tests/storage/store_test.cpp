@@ -48,13 +48,13 @@ class InFolder : public testing::Test {
     store->put_record(ShardId{2}, record_of(8, 2500));
     commit(*store);
   }
-  void expect_samples() {
+  void expect_samples(std::uint32_t started = 2) {
     const auto [store, recovered, warning] = start();
     EXPECT_TRUE(recovered.intact) << warning;
     EXPECT_FALSE(recovered.first_start);
     ASSERT_EQ(recovered.shards.size(), 2);
     EXPECT_EQ(recovered.shards[0].sealed, Generation{9});
-    EXPECT_EQ(recovered.shards[0].started, 2);
+    EXPECT_EQ(recovered.shards[0].started, started);
     EXPECT_EQ(recovered.shards[0].record.view.generation, Generation{});
     EXPECT_EQ(recovered.shards[1].shard, ShardId{2});
     EXPECT_TRUE(same(recovered.shards[1].record, record_of(8, 2500)));
@@ -168,9 +168,9 @@ TEST_F(InFolder, AFolderOfEachFormatOpensWholeAndIsThenOfTheNewest) {
   for (const char* name : {"format-1", "format-2"}) {
     fs::remove_all(folder);
     fs::copy(fs::path{GOLDEN_FOLDERS} / name, folder);
-    expect_samples();
+    expect_samples(0);
     EXPECT_TRUE(read_file(folder / "identity").value().starts_with("fdsm store format 3\n"));
-    expect_samples();
+    expect_samples(0);
   }
 }
 

@@ -59,6 +59,8 @@ struct Request {
   std::uint64_t last_seen = 0;
   Peer via;      ///< The delegate that a bundle goes through, if any, and its results too.
   Version held;  ///< For `own`: the sender keeps this version's bytes until it is answered.
+  /// For `operate`: the sender's. The owner may not have heard yet that the ranks have met for a checkpoint.
+  std::uint32_t interval = 0;
 };
 
 struct Copy {
@@ -118,7 +120,22 @@ struct Grant {
   Body body;
   std::vector<Reader> copy_set;
   std::vector<Request> queue;
-  bool held = false;  ///< The request named this version, so the bytes are left out.
+  bool held = false;     ///< The request named this version, so the bytes are left out.
+  bool unsaved = false;  ///< The version may still be a debt,
+  NodeId author{};       ///< of this node.
+};
+
+/// The sender answers to checkpoints for these versions, so earlier ones of their intervals need not be in
+/// one. It may be lost.
+struct Overtaken {
+  std::vector<PageVersion> by;
+};
+
+/// From the steward, which has dropped that request: the page was lost with an attempt.
+struct Lost {
+  Subject subject;
+  Request::Kind kind = Request::Kind::read;
+  std::uint64_t serial = 0;
 };
 
 struct Invalidate {
@@ -174,8 +191,8 @@ struct Moved {
 /// The receiver is next but one in a queue of writers. It may be lost.
 struct Next {};
 
-using Pages = boost::mp11::mp_list<Request, Copy, Relay, Reclaim, Reclaimed, Hurry, Grant, Invalidate,
-                                   Invalidated, Dropped, Results, Located, Moved, Next>;
+using Pages = boost::mp11::mp_list<Request, Copy, Relay, Reclaim, Reclaimed, Hurry, Grant, Overtaken, Lost,
+                                   Invalidate, Invalidated, Dropped, Results, Located, Moved, Next>;
 
 }  // namespace msg
 }  // namespace fdsm

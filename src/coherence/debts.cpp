@@ -1,0 +1,182 @@
+#include "coherence/debts.h"
+
+#include "core/invariant.h"
+
+namespace fdsm {
+namespace {
+
+constexpr std::size_t hints_per_message = 1024;
+
+}  // namespace
+
+// A checkpoint needs the last version of its own interval, so one from the next cannot replace that.
+Debts::Debt* Debts::replaceable(PageId page, Version later) {
+  const auto last = last_.find(page);
+  if (last == last_.end()) return nullptr;
+  Debt& debt = last->second->second;
+  const bool follows = debt.version.generation == later.generation && debt.version.serial < later.serial;
+  return debt.state <= State::due && follows && debt.version.interval == later.interval ? &debt : nullptr;
+}
+
+void Debts::incur(const Page& page) {
+  INVARIANT(page.dirty != 0 && page.stashed, "a debt was made of a page that had no changes at hand");
+  if (Debt* debt = replaceable(page.id, page.version)) {
+    debt->version = page.version;
+    debt->epoch = page.epoch;
+    debt->body = {page.bytes, page.receipts};
+    debt->excused = false;
+    return;
+  }
+  const Entry entry = debts_.emplace_hint(
+      debts_.end(), page.dirty, Debt{page.id, page.version, page.epoch, {page.bytes, page.receipts}});
+  last_.insert_or_assign(page.id, entry);
+  ++table_.shard_of(page).debts;
+  context_.counters.debts = debts_.size();
+  if (page.dirty <= called_in_) make_due(entry, awaited_);
+}
+
+void Debts::cover(PageId page, Version version) {
+  if (Debt* debt = replaceable(page, version)) debt->state = State::covered;
+}
+
+void Debts::covered(PageId page) {
+  const auto last = last_.find(page);
+  if (last != last_.end() && last->second->second.state == State::covered) erase(last->second);
+}
+
+void Debts::overtake(PageId page, Version version, NodeId debtor) {
+  // They are only hints, and a job that takes no checkpoints never sends them.
+  if (overtaken_.size() > context_.settings.dirty_limit) overtaken_.clear();
+  overtaken_.insert_or_assign({page, debtor}, version);
+}
+
+void Debts::make_due(Entry entry, std::deque<std::uint64_t>& line) {
+  if (entry->second.state > State::due) return;
+  entry->second.state = State::due;
+  line.push_back(entry->first);
+}
+
+// Neighbouring pages share their keepers, and are saved for less together.
+template <class Wanted>
+void Debts::make_due_by_page(std::deque<std::uint64_t>& line, Wanted wanted) {
+  std::vector<Entry> entries;
+  for (auto entry = debts_.begin(); entry != debts_.end(); ++entry) {
+    if (wanted(entry->second)) entries.push_back(entry);
+  }
+  std::ranges::stable_sort(entries, {}, [](Entry entry) { return entry->second.page; });
+  for (const Entry entry : entries) make_due(entry, line);
+}
+
+void Debts::call_in(std::uint64_t mark) {
+  for (auto entry = debts_.upper_bound(called_in_); entry != debts_.end() && entry->first <= mark; ++entry)
+    make_due(entry, awaited_);
+  called_in_ = std::max(called_in_, mark);
+}
+
+void Debts::call_in(ShardId shard) {
+  if (table_.shard(shard).debts == 0) return;
+  make_due_by_page(awaited_, [&](const Debt& debt) { return context_.layout.shard_of(debt.page) == shard; });
+}
+
+void Debts::call_in_oldest(std::size_t count) {
+  if (debts_.empty() || !paid(called_in_)) return;
+  call_in(std::next(debts_.begin(), static_cast<std::ptrdiff_t>(std::min(count, debts_.size() - 1)))->first);
+}
+
+void Debts::call_in_unmoved() {
+  make_due_by_page(awaited_, [&](const Debt& debt) {
+    const Page* page = table_.find(debt.page);
+    return page != nullptr && page->role == Role::owner && page->dirty == 0 && page->version == debt.version;
+  });
+}
+
+void Debts::close_interval() {
+  for (auto& [place, debt] : debts_) {
+    if (!debt.excused && !std::exchange(debt.in_checkpoint, true)) ++owed_to_checkpoint_;
+  }
+  std::map<NodeId, msg::Overtaken> hints;
+  for (const auto& [key, version] : overtaken_) {
+    msg::Overtaken& hint = hints[key.second];
+    hint.by.push_back({key.first, version});
+    if (hint.by.size() == hints_per_message) links_.post(key.second, std::exchange(hint, {}));
+  }
+  for (auto& [debtor, hint] : hints) links_.post(debtor, std::move(hint));
+  overtaken_.clear();
+}
+
+void Debts::pay_interval(bool in_background) {
+  make_due_by_page(in_background ? background_ : awaited_,
+                   [](const Debt& debt) { return debt.in_checkpoint; });
+}
+
+void Debts::on(const msg::Overtaken& overtaken) {
+  for (const auto& [page, version] : overtaken.by) {
+    Debt* debt = replaceable(page, version);
+    if (debt == nullptr || std::exchange(debt->excused, true)) continue;
+    release_checkpoint(*debt);
+    ++context_.counters.debts_excused;
+  }
+}
+
+void Debts::release_checkpoint(Debt& debt) {
+  if (std::exchange(debt.in_checkpoint, false)) --owed_to_checkpoint_;
+}
+
+Debts::Entry Debts::erase(Entry entry) {
+  Debt& debt = entry->second;
+  release_checkpoint(debt);
+  if (debt.state == State::paying) --paying_;
+  if (const auto last = last_.find(debt.page); last != last_.end() && last->second == entry)
+    last_.erase(last);
+  --table_.shard(context_.layout.shard_of(debt.page)).debts;
+  context_.counters.debts = debts_.size() - 1;
+  return debts_.erase(entry);
+}
+
+void Debts::pay(Entry entry, bool in_background) {
+  Debt& debt = entry->second;
+  debt.state = State::paying;
+  ++paying_;
+  const auto done = [this, entry] {
+    Page* page = table_.find(entry->second.page);
+    if (page != nullptr && page->role == Role::owner && page->version == entry->second.version) {
+      page->unsaved = false;
+      if (page->dirty == 0 && page->access == Access::read) context_.ports.memory.mark_saved(page->id);
+    }
+    erase(entry);
+  };
+  saver_.save(debt.page, debt.version, debt.epoch, std::move(debt.body), done,
+              {.background = in_background, .tells_steward = false});
+}
+
+// The commit shows that the version which overtook each of them is saved.
+void Debts::drop_excused() {
+  committed_ = context_.era.checkpoint;
+  for (auto entry = debts_.begin(); entry != debts_.end();) {
+    const Debt& debt = entry->second;
+    const bool needless = debt.excused && debt.state <= State::due && debt.version.interval < committed_;
+    entry = needless ? erase(entry) : std::next(entry);
+  }
+}
+
+void Debts::advance() {
+  if (committed_ != context_.era.checkpoint) drop_excused();
+  // Pages that others wait for may never leave any room.
+  while ((!awaited_.empty() || !background_.empty()) && (saver_.room() > 0 || paying_ == 0)) {
+    const bool in_background = awaited_.empty();
+    std::deque<std::uint64_t>& line = in_background ? background_ : awaited_;
+    const auto entry = debts_.find(line.front());
+    line.pop_front();
+    if (entry == debts_.end() || entry->second.state != State::due) continue;
+    if (!in_background || entry->second.in_checkpoint) pay(entry, in_background);
+  }
+}
+
+bool Debts::forfeit(ShardId shard) {
+  if (table_.shard(shard).debts == 0) return false;
+  for (auto entry = debts_.begin(); entry != debts_.end();)
+    entry = context_.layout.shard_of(entry->second.page) == shard ? erase(entry) : std::next(entry);
+  return true;
+}
+
+}  // namespace fdsm

@@ -1,0 +1,86 @@
+// The versions that this node has made and not saved yet, with their bytes. A debt stays with its maker when
+// the page moves on, so that nothing can miss a grant that is on its way.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "coherence/page_table.h"
+#include "keeping/saver.h"
+
+namespace fdsm {
+
+/// Debts have places in the order of dirty pages, so one mark serves for both.
+class Debts {
+ public:
+  Debts(Context& context, Links& links, Saver& saver, PageTable& table)
+      : context_(context), links_(links), saver_(saver), table_(table) {}
+
+  /// For a dirty page whose `version` has just been made from its `bytes`.
+  void incur(const Page& page);
+  /// A save of that later version begins, and ends. It may make a debt needless.
+  void cover(PageId page, Version version);
+  void covered(PageId page);
+  /// This node answers for `version`, which follows one that `debtor` has yet to save.
+  void overtake(PageId page, Version version, NodeId debtor);
+
+  /// These have debts paid.
+  void call_in(std::uint64_t mark);
+  void call_in(ShardId shard);
+  void call_in_oldest(std::size_t count);
+  [[nodiscard]] bool paid(std::uint64_t mark) const { return debts_.empty() || debts_.begin()->first > mark; }
+
+  /// Those of clean pages that are still here, which no other node can have overtaken.
+  void call_in_unmoved();
+  /// No page is dirty, and the debts that are left belong in a checkpoint. Tells others which of theirs do
+  /// not.
+  void close_interval();
+  void pay_interval(bool in_background);
+  [[nodiscard]] bool interval_paid() const { return owed_to_checkpoint_ == 0; }
+  void on(const msg::Overtaken& overtaken);
+
+  /// Starts the saves that there is room for. Call it when no page is due a look.
+  void advance();
+  [[nodiscard]] std::size_t size() const { return debts_.size(); }
+  /// True if any was unpaid.
+  bool forfeit(ShardId shard);
+
+ private:
+  enum class State : std::uint8_t { owed, due, paying, covered };
+  struct Debt {
+    PageId page{};
+    Version version;
+    std::uint64_t epoch = 0;
+    Body body;
+    State state = State::owed;
+    bool in_checkpoint = false;
+    bool excused = false;  ///< Another node answers to checkpoints for a later version of its interval.
+  };
+  using Entry = std::map<std::uint64_t, Debt>::iterator;
+
+  /// The page's last debt, if it is not being paid and `later` can stand in for it.
+  [[nodiscard]] Debt* replaceable(PageId page, Version later);
+  void make_due(Entry entry, std::deque<std::uint64_t>& line);
+  template <class Wanted>
+  void make_due_by_page(std::deque<std::uint64_t>& line, Wanted wanted);
+  void pay(Entry entry, bool in_background);
+  void release_checkpoint(Debt& debt);
+  Entry erase(Entry entry);
+  void drop_excused();
+
+  Context& context_;
+  Links& links_;
+  Saver& saver_;
+  PageTable& table_;
+  std::map<std::uint64_t, Debt> debts_;
+  boost::unordered_flat_map<PageId, Entry> last_;
+  std::deque<std::uint64_t> awaited_;
+  std::deque<std::uint64_t> background_;
+  boost::unordered_flat_map<std::pair<PageId, NodeId>, Version> overtaken_;
+  std::uint64_t called_in_ = 0;
+  std::size_t paying_ = 0;
+  std::size_t owed_to_checkpoint_ = 0;
+  std::uint32_t committed_ = 0;
+};
+
+}  // namespace fdsm

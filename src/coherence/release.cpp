@@ -1,0 +1,156 @@
+#include "coherence/release.h"
+
+namespace fdsm {
+namespace {
+
+void reopen(Page& page) {
+  if (page.copy_set.empty() && page.traffic().queue.empty() && page.demand().empty() && !page.leaving)
+    page.demand().write = true;
+}
+
+}  // namespace
+
+bool Release::share(Page& page, bool urgent) {
+  if (!page.withheld()) return true;
+  // If this node is lost, a reset finds the mark, and refuses the page in place of serving older bytes.
+  const bool lends = context_.lending() && page.version.marked;
+  if (!lends || frames_.wants_saving(page)) return save_changes(page, true, urgent);
+  if (!protect(page)) return false;
+  make_debt(page);
+  context_.counters.versions_lent += page.unsaved ? 1 : 0;
+  return true;
+}
+
+bool Release::snapshot(Page& page) {
+  if (!protect(page)) return false;
+  make_debt(page);
+  if (page.rewritten && !frames_.crowded()) reopen(page);
+  return true;
+}
+
+bool Release::protect(Page& page) {
+  if (page.access != Access::write) return true;
+  if (!frames_.held(page)) frames_.protect(page);
+  return false;
+}
+
+void Release::make_debt(Page& page) {
+  const Fingerprint fingerprint = frames_.fingerprint(frames_.snapshot(page));
+  if (fingerprint == page.fingerprint) return found_unchanged(page);
+  Version version = saver_.next_version(page.id, page.version);
+  version.marked = context_.lending() && page.version.marked;
+  adopt(page, version, fingerprint);
+  page.unsaved = true;
+  debts_.incur(page);
+  frames_.clean(page);
+}
+
+void Release::adopt(Page& page, Version version, Fingerprint fingerprint) {
+  if (page.unsaved && page.author != context_.self.node && page.version.interval == version.interval)
+    debts_.overtake(page.id, version, page.author);
+  page.version = version;
+  page.fingerprint = fingerprint;
+  page.author = context_.self.node;
+  page.changed_in_epoch = true;
+  frames_.note_mark(page);
+}
+
+bool Release::save_changes(Page& page, bool to_share, bool urgent) {
+  if (page.dirty == 0 && !to_share) return true;
+  if (!protect(page)) return false;
+  if (!urgent && saver_.room() == 0) {
+    if (!std::exchange(page.traffic().backlogged, true))
+      backlog_.insert(page.traffic().queue.empty() ? backlog_.end() : backlog_.begin(), page.id);
+    return false;
+  }
+  const SharedBytes& bytes = frames_.snapshot(page);
+  const Fingerprint fingerprint = frames_.fingerprint(bytes);
+  const bool unmark = frames_.wants_unmarking(page) || page.leaving;
+  const bool needs_keepers = page.unsaved && (page.leaving || (to_share && !page.version.marked));
+  if (fingerprint == page.fingerprint && !needs_keepers && !(unmark && page.version.marked)) {
+    found_unchanged(page);
+    return true;
+  }
+  Version version = saver_.next_version(page.id, page.version);
+  version.marked =
+      context_.lending() && !unmark && (page.version.marked || (to_share && worth_marking(page)));
+  save(page, version, {bytes, page.receipts}, fingerprint, worth_reopening(page) ? reopen : [](Page&) {});
+  return false;
+}
+
+void Release::save_applied(Page& page, Body body, std::uint32_t interval, std::function<void(Page&)> done) {
+  Version version = saver_.next_version(page.id, page.version);
+  version.interval = std::max(version.interval, interval);
+  const Fingerprint fingerprint = frames_.fingerprint(body.bytes);
+  save(page, version, std::move(body), fingerprint, std::move(done));
+}
+
+void Release::save(Page& page, Version version, Body body, Fingerprint fingerprint,
+                   std::function<void(Page&)> done) {
+  std::erase_if(body.receipts, [&](const Receipt& receipt) { return saver_.needless(page.id, receipt); });
+  page.traffic().saving = true;
+  debts_.cover(page.id, version);
+  if (!page.traffic().queue.empty() || !page.demand().empty()) context_.expect_input(saver_.usual_wait());
+  const bool background = page.save_for == Forecast::checkpoint && !frames_.wants_saving(page) &&
+                          page.traffic().queue.empty() && page.demand().empty();
+  const SaveOptions options{.background = background, .tells_steward = !page.saved_in_epoch};
+  auto finish = [this, &page, version, fingerprint, body, done = std::move(done)] {
+    page.traffic().saving = false;
+    adopt(page, version, fingerprint);
+    page.unsaved = false;
+    page.receipts = body.receipts;
+    page.saved_in_epoch = true;
+    debts_.covered(page.id);
+    // Operations show only now, so that no load sees bytes which a reset could still take back.
+    if (!page.stashed || page.bytes != body.bytes) frames_.fill(page, body.bytes);
+    // A sync that came meanwhile needs one more save, without the mark.
+    if (!version.marked || !frames_.wants_unmarking(page)) frames_.clean(page);
+    done(page);
+    table_.wake(page);
+  };
+  if (!page.traffic().round)
+    return saver_.save(page.id, version, page.epoch, std::move(body), std::move(finish), options);
+  // Nobody sees the new version until the last copy of the old one has gone, or a reset has voided them all.
+  const auto await_round = [this, &page, finish = std::move(finish)] {
+    page.traffic().after_round = finish;
+    table_.wake(page);
+  };
+  saver_.save(page.id, version, page.epoch, std::move(body), await_round, options);
+}
+
+void Release::resume_backlog() {
+  for (std::size_t room = saver_.room(); room > 0 && !backlog_.empty(); --room, backlog_.pop_front()) {
+    if (Page* page = table_.find(backlog_.front())) {
+      page->traffic().backlogged = false;
+      table_.wake(*page);
+    }
+  }
+}
+
+// A mark costs a save at the next sync, so it is no use to a page that is written once, or once between
+// syncs.
+bool Release::worth_marking(Page& page) const {
+  const auto round = static_cast<std::uint16_t>(frames_.syncs() | 0x8000U);
+  const bool again = std::exchange(page.shared_in, round) == round;
+  return again || (page.version.serial != 0 && !frames_.synced_lately());
+}
+
+// A page that is written again after each sync would cost a fault each time.
+bool Release::worth_reopening(const Page& page) const {
+  return page.rewritten && frames_.wants_saving(page) && !frames_.crowded();
+}
+
+void Release::found_unchanged(Page& page) {
+  // Its readers have made way for a store, and a sync has come first. Over the limit, opening it again
+  // would only have the next page saved, and so on for ever.
+  if (page.rewritten && (frames_.wants_saving(page) || frames_.wants_snapshot(page)) &&
+      !frames_.over_limit() && !page.traffic().subscribers.empty()) {
+    page.demand().write = true;
+    table_.wake(page);
+  } else {
+    page.rewritten = page.migratory = false;
+  }
+  frames_.clean(page);
+}
+
+}  // namespace fdsm

@@ -1,0 +1,50 @@
+// How an owner's changes become versions, and the one rule for letting a page's bytes out: a version is saved
+// first, unless a mark that is saved warns of it.
+#pragma once
+
+#include <deque>
+
+#include "coherence/frames.h"
+
+namespace fdsm {
+
+/// Each step is true once it is done, and otherwise arranges for the page to be woken. A save that is not
+/// urgent waits for room.
+class Release {
+ public:
+  Release(Context& context, Saver& saver, PageTable& table, Frames& frames, Debts& debts)
+      : context_(context), saver_(saver), table_(table), frames_(frames), debts_(debts) {}
+
+  /// For a copy, a grant or an explicit read. Afterwards the page is not `withheld`.
+  bool share(Page& page, bool urgent = true);
+  /// Saves a dirty page, although nobody else wants it.
+  bool keep(Page& page, bool urgent = true) { return save_changes(page, false, urgent); }
+  /// Turns a dirty page into a debt, for a checkpoint that is saved later.
+  bool snapshot(Page& page);
+  /// No store can reach the page.
+  bool protect(Page& page);
+  /// Saves the result of operations, whose senders have come that far. They show only when `done` is called.
+  void save_applied(Page& page, Body body, std::uint32_t interval, std::function<void(Page&)> done);
+  /// Takes up saves that were put off for want of room.
+  void resume_backlog();
+
+ private:
+  bool save_changes(Page& page, bool to_share, bool urgent);
+  void save(Page& page, Version version, Body body, Fingerprint fingerprint, std::function<void(Page&)> done);
+  void make_debt(Page& page);
+  void adopt(Page& page, Version version, Fingerprint fingerprint);
+
+  /// Guesses, which only decide how soon a page is lent or can be written again.
+  [[nodiscard]] bool worth_marking(Page& page) const;
+  [[nodiscard]] bool worth_reopening(const Page& page) const;
+  void found_unchanged(Page& page);
+
+  Context& context_;
+  Saver& saver_;
+  PageTable& table_;
+  Frames& frames_;
+  Debts& debts_;
+  std::deque<PageId> backlog_;
+};
+
+}  // namespace fdsm
