@@ -11,8 +11,10 @@ import tempfile
 import time
 from pathlib import Path
 
-from report import Report
-from scenario import VICTIMS, Scenario
+sys.path.append(str(Path(__file__).resolve().parents[1] / "faults"))  # For the rig.
+
+from report import Report  # noqa: E402
+from scenario import VICTIMS, Scenario  # noqa: E402
 
 SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk", "stencil-memory",
              "load-disk-local", "stencil-disk-local")
@@ -70,7 +72,7 @@ def audit(options: argparse.Namespace) -> int:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("binaries", type=Path, help="the folder with fdsm and fdsm-record")
+    parser.add_argument("binaries", type=Path, help="the folder with fdsm and fdsm-recorder")
     parser.add_argument("--released", type=Path, help="the last release's build/bin, to upgrade from")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=200, help="how long the clusters run [200]")
@@ -80,7 +82,7 @@ def main() -> int:
     parser.add_argument("--keep", action="store_true", help="keep the files even if nothing was found")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
-    for name in ("fdsm", "fdsm-record"):
+    for name in ("fdsm", "fdsm-recorder"):
         if not (options.binaries / name).is_file():
             parser.error(f"{options.binaries} has no {name}")
     if not options.inside:

@@ -1,7 +1,6 @@
 // The history file: what a client sent and what it got back. history.py reads the same layout.
 #pragma once
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -12,6 +11,8 @@
 #include <new>
 #include <string>
 #include <system_error>
+
+#include "record_file.h"
 
 namespace audit {
 
@@ -56,26 +57,16 @@ struct Record {
 static_assert(sizeof(Record) == 32);
 
 // The time of day, which is what several machines can compare.
-inline std::uint64_t now_us() {
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  return std::chrono::duration_cast<std::chrono::microseconds>(now).count();
-}
+inline std::uint64_t now_us() { return static_cast<std::uint64_t>(recorder::now_ns(CLOCK_REALTIME)) / 1000; }
 
-// A mapped file, so that a call is on record even if its process is killed inside. Forked children share it.
+// Forked children share it.
 class History {
  public:
   History(const std::string& path, std::uint32_t capacity, std::uint16_t node)
-      : capacity_(capacity), node_(node) {
-    const auto bytes = capacity * sizeof(Record);
-    const int file = open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
-    if (file < 0 || ftruncate(file, static_cast<off_t>(bytes)) != 0) {
-      throw std::system_error(errno, std::generic_category(), path);
-    }
-    records_ = static_cast<Record*>(share(bytes, MAP_SHARED, file));
-    used_ = new (share(sizeof(*used_), MAP_SHARED | MAP_ANONYMOUS, -1)) std::atomic<std::uint32_t>{0};
-    close(file);
+      : file_(path, capacity * sizeof(Record)), capacity_(capacity), node_(node) {
+    void* count = mmap(nullptr, sizeof(*used_), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (count == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
+    used_ = new (count) std::atomic<std::uint32_t>{0};
   }
 
   std::uint32_t used() const { return *used_; }
@@ -89,7 +80,7 @@ class History {
   Record& begin(Kind kind, unsigned key, std::uint64_t value = 0, std::uint32_t extra = 0) {
     const auto slot = used_->fetch_add(1);
     if (slot >= capacity_) throw std::length_error("the history is full");
-    Record& record = records_[slot];
+    Record& record = file_.as<Record>()[slot];
     record = {now_us(), value,      0,        extra, process_, static_cast<std::uint16_t>(key),
               node_,    Kind::none, no_answer};
     std::atomic_ref(record.kind).store(kind);
@@ -110,13 +101,7 @@ class History {
   }
 
  private:
-  static void* share(std::size_t bytes, int flags, int file) {
-    void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags, file, 0);
-    if (memory == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
-    return memory;
-  }
-
-  Record* records_;
+  recorder::RecordFile file_;
   std::atomic<std::uint32_t>* used_;
   std::uint32_t capacity_;
   std::uint32_t values_ = 0;

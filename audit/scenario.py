@@ -9,13 +9,16 @@ from itertools import product
 from pathlib import Path
 
 from check import check_files
-from cluster import IS_ROOT, Cluster, send, starved
+from cluster import Cluster
+from fdsm_rig.layout import Layout
+from fdsm_rig.system import IS_ROOT, send, starved
 from history import CHECKPOINT, SECOND, Fault, read_history
 from jobs import ENDING
-from layout import LAYOUTS
 from reach import Reach
 from report import Promise, Report
 
+LAYOUTS = {"apart": Layout(7, 1), "local": Layout(1, 7), "crowd": Layout(72, 1, thinning=8),
+           "packed": Layout(1, 72, thinning=8), "racks": Layout(7, 10, ranks=50)}
 # How many hosts each fault takes. No more than two lose anything, and the next waits for a healthy cluster.
 VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back": 2, "pause-host": 2,
            "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
@@ -51,7 +54,7 @@ class Scenario:
         if released:
             cluster.install(released)
         cluster.start(self.nodes)
-        if not cluster.is_healthy(self.until):
+        if not cluster.becomes_healthy(self.until):
             raise RuntimeError(f"the cluster did not start: see {cluster.folder}")
         if released:
             self.upgrade()
@@ -96,7 +99,7 @@ class Scenario:
             loads = [cluster.record("load", node, f"earlier-{node}", QUIET_SECONDS, self.seed, alias=EARLIER)
                      for node in self.nodes]
             for load in loads:
-                load.wait()
+                load.wait("the load before the upgrade")
         cluster.install(self.binaries)
         self.inject("upgrade", [])
 
@@ -150,7 +153,7 @@ class Scenario:
         else:
             self.disturb(kind, nodes, seconds)
         time.sleep(1)
-        healthy = cluster.is_healthy(self.until + GRACE_SECONDS)
+        healthy = cluster.becomes_healthy(self.until + GRACE_SECONDS)
         self.note(kind, self.nodes if kind in ENDING else nodes, start)
         self.report.expect(Promise.RECOVERY, healthy, "never healthy again", self.faults[-1])
         if cluster.is_job:
@@ -158,18 +161,17 @@ class Scenario:
         elif kind in LOSING:
             sweep = cluster.record("sweep", witness, f"sweep-{len(self.faults)}")
             if kind == "upgrade":
-                sweep.wait()
+                sweep.wait("the sweep after the upgrade")
             time.sleep(1)
         return healthy
 
     def stop_hosts(self, kind: str, nodes: list[int], seconds: float) -> None:
         cluster = self.cluster
         if kind == "retire":
-            accepted = cluster.add_host() and cluster.command("cluster", "retire", *nodes)
+            cluster.add_host()
+            cluster.ask("cluster", "retire", *nodes)
             time.sleep(3)  # Nodes take up a changed host list within about a second.
-            if not accepted:
-                raise RuntimeError("fdsm cluster add or retire failed")
-            if cluster.is_healthy(self.until):
+            if cluster.becomes_healthy(self.until):
                 cluster.kill(nodes)
             return
         if kind in IN_TURN:
@@ -177,7 +179,7 @@ class Scenario:
             for first in range(0, len(nodes), two):
                 if first:
                     time.sleep(1)
-                    if not cluster.is_healthy(self.until + GRACE_SECONDS):
+                    if not cluster.becomes_healthy(self.until + GRACE_SECONDS):
                         return
                 self.stop_hosts(IN_TURN[kind], nodes[first:first + two], 0)
             return
@@ -188,14 +190,15 @@ class Scenario:
             for node in nodes:
                 cluster.disks[node].make_room()
         if kind == "pause-and-kill":
-            send(cluster.node_pids(nodes), signal.SIGSTOP)
+            send(cluster.node_processes(nodes), signal.SIGSTOP)
             time.sleep(0.5)
         if kind == "mute-and-kill":  # It dies with some peers told of its last acts, and others not.
-            cluster.drop(product(nodes, self.chance.sample(sorted(set(self.nodes) - set(nodes)), 2)))
+            deaf = self.chance.sample(sorted(set(self.nodes) - set(nodes)), 2)
+            cluster.network.cut_only(product(nodes, deaf))
             time.sleep(seconds / 15)
         down = self.nodes if kind in ENDING else nodes
         cluster.kill(down)
-        cluster.drop([])
+        cluster.network.cut_only([])
         for node in nodes:
             if kind == "wipe":
                 cluster.wipe(node)
@@ -208,23 +211,24 @@ class Scenario:
         time.sleep(seconds)
         if kind == "stay-away":  # Until other hosts have taken their places, and their disks are out of date.
             time.sleep(REPLACE_SECONDS)
-            cluster.is_healthy(self.until)
+            cluster.becomes_healthy(self.until)
         cluster.start(down)
 
     def disturb(self, kind: str, nodes: list[int], seconds: float) -> None:
         cluster, others = self.cluster, [node for node in self.nodes if node not in nodes]
-        victims = {"pause-client": cluster.client_pids, "pause-node": cluster.node_pids,
-                   "pause-host": cluster.host_pids,
-                   **dict.fromkeys(UNDER_PAUSE, cluster.client_pids)}.get(kind)
+        victims = {"pause-client": cluster.clients, "pause-node": cluster.node_processes,
+                   "pause-host": cluster.host_processes,
+                   **dict.fromkeys(UNDER_PAUSE, cluster.clients)}.get(kind)
         paused = victims(nodes) if victims else []
         alone = [(a, b) for a, b in product(self.nodes, repeat=2) if a != b and {a, b} & set(nodes)]
         frayed = self.chance.sample(others, len(others) // 3) if kind == "fray" else []
-        cluster.drop({"cut": alone, "cut-three": alone, "deafen": list(product(others, nodes)),
-                      "cut-link": list(product(nodes, nodes)),
-                      "fray": [*product(nodes, frayed), *product(frayed, nodes)],
-                      "split": [*product(nodes, others), *product(others, nodes)]}.get(kind, []))
+        lost = {"cut": alone, "cut-three": alone, "deafen": list(product(others, nodes)),
+                "cut-link": list(product(nodes, nodes)),
+                "fray": [*product(nodes, frayed), *product(frayed, nodes)],
+                "split": [*product(nodes, others), *product(others, nodes)]}
+        cluster.network.cut_only(lost.get(kind, []))
         if kind == "kill-client":
-            send(cluster.client_pids(nodes), signal.SIGKILL)
+            send(cluster.clients(nodes), signal.SIGKILL)
         send(paused, signal.SIGSTOP)
         if kind == "kill-twice":  # The second successor must not vouch for the first node's programs.
             cluster.bounce(nodes, False)
@@ -232,21 +236,21 @@ class Scenario:
         if kind == "kill-node" or kind in UNDER_PAUSE:
             cluster.bounce(nodes, kind == "kill-and-copy")
             seconds /= 4  # So that some programs wake within the dead node's lease, and some after it.
-        with starved(cluster.node_pids(nodes) if kind.startswith("starve") else []):
+        with starved(cluster.node_processes(nodes) if kind.startswith("starve") else []):
             time.sleep(seconds)
             if kind == "starve-and-cut":
-                cluster.drop(alone)
+                cluster.network.cut_only(alone)
                 time.sleep(3)
         send(paused, signal.SIGCONT)
-        cluster.drop([])
+        cluster.network.cut_only([])
 
     def finish(self) -> None:
         cluster = self.cluster
         (cluster.folder / "stop").touch()
         while time.monotonic() < self.until + GRACE_SECONDS:
-            if all(program.poll() is not None for program in cluster.programs.values()):
+            if all(program.status() is not None for program in cluster.programs.values()):
                 break
             time.sleep(0.2)
-        statuses = [program.poll() for program in cluster.programs.values()]
+        statuses = [program.status() for program in cluster.programs.values()]
         self.report.expect(Promise.RECOVERY, set(statuses) == {0}, f"the programs ended with {statuses}")
-        send(cluster.host_pids(self.nodes), signal.SIGKILL)
+        send(cluster.host_processes(self.nodes), signal.SIGKILL)

@@ -8,9 +8,10 @@ import signal
 import threading
 from dataclasses import dataclass
 
+from fdsm_rig.system import PATIENCE, Process, Word, kill, require
+
 from .cluster import Cluster
 from .history import Code, History, read_histories
-from .system import PATIENCE, Process, Word, kill, require
 
 CUT_OFF = 3
 DRIFT_REST_US = 5000

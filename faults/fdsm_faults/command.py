@@ -12,11 +12,12 @@ from collections.abc import Callable
 from dataclasses import fields
 from pathlib import Path
 
+from fdsm_rig.system import Skipped, Violation, adopt_orphans, isolate
+
 from .cluster import Cluster, Setup
 from .history import NEVER, BadHistory, read_histories
 from .job import Job
 from .scenarios import load, ocean, soak, staged
-from .system import Skipped, Violation, adopt_orphans, isolate
 from .trial import Trial
 from .verdict import judge
 

@@ -9,9 +9,10 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
+from fdsm_rig.network import Link, links
+from fdsm_rig.system import Process, attempt, kill, send
+
 from .cluster import Cluster
-from .network import Link, links
-from .system import Process, attempt, kill
 
 Mend = Callable[[], None]
 Fault = Callable[[int], Mend]
@@ -99,12 +100,8 @@ class Faults:
         return start_all
 
     def pause(self, processes: list[Process]) -> Mend:
-        def send(number: int, order: list[Process]) -> None:
-            for process in order:
-                process.send(number)
-
-        send(signal.SIGSTOP, processes)
-        return lambda: send(signal.SIGCONT, processes[::-1])
+        send(processes, signal.SIGSTOP)
+        return lambda: send(processes[::-1], signal.SIGCONT)
 
     def pause_node(self, node: int) -> Mend:
         process = self.cluster.node_process(node)

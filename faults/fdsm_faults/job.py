@@ -3,8 +3,9 @@
 import signal
 from pathlib import Path
 
+from fdsm_rig.system import Process, Skipped, Word, eventually, kill, require
+
 from .cluster import Cluster, Setup
-from .system import Process, Skipped, Word, eventually, kill, require
 
 
 class Job(Cluster):
@@ -35,9 +36,9 @@ class Job(Cluster):
                 "FDSM_PACER_GATE": self._gate,
                 "FDSM_PACER_EVENTS": self._events,
             }
-            launcher: list[Word] = [self.fdsm, "run", "-n", self.ranks, *self.site_options(node), "--"]
+            job: list[Word] = ["-n", self.ranks, "--", *self.command]
             environment = {name: str(path) for name, path in pacer.items()}
-            self.running[node] = Process.start(launcher + self.command, self.output, environment)
+            self.running[node] = self.launch(node, self.output, *job, env=environment)
 
     def processes(self, node: int) -> list[Process]:
         found = [self.running.get(node), self.node_process(node)]

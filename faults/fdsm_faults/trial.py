@@ -3,11 +3,12 @@
 import time
 from collections.abc import Callable
 
+from fdsm_rig.system import Process, require
+
 from .clients import Puppet, Recorders
 from .cluster import Cluster
 from .faults import Faults
 from .history import History
-from .system import Process, require
 from .verdict import Verdict, judge
 
 

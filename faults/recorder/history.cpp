@@ -1,8 +1,7 @@
 #include "history.h"
 
-#include <sys/mman.h>
-
-#include "system/files.h"
+#include <array>
+#include <fstream>
 
 namespace fdsm::faults {
 namespace {
@@ -23,33 +22,19 @@ struct History::File {
 History::History(const HistoryOptions& options)
     : clock_(options.wall_clock ? CLOCK_REALTIME : CLOCK_MONOTONIC),
       synced_(options.synced),
-      last_value_(std::uint64_t{options.client} << 32) {
-  const Fd file{::open(options.file.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0644)};
-  void* memory = !file || ::ftruncate(file.get(), sizeof(File)) != 0
-                     ? MAP_FAILED
-                     : ::mmap(nullptr, sizeof(File), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (memory == MAP_FAILED) throw std::system_error{errno, std::generic_category(), options.file};
-  ::madvise(memory, sizeof(File), MADV_RANDOM);
-  file_ = static_cast<File*>(memory);
+      last_value_(std::uint64_t{options.client} << 32),
+      mapping_(options.file, sizeof(File)),
+      file_(mapping_.as<File>()) {
   file_->client = options.client;
-  const std::string clock =
-      options.wall_clock ? "wall" : read_file("/proc/sys/kernel/random/boot_id").value_or("boot");
+  std::string clock = "wall";
+  if (!options.wall_clock) std::getline(std::ifstream{"/proc/sys/kernel/random/boot_id"}, clock);
   clock.copy(file_->clock.data(), file_->clock.size());
   options.node.copy(file_->node.data(), file_->node.size());
   magic.copy(file_->magic.data(), magic.size());
-  if (synced_ && ::syncfs(file.get()) != 0)
-    throw std::system_error{errno, std::generic_category(), options.file};
+  if (synced_) mapping_.sync_all();
 }
 
-History::~History() { ::munmap(file_, sizeof(File)); }
-
-std::int64_t History::now() const {
-  timespec time{};
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  ::clock_gettime(clock_, &time);
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
-}
+std::int64_t History::now() const { return recorder::now_ns(clock_); }
 
 bool History::nearly_full() const { return file_->count > capacity - reserve; }
 
@@ -77,8 +62,7 @@ void History::end(Record& record, int code, std::uint64_t seen) {
 }
 
 void History::make_durable() const {
-  if (synced_ && ::msync(file_, sizeof(File), MS_SYNC) != 0)
-    throw std::system_error{errno, std::generic_category(), "cannot sync the history"};
+  if (synced_) mapping_.sync_records();
 }
 
 }  // namespace fdsm::faults

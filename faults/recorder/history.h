@@ -1,11 +1,12 @@
-// The history file: what a process asked and what it was told. It is mapped, so a killed process loses none
-// of it. fdsm_faults/history.py reads it.
+// The history file: what a process asked and what it was told. fdsm_faults/history.py reads it.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
 #include <ctime>
 #include <string>
+
+#include "record_file.h"
 
 namespace fdsm::faults {
 
@@ -59,9 +60,6 @@ struct HistoryOptions {
 class History {
  public:
   explicit History(const HistoryOptions& options);
-  ~History();
-  History(const History&) = delete;
-  History& operator=(const History&) = delete;
 
   [[nodiscard]] std::int64_t now() const;
   [[nodiscard]] bool nearly_full() const;
@@ -76,10 +74,11 @@ class History {
   struct File;
   void make_durable() const;
 
-  File* file_;
   clockid_t clock_;
   bool synced_;
   std::atomic<std::uint64_t> last_value_;
+  recorder::RecordFile mapping_;
+  File* file_;
 };
 
 }  // namespace fdsm::faults

@@ -2,8 +2,10 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <filesystem>
 #include <random>
 
+#include "../../audit/commands.h"
 #include "workload.h"
 
 namespace {
@@ -60,9 +62,12 @@ int run(Options options) {
 }  // namespace
 
 int main(int argc, char** argv) try {
+  if (argc > 1 && argv[1] == std::string_view{"audit"}) return audit::run_command(argc - 1, argv + 1);
   CLI::App app{"Uses a cluster, OVERWRITING pages all over its block, and records what it sees.",
                "fdsm-recorder"};
-  app.footer("`fdsm-faults check` judges the histories. Status 3: it was fenced, timed out or has no node.");
+  app.footer(
+      "`fdsm-faults check` judges the histories. Status 3: it was fenced, timed out or has no node.\n"
+      "`fdsm-recorder audit` lists the audit's workloads.");
   app.option_defaults()->always_capture_default();
   Options options;
   options.history.client = std::random_device{}() | 1U;

@@ -5,11 +5,12 @@ import random
 import shutil
 import time
 
+from fdsm_rig.system import Skipped, eventually, kill, require, run, spinners
+
 from ..clients import Crowd
 from ..faults import KEEPERS, SPARE_KEEPERS
 from ..history import NEVER, Code, Kind, Op
 from ..storm import Storm
-from ..system import Process, Skipped, Word, eventually, kill, require, run
 from ..trial import Trial
 
 REST_US = 1000
@@ -147,8 +148,7 @@ def bounded_wait(trial: Trial) -> None:
 def overload(trial: Trial) -> None:
     """No fault, but many more busy threads than cores, for --seconds: nobody may be fenced. Timed."""
     trial.begin()
-    spin: list[Word] = ["/bin/sh", "-c", "while :; do :; done"]
-    hogs = [Process.start(spin, trial.recorders.log) for _ in range(2 * len(os.sched_getaffinity(0)))]
+    hogs = spinners(2 * len(os.sched_getaffinity(0)))
     try:
         with Crowd(trial.recorders, rest_us=0, timeouts=False, threads=32):
             time.sleep(trial.setup.seconds)

@@ -5,9 +5,10 @@ import re
 import time
 from collections import Counter
 
+from fdsm_rig.system import Word, eventually, kill, require, run
+
 from ..job import Job
 from ..storm import Storm
-from ..system import Word, eventually, kill, require, run
 from ..trial import Trial
 
 STEPS_AN_EPISODE = 3

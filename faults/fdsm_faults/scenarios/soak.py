@@ -5,11 +5,12 @@ import statistics
 import time
 from collections import Counter
 
+from fdsm_rig.system import require
+
 from ..clients import Crowd
 from ..history import NEVER
 from ..job import Job
 from ..storm import Storm
-from ..system import require
 from ..trial import Trial
 from .ocean import STEPS_AN_EPISODE, finish, set_sail
 

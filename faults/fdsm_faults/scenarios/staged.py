@@ -3,11 +3,12 @@
 import itertools
 import signal
 
+from fdsm_rig.network import links
+from fdsm_rig.system import require
+
 from ..clients import Puppet, Reply
 from ..faults import Fault
 from ..history import Code
-from ..network import links
-from ..system import require
 from ..trial import Trial
 
 PAGE = 4096

@@ -7,7 +7,7 @@ import select
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -15,6 +15,7 @@ Word = str | int | float | Path
 T = TypeVar("T")
 PATIENCE = 120.0  # Seconds after which a wait counts as a hang. It is no claim about speed.
 CLONE_NEWNS, CLONE_NEWNET, PR_SET_CHILD_SUBREAPER = 0x20000, 0x40000000, 36
+IS_ROOT = Path("/proc/self/uid_map").read_text().split() == ["0", "0", "4294967295"]
 
 
 class Violation(Exception):
@@ -38,14 +39,23 @@ def eventually(probe: Callable[[], T | None], what: str, interval: float = 0.01)
     return found
 
 
-def attempt(*command: Word, text: str = "") -> tuple[int, str]:
-    words = list(map(str, command))
-    done = subprocess.run(words, input=text, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+def attempt(
+    *command: Word, text: str = "", env: dict[str, str] | None = None, errors: bool = True
+) -> tuple[int, str]:
+    """`env` adds to our own. Without `errors`, only the standard output is returned."""
+    done = subprocess.run(
+        list(map(str, command)),
+        input=text,
+        text=True,
+        env=os.environ | (env or {}),
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT if errors else subprocess.DEVNULL,
+    )
     return done.returncode, done.stdout
 
 
-def run(*command: Word, text: str = "") -> str:
-    status, output = attempt(*command, text=text)
+def run(*command: Word, text: str = "", env: dict[str, str] | None = None) -> str:
+    status, output = attempt(*command, text=text, env=env)
     require(status == 0, f"`{' '.join(map(str, command))}` ended with {status}: {output.strip()}")
     return output
 
@@ -81,19 +91,47 @@ class Process:
         with log.open("ab") as errors, open(os.devnull) as nothing:
             ends = [*(pipes or (nothing.fileno(), errors.fileno())), errors.fileno()]
             actions = [(os.POSIX_SPAWN_DUP2, end, number) for number, end in enumerate(ends)]
-            return cls(os.posix_spawn(words[0], words, os.environ | (env or {}), file_actions=actions))
+            environment = os.environ | (env or {})
+            ignored = (signal.SIGPIPE, signal.SIGXFSZ)  # By Python.
+            return cls(os.posix_spawnp(words[0], words, environment, file_actions=actions, setsigdef=ignored))
 
     @classmethod
     def named_in(cls, pid_file: Path, mark: Path) -> "Process | None":
         """The file may be stale, so the process must have `mark` in its arguments or environment."""
         with contextlib.suppress(OSError, ValueError):
             process = cls(int(pid_file.read_text()))
-            words = b"".join(
-                Path(f"/proc/{process.pid}/{part}").read_bytes() for part in ("cmdline", "environ")
-            )
-            if bytes(mark) + b"\0" in words and not process.has_ended():
+            if process.mentions(mark):
                 return process
         return None
+
+    def mentions(self, mark: Path) -> bool:
+        """It runs, and has that path in its arguments or environment."""
+        with contextlib.suppress(OSError):
+            words = b"".join(Path(f"/proc/{self.pid}/{part}").read_bytes() for part in ("cmdline", "environ"))
+            return bytes(mark) + b"\0" in words and not self.has_ended()
+        return False
+
+    def _threads(self) -> list[Path]:
+        with contextlib.suppress(OSError):
+            return [] if self.has_ended() else list(Path(f"/proc/{self.pid}/task").iterdir())
+        return []
+
+    def descendants(self) -> list["Process"]:
+        children = []
+        for thread in self._threads():
+            with contextlib.suppress(OSError):
+                for pid in (thread / "children").read_text().split():
+                    with contextlib.suppress(ProcessLookupError):
+                        children.append(Process(int(pid)))
+        return children + [other for child in children for other in child.descendants()]
+
+    def stop(self) -> None:
+        """Returns when every thread has stopped."""
+        self.send(signal.SIGSTOP)
+        for thread in self._threads():
+            with contextlib.suppress(OSError):
+                while (thread / "stat").read_text().rpartition(")")[2].split()[0] not in "TZX":
+                    time.sleep(0.005)
 
     def send(self, number: int) -> None:
         with contextlib.suppress(ProcessLookupError):
@@ -117,9 +155,40 @@ class Process:
         return self.status()
 
 
+def send(processes: Iterable[Process], number: int) -> None:
+    for process in processes:
+        process.send(number)
+
+
 def kill(processes: Sequence[Process]) -> None:
     """All at once. Returns when they are gone."""
-    for process in processes:
-        process.send(signal.SIGKILL)
+    send(processes, signal.SIGKILL)
     for process in processes:
         process.wait("a killed process")
+
+
+def spinners(count: int) -> list[Process]:
+    return [Process.start(["/bin/sh", "-c", "while :; do :; done"], Path(os.devnull)) for _ in range(count)]
+
+
+@contextlib.contextmanager
+def starved(processes: Sequence[Process]) -> Iterator[None]:
+    """Leaves these processes' main threads ready to run, but behind busy loops on one core. It needs root."""
+    cores = os.sched_getaffinity(0)
+    policies = {}
+    hogs = spinners(8 if processes else 0)
+    try:
+        for process in [*processes, *hogs]:
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(process.pid, {max(cores)})
+                if process in processes:
+                    policies[process] = os.sched_getscheduler(process.pid)
+                    os.sched_setscheduler(process.pid, os.SCHED_IDLE, os.sched_param(0))
+        yield
+    finally:
+        kill(hogs)
+    for process, policy in policies.items():
+        with contextlib.suppress(ProcessLookupError):
+            if not process.has_ended():
+                os.sched_setscheduler(process.pid, policy, os.sched_param(0))
+                os.sched_setaffinity(process.pid, cores)

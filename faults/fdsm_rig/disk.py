@@ -23,7 +23,7 @@ class Disk:
 
     def require_mounted(self) -> None:
         if not self.folder.is_mount():
-            raise RuntimeError(f"{self.folder} is not a disk of the audit's")
+            raise RuntimeError(f"{self.folder} is not a disk of the rig's")
 
     def cut_power(self) -> None:
         self.require_mounted()
@@ -49,5 +49,5 @@ class Disk:
         self.settle()
 
     def settle(self) -> None:
-        """Syncs the audit's own changes, or a later power cut would harm one more disk than planned."""
+        """Syncs the rig's own changes, or a later power cut would harm one more disk than planned."""
         subprocess.run(["sync", "--file-system", self.folder], check=True)

@@ -20,14 +20,7 @@ class Layout:
         """How many nodes fail as one host: a machine's, unless the cluster has only that one."""
         return self.slots if self.machines > 1 else 1
 
-    def address(self, node: int) -> str:
-        return f"127.0.1.{node // self.slots + 1}"
-
     def pick(self, chance: random.Random, hosts: int) -> list[int]:
         """The nodes of that many hosts, host by host."""
         return [first + slot for first in chance.sample(self.nodes[::self.unit], hosts)
                 for slot in range(self.unit)]
-
-
-LAYOUTS = {"apart": Layout(7, 1), "local": Layout(1, 7), "crowd": Layout(72, 1, thinning=8),
-           "packed": Layout(1, 72, thinning=8), "racks": Layout(7, 10, ranks=50)}

@@ -1,0 +1,82 @@
+# Runs of the fault test and the audit
+
+Each holds for the commit that it names. In those commits `fdsm-recorder audit` was `fdsm-record`.
+
+## The fault test
+
+One 32-core machine that had other work, with the nodes' folders in memory, at commits 4e8cedd and 5e9fe19. Where there
+are two figures, they are for disk, then memory durability. None of these runs found a violation.
+
+| `fdsm-faults run` | faults | result |
+| --- | --- | --- |
+| `storm --seconds 90` | 34, 32 | 632,000 and 799,000 operations checked |
+| `ocean`, seeds 1 and 2 | 50, 50 | The serial digest, after 49 and 35 restarts |
+| `pairs` | 30, 30 | Every write read back |
+| `bounded-wait --nodes 16 --durability memory --seed 3`, on 16 cores | 10 | Longest wait 1.59 s; 1.93 s for a lock, with its time in line |
+| `overload --seconds 30`, on four cores | none | Nobody fenced. Longest wait 0.27 s; 4.3 s in line for a lock |
+
+## The audit
+
+At commit 93d0819, with a build of 870cbbc as the release, on one machine of 32 cores that other tests shared (load 84 to 153).
+The table sums four runs:
+
+```sh
+audit/audit.py build/bin --released OLD/build/bin --seed 1
+audit/audit.py build/bin --released OLD/build/bin --seed 2 --only stencil-disk-racks
+audit/audit.py build/bin --seed 2 --only load-memory-crowd --only load-memory-packed
+audit/audit.py build/bin --seed 2 --only load-memory-crowd --fault cut --fault deafen --seconds 70
+```
+
+| promise | operations recorded | faults injected | violations |
+| --- | ---: | ---: | ---: |
+| Saved: a write survives two hosts and their disks | 142,367 | 175 | 0 |
+| Stores are saved by the next sync, unlock, write or atomic | 123,525 | 189 | 0 |
+| A power cut of every host loses no saved write | 7,776 | 3 | 0 |
+| A full or corrupt disk gives no wrong bytes | 10,368 | 4 | 0 |
+| Adding and retiring hosts loses nothing | 10,368 | 4 | 0 |
+| What the last release stored opens whole | 5,244 | 5 | 0 |
+| Linearizable, in whole pages | 3,609,995 | 189 | 0 |
+| Never stale on a paused or cut-off node | 35,832 | 103 | 0 |
+| A refused write never takes effect | 397 | 189 | 0 |
+| Atomics apply exactly once | 281,159 | 189 | 0 |
+| Fenced: nothing more is accepted | 74,250 | 189 | 0 |
+| Locks are never shared | 37,226 | 189 | 0 |
+| The holder after a dead one is told | 192 | 189 | 0 |
+| A barrier waits for all ranks | 34,693 | 159 | 0 |
+| Restore gives the last checkpoint | 1,780 | 159 | 0 |
+| A job has the bits of a run without failures | 10,133 | 55 | 0 |
+| A stencil loads what a serial run would: barriers, flags, locks, threads | 12,912 | 104 | 0 |
+| A dump of a running job is exactly a checkpoint | 80 | 104 | 0 |
+| A rank never gets an error | 66,292 | 159 | 0 |
+| Outsiders cannot write during a job | 57,463 | 55 | 0 |
+| A forked child cannot use its parent's handle | 2,853 | 189 | 0 |
+| Calls that would remap or empty the block are refused, or do nothing | 8,150 | 189 | 0 |
+| No client crashes | 1,538 | 189 | 0 |
+| Timing: a failure elsewhere costs at most 2 s, or 4 s for a lock | 3,851,812 | 189 | 7 |
+| Timing: locks are served in turn | 5,012 | 0 | 0 |
+| Timing: no process is fenced by load, its own pause or a failure elsewhere | 2,472 | 189 | 0 |
+| Timing: the cluster heals, and the job ends with success | 360 | 348 | 0 |
+
+The seven timing violations are atomics on a page that 72 nodes write, with no fault in force: five by call and two by the
+processor. They waited 1.07 to 1.50 s, where 1 s is allowed. Each found 44 to 101 writes waiting, and 132 to 372 later ones finished
+first. Six came from the fourth command. Such waits are older than the
+[queue's present order](contention.md#two-rounds-for-one-store): run side by side twice at a load near 90, that command had 0 and 2 of them
+at this commit, and 1 and 3 at 5a6336a.
+
+The same four runs at d0a1cf4, which differs only in cold resets, had six such waits and one other timing violation. A process lost
+its lock while its own node was starved and cut off, and was ended 2.24 s after the cluster was healthy again, where 2 s are allowed.
+Its write waited until then.
+
+On seven real machines of 2 cores with disk durability, 280,219 records at 93d0819 showed no violation of safety. Waits were not
+judged. Under load came a pause, two partitions (one of them one-way), a power loss on one machine and its restart, and a power loss
+on all at once. After the restart, a sweep from every machine agreed with all 78,295 acknowledged writes and atomics by call.
+
+Bugs planted in a copy of the source were caught, each in a run of a minute:
+
+| bug | scenario | a row that failed |
+| --- | --- | --- |
+| A copy outlasts a reset whatever its version | `load-memory` | Linearizable |
+| A crowded shard's recall waits for nobody | `load-memory-crowd --fault cut --fault deafen` | Never stale. In a run of mixed faults, only timing rows |
+| A copy that comes by courier loses its bytes | `load-memory-crowd` | Linearizable |
+| A save that may ask a fourth keeper asks only one | `stencil-memory --fault kill --fault wipe` | Restore |
+| A bit changes in a ring of shared memory | `stencil-disk-local` | A stencil loads |
