@@ -1,7 +1,7 @@
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(Boost 1.74 REQUIRED)
-include(${CMAKE_CURRENT_LIST_DIR}/OldBoost.cmake)
+include(${CMAKE_CURRENT_LIST_DIR}/OldSystems.cmake)
 find_package(OpenSSL 3 REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)

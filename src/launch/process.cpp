@@ -144,7 +144,8 @@ bool Process::ends_within(Duration patience) const {
 
 std::optional<Exit> Process::reap() const {
   siginfo_t info{};
-  if (::waitid(P_PIDFD, static_cast<id_t>(fd()), &info, WEXITED) != 0) return std::nullopt;
+  constexpr auto by_handle = static_cast<idtype_t>(3);  // P_PIDFD, which glibc names only from 2.36.
+  if (::waitid(by_handle, static_cast<id_t>(fd()), &info, WEXITED) != 0) return std::nullopt;
   return info.si_code == CLD_EXITED ? Exit{.code = info.si_status} : Exit{.signal = info.si_status};
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/epoll.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <functional>
@@ -75,7 +76,9 @@ class Poller {
   int wait(epoll_event* events, int room, std::chrono::nanoseconds timeout) {
     if (precise_ && timeout.count() != 0) {
       const timespec limit = to_timespec(timeout);
-      const int ready = ::epoll_pwait2(epoll_.get(), events, room, &limit, nullptr);
+      // glibc has a function for it only from 2.35.
+      const auto ready =
+          static_cast<int>(::syscall(SYS_epoll_pwait2, epoll_.get(), events, room, &limit, nullptr, 0));
       if (ready >= 0 || errno == EINTR) return ready;
       precise_ = false;  // Before Linux 5.11, and in some sandboxes, timers have whole milliseconds.
     }
