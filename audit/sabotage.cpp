@@ -3,6 +3,8 @@
 #include <fdsm.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <cstdlib>
@@ -39,7 +41,8 @@ int fdsm_checkpoint(fdsm_t* dsm, uint64_t step) {
 // The block seems to be unmapped, though it is not.
 int munmap(void* start, size_t bytes) noexcept {
   const bool in_block = reinterpret_cast<std::uintptr_t>(start) >> 40 == 0x30;
-  return in_block && breaks("unmap") ? 0 : real(munmap, __func__)(start, bytes);
+  // dlsym would find libc's munmap and not the library's, which would break this promise in every run.
+  return in_block && breaks("unmap") ? 0 : static_cast<int>(syscall(SYS_munmap, start, bytes));
 }
 
 // Now and then, one bit changes in the middle of a compressed batch of about one page.
