@@ -6,6 +6,8 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <fstream>
+#include <numeric>
 #include <random>
 
 #include "config/config.h"
@@ -100,11 +102,19 @@ Result<> ensure_key(const std::filesystem::path& file) {
 }
 
 Result<std::vector<HostConfig>> loopback_hosts(std::size_t count) {
-  // Each cluster has its own address, and ports below the range that the kernel gives to connections. So
+  // Each cluster has its own address, and ports outside the range that the kernel gives to connections. So
   // neither a cluster that starts at the same moment nor a stray connection takes the port of a node that is
-  // down.
-  constexpr std::uint16_t first_port = 17400;
-  constexpr std::uint16_t last_port = 32767;
+  // down. The first are below the usual ranges too, since the folder may move to another machine.
+  constexpr unsigned first_port = 12400;
+  constexpr unsigned lowest_port = 1024;
+  std::vector<std::uint16_t> ports(UINT16_MAX + 1 - lowest_port);
+  std::iota(ports.begin(), ports.end(), lowest_port);
+  std::ranges::rotate(ports, ports.begin() + (first_port - lowest_port));
+  std::pair<unsigned, unsigned> given_out;
+  std::ifstream{"/proc/sys/net/ipv4/ip_local_port_range"} >> given_out.first >> given_out.second;
+  std::ranges::stable_partition(
+      ports, [&](unsigned port) { return port < given_out.first || port > given_out.second; });
+
   std::random_device random;
   std::uniform_int_distribution<std::uint32_t> octet{1, 254};
   const std::array octets{octet(random), octet(random), octet(random)};
@@ -112,7 +122,8 @@ Result<std::vector<HostConfig>> loopback_hosts(std::size_t count) {
   const std::string text = fmt::format("127.{}", fmt::join(octets, "."));
 
   std::vector<HostConfig> hosts;
-  for (std::uint16_t port = first_port; port <= last_port && hosts.size() < count; ++port) {
+  for (const std::uint16_t port : ports) {
+    if (hosts.size() == count) break;
     if (port_is_free(address, port)) hosts.push_back({.address = text, .port = port});
   }
   if (hosts.size() < count)
