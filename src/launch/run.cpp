@@ -7,6 +7,7 @@
 #include "launch/story.h"
 #include "launch/tally.h"
 #include "system/files.h"
+#include "system/limits.h"
 
 namespace fdsm::launch {
 namespace {
@@ -41,6 +42,12 @@ Result<> check_site(const Site& site) {
   if (std::ranges::count(working_hosts(site.config), site.host()) == 0) {
     return fail(
         fmt::format("{} is retired, so it takes no ranks", site.config.hosts[raw(site.host())].address));
+  }
+  rlimit room{};
+  if (const std::uint64_t needed = address_space_needed(site.config.size);
+      ::getrlimit(RLIMIT_AS, &room) == 0 && room.rlim_cur < needed) {
+    return fail(fmt::format("`ulimit -v` is {}, and a job on a block of {} needs {} or more",
+                            room.rlim_cur >> 10, format_size(site.config.size), needed >> 10));
   }
   return check_block_survives(site);
 }
