@@ -34,9 +34,10 @@ void Inquiries::start(CallId call, const call::Restore& restore) {
   }
 }
 
-void Inquiries::start(CallId call, const call::Survey& /*survey*/) {
-  start(call, call::Restore{});
+void Inquiries::start(CallId call, const call::Survey& survey) {
+  start(call, call::Restore{.part = survey.part, .parts = survey.parts});
   Inquiry& inquiry = inquiries_[call];
+  inquiry.surveyed.assign(inquiry.unanswered.begin(), inquiry.unanswered.end());
   inquiry.kind = Inquiry::Kind::survey;
   inquiry.limit = context_.now + context_.lease_over(3);
   for (const ShardId shard : inquiry.unanswered) {
@@ -109,17 +110,17 @@ void Inquiries::tick() {
 }
 
 Health Inquiries::health(const Inquiry& inquiry) const {
-  Health health{.shards = context_.layout.shards()};
+  Health health{.shards = static_cast<std::uint32_t>(inquiry.surveyed.size())};
   health.oldest_edition = health.newest_edition = edition_of(context_.hosts);
   for (const auto& [shard, standing] : inquiry.standings) {
     health.oldest_edition = std::min(health.oldest_edition, standing.edition);
     health.newest_edition = std::max(health.newest_edition, standing.edition);
   }
   std::set<NodeId> missing;
-  for (std::uint32_t index = 0; index < health.shards; ++index) {
-    const auto standing = inquiry.standings.find(ShardId{index});
+  for (const ShardId shard : inquiry.surveyed) {
+    const auto standing = inquiry.standings.find(shard);
     const bool answered = standing != inquiry.standings.end();
-    const Seats& seats = directory_.view(ShardId{index}).seats;
+    const Seats& seats = directory_.view(shard).seats;
     std::size_t present = 0;
     bool settled = answered && standing->second.mended;
     for (const Seat& seat : seats) {
@@ -137,7 +138,7 @@ Health Inquiries::health(const Inquiry& inquiry) const {
     const auto gone =
         std::ranges::count(seats, true, [&](const Seat& seat) { return context_.host(seat.node).lost; });
     if (present<quorum&& static_cast<std::size_t>(gone)> keeper_count - quorum)
-      health.lost.emplace_back(ShardId{index});
+      health.lost.emplace_back(shard);
     health.serving += present >= quorum ? 1 : 0;
     health.whole += present == keeper_count && settled ? 1 : 0;
   }

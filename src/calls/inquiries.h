@@ -31,6 +31,7 @@ class Inquiries {
     Time began{};
     Time asked_at{};
     Time limit = never;
+    std::vector<ShardId> surveyed;
     std::set<ShardId> unanswered;
     std::map<ShardId, msg::Standing> standings;
     std::set<NodeId> unheard;  ///< Nodes that have not answered since it began.

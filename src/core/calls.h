@@ -76,9 +76,12 @@ struct Where {
   static constexpr bool only_asks = true;
   PageId page{};
 };
-/// Answers with a Health, after a third of a lease at most.
+/// Answers with the Health of the shards whose number is `part` modulo `parts`, after a third of a lease at
+/// most.
 struct Survey {
   static constexpr bool only_asks = true;
+  std::uint32_t part = 0;
+  std::uint32_t parts = 1;
 };
 /// Answers once every node knows this one's era, or three keepers of every shard have known it for a lease. A
 /// node that still holds a lease by then has heard it from them.
