@@ -22,6 +22,8 @@ CLI::Option* add_duration(CLI::App& command, const std::string& name, Duration& 
 CLI::Option* add_dir(CLI::App& command, std::string& dir);
 
 void add_run(CLI::App& app);
+void add_join(CLI::App& app);
+void add_stand_in(CLI::App& app);
 void add_cluster(CLI::App& app);
 void add_node(CLI::App& app);
 void add_status(CLI::App& app);

@@ -1,20 +1,9 @@
 #include "launch/run.h"
 
+#include "cli/job_options.h"
 #include "cli/site_options.h"
-#include "system/files.h"
 
 namespace fdsm::cli {
-namespace {
-
-/// The end of our command line, as it was given. The parser would take "[a,b]" for a list and split it.
-Result<std::vector<std::string>> last_words(std::ptrdiff_t count) {
-  return own_arguments().map([&](std::vector<std::string> words) {
-    words.erase(words.begin(), words.end() - count);
-    return words;
-  });
-}
-
-}  // namespace
 
 void add_run(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("run", "Run a job: start nodes and ranks, and restart what fails");
@@ -33,21 +22,10 @@ void add_run(CLI::App& app) {
       .add_option("--dir", options->site.dir,
                   "The cluster's folder; a job resumes from it [temporary, removed after a success]")
       ->type_name("DIR");
-  auto* resume = command.add_flag("--resume", order.resume,
-                                  "Carry on from DIR's block although its job has finished, or differs");
-  command.add_flag("--no-lending", order.strict,
-                   "Save every store before another node sees it, also in a job that restores");
-  command
-      .add_flag("--fresh", order.fresh, "Erase DIR's block, checkpoint and array names when the job starts")
-      ->excludes(resume);
+  add_job(command, order, [options] { return launch::run_job(*options); });
   command.add_flag("--label", options->label, "Start each line of output with its rank");
   command.add_flag("--no-bind", options->unbound, "Leave the ranks' cores and scheduling policy alone");
   command.add_flag("-q,--quiet", options->quiet, "Print no summary at the end");
-  const auto* program =
-      command.add_option("program", order.command, "The program and its arguments, after --")
-          ->required()
-          ->type_name("");
-  command.positionals_at_end();
 
   command.option_defaults()->group("Failures");
   command
@@ -60,15 +38,9 @@ void add_run(CLI::App& app) {
   add_duration(command, "--wait-for-hosts", options->limits.wait_for_hosts,
                "Then the job starts without late hosts, if most are there");
   add_duration(command, "--give-up-after", options->limits.give_up_after,
-               "The longest wait for a cluster that does not serve");
+               "The longest wait for hosts, a cluster that does not serve, or a stopped rank");
   add_site_options(command, options->site, nodes);
   command.footer("Example: fdsm run -n 16 --size 4G --dir run1 -- ./model --steps 1000");
-  on_run(command, [options, program, &command] {
-    return last_words(std::ranges::count(command.parse_order(), program)).and_then([&](auto words) {
-      options->order.command = std::move(words);
-      return launch::run_job(*options);
-    });
-  });
 }
 
 }  // namespace fdsm::cli

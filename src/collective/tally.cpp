@@ -81,6 +81,8 @@ std::string call_of(const Purpose& purpose) {
       return fmt::format("fdsm_checkpoint_start(step {})", purpose.argument);
     case Purpose::Kind::restore:
       return "fdsm_restore";
+    case Purpose::Kind::exit:
+      return "exit";
   }
   return {};
 }
@@ -90,6 +92,12 @@ std::string call_again(const Purpose& purpose) {
 }
 
 std::string describe_dissent(const Tally& tally) {
+  for (const auto& [one, other] : {std::pair{tally.first, tally.dissent}, {tally.dissent, tally.first}}) {
+    if (one.purpose.kind == Purpose::Kind::exit) {
+      return fmt::format("rank {} exited with status 0, but rank {} waits for it in {}", one.rank, other.rank,
+                         call_of(other.purpose));
+    }
+  }
   const std::string first = call_of(tally.first.purpose);
   std::string second = call_of(tally.dissent.purpose);
   if (first == second) second += " but is at another point of it";

@@ -25,7 +25,15 @@ enum class Reduction : std::uint8_t { none, sum, min, max };
 
 /// The call that brings a rank to a meeting. Every rank must give the same, field for field.
 struct Purpose {
-  enum class Kind : std::uint8_t { barrier, allreduce, broadcast, checkpoint, checkpoint_start, restore };
+  enum class Kind : std::uint8_t {
+    barrier,
+    allreduce,
+    broadcast,
+    checkpoint,
+    checkpoint_start,
+    restore,
+    exit
+  };
   Kind kind = Kind::barrier;
   Element element = Element::byte;
   Reduction reduction = Reduction::none;

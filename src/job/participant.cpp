@@ -8,7 +8,6 @@
 #include <cstring>
 
 #include "job/pin.h"
-#include "job/placement.h"
 #include "job/presence.h"
 
 namespace fdsm::job {
@@ -59,7 +58,9 @@ Tried<> Participant::enter(const std::optional<Ticket>& ticket) {
   if (record_.cluster != ticket->cluster) return enter_alone();
   if (!record_.runs(ticket->attempt)) end_rank(*ticket);
 
-  std::vector<NodeId> nodes = placement(record_);
+  auto placed = nodes_of_ranks(connection_, record_);
+  JOB_TRY(placed);
+  std::vector<NodeId> nodes = std::move(*placed);
   if (ticket->rank >= nodes.size() || nodes[ticket->rank] != connection_.node()) {
     return refuse("rank " + std::to_string(ticket->rank) + " does not belong on node " +
                   std::to_string(raw(connection_.node())) + "; a rank must attach to $FDSM_SOCKET");
@@ -76,7 +77,7 @@ Tried<> Participant::check_environment() const {
     return refuse(
         "FDSM_RANK or FDSM_RANKS is set, but this process is no rank of a job on this cluster, and its "
         "barriers "
-        "would wait for nobody; start it with `fdsm run`, or unset both");
+        "would wait for nobody; start it with `fdsm run` or `fdsm join`, or unset both");
   }
   if (std::uint32_t count = 0;
       claims("FDSM_RANKS") && (!read_variable("FDSM_RANKS", count) || count != ranks()))

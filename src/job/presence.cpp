@@ -21,6 +21,25 @@ call::Wait word_of(const Connection& connection, Roll roll, NodeId host) {
           .offset = static_cast<std::uint16_t>(byte % page_size)};
 }
 
+Tried<> read_roll(Connection& connection, Roll roll, const NodeSet& hosts, Timeout timeout,
+                  const std::function<void(NodeId, std::uint64_t)>& take) {
+  std::optional<PageId> loaded;
+  SharedBytes bytes;
+  for (const NodeId host : members(hosts)) {
+    const call::Wait word = word_of(connection, roll, host);
+    if (loaded != word.page) {
+      const auto page = ask(connection, call::Read{word.page}, timeout);
+      JOB_TRY(page);
+      loaded = word.page;
+      bytes = page->bytes;
+    }
+    std::uint64_t answer = 0;
+    if (bytes) std::memcpy(&answer, bytes->data() + word.offset, sizeof answer);
+    take(host, answer);
+  }
+  return {};
+}
+
 }  // namespace
 
 LockName presence_lock(std::uint32_t run, NodeId host) {
@@ -94,21 +113,23 @@ Tried<std::uint64_t> await_answer(Connection& connection, Roll roll, NodeId host
 Tried<NodeSet> yet_to_answer(Connection& connection, Roll roll, const NodeSet& hosts, std::uint64_t value,
                              Timeout timeout) {
   NodeSet silent;
-  std::optional<PageId> loaded;
-  SharedBytes bytes;
-  for (const NodeId host : members(hosts)) {
-    const call::Wait word = word_of(connection, roll, host);
-    if (loaded != word.page) {
-      const auto page = ask(connection, call::Read{word.page}, timeout);
-      JOB_TRY(page);
-      loaded = word.page;
-      bytes = page->bytes;
-    }
-    std::uint64_t answer = 0;
-    if (bytes) std::memcpy(&answer, bytes->data() + word.offset, sizeof answer);
-    silent[raw(host)] = answer < value;
-  }
+  JOB_TRY(read_roll(connection, roll, hosts, timeout,
+                    [&](NodeId host, std::uint64_t answer) { silent[raw(host)] = answer < value; }));
   return silent;
+}
+
+Tried<> enlist(Connection& connection, std::uint32_t run, std::uint32_t rank, Timeout timeout) {
+  return answer_roll(connection, Roll::arrived, static_cast<NodeId>(rank),
+                     arrival(run) + raw(connection.node()), timeout);
+}
+
+Tried<std::vector<NodeId>> nodes_of_ranks(Connection& connection, const JobRecord& record) {
+  if (!record.unlaunched) return placement(record);
+  std::vector<NodeId> nodes;
+  JOB_TRY(read_roll(connection, Roll::arrived, record.launchers, {}, [&](NodeId, std::uint64_t answer) {
+    nodes.push_back(static_cast<NodeId>(answer - arrival(record.run)));
+  }));
+  return nodes;
 }
 
 }  // namespace fdsm::job

@@ -15,6 +15,7 @@ using job::Tried;
 constexpr Duration inquiry_stagger = std::chrono::milliseconds{20};
 
 Error describe_rival(const JobRecord& record, const Order& order) {
+  if (record.unlaunched) return {"a job that was started with `fdsm join` is running on this cluster"};
   if (is_same_job(record, order)) {
     return {fmt::format("other hosts wait to start this job {} --fresh; give the same command on every host",
                         record.fresh ? "with" : "without")};
@@ -34,7 +35,7 @@ Tried<Admission::Verdict> Admission::seek(Connection& connection, JobRecord& rec
 
 Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, JobRecord& record) {
   const std::vector<NodeId> hosts = working_hosts(site_.config);
-  const bool same = is_same_job(record, order_);
+  const bool same = is_same_job(record, order_) && !record.unlaunched;
   // The launchers of a run that gathers may all have given up, so joining it is as good as beginning it.
   const bool agreed = record.fresh == (record.begun ? order_.fresh : erases(record, order_));
   if (same && agreed && record.attempts == 0 && hosts.size() != 1) {
@@ -59,7 +60,8 @@ Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, Job
 
 Tried<JobRecord> Admission::inquire(Connection& connection, const JobRecord& record) const {
   // The lock on this host's folder has shown that its last launcher is dead.
-  const bool only_this_host = (record.launchers & ~job::set_of(std::array{site_.host()})).none();
+  const bool only_this_host =
+      !record.unlaunched && (record.launchers & ~job::set_of(std::array{site_.host()})).none();
   return only_this_host ? job::close_abandoned(connection, record, call_timeout_)
                         : job::await_sign_of_life(connection, record);
 }
@@ -76,7 +78,8 @@ Tried<Admission::Verdict> Admission::begin_next_run(Connection& connection, JobR
   const auto begun = job::change_record(connection, record, begin, call_timeout_);
   JOB_TRY(begun);
   record = *begun;
-  const bool ours = record.run == last_run + 1 && is_same_job(record, order_) && record.fresh == fresh;
+  const bool ours = record.run == last_run + 1 && is_same_job(record, order_) && record.fresh == fresh &&
+                    !record.unlaunched;
   return record.active() && ours ? Verdict{Join{}} : AskAgain{};
 }
 

@@ -8,6 +8,8 @@ namespace {
 
 // For ranks that are about to report the same error.
 constexpr Duration time_to_explain = std::chrono::milliseconds{250};
+// For the other ranks of a job that is finishing as it should.
+constexpr Duration time_to_finish = std::chrono::milliseconds{300};
 
 /// The one that best explains the others.
 std::optional<Casualty> prime_casualty(const std::vector<Casualty>& all) {
@@ -44,6 +46,17 @@ void Attempt::settle_finishers(const Situation& situation) {
     if (!lost_through) return;
     saved.set(raw(node));
   }
+}
+
+Duration Attempt::stand_in_for_finishers(const Situation& situation, std::uint64_t cluster) {
+  if (stood_in_for_ == settled_) return Duration::max();
+  stand_ins_due_ = stand_ins_due_.value_or(boot_time() + time_to_finish);
+  if (const Duration left = *stand_ins_due_ - boot_time(); left > Duration{}) return left;
+  for (stand_ins_due_.reset(); stood_in_for_ < settled_; ++stood_in_for_) {
+    const Finisher& finisher = situation.finishers[stood_in_for_];
+    supervisor_.start_stand_in({cluster, number_, finisher.rank}, finisher.node);
+  }
+  return Duration::max();
 }
 
 job::Tried<bool> Attempt::report_done(Connection& connection, const job::NodeSet& hosts) {

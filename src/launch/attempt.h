@@ -26,6 +26,8 @@ class Attempt {
   [[nodiscard]] bool done_here(const Situation& situation) const {
     return !situation.ranks_running && !saving(situation);
   }
+  /// Starts a stand-in for each finisher, unless the job ends in a moment. Returns when to call again.
+  [[nodiscard]] Duration stand_in_for_finishers(const Situation& situation, std::uint64_t cluster);
   /// Tells the other hosts that it is done here. True once all of `hosts` have said so.
   [[nodiscard]] job::Tried<bool> report_done(Connection& connection, const job::NodeSet& hosts);
 
@@ -35,6 +37,8 @@ class Attempt {
   Timeout call_timeout_;
   std::optional<Casualty> casualty_;
   std::size_t settled_ = 0;  ///< How many of the finishers are known to have their stores saved.
+  std::size_t stood_in_for_ = 0;
+  std::optional<Time> stand_ins_due_;
   bool reported_done_ = false;
 };
 

@@ -27,6 +27,7 @@ using Proof = std::array<unsigned char, 32>;
 
 constexpr Duration connect_timeout = 1s;
 constexpr Duration greeting_timeout = 10s;
+constexpr Duration first_reminder = 4s;
 constexpr Duration reminder_interval = 10s;
 
 // The collector sends a nonce, the host its Report, and the collector, when it has them all, its Ruling.
@@ -281,7 +282,7 @@ class Founding {
   std::vector<NodeId> others_;
   std::size_t probes_ = 0;
   Duration pause_ = 10ms;
-  Time next_reminder_ = boot_time() + reminder_interval;
+  Time next_reminder_ = boot_time() + first_reminder;
 
   asio::io_context context_;
   tcp::acceptor acceptor_{context_};

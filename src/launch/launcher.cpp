@@ -25,6 +25,7 @@ constexpr Duration retry_pause = 20ms;
 constexpr Duration time_to_stop = 10s;
 // For the last hosts to learn that everybody is leaving.
 constexpr Duration time_to_linger = 200ms;
+constexpr std::string_view same_command = "the same command on";
 
 Tried<> listen_for_bell(Connection& connection, Wakeup& wakeup) {
   for (Tried<std::uint64_t> heard = 0; heard; heard = job::await_bell(connection, *heard)) wakeup.notify();
@@ -41,7 +42,7 @@ Launcher::Launcher(Supervisor& supervisor, Order order, Limits limits, bool quie
       self_(site_.host()),
       own_nodes_(job::set_of(site_.nodes)),
       hosts_(working_hosts(site_.config)),
-      call_timeout_(std::chrono::ceil<Timeout>(std::max<Duration>(site_.config.lease, 1s))),
+      call_timeout_(call_timeout_for(site_.config)),
       narrator_(site_.config, quiet && order_.resume),
       link_(supervisor),
       bell_(supervisor,
@@ -68,18 +69,25 @@ Result<Ending> Launcher::run() {
     if (const Tried<> advanced = connection_ != nullptr ? advance() : tl::unexpected{Outcome::unavailable};
         !advanced) {
       if (advanced.error() == Outcome::invalid) result_ = fail(last_error());
-      waiting_for_ = connection_ == nullptr
-                         ? "a node of this host to run"
-                         : "the cluster to serve; `fdsm status` shows which nodes are missing";
+      waiting_for_ = connection_ != nullptr ? "the cluster to serve" : wait_for_own_nodes();
       pause_ = retry_pause;
     }
     if (!result_ && own_ending_ && boot_time() > own_ending_deadline_) result_ = *own_ending_;
     if (!result_) note_wait();
-    if (!result_) supervisor_.wakeup().await(seen, pause_);
+    if (!result_) rest(seen);
   }
   supervisor_.kill_ranks();
   if (*result_) (*result_)->restarts = record_.run == run_ ? std::max(record_.attempts, 1U) - 1 : 0;
   return *result_;
+}
+
+// It leaves the job record alone meanwhile, since each reader makes the next checkpoint dearer.
+void Launcher::rest(std::uint64_t seen) {
+  Wakeup& wakeup = supervisor_.wakeup();
+  for (Duration left = pause_; left > Duration{} && wakeup.count() == seen; left -= Lookout::interval) {
+    wakeup.await(seen, std::min(left, Lookout::interval));
+    if (connection_ != nullptr && !lookout_.obstacle().what.empty()) return;
+  }
 }
 
 void Launcher::look_at_ranks() {
@@ -117,13 +125,19 @@ void Launcher::leave_on_signal() {
       [&](JobRecord& record) { remove_host(record, order_, self_, own_nodes_, ending.status, why); });
 }
 
+std::string Launcher::wait_for_own_nodes() const {
+  if (situation_.up.any() && situation_.starting.none())
+    return fmt::format("a node of this host to accept us: {}", last_error());
+  const NodeId node = job::members(situation_.starting.any() ? situation_.starting : own_nodes_).front();
+  return fmt::format("{} to run; see {}", site_.config.name(node), site_.folder.log(node).string());
+}
+
 void Launcher::note_wait() {
-  const Duration waited = narrator_.note_wait(waiting_for_);
-  if (waiting_for_.empty()) return;
-  pause_ = std::min(pause_, std::max(limits_.give_up_after - waited, retry_pause));
-  if (waited < limits_.give_up_after) return;
-  result_ = fail(
-      fmt::format("gave up after waiting {} for {}", format_duration(limits_.give_up_after), waiting_for_));
+  Obstacle obstacle = connection_ != nullptr ? lookout_.obstacle() : Obstacle{};
+  if (obstacle.what.empty() || waiting_for_.starts_with(same_command)) obstacle.what = waiting_for_;
+  if (!obstacle.what.empty()) pause_ = std::min(pause_, Lookout::interval);
+  if (const Result<> patient = narrator_.note_wait(obstacle, limits_.give_up_after); !patient)
+    result_ = fail(patient.error());
 }
 
 Tried<> Launcher::advance() {
@@ -195,7 +209,7 @@ Tried<> Launcher::follow_newer_run() {
   if (next && record_.previous_state != State::abandoned) {
     result_ = Ending{record_.previous_status,
                      record_.previous_status == 0 ? "" : "see the other hosts for the cause"};
-  } else if (next && is_same_job(record_, order_)) {
+  } else if (next && is_same_job(record_, order_) && !record_.unlaunched) {
     attempt_.reset();
     join_run();
   } else {
@@ -218,12 +232,21 @@ Tried<> Launcher::offer_own_nodes() {
 
 Tried<> Launcher::start_attempt() {
   waiting_for_ = "the job to start";
-  if (!leads() || situation_.starting.any() || record_.usable.none()) return {};
+  if (situation_.starting.any() || record_.usable.none()) {
+    waiting_for_ = wait_for_own_nodes();
+    return {};
+  }
+  if (!leads()) {
+    if (record_.launchers.any())
+      waiting_for_ = fmt::format("the host of {} to start the job",
+                                 site_.config.name(job::members(record_.launchers).front()));
+    return {};
+  }
   if (record_.attempts == 0) {
     const auto missing = preparation_.hosts_to_wait_for(*connection_, record_);
     JOB_TRY(missing);
     if (!missing->empty()) {
-      waiting_for_ = "the same command on " + some_of(*missing);
+      waiting_for_ = fmt::format("{} {}", same_command, some_of(*missing));
       return {};
     }
   }
@@ -246,7 +269,10 @@ Tried<> Launcher::start_attempt() {
 
 void Launcher::take_up_attempt() {
   const job::NodeSet needed = job::set_of(job::placement(record_)) & own_nodes_;
-  if ((needed & situation_.starting).any()) return;
+  if ((needed & situation_.starting).any()) {
+    waiting_for_ = wait_for_own_nodes();
+    return;
+  }
   attempt_.emplace(supervisor_, record_.attempt, call_timeout_);
   pause_ = {};
   if (const job::NodeSet missing = needed & ~situation_.up; missing.any())
@@ -279,6 +305,7 @@ Tried<> Launcher::attend_attempt() {
     waiting_for_ = "the ranks' last stores to be saved";
     pause_ = retry_pause;
   }
+  pause_ = std::min(pause_, attempt_->stand_in_for_finishers(situation_, record_.cluster));
   if (!attempt_->done_here(situation_)) return {};
   const Tried<bool> finished = attempt_->report_done(*connection_, record_.launchers);
   JOB_TRY(finished);

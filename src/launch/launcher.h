@@ -4,6 +4,7 @@
 
 #include "launch/admission.h"
 #include "launch/attempt.h"
+#include "launch/lookout.h"
 #include "launch/narrator.h"
 #include "launch/preparation.h"
 #include "launch/ring.h"
@@ -13,7 +14,7 @@ namespace fdsm::launch {
 struct Limits {
   /// For the other hosts, before the first attempt starts with most of them.
   Duration wait_for_hosts = std::chrono::seconds{30};
-  /// For a cluster that does not serve, or a job that cannot start.
+  /// For whatever holds the job up.
   Duration give_up_after = std::chrono::minutes{10};
 };
 
@@ -38,10 +39,12 @@ class Launcher {
  private:
   using Edit = std::function<void(job::JobRecord&)>;
 
+  void rest(std::uint64_t seen);
   void look_at_ranks();
   void stop_ranks();
   void end_run(Ending ending);
   void leave_on_signal();
+  [[nodiscard]] std::string wait_for_own_nodes() const;
   void note_wait();
 
   job::Tried<> advance();
@@ -71,6 +74,7 @@ class Launcher {
   Admission admission_{site_, order_, call_timeout_};
   Preparation preparation_{site_, call_timeout_};
   Narrator narrator_;
+  Lookout lookout_{supervisor_, call_timeout_};
   Link link_;
   Errand bell_;
   std::optional<Ring> ring_;

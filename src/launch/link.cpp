@@ -11,8 +11,9 @@ Connection* Link::get() {
   if (connection_ && connection_->usable() && up[raw(connection_->node())]) return connection_.get();
   drop();
   if (up.none()) return nullptr;
-  // The last node is the likeliest to have no rank.
-  auto fresh = Connection::attach(supervisor_.site().folder.socket(job::members(up).back()).c_str());
+  const std::vector<NodeId> nodes = job::members(up);
+  const NodeId node = through_ == Through::first_node ? nodes.front() : nodes.back();
+  auto fresh = Connection::attach(supervisor_.site().folder.socket(node).c_str());
   const std::lock_guard guard{mutex_};
   connection_ = std::move(fresh);
   return connection_.get();

@@ -5,12 +5,22 @@
 
 namespace fdsm::launch {
 
+/// After this a call is given up, so that its maker can see to other things, and made again.
+[[nodiscard]] inline Timeout call_timeout_for(const ClusterConfig& config) {
+  return std::chrono::ceil<Timeout>(std::max<Duration>(config.lease, std::chrono::seconds{1}));
+}
+
 /// A connection through whichever of this host's nodes is up. One thread uses it; any may interrupt it.
 class Link {
  public:
-  explicit Link(Supervisor& supervisor) : supervisor_(supervisor) {}
+  /// The first is the likeliest to have a rank, and the last to have none.
+  enum class Through : std::uint8_t { first_node, last_node };
 
-  /// Null if no node will have us. Valid until the next get() or drop().
+  explicit Link(Supervisor& supervisor, Through through = Through::last_node)
+      : supervisor_(supervisor), through_(through) {}
+
+  /// Null if no node is up, or with the cause in last_error() if it will not have us. Valid until the next
+  /// get() or drop().
   [[nodiscard]] Connection* get();
   /// Detaches, which frees its locks.
   void drop();
@@ -19,6 +29,7 @@ class Link {
 
  private:
   Supervisor& supervisor_;
+  Through through_;
   std::mutex mutex_;
   std::unique_ptr<Connection> connection_;
 };

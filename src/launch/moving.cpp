@@ -4,6 +4,7 @@
 
 #include "launch/site.h"
 #include "launch/story.h"
+#include "system/files.h"
 #include "transport/observer.h"
 
 namespace fdsm::launch {
@@ -39,10 +40,16 @@ std::vector<std::vector<HostConfig*>> groups_in(ClusterConfig& config) {
   return groups;
 }
 
+bool is_locked(const std::filesystem::path& path) {
+  const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  return file && ::fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
 // A node's lock shows it only where the file system's locks reach other hosts, so some hosts are asked too.
 bool may_be_running(const ClusterFolder& folder, const ClusterConfig& config, const ClusterKey& key) {
   const std::vector<NodeId> hosts = working_hosts(config);
-  if (std::ranges::any_of(hosts, [&](NodeId host) { return running_pid(folder, host) != 0; })) return true;
+  if (std::ranges::any_of(hosts, [&](NodeId host) { return is_locked(folder.pid(host)); })) return true;
   std::vector<NodeId> asked;
   for (std::size_t i = 0; i < most_hosts_asked; ++i)
     asked.push_back(hosts[i * hosts.size() / most_hosts_asked]);

@@ -9,8 +9,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration first_reminder = 10s;
+constexpr Duration first_reminder = 4s;
 constexpr Duration reminder_interval = 60s;
+// A longer one means that the launcher was suspended, which is no part of the wait.
+constexpr Duration longest_round = 30s;
 
 std::uint32_t attempts_ended(const job::JobRecord& record) {
   return record.attempts - (record.state == job::State::running ? 1 : 0);
@@ -55,21 +57,25 @@ std::vector<std::string> Narrator::moved_ranks(const job::JobRecord& record) con
   return moves;
 }
 
-Duration Narrator::note_wait(const std::string& for_what) {
-  const Time now = boot_time();
+Result<> Narrator::note_wait(const Obstacle& obstacle, Duration patience) {
+  const std::string& for_what = obstacle.what;
+  if (obstacle.lasting) return fail("the job cannot wait for " + for_what);
   if (for_what.empty()) {
-    waiting_since_.reset();
+    if (wait_ && !wait_->told.empty()) say("the wait is over after {:.0f} s", in_seconds(wait_->length));
+    wait_.reset();
     return {};
   }
-  if (!waiting_since_) {
-    waiting_since_ = now;
-    next_reminder_ = now + first_reminder;
-  }
-  if (now >= next_reminder_) {
-    next_reminder_ = now + reminder_interval;
+  const Time now = boot_time();
+  if (!wait_) wait_ = Wait{.noted_at = now, .quiet_for = first_reminder};
+  wait_->length += std::min(now - std::exchange(wait_->noted_at, now), longest_round);
+  if (wait_->length >= wait_->told_after + (for_what == wait_->told ? reminder_interval : wait_->quiet_for)) {
     say("waiting for {}", for_what);
+    wait_->told = for_what;
+    wait_->told_after = wait_->length;
+    wait_->quiet_for = std::min(2 * wait_->quiet_for, reminder_interval);
   }
-  return now - *waiting_since_;
+  if (wait_->length < patience) return {};
+  return fail(fmt::format("gave up after waiting {} for {}", format_duration(patience), for_what));
 }
 
 }  // namespace fdsm::launch

@@ -6,6 +6,11 @@
 
 namespace fdsm::launch {
 
+struct Obstacle {
+  std::string what;  ///< To follow "waiting for". Empty if there is none.
+  bool lasting = false;
+};
+
 class Narrator {
  public:
   Narrator(const ClusterConfig& config, bool start_is_known) : config_(config), start_told_(start_is_known) {}
@@ -19,18 +24,25 @@ class Narrator {
   /// Call it with each record. Only the host that `speaks` says anything. `started`: this host has already
   /// taken up the record's attempt.
   void follow(const job::JobRecord& record, bool speaks, bool started);
-  /// Call it in each round, with nothing if the launcher is not held up. Returns for how long it has been.
-  Duration note_wait(const std::string& for_what);
+  /// Call it in each round. It fails once the job has been held up for `patience`, or for good.
+  [[nodiscard]] Result<> note_wait(const Obstacle& obstacle, Duration patience);
 
  private:
+  struct Wait {
+    Time noted_at{};
+    Duration quiet_for{};  ///< Before another cause is told.
+    Duration length{};
+    Duration told_after{};
+    std::string told;
+  };
+
   [[nodiscard]] std::vector<std::string> moved_ranks(const job::JobRecord& record) const;
 
   const ClusterConfig& config_;
   bool start_told_;
   std::uint32_t ends_told_ = 0;
   std::optional<Time> outage_since_;
-  std::optional<Time> waiting_since_;
-  Time next_reminder_{};
+  std::optional<Wait> wait_;
 };
 
 }  // namespace fdsm::launch

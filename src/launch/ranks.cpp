@@ -20,17 +20,23 @@ Result<> write_pid(const std::filesystem::path& file, int pid) {
 
 }  // namespace
 
+std::vector<std::string> rank_environment(const job::Ticket& ticket, std::uint32_t ranks,
+                                          const std::filesystem::path& socket) {
+  std::vector<std::string> environment = ticket.to_environment();
+  environment.push_back(fmt::format("FDSM_RANKS={}", ranks));
+  environment.push_back("FDSM_SOCKET=" + socket.string());
+  return environment;
+}
+
 Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const std::optional<cpu_set_t>& cores,
                           bool patient) {
   const std::uint32_t rank = ticket.rank;
   Command command{.program = program_.path,
                   .arguments = program_.arguments,
-                  .environment = ticket.to_environment(),
+                  .environment = rank_environment(ticket, program_.ranks, folder_.socket(node)),
                   .guardian = &guardian_,
                   .cores = cores,
                   .patient = patient};
-  command.environment.push_back(fmt::format("FDSM_RANKS={}", program_.ranks));
-  command.environment.push_back("FDSM_SOCKET=" + folder_.socket(node).string());
   // Reading a terminal from another process group would stop the rank.
   if (rank != 0 || ::isatty(STDIN_FILENO) != 0) command.input = null_device();
 
@@ -55,13 +61,32 @@ Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const std::opt
   return write_pid(pid_file(rank), process.pid());
 }
 
+void RankGroup::start_stand_in(const job::Ticket& ticket, NodeId node) {
+  auto started =
+      Process::start({.program = "/proc/self/exe",
+                      .arguments = {"fdsm", "stand-in"},
+                      .environment = rank_environment(ticket, program_.ranks, folder_.socket(node)),
+                      .input = null_device(),
+                      .output = null_device(),
+                      .errors = null_device()});
+  if (started) stand_ins_.push_back(std::move(*started));
+}
+
 void RankGroup::signal_all(int number) const {
   for (const auto& [id, rank] : ranks_) rank.process.signal_group(number);
+}
+
+std::map<std::uint32_t, int> RankGroup::pids() const {
+  std::map<std::uint32_t, int> pids;
+  for (const auto& [id, rank] : ranks_) pids[id] = rank.process.pid();
+  return pids;
 }
 
 void RankGroup::kill_all() {
   signal_all(SIGKILL);
   while (!ranks_.empty()) bury(ranks_.begin()->first);
+  for (const Process& stand_in : stand_ins_) stand_in.signal(SIGKILL);
+  for (const Process& stand_in : std::exchange(stand_ins_, {})) stand_in.reap();
 }
 
 void RankGroup::bury(std::uint32_t rank) {

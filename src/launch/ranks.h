@@ -24,6 +24,10 @@ struct RankExit {
   Exit exit;
 };
 
+/// What tells a process that it is that rank, as NAME=value.
+[[nodiscard]] std::vector<std::string> rank_environment(const job::Ticket& ticket, std::uint32_t ranks,
+                                                        const std::filesystem::path& socket);
+
 /// For the poller's thread. A rank leads a process group, and whatever is left of that is killed when it
 /// ends.
 class RankGroup {
@@ -36,12 +40,15 @@ class RankGroup {
 
   [[nodiscard]] Result<> start(const job::Ticket& ticket, NodeId node, const std::optional<cpu_set_t>& cores,
                                bool patient);
+  /// For a rank that has exited with zero. Without one the job is only slower to see a mistake.
+  void start_stand_in(const job::Ticket& ticket, NodeId node);
   void signal_all(int number) const;
   /// Returns when they are gone.
   void kill_all();
 
   [[nodiscard]] const Program& program() const { return program_; }
   [[nodiscard]] std::size_t running() const { return ranks_.size(); }
+  [[nodiscard]] std::map<std::uint32_t, int> pids() const;
   /// Those with a status other than zero, in the order of their ends.
   [[nodiscard]] const std::vector<RankExit>& casualties() const { return casualties_; }
   /// The others.
@@ -66,6 +73,7 @@ class RankGroup {
   Poller& poller_;
   Guardian& guardian_;
   std::map<std::uint32_t, Rank> ranks_;
+  std::vector<Process> stand_ins_;
   std::vector<RankExit> casualties_;
   std::vector<RankExit> finishers_;
 };

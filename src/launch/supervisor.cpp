@@ -97,6 +97,7 @@ void Supervisor::publish() {
                 .paused = job::set_of(nodes_.in_state(State::paused)),
                 .adopted = job::set_of(nodes_.adopted()),
                 .ranks_running = ranks_.running() != 0,
+                .rank_pids = ranks_.pids(),
                 .stop_signal = stop_signal_,
                 .failure = nodes_.failure().value_or(Error{}).message};
   for (const auto& [rank, node, exit] : ranks_.casualties()) {
@@ -122,6 +123,7 @@ Situation Supervisor::situation() {
 Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement) {
   Result<> result;
   on_own_thread([&] {
+    ranks_.kill_all();
     ranks_.forget_exits();
     for (const NodeId node : site_.nodes) deaths_before_ranks_[node] = nodes_.deaths(node);
     for (ticket.rank = 0; ticket.rank < placement.size() && result && stop_signal_ == 0; ++ticket.rank) {
@@ -133,6 +135,10 @@ Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& 
     }
   });
   return result;
+}
+
+void Supervisor::start_stand_in(const job::Ticket& ticket, NodeId node) {
+  on_own_thread([&] { ranks_.start_stand_in(ticket, node); });
 }
 
 void Supervisor::on_stop(std::function<void()> handler) {

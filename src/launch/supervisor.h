@@ -34,6 +34,7 @@ struct Situation {
   job::NodeSet paused;
   job::NodeSet adopted;
   bool ranks_running = false;
+  std::map<std::uint32_t, int> rank_pids;
   std::vector<Casualty> casualties;  ///< Since the ranks were last started.
   std::vector<Finisher> finishers;   ///< Likewise, in the order of their ends.
   int stop_signal = 0;               ///< It has been passed on to the ranks. A second one kills them.
@@ -64,6 +65,8 @@ class Supervisor {
   // For one thread. The situation is up to date when they return.
   /// Starts the ranks that `placement` puts on this host's nodes.
   [[nodiscard]] Result<> start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement);
+  void start_stand_in(const job::Ticket& ticket, NodeId node);
+  /// And their stand-ins.
   void kill_ranks();
   void await_no_ranks(Duration patience);
 

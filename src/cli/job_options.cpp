@@ -1,0 +1,29 @@
+#include "cli/job_options.h"
+
+#include "system/files.h"
+
+namespace fdsm::cli {
+
+void add_job(CLI::App& command, launch::Order& order, std::function<Result<int>()> start) {
+  auto* resume = command.add_flag("--resume", order.resume,
+                                  "Carry on from DIR's block although its job has finished, or differs");
+  command
+      .add_flag("--fresh", order.fresh, "Erase DIR's block, checkpoint and array names when the job starts")
+      ->excludes(resume);
+  command.add_flag("--no-lending", order.strict,
+                   "Save every store before another node sees it, also in a job that restores");
+  const auto* program =
+      command.add_option("program", order.command, "The program and its arguments, after --")
+          ->required()
+          ->type_name("");
+  command.positionals_at_end();
+  on_run(command, [&command, &order, program, start = std::move(start)] {
+    // The end of our command line, as it was given. The parser would take "[a,b]" for a list and split it.
+    return own_arguments().and_then([&](const std::vector<std::string>& words) {
+      order.command.assign(words.end() - std::ranges::count(command.parse_order(), program), words.end());
+      return start();
+    });
+  });
+}
+
+}  // namespace fdsm::cli

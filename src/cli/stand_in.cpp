@@ -1,0 +1,23 @@
+// The launcher's stand-in for a rank that has exited with zero. It takes the rank's place at the next
+// collective call, so that the others learn of the exit there instead of waiting for ever. It is a process of
+// its own, because a node ends a rank's processes with the attempt.
+#include "cli/command.h"
+#include "job/participant.h"
+
+namespace fdsm::cli {
+namespace {
+
+Result<int> stand_in() {
+  const auto ticket = job::Ticket::from_environment();
+  if (!ticket) return fail("this command is only for `fdsm run` to start");
+  const auto connection = Connection::attach(nullptr, nullptr, Timeout{});
+  if (!connection || !job::Participant{*connection}.enter(ticket)) return fail(last_error());
+  (void)connection->call(call::Barrier{.purpose = {.kind = Purpose::Kind::exit}});
+  return 0;
+}
+
+}  // namespace
+
+void add_stand_in(CLI::App& app) { on_run(*app.add_subcommand("stand-in")->group(""), stand_in); }
+
+}  // namespace fdsm::cli

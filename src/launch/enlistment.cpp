@@ -1,0 +1,122 @@
+#include "launch/enlistment.h"
+
+#include "job/placement.h"
+#include "job/presence.h"
+#include "launch/story.h"
+#include "launch/transitions.h"
+
+namespace fdsm::launch {
+
+using job::JobRecord;
+using job::Roll;
+using job::State;
+using job::Tried;
+
+Tried<std::string> Enlistment::advance() {
+  const auto record = job::read_record(connection_, call_timeout_);
+  JOB_TRY(record);
+  record_ = *record;
+  const bool ours = run_ != 0 && record_.run == run_ && record_.unlaunched;
+  if (ours && record_.attempts != 0) return "";
+  if (ours && enlisted_in_ != run_) {
+    JOB_TRY(job::enlist(connection_, run_, raw(self_), call_timeout_));
+    enlisted_in_ = run_;
+  }
+  if (self_ != NodeId{}) return follow();
+  if (ours && record_.active()) return lead();
+  JOB_TRY(begin_next_run());
+  return "the job to start";
+}
+
+Tried<> Enlistment::begin_next_run() {
+  if (record_.active()) {
+    const auto after = job::await_sign_of_life(connection_, record_);
+    JOB_TRY(after);
+    record_ = *after;
+  }
+  if (record_.active()) return job::refuse("another job is running on this cluster");
+  JOB_TRY(check_order());
+  JOB_TRY(hold_lock(record_.run + 1));
+  return change([&](JobRecord& now) {
+    if (now.run + 1 != run_ || now.active()) return false;
+    begin_run(now, order_, site_.config);
+    now.unlaunched = true;
+    now.launchers = 1;
+    return true;
+  });
+}
+
+Tried<std::string> Enlistment::lead() {
+  const auto missing =
+      job::yet_to_answer(connection_, Roll::arrived, everyone(), job::arrival(run_), call_timeout_);
+  JOB_TRY(missing);
+  if (missing->any()) {
+    const std::vector<NodeId> late = job::members(*missing);
+    (void)job::await_answer(connection_, Roll::arrived, late.back(), job::arrival(run_), call_timeout_);
+    std::vector<std::string> names;
+    for (const NodeId rank : late) names.push_back(fmt::format("rank {}", raw(rank)));
+    return some_of(names) + " to join, with the same command and build";
+  }
+  JOB_TRY(preparation_.prepare_block(connection_, record_));
+  const std::optional<Era> era = connection_.era();
+  if (!era) return tl::unexpected{Outcome::unavailable};
+  if (const std::string how = describe_start(record_, order_); !record_.begun && !how.empty()) say("{}", how);
+  JOB_TRY(change([&, begun = record_.begun](JobRecord& now) {
+    if (now.run != run_ || now.state != State::starting || now.begun != begun) return false;
+    if (!begun) begin_job(now, order_);
+    // An erasure that has only now been decided on is for the next round.
+    if (!begun && now.wiping) return true;
+    begin_attempt(now, era->ended);
+    now.launchers = everyone();
+    return true;
+  }));
+  return "the job to start";
+}
+
+// The run that it finds may be one whose rank zero has died. Ours then begins the next.
+Tried<std::string> Enlistment::follow() {
+  if (!record_.active()) JOB_TRY(check_order());
+  if (record_.run != run_ && record_.unlaunched && record_.state == State::starting &&
+      is_same_job(record_, order_)) {
+    JOB_TRY(hold_lock(record_.run));
+  } else {
+    const call::Wait next{.page = connection_.layout().control_page(job::record_page),
+                          .value = record_.revision + 1};
+    (void)job::ask(connection_, next, call_timeout_);
+  }
+  return "rank 0 to start the job";
+}
+
+Tried<> Enlistment::hold_lock(std::uint32_t run) {
+  if (run != run_) JOB_TRY(job::ask(connection_, call::Lock{job::presence_lock(run, self_)}, call_timeout_));
+  run_ = run;
+  return {};
+}
+
+Tried<> Enlistment::check_order() const {
+  const Result<> allowed = check_may_follow(record_, order_);
+  return allowed ? Tried<>{} : job::refuse(allowed.error().message);
+}
+
+Tried<> Enlistment::report_done() {
+  JOB_TRY(job::answer_roll(connection_, Roll::done, self_, record_.attempt, call_timeout_));
+  const auto busy = job::yet_to_answer(connection_, Roll::done, everyone(), record_.attempt, call_timeout_);
+  JOB_TRY(busy);
+  return busy->none() ? close(State::finished, 0, "") : Tried<>{};
+}
+
+Tried<> Enlistment::close(State state, int status, const std::string& why) {
+  return change([&](JobRecord& now) {
+    if (now.run != run_ || !now.active()) return false;
+    now.close(state, status, why);
+    return true;
+  });
+}
+
+Tried<> Enlistment::change(const std::function<bool(JobRecord&)>& edit) {
+  return job::change_record(connection_, record_, edit, call_timeout_).map([&](const JobRecord& latest) {
+    record_ = latest;
+  });
+}
+
+}  // namespace fdsm::launch

@@ -1,0 +1,50 @@
+// How ranks that another program has started form one job. Each stands for a host in the job record, and rank
+// zero does what a leading launcher would.
+#pragma once
+
+#include "launch/order.h"
+#include "launch/preparation.h"
+
+namespace fdsm::launch {
+
+class Enlistment {
+ public:
+  Enlistment(Connection& connection, const Site& site, const Order& order, std::uint32_t rank,
+             Timeout call_timeout)
+      : connection_(connection),
+        site_(site),
+        order_(order),
+        self_(static_cast<NodeId>(rank)),
+        call_timeout_(call_timeout) {}
+
+  /// One round. It gives what is still awaited, or nothing once the job's attempt has begun. A refusal is
+  /// `invalid`; after any other failure, call it again.
+  [[nodiscard]] job::Tried<std::string> advance();
+  [[nodiscard]] const job::JobRecord& record() const { return record_; }
+
+  /// This rank has exited with zero, and its stores are saved. The last to say so finishes the job.
+  [[nodiscard]] job::Tried<> report_done();
+  /// Ends the job, unless it has ended already.
+  [[nodiscard]] job::Tried<> close(job::State state, int status, const std::string& why);
+
+ private:
+  job::Tried<std::string> lead();
+  job::Tried<std::string> follow();
+  job::Tried<> begin_next_run();
+  job::Tried<> hold_lock(std::uint32_t run);
+  job::Tried<> check_order() const;
+  job::Tried<> change(const std::function<bool(job::JobRecord&)>& edit);
+  [[nodiscard]] job::NodeSet everyone() const { return ~job::NodeSet{} >> (job::most_nodes - order_.ranks); }
+
+  Connection& connection_;
+  const Site& site_;
+  const Order& order_;
+  const NodeId self_;
+  const Timeout call_timeout_;
+  Preparation preparation_{site_, call_timeout_};
+  job::JobRecord record_;
+  std::uint32_t run_ = 0;  ///< The one whose lock we hold.
+  std::uint32_t enlisted_in_ = 0;
+};
+
+}  // namespace fdsm::launch

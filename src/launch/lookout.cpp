@@ -1,0 +1,53 @@
+#include "launch/lookout.h"
+
+#include "launch/story.h"
+
+namespace fdsm::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+ClusterCheck check_for_host(const Site& site, Timeout call_timeout) {
+  const std::vector<NodeId> hosts = working_hosts(site.config);
+  return {site, static_cast<std::size_t>(std::ranges::find(hosts, site.host()) - hosts.begin()), hosts.size(),
+          call_timeout};
+}
+
+}  // namespace
+
+std::string describe_stopped(const std::map<std::uint32_t, int>& ranks) {
+  std::vector<std::string> names;
+  for (const auto& [rank, pid] : ranks) {
+    if (const auto process = Process::find(pid); process && process->stopped())
+      names.push_back(fmt::format("rank {} (process {})", rank, pid));
+  }
+  return names.empty() ? "" : some_of(names) + ", stopped by a signal or a debugger";
+}
+
+Lookout::Lookout(Supervisor& supervisor, Timeout call_timeout)
+    : supervisor_(supervisor),
+      next_look_(boot_time() + interval),
+      link_(supervisor, Link::Through::first_node),
+      cluster_(check_for_host(supervisor.site(), call_timeout)) {}
+
+Lookout::~Lookout() {
+  while (looking_.valid() && looking_.wait_for(2ms) == std::future_status::timeout) link_.interrupt();
+}
+
+const Obstacle& Lookout::obstacle() {
+  if (looking_.valid() && looking_.wait_for(0s) == std::future_status::ready) obstacle_ = looking_.get();
+  if (!looking_.valid() && boot_time() >= next_look_) {
+    next_look_ = boot_time() + interval;
+    looking_ = std::async(std::launch::async, [this] { return look(); });
+  }
+  return obstacle_;
+}
+
+Obstacle Lookout::look() {
+  if (std::string stopped = describe_stopped(supervisor_.situation().rank_pids); !stopped.empty())
+    return {std::move(stopped)};
+  Connection* const connection = link_.get();
+  return connection != nullptr ? cluster_.look(*connection) : Obstacle{};
+}
+
+}  // namespace fdsm::launch

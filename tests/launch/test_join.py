@@ -1,0 +1,86 @@
+"""`fdsm join`: ranks that mpirun or srun starts form one job, on a cluster that stays up."""
+
+import os
+import signal
+import unittest
+
+import numpy
+from jobs import STEPPER, HostsTest, JobTest, environment_of, eventually, from_outside, steps
+from user import BUILD, FDSM, Background, attempt, cluster, run
+
+
+class Join(HostsTest):
+    def tasks(self, hosts, *options, program=None, absent=()):
+        """As srun starts them. `hosts` has each rank's."""
+        started = []
+        for rank, host in enumerate(hosts):
+            place = {"PROCID": rank, "STEP_NUM_TASKS": len(hosts), "LOCALID": hosts[:rank].count(host)}
+            slurm = {f"SLURM_{name}": str(value) for name, value in place.items()}
+            command = FDSM, "join", "--dir", self.dir_of(host), *options, "--"
+            if rank not in absent:
+                task = Background(*command, *program or (STEPPER, self.stop_file), env=os.environ | slurm)
+                started.append(self.enterContext(task))
+        return started
+
+    def test_ranks_in_any_order_of_hosts_are_one_job_that_resumes_in_another_order(self) -> None:
+        self.list_hosts(3, slots=2)
+        self.bring_up(3)
+        tasks = self.tasks([2, 0, 1, 0, 2, 0])
+        tasks[0].await_line("passed")
+        self.assertEqual(from_outside(self.dir_of(1), "poke", node=2), "refused")
+        rival = FDSM, "run", "-n", 6, "--dir", self.dir_of(0), "--", STEPPER, self.stop_file
+        self.assert_fails(1, "is running on this cluster", *rival)
+        for task in tasks:
+            task.process.kill()
+        passed = max(steps("passed", tasks[0].finish()[1]))
+        output = self.finish(*self.tasks([0, 0, 1, 1, 2, 2]))
+        self.assertIn("resuming from the checkpoint", output)
+        self.assertGreaterEqual(steps("begins", output)[0], passed)
+
+        for status, output in (task.finish() for task in self.tasks([0, 0, 1, 1, 2, 2])):
+            self.assertEqual(status, 1, output)
+            self.assertIn("job has finished", output)
+        self.assertEqual(steps("begins", self.finish(*self.tasks([1, 2], "--fresh"))), [0])
+
+    def test_a_failing_rank_ends_the_others_and_a_missing_one_is_named(self) -> None:
+        self.shared = True
+        self.enterContext(cluster(self.dir, 5))
+        tasks = self.tasks([0] * 3, "--give-up-after", "2s", absent=[1])
+        self.assertEqual([task.finish()[0] for task in tasks], [1, 1])
+        self.assertIn("rank 1 to join", tasks[0].output)
+        script = 'test $FDSM_RANK = 1 || exec "$0" "$1"; sleep 1; exit 7'
+        tasks = self.tasks([0] * 3, program=("sh", "-c", script, STEPPER, self.stop_file))
+        self.assertEqual([task.finish()[0] for task in tasks], [7] * 3)
+        self.assertEqual(from_outside(self.dir, "poke"), "written")
+
+    def test_mistakes_are_named(self) -> None:
+        self.shared = True
+        self.assert_fails(1, "start it with mpirun", FDSM, "join", "--dir", self.dir, "--", "true")
+        run(*self.command(1), "true")
+        self.assertIn("fdsm cluster up", self.tasks([0])[0].finish()[1])
+
+
+class Mpi(JobTest):
+    def test_the_example_is_killed_resumes_and_writes_the_right_field(self) -> None:
+        mpirun = os.environ["MPIEXEC"], "--allow-run-as-root", "--oversubscribe", "--bind-to", "none"
+        mpirun += "--mca", "btl", "self,vader", "--mca", "mpi_yield_when_idle", "1", "-n", "3"
+        example = BUILD / "bin" / "example-mpi-heat", 2005, self.folder / "heat"
+        command = *mpirun, FDSM, "join", "--dir", self.dir, "--", *example
+        self.enterContext(cluster(self.dir, 5))
+        with Background(*command) as job:
+            job.await_line("passed 20")
+            victim = next(pid for pid in self.survivors() if environment_of(pid).get("FDSM_RANK") == "1")
+            os.kill(victim, signal.SIGKILL)
+            self.assertNotEqual(job.finish()[0], 0)
+        eventually(lambda: len(self.survivors()) == 5, "only the nodes were left")
+        self.assertGreaterEqual(steps("resuming from the checkpoint of step", run(*command))[0], 20)
+
+        heat = (numpy.arange(3)[:, None] + numpy.arange(4096) % 100).ravel().astype(float)
+        for _ in range(2005):
+            heat = (numpy.roll(heat, 1) + 2 * heat + numpy.roll(heat, -1)) / 4
+        numpy.testing.assert_array_equal(numpy.fromfile(self.folder / "heat"), heat)
+        self.assertIn("job has finished", attempt(*command)[1])
+
+
+if __name__ == "__main__":
+    unittest.main()
