@@ -1,7 +1,8 @@
 // Makes process_vm_readv and process_vm_writev work on the block, as MPI uses them between the ranks of one
 // machine. The kernel would pin the other process's pages, and store to them after its node had taken them
 // away; or read them while that process is parked past its lease. But the block is the same everywhere, so
-// its bytes are reached from here, without that process.
+// its bytes are reached from here, without that process. Only a read that proves to be in time is left to the
+// kernel.
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -35,6 +36,11 @@ class TheirBlock {
   void copy(Way way, char* ordinary, std::uintptr_t address, std::size_t bytes) {
     const std::uint64_t offset = address - block_address;
     if (!visit_) {
+      const std::uint64_t first = offset / page_size;
+      Caller{mapping_->link(), {}}.hint({.kind = Request::Kind::prefetch,
+                                         .variety = raw(way == Way::in ? Access::read : Access::write),
+                                         .page = PageId{first},
+                                         .value = (offset + bytes - 1) / page_size - first + 1});
       std::memcpy(way == Way::in ? ordinary : at<char>(address),
                   way == Way::in ? at<char>(address) : ordinary, bytes);
     } else if ((way == Way::in ? fdsm_read(&*visit_, offset, ordinary, bytes)
@@ -64,9 +70,7 @@ class TheirBlock {
 class OtherProcess {
  public:
   OtherProcess(long number, pid_t process, Buffers buffers, const std::optional<Nameplate>& plate)
-      : number_(number), process_(process), rest_(buffers), block_bytes_(plate ? plate->block_bytes : 0) {
-    if (plate) block_.emplace(*plate);
-  }
+      : number_(number), process_(process), rest_(buffers), plate_(plate) {}
 
   [[nodiscard]] Way way() const { return number_ == SYS_process_vm_readv ? Way::in : Way::out; }
 
@@ -88,17 +92,46 @@ class OtherProcess {
     return static_cast<ssize_t>(done);
   }
 
+  /// The same for a list, none of which lies in the block.
+  ssize_t transfer(Buffers buffers) {
+    ssize_t done = 0;
+    for (const iovec& buffer : buffers) {
+      const ssize_t moved = transfer(static_cast<char*>(buffer.iov_base), buffer.iov_len);
+      if (moved < 0) return done > 0 ? done : moved;
+      done += moved;
+      if (static_cast<std::size_t>(moved) != buffer.iov_len) break;
+    }
+    return done;
+  }
+
   void finish() const {
     if (block_ && way() == Way::out) block_->save();
   }
 
  private:
   ssize_t move(char* ordinary, std::uintptr_t address, std::size_t bytes) {
-    if (const std::uint64_t offset = address - block_address; block_ && offset < block_bytes_) {
-      bytes = std::min(bytes, block_bytes_ - offset);
-      block_->copy(way(), ordinary, address, bytes);
-      return static_cast<ssize_t>(bytes);
-    }
+    const std::uint64_t offset = address - block_address;
+    if (!plate_ || offset >= plate_->block_bytes) return by_kernel(ordinary, address, bytes);
+    bytes = std::min(bytes, plate_->block_bytes - offset);
+    const std::size_t done = way() == Way::in ? read_in_time(*plate_, ordinary, address, bytes) : 0;
+    if (done < bytes)
+      (block_ ? *block_ : block_.emplace(*plate_)).copy(way(), ordinary + done, address + done, bytes - done);
+    return static_cast<ssize_t>(bytes);
+  }
+
+  /// How many bytes it got that the other process could have loaded itself. The node takes pages back before
+  /// it raises the deadline, so the deadline is read first and the clock last.
+  std::size_t read_in_time(const Nameplate& plate, char* ordinary, std::uintptr_t address,
+                           std::size_t bytes) const {
+    const Time deadline = plate.deadline(process_).value_or(Time{});
+    if (boot_time() >= deadline) return 0;
+    const ssize_t moved = by_kernel(ordinary, address, bytes);
+    // Absent pages read as zeros once both the process and its node have gone.
+    return moved > 0 && plate.deadline(process_) && boot_time() < deadline ? static_cast<std::size_t>(moved)
+                                                                           : 0;
+  }
+
+  ssize_t by_kernel(char* ordinary, std::uintptr_t address, std::size_t bytes) const {
     const iovec here{ordinary, bytes};
     const iovec there{at<void>(address), bytes};
     return unchecked_syscall(number_, {static_cast<unsigned>(process_), word(&here), 1, word(&there), 1});
@@ -108,7 +141,7 @@ class OtherProcess {
   pid_t process_;
   Buffers rest_;
   std::size_t skip_ = 0;  ///< Of the first of them.
-  std::uint64_t block_bytes_;
+  std::optional<Nameplate> plate_;
   std::optional<TheirBlock> block_;
 };
 
@@ -125,8 +158,10 @@ long copy_between_processes(long number, const Arguments& arguments) {
   if (!plate && !in_block(own)) return unchecked_syscall(number, arguments);
 
   OtherProcess other{number, process, theirs, plate};
-  const ssize_t result = bounce(
-      other.way(), own, [&](char* piece, std::size_t bytes, off_t) { return other.transfer(piece, bytes); });
+  const auto piece_by_piece = [&](char* piece, std::size_t bytes, off_t) {
+    return other.transfer(piece, bytes);
+  };
+  const ssize_t result = in_block(own) ? bounce(other.way(), own, piece_by_piece) : other.transfer(own);
   if (result > 0) other.finish();
   return result;
 }

@@ -13,26 +13,40 @@ namespace {
 
 constexpr std::uintptr_t nameplate_address = block_address + Layout::max_block_bytes;
 
+template <class T>
+std::optional<T> read_from(pid_t process, std::uintptr_t address) {
+  T value{};
+  const iovec here{&value, sizeof value};
+  const iovec there{at<void>(address), sizeof value};
+  const long length = unchecked_syscall(SYS_process_vm_readv,
+                                        {static_cast<unsigned>(process), word(&here), 1, word(&there), 1});
+  return length == sizeof value ? std::optional{value} : std::nullopt;
+}
+
 }  // namespace
 
 Nameplate Nameplate::of(const NodeLink& link) {
   struct stat folder{};
   ::stat(link.socket_path().parent_path().parent_path().c_str(), &folder);
   Nameplate plate{.block_bytes = link.layout().block_pages() * page_size,
-                  .cluster = {folder.st_dev, folder.st_ino}};
+                  .cluster = {folder.st_dev, folder.st_ino},
+                  .deadline_address = word(&link.channel().deadline)};
   link.socket_path().native().copy(plate.socket.data(), plate.socket.size() - 1);
   return plate;
 }
 
 std::optional<Nameplate> Nameplate::of(pid_t process) {
-  Nameplate plate;
-  const iovec here{&plate, sizeof plate};
-  const iovec there{at<void>(nameplate_address), sizeof plate};
-  const long length = unchecked_syscall(SYS_process_vm_readv,
-                                        {static_cast<unsigned>(process), word(&here), 1, word(&there), 1});
-  if (length != sizeof plate || plate.magic != expected_magic) return std::nullopt;
-  plate.socket.back() = '\0';
+  auto plate = read_from<Nameplate>(process, nameplate_address);
+  if (!plate || plate->magic != expected_magic) return std::nullopt;
+  plate->socket.back() = '\0';
   return plate;
+}
+
+std::optional<Time> Nameplate::deadline(pid_t process) const {
+  // The kernel may copy it a byte at a time while it rises, which can spoil one look of the two.
+  const auto first = read_from<Time>(process, deadline_address);
+  const auto second = read_from<Time>(process, deadline_address);
+  return first && second ? std::optional{std::min(*first, *second)} : std::nullopt;
 }
 
 Result<Region> Nameplate::show() const {

@@ -25,11 +25,15 @@ struct Nameplate {
   std::uint64_t magic = expected_magic;
   std::uint64_t block_bytes = 0;
   Cluster cluster;
+  std::uintptr_t deadline_address = 0;  ///< Of its node's deadline, in that process.
   std::array<char, PATH_MAX> socket{};
 
   [[nodiscard]] static Nameplate of(const NodeLink& link);
   /// Nothing if that process does not map a block, or may not be read.
   [[nodiscard]] static std::optional<Nameplate> of(pid_t process);
+
+  /// Until when the pages that `process` has now are current. Nothing once it has gone.
+  [[nodiscard]] std::optional<Time> deadline(pid_t process) const;
 
   /// As this process's, for as long as the region lives.
   [[nodiscard]] Result<Region> show() const;

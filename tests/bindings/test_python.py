@@ -125,6 +125,15 @@ print(os.wait()[1], block.fetch_add(block.offset_of(view), 1))
 """
         self.assertEqual(self.elsewhere(code), "0 0")
 
+    def test_copies_between_processes_pass_through_the_library_before_anything_is_mapped(self) -> None:
+        code = """
+import ctypes
+libc, found = ctypes.CDLL(None), (ctypes.c_char_p * 4)()
+libc.dladdr(libc.process_vm_writev, found)
+print(b'libfdsm' in found[0])
+"""
+        self.assertEqual(self.elsewhere(code), "True")
+
     def test_forked_workers_share_their_parents_views_and_its_mutex(self) -> None:
         code = """
 import ctypes, multiprocessing, time

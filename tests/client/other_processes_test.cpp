@@ -128,6 +128,7 @@ TEST_P(OtherProcesses, OneThatMapsAnotherBlockOrNoneStillReachesTheTargets) {
   Child origin{[&] {
     std::uint64_t word = 0;
     REQUIRE(copy(::process_vm_readv, &word, 0, 8) == 8 && word == 1);
+    REQUIRE(copy(::process_vm_readv, &word, 99 * page, 8) == 8 && word == 0);
     Program dsm{another, 0};
     dsm.word(page) = 8;
     word = 9;
