@@ -21,6 +21,8 @@ namespace fdsm {
 
 /// For the libraries that pin memory, which a program may have linked or loaded before this one.
 void step_in_front_of_pinners();
+/// For an OpenMP runtime that is loaded by now.
+void step_in_front_of_openmp();
 
 struct Route {
   void* from;

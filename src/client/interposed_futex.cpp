@@ -69,8 +69,8 @@ long futex_call(const Arguments& arguments) {
   const auto operation = static_cast<int>(operation_word);
   const int command = operation & FUTEX_CMD_MASK;
   if (!in_block(address) && !(names_a_second_word(command) && in_block(second))) {
-    return operation == FUTEX_WAIT_PRIVATE && time == 0 ? wait_by_proxy(arguments)
-                                                        : unchecked_syscall(SYS_futex, arguments);
+    return command == FUTEX_WAIT && time == 0 ? wait_by_proxy(arguments)
+                                              : unchecked_syscall(SYS_futex, arguments);
   }
   if (address % sizeof(std::uint32_t) != 0) return result(EINVAL);
   const auto& futex = *at<const std::atomic<std::uint32_t>>(address);

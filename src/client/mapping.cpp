@@ -83,6 +83,7 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   FDSM_TRY(guard);
   guard_ = std::move(*guard);
   step_in_front_of_pinners();
+  step_in_front_of_openmp();
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
   inheritance::bequeath(this->nameplate());
   latest = this;

@@ -12,7 +12,8 @@ target_link_libraries(secretive_reader PRIVATE OpenMP::OpenMP_CXX ${CMAKE_DL_LIB
 add_executable(client_tests calls_test.cpp escapes_test.cpp guard_test.cpp mapping_test.cpp odd_threads_test.cpp
                             ordering_test.cpp other_processes_test.cpp shared_objects_test.cpp)
 # One library that pins memory comes before fdsm in the loader's search, and one after it.
-target_link_libraries(client_tests PRIVATE uring fdsm fdsm_test_cluster fdsm_system GTest::gtest_main ibverbs)
+target_link_libraries(client_tests PRIVATE uring fdsm fdsm_test_cluster fdsm_system GTest::gtest_main ibverbs
+                                           OpenMP::OpenMP_CXX)
 target_compile_definitions(
   client_tests PRIVATE LINKED_READER="$<TARGET_FILE:linked_reader>" LOADING_READER="$<TARGET_FILE:loading_reader>"
                        SECRETIVE_READER="$<TARGET_FILE:secretive_reader>" LIBRARY="$<TARGET_FILE:fdsm>")

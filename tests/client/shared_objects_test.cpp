@@ -1,5 +1,6 @@
 // Mutexes and their kin in the block, between threads and between nodes, for an ordinary user.
 #include <linux/futex.h>
+#include <omp.h>
 #include <semaphore.h>
 #include <sys/syscall.h>
 #include <threads.h>
@@ -101,6 +102,23 @@ TEST_F(Locks, EachKindOfLockExcludes) {
       [](State& state) { return std::ranges::count(state.counts, parties * rounds) == 5; });
 }
 
+TEST_F(Locks, OpenMpLocksExcludeToo) {
+  struct State {
+    State() { ::omp_init_lock(&lock); }
+    omp_lock_t lock{};
+    int count = 0;
+  };
+  run<State>(
+      [](State& state, int) {
+        for (int round = 0; round < rounds; ++round) {
+          ::omp_set_lock(&state.lock);
+          count_slowly(state.count);
+          ::omp_unset_lock(&state.lock);
+        }
+      },
+      [](State& state) { return state.count == parties * rounds; });
+}
+
 TEST_F(Locks, AThreadThatLocksAgainAtOnceStarvesNobody) {
   struct State {
     std::mutex mutex;
@@ -147,6 +165,21 @@ TEST_F(Locks, ConditionsAndAtomicWaitsPassATurnRound) {
       [](State& state) {
         return state.turn == 4 * parties && state.wide == state.turn && state.narrow == state.turn;
       });
+}
+
+TEST_F(Locks, AWaitForAWideAtomicEndsThoughNobodyInItsProcessNotifies) {
+  Child program{[&] {
+    Program dsm{cluster, 0};
+    auto& wide = *new (dsm.map()) std::atomic<std::int64_t>{0};
+    const Program elsewhere{cluster, 1};
+    const std::jthread writer{[&] {
+      std::this_thread::sleep_for(100ms);  // So that the wait has begun.
+      elsewhere.write(0, 1);
+    }};
+    wide.wait(0);
+    REQUIRE(wide == 1);
+  }};
+  EXPECT_SUCCEEDS(program);
 }
 
 TEST_F(Locks, NobodyPassesABarrierEarly) {
