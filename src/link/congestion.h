@@ -26,7 +26,7 @@ class Congestion {
   /// lease. Call it at every tick.
   Duration round_trip() {
     if (context_.now < next_review_) return round_trip_;
-    next_review_ = context_.now + context_.lease_over(10);
+    next_review_ = context_.now + context_.timing.reply;
     round_trip_ -= round_trip_ / 8;
     if (samples_.size() < least_samples) return round_trip_;
     const auto middle = samples_.begin() + std::ssize(samples_) / 2;

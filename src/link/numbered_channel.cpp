@@ -29,18 +29,22 @@ void NumberedChannel::load(Batch& batch, std::size_t count) {
   for (; count > 0; --count) {
     Entry& entry = unacknowledged_[sent_++];
     entry.sent_at = batch.sent_at;
+    entry.batch = batch.number;
+    entry.way = batch.way;
     batch.numbered.push_back(entry.message);
   }
 }
 
-std::size_t NumberedChannel::take_acknowledgement(std::uint64_t acknowledged, Time seen) {
-  while (!unacknowledged_.empty() && oldest_ < acknowledged) {
+std::size_t NumberedChannel::take_acknowledgement(const Batch& batch) {
+  while (!unacknowledged_.empty() && oldest_ < batch.acknowledged) {
     unacknowledged_.pop_front();
     ++oldest_;
     if (sent_ > 0) --sent_;
   }
-  // It has seen a later batch and still lacks this message, so the message was lost.
-  return sent_ > 0 && seen > unacknowledged_.front().sent_at ? std::exchange(sent_, 0) : 0;
+  if (sent_ == 0) return 0;
+  // A way keeps its batches in order, so if this one or a later one has come, the message was lost.
+  const Entry& first = unacknowledged_.front();
+  return batch.echoes.newest[raw(first.way)] >= first.batch ? resend() : 0;
 }
 
 std::optional<std::span<Message>> NumberedChannel::take_messages(Batch& batch) {

@@ -5,6 +5,7 @@
 #include <boost/container/deque.hpp>
 #include <ranges>
 #include <span>
+#include <utility>
 
 #include "core/messages.h"
 
@@ -15,26 +16,27 @@ class NumberedChannel {
   struct Entry {
     Message message;
     Time sent_at{};
+    std::uint64_t batch = 0;
+    Way way{};
   };
 
-  void push(Message message) { unacknowledged_.push_back({std::move(message), Time{}}); }
+  void push(Message message) { unacknowledged_.push_back({std::move(message)}); }
   /// The other end has a new incarnation, which must get nothing that was meant for the last.
   void discard();
   /// Starts again from the oldest message, and takes whatever number the other end starts with.
   void rewind();
 
-  /// What is under way is unsent again.
-  void resend() { sent_ = 0; }
+  /// What is under way is unsent again. Returns how many that is.
+  std::size_t resend() { return std::exchange(sent_, 0); }
 
   /// Fills in the batch's three numbers.
   void stamp(Batch& batch) const;
   /// Adds the next `count` unsent messages to a stamped batch.
   void load(Batch& batch, std::size_t count);
-  /// The other end has all messages below `acknowledged`, and has seen the batch from `seen`. Returns how
-  /// many that shows to be lost. They are unsent again.
-  std::size_t take_acknowledgement(std::uint64_t acknowledged, Time seen);
-  /// The batch's messages that are new, or nothing if some before them are missing. Those that a courier
-  /// brought too early follow when the gap is filled.
+  /// Returns how many messages the batch shows to be lost. They are unsent again.
+  std::size_t take_acknowledgement(const Batch& batch);
+  /// The batch's messages that are new, or nothing if some before them are missing. Those that came
+  /// too early follow when the gap is filled.
   [[nodiscard]] std::optional<std::span<Message>> take_messages(Batch& batch);
 
   [[nodiscard]] bool empty() const { return unacknowledged_.empty(); }

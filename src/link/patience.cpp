@@ -11,6 +11,7 @@ constexpr int leases_between_greetings = 4;
 }  // namespace
 
 void Patience::take_request(const Context& context, Duration wanted, bool known) {
+  heard_at_ = context.now;
   reachable_ = reachable_ || known;
   // A batch from the end of a long turn was made before the node knew that it was late.
   const Duration least = context.now < vouched_until_ ? grace_ : Duration{};
@@ -22,7 +23,7 @@ void Patience::take_request(const Context& context, Duration wanted, bool known)
 bool Patience::review(const Context& context, Duration missed, Duration slowest, int thrift) {
   const Time now = context.now;
   const Duration lease = context.settings.lease;
-  const Duration notice = lease * 2 / 5;
+  const Duration notice = context.timing.silence;
   if (missed < notice) {
     unanswered_since_ = never;
     return false;
@@ -33,7 +34,7 @@ bool Patience::review(const Context& context, Duration missed, Duration slowest,
     return now - answered_at_ >= notice * (running_out ? 1 : thrift);
   }
 
-  const Duration allowance = 3 * std::max(slowest - context.lease_over(15), Duration{});
+  const Duration allowance = 3 * std::max(slowest - context.timing.ordinary_delay, Duration{});
   gone_ = gone_ || (reachable_ && unanswered_ >= least_questions &&
                     now - unanswered_since_ > lease - notice + allowance);
   return now - asked_at_ >= context.lease_over(8) + allowance / 3;
@@ -51,17 +52,23 @@ void Patience::note_question(Time now) {
   unanswered_since_ = std::min(unanswered_since_, now);
 }
 
-void Patience::take_answer(const Context& context, Time asked_at, bool held_up, Duration missed) {
+bool Patience::take_answer(const Context& context, Time asked_at, bool held_up, Duration missed) {
   const Duration lease = context.settings.lease;
-  if (asked_at > asked_at_ || context.now - asked_at > most_leases * lease) return;
+  // Each question is answered once. A copy of the answer says nothing about the node now.
+  if (asked_at > asked_at_ || asked_at <= answered_question_ || context.now - asked_at > most_leases * lease)
+    return false;
+  answered_question_ = asked_at;
   answered_at_ = context.now;
   reachable_ = true;
+  // Nor does an answer that has waited while the node itself came back.
+  if (asked_at < heard_at_) return false;
   unanswered_since_ = never;
   gone_ = false;
   // An answer that was slow shows a node that is there, behind a full network.
-  if (!held_up && context.now - asked_at < context.lease_over(15)) return;
+  if (!held_up && context.now - asked_at < context.timing.ordinary_delay) return true;
   vouched_until_ = context.now + lease;
   grace_ = std::clamp(missed + lease, grace_, most_leases * lease);
+  return true;
 }
 
 void Patience::forgive(Duration gap) {

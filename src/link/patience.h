@@ -30,7 +30,8 @@ class Patience {
   }
   [[nodiscard]] Time asked_at() const { return asked_at_; }
   void note_question(Time now);
-  void take_answer(const Context& context, Time asked_at, bool held_up, Duration missed);
+  /// False if it is out of date.
+  bool take_answer(const Context& context, Time asked_at, bool held_up, Duration missed);
   /// This node stood still for so long.
   void forgive(Duration gap);
 
@@ -45,6 +46,8 @@ class Patience {
   Time unanswered_since_ = never;
   int unanswered_ = 0;
   Time answered_at_{};
+  Time answered_question_{};
+  Time heard_at_{};
   Time vouched_until_{};
   bool reachable_ = false;  ///< Its deputy has shown that; a firewall may prevent it.
   bool gone_ = false;       ///< The node and its deputy are both silent, so load is not the cause.

@@ -10,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using State = Stream::State;
-using Way = Stream::Way;
 
 /// A handshake costs about 0.3 ms, so a turn starts only a few, and heartbeats go on during a storm of them.
 constexpr int handshakes_a_turn = 8;
@@ -85,7 +84,7 @@ Result<> Transport::listen(const std::string& choice, const ClusterKey& key) {
                started.error().message + "; peers may give this node up when it is overloaded");
   }
   return context_.poller.watch(listener_.get(), EPOLLIN,
-                               [this](std::uint32_t) { accept(listener_.get(), Way::tcp); });
+                               [this](std::uint32_t) { accept(listener_.get(), Stream::Way::tcp); });
 }
 
 Result<> Transport::open_shortcuts() {
@@ -95,8 +94,9 @@ Result<> Transport::open_shortcuts() {
   FDSM_TRY(bell);
   FDSM_TRY(context_.poller.watch(bell->event(), EPOLLIN | EPOLLET, [](std::uint32_t) {}));
   context_.bell = std::move(*bell);
-  FDSM_TRY(context_.poller.watch(socket->get(), EPOLLIN,
-                                 [this](std::uint32_t) { accept(shortcut_listener_.get(), Way::shortcut); }));
+  FDSM_TRY(context_.poller.watch(socket->get(), EPOLLIN, [this](std::uint32_t) {
+    accept(shortcut_listener_.get(), Stream::Way::shortcut);
+  }));
   shortcut_listener_ = std::move(*socket);
   return {};
 }
@@ -197,7 +197,7 @@ Result<> Transport::on_frame(Stream& stream, wire::Bytes payload) {
     return wire::decode_batch(plain, bounds_);
   });
   FDSM_TRY(batch);
-  if (batch->from.node != stream.peer() && !batch->relayed) {
+  if (batch->from.node != stream.peer() && batch->way == Way::direct) {
     return fail(fmt::format("it sent a batch in the name of node {}", raw(batch->from.node)));
   }
   if (raw(batch->from.node) < remotes_.size()) {
@@ -216,7 +216,7 @@ void Transport::clear_waiting(Remote& remote) {
 
 // Making connections.
 
-Result<Stream*> Transport::adopt(Fd socket, std::optional<NodeId> dialled, Way way) {
+Result<Stream*> Transport::adopt(Fd socket, std::optional<NodeId> dialled, Stream::Way way) {
   auto stream = Stream::start(context_, std::move(socket), dialled, way);
   FDSM_TRY(stream);
   const Time now = boot_time();
@@ -225,7 +225,7 @@ Result<Stream*> Transport::adopt(Fd socket, std::optional<NodeId> dialled, Way w
   return streams_.back().stream.get();
 }
 
-void Transport::accept(int listener, Way way) {
+void Transport::accept(int listener, Stream::Way way) {
   for (int i = 0; i < handshakes_a_turn; ++i) {
     Fd socket{::accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
     if (!socket && (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS)) {
@@ -258,7 +258,7 @@ void Transport::dial(NodeId node, Time now) {
   if (!address) return dial_failed(node, address.error());
   if (!*address) return plan_dial(node, now + lookup_pause);
   const auto stream = net::dial(**address, source_).and_then([&](Fd socket) {
-    return adopt(std::move(socket), node, Way::tcp);
+    return adopt(std::move(socket), node, Stream::Way::tcp);
   });
   if (!stream) return dial_failed(node, stream.error());
   remote.dialling = *stream;
@@ -269,16 +269,17 @@ bool Transport::take_shortcut(NodeId node, Remote& remote) {
   if (!context_.bell || host.address != config_.hosts[raw(self_)].address ||
       std::exchange(remote.shortcut_failed, false))
     return false;
-  remote.dialling = dial_shortcut(host)
-                        .and_then([&](Fd socket) { return adopt(std::move(socket), node, Way::shortcut); })
-                        .value_or(nullptr);
+  remote.dialling =
+      dial_shortcut(host)
+          .and_then([&](Fd socket) { return adopt(std::move(socket), node, Stream::Way::shortcut); })
+          .value_or(nullptr);
   return remote.dialling != nullptr;
 }
 
 void Transport::dial_failed(NodeId node, const Error& cause) {
   Remote& remote = remotes_[raw(node)];
   const Time now = boot_time();
-  remote.shortcut_failed = remote.dialling != nullptr && remote.dialling->way() == Way::shortcut;
+  remote.shortcut_failed = remote.dialling != nullptr && remote.dialling->way() == Stream::Way::shortcut;
   remote.dialling = nullptr;
   remote.grace /= 2;
   const Duration longest = std::max<Duration>(longest_backoff, backoff_a_host * std::ssize(remotes_));

@@ -32,7 +32,10 @@ TEST(Couriers, BothCornersLoseTheirLinkToTheOwnerAndTakeTheirOwnDetours) {
   for (const NodeId node : {Square::at(6, 3), Square::at(2, 7), reader}) story.fabric().cut(node, owner);
   std::size_t carried = 0;
   story.fabric().tap = [&](NodeId from, NodeId to, const Batch& batch) {
-    carried += batch.enclosed && batch.to.node == owner && to == owner && from != batch.via ? 1 : 0;
+    carried += (batch.way == Way::row || batch.way == Way::column) && batch.to.node == owner && to == owner &&
+                       from != batch.via
+                   ? 1
+                   : 0;
     return true;
   };
   story.wait(8s);

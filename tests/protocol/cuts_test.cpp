@@ -99,6 +99,39 @@ TEST(Cuts, TheOnlyRelayInACrowdIsFoundWithinTheBound) {
   }
 }
 
+Task add_now_and_then(Process& process, std::uint64_t shards) {
+  Cluster& cluster = process.machine().cluster();
+  for (;;) {
+    const PageId page{cluster.world().random.below(shards) * cluster.layout().shard_pages()};
+    co_await process.fetch_add({page, 0}, 1);
+    co_await process.sleep(100ms);
+  }
+}
+
+// Most hosts have never had a connection to the bridge, and it carries half of all traffic beside its own.
+TEST(Cuts, NobodyStarvesInTwoHalvesThatOneHostJoins) {
+  constexpr std::uint16_t hosts = 80;
+  for (std::uint16_t seed = 1; seed <= 2; ++seed) {
+    Story story{hosts, seed, hosts};
+    Duration longest{};
+    for (Machine& machine : story.cluster().machines()) {
+      Process& process = story.attach(machine.id());
+      process.on_wait = [&](Duration waited, bool) { longest = std::max(longest, waited); };
+      process.start_thread(add_now_and_then(process, hosts));
+    }
+    story.wait(1s);
+    std::set<NodeId> half;
+    for (std::uint16_t node = 0; node < hosts / 2; ++node) half.insert(NodeId{node});
+    story.fabric().isolate(half);
+    const auto bridge = static_cast<NodeId>(seed * 23);
+    for (const Machine& other : story.cluster().machines()) story.fabric().heal_within({bridge, other.id()});
+    story.wait(2 * Story::bound);
+    story.fabric().heal();
+    story.wait(Story::bound);
+    EXPECT_LE(longest / 1ms, Story::bound / 1ms) << "seed " << seed;
+  }
+}
+
 // Two keepers have restarted. The first of them is heard by all, but hears only one of the three that count.
 TEST(Cuts, StewardThatCannotFinishItsRecallLetsAnotherTakeOver) {
   Story story{6};
@@ -160,7 +193,7 @@ TEST(Cuts, FirstRelayBetweenTwoMachinesIsOnAThird) {
     std::size_t futile = 0;
     story.fabric().tap = [&](NodeId, NodeId, const Batch& batch) {
       const std::size_t machine = raw(batch.via) / nodes_a_machine;
-      futile += batch.relayed && (machine == 1 || machine == 2) ? 1 : 0;
+      futile += batch.way != Way::direct && (machine == 1 || machine == 2) ? 1 : 0;
       return true;
     };
     EXPECT_EQ(story.read(NodeId{22}), 1U) << "seed " << seed;

@@ -1,4 +1,4 @@
-#include "link/rounds.h"
+#include "routes/rounds.h"
 
 #include <algorithm>
 
@@ -13,8 +13,8 @@ void Rounds::count_peers(std::size_t peers) {
 Duration Rounds::gap(Duration round_trip) const {
   // A wait lengthens the round trips of programs too, so it is worth little until the network has a queue.
   const Duration queue = std::max(round_trip - context_.lease_over(roomy_ ? 20 : 75), Duration{});
-  return std::clamp(std::min(round_trip / 3 + 3 * queue, 2 * hold() + round_trip / 2), hold() / 100,
-                    context_.lease_over(5));
+  return std::clamp(std::min(round_trip / 3 + 3 * queue, 2 * context_.timing.hold + round_trip / 2),
+                    context_.timing.hold / 100, context_.timing.heartbeat);
 }
 
 bool Rounds::in_line(NodeId one, NodeId other) const {
@@ -42,19 +42,19 @@ std::optional<NodeId> Rounds::corner(NodeId row, NodeId column) const {
 bool Rounds::begins() {
   if (!active_) return false;
   const bool due = context_.now >= next_round_;
-  if (due) next_round_ = context_.now + context_.lease_over(5);
+  if (due) next_round_ = context_.now + context_.timing.heartbeat;
   context_.wake_at(next_round_);
   return due;
 }
 
 void Rounds::notice_round() {
-  if (next_round_ - context_.now < context_.lease_over(10)) next_round_ = context_.now;
+  if (next_round_ - context_.now < context_.timing.reply) next_round_ = context_.now;
 }
 
 void Rounds::forward_soon(NodeId node) {
   waiting_.insert(node);
   // An overloaded row straggles, and has the least time for extra packets.
-  const Duration wait = std::min(hold() + context_.grace / 16, context_.lease_over(10));
+  const Duration wait = std::min(context_.timing.hold + context_.grace / 16, context_.timing.reply);
   forward_at_ = std::min(forward_at_, context_.now + wait);
 }
 

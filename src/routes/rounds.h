@@ -19,8 +19,6 @@ class Rounds {
   [[nodiscard]] bool active() const { return active_; }
   /// This machine could afford a connection from each of its nodes to every other node.
   [[nodiscard]] bool roomy() const { return roomy_; }
-  /// The longest that a heartbeat waits on its way, at a node that is not overloaded.
-  [[nodiscard]] Duration hold() const { return context_.lease_over(60); }
 
   /// The least time between two packets to one neighbour, if they carry only what was enclosed. It follows
   /// the round trip, so a network that fills up gets fewer and fuller packets.

@@ -1,0 +1,137 @@
+// What other parts ask about a node: whether it is there, and until when its leases run.
+#include <fmt/format.h>
+
+#include "link/links.h"
+
+namespace fdsm {
+namespace {
+
+/// By then the keepers have either reset the shard or let the receiver's lease run out.
+constexpr int stranded_leases = 8;
+
+}  // namespace
+
+Peer Links::peer(NodeId node) const {
+  const Link* link = find(node);
+  return {node, link != nullptr ? link->incarnation : Incarnation{}};
+}
+
+bool Links::superseded(Peer peer) const { return peer.incarnation < this->peer(peer.node).incarnation; }
+
+bool Links::superseded_before(Peer peer, Time time) const {
+  return superseded(peer) && find(peer.node)->lease.met_at() < time;
+}
+
+void Links::outlive(Incarnation predecessor) {
+  self_.outlived = predecessor;
+  for (const Link& link : links_.all()) ping(link.node);
+}
+
+bool Links::outlived(Peer peer) const {
+  return superseded(peer) && peer.incarnation == find(peer.node)->outlived;
+}
+
+Settled Links::settled(Peer peer) const {
+  const Link* link = find(peer.node);
+  return link != nullptr && link->incarnation == peer.incarnation ? link->settled : Settled{};
+}
+
+bool Links::responsive(NodeId node) const {
+  const Link* link = find(node);
+  return link != nullptr && link->lease.answered() != Time{} && !overdue(*link, link->lease.waiting_since());
+}
+
+bool Links::silent(Peer peer) const {
+  const Link* link = find(peer.node);
+  return link != nullptr &&
+         (peer.incarnation < link->incarnation || overdue(*link, link->lease.waiting_since()));
+}
+
+bool Links::answered_since(NodeId node, Time time) const {
+  const Link* link = find(node);
+  return link != nullptr && link->lease.answered() >= time;
+}
+
+bool Links::heard_lately(Peer peer) const {
+  const Link* link = find(peer.node);
+  return link != nullptr && link->incarnation == peer.incarnation &&
+         !overdue(*link, link->lease.renewed_at());
+}
+
+bool Links::can_keep(NodeId node) const { return responsive(node) && find(node)->keeping; }
+
+bool Links::slow_disk(NodeId node) const {
+  if (node == context_.self.node) return context_.now < context_.slow_disk_until;
+  const Link* link = find(node);
+  return link != nullptr && link->slow_disk;
+}
+
+Duration Links::away_for(NodeId node) const {
+  const Link* link = find(node);
+  return link == nullptr || can_keep(node) ? Duration{} : context_.now - link->able_at;
+}
+
+Duration Links::grace(NodeId node) const {
+  const Link* link = find(node);
+  return link != nullptr ? grace(*link) : context_.grace;
+}
+
+std::vector<std::pair<Peer, const Message*>> Links::stranded() const {
+  std::vector<std::pair<Peer, const Message*>> messages;
+  const Time now = context_.now;
+  const Timing& timing = context_.timing;
+  for (const Link& link : links_.all()) {
+    const Time since = link.lease.waiting_since();
+    if (since == never || now - since < timing.stranded + grace(link)) continue;
+    for (const NumberedChannel::Entry& numbered : link.numbered.under_way() | std::views::reverse) {
+      if (now - numbered.sent_at > stranded_leases * timing.lease) break;
+      // A newer one may be the first to try a new way.
+      if (now - numbered.sent_at >= timing.takeover)
+        messages.emplace_back(Peer{link.node, link.incarnation}, &numbered.message);
+    }
+  }
+  return messages;
+}
+
+Promise Links::promise(NodeId keeper) const {
+  const Link* link = find(keeper);
+  if (link == nullptr) return {};
+  if (link != &self_) return link->lease.promise();
+  return {link->incarnation, link->lease.session(), context_.now + context_.timing.lease};
+}
+
+std::uint64_t Links::session(Peer tenant) {
+  Link& link = this->link(tenant.node);
+  if (!meet(tenant, link)) return 0;
+  link.tenant = true;
+  return link.lease.session();
+}
+
+Time Links::session_end(Peer tenant, std::uint64_t session) const {
+  const Link* link = find(tenant.node);
+  if (link == nullptr || outlived(tenant)) return Time{};
+  const bool current = link->incarnation == tenant.incarnation && link->lease.session() == session;
+  if (!current) return link->lease.closed_end();
+  return link->lease.renewed_at() + context_.timing.given_lease + grace(*link);
+}
+
+bool Links::fading(Peer tenant) const {
+  const Link* link = find(tenant.node);
+  if (link == nullptr || link->incarnation != tenant.incarnation) return true;
+  const Duration patience = link->patience.unanswered() ? Duration{} : grace(*link);
+  return context_.now - link->lease.renewed_at() > context_.timing.fading + patience;
+}
+
+void Links::close_session(Peer tenant, std::uint64_t session) {
+  Link& link = this->link(tenant.node);
+  if (link.incarnation != tenant.incarnation || link.lease.session() != session) return;
+  link.lease.close_session();
+  using std::chrono::milliseconds;
+  context_.ports.programs.note(
+      Severity::notice,
+      fmt::format("ended the leases of node {}, last renewed {} ms ago{}; it had {} ms of grace",
+                  raw(tenant.node), (context_.now - link.lease.renewed_at()) / milliseconds{1},
+                  link.lease.deaf() ? " as it does not hear this node" : "", grace(link) / milliseconds{1}));
+}
+
+}  // namespace fdsm

@@ -1,0 +1,270 @@
+// The shape of each way, and the choice among them.
+#include "routes/routes.h"
+
+#include <utility>
+
+namespace fdsm {
+namespace {
+
+/// The transport closes a connection that is idle for two minutes.
+constexpr Duration connection_life = std::chrono::seconds{100};
+constexpr std::array all_ways{Way::direct, Way::row, Way::column, Way::relay};
+
+/// One end's row is the other's column.
+Way reverse(Way way) { return way == Way::row ? Way::column : way == Way::column ? Way::row : way; }
+
+}  // namespace
+
+Route& Routes::route(NodeId peer) {
+  if (Route* known = routes_.find(peer)) return *known;
+  Route& route = routes_.obtain(peer, peer);
+  if (context_.now < wary_until_) route.doubted = route.next_number;
+  return route;
+}
+
+bool Routes::connected(const Route& route) const {
+  return context_.now < route.connected_until || rounds_.adjacent(route.peer);
+}
+
+Duration Routes::slack(const Route& route) const {
+  if (context_.now - route.carried_at > context_.timing.lease) return {};
+  return 4 * rounds_.gap(round_trip(route)) + 2 * round_trip(route);
+}
+
+Duration Routes::slack(NodeId peer) const {
+  const Route* route = routes_.find(peer);
+  return route != nullptr ? slack(*route) : Duration{};
+}
+
+int Routes::thrift(NodeId peer) const {
+  const auto shares = static_cast<int>(context_.hosts.size() / peers_a_share);
+  return shares > 1 && !rounds_.adjacent(peer) ? shares : 1;
+}
+
+// The echo comes with the peer's next heartbeat, so one that has long been quiet answers at its next tick,
+// unless it leaves that to its next round.
+Time Routes::due(const Route& route, Way way) const {
+  const Timing& timing = context_.timing;
+  const Time asked = route[way].asked_at;
+  const Duration least = route.keeps_rounds ? timing.suspect : timing.reply;
+  return std::clamp(route.heard_at + timing.suspect, asked + least, asked + timing.suspect) +
+         3 * round_trip(route) + slack(route);
+}
+
+bool Routes::suspect(const Route& route, Way way) const {
+  const Trail& trail = route[way];
+  if (trail.racing) return true;
+  return trail.asked != 0 && context_.now - trail.asked_at > context_.timing.reply &&
+         context_.now > due(route, way) + route.grace;
+}
+
+bool Routes::doubtful(NodeId hop) const {
+  const Route* route = routes_.find(hop);
+  return route != nullptr && (*route)[Way::direct].asked != 0 && context_.now > due(*route, Way::direct);
+}
+
+std::optional<NodeId> Routes::hop(const Route& route, Way way) const {
+  if (way == Way::direct) return route.peer;
+  if (way == Way::relay) return route.relay;
+  if (rounds_.adjacent(route.peer)) return std::nullopt;
+  const NodeId self = context_.self.node;
+  return way == Way::row ? rounds_.corner(self, route.peer) : rounds_.corner(route.peer, self);
+}
+
+Routes::Offers Routes::offers(const Route& route) const {
+  Offers offers;
+  for (const Way way : all_ways) {
+    const auto first = hop(route, way);
+    if (!first) continue;
+    const Shape own = suspect(route, way) ? Shape::suspect : Shape::sound;
+    const bool blocked = way != Way::direct && doubtful(*first);
+    offers[raw(way)] = {{way, *first}, blocked ? Shape::blocked : own, route[way].echoed};
+  }
+  if (connected(route)) return offers;
+
+  Shape& direct = offers[raw(Way::direct)].shape;
+  const Shape corners = std::min(offers[raw(Way::row)].shape, offers[raw(Way::column)].shape);
+  if (corners == Shape::blocked && !neighbours_answer_) {
+    // The fault is at this end, and dialling everyone would make it worse.
+    direct = Shape::closed;
+  } else if (corners == Shape::suspect) {
+    // Most late peers are dead or overloaded. Only the search dials them, and sparingly.
+    direct = Shape::blocked;
+  }
+  return offers;
+}
+
+// Among ways that are all in doubt, the one that worked last is the best guess.
+const Routes::Offer& Routes::best(std::span<const Offer> offers) {
+  return *std::ranges::min_element(offers, {}, [](const Offer& offer) {
+    return std::tuple{offer.shape, offer.shape == Shape::sound ? 0 : ~offer.echoed, offer.cost};
+  });
+}
+
+Plan Routes::plan(NodeId peer, const Cargo& cargo) {
+  Route& route = this->route(peer);
+  const std::optional<Path> way_back = std::exchange(route.way_back, std::nullopt);
+  Plan plan{{Way::direct, peer}};
+  if (rounds_.adjacent(peer) && !suspect(route, Way::direct) && route[Way::direct].echoed >= route.doubted &&
+      !route.search.due && way_back.value_or(plan.path) == plan.path) {
+    return plan;
+  }
+
+  Offers offers = this->offers(route);
+  price(offers, route, cargo.bytes);
+  plan.path = best(offers).path;
+  if (cargo.bytes == 0) {
+    // Only an echo on their own way can show that messages were lost. And an answer's way has just worked.
+    const auto better = cargo.prompt && cargo.ahead ? cargo.ahead : way_back ? way_back->way : plan.path.way;
+    if (better != Way::relay && offers[raw(*better)].shape == Shape::sound)
+      plan.path = offers[raw(*better)].path;
+  } else {
+    const Duration lease = context_.timing.lease;
+    route.busy_until =
+        std::min(std::max(route.busy_until, context_.now) + lease / 16, context_.now + 2 * lease);
+  }
+  plan.path.way == Way::direct ? pay_for_direct(route) : use_as_hop(plan.path.hop);
+
+  if (way_back && way_back != plan.path) plan.trials.push_back(*way_back);
+  plan.searching = std::exchange(route.search.due, false);
+  const bool untried = route[plan.path.way].echoed < route.doubted && !suspect(route, plan.path.way);
+  const bool awaited = cargo.bytes > 0 || way_back;
+  plan.race = plan.searching || (untried && awaited && !strained(route) && route.grace == Duration{});
+  plan.race ? add_race(route, offers, plan) : add_retest(route, offers, plan);
+  return plan;
+}
+
+// The way that would be the cheapest is tried again, less often the longer it has failed.
+void Routes::add_retest(Route& route, const Offers& offers, Plan& plan) {
+  const Offer& cheapest = *std::ranges::min_element(
+      offers, {}, [](const Offer& offer) { return std::pair{offer.shape == Shape::closed, offer.cost}; });
+  if (cheapest.path == plan.path || cheapest.shape == Shape::sound) return;
+  const Way way = cheapest.path.way;
+  if (way != Way::direct && cheapest.shape == Shape::blocked) return use_as_hop(cheapest.path.hop);
+  const Trail& trail = route[way];
+  if (trail.asked == 0 || std::ranges::count(plan.trials, cheapest.path) != 0) return;
+  const Timing& timing = context_.timing;
+  const Duration pause = std::clamp((context_.now - trail.asked_at) / 4, timing.resend, 2 * timing.lease);
+  if (context_.now - trail.sent_at < pause * thrift(route.peer)) return;
+  if (way == Way::direct) pay_for_direct(route);
+  plan.trials.push_back(cheapest.path);
+}
+
+void Routes::begin_race(NodeId peer, const Plan& plan) {
+  Route& route = this->route(peer);
+  route[plan.path.way].racing = true;
+  for (const Path path : plan.trials) route[path.way].racing = true;
+}
+
+Path Routes::heavy_path(NodeId peer) {
+  Route& route = this->route(peer);
+  Offers offers = this->offers(route);
+  price(offers, route, heavy);
+  const Path path = best(offers).path;
+  path.way == Way::direct ? pay_for_direct(route) : use_as_hop(path.hop);
+  return path;
+}
+
+std::optional<Path> Routes::corner(NodeId peer) {
+  if (rounds_.adjacent(peer)) return std::nullopt;
+  const Route& route = this->route(peer);
+  Offers offers = this->offers(route);
+  price(offers, route, 0);
+  const auto corners = std::span{offers}.subspan(raw(Way::row), 2);
+  const Offer& chosen = best(corners);
+  if (corners[0].shape != Shape::closed) use_as_hop(corners[0].path.hop);
+  if (chosen.shape == Shape::closed) return std::nullopt;
+  use_as_hop(chosen.path.hop);
+  if (chosen.shape == Shape::blocked && neighbours_answer_) return std::nullopt;
+  return chosen.path;
+}
+
+NodeId Routes::onward(NodeId peer) {
+  const Route& route = this->route(peer);
+  if (!suspect(route, Way::direct)) return peer;
+  for (const Offer& offer : offers(route)) {
+    if (offer.shape == Shape::sound && offer.echoed >= route[Way::direct].asked) return offer.path.hop;
+  }
+  return peer;
+}
+
+bool Routes::abandoned(NodeId peer, Way way) {
+  const Route& route = this->route(peer);
+  if (way == Way::direct && !suspect(route, way)) return false;
+  const Offers offers = this->offers(route);
+  return offers[raw(way)].shape != Shape::sound && best(offers).shape == Shape::sound;
+}
+
+std::vector<NodeId> Routes::hops() {
+  std::vector<NodeId> nodes;
+  for (Route& route : routes_.all()) {
+    if (std::exchange(route.is_hop, false)) nodes.push_back(route.peer);
+  }
+  return nodes;
+}
+
+void Routes::stamp(Batch& batch, Path path) {
+  Route& route = this->route(batch.to.node);
+  batch.way = path.way;
+  batch.via = path.hop;
+  batch.number = batch.trial ? route.next_number : route.next_number++;
+  batch.echoes = route.arrivals;
+  batch.keeps_rounds = rounds_.active();
+  if (batch.wants_answer) route[path.way].note_sent(batch.number, context_.now);
+  if (path.way != Way::direct) route.carried_at = context_.now;
+}
+
+void Routes::take_arrival(const Batch& batch) {
+  const Time now = context_.now;
+  Route& route = this->route(batch.from.node);
+  std::uint64_t& newest = route.arrivals.newest[raw(batch.way)];
+  if (batch.number > newest) {
+    newest = batch.number;
+    if (batch.way == Way::relay) route.arrivals.relay = batch.via;
+    route.heard_at = now;
+    route.keeps_rounds = batch.keeps_rounds;
+    route.round_trip = std::clamp<Duration>(batch.round_trip, {}, 2 * context_.timing.lease);
+  }
+  if (batch.way == Way::direct) route.connected_until = now + connection_life;
+
+  // The peer has trouble with its ways. Unless ours is known to work, don't spend as long finding out.
+  const bool relayed = batch.way == Way::relay && !batch.trial && !batch.searching;
+  if (batch.searching || (relayed && now - route.relayed_at > context_.timing.lease))
+    route.doubted = route.next_number;
+  if (relayed) route.relayed_at = now;
+  // The relay that it has settled on works its way, and is a good first guess for ours.
+  if (relayed) good_relay_ = batch.via;
+  if (batch.prompt && (batch.way != Way::direct || !route.way_back))
+    route.way_back = {reverse(batch.way), batch.way == Way::direct ? route.peer : batch.via};
+}
+
+void Routes::take_echoes(const Batch& batch) {
+  Route& route = this->route(batch.from.node);
+  for (const Way way : all_ways) {
+    const std::uint64_t number = batch.echoes.newest[raw(way)];
+    if (number > route.next_number || !route[way].take_echo(number, context_.now)) continue;
+    if (way == Way::direct) route.connected_until = context_.now + connection_life;
+    if (way != Way::relay || batch.echoes.relay == context_.self.node) continue;
+    route.relay = batch.echoes.relay;
+    if (route[Way::direct].echoed < number && route.search.stepped_at + context_.timing.lease > context_.now)
+      good_relay_ = route.relay;
+  }
+}
+
+void Routes::restart(NodeId peer) {
+  Route& route = this->route(peer);
+  for (Trail& trail : route.trails) trail.clear();
+  route.arrivals = {};
+  route.connected_until = Time{};
+  route.round_trip = {};
+}
+
+void Routes::forgive(Duration gap) {
+  for (Route& route : routes_.all()) {
+    for (Trail& trail : route.trails) {
+      if (trail.asked != 0) trail.asked_at += gap;
+    }
+  }
+}
+
+}  // namespace fdsm

@@ -1,0 +1,187 @@
+// Finding a way to a peer whose echoes are late. Every host gets its turn as the relay, so one that works is
+// found in a bounded time. But most late peers are dead or overloaded, so the search is rationed.
+#include "routes/routes.h"
+
+namespace fdsm {
+namespace {
+
+/// A full network makes every peer late, and must not get more packets for that.
+constexpr std::size_t steps_a_tick = 8;
+constexpr std::size_t most_relays_a_step = 4;
+/// A prime above the number of nodes. Neighbours in the host list often share a broken switch.
+constexpr std::size_t stride = 65537;
+constexpr std::size_t peers_a_broken_way = 64;
+constexpr int remembered_leases = 4;
+
+}  // namespace
+
+Time Routes::lost_since(const Route& route) const {
+  const auto late = [&](Way way) { return suspect(route, way); };
+  if (!late(Way::direct) && !late(Way::row) && !late(Way::column) && !late(Way::relay)) return never;
+  const Offers offers = this->offers(route);
+  const std::uint64_t newest = std::ranges::max(route.trails, {}, &Trail::echoed).echoed;
+  const bool spare = best(offers).shape == Shape::sound;
+  Time since = never;
+  for (const Offer& offer : offers) {
+    const Trail& trail = route[offer.path.way];
+    // A silent hop explains it, and a later batch's echo shows that another way works.
+    const bool explained = spare && (offer.shape > Shape::suspect || trail.asked <= newest);
+    if (offer.shape != Shape::closed && late(offer.path.way) && !explained)
+      since = std::min(since, std::max(trail.asked_at, route.search.found_at));
+  }
+  return since;
+}
+
+std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
+  const Time now = context_.now;
+  const Timing& timing = context_.timing;
+  review_neighbours();
+  review_detours();
+  // When many answers are late the cause is seldom in the ways.
+  const Duration brisk = timing.tick * std::clamp<std::size_t>(std::exchange(searches_, 0) / 2, 1, 5);
+  std::vector<Route*> due;
+  for (Route& route : routes_.all()) {
+    const Time since = lost_since(route);
+    if (since == never) {
+      route.search.tried = 0;
+      route.search.guess.reset();
+      route.search.found_at = now;
+      continue;
+    }
+    if (!wanted(route.peer)) continue;
+    const bool long_gone = now - since > 2 * timing.lease;
+    if (long_gone) route.connected_until = Time{};
+    searches_ += long_gone ? 0 : 1;
+    // Heartbeats go on meanwhile, and notice a peer that is back.
+    const Duration pause = long_gone ? std::min((now - since) / 8, timing.interest) * thrift(route.peer)
+                                     : brisk * std::max(thrift(route.peer) / 3, 1);
+    const bool fresh_guess = good_relay_ != route.search.guess && !long_gone;
+    if (now - route.search.stepped_at >= pause + route.grace / 8 || fresh_guess) due.push_back(&route);
+  }
+  if (rounds_.active() && due.size() > steps_a_tick) {
+    std::ranges::stable_sort(due, {}, [](const Route* route) { return route->search.stepped_at; });
+    due.resize(steps_a_tick);
+  }
+  std::vector<NodeId> peers;
+  for (Route* route : due) {
+    route->search.due = true;
+    peers.push_back(route->peer);
+  }
+  return peers;
+}
+
+void Routes::add_race(Route& route, const Offers& offers, Plan& plan) {
+  const Time now = context_.now;
+  const Timing& timing = context_.timing;
+  const Duration waited = now - std::min(lost_since(route), now);
+  ++context_.counters.races;
+  route.search.stepped_at = now;
+  // An answer has the way that the question came.
+  const bool answers = !plan.searching && !plan.trials.empty();
+  const auto add = [&](Path path) {
+    if (path != plan.path && std::ranges::count(plan.trials, path) == 0) plan.trials.push_back(path);
+  };
+  const bool rested = now - route.search.dialled_at >= timing.resend * thrift(route.peer);
+  if (connected(route) ? rested || thrift(route.peer) == 1
+                       : rested && waited > timing.resend + route.grace && take_spare_dial()) {
+    add({Way::direct, route.peer});
+    route.search.dialled_at = now;
+  }
+  for (const Way way : {Way::row, Way::column}) {
+    if (!answers && offers[raw(way)].shape <= Shape::suspect) add(offers[raw(way)].path);
+  }
+  for (const NodeId relay : next_relays(route, waited)) add({Way::relay, relay});
+}
+
+boost::container::small_vector<NodeId, 8> Routes::next_relays(Route& route, Duration waited) {
+  boost::container::small_vector<NodeId, 8> relays;
+  Route::Search& search = route.search;
+  const bool first_step = search.tried == 0;
+  // What is broken or full is most often the way between two machines, which their other nodes share.
+  const auto at_an_end = [&](const Host& host) {
+    return host.machine == context_.host(context_.self.node).machine ||
+           host.machine == context_.host(route.peer).machine;
+  };
+  const bool elsewhere = waited < context_.timing.fading && !std::ranges::all_of(context_.hosts, at_an_end);
+  const auto take = [&](std::optional<NodeId> node) {
+    if (node && elsewhere && at_an_end(context_.host(*node))) return false;
+    if (!node || std::ranges::count(relays, *node) != 0 || !take_as_relay(*node, route, waited)) return false;
+    relays.push_back(*node);
+    return true;
+  };
+  if (first_step) take(route.relay);
+  if (std::exchange(search.guess, good_relay_) != good_relay_ || search.tried % 4 == 0) take(good_relay_);
+
+  // Until the peer counts as silent, one guess is enough, and two corners are.
+  const std::size_t hosts = context_.hosts.size();
+  const bool silent = waited > context_.timing.silence + route.grace;
+  const bool sweeps = silent && search.tried < hosts && thrift(route.peer) == 1 && !strained(route);
+  std::size_t count =
+      sweeps ? std::max<std::size_t>(most_relays_a_step / std::max<std::size_t>(searches_, 1), 1) : 1;
+  if (!silent && !rounds_.adjacent(route.peer)) count = 0;
+  if (search.turn == 0) search.turn = context_.random() % hosts;
+  for (std::size_t step = 0; step < hosts && count > 0; ++step) {
+    if (!take(static_cast<NodeId>(++search.turn * stride % hosts))) continue;
+    --count;
+    ++search.tried;
+  }
+  return relays;
+}
+
+bool Routes::take_as_relay(NodeId node, const Route& route, Duration waited) {
+  const Time now = context_.now;
+  const Timing& timing = context_.timing;
+  if (node == route.peer || node == context_.self.node || context_.host(node).lost) return false;
+  const bool guessed = node == good_relay_ || node == route.relay;
+  // In a large cluster, any other would first have to dial the peer.
+  if (context_.hosts.size() >= 2 * peers_a_share && waited < 2 * timing.lease && !guessed &&
+      !rounds_.in_line(node, route.peer)) {
+    return false;
+  }
+
+  const Route* hop = routes_.find(node);
+  const Trail direct = hop != nullptr ? (*hop)[Way::direct] : Trail{};
+  if (doubtful(node) && now - direct.sent_at < 2 * timing.lease) return false;
+  if (direct.echoed != 0 && now - direct.echoed_at < timing.lease + hop->grace) return true;
+  // A peer that has never been heard has probably yet to start.
+  const Duration worth_a_dial = route.heard_at == Time{} ? timing.lease : timing.suspect;
+  if (!guessed && (waited < worth_a_dial + route.grace || strained(route))) return false;
+  return (hop != nullptr && connected(*hop)) || rounds_.adjacent(node) || take_spare_dial();
+}
+
+void Routes::review_neighbours() {
+  std::size_t neighbours = 0;
+  std::size_t silent = 0;
+  for (const Route& route : routes_.all()) {
+    if (route[Way::direct].echoed == 0 || !rounds_.adjacent(route.peer)) continue;
+    ++neighbours;
+    silent += doubtful(route.peer) ? 1 : 0;
+  }
+  neighbours_answer_ = 2 * silent <= neighbours;
+}
+
+void Routes::review_detours() {
+  const Time now = context_.now;
+  const Timing& timing = context_.timing;
+  std::size_t peers = 0;
+  std::size_t detours = 0;
+  for (Route& route : routes_.all()) {
+    if (now - route.heard_at > timing.silence) continue;
+    ++peers;
+    const bool direct_failed =
+        route[Way::direct].asked != 0 && now > due(route, Way::direct) &&
+        route[Way::direct].asked <= std::ranges::max(route.trails, {}, &Trail::echoed).echoed;
+    const bool comes_round = now - route.relayed_at < timing.silence;
+    detours += direct_failed || comes_round ? 1 : 0;
+    // A corner that is not needed is not tested, and should be ready when it is.
+    for (const Way way : {Way::row, Way::column}) {
+      if (!direct_failed && now - route[way].sent_at > remembered_leases * timing.lease) route[way].clear();
+    }
+  }
+  // A few broken ways may be the other ends' fault. More are likely to be this host's, and not the last.
+  if (detours <= std::max<std::size_t>(1, peers / peers_a_broken_way) || context_.grace != Duration{}) return;
+  if (std::exchange(wary_until_, now + 2 * timing.lease) > now) return;
+  for (Route& route : routes_.all()) route.doubted = route.next_number;
+}
+
+}  // namespace fdsm
