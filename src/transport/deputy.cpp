@@ -5,6 +5,9 @@
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 
+#include <cstring>
+#include <utility>
+
 #include "system/clock.h"
 #include "system/scheduling.h"
 
@@ -14,18 +17,27 @@ namespace {
 using Tag = std::array<unsigned char, 32>;
 
 struct Datagram {
-  enum class Kind : std::uint32_t { question = 1, running, held_up };
+  enum class Kind : std::uint16_t { question = 1, running, held_up };
 
   std::uint64_t cluster = 0;
   Time asked_at{};
   NodeId asker{};
   NodeId subject{};
   Kind kind{};
+  std::uint16_t size = 0;  ///< If not zero, zeros follow a question, to the length of such a TCP packet.
   Tag tag{};
 };
 static_assert(sizeof(Datagram) == 56);
 
 constexpr std::size_t answers_a_turn = 1024;
+/// TCP's header, with timestamps, is so much longer than UDP's.
+constexpr std::size_t longer_header = 24;
+constexpr std::size_t largest_datagram = 65507;
+
+std::size_t length_of(const Datagram& datagram) {
+  const std::size_t padded = datagram.kind == Datagram::Kind::question ? datagram.size + longer_header : 0;
+  return std::clamp(padded, sizeof datagram, largest_datagram);
+}
 
 }  // namespace
 
@@ -46,11 +58,18 @@ class Signet {
     const std::optional<Tag> tag = tag_of(datagram);
     if (!tag) return;
     datagram.tag = *tag;
-    ::sendto(socket, &datagram, sizeof datagram, MSG_DONTWAIT, address, size);
+    // The deputy's own thread, which only answers, must not allocate.
+    std::vector<std::byte> padded;
+    const void* bytes = &datagram;
+    if (length_of(datagram) > sizeof datagram) {
+      padded.resize(length_of(datagram));
+      bytes = std::memcpy(padded.data(), &datagram, sizeof datagram);
+    }
+    ::sendto(socket, bytes, length_of(datagram), MSG_DONTWAIT, address, size);
   }
 
   [[nodiscard]] bool genuine(const Datagram& datagram, ssize_t size) {
-    if (size != sizeof datagram || datagram.cluster != cluster_) return false;
+    if (std::cmp_not_equal(size, length_of(datagram)) || datagram.cluster != cluster_) return false;
     const std::optional<Tag> tag = tag_of(datagram);
     return tag && ::CRYPTO_memcmp(tag->data(), datagram.tag.data(), tag->size()) == 0;
   }
@@ -129,20 +148,25 @@ bool Deputy::node_is_held_up(Time now) {
   return runnable_;
 }
 
-void Deputy::ask(const Address& address, NodeId node, Time now) {
-  const Datagram question{.asked_at = now, .asker = self_, .subject = node, .kind = Datagram::Kind::question};
+void Deputy::ask(const Address& address, NodeId node, Time now, std::size_t size) {
+  const Datagram question{.asked_at = now,
+                          .asker = self_,
+                          .subject = node,
+                          .kind = Datagram::Kind::question,
+                          .size = static_cast<std::uint16_t>(size)};
   asking_signet_->send(asking_.get(), question, address.get(), address.size());
 }
 
-std::vector<DeputyAnswer> Deputy::take_answers() {
-  std::vector<DeputyAnswer> answers;
+std::vector<Deputy::Reply> Deputy::take_answers() {
+  std::vector<Reply> answers;
   for (std::size_t read = 0; read < answers_a_turn; ++read) {
     Datagram datagram;
     const ssize_t count = ::recv(asking_.get(), &datagram, sizeof datagram, MSG_DONTWAIT | MSG_TRUNC);
     if (count < 0) break;
     if (asking_signet_->genuine(datagram, count) && datagram.kind != Datagram::Kind::question &&
         datagram.asker == self_) {
-      answers.push_back({datagram.subject, datagram.asked_at, datagram.kind == Datagram::Kind::held_up});
+      answers.push_back(
+          {{datagram.subject, datagram.asked_at, datagram.kind == Datagram::Kind::held_up}, datagram.size});
     }
   }
   return answers;

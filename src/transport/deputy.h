@@ -25,10 +25,16 @@ class Deputy {
   /// The node's thread calls it once a loop.
   void note_turn(Time now) { last_turn_.store(now, std::memory_order_relaxed); }
 
-  void ask(const Address& address, NodeId node, Time now);
+  struct Reply {
+    DeputyAnswer answer;
+    std::size_t size = 0;  ///< As it was asked.
+  };
+
+  /// With a `size`, the question is as large as a TCP packet with that much data.
+  void ask(const Address& address, NodeId node, Time now, std::size_t size = 0);
   /// Readable when answers have come.
   [[nodiscard]] int answers_fd() const { return asking_.get(); }
-  [[nodiscard]] std::vector<DeputyAnswer> take_answers();
+  [[nodiscard]] std::vector<Reply> take_answers();
 
  private:
   Deputy(Fd answering, Fd asking, const ClusterConfig& config, const ClusterKey& key, NodeId self);

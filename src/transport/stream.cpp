@@ -22,10 +22,23 @@ constexpr std::size_t kept_buffer = 4 << 20;
 
 bool would_block() { return errno == EAGAIN || errno == EINTR; }
 
-Result<std::size_t> write_socket(int socket, wire::Bytes bytes) {
-  const ssize_t count = ::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+Result<std::size_t> write_socket(int socket, wire::Bytes bytes, int flags = 0) {
+  const ssize_t count = ::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL | flags);
   if (count < 0) return would_block() ? Result<std::size_t>{0} : fail_errno("the connection broke");
   return static_cast<std::size_t>(count);
+}
+
+// The kernel joins nothing to the end of a record. Unlike TCP_MAXSEG, this can change on an open connection.
+Result<std::size_t> write_in_packets(int socket, wire::Bytes bytes, std::size_t packet) {
+  std::size_t done = 0;
+  while (done < bytes.size()) {
+    const wire::Bytes piece = bytes.subspan(done, std::min(packet, bytes.size() - done));
+    const auto count = write_socket(socket, piece, MSG_EOR);
+    FDSM_TRY(count);
+    done += *count;
+    if (*count < piece.size()) break;
+  }
+  return done;
 }
 
 }  // namespace
@@ -82,6 +95,15 @@ void Stream::allow(Duration grace) {
 void Stream::limit_silence() {
   const auto limit = static_cast<unsigned>(std::max<Duration>(context_.silence + grace_, 500ms) / 1ms);
   if (socket_ && !shortcut_) ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit, sizeof limit);
+}
+
+bool Stream::stuck() {
+  // So little fits in any packet, and a node has hundreds of streams that carry no more than heartbeats.
+  constexpr std::size_t harmless = 500;
+  if (shortcut_ || written_ - acknowledged_ <= harmless) return awaits_acknowledgement_ = false;
+  const std::size_t waiting = unacknowledged_bytes(socket_.get());
+  const bool moved = std::exchange(acknowledged_, written_ - waiting) != written_ - waiting;
+  return std::exchange(awaits_acknowledgement_, waiting > 0) && !moved;
 }
 
 void Stream::send(wire::Bytes frames) {
@@ -260,8 +282,11 @@ void Stream::await_room(bool wanted) {
 }
 
 Result<std::size_t> Stream::write(wire::Bytes bytes) {
-  auto count = on_rings() ? shortcut_->write(bytes) : write_socket(socket_.get(), bytes);
+  auto count = on_rings()           ? shortcut_->write(bytes)
+               : packet_limit_ != 0 ? write_in_packets(socket_.get(), bytes, packet_limit_)
+                                    : write_socket(socket_.get(), bytes);
   if (!count || *count == 0) return count;
+  written_ += *count;
   context_.traffic.bytes_sent += *count;
   active_ = true;
   return count;

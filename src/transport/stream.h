@@ -84,6 +84,12 @@ class Stream final : private Bell::Listener {
   void close();
   /// Applies the context's `silence`.
   void limit_silence();
+  /// Data that was unacknowledged at the last time of asking still is, and none has been since.
+  [[nodiscard]] bool stuck();
+  /// The most data that TCP would put in a packet.
+  [[nodiscard]] std::size_t segment_size() const { return net::segment_size(socket_.get()); }
+  /// Zero for no limit.
+  void limit_packets(std::size_t bytes) { packet_limit_ = bytes; }
   /// The peer is overloaded, and asks for so much more.
   void allow(Duration grace);
 
@@ -113,6 +119,10 @@ class Stream final : private Bell::Listener {
   State state_;
   bool active_ = false;
   Duration grace_{};
+  std::size_t packet_limit_ = 0;
+  std::uint64_t written_ = 0;  ///< These two count bytes of a socket, the second as of the last look.
+  std::uint64_t acknowledged_ = 0;
+  bool awaits_acknowledgement_ = false;
   std::unique_ptr<Shortcut> shortcut_;  ///< Outlasts close(), which may come while its bytes are being read.
   std::optional<TlsSession> tls_;
   wire::Splitter partial_;  ///< For the greeting, and then frames.

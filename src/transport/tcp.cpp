@@ -3,7 +3,10 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <ifaddrs.h>
+#include <linux/sockios.h>
 #include <netdb.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -160,6 +163,19 @@ Result<Fd> dial(const Address& target, const std::optional<Address>& source) {
     return fail_errno("cannot connect");
   }
   return socket;
+}
+
+std::size_t unacknowledged_bytes(int socket) {
+  int bytes = 0;
+  ::ioctl(socket, SIOCOUTQ, &bytes);
+  return static_cast<std::size_t>(bytes);
+}
+
+std::size_t segment_size(int socket) {
+  int bytes = 0;
+  socklen_t size = sizeof bytes;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &bytes, &size);
+  return static_cast<std::size_t>(bytes);
 }
 
 // Linux starts with a window of about 50 KB, and leaves it there on a connection that mostly carries small

@@ -58,6 +58,10 @@ class Lookup {
 /// The address at the other end, or "an unknown address".
 [[nodiscard]] std::string remote_host(int socket);
 
+/// Of what was written, whether it has been sent or not.
+[[nodiscard]] std::size_t unacknowledged_bytes(int socket);
+[[nodiscard]] std::size_t segment_size(int socket);
+
 /// Lets the peer have several of the largest segments under way from the start.
 void widen_window(int socket);
 

@@ -27,6 +27,9 @@ constexpr Duration calm_sweep_pause = 500ms;
 constexpr Duration handshake_patience = 10s;
 constexpr Duration idle_patience = 120s;
 constexpr Duration spare_patience = 2s;
+/// Longer than the kernel delays an acknowledgement.
+constexpr Duration look_pause = 60ms;
+constexpr std::size_t sized_questions_a_look = 8;
 constexpr Duration warning_pause = 10s;
 constexpr std::size_t most_warnings = 32;
 constexpr std::size_t kept_frame = 4 << 20;
@@ -111,7 +114,8 @@ Result<> Transport::start_deputy(const Address& address, const ClusterKey& key) 
   FDSM_TRY(deputy);
   deputy_ = std::move(*deputy);
   return context_.poller.watch(deputy_->answers_fd(), EPOLLIN, [this](std::uint32_t) {
-    for (const DeputyAnswer& answer : deputy_->take_answers()) hooks_.deputy_answered(answer);
+    for (const auto& [answer, size] : deputy_->take_answers())
+      size == 0 ? hooks_.deputy_answered(answer) : take_sized_answer(answer.node, size);
   });
 }
 
@@ -315,6 +319,7 @@ void Transport::on_open(Stream& stream) {
   if (remote->dialling != nullptr && remote->dialling->state() == State::connecting) {
     std::exchange(remote->dialling, nullptr)->close();
   }
+  stream.limit_packets(remote->packet_limit.bytes());
   choose_current(*remote, stream);
   remote->was_open = true;
   remote->backoff = {};
@@ -370,6 +375,7 @@ bool Transport::tend(Time now) {
   if (deputy_) deputy_->note_turn(now);
   context_.busy_before = std::exchange(context_.busy, 0);
   if (now >= next_sweep_) sweep(now);
+  if (now >= next_look_ && deputy_) look_for_lost_packets(now);
   for (int i = 0; i < handshakes_a_turn && !planned_dials_.empty() && planned_dials_.begin()->first <= now;
        ++i) {
     dial(planned_dials_.extract(planned_dials_.begin()).value().second, now);
@@ -432,6 +438,53 @@ std::optional<Error> Transport::overdue(Entry& entry, Time now) {
   }
   if (now - entry.since < patience) return {};
   return Error{"it does not answer", ETIMEDOUT};
+}
+
+// Packets that are too large for the path.
+
+void Transport::look_for_lost_packets(Time now) {
+  next_look_ = now + look_pause + grace_;
+  std::size_t asked = 0;
+  const std::size_t first = last_asked_ + 1;
+  for (std::size_t step = 0; step < remotes_.size() && asked < sized_questions_a_look; ++step) {
+    const std::size_t index = (first + step) % remotes_.size();
+    Remote& remote = remotes_[index];
+    if (remote.current == nullptr || !remote.packet_limit.review(now, remote.current->stuck(), config_.lease))
+      continue;
+    ask_in_sizes(static_cast<NodeId>(last_asked_ = index), now);
+    ++asked;
+  }
+}
+
+void Transport::ask_in_sizes(NodeId node, Time now) {
+  Remote& remote = remotes_[raw(node)];
+  const auto address = remote.route.address(now);
+  const std::size_t usual = remote.current->segment_size();
+  if (!address || !*address || usual <= PacketLimit::fallbacks.front()) return;
+  deputy_->ask(**address, node, now, usual);
+  for (const std::size_t size : PacketLimit::fallbacks) deputy_->ask(**address, node, now, size);
+}
+
+void Transport::take_sized_answer(NodeId node, std::size_t size) {
+  if (raw(node) >= remotes_.size() || remotes_[raw(node)].current == nullptr) return;
+  Remote& remote = remotes_[raw(node)];
+  const Time now = boot_time();
+  switch (remote.packet_limit.take_answer(size, now, config_.lease)) {
+    case PacketLimit::Step::none:
+      return;
+    case PacketLimit::Step::ask:
+      return ask_in_sizes(node, now);
+    case PacketLimit::Step::impose:
+      hooks_.log(Severity::warning,
+                 fmt::format("large packets to {} vanish, so it gets slow ones of {} bytes; check the MTU of "
+                             "both hosts and of the switches between",
+                             config_.name(node), remote.packet_limit.bytes()));
+      if (remote.spare != nullptr) std::exchange(remote.spare, nullptr)->close();
+      return remote.current->abort({"its packets are too large", EMSGSIZE});
+    case PacketLimit::Step::lift:
+      hooks_.log(Severity::notice, fmt::format("large packets reach {} again", config_.name(node)));
+      return remote.current->limit_packets(0);
+  }
 }
 
 // The log.

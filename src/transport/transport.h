@@ -8,6 +8,7 @@
 
 #include "core/ports.h"
 #include "transport/deputy.h"
+#include "transport/packet_limit.h"
 #include "transport/route.h"
 #include "transport/stream.h"
 #include "wire/batch.h"
@@ -86,6 +87,7 @@ class Transport final : public Network, private StreamListener {
     bool was_open = false;
     bool shortcut_failed = false;  ///< The next dial goes by TCP.
     Duration grace{};              ///< What it last asked for.
+    PacketLimit packet_limit;
     Duration backoff{};
     Time next_dial{};
     std::string trouble;  ///< The last failure in the log.
@@ -111,6 +113,9 @@ class Transport final : public Network, private StreamListener {
   void choose_current(Remote& remote, Stream& fresh);
   void sweep(Time now);
   void follow_grace();
+  void look_for_lost_packets(Time now);
+  void ask_in_sizes(NodeId node, Time now);
+  void take_sized_answer(NodeId node, std::size_t size);
   [[nodiscard]] std::optional<Error> overdue(Entry& entry, Time now);
   [[nodiscard]] Remote* remote_of(const Stream& stream);
   [[nodiscard]] bool has_room(const Remote& remote) const;
@@ -140,6 +145,8 @@ class Transport final : public Network, private StreamListener {
   Duration grace_{};
   Time refused_until_{};
   Time next_sweep_{};
+  Time next_look_{};
+  std::size_t last_asked_ = 0;  ///< The node that was last asked in sizes.
   std::map<std::string, Time> warned_;
   TransportCounters counters_;
 };
