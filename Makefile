@@ -6,6 +6,8 @@ PREFIX ?= $(if $(filter 0,$(shell id -u)),/usr/local,$(HOME)/.local)
 INSTALL_PACKAGES ?= yes
 CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
+# /tmp is often memory, where clusters with disk durability are refused.
+export TMPDIR ?= /var/tmp
 
 # Not every shell expands the tilde in PREFIX=~/fdsm.
 prefix := $(patsubst ~/%,$(HOME)/%,$(PREFIX))

@@ -46,7 +46,8 @@ def watch(children: list[subprocess.Popen[bytes]], folder: Path, until: float) -
 
 
 def audit(options: argparse.Namespace) -> int:
-    folder, total, failed = Path(tempfile.mkdtemp(prefix="fdsm-audit-")), Report(), False
+    folder = Path(tempfile.mkdtemp(prefix="fdsm-audit-", dir=os.environ.get("TMPDIR", "/var/tmp"))).resolve()
+    total, failed = Report(), False
     names, environment = options.only or SCENARIOS, {**os.environ, "FDSM_AUDIT_OUTSIDE": network()}
     children = [subprocess.Popen([*ISOLATED, sys.executable, "-B", __file__, *sys.argv[1:],
                                   "--inside", folder / name], env=environment, start_new_session=True)

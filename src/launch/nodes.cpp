@@ -52,6 +52,19 @@ void mention_network_file_system(const Site& site, NodeId node) {
       site.folder.root.string(), printable(backing.holder));
 }
 
+/// Nodes that were left running may be of another version, which no waiting would mend.
+Result<> check_running_nodes_usable(const ClusterFolder& folder, std::span<const NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    const auto process = Process::find(running_pid(folder, node));
+    if (!process || process->stopped()) continue;
+    Outcome outcome{};
+    if (Connection::attach(folder.socket(node).c_str(), &outcome, 1s) || outcome != Outcome::invalid) break;
+    return fail(fmt::format("node {} runs already, but cannot be used: {}. `fdsm cluster down` stops it",
+                            raw(node), last_error()));
+  }
+  return {};
+}
+
 }  // namespace
 
 void NodeGroup::stop() {
@@ -68,6 +81,10 @@ void NodeGroup::stop() {
 
 void NodeGroup::start(std::span<const NodeId> ids) {
   if (nodes_.empty() && !ids.empty()) mention_network_file_system(site_, ids.front());
+  if (const auto usable = check_running_nodes_usable(site_.folder, ids); !usable) {
+    failure_ = usable.error();
+    return;
+  }
   // Nodes that ran at once would fill the cores with calls to peers that we have yet to start.
   std::vector<const Process*> held;
   for (const NodeId id : ids) {

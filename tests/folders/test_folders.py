@@ -2,6 +2,7 @@
 
 import json
 import os
+import sys
 import tempfile
 import unittest
 from pathlib import Path
@@ -9,6 +10,21 @@ from pathlib import Path
 from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, run
 
 NEW: list[Argument] = ["-n", 5, "--size", "4M"]
+OTHER_VERSION = """
+import fcntl, os, socket, struct, sys
+os.chdir(sys.argv[1])
+fcntl.lockf(os.open("pid", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+listener.bind("socket")
+listener.listen()
+print("ready")
+while True:
+    with listener.accept()[0] as program:
+        try:
+            program.send(struct.pack("QI", 0x6664736D70726F67, 999))
+        except OSError:
+            pass
+"""
 
 
 def mounted_as(**behaviour: Argument) -> dict[str, str]:
@@ -73,6 +89,15 @@ class Folders(UserTest):
         self.refused("no fcntl locks", "doctor", "--dir", self.folder, env=without)
         self.refused("no fcntl locks", "cluster", "up", *NEW, "--dir", self.dir, env=without)
         self.refused("no fcntl locks", "run", *NEW, "--dir", self.dir, "--", "true", env=without)
+
+    def test_a_node_of_another_version_is_named_at_once(self) -> None:
+        with cluster(self.dir, nodes=5):
+            pass
+        with Background(sys.executable, "-uc", OTHER_VERSION, self.dir / "node-0") as node:
+            node.await_line("ready")
+            for words in ["status"], ["arrays"], ["where", "0"], ["cluster", "up"]:
+                self.refused("speaks version 999", *words, "--dir", self.dir)
+            self.refused("speaks version 999", "run", "-n", 1, "--dir", self.dir, "--", "true")
 
     def test_a_hostile_description_is_refused_in_a_line_of_text(self) -> None:
         with cluster(self.dir, nodes=5):
