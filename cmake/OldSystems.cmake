@@ -1,7 +1,9 @@
 # What Rocky 9 and Ubuntu 22.04 lack: they have GCC 11, Boost 1.75 and 1.74, and the headers of Linux 5.14 and 5.15.
 set(stand_ins ${PROJECT_BINARY_DIR}/old-boost)
 if(Boost_VERSION_STRING VERSION_LESS 1.81)
-  configure_file(${CMAKE_CURRENT_LIST_DIR}/old/unordered_flat_map.hpp ${stand_ins}/boost/unordered/unordered_flat_map.hpp COPYONLY)
+  foreach(kind map set)
+    configure_file(${CMAKE_CURRENT_LIST_DIR}/old/unordered_flat.hpp.in ${stand_ins}/boost/unordered/unordered_flat_${kind}.hpp @ONLY)
+  endforeach()
   include_directories(SYSTEM ${stand_ins})
 endif()
 if(Boost_VERSION_STRING VERSION_LESS 1.75)

@@ -9,6 +9,7 @@
 
 #include "job/record.h"
 #include "system/files.h"
+#include "system/text.h"
 
 namespace fdsm::launch {
 namespace {
@@ -21,7 +22,7 @@ constexpr std::size_t longest_list = 512 * job::most_nodes;
 /// The user's text for a message: in quotes, short, and with nothing that a terminal would act on.
 std::string shown(std::string_view text) {
   constexpr std::size_t longest = 60;
-  return fmt::format("{:?}{}", text.substr(0, longest), text.size() > longest ? "..." : "");
+  return fmt::format("\"{}\"{}", printable(text.substr(0, longest)), text.size() > longest ? "..." : "");
 }
 
 std::optional<unsigned> number_in(std::string_view text) {
