@@ -1,6 +1,7 @@
 """No image or checkpoint carries a step that its bytes do not have. The job's one number counts its steps."""
 
 import sys
+import time
 import unittest
 from pathlib import Path
 
@@ -107,6 +108,16 @@ class Steps(UserTest):
         with fdsm.attach(socket_of(self.old)) as block:
             block.array("wind", (3,), "float64")[0] = 1
         self.assertIn("at step 20", run(FDSM, "load", "--dir", self.old, "--array", "wind", self.wind))
+
+    def test_a_first_load_that_is_killed_is_not_taken_for_step_zero(self) -> None:
+        new = self.enterContext(cluster(self.folder / "new", nodes=5, size="128M"))
+        self.image.write_bytes(b"\1" * (128 << 20))
+        with fdsm.attach(socket_of(new, 3)) as block:
+            with Background(FDSM, "load", "--dir", new, "--format", "raw", "--step", 7, self.image) as load:
+                while load.process.poll() is None and block.read(0, 1) == b"\0":
+                    time.sleep(0.001)
+                load.process.kill()
+            self.assertIn((block.restore(), block.read(0, 1)), [(0, b"\0"), (7, b"\1")])
 
     def test_an_image_of_format_1_loads_with_its_step(self) -> None:
         run(FDSM, "load", "--dir", self.old, Path(__file__).parent / "golden" / "format-1.fdsm")
