@@ -76,6 +76,11 @@ int fdsm_unlock(fdsm_t* dsm, uint32_t id);
 int fdsm_barrier(fdsm_t* dsm);
 /* A barrier that saves all stores and keeps the block as it stands. FDSM_INVALID with a lock held. */
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step);
+/* The same, but returns before the checkpoint is saved, having first waited for the one before. Until it is
+ * saved, a failure goes back to that one. Outside a job that lends, it is fdsm_checkpoint. */
+int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step);
+/* Returns once the last checkpoint that was started is saved. Any rank may call it alone. */
+int fdsm_checkpoint_wait(fdsm_t* dsm);
 /* Puts the block back to the last checkpoint and frees all locks. With none yet, takes one as step 0. */
 int fdsm_restore(fdsm_t* dsm, uint64_t* step);
 

@@ -20,6 +20,8 @@ Job::Job(Cluster& cluster, Duration beat, std::uint64_t steps)
       neighbour_waits_(random_.percent(40)),
       uses_locks_(random_.percent(60)),
       impatient_(random_.percent(20)),
+      strict_(random_.percent(15)),
+      overlap_percent_(random_.one_of({0, 50, 100, 100})),
       serial_(steps * subcycles_ + 1, std::vector<std::uint64_t>(cells_)) {
   for (std::size_t cycle = 1; cycle < serial_.size(); ++cycle) {
     const auto& old = serial_[cycle - 1];
@@ -43,15 +45,14 @@ void Job::supervise() {
   for (const Rank& rank : ranks_) {
     if (rank.membership.attempt == attempt_) (rank.done ? done : alive) += rank.done || rank.process.alive();
   }
-  finished_ = done == rank_count_;
   if (finished_) return;
   Machine* machine = cluster_.any_up();
   // A launcher that seems stuck is left running, so that two can race.
   const bool launching =
       launcher_ && launcher_->alive() && world_.now() - launched_at_ < 8 * cluster_.settings().lease;
-  if (machine != nullptr && done + alive < rank_count_ && !launching) {
+  if (machine != nullptr && (done == rank_count_ || done + alive < rank_count_) && !launching) {
     launcher_ = &machine->spawn();
-    launcher_->start_thread(launch(*launcher_));
+    launcher_->start_thread(done == rank_count_ ? conclude(*launcher_, attempt_) : launch(*launcher_));
     launched_at_ = world_.now();
   } else if (machine != nullptr && (outsider_ == nullptr || !outsider_->alive()) && random_.percent(10)) {
     outsider_ = &machine->spawn();
@@ -60,18 +61,30 @@ void Job::supervise() {
   world_.after(random_.up_to(beat_), [this] { supervise(); });
 }
 
+Task Job::conclude(Process& launcher, std::uint32_t attempt) {
+  JobRecord record;
+  co_await read_record(launcher, record);
+  if (record.runs(attempt)) {
+    record.close(job::State::finished, 0, "");
+    co_await write_record(launcher, record);
+  }
+  finished_ = record.state == job::State::finished;
+  // A launcher that was slow has given the attempt up.
+  if (!finished_ && attempt == attempt_) co_await launch(launcher);
+}
+
 Task Job::launch(Process& launcher) {
   JobRecord record;
   co_await read_record(launcher, record);
-  if (record.running != 0) {
-    record.running = 0;
+  if (record.state == job::State::finished) co_return;
+  if (record.state == job::State::running) {
+    record.state = job::State::starting;
     co_await write_record(launcher, record);
   }
   const Answer serving = co_await launcher.call(call::Restore{});
   if (serving.outcome != Outcome::ok) co_return;
-  ++record.attempt;
-  record.running = 1;
-  co_await write_record(launcher, record);
+  record.strict = strict_;
+  co_await begin_attempt(launcher, record);
   if (finished_ || record.attempt < attempt_) co_return;
 
   attempt_ = record.attempt;
@@ -94,6 +107,7 @@ Task Job::watch(Process& outsider) {
     if (reads % 3 == 0) co_await outsider.sleep(until_next_beat(world_, beat_));
     const std::size_t at = random_.below(cells_);
     const Answer answer = co_await outsider.read(cell(at).page);
+    if (answer.outcome != Outcome::ok) continue;
     const std::uint64_t value = word_of(answer.bytes, cell(at).word);
     world_.require(std::ranges::any_of(serial_, [&](const auto& cells) { return cells[at] == value; }),
                    "job: an outsider read {:x}, which cell {} never held", value, at);
@@ -123,6 +137,9 @@ Task Job::run(Rank& rank) {
       co_await insist(rank, call::Barrier{});
     }
   }
+  // As its launcher would, once it has exited.
+  co_await insist(rank, call::AwaitCommit{});
+  co_await make(rank, process.call(call::Sync{}));
   rank.done = true;
 }
 
@@ -166,37 +183,22 @@ Task Job::add_fluxes(Rank& rank, std::uint64_t step) {
 }
 
 Task Job::checkpoint(Rank& rank, std::uint64_t step) {
-  Process& process = rank.process;
-  // Freezing would stop a rank that still computes on the same node.
-  const std::vector<NodeId>& nodes = rank.membership.nodes;
-  if (std::set(nodes.begin(), nodes.end()).size() < nodes.size()) co_await insist(rank, call::Barrier{});
-  co_await insist(rank, call::Freeze{});
-  co_await insist(rank, call::Barrier{});
-  ++rank.record.checkpoint;
-  rank.record.step = step;
-  if (rank.membership.rank == 0) co_await write_record(process, rank.record);
-  co_await insist(rank, call::Barrier{});
-  process.machine().input().raise_era(rank.record.era());
-  co_await make(rank, process.call(call::Thaw{}));
+  const bool overlaps = scramble(step + rank.membership.attempt) % 100 < overlap_percent_;
+  const Call call = call::Checkpoint{
+      {.kind = overlaps ? Purpose::Kind::checkpoint_start : Purpose::Kind::checkpoint, .argument = step}};
+  co_await insist(rank, call);
+  if (overlaps && random_.percent(80)) co_return;
+  co_await insist(rank, call::AwaitCommit{});
+  saved_step_ = std::max(saved_step_, step);
 }
 
 Task Job::restore(Rank& rank, std::uint64_t& step) {
-  Process& process = rank.process;
-  JobRecord& record = rank.record;
-  if (rank.membership.rank == 0) {
-    ++record.restore;
-    co_await write_record(process, record);
-  }
-  co_await insist(rank, call::Barrier{});
-  if (rank.membership.rank != 0) co_await read_record(process, record);
-  if (!record.runs(rank.membership.attempt)) co_await exit_now(process);
-  step = record.step;
-  if (record.checkpoint == 0) co_return co_await checkpoint(rank, 0);
+  const std::uint64_t least = saved_step_;
+  const Call call = call::Checkpoint{{.kind = Purpose::Kind::restore}};
+  co_await insist(rank, call);
+  step = rank.result;
+  world_.require(step >= least, "job: went back to step {}, although step {} was saved", step, least);
   if (rank.membership.rank == 0) world_.count("job restores");
-  const Call rewind = call::Restore{
-      {record.restore, record.checkpoint}, rank.membership.rank, static_cast<std::uint32_t>(rank_count_)};
-  co_await insist(rank, rewind);
-  co_await insist(rank, call::Barrier{});
 }
 
 Task Job::expect(Rank& rank, Address address, std::uint64_t value) {
@@ -217,6 +219,7 @@ Task Job::store(Rank& rank, Address address, std::uint64_t value) {
 Task Job::insist(Rank& rank, Call call) {
   for (int tries = 0; impatient_ && tries < 2; ++tries) {
     const Answer answer = co_await rank.process.call(call, 1us + random_.scaled(4ms));
+    rank.result = answer.value;
     if (answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died) co_return;
   }
   co_await make(rank, rank.process.call(call));
@@ -225,12 +228,15 @@ Task Job::insist(Rank& rank, Call call) {
 // The library ends a rank that is told that it is fenced.
 Task Job::make(Rank& rank, Eventual<Answer> call) {
   const Answer answer = co_await call;
+  rank.result = answer.value;
   if (answer.outcome == Outcome::fenced) co_await exit_now(rank.process);
   world_.require(answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died,
                  "job: rank {} got error {}", rank.membership.rank, raw(answer.outcome));
 }
 
 Task Job::audit(Process& auditor) {
+  JobRecord record;
+  co_await read_record(auditor, record);
   std::map<Address, std::uint64_t> expected{{flux(), steps_ * rank_count_}, {sum(), steps_ * rank_count_}};
   for (std::size_t at = 0; at < cells_; ++at) expected[cell(at)] = serial_.back()[at];
   for (const auto& [address, value] : expected) {

@@ -20,11 +20,13 @@ class Job final : public Workload {
     Process& process;
     Membership membership;
     JobRecord record;
+    std::uint64_t result = 0;  ///< Of its last call.
     bool done = false;
   };
 
   void supervise();
   Task launch(Process& launcher);
+  Task conclude(Process& launcher, std::uint32_t attempt);
   Task watch(Process& outsider);
 
   Task run(Rank& rank);
@@ -61,6 +63,9 @@ class Job final : public Workload {
   bool neighbour_waits_;
   bool uses_locks_;
   bool impatient_;
+  bool strict_;
+  std::uint64_t overlap_percent_;
+  std::uint64_t saved_step_ = 0;  ///< The last that a rank was told is saved.
   /// The serial run: every cell after each subcycle.
   std::vector<std::vector<std::uint64_t>> serial_;
   std::deque<Rank> ranks_;

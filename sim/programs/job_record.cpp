@@ -7,13 +7,6 @@ namespace {
 PageId record_page(Process& process) { return process.machine().cluster().layout().control_page(0); }
 }  // namespace
 
-Era JobRecord::era() const {
-  return {.ended = attempt - running,
-          .checkpoint = checkpoint,
-          .exclusive = restore > 0 ? 1U : 0U,
-          .informed = true};
-}
-
 Task exit_now(Process& process) {
   process.kill();
   co_await std::suspend_always{};
@@ -22,18 +15,21 @@ Task exit_now(Process& process) {
 Task read_record(Process& process, JobRecord& record) {
   const Answer answer = co_await process.read(record_page(process));
   if (answer.outcome != Outcome::ok) co_await exit_now(process);
-  record = {};
-  if (answer.bytes) std::memcpy(static_cast<void*>(&record), answer.bytes->data(), sizeof record);
+  record = answer.bytes ? JobRecord::from(*answer.bytes).value() : JobRecord{};
   process.machine().input().raise_era(record.era());
 }
 
 Task write_record(Process& process, JobRecord& record) {
-  const std::uint64_t expected = record.revision++;
-  const Call change =
-      call::Modify{record_page(process), {Operation::Kind::compare_write, 0, expected, bytes_of(record)}};
+  const Call change = record.swap_in(process.machine().cluster().layout());
   const Answer answer = co_await process.call(change);
-  if (answer.outcome != Outcome::ok || answer.value != expected) co_await exit_now(process);
+  if (answer.outcome != Outcome::ok || answer.value + 1 != record.revision) co_await exit_now(process);
   process.machine().input().raise_era(record.era());
+}
+
+Task begin_attempt(Process& launcher, JobRecord& record) {
+  record.attempt = std::max(record.attempt, launcher.machine().engine().era().ended) + 1;
+  record.state = job::State::running;
+  co_await write_record(launcher, record);
 }
 
 Task learn_era(Process& process) {

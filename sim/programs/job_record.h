@@ -1,26 +1,19 @@
-// The part of the job record that the core depends on, kept as the launcher and the library keep it.
+// The job record, read and changed as launchers and the library do it.
 #pragma once
 
+#include "core/job_record.h"
 #include "world/process.h"
 
 namespace fdsm::sim {
 
-struct JobRecord {
-  std::uint64_t revision = 0;
-  std::uint64_t step = 0;
-  std::uint32_t attempt = 0;
-  std::uint32_t running = 0;
-  std::uint32_t checkpoint = 0;
-  std::uint32_t restore = 0;
-
-  [[nodiscard]] bool runs(std::uint32_t which) const { return running != 0 && attempt == which; }
-  [[nodiscard]] Era era() const;
-};
+using job::JobRecord;
 
 /// These end the process if they fail, and otherwise tell its node the era.
 Task read_record(Process& process, JobRecord& record);
 /// Stores the record, which must have been read at its current revision.
 Task write_record(Process& process, JobRecord& record);
+/// Makes the record say that its next attempt is running.
+Task begin_attempt(Process& launcher, JobRecord& record);
 /// What every program does first, on a node that has not heard of the record.
 Task learn_era(Process& process);
 

@@ -2,7 +2,8 @@
 #pragma once
 
 #include "core/calls.h"
-#include "world/task.h"
+#include "core/task.h"
+#include "world/eventual.h"
 #include "world/words.h"
 #include "world/world.h"
 

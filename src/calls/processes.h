@@ -8,6 +8,8 @@
 #include "calls/inquiries.h"
 #include "calls/locks.h"
 #include "calls/stocktaking.h"
+#include "checkpoint/checkpoints.h"
+#include "checkpoint/recollection.h"
 #include "coherence/coherence.h"
 #include "collective/attendance.h"
 #include "collective/meetings.h"
@@ -15,20 +17,21 @@
 
 namespace fdsm {
 
-/// The engine still builds it under this name.
-
-class Processes final : public PageUsers, public LockUsers {
+class Processes final : public PageUsers, public LockUsers, public CheckpointUsers {
  public:
   /// The parts are only remembered here, so they may be built later.
   Processes(Context& context, Coherence& coherence, Prefetcher& prefetcher, Locks& locks, Meetings& meetings,
-            Inquiries& inquiries, Stocktaking& stocktaking)
+            Inquiries& inquiries, Stocktaking& stocktaking, Checkpoints& checkpoints,
+            Recollection& recollection)
       : context_(context),
         coherence_(coherence),
         prefetcher_(prefetcher),
         locks_(locks),
         meetings_(meetings),
         inquiries_(inquiries),
-        stocktaking_(stocktaking) {}
+        stocktaking_(stocktaking),
+        checkpoints_(checkpoints),
+        recollection_(recollection) {}
 
   void attach(ProcessId id);
   void join(ProcessId id, const Membership& membership);
@@ -37,7 +40,7 @@ class Processes final : public PageUsers, public LockUsers {
   void fault(ProcessId id, PageId page, Access access);
   void prefetch(ProcessId id, PageId first, std::uint64_t pages, Access access);
   void call(ProcessId id, CallId call_id, Call call);
-  void cancel(CallId id);
+  void cancel(CallId id) override;
 
   /// Acts on what has been learnt about the job. Must come before the messages that brought the news.
   void follow_era();
@@ -54,15 +57,22 @@ class Processes final : public PageUsers, public LockUsers {
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
   void lock_coming(ProcessId process, const std::vector<msg::Moved>& pages) override;
   void lock_reclaimed() override;
+  [[nodiscard]] CallId make(Call call, std::optional<Answer>& answer) override;
+  void forget_locks(std::optional<ProcessId> alone) override;
+  void met_for_checkpoint() override { prefetcher_.reach_barrier(meetings_.reached(), true); }
+  void thawed() override { prefetcher_.checkpointed(); }
 
  private:
+  /// Stands for the node in the calls that it makes itself.
+  static constexpr ProcessId the_node{UINT64_MAX};
+
   struct Process {
     std::uint32_t attempt = 0;  ///< Zero outside a job.
     std::uint32_t rank = 0;
     bool maps = false;
     bool fenced = false;
     bool gone = false;
-    bool freezing = false;
+
     boost::container::flat_set<CallId> operations;  ///< Handed to their pages and not ended.
     boost::container::flat_set<PageId> section;     ///< Written under a lock, since the last unlock.
     std::uint64_t saved_mark = 0;                   ///< Once it is gone, its locks wait for this.
@@ -70,8 +80,9 @@ class Processes final : public PageUsers, public LockUsers {
   struct Pending {
     ProcessId process{};
     Call call;
-    std::optional<std::uint64_t> mark;  ///< It goes on once these stores are saved.
-    std::optional<Answer> withheld;     ///< Until its locks are known to be its own.
+    std::optional<std::uint64_t> mark;     ///< It goes on once these stores are saved.
+    std::optional<Answer> withheld;        ///< Until its locks are known to be its own.
+    std::optional<Answer>* own = nullptr;  ///< Where the answer goes, if the node made the call itself.
   };
 
   void start(CallId id, Pending& pending, Process& process);
@@ -84,7 +95,9 @@ class Processes final : public PageUsers, public LockUsers {
   void note_stores(Process& process);
   [[nodiscard]] std::vector<msg::Moved> end_section(Process& process);
   void reach_barrier(CallId id, const Process& process, call::Barrier barrier);
-  void update_freeze();
+  void reach_checkpoint(CallId id, ProcessId caller, const Purpose& purpose);
+  /// For a rank that has entered a collective call, once it may go on.
+  [[nodiscard]] std::optional<Answer> leave(const Process& process);
   [[nodiscard]] bool may_write(const Process& process, PageId page) const;
   [[nodiscard]] bool may_lock(const Process& process, LockName name) const;
   [[nodiscard]] bool waits_for_restore(const Process& process) const;
@@ -97,7 +110,9 @@ class Processes final : public PageUsers, public LockUsers {
   Meetings& meetings_;
   Inquiries& inquiries_;
   Stocktaking& stocktaking_;
-  std::map<ProcessId, Process> processes_;
+  Checkpoints& checkpoints_;
+  Recollection& recollection_;
+  std::map<ProcessId, Process> processes_{{the_node, {}}};
   Attendance attendance_;
   boost::unordered_flat_map<CallId, std::unique_ptr<Pending>> calls_;
   std::vector<CallId> blocked_;
@@ -105,7 +120,9 @@ class Processes final : public PageUsers, public LockUsers {
   Era era_;
   std::uint32_t lost_stores_of_ = 0;  ///< The highest such attempt.
 
-  std::optional<std::uint64_t> frozen_mark_;
+  std::uint64_t last_own_call_ = std::uint64_t{1} << 63;
+  bool in_checkpoint_ = false;  ///< The ranks last gathered for one, or for a restore.
+  bool answered_own_ = false;
 };
 
 }  // namespace fdsm

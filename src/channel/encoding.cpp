@@ -140,8 +140,8 @@ Result<Call> decode_call(const Request& request, const Channel::Payload& payload
 
 Reply encode_answer(const Request& request, const Answer& answer, Channel::Payload& payload) {
   Reply reply{.outcome = answer.outcome, .value = answer.value};
-  if (answer.outcome == Outcome::invalid) {
-    const auto* refused = std::get_if<Refusal>(&answer.report);
+  const auto* refused = std::get_if<Refusal>(&answer.report);
+  if (answer.outcome == Outcome::invalid || refused != nullptr) {
     reply.length = refused != nullptr ? encode_text(refused->cause, payload) : 0;
     reply.value = raw(refused != nullptr ? refused->effect : Refusal::Effect::none);
   } else if (request.kind == Kind::read && answer.outcome == Outcome::ok) {
@@ -156,7 +156,7 @@ Reply encode_answer(const Request& request, const Answer& answer, Channel::Paylo
 
 Answer decode_answer(Request::Kind kind, const Reply& reply, const Channel::Payload& payload) {
   Answer answer{.outcome = reply.outcome, .value = reply.value};
-  if (reply.length == 0 || reply.outcome == Outcome::invalid) return answer;
+  if (reply.length == 0 || reply.outcome != Outcome::ok) return answer;
   if (kind != Kind::read) return get<Answer>(payload, reply.length).value_or(Answer{Outcome::unknown});
   auto bytes = std::make_shared_for_overwrite<PageBytes>();
   std::copy_n(payload.data(), page_size, bytes->data());

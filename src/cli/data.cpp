@@ -27,6 +27,11 @@ void DataOptions::add_to(CLI::App& command, const std::string& file_help) {
                                      "First put the block back to its last checkpoint, undoing later writes");
   command.add_flag("--as-is", as_is, "Take the block as it stands, even in the middle of a step")
       ->excludes(restoring);
+  command
+      .add_flag_callback(
+          "--accept-loss", [this] { accept_loss = as_is = true; },
+          "As --as-is, and pages that were lost with a job give their last saved bytes from now on")
+      ->excludes(restoring);
   add_duration(command, "--timeout", timeout,
                "How long to wait for pages that are out of reach; 0 is for ever");
   command.add_flag("-q,--quiet", quiet, "Print only errors");
@@ -79,6 +84,17 @@ Result<job::JobRecord> DataSession::settle(const DataOptions& options) const {
     if (!record->has_checkpoint) return fail("there is no checkpoint to go back to");
     FDSM_TRY(in_words(job::Participant{*connection_}.restore(timeout_)));
     return job();
+  }
+  if (options.accept_loss) {
+    FDSM_TRY(record = in_words(job::change_record(
+                 *connection_, *record,
+                 [](job::JobRecord& now) {
+                   if (!now.active()) now.settle();
+                   return !now.active();
+                 },
+                 timeout_)));
+    if (record->active()) return fail("a job is running, and may yet restore what was lost");
+    fmt::print(stderr, "{}\n", job::loss_accepted);
   }
   if (!options.as_is && record->restores && record->has_checkpoint && !record->last_job.finished) {
     return fail(

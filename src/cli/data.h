@@ -18,6 +18,7 @@ struct DataOptions {
   std::optional<Format> chosen_format;
   bool restore = false;
   bool as_is = false;
+  bool accept_loss = false;
   bool salvage = false;
   bool quiet = false;
 

@@ -11,7 +11,7 @@
 namespace fdsm::cli {
 namespace {
 
-/// A try is void if the job loses a rank, or a job starts, while it reads.
+/// A try is void if a job starts while it reads.
 constexpr int most_tries = 5;
 
 class Dump {
@@ -32,10 +32,11 @@ class Dump {
     step_ = *pin               ? std::optional{(*pin)->step}
             : options_.restore ? std::optional{before->step}
                                : std::nullopt;
-    const auto size = write(*file, *pin ? nullptr : &*before);
-    FDSM_TRY(size);
+    const auto size = write(*file, *pin ? (*pin)->pin : Pin{}, *before);
     auto stood_still = *pin ? in_words(job::unpin(session_.connection(), **pin)) : no_job_since(*before);
-    if (!stood_still || !*stood_still) return stood_still;
+    if (stood_still && !*stood_still) return false;
+    FDSM_TRY(size);
+    FDSM_TRY(stood_still);
     FDSM_TRY(file->commit(*size));
     say(fmt::format("wrote {}: {}{}", options_.file, outcome_, describe_step(*before)));
     return true;
@@ -102,11 +103,11 @@ class Dump {
                  : dump::Extent{.bytes = session_.block_bytes()};
   }
 
-  Result<std::optional<job::Pin>> pin_running_job() const {
+  Result<std::optional<job::Pinned>> pin_running_job() const {
     const auto record = session_.job();
     FDSM_TRY(record);
     if (options_.as_is || !record->active()) return std::nullopt;
-    say("waiting for the running job's next checkpoint, where it will pause for the dump");
+    if (!record->restores || !record->has_checkpoint) say("waiting for the running job's next checkpoint");
     return in_words(job::pin(session_.connection()));
   }
 
@@ -124,22 +125,23 @@ class Dump {
         record.step);
   }
 
-  /// Returns the file's size. `unheld` is the record, unless a job is held at a checkpoint.
-  Result<std::uint64_t> write(const dump::OutputFile& file, const job::JobRecord* unheld) {
+  /// Returns the file's size.
+  Result<std::uint64_t> write(const dump::OutputFile& file, Pin pin, const job::JobRecord& record) {
     const auto array = chosen_array();
     FDSM_TRY(array);
     const std::string header = header_of(*array);
     FDSM_TRY(file.write(0, std::as_bytes(std::span{header})));
     const dump::Extent extent = extent_of(*array, header);
     Progress progress{"dumping", extent.bytes, options_.quiet};
-    const auto summary = dump::copy_out(session_.cluster(), file, extent, std::ref(progress));
+    const auto summary = dump::copy_out({session_.connection(), session_.cluster().timeout, pin}, file,
+                                        extent, std::ref(progress));
     FDSM_TRY(summary);
     outcome_ = progress.outcome();
     if (format_ != Format::image) return extent.in_file + extent.bytes;
 
     // After the reading, so that it sees any write that the reading saw.
-    if (unheld != nullptr) {
-      const auto step = dump::step_of_block(session_.cluster(), *unheld);
+    if (pin.checkpoint == 0) {
+      const auto step = dump::step_of_block(session_.cluster(), record);
       FDSM_TRY(step);
       step_ = *step;
     }
@@ -170,9 +172,9 @@ Result<int> run_dump(const DataOptions& options) {
     const auto done = dump.try_once();
     FDSM_TRY(done);
     if (*done) return 0;
-    dump.say("a job started or was restarted meanwhile, so what was read is no checkpoint");
+    dump.say("a job started meanwhile, so what was read is no checkpoint");
   }
-  return fail(fmt::format("gave up after {} tries: the job keeps restarting", most_tries));
+  return fail(fmt::format("gave up after {} tries: jobs keep starting", most_tries));
 }
 
 }  // namespace
@@ -187,7 +189,7 @@ void add_dump(CLI::App& app) {
           "As --as-is, with bytes of 0xff in place of ranges that are lost for good")
       ->excludes("--restore");
   command.footer(
-      "A running job is held at its next checkpoint, and the dump is exactly that checkpoint.\n"
+      "A running job goes on, and the dump is exactly its last checkpoint.\n"
       "  fdsm dump --dir cluster block.fdsm\n"
       "  fdsm dump --dir cluster --array ice ice.npy");
   on_run(command, [options] { return run_dump(*options); });

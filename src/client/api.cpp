@@ -43,7 +43,8 @@ int fdsm_detach(fdsm_t* dsm) {
   return with_attachment(dsm, [&](Attachment& self) {
     if (self.link->inherited())
       return fail(Outcome::invalid, "a child of fork cannot use its parent's handle");
-    const int code = self.mapping ? fdsm_sync(dsm) : FDSM_OK;
+    int code = self.place->in_job ? fdsm_checkpoint_wait(dsm) : FDSM_OK;
+    if (code == FDSM_OK && self.mapping) code = fdsm_sync(dsm);
     delete &self;
     return code;
   });

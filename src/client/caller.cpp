@@ -191,7 +191,7 @@ Reply Caller::await() {
   const Reply reply = holds_slot_ ? slot.reply : give_up(flight);
   ++collected_;
   if (reply.outcome != Outcome::ok) {
-    const bool has_cause = reply.outcome == Outcome::invalid;
+    const bool has_cause = reply.length != 0;
     explain(reply.outcome, flight.kind,
             has_cause ? decode_text(reply.length, link_.channel().payloads[flight.slot]) : "");
     if (has_cause && reply.value != 0) end_job(last_error(), static_cast<Refusal::Effect>(reply.value));
@@ -253,6 +253,8 @@ Outcome Caller::explain(Outcome outcome, Kind kind, std::string_view from_node) 
   if ((outcome == Outcome::fenced || link_.lost_) && link_.must_end_on_loss()) link_.end();
   if (outcome == Outcome::holder_died) {
     fail(outcome, "the lock's last holder died inside it");
+  } else if (!from_node.empty()) {
+    fail(outcome, from_node);
   } else if (outcome == Outcome::fenced) {
     fail(outcome, std::string("this process was fenced: ") +
                       (link_.channel().fenced ? link_.channel().reason.data() : "it lost its locks"));

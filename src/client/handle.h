@@ -16,6 +16,7 @@ struct Place {
   virtual ~Place() = default;
   int rank = 0;
   int ranks = 1;
+  bool in_job = false;
 };
 
 /// Called once by fdsm_attach. Reads the job record, raises the era, and joins as a rank if the environment

@@ -43,6 +43,7 @@ int join_job(Connection& connection, bool default_socket, std::unique_ptr<Place>
     return code;
   joined->rank = static_cast<int>(joined->participant.rank());
   joined->ranks = static_cast<int>(joined->participant.ranks());
+  joined->in_job = joined->participant.in_job();
   place = std::move(joined);
   return FDSM_OK;
 }
@@ -52,6 +53,19 @@ int join_job(Connection& connection, bool default_socket, std::unique_ptr<Place>
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step) {
   return fdsm::as_participant(
       dsm, [&](fdsm::job::Participant& participant) { return participant.checkpoint(step, dsm->timeout()); });
+}
+
+int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
+  return fdsm::as_participant(dsm, [&](fdsm::job::Participant& participant) {
+    return participant.start_checkpoint(step, dsm->timeout());
+  });
+}
+
+int fdsm_checkpoint_wait(fdsm_t* dsm) {
+  return fdsm::without_exceptions([&]() -> int {
+    if (dsm == nullptr) return fdsm::fail(fdsm::Outcome::invalid, "the handle is null");
+    return raw(dsm->connection.call(fdsm::call::AwaitCommit{}, dsm->timeout()).outcome);
+  });
 }
 
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {

@@ -72,6 +72,8 @@ bool Release::save_changes(Page& page, bool to_share, bool urgent) {
     return true;
   }
   Version version = saver_.next_version(page.id, page.version);
+  // It has not been written since the checkpoint just because it is saved again.
+  if (fingerprint == page.fingerprint) version.interval = page.version.interval;
   version.marked =
       context_.lending() && !unmark && (page.version.marked || (to_share && worth_marking(page)));
   save(page, version, {bytes, page.receipts}, fingerprint, worth_reopening(page) ? reopen : [](Page&) {});

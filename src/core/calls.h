@@ -22,7 +22,7 @@ struct Membership {
 /// changes nothing says `only_asks`. If some of its values are wrong, channel/encoding.cpp must refuse them.
 namespace call {
 
-/// Answers with the page's saved bytes, all of them. For the block or a control page.
+/// Answers with the page's saved or lent bytes, all of them. For the block or a control page.
 struct Read {
   PageId page{};
 };
@@ -47,7 +47,7 @@ struct Sync {
 struct Lock {
   LockName name;
 };
-/// Saves the process's stores and finishes its operations first.
+/// Finishes the process's operations first, and saves its stores unless its job lends.
 struct Unlock {
   LockName name;
   /// The process never learnt that it had the lock, so news of a dead holder is for the next one.
@@ -59,13 +59,24 @@ struct Barrier {
   Purpose purpose;
   std::vector<std::byte> values;  ///< Empty in a broadcast, except from its root.
 };
-/// Holds back all stores and writing calls on the block from this node, and saves what is dirty. Invalid if
-/// the process holds a program's lock. Lasts until Thaw, or until the process goes. Answers with the last
-/// checkpoint that the node knows of.
-struct Freeze {};
-struct Thaw {};
-/// Answers once every shard whose number is `part` modulo `parts` has been put back as `rewind` says. The
-/// process's own program locks are forgotten. With rewind number zero it only waits until those shards serve.
+/// Takes a checkpoint, starts one, or goes back to the last and answers with its step, as the purpose says.
+/// Every rank makes the same call. A checkpoint is invalid if the process holds a program's lock. Once it is
+/// cancelled with `unknown` it goes on, and only the same again is valid.
+struct Checkpoint {
+  Purpose purpose;
+};
+/// Answers once the checkpoint that this node's ranks started last is committed.
+struct AwaitCommit {
+  static constexpr bool only_asks = true;
+};
+/// As Read, for a page of the block as the pinned checkpoint has it. Invalid once the pin has changed.
+struct ReadPinned {
+  static constexpr bool only_asks = true;
+  PageId page{};
+  Pin pin;
+};
+/// Answers once every shard whose number is `part` modulo `parts` has been put back as `rewind` says. With
+/// rewind number zero it only waits until those shards serve.
 struct Restore {
   Rewind rewind;
   std::uint32_t part = 0;
@@ -96,8 +107,8 @@ struct Stocktake {
 }  // namespace call
 
 using Call = std::variant<call::Read, call::Modify, call::Wait, call::Sync, call::Lock, call::Unlock,
-                          call::Barrier, call::Freeze, call::Thaw, call::Restore, call::Where, call::Survey,
-                          call::Spread, call::Stocktake>;
+                          call::Barrier, call::Checkpoint, call::AwaitCommit, call::ReadPinned, call::Restore,
+                          call::Where, call::Survey, call::Spread, call::Stocktake>;
 
 /// In the order of the C API's codes.
 enum class Outcome : std::uint8_t { ok, invalid, unavailable, unknown, fenced, holder_died };
@@ -129,7 +140,7 @@ struct Combined {
   std::vector<std::byte> values;
 };
 
-/// Why a call is invalid.
+/// Why a call is invalid, or can never succeed.
 struct Refusal {
   enum class Effect : std::uint8_t {
     none,

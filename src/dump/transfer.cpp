@@ -94,7 +94,11 @@ Result<std::vector<Answer>> ask(Cluster cluster, const Piece& piece, const std::
 Result<std::vector<Answer>> read_pages(Cluster cluster, const Piece& piece,
                                        std::span<const std::size_t> indices) {
   std::vector<Call> reads;
-  for (const std::size_t index : indices) reads.emplace_back(call::Read{piece.page(index)});
+  for (const std::size_t index : indices) {
+    const PageId page = piece.page(index);
+    reads.push_back(cluster.pin.checkpoint != 0 ? Call{call::ReadPinned{page, cluster.pin}}
+                                                : call::Read{page});
+  }
   return ask(cluster, piece, reads);
 }
 

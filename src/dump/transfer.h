@@ -29,6 +29,7 @@ struct Summary {
 struct Cluster {
   Connection& connection;
   Timeout timeout;
+  Pin pin{};  ///< If there is one, pages are read as its checkpoint has them.
 };
 
 /// For when a call about those bytes of the block has just failed.

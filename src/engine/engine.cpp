@@ -34,7 +34,10 @@ struct Engine::Parts {
   Meetings meetings{context, links};
   Inquiries inquiries{context, links, directory};
   Stocktaking stocktaking{context, links, directory, tenancies, keeper, coherence};
-  Processes processes{context, coherence, prefetcher, locks, meetings, inquiries, stocktaking};
+  Recollection recollection{context, links, directory, keeper};
+  Processes processes{context,   coherence,   prefetcher,  locks,       meetings,
+                      inquiries, stocktaking, checkpoints, recollection};
+  Checkpoints checkpoints{context, coherence, meetings, processes};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
   Prefetcher prefetcher{context, coherence, saver};
   LockTables lock_tables{context, links, tenancies, saver, keeper};
@@ -72,14 +75,17 @@ struct Engine::Parts {
       };
       (hand(parts), ...);
     };
-    offer(coherence, keeper, steward, tenancies, saver, locks, lock_tables, meetings, inquiries, stocktaking);
+    offer(coherence, keeper, steward, tenancies, saver, locks, lock_tables, meetings, inquiries, stocktaking,
+          recollection);
   }
   void dispatch(Peer from, msg::Save save) {
     if (keeper.on(from, save))
       coherence.on(from, msg::Moved{{save.page, save.version.generation}, from, save.epoch});
   }
   void dispatch(Peer from, msg::Fetched fetched) {
-    fetched.to_mend ? steward.on(from, fetched) : saver.on(from, std::move(fetched));
+    if (fetched.to_mend) return steward.on(from, fetched);
+    recollection.take(from, fetched);
+    saver.on(from, std::move(fetched));
   }
   void dispatch(Peer from, msg::Release release) {
     keeper.on(from, release);
@@ -123,6 +129,7 @@ struct Engine::Parts {
     meetings.tick();
     inquiries.tick();
     stocktaking.tick();
+    recollection.tick();
     links.tick();
   }
 
@@ -261,7 +268,8 @@ void Engine::raise_era(Era era) {
   const Era before = context.era;
   context.learn(era);
   if (context.era.ended == before.ended && context.era.exclusive == before.exclusive &&
-      context.era.informed == before.informed && context.era.settled == before.settled) {
+      context.era.informed == before.informed && context.era.settled == before.settled &&
+      context.era.pin == before.pin) {
     return;
   }
   parts_->inputs.emplace_back([this] {

@@ -16,43 +16,42 @@ Tried<JobRecord> next_revision(Connection& connection, const JobRecord& known) {
 
 }  // namespace
 
-Tried<std::optional<Pin>> pin(Connection& connection) {
+Tried<std::optional<Pinned>> pin(Connection& connection) {
   JOB_TRY(ask(connection, call::Lock{pin_lock}));
   auto record = current_job(connection);
-  while (record && record->active()) {
-    record = change_record(connection, *record, [](JobRecord& now) {
-      if (now.state != State::running || now.pin != PinState::none) return false;
-      now.pin = PinState::wanted;
+  JOB_TRY(record);
+  // Any other job has not asked for the checkpoint that it found, and may have left it far behind.
+  const auto is_its_own = [found = record->checkpoint](const JobRecord& now) {
+    return now.active() && now.begun && now.has_checkpoint && (now.restores || now.checkpoint > found);
+  };
+  while (true) {
+    record = change_record(connection, *record, [&](JobRecord& now) {
+      // An earlier dump may have died with its pin in place.
+      const std::uint32_t wanted = is_its_own(now) ? now.checkpoint : 0;
+      if (now.pinned.checkpoint == wanted) return false;
+      now.pin(wanted);
       return true;
     });
     JOB_TRY(record);
-    // Rank zero needs this lock to go on, so a grant to the pinner before us still stands.
-    if (record->state == State::running && record->pin == PinState::granted) {
-      return Pin{record->attempt, record->step};
-    }
-    if (record->active()) record = next_revision(connection, *record);
+    if (record->pinned.checkpoint != 0) return Pinned{record->pinned, record->step};
+    if (!record->active()) break;
+    JOB_TRY(record = next_revision(connection, *record));
   }
-  JOB_TRY(record);
   JOB_TRY(ask(connection, call::Unlock{pin_lock}));
   return std::nullopt;
 }
 
-Tried<bool> unpin(Connection& connection, const Pin& held) {
+Tried<bool> unpin(Connection& connection, const Pinned& held) {
   const auto record = read_record(connection);
   JOB_TRY(record);
+  bool kept = false;
+  JOB_TRY(change_record(connection, *record, [&](JobRecord& now) {
+    kept = now.pinned == held.pin;
+    if (kept) now.pin(0);
+    return kept;
+  }));
   JOB_TRY(ask(connection, call::Unlock{pin_lock}));
-  return record->runs(held.attempt) && record->pin == PinState::granted;
-}
-
-Tried<JobRecord> outlast_pin(Connection& connection, const JobRecord& granted, Timeout timeout) {
-  JOB_TRY(ask(connection, call::Lock{pin_lock}, timeout));
-  auto record = change_record(connection, granted, [&](JobRecord& now) {
-    if (!now.runs(granted.attempt)) return false;
-    now.pin = PinState::none;
-    return true;
-  });
-  JOB_TRY(ask(connection, call::Unlock{pin_lock}));
-  return record;
+  return kept;
 }
 
 }  // namespace fdsm::job

@@ -95,6 +95,7 @@ void begin_job(JobRecord& record, const Order& order) {
     record.step = 0;
     ++record.restore;
   }
+  if (record.pinned.checkpoint != 0 && record.wiping) record.pin(0);
   note_erasures(record, order);
   record.last_job = {.command_digest = record.command_digest,
                      .program_digest = record.program_digest,

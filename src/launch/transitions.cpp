@@ -21,7 +21,7 @@ job::HostRuns host_runs_in(const ClusterConfig& config) {
 
 void restart(JobRecord& record, const std::string& why) {
   record.state = State::starting;
-  record.pin = job::PinState::none;
+
   record.reason.set(why);
 }
 

@@ -60,7 +60,7 @@ class Jobs(UserTest):
             self.assertGreater(steps[-1], steps[0])
             self.assertIn("a job is running", attempt(*self.data("load"))[1])
 
-    def test_a_dump_starts_again_if_a_rank_dies_under_it(self) -> None:
+    def test_a_dump_is_still_its_checkpoint_if_a_rank_dies_under_it(self) -> None:
         image, draft = self.folder / "image", self.folder / "image.partial"
         # Only pages that hold something take time to dump.
         ballast = self.folder / "ballast"
@@ -72,9 +72,14 @@ class Jobs(UserTest):
             with Background(FDSM, "dump", "--dir", first, image) as dump:
                 while dump.process.poll() is None and not (draft.exists() and draft.stat().st_size):
                     time.sleep(0.001)
+                dump.process.send_signal(signal.SIGSTOP)
+                self.assertTrue(draft.exists(), "the dump was over too soon")
                 os.kill(int((first / "rank-1.pid").read_text()), signal.SIGKILL)
+                job.await_line("all ranks start again")
+                job.await_line("starting at")
+                dump.process.send_signal(signal.SIGCONT)
                 status, output = dump.finish()
-        self.assertEqual((status, "was restarted meanwhile" in output), (0, True), output)
+        self.assertEqual(status, 0, output)
         values = np.unique(np.fromfile(image, np.int64, 60 * 512))
         self.assertEqual([str(value) for value in values], re.findall(r"at step (\d+)", output))
 

@@ -33,7 +33,7 @@ class FirstFormat : public testing::Test {
 };
 
 TEST_F(FirstFormat, KeepsEveryFieldAndNamesItsJobAsTheLast) {
-  const JobRecord record = decode_record(page).value();
+  const JobRecord record = JobRecord::from(page).value();
   EXPECT_EQ((std::array{record.revision, record.cluster, record.command_digest, record.step}),
             (std::array<std::uint64_t, 4>{12, 0xc1, 0xd1, 40}));
   EXPECT_EQ((std::array{record.run, record.attempt, record.checkpoint, record.restore, record.exclusive,
@@ -53,12 +53,12 @@ TEST_F(FirstFormat, KeepsEveryFieldAndNamesItsJobAsTheLast) {
 
 TEST_F(FirstFormat, AJobThatWasStoppedHasNotFinished) {
   put(77, State::failed);
-  EXPECT_FALSE(decode_record(page).value().last_job.finished);
+  EXPECT_FALSE(JobRecord::from(page).value().last_job.finished);
 }
 
 TEST_F(FirstFormat, ALaterOneIsRefused) {
   put_text(8, "fdsmjob9");
-  EXPECT_FALSE(decode_record(page));
+  EXPECT_FALSE(JobRecord::from(page));
 }
 
 }  // namespace

@@ -202,9 +202,9 @@ Task step_with_subcycles(Process& process, Duration work, Steps& steps) {
       process.store({PageId{field_pages}, 0}, step * 100 + subcycle);
     }
     const std::uint64_t before = counters.saves;
-    co_await process.call(call::Freeze{});
-    steps = {counters.saves - before, counters.saves - at_start};
-    co_await process.call(call::Thaw{});
+    co_await process.call(checkpoint(step));
+    // One is the job record's.
+    steps = {counters.saves - 1 - before, counters.saves - 1 - at_start};
   }
   steps.finished = true;
 }
@@ -212,9 +212,7 @@ Task step_with_subcycles(Process& process, Duration work, Steps& steps) {
 Steps run_steps(Duration work) {
   Steps steps;
   Story story{6};
-  const NodeId node = story.bystanders()[0];
-  Process& process = story.map(node);
-  process.join({1, 0, {node}});
+  Process& process = *story.start_job({story.bystanders()[0]}).front();
   process.start_thread(step_with_subcycles(process, work, steps));
   EXPECT_TRUE(story.wait_until([&] { return steps.finished; }, 20s));
   EXPECT_EQ(story.read(story.keepers()[0]), 12);

@@ -73,11 +73,7 @@ Task exchange_with_checkpoints(Story& story, Process& process, std::uint32_t ran
     co_await process.touch(strip(rank, round).page, Access::write);
     process.store(strip(rank, round), round);
     co_await process.call(call::Barrier{});
-    if (round % 10 == 0) {
-      for (const Call& stage :
-           std::array<Call, 4>{call::Freeze{}, call::Barrier{}, call::Barrier{}, call::Thaw{}})
-        co_await process.call(stage);
-    }
+    if (round % 10 == 0) co_await process.call(checkpoint(round));
     const Time began = story.now();
     const Mapped halo = co_await process.touch(strip(other, round).page, Access::read);
     if (word_of(halo.bytes, 0) != round) ++progress.wrong_loads;
@@ -91,10 +87,9 @@ TEST(Habits, ACheckpointBetweenTheBarrierAndTheLoadsLeavesTheCopiesInPlace) {
   Duration longest{};
   Story story{8};
   for (const NodeId keeper : story.keepers()) story.host(keeper).disk().latency = sync;
-  const std::vector<NodeId> nodes = story.bystanders();
+  const std::vector<Process*> job = story.start_job(story.bystanders());
   for (std::uint32_t rank = 0; rank < ranks; ++rank) {
-    Process& process = story.map(nodes[rank]);
-    process.join({1, rank, nodes});
+    Process& process = *job[rank];
     process.start_thread(exchange_with_checkpoints(story, process, rank, progress[rank], longest));
   }
   ASSERT_TRUE(story.wait_until([&] { return progress[0].round == rounds; }, 10s));

@@ -1,5 +1,7 @@
 #include "story.h"
 
+#include "programs/job_record.h"
+
 #include <algorithm>
 
 #include "keeping/directory.h"
@@ -39,6 +41,42 @@ std::vector<NodeId> Story::bystanders() {
 }
 
 Process& Story::attach(NodeId node) { return host(node).spawn(); }
+
+namespace {
+
+Task launch(Process& launcher, JobRecord& record, bool strict) {
+  co_await read_record(launcher, record);
+  record.strict = strict;
+  co_await begin_attempt(launcher, record);
+}
+
+}  // namespace
+
+std::vector<Process*> Story::start_job(const std::vector<NodeId>& nodes, bool strict) {
+  const auto record = std::make_unique<JobRecord>();
+  Process& launcher = attach(nodes.front());
+  launcher.start_thread(launch(launcher, *record, strict));
+  EXPECT_TRUE(wait_until([&] { return launcher.exited(); }, 10s));
+  launcher.kill();
+  std::vector<Process*> ranks;
+  for (const NodeId node : nodes) {
+    host(node).input().raise_era(record->era());
+    ranks.push_back(&map(node));
+    ranks.back()->join({record->attempt, static_cast<std::uint32_t>(ranks.size() - 1), nodes});
+  }
+  return ranks;
+}
+
+std::optional<std::uint64_t> Story::all_call(const std::vector<Process*>& ranks, const Call& call,
+                                             Duration limit) {
+  std::vector<Pending<Answer>> calls;
+  calls.reserve(ranks.size());
+  for (Process* rank : ranks) calls.push_back(begin(rank->call(call)));
+  for (const Pending<Answer>& made : calls) {
+    if (outcome(made, limit) != Outcome::ok) return std::nullopt;
+  }
+  return calls.front()->value().value;
+}
 
 Process& Story::map(NodeId node) {
   Process& process = attach(node);

@@ -11,6 +11,14 @@ namespace fdsm::sim {
 template <class T>
 using Pending = std::shared_ptr<std::optional<T>>;
 
+inline Call checkpoint(std::uint64_t step) {
+  return call::Checkpoint{{.kind = Purpose::Kind::checkpoint, .argument = step}};
+}
+inline Call start_checkpoint(std::uint64_t step) {
+  return call::Checkpoint{{.kind = Purpose::Kind::checkpoint_start, .argument = step}};
+}
+inline Call restore() { return call::Checkpoint{{.kind = Purpose::Kind::restore}}; }
+
 template <class Kind>
 bool carries(const Batch& batch) {
   return carries(batch, index_of<Kind>);
@@ -39,6 +47,11 @@ class Story {
 
   Process& attach(NodeId node);
   Process& map(NodeId node);
+  /// Begins the job's next attempt, and gives its ranks, which map the block.
+  std::vector<Process*> start_job(const std::vector<NodeId>& nodes, bool strict = false);
+  /// Has them all make the call. Gives the first one's answer, if all succeed in time.
+  std::optional<std::uint64_t> all_call(const std::vector<Process*>& ranks, const Call& call,
+                                        Duration limit = bound);
   [[nodiscard]] Time now() const { return world_.now(); }
   void wait(Duration time) { world_.run_for(time); }
   bool wait_until(const std::function<bool()>& done, Duration limit) { return world_.run_until(done, limit); }

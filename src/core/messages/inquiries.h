@@ -3,7 +3,7 @@
 
 #include <boost/mp11/list.hpp>
 
-#include "core/types.h"
+#include "core/version_runs.h"
 
 namespace fdsm::msg {
 
@@ -33,6 +33,22 @@ struct Stock {
   SharedBytes pages;
 };
 
-using Inquiries = boost::mp11::mp_list<Inquire, Standing, Stocktake, Stock>;
+/// Which versions make up the pinned checkpoint? See call::ReadPinned.
+struct Recollect {
+  ShardId shard{};
+  View view;
+  std::uint64_t nonce = 0;
+  Pin pin;
+};
+
+/// From a keeper that is serving: the newest of each page that it knows from before that checkpoint.
+struct Recollected {
+  ShardId shard{};
+  std::uint64_t nonce = 0;
+  Generation generation{};
+  std::vector<VersionRun> versions;
+};
+
+using Inquiries = boost::mp11::mp_list<Inquire, Standing, Stocktake, Stock, Recollect, Recollected>;
 
 }  // namespace fdsm::msg

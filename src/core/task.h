@@ -1,12 +1,11 @@
-// Simulated threads are coroutines, so that programs read from top to bottom.
+// A coroutine, so that a procedure of many turns, or a simulated thread, reads from top to bottom.
 #pragma once
 
 #include <coroutine>
 #include <exception>
-#include <functional>
 #include <utility>
 
-namespace fdsm::sim {
+namespace fdsm {
 
 /// Starts when it is awaited or started. Destroying it while it waits ends it, as killing a thread does.
 class [[nodiscard]] Task {
@@ -45,28 +44,4 @@ class [[nodiscard]] Task {
   std::coroutine_handle<promise_type> handle_;
 };
 
-/// A result that a later event delivers.
-template <class T>
-class [[nodiscard]] Eventual {
- public:
-  using Deliver = std::function<void(T)>;
-  explicit Eventual(std::function<void(Deliver)> begin) : begin_(std::move(begin)) {}
-
-  /// For callers that are not coroutines.
-  void then(Deliver deliver) { begin_(std::move(deliver)); }
-
-  [[nodiscard]] bool await_ready() const { return false; }
-  void await_suspend(std::coroutine_handle<> caller) {
-    begin_([this, caller](T result) {
-      result_ = std::move(result);
-      caller.resume();
-    });
-  }
-  T await_resume() { return std::move(result_); }
-
- private:
-  std::function<void(Deliver)> begin_;
-  T result_{};
-};
-
-}  // namespace fdsm::sim
+}  // namespace fdsm

@@ -1,0 +1,59 @@
+#include "checkpoint/agent.h"
+
+#include "core/invariant.h"
+
+namespace fdsm {
+
+void Agent::start(Task procedure) {
+  INVARIANT(!busy(), "an agent was given two procedures");
+  paused_ = procedure_.emplace(std::move(procedure)).handle();
+}
+
+void Agent::stop() {
+  if (!answer_) calls_.cancel(call_);
+  answer_.emplace();
+  procedure_.reset();
+}
+
+void Agent::advance() {
+  if (!busy() || !answer_) return;
+  paused_.resume();
+  if (procedure_->handle().done()) procedure_.reset();
+}
+
+Task Agent::make(Call call) {
+  answer_.reset();
+  call_ = calls_.make(std::move(call), answer_);
+  while (!answer_) co_await pause();
+  INVARIANT(answer_->outcome == Outcome::ok, "a call of the node's own failed, though it has no timeout");
+}
+
+// Another agent may have seen a later one meanwhile.
+void Agent::adopt(const job::JobRecord& record) {
+  if (record.revision >= record_.revision) record_ = record;
+  context_.learn(record.era());
+}
+
+Task Agent::read_record() {
+  const Call read = call::Read{context_.layout.control_page(job::record_page)};
+  co_await make(read);
+  const auto record = answer_->bytes ? job::JobRecord::from(*answer_->bytes) : job::JobRecord{};
+  INVARIANT(record.has_value(), "the job record is of a later version of fdsm");
+  adopt(*record);
+}
+
+Task Agent::change_record(const std::function<bool(job::JobRecord&)>& edit, bool& changed) {
+  for (bool current = false;; current = true) {
+    job::JobRecord next = record_;
+    changed = edit(next);
+    if (!changed && current) co_return;
+    if (changed) {
+      const Call swap = next.swap_in(context_.layout);
+      co_await make(swap);
+      if (answer_->value + 1 == next.revision) co_return adopt(next);
+    }
+    co_await read_record();
+  }
+}
+
+}  // namespace fdsm

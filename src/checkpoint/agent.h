@@ -1,0 +1,63 @@
+// A procedure that the node carries out by itself, over many turns. It makes calls as a program would.
+#pragma once
+
+#include <functional>
+
+#include "core/calls.h"
+#include "core/context.h"
+#include "core/job_record.h"
+#include "core/task.h"
+
+namespace fdsm {
+
+/// Takes the calls that the node makes for itself.
+class OwnCalls {
+ public:
+  virtual ~OwnCalls() = default;
+  /// Puts the answer there, unless the call is cancelled first.
+  [[nodiscard]] virtual CallId make(Call call, std::optional<Answer>& answer) = 0;
+  virtual void cancel(CallId id) = 0;
+};
+
+class Agent {
+ public:
+  /// `record` is the job record as the node last saw it.
+  Agent(Context& context, OwnCalls& calls, job::JobRecord& record)
+      : context_(context), calls_(calls), record_(record) {}
+  Agent(const Agent&) = delete;
+  Agent& operator=(const Agent&) = delete;
+
+  void start(Task procedure);
+  /// Ends the procedure wherever it is.
+  void stop();
+  /// Lets it look again at what it waits for.
+  void advance();
+  [[nodiscard]] bool busy() const { return procedure_.has_value(); }
+
+  /// These are for the procedure to await. A pause lasts until the next advance().
+  [[nodiscard]] auto pause() {
+    struct Pause : std::suspend_always {
+      std::coroutine_handle<>* paused;
+      void await_suspend(std::coroutine_handle<> procedure) const { *paused = procedure; }
+    };
+    return Pause{{}, &paused_};
+  }
+  Task make(Call call);
+  Task read_record();
+  /// Applies `edit` to the record, and again to a newer one if that was out of date. Changes nothing if
+  /// `edit` returns false for the current record, and `changed` says so.
+  Task change_record(const std::function<bool(job::JobRecord&)>& edit, bool& changed);
+
+ private:
+  void adopt(const job::JobRecord& record);
+
+  Context& context_;
+  OwnCalls& calls_;
+  job::JobRecord& record_;
+  std::optional<Task> procedure_;
+  std::coroutine_handle<> paused_;
+  CallId call_{};
+  std::optional<Answer> answer_{std::in_place};
+};
+
+}  // namespace fdsm

@@ -1,0 +1,99 @@
+// Checkpoints and restores. The nodes of a job carry them out together, whatever becomes of the calls that
+// asked for them. A process outside any job has its own node do all the parts.
+#pragma once
+
+#include <map>
+
+#include "checkpoint/agent.h"
+#include "coherence/coherence.h"
+#include "collective/meetings.h"
+
+namespace fdsm {
+
+class CheckpointUsers : public OwnCalls {
+ public:
+  /// The ranks' program locks, or that process's, are about to be freed.
+  virtual void forget_locks(std::optional<ProcessId> alone) = 0;
+  /// The node has gone to a meeting on its ranks' behalf, and lets them store again.
+  virtual void met_for_checkpoint() = 0;
+  virtual void thawed() = 0;
+};
+
+class Checkpoints {
+ public:
+  /// The parts are only remembered here, so they may be built later.
+  Checkpoints(Context& context, Coherence& coherence, Meetings& meetings, CheckpointUsers& users)
+      : context_(context), coherence_(coherence), meetings_(meetings), users_(users) {}
+
+  [[nodiscard]] static bool concerns(const Purpose& purpose) {
+    return purpose.kind == Purpose::Kind::checkpoint || purpose.kind == Purpose::Kind::checkpoint_start ||
+           purpose.kind == Purpose::Kind::restore;
+  }
+
+  /// For an attempt that is new to this node.
+  void begin(const Membership& membership);
+  /// All this node's ranks have come, with the same purpose.
+  void start(Tally ours);
+  /// What to tell them, from when they may go on until the next start. Whether other nodes' ranks differed
+  /// shows in the last meeting.
+  [[nodiscard]] const Answer* answer() const { return ranks_.agent.busy() ? nullptr : &ranks_.answer; }
+  /// True if no checkpoint that the ranks have gone on from is still to be committed. Otherwise hastens it.
+  [[nodiscard]] bool await_commit();
+
+  /// For a process outside the job. A second call takes up one that was cancelled. Otherwise, the refusal.
+  [[nodiscard]] std::optional<Answer> start_alone(ProcessId process, const Purpose& purpose);
+  [[nodiscard]] std::optional<Answer> take_answer(ProcessId process);
+  /// True if that has called it off, with nothing changed.
+  bool cancel(ProcessId process);
+  void forget(ProcessId process);
+
+  void advance();
+  [[nodiscard]] std::string describe() const;
+
+ private:
+  /// One checkpoint or restore, as far as this node has a part in it.
+  struct Party {
+    explicit Party(Checkpoints& all, std::optional<ProcessId> process = {})
+        : agent(all.context_, all.users_, all.record_), alone(process) {}
+
+    Agent agent;
+    std::optional<ProcessId> alone;
+    Purpose purpose;
+    std::optional<Tally> tally;  ///< For its first meeting.
+    Answer answer;
+    bool frozen = false;
+    bool binding = false;  ///< It may have changed the record.
+
+    [[nodiscard]] bool going() const { return answer.outcome == Outcome::ok; }
+  };
+
+  void launch(Party& party, const Purpose& purpose);
+  Task carry_out(Party& party);
+  Task take(Party& party, std::uint64_t step, bool overlap);
+  Task commit(Party& party, std::uint64_t step, bool lent);
+  Task restore(Party& party);
+  Task meet(Party& party, Lane lane);
+  /// Changes the record, if the party has the right to.
+  Task change(Party& party, std::function<void(job::JobRecord&)> edit);
+  [[nodiscard]] std::optional<Answer> refusal_of_checkpoint(const Party& party) const;
+  [[nodiscard]] bool leads(const Party& party) const { return party.alone || rank_ == 0; }
+  void freeze(Party& party, bool frozen);
+  void stop(Party& party);
+
+  Context& context_;
+  Coherence& coherence_;
+  Meetings& meetings_;
+  CheckpointUsers& users_;
+  job::JobRecord record_;
+  std::uint32_t rank_ = 0;  ///< The lowest on this node.
+  std::uint32_t part_ = 0;  ///< This node's place among the job's.
+  std::uint32_t parts_ = 1;
+  std::uint32_t restore_ = 0;  ///< The number of the ranks' last.
+  std::size_t freezes_ = 0;
+  bool hastened_ = false;
+  Party ranks_{*this};
+  Party overlapped_{*this};
+  std::map<ProcessId, Party> alone_;
+};
+
+}  // namespace fdsm

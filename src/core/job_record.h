@@ -1,0 +1,203 @@
+// The job record: all that launchers, ranks and their nodes must agree on, in one control page.
+#pragma once
+
+#include <algorithm>
+#include <bitset>
+#include <cstring>
+#include <span>
+
+#include "core/calls.h"
+
+namespace fdsm::job {
+
+inline constexpr std::size_t most_nodes = 8192;
+inline constexpr std::uint32_t most_ranks = 65535;
+using NodeSet = std::bitset<most_nodes>;
+
+/// Indices for Layout::control_page. Those from 64 on hold the names of arrays.
+inline constexpr std::uint64_t record_page = 0;
+inline constexpr std::uint64_t bell_page = 1;
+inline constexpr std::uint64_t first_roll_page = 2;
+
+enum class State : std::uint8_t {
+  none,       ///< No job has run on this cluster.
+  starting,   ///< Before the first attempt, or between two.
+  running,    ///< The ranks of `attempt` may run.
+  abandoned,  ///< No launcher was found alive. One that is may take the job up again.
+  finished,
+  failed,
+};
+
+/// Text of a fixed size. What does not fit is cut off.
+template <std::size_t size>
+struct Text {
+  std::array<char, size> letters{};
+
+  void set(std::string_view text) {
+    letters.fill(0);
+    text.copy(letters.data(), size - 1);
+  }
+  [[nodiscard]] std::string get() const { return {letters.begin(), std::ranges::find(letters, '\0')}; }
+};
+
+/// The job whose work the block holds. A run changes it only when its job starts.
+struct LastJob {
+  std::uint64_t command_digest = 0;
+  std::uint64_t program_digest = 0;  ///< Zero if unknown.
+  std::uint32_t ranks = 0;           ///< Zero if there has been no job.
+  bool finished = false;
+  std::array<std::uint8_t, 3> unused{};
+};
+
+/// What one batch job, as Slurm numbers them, has erased with --fresh.
+struct Erasures {
+  std::uint64_t batch_job = 0;
+  std::uint32_t requeues = 0;  ///< How often it had been requeued at its last --fresh.
+  std::uint32_t count = 0;
+};
+
+/// So many hosts in a row, with so many nodes each.
+struct HostRun {
+  std::uint16_t hosts = 0;
+  std::uint16_t slots = 0;
+};
+using HostRuns = std::array<HostRun, 16>;
+
+/// Stored as it lies in memory; a page of zeros is the record of a new cluster. A *run* is one `fdsm run`, on
+/// all its hosts. It has one *attempt* for each time that it starts the ranks.
+struct JobRecord {
+  static constexpr std::uint64_t first_format = 0x3162'6f6a'6d73'6466;    // "fdsmjob1"
+  static constexpr std::uint64_t current_format = 0x3262'6f6a'6d73'6466;  // "fdsmjob2"
+
+  std::uint64_t revision = 0;  ///< The word that every change compares.
+  std::uint64_t format = 0;
+  std::uint64_t cluster = 0;  ///< Tells a rank's own cluster from another that it attaches to.
+  std::uint64_t command_digest = 0;
+  std::uint64_t step = 0;  ///< Of the last checkpoint.
+
+  // These never fall, whatever job comes next.
+  std::uint32_t run = 0;
+  std::uint32_t attempt = 0;
+  std::uint32_t checkpoint = 0;
+  std::uint32_t restore = 0;
+  std::uint32_t exclusive = 0;
+
+  std::uint32_t ranks = 0;
+  std::uint32_t homes = 0;     ///< How many nodes the cluster had when the run began.
+  std::uint32_t attempts = 0;  ///< Of this run.
+  std::uint32_t stalls = 0;    ///< Restarts since the last checkpoint.
+
+  std::uint8_t status = 0;  ///< The exit status of a run that has ended.
+  State state = State::none;
+  std::uint8_t previous_status = 0;  ///< Of the run before, for a launcher that was slow to see its end.
+  State previous_state = State::none;
+  bool restores = false;  ///< The job has called fdsm_restore, so it can be started again.
+  bool has_checkpoint = false;
+  bool wiping = false;  ///< The block must go back to zeros before the first attempt.
+  std::uint8_t unused_since_format_1 = 0;
+  bool after_loss = false;  ///< The last attempt was ended by a failure, and not to spread the ranks.
+  bool fresh = false;       ///< This run erases the block when its job starts.
+  bool begun = false;  ///< This run's job has started. Until then the run has changed nothing that lasts.
+  bool unlaunched = false;  ///< The ranks were started by another program, such as mpirun.
+
+  NodeSet launchers;  ///< The hosts that take part, each named by its first node.
+  NodeSet usable;     ///< The nodes that could take ranks now.
+  NodeSet placed;     ///< Those that could when the attempt began. See placement.h.
+  Text<512> command;  ///< Of `last_job`.
+  Text<256> reason;   ///< Why the last attempt ended.
+
+  // Format 1 ends here.
+  std::uint64_t program_digest = 0;
+  LastJob last_job;
+  Erasures erasures;
+  HostRuns host_runs{};      ///< Which of the first `homes` nodes share a machine. See placement.h.
+  std::uint32_t lender = 0;  ///< These three are as in Era.
+  std::uint32_t settled = 0;
+  Pin pinned;
+  bool strict = false;  ///< This run's job saves each store before another node sees it.
+  std::array<std::uint8_t, 3> unused{};
+  std::array<std::uint32_t, 9> spare{};  ///< Zeros, for fields whose zero means what older records did.
+
+  [[nodiscard]] bool active() const { return state == State::starting || state == State::running; }
+  [[nodiscard]] bool runs(std::uint32_t which) const { return state == State::running && attempt == which; }
+  /// Stores that other nodes have seen may be on no keeper.
+  [[nodiscard]] bool unsettled() const { return settled < lender; }
+  /// Says that no attempt so far has left anything out of the block.
+  void settle() { settled = attempt; }
+  /// Has keepers hold that checkpoint's versions, or with zero no longer any.
+  void pin(std::uint32_t which) { pinned = {pinned.number + 1, which}; }
+  [[nodiscard]] Era era() const;
+  void set_exclusive(bool wanted);
+  /// Ends the run, and lets other processes write again.
+  void close(State final_state, int exit_status, std::string_view why);
+
+  /// The record that a page holds, in this format or an earlier one. Empty if it is of a later one.
+  [[nodiscard]] static std::optional<JobRecord> from(std::span<const std::byte, page_size> page);
+  /// Gives an edited record its next revision. Returns the call that stores it, unless another has come
+  /// first: the answer is the revision that it found.
+  [[nodiscard]] call::Modify swap_in(const Layout& layout);
+};
+static_assert(sizeof(JobRecord) == page_size, "another layout needs another current_format");
+static_assert(std::has_unique_object_representations_v<JobRecord>);
+
+inline constexpr std::string_view loss_accepted =
+    "pages that were lost with the last job now give their last saved bytes. Those have every acknowledged "
+    "write, but may lack stores that other ranks had seen";
+
+/// In a cluster's life. Stored versions have 32 bits for the number, and after a wrap a restore would choose
+/// the wrong ones.
+inline constexpr std::uint32_t most_checkpoints = 4'290'000'000;
+
+template <class T>
+[[nodiscard]] std::vector<std::byte> bytes_of(const T& value) {
+  const auto bytes = std::as_bytes(std::span{&value, 1});
+  return {bytes.begin(), bytes.end()};
+}
+
+inline Era JobRecord::era() const {
+  return {.ended = state == State::running ? attempt - 1 : attempt,
+          .checkpoint = checkpoint,
+          .exclusive = exclusive,
+          .informed = true,
+          .lender = lender,
+          .settled = settled,
+          .pin = pinned};
+}
+
+inline void JobRecord::set_exclusive(bool wanted) {
+  if ((exclusive % 2 == 1) != wanted) ++exclusive;
+}
+
+inline void JobRecord::close(State final_state, int exit_status, std::string_view why) {
+  state = final_state;
+  if (final_state == State::finished) last_job.finished = true;
+  // An attempt that never restored has not made good what an earlier one lost.
+  if (final_state == State::finished && lender == attempt) settle();
+  status = static_cast<std::uint8_t>(exit_status);
+  reason.set(why);
+  set_exclusive(false);
+}
+
+inline std::optional<JobRecord> JobRecord::from(std::span<const std::byte, page_size> page) {
+  JobRecord record;
+  std::memcpy(static_cast<void*>(&record), page.data(), sizeof record);
+  // Format 1 is the start of today's, with zeros after it. A run then took the block over at once.
+  if (record.format == first_format) {
+    record.format = current_format;
+    record.begun = true;
+    record.last_job = {.command_digest = record.command_digest,
+                       .ranks = record.ranks,
+                       .finished = record.state == State::finished};
+  }
+  if (record.revision != 0 && record.format != current_format) return std::nullopt;
+  return record;
+}
+
+inline call::Modify JobRecord::swap_in(const Layout& layout) {
+  format = current_format;
+  const std::uint64_t known = revision++;
+  return {layout.control_page(record_page),
+          {.kind = Operation::Kind::compare_write, .operand = known, .data = bytes_of(*this)}};
+}
+
+}  // namespace fdsm::job
