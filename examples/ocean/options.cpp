@@ -56,6 +56,9 @@ int run_command(CLI::App& app, int argc, char** argv, const std::function<void(c
   app.add_option("--checkpoint-every", options.checkpoint_every, "Steps between checkpoints; 0 for none")
       ->capture_default_str()
       ->check(count);
+  // The step need not wait for the disks (journal/overlap.md), but a failure can then cost two steps and not
+  // one. Use it when the checkpoint is a large part of the step.
+  app.add_flag("--overlap", options.overlap, "With fdsm, save each checkpoint while the next step runs");
   app.add_option("--data", options.data, "The folder of NetCDF files")->capture_default_str();
   app.add_option("--map", options.map, "Draw the last step into this PNG file");
   app.add_flag("-v,--verbose", options.verbose, "Print each step's time, and how rank 0 spent it");

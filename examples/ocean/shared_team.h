@@ -36,6 +36,8 @@ class SharedTeam final : public Team {
 
   std::byte* restore() override;
   void checkpoint(std::uint64_t step, std::span<const int> changed) override;
+  void start_checkpoint(std::uint64_t step, std::span<const int> changed) override;
+  void await_checkpoint() override;
   Forcing& forcing() override { return at<Forcing>(layout_.forcing); }
   std::byte* ocean_strip() override { return block_ + mine_.ocean_strip; }
   Inbox exchange_ocean() override;

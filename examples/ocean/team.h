@@ -26,6 +26,11 @@ class Team {
   virtual std::byte* restore() = 0;
   // Keeps the state. Of the 3-D fields, only `changed` differ from the last checkpoint.
   virtual void checkpoint(std::uint64_t step, std::span<const int> changed) = 0;
+  // The same, but it may be saved while the next step runs, and is sure to be only after await_checkpoint.
+  virtual void start_checkpoint(std::uint64_t step, std::span<const int> changed) {
+    checkpoint(step, changed);
+  }
+  virtual void await_checkpoint() {}
 
   // Ranks write their strips, and rank 0 the forcing. The exchange makes them readable.
   virtual Forcing& forcing() = 0;
