@@ -8,11 +8,14 @@ import platform
 import signal
 import sys
 import tempfile
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from . import report
 from .results import Result, Runs
-from .rig import Failed, Rig
+from .rig import Failed, Figures, Rig
 from .rows import Row, all_rows
 
 KILL_PERIOD = 60
@@ -35,6 +38,7 @@ def make_parser() -> argparse.ArgumentParser:
     add("rows", nargs="*", help="names or patterns such as 'ocean*' (default: all)")
     add("--list", action="store_true", help="list the rows")
     add("--build", type=Path, default=Path(__file__).resolve().parents[2] / "build", help="the build folder")
+    add("--beside", type=Path, action="append", default=[], help="another build, to take turns with this one")
     add("--peers", type=Path, action="append", default=[], help="a folder with valkey-server, etcd or mpirun")
     add("--cores", type=count, help="confine every process to this many cores (default: all)")
     add("--repeats", type=count, default=3, help="runs of each contender (default: 3)")
@@ -64,9 +68,15 @@ def choose_rows(parser: argparse.ArgumentParser, patterns: list[str]) -> list[Ro
     return [row for row in rows if any(fnmatch.fnmatch(row.name, pattern) for pattern in patterns or ["*"])]
 
 
-def run_row(rig: Rig, row: Row, repeats: int, only: str | None) -> Result:
+def with_build(build: Path, run: Callable[[Rig], Figures], rig: Rig) -> Figures:
+    return run(replace(rig, programs=build.resolve() / "bin", notes={}))
+
+
+def run_row(rig: Rig, row: Row, repeats: int, only: str | None, beside: list[Path]) -> Result:
     """Contenders take turns, so that a slow minute of the machine does not fall on one of them."""
     entries = [(Runs(label, True), run) for label, run in row.ours.items() if only != "peers"]
+    first = next(iter(row.ours.values()))
+    entries += [(Runs(f"fdsm of {build}", True), partial(with_build, build, first)) for build in beside]
     entries += [(Runs(label, False), run) for label, run in row.peers.items() if only != "fdsm"]
     for repeat in range(repeats):
         for runs, run in entries:
@@ -113,7 +123,7 @@ def main() -> int:
     results: list[Result] = []
     try:
         for row in rows:
-            result = run_row(rig, row, options.repeats, options.only)
+            result = run_row(rig, row, options.repeats, options.only, options.beside)
             if not result.contenders:
                 continue
             results.append(result)

@@ -35,20 +35,21 @@ def job(rig: Rig, folder: Path, arguments: list[str]) -> list[str]:
     return [rig.built("fdsm"), "run", *cluster, "--", *program]
 
 
-def on_fdsm(rig: Rig, steps: int, checkpoint_every: int, sync: str = "barrier") -> Figures:
+def on_fdsm(rig: Rig, steps: int, checkpoint_every: int, *options: str) -> Figures:
     with rig.folder() as folder:
-        arguments = [*model(rig, steps, checkpoint_every), "--sync", sync]
+        arguments = [*model(rig, steps, checkpoint_every), *options]
         return measure(rig, job(rig, folder / "cluster", arguments))
 
 
-def on_mpi(rig: Rig, steps: int, checkpoint_every: int, polling: bool) -> Figures:
+def on_mpi(rig: Rig, steps: int, checkpoint_every: int, polling: bool, transport: str = "tcp") -> Figures:
     """With checkpoints, each rank's changes are synced to three ranks' files.
 
     Polling ranks get a core each, by taskset because Open MPI's own binding ignores the cores that we may
     use. Otherwise waiting ranks yield, which is far better if anything else runs on those cores.
     """
     command = [rig.installed("mpirun"), "--oversubscribe", "--bind-to", "none"]
-    settings = ["pml ob1", "btl tcp,self", "btl_tcp_if_include lo", "oob_tcp_if_include lo", "coll ^sm"]
+    settings = ["pml ob1", f"btl {transport},self", "coll ^sm"]
+    settings += ["btl_tcp_if_include lo", "oob_tcp_if_include lo"]
     for setting in [*settings, f"mpi_yield_when_idle {0 if polling else 1}"]:
         command += ["--mca", *setting.split()]
     if os.geteuid() == 0:

@@ -1,7 +1,7 @@
 """The rows of the comparison: what runs beside what, and the target."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 from . import ocean, peers
@@ -61,36 +61,37 @@ def etcd(arguments: str) -> Contenders:
 
 
 def ocean_rows() -> list[Row]:
-    def ours(steps: int, every: int) -> Contenders:
+    def ours(steps: int, every: int, *options: str) -> Contenders:
+        def run(rig: Rig, *more: str) -> Figures:
+            return ocean.on_fdsm(rig, rig.ocean_steps or steps, every, *options, *more)
+
         return {
-            "fdsm": lambda rig: ocean.on_fdsm(rig, rig.ocean_steps or steps, every),
-            "fdsm, neighbour waits": lambda rig: ocean.on_fdsm(
-                rig, rig.ocean_steps or steps, every, "neighbours"
-            ),
+            "fdsm": run,
+            "fdsm, neighbour waits": lambda rig: run(rig, "--sync", "neighbours"),
+            "fdsm over TCP": lambda rig: run(replace(rig, tune=[*rig.tune, "shared_memory=false"])),
         }
 
     def twin(label: str, steps: int, every: int) -> Contenders:
+        def run(polling: bool, transport: str) -> Callable[[Rig], Figures]:
+            return lambda rig: ocean.on_mpi(rig, rig.ocean_steps or steps, every, polling, transport)
+
         return {
-            f"MPI, {label}, polling": lambda rig: ocean.on_mpi(rig, rig.ocean_steps or steps, every, True),
-            f"MPI, {label}, yielding": lambda rig: ocean.on_mpi(rig, rig.ocean_steps or steps, every, False),
+            f"MPI over TCP, {label}, polling": run(True, "tcp"),
+            f"MPI over TCP, {label}, yielding": run(False, "tcp"),
+            f"MPI over shared memory, {label}": run(True, "vader"),
         }
 
+    protected = twin("three copies", 30, 1)
     return [
-        Row(
-            "ocean",
-            "Ocean, 16 ranks, a checkpoint every step",
-            STEPS,
-            ours(30, 1),
-            twin("three copies", 30, 1),
-            lead=1,
-        ),
+        Row("ocean", "Ocean, 16 ranks, a checkpoint every step", STEPS, ours(30, 1), protected, lead=1),
+        Row("ocean-overlap", "The same, overlapped", STEPS, ours(30, 1, "--overlap"), protected, lead=1.25),
         Row(
             "ocean-rare",
             "Ocean, 16 ranks, a checkpoint every 100 steps",
             STEPS,
             ours(100, 100),
             twin("unprotected", 100, 0),
-            lead=0.8,
+            lead=0.85,
         ),
         Row(
             "ocean-kills",
@@ -98,7 +99,7 @@ def ocean_rows() -> list[Row]:
             STEPS,
             {"fdsm": ocean.with_kills},
             {"fdsm, no failures": lambda rig: ocean.on_fdsm(rig, ocean.steps_for_kills(rig), 1)},
-            lead=0.9,
+            lead=0.95,
             at_most={"max_us": 5e6},
         ),
     ]
@@ -164,13 +165,10 @@ def switch_rows() -> list[Row]:
         return Row(f"switch-{name}", title, metric, ours)
 
     batching = ("combine_operations=false", "ship_operations=false")
-    routes = ("routing=reversal", "routing=home")
     return [
         row("ship", "Atomics: delegates, batches or handoffs", RATE, "fetch-add", 150, *batching),
         row("pass", "Zipf calls: in passing, or with copies", RATE, "zipf", 64, "pass_by=false"),
         row("hold", "Plain stores: hold times", RATE, "stores", 150, "hold=1us", "hold=200us", "hold=1ms"),
-        row("random", "Routing, random order", HOPS, "chains --order random", 64, *routes),
-        row("turns", "Routing, strict turns", HOPS, "chains --order turns", 64, *routes),
         row("tree", "Invalidating 350 nodes", MEDIAN, "fan-out-write", 351, "invalidation_tree=false"),
         row("relay", "350 nodes reread 2,000 pages", RATE, "fan-out-read", 351, "relay_reads=false"),
     ]
@@ -187,7 +185,7 @@ def all_rows() -> list[Row]:
             "Tidewater, 64 nodes",
             Metric("faults_a_cpu_s", "faults a CPU-second", True),
             fdsm("tidewater", 64) | fdsm("tidewater", 64, "--no-hints", "fdsm, no hints"),
-            goal=25_000,
+            goal=50_000,
         ),
         Row(
             "read-fault",
