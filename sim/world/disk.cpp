@@ -1,5 +1,6 @@
 #include "world/disk.h"
 
+#include "packing/packer.h"
 #include "world/cluster.h"
 #include "world/show.h"
 
@@ -10,8 +11,8 @@ void FakeDisk::append(Entry entry) {
   log_.push_back(std::move(entry));
 }
 
-Handle FakeDisk::put(PageId page, Version version, const Body& body) {
-  append(Put{page, version, body});
+Handle FakeDisk::put(PageId page, Version version, const PackedBody& body) {
+  append(Put{page, version, unpack(body).value()});
   const auto handle = static_cast<Handle>(log_.size());
   if (world_.tracing()) machine_.trace("disk put p{} {} as {}", raw(page), show(version), raw(handle));
   live_.insert(handle);

@@ -14,7 +14,7 @@ class FakeDisk final : public Disk {
  public:
   FakeDisk(World& world, Machine& machine) : world_(world), machine_(machine) {}
 
-  Handle put(PageId page, Version version, const Body& body) override;
+  Handle put(PageId page, Version version, const PackedBody& body) override;
   void erase(Handle handle) override;
   void put_seal(ShardId shard, Generation sealed, std::uint32_t started) override;
   void put_record(ShardId shard, const Record& record) override;

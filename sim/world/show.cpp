@@ -5,6 +5,7 @@
 #include <boost/pfr/core.hpp>
 #include <ranges>
 
+#include "packing/packer.h"
 #include "world/words.h"
 #include "world/world.h"
 
@@ -31,6 +32,8 @@ std::string reflect(const T& value) {
   const auto append = [&text](const auto& part) { text += (text.empty() ? "" : " ") + reflect(part); };
   if constexpr (std::is_same_v<T, SharedBytes>) {
     return show_bytes(value);
+  } else if constexpr (std::is_same_v<T, PackedBytes>) {
+    return show_bytes(unpack(value.packing, value.span()).value());
   } else if constexpr (std::is_same_v<T, Peer>) {
     return fmt::format("n{}.{}", raw(value.node), raw(value.incarnation));
   } else if constexpr (std::is_same_v<T, NodeId>) {

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "core/calls.h"
-#include "core/types.h"
+#include "core/packed.h"
 
 namespace fdsm {
 
@@ -104,7 +104,7 @@ struct Recovered {
 class Disk {
  public:
   virtual ~Disk() = default;
-  virtual Handle put(PageId page, Version version, const Body& body) = 0;
+  virtual Handle put(PageId page, Version version, const PackedBody& body) = 0;
   /// The space may be reused only once all earlier writes are durable.
   virtual void erase(Handle handle) = 0;
   /// Each replaces the shard's last one. A seal also holds the era's `started`.

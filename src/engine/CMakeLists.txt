@@ -3,4 +3,4 @@ set(folders link routes keeping coherence exchange prefetch collective checkpoin
 list(TRANSFORM folders REPLACE "(.+)" "../\\1/*.cpp")
 file(GLOB sources CONFIGURE_DEPENDS ${folders})
 add_library(fdsm_core STATIC ${sources})
-target_link_libraries(fdsm_core PUBLIC Boost::headers fmt::fmt PkgConfig::xxhash)
+target_link_libraries(fdsm_core PUBLIC fdsm_packing Boost::headers fmt::fmt PkgConfig::xxhash)

@@ -79,8 +79,9 @@ struct Engine::Parts {
           recollection);
   }
   void dispatch(Peer from, msg::Save save) {
-    if (keeper.on(from, save))
-      coherence.on(from, msg::Moved{{save.page, save.version.generation}, from, save.epoch});
+    if (!keeper.on(from, save)) return;
+    for (const msg::SavedPage& saved : save.pages)
+      coherence.on(from, msg::Moved{{saved.page, saved.version.generation}, from, saved.epoch});
   }
   void dispatch(Peer from, msg::Fetched fetched) {
     if (fetched.to_mend) return steward.on(from, fetched);
@@ -156,8 +157,8 @@ struct Engine::Parts {
       busy = prefetcher.advance() || busy;
       busy = coherence.advance() || busy;
       busy = lock_tables.advance() || busy;
-      saver.advance();
       busy = tenancies.advance() || busy;
+      saver.advance();
       steward.advance();
       busy = deliver() || busy;
     }

@@ -230,23 +230,28 @@ bool Keeper::misses_a_writer(const KeptShard& kept) const {
 }
 
 bool Keeper::on(Peer from, const msg::Save& save) {
-  const ShardId id = context_.layout.shard_of(save.page);
+  if (save.pages.empty()) return false;
+  const ShardId id = context_.layout.shard_of(save.pages.front().page);
+  const Generation saved_in = save.pages.front().version.generation;
   if (!counts(id)) return false;
   KeptShard& kept = shard(id);
+  const bool mixed = std::ranges::any_of(save.pages, [&](const msg::SavedPage& saved) {
+    return saved.version.generation != saved_in || context_.layout.shard_of(saved.page) != id;
+  });
   // An owner waking from a pause does not know that it was replaced.
-  if (save.version.generation < kept.sealed || save.version.generation != kept.served.generation) {
-    ++context_.counters.saves_refused;
+  if (mixed || saved_in < kept.sealed || saved_in != kept.served.generation) {
+    context_.counters.saves_refused += save.pages.size();
     return false;
   }
-  // A repeat is no progress, and must not hold up a recall.
-  if (kept.shelf.find(save.page, save.version) == nullptr) kept.saved_at = context_.now;
-  kept.shelf.store(save.page, save.version, save.body);
-  ++context_.counters.saves_kept;
-  replies_.push_back({ticket_, from.node, msg::Saved{save.page, save.version}, context_.now});
-  group_commit_.note(from.node, save);
-
   std::deque<Unconfirmed>& saves = unconfirmed_[from];
-  saves.push_back({save.number, save.page, save.version});
+  for (const msg::SavedPage& saved : save.pages) {
+    // A repeat is no progress, and must not hold up a recall.
+    if (kept.shelf.store(saved.page, saved.version, saved.body)) kept.saved_at = context_.now;
+    saves.push_back({save.number, saved.page, saved.version});
+  }
+  context_.counters.saves_kept += save.pages.size();
+  replies_.push_back({ticket_, from.node, msg::Saved{from.incarnation, save.number}, context_.now});
+  group_commit_.note(from.node, save);
   confirm_saves(from, saves);
   return true;
 }

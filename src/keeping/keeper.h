@@ -11,6 +11,7 @@
 #include "keeping/group_commit.h"
 #include "keeping/shelf.h"
 #include "link/links.h"
+#include "packing/packer.h"
 
 namespace fdsm {
 
@@ -148,6 +149,7 @@ class Keeper {
   std::map<Peer, std::deque<Unconfirmed>> unconfirmed_;
   std::deque<Reply> replies_;
   GroupCommit group_commit_{context_};
+  Packer packer_;  ///< For copies that a reset sends.
   std::uint64_t ticket_ = 1;
   /// The era's `started` as it is on the disk, and as it will be once that ticket is committed.
   std::uint32_t stored_attempt_ = 0;

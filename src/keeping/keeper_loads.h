@@ -11,9 +11,9 @@ namespace fdsm {
 
 class KeeperLoads {
  public:
-  void asked(NodeId keeper) { ++loads_[keeper].unanswered; }
+  void asked(NodeId keeper, std::size_t pages) { loads_[keeper].unanswered += static_cast<int>(pages); }
   /// It has answered, or is no longer waited for.
-  void done(NodeId keeper) { --loads_[keeper].unanswered; }
+  void done(NodeId keeper, std::size_t pages) { loads_[keeper].unanswered -= static_cast<int>(pages); }
   /// A save that had the network to itself took this long.
   void timed(NodeId keeper, Duration wait) {
     Duration& delay = loads_[keeper].delay;

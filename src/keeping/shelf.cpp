@@ -49,9 +49,11 @@ void Shelf::recover(const StoredVersion& stored) {
   entry(stored.page, stored.version).handle = stored.handle;
 }
 
-void Shelf::store(PageId page, Version version, const Body& body) {
+bool Shelf::store(PageId page, Version version, const PackedBody& body) {
+  const std::size_t known = pages_.size();
   Kept& kept = entry(page, version);
   if (kept.handle == Handle{}) kept.handle = disk_.put(page, version, body);
+  return pages_.size() != known;
 }
 
 void Shelf::confirm(PageId page, Version version, const Era& era) {

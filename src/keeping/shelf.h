@@ -35,7 +35,8 @@ class Shelf {
   void recover(const Record& record);
   void recover(const StoredVersion& stored);
 
-  void store(PageId page, Version version, const Body& body);
+  /// False if it knew of that version already.
+  bool store(PageId page, Version version, const PackedBody& body);
   /// The version is on three keepers, so those that it makes needless can go.
   void confirm(PageId page, Version version, const Era& era);
   /// Keeps what the record lists and what was saved after it, and deletes the rest.

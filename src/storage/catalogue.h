@@ -16,7 +16,7 @@ namespace request {
 struct Put {
   Handle handle{};
   PageVersion key;
-  Body body;
+  PackedBody body;
 };
 struct Erase {
   Handle handle{};

@@ -42,22 +42,10 @@ std::uint64_t weight(const std::vector<Request>& requests) {
   std::uint64_t bytes = requests.size() * sizeof(Request);
   for (const Request& request : requests) {
     if (const auto* put = std::get_if<request::Put>(&request)) {
-      bytes += (put->body.bytes ? page_size : 0) + put->body.receipts.size() * sizeof(Receipt);
+      bytes += put->body.bytes.size + put->body.receipts.size() * sizeof(Receipt);
     }
   }
   return bytes;
-}
-
-/// Pages that have waited in the queue have left the caches, and LZ4 reads them in no order that the
-/// processor foresees. This fetches the first of those requests' pages.
-void warm_next_page(std::span<const Request> requests) {
-  for (const Request& request : requests) {
-    const auto* put = std::get_if<request::Put>(&request);
-    if (put == nullptr) continue;
-    for (std::size_t at = 0; put->body.bytes && at < page_size; at += 64)
-      __builtin_prefetch(&(*put->body.bytes)[at]);
-    return;
-  }
 }
 
 template <class Items>
@@ -152,10 +140,7 @@ class DiskThread {
   }
 
   void do_round() {
-    for (std::span<const Request> rest{round_}; !rest.empty(); rest = rest.subspan(1)) {
-      if (std::holds_alternative<request::Put>(rest.front())) warm_next_page(rest.subspan(1));
-      catalogue_.apply(rest.front());
-    }
+    for (const Request& request : round_) catalogue_.apply(request);
     if (auto tickets = catalogue_.commit(); !tickets.empty()) {
       const std::scoped_lock lock(mutex_);
       if (failure_.empty()) move_onto(done_.tickets, tickets);
@@ -275,7 +260,7 @@ class DiskStore final : public Store {
       : handles_(handles_taken), thread_(std::move(catalogue), backlog_limit) {}
   ~DiskStore() override { submit(); }
 
-  Handle put(PageId page, Version version, const Body& body) override {
+  Handle put(PageId page, Version version, const PackedBody& body) override {
     const Handle handle{handles_.take()};
     ++puts_;
     add(request::Put{handle, {page, version}, body});

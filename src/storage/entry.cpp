@@ -1,19 +1,18 @@
 #include "storage/entry.h"
 
-#include <lz4.h>
-
 #include <algorithm>
 #include <cstring>
 
+#include "packing/packer.h"
 #include "storage/device.h"
 
 namespace fdsm::storage {
 namespace {
 
-enum class Kind : std::uint8_t { version = 1, seal = 2, record = 3, packed_version = 4 };
+enum class Kind : std::uint8_t { version = 1, seal = 2, record = 3, lz4_version = 4, residue_version = 5 };
 
-/// LZ4 skips ahead this fast where it finds no repeats, so that noise costs it little more than a copy.
-constexpr int acceleration = 16;
+/// By Packing.
+constexpr std::array version_kinds{Kind::version, Kind::lz4_version, Kind::residue_version};
 
 // The stored order of each type's fields, for writing and reading alike. The bindings name every member, so
 // a type that gains one stops this from compiling: that is a change of format. A change of a member's width
@@ -139,33 +138,12 @@ class Reader {
   std::span<const std::byte> rest_;
 };
 
-std::span<const std::byte> without_trailing_zeros(std::span<const std::byte> bytes) {
-  constexpr std::array<std::byte, 32> zeros{};
-  while (!bytes.empty() && std::memcmp(bytes.last(zeros.size()).data(), zeros.data(), zeros.size()) == 0) {
-    bytes = bytes.first(bytes.size() - zeros.size());
-  }
-  return bytes;
-}
-
 }  // namespace
 
-void encode_version(const PageVersion& key, const Body& body, std::vector<std::byte>& entry) {
+void encode_version(const PageVersion& key, const PackedBody& body, std::vector<std::byte>& entry) {
   Writer writer(entry);
-  writer(Kind::version, key, body.receipts);
-  if (!body.bytes) return;
-  const auto plain = without_trailing_zeros(*body.bytes);
-  const std::size_t head = entry.size();
-  entry.resize(head + LZ4_COMPRESSBOUND(page_size));
-  // Clearing the whole of a new state would cost as much as packing the page.
-  thread_local LZ4_stream_t state{};
-  LZ4_resetStream_fast(&state);
-  const auto length = static_cast<std::size_t>(LZ4_compress_fast_continue(
-      &state, reinterpret_cast<const char*>(plain.data()), reinterpret_cast<char*>(&entry[head]),
-      static_cast<int>(plain.size()), LZ4_COMPRESSBOUND(page_size), acceleration));
-  const bool packed = length != 0 && length < plain.size();
-  entry.resize(head + (packed ? length : 0));
-  if (!packed) return writer.append(plain);
-  entry.front() = static_cast<std::byte>(Kind::packed_version);
+  writer(version_kinds.at(raw(body.bytes.packing)), key, body.receipts);
+  writer.append(body.bytes.span());
 }
 
 void encode_seal(const SealKey& key, std::vector<std::byte>& entry) {
@@ -182,7 +160,8 @@ EntryKey decode_key(std::span<const std::byte> entry) {
   Reader reader(entry);
   switch (reader.next<Kind>()) {
     case Kind::version:
-    case Kind::packed_version:
+    case Kind::lz4_version:
+    case Kind::residue_version:
       return reader.next<PageVersion>();
     case Kind::seal:
       return SealKey{reader.next<ShardId>(), reader.next<Generation>(),
@@ -195,26 +174,14 @@ EntryKey decode_key(std::span<const std::byte> entry) {
 
 Body decode_body(std::span<const std::byte> entry) {
   Reader reader(entry);
-  const auto kind = reader.next<Kind>();
-  if (kind != Kind::version && kind != Kind::packed_version)
-    throw Damage("an entry of the log is not a page");
+  const auto* const kind = std::ranges::find(version_kinds, reader.next<Kind>());
+  if (kind == version_kinds.end()) throw Damage("an entry of the log is not a page");
   PageVersion key;
   Body body;
   reader(key, body.receipts);
-  const auto rest = reader.rest();
-  if (rest.size() > page_size) throw Damage("a page in the log is too long");
-  if (rest.empty()) return body;
-  auto bytes = std::make_shared<PageBytes>();
-  if (kind == Kind::version) {
-    std::memcpy(bytes->data(), rest.data(), rest.size());
-  } else {
-    const int length =
-        LZ4_decompress_safe(reinterpret_cast<const char*>(rest.data()),
-                            reinterpret_cast<char*>(bytes->data()), static_cast<int>(rest.size()), page_size);
-    if (length < 0) throw Damage("a page in the log cannot be unpacked");
-    std::fill(bytes->begin() + length, bytes->end(), std::byte{0});  // LZ4 may scribble past the end.
-  }
-  body.bytes = std::move(bytes);
+  auto bytes = unpack(static_cast<Packing>(kind - version_kinds.begin()), reader.rest());
+  if (!bytes) throw Damage("a page in the log cannot be unpacked");
+  body.bytes = std::move(*bytes);
   return body;
 }
 

@@ -5,7 +5,7 @@
 #include <variant>
 #include <vector>
 
-#include "core/types.h"
+#include "core/packed.h"
 
 namespace fdsm::storage {
 
@@ -21,7 +21,7 @@ struct RecordKey {
 using EntryKey = std::variant<PageVersion, SealKey, RecordKey>;
 
 /// Each replaces the contents of `entry`.
-void encode_version(const PageVersion& key, const Body& body, std::vector<std::byte>& entry);
+void encode_version(const PageVersion& key, const PackedBody& body, std::vector<std::byte>& entry);
 void encode_seal(const SealKey& key, std::vector<std::byte>& entry);
 void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& entry);
 

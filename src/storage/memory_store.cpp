@@ -1,8 +1,10 @@
 #include "storage/memory_store.h"
 
+#include <cstring>
 #include <deque>
 #include <utility>
 
+#include "packing/packer.h"
 #include "storage/slots.h"
 
 namespace fdsm::storage {
@@ -10,14 +12,19 @@ namespace {
 
 class MemoryStore final : public Store {
  public:
-  Handle put(PageId /*page*/, Version /*version*/, const Body& body) override {
+  Handle put(PageId /*page*/, Version /*version*/, const PackedBody& body) override {
     const std::uint32_t slot = handles_.take();
-    at_slot(bodies_, slot) = body;
-    if (body.bytes) ++pages_;
+    PackedBody& kept = at_slot(bodies_, slot) = {{body.bytes.packing, body.bytes.size}, body.receipts};
+    if (body.bytes.size != 0) {
+      auto own = make_slab(body.bytes.size);
+      std::memcpy(own.get(), body.bytes.data.get(), body.bytes.size);
+      kept.bytes.data = std::move(own);
+    }
+    live_bytes_ += body.bytes.size;
     return Handle{slot};
   }
   void erase(Handle handle) override {
-    if (std::exchange(bodies_.at(raw(handle)), {}).bytes) --pages_;
+    live_bytes_ -= std::exchange(bodies_.at(raw(handle)), {}).bytes.size;
     handles_.give_back(raw(handle));
   }
   // Only a restart reads these back, and nothing here outlives one.
@@ -25,18 +32,18 @@ class MemoryStore final : public Store {
   void put_record(ShardId /*shard*/, const Record& /*record*/) override {}
   void commit(std::uint64_t ticket) override { done_.tickets.push_back(ticket); }
   void load(std::uint64_t token, Handle handle) override {
-    done_.loads.push_back({token, bodies_.at(raw(handle))});
+    done_.loads.push_back({token, unpack(bodies_.at(raw(handle)))});
   }
 
   [[nodiscard]] int fd() const override { return -1; }
   Completions take_completions() override { return std::exchange(done_, {}); }
   [[nodiscard]] std::string failure() const override { return {}; }
-  [[nodiscard]] Usage usage() const override { return {.live_bytes = pages_ * page_size}; }
+  [[nodiscard]] Usage usage() const override { return {.live_bytes = live_bytes_}; }
 
  private:
   SlotPool handles_;
-  std::deque<Body> bodies_;
-  std::uint64_t pages_ = 0;
+  std::deque<PackedBody> bodies_;
+  std::uint64_t live_bytes_ = 0;
   Completions done_;
 };
 

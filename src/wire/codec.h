@@ -6,7 +6,7 @@
 #include <string>
 #include <variant>
 
-#include "core/types.h"
+#include "core/packed.h"
 #include "wire/buffer.h"
 
 namespace fdsm::wire {
@@ -75,6 +75,10 @@ void encode(const T& value, Buffer& out) {
     const bool present = value && !detail::all_zero(*value);
     encode(present, out);
     if (present) out.append(*value);
+  } else if constexpr (std::is_same_v<T, PackedBytes>) {
+    encode(value.packing, out);
+    encode(value.size, out);
+    out.append(value.span());
   } else if constexpr (detail::List<T>) {
     encode(static_cast<std::uint32_t>(value.size()), out);
     if constexpr (detail::ByteList<T>) {
@@ -98,6 +102,8 @@ std::string shape() {
     text = std::to_string(sizeof(T)) + "/" + std::to_string(detail::choices<T>());
   } else if constexpr (std::is_same_v<T, SharedBytes>) {
     text = "page";
+  } else if constexpr (std::is_same_v<T, PackedBytes>) {
+    text = "packed" + shape<Packing>();
   } else if constexpr (detail::List<T>) {
     text = "list" + shape<typename T::value_type>();
   } else if constexpr (detail::Variant<T>) {
@@ -182,6 +188,22 @@ class Decoder {
     value = std::move(page);
   }
 
+  void read_form(PackedBytes& value) {
+    read(value.packing);
+    const auto size = next<std::uint16_t>();
+    if (size > page_size) return refuse("has a packed page that is too long");
+    if (size == 0 || !has(size)) return;
+    if (slab_room_.size() < size) {
+      const std::size_t length = std::min(rest_.size(), slab_size);
+      slab_ = make_slab(length);
+      slab_room_ = {slab_.get(), length};
+    }
+    value.size = size;
+    value.data = {slab_, slab_room_.data()};
+    take(slab_room_.data(), size);
+    slab_room_ = slab_room_.subspan(size);
+  }
+
   template <detail::List T>
   void read_form(T& list) {
     const std::size_t count = next<std::uint32_t>();
@@ -215,6 +237,8 @@ class Decoder {
   Bytes rest_;
   Rules rules_;
   const char* fault_ = nullptr;
+  std::shared_ptr<std::byte> slab_;
+  std::span<std::byte> slab_room_;
 };
 
 }  // namespace fdsm::wire

@@ -49,6 +49,26 @@ TEST(Saves, SpareKeeperNeverStandsInForADomain) {
   for (const auto& [number, asked] : domains) EXPECT_EQ(asked, (std::multiset<std::uint32_t>{0, 1, 2}));
 }
 
+// Both incarnations call their first parcel number one.
+TEST(Saves, AnswerForAPredecessorSavesNothing) {
+  Story story{6};
+  const NodeId writer = story.bystanders()[0];
+  Process& process = story.map(writer);
+  ASSERT_TRUE(story.store(process, 7));
+  story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Save>(batch); });
+  const auto sync = story.begin(process.call(call::Sync{}));
+  story.wait(10ms);
+  const Peer self = story.host(writer).peer();
+  for (const NodeId keeper : story.keepers()) {
+    story.host(writer).input().receive({.from = story.host(keeper).peer(),
+                                        .to = self,
+                                        .casual = {msg::Saved{Incarnation{raw(self.incarnation) - 1}, 1}}});
+  }
+  EXPECT_EQ(story.outcome(sync, 100ms), std::nullopt);
+  story.lose_nothing();
+  EXPECT_EQ(story.outcome(sync), Outcome::ok);
+}
+
 constexpr std::uint64_t field_pages = 2000;
 
 Task rewrite_field(Process& process, std::uint64_t& sweeps) {

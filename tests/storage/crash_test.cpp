@@ -48,7 +48,7 @@ void keep_writing(SimulatedFolder& folder, History& history, std::mt19937& rando
     for (auto writes = 1 + random() % (round % 8 == 0 ? 90 : 4); writes > 0; --writes) {
       const std::uint64_t serial = history.page_of.size();
       const PageId page = history.page_of.emplace_back(PageId{random() % (random() % 8 == 0 ? pages : 6)});
-      catalogue.apply(request::Put{Handle{++handle}, {page, version_of(serial)}, body_of(serial)});
+      catalogue.apply(request::Put{Handle{++handle}, {page, version_of(serial)}, packed(body_of(serial))});
       if (serial % 50 == 0)
         catalogue.apply(request::PutRecord{shard, std::make_unique<Record>(record_of(serial, 400))});
       catalogue.apply(SealKey{shard, Generation{serial}});
@@ -190,7 +190,8 @@ TEST(Compaction, KeepsTheFileNearTheLiveDataUnderRandomOverwrites) {
   for (std::uint64_t serial = 0; serial < 10 * live; ++serial) {
     const auto handle = static_cast<Handle>(1 + (serial < live ? serial : random() % live));
     if (serial >= live) catalogue.apply(request::Erase{handle});
-    catalogue.apply(request::Put{handle, {PageId{raw(handle)}, version_of(serial)}, full_page(serial)});
+    catalogue.apply(
+        request::Put{handle, {PageId{raw(handle)}, version_of(serial)}, packed(full_page(serial))});
     serial_of[handle] = serial;
     if (serial % 3 != 0) continue;
     catalogue.sync();

@@ -45,13 +45,13 @@ TEST(Entries, APageIsPackedOnlyIfThatIsShorterAndComesBackWhole) {
   std::fill_n(sparse->begin() + 500, 2000, std::byte{0});
   std::fill(sparse->end() - 700, sparse->end(), std::byte{0});
   std::vector<std::byte> entry;
-  encode_version({}, {sparse}, entry);
+  encode_version({}, packed({sparse}), entry);
   EXPECT_LT(entry.size(), 1600);
   EXPECT_TRUE(same(decode_body(entry), {sparse}));
   entry.pop_back();
   EXPECT_THROW(std::ignore = decode_body(entry), Damage);
 
-  encode_version({}, full_page(1), entry);
+  encode_version({}, packed(full_page(1)), entry);
   EXPECT_EQ(entry.front(), std::byte{1});
   EXPECT_TRUE(same(decode_body(entry), full_page(1)));
 }

@@ -26,11 +26,11 @@ TEST_P(FailingDisk, NothingIsAcknowledgedAfterOneErrorAlthoughARetryWouldSucceed
     }
   };
   const auto store = start_disk_store(folder.catalogue()).store;
-  const Handle handle = store->put(PageId{1}, version_of(1), full_page(1));
+  const Handle handle = put(*store, PageId{1}, version_of(1), full_page(1));
   commit(*store);
 
   armed = true;
-  store->put(PageId{2}, version_of(2), full_page(2));
+  put(*store, PageId{2}, version_of(2), full_page(2));
   store->commit(2);
   Completions done = next_completions(*store);
   EXPECT_TRUE(done.failed);
@@ -60,7 +60,7 @@ TEST_P(FullDisk, AcknowledgesNothingUntilThereIsRoomAndThenHasLostNothing) {
   };
   auto store = start_disk_store(folder.catalogue()).store;
   full = true;
-  const Handle handle = store->put(PageId{2}, version_of(2), full_page(2));
+  const Handle handle = put(*store, PageId{2}, version_of(2), full_page(2));
   store->commit(2);
   Completions done = next_completions(*store);
   EXPECT_TRUE(done.failed);
@@ -79,7 +79,7 @@ TEST_P(FullDisk, AcknowledgesNothingUntilThereIsRoomAndThenHasLostNothing) {
 
   // It can be stopped while it waits, too.
   full = true;
-  store->put(PageId{3}, version_of(3), full_page(3));
+  put(*store, PageId{3}, version_of(3), full_page(3));
   store->commit(3);
   EXPECT_TRUE(next_completions(*store).failed);
   store.reset();
@@ -95,7 +95,7 @@ TEST(RottenDisk, APageThatChangedOnTheDiskIsNeverReturned) {
     if (call == Call::read) folder.log.image[2000] ^= std::byte{1};
   };
   const auto store = start_disk_store(folder.catalogue()).store;
-  const Handle handle = store->put(PageId{1}, version_of(1), full_page(1));
+  const Handle handle = put(*store, PageId{1}, version_of(1), full_page(1));
   commit(*store);
   EXPECT_FALSE(load(*store, handle));
   EXPECT_NE(store->failure().find("checksum"), std::string::npos);
@@ -107,7 +107,7 @@ TEST(StuckDisk, NeverHoldsUpTheCallerAndIsOutOfUseFromTheBacklogLimitUntilItHasC
   folder.log.before = [stuck = unstick.get_future().share()](Call) { stuck.wait(); };
   const auto store = start_disk_store(folder.catalogue(), 100 * page_size).store;
   for (std::uint64_t serial = 1; serial <= 101; ++serial) {
-    store->put(PageId{serial}, version_of(serial), full_page(serial));
+    put(*store, PageId{serial}, version_of(serial), full_page(serial));
     store->commit(serial);
   }
   const Completions done = next_completions(*store);

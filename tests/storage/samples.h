@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "packing/packer.h"
 #include "storage/store.h"
 
 namespace fdsm::storage {
@@ -41,6 +42,12 @@ inline Body body_of(std::uint64_t serial) {
     body.receipts.push_back({{NodeId{3}, Incarnation{serial + 1}}, serial + 2, results});
   }
   return body;
+}
+
+inline PackedBody packed(const Body& body) { return Packer{}.pack(body); }
+
+inline Handle put(Store& store, PageId page, Version version, const Body& body) {
+  return store.put(page, version, packed(body));
 }
 
 inline bool same(const Body& left, const Body& right) {

@@ -41,7 +41,7 @@ class InFolder : public testing::Test {
     store->put_seal(ShardId{1}, Generation{3}, 1);
     store->put_record(ShardId{2}, record_of(4, 1));
     for (std::uint64_t serial = 1; serial <= 12; ++serial) {
-      store->put(PageId{serial << 30}, version_of(serial), body_of(serial));
+      put(*store, PageId{serial << 30}, version_of(serial), body_of(serial));
       if (serial % 5 == 0) commit(*store);
     }
     store->put_seal(ShardId{1}, Generation{9}, 2);
@@ -102,10 +102,10 @@ TEST_P(EitherDurability, AWipedFolderIsLostAtEveryLaterStart) {
 
 TEST_P(EitherDurability, ALoadGetsItsVersionBeforeTheCommitAndDespiteAnErase) {
   const auto store = start(GetParam()).store;
-  const Handle first = store->put(PageId{1}, version_of(64), body_of(64));
+  const Handle first = put(*store, PageId{1}, version_of(64), body_of(64));
   store->load(7, first);
   store->erase(first);
-  const Handle second = store->put(PageId{1}, version_of(2), body_of(2));
+  const Handle second = put(*store, PageId{1}, version_of(2), body_of(2));
   const Completions done = next_completions(*store);
   ASSERT_EQ(done.loads.size(), 1);
   const auto& [token, body] = done.loads.front();
@@ -118,7 +118,7 @@ TEST_P(EitherDurability, EveryTicketComesBackInOrder) {
   const auto store = start(GetParam()).store;
   constexpr std::uint64_t count = 3000;
   for (std::uint64_t ticket = 1; ticket <= count; ++ticket) {
-    store->put(PageId{ticket}, version_of(ticket), body_of(ticket));
+    put(*store, PageId{ticket}, version_of(ticket), body_of(ticket));
     store->commit(ticket);
   }
   for (std::uint64_t expected = 1; expected <= count;) {
@@ -144,7 +144,7 @@ TEST_F(InFolder, ABusyLogWastesBoundedSpaceAndGivesItBackWhenIdle) {
   // One page in eight stays, which makes 16 MiB, and every segment costly to empty.
   for (std::uint64_t serial = 1; serial <= 32768; ++serial) {
     const Handle handle =
-        store->put(PageId{serial}, version_of(serial), serial % 8 == 0 ? full_page(serial) : passing);
+        put(*store, PageId{serial}, version_of(serial), serial % 8 == 0 ? full_page(serial) : passing);
     serial % 8 == 0 ? kept.push_back(handle) : store->erase(handle);
     if (serial % 256 == 0) commit(*store);
   }
@@ -243,7 +243,7 @@ TEST_P(EachFile, IsPrivate) {
 TEST_F(InFolder, ZeroPagesTakeNoRoom) {
   const auto store = start().store;
   const Body zeros{std::make_shared<PageBytes>()};
-  for (std::uint64_t page = 0; page < 4000; ++page) store->put(PageId{page}, version_of(1), zeros);
+  for (std::uint64_t page = 0; page < 4000; ++page) put(*store, PageId{page}, version_of(1), zeros);
   commit(*store);
   EXPECT_LE(fs::file_size(folder / "log"), 256 << 10);
 }
@@ -255,7 +255,7 @@ TEST_F(InFolder, DiskUseStaysFlatWhilePagesAreRewritten) {
   for (std::uint64_t serial = 0; serial < 30'000; ++serial) {
     // The few pages that are seldom rewritten pin every segment until compaction moves them.
     const std::uint64_t page = serial % 30 == 0 ? serial / 30 : serial % 10;
-    const Handle old = std::exchange(handles[page], store->put(PageId{page}, version_of(serial), body));
+    const Handle old = std::exchange(handles[page], put(*store, PageId{page}, version_of(serial), body));
     if (old != Handle{}) store->erase(old);
     if (serial % 200 == 0) commit(*store);
   }
@@ -274,7 +274,7 @@ TEST_F(InFolder, AFullDiskKeepsEveryAcknowledgedWriteForTheNextStart) {
     const auto store = start().store;
     ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &small), 0);
     for (; acknowledged < 1000; ++acknowledged) {
-      store->put(PageId{acknowledged}, version_of(1), full_page(acknowledged));
+      put(*store, PageId{acknowledged}, version_of(1), full_page(acknowledged));
       store->commit(acknowledged + 1);
       if (next_completions(*store).tickets.empty()) break;
     }

@@ -33,6 +33,14 @@ class Filler {
     bytes = page;
   }
 
+  void fill(PackedBytes& bytes) {
+    fill(bytes.packing);
+    bytes.size = static_cast<std::uint16_t>(below(40));
+    const auto slab = make_slab(bytes.size);
+    std::fill_n(slab.get(), bytes.size, static_cast<std::byte>(random_()));
+    bytes.data = slab;
+  }
+
   template <class T>
   void fill(T& value) {
     if constexpr (detail::Number<T>) {

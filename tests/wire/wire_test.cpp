@@ -53,6 +53,20 @@ TEST(Wire, APageKeepsItsBytesAndAPageOfZerosTakesNoRoom) {
   EXPECT_EQ(*std::get<msg::Copy>(decode_batch(encoded(batch), bounds)->numbered[0]).bytes, *page);
 }
 
+TEST(Wire, AParcelLongerThanASlabKeepsEachPagesBytesAndNoPageMayBeTooLong) {
+  const auto slab = make_slab(2 * page_size);
+  std::generate_n(slab.get(), 2 * page_size,
+                  [random = std::mt19937{}]() mutable { return static_cast<std::byte>(random()); });
+  msg::Save save;
+  for (std::uint16_t size = page_size; size > 0; size -= 64)
+    save.pages.push_back({.body = {{Packing::lz4, size, {slab, slab.get() + size / 64}}}});
+  const auto bytes = encoded({.casual = {save}});
+  EXPECT_EQ(encoded(decode_batch(bytes, bounds).value()), bytes);
+
+  ++save.pages.front().body.bytes.size;
+  EXPECT_THAT(refusal(save), HasSubstr("too long"));
+}
+
 Buffer packed(Bytes plain) {
   Buffer out;
   pack(plain, out);
@@ -126,8 +140,8 @@ TEST(Wire, KindsAndFlagsOutOfRangeAreRefused) {
 }
 
 TEST(Wire, IdsThatTheClusterLacksAreRefused) {
-  EXPECT_EQ(refusal(msg::Saved{.page = PageId{bounds.pages - 1}}), "accepted");
-  EXPECT_THAT(refusal(msg::Saved{.page = PageId{bounds.pages}}), HasSubstr("a page beyond"));
+  EXPECT_EQ(refusal(msg::Fetch{.page = PageId{bounds.pages - 1}}), "accepted");
+  EXPECT_THAT(refusal(msg::Fetch{.page = PageId{bounds.pages}}), HasSubstr("a page beyond"));
   EXPECT_THAT(refusal(msg::Vacate{.shard = ShardId{bounds.shards}}), HasSubstr("a shard beyond"));
   EXPECT_EQ(refusal(msg::Accept{.versions = {{PageId{bounds.pages - 2}, 2}}}), "accepted");
   EXPECT_THAT(refusal(msg::Accept{.versions = {{PageId{bounds.pages - 2}, 3}}}), HasSubstr("too long a run"));

@@ -3,24 +3,29 @@
 
 #include <boost/mp11/list.hpp>
 
-#include "core/types.h"
+#include "core/packed.h"
 
 namespace fdsm::msg {
 
-struct Save {
+struct SavedPage {
   PageId page{};
   Version version;
   std::uint64_t epoch = 0;
+  PackedBody body;
+};
+
+/// A parcel: versions of one shard and generation, which a keeper takes or refuses together.
+struct Save {
   std::uint64_t number = 0;
-  Body body;
+  std::vector<SavedPage> pages;
   bool background = false;  ///< Nobody waits for it, so it is not worth a sync of its own.
   std::uint64_t beat =
       0;  ///< The sender's, if that is what set it off. Other nodes' saves then come with it.
 };
 
 struct Saved {
-  PageId page{};
-  Version version;
+  Incarnation saver{};  ///< Its successor counts from the start again.
+  std::uint64_t number = 0;
 };
 
 struct Fetch {

@@ -1,0 +1,81 @@
+#include "packing/packer.h"
+
+#include <lz4.h>
+
+#include <cstring>
+
+namespace fdsm {
+namespace {
+
+/// LZ4 skips ahead this fast where it finds no repeats, so that noise costs it little more than a copy.
+constexpr int acceleration = 16;
+
+std::span<const std::byte> without_trailing_zeros(std::span<const std::byte> bytes) {
+  constexpr std::array<std::byte, 32> zeros{};
+  while (!bytes.empty() && std::memcmp(bytes.last(zeros.size()).data(), zeros.data(), zeros.size()) == 0) {
+    bytes = bytes.first(bytes.size() - zeros.size());
+  }
+  return bytes;
+}
+
+}  // namespace
+
+/// Clearing the whole of a new state would cost as much as packing the page.
+struct Packer::Lz4State {
+  LZ4_stream_t stream{};
+};
+
+Packer::Packer() = default;
+Packer::~Packer() = default;
+
+PackedBody Packer::pack(Body body) {
+  return {body.bytes ? pack(*body.bytes) : PackedBytes{}, std::move(body.receipts)};
+}
+
+PackedBytes Packer::pack(const PageBytes& page) {
+  const auto plain = without_trailing_zeros(page);
+  if (plain.empty()) return {};
+  if (!lz4_) lz4_ = std::make_unique<Lz4State>();
+  if (!slab_ || slab_size - used_ < LZ4_COMPRESSBOUND(page_size)) {
+    slab_ = make_slab(slab_size);
+    used_ = 0;
+  }
+  std::byte* const room = slab_.get() + used_;
+
+  LZ4_resetStream_fast(&lz4_->stream);
+  auto size = static_cast<std::size_t>(LZ4_compress_fast_continue(
+      &lz4_->stream, reinterpret_cast<const char*>(plain.data()), reinterpret_cast<char*>(room),
+      static_cast<int>(plain.size()), LZ4_COMPRESSBOUND(page_size), acceleration));
+  Packing packing = Packing::lz4;
+  if (size == 0 || size >= plain.size()) {
+    packing = Packing::plain;
+    size = plain.size();
+    std::memcpy(room, plain.data(), size);
+  }
+  used_ += size;
+  return {packing, static_cast<std::uint16_t>(size), {slab_, room}};
+}
+
+std::optional<SharedBytes> unpack(Packing packing, std::span<const std::byte> packed) {
+  if (packed.size() > page_size) return std::nullopt;
+  if (packed.empty()) return SharedBytes{};
+  auto page = std::make_shared_for_overwrite<PageBytes>();
+  auto length = static_cast<int>(packed.size());
+  if (packing == Packing::plain) {
+    std::memcpy(page->data(), packed.data(), packed.size());
+  } else {
+    length = LZ4_decompress_safe(reinterpret_cast<const char*>(packed.data()),
+                                 reinterpret_cast<char*>(page->data()), length, page_size);
+    if (length < 0) return std::nullopt;
+  }
+  std::fill(page->begin() + length, page->end(), std::byte{0});
+  return page;
+}
+
+std::optional<Body> unpack(const PackedBody& body) {
+  auto bytes = unpack(body.bytes.packing, body.bytes.span());
+  if (!bytes) return std::nullopt;
+  return Body{std::move(*bytes), body.receipts};
+}
+
+}  // namespace fdsm
