@@ -25,9 +25,9 @@ void FakeDisk::erase(Handle handle) {
   append(Erase{handle});
 }
 
-void FakeDisk::put_seal(ShardId shard, Generation sealed, std::uint32_t started) {
+void FakeDisk::put_seal(ShardId shard, Generation sealed, const Era& era) {
   machine_.trace("disk seal s{} g{:x}", raw(shard), raw(sealed));
-  append(Seal{shard, sealed, started});
+  append(Seal{shard, sealed, era});
 }
 
 void FakeDisk::put_record(ShardId shard, const Record& record) {
@@ -119,7 +119,7 @@ Recovered FakeDisk::recover() {
       if (!world_.random.percent(resurrections)) live_.erase(erase->handle);
     } else if (const auto* seal = std::get_if<Seal>(&entry)) {
       shards[seal->shard].sealed = seal->sealed;
-      shards[seal->shard].started = seal->started;
+      shards[seal->shard].era = seal->era;
     } else if (const auto* accept = std::get_if<Accept>(&entry)) {
       shards[accept->shard].record = accept->record;
     }

@@ -16,7 +16,7 @@ class FakeDisk final : public Disk {
 
   Handle put(PageId page, Version version, const PackedBody& body) override;
   void erase(Handle handle) override;
-  void put_seal(ShardId shard, Generation sealed, std::uint32_t started) override;
+  void put_seal(ShardId shard, Generation sealed, const Era& era) override;
   void put_record(ShardId shard, const Record& record) override;
   void commit(std::uint64_t ticket) override;
   void load(std::uint64_t token, Handle handle) override;
@@ -52,7 +52,7 @@ class FakeDisk final : public Disk {
   struct Seal {
     ShardId shard;
     Generation sealed;
-    std::uint32_t started;
+    Era era;
   };
   struct Accept {
     ShardId shard;

@@ -86,7 +86,7 @@ struct StoredVersion {
 struct StoredShard {
   ShardId shard{};
   Generation sealed{};
-  std::uint32_t started = 0;
+  Era era;        ///< Of its seal.
   Record record;  ///< Its generation is zero if there is none.
 };
 
@@ -107,8 +107,8 @@ class Disk {
   virtual Handle put(PageId page, Version version, const PackedBody& body) = 0;
   /// The space may be reused only once all earlier writes are durable.
   virtual void erase(Handle handle) = 0;
-  /// Each replaces the shard's last one. A seal also holds the era's `started`.
-  virtual void put_seal(ShardId shard, Generation sealed, std::uint32_t started) = 0;
+  /// Each replaces the shard's last one. A seal also notes the era.
+  virtual void put_seal(ShardId shard, Generation sealed, const Era& era) = 0;
   virtual void put_record(ShardId shard, const Record& record) = 0;
   /// Leads to Engine::committed once all earlier writes are durable. Tickets rise.
   virtual void commit(std::uint64_t ticket) = 0;

@@ -151,6 +151,7 @@ void Keeper::on(Peer from, const msg::Mend& mend) {
   // Once the record is here, a version that it lacks has been superseded.
   if (kept->shelf.recorded().generation < mend.generation ||
       kept->shelf.find(mend.page, mend.version) != nullptr) {
+    store_era(context_.layout.shard_of(mend.page), *kept);
     kept->shelf.store(mend.page, mend.version, packer_.pack(mend.body));
   }
   reply_when_durable(from.node, msg::Mended{mend.generation, mend.page, mend.version});

@@ -1,7 +1,6 @@
 #include "keeping/choice.h"
 
 #include <algorithm>
-#include <optional>
 
 #include "keeping/retention.h"
 
@@ -63,13 +62,12 @@ std::vector<Chosen> choose_versions(const Layout& layout, const Era& era,
   rewind = rewinding ? wanted : highest.rewind;
 
   std::vector<Chosen> chosen;
-  std::optional<Retention> retention;
+  const Retention retention{era};
   for (const auto& [entry, candidate] : gather(reports, highest.generation)) {
     if (!candidate || (rewinding && layout.holds_program_locks(entry.page))) continue;
     if (rewinding && layout.in_block(entry.page) && entry.version.interval >= wanted.checkpoint) continue;
-    if (chosen.empty() || chosen.back().page != entry.page) {
-      retention.emplace(era, entry.version);
-    } else if (retention->span_of(entry.version) == retention->span_of(chosen.back().version)) {
+    if (!chosen.empty() && chosen.back().page == entry.page &&
+        retention.span_of(entry.version) == retention.span_of(chosen.back().version)) {
       continue;
     }
     chosen.push_back(entry);

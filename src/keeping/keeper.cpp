@@ -25,10 +25,10 @@ Keeper::Keeper(Context& context, Links& links, Directory& directory, const Recov
     kept.shelf.recover(stored.record);
     kept.promised = kept.sealed = std::max(stored.sealed, stored.record.view.generation);
     directory.learn(stored.shard, kept.shelf.recorded());
-    Era era = stored.record.era;
-    era.started = stored.started;
-    era.informed = false;  // Checkpoints have been taken since.
-    context.learn(era);
+    for (Era era : {stored.record.era, stored.era}) {
+      era.informed = false;  // Checkpoints have been taken since.
+      context.learn(era);
+    }
   }
   for (const StoredVersion& stored : recovered.versions) {
     shard(context.layout.shard_of(stored.page)).shelf.recover(stored);
@@ -157,8 +157,15 @@ void Keeper::on(Peer from, const msg::Register& request) {
 }
 
 void Keeper::store_seal(ShardId id, const KeptShard& kept) {
-  context_.ports.disk.put_seal(id, kept.sealed, context_.era.started);
+  context_.ports.disk.put_seal(id, kept.sealed, context_.era);
+  stored_era_ = context_.era;
   if (std::exchange(storing_attempt_, context_.era.started) < context_.era.started) attempt_ticket_ = ticket_;
+}
+
+// After a restart the era on the disk decides which versions are kept, so it must be as new as they are.
+void Keeper::store_era(ShardId id, const KeptShard& kept) {
+  if (context_.era.checkpoint != stored_era_.checkpoint || context_.era.pin != stored_era_.pin)
+    store_seal(id, kept);
 }
 
 void Keeper::on(Peer from, const msg::Release& release) {
@@ -243,6 +250,7 @@ bool Keeper::on(Peer from, const msg::Save& save) {
     context_.counters.saves_refused += save.pages.size();
     return false;
   }
+  store_era(id, kept);
   std::deque<Unconfirmed>& saves = unconfirmed_[from];
   for (const msg::SavedPage& saved : save.pages) {
     // A repeat is no progress, and must not hold up a recall.

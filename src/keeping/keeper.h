@@ -128,6 +128,8 @@ class Keeper {
   void follow_view(ShardId id);
   void reply_when_durable(NodeId to, Message message);
   void store_seal(ShardId id, const KeptShard& kept);
+  /// Call it before storing a version.
+  void store_era(ShardId id, const KeptShard& kept);
   void confirm_saves(Peer saver, std::deque<Unconfirmed>& saves);
   /// Ends a registration for good if its lease has run out.
   bool over(Peer tenant, Registration& registration);
@@ -153,6 +155,7 @@ class Keeper {
   std::uint64_t ticket_ = 1;
   /// The era's `started` as it is on the disk, and as it will be once that ticket is committed.
   std::uint32_t stored_attempt_ = 0;
+  Era stored_era_;
   std::uint32_t storing_attempt_ = 0;
   std::uint64_t attempt_ticket_ = 0;
   std::map<std::uint64_t, std::pair<NodeId, msg::Fetch>> loads_;

@@ -60,7 +60,7 @@ void Shelf::confirm(PageId page, Version version, const Era& era) {
   if (find(page, version) == nullptr) return;
   entry(page, version).confirmed = true;
 
-  const Retention retention{era, newest(page)};
+  const Retention retention{era};
   std::optional<std::uint32_t> covered;
   pages_.erase_if(page, [&](const Kept& kept) {
     // A keeper that missed this generation's record cannot tell which older versions that record chose, and

@@ -16,8 +16,6 @@ Recovered Catalogue::recover() {
     if (const auto* version = std::get_if<PageVersion>(&key)) {
       versions.emplace_back(*version, found.id);
     } else if (const auto* seal = std::get_if<SealKey>(&key)) {
-      shards[seal->shard].sealed = seal->sealed;
-      shards[seal->shard].started = seal->started;
       replace(seals_[seal->shard], found.id);
     } else {
       replace(records_[std::get<RecordKey>(key).shard], found.id);
@@ -25,6 +23,10 @@ Recovered Catalogue::recover() {
   }
 
   Recovered recovered;
+  for (const auto& [shard, id] : seals_) {
+    const Seal seal = decode_seal(log_.read({&id, 1}).front());
+    shards[shard] = {.sealed = seal.sealed, .era = seal.era};
+  }
   for (const auto& [shard, id] : records_) shards[shard].record = decode_record(log_.read({&id, 1}).front());
   for (auto& [shard, stored] : shards) {
     stored.shard = shard;
@@ -53,7 +55,7 @@ void Catalogue::handle(const request::Put& put) {
 
 void Catalogue::handle(const request::Erase& erase) { replace(versions_.at(raw(erase.handle)), EntryId{}); }
 
-void Catalogue::handle(const SealKey& seal) {
+void Catalogue::handle(const Seal& seal) {
   encode_seal(seal, entry_);
   replace(seals_[seal.shard], log_.append(entry_));
 }

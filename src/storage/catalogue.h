@@ -34,7 +34,7 @@ struct Load {
 };
 }  // namespace request
 using Request =
-    std::variant<request::Put, request::Erase, SealKey, request::PutRecord, request::Commit, request::Load>;
+    std::variant<request::Put, request::Erase, Seal, request::PutRecord, request::Commit, request::Load>;
 
 /// For one thread. Calls block, and throw as the log's do. A round of work is apply() for each request,
 /// then commit(), load() and finish_round().
@@ -64,7 +64,7 @@ class Catalogue {
  private:
   void handle(const request::Put& put);
   void handle(const request::Erase& erase);
-  void handle(const SealKey& seal);
+  void handle(const Seal& seal);
   void handle(const request::PutRecord& put);
   void handle(const request::Commit& commit);
   void handle(const request::Load& load);

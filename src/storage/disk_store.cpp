@@ -270,9 +270,7 @@ class DiskStore final : public Store {
     add(request::Erase{handle});
     handles_.give_back(raw(handle));
   }
-  void put_seal(ShardId shard, Generation sealed, std::uint32_t started) override {
-    add(SealKey{shard, sealed, started});
-  }
+  void put_seal(ShardId shard, Generation sealed, const Era& era) override { add(Seal{shard, sealed, era}); }
   void put_record(ShardId shard, const Record& record) override {
     add(request::PutRecord{shard, std::make_unique<Record>(record)});
   }

@@ -75,6 +75,12 @@ void tail(auto& archive, Is<Record> auto& record) {
   archive(record.view.rewind.attempt, era.lender, era.settled, era.pin.number, era.pin.checkpoint);
 }
 
+/// And what follows a seal's generation.
+void tail(auto& archive, Is<Seal> auto& seal) {
+  auto& era = seal.era;
+  archive(era, era.started, era.lender, era.settled, era.pin.number, era.pin.checkpoint);
+}
+
 template <class Value>
 concept List = requires(Value list) { list.emplace_back(); };
 
@@ -146,8 +152,10 @@ void encode_version(const PageVersion& key, const PackedBody& body, std::vector<
   writer.append(body.bytes.span());
 }
 
-void encode_seal(const SealKey& key, std::vector<std::byte>& entry) {
-  Writer{entry}(Kind::seal, key.shard, key.sealed, key.started);
+void encode_seal(const Seal& seal, std::vector<std::byte>& entry) {
+  Writer writer(entry);
+  writer(Kind::seal, seal.shard, seal.sealed);
+  tail(writer, seal);
 }
 
 void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& entry) {
@@ -164,8 +172,7 @@ EntryKey decode_key(std::span<const std::byte> entry) {
     case Kind::residue_version:
       return reader.next<PageVersion>();
     case Kind::seal:
-      return SealKey{reader.next<ShardId>(), reader.next<Generation>(),
-                     reader.rest().empty() ? 0 : reader.next<std::uint32_t>()};
+      return SealKey{reader.next<ShardId>()};
     case Kind::record:
       return RecordKey{reader.next<ShardId>()};
   }
@@ -183,6 +190,15 @@ Body decode_body(std::span<const std::byte> entry) {
   if (!bytes) throw Damage("a page in the log cannot be unpacked");
   body.bytes = std::move(*bytes);
   return body;
+}
+
+Seal decode_seal(std::span<const std::byte> entry) {
+  Reader reader(entry);
+  reader.expect(Kind::seal);
+  Seal seal;
+  reader(seal.shard, seal.sealed);
+  if (!reader.rest().empty()) tail(reader, seal);
+  return seal;
 }
 
 Record decode_record(std::span<const std::byte> entry) {

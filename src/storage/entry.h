@@ -9,10 +9,14 @@
 
 namespace fdsm::storage {
 
-struct SealKey {
+struct Seal {
   ShardId shard{};
   Generation sealed{};
-  std::uint32_t started = 0;
+  Era era;
+};
+
+struct SealKey {
+  ShardId shard{};
 };
 struct RecordKey {
   ShardId shard{};
@@ -22,12 +26,13 @@ using EntryKey = std::variant<PageVersion, SealKey, RecordKey>;
 
 /// Each replaces the contents of `entry`.
 void encode_version(const PageVersion& key, const PackedBody& body, std::vector<std::byte>& entry);
-void encode_seal(const SealKey& key, std::vector<std::byte>& entry);
+void encode_seal(const Seal& seal, std::vector<std::byte>& entry);
 void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& entry);
 
 /// These throw Damage.
 [[nodiscard]] EntryKey decode_key(std::span<const std::byte> entry);
 [[nodiscard]] Body decode_body(std::span<const std::byte> entry);
+[[nodiscard]] Seal decode_seal(std::span<const std::byte> entry);
 [[nodiscard]] Record decode_record(std::span<const std::byte> entry);
 
 }  // namespace fdsm::storage

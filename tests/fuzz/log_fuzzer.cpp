@@ -77,7 +77,7 @@ void open_and_use(Input input) {
   } catch (const Damage&) {
     return;
   }
-  const SealKey seal{ShardId{~0U}, Generation{42}};
+  const Seal seal{ShardId{~0U}, Generation{42}};
   catalogue.apply(seal);
   catalogue.sync();
   INVARIANT(folder.catalogue().recover().shards.back().sealed == seal.sealed, "a synced write was lost");

@@ -51,7 +51,7 @@ void keep_writing(SimulatedFolder& folder, History& history, std::mt19937& rando
       catalogue.apply(request::Put{Handle{++handle}, {page, version_of(serial)}, packed(body_of(serial))});
       if (serial % 50 == 0)
         catalogue.apply(request::PutRecord{shard, std::make_unique<Record>(record_of(serial, 400))});
-      catalogue.apply(SealKey{shard, Generation{serial}});
+      catalogue.apply(Seal{shard, Generation{serial}});
       supersede(page, Handle{handle});
     }
     if (random() % 4 != 0) catalogue.apply(request::Commit{1});

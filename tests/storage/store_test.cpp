@@ -38,13 +38,13 @@ class InFolder : public testing::Test {
   /// The same writes made the golden folder.
   void write_samples() {
     const auto store = start().store;
-    store->put_seal(ShardId{1}, Generation{3}, 1);
+    store->put_seal(ShardId{1}, Generation{3}, {.started = 1});
     store->put_record(ShardId{2}, record_of(4, 1));
     for (std::uint64_t serial = 1; serial <= 12; ++serial) {
       put(*store, PageId{serial << 30}, version_of(serial), body_of(serial));
       if (serial % 5 == 0) commit(*store);
     }
-    store->put_seal(ShardId{1}, Generation{9}, 2);
+    store->put_seal(ShardId{1}, Generation{9}, {.started = 2});
     store->put_record(ShardId{2}, record_of(8, 2500));
     commit(*store);
   }
@@ -54,7 +54,7 @@ class InFolder : public testing::Test {
     EXPECT_FALSE(recovered.first_start);
     ASSERT_EQ(recovered.shards.size(), 2);
     EXPECT_EQ(recovered.shards[0].sealed, Generation{9});
-    EXPECT_EQ(recovered.shards[0].started, started);
+    EXPECT_EQ(recovered.shards[0].era.started, started);
     EXPECT_EQ(recovered.shards[0].record.view.generation, Generation{});
     EXPECT_EQ(recovered.shards[1].shard, ShardId{2});
     EXPECT_TRUE(same(recovered.shards[1].record, record_of(8, 2500)));
