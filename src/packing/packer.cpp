@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "packing/residues.h"
+
 namespace fdsm {
 namespace {
 
@@ -47,10 +49,16 @@ PackedBytes Packer::pack(const PageBytes& page) {
       &lz4_->stream, reinterpret_cast<const char*>(plain.data()), reinterpret_cast<char*>(room),
       static_cast<int>(plain.size()), LZ4_COMPRESSBOUND(page_size), acceleration));
   Packing packing = Packing::lz4;
-  if (size == 0 || size >= plain.size()) {
-    packing = Packing::plain;
-    size = plain.size();
-    std::memcpy(room, plain.data(), size);
+  const auto prefer = [&](Packing other, std::span<const std::byte> bytes) {
+    packing = other;
+    size = bytes.size();
+    std::memcpy(room, bytes.data(), size);
+  };
+  if (size == 0 || size >= plain.size()) prefer(Packing::plain, plain);
+  if (size > 2 * residue_lengths_size) {
+    std::array<std::byte, residues_room> residues;  // NOLINT(*-member-init)
+    const std::size_t length = pack_residues(page, residues);
+    if (length < size) prefer(Packing::residues, {residues.data(), length});
   }
   used_ += size;
   return {packing, static_cast<std::uint16_t>(size), {slab_, room}};
@@ -60,6 +68,8 @@ std::optional<SharedBytes> unpack(Packing packing, std::span<const std::byte> pa
   if (packed.size() > page_size) return std::nullopt;
   if (packed.empty()) return SharedBytes{};
   auto page = std::make_shared_for_overwrite<PageBytes>();
+  if (packing == Packing::residues)
+    return unpack_residues(packed, *page) ? std::optional<SharedBytes>{page} : std::nullopt;
   auto length = static_cast<int>(packed.size());
   if (packing == Packing::plain) {
     std::memcpy(page->data(), packed.data(), packed.size());
