@@ -105,6 +105,7 @@ void Debts::close_interval() {
 }
 
 void Debts::pay_interval(bool in_background) {
+  if (!in_background) saver_.hurry();
   make_due_by_page(in_background ? background_ : awaited_,
                    [](const Debt& debt) { return debt.in_checkpoint; });
 }

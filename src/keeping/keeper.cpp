@@ -273,7 +273,7 @@ void Keeper::confirm_saves(Peer saver, std::deque<Unconfirmed>& saves) {
     KeptShard& kept = shard(context_.layout.shard_of(save.page));
     // Saves of a replaced generation count as settled without having succeeded.
     if (keeping_ && save.version.generation >= std::max(kept.sealed, kept.served.generation)) {
-      kept.shelf.confirm(save.page, save.version, context_.era);
+      kept.shelf.confirm(save.page, save.version, stored_era_);
     }
   }
 }

@@ -155,7 +155,7 @@ class Keeper {
   std::uint64_t ticket_ = 1;
   /// The era's `started` as it is on the disk, and as it will be once that ticket is committed.
   std::uint32_t stored_attempt_ = 0;
-  Era stored_era_;
+  Era stored_era_;  ///< Versions are dropped only by this one.
   std::uint32_t storing_attempt_ = 0;
   std::uint64_t attempt_ticket_ = 0;
   std::map<std::uint64_t, std::pair<NodeId, msg::Fetch>> loads_;
