@@ -13,6 +13,7 @@
 #include "coherence/coherence.h"
 #include "collective/attendance.h"
 #include "collective/meetings.h"
+#include "exchange/exchange.h"
 #include "prefetch/prefetcher.h"
 
 namespace fdsm {
@@ -20,11 +21,12 @@ namespace fdsm {
 class Processes final : public PageUsers, public LockUsers, public CheckpointUsers {
  public:
   /// The parts are only remembered here, so they may be built later.
-  Processes(Context& context, Coherence& coherence, Prefetcher& prefetcher, Locks& locks, Meetings& meetings,
-            Inquiries& inquiries, Stocktaking& stocktaking, Checkpoints& checkpoints,
+  Processes(Context& context, Coherence& coherence, Exchange& exchange, Prefetcher& prefetcher, Locks& locks,
+            Meetings& meetings, Inquiries& inquiries, Stocktaking& stocktaking, Checkpoints& checkpoints,
             Recollection& recollection)
       : context_(context),
         coherence_(coherence),
+        exchange_(exchange),
         prefetcher_(prefetcher),
         locks_(locks),
         meetings_(meetings),
@@ -59,8 +61,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void lock_reclaimed() override;
   [[nodiscard]] CallId make(Call call, std::optional<Answer>& answer) override;
   void forget_locks(std::optional<ProcessId> alone) override;
-  void met_for_checkpoint() override { prefetcher_.reach_barrier(meetings_.reached(), true); }
-  void thawed() override { prefetcher_.checkpointed(); }
+  void met_for_checkpoint() override;
+  void thawed() override;
 
  private:
   /// Stands for the node in the calls that it makes itself.
@@ -80,14 +82,16 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   struct Pending {
     ProcessId process{};
     Call call;
-    std::optional<std::uint64_t> mark;     ///< It goes on once these stores are saved.
-    std::optional<Answer> withheld;        ///< Until its locks are known to be its own.
+    std::optional<std::uint64_t> mark;  ///< It goes on once these stores are saved.
+    std::optional<Answer> withheld;  ///< Until its locks are known to be its own, and its exchange is over.
     std::optional<Answer>* own = nullptr;  ///< Where the answer goes, if the node made the call itself.
   };
 
   void start(CallId id, Pending& pending, Process& process);
   /// For a call in `blocked_`. True once it has been answered or handed on.
   bool proceed(CallId id, Pending& pending, Process& process);
+  /// The call has an answer, which its process may not have yet.
+  [[nodiscard]] bool withholds(const Pending& pending);
   /// Takes the call out of whatever it waits in, and says what may have become of it.
   Outcome withdraw(CallId id, Pending& pending);
   void fence(ProcessId id, Process& process, std::string_view reason);
@@ -97,7 +101,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void reach_barrier(CallId id, const Process& process, call::Barrier barrier);
   void reach_checkpoint(CallId id, ProcessId caller, const Purpose& purpose);
   /// For a rank that has entered a collective call, once it may go on.
-  [[nodiscard]] std::optional<Answer> leave(const Process& process);
+  [[nodiscard]] std::optional<Answer> leave(ProcessId id, const Process& process);
   [[nodiscard]] bool may_write(const Process& process, PageId page) const;
   [[nodiscard]] bool may_lock(const Process& process, LockName name) const;
   [[nodiscard]] bool waits_for_restore(const Process& process) const;
@@ -105,6 +109,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
 
   Context& context_;
   Coherence& coherence_;
+  Exchange& exchange_;
   Prefetcher& prefetcher_;
   Locks& locks_;
   Meetings& meetings_;

@@ -20,10 +20,12 @@ class Coherence final : public Occupant {
   void fault(ProcessId process, PageId page, Access access);
   /// False if the page has that access already, or has been asked for.
   bool prefetch(PageId page, Access access);
-  /// Asks, once this node has no copy, for the version after the one with that serial. It comes at that beat
-  /// of its owner in any case.
-  void subscribe(PageId page, std::uint64_t version, std::uint64_t beat) {
-    demand(page).subscription = {.kind = Gate::Kind::change, .value = version, .beat = beat};
+  /// Gives up the page's copy, if it has one, once the frames are applied. Unless `serial` is zero, that then
+  /// names a read which is under way. The caller must tell the page's hint. Empty if the page is busy.
+  [[nodiscard]] std::optional<msg::Subscribe::Run> subscribe(Page& page, std::uint64_t serial);
+  [[nodiscard]] std::uint64_t next_serial() { return router_.next_serial(); }
+  void copy_dropped(Page& page, Peer reader, std::uint64_t serial) {
+    invalidation_.drop(page, reader, serial);
   }
   /// Where an owned page is, for others to follow().
   [[nodiscard]] std::optional<msg::Moved> whereabouts(PageId page);
@@ -37,17 +39,14 @@ class Coherence final : public Occupant {
   [[nodiscard]] Frames& frames() { return frames_; }
   [[nodiscard]] Debts& debts() { return debts_; }
   [[nodiscard]] LocalWork& local() { return local_; }
-  /// Sends subscribers what programs here have written.
-  void publish() { gates_.beat(); }
   [[nodiscard]] Duration push_patience() const { return requester_.push_patience(); }
-  void watch_copies(CopyWatcher& watcher) { requester_.watch_copies(watcher); }
+  void watch_pages(PageWatcher& watcher);
 
   void on(Peer from, msg::Request request);
   void on(Peer from, msg::Copy copy);
   void on(Peer from, msg::Relay relay);
   void on(Peer from, msg::Reclaim reclaim);
   void on(Peer from, const msg::Reclaimed& answer);
-  void on(Peer from, const msg::Hurry& hurry);
   void on(Peer from, msg::Grant grant);
   void on(Peer /*from*/, const msg::Overtaken& overtaken) { debts_.on(overtaken); }
   void on(Peer from, const msg::Lost& lost);

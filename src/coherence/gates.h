@@ -14,12 +14,6 @@ class Gates {
 
   /// Keeps the request if its gate is shut.
   [[nodiscard]] bool hold(msg::Request& request);
-  /// Keeps the request with its page, until that has changed.
-  [[nodiscard]] static bool subscribe(Page& page, msg::Request& request);
-  /// The subscribers that can be served now. Others may be at the next beat.
-  [[nodiscard]] std::vector<msg::Request> take_subscribers(Page& page);
-  /// Programs here have stopped to synchronise, so what they wrote is worth sending.
-  void beat();
   /// The requests whose gates have opened, or that have waited long enough.
   [[nodiscard]] std::vector<msg::Request> take_released();
 
@@ -35,8 +29,6 @@ class Gates {
   Context& context_;
   PageTable& table_;
   Frames& frames_;
-  std::vector<PageId> watched_;  ///< Pages with subscribers.
-  std::uint64_t published_ = 0;  ///< Pages that were dirty at the last beat have places up to this.
   std::map<Key, Group> groups_;
 };
 

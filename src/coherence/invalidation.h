@@ -15,7 +15,9 @@ class Invalidation {
       : context_(context), links_(links), tenancies_(tenancies), table_(table) {}
 
   /// As the owner. The page is woken once its round is over and its copy set empty.
-  void begin(Page& page, const Tenancy& tenancy);
+  void begin(Page& page, const Tenancy& tenancy, std::uint64_t beat);
+  /// That reader has given up that copy unasked. True if it was in the copy set.
+  bool drop(Page& page, Peer from, std::uint64_t serial);
   void on(Peer from, const msg::Invalidated& answer);
   void on(Peer from, const msg::Dropped& dropped);
   void on(Peer from, const msg::Evicted& evicted);

@@ -30,18 +30,21 @@ bool LocalWork::serve_readers(Page& page) {
   const auto reached = [&](const Waiter& waiter) {
     return frames_.word(page, waiter.offset) >= waiter.value;
   };
+  std::erase_if(demand.waiters, [&](const Waiter& waiter) {
+    if (!reached(waiter) || (page.withheld() && !waiter.could_load)) return false;
+    users_.finish(waiter.call, {.value = frames_.word(page, waiter.offset)});
+    return true;
+  });
   if (page.withheld()) {
-    if (!demand.reads.empty() || std::ranges::any_of(demand.waiters, reached)) return true;
+    if (!demand.reads.empty() || std::ranges::any_of(demand.waiters, [&](const Waiter& waiter) {
+          return !waiter.could_load && reached(waiter);
+        }))
+      return true;
     if (!demand.waiters.empty()) table_.wake_at(page, context_.now + waiter_poll);
     return false;
   }
   for (const CallId call : std::exchange(demand.reads, {}))
     users_.finish(call, {.bytes = frames_.snapshot(page)});
-  std::erase_if(demand.waiters, [&](const Waiter& waiter) {
-    if (!reached(waiter)) return false;
-    users_.finish(waiter.call, {.value = frames_.word(page, waiter.offset)});
-    return true;
-  });
   return false;
 }
 

@@ -143,15 +143,7 @@ bool Release::worth_reopening(const Page& page) const {
 }
 
 void Release::found_unchanged(Page& page) {
-  // Its readers have made way for a store, and a sync has come first. Over the limit, opening it again
-  // would only have the next page saved, and so on for ever.
-  if (page.rewritten && (frames_.wants_saving(page) || frames_.wants_snapshot(page)) &&
-      !frames_.over_limit() && !page.traffic().subscribers.empty()) {
-    page.demand().write = true;
-    table_.wake(page);
-  } else {
-    page.rewritten = page.migratory = false;
-  }
+  page.rewritten = page.migratory = false;
   frames_.clean(page);
 }
 

@@ -5,23 +5,10 @@
 #include "coherence/invalidation.h"
 #include "coherence/local_work.h"
 #include "coherence/router.h"
+#include "coherence/watcher.h"
 #include "keeping/saver.h"
 
 namespace fdsm {
-
-class CopyWatcher {
- public:
-  struct Arrival {
-    std::uint64_t owner_beat = 0;
-    bool unchanged = false;  ///< Nobody can have stored to it since this node last had it.
-    bool pushed = false;     ///< By subscription, with no need to hurry the owner.
-  };
-  virtual ~CopyWatcher() = default;
-  /// True to have the copy mapped although nobody has asked for it.
-  virtual bool copy_arrived(Page& page, Arrival arrival) = 0;
-  /// The copy is about to go.
-  virtual void copy_invalidated(Page& page, std::uint64_t owner_beat) = 0;
-};
 
 class Requester {
  public:
@@ -45,11 +32,14 @@ class Requester {
   /// Answers the invalidations and relay orders that have come, whatever the page's role is by now.
   void answer_others(Page& page, const Tenancy& tenancy);
   void advance(Page& page, const Tenancy& tenancy);
+  /// See Coherence::subscribe.
+  [[nodiscard]] std::optional<msg::Subscribe::Run> subscribe(Page& page, const Tenancy& tenancy,
+                                                             std::uint64_t serial);
   /// Repeats reads that are late, in case the reader that was to relay them has gone.
   void tick();
   /// How long after a beat the copies that it sets off may take.
   [[nodiscard]] Duration push_patience() const;
-  void watch_copies(CopyWatcher& watcher) { watcher_ = &watcher; }
+  void watch_pages(PageWatcher& watcher) { watcher_ = &watcher; }
 
  private:
   [[nodiscard]] Gate gate_for(Page& page) const;
@@ -68,7 +58,7 @@ class Requester {
   LocalWork& local_;
   Combiner& combiner_;
   const Saver& saver_;
-  CopyWatcher* watcher_ = nullptr;
+  PageWatcher* watcher_ = nullptr;
   std::deque<std::pair<Time, PageId>> reads_;
   Time crawling_until_{};  ///< Copies are coming, but late, so a late read is likely to be in a queue.
 };

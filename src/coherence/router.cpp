@@ -34,8 +34,7 @@ void Router::send(const Page& page, const Tenancy& tenancy, msg::Request request
   request.via_steward = request.via_steward || to_steward || tenancy.view.steward == context_.self;
   request.epoch = to_steward ? 0 : page.epoch;
   if (request.hops < UINT8_MAX) ++request.hops;
-  const Haste haste = request.gate.kind == Gate::Kind::change ? Haste::with_next : Haste::now;
-  links_.send(to_steward ? tenancy.view.steward : page.hint, std::move(request), haste);
+  links_.send(to_steward ? tenancy.view.steward : page.hint, std::move(request));
 }
 
 void Router::start(Page& page, const Tenancy& tenancy, msg::Request request) {
@@ -54,7 +53,7 @@ void Router::launch(Page& page, const Tenancy& tenancy, msg::Request request) {
   const bool had_turn =
       request.kind == msg::Request::Kind::own && context_.now - page.touched_at < context_.lease_over(10);
   if (routing == Routing::hints && had_turn && send_to_tail(page, request)) return;
-  if (routing == Routing::hints && page.hint == Peer{} && request.gate.kind != Gate::Kind::change) {
+  if (routing == Routing::hints && page.hint == Peer{}) {
     // Neighbouring pages tend to have one owner. It is a writer here, so its death resets the shard.
     const PageTable::Shard& shard = table_.shard_of(page);
     if (shard.usual_owner_trusted && shard.usual_owner != Peer{} && !links_.silent(shard.usual_owner)) {

@@ -35,11 +35,12 @@ struct Engine::Parts {
   Inquiries inquiries{context, links, directory};
   Stocktaking stocktaking{context, links, directory, tenancies, keeper, coherence};
   Recollection recollection{context, links, directory, keeper};
-  Processes processes{context,   coherence,   prefetcher,  locks,       meetings,
-                      inquiries, stocktaking, checkpoints, recollection};
+  Processes processes{context,  coherence, exchange,    prefetcher,  locks,
+                      meetings, inquiries, stocktaking, checkpoints, recollection};
   Checkpoints checkpoints{context, coherence, meetings, processes};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
-  Prefetcher prefetcher{context, coherence, saver};
+  Exchange exchange{context, links, coherence};
+  Prefetcher prefetcher{context, coherence, exchange, saver};
   LockTables lock_tables{context, links, tenancies, saver, keeper};
   Locks locks{context, links, tenancies, processes};
 
@@ -75,8 +76,8 @@ struct Engine::Parts {
       };
       (hand(parts), ...);
     };
-    offer(coherence, keeper, steward, tenancies, saver, locks, lock_tables, meetings, inquiries, stocktaking,
-          recollection);
+    offer(coherence, exchange, keeper, steward, tenancies, saver, locks, lock_tables, meetings, inquiries,
+          stocktaking, recollection);
   }
   void dispatch(Peer from, msg::Save save) {
     if (!keeper.on(from, save)) return;
@@ -154,6 +155,7 @@ struct Engine::Parts {
 
     for (bool busy = true; busy;) {
       busy = processes.advance();
+      busy = exchange.advance() || busy;
       busy = prefetcher.advance() || busy;
       busy = coherence.advance() || busy;
       busy = lock_tables.advance() || busy;
@@ -163,6 +165,7 @@ struct Engine::Parts {
       busy = deliver() || busy;
     }
 
+    exchange.end_turn();
     if (ticking) {
       context.ports.programs.hold_back(locks.limits());
       tenancies.extend_deadline();

@@ -18,17 +18,20 @@ struct Reader {
 struct Gate {
   enum class Kind : std::uint8_t {
     open,
-    /// Until the owner's programs synchronise, having changed version `value` or reached `beat`. No time
-    /// limit.
-    change,
-    word,  ///< Until the word at `page` and `offset` is at least `value`.
+    change,  ///< A subscription, which the owner answers at the beat after its next write. No time limit.
+    word,    ///< Until the word at `page` and `offset` is at least `value`.
   };
   Kind kind = Kind::open;
   std::uint16_t offset = 0;
   PageId page{};
   std::uint64_t value = 0;
-  std::uint64_t beat = 0;
   bool operator==(const Gate&) const = default;
+};
+
+/// When a page was written and will be again, in the beats of its writer. Only for guessing.
+struct Stamp {
+  std::uint64_t beat = 0;  ///< The name of the one that followed the write.
+  std::uint32_t life = 0;  ///< The next write comes after this many more. Zero if that is unknown.
 };
 
 /// Every message about a page names the generation that it belongs to, and is dropped in any other.
@@ -72,10 +75,9 @@ struct Copy {
   bool refused = false;  ///< The reader that was to relay the bytes no longer has them.
   SharedBytes bytes;
   Version version;
-  std::uint64_t beat = 0;  ///< The owner's. Only for guessing what comes next.
+  Stamp stamp;
   bool in_passing =
       false;  ///< The receiver is not in the copy set. Good only for calls that came before it asked.
-  bool stored = false;  ///< As in the owner's Page. Only for guessing, too.
 };
 
 /// The owner has put `reader` in the copy set, and asks another reader to send it the bytes.
@@ -85,8 +87,7 @@ struct Relay {
   Reader reader;
   std::uint64_t epoch = 0;
   std::uint8_t hops = 0;
-  std::uint64_t beat = 0;
-  bool stored = false;
+  Stamp stamp;
 };
 
 /// To the steward: a read of pages whose bytes the sender has from an earlier tenancy. Any one is the
@@ -102,6 +103,21 @@ struct Reclaimed {
   Subject subject;
   std::uint64_t serial = 0;
   std::vector<VersionRun> current;  ///< The receiver is in these pages' copy sets.
+};
+
+/// A reader gives up copies, or reads each page's next version, or both.
+struct Subscribe {
+  struct Run {
+    Subject subject;  ///< Its first page.
+    std::uint32_t count = 1;
+    std::uint64_t tenancy = 0;  ///< The sender's number.
+    std::uint64_t epoch = 0;    ///< As in a Request.
+    std::uint64_t dropped = 0;  ///< As the serial in Dropped, or zero.
+    std::uint64_t seen = 0;     ///< The writer's beat that the sender last heard of.
+    bool renews = false;
+  };
+  std::uint64_t serial = 0;  ///< Of all its reads.
+  std::vector<Run> runs;
 };
 
 /// A read that waits for a change is needed after all. It is to wait at this gate instead.
@@ -191,8 +207,9 @@ struct Moved {
 /// The receiver is next but one in a queue of writers. It may be lost.
 struct Next {};
 
-using Pages = boost::mp11::mp_list<Request, Copy, Relay, Reclaim, Reclaimed, Hurry, Grant, Overtaken, Lost,
-                                   Invalidate, Invalidated, Dropped, Results, Located, Moved, Next>;
+using Pages =
+    boost::mp11::mp_list<Request, Copy, Relay, Reclaim, Reclaimed, Subscribe, Hurry, Grant, Overtaken, Lost,
+                         Invalidate, Invalidated, Dropped, Results, Located, Moved, Next>;
 
 }  // namespace msg
 }  // namespace fdsm

@@ -1,0 +1,73 @@
+// A beat is a moment at which a process meets others: a barrier, or the first of a round of waits. Processes
+// that run the same program name their beats alike. Where they do not, no exchange ever forms.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "core/types.h"
+
+namespace fdsm {
+
+/// One process's beats. Each has a name, which other nodes understand, and a count, which only rises by one.
+class Beats {
+ public:
+  [[nodiscard]] std::uint64_t name() const { return names_.empty() ? 0 : names_.back(); }
+  [[nodiscard]] std::uint64_t count() const { return count_; }
+
+  void barrier(std::uint64_t number) { add(number << round_bits); }
+  void round() { add(name() + 1); }
+
+  /// The count of the first beat with that name or a later one. Empty if that is long past, or still to come.
+  [[nodiscard]] std::optional<std::uint64_t> count_at(std::uint64_t name) const {
+    if (names_.empty() || name < names_.front() || name > names_.back()) return std::nullopt;
+    return count_ + 1 - static_cast<std::uint64_t>(names_.end() - std::ranges::lower_bound(names_, name));
+  }
+
+ private:
+  /// A name is a barrier's number, then a count of the rounds of waits since.
+  static constexpr int round_bits = 24;
+  static constexpr std::size_t remembered = 256;
+
+  void add(std::uint64_t name) {
+    names_.push_back(std::max(name, this->name()));
+    if (names_.size() > remembered) names_.pop_front();
+    ++count_;
+  }
+
+  std::deque<std::uint64_t> names_;
+  std::uint64_t count_ = 0;
+};
+
+/// What is to be done at later beats of one process, by their counts.
+template <class Item>
+class Calendar {
+ public:
+  void add(std::uint64_t count, Item item) { days_[count].push_back(item); }
+  [[nodiscard]] std::span<const Item> at(std::uint64_t count) const {
+    const auto day = days_.find(count);
+    return day != days_.end() ? day->second : std::span<const Item>{};
+  }
+  [[nodiscard]] std::vector<Item> take(std::uint64_t count) {
+    auto day = days_.extract(count);
+    return day ? std::move(day.mapped()) : std::vector<Item>{};
+  }
+
+ private:
+  std::map<std::uint64_t, std::vector<Item>> days_;
+};
+
+/// Says whether something has been on time often enough to hold a process back for.
+class Punctuality {
+ public:
+  [[nodiscard]] bool worth_waiting() const { return doubt_ < most_doubt; }
+  void late() { doubt_ = std::min<std::uint8_t>(doubt_ + 8, 4 * most_doubt); }
+  void in_time() { doubt_ -= doubt_ > 0 ? 1 : 0; }
+
+ private:
+  static constexpr std::uint8_t most_doubt = 16;
+  std::uint8_t doubt_ = 0;
+};
+
+}  // namespace fdsm
