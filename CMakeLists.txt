@@ -18,7 +18,7 @@ set(parts src/packing src/engine src/system src/wire src/storage)
 if(FDSM_FUZZ)
   list(APPEND parts tests/fuzz)
 else()
-  list(APPEND parts src/channel src/paging src/programs src/job src/client src/dump src/config src/transport src/node src/launch bench src/cli
+  list(APPEND parts src/channel src/paging src/programs src/job src/client src/arrays src/dump src/config src/transport src/node src/launch bench src/cli
                     bindings examples examples/ocean faults audit packaging)
   if(FDSM_TESTS)
     list(APPEND parts sim spec tests)

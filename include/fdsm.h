@@ -130,6 +130,48 @@ int fdsm_array_list(fdsm_t* dsm, fdsm_array_t* to, size_t capacity, size_t* coun
 /* NumPy's name for an element type, such as "float64". NULL if there is no such type. */
 const char* fdsm_type_name(int type);
 
+/* Tiled arrays: named arrays that are cut into one tile for each rank, with halos around each tile. */
+#define FDSM_TILED_NAME_MAX 52
+enum { FDSM_SPLIT = -1 };
+enum {
+  FDSM_FORTRAN_ORDER = 1, /* The first index varies fastest. Other calls see the extents reversed. */
+  FDSM_NO_CORNERS = 2     /* Refresh only the halos beside the tile's faces, from fewer neighbours. */
+};
+
+typedef struct fdsm_tiling {
+  int32_t type;
+  int32_t dimensions;
+  uint64_t shape[FDSM_DIMENSIONS_MAX]; /* Of the whole array, without halos. */
+  int32_t halo[FDSM_DIMENSIONS_MAX];   /* Cells on each side. */
+  /* Tiles along each axis: a number, 0 for one, or FDSM_SPLIT to have it chosen. If all are 0, the two
+   * slowest axes that have halos are FDSM_SPLIT, or else the slowest. */
+  int32_t parts[FDSM_DIMENSIONS_MAX];
+  int32_t periodic[FDSM_DIMENSIONS_MAX]; /* Otherwise the halos beyond the array are yours to fill. */
+  int32_t flags;
+} fdsm_tiling_t;
+
+typedef struct fdsm_tile {
+  void* data;                          /* The tile with its halos, from the first cell of those. */
+  int64_t extent[FDSM_DIMENSIONS_MAX]; /* Of `data`: count + 2 * halo. */
+  int64_t first[FDSM_DIMENSIONS_MAX];  /* In the whole array, of the cell at `halo` in `data`. */
+  int64_t count[FDSM_DIMENSIONS_MAX];
+  int32_t parts[FDSM_DIMENSIONS_MAX];
+  uint64_t id;
+} fdsm_tile_t;
+
+/* Collective. Finds or makes the array, and gives this rank its tile, which lies in the block and so is part
+ * of every checkpoint. An array that was plain, or cut in another way, is rearranged. Call it after
+ * fdsm_restore. A timeout limits only the wait for the other ranks to call. */
+int fdsm_tile_open(fdsm_t* dsm, const char* name, const fdsm_tiling_t* tiling, fdsm_tile_t* out);
+/* Collective, but waits only for neighbours. Copies their cells into this tile's halos. */
+int fdsm_tile_refresh(fdsm_t* dsm, const fdsm_tile_t* tile);
+/* Copy a box of any named array, plain or tiled, as fdsm_read and fdsm_write would. The memory holds just the
+ * box, in C order. FDSM_INVALID unless the array has that type and number of dimensions. */
+int fdsm_array_get(fdsm_t* dsm, const char* name, int type, int dimensions, const int64_t* first,
+                   const int64_t* count, void* to);
+int fdsm_array_put(fdsm_t* dsm, const char* name, int type, int dimensions, const int64_t* first,
+                   const int64_t* count, const void* from);
+
 /* What this process's node has done since it started, by name, such as "saves". See docs/operating.md. */
 int fdsm_counter(fdsm_t* dsm, const char* name, uint64_t* value);
 

@@ -13,6 +13,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <numeric>
 #include <optional>
 #include <ranges>
 #include <span>
@@ -85,6 +86,53 @@ class Array : public std::span<T> {
   std::array<std::size_t, Dimensions> shape_{};
 };
 
+/// As fdsm_tiling_t, in C order.
+template <std::size_t Dimensions>
+struct Tiling {
+  std::array<std::uint64_t, Dimensions> shape{};
+  std::array<int, Dimensions> halo{};
+  std::array<int, Dimensions> parts{};
+  std::array<bool, Dimensions> periodic{};
+  bool corners = true;
+};
+
+/// This rank's part of a tiled array, as a span that includes the halos. Valid until its Block is gone.
+template <class T, std::size_t Dimensions>
+class Tile : public std::span<T> {
+ public:
+  Tile(fdsm_t* dsm, const fdsm_tile_t& tile)
+      : std::span<T>(static_cast<T*>(tile.data),
+                     static_cast<std::size_t>(std::reduce(tile.extent, tile.extent + Dimensions,
+                                                          std::int64_t{1}, std::multiplies{}))),
+        dsm_(dsm),
+        tile_(tile) {}
+
+  /// The indices of its own cells along an axis, as in `for (auto y : tile.indices(0))`.
+  [[nodiscard]] auto indices(std::size_t axis) const {
+    return std::views::iota(tile_.first[axis], tile_.first[axis] + tile_.count[axis]);
+  }
+
+  /// Unchecked. Takes indices of the whole array, which may reach into the halos.
+  template <std::integral... Index>
+    requires(sizeof...(Index) == Dimensions)
+  [[nodiscard]] T& operator()(Index... index) const noexcept {
+    std::int64_t at = 0;
+    std::size_t axis = 0;
+    ((at = at * tile_.extent[axis] + static_cast<std::int64_t>(index) - origin(axis), ++axis), ...);
+    return this->data()[at];
+  }
+
+  void refresh() { check(fdsm_tile_refresh(dsm_, &tile_)); }
+
+ private:
+  [[nodiscard]] std::int64_t origin(std::size_t axis) const noexcept {
+    return tile_.first[axis] - (tile_.extent[axis] - tile_.count[axis]) / 2;
+  }
+
+  fdsm_t* dsm_;
+  fdsm_tile_t tile_;
+};
+
 /// An attachment to this host's node. Thread-safe. The destructor detaches, and cannot say whether the last
 /// stores were saved: call detach() to know.
 class Block {
@@ -132,6 +180,38 @@ class Block {
     if (found == FDSM_NOT_FOUND) return std::nullopt;
     check(found);
     return Array<T, Dimensions>{map().data(), entry};
+  }
+  /// As in `block.tile<double, 2>("ice", {.shape = {rows, columns}, .halo = {1, 1}})`.
+  template <class T, std::size_t Dimensions>
+    requires(Dimensions <= FDSM_DIMENSIONS_MAX)
+  [[nodiscard]] Tile<T, Dimensions> tile(const std::string& name, const Tiling<Dimensions>& wanted) {
+    fdsm_tiling_t tiling{};
+    tiling.type = type_code<T>();
+    tiling.dimensions = Dimensions;
+    tiling.flags = wanted.corners ? 0 : FDSM_NO_CORNERS;
+    std::ranges::copy(wanted.shape, tiling.shape);
+    std::ranges::copy(wanted.halo, tiling.halo);
+    std::ranges::copy(wanted.parts, tiling.parts);
+    std::ranges::copy(wanted.periodic, tiling.periodic);
+    fdsm_tile_t opened;
+    check(fdsm_tile_open(handle(), name.c_str(), &tiling, &opened));
+    return {handle(), opened};
+  }
+  /// A copy of a box of any array, as in `block.get<double, 2>("ice", {y, 0}, {1, columns})`.
+  template <class T, std::size_t Dimensions>
+  [[nodiscard]] std::vector<T> get(const std::string& name, const std::array<std::int64_t, Dimensions>& first,
+                                   const std::array<std::int64_t, Dimensions>& count) {
+    std::vector<T> cells(cells_in(count));
+    check(fdsm_array_get(handle(), name.c_str(), type_code<T>(), Dimensions, first.data(), count.data(),
+                         cells.data()));
+    return cells;
+  }
+  template <class T, std::size_t Dimensions>
+  void put(const std::string& name, const std::array<std::int64_t, Dimensions>& first,
+           const std::array<std::int64_t, Dimensions>& count, std::span<const T> cells) {
+    if (cells.size() != cells_in(count)) throw Error{FDSM_INVALID, "the cells do not fill the box"};
+    check(fdsm_array_put(handle(), name.c_str(), type_code<T>(), Dimensions, first.data(), count.data(),
+                         cells.data()));
   }
   [[nodiscard]] std::vector<fdsm_array_t> arrays() {
     std::size_t count = 0;
@@ -196,6 +276,8 @@ class Block {
     }
   }
   void checkpoint(std::uint64_t step) { check(fdsm_checkpoint(handle(), step)); }
+  void checkpoint_start(std::uint64_t step) { check(fdsm_checkpoint_start(handle(), step)); }
+  void checkpoint_wait() { check(fdsm_checkpoint_wait(handle())); }
   /// Returns the step of the checkpoint.
   std::uint64_t restore() {
     std::uint64_t step = 0;
@@ -210,6 +292,16 @@ class Block {
   }
 
  private:
+  [[nodiscard]] std::size_t cells_in(std::span<const std::int64_t> count) const {
+    std::size_t cells = 1;
+    for (const std::int64_t extent : count) {
+      if (extent < 0 || (cells != 0 && std::cmp_greater(extent, size() / cells)))
+        throw Error{FDSM_INVALID, "no array has such a box"};
+      cells *= static_cast<std::size_t>(extent);
+    }
+    return cells;
+  }
+
   struct Detach {
     void operator()(fdsm_t* dsm) const noexcept { fdsm_detach(dsm); }
   };

@@ -7,7 +7,7 @@ module fdsm
   implicit none
   private
 
-  public :: fdsm_block, fdsm_message, FDSM_PAGE_SIZE, FDSM_SUM, FDSM_MIN, FDSM_MAX
+  public :: fdsm_block, fdsm_tile, fdsm_message, FDSM_PAGE_SIZE, FDSM_SPLIT, FDSM_SUM, FDSM_MIN, FDSM_MAX
   public :: FDSM_OK, FDSM_INVALID, FDSM_UNAVAILABLE, FDSM_UNKNOWN, FDSM_FENCED, FDSM_HOLDER_DIED, FDSM_NOT_FOUND
 
   ! An attachment to this host's node. Its components are set by attach.
@@ -17,7 +17,7 @@ module fdsm
     integer(int64) :: size = 0          ! In bytes.
   contains
     procedure :: attach, detach, set_timeout, offset_of, sync, prefetch, read, write, fetch_add, compare_swap
-    procedure :: wait_at_least, lock, unlock, barrier, checkpoint, restore, counter
+    procedure :: wait_at_least, lock, unlock, barrier, checkpoint, checkpoint_start, checkpoint_wait, restore, counter
     ! call dsm%array(name, pointer [, shape]) points at a named array. With a shape, or a scalar pointer, it
     ! makes one that is missing. Other languages see the extents in reverse. A failure leaves the pointer as it was.
     generic :: array => array_int8, array_int16, array_int32, array_int64, array_real32, array_real64, &
@@ -36,6 +36,31 @@ module fdsm
     procedure, private :: broadcast_int8, broadcast_int16, broadcast_int32, broadcast_int64, &
       broadcast_real32, broadcast_real64, broadcast_complex32, broadcast_complex64, &
       broadcast_logical, broadcast_text
+    ! call dsm%tile(name, pointer, tile, shape [, halo, parts, periodic, corners]) points at this rank's part of a
+    ! tiled array. The pointer's bounds are indices of the whole array, and include the halos.
+    generic :: tile => tile_int8, tile_int16, tile_int32, tile_int64, &
+      tile_real32, tile_real64, tile_complex32, tile_complex64
+    procedure, private :: tile_int8, tile_int16, tile_int32, tile_int64, &
+      tile_real32, tile_real64, tile_complex32, tile_complex64
+    ! call dsm%get(name, cells [, first]) and dsm%put copy a box of any array, with the shape of `cells`. A scalar
+    ! is the one cell at `first`.
+    generic :: get => get_int8, get_int16, get_int32, get_int64, &
+      get_real32, get_real64, get_complex32, get_complex64
+    procedure, private :: get_int8, get_int16, get_int32, get_int64, &
+      get_real32, get_real64, get_complex32, get_complex64
+    generic :: put => put_int8, put_int16, put_int32, put_int64, &
+      put_real32, put_real64, put_complex32, put_complex64
+    procedure, private :: put_int8, put_int16, put_int32, put_int64, &
+      put_real32, put_real64, put_complex32, put_complex64
+  end type
+
+  ! A rank's own cells of a tiled array go from `first` to `last` along each axis.
+  type :: fdsm_tile
+    integer, allocatable :: first(:), last(:), parts(:)
+    type(c_ptr), private :: handle = c_null_ptr
+    type(fdsm_tile_t), private :: opened
+  contains
+    procedure :: refresh
   end type
 
 contains
@@ -170,6 +195,19 @@ contains
     call check(fdsm_checkpoint(dsm%handle, step), stat)
   end subroutine
 
+  subroutine checkpoint_start(dsm, step, stat)
+    class(fdsm_block), intent(in) :: dsm
+    integer(int64), intent(in) :: step
+    integer, intent(out), optional :: stat
+    call check(fdsm_checkpoint_start(dsm%handle, step), stat)
+  end subroutine
+
+  subroutine checkpoint_wait(dsm, stat)
+    class(fdsm_block), intent(in) :: dsm
+    integer, intent(out), optional :: stat
+    call check(fdsm_checkpoint_wait(dsm%handle), stat)
+  end subroutine
+
   subroutine restore(dsm, step, stat)
     class(fdsm_block), intent(in) :: dsm
     integer(int64), intent(out) :: step
@@ -185,151 +223,76 @@ contains
     call check(fdsm_counter(dsm%handle, trim(name)//c_null_char, count), stat)
   end subroutine
 
-  subroutine array_int8(dsm, name, view, shape, stat)
-    integer(int8), pointer, intent(inout) :: view(..)
-    integer(c_int), parameter :: element = FDSM_INT8
-    include 'point_at_array.inc'
+  subroutine refresh(tile, stat)
+    class(fdsm_tile), intent(in) :: tile
+    integer, intent(out), optional :: stat
+    call check(fdsm_tile_refresh(tile%handle, tile%opened), stat)
   end subroutine
 
-  subroutine array_int16(dsm, name, view, shape, stat)
-    integer(int16), pointer, intent(inout) :: view(..)
-    integer(c_int), parameter :: element = FDSM_INT16
-    include 'point_at_array.inc'
+  include 'each_type.inc'
+
+  logical function open_tile(dsm, name, element, dimensions, tile, shape, halo, parts, periodic, corners, stat)
+    class(fdsm_block), intent(in) :: dsm
+    character(*), intent(in) :: name
+    integer(c_int), intent(in) :: element, dimensions
+    type(fdsm_tile), intent(out) :: tile
+    integer, intent(in) :: shape(:)
+    integer, intent(in), optional :: halo(:), parts(:)
+    logical, intent(in), optional :: periodic(:), corners
+    integer, intent(out), optional :: stat
+    type(fdsm_tiling_t) :: tiling
+    integer(c_int) :: code
+    tiling = fdsm_tiling_t(element, dimensions, flags=FDSM_FORTRAN_ORDER)
+    tiling%shape = max(for_each_axis(name, dimensions, shape), 0)
+    if (present(halo)) tiling%halo = for_each_axis(name, dimensions, halo)
+    if (present(parts)) tiling%parts = for_each_axis(name, dimensions, parts)
+    if (present(periodic)) tiling%periodic = for_each_axis(name, dimensions, merge(1, 0, periodic))
+    if (present(corners)) tiling%flags = tiling%flags + merge(0, FDSM_NO_CORNERS, corners)
+    code = fdsm_tile_open(dsm%handle, trim(name)//c_null_char, tiling, tile%opened)
+    call check(code, stat)
+    open_tile = code == FDSM_OK
+    if (.not. open_tile) return
+    tile%handle = dsm%handle
+    tile%first = int(tile%opened%first(:dimensions)) + 1
+    tile%last = tile%first + int(tile%opened%count(:dimensions)) - 1
+    tile%parts = tile%opened%parts(:dimensions)
+  end function
+
+  subroutine copy_box(dsm, name, element, writes, cells, extents, first, stat)
+    class(fdsm_block), intent(in) :: dsm
+    character(*), intent(in) :: name
+    integer(c_int), intent(in) :: element
+    logical, intent(in) :: writes
+    type(c_ptr), intent(in) :: cells
+    integer, intent(in) :: extents(:)
+    integer, intent(in), optional :: first(:)
+    integer, intent(out), optional :: stat
+    integer(int64) :: from(7), count(7)
+    integer :: n
+    n = size(extents)
+    if (n == 0 .and. present(first)) n = size(first)
+    from = 0
+    count = 1
+    if (present(first)) from = for_each_axis(name, n, first) - 1
+    if (size(extents) > 0) count = for_each_axis(name, n, extents)
+    from(:n) = from(n:1:-1)
+    count(:n) = count(n:1:-1)
+    if (writes) then
+      call check(fdsm_array_put(dsm%handle, trim(name)//c_null_char, element, n, from, count, cells), stat)
+    else
+      call check(fdsm_array_get(dsm%handle, trim(name)//c_null_char, element, n, from, count, cells), stat)
+    end if
   end subroutine
 
-  subroutine array_int32(dsm, name, view, shape, stat)
-    integer(int32), pointer, intent(inout) :: view(..)
-    integer(c_int), parameter :: element = FDSM_INT32
-    include 'point_at_array.inc'
-  end subroutine
-
-  subroutine array_int64(dsm, name, view, shape, stat)
-    integer(int64), pointer, intent(inout) :: view(..)
-    integer(c_int), parameter :: element = FDSM_INT64
-    include 'point_at_array.inc'
-  end subroutine
-
-  subroutine array_real32(dsm, name, view, shape, stat)
-    real(real32), pointer, intent(inout) :: view(..)
-    integer(c_int), parameter :: element = FDSM_FLOAT32
-    include 'point_at_array.inc'
-  end subroutine
-
-  subroutine array_real64(dsm, name, view, shape, stat)
-    real(real64), pointer, intent(inout) :: view(..)
-    integer(c_int), parameter :: element = FDSM_FLOAT64
-    include 'point_at_array.inc'
-  end subroutine
-
-  subroutine array_complex32(dsm, name, view, shape, stat)
-    complex(real32), pointer, intent(inout) :: view(..)
-    integer(c_int), parameter :: element = FDSM_COMPLEX64
-    include 'point_at_array.inc'
-  end subroutine
-
-  subroutine array_complex64(dsm, name, view, shape, stat)
-    complex(real64), pointer, intent(inout) :: view(..)
-    integer(c_int), parameter :: element = FDSM_COMPLEX128
-    include 'point_at_array.inc'
-  end subroutine
-
-  subroutine allreduce_int8(dsm, values, op, stat)
-    integer(int8), target, contiguous, intent(inout) :: values(..)
-    integer(c_int), parameter :: element = FDSM_INT8
-    include 'allreduce.inc'
-  end subroutine
-
-  subroutine allreduce_int16(dsm, values, op, stat)
-    integer(int16), target, contiguous, intent(inout) :: values(..)
-    integer(c_int), parameter :: element = FDSM_INT16
-    include 'allreduce.inc'
-  end subroutine
-
-  subroutine allreduce_int32(dsm, values, op, stat)
-    integer(int32), target, contiguous, intent(inout) :: values(..)
-    integer(c_int), parameter :: element = FDSM_INT32
-    include 'allreduce.inc'
-  end subroutine
-
-  subroutine allreduce_int64(dsm, values, op, stat)
-    integer(int64), target, contiguous, intent(inout) :: values(..)
-    integer(c_int), parameter :: element = FDSM_INT64
-    include 'allreduce.inc'
-  end subroutine
-
-  subroutine allreduce_real32(dsm, values, op, stat)
-    real(real32), target, contiguous, intent(inout) :: values(..)
-    integer(c_int), parameter :: element = FDSM_FLOAT32
-    include 'allreduce.inc'
-  end subroutine
-
-  subroutine allreduce_real64(dsm, values, op, stat)
-    real(real64), target, contiguous, intent(inout) :: values(..)
-    integer(c_int), parameter :: element = FDSM_FLOAT64
-    include 'allreduce.inc'
-  end subroutine
-
-  subroutine allreduce_complex32(dsm, values, op, stat)
-    complex(real32), target, contiguous, intent(inout) :: values(..)
-    integer(c_int), parameter :: element = FDSM_COMPLEX64
-    include 'allreduce.inc'
-  end subroutine
-
-  subroutine allreduce_complex64(dsm, values, op, stat)
-    complex(real64), target, contiguous, intent(inout) :: values(..)
-    integer(c_int), parameter :: element = FDSM_COMPLEX128
-    include 'allreduce.inc'
-  end subroutine
-
-  subroutine broadcast_int8(dsm, data, root, stat)
-    integer(int8), target, contiguous, intent(inout) :: data(..)
-    include 'broadcast.inc'
-  end subroutine
-
-  subroutine broadcast_int16(dsm, data, root, stat)
-    integer(int16), target, contiguous, intent(inout) :: data(..)
-    include 'broadcast.inc'
-  end subroutine
-
-  subroutine broadcast_int32(dsm, data, root, stat)
-    integer(int32), target, contiguous, intent(inout) :: data(..)
-    include 'broadcast.inc'
-  end subroutine
-
-  subroutine broadcast_int64(dsm, data, root, stat)
-    integer(int64), target, contiguous, intent(inout) :: data(..)
-    include 'broadcast.inc'
-  end subroutine
-
-  subroutine broadcast_real32(dsm, data, root, stat)
-    real(real32), target, contiguous, intent(inout) :: data(..)
-    include 'broadcast.inc'
-  end subroutine
-
-  subroutine broadcast_real64(dsm, data, root, stat)
-    real(real64), target, contiguous, intent(inout) :: data(..)
-    include 'broadcast.inc'
-  end subroutine
-
-  subroutine broadcast_complex32(dsm, data, root, stat)
-    complex(real32), target, contiguous, intent(inout) :: data(..)
-    include 'broadcast.inc'
-  end subroutine
-
-  subroutine broadcast_complex64(dsm, data, root, stat)
-    complex(real64), target, contiguous, intent(inout) :: data(..)
-    include 'broadcast.inc'
-  end subroutine
-
-  subroutine broadcast_logical(dsm, data, root, stat)
-    logical, target, contiguous, intent(inout) :: data(..)
-    include 'broadcast.inc'
-  end subroutine
-
-  subroutine broadcast_text(dsm, data, root, stat)
-    character(*), target, contiguous, intent(inout) :: data(..)
-    include 'broadcast.inc'
-  end subroutine
+  function for_each_axis(name, dimensions, numbers) result(padded)
+    character(*), intent(in) :: name
+    integer, intent(in) :: dimensions, numbers(:)
+    integer :: padded(7)
+    if (size(numbers) /= dimensions .or. dimensions > size(padded)) &
+      call give_up("array '"//trim(name)//"': give one number for each of its 7 or fewer dimensions")
+    padded = 0
+    padded(:dimensions) = numbers
+  end function
 
   integer function or_else(given, usual)
     integer, intent(in), optional :: given

@@ -22,7 +22,27 @@ module fdsm_c
     integer(c_int64_t) :: shape(7), offset, bytes
   end type
 
+  integer(c_int), parameter :: FDSM_SPLIT = -1, FDSM_FORTRAN_ORDER = 1, FDSM_NO_CORNERS = 2
+  type, bind(c) :: fdsm_tiling_t
+    integer(c_int32_t) :: type, dimensions
+    integer(c_int64_t) :: shape(7) = 0
+    integer(c_int32_t) :: halo(7) = 0, parts(7) = 0, periodic(7) = 0, flags = 0
+  end type
+  type, bind(c) :: fdsm_tile_t
+    type(c_ptr) :: data = c_null_ptr
+    integer(c_int64_t) :: extent(7) = 0, first(7) = 0, count(7) = 0
+    integer(c_int32_t) :: parts(7) = 0
+    integer(c_int64_t) :: id = 0
+  end type
+
   abstract interface
+    integer(c_int) function on_box(dsm, name, type, dimensions, first, count, cells) bind(c)
+      import
+      type(c_ptr), value :: dsm, cells
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: type, dimensions
+      integer(c_int64_t), intent(in) :: first(*), count(*)
+    end function
     integer(c_int) function on_handle(dsm) bind(c)
       import
       type(c_ptr), value :: dsm
@@ -42,9 +62,12 @@ module fdsm_c
   procedure(on_handle), bind(c) :: fdsm_ranks
   procedure(on_handle), bind(c) :: fdsm_sync
   procedure(on_handle), bind(c) :: fdsm_barrier
+  procedure(on_handle), bind(c) :: fdsm_checkpoint_wait
   procedure(on_number), bind(c) :: fdsm_set_timeout
   procedure(on_number), bind(c) :: fdsm_lock
   procedure(on_number), bind(c) :: fdsm_unlock
+  procedure(on_box), bind(c) :: fdsm_array_get
+  procedure(on_box), bind(c) :: fdsm_array_put
   procedure(name_of_code), bind(c) :: fdsm_strerror
   procedure(name_of_code), bind(c) :: fdsm_type_name
 
@@ -107,6 +130,11 @@ module fdsm_c
       type(c_ptr), value :: dsm
       integer(c_int64_t), value :: step
     end function
+    integer(c_int) function fdsm_checkpoint_start(dsm, step) bind(c)
+      import
+      type(c_ptr), value :: dsm
+      integer(c_int64_t), value :: step
+    end function
     integer(c_int) function fdsm_restore(dsm, step) bind(c)
       import
       type(c_ptr), value :: dsm
@@ -151,6 +179,18 @@ module fdsm_c
       type(fdsm_array_t), intent(out) :: to(*)
       integer(c_size_t), value :: capacity
       integer(c_size_t), intent(out) :: count
+    end function
+    integer(c_int) function fdsm_tile_open(dsm, name, tiling, tile) bind(c)
+      import
+      type(c_ptr), value :: dsm
+      character(kind=c_char), intent(in) :: name(*)
+      type(fdsm_tiling_t), intent(in) :: tiling
+      type(fdsm_tile_t), intent(out) :: tile
+    end function
+    integer(c_int) function fdsm_tile_refresh(dsm, tile) bind(c)
+      import
+      type(c_ptr), value :: dsm
+      type(fdsm_tile_t), intent(in) :: tile
     end function
     integer(c_int) function fdsm_counter(dsm, name, count) bind(c)
       import

@@ -6,12 +6,22 @@
 
 namespace fdsm::arrays {
 
+/// Leaves the cause for fdsm_last_error(), and returns the code.
+inline int report(const Refusal& refusal) {
+  fail(Outcome::invalid, refusal.cause);
+  return refusal.code;
+}
+
+[[nodiscard]] inline Checked<Answer> ask(Connection& connection, const Call& call, Timeout timeout) {
+  Answer answer = connection.call(call, timeout);
+  if (answer.outcome != Outcome::ok) return refuse(last_error(), raw(answer.outcome));
+  return answer;
+}
+
 /// `connection` must outlive the result. The timeout is for each page.
 [[nodiscard]] inline Directory directory_behind(Connection& connection, Timeout timeout = {}) {
-  const auto ask = [&connection, timeout](const Call& call) -> Checked<Answer> {
-    Answer answer = connection.call(call, timeout);
-    if (answer.outcome != Outcome::ok) return refuse(last_error(), raw(answer.outcome));
-    return answer;
+  const auto ask = [&connection, timeout](const Call& call) {
+    return arrays::ask(connection, call, timeout);
   };
   const Layout layout = connection.layout();
   return Directory{{

@@ -6,6 +6,7 @@
 #include "dump/image.h"
 #include "dump/npy.h"
 #include "dump/step.h"
+#include "dump/tiled.h"
 #include "job/pin.h"
 
 namespace fdsm::cli {
@@ -63,8 +64,15 @@ class Dump {
     FDSM_TRY(array);
     const std::string header = header_of(*array);
     const dump::Extent extent = extent_of(*array, header);
-    const auto lost = lost_ranges(*health, *config, {extent.in_block, extent.in_block + extent.bytes});
+    const auto [first, end] = *array ? (*array)->bounds() : std::pair{extent.in_block, extent.bytes};
+    const auto lost = lost_ranges(*health, *config, {first, end});
     if (lost.empty()) return false;
+    if (*array && (*array)->tiled()) {
+      return fail(
+          fmt::format("{} went with three forgotten keepers, and the array is tiled. --salvage --format raw, "
+                      "without --array, copies the rest of the block",
+                      describe(lost)));
+    }
     if (!options_.salvage || format_ == Format::image) {
       return fail(fmt::format(
           "{} went with three forgotten keepers. --salvage, with --format raw or --array, copies the rest",
@@ -86,20 +94,21 @@ class Dump {
   }
 
  private:
-  Result<std::optional<arrays::Array>> chosen_array() const {
+  Result<std::optional<arrays::Premises>> chosen_array() const {
     if (!options_.array) return std::nullopt;
-    const auto array = session_.directory().find(*options_.array);
+    const auto array = session_.directory().list().and_then(
+        [&](const auto& all) { return arrays::Premises::find(*options_.array, all); });
     if (!array) return fail(array.error().cause + "; see `fdsm arrays`");
     return *array;
   }
 
-  [[nodiscard]] std::string header_of(const std::optional<arrays::Array>& array) const {
-    return array && format_ == Format::npy ? dump::npy_header(*array) : "";
+  [[nodiscard]] std::string header_of(const std::optional<arrays::Premises>& array) const {
+    return array && format_ == Format::npy ? dump::npy_header(array->array()) : "";
   }
 
-  [[nodiscard]] dump::Extent extent_of(const std::optional<arrays::Array>& array,
+  [[nodiscard]] dump::Extent extent_of(const std::optional<arrays::Premises>& array,
                                        std::string_view header) const {
-    return array ? dump::Extent{array->offset, header.size(), array->bytes}
+    return array ? dump::Extent{array->array().offset, header.size(), array->array().bytes}
                  : dump::Extent{.bytes = session_.block_bytes()};
   }
 
@@ -133,8 +142,13 @@ class Dump {
     FDSM_TRY(file.write(0, std::as_bytes(std::span{header})));
     const dump::Extent extent = extent_of(*array, header);
     Progress progress{"dumping", extent.bytes, options_.quiet};
-    const auto summary = dump::copy_out({session_.connection(), session_.cluster().timeout, pin}, file,
-                                        extent, std::ref(progress));
+    const dump::Cluster cluster{session_.connection(), session_.cluster().timeout, pin};
+    const auto summary =
+        *array && (*array)->tiled()
+            ? dump::copy_out(cluster, **array, file, extent.in_file, std::ref(progress)).map([] {
+                return dump::Summary{};
+              })
+            : dump::copy_out(cluster, file, extent, std::ref(progress));
     FDSM_TRY(summary);
     outcome_ = progress.outcome();
     if (format_ != Format::image) return extent.in_file + extent.bytes;

@@ -1,4 +1,5 @@
 // fdsm load. Everything is checked, and a plan made, before the first change.
+#include "arrays/tiled.h"
 #include "cli/data.h"
 #include "cli/progress.h"
 #include "dump/image.h"
@@ -131,6 +132,16 @@ Result<> name_arrays(const Plan& plan, const DataSession& session) {
   return {};
 }
 
+/// The file's cells go in as a plain array's, and the next job cuts them into tiles.
+Result<> untile(const Situation& now, const DataSession& session) {
+  if (!now.options.array) return {};
+  const auto premises = in_words(session.directory().list().and_then(
+      [&](const auto& all) { return arrays::Premises::find(*now.options.array, all); }));
+  FDSM_TRY(premises);
+  if (!premises->tiled()) return {};
+  return in_words(premises->write_heading(session.cluster(), {arrays::Heading::State::plain}));
+}
+
 /// Returns what was done, in words.
 Result<std::string> carry_out(const Plan& plan, const Situation& now, const DataSession& session,
                               job::JobRecord before) {
@@ -142,6 +153,7 @@ Result<std::string> carry_out(const Plan& plan, const Situation& now, const Data
   Progress progress{"loading", plan.copy.bytes + plan.erase.bytes, now.options.quiet};
   // New names claim their place first. Old ones stay as long as the old checkpoint that they describe.
   if (!plan.forget_names) FDSM_TRY(name_arrays(plan, session));
+  FDSM_TRY(untile(now, session));
   FDSM_TRY(plan.source ? dump::copy_in(plan.source, session.cluster(), plan.copy, std::ref(progress))
                        : dump::copy_in(now.file, session.cluster(), plan.copy, std::ref(progress)));
   FDSM_TRY(dump::fill_with_zeros(session.cluster(), plan.erase, std::ref(progress)));

@@ -5,6 +5,7 @@
 
 #include "client/handle.h"
 #include "client/mapping.h"
+#include "client/tiles.h"
 
 namespace fdsm {
 
@@ -17,6 +18,7 @@ struct Attachment : fdsm_handle {
   std::unique_ptr<NodeLink> link;
   std::mutex mapping_mutex;
   std::unique_ptr<Mapping> mapping;
+  OpenTiles tiles;
   std::atomic<std::uint64_t> last_awaited = 0;  ///< The value of the last wait that went to the node.
 
   [[nodiscard]] std::uint64_t size() const { return link->layout().block_pages() * page_size; }

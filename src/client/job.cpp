@@ -1,7 +1,7 @@
 // The C API's calls about the job.
 #include <mutex>
 
-#include "client/handle.h"
+#include "client/attachment.h"
 #include "job/participant.h"
 
 namespace fdsm {
@@ -69,9 +69,11 @@ int fdsm_checkpoint_wait(fdsm_t* dsm) {
 }
 
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
-  return fdsm::as_participant(dsm, [&](fdsm::job::Participant& participant) {
+  const int code = fdsm::as_participant(dsm, [&](fdsm::job::Participant& participant) {
     return participant.restore(dsm->timeout()).map([&](std::uint64_t restored) {
       if (step != nullptr) *step = restored;
     });
   });
+  if (code != FDSM_OK) return code;
+  return fdsm::with_attachment(dsm, [](fdsm::Attachment& self) { return self.tiles.after_restore(); });
 }

@@ -83,6 +83,10 @@ std::string call_of(const Purpose& purpose) {
       return "fdsm_restore";
     case Purpose::Kind::exit:
       return "exit";
+    case Purpose::Kind::tile_open:
+      return "fdsm_tile_open";
+    case Purpose::Kind::tile_refresh:
+      return "fdsm_tile_refresh";
   }
   return {};
 }
@@ -100,7 +104,10 @@ std::string describe_dissent(const Tally& tally) {
   }
   const std::string first = call_of(tally.first.purpose);
   std::string second = call_of(tally.dissent.purpose);
-  if (first == second) second += " but is at another point of it";
+  if (first == second) {
+    const bool same_arguments = tally.first.purpose.argument == tally.dissent.purpose.argument;
+    second += same_arguments ? " but is at another point of it" : " with another array or tiling";
+  }
   return fmt::format(
       "rank {} called {} where rank {} called {}; every rank must make the same collective "
       "calls in the same order",

@@ -32,13 +32,15 @@ struct Purpose {
     checkpoint,
     checkpoint_start,
     restore,
-    exit
+    exit,
+    tile_open,
+    tile_refresh,
   };
   Kind kind = Kind::barrier;
   Element element = Element::byte;
   Reduction reduction = Reduction::none;
   std::uint32_t root = 0;
-  std::uint64_t argument = 0;  ///< The call's step, or its count of elements.
+  std::uint64_t argument = 0;  ///< The call's step, its count of elements, or a hash of its arguments.
   std::uint32_t part = 0;      ///< Which of the call's meetings this is.
   std::uint32_t bytes = 0;     ///< Of the values that this meeting carries.
   bool operator==(const Purpose&) const = default;

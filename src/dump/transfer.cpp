@@ -94,11 +94,7 @@ Result<std::vector<Answer>> ask(Cluster cluster, const Piece& piece, const std::
 Result<std::vector<Answer>> read_pages(Cluster cluster, const Piece& piece,
                                        std::span<const std::size_t> indices) {
   std::vector<Call> reads;
-  for (const std::size_t index : indices) {
-    const PageId page = piece.page(index);
-    reads.push_back(cluster.pin.checkpoint != 0 ? Call{call::ReadPinned{page, cluster.pin}}
-                                                : call::Read{page});
-  }
+  for (const std::size_t index : indices) reads.push_back(cluster.read(piece.page(index)));
   return ask(cluster, piece, reads);
 }
 

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "client/connection.h"
+#include "arrays/tiled.h"
 #include "dump/file.h"
 
 namespace fdsm::dump {
@@ -26,11 +26,7 @@ struct Summary {
 };
 
 /// A cluster, and how long to wait for each batch of its pages.
-struct Cluster {
-  Connection& connection;
-  Timeout timeout;
-  Pin pin{};  ///< If there is one, pages are read as its checkpoint has them.
-};
+using Cluster = arrays::Reach;
 
 /// For when a call about those bytes of the block has just failed.
 [[nodiscard]] Error out_of_reach(Extent extent);

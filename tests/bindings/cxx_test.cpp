@@ -97,4 +97,32 @@ TEST(CxxBinding, CollectivesTakeNumbersRangesAndPlainObjects) {
   EXPECT_EQ(code_of([&] { block().broadcast(news, ranks); }), FDSM_INVALID);
 }
 
+TEST(CxxBinding, ACollectiveTileTakesTheWholeArraysIndices) {
+  auto ring = block().tile<int, 2>("ring", {.shape = {6, 9}, .halo = {0, 2}, .periodic = {false, true}});
+  for (const auto y : ring.indices(0)) {
+    for (const auto x : ring.indices(1)) ring(y, x) = static_cast<int>(10 * y + x);
+  }
+  ring.refresh();
+  const auto left = ring.indices(1).front() - 2;
+  EXPECT_EQ(ring(5, left), 50 + (left + 9) % 9);
+  EXPECT_EQ(ring.size(), 6 * (ring.indices(1).size() + 4));
+  block().barrier();
+  if (block().rank() == 0) block().put<int, 2>("ring", {1, 2}, {1, 2}, std::array{-1, -2});
+  block().barrier();
+  EXPECT_EQ((block().get<int, 2>("ring", {1, 1}, {2, 3})), (std::vector{11, -1, -2, 21, 22, 23}));
+  EXPECT_EQ(code_of([] { return block().get<int, 2>("ring", {1, 8}, {1, 2}); }), FDSM_INVALID);
+  EXPECT_EQ(code_of([] { return block().find<int, 2>("ring"); }), FDSM_INVALID);
+}
+
+TEST(CxxBinding, ACollectiveCheckpointThatIsStartedLeavesOutLaterStores) {
+  (void)block().restore();
+  int& mine = block().array<int>("overlap", block().ranks())(block().rank());
+  mine = 1;
+  block().checkpoint_start(7);
+  mine = 2;
+  block().checkpoint_wait();
+  EXPECT_EQ(block().restore(), 7);
+  EXPECT_EQ(mine, 1);
+}
+
 }  // namespace

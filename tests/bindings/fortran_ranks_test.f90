@@ -7,6 +7,8 @@ program fortran_ranks_test
 
   call dsm%attach()
   call collectives()
+  call tiles()
+  call overlap()
   call dsm%detach()
 
 contains
@@ -34,6 +36,46 @@ contains
     done = dsm%rank == 0
     call dsm%broadcast(done)
     call expect(done, 'a broadcast from rank 0')
+  end subroutine
+
+  subroutine tiles()
+    type(fdsm_tile) :: tile
+    integer, pointer :: t(:, :, :) => null()
+    integer :: x, y, cell, box(3, 1, 2), stat
+    call dsm%tile('t', t, tile, [9, 6, 2], halo=[1, 1, 0], parts=[3, 1, 1], stat=stat)
+    call expect(stat == FDSM_INVALID .and. .not. associated(t), 'three parts do not suit four ranks')
+    call dsm%tile('t', t, tile, [9, 6, 2], halo=[2, 1, 0], parts=[2, FDSM_SPLIT, 1], periodic=[.true., .true., .false.])
+    call expect(all(tile%parts == [2, 2, 1]), 'the parts')
+    call expect(all(lbound(t) == tile%first - [2, 1, 0]) .and. all(ubound(t) == tile%last + [2, 1, 0]), 'the bounds')
+    do concurrent(x=tile%first(1):tile%last(1), y=tile%first(2):tile%last(2))
+      t(x, y, :) = [100, 200] + 10*y + x
+    end do
+    call tile%refresh()
+    do y = lbound(t, 2), ubound(t, 2)
+      do x = lbound(t, 1), ubound(t, 1)
+        call expect(t(x, y, 2) == 200 + 10*(modulo(y - 1, 6) + 1) + modulo(x - 1, 9) + 1, 'halos and corners wrap')
+      end do
+    end do
+    call dsm%barrier()
+    if (dsm%rank == 3) call dsm%put('t', -1, [5, 2, 1])
+    call dsm%barrier()
+    call dsm%get('t', box, [4, 2, 1])
+    call expect(all(pack(box, .true.) == [124, -1, 126, 224, 225, 226]), 'a box across two tiles')
+    call dsm%get('t', cell, [9, 6, 2])
+    call expect(cell == 269, 'one cell')
+  end subroutine
+
+  subroutine overlap()
+    integer, pointer :: marks(:)
+    integer(int64) :: step
+    call dsm%restore(step)
+    call dsm%array('marks', marks, [4])
+    marks(dsm%rank + 1) = 1
+    call dsm%checkpoint_start(2_int64**33)
+    marks(dsm%rank + 1) = 2
+    call dsm%checkpoint_wait()
+    call dsm%restore(step)
+    call expect(step == 2_int64**33 .and. all(marks == 1), 'a checkpoint that is started leaves out later stores')
   end subroutine
 
   subroutine expect(holds, what)

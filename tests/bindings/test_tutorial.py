@@ -17,7 +17,7 @@ class Tutorial(UserTest):
         self.assertEqual({kind for kind, _ in blocks}, {"sh", "c", "diff", "console"})
         for kind, text in blocks:
             if kind == "c":
-                (self.folder / "heat.c").write_text(text)
+                (self.folder / text.split()[1].rstrip(":")).write_text(text)
             elif kind == "diff":
                 subprocess.run(
                     ["patch", "--batch", "--fuzz=0"], input=text, text=True, cwd=self.folder, check=True

@@ -78,6 +78,21 @@ class Values(UserTest):
             """,
         )
 
+    def test_a_checkpoint_that_is_started_leaves_out_later_results(self):
+        self.job(
+            3,
+            """
+            block.restore()
+            mine = block.array("marks", (ranks, 1))[rank]
+            mine[:] = 1
+            block.checkpoint_start(7)
+            assert block.allreduce(mine) == 3
+            if rank == 1:
+                block.checkpoint_wait()
+            assert block.restore() == 7 and mine == 1
+            """,
+        )
+
     def test_a_long_sum_goes_on_after_each_timeout(self):
         output = self.job(
             2,

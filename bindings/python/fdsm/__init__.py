@@ -8,6 +8,7 @@ with fdsm.attach() as block:
 
 from ._block import ArrayInfo, Block, Lock, attach
 from ._errors import Error, Fenced, HolderDied, Invalid, NotFound, Unavailable, Unknown
+from ._tiles import Tile
 
 PAGE_SIZE = 4096
 
@@ -21,6 +22,7 @@ __all__ = [
     "Invalid",
     "Lock",
     "NotFound",
+    "Tile",
     "Unavailable",
     "Unknown",
     "attach",

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
-import itertools
 import math
 import operator
 import os
@@ -14,42 +13,17 @@ from dataclasses import dataclass
 from typing import Any, Literal, TypeVar, cast
 
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from ._errors import HolderDied, Invalid, check
-from ._interrupts import call_interruptibly
+from ._arguments import DTYPES, text, type_code, unsigned
+from ._attachment import Attachment
+from ._errors import HolderDied, Invalid, NotFound, check
 from ._library import ArrayEntry, c
+from ._tiles import Box, Numbers, Tile, Where, tiling_of
 
-_DTYPES: dict[int, np.dtype[Any]] = {
-    code: np.dtype(c.fdsm_type_name(code).decode())
-    for code in itertools.takewhile(c.fdsm_type_name, itertools.count(1))
-}
-_TYPE_CODES = {dtype: code for code, dtype in _DTYPES.items()}
 _DETACH_LIMIT_MS = 1000
 _OPS = {"sum": 1, "min": 2, "max": 3}
 _Values = TypeVar("_Values", bound="complex | np.number[Any] | NDArray[Any]")
-
-
-def _unsigned(what: str, value: int, bits: int = 64) -> int:
-    """ctypes would silently wrap a number that does not fit."""
-    number = operator.index(value)
-    if number < 0 or number >> bits:
-        raise Invalid(f"{what} must be 0 to 2**{bits} - 1, not {number}")
-    return number
-
-
-def _text(value: str | os.PathLike[str]) -> bytes:
-    encoded = os.fsencode(value)
-    if b"\0" in encoded:
-        raise Invalid(f"{value!r} holds a null character")
-    return encoded
-
-
-def _type_code(dtype: DTypeLike) -> int:
-    code = _TYPE_CODES.get(np.dtype(dtype))
-    if code is None:
-        raise Invalid(f"arrays hold {', '.join(map(str, _TYPE_CODES))}; not {np.dtype(dtype)}")
-    return code
 
 
 @contextlib.contextmanager
@@ -77,45 +51,8 @@ class ArrayInfo:
     @classmethod
     def _of(cls, entry: ArrayEntry) -> ArrayInfo:
         return cls(
-            os.fsdecode(entry.name), _DTYPES[entry.type], tuple(entry.shape[: entry.dimensions]), entry.offset
+            os.fsdecode(entry.name), DTYPES[entry.type], tuple(entry.shape[: entry.dimensions]), entry.offset
         )
-
-
-class _Attachment:
-    """An fdsm_t. The Block and every view refer to it, and it detaches when the last of them has gone."""
-
-    def __init__(self, handle: int) -> None:
-        self.handle = handle
-        self._pid = os.getpid()
-        self._base: int | None = None
-
-    def __del__(self, getpid: Callable[[], int] = os.getpid, library: ctypes.CDLL = c) -> None:
-        # The defaults outlive this module at exit. A forked child does not own its parent's attachment.
-        if getpid() == self._pid:
-            library.fdsm_detach(self.handle)
-
-    def call(self, function: Callable[..., int], *arguments: object) -> None:
-        check(call_interruptibly(function, self.handle, arguments))
-
-    @property
-    def base(self) -> int:
-        if self._base is None:
-            base = c_void_p()
-            self.call(c.fdsm_map, base)
-            self._base = base.value
-        return self._base or 0
-
-    def view(self, offset: int, shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
-        interface = {"version": 3, "data": (self.base + offset, False), "shape": shape, "typestr": dtype.str}
-        return np.asarray(_Region(interface, self))
-
-
-@dataclass
-class _Region:
-    """The `base` of a view, which keeps the mapping alive."""
-
-    __array_interface__: dict[str, object]
-    attachment: _Attachment
 
 
 class Block:
@@ -123,14 +60,14 @@ class Block:
 
     def __init__(self, socket: str | os.PathLike[str] | None = None) -> None:
         handle = c_void_p()
-        check(c.fdsm_attach(None if socket is None else _text(socket), handle))
-        self._attachment: _Attachment | None = _Attachment(handle.value or 0)
+        check(c.fdsm_attach(None if socket is None else text(socket), handle))
+        self._attachment: Attachment | None = Attachment(handle.value or 0)
         self.size: int = c.fdsm_size(handle)
         self.rank: int = c.fdsm_rank(handle)
         self.ranks: int = c.fdsm_ranks(handle)
 
     @property
-    def _open(self) -> _Attachment:
+    def _open(self) -> Attachment:
         if self._attachment is None:
             raise Invalid("the block is closed")
         return self._attachment
@@ -160,25 +97,25 @@ class Block:
         """Limits how long each later call waits. None, the default, waits for ever."""
         if seconds is not None and not seconds > 0:
             raise Invalid(f"a timeout must be above zero, or None, not {seconds}")
-        milliseconds = _unsigned("a timeout in ms", math.ceil((seconds or 0) * 1000), 32)
+        milliseconds = unsigned("a timeout in ms", math.ceil((seconds or 0) * 1000), 32)
         self._open.call(c.fdsm_set_timeout, milliseconds)
 
     def array(self, name: str, shape: int | Sequence[int], dtype: DTypeLike = np.float64) -> NDArray[Any]:
         """Finds or makes the array. The result is the shared memory itself, not a copy."""
-        code = _type_code(dtype)
+        code = type_code(dtype)
         extents = [
-            _unsigned("an extent", extent) for extent in (shape if isinstance(shape, Sequence) else [shape])
+            unsigned("an extent", extent) for extent in (shape if isinstance(shape, Sequence) else [shape])
         ]
         entry = ArrayEntry()
         self._open.call(
-            c.fdsm_array_create, _text(name), code, len(extents), (c_uint64 * len(extents))(*extents), entry
+            c.fdsm_array_create, text(name), code, len(extents), (c_uint64 * len(extents))(*extents), entry
         )
         return self._view(entry)
 
     def __getitem__(self, name: str) -> NDArray[Any]:
         """An array that exists already."""
         entry = ArrayEntry()
-        self._open.call(c.fdsm_array_find, _text(name), entry)
+        self._open.call(c.fdsm_array_find, text(name), entry)
         return self._view(entry)
 
     def __contains__(self, name: str) -> bool:
@@ -187,6 +124,44 @@ class Block:
     def _view(self, entry: ArrayEntry) -> NDArray[Any]:
         info = ArrayInfo._of(entry)
         return self._open.view(info.offset, info.shape, info.dtype)
+
+    def tile(
+        self,
+        name: str,
+        shape: Numbers,
+        dtype: DTypeLike = np.float64,
+        *,
+        halo: Numbers = 0,
+        parts: Numbers = 0,
+        periodic: bool | Sequence[bool] = False,
+        corners: bool = True,
+        order: Literal["C", "F"] = "C",
+    ) -> Tile:
+        """This rank's part of a tiled array, which is made if it is missing. Every rank must call it.
+
+        `halo`, `parts` and `periodic` are for each axis, or one for all. A part of -1 is left to fdsm.
+        """
+        return Tile(self._open, name, tiling_of(shape, dtype, halo, parts, periodic, corners, order))
+
+    def get(self, name: str, where: Where = ()) -> Any:
+        """A copy of any array, plain or tiled, or of a box such as `numpy.s_[3, 10:20]`."""
+        box = self._box(name, where)
+        cells = np.empty(box.shape, box.dtype)
+        box.copy(self._open, c.fdsm_array_get, cells)
+        return cells[()]
+
+    def put(self, name: str, values: ArrayLike, where: Where = ()) -> None:
+        """As `array[where] = values` on any array, plain or tiled. Returns once that is saved."""
+        box = self._box(name, where)
+        cells = np.empty(box.shape, box.dtype)
+        cells[...] = values
+        box.copy(self._open, c.fdsm_array_put, cells)
+
+    def _box(self, name: str, where: Where) -> Box:
+        info = self.arrays().get(name)
+        if info is None:
+            raise NotFound(f"there is no array '{name}'")
+        return Box(name, info.dtype, info.shape, where)
 
     def arrays(self) -> dict[str, ArrayInfo]:
         """Every array, in the order of their offsets."""
@@ -218,16 +193,16 @@ class Block:
         self._open.call(c.fdsm_prefetch, self.offset_of(view), view.nbytes, for_writing)
 
     def read(self, offset: int, count: int) -> bytes:
-        if _unsigned("a count", count) > self.size:
+        if unsigned("a count", count) > self.size:
             raise Invalid(f"cannot read {count} bytes from a block of {self.size}")
         buffer = ctypes.create_string_buffer(operator.index(count))
-        self._open.call(c.fdsm_read, _unsigned("an offset", offset), buffer, len(buffer))
+        self._open.call(c.fdsm_read, unsigned("an offset", offset), buffer, len(buffer))
         return buffer.raw
 
     def write(self, offset: int, data: bytes | bytearray | memoryview | NDArray[Any]) -> None:
         """Returns once the bytes are saved."""
         raw = data.tobytes() if isinstance(data, np.ndarray) else bytes(memoryview(data))
-        self._open.call(c.fdsm_write, _unsigned("an offset", offset), raw, len(raw))
+        self._open.call(c.fdsm_write, unsigned("an offset", offset), raw, len(raw))
 
     def _word(self, function: Callable[..., int], *arguments: object) -> int:
         word = c_uint64()
@@ -236,15 +211,15 @@ class Block:
 
     def fetch_add(self, offset: int, delta: int) -> int:
         """Adds modulo 2**64, so `delta` may be negative. Returns the word that was there."""
-        return self._word(c.fdsm_fetch_add, _unsigned("an offset", offset), operator.index(delta))
+        return self._word(c.fdsm_fetch_add, unsigned("an offset", offset), operator.index(delta))
 
     def compare_swap(self, offset: int, expected: int, desired: int) -> int:
         """Returns the word that was there."""
-        words = _unsigned("a word", expected), _unsigned("a word", desired)
-        return self._word(c.fdsm_compare_swap, _unsigned("an offset", offset), *words)
+        words = unsigned("a word", expected), unsigned("a word", desired)
+        return self._word(c.fdsm_compare_swap, unsigned("an offset", offset), *words)
 
     def wait_at_least(self, offset: int, value: int) -> None:
-        self._open.call(c.fdsm_wait_at_least, _unsigned("an offset", offset), _unsigned("a word", value))
+        self._open.call(c.fdsm_wait_at_least, unsigned("an offset", offset), unsigned("a word", value))
 
     def lock(self, number: int, repair: Callable[[], object] | None = None) -> Lock:
         """One of the block's locks, not yet held: `with block.lock(7): ...`."""
@@ -261,7 +236,7 @@ class Block:
         if not isinstance(values, (np.ndarray, np.number, int, float, complex)):
             raise Invalid(f"allreduce takes a number or a NumPy array, not {type(values).__name__}")
         with _in_c_order(np.asarray(values)) as array:
-            code = _type_code(array.dtype)
+            code = type_code(array.dtype)
             self._open.call(c.fdsm_allreduce, array.ctypes.data, array.size, code, _OPS[op])
         if isinstance(values, np.ndarray):
             return cast(_Values, values)
@@ -274,11 +249,19 @@ class Block:
         if not isinstance(data, np.ndarray) or data.dtype.hasobject:
             raise Invalid("broadcast works in place, on a bytearray or a NumPy array that holds no objects")
         with _in_c_order(data) as array:
-            self._open.call(c.fdsm_broadcast, array.ctypes.data, array.nbytes, _unsigned("a root", root, 31))
+            self._open.call(c.fdsm_broadcast, array.ctypes.data, array.nbytes, unsigned("a root", root, 31))
 
     def checkpoint(self, step: int) -> None:
         """A barrier that saves all stores and keeps the block as it stands."""
-        self._open.call(c.fdsm_checkpoint, _unsigned("a step", step))
+        self._open.call(c.fdsm_checkpoint, unsigned("a step", step))
+
+    def checkpoint_start(self, step: int) -> None:
+        """The same, but returns before that is saved. Until then, a failure goes back to the one before."""
+        self._open.call(c.fdsm_checkpoint_start, unsigned("a step", step))
+
+    def checkpoint_wait(self) -> None:
+        """Returns once the last checkpoint that was started is saved. Any rank may call it alone."""
+        self._open.call(c.fdsm_checkpoint_wait)
 
     def restore(self) -> int:
         """Puts the block back to the last checkpoint and returns its step. With none, takes one as step 0."""
@@ -286,7 +269,7 @@ class Block:
 
     def counter(self, name: str) -> int:
         """What this process's node has done since it started, such as "saves"."""
-        return self._word(c.fdsm_counter, _text(name))
+        return self._word(c.fdsm_counter, text(name))
 
 
 class Lock:
@@ -298,7 +281,7 @@ class Lock:
 
     def __init__(self, block: Block, number: int, repair: Callable[[], object] | None = None) -> None:
         self._block = block
-        self._number = _unsigned("a lock's number", number, 32)
+        self._number = unsigned("a lock's number", number, 32)
         self._repair = repair
 
     def acquire(self) -> None:

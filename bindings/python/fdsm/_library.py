@@ -4,7 +4,7 @@ import ctypes
 import os
 import shutil
 from collections.abc import Iterator
-from ctypes import POINTER, c_char, c_char_p, c_int, c_int32, c_size_t, c_uint32, c_uint64, c_void_p
+from ctypes import POINTER, c_char, c_char_p, c_int, c_int32, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
 _SONAME = "libfdsm.so.0"
@@ -23,8 +23,36 @@ class ArrayEntry(ctypes.Structure):
     ]
 
 
+class Tiling(ctypes.Structure):
+    """fdsm_tiling_t."""
+
+    _fields_ = [
+        ("type", c_int32),
+        ("dimensions", c_int32),
+        ("shape", c_uint64 * 7),
+        ("halo", c_int32 * 7),
+        ("parts", c_int32 * 7),
+        ("periodic", c_int32 * 7),
+        ("flags", c_int32),
+    ]
+
+
+class TileEntry(ctypes.Structure):
+    """fdsm_tile_t."""
+
+    _fields_ = [
+        ("data", c_void_p),
+        ("extent", c_int64 * 7),
+        ("first", c_int64 * 7),
+        ("count", c_int64 * 7),
+        ("parts", c_int32 * 7),
+        ("id", c_uint64),
+    ]
+
+
 _WORD = POINTER(c_uint64)
 _ENTRY = POINTER(ArrayEntry)
+_BOX: list[type] = [c_void_p, c_char_p, c_int, c_int, POINTER(c_int64), POINTER(c_int64), c_void_p]
 _SIGNATURES: dict[str, tuple[type, list[type]]] = {
     "attach": (c_int, [c_char_p, POINTER(c_void_p)]),
     "detach": (c_int, [c_void_p]),
@@ -47,12 +75,18 @@ _SIGNATURES: dict[str, tuple[type, list[type]]] = {
     "unlock": (c_int, [c_void_p, c_uint32]),
     "barrier": (c_int, [c_void_p]),
     "checkpoint": (c_int, [c_void_p, c_uint64]),
+    "checkpoint_start": (c_int, [c_void_p, c_uint64]),
+    "checkpoint_wait": (c_int, [c_void_p]),
     "restore": (c_int, [c_void_p, _WORD]),
     "allreduce": (c_int, [c_void_p, c_void_p, c_size_t, c_int, c_int]),
     "broadcast": (c_int, [c_void_p, c_void_p, c_size_t, c_int]),
     "array_create": (c_int, [c_void_p, c_char_p, c_int, c_int, _WORD, _ENTRY]),
     "array_find": (c_int, [c_void_p, c_char_p, _ENTRY]),
     "array_list": (c_int, [c_void_p, _ENTRY, c_size_t, POINTER(c_size_t)]),
+    "array_get": (c_int, _BOX),
+    "array_put": (c_int, _BOX),
+    "tile_open": (c_int, [c_void_p, c_char_p, POINTER(Tiling), POINTER(TileEntry)]),
+    "tile_refresh": (c_int, [c_void_p, POINTER(TileEntry)]),
     "type_name": (c_char_p, [c_int]),
     "counter": (c_int, [c_void_p, c_char_p, _WORD]),
 }

@@ -1,0 +1,39 @@
+// Copies any box of a named array, plain or tiled, by explicit reads and writes.
+#pragma once
+
+#include "arrays/tiled.h"
+
+namespace fdsm::arrays {
+
+/// An array as it lies at one moment. The timeout is for each few megabytes.
+class Cells {
+ public:
+  Cells(const Reach& reach, const Premises& premises, const Heading& heading);
+
+  /// The memory holds exactly the box. Cells of it that lie beyond the array and its outer halos are skipped.
+  [[nodiscard]] Checked<void> get(const Box& box, std::byte* to) const;
+  [[nodiscard]] Checked<void> put(const Box& box, const std::byte* from) const;
+
+ private:
+  struct Holder {
+    std::uint64_t offset = 0;
+    Patch patch;
+  };
+  /// Lies within one page.
+  struct Piece {
+    std::uint64_t in_block = 0;
+    std::uint64_t in_memory = 0;
+    std::size_t bytes = 0;
+  };
+
+  /// Hands over the box's pieces, a bounded number at a time, until that fails.
+  Checked<void> in_batches(const Box& box,
+                           const std::function<Checked<void>(std::span<const Piece>)>& take) const;
+  [[nodiscard]] Checked<std::vector<Answer>> ask_all(std::span<const Call> calls) const;
+
+  Reach reach_;
+  std::size_t cell_bytes_;
+  std::vector<Holder> holders_;
+};
+
+}  // namespace fdsm::arrays

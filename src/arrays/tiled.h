@@ -1,0 +1,93 @@
+// Where a tiled array lies in the block.
+//
+// Each tile has a berth of whole pages that only its rank writes: its cells with their halos, then its
+// mailboxes. The berths fill the array's own place, and go on in arrays named NAME#tiles0, NAME#tiles1 and so
+// on. The first page of NAME#tiles0 says how the array is cut, so that a restore puts that back with the
+// cells.
+#pragma once
+
+#include "arrays/cut.h"
+#include "arrays/directory.h"
+#include "client/connection.h"
+
+namespace fdsm::arrays {
+
+/// The stored form.
+struct Heading {
+  enum class State : std::uint64_t {
+    unused,  ///< It lies as a plain array does. If it was made as a tiled one, it is still all zeros.
+    plain,
+    tiled,
+    moving,  ///< From one cut to another, and its cells are in no order.
+  };
+  State state = State::unused;
+  std::uint64_t berth_bytes = 0;
+  Cut cut;
+  bool operator==(const Heading&) const = default;
+};
+static_assert(sizeof(Heading) == 80 && std::has_unique_object_representations_v<Heading>);
+
+/// What lies in a berth, by offsets from its start. Exchanges use two sets of mailboxes in turn.
+class Berth {
+ public:
+  struct Mailbox {
+    Direction direction{};
+    std::uint64_t cells = 0;  ///< In the first set.
+    std::uint64_t word = 0;   ///< It follows the cells, and says which exchange they are of.
+  };
+
+  Berth(const Array& array, const Cut& cut);
+
+  [[nodiscard]] const Mailbox& mailbox(Direction direction) const;
+  [[nodiscard]] std::uint64_t set_bytes() const { return set_bytes_; }
+  [[nodiscard]] std::uint64_t bytes() const { return frame_bytes_ + 2 * set_bytes_; }
+
+ private:
+  std::uint64_t frame_bytes_;
+  std::uint64_t set_bytes_ = 0;
+  std::vector<Mailbox> mailboxes_;
+};
+
+/// The way to the block's pages.
+struct Reach {
+  Connection& connection;
+  Timeout timeout{};
+  Pin pin{};  ///< If there is one, pages are read as its checkpoint has them.
+
+  [[nodiscard]] Call read(PageId page) const {
+    return pin.checkpoint != 0 ? Call{call::ReadPinned{page, pin}} : call::Read{page};
+  }
+};
+
+/// A named array with its annexes, of which a plain one has none.
+class Premises {
+ public:
+  /// `all` is the directory.
+  [[nodiscard]] static Checked<Premises> find(std::string_view name, std::span<const Array> all);
+  /// Finds or makes the array, with room for that many berths. Any number of processes may call at once.
+  [[nodiscard]] static Checked<Premises> reserve(Directory& directory, const Array& wanted,
+                                                 std::uint32_t tiles, std::uint64_t berth_bytes,
+                                                 std::uint64_t block_bytes);
+
+  [[nodiscard]] const Array& array() const { return array_; }
+  /// Its position in the directory.
+  [[nodiscard]] std::size_t number() const { return number_; }
+  [[nodiscard]] bool tiled() const { return !annexes_.empty(); }
+  [[nodiscard]] bool made_tiled() const { return tiled() && annexes_[0].offset < array_.offset; }
+  /// From its lowest byte to its highest, which may have other arrays between them.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> bounds() const;
+  /// Their offsets; fewer if the room runs out. A further annex moves none.
+  [[nodiscard]] std::vector<std::uint64_t> berths(std::uint32_t tiles, std::uint64_t berth_bytes) const;
+
+  /// Refuses a heading by which the cells cannot be found.
+  [[nodiscard]] Checked<Heading> read_heading(const Reach& reach) const;
+  /// Only if it is tiled.
+  [[nodiscard]] Checked<void> write_heading(const Reach& reach, const Heading& heading) const;
+
+ private:
+  Array array_{};
+  std::size_t number_ = 0;
+  std::vector<Array> annexes_;
+};
+
+}  // namespace fdsm::arrays

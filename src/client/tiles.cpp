@@ -1,0 +1,180 @@
+#include "client/tiles.h"
+
+#include <atomic>
+
+#include "arrays/cells.h"
+#include "arrays/connected.h"
+#include "client/handle.h"
+#include "job/presence.h"
+
+namespace fdsm {
+namespace {
+
+using arrays::Checked;
+using arrays::Heading;
+
+/// The meetings of a tiled array, as parts of its purpose.
+enum Part : std::uint8_t { opening, looked, marked_moving, moved, marked_tiled, words_cleared };
+
+/// An exchange's word has the array's number below its own, so that a node can tell one exchange of a
+/// process from the next by the value that it waits for.
+constexpr int number_bits = 16;
+static_assert(arrays::most_arrays < 1U << number_bits);
+
+Purpose purpose_of(const arrays::Array& array, const arrays::Cut& cut, std::uint32_t part) {
+  std::string text = array.name + arrays::form_of(array);
+  text.append(reinterpret_cast<const char*>(&cut), sizeof cut);
+  return {.kind = part == words_cleared ? Purpose::Kind::tile_refresh : Purpose::Kind::tile_open,
+          .argument = std::hash<std::string>{}(text),
+          .part = part};
+}
+
+}  // namespace
+
+Checked<void> Tile::agree(fdsm_t* dsm, const arrays::Array& array, const arrays::Cut& cut) {
+  return arrays::ask(dsm->connection, call::Barrier{purpose_of(array, cut, opening)}, dsm->timeout())
+      .map([](const Answer&) {});
+}
+
+Tile::Tile(fdsm_t* dsm, std::byte* block, arrays::Premises premises, const arrays::Cut& cut)
+    : dsm_(dsm),
+      block_(block),
+      premises_(std::move(premises)),
+      tiles_(array(), cut),
+      rank_(static_cast<std::uint32_t>(dsm->place->rank)) {
+  const arrays::Berth plan{array(), cut};
+  heading_ = {Heading::State::tiled, plan.bytes(), cut};
+  const std::vector<std::uint64_t> berths = premises_.berths(tiles_.count(), plan.bytes());
+  berth_ = berths.at(rank_);
+  set_bytes_ = plan.set_bytes();
+
+  const std::size_t cell_bytes = arrays::element_type(array().type)->bytes;
+  const arrays::Box frame = tiles_.frame(rank_);
+  for (const arrays::Direction direction : tiles_.directions()) {
+    const auto other = tiles_.neighbour(rank_, direction);
+    if (!other) continue;
+    const arrays::Box halo = tiles_.halo(rank_, direction);
+    if (*other == rank_) {
+      wrapped_.push_back(
+          {{tiles_.edge(rank_, arrays::opposite(direction)), frame}, {halo, frame}, cell_bytes});
+      continue;
+    }
+    const arrays::Box edge = tiles_.edge(rank_, direction);
+    const auto& ours = plan.mailbox(direction);
+    const auto& theirs = plan.mailbox(arrays::opposite(direction));
+    out_.push_back({{{edge, frame}, {edge, edge}, cell_bytes}, berth_ + ours.cells, berth_ + ours.word});
+    in_.push_back({{{halo, halo}, {halo, frame}, cell_bytes},
+                   berths[*other] + theirs.cells,
+                   berths[*other] + theirs.word});
+  }
+}
+
+Checked<void> Tile::meet(std::uint32_t part) const {
+  return arrays::ask(dsm_->connection, call::Barrier{purpose_of(array(), cut(), part)}, {})
+      .map([](const Answer&) {});
+}
+
+Checked<void> Tile::announce(const Heading& heading, std::uint32_t part) const {
+  const auto written = rank_ == 0 ? premises_.write_heading({dsm_->connection}, heading) : Checked<void>{};
+  return written.and_then([&] { return meet(part); });
+}
+
+Checked<void> Tile::move_in() {
+  words_cleared_ = sent_ = false;
+  const auto before = premises_.read_heading({dsm_->connection});
+  if (!before) return tl::unexpected{before.error()};
+  if (*before == heading_) return {};
+  // A process that only wants to look would take the array from under a job's ranks.
+  if (!dsm_->place->in_job) {
+    const auto job = job::current_job(dsm_->connection, {});
+    if (!job) return arrays::refuse(last_error(), raw(job.error()));
+    if (job->active()) {
+      return arrays::refuse("a job is running, and " + arrays::label_of(array().name) +
+                            " cannot be cut anew under it; use fdsm_array_get");
+    }
+  }
+  if (before->state == Heading::State::unused && premises_.made_tiled())
+    return meet(looked).and_then([&] { return announce(heading_, marked_tiled); });
+  return recut(*before);
+}
+
+// The old berths and the new ones overlap, so every rank has all its cells in hand before any is stored.
+Checked<void> Tile::recut(const Heading& before) {
+  const arrays::Box frame = tiles_.frame(rank_);
+  std::vector<std::byte> cells(frame.cells() * arrays::element_type(array().type)->bytes);
+  return arrays::Cells{{dsm_->connection}, premises_, before}
+      .get(frame, cells.data())
+      .and_then([&] { return meet(looked); })
+      .and_then([&] { return announce({Heading::State::moving}, marked_moving); })
+      .and_then([&] {
+        (void)fdsm_prefetch(dsm_, berth_, cells.size(), 1);
+        std::ranges::copy(cells, memory());
+        return arrays::ask(dsm_->connection, call::Sync{}, {});
+      })
+      .and_then([&](const Answer&) { return meet(moved); })
+      .and_then([&] { return announce(heading_, marked_tiled); });
+}
+
+void Tile::store_word(std::uint64_t offset, std::uint64_t value) const {
+  std::atomic_ref{*reinterpret_cast<std::uint64_t*>(block_ + offset)}.store(value, std::memory_order_release);
+}
+
+// A neighbour whose word shows exchange n has read our n - 1, so that set of mailboxes is free for n + 1.
+int Tile::refresh() {
+  // They may hold an earlier run's numbers, or another cut's cells.
+  if (!words_cleared_) {
+    for (const Passage& passage : out_) {
+      store_word(passage.word, 0);
+      store_word(passage.word + set_bytes_, 0);
+    }
+    const Call meeting = call::Barrier{purpose_of(array(), cut(), words_cleared)};
+    if (const Outcome met = dsm_->connection.call(meeting, dsm_->timeout()).outcome; met != Outcome::ok)
+      return raw(met);
+    words_cleared_ = true;
+  }
+  const bool fresh = !std::exchange(sent_, true);
+  exchanges_ += fresh ? 1 : 0;
+  const std::uint64_t set = exchanges_ % 2 * set_bytes_;
+  const std::uint64_t value = exchanges_ << number_bits | premises_.number();
+  if (fresh) {
+    for (const Passage& passage : out_) {
+      passage.runs.copy(memory(), block_ + passage.cells + set);
+      store_word(passage.word + set, value);
+    }
+    for (const arrays::Runs& runs : wrapped_) runs.copy(memory(), memory());
+  }
+  for (const Passage& passage : in_) {
+    const int code = fdsm_wait_at_least(dsm_, passage.word + set, value);
+    if (code != FDSM_OK) return code == FDSM_UNAVAILABLE ? FDSM_UNKNOWN : code;
+  }
+  for (const Passage& passage : in_) passage.runs.copy(block_ + passage.cells + set, memory());
+  sent_ = false;
+  return FDSM_OK;
+}
+
+std::uint64_t OpenTiles::add(std::shared_ptr<Tile> tile) {
+  const std::lock_guard guard{mutex_};
+  const auto earlier = std::ranges::find_if(
+      tiles_, [&](const auto& entry) { return arrays::same(entry.second->array(), tile->array()); });
+  const bool same = earlier != tiles_.end() && earlier->second->cut() == tile->cut();
+  const std::uint64_t id = same ? earlier->first : ++last_id_;
+  if (earlier != tiles_.end()) tiles_.erase(earlier);
+  tiles_.emplace(id, std::move(tile));
+  return id;
+}
+
+std::shared_ptr<Tile> OpenTiles::find(std::uint64_t id) {
+  const std::lock_guard guard{mutex_};
+  const auto found = tiles_.find(id);
+  return found == tiles_.end() ? nullptr : found->second;
+}
+
+int OpenTiles::after_restore() {
+  const std::lock_guard guard{mutex_};
+  for (const auto& [id, tile] : tiles_) {
+    if (const auto moved_in = tile->move_in(); !moved_in) return arrays::report(moved_in.error());
+  }
+  return FDSM_OK;
+}
+
+}  // namespace fdsm
