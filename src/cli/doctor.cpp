@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cli/local_node.h"
 #include "config/disks.h"
+#include "launch/address_space.h"
 #include "paging/probe.h"
 #include "system/clock.h"
 #include "system/files.h"
@@ -65,17 +66,13 @@ void check_limits(Findings& findings, const ClusterConfig& config) {
   const std::uint64_t needed = 2 * config.hosts.size() + 512;
   findings.check("limits", files >= needed, fmt::format("a node may open {} files", files), Verdict::fail,
                  fmt::format("raise the hard limit to {} (`ulimit -Hn`, or LimitNOFILE in systemd)", needed));
-  const auto check_room = [&](auto resource, const char* what, const char* flag) {
-    rlimit limit{};
-    ::getrlimit(resource, &limit);
-    if (limit.rlim_cur == RLIM_INFINITY) return;
-    findings.check(
-        "limits", limit.rlim_cur > config.size,
-        fmt::format("{} is limited to {}", what, format_size(limit.rlim_cur)), Verdict::fail,
-        fmt::format("a block of {} needs more (`ulimit {} unlimited`)", format_size(config.size), flag));
-  };
-  check_room(RLIMIT_AS, "address space", "-v");
-  check_room(RLIMIT_FSIZE, "file size", "-f");
+  if (const Result<> room = launch::check_address_space(config, 1); !room)
+    findings.check("limits", false, "address space is limited", Verdict::fail, room.error().message);
+  if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) {
+    findings.check("limits", limit.rlim_cur > config.size,
+                   fmt::format("file size is limited to {}", format_size(limit.rlim_cur)), Verdict::fail,
+                   fmt::format("a block of {} needs more (`ulimit -f unlimited`)", format_size(config.size)));
+  }
 }
 
 /// The median time to make a small write durable. Fails if the folder's files cannot be locked.

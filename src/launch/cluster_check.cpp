@@ -1,22 +1,45 @@
 #include "launch/cluster_check.h"
 
 #include "launch/story.h"
-#include "transport/observer.h"
+#include "system/clock.h"
 
 namespace fdsm::launch {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr std::size_t most_nodes_asked = 32;
+// Between two surveys that find nothing wrong. A node that gets pages may still wait for others.
+constexpr Duration pause_when_still = 3s;
+constexpr Duration pause_when_busy = 15s;
+
+bool rose(Connection& connection, std::string_view counter, std::uint64_t& last) {
+  const std::uint64_t now = connection.counter(counter).value_or(last);
+  return std::exchange(last, now) != now;
+}
 
 }  // namespace
 
-Obstacle ClusterCheck::look(Connection& connection) {
-  const std::uint64_t barriers = connection.counter("barriers").value_or(barriers_);
-  if (std::exchange(barriers_, barriers) != barriers) return {};
+Obstacle ClusterCheck::look(Connection& connection, bool leads) {
+  const bool busy = rose(connection, "pages_fetched", pages_fetched_);
+  if (rose(connection, "barriers", barriers_)) {
+    deadlock_.reset();
+    found_ = {};
+  } else if (troubled_ || boot_time() - surveyed_at_ >= (busy ? pause_when_busy : pause_when_still)) {
+    surveyed_at_ = boot_time();
+    found_ = survey(connection);
+    troubled_ = !found_.what.empty();
+    if (!troubled_ && !busy && leads) found_ = deadlock_.look();
+  }
+  return found_;
+}
+
+Obstacle ClusterCheck::survey(Connection& connection) {
   const Answer answer = connection.call(share_, call_timeout_);
   const auto* health = std::get_if<Health>(&answer.report);
   if (health == nullptr) return {site_.config.name(connection.node()) + " to answer"};
-  if (!health->lost.empty()) return {"pages that are lost for good; `fdsm status` names them", true};
+  if (!health->lost.empty())
+    return {"pages that are lost for good; `fdsm status` names them", Obstacle::Kind::hopeless};
   if (health->serving < health->shards) return {describe(*health)};
   // The next share comes next, since its asker may be gone.
   share_.part = (share_.part + 1) % share_.parts;
@@ -24,22 +47,20 @@ Obstacle ClusterCheck::look(Connection& connection) {
 }
 
 std::string ClusterCheck::describe(const Health& health) const {
-  const std::span asked = std::span{health.missing}.first(std::min(health.missing.size(), most_nodes_asked));
-  const auto reports = load_key(site_.folder.key()).and_then([&](const ClusterKey& key) {
-    return observe(site_.config, key, {}, site_.config.lease / 3,
-                   [&](NodeId node) { return std::ranges::count(asked, node) != 0; });
-  });
+  std::string text = "the cluster to serve";
   std::vector<std::string> names;
-  std::string disk;
-  for (const NodeId node : health.missing) {
-    names.push_back(site_.config.name(node));
-    if (!disk.empty() || !reports || raw(node) >= reports->size()) continue;
-    if (const auto& report = (*reports)[raw(node)]; report && !report->disk_trouble.empty())
-      disk = fmt::format("; node {}: {}", raw(node), report->disk_trouble);
+  for (const NodeId node : health.missing) names.push_back(site_.config.name(node));
+  if (!names.empty()) text += ": some pages lack three keepers without " + some_of(names);
+
+  // A keeper whose disk is full is not always counted as missing, so each host also asks its own.
+  std::vector<NodeId> asked;
+  for (const std::span nodes : {std::span{health.missing}, std::span{site_.nodes}})
+    std::copy_n(nodes.begin(), std::min(nodes.size(), most_nodes_asked), std::back_inserter(asked));
+  for (const auto& [node, report] : reports_from(site_, asked)) {
+    if (!report.disk_trouble.empty())
+      return fmt::format("{}; node {}: {}", text, raw(node), report.disk_trouble);
   }
-  if (names.empty()) return "the cluster to serve";
-  return fmt::format("the cluster to serve: some pages lack three keepers without {}{}", some_of(names),
-                     disk);
+  return text;
 }
 
 }  // namespace fdsm::launch

@@ -3,29 +3,37 @@
 #pragma once
 
 #include "client/connection.h"
-#include "launch/narrator.h"
-#include "launch/site.h"
+#include "launch/deadlock_check.h"
 
 namespace fdsm::launch {
 
 class ClusterCheck {
  public:
   /// Were each of hundreds to ask after every shard, that would slow the job. So each has a share.
-  ClusterCheck(const Site& site, std::size_t position, std::size_t askers, Timeout call_timeout)
+  ClusterCheck(const Site& site, std::uint32_t ranks, std::size_t position, std::size_t askers,
+               Timeout call_timeout)
       : site_(site),
         call_timeout_(call_timeout),
-        share_{.part = static_cast<std::uint32_t>(position), .parts = static_cast<std::uint32_t>(askers)} {}
+        share_{.part = static_cast<std::uint32_t>(position), .parts = static_cast<std::uint32_t>(askers)},
+        deadlock_(site, ranks) {}
 
-  /// It may take a few thirds of a lease.
-  [[nodiscard]] Obstacle look(Connection& connection);
+  /// Call it about once a second. It may take a few thirds of a lease. The one asker that `leads` also looks
+  /// whether all ranks wait for each other.
+  [[nodiscard]] Obstacle look(Connection& connection, bool leads);
 
  private:
+  [[nodiscard]] Obstacle survey(Connection& connection);
   [[nodiscard]] std::string describe(const Health& health) const;
 
   const Site& site_;
   Timeout call_timeout_;
   call::Survey share_;
+  DeadlockCheck deadlock_;
   std::uint64_t barriers_ = 0;
+  std::uint64_t pages_fetched_ = 0;
+  Time surveyed_at_{};
+  bool troubled_ = false;
+  Obstacle found_;
 };
 
 }  // namespace fdsm::launch

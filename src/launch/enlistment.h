@@ -10,12 +10,13 @@ namespace fdsm::launch {
 class Enlistment {
  public:
   Enlistment(Connection& connection, const Site& site, const Order& order, std::uint32_t rank,
-             Timeout call_timeout)
+             Timeout call_timeout, Duration patience)
       : connection_(connection),
         site_(site),
         order_(order),
         self_(static_cast<NodeId>(rank)),
-        call_timeout_(call_timeout) {}
+        call_timeout_(call_timeout),
+        preparation_(site, call_timeout, patience) {}
 
   /// One round. It gives what is still awaited, or nothing once the job's attempt has begun. A refusal is
   /// `invalid`; after any other failure, call it again.
@@ -41,7 +42,7 @@ class Enlistment {
   const Order& order_;
   const NodeId self_;
   const Timeout call_timeout_;
-  Preparation preparation_{site_, call_timeout_};
+  Preparation preparation_;
   job::JobRecord record_;
   std::uint32_t run_ = 0;  ///< The one whose lock we hold.
   std::uint32_t enlisted_in_ = 0;

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "launch/address_space.h"
 #include "launch/enlistment.h"
 #include "launch/lookout.h"
 #include "launch/mpi_place.h"
@@ -54,6 +55,7 @@ class Member {
     FDSM_TRY(keep_trying([&] { return enlistment_.advance(); }));
     const job::JobRecord& record = enlistment_.record();
     if (!record.active()) return record.status;
+    narrator_.join(record);
     const Result<Exit> exit = attend(path);
     const Result<> done = exit.and_then([&](const Exit& how) {
       return how.status() == 0 && stop_signal_ == 0 ? finish()
@@ -92,7 +94,7 @@ class Member {
       }
       if (ready != 0) continue;
       const std::string stopped = describe_stopped({{rank_, process->pid()}});
-      patient = note_wait(stopped.empty() ? cluster_.look(connection_) : Obstacle{stopped});
+      patient = note_wait(stopped.empty() ? cluster_.look(connection_, rank_ == 0) : Obstacle{stopped});
     }
     process->signal_group(SIGKILL);
     const Exit exit = process->reap().value_or(Exit{.signal = SIGKILL});
@@ -118,7 +120,7 @@ class Member {
       if (awaited && awaited->empty()) return note_wait({});
       if (!awaited && (awaited.error() == Outcome::invalid || !connection_.usable()))
         return fail(last_error());
-      Obstacle obstacle = awaited ? Obstacle{*awaited} : cluster_.look(connection_);
+      Obstacle obstacle = awaited ? Obstacle{*awaited} : cluster_.look(connection_, rank_ == 0);
       if (obstacle.what.empty()) obstacle.what = "the cluster to serve";
       FDSM_TRY(note_wait(obstacle));
     }
@@ -132,8 +134,8 @@ class Member {
   const std::uint32_t rank_;
   const Duration patience_;
   const Timeout call_timeout_ = call_timeout_for(site_.config);
-  Enlistment enlistment_{connection_, site_, order_, rank_, call_timeout_};
-  ClusterCheck cluster_{site_, rank_, order_.ranks, call_timeout_};
+  Enlistment enlistment_{connection_, site_, order_, rank_, call_timeout_, patience_};
+  ClusterCheck cluster_{site_, order_.ranks, rank_, order_.ranks, call_timeout_};
   Narrator narrator_{site_.config, true};
   int stop_signal_ = 0;
 };
@@ -153,6 +155,7 @@ Result<int> join_job(JoinOptions options) {
 
   const auto site = open_site(options.site);
   FDSM_TRY(site);
+  FDSM_TRY(check_address_space(site->config, 1));
   const auto node = choose_node(*site, place->local_rank);
   FDSM_TRY(node);
   const auto connection = Connection::attach(site->folder.socket(*node).c_str());

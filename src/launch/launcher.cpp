@@ -86,7 +86,7 @@ void Launcher::rest(std::uint64_t seen) {
   Wakeup& wakeup = supervisor_.wakeup();
   for (Duration left = pause_; left > Duration{} && wakeup.count() == seen; left -= Lookout::interval) {
     wakeup.await(seen, std::min(left, Lookout::interval));
-    if (connection_ != nullptr && !lookout_.obstacle().what.empty()) return;
+    if (connection_ != nullptr && !lookout_.obstacle(leads()).what.empty()) return;
   }
 }
 
@@ -133,8 +133,9 @@ std::string Launcher::wait_for_own_nodes() const {
 }
 
 void Launcher::note_wait() {
-  Obstacle obstacle = connection_ != nullptr ? lookout_.obstacle() : Obstacle{};
-  if (obstacle.what.empty() || waiting_for_.starts_with(same_command)) obstacle.what = waiting_for_;
+  Obstacle obstacle = connection_ != nullptr ? lookout_.obstacle(leads()) : Obstacle{};
+  const bool vague = obstacle.what.empty() || obstacle.kind == Obstacle::Kind::perhaps_meant;
+  if ((vague && !waiting_for_.empty()) || waiting_for_.starts_with(same_command)) obstacle = {waiting_for_};
   if (!obstacle.what.empty()) pause_ = std::min(pause_, Lookout::interval);
   if (const Result<> patient = narrator_.note_wait(obstacle, limits_.give_up_after); !patient)
     result_ = fail(patient.error());

@@ -72,7 +72,7 @@ class Launcher {
   const Timeout call_timeout_;
 
   Admission admission_{site_, order_, call_timeout_};
-  Preparation preparation_{site_, call_timeout_};
+  Preparation preparation_{site_, call_timeout_, limits_.give_up_after};
   Narrator narrator_;
   Lookout lookout_{supervisor_, call_timeout_};
   Link link_;

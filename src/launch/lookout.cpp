@@ -7,10 +7,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-ClusterCheck check_for_host(const Site& site, Timeout call_timeout) {
+ClusterCheck check_for_host(const Site& site, std::uint32_t ranks, Timeout call_timeout) {
   const std::vector<NodeId> hosts = working_hosts(site.config);
-  return {site, static_cast<std::size_t>(std::ranges::find(hosts, site.host()) - hosts.begin()), hosts.size(),
-          call_timeout};
+  return {site, ranks, static_cast<std::size_t>(std::ranges::find(hosts, site.host()) - hosts.begin()),
+          hosts.size(), call_timeout};
 }
 
 }  // namespace
@@ -28,26 +28,26 @@ Lookout::Lookout(Supervisor& supervisor, Timeout call_timeout)
     : supervisor_(supervisor),
       next_look_(boot_time() + interval),
       link_(supervisor, Link::Through::first_node),
-      cluster_(check_for_host(supervisor.site(), call_timeout)) {}
+      cluster_(check_for_host(supervisor.site(), supervisor.program().ranks, call_timeout)) {}
 
 Lookout::~Lookout() {
   while (looking_.valid() && looking_.wait_for(2ms) == std::future_status::timeout) link_.interrupt();
 }
 
-const Obstacle& Lookout::obstacle() {
+const Obstacle& Lookout::obstacle(bool leads) {
   if (looking_.valid() && looking_.wait_for(0s) == std::future_status::ready) obstacle_ = looking_.get();
   if (!looking_.valid() && boot_time() >= next_look_) {
     next_look_ = boot_time() + interval;
-    looking_ = std::async(std::launch::async, [this] { return look(); });
+    looking_ = std::async(std::launch::async, [this, leads] { return look(leads); });
   }
   return obstacle_;
 }
 
-Obstacle Lookout::look() {
+Obstacle Lookout::look(bool leads) {
   if (std::string stopped = describe_stopped(supervisor_.situation().rank_pids); !stopped.empty())
     return {std::move(stopped)};
   Connection* const connection = link_.get();
-  return connection != nullptr ? cluster_.look(*connection) : Obstacle{};
+  return connection != nullptr ? cluster_.look(*connection, leads) : Obstacle{};
 }
 
 }  // namespace fdsm::launch

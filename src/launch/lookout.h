@@ -20,10 +20,10 @@ class Lookout {
   Lookout& operator=(const Lookout&) = delete;
 
   /// What the job was last seen to wait for. Call it at least once in each `interval`.
-  [[nodiscard]] const Obstacle& obstacle();
+  [[nodiscard]] const Obstacle& obstacle(bool leads);
 
  private:
-  Obstacle look();
+  Obstacle look(bool leads);
 
   Supervisor& supervisor_;
   Obstacle obstacle_;

@@ -10,6 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration first_reminder = 4s;
+// Nodes that have only just started may take a while.
+constexpr Duration first_reminder_at_start = 10s;
 constexpr Duration reminder_interval = 60s;
 // A longer one means that the launcher was suspended, which is no part of the wait.
 constexpr Duration longest_round = 30s;
@@ -24,7 +26,10 @@ void Narrator::tell_start(const std::string& how) {
   if (!std::exchange(start_told_, true) && !how.empty()) say("{}", how);
 }
 
-void Narrator::join(const job::JobRecord& record) { ends_told_ = attempts_ended(record); }
+void Narrator::join(const job::JobRecord& record) {
+  joined_ = true;
+  ends_told_ = attempts_ended(record);
+}
 
 void Narrator::note_outage() { outage_since_ = outage_since_.value_or(boot_time()); }
 
@@ -59,14 +64,14 @@ std::vector<std::string> Narrator::moved_ranks(const job::JobRecord& record) con
 
 Result<> Narrator::note_wait(const Obstacle& obstacle, Duration patience) {
   const std::string& for_what = obstacle.what;
-  if (obstacle.lasting) return fail("the job cannot wait for " + for_what);
+  if (obstacle.kind == Obstacle::Kind::hopeless) return fail("the job cannot wait for " + for_what);
   if (for_what.empty()) {
     if (wait_ && !wait_->told.empty()) say("the wait is over after {:.0f} s", in_seconds(wait_->length));
     wait_.reset();
     return {};
   }
   const Time now = boot_time();
-  if (!wait_) wait_ = Wait{.noted_at = now, .quiet_for = first_reminder};
+  if (!wait_) wait_ = Wait{.noted_at = now, .quiet_for = joined_ ? first_reminder : first_reminder_at_start};
   wait_->length += std::min(now - std::exchange(wait_->noted_at, now), longest_round);
   if (wait_->length >= wait_->told_after + (for_what == wait_->told ? reminder_interval : wait_->quiet_for)) {
     say("waiting for {}", for_what);
@@ -74,7 +79,8 @@ Result<> Narrator::note_wait(const Obstacle& obstacle, Duration patience) {
     wait_->told_after = wait_->length;
     wait_->quiet_for = std::min(2 * wait_->quiet_for, reminder_interval);
   }
-  if (wait_->length < patience) return {};
+  if (obstacle.kind == Obstacle::Kind::perhaps_meant) wait_->excused = wait_->length;
+  if (wait_->length - wait_->excused < patience) return {};
   return fail(fmt::format("gave up after waiting {} for {}", format_duration(patience), for_what));
 }
 

@@ -7,8 +7,10 @@
 namespace fdsm::launch {
 
 struct Obstacle {
+  enum class Kind : std::uint8_t { given_up_in_time, hopeless, perhaps_meant };
+
   std::string what;  ///< To follow "waiting for". Empty if there is none.
-  bool lasting = false;
+  Kind kind = Kind::given_up_in_time;
 };
 
 class Narrator {
@@ -32,6 +34,7 @@ class Narrator {
     Time noted_at{};
     Duration quiet_for{};  ///< Before another cause is told.
     Duration length{};
+    Duration excused{};
     Duration told_after{};
     std::string told;
   };
@@ -40,6 +43,7 @@ class Narrator {
 
   const ClusterConfig& config_;
   bool start_told_;
+  bool joined_ = false;
   std::uint32_t ends_told_ = 0;
   std::optional<Time> outage_since_;
   std::optional<Wait> wait_;

@@ -15,6 +15,12 @@ constexpr int longest_survey = 16;  // In call timeouts.
 
 }  // namespace
 
+Preparation::Preparation(const Site& site, Timeout call_timeout, Duration patience)
+    : site_(site),
+      call_timeout_(call_timeout),
+      longest_survey_(std::clamp(std::chrono::ceil<Timeout>(patience / 8), call_timeout,
+                                 longest_survey * call_timeout)) {}
+
 Tried<std::vector<std::string>> Preparation::hosts_to_wait_for(Connection& connection,
                                                                const JobRecord& record) const {
   auto silent = job::yet_to_answer(connection, job::Roll::arrived, record.launchers, job::arrival(record.run),
@@ -59,7 +65,7 @@ Tried<> Preparation::prepare_block(Connection& connection, const JobRecord& reco
   }
   const Rewind rewind{.number = record.wiping ? record.restore : 0, .checkpoint = 0};
   const auto serving = job::ask(connection, call::Restore{rewind}, survey_timeout_);
-  survey_timeout_ = serving ? call_timeout_ : std::min(2 * survey_timeout_, longest_survey * call_timeout_);
+  survey_timeout_ = serving ? call_timeout_ : std::min(2 * survey_timeout_, longest_survey_);
   JOB_TRY(serving);
   if (!record.wiping) return {};
   const auto cleared = arrays::directory_behind(connection, call_timeout_).clear();

@@ -10,7 +10,8 @@ namespace fdsm::launch {
 
 class Preparation {
  public:
-  Preparation(const Site& site, Timeout call_timeout) : site_(site), call_timeout_(call_timeout) {}
+  /// No call takes more than a small part of `patience`, so that its maker can give up on time.
+  Preparation(const Site& site, Timeout call_timeout, Duration patience);
 
   /// The addresses of those without which a run's first attempt must not begin.
   [[nodiscard]] job::Tried<std::vector<std::string>> hosts_to_wait_for(Connection& connection,
@@ -26,6 +27,7 @@ class Preparation {
 
   const Site& site_;
   Timeout call_timeout_;
+  Timeout longest_survey_;
   Timeout survey_timeout_ = call_timeout_;  ///< For hearing from every shard. It grows until that is enough.
   std::future<job::NodeSet> silent_;
   job::NodeSet usable_when_asked_;

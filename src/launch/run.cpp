@@ -2,12 +2,12 @@
 
 #include "job/placement.h"
 #include "job/presence.h"
+#include "launch/address_space.h"
 #include "launch/program_digest.h"
 #include "launch/slurm.h"
 #include "launch/story.h"
 #include "launch/tally.h"
 #include "system/files.h"
-#include "system/limits.h"
 
 namespace fdsm::launch {
 namespace {
@@ -43,12 +43,6 @@ Result<> check_site(const Site& site) {
     return fail(
         fmt::format("{} is retired, so it takes no ranks", site.config.hosts[raw(site.host())].address));
   }
-  rlimit room{};
-  if (const std::uint64_t needed = address_space_needed(site.config.size);
-      ::getrlimit(RLIMIT_AS, &room) == 0 && room.rlim_cur < needed) {
-    return fail(fmt::format("`ulimit -v` is {}, and a job on a block of {} needs {} or more",
-                            room.rlim_cur >> 10, format_size(site.config.size), needed >> 10));
-  }
   return check_block_survives(site);
 }
 
@@ -62,6 +56,7 @@ void close_job_if_abandoned(const Site& site) {
 
 Result<int> run_at(const Site& site, const Program& program, const RunOptions& options, Time began) {
   FDSM_TRY(check_site(site));
+  FDSM_TRY(check_address_space(site.config, program.ranks));
   const auto claim = claim_host(site);
   FDSM_TRY(claim);
   const auto guardian = Guardian::start([&] { close_job_if_abandoned(site); });

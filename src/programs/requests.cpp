@@ -1,5 +1,7 @@
 #include "programs/requests.h"
 
+#include <fmt/format.h>
+
 #include "channel/encoding.h"
 #include "collective/tally.h"
 
@@ -90,6 +92,26 @@ bool Requests::reply(Program& program, std::size_t index, const Reply& reply) {
   }
   slot.state = State::free;
   return false;
+}
+
+std::optional<RankWait> Requests::wait_of(const Program& program) const {
+  for (const auto& [slot, id] : program.calls) {
+    const auto found = calls_.find(id);
+    if (!program.rank || found == calls_.end()) continue;
+    const OpenCall& open = found->second;
+    RankWait wait{.rank = *program.rank, .number = raw(id)};
+    if (open.purpose) {
+      wait.call = call_of(*open.purpose);
+      wait.exited = open.purpose->kind == Purpose::Kind::exit;
+    } else if (open.request.kind == Kind::lock && open.lock.space == LockSpace::program) {
+      wait.call = fmt::format("fdsm_lock({})", open.lock.id);
+    } else if (open.request.kind == Kind::wait && layout_.in_block(open.request.page)) {
+      wait.call = fmt::format("fdsm_wait_at_least(offset {}, {})",
+                              raw(open.request.page) * page_size + open.request.offset, open.request.value);
+    }
+    if (!wait.call.empty()) return wait;
+  }
+  return std::nullopt;
 }
 
 void Requests::prefetch(const Program& program, const Request& request) {

@@ -27,6 +27,7 @@ class Requests {
 
   void answer(CallId id, const Answer& answer);
   void wake_callers();
+  [[nodiscard]] std::optional<RankWait> wait_of(const Program& program) const;
   /// Call it before the program is destroyed.
   void forget(const Program& program);
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include "core/rank_wait.h"
 #include "engine/engine.h"
 
 namespace fdsm {
@@ -29,6 +30,7 @@ struct ProgramInfo {
   int pid = 0;
   bool maps = false;
   std::optional<std::uint32_t> rank;
+  std::optional<RankWait> wait;
 };
 
 /// Driven by the node's one thread, with times from CLOCK_BOOTTIME. Each turn is

@@ -17,12 +17,6 @@ inline std::uint64_t raise_descriptor_limit() {
   return ::setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
 }
 
-/// The least `ulimit -v` under which a job runs. A rank maps the block twice, and each process needs room for
-/// its libraries and threads.
-constexpr std::uint64_t address_space_needed(std::uint64_t block_bytes) {
-  return 2 * block_bytes + block_bytes / 64 + (std::uint64_t{512} << 20);
-}
-
 /// Call it before a second thread starts. After that, each doubling of the table of descriptors stops its
 /// caller for tens of milliseconds.
 inline void reserve_descriptors(std::uint64_t limit) {

@@ -7,6 +7,7 @@
 #include "core/calls.h"
 #include "core/contention.h"
 #include "core/counters.h"
+#include "core/rank_wait.h"
 
 namespace fdsm {
 
@@ -26,6 +27,7 @@ struct NodeReport {
   Duration uptime{};
   std::vector<Reading> readings;  ///< Every counter.
   std::vector<std::uint32_t> ranks;
+  std::vector<RankWait> waits;
   std::vector<Contention> contention;
   std::string pending;
   std::uint32_t edition = 0;  ///< Of the host list that it goes by. See ClusterConfig.

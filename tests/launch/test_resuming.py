@@ -5,7 +5,7 @@ import signal
 import unittest
 
 from jobs import STEPPER, HostsTest, from_outside, rank_pid, steps
-from user import Background
+from user import FDSM, Background, cluster, run
 
 
 class Resuming(HostsTest):
@@ -45,8 +45,22 @@ class Resuming(HostsTest):
         self.assertIn("gave up", output)
         self.assertEqual([int(from_outside(self.dir_of(0), "peek"))], last)
         self.assertIn("job has finished", self.launch(0, 2).finish()[1])
+        run(FDSM, "dump", "--dir", self.dir_of(0), self.folder / "image")
         resumed = self.finish(*[self.launch(host, 2, "--resume") for host in range(5)])
         self.assertEqual(steps("begins", resumed), last)
+
+    def test_a_checkpoint_on_local_disks_is_carried_to_other_hosts(self) -> None:
+        job = self.start_stepper(3)
+        job.process.terminate()
+        passed = max(steps("passed", job.finish()[1]))
+        with cluster(self.dir):
+            run(FDSM, "dump", "--dir", self.dir, "--restore", self.folder / "image")
+        self.list_hosts(3)
+        self.bring_up(3)
+        run(FDSM, "load", "--dir", self.dir_of(0), self.folder / "image")
+        resumed = self.finish(*[self.launch(host, 3) for host in range(3)])
+        self.assertIn("resuming from the checkpoint", resumed)
+        self.assertGreaterEqual(steps("begins", resumed)[0], passed)
 
     def test_resume_does_not_join_a_late_host_that_waits_with_fresh(self) -> None:
         self.list_hosts(5)

@@ -2,11 +2,12 @@
 
 import os
 import signal
+import sys
 import tomllib
 import unittest
 
-from jobs import STEPPER, HostsTest, node_pid, rank_pid
-from user import FDSM, Background, attempt, run
+from jobs import STEPPER, HostsTest, node_pid, rank_pid, steps
+from user import FDSM, Background, attempt, cluster, python_on, run
 
 
 class Waits(HostsTest):
@@ -55,14 +56,42 @@ class Waits(HostsTest):
 
 
 class Limits(HostsTest):
+    """These cannot run with sanitizers."""
+
     def test_a_limit_on_address_space_is_enough_or_is_named(self) -> None:
         self.stop_file.touch()
         limited = "sh", "-c", 'ulimit -v "$0"; exec "$@"'
-        job = FDSM, "run", "-n", 2, "--size", "1G", "--", STEPPER, self.stop_file
-        self.assertIn("ends at step", run(*limited, 3_000_000, *job))
-        status, output = attempt(*limited, 2_000_000, *job)
+        for ranks, size in (2, "1G"), (12, "16M"):
+            job = FDSM, "run", "-n", ranks, "--size", size, "--", STEPPER, self.stop_file
+            refusal = self.assert_fails(1, "ulimit -v", *limited, 1_000_000, *job)
+            self.assertIn("ends at step", run(*limited, steps("needs", refusal)[0], *job))
+
+    def test_a_full_disk_is_named(self) -> None:
+        if attempt("unshare", "-rm", "true")[0] != 0:
+            self.skipTest("it needs user namespaces")
+        disks = [self.dir / f"node-{node}" / "data" for node in range(5)]
+        for disk in disks:
+            disk.mkdir(parents=True)
+        script = 'for _ in 1 2 3 4 5; do mount -t tmpfs -o size=12M,mode=700 none "$1" || exit; shift; done'
+        script += '; exec "$@"'
+        fill = "b = fdsm.attach(); b.array('a', 6_000_000)[:] = numpy.random.rand(6_000_000); b.checkpoint(1)"
+        job = FDSM, "run", "-n", 1, "--size", "64M", "--dir", self.dir, "--give-up-after", "6s", "--"
+        program = sys.executable, "-c", "import fdsm, numpy; " + fill
+        status, output = attempt("unshare", "-rm", "sh", "-c", script, "sh", *disks, *job, *program)
         self.assertEqual(status, 1, output)
-        self.assertIn("ulimit -v", output)
+        self.assertRegex(output, r"gave up .*node \d.*(space|full)")
+
+    def test_ranks_that_all_wait_are_named_and_given_up_on_only_if_one_has_exited(self) -> None:
+        code = "import fdsm; b = fdsm.attach(); b.rank == 2 or b.wait_at_least(8, 5)"
+        program = sys.executable, "-c", code
+        self.enterContext(cluster(self.dir, 5))
+        with Background(*self.command(2, "--give-up-after", "1s"), *program) as job:
+            job.await_line("rank 0 in fdsm_wait_at_least(offset 8, 5), rank 1 in")
+            with python_on(self.dir, 0, "block.fetch_add(8, 5)") as outsider:
+                outsider.finish()
+            self.assertEqual(job.finish()[0], 0)
+        command = self.command(3, "--fresh", "--give-up-after", "3s")
+        self.assert_fails(1, "for rank 2, which exited, while all others wait", *command, *program)
 
     def test_a_new_cluster_keeps_clear_of_the_ports_that_connections_get(self) -> None:
         if attempt("unshare", "-rn", "true")[0] != 0:

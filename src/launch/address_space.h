@@ -1,0 +1,12 @@
+// Running under `ulimit -v`.
+#pragma once
+
+#include "config/config.h"
+
+namespace fdsm::launch {
+
+/// Refuses a limit under which the launcher, a node or a rank could not map what it needs. Call it before any
+/// thread is started.
+[[nodiscard]] Result<> check_address_space(const ClusterConfig& config, std::uint32_t ranks);
+
+}  // namespace fdsm::launch
