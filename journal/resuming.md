@@ -25,9 +25,12 @@ which would start at step 0. All of this was tested against a stand-in for `srun
 
 The launcher cannot see its ranks' faults. Each host surveys its share of the shards, in rotation, and only while its
 node passes no barrier, so a job that steps pays nothing. A full survey by every host would be 6,400 questions from each
-of 400. With nine loopback hosts split five to four, six times, every launcher ended. With `--give-up-after 8s` they took
-10 to 22 s, the slowest being leaders whose wait for the shards had doubled to 10 s; that wait is now at most an eighth of
-the patience.
+of 400. With nine loopback hosts split five to four, six times, every launcher ended.
+With `--give-up-after 8s` they took 9 to 12 s from the cut. An earlier build took up to 30 s.
+The first guess, a leader's wait for the shards that doubles
+to 20 s, was wrong, though that wait is now bounded too. The cause was that each of nine hosts had a ninth of the
+shards, which all have the same five keepers, so some hosts found nothing for several rounds. A share is now the shards
+of about sixteen nodes.
 
 A rank that exits with zero may never have attached, so its node may know nothing of the attempt. A stand-in process
 joins in its place and makes a collective call of its own kind, and the check on differing calls does the rest. Counting

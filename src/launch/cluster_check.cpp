@@ -9,6 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t most_nodes_asked = 32;
+// Shards of one node share their keepers, so a smaller share would often miss what is wrong.
+constexpr std::size_t nodes_in_share = 16;
 // Between two surveys that find nothing wrong. A node that gets pages may still wait for others.
 constexpr Duration pause_when_still = 3s;
 constexpr Duration pause_when_busy = 15s;
@@ -19,6 +21,13 @@ bool rose(Connection& connection, std::string_view counter, std::uint64_t& last)
 }
 
 }  // namespace
+
+ClusterCheck::ClusterCheck(const Site& site, std::uint32_t ranks, std::size_t position, std::size_t askers,
+                           Timeout call_timeout)
+    : site_(site), call_timeout_(call_timeout), deadlock_(site, ranks) {
+  share_.parts = static_cast<std::uint32_t>(std::min(askers, site.config.founders / nodes_in_share + 1));
+  share_.part = static_cast<std::uint32_t>(position % share_.parts);
+}
 
 Obstacle ClusterCheck::look(Connection& connection, bool leads) {
   const bool busy = rose(connection, "pages_fetched", pages_fetched_);

@@ -11,11 +11,7 @@ class ClusterCheck {
  public:
   /// Were each of hundreds to ask after every shard, that would slow the job. So each has a share.
   ClusterCheck(const Site& site, std::uint32_t ranks, std::size_t position, std::size_t askers,
-               Timeout call_timeout)
-      : site_(site),
-        call_timeout_(call_timeout),
-        share_{.part = static_cast<std::uint32_t>(position), .parts = static_cast<std::uint32_t>(askers)},
-        deadlock_(site, ranks) {}
+               Timeout call_timeout);
 
   /// Call it about once a second. It may take a few thirds of a lease. The one asker that `leads` also looks
   /// whether all ranks wait for each other.
