@@ -7,9 +7,12 @@ namespace fdsm::cli {
 void add_job(CLI::App& command, launch::Order& order, std::function<Result<int>()> start) {
   auto* resume = command.add_flag("--resume", order.resume,
                                   "Carry on from DIR's block although its job has finished, or differs");
+  auto* accept_loss =
+      command.add_flag("--accept-loss", order.accept_loss,
+                       "Resume, and take pages that a failed job lost as they were last saved");
   command
       .add_flag("--fresh", order.fresh, "Erase DIR's block, checkpoint and array names when the job starts")
-      ->excludes(resume);
+      ->excludes(resume, accept_loss);
   command.add_flag("--no-lending", order.strict,
                    "Save every store before another node sees it, also in a job that restores");
   const auto* program =
@@ -21,6 +24,7 @@ void add_job(CLI::App& command, launch::Order& order, std::function<Result<int>(
     // The end of our command line, as it was given. The parser would take "[a,b]" for a list and split it.
     return own_arguments().and_then([&](const std::vector<std::string>& words) {
       order.command.assign(words.end() - std::ranges::count(command.parse_order(), program), words.end());
+      order.resume = order.resume || order.accept_loss;
       return start();
     });
   });

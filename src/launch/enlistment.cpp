@@ -64,8 +64,8 @@ Tried<std::string> Enlistment::lead() {
   JOB_TRY(change([&, begun = record_.begun](JobRecord& now) {
     if (now.run != run_ || now.state != State::starting || now.begun != begun) return false;
     if (!begun) begin_job(now, order_);
-    // An erasure that has only now been decided on is for the next round.
-    if (!begun && now.wiping) return true;
+    // An erasure or rewind that has only now been decided on is for the next round.
+    if (!begun && (now.wiping || now.rewinding)) return true;
     begin_attempt(now, era->ended);
     now.launchers = everyone();
     return true;

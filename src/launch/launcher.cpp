@@ -43,7 +43,7 @@ Launcher::Launcher(Supervisor& supervisor, Order order, Limits limits, bool quie
       own_nodes_(job::set_of(site_.nodes)),
       hosts_(working_hosts(site_.config)),
       call_timeout_(call_timeout_for(site_.config)),
-      narrator_(site_.config, quiet && order_.resume),
+      narrator_(site_.config, quiet && order_.resume && !order_.accept_loss),
       link_(supervisor),
       bell_(supervisor,
             [this](Connection& connection) { return listen_for_bell(connection, supervisor_.wakeup()); }) {
@@ -256,7 +256,7 @@ Tried<> Launcher::start_attempt() {
     narrator_.tell_start(describe_start(record_, order_));
     JOB_TRY(change_if([](const JobRecord& now) { return now.state == State::starting && !now.begun; },
                       [&](JobRecord& now) { begin_job(now, order_); }));
-    if (record_.wiping || !record_.begun || record_.state != State::starting) return {};
+    if (record_.wiping || record_.rewinding || !record_.begun || record_.state != State::starting) return {};
   }
   const auto latest = job::read_record(*connection_, call_timeout_);
   JOB_TRY(latest);
@@ -265,7 +265,12 @@ Tried<> Launcher::start_attempt() {
   if (!era) return tl::unexpected{Outcome::unavailable};
   // A node may have died while we waited.
   if (supervisor_.situation().up != situation_.up) return {};
-  return change_state([&](JobRecord& now) { begin_attempt(now, era->ended, suspects); });
+  return change_if(
+      [&](const JobRecord& now) {
+        return now.state == State::starting && now.attempt == record_.attempt &&
+               now.restore == record_.restore;
+      },
+      [&](JobRecord& now) { begin_attempt(now, era->ended, suspects); });
 }
 
 void Launcher::take_up_attempt() {

@@ -36,6 +36,18 @@ void note_erasures(JobRecord& record, const Order& order) {
   if (in_same_batch_job(record, order)) erasures.requeues = order.batch_job.requeues;
 }
 
+std::string describe_source(const JobRecord& record, const Order& order) {
+  if (record.fresh) return "";
+  if (record.wiping)
+    return "an earlier --fresh had begun to erase the block, so the job starts on an empty one";
+  if (record.has_checkpoint) {
+    return fmt::format("resuming from the checkpoint of step {}{}", record.step,
+                       order.fresh ? "; --fresh erased the block before this batch job was requeued" : "");
+  }
+  if (record.last_job.ranks != 0) return "resuming on the block as the last job left it, with no checkpoint";
+  return order.resume ? "there is no earlier job or checkpoint to resume, so this one starts at step 0" : "";
+}
+
 }  // namespace
 
 std::uint64_t digest_of(const std::vector<std::string>& command) {
@@ -76,15 +88,14 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
 }
 
 std::string describe_start(const JobRecord& record, const Order& order) {
-  if (record.fresh) return "";
-  if (record.wiping)
-    return "an earlier --fresh had begun to erase the block, so the job starts on an empty one";
-  if (record.has_checkpoint) {
-    return fmt::format("resuming from the checkpoint of step {}{}", record.step,
-                       order.fresh ? "; --fresh erased the block before this batch job was requeued" : "");
-  }
-  if (record.last_job.ranks != 0) return "resuming on the block as the last job left it, with no checkpoint";
-  return order.resume ? "there is no earlier job or checkpoint to resume, so this one starts at step 0" : "";
+  const std::string source = describe_source(record, order);
+  return order.accept_loss && record.unsettled() ? fmt::format("{}; {}", source, job::loss_accepted) : source;
+}
+
+void plan_rewind(JobRecord& record) {
+  record.rewinding = record.restores && record.has_checkpoint && record.unsettled() &&
+                     (record.lender < record.attempt || record.unlaunched);
+  if (record.rewinding) ++record.restore;
 }
 
 void begin_job(JobRecord& record, const Order& order) {
@@ -96,6 +107,8 @@ void begin_job(JobRecord& record, const Order& order) {
     ++record.restore;
   }
   if (record.pinned.checkpoint != 0 && record.wiping) record.pin(0);
+  if (order.accept_loss) record.settle();
+  plan_rewind(record);
   note_erasures(record, order);
   record.last_job = {.command_digest = record.command_digest,
                      .program_digest = record.program_digest,

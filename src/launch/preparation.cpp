@@ -63,7 +63,8 @@ Tried<> Preparation::prepare_block(Connection& connection, const JobRecord& reco
     usable_when_asked_ = record.usable;
     silent_ = std::async(std::launch::async, [this, usable = record.usable] { return silent_nodes(usable); });
   }
-  const Rewind rewind{.number = record.wiping ? record.restore : 0, .checkpoint = 0};
+  const Rewind rewind{.number = record.wiping || record.rewinding ? record.restore : 0,
+                      .checkpoint = record.rewinding ? record.checkpoint : 0};
   const auto serving = job::ask(connection, call::Restore{rewind}, survey_timeout_);
   survey_timeout_ = serving ? call_timeout_ : std::min(2 * survey_timeout_, longest_survey_);
   JOB_TRY(serving);

@@ -16,7 +16,7 @@ class Preparation {
   /// The addresses of those without which a run's first attempt must not begin.
   [[nodiscard]] job::Tried<std::vector<std::string>> hosts_to_wait_for(Connection& connection,
                                                                        const job::JobRecord& record) const;
-  /// Waits for the shards, and erases the block and its names if the record asks for that.
+  /// Waits for the shards, and rewinds the block, or erases it and its names, if the record asks for that.
   [[nodiscard]] job::Tried<> prepare_block(Connection& connection, const job::JobRecord& record);
   /// Other hosts' nodes that had better get no ranks, although the record still counts on them. Finding them
   /// takes a while if there are any, so it begins with prepare_block().

@@ -23,13 +23,14 @@ void restart(JobRecord& record, const std::string& why) {
   record.state = State::starting;
 
   record.reason.set(why);
+  if (record.begun) plan_rewind(record);
 }
 
 }  // namespace
 
 void begin_run(JobRecord& record, const Order& order, const ClusterConfig& config) {
   record.fresh = erases(record, order);
-  record.begun = false;
+  record.begun = record.rewinding = false;
   record.strict = order.strict;
   record.unlaunched = false;
   record.previous_state = record.state;
@@ -53,13 +54,13 @@ void begin_run(JobRecord& record, const Order& order, const ClusterConfig& confi
 }
 
 void begin_attempt(JobRecord& record, std::uint32_t ended, const job::NodeSet& suspects) {
-  if (record.wiping) record.settle();
+  if (record.wiping || record.rewinding) record.settle();
   record.state = State::running;
   record.attempt = std::max(record.attempt, ended) + 1;
   ++record.attempts;
   record.placed = (record.usable & ~suspects).any() ? record.usable & ~suspects : record.usable;
   record.after_loss = false;
-  record.wiping = false;
+  record.wiping = record.rewinding = false;
 }
 
 void lose_attempt(JobRecord& record, const Order& order, int status, const std::string& why) {

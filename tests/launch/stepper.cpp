@@ -1,6 +1,7 @@
 // A job that notices any step that is lost, repeated or half done.
 //
 //   test-stepper STOP_FILE [no-restore]   steps until the file exists
+//   test-stepper STOP_FILE early          the same, but uses every rank's cell before it restores
 //   test-stepper peek | poke              from outside a job: prints the step in the block, or tries a write
 #include <fdsm.h>
 #include <unistd.h>
@@ -15,7 +16,7 @@ namespace {
 
 // Each rank's cell has a shard to itself in a block of 16M.
 constexpr std::size_t cell_stride = 16 * FDSM_PAGE_SIZE / sizeof(std::uint64_t);
-enum Word : std::uint8_t { steps_done, visits, stop };
+enum Word : std::uint8_t { steps_done, visits, stop, scratch };
 
 void require(bool fine, const char* what) {
   if (fine) return;
@@ -29,7 +30,7 @@ void advance(std::vector<std::uint64_t>& cells) {
   for (std::size_t i = 0; i < cells.size(); ++i) cells[i] += 3 * before[(i + 1) % cells.size()] + i + 1;
 }
 
-void run_steps(fdsm_t* dsm, const char* stop_file, bool restores) {
+void run_steps(fdsm_t* dsm, const char* stop_file, std::string_view manner) {
   void* base = nullptr;
   MUST(fdsm_map(dsm, &base));
   auto* const words = static_cast<volatile std::uint64_t*>(base);
@@ -38,7 +39,9 @@ void run_steps(fdsm_t* dsm, const char* stop_file, bool restores) {
   const std::size_t next = (rank + 1) % model.size();
 
   std::uint64_t step = 0;
-  if (restores) MUST(fdsm_restore(dsm, &step));
+  for (std::size_t cell = 0; manner == "early" && cell <= model.size(); ++cell)
+    words[cell * cell_stride + scratch] = 1;
+  if (manner != "no-restore") MUST(fdsm_restore(dsm, &step));
   for (std::uint64_t done = 0; done < step; ++done) advance(model);
   if (rank == 0) std::printf("begins at step %" PRIu64 "\n", step);
   for (bool stopping = false; !stopping;) {
@@ -80,7 +83,7 @@ int main(int argc, char** argv) {
     std::puts(fdsm_write(dsm, fdsm_size(dsm) - sizeof word, &word, sizeof word) == FDSM_OK ? "written"
                                                                                            : "refused");
   } else {
-    run_steps(dsm, argv[1], argc == 2);
+    run_steps(dsm, argv[1], argc > 2 ? argv[2] : "");
   }
   MUST(fdsm_detach(dsm));
 }

@@ -5,7 +5,7 @@ import signal
 import unittest
 
 import numpy
-from jobs import STEPPER, HostsTest, JobTest, environment_of, eventually, from_outside, steps
+from jobs import STEPPER, HostsTest, JobTest, environment_of, eventually, from_outside, node_pid, steps
 from user import BUILD, FDSM, Background, attempt, cluster, run
 
 
@@ -52,6 +52,18 @@ class Join(HostsTest):
         tasks = self.tasks([0] * 3, program=("sh", "-c", script, STEPPER, self.stop_file))
         self.assertEqual([task.finish()[0] for task in tasks], [7] * 3)
         self.assertEqual(from_outside(self.dir, "poke"), "written")
+
+    def test_a_program_that_uses_the_block_before_it_restores_resumes_after_a_power_cut(self) -> None:
+        self.shared = True
+        program = STEPPER, self.stop_file, "early"
+        self.enterContext(cluster(self.dir, 5))
+        tasks = self.tasks([0] * 5, program=program)
+        tasks[0].await_line("passed 10")
+        for pid in [node_pid(self.dir, node) for node in range(5)]:
+            os.kill(pid, signal.SIGKILL)
+        self.assertNotIn(0, [task.finish()[0] for task in tasks])
+        run(FDSM, "cluster", "up", "--dir", self.dir)
+        self.assertGreaterEqual(steps("begins", self.finish(*self.tasks([0] * 5, program=program)))[0], 10)
 
     def test_mistakes_are_named(self) -> None:
         self.shared = True

@@ -5,8 +5,8 @@ import shutil
 import signal
 import unittest
 
-from jobs import STEPPER, JobTest, node_of_rank, node_pid, rank_pid
-from user import Background
+from jobs import STEPPER, JobTest, eventually, node_of_rank, node_pid, rank_pid, steps
+from user import Background, run
 
 
 class Restarts(JobTest):
@@ -51,6 +51,32 @@ class Restarts(JobTest):
         self.await_restart(job)
         self.assertEqual(node_of_rank(self.dir, 4), "node-4")
         self.finish(job)
+
+    def test_a_program_that_uses_the_block_before_it_restores_survives_too(self) -> None:
+        command = *self.command(5), STEPPER, self.stop_file, "early"
+        with Background(*command) as job:
+            for node in 1, 3:
+                for _ in range(10):
+                    job.await_line("passed")
+                os.kill(node_pid(self.dir, node), signal.SIGKILL)
+                self.await_restart(job)
+            for _ in range(10):
+                job.await_line("passed")
+            job.process.kill()
+            passed = max(steps("passed", job.finish()[1]))
+        eventually(lambda: not self.survivors(), "the nodes had gone")
+        with Background(*command) as job:
+            self.assertGreaterEqual(steps("begins", self.finish(job))[0], passed)
+
+    def test_another_program_gets_lost_pages_only_by_accepting_the_loss(self) -> None:
+        job = self.start_stepper(5)
+        job.await_line("passed 10")
+        job.process.kill()
+        eventually(lambda: not self.survivors(), "the nodes had gone")
+        self.assert_fails(137, "--accept-loss", *self.command(1, "--resume"), STEPPER, "peek")
+        output = run(*self.command(1, "--accept-loss", "-q"), STEPPER, "peek")
+        self.assertIn("last saved bytes", output)
+        self.assertGreaterEqual(int(output.split()[-1]), 10)
 
     def test_a_job_that_never_restored_ends_with_an_error(self) -> None:
         with Background(*self.command(3), STEPPER, self.stop_file, "no-restore") as job:
