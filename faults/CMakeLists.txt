@@ -4,7 +4,7 @@ target_link_libraries(fdsm-recorder PRIVATE fdsm fdsm_audit_workloads CLI11::CLI
 # The script finds its package and the pacer in ../lib/fdsm, in the build folder as in an installation.
 add_library(fdsm-pacer MODULE pacer.cpp)
 set_target_properties(fdsm-pacer PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/fdsm)
-target_link_libraries(fdsm-pacer PRIVATE ${CMAKE_DL_LIBS})
+target_link_libraries(fdsm-pacer PRIVATE ${CMAKE_DL_LIBS} Threads::Threads)
 target_link_options(fdsm-pacer PRIVATE LINKER:-soname,libfdsm-pacer.so.0) # Packaging tools expect one.
 
 set(python ${FDSM_PYTHON})

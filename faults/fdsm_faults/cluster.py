@@ -4,9 +4,10 @@ import signal
 from dataclasses import dataclass
 from pathlib import Path
 
+from fdsm_rig.disk import Disk
 from fdsm_rig.hosts import Hosts
 from fdsm_rig.network import Network
-from fdsm_rig.system import Process, Word, eventually, kill, require, send
+from fdsm_rig.system import IS_ROOT, Process, Word, eventually, kill, require, send
 
 
 @dataclass(frozen=True)
@@ -22,6 +23,9 @@ class Setup:
     faults: int
     pages: int
     memory: str | None
+    sync: str | None
+    layout: str
+    overlap: bool
 
     def program(self, name: str) -> Path:
         return self.prefix / "bin" / name
@@ -41,8 +45,14 @@ class Cluster(Hosts):
         self.setup = setup
         self.members = list(range(setup.nodes))
         self.running: dict[int, Process] = {}
+        self.disks: list[Disk] = []
         self._next_node = setup.nodes
         self._starters: list[Process] = []
+
+    def use_own_disks(self) -> None:
+        """Before it is founded. A power cut then loses what was not synced. It needs root and loop devices."""
+        if IS_ROOT and self.setup.isolated and Path("/dev/loop-control").exists():
+            self.disks = [Disk(self.folder / f"disk-{n}", self.dir / f"node-{n}", "1G") for n in self.members]
 
     def found(self) -> None:
         log = self.folder / "founding.log"

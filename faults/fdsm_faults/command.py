@@ -152,6 +152,9 @@ def parser() -> argparse.ArgumentParser:
     add("--seed", type=within(0, 10**9, int), default=1, help="chooses the faults and operations [1]")
     add("--seconds", type=within(1, 10**7, float), default=60, help="of storm, overload and soaks [60]")
     add("--faults", type=within(1, 10**5, int), default=50, help="for ocean [50]")
+    add("--sync", choices=["barrier", "neighbours"], help="for the ocean [by the seed: barrier if odd]")
+    add("--layout", choices=["packed", "global"], default="packed", help="for the ocean [packed]")
+    add("--overlap", action="store_true", help="the ocean's checkpoints are saved while it goes on")
     add("--dir", type=Path, default=os.environ.get("TMPDIR", "/var/tmp"), help="for files, kept on failure")
     add("--keep", action="store_true", help="keep the files of scenarios that pass, too")
 

@@ -86,12 +86,14 @@ class Faults:
         return lambda: None
 
     def power_cut(self, _: int) -> Mend:
-        """Every process dies at once. What they wrote to files stays, synced or not."""
+        """Every process dies at once. Unless hosts have disks of their own, unsynced writes stay too."""
         members = self.cluster.members
         for node in members:
             self.cluster.send(node, signal.SIGSTOP)
         kill([process for node in members for process in self._programs(node)])
         self.cluster.kill(members)
+        for disk in self.cluster.disks:
+            disk.cut_power()
 
         def start_all() -> None:
             for node in members:
@@ -133,7 +135,7 @@ class Faults:
         swap = backup.with_suffix(".old")
         for source, target in (backup, swap), (data, backup), (swap, data):
             if source.exists():
-                source.rename(target)
+                shutil.move(source, target)
         return mend
 
     def corrupt(self, node: int) -> Mend:

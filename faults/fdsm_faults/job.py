@@ -18,7 +18,7 @@ class Job(Cluster):
         self.ranks = setup.nodes - 1
         self.command: list[Word] = []
         self.output = folder / "job.log"
-        self._gate, self._events = folder / "gate", folder / "events"
+        self._gate, self._events, self.trap = folder / "gate", folder / "events", folder / "trap"
         self._events.touch()
         self._noted: list[tuple[str, int]] = []
         self._bytes_read = 0
@@ -35,6 +35,7 @@ class Job(Cluster):
                 "LD_PRELOAD": self.setup.prefix / "lib" / "fdsm" / "libfdsm-pacer.so",
                 "FDSM_PACER_GATE": self._gate,
                 "FDSM_PACER_EVENTS": self._events,
+                "FDSM_PACER_TRAP": self.trap,
             }
             job: list[Word] = ["-n", self.ranks, "--", *self.command]
             environment = {name: str(path) for name, path in pacer.items()}
@@ -68,6 +69,8 @@ class Job(Cluster):
         ranks = [process for node in self.members for process in self.programs(node)]
         self.kill(self.members)
         kill(ranks)
+        for disk in self.disks:
+            disk.unmount()
 
     def allow(self, step: int) -> None:
         draft = self._gate.with_suffix(".new")
@@ -75,7 +78,7 @@ class Job(Cluster):
         draft.replace(self._gate)
 
     def events(self) -> list[tuple[str, int]]:
-        """What rank 0 has done: checkpoint and saved, restore and restored, each with a step."""
+        """Rank 0's notes: checkpoint, saving, saved, trapped, restore and restored, each with a step."""
         with self._events.open("rb") as file:
             file.seek(self._bytes_read)
             lines = file.read().split(b"\n")[:-1]

@@ -12,14 +12,20 @@ EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 
 
 class Disk:
-    def __init__(self, image: Path, folder: Path) -> None:
+    def __init__(self, image: Path, folder: Path, size: str = "256M") -> None:
         self.image, self.folder = image, folder
-        folder.mkdir(0o700, parents=True)
-        subprocess.run(["mkfs.ext4", "-q", image, "256M"], check=True, stdout=subprocess.DEVNULL)
+        folder.parent.mkdir(0o700, exist_ok=True)
+        folder.mkdir(0o700)
+        subprocess.run(["mkfs.ext4", "-q", image, size], check=True, stdout=subprocess.DEVNULL)
         self.mount()
 
     def mount(self) -> None:
         subprocess.run(["mount", "-o", "loop", self.image, self.folder], check=True)
+
+    def unmount(self) -> None:
+        self.require_mounted()
+        while subprocess.run(["umount", self.folder], stderr=subprocess.DEVNULL).returncode:
+            time.sleep(0.05)
 
     def require_mounted(self) -> None:
         if not self.folder.is_mount():
@@ -30,8 +36,7 @@ class Disk:
         root = os.open(self.folder, os.O_RDONLY)
         fcntl.ioctl(root, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
         os.close(root)
-        while subprocess.run(["umount", self.folder], stderr=subprocess.DEVNULL).returncode:
-            time.sleep(0.05)
+        self.unmount()
         self.mount()
 
     def fill(self) -> None:

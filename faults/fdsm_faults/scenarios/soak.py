@@ -18,7 +18,7 @@ ROUND_SECONDS = 60
 LEAST_PAGES = 512
 CALM_STEPS, STEPS_A_ROUND = 15, 40
 ELDER = 0  # No fault strikes this node, so a leak in it cannot hide behind a restart.
-COUNTERS = ("handoffs", "requests", "hops", "most_hops", "rss_bytes", "cpu_ns")
+COUNTERS = ("handoffs", "requests", "hops", "most_hops", "rss_bytes", "cpu_ns", "versions_lent", "debts")
 # How far the median of the last third of the rounds may exceed that of the second third, and of the first.
 GROWTH = {"hops": (1.1, 1.2), "elder_MB": (1.1, 1.3), "most_MB": (1.1, 1.3), "disk_MB": (1.25, 1.5)}
 FEWEST_ROUNDS_JUDGED = 15
@@ -125,7 +125,14 @@ def ocean_soak(trial: Trial) -> None:
         before = readings(trial)
         step_ms = reach(job, first + CALM_STEPS) * 1000 / CALM_STEPS
         calm = readings(trial)
-        cpu_ms = sum((now - before.get(pid, now))["cpu_ns"] for pid, now in calm.items()) / 1e6 / CALM_STEPS
+        rise = sum((now - before.get(pid, now) for pid, now in calm.items()), Counter[str]())
+        figures: Row = {
+            "step_ms": step_ms,
+            "cpu_ms": rise["cpu_ns"] / 1e6 / CALM_STEPS,
+            "lent": rise["versions_lent"] // CALM_STEPS,
+            "debts": sum(now["debts"] for now in calm.values()),
+        }
+        require(figures["lent"], "the job no longer lends")
         for step in range(first + CALM_STEPS + STEPS_AN_EPISODE, first + STEPS_A_ROUND, STEPS_AN_EPISODE):
             if time.monotonic() > end:
                 break
@@ -137,7 +144,7 @@ def ocean_soak(trial: Trial) -> None:
         job.await_healthy()
         reach(job, first + STEPS_A_ROUND)
         time.sleep(max(0, end - time.monotonic()))
-        chart.add(before, calm, {"steps": first + STEPS_A_ROUND, "step_ms": step_ms, "cpu_ms": cpu_ms})
+        chart.add(before, calm, {"steps": first + STEPS_A_ROUND, **figures})
         trial.recorders.forget()
         if time.monotonic() - chart.began > trial.setup.seconds:
             break
