@@ -1,7 +1,7 @@
 # What `fdsm-recorder audit` runs.
-add_library(fdsm_audit_workloads STATIC commands.cpp load.cpp job.cpp stencil.cpp)
+add_library(fdsm_audit_workloads STATIC commands.cpp load.cpp job.cpp stencil.cpp race.cpp onlookers.cpp)
 target_include_directories(fdsm_audit_workloads PRIVATE ${PROJECT_SOURCE_DIR}/faults/recorder)
-target_link_libraries(fdsm_audit_workloads PRIVATE fdsm Threads::Threads)
+target_link_libraries(fdsm_audit_workloads PRIVATE fdsm Threads::Threads ${CMAKE_DL_LIBS})
 
 add_library(fdsm-sabotage MODULE sabotage.cpp)
 target_include_directories(fdsm-sabotage PRIVATE ${PROJECT_SOURCE_DIR}/include)

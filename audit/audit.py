@@ -17,9 +17,9 @@ from report import Report  # noqa: E402
 from scenario import VICTIMS, Scenario  # noqa: E402
 
 SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk", "stencil-memory",
-             "load-disk-local", "stencil-disk-local")
+             "load-disk-local", "stencil-disk-local", "race-disk", "race-memory")
 LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks")  # Run only when named.
-SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap")  # See sabotage.cpp.
+SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap", "hidden-loss", "start", "write", "lock", "cache")  # See sabotage.cpp.
 CHECKING_SECONDS = 200
 # A scenario's packets and processes cannot leave its namespaces. The shell reaps orphans there.
 ISOLATED = ["unshare", *(["--map-root-user"] if os.geteuid() else []), "--net", "--pid", "--fork",
@@ -92,7 +92,7 @@ def main() -> int:
         parser.error("--inside is for the audit's own namespaces")
     options.inside.mkdir()
     scenario = Scenario(options.binaries.resolve(), options.inside, options.inside.name, options.seed,
-                        options.seconds)
+                        options.seconds, options.sabotage == "hidden-loss")
     if options.sabotage:
         library = next(options.binaries.resolve().parent.rglob("libfdsm-sabotage.so"))
         scenario.cluster.environment.update(LD_PRELOAD=str(library), FDSM_AUDIT_SABOTAGE=options.sabotage)

@@ -8,14 +8,15 @@ from pathlib import Path
 
 import history as h
 from history import Fault, Op
-from jobs import check_job
+from jobs import FAILING, SPARING, check_job
 from report import Promise, Report
 from safety import ISOLATING, Safety
 from timing import check_timing
 
 RELEVANT = {Promise.NEVER_STALE: ISOLATING, Promise.IN_TURN: (),
             Promise.POWER_CUT: ("stop-all",), Promise.CORRUPT: ("corrupt", "fill"),
-            Promise.HOSTS: ("retire",), Promise.UPGRADE: ("upgrade",)}
+            Promise.HOSTS: ("retire",), Promise.UPGRADE: ("upgrade",), Promise.REJOIN: SPARING,
+            Promise.LOST: FAILING, Promise.SERVED: FAILING, Promise.KEPT: FAILING}
 
 
 def check(ops: list[Op], faults: list[Fault] | None, skew_us: float = 0, complete: bool = True) -> Report:

@@ -12,7 +12,7 @@ from fdsm_rig.hosts import Hosts
 from fdsm_rig.layout import Layout
 from fdsm_rig.network import Network
 from fdsm_rig.system import IS_ROOT, Process, Word, attempt, kill, run, send
-from history import grouped
+from history import SECOND, grouped
 
 
 def recorder_in(binaries: Path) -> list[Word]:
@@ -32,8 +32,9 @@ class Cluster(Hosts):
         self.recorder, self.layout = recorder_in(binaries), layout
         self.workload, self.is_job = workload, workload != "load"
         self.programs: dict[int, Process] = {}
+        self.onlookers: dict[int, Process] = {}
         self.disks = [Disk(folder / f"disk-{node}", self.dir / f"node-{node}") for node in layout.nodes
-                      if IS_ROOT and durability == "disk" and not self.is_job]
+                      if IS_ROOT and durability == "disk" and workload in ("load", "race")]
 
     def install(self, binaries: Path) -> None:
         """From now on, starts this build's nodes, and gives programs its library."""
@@ -49,11 +50,23 @@ class Cluster(Hosts):
         return self.spawn(self.log(name), *self.recorder, mode, self.path(node, "socket"), node + alias,
                           self.folder / f"{name}.history", *more)
 
-    def dump(self, name: str) -> None:
+    def image_checker(self, name: str, begun: float) -> list[Word]:
+        return [*self.recorder, "image", self.workload, self.folder / name, self.folder / f"{name}.history",
+                int(begun * SECOND)]
+
+    def check_image(self, name: str, begun: float) -> Process:
+        return self.spawn(self.log(name), *self.image_checker(name, begun))
+
+    def dump(self, name: str) -> Process:
         """In the background. A dump that fails leaves no history, and one that succeeds is checked."""
-        script = 'image=$3 && "$1" dump --dir "$2" "$3" && shift 3 && "$@" image "$image" "$image.history"'
-        self.spawn(self.log(name), "sh", "-c", script, "sh", self.fdsm, self.dir, self.folder / name,
-                   *self.recorder)
+        script = '"$1" dump --dir "$2" "$3" && shift 3 && "$@"'
+        return self.spawn(self.log(name), "sh", "-c", script, "sh", self.fdsm, self.dir, self.folder / name,
+                          *self.image_checker(name, time.time()))
+
+    def start_nodes(self, nodes: Iterable[int]) -> None:
+        """These outlive a job that is started on them."""
+        for starter in [self.bring_up(node, self.log("commands"), "--no-wait") for node in nodes]:
+            starter.wait("fdsm cluster up")
 
     def start(self, nodes: Iterable[int]) -> None:
         for its in grouped(nodes, self.network.address).values():
@@ -80,6 +93,11 @@ class Cluster(Hosts):
         return [process for node in nodes if (process := self.node_process(node))]
 
     def clients(self, nodes: list[int]) -> list[Process]:
+        onlookers = [self.onlookers[node] for node in nodes if node in self.onlookers]
+        return self.ranks(nodes) + [process for parent in onlookers for process in parent.descendants()]
+
+    def ranks(self, nodes: list[int]) -> list[Process]:
+        """Or the processes of the mixed load."""
         programs = dict.fromkeys(self.programs[node] for node in nodes)
         below = [process for program in programs for process in program.descendants()]
         if self.is_job and self.layout.machines == 1:
@@ -87,6 +105,9 @@ class Cluster(Hosts):
             below = [rank for rank in below if any(map(rank.mentions, sockets))]
         not_clients = {process.pid for process in self.node_processes(nodes)}
         return [process for process in below if process.pid not in not_clients]
+
+    def has_rank(self, node: int) -> bool:
+        return any(Process.named_in(file, self.path(node, "socket")) for file in self.dir.glob("rank-*.pid"))
 
     def host_processes(self, nodes: list[int]) -> list[Process]:
         return [self.programs[node] for node in nodes] + self.node_processes(nodes) + self.clients(nodes)

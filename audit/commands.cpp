@@ -2,8 +2,12 @@
 
 #include <charconv>
 #include <cstdio>
+#include <filesystem>
+#include <fstream>
 #include <string_view>
+#include <vector>
 
+#include "race.h"
 #include "workloads.h"
 
 namespace audit {
@@ -16,8 +20,12 @@ constexpr const char* usage = R"(usage:
   fdsm-recorder audit job FOLDER                           a rank for `fdsm run`, until FOLDER/stop exists
   fdsm-recorder audit intrude SOCKET ID FILE STOP          tries to write into that job until STOP exists
   fdsm-recorder audit stencil FOLDER                       like `job`, with halos and threads; needs 16M
-  fdsm-recorder audit image DUMP FILE                      compares a dump of the stencil with a serial run
-ID is the node's number. Run one load a node. FILE must be new, and takes 2 MB at most.
+  fdsm-recorder audit race FOLDER                          like `job`, on five ranks that do not wait
+  fdsm-recorder audit onlook SOCKET ID FILE STOP           reads the race's cells until STOP exists
+  fdsm-recorder audit inspect SOCKET ID FILE               reads them once, when no job runs
+  fdsm-recorder audit meddle SOCKET ID FILE                tries a lock and a checkpoint after it has failed
+  fdsm-recorder audit image stencil|race DUMP FILE BEGUN   checks a dump that began at that Unix microsecond
+ID is the node's number. Run one load a node. FILE must be new. A load's takes 2 MB at most.
 THINNING makes the load that many times lighter, for many nodes on one machine.
 )";
 constexpr std::uint32_t load_records = 62'500, sweep_records = 4096, job_records = 1'000'000;
@@ -31,6 +39,32 @@ std::uint16_t number(std::string_view text) {
   return value;
 }
 
+// A rank's records name its attempt, counted from 1, and its node, whose socket is DIR/node-I/socket.
+History history_of_rank(const std::string& folder) {
+  const char *socket = std::getenv("FDSM_SOCKET"), *attempt = std::getenv("FDSM_ATTEMPT");
+  if (socket == nullptr || attempt == nullptr) throw std::invalid_argument("start it with `fdsm run`");
+  const std::string home = std::filesystem::path(socket).parent_path();
+  const std::string name = std::to_string(getpid()) + "-" + std::to_string(now_us());
+  return {folder + "/rank-" + name + ".history", job_records, number(home.substr(home.rfind('-') + 1)),
+          static_cast<std::uint16_t>(number(attempt) + 1)};
+}
+
+int check_image(History& history, std::string_view workload, const std::string& path,
+                std::uint64_t begun_us) {
+  constexpr std::size_t trailer_words = 6;  // The block's size comes first, and then the step.
+  std::vector<std::uint64_t> image(std::filesystem::file_size(path) / 8);
+  std::ifstream file(path, std::ios::binary);
+  file.read(reinterpret_cast<char*>(image.data()), static_cast<std::streamsize>(image.size() * 8));
+  const std::uint64_t size = image.at(image.size() - trailer_words),
+                      step = image[image.size() - trailer_words + 1];
+  const std::uint64_t wrong = step > UINT32_MAX    ? garbage
+                              : workload == "race" ? race::wrong_words(image.data(), step)
+                                                   : wrong_in_stencil({image.data(), size / 8}, step);
+  Record& record = history.begin(Kind::image, 0, wrong, static_cast<std::uint32_t>(step));
+  record.start_us = begun_us;
+  return History::end(record, FDSM_OK);
+}
+
 }  // namespace
 
 int run_command(int count, char** words) {
@@ -41,21 +75,22 @@ int run_command(int count, char** words) {
     History history(words[4], load_records, id);
     return load(history, words[2], id, seconds, seed, thinning);
   }
-  if (mode == "sweep" && count == 5) {
+  if ((mode == "sweep" || mode == "inspect" || mode == "meddle") && count == 5) {
     History history(words[4], sweep_records, number(words[3]));
-    return sweep(history, words[2]);
+    return (mode == "sweep" ? sweep : mode == "inspect" ? inspect : meddle)(history, words[2]);
   }
-  if (mode == "intrude" && count == 6) {
-    History history(words[4], load_records, number(words[3]));
-    return intrude(history, words[2], words[5]);
+  if ((mode == "intrude" || mode == "onlook") && count == 6) {
+    History history(words[4], job_records, number(words[3]));
+    return (mode == "intrude" ? intrude : onlook)(history, words[2], words[5]);
   }
-  if (mode == "image" && count == 4) {
-    History history(words[3], 1, 0);
-    return check_image(history, words[2]);
+  if (mode == "image" && count == 6) {
+    History history(words[4], 1, 0);
+    return check_image(history, words[2], words[3], std::stoull(words[5]));
   }
-  if ((mode == "job" || mode == "stencil") && count == 3) {
-    const std::string folder = words[2], name = std::to_string(getpid()) + "-" + std::to_string(now_us());
-    History history(folder + "/rank-" + name + ".history", job_records, 0);
+  if ((mode == "job" || mode == "stencil" || mode == "race") && count == 3) {
+    const std::string folder = words[2];
+    History history = history_of_rank(folder);
+    if (mode == "race") return run_race(history, folder);
     return (mode == "job" ? job : stencil)(history, folder + "/stop");
   }
   std::fputs(usage, stderr);

@@ -39,7 +39,15 @@ enum class Kind : std::uint8_t {
   round,
   image,
   inherited,
-  escape
+  escape,
+  checkpoint_start,
+  checkpoint_wait,
+  survey,
+  inspect_by_call,
+  inspect_by_load,
+  meddling,
+  collective,
+  halo
 };
 
 constexpr std::uint8_t no_answer = 255;
@@ -49,8 +57,8 @@ struct Record {
   std::uint64_t start_us;
   std::uint64_t value;  // Written, or read, or found by an atomic.
   std::uint32_t wait_us;
-  std::uint32_t extra;  // What a swap expected, or what a job's state should be.
-  std::uint16_t process, key, node;
+  std::uint32_t extra;               // What a swap expected, or what a job's state should be.
+  std::uint16_t process, key, node;  // For a rank, the process is its attempt.
   Kind kind;
   std::uint8_t code;
 };
@@ -62,8 +70,8 @@ inline std::uint64_t now_us() { return static_cast<std::uint64_t>(recorder::now_
 // Forked children share it.
 class History {
  public:
-  History(const std::string& path, std::uint32_t capacity, std::uint16_t node)
-      : file_(path, capacity * sizeof(Record)), capacity_(capacity), node_(node) {
+  History(const std::string& path, std::uint32_t capacity, std::uint16_t node, std::uint16_t process = 0)
+      : file_(path, capacity * sizeof(Record)), capacity_(capacity), node_(node), process_(process) {
     void* count = mmap(nullptr, sizeof(*used_), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (count == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
     used_ = new (count) std::atomic<std::uint32_t>{0};
@@ -71,6 +79,7 @@ class History {
 
   std::uint32_t used() const { return *used_; }
   std::uint32_t capacity() const { return capacity_; }
+  std::uint16_t process() const { return process_; }
   void speak_for(std::uint16_t process) { process_ = process; }
   // Never zero, and never given twice, here or on another node.
   std::uint64_t unique_value() {
@@ -106,7 +115,7 @@ class History {
   std::uint32_t capacity_;
   std::uint32_t values_ = 0;
   std::uint16_t node_;
-  std::uint16_t process_ = 0;
+  std::uint16_t process_;
 };
 
 }  // namespace audit

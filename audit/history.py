@@ -21,9 +21,15 @@ OK, INVALID, UNAVAILABLE, UNKNOWN, FENCED, HOLDER_DIED, NO_ANSWER = 0, 1, 2, 3, 
 IN_DOUBT = (UNKNOWN, NO_ANSWER)
 
 (READ, LOAD, WRITE, STORE, ADD, SWAP, PROCESSOR_ADD, SYNC, LOCK, UNLOCK, QUIT, ENDED, SWEEP, BARRIER,
- CHECKPOINT, RESTORE, STATE, INTRUSION, ROUND, IMAGE, INHERITED, ESCAPE) = range(1, 23)
+ CHECKPOINT, RESTORE, STATE, INTRUSION, ROUND, IMAGE, INHERITED, ESCAPE, CHECKPOINT_START, CHECKPOINT_WAIT,
+ SURVEY, INSPECT_BY_CALL, INSPECT_BY_LOAD, MEDDLING, COLLECTIVE, HALO,
+ # The rest are what the audit itself did or saw.
+ LONE_RESTORE, ACCEPT_LOSS, FINISHED) = range(1, 34)
 Kind = IntEnum("Kind", "read load write store add swap processor_add sync lock unlock quit ended sweep "
-                       "barrier checkpoint restore state intrusion round image inherited escape")
+                       "barrier checkpoint restore state intrusion round image inherited escape "
+                       "checkpoint_start checkpoint_wait survey inspect_by_call inspect_by_load meddling "
+                       "collective halo lone_restore accept_loss finished")
+CHECKPOINTS = (CHECKPOINT, CHECKPOINT_START)
 READS = (READ, LOAD, SWEEP)
 SAVING = (WRITE, ADD, SWAP, SYNC, UNLOCK)
 
@@ -41,6 +47,7 @@ class Op:
     process: int = 0
     code: int = OK
     extra: int = 0
+    source: str = ""  # The name of its history.
     acknowledged: bool = False  # A later call of its process saved it.
 
     def __str__(self) -> str:
@@ -59,10 +66,12 @@ class Fault:
 
 
 def read_history(path: Path, skew_us: float) -> list[Op]:
+    used = path.read_bytes().rstrip(b"\0")
+    used, source = used + bytes(-len(used) % LAYOUT.size), path.name
     return [
         Op(kind, key, value, start, math.inf if code == NO_ANSWER else start + wait + 1 + skew_us, node,
-           process, code, extra)
-        for start, value, wait, extra, process, key, node, kind, code in LAYOUT.iter_unpack(path.read_bytes())
+           process, code, extra, source)
+        for start, value, wait, extra, process, key, node, kind, code in LAYOUT.iter_unpack(used)
         if kind
     ]
 

@@ -1,21 +1,31 @@
 """Checks of the job that checkpoints and restores. A record's key is its rank."""
 
 import math
+from dataclasses import replace
 
 import history as h
 from history import Fault, Op
 from report import Promise, Report
 from safety import highest_before
+from stamps import Stamps
 
-ENDING = ("stop-all", "upgrade")  # They kill every launcher, which ends the job. Another then starts.
+FAILING = ("fail-abandoned", "fail-by-exit", "fail-in-the-dark")  # See aftermath.py.
+ENDING = ("stop-all", "upgrade", *FAILING)  # They end every launcher, and so the job. Another then starts.
+SPARING = ("kill-spares", "wipe-spares", "cut-spares")  # They strike only hosts that have no rank.
+SETTLING = 2 * h.SECOND  # No fault follows another this soon.
+COMPARED = {h.SURVEY: Promise.RESTORE, h.COLLECTIVE: Promise.COLLECTIVES, h.HALO: Promise.TILES}
 DYING = h.SECOND / 2  # The ranks are dead by then, and their hosts stay down for longer.
+
+
+def is_of_rank(op: Op) -> bool:
+    return op.process != 0 and op.kind not in (h.INTRUSION, h.IMAGE)
 
 
 def lifetimes(ops: list[Op], faults: list[Fault]) -> list[tuple[float, float]]:
     """The times in which a job that restores surely ran, with all its restarts: from the return of its first
     restore until its launchers were killed, or else until a rank was last seen at work."""
     restores = [op for op in ops if op.kind == h.RESTORE and op.code == h.OK]
-    last_seen = max(op.start for op in ops if op.kind not in (h.INTRUSION, h.IMAGE))
+    last_seen = max(op.start for op in ops if is_of_rank(op))
     kills = [fault.start for fault in faults if fault.kind in ENDING]
     return [(min((op.end for op in restores if op.start > begun + DYING), default=math.inf), ended)
             for begun, ended in zip([-math.inf, *kills], [*kills, last_seen])]
@@ -26,24 +36,46 @@ def check_intrusions(ops: list[Op], faults: list[Fault], report: Report) -> None
     running = lifetimes(ops, faults)
     for op in ops:
         if op.kind == h.INTRUSION and any(begun < op.start and op.end < ended for begun, ended in running):
-            report.expect(Promise.OUTSIDERS, op.code != h.OK, "it was accepted", op)
+            report.expect(Promise.OUTSIDERS, op.code not in (h.OK, h.HOLDER_DIED), "it was accepted", op)
+
+
+def saved_checkpoints(ops: list[Op]) -> list[Op]:
+    """Each proves that the step in its value was saved by its end. The jobs take one at every step."""
+    answered = [op for op in ops if op.code == h.OK]
+    return [*(op for op in answered if op.kind in (h.CHECKPOINT, h.CHECKPOINT_WAIT, h.RESTORE, h.LONE_RESTORE)),
+            *(replace(op, value=op.value - 1) for op in answered if op.kind == h.CHECKPOINT_START),
+            *(replace(op, value=op.extra) for op in answered if op.kind == h.IMAGE and op.value == 0)]
+
+
+def check_rejoins(ops: list[Op], faults: list[Fault], report: Report) -> None:
+    restores = [op for op in ops if op.kind == h.RESTORE]
+    for fault in (fault for fault in faults if fault.kind in SPARING):
+        during = [op for op in restores if fault.start < op.start < fault.end + SETTLING]
+        report.expect(Promise.REJOIN, not during, "the job restarted", fault, *during[:1])
 
 
 def check_job(ops: list[Op], faults: list[Fault], report: Report) -> None:
     check_intrusions(ops, faults, report)
+    check_rejoins(ops, faults, report)
+    if any(op.kind == h.STORE for op in ops):
+        Stamps(ops, report).check()
     upgraded = min((fault.start + DYING for fault in faults if fault.kind == "upgrade"), default=math.inf)
     later = h.grouped((op for op in ops if op.kind == h.ROUND and op.start > upgraded), lambda op: op.key)
     openings = {min(rounds, key=lambda op: op.start) for rounds in later.values()}
-    checkpoints = [op for op in ops if op.kind == h.CHECKPOINT]
-    last_kept = highest_before([op for op in checkpoints if op.code == h.OK], lambda op: op.value)
+    checkpoints = [op for op in ops if op.kind in h.CHECKPOINTS]
+    last_kept = highest_before(saved_checkpoints(ops), lambda op: op.value)
     for op in ops:
-        if op.code == h.NO_ANSWER or op.kind == h.INTRUSION:
+        if op.code == h.NO_ANSWER or not (is_of_rank(op) or op.kind == h.IMAGE):
             continue
         if op.kind == h.ROUND:
             report.expect(Promise.UPGRADE if op in openings else Promise.STENCIL, op.value == 0,
                           f"a wrong word in round {op.extra}, which its host's log names", op)
         elif op.kind == h.IMAGE:
-            report.expect(Promise.DUMP, op.value == 0, f"{op.value} words are not of step {op.extra}", op)
+            kept = last_kept(op.start)
+            report.expect(Promise.DUMP, op.value == 0 and (not kept or op.extra >= kept.value),
+                          f"it is old, or {op.value} words are not of step {op.extra}", op, kept)
+        elif op.kind in COMPARED:
+            report.expect(COMPARED[op.kind], op.value == 0, f"{op.value} words are wrong in step {op.extra}", op)
         elif op.kind == h.STATE:
             report.expect(Promise.JOB_BITS, op.value == op.extra, f"not the state of round {op.extra}", op)
         else:
@@ -55,9 +87,9 @@ def check_job(ops: list[Op], faults: list[Fault], report: Report) -> None:
             report.expect(Promise.RESTORE, possible and (not kept or op.value >= kept.value),
                           "restored the wrong step", op, kept)
 
-    meetings = (op for op in ops if op.kind in (h.BARRIER, h.CHECKPOINT))
+    meetings = (op for op in ops if op.kind in (h.BARRIER, *h.CHECKPOINTS))
     restores = sorted(op.start for op in ops if op.kind == h.RESTORE)
-    for calls in h.grouped(meetings, lambda op: (op.kind, op.value)).values():
+    for calls in h.grouped(meetings, lambda op: (op.kind, op.value, op.process)).values():
         for call in (op for op in calls if op.code == h.OK):
             arrived = {op.key for op in calls if op.start < call.end}
             report.expect(Promise.BARRIER, len(arrived) == call.extra, f"only {arrived} had arrived", call)

@@ -11,6 +11,12 @@ namespace audit {
 
 constexpr std::uint64_t page_words = FDSM_PAGE_SIZE / 8;
 
+inline std::uint64_t mix(std::uint64_t one, std::uint64_t other) {
+  std::uint64_t bits = (one + 1) * 0xd1342543de82ef95 + other;
+  for (int i = 0; i < 2; i++) bits = (bits ^ bits >> 31) * 0xaf251af3b0f025b5;
+  return bits ^ bits >> 29;
+}
+
 struct Rank {
   explicit Rank(History& history) : history(history) {
     void* base = nullptr;
@@ -40,6 +46,13 @@ struct Rank {
   void checkpoint(std::uint64_t step) const {
     call(Kind::checkpoint, step, [&](Record&) { return fdsm_checkpoint(dsm, step); });
   }
+  void start_checkpoint(std::uint64_t step) const {
+    call(Kind::checkpoint_start, step, [&](Record&) { return fdsm_checkpoint_start(dsm, step); });
+  }
+  void await_checkpoint(std::uint64_t step) const {
+    call(Kind::checkpoint_wait, step, [&](Record&) { return fdsm_checkpoint_wait(dsm); });
+  }
+  std::uint64_t attempt() const { return history.process(); }
 
   History& history;
   fdsm_t* dsm = nullptr;

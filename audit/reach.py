@@ -5,7 +5,8 @@ from collections import Counter
 from pathlib import Path
 
 SHOWN = ("resets", "replacements", "copies_reclaimed", "grants_without_bytes", "copies_relayed",
-         "bundles_combined", "saves_hedged", "messages_enclosed", "batches_relayed", "bytes_sent")
+         "bundles_combined", "saves_hedged", "messages_enclosed", "batches_relayed", "bytes_sent",
+         "versions_lent", "debts_excused", "lost_pages_refused")
 
 
 class Reach:
@@ -17,7 +18,7 @@ class Reach:
         """Takes what `fdsm top --json` printed. What a node counted just before it died is missed."""
         for node in json.loads(top)["nodes"] if top else []:
             for name in SHOWN if "counters" in node else ():
-                now, before = node["counters"][name], self.last.get((node["node"], name), 0)
+                now, before = node["counters"].get(name, 0), self.last.get((node["node"], name), 0)
                 self.total[name] += now - before if now >= before else now
                 self.last[node["node"], name] = now
 

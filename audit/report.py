@@ -20,12 +20,23 @@ class Promise(Enum):
     LOCKS = "Locks are never shared"
     HOLDER_DIED = "The holder after a dead one is told"
     BARRIER = "A barrier waits for all ranks"
-    RESTORE = "Restore gives the last checkpoint"
+    RESTORE = "Restore gives exactly a checkpoint, and none older than was reported saved"
+    DUMP = "So does a dump, of a running job or with --restore"
     JOB_BITS = "A job has the bits of a run without failures"
     STENCIL = "A stencil loads what a serial run would: barriers, flags, locks, threads"
-    DUMP = "A dump of a running job is exactly a checkpoint"
     RANK_ERRORS = "A rank never gets an error"
-    OUTSIDERS = "Outsiders cannot write during a job"
+    OUTSIDERS = "Outsiders cannot write or lock during a job"
+    RANKS_FORWARD = "Lending: no rank reads a value older than one read before, except after a restore"
+    OUTSIDERS_FORWARD = "Lending: nor does an outsider, by call or by load"
+    UNDONE = "Lending: after a restore, nothing is read but the checkpoint and what followed it"
+    STORES_IN_JOB = "Lending: a store that a sync or a write acknowledged is read from then on"
+    JOB_LOCKS = "Lending: a job's lock is never shared"
+    REJOIN = "Lending: a keeper's loss and rejoin end no attempt"
+    LOST = "After a failed job: a lost page is refused with the reason, as are locks and checkpoints"
+    SERVED = "After a job: pages serve if only calls wrote them, it finished, or by --restore or --accept-loss"
+    KEPT = "After a job: every acknowledged write survives two more hosts and their disks"
+    COLLECTIVES = "Reductions and broadcasts give every rank the documented bits"
+    TILES = "A tile and its halos hold the global array's cells"
     FORK = "A forked child cannot use its parent's handle"
     ESCAPES = "Calls that would remap or empty the block are refused, or do nothing"
     CRASHES = "No client crashes"
@@ -67,11 +78,15 @@ class Report:
     def markdown(self, examples: int = 3) -> str:
         lines = ["| promise | operations recorded | faults injected | violations |",
                  "| --- | ---: | ---: | ---: |"]
+        idle = []
         for promise in Promise:
             count, found = self.operations[promise], len(self.violations[promise])
-            verdict = found if count or found else "not exercised"
-            lines.append(f"| {promise.value} | {count:,} | {self.faults[promise]} | {verdict} |")
+            if count or found:
+                lines.append(f"| {promise.value} | {count:,} | {self.faults[promise]} | {found} |")
+            else:
+                idle.append(promise.name)
         lines += ["", *(f"- {note}" for note in self.notes)]
+        lines += [f"- **Not exercised:** {', '.join(idle)}"] if idle else []
         for promise in Promise:
             lines += [f"- **{promise.name}** {text}" for text in self.violations[promise][:examples]]
         return "\n".join(lines)

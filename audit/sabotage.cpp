@@ -8,7 +8,9 @@
 
 #include <atomic>
 #include <cstdlib>
+#include <cstring>
 #include <filesystem>
+#include <map>
 #include <string>
 
 namespace {
@@ -36,6 +38,38 @@ int fdsm_wait_at_least(fdsm_t* dsm, uint64_t offset, uint64_t value) {
 
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step) {
   return real(fdsm_checkpoint, __func__)(dsm, breaks("step") ? step + 1 : step);
+}
+
+int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
+  return breaks("start") ? fdsm_barrier(dsm) : real(fdsm_checkpoint_start, __func__)(dsm, step);
+}
+
+// A write is only a store, in a rank that maps the block.
+int fdsm_write(fdsm_t* dsm, uint64_t offset, const void* from, size_t bytes) {
+  void* base = nullptr;
+  if (!breaks("write") || fdsm_map(dsm, &base) != FDSM_OK) {
+    return real(fdsm_write, __func__)(dsm, offset, from, bytes);
+  }
+  std::memcpy(static_cast<char*>(base) + offset, from, bytes);
+  return FDSM_OK;
+}
+
+// A read that fails gives what the last one of that word gave.
+int fdsm_read(fdsm_t* dsm, uint64_t offset, void* to, size_t bytes) {
+  static thread_local std::map<uint64_t, uint64_t> last;
+  const int code = real(fdsm_read, __func__)(dsm, offset, to, bytes);
+  if (!breaks("cache") || bytes != 8 || (code != FDSM_OK && !last.contains(offset))) return code;
+  if (code == FDSM_OK) std::memcpy(&last[offset], to, bytes);
+  std::memcpy(to, &last[offset], bytes);
+  return FDSM_OK;
+}
+
+int fdsm_lock(fdsm_t* dsm, uint32_t id) {
+  return breaks("lock") ? FDSM_OK : real(fdsm_lock, __func__)(dsm, id);
+}
+
+int fdsm_unlock(fdsm_t* dsm, uint32_t id) {
+  return breaks("lock") ? FDSM_OK : real(fdsm_unlock, __func__)(dsm, id);
 }
 
 // The block seems to be unmapped, though it is not.

@@ -8,12 +8,13 @@ from dataclasses import asdict
 from itertools import product
 from pathlib import Path
 
+from aftermath import Aftermath
 from check import check_files
 from cluster import Cluster
 from fdsm_rig.layout import Layout
-from fdsm_rig.system import IS_ROOT, send, starved
+from fdsm_rig.system import IS_ROOT, eventually, send, starved
 from history import CHECKPOINT, SECOND, Fault, read_history
-from jobs import ENDING
+from jobs import ENDING, FAILING, SPARING
 from reach import Reach
 from report import Promise, Report
 
@@ -24,21 +25,25 @@ VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back
            "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
            "pause-and-kill": 2, "stop-all": 2, "fill": 2, "kill-node": 2, "kill-under-pause": 2,
            "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6, "kill-twice": 2,
-           "mute-and-kill": 1, "roll": 7, "fray": 1, "stay-away": 2}
+           "mute-and-kill": 1, "roll": 7, "fray": 1, "stay-away": 2,
+           **dict.fromkeys([*FAILING, *SPARING], 2)}
 LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill",
           "wipe-in-turn", "mute-and-kill", "roll", "upgrade", "stay-away")
 UNDER_PAUSE = ("kill-under-pause", "kill-and-copy", "kill-twice")  # The programs outlive their node.
 # Two hosts at a time, as soon as the cluster is healthy. If it said so too early, the last copies would go.
 IN_TURN = {"wipe-in-turn": "wipe", "roll": "kill"}
 # A firewall does not come between the nodes of one address.
-CUTTING = ("cut", "deafen", "cut-link", "split", "cut-three", "starve-and-cut", "mute-and-kill", "fray")
+CUTTING = ("cut", "deafen", "cut-link", "split", "cut-three", "starve-and-cut", "mute-and-kill", "fray",
+           "cut-spares")
 ROLLING_BACK = ("roll-back", "stop-all")
 QUIET_SECONDS, FINALE_SECONDS, GRACE_SECONDS, REPLACE_SECONDS = 5, 20, 15, 10
+RELEASED = ("load", "job", "stencil")  # The workloads that the last release can run.
 EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, which keeps its values apart.
 
 
 class Scenario:
-    def __init__(self, binaries: Path, folder: Path, name: str, seed: int, seconds: int) -> None:
+    def __init__(self, binaries: Path, folder: Path, name: str, seed: int, seconds: int,
+                 hides_acceptance: bool) -> None:
         workload, self.durability, layout, *_ = *name.split("-"), "apart"
         self.layout, self.nodes = LAYOUTS[layout], LAYOUTS[layout].nodes
         self.cluster = Cluster(binaries, folder, self.durability, workload, self.layout)
@@ -47,12 +52,15 @@ class Scenario:
         self.until = time.monotonic() + seconds
         self.faults: list[Fault] = []
         self.report, self.reach = Report(), Reach()
+        self.aftermath = Aftermath(self.cluster, self.report, self.chance, hides_acceptance)
 
     def run(self, allowed: list[str], released: Path | None) -> Report:
         cluster = self.cluster
-        released = released if self.durability == "disk" else None
+        released = released if self.durability == "disk" and cluster.workload in RELEASED else None
         if released:
             cluster.install(released)
+        if cluster.workload == "race":
+            cluster.start_nodes(self.nodes)
         cluster.start(self.nodes)
         if not cluster.becomes_healthy(self.until):
             raise RuntimeError(f"the cluster did not start: see {cluster.folder}")
@@ -68,6 +76,10 @@ class Scenario:
             self.await_checkpoint()  # Until then, what outsiders write becomes the job's initial state.
             for node in self.nodes:
                 cluster.record("intrude", node, f"intrude-{node}", cluster.folder / "stop")
+        if cluster.workload == "race":
+            self.await_work()
+            for node in self.nodes:
+                cluster.onlookers[node] = cluster.record("onlook", node, f"onlook-{node}", cluster.folder / "stop")
         self.harm(allowed)
         self.reach.add(cluster.counters())
         self.finish()
@@ -89,6 +101,18 @@ class Scenario:
                 raise RuntimeError(f"the job did not start: see {self.cluster.folder}")
             time.sleep(0.2)
 
+    def await_work(self) -> list[int]:
+        """Returns the nodes that have no rank, once the race takes checkpoints with a node for each."""
+        def spares() -> list[int] | None:
+            pulse = self.cluster.folder / "pulse"
+            for _ in range(2):
+                pulse.unlink(missing_ok=True)
+                eventually(pulse.exists, "the job took a checkpoint")
+            idle = [node for node in self.nodes if not self.cluster.has_rank(node)]
+            return idle if len(idle) == len(self.nodes) - self.layout.ranks else None
+
+        return eventually(spares, "each rank had a node of its own")
+
     def upgrade(self) -> None:
         """Lets the last release store something, cuts the power, and goes on with the build under audit."""
         cluster = self.cluster
@@ -106,12 +130,16 @@ class Scenario:
     def harm(self, allowed: list[str]) -> None:
         possible = {"stop-all": self.durability == "disk", "fill": bool(self.cluster.disks),
                     "starve": IS_ROOT, "starve-and-cut": IS_ROOT}
+        races = self.cluster.workload == "race"
+        possible |= dict.fromkeys(SPARING, races) | dict.fromkeys(FAILING, races and self.durability == "disk")
         if self.layout.machines == 1:  # And a job's only launcher restarts every node, or dies with them all.
             possible |= dict.fromkeys(CUTTING, False)
             possible |= {kind: False for kind in LOSING if self.cluster.is_job and kind not in ENDING}
         kinds = [kind for kind in allowed if possible.get(kind, True)]
-        plan: list[str] = []
-        while kinds and time.monotonic() < self.until - FINALE_SECONDS:
+        # Without disks a job can fail only at first, while no node would end with its launcher.
+        opening = FAILING if self.durability == "disk" else FAILING[:2]
+        plan = [kind for kind in [*SPARING, *opening] if races and kind in allowed]
+        while (plan or kinds) and time.monotonic() < self.until - FINALE_SECONDS:
             plan = plan or self.chance.sample(kinds, len(kinds))
             kind = plan.pop()
             nodes = self.layout.pick(self.chance, VICTIMS[kind])
@@ -136,6 +164,10 @@ class Scenario:
         witness = self.chance.choice([node for node in self.nodes if node not in nodes] or nodes)
         witness = len(self.nodes) if kind == "retire" else witness  # The host that comes in their place.
         seconds = self.chance.choice([0.7, 1.6, 2.5, 3.5, 4.5])
+        if kind in FAILING or kind in SPARING:
+            spares = self.await_work()
+            time.sleep(self.chance.uniform(0, 0.3))
+            nodes = spares if kind in SPARING else nodes
         if kind != "upgrade":
             self.reach.add(cluster.counters())
         if kind in ROLLING_BACK:
@@ -144,14 +176,20 @@ class Scenario:
                 cluster.snapshot(node)
             self.note("snapshot", nodes, start)
             time.sleep(2)
-        if cluster.workload == "stencil" and kind != "upgrade":
-            cluster.dump(f"dump-{len(self.faults)}")
+        dump = None
+        if cluster.workload in ("stencil", "race") and kind not in ("upgrade", *FAILING):
+            dump = cluster.dump(f"dump-{len(self.faults)}")
             time.sleep(self.chance.choice([0, 0.1, 0.6]))
         start = time.time()
-        if kind in LOSING:
-            self.stop_hosts(kind, nodes, seconds)
+        harm = kind.removesuffix("-spares")
+        if kind in FAILING:
+            self.aftermath.fail(kind, nodes)
+        elif harm in LOSING:
+            self.stop_hosts(harm, nodes, seconds)
         else:
-            self.disturb(kind, nodes, seconds)
+            self.disturb(harm, nodes, seconds)
+        if dump and kind in ("kill-client", "pause-client"):
+            self.report.expect(Promise.RECOVERY, dump.wait("a dump") == 0, f"dump-{len(self.faults)} failed")
         time.sleep(1)
         healthy = cluster.becomes_healthy(self.until + GRACE_SECONDS)
         self.note(kind, self.nodes if kind in ENDING else nodes, start)
@@ -253,4 +291,6 @@ class Scenario:
             time.sleep(0.2)
         statuses = [program.status() for program in cluster.programs.values()]
         self.report.expect(Promise.RECOVERY, set(statuses) == {0}, f"the programs ended with {statuses}")
+        if cluster.workload == "race" and self.durability == "disk" and set(statuses) == {0}:
+            self.aftermath.finished()
         send(cluster.host_processes(self.nodes), signal.SIGKILL)

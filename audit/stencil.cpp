@@ -1,10 +1,11 @@
 // A time-stepped job that forms habits and then breaks them. What a serial run holds in each word at each
 // round is a formula, so every load is compared with it.
+#include <dlfcn.h>
+
 #include <array>
 #include <cinttypes>
 #include <cstdio>
 #include <filesystem>
-#include <fstream>
 #include <thread>
 #include <vector>
 
@@ -20,12 +21,6 @@ constexpr std::uint64_t rounds_a_step = 8, steps_a_phase = 12, entries_a_round =
 constexpr std::uint64_t cells = 80 * page_words, ledger = 2 * cells, ledger_pages = 3;
 constexpr std::uint64_t last_step = ledger + ledger_pages * page_words, flags = last_step + page_words;
 constexpr std::uint64_t trail = 512 * page_words, trail_pages = 3500;
-
-std::uint64_t mix(std::uint64_t one, std::uint64_t other) {
-  std::uint64_t bits = (one + 1) * 0xd1342543de82ef95 + other;
-  for (int i = 0; i < 2; i++) bits = (bits ^ bits >> 31) * 0xaf251af3b0f025b5;
-  return bits ^ bits >> 29;
-}
 
 std::uint64_t place(std::uint64_t round, std::uint64_t i) { return round % 2 * cells + i % cells; }
 
@@ -65,6 +60,7 @@ struct Phase {
   std::uint64_t flag_spacing = pick({1, page_words});
   bool meets_before_checkpoint = pick({0, 1}) != 0;
   bool locks = pick({0, 0, 0, 1}) != 0;
+  bool overlaps = pick({0, 1}) != 0;
 };
 
 // What a serial run holds at a checkpoint.
@@ -100,7 +96,12 @@ class Stencil : Rank {
       advance(step);
       if (step % ranks == number) words[trail + step % trail_pages * page_words] = step + 1;
       if (number == 0 && std::filesystem::exists(stop)) words[last_step] = step + 1;
-      checkpoint(++step);
+      // Before an upgrade, it runs with a library that lacks the call.
+      if (Phase(step++).overlaps && dlsym(RTLD_DEFAULT, "fdsm_checkpoint_start") != nullptr) {
+        start_checkpoint(step);
+      } else {
+        checkpoint(step);
+      }
       std::this_thread::sleep_for(std::chrono::milliseconds(2));
     }
     survey(step);
@@ -197,19 +198,13 @@ class Stencil : Rank {
 
 int stencil(History& history, const std::string& stop) { return Stencil(history).run(stop); }
 
-int check_image(History& history, const std::string& path) {
-  constexpr std::size_t trailer_words = 6;  // The block's size comes first, and then the step.
-  std::vector<std::uint64_t> image(std::filesystem::file_size(path) / 8);
-  std::ifstream file(path, std::ios::binary);
-  file.read(reinterpret_cast<char*>(image.data()), static_cast<std::streamsize>(image.size() * 8));
-  const std::uint64_t size = image.at(image.size() - trailer_words),
-                      step = image[image.size() - trailer_words + 1];
+std::uint64_t wrong_in_stencil(std::span<const std::uint64_t> block, std::uint64_t step) {
   const Serial serial(step);
   std::uint64_t wrong = 0;
-  for (std::uint64_t word = 0; word < size / 8; word++) {
-    if ((word < last_step || word >= trail) && image.at(word) != serial[word]) wrong++;
+  for (std::uint64_t word = 0; word < block.size(); word++) {
+    if ((word < last_step || word >= trail) && block[word] != serial[word]) wrong++;
   }
-  return History::end(history.begin(Kind::image, 0, wrong, static_cast<std::uint32_t>(step)), FDSM_OK);
+  return wrong;
 }
 
 }  // namespace audit

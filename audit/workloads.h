@@ -1,6 +1,8 @@
 // What the recorder can run. Each returns its exit status.
 #pragma once
 
+#include <span>
+
 #include "history.h"
 
 namespace audit {
@@ -17,7 +19,15 @@ int job(History& history, const std::string& stop);
 int intrude(History& history, const char* socket, const std::string& stop);
 // One rank of a stencil that restores, until the file `stop` exists. It needs a block of 16M.
 int stencil(History& history, const std::string& stop);
-// Compares a dump of that stencil with a serial run.
-int check_image(History& history, const std::string& path);
+// How many words of a block differ from that stencil's serial run at that step.
+std::uint64_t wrong_in_stencil(std::span<const std::uint64_t> block, std::uint64_t step);
+// One of five ranks that race, until FOLDER/stop exists. If FOLDER/fail does, one exits with 3.
+int run_race(History& history, const std::string& folder);
+// Reads that job's cells from outside, by calls and by loads, and tries its lock, until `stop` exists.
+int onlook(History& history, const char* socket, const std::string& stop);
+// Reads each cell once in each way, and records whether a refusal gives its reason.
+int inspect(History& history, const char* socket);
+// Tries a lock and a checkpoint, which a job that has failed forbids.
+int meddle(History& history, const char* socket);
 
 }  // namespace audit

@@ -1,0 +1,98 @@
+"""Ends the racing job for good, and then does what its user would, before the job is resumed."""
+
+import random
+import signal
+import time
+from itertools import cycle
+
+import history as h
+from cluster import Cluster
+from fdsm_rig.system import Word, attempt, kill, require, send
+from report import Promise, Report
+
+FAILURE_STATUS = 3  # Of the rank that finds the file `fail`.
+
+
+class Aftermath:
+    """`hides_acceptance` is sabotage: losses are accepted, and the checker is not told."""
+
+    def __init__(self, cluster: Cluster, report: Report, chance: random.Random, hides_acceptance: bool) -> None:
+        self.cluster, self.report, self.chance = cluster, report, chance
+        self.hides_acceptance = hides_acceptance
+        remedies = [[self.accept_loss], [self.restore], [self.accept_loss, self.restore], []]
+        self.remedies = cycle(remedies)
+        self.count = 0
+
+    def name(self, what: str) -> str:
+        self.count += 1
+        return f"{what}-{self.count}"
+
+    def note(self, kind: int, start: float, value: int = 0) -> None:
+        record = h.LAYOUT.pack(int(start * h.SECOND), value, int((time.time() - start) * h.SECOND), 0, 0, 0, 0,
+                               kind, h.OK)
+        (self.cluster.folder / f"{self.name('user')}.history").write_bytes(record)
+
+    def look(self, mode: str) -> list[h.Op]:
+        name = self.name(mode)
+        self.cluster.record(mode, self.chance.choice(self.cluster.layout.nodes), name).wait(name)
+        return h.read_history(self.cluster.folder / f"{name}.history", 0)
+
+    def dump(self, option: str, name: str = "scrap") -> tuple[int, str]:
+        cluster = self.cluster
+        words: list[Word] = [cluster.fdsm, "dump", "--dir", cluster.dir, option, cluster.folder / name]
+        return attempt(*words, env=cluster.environment)
+
+    def end_job(self, kind: str, victims: list[int]) -> None:
+        """The victims lose their disks as well, so whatever is read afterwards was on three hosts."""
+        cluster, nodes = self.cluster, self.cluster.layout.nodes
+        launchers = list(cluster.programs.values())
+        if kind == "fail-by-exit":
+            (cluster.folder / "fail").touch()
+            statuses = {launcher.wait("a launcher whose rank failed") for launcher in launchers}
+            self.report.expect(Promise.RECOVERY, statuses == {FAILURE_STATUS}, f"it ended with {statuses}")
+        elif kind == "fail-abandoned":
+            send([*launchers, *cluster.node_processes(victims)], signal.SIGSTOP)
+            kill([*launchers, *cluster.ranks(nodes)])
+        cluster.kill(nodes if kind == "fail-in-the-dark" else victims)
+        for node in victims:
+            cluster.wipe(node)
+            if cluster.disks:
+                cluster.disks[node].settle()
+        self.bring_up()
+
+    def bring_up(self) -> None:
+        self.cluster.start_nodes(self.cluster.layout.nodes)
+        require(self.cluster.becomes_healthy(time.monotonic() + 60), "never healthy after the job's end")
+
+    def fail(self, kind: str, victims: list[int]) -> None:
+        self.end_job(kind, victims)
+        self.look("meddle")
+        if any(op.code != h.OK for op in self.look("inspect")):
+            status, output = self.dump("--as-is")
+            self.report.expect(Promise.LOST, status != 0 and "--accept-loss" in output,
+                               f"dump --as-is ended with {status}", output)
+        for remedy in next(self.remedies):
+            remedy()
+            self.look("inspect")
+        self.cluster.start(self.cluster.layout.nodes)
+
+    def accept_loss(self) -> None:
+        start = time.time()
+        status, output = self.dump("--accept-loss")
+        self.report.expect(Promise.SERVED, status == 0, f"dump --accept-loss ended with {status}", output)
+        if not self.hides_acceptance:
+            self.note(h.ACCEPT_LOSS, start)
+
+    def restore(self) -> None:
+        start, name = time.time(), self.name("restored")
+        status, output = self.dump("--restore", name)
+        require(status == 0, f"dump --restore ended with {status}: {output}")
+        self.cluster.check_image(name, start).wait("the check of an image")
+        (image,) = h.read_history(self.cluster.folder / f"{name}.history", 0)
+        self.note(h.LONE_RESTORE, start, image.extra)
+
+    def finished(self) -> None:
+        """A job that has finished loses nothing, even to a power cut."""
+        self.note(h.FINISHED, time.time())
+        self.end_job("fail-in-the-dark", self.cluster.layout.pick(self.chance, 2))
+        self.look("inspect")
