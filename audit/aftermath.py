@@ -3,7 +3,7 @@
 import random
 import signal
 import time
-from itertools import cycle
+from itertools import compress, cycle
 
 import history as h
 from cluster import Cluster
@@ -16,11 +16,11 @@ FAILURE_STATUS = 3  # Of the rank that finds the file `fail`.
 class Aftermath:
     """`hides_acceptance` is sabotage: losses are accepted, and the checker is not told."""
 
-    def __init__(self, cluster: Cluster, report: Report, chance: random.Random, hides_acceptance: bool) -> None:
+    def __init__(self, cluster: Cluster, report: Report, chance: random.Random,
+                 hides_acceptance: bool) -> None:
         self.cluster, self.report, self.chance = cluster, report, chance
         self.hides_acceptance = hides_acceptance
-        remedies = [[self.accept_loss], [self.restore], [self.accept_loss, self.restore], []]
-        self.remedies = cycle(remedies)
+        self.remedies = cycle([(True, False), (False, True), (True, True), (False, False)])
         self.count = 0
 
     def name(self, what: str) -> str:
@@ -28,8 +28,8 @@ class Aftermath:
         return f"{what}-{self.count}"
 
     def note(self, kind: int, start: float, value: int = 0) -> None:
-        record = h.LAYOUT.pack(int(start * h.SECOND), value, int((time.time() - start) * h.SECOND), 0, 0, 0, 0,
-                               kind, h.OK)
+        wait = int((time.time() - start) * h.SECOND)
+        record = h.LAYOUT.pack(int(start * h.SECOND), value, wait, 0, 0, 0, 0, kind, h.OK)
         (self.cluster.folder / f"{self.name('user')}.history").write_bytes(record)
 
     def look(self, mode: str) -> list[h.Op]:
@@ -71,7 +71,7 @@ class Aftermath:
             status, output = self.dump("--as-is")
             self.report.expect(Promise.LOST, status != 0 and "--accept-loss" in output,
                                f"dump --as-is ended with {status}", output)
-        for remedy in next(self.remedies):
+        for remedy in compress([self.accept_loss, self.restore], next(self.remedies)):
             remedy()
             self.look("inspect")
         self.cluster.start(self.cluster.layout.nodes)

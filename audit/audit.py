@@ -19,7 +19,8 @@ from scenario import VICTIMS, Scenario  # noqa: E402
 SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk", "stencil-memory",
              "load-disk-local", "stencil-disk-local", "race-disk", "race-memory")
 LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks")  # Run only when named.
-SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap", "hidden-loss", "start", "write", "lock", "cache")  # See sabotage.cpp.
+SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap", "start", "write", "lock", "cache",
+            "hidden-loss")  # See sabotage.cpp, and for the last aftermath.py.
 CHECKING_SECONDS = 200
 # A scenario's packets and processes cannot leave its namespaces. The shell reaps orphans there.
 ISOLATED = ["unshare", *(["--map-root-user"] if os.geteuid() else []), "--net", "--pid", "--fork",

@@ -63,6 +63,14 @@ class Cluster(Hosts):
         return self.spawn(self.log(name), "sh", "-c", script, "sh", self.fdsm, self.dir, self.folder / name,
                           *self.image_checker(name, time.time()))
 
+    def freeze_dump(self, dump: Process, name: str) -> list[Process]:
+        """Once it has begun to write, so that it reads the rest after a fault."""
+        while not (self.folder / f"{name}.partial").exists() and not dump.has_ended(0.001):
+            pass
+        frozen = dump.descendants()
+        send(frozen, signal.SIGSTOP)
+        return frozen
+
     def start_nodes(self, nodes: Iterable[int]) -> None:
         """These outlive a job that is started on them."""
         for starter in [self.bring_up(node, self.log("commands"), "--no-wait") for node in nodes]:

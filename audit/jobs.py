@@ -42,7 +42,8 @@ def check_intrusions(ops: list[Op], faults: list[Fault], report: Report) -> None
 def saved_checkpoints(ops: list[Op]) -> list[Op]:
     """Each proves that the step in its value was saved by its end. The jobs take one at every step."""
     answered = [op for op in ops if op.code == h.OK]
-    return [*(op for op in answered if op.kind in (h.CHECKPOINT, h.CHECKPOINT_WAIT, h.RESTORE, h.LONE_RESTORE)),
+    telling = (h.CHECKPOINT, h.CHECKPOINT_WAIT, h.RESTORE, h.LONE_RESTORE)
+    return [*(op for op in answered if op.kind in telling),
             *(replace(op, value=op.value - 1) for op in answered if op.kind == h.CHECKPOINT_START),
             *(replace(op, value=op.extra) for op in answered if op.kind == h.IMAGE and op.value == 0)]
 
@@ -75,7 +76,7 @@ def check_job(ops: list[Op], faults: list[Fault], report: Report) -> None:
             report.expect(Promise.DUMP, op.value == 0 and (not kept or op.extra >= kept.value),
                           f"it is old, or {op.value} words are not of step {op.extra}", op, kept)
         elif op.kind in COMPARED:
-            report.expect(COMPARED[op.kind], op.value == 0, f"{op.value} words are wrong in step {op.extra}", op)
+            report.expect(COMPARED[op.kind], op.value == 0, f"{op.value} wrong in step {op.extra}", op)
         elif op.kind == h.STATE:
             report.expect(Promise.JOB_BITS, op.value == op.extra, f"not the state of round {op.extra}", op)
         else:

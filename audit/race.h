@@ -20,8 +20,8 @@ constexpr std::uint64_t word_of(unsigned cell) {
 }
 
 constexpr std::uint64_t last_step = 0, entries = 12 * page_words;
-// Pages that every step rewrites, so that saving a checkpoint takes a while.
-constexpr std::uint64_t bulk = 16 * page_words, bulk_pages = 400;
+// Pages that every step rewrites, so that saving a checkpoint takes a while. A dump comes to them late.
+constexpr std::uint64_t bulk = 3600 * page_words, bulk_pages = 400;
 
 constexpr std::uint64_t final_tick = 255;  // Of a cell's last value in a step.
 constexpr std::uint64_t stamp(std::uint64_t attempt, std::uint64_t step, std::uint64_t tick) {

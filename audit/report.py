@@ -33,7 +33,7 @@ class Promise(Enum):
     JOB_LOCKS = "Lending: a job's lock is never shared"
     REJOIN = "Lending: a keeper's loss and rejoin end no attempt"
     LOST = "After a failed job: a lost page is refused with the reason, as are locks and checkpoints"
-    SERVED = "After a job: pages serve if only calls wrote them, it finished, or by --restore or --accept-loss"
+    SERVED = "After a job: pages serve if it finished, only calls wrote them, or by --restore, --accept-loss"
     KEPT = "After a job: every acknowledged write survives two more hosts and their disks"
     COLLECTIVES = "Reductions and broadcasts give every rank the documented bits"
     TILES = "A tile and its halos hold the global array's cells"

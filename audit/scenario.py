@@ -79,7 +79,8 @@ class Scenario:
         if cluster.workload == "race":
             self.await_work()
             for node in self.nodes:
-                cluster.onlookers[node] = cluster.record("onlook", node, f"onlook-{node}", cluster.folder / "stop")
+                stop = cluster.folder / "stop"
+                cluster.onlookers[node] = cluster.record("onlook", node, f"onlook-{node}", stop)
         self.harm(allowed)
         self.reach.add(cluster.counters())
         self.finish()
@@ -131,7 +132,8 @@ class Scenario:
         possible = {"stop-all": self.durability == "disk", "fill": bool(self.cluster.disks),
                     "starve": IS_ROOT, "starve-and-cut": IS_ROOT}
         races = self.cluster.workload == "race"
-        possible |= dict.fromkeys(SPARING, races) | dict.fromkeys(FAILING, races and self.durability == "disk")
+        possible |= dict.fromkeys(SPARING, races)
+        possible |= dict.fromkeys(FAILING, races and self.durability == "disk")
         if self.layout.machines == 1:  # And a job's only launcher restarts every node, or dies with them all.
             possible |= dict.fromkeys(CUTTING, False)
             possible |= {kind: False for kind in LOSING if self.cluster.is_job and kind not in ENDING}
@@ -176,9 +178,11 @@ class Scenario:
                 cluster.snapshot(node)
             self.note("snapshot", nodes, start)
             time.sleep(2)
-        dump = None
+        dump, frozen = None, []
         if cluster.workload in ("stencil", "race") and kind not in ("upgrade", *FAILING):
             dump = cluster.dump(f"dump-{len(self.faults)}")
+            if cluster.workload == "race" and (kind not in LOSING or not cluster.disks):
+                frozen = cluster.freeze_dump(dump, f"dump-{len(self.faults)}")
             time.sleep(self.chance.choice([0, 0.1, 0.6]))
         start = time.time()
         harm = kind.removesuffix("-spares")
@@ -188,14 +192,18 @@ class Scenario:
             self.stop_hosts(harm, nodes, seconds)
         else:
             self.disturb(harm, nodes, seconds)
-        if dump and kind in ("kill-client", "pause-client"):
-            self.report.expect(Promise.RECOVERY, dump.wait("a dump") == 0, f"dump-{len(self.faults)} failed")
         time.sleep(1)
         healthy = cluster.becomes_healthy(self.until + GRACE_SECONDS)
         self.note(kind, self.nodes if kind in ENDING else nodes, start)
         self.report.expect(Promise.RECOVERY, healthy, "never healthy again", self.faults[-1])
         if cluster.is_job:
             time.sleep(2)  # So that the next fault finds the job at work.
+            send(frozen, signal.SIGCONT)
+            if dump and kind in ("kill-client", "pause-client"):
+                status = dump.wait("a dump")
+                self.report.expect(Promise.RECOVERY, status == 0, "its dump failed", self.faults[-1])
+            elif dump and frozen:
+                dump.has_ended(within=1)
         elif kind in LOSING:
             sweep = cluster.record("sweep", witness, f"sweep-{len(self.faults)}")
             if kind == "upgrade":

@@ -43,7 +43,8 @@ class Era:
 
 def eras_of(ops: list[Op]) -> list[Era]:
     eras = [Era(None, -math.inf, -math.inf, 0, 0)]
-    for attempt, calls in h.grouped((op for op in ops if op.kind == h.RESTORE), lambda op: op.process).items():
+    restores = h.grouped((op for op in ops if op.kind == h.RESTORE), lambda op: op.process)
+    for attempt, calls in restores.items():
         done = min((op for op in calls if op.code == h.OK), key=lambda op: op.end, default=None)
         eras.append(Era(attempt, min(op.start for op in calls), done.end if done else math.inf,
                         done.value if done else None))

@@ -50,7 +50,7 @@ class Cluster(Hosts):
         self._starters: list[Process] = []
 
     def use_own_disks(self) -> None:
-        """Before it is founded. A power cut then loses what was not synced. It needs root and loop devices."""
+        """Before it is founded. A power cut then loses what was not synced. It needs root."""
         if IS_ROOT and self.setup.isolated and Path("/dev/loop-control").exists():
             self.disks = [Disk(self.folder / f"disk-{n}", self.dir / f"node-{n}", "1G") for n in self.members]
 
