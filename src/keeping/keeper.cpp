@@ -259,7 +259,7 @@ bool Keeper::on(Peer from, const msg::Save& save) {
   }
   context_.counters.saves_kept += save.pages.size();
   replies_.push_back({ticket_, from.node, msg::Saved{from.incarnation, save.number}, context_.now});
-  group_commit_.note(from.node, save);
+  sync_due_ = std::min(sync_due_, context_.now + (save.background ? context_.lease_over(200) : Duration{}));
   confirm_saves(from, saves);
   return true;
 }
@@ -316,17 +316,17 @@ bool Keeper::lapsed_before(ShardId shard, Generation generation, Peer writer) co
 }
 
 void Keeper::reply_when_durable(NodeId to, Message message) {
-  group_commit_.hurry();
+  sync_due_ = context_.now;
   replies_.push_back({ticket_, to, std::move(message), context_.now});
 }
 
 void Keeper::commit() {
-  if (!replies_.empty() && replies_.back().ticket == ticket_ && group_commit_.begin())
-    context_.ports.disk.commit(ticket_++);
+  if (context_.now < sync_due_) return context_.wake_at(sync_due_);
+  sync_due_ = never;
+  context_.ports.disk.commit(ticket_++);
 }
 
 void Keeper::committed(std::uint64_t ticket) {
-  group_commit_.finished();
   if (ticket >= attempt_ticket_) stored_attempt_ = storing_attempt_;
   for (; !replies_.empty() && replies_.front().ticket <= ticket; replies_.pop_front()) {
     links_.post(replies_.front().to, std::move(replies_.front().message));

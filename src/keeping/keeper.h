@@ -8,7 +8,6 @@
 
 #include "keeping/bars.h"
 #include "keeping/directory.h"
-#include "keeping/group_commit.h"
 #include "keeping/shelf.h"
 #include "link/links.h"
 #include "packing/packer.h"
@@ -150,7 +149,7 @@ class Keeper {
   std::map<ShardId, KeptShard> shards_;
   std::map<Peer, std::deque<Unconfirmed>> unconfirmed_;
   std::deque<Reply> replies_;
-  GroupCommit group_commit_{context_};
+  Time sync_due_ = never;
   Packer packer_;  ///< For copies that a reset sends.
   std::uint64_t ticket_ = 1;
   /// The era's `started` as it is on the disk, and as it will be once that ticket is committed.

@@ -19,20 +19,7 @@ void start_rank(Story& story, NodeId node, std::uint64_t& rounds) {
   process.start_thread(save_at_every_beat(process, rounds));
 }
 
-TEST(Saves, RankInStepDoesNotWaitForTwoSlowKeepers) {
-  constexpr Duration slow = 5ms;
-  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
-    std::uint64_t rounds = 0;
-    Story story{6};
-    for (const std::size_t step : {0, 1})
-      story.host(story.keepers()[(seat + step) % keeper_count]).disk().latency = slow;
-    start_rank(story, story.bystanders()[0], rounds);
-    story.wait(500ms);
-    EXPECT_GT(rounds, 3 * (500ms / slow)) << seat;
-  }
-}
-
-TEST(Saves, SpareKeeperNeverStandsInForADomain) {
+TEST(Saves, EachGoesToThreeDomains) {
   std::uint64_t rounds = 0;
   Story story{6, 1, 1, 2};
   std::map<std::uint64_t, std::multiset<std::uint32_t>> domains;

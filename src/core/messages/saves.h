@@ -19,8 +19,6 @@ struct Save {
   std::uint64_t number = 0;
   std::vector<SavedPage> pages;
   bool background = false;  ///< Nobody waits for it, so it is not worth a sync of its own.
-  std::uint64_t beat =
-      0;  ///< The sender's, if that is what set it off. Other nodes' saves then come with it.
 };
 
 struct Saved {
