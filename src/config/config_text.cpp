@@ -17,7 +17,7 @@ constexpr std::size_t longest_description = 16 << 20;  // 256 bytes for each of 
 constexpr std::size_t most_dots = 256;
 
 constexpr std::array<std::string_view, 3> routing_names{"hints", "reversal", "home"};
-constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 10> switches{{
+constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 11> switches{{
     {"ship_operations", &Tuning::ship_operations},
     {"combine_operations", &Tuning::combine_operations},
     {"pass_by", &Tuning::pass_by},
@@ -26,6 +26,7 @@ constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 10> switches{{
     {"reclaim", &Tuning::reclaim},
     {"early_saves", &Tuning::early_saves},
     {"shared_memory", &Tuning::shared_memory},
+    {"seat_writers", &Tuning::seat_writers},
     {"compress", &Tuning::compress},
     {"prefetch", &Tuning::prefetch},
 }};

@@ -26,6 +26,7 @@ namespace fdsm {
   X(operations_shipped, "Writes and atomics sent to an owner")                                \
   X(operations_repeated, "Bundles answered from a receipt after a reset")                     \
   X(versions_lent, "Page versions let out before they were saved")                            \
+  X(writers_seated, "Resets begun to give an empty shard's first writer a seat")              \
   X(debts_excused, "Versions that a checkpoint skipped for another node's later one")         \
   X(saves, "Page versions saved")                                                             \
   X(saves_hedged, "Saves also sent to the other keepers")                                     \

@@ -36,6 +36,7 @@ struct Tuning {
   bool reclaim = true;
   bool prefetch = true;
   bool early_saves = true;
+  bool seat_writers = true;   ///< See keeping/seating.h.
   bool shared_memory = true;  ///< Between nodes of one address, in place of TCP.
   bool compress = true;       ///< Batches for other machines.
   /// The least time that a contended page stays after a fault.
@@ -64,6 +65,8 @@ struct Settings {
   int tolerated_waste = 16;
   /// With more peers than this, a node sends its heartbeats in rounds, and small batches by couriers.
   std::size_t direct_peers = 64;
+  /// Smaller shards, in pages, are not worth a reset that seats their writer.
+  std::uint64_t least_seated_shard = 256;
   Tuning tuning;
 };
 

@@ -145,6 +145,8 @@ void Keeper::on(Peer from, const msg::Register& request) {
     registration.session = links_.session(from);
     registration.writer = registration.writer || request.writer;
     registration.attempt = std::max(registration.attempt, request.attempt);
+    if (request.writer && request.attempt != 0 && shard(request.shard).shelf.empty())
+      first_writer_(request.shard);
   }
   const msg::Registered answer{
       request.shard,       view, request.number, accepted, registration.writer, registration.attempt,

@@ -76,6 +76,9 @@ class Keeper {
   void on(Peer from, const msg::Accept& accept);
   void on(Peer from, const msg::Open& open);
 
+  /// Told when a rank registers to write a shard that holds nothing yet.
+  void on_first_writer(std::function<void(ShardId)> follower) { first_writer_ = std::move(follower); }
+
   void committed(std::uint64_t ticket);
   void loaded(std::uint64_t token, std::optional<Body> body);
   void disk_failed();
@@ -150,6 +153,7 @@ class Keeper {
   std::map<Peer, std::deque<Unconfirmed>> unconfirmed_;
   std::deque<Reply> replies_;
   Time sync_due_ = never;
+  std::function<void(ShardId)> first_writer_;
   Packer packer_;  ///< For copies that a reset sends.
   std::uint64_t ticket_ = 1;
   /// The era's `started` as it is on the disk, and as it will be once that ticket is committed.

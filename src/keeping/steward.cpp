@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "keeping/seating.h"
+
 namespace fdsm {
 namespace {
 
@@ -33,6 +35,11 @@ Duration replace_after(const Context& context, ShardId shard) {
 
 Steward::Steward(Context& context, Links& links, Directory& directory, Keeper& keeper)
     : context_(context), links_(links), directory_(directory), keeper_(keeper) {
+  keeper.on_first_writer([this](ShardId shard) {
+    if (directory_.view(shard).steward != context_.self) return;
+    watches_[shard].seating_until = context_.now + context_.timing.reply;
+    notice(shard);
+  });
   directory.follow([this](ShardId shard) {
     const auto watch = watches_.find(shard);
     if (watch == watches_.end() || !directory_.view(shard).opened) return;
@@ -113,6 +120,8 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
       need == Need::certain ||
       (need == Need::suspected && (seconded || now - watch.suspected_since > context_.settings.lease));
   if (certain) watch.due_since = std::min(watch.due_since, now);
+  if (need == Need::none && able == keeper_count && now < watch.seating_until)
+    consider_seating(shard, kept, watch);
 
   if (need == Need::suspected && links_.silent(view.steward) && !links_.superseded(view.steward))
     kept.steward_unreachable = true;
@@ -144,12 +153,34 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
     if (need != Need::certain && !keeper_.misses_a_writer(kept)) return;
     change.reset();
   }
+  start(shard, kept, watch, change);
+}
+
+void Steward::consider_seating(ShardId shard, const KeptShard& kept, Watch& watch) {
+  // If it fails, the writer registers again, and must then be left to write.
+  if (watch.seated_for == context_.era.lender || watch.due_since != never || !keeper_.serving(shard) ||
+      running_.contains(shard) || running_.size() >= concurrent_resets) {
+    return;
+  }
+  const auto change = seat_for_writer(context_, directory_, shard, kept);
+  if (!change) return;
+  if (!links_.can_keep(change->by)) {
+    links_.keep_in_touch(change->by);
+    return notice(shard);
+  }
+  watch.seated_for = context_.era.lender;
+  ++context_.counters.writers_seated;
+  start(shard, kept, watch, change);
+}
+
+void Steward::start(ShardId shard, const KeptShard& kept, Watch& watch, std::optional<Replacement> change) {
+  const View& view = directory_.view(shard);
   const Generation highest = std::max({view.generation, kept.promised, watch.highest_refusal});
   const bool crowded = keeper_.counts(shard) && keeper_.crowded(kept);
   // A crowd comes back all at once, and would queue behind the copies. But if each of a series of resets held
   // those up, they would never be made.
   const Duration lease = context_.settings.lease;
-  const Duration rush = crowded && now - watch.view_since > 3 * lease ? lease : Duration{};
+  const Duration rush = crowded && context_.now - watch.view_since > 3 * lease ? lease : Duration{};
   watch.reset = std::make_unique<Reset>(context_, links_, directory_, shard,
                                         generation_after(highest, context_.self), change, crowded, rush);
   running_.insert(shard);

@@ -33,6 +33,8 @@ class Steward {
     Time seconded_at{};  ///< When another keeper last shared a suspicion.
     Time due_since = never;
     Time complained_at{};
+    Time seating_until{};          ///< A first writer has come, and may be seated until then.
+    std::uint32_t seated_for = 0;  ///< The last attempt for which that was tried.
     Generation highest_refusal{};
     std::unique_ptr<Reset> reset;  ///< Stays while its generation is open.
   };
@@ -41,6 +43,8 @@ class Steward {
   /// One that is due, or will be within `early`.
   [[nodiscard]] std::optional<Replacement> replacement(ShardId shard, Duration early);
   void consider(ShardId shard, KeptShard& kept, Watch& watch);
+  void consider_seating(ShardId shard, const KeptShard& kept, Watch& watch);
+  void start(ShardId shard, const KeptShard& kept, Watch& watch, std::optional<Replacement> change);
   [[nodiscard]] bool my_turn(ShardId shard, const KeptShard& kept, const Watch& watch) const;
   void drive(ShardId shard, Watch& watch);
   Reset* reset_of(ShardId shard);
