@@ -58,8 +58,20 @@ void Faults::plan_storm(Duration beat, std::uint64_t beats) {
   }};
   std::vector<Kind> kinds(random_.between(1, 5));
   for (Kind& kind : kinds) kind = random_.pick(all);
+  if (random_.percent(40))
+    ambush_.emplace(random_.below(20),
+                    random_.percent(50) ? Kind{"power cut", &Faults::cut_power} : kinds.front());
   for (std::uint64_t count = random_.one_of({1, 2, 3, 5, 8, 12}); count > 0; --count) {
     plan(random_.pick(kinds), beat * random_.below(beats) + until_next_beat(world_, beat));
+  }
+}
+
+void Faults::plan_losses(Duration beat, std::uint64_t beats) {
+  for (std::uint64_t count = random_.one_of({0, 2, 6}); count > 0; --count) {
+    plan(random_.one_of<Kind>({{"crash", &Faults::crash},
+                               {"instant restart", &Faults::bounce},
+                               {"isolated host", &Faults::isolate}}),
+         beat * random_.below(beats) + until_next_beat(world_, beat));
   }
 }
 
@@ -75,6 +87,33 @@ void Faults::plan_one_failure(Duration beat) {
                              {"slow disk", &Faults::slow_disk},
                              {"failing disk", &Faults::fail_disk}}),
        beat * random_.between(1, 3) + until_next_beat(world_, beat));
+}
+
+void Faults::choose_spares() {
+  for (std::size_t count = 0; count < most_damaged; ++count)
+    spares_.insert(random_.pick(cluster_.machines()).id());
+}
+
+void Faults::plan_for_spares(Duration beat, std::uint64_t beats) {
+  for (std::uint64_t count = random_.between(2, 10); count > 0; --count) {
+    plan(random_.one_of<Kind>({{"crash", &Faults::crash},
+                               {"instant restart", &Faults::bounce},
+                               {"instant restart", &Faults::bounce},
+                               {"empty disk", &Faults::crash_to_empty_disk},
+                               {"paused host", &Faults::pause_host},
+                               {"retired host", &Faults::retire_host}}),
+         beat * random_.below(beats) + until_next_beat(world_, beat));
+  }
+}
+
+void Faults::notice_half_saved() {
+  if (!ambush_ || ambush_->first-- > 0) return;
+  after(random_.scaled(2ms), [this, kind = ambush_->second] {
+    world_.count(fmt::format("{} with a checkpoint half saved",
+                             kind.inflict == &Faults::cut_power ? "power cut" : "fault"));
+    strike(kind, random_.pick(cluster_.machines()));
+  });
+  ambush_.reset();
 }
 
 void Faults::overload() {
@@ -130,6 +169,8 @@ bool Faults::censored(NodeId from, NodeId to, const Batch& batch) const {
 }
 
 void Faults::strike(Kind kind, Machine& victim) {
+  if (!spares_.empty() && !spares_.contains(victim.id()))
+    return strike(kind, cluster_.machine(random_.percent(50) ? *spares_.begin() : *spares_.rbegin()));
   if (!victim.up()) return;
   victim.trace("FAULT: {}", kind.name);
   world_.count(fmt::format("fault: {}", kind.name));
@@ -158,6 +199,7 @@ void Faults::freeze() {
   ++freezes_;
   traps_.clear();
   censors_.clear();
+  ambush_.reset();
 }
 
 void Faults::heal() {

@@ -12,8 +12,15 @@ class Faults {
   /// Plans faults of a few kinds, each undone after a while. Some strike just after a beat, and some at the
   /// moment when a chosen kind of message is sent.
   void plan_storm(Duration beat, std::uint64_t beats);
+  /// Plans some more, which take a host's unsaved stores away.
+  void plan_losses(Duration beat, std::uint64_t beats);
   /// Plans that one host will crash, pause, be cut off or have a bad disk, or two crash at once, and stay so.
   void plan_one_failure(Duration beat);
+  /// From now on faults strike only one or two hosts, the spares.
+  void choose_spares();
+  void plan_for_spares(Duration beat, std::uint64_t beats);
+  /// A checkpoint is being saved, and some storms wait for that.
+  void notice_half_saved();
   /// From now on the network and the disks are slow, and nodes stall again and again for up to a third of a
   /// lease.
   void overload();
@@ -34,6 +41,7 @@ class Faults {
   /// Those that have lost pages, which may not all have been copied back yet.
   [[nodiscard]] const std::set<NodeId>& damaged() const { return damaged_; }
   [[nodiscard]] const std::set<NodeId>& gone() const { return gone_; }
+  [[nodiscard]] const std::set<NodeId>& spares() const { return spares_; }
 
  private:
   struct Kind {
@@ -105,6 +113,9 @@ class Faults {
   std::set<NodeId> troubled_;
   std::set<NodeId> damaged_;
   std::set<NodeId> gone_;
+  std::set<NodeId> spares_;
+  /// Strikes after so many more ranks have gone on from a checkpoint.
+  std::optional<std::pair<std::uint64_t, Kind>> ambush_;
   bool lasting_ = false;
   bool unharmed_ = false;
   std::uint64_t freezes_ = 0;

@@ -10,8 +10,10 @@ namespace {
 const std::map<std::string, Weather> weathers{{"calm", Weather::calm},
                                               {"one-failure", Weather::one_failure},
                                               {"overload", Weather::overload},
+                                              {"spares-fail", Weather::spares_fail},
                                               {"storm", Weather::storm}};
-const std::map<std::string, Load> loads{{"clients", Load::clients}, {"job", Load::job}};
+const std::map<std::string, Load> loads{
+    {"clients", Load::clients}, {"job", Load::job}, {"lifetime", Load::lifetime}};
 
 void parse_range(const std::string& text, Campaign& campaign) {
   const char* end = text.data() + text.size();

@@ -5,6 +5,7 @@
 #include "faults.h"
 #include "programs/clients.h"
 #include "programs/job.h"
+#include "programs/lifetime.h"
 
 namespace fdsm::sim {
 namespace {
@@ -39,6 +40,18 @@ Settings choose_settings(Random& random, std::size_t hosts) {
   return settings;
 }
 
+Load choose_load(Random& random) {
+  return random.percent(50)
+             ? Load::clients
+             : random.one_of({Load::job, Load::job, Load::lifetime, Load::lifetime, Load::lifetime});
+}
+
+Weather choose_weather(Random& random, Load load) {
+  if (load == Load::lifetime && random.percent(15)) return Weather::spares_fail;
+  return random.percent(62) ? Weather::storm
+                            : random.one_of({Weather::calm, Weather::one_failure, Weather::overload});
+}
+
 std::size_t choose_hosts(Random& random) {
   return random.below(200) == 0 ? random.between(40, 70) : random.one_of({5, 5, 5, 5, 6, 6, 7, 8, 9});
 }
@@ -59,16 +72,15 @@ class Trial {
   Trial(std::uint64_t seed, const Options& options)
       : world_(seed, options.trace),
         random_(world_.random),
-        weather_(options.weather.value_or(
-            random_.one_of({Weather::calm, Weather::one_failure, Weather::overload, Weather::storm,
-                            Weather::storm, Weather::storm, Weather::storm, Weather::storm}))),
-        load_(options.load.value_or(random_.percent(30) ? Load::job : Load::clients)),
+        load_(options.load.value_or(options.weather == Weather::spares_fail ? Load::lifetime
+                                                                            : choose_load(random_))),
+        weather_(options.weather.value_or(choose_weather(random_, load_))),
         cluster_(world_, choose_settings(random_, options.hosts.value_or(choose_hosts(random_))),
                  nodes_a_machine(seed)),
         faults_(cluster_),
         lease_(cluster_.settings().lease),
         beat_(lease_ / random_.one_of({2, 3, 5})),
-        beats_(random_.between(4, 14)) {}
+        beats_(random_.between(4, 14) * (load_ == Load::lifetime ? 2 : 1)) {}
 
   Verdict run() {
     const int rounds = weather_ == Weather::storm ? random_.one_of({1, 1, 1, 1, 2, 4}) : 1;
@@ -115,8 +127,14 @@ class Trial {
   }
 
   void start_workload(int rounds) {
+    if (weather_ == Weather::spares_fail) faults_.choose_spares();
     if (load_ == Load::job) {
       workload_ = std::make_unique<Job>(cluster_, beat_, rounds * beats_ / 2);
+    } else if (load_ == Load::lifetime) {
+      const bool ranks_fail = weather_ == Weather::one_failure || weather_ == Weather::storm;
+      workload_ = std::make_unique<Lifetime>(cluster_, beat_,
+                                             ranks_fail ? std::nullopt : std::optional{faults_.spares()});
+      workload_->on_half_saved = [this] { faults_.notice_half_saved(); };
     } else {
       workload_ = std::make_unique<Clients>(cluster_, beat_);
     }
@@ -128,8 +146,10 @@ class Trial {
   void endure() {
     if (weather_ == Weather::one_failure) faults_.plan_one_failure(beat_);
     if (weather_ == Weather::overload) faults_.overload();
+    if (weather_ == Weather::spares_fail) faults_.plan_for_spares(beat_, beats_);
     if (weather_ == Weather::storm) {
       faults_.plan_storm(beat_, beats_);
+      if (load_ == Load::lifetime) faults_.plan_losses(beat_, beats_);
       Conditions& conditions = cluster_.fabric().conditions;
       conditions.loss_percent = random_.one_of({0, 0, 0, 1, 10});
       conditions.repeat_percent = random_.one_of({0, 0, 1, 10});
@@ -236,15 +256,17 @@ class Trial {
       // One rank's failure rightly ends the others.
       const bool spared = weather_ != Weather::one_failure ||
                           (load_ == Load::clients && !faults_.victims().contains(machine.id()));
-      if (weather_ == Weather::storm || !spared) continue;
+      if (weather_ == Weather::storm || weather_ == Weather::spares_fail || !spared) continue;
       const Counters& counters = machine.engine().counters();
-      world_.require(counters.fences == 0, "fencing: node {} fenced a process, although it was healthy",
-                     raw(machine.id()));
+      const bool kills = load_ == Load::lifetime;
+      world_.require(counters.fences == 0 || kills,
+                     "fencing: node {} fenced a process, although it was healthy", raw(machine.id()));
       if (weather_ != Weather::calm) continue;
-      world_.require(
-          counters.lapses + counters.evictions + counters.locks_broken + counters.replacements == 0,
-          "calm: node {} saw {} lapses, {} evictions, {} broken locks and {} replacements", raw(machine.id()),
-          counters.lapses, counters.evictions, counters.locks_broken, counters.replacements);
+      world_.require(counters.lapses + counters.evictions + counters.replacements == 0 &&
+                         (counters.locks_broken == 0 || kills),
+                     "calm: node {} saw {} lapses, {} evictions, {} broken locks and {} replacements",
+                     raw(machine.id()), counters.lapses, counters.evictions, counters.locks_broken,
+                     counters.replacements);
     }
   }
 
@@ -257,8 +279,8 @@ class Trial {
 
   World world_;
   Random& random_;
-  Weather weather_;
   Load load_;
+  Weather weather_;
   Cluster cluster_;
   Faults faults_;
   Duration lease_;

@@ -9,9 +9,10 @@ enum class Weather : std::uint8_t {
   calm,         ///< Nothing fails, so nobody may be fenced or evicted.
   one_failure,  ///< One host fails, and the others' waits must stay within the bound.
   overload,     ///< Nothing fails, but everything is slow and nodes stall. Nobody may be fenced.
+  spares_fail,  ///< Hosts without ranks fail again and again, which must end no attempt.
   storm,
 };
-enum class Load : std::uint8_t { clients, job };
+enum class Load : std::uint8_t { clients, job, lifetime };
 
 /// The seed chooses whatever is left empty.
 struct Options {

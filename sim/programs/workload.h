@@ -17,6 +17,8 @@ class Workload {
 
   /// Told how long each read, write, sync, lock or mapped access took, or a rank's subcycle.
   std::function<void(NodeId node, Duration waited, bool for_lock)> on_wait;
+  /// Told when a rank goes on from a checkpoint that is not saved yet.
+  std::function<void()> on_half_saved;
 };
 
 [[nodiscard]] inline Duration until_next_beat(World& world, Duration beat) {

@@ -1,0 +1,190 @@
+#include "checks/ledger.h"
+
+#include <algorithm>
+
+namespace fdsm::sim {
+
+Ledger::Ledger(World& world, const Witness& witness, const std::vector<Address>& words)
+    : world_(world), witness_(witness) {
+  for (const Address address : words) cuts_[0].values[address] = words_[address].possible;
+}
+
+std::uint64_t Ledger::issue(const Actor& actor, Address address, bool stored) {
+  const std::uint64_t value = changes_.size();
+  changes_.push_back({address, actor, stored, restores_});
+  if (actor.attempt != 0 && actor.attempt <= undone_) return value;
+  Word& word = words_.at(address);
+  (stored || actor.attempt != 0 ? word.possible : word.strays).insert(value);
+  for (auto& [step, cut] : cuts_) {
+    if (cut.open) cut.values[address].insert(value);
+  }
+  return value;
+}
+
+std::uint64_t Ledger::store(const Actor& actor, Address address) {
+  const std::uint64_t value = issue(actor, address, true);
+  pages_[address.page] = {value, true};
+  applied(actor, value);
+  return value;
+}
+
+std::uint64_t Ledger::propose(const Actor& actor, Address address) { return issue(actor, address, false); }
+
+void Ledger::applied(const Actor& actor, std::uint64_t value) {
+  const Change& change = changes_[value];
+  if (!current(change) || actor.attempt == 0) return;
+  std::uint64_t& made = words_.at(change.address).made[actor.attempt];
+  made = std::max(made, value);
+}
+
+void Ledger::refused(std::uint64_t value) {
+  const Address address = changes_[value].address;
+  words_.at(address).possible.erase(value);
+  words_.at(address).strays.erase(value);
+  for (auto& [step, cut] : cuts_) cut.values[address].erase(value);
+}
+
+void Ledger::acknowledged(std::uint64_t value) {
+  const Change& change = changes_[value];
+  if (!current(change)) return;
+  const std::size_t disks =
+      witness_.disks_with(change.address, [value](std::uint64_t found) { return found >= value; });
+  world_.require(disks >= quorum, "durability: {:x} in page {} was acknowledged on {} disks", value,
+                 raw(change.address.page), disks);
+  Word& word = words_.at(change.address);
+  word.acknowledged = std::max(word.acknowledged, value);
+  if (word.strays.erase(value) != 0) word.possible.insert(value);
+}
+
+void Ledger::acknowledged_at_owner(std::uint64_t value) {
+  acknowledged(value);
+  Exposure& page = pages_[changes_[value].address.page];
+  if (current(changes_[value]) && page.last_store <= value) page.may_be_marked = false;
+}
+
+std::uint64_t Ledger::least(const Actor& actor, const Word& word) const {
+  const auto made = word.made.find(actor.attempt);
+  return std::max({word.acknowledged, word.seen, made == word.made.end() ? 0 : made->second});
+}
+
+Ledger::Glance Ledger::begin_read(const Actor& actor, PageId page) const {
+  const auto exposure = pages_.find(page);
+  Glance glance{page, upheavals_, exposure != pages_.end() && exposure->second.may_be_marked};
+  for (auto word = words_.lower_bound({page}); word != words_.end() && word->first.page == page; ++word)
+    glance.least[word->first] = least(actor, word->second);
+  return glance;
+}
+
+void Ledger::saw(const Actor& actor, const Glance& glance, Address address, std::uint64_t value,
+                 bool let_out) {
+  const auto require = [&](bool condition, std::string_view otherwise) {
+    return world_.require(condition, "lending: node {}, in attempt {}, read {:x} from page {} word {}, {}",
+                          raw(actor.node.node), actor.attempt, value, raw(address.page), address.word,
+                          otherwise);
+  };
+  if (!require(value == 0 || (value < changes_.size() && changes_[value].address == address),
+               "which nobody wrote"))
+    return;
+  if (rewinding_ || glance.upheavals != upheavals_) return;
+  Word& word = words_.at(address);
+  if (word.strays.erase(value) != 0) word.possible.insert(value);
+  require(word.possible.contains(value), "which was refused or undone");
+  const std::uint64_t least = glance.least.at(address);
+  if (value < least) require(false, fmt::format("which is older than {:x}", least));
+
+  const Change& change = changes_[value];
+  const bool forgiven = change.stored && change.author.attempt != 0 && change.author.attempt <= forgiven_;
+  if (forgiven || (!let_out && change.stored && change.author.node == actor.node)) return;
+  word.seen = std::max(word.seen, value);
+  if (actor.attempt == 0 && change.stored &&
+      witness_.disks_with(address, [value](std::uint64_t found) { return found >= value; }) == 0)
+    world_.count("outsiders that read a store on no disk");
+}
+
+void Ledger::saw(const Actor& actor, const Glance& glance, const SharedBytes& bytes, bool let_out) {
+  for (const auto& [address, least] : glance.least)
+    saw(actor, glance, address, word_of(bytes, address.word), let_out);
+}
+
+void Ledger::was_lost(const Glance& glance, std::optional<std::uint64_t> settled_before) {
+  world_.count("lost pages met");
+  world_.require(!settled_before || settled_before != settlement(),
+                 "lending: page {} was refused, although no job has lost anything", raw(glance.page));
+  world_.require(
+      glance.upheavals != upheavals_ || rewinding_ || glance.marked || pages_[glance.page].may_be_marked,
+      "lending: page {} was refused, although its last write was acknowledged at its owner",
+      raw(glance.page));
+}
+
+std::optional<std::uint64_t> Ledger::settlement() const {
+  return may_be_lost_ ? std::nullopt : std::optional{lendings_};
+}
+
+void Ledger::cut(const Actor& actor, std::uint64_t step) {
+  Cut& cut = cuts_[step] = {.open = !actor.restored, .upheavals = upheavals_};
+  for (std::size_t value = 1; rewinding_ && value < changes_.size(); ++value)
+    cut.values[changes_[value].address].insert(value);
+  for (const auto& [address, word] : words_) {
+    std::set<std::uint64_t>& values = cut.values[address];
+    if (rewinding_) values.insert(0);
+    values.insert(word.possible.lower_bound(least(actor, word)), word.possible.end());
+    if (cut.open) values.insert(word.strays.begin(), word.strays.end());
+  }
+}
+
+void Ledger::saved(std::uint64_t step) {
+  saved_step_ = std::max(saved_step_, step);
+  Cut& cut = cuts_.at(step);
+  cut.open = false;
+  if (rewinding_ || cut.upheavals != upheavals_) return;
+  for (const auto& [address, values] : cut.values) {
+    if (!values.empty() && *values.begin() != 0) acknowledged(*values.begin());
+  }
+}
+
+void Ledger::saw_pinned(std::uint64_t step, PageId page, const SharedBytes& bytes) {
+  world_.count("pinned reads");
+  if (saved_step_ > step) world_.count("pinned reads of a checkpoint that was replaced");
+  for (const auto& [address, values] : cuts_.at(step).values) {
+    const std::uint64_t value = word_of(bytes, address.word);
+    world_.require(address.page != page || values.contains(value),
+                   "pin: page {} word {} was read as {:x}, which is not of step {}", raw(page), address.word,
+                   value, step);
+  }
+}
+
+std::uint64_t Ledger::begin_restore(bool lends) {
+  rewinding_ = true;
+  may_be_lost_ = may_be_lost_ || lends;
+  lendings_ += lends ? 1 : 0;
+  ++upheavals_;
+  return ++restores_;
+}
+
+void Ledger::restored(std::uint64_t restore, std::uint64_t step, std::uint32_t ended) {
+  if (restore != restores_ || !rewinding_) return;
+  if (!world_.require(cuts_.contains(step), "restore: step {} was committed before all had arrived", step))
+    return;
+  world_.require(step >= saved_step_, "restore: went back to step {}, although step {} was saved", step,
+                 saved_step_);
+  if (cuts_.rbegin()->first > step) world_.count("restores past a checkpoint that was not saved");
+  saved_step_ = step;
+  undone_ = std::max(undone_, ended);
+  rewinding_ = false;
+  ++upheavals_;
+  for (auto& [number, cut] : cuts_) cut.open = false;
+  for (auto& [address, word] : words_) {
+    word.possible = cuts_.at(step).values[address];
+    word.acknowledged = word.seen = word.possible.empty() ? 0 : *word.possible.begin();
+    word.made.clear();
+  }
+  for (auto& [id, page] : pages_) page.may_be_marked = page.last_store != 0;
+}
+
+void Ledger::accept_loss(std::uint32_t attempt) {
+  ++upheavals_;
+  forgiven_ = std::max(forgiven_, attempt);
+  for (auto& [address, word] : words_) word.seen = word.acknowledged;
+}
+
+}  // namespace fdsm::sim

@@ -1,0 +1,72 @@
+// A cluster's life with racy jobs. They finish, fail and are started again, or fail for good. Between them an
+// operator restores, checkpoints, writes or accepts a loss, and outsiders read and dump all the time.
+#pragma once
+
+#include "programs/job_record.h"
+#include "programs/racer.h"
+#include "programs/workload.h"
+
+namespace fdsm::sim {
+
+class Lifetime final : public Workload {
+ public:
+  /// Ranks avoid the `spares`. If it has a value, no other host fails, and so no attempt may end unasked.
+  Lifetime(Cluster& cluster, Duration beat, std::optional<std::set<NodeId>> spares);
+
+  void wind_down() override { winding_down_ = true; }
+  [[nodiscard]] bool finished() const override;
+  Task audit(Process& auditor) override;
+
+ private:
+  enum class Kind : std::uint8_t { lends, strict, never_restores };
+  /// What the ranks do together after a round of racing.
+  struct Meeting {
+    std::optional<Purpose::Kind> kind;
+    std::uint64_t number = 0;  ///< A checkpoint's step, or the ledger's number for a restore.
+    std::size_t arrived = 0;
+  };
+  struct Attempt {
+    Kind kind{};
+    Membership membership;
+    std::vector<Meeting> meetings;
+    std::vector<Process*> ranks;
+    std::size_t done = 0;
+    bool doomed = false;  ///< It may end although no host fails.
+  };
+
+  void supervise();
+  Task operate(Process& process);
+  Task attend_to_job(Process& process, JobRecord& record);
+  Task change(Process& process, JobRecord& record);
+  Task launch(Process& process, JobRecord& record);
+  Task restore_alone(Process& process, const JobRecord& record);
+  Task checkpoint_alone(Racer& racer);
+  Task accept_loss(Process& process, JobRecord& record);
+
+  Task run(Attempt& attempt, Process& process, std::uint32_t rank);
+  Task meet(Attempt& attempt, Meeting& meeting, Racer& racer, std::optional<std::uint64_t>& started);
+  Task race(Racer& racer, Process& process, const std::vector<Racer::Activity>& mix);
+  Task watch(Process& process);
+  Task dump(Process& process);
+
+  Cluster& cluster_;
+  World& world_;
+  Random& random_;
+  Duration beat_;
+  std::optional<std::set<NodeId>> spares_;
+  Arena arena_;
+  Ledger& ledger_ = arena_.ledger;
+  std::vector<Racer::Activity> rank_mix_;
+  std::vector<std::optional<Purpose::Kind>> meeting_mix_;
+  std::uint64_t sabotage_percent_;
+  std::deque<Attempt> attempts_;
+  Kind kind_ = Kind::lends;
+  std::uint32_t ended_ = 0;  ///< As far as the operator has seen.
+  Process* operator_ = nullptr;
+  Process* dumper_ = nullptr;
+  std::vector<Process*> outsiders_;
+  bool winding_down_ = false;
+  bool idle_ = false;
+};
+
+}  // namespace fdsm::sim

@@ -1,0 +1,182 @@
+#include "programs/racer.h"
+
+#include "programs/job_record.h"
+
+namespace fdsm::sim {
+namespace {
+
+std::vector<PageId> choose_pages(Cluster& cluster) {
+  Random& random = cluster.world().random;
+  const std::uint64_t block_pages = cluster.layout().block_pages();
+  const std::size_t count = random.one_of({1, 2, 2, 3, 5, 12});
+  const std::uint64_t stride = random.percent(40) ? 1 : block_pages / count;
+  const std::uint64_t first = random.below(block_pages);
+  std::vector<PageId> pages;
+  for (std::size_t index = 0; index < count; ++index)
+    pages.push_back(PageId{(first + index * stride) % block_pages});
+  return pages;
+}
+
+std::vector<Address> words_of(const std::vector<PageId>& pages) {
+  std::vector<Address> words;
+  for (const PageId page : pages) {
+    for (std::size_t word = 0; word < Arena::words_a_page; ++word) words.push_back({page, word});
+  }
+  return words;
+}
+
+}  // namespace
+
+Arena::Arena(Cluster& home)
+    : cluster(home), pages(choose_pages(home)), ledger(home.world(), home.witness(), words_of(pages)) {}
+
+Racer::Racer(Arena& arena, Process& process, std::uint32_t attempt, std::optional<std::uint64_t> settlement)
+    : arena_(arena),
+      ledger_(arena.ledger),
+      world_(arena.cluster.world()),
+      process_(process),
+      actor_{process.machine().peer(), attempt},
+      settlement_(settlement) {}
+
+void Racer::restored(bool lends) {
+  actor_.restored = true;
+  lends_ = lends;
+  unacknowledged_.clear();
+}
+
+Task Racer::make(Call call, Answer& answer) {
+  answer = co_await process_.call(call);
+  if (answer.outcome == Outcome::fenced || process_.fenced()) co_await exit_now(process_);
+}
+
+Task Racer::check_refusal(const Ledger::Glance& glance, const Answer& answer) {
+  const auto* refusal = std::get_if<Refusal>(&answer.report);
+  if (answer.outcome == Outcome::ok || refusal == nullptr) co_return;
+  world_.require(!actor_.restored, "lending: page {} was refused to a rank that had restored",
+                 raw(glance.page));
+  ledger_.was_lost(glance, settlement_);
+  if (refusal->effect == Refusal::Effect::ends_job) co_await exit_now(process_);
+}
+
+Task Racer::fetch(PageId page, Answer& answer) {
+  const Ledger::Glance glance = ledger_.begin_read(actor_, page);
+  answer = co_await process_.read(page);
+  if (process_.fenced()) co_await exit_now(process_);
+  if (answer.outcome == Outcome::ok) ledger_.saw(actor_, glance, answer.bytes, true);
+  co_await check_refusal(glance, answer);
+}
+
+Task Racer::read(PageId page) {
+  Answer answer;
+  co_await fetch(page, answer);
+}
+
+Task Racer::touch(PageId page, Access access) {
+  const Mapped mapped = co_await process_.touch(page, access);
+  ledger_.saw(actor_, ledger_.begin_read(actor_, page), mapped.bytes, mapped.saved);
+}
+
+Task Racer::load(PageId page) { return touch(page, Access::read); }
+
+void Racer::store_now(PageId page) {
+  const Address address{page, world_.random.below(Arena::words_a_page)};
+  unacknowledged_.push_back(ledger_.store(actor_, address));
+  process_.store(address, unacknowledged_.back());
+}
+
+Task Racer::store(PageId page) {
+  co_await touch(page, Access::write);
+  store_now(page);
+}
+
+void Racer::acknowledge_stores() {
+  for (const std::uint64_t value : std::exchange(unacknowledged_, {})) ledger_.acknowledged(value);
+}
+
+Task Racer::write(PageId page) {
+  Answer answer;
+  co_await fetch(page, answer);
+  if (answer.outcome != Outcome::ok) co_return;
+  const Address address{page, world_.random.below(Arena::words_a_page)};
+  const std::uint64_t expected = word_of(answer.bytes, address.word);
+  const Ledger::Glance glance = ledger_.begin_read(actor_, page);
+  const std::uint64_t value = ledger_.propose(actor_, address);
+  answer = co_await process_.compare_swap(address, expected, value);
+  if (answer.outcome == Outcome::ok) {
+    acknowledge_stores();
+    ledger_.saw(actor_, glance, address, answer.value, true);
+  }
+  if (answer.outcome == Outcome::ok && answer.value == expected) {
+    ledger_.applied(actor_, value);
+    ledger_.acknowledged_at_owner(value);
+  } else if (answer.outcome != Outcome::unknown) {
+    ledger_.refused(value);
+  }
+  if (process_.fenced()) co_await exit_now(process_);
+  co_await check_refusal(glance, answer);
+}
+
+Task Racer::sync(PageId /*page*/) {
+  Answer answer;
+  co_await make(call::Sync{}, answer);
+  acknowledge_stores();
+}
+
+Task Racer::store_and_sync(PageId page) {
+  co_await store(page);
+  const std::uint64_t value = unacknowledged_.back();
+  co_await sync(page);
+  ledger_.acknowledged_at_owner(value);
+}
+
+Task Racer::sync_node(bool& whole) {
+  Answer answer;
+  co_await make(call::Sync{.whole_node = true}, answer);
+  whole = answer.value < actor_.attempt;
+  if (whole) acknowledge_stores();
+}
+
+Task Racer::prefetch(PageId page) {
+  const std::uint64_t pages =
+      std::min(world_.random.between(1, 4), arena_.cluster.layout().block_pages() - raw(page));
+  process_.machine().input().prefetch(process_.id(), page, pages,
+                                      world_.random.one_of({Access::read, Access::write}));
+  co_return;
+}
+
+// Only ranks have sections. An outsider just makes sure that it is told of one that was left half done.
+Task Racer::use_lock(PageId page) {
+  const LockName name{LockSpace::program, 7};
+  const std::uint64_t earlier = arena_.sections;
+  Answer answer;
+  co_await make(call::Lock{name}, answer);
+  if (answer.outcome == Outcome::invalid) {
+    world_.count("locks refused to outsiders");
+    world_.require(actor_.attempt == 0 && (!settlement_ || settlement_ != ledger_.settlement()),
+                   "locks: one was refused, although no job lends");
+    co_return;
+  }
+  // A process that was paused since the grant may have lost the lock. Its first access tells.
+  if (actor_.attempt != 0) co_await load(page);
+  const auto in_force = [&] { return !ledger_.rewinding() && arena_.section_open == ledger_.upheavals(); };
+  // The table of a lost attempt is made good only by a restore.
+  const bool entitled = actor_.attempt == 0 ? arena_.sections == earlier : actor_.restored || settlement_;
+  world_.require(!entitled || !in_force() || answer.outcome == Outcome::holder_died,
+                 "locks: node {} and another held one with no word that a holder was lost",
+                 raw(actor_.node.node));
+  if (answer.outcome == Outcome::holder_died) arena_.section_open.reset();
+
+  if (actor_.attempt != 0) {
+    const std::uint64_t section = ++arena_.sections;
+    arena_.section_open = ledger_.upheavals();
+    co_await store(page);
+    co_await process_.sleep(world_.random.scaled(world_.random.percent(10) ? 200ms : 1ms));
+    co_await store(world_.random.pick(arena_.pages));
+    world_.require(arena_.sections == section || !entitled, "locks: a former holder ran on");
+    arena_.section_open.reset();
+  }
+  co_await make(call::Unlock{name}, answer);
+  if (answer.outcome == Outcome::ok && actor_.restored && !lends_) acknowledge_stores();
+}
+
+}  // namespace fdsm::sim

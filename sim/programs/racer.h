@@ -1,0 +1,63 @@
+// One process's racy use of a few pages, as a rank or an outsider. A ledger checks all that it sees.
+#pragma once
+
+#include "checks/ledger.h"
+#include "world/cluster.h"
+
+namespace fdsm::sim {
+
+/// What all racers of a run share.
+struct Arena {
+  static constexpr std::size_t words_a_page = 3;
+
+  explicit Arena(Cluster& home);
+
+  Cluster& cluster;
+  std::vector<PageId> pages;
+  Ledger ledger;
+  /// Sections of the one lock so far, and the ledger's upheavals when the last began, unless it has ended.
+  std::uint64_t sections = 0;
+  std::optional<std::uint64_t> section_open;
+};
+
+class Racer {
+ public:
+  using Activity = Task (Racer::*)(PageId);
+
+  /// The process must have read the job record since the ledger's settlement was `settlement`.
+  Racer(Arena& arena, Process& process, std::uint32_t attempt, std::optional<std::uint64_t> settlement);
+
+  [[nodiscard]] const Ledger::Actor& actor() const { return actor_; }
+  void restored(bool lends);
+  /// Ends the process if it is fenced.
+  Task make(Call call, Answer& answer);
+
+  Task read(PageId page);
+  Task load(PageId page);
+  Task store(PageId page);
+  Task write(PageId page);
+  Task sync(PageId page);
+  Task store_and_sync(PageId page);
+  Task prefetch(PageId page);
+  Task use_lock(PageId page);
+  /// As its launcher would, once it has exited. `whole` says that none of its attempt's stores was lost.
+  Task sync_node(bool& whole);
+
+ private:
+  Task fetch(PageId page, Answer& answer);
+  Task touch(PageId page, Access access);
+  Task check_refusal(const Ledger::Glance& glance, const Answer& answer);
+  void store_now(PageId page);
+  void acknowledge_stores();
+
+  Arena& arena_;
+  Ledger& ledger_;
+  World& world_;
+  Process& process_;
+  Ledger::Actor actor_;
+  std::optional<std::uint64_t> settlement_;
+  std::vector<std::uint64_t> unacknowledged_;
+  bool lends_ = false;
+};
+
+}  // namespace fdsm::sim
