@@ -1,0 +1,79 @@
+#include "job_story.h"
+
+#include "programs/job_record.h"
+
+namespace fdsm::sim {
+namespace {
+
+Task edit_record(Process& process, std::function<void(JobRecord&)> edit) {
+  JobRecord record;
+  co_await read_record(process, record);
+  edit(record);
+  co_await write_record(process, record);
+}
+
+}  // namespace
+
+JobStory::JobStory(std::size_t hosts) : Story(hosts) { cluster().on_start = nullptr; }
+
+std::optional<std::uint64_t> JobStory::resume(std::vector<NodeId> nodes) {
+  if (nodes.empty()) nodes = {bystanders()[0], bystanders()[1]};
+  ranks = start_job(nodes);
+  return all_call(ranks, restore(), 10s);
+}
+
+void JobStory::lend(std::uint64_t value) {
+  // The page earns its mark by being shared again and again.
+  for (const std::uint64_t stored : {value + 1000, value + 2000, value}) {
+    ASSERT_TRUE(store(*ranks[0], stored));
+    ASSERT_EQ(load(*ranks[1]), stored);
+  }
+  ASSERT_EQ(cluster().witness().disks_with(word, [value](std::uint64_t found) { return found == value; }),
+            0U);
+}
+
+bool JobStory::store_at(Process& process, Address address, std::uint64_t value) {
+  const auto stored = std::make_shared<bool>(false);
+  process.touch(address.page, Access::write).then([&process, address, value, stored](const Mapped&) {
+    process.store(address, value);
+    *stored = true;
+  });
+  return wait_until([&stored] { return *stored; }, bound);
+}
+
+void JobStory::change_record(const std::function<void(JobRecord&)>& edit) {
+  Process& process = attach(outside());
+  process.start_thread(edit_record(process, edit));
+  ASSERT_TRUE(wait_until([&process] { return process.exited(); }, 10s));
+}
+
+void JobStory::end_job(job::State state) {
+  change_record([state](JobRecord& record) { record.close(state, 0, ""); });
+}
+
+std::optional<Answer> JobStory::call_from_outside(const Call& call) {
+  return finish(begin(attach(outside()).call(call)), 10s);
+}
+
+bool JobStory::is_lost() {
+  const std::optional<Answer> answer = call_from_outside(call::Read{word.page});
+  return answer && answer->outcome == Outcome::unavailable && std::holds_alternative<Refusal>(answer->report);
+}
+
+void JobStory::rejoin_a_keeper() {
+  const View before = view();
+  Machine& keeper = host(keepers()[keepers()[0] == before.steward.node ? 1 : 0]);
+  keeper.crash();
+  keeper.start();
+  ASSERT_TRUE(wait_until([&] { return view().generation > before.generation; }, 10s));
+  ASSERT_TRUE(becomes_whole(outside()));
+}
+
+void JobStory::cut_power() {
+  for (Machine& machine : cluster().machines()) machine.crash();
+  lose_nothing();
+  for (Machine& machine : cluster().machines()) machine.start();
+  ASSERT_TRUE(becomes_whole(outside()));
+}
+
+}  // namespace fdsm::sim

@@ -1,0 +1,161 @@
+// A value that anyone has read is never taken back, except by a restore.
+#include "job_story.h"
+
+namespace fdsm::sim {
+namespace {
+
+using job::State;
+
+constexpr LockName lock{LockSpace::program, 7};
+
+/// The checkpoint has 1. The first rank's host is lost with 2, which the second rank has seen.
+void lose_a_lent_store(JobStory& story) {
+  ASSERT_EQ(story.resume(), 0U);
+  ASSERT_TRUE(story.store(*story.ranks[0], 1));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  story.lend(2);
+  story.destroy(story.node_of(0));
+  story.end_job(State::failed);
+}
+
+TEST(Lending, LostPageIsRefusedAndKeptOutOfCheckpointsUntilARestore) {
+  JobStory story;
+  lose_a_lent_store(story);
+  EXPECT_TRUE(story.is_lost());
+  EXPECT_EQ(story.call_from_outside(checkpoint(2)).value().outcome, Outcome::invalid);
+  EXPECT_EQ(story.call_from_outside(restore()).value().value, 1U);
+  EXPECT_EQ(story.read(story.outside()), 1U);
+}
+
+TEST(Lending, JobThatNeverRestoresUncoversNoLostPage) {
+  JobStory story;
+  lose_a_lent_store(story);
+  story.start_job({story.node_of(1)});
+  story.wait(100ms);
+  story.end_job(State::finished);
+  EXPECT_TRUE(story.is_lost());
+}
+
+TEST(Lending, FinishedJobLosesNoPageWithItsHosts) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(2);
+  story.rejoin_a_keeper();  // The page leaves with its mark, so the sync cannot clear that.
+  ASSERT_TRUE(story.all_call(story.ranks, call::Sync{.whole_node = true}));
+  story.end_job(State::finished);
+  story.destroy(story.node_of(0));
+  EXPECT_EQ(story.read(story.outside(), 10s), 2U);
+}
+
+TEST(Lending, JobThatHasNotRestoredSavesAPageThatAnEarlierJobMarked) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(1);
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  story.end_job(State::failed);
+  ASSERT_EQ(story.call_from_outside(restore()).value().value, 1U);
+
+  story.ranks = story.start_job({story.node_of(0), story.node_of(1)});
+  ASSERT_TRUE(story.store(*story.ranks[0], 2));
+  ASSERT_EQ(story.load(*story.ranks[1]), 2U);
+  story.destroy(story.node_of(0));
+  story.end_job(State::failed);
+  EXPECT_EQ(story.read(story.outside(), 10s), 2U);
+}
+
+TEST(Lending, AcknowledgedStoresAndWritesCanBeReadAfterTheJobHasFailed) {
+  for (const bool by_call : {false, true}) {
+    JobStory story;
+    ASSERT_EQ(story.resume(), 0U);
+    story.lend(1);
+    Process& writer = *story.ranks[by_call ? 1 : 0];
+    ASSERT_TRUE(by_call || story.store(writer, 2));
+    ASSERT_EQ(story.outcome(by_call ? writer.write(Story::word, 2) : writer.call(call::Sync{})), Outcome::ok);
+    story.destroy(story.node_of(0));
+    story.destroy(story.node_of(1));
+    story.end_job(State::failed);
+    EXPECT_EQ(story.read(story.outside(), 10s), 2U) << by_call;
+  }
+}
+
+TEST(Lending, ForfeitedDebtKeepsTheJobFromFinishing) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(2);
+  story.fabric().isolate({story.node_of(0)});
+  story.wait(4 * Story::lease);
+  story.fabric().heal();
+  const auto synced =
+      story.finish(story.begin(story.attach(story.node_of(0)).call(call::Sync{.whole_node = true})), 10s);
+  EXPECT_EQ(synced.value().value, 1U);
+}
+
+TEST(Lending, KeepersRejoinEndsNoAttemptAndTakesNothingBack) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(2);
+  story.rejoin_a_keeper();
+  EXPECT_EQ(story.read(story.outside()), 2U);
+  EXPECT_TRUE(story.all_call(story.ranks, call::Barrier{}));
+}
+
+TEST(Lending, OldCopyThatOutlastedAResetDoesNotStandInForALostPage) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(1);
+  const NodeId reader = story.bystanders()[2];
+  ASSERT_EQ(story.load(story.map(reader)), 1U);
+  story.rejoin_a_keeper();
+  ASSERT_TRUE(story.store(*story.ranks[0], 2));
+  ASSERT_EQ(story.load(*story.ranks[1]), 2U);
+  story.destroy(story.node_of(0));
+  story.end_job(State::failed);
+  EXPECT_EQ(story.read(reader), std::nullopt);
+  EXPECT_TRUE(story.is_lost());
+}
+
+// Only the rank that was cut off knows of the attempt, until the shard serves again.
+TEST(Lending, ColdResetByKeepersThatHaveNotHeardOfTheAttemptSinceTheirRestartEndsIt) {
+  JobStory story{7};
+  story.ranks = story.start_job(story.bystanders());
+  ASSERT_TRUE(story.store(*story.ranks[0], 1));
+  ASSERT_TRUE(story.all_call(story.ranks, call::Barrier{}));
+  story.fabric().isolate({story.node_of(1)});
+  story.destroy(story.node_of(0));
+  const std::vector<NodeId> keepers = story.keepers();
+  for (const NodeId keeper : keepers) story.host(keeper).crash();
+  for (const NodeId keeper : keepers) story.host(keeper).start();
+  ASSERT_TRUE(story.becomes_whole(keepers[0]));
+  story.fabric().heal();
+  EXPECT_EQ(story.load(*story.ranks[1], 10s), std::nullopt);
+  EXPECT_TRUE(story.ranks[1]->fenced());
+}
+
+TEST(Lending, LockThatTouchedNoDiskIsStillHeldAfterAKeepersRejoin) {
+  JobStory story;
+  ASSERT_EQ(story.resume({story.bystanders()[0], story.bystanders()[1], story.view().steward.node}), 0U);
+  const std::uint64_t saves = story.cluster().total(&Counters::saves);
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Lock{lock})), Outcome::ok);
+  ASSERT_EQ(story.cluster().total(&Counters::saves), saves);
+  const auto rival = story.begin(story.ranks[1]->call(call::Lock{lock}));
+  story.rejoin_a_keeper();
+  EXPECT_EQ(story.outcome(rival, 3 * Story::lease), std::nullopt);
+  EXPECT_EQ(story.outcome(story.ranks[0]->call(call::Unlock{lock})), Outcome::ok);
+  EXPECT_EQ(story.outcome(rival), Outcome::ok);
+}
+
+TEST(Lending, OutsiderGetsNoLockThatALostAttemptMayHaveHeld) {
+  JobStory story;
+  const NodeId steward = story.view().steward.node;
+  ASSERT_EQ(story.resume({story.bystanders()[0], steward}), 0U);
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Lock{lock})), Outcome::ok);
+  story.destroy(story.node_of(0));
+  story.destroy(steward);
+  story.end_job(State::failed);
+  EXPECT_EQ(story.call_from_outside(call::Lock{lock}).value().outcome, Outcome::invalid);
+  ASSERT_EQ(story.call_from_outside(restore()).value().outcome, Outcome::ok);
+  EXPECT_EQ(story.call_from_outside(call::Lock{lock}).value().outcome, Outcome::ok);
+}
+
+}  // namespace
+}  // namespace fdsm::sim

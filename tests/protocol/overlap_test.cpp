@@ -1,0 +1,93 @@
+// A checkpoint that is saved while the ranks go on is either whole or not there.
+#include "job_story.h"
+
+namespace fdsm::sim {
+namespace {
+
+using job::State;
+
+/// Step 1 is saved, with 1 in both words. Step 2 has 2 in both, and the second rank's part reaches no disk.
+void half_save(JobStory& story) {
+  ASSERT_EQ(story.resume(), 0U);
+  for (const std::uint64_t step : {1, 2}) {
+    ASSERT_TRUE(story.store(*story.ranks[0], step));
+    ASSERT_TRUE(story.store_at(*story.ranks[1], JobStory::other_word, step));
+    if (step == 1) {
+      ASSERT_TRUE(story.all_call(story.ranks, checkpoint(step)));
+    }
+  }
+  story.lose([slow = story.node_of(1)](NodeId from, NodeId, const Batch& batch) {
+    return from == slow && carries<msg::Save>(batch);
+  });
+  ASSERT_TRUE(story.all_call(story.ranks, start_checkpoint(2)));
+}
+
+TEST(Overlap, PowerCutWhileHalfSavedGoesBackToTheCheckpointBefore) {
+  JobStory story;
+  half_save(story);
+  ASSERT_EQ(story.outcome(story.ranks[0]->write(Story::word, 3)), Outcome::ok);
+  story.wait(Story::lease / 2);
+  story.cut_power();
+  EXPECT_EQ(story.resume(), 1U);
+  EXPECT_EQ(story.load(*story.ranks[0]), 1U);
+  EXPECT_EQ(word_of(story.call_from_outside(call::Read{JobStory::other_word.page}).value().bytes, 0), 1U);
+}
+
+TEST(Overlap, LoneCheckpointHasTheWritesThatFollowedOneThatWasNeverSaved) {
+  JobStory story;
+  half_save(story);
+  ASSERT_EQ(story.outcome(story.ranks[0]->write(Story::word, 3)), Outcome::ok);
+  story.end_job(State::failed);
+  story.lose_nothing();
+  story.change_record([](job::JobRecord& record) { record.settle(); });
+  ASSERT_EQ(story.call_from_outside(checkpoint(5)).value().outcome, Outcome::ok);
+  ASSERT_TRUE(story.write(story.outside(), 4));
+  EXPECT_EQ(story.call_from_outside(restore()).value().value, 5U);
+  EXPECT_EQ(story.read(story.outside()), 3U);
+}
+
+TEST(Overlap, StoresAfterTheEndOfAnAttemptStayOutOfACheckpointThatStillCommits) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  ASSERT_TRUE(story.store(*story.ranks[1], 1));
+  story.lose([leader = story.node_of(0)](NodeId from, NodeId, const Batch& batch) {
+    return from == leader && (carries<msg::Save>(batch) || carries<msg::Request>(batch));
+  });
+  ASSERT_TRUE(story.all_call(story.ranks, start_checkpoint(1)));
+  story.wait(50ms);
+  ASSERT_TRUE(story.store(*story.ranks[1], 2));
+  story.host(story.node_of(1)).input().raise_era({.ended = 1});
+  story.wait(50ms);
+  story.lose_nothing();
+  story.wait(Story::lease);
+  EXPECT_EQ(story.resume(), 1U);
+  EXPECT_EQ(story.load(*story.ranks[0]), 1U);
+}
+
+TEST(Overlap, PinnedCheckpointOutlastsLaterOnesAndARestartOfAllItsKeepers) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  Pin pin;
+  for (std::uint64_t step = 1; step <= 4; ++step) {
+    ASSERT_TRUE(story.store(*story.ranks[0], step));
+    ASSERT_TRUE(story.all_call(story.ranks, start_checkpoint(step)));
+    ASSERT_TRUE(story.all_call(story.ranks, call::AwaitCommit{}));
+    if (step > 1) continue;
+    story.change_record([&pin](job::JobRecord& record) {
+      record.pin(record.checkpoint);
+      pin = record.pinned;
+    });
+  }
+  const std::vector<NodeId> keepers = story.keepers();
+  story.fabric().isolate({keepers.begin(), keepers.end()});
+  for (const NodeId keeper : keepers) story.host(keeper).crash();
+  for (const NodeId keeper : keepers) story.host(keeper).start();
+  ASSERT_TRUE(story.becomes_whole(keepers[0]));
+  story.fabric().heal();
+  const Answer read = story.call_from_outside(call::ReadPinned{Story::word.page, pin}).value();
+  EXPECT_EQ(read.outcome, Outcome::ok);
+  EXPECT_EQ(word_of(read.bytes, 0), 1U);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
