@@ -14,6 +14,7 @@ Settings choose_settings(Random& random, std::size_t hosts) {
   Settings settings;
   settings.block_pages = hosts > 16 ? 16 * random.between(2, 5) : random.one_of({16, 16, 32, 48});
   settings.founders = hosts;
+  if (random.percent(50)) settings.least_seated_shard = 0;
   if (random.percent(15)) settings.lease = 400ms;
   if (random.percent(50)) settings.replace_after = 2 * settings.lease;
   if (random.percent(20)) settings.resident_limit = random.between(4, 12);
@@ -262,11 +263,11 @@ class Trial {
       world_.require(counters.fences == 0 || kills,
                      "fencing: node {} fenced a process, although it was healthy", raw(machine.id()));
       if (weather_ != Weather::calm) continue;
-      world_.require(counters.lapses + counters.evictions + counters.replacements == 0 &&
-                         (counters.locks_broken == 0 || kills),
-                     "calm: node {} saw {} lapses, {} evictions, {} broken locks and {} replacements",
-                     raw(machine.id()), counters.lapses, counters.evictions, counters.locks_broken,
-                     counters.replacements);
+      const std::uint64_t replacements = counters.replacements - counters.writers_seated;
+      world_.require(
+          counters.lapses + counters.evictions + replacements == 0 && (counters.locks_broken == 0 || kills),
+          "calm: node {} saw {} lapses, {} evictions, {} broken locks and {} replacements", raw(machine.id()),
+          counters.lapses, counters.evictions, counters.locks_broken, replacements);
     }
   }
 
