@@ -15,6 +15,7 @@ import fdsm, sys
 with fdsm.attach() as block:
     field = block.array("field", (60, 512), "int64")
     mine = field[block.rank :: block.ranks]
+    far = block.map().view("int64")[-512 * (block.rank + 1) :][:1]  # What a dump reads last.
     step = block.restore()
     print(f"starting at {step} with {mine.min()} {mine.max()}", flush=True)
     while step < int(sys.argv[1]):
@@ -26,7 +27,10 @@ with fdsm.attach() as block:
             sys.exit(3)
         mine += 1001
         step += 1
+        far[0] = step
         block.checkpoint(step)
+        if block.rank == 0 and step % 20 == 0:
+            print("passed", step, flush=True)
 """
 
 
@@ -68,19 +72,23 @@ class Jobs(UserTest):
         first = self.enterContext(cluster(self.folder / "first", nodes=5, size="256M"))
         run(FDSM, "load", "--dir", first, "--format", "raw", ballast)
         with Background(*self.job("first", 3, 10**9)) as job:
-            job.await_line("starting at")
+            job.await_line("passed")
             with Background(FDSM, "dump", "--dir", first, image) as dump:
                 while dump.process.poll() is None and not (draft.exists() and draft.stat().st_size):
                     time.sleep(0.001)
                 dump.process.send_signal(signal.SIGSTOP)
-                self.assertTrue(draft.exists(), "the dump was over too soon")
+                self.assertLess(draft.stat().st_size, 200 << 20, "the dump was over too soon")
                 os.kill(int((first / "rank-1.pid").read_text()), signal.SIGKILL)
                 job.await_line("all ranks start again")
                 job.await_line("starting at")
+                job.await_line("passed")
+                job.await_line("passed")
                 dump.process.send_signal(signal.SIGCONT)
                 status, output = dump.finish()
         self.assertEqual(status, 0, output)
-        values = np.unique(np.fromfile(image, np.int64, 60 * 512))
+        words = np.fromfile(image, np.int64, 32 << 20)
+        self.assertTrue((words[1 << 17:16 << 20] == 0x0101010101010101).all())
+        values = np.unique([*words[:60 * 512], *words[-3 * 512::512]])
         self.assertEqual([str(value) for value in values], re.findall(r"at step (\d+)", output))
 
     def test_a_run_moves_to_a_cluster_of_another_size(self) -> None:
