@@ -43,6 +43,7 @@ class Cluster {
 
   /// The longest that an input waits for its node's next turn.
   Duration turn_delay = 20us;
+  bool random_advice = false;  ///< For the nodes that start from now on.
   std::function<void(Machine&)> on_start;
   std::function<void(Machine&, PageId)> before_protect;
 

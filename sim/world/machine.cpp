@@ -1,6 +1,7 @@
 #include "world/machine.h"
 
 #include "world/cluster.h"
+#include "world/random_advisor.h"
 #include "world/show.h"
 
 namespace fdsm::sim {
@@ -23,8 +24,12 @@ void Machine::start() {
   drift_ppm_ = world_.random.one_of<std::int64_t>({-most_drift_ppm, 0, most_drift_ppm});
   trace("starts as incarnation {} with drift {} ppm", raw(peer_.incarnation), drift_ppm_);
   memory_ = std::make_unique<FakeMemory>(world_, *this);
+  const AdvisorMaker at_random = [this](Advice& advice) {
+    return std::make_unique<RandomAdvisor>(advice, world_.random.next());
+  };
   engine_ = std::make_unique<Engine>(cluster_.settings(), cluster_.hosts(), peer_, disk_.recover(),
-                                     Ports{*this, *memory_, disk_, *this}, clock(), world_.random.next());
+                                     Ports{*this, *memory_, disk_, *this}, clock(), world_.random.next(),
+                                     cluster_.random_advice ? at_random : AdvisorMaker{});
   run_within(0ns);
   if (refuses_connections) later(world_.random.scaled(100ms), [this, last] { input().outlived(last); });
   cluster_.started(*this);

@@ -14,20 +14,19 @@
 #include "collective/attendance.h"
 #include "collective/meetings.h"
 #include "exchange/exchange.h"
-#include "prefetch/prefetcher.h"
 
 namespace fdsm {
 
 class Processes final : public PageUsers, public LockUsers, public CheckpointUsers {
  public:
   /// The parts are only remembered here, so they may be built later.
-  Processes(Context& context, Coherence& coherence, Exchange& exchange, Prefetcher& prefetcher, Locks& locks,
+  Processes(Context& context, Coherence& coherence, Exchange& exchange, Advisor& advisor, Locks& locks,
             Meetings& meetings, Inquiries& inquiries, Stocktaking& stocktaking, Checkpoints& checkpoints,
             Recollection& recollection)
       : context_(context),
         coherence_(coherence),
         exchange_(exchange),
-        prefetcher_(prefetcher),
+        advisor_(advisor),
         locks_(locks),
         meetings_(meetings),
         inquiries_(inquiries),
@@ -110,7 +109,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Context& context_;
   Coherence& coherence_;
   Exchange& exchange_;
-  Prefetcher& prefetcher_;
+  Advisor& advisor_;
   Locks& locks_;
   Meetings& meetings_;
   Inquiries& inquiries_;

@@ -18,8 +18,7 @@ class Coherence final : public Occupant {
   /// Wakes the page, so that whatever the caller adds is seen.
   Demand& demand(PageId page);
   void fault(ProcessId process, PageId page, Access access);
-  /// False if the page has that access already, or has been asked for.
-  bool prefetch(PageId page, Access access);
+  void listen_to(Advisor& advisor) { stays_.listen_to(advisor); }
   /// Gives up the page's copy, if it has one, once the frames are applied. Unless `serial` is zero, that then
   /// names a read which is under way. The caller must tell the page's hint. Empty if the page is busy.
   [[nodiscard]] std::optional<msg::Subscribe::Run> subscribe(Page& page, std::uint64_t serial);
@@ -73,6 +72,8 @@ class Coherence final : public Occupant {
   [[nodiscard]] std::string describe() const;
 
  private:
+  friend class Advice;
+
   /// Null, and counted, if the message belongs to another generation.
   const Tenancy* admit(Subject subject);
   /// True if the message is for a steward that is still registering, and will be handled then.
@@ -97,6 +98,7 @@ class Coherence final : public Occupant {
   Gates gates_;
   Combiner combiner_;
   Release release_;
+  Stays stays_{context_, table_, router_};
   Owner owner_;
   Requester requester_;
   Reclaimer reclaimer_;

@@ -93,9 +93,7 @@ void Release::save(Page& page, Version version, Body body, Fingerprint fingerpri
   page.traffic().saving = true;
   debts_.cover(page.id, version);
   if (!page.traffic().queue.empty() || !page.demand().empty()) context_.expect_input(saver_.usual_wait());
-  const bool background = page.save_for == Forecast::checkpoint && !frames_.wants_saving(page) &&
-                          page.traffic().queue.empty() && page.demand().empty();
-  const SaveOptions options{.background = background, .tells_steward = !page.saved_in_epoch};
+  const SaveOptions options{.tells_steward = !page.saved_in_epoch};
   auto finish = [this, &page, version, fingerprint, body, done = std::move(done)] {
     page.traffic().saving = false;
     adopt(page, version, fingerprint);
@@ -134,6 +132,10 @@ void Release::resume_backlog() {
 bool Release::worth_marking(Page& page) const {
   const auto round = static_cast<std::uint16_t>(frames_.syncs() | 0x8000U);
   const bool again = std::exchange(page.shared_in, round) == round;
+  // One that goes to another writer is about to be written again.
+  const auto& queue = page.traffic().queue;
+  if (!queue.empty() && queue.front().kind == msg::Request::Kind::own && !frames_.synced_lately())
+    return true;
   return again || (page.version.serial != 0 && !frames_.synced_lately());
 }
 
@@ -143,7 +145,7 @@ bool Release::worth_reopening(const Page& page) const {
 }
 
 void Release::found_unchanged(Page& page) {
-  page.rewritten = page.migratory = false;
+  page.rewritten = false;
   frames_.clean(page);
 }
 

@@ -5,6 +5,7 @@
 #include "coherence/invalidation.h"
 #include "coherence/local_work.h"
 #include "coherence/router.h"
+#include "coherence/stays.h"
 #include "coherence/watcher.h"
 #include "keeping/saver.h"
 
@@ -13,7 +14,8 @@ namespace fdsm {
 class Requester {
  public:
   Requester(Context& context, Links& links, PageTable& table, Frames& frames, Router& router,
-            Invalidation& invalidation, LocalWork& local, Combiner& combiner, const Saver& saver)
+            Invalidation& invalidation, LocalWork& local, Stays& stays, Combiner& combiner,
+            const Saver& saver)
       : context_(context),
         links_(links),
         table_(table),
@@ -21,6 +23,7 @@ class Requester {
         router_(router),
         invalidation_(invalidation),
         local_(local),
+        stays_(stays),
         combiner_(combiner),
         saver_(saver) {}
 
@@ -56,6 +59,7 @@ class Requester {
   Router& router_;
   Invalidation& invalidation_;
   LocalWork& local_;
+  Stays& stays_;
   Combiner& combiner_;
   const Saver& saver_;
   PageWatcher* watcher_ = nullptr;

@@ -44,16 +44,14 @@ void Router::start(Page& page, const Tenancy& tenancy, msg::Request request) {
 }
 
 void Router::launch(Page& page, const Tenancy& tenancy, msg::Request request) {
-  const Routing routing = context_.settings.tuning.routing;
   const bool trusted = page.hint_trusted || context_.now - page.touched_at < fresh_handoff;
-  const bool use_hint = routing == Routing::reversal || (routing == Routing::hints && trusted);
   // A steward whose keeper has moved on has no first version to offer. The reset will bring this back.
   if (tenancy.view.steward == context_.self && page.hint == Peer{}) return;
   // A writer that has just had its turn belongs behind the queue that it handed on, so it waits there.
   const bool had_turn =
       request.kind == msg::Request::Kind::own && context_.now - page.touched_at < context_.lease_over(10);
-  if (routing == Routing::hints && had_turn && send_to_tail(page, request)) return;
-  if (routing == Routing::hints && page.hint == Peer{}) {
+  if (had_turn && send_to_tail(page, request)) return;
+  if (page.hint == Peer{}) {
     // Neighbouring pages tend to have one owner. It is a writer here, so its death resets the shard.
     const PageTable::Shard& shard = table_.shard_of(page);
     if (shard.usual_owner_trusted && shard.usual_owner != Peer{} && !links_.silent(shard.usual_owner)) {
@@ -62,22 +60,10 @@ void Router::launch(Page& page, const Tenancy& tenancy, msg::Request request) {
       return links_.send(shard.usual_owner, std::move(request));
     }
   }
-  send(page, tenancy, std::move(request), !use_hint || page.hint == Peer{});
-}
-
-// The probable owners form a tree, whose roots are the owner and the nodes that wait for the page.
-void Router::reverse(Page& page, const Tenancy& tenancy, msg::Request request) {
-  if (page.traffic().owning != 0 || page.hint == Peer{})
-    return page.traffic().parked.push_back(std::move(request));
-  const Peer next_owner = request.kind == msg::Request::Kind::own ? request.from.peer : page.hint;
-  send(page, tenancy, std::move(request), false);
-  page.hint = next_owner;
-  table_.wake(page);
+  send(page, tenancy, std::move(request), !trusted || page.hint == Peer{});
 }
 
 void Router::forward(Page& page, const Tenancy& tenancy, msg::Request request) {
-  if (context_.settings.tuning.routing == Routing::reversal)
-    return reverse(page, tenancy, std::move(request));
   // Epoch zero is the steward's, so anywhere else the request is a wrong guess.
   if (request.epoch == 0 && tenancy.view.steward != context_.self) {
     send(page, tenancy, std::move(request), true);
@@ -93,6 +79,8 @@ void Router::forward(Page& page, const Tenancy& tenancy, msg::Request request) {
 }
 
 bool Router::send_to_tail(const Page& page, msg::Request& request) {
+  // A guess must wait in the owner's queue, where a press can find it.
+  if (request.urge.guess || request.kind == msg::Request::Kind::press) return false;
   const auto tail = tails_.find(page.id);
   if (tail == tails_.end() || tail->second.generation != request.subject.generation ||
       tail->second.epoch != page.epoch) {
@@ -104,20 +92,22 @@ bool Router::send_to_tail(const Page& page, msg::Request& request) {
   return true;
 }
 
-bool Router::waited_at_tail(const msg::Request& request, std::uint64_t epoch) const {
-  return context_.settings.tuning.routing != Routing::reversal && request.epoch < epoch;
+bool Router::waited_at_tail(const msg::Request& request, std::uint64_t epoch) {
+  return request.epoch < epoch;
 }
 
 void Router::note_handoff(Subject subject, std::uint64_t epoch, const std::vector<msg::Request>& queue) {
   const auto last =
       std::ranges::find(queue.rbegin(), queue.rend(), msg::Request::Kind::own, &msg::Request::kind);
-  if (last == queue.rend()) return;
+  // A queue that advice may put in another order has no last writer.
+  if (last == queue.rend() ||
+      std::ranges::any_of(queue, [](const msg::Request& one) { return one.urge.guess; }))
+    return;
   if (tails_.size() >= most_tails) tails_.clear();
   tails_[subject.page] = {subject.generation, epoch, last->from.peer};
 }
 
 void Router::learn(Page& page, Peer owner, std::uint64_t epoch) const {
-  if (context_.settings.tuning.routing == Routing::reversal) return;
   if (page.role == Role::owner || (epoch <= page.epoch && page.hint != Peer{})) return;
   page.hint = owner;
   page.epoch = epoch;

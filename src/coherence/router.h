@@ -29,13 +29,12 @@ class Router {
   /// The page is about to leave for that epoch, with that queue.
   void note_handoff(Subject subject, std::uint64_t epoch, const std::vector<msg::Request>& queue);
   /// Whether a parked request came to wait behind this node, rather than overtook its grant for that epoch.
-  [[nodiscard]] bool waited_at_tail(const msg::Request& request, std::uint64_t epoch) const;
+  [[nodiscard]] static bool waited_at_tail(const msg::Request& request, std::uint64_t epoch);
   /// One of this node's requests was answered by that owner.
   void answered(Page& page, Peer owner, std::uint64_t epoch, std::uint8_t hops);
   [[nodiscard]] std::uint64_t next_serial() { return ++last_serial_; }
 
  private:
-  void reverse(Page& page, const Tenancy& tenancy, msg::Request request);
   void send(const Page& page, const Tenancy& tenancy, msg::Request request, bool to_steward);
   /// True if this node handed the page on with writers in its queue, and has sent the request to the last.
   bool send_to_tail(const Page& page, msg::Request& request);

@@ -85,7 +85,7 @@ struct Flaw {
 [[nodiscard]] Result<ClusterConfig> load_cluster(const ClusterFolder& folder);
 /// Validates, then replaces the description at one stroke. Running nodes pick up a changed host list.
 [[nodiscard]] Result<> save_cluster(const ClusterFolder& folder, const ClusterConfig& config);
-/// Applies one line of the [tuning] table, such as "routing" and "home", or "prefetch" and "false".
+/// Applies one line of the [tuning] table, such as "hold" and "50us", or "prefetch" and "false".
 [[nodiscard]] Result<> set_tuning(Tuning& tuning, std::string_view name, std::string_view value);
 
 using ClusterKey = std::array<unsigned char, 32>;

@@ -6,6 +6,7 @@
 #include "calls/processes.h"
 #include "core/overloaded.h"
 #include "keeping/steward.h"
+#include "prefetch/prefetcher.h"
 
 namespace fdsm {
 namespace {
@@ -16,8 +17,11 @@ concept Handles = requires(Part part, Peer from, Kind message) { part.on(from, s
 }  // namespace
 
 struct Engine::Parts {
-  Parts(Context shared, const Recovered& recovered)
-      : context(std::move(shared)), keeper(context, links, directory, recovered) {
+  Parts(Context shared, const Recovered& recovered, const AdvisorMaker& make_advisor)
+      : context(std::move(shared)),
+        keeper(context, links, directory, recovered),
+        advisor(make_advisor ? make_advisor(advice) : make_prefetcher()) {
+    coherence.listen_to(*advisor);
     tenancies.add(saver);
     tenancies.add(coherence);
     tenancies.add(lock_tables);
@@ -35,12 +39,13 @@ struct Engine::Parts {
   Inquiries inquiries{context, links, directory};
   Stocktaking stocktaking{context, links, directory, tenancies, keeper, coherence};
   Recollection recollection{context, links, directory, keeper};
-  Processes processes{context,  coherence, exchange,    prefetcher,  locks,
+  Advice advice{context, coherence};
+  std::unique_ptr<Advisor> advisor;
+  Processes processes{context,  coherence, exchange,    *advisor,    locks,
                       meetings, inquiries, stocktaking, checkpoints, recollection};
   Checkpoints checkpoints{context, coherence, meetings, processes};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
   Exchange exchange{context, links, coherence};
-  Prefetcher prefetcher{context, coherence, exchange, saver};
   LockTables lock_tables{context, links, tenancies, saver, keeper};
   Locks locks{context, links, tenancies, processes};
 
@@ -57,6 +62,14 @@ struct Engine::Parts {
   std::vector<Batch> batches;
   std::vector<std::variant<Invocation, Fault, std::function<void()>>> inputs;
   Time next_tick{};
+
+  std::unique_ptr<Advisor> make_prefetcher() {
+    return std::make_unique<Prefetcher>(advice,
+                                        Pushes{[this](ProcessId process, PageId page, Access access) {
+                                                 exchange.foreseen(process, page, access);
+                                               },
+                                               [this](PageId page) { return exchange.handles(page); }});
+  }
 
   template <class Kind>
   [[nodiscard]] bool in_range(const Kind& message) const {
@@ -156,7 +169,7 @@ struct Engine::Parts {
     for (bool busy = true; busy;) {
       busy = processes.advance();
       busy = exchange.advance() || busy;
-      busy = prefetcher.advance() || busy;
+      context.wake_at(advisor->advance());
       busy = coherence.advance() || busy;
       busy = lock_tables.advance() || busy;
       busy = tenancies.advance() || busy;
@@ -178,10 +191,10 @@ struct Engine::Parts {
 };
 
 Engine::Engine(const Settings& settings, std::vector<Host> hosts, Peer self, const Recovered& recovered,
-               Ports ports, Time now, std::uint64_t seed)
+               Ports ports, Time now, std::uint64_t seed, const AdvisorMaker& make_advisor)
     : parts_(std::make_unique<Parts>(Context{settings, Layout{settings.block_pages, settings.founders}, self,
                                              std::move(hosts), ports, now, now, std::mt19937_64{seed}},
-                                     recovered)) {}
+                                     recovered, make_advisor)) {}
 
 Engine::~Engine() = default;
 

@@ -1,6 +1,7 @@
 // One node's whole protocol, with no I/O, clock or threads of its own.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -12,12 +13,17 @@
 
 namespace fdsm {
 
+class Advice;
+class Advisor;
+/// Makes an advisor to stand in for the prefetcher, as the simulator does to show that no advice can do harm.
+using AdvisorMaker = std::function<std::unique_ptr<Advisor>(Advice&)>;
+
 /// One thread drives it: give it whatever has happened, then read the clock, then call run(). Inputs only
 /// queue work, and all effects leave through the ports during run().
 class Engine {
  public:
   Engine(const Settings& settings, std::vector<Host> hosts, Peer self, const Recovered& recovered,
-         Ports ports, Time now, std::uint64_t seed);
+         Ports ports, Time now, std::uint64_t seed, const AdvisorMaker& make_advisor = {});
   ~Engine();
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;

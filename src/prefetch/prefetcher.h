@@ -1,64 +1,35 @@
-// Asks for pages before programs do: on their own hints, and along strides. A wrong guess
-// costs time, never a wrong answer, because what is fetched ahead is an ordinary copy or grant.
+// The node's advisor. It asks for pages before programs do, and keeps those that they are using.
 #pragma once
 
-#include <deque>
-
-#include "exchange/exchange.h"
-#include "prefetch/early_saves.h"
-#include "prefetch/streams.h"
+#include "prefetch/follower.h"
 
 namespace fdsm {
 
-class Prefetcher {
+class Prefetcher final : public Advisor {
  public:
-  Prefetcher(Context& context, Coherence& coherence, Exchange& exchange, const Saver& saver);
+  Prefetcher(Advice& advice, Pushes pushes) : advice_(advice), pushes_(std::move(pushes)) {}
 
-  void fault(ProcessId process, PageId page, Access access, bool may_write);
-  void hint(PageId first, std::uint64_t pages, Access access);
-  /// A process has met others.
-  void beat();
-  void checkpointed();
-  /// Another job has begun.
-  void forget();
-  /// True if it asked for anything.
-  bool advance();
+  void fault(ProcessId process, PageId page, Access access, bool may_write) override;
+  void hint(PageId first, std::uint64_t pages, Access access) override;
+  void pause(ProcessId process, bool at_meeting) override;
+  void leave_meeting(ProcessId process, std::uint64_t meeting) override;
+  void forget(ProcessId process) override;
+  Time advance() override;
+  [[nodiscard]] Urge urge() const override;
+  [[nodiscard]] Time keep_until(PageId page, const Rival& rival) override;
 
  private:
-  /// The pages that a guess may take. It goes by the page whose fault set it off.
-  enum class Reach : std::uint8_t {
-    unshared,  ///< This node's own, up to the first that others have copies of.
-    own,
-    cautious,  ///< Any, up to one that was once fetched for nothing.
-    anywhere,  ///< The program has just passed such a page.
-    hinted,
-  };
-  enum class Step : std::uint8_t { take, skip, stop };
-  struct Guess {
-    Stretch stretch;
-    Reach reach = Reach::cautious;
-    ProcessId process{};
-  };
+  void fetch();
 
-  void save_contested();
-  void anticipate_write(Page& page, Access access, bool may_write);
-  bool follow_guesses();
-  [[nodiscard]] Step judge(const Guess& guess);
-  [[nodiscard]] std::size_t window() const;
-
-  Context& context_;
-  Coherence& coherence_;
-  Exchange& exchange_;
-  Streams streams_;
-  EarlySaves early_saves_;
-  std::deque<Guess> guesses_;
-  std::deque<std::pair<PageId, Time>> asked_;
-  std::size_t allowance_ = 64;  ///< Of pages on their way. It doubles each round trip until answers are late.
-  std::size_t too_wide_ = SIZE_MAX;
-  std::size_t answers_ = 0;
-  Time backed_off_at_{};
-  /// Pages that programs have faulted on since the last beat, because another node had used them.
-  std::vector<PageId> contested_;
+  Advice& advice_;
+  Pushes pushes_;
+  Window window_{advice_};
+  std::map<ProcessId, Follower> followers_;
+  std::deque<Stretch> hints_;
+  std::uint64_t last_ticket_ = 0;
+  std::uint64_t meeting_ = 0;  ///< The last that a process here has left.
+  bool at_meeting_ = false;
+  std::vector<PageId> early_;  ///< Guessed at by nodes that have left this meeting already.
 };
 
 }  // namespace fdsm

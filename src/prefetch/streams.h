@@ -1,7 +1,8 @@
 // Notices faults that walk through the block at a steady stride, and says how far to run ahead of them.
 #pragma once
 
-#include <optional>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <functional>
 
 #include "core/types.h"
 
@@ -12,29 +13,58 @@ struct Stretch {
   std::int64_t stride = 1;
   std::uint64_t pages = 0;
   Access access = Access::read;
+
+  /// Takes the first page off. It may lie outside the block.
+  PageId take() {
+    --pages;
+    first += stride;
+    return PageId{static_cast<std::uint64_t>(first - stride)};
+  }
 };
 
 class Streams {
  public:
-  /// The pages to ask for now, if this fault continues a stream. They may reach past the block.
-  /// `foreseen` says that the page has been asked for. If not, the last stretch was cut short.
-  [[nodiscard]] std::optional<Stretch> fault(PageId page, Access access, bool foreseen = true);
+  /// Enough for several threads that each walk several arrays.
+  static constexpr std::size_t count = 64;
+
+  struct Fault {
+    PageId page{};
+    Access access = Access::read;
+    bool foreseen = true;  ///< The page has been asked for. If not, the last stretch was cut short.
+    bool local = false;    ///< No other node has the page, so the guesses that follow will harm nobody.
+    /// For each page that the stream has passed since its last fault. False if the process cannot have used
+    /// it.
+    std::function<bool(PageId)> passed = [](PageId) { return true; };
+  };
+  struct Progress {
+    std::size_t stream = 0;
+    bool fresh = false;  ///< The fault continues none, so it has begun this one.
+    Stretch ahead;       ///< The pages to ask for now.
+  };
+
+  [[nodiscard]] Progress fault(const Fault& fault);
+  /// The load at that fault was the start of an update, so its stream is after the pages and not copies.
+  void upgrade(PageId page);
+  /// The process has finished with whatever it was walking. Each stream is fenced where it was last seen.
+  void end();
+  /// A stream that came this way before may have run off its array here, into somebody else's.
+  [[nodiscard]] bool fenced(PageId page) const { return fences_.contains(page); }
 
  private:
   struct Stream {
     std::int64_t last = 0;    ///< Its latest fault.
     std::int64_t stride = 0;  ///< Zero until a second fault suggests one.
     std::int64_t ahead = 0;   ///< Strides past that fault which have been asked for.
-    std::int64_t length = 0;  ///< Strides that it has really gone.
+    std::int64_t length = 0;  ///< Strides that it has gone, less a penalty for pages that it did not use.
     Access access = Access::none;
     std::uint64_t used = 0;
   };
 
-  [[nodiscard]] static std::optional<Stretch> follow(Stream& stream, std::int64_t page);
+  [[nodiscard]] Progress follow(Stream& stream, const Fault& fault);
 
-  /// Enough for several threads that each walk several arrays.
-  std::array<Stream, 64> streams_{};
+  std::array<Stream, count> streams_{};
   std::uint64_t faults_ = 0;
+  boost::unordered_flat_set<PageId> fences_;
 };
 
 }  // namespace fdsm

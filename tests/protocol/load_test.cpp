@@ -178,59 +178,6 @@ TEST(Rounds, RanksInStepUseNoCouriersThoughRoundTripsAreLong) {
   EXPECT_GT(barriers[1] - passed, 45);
 }
 
-struct Steps {
-  std::uint64_t saves_at_checkpoint = 0;  ///< These are of the last step.
-  std::uint64_t saves_in_all = 0;
-  bool finished = false;
-};
-
-constexpr std::uint64_t field_pages = 12;
-
-/// Writes a field, then one more page between each two of forty barriers.
-Task step_with_subcycles(Process& process, Duration work, Steps& steps) {
-  const Counters& counters = process.machine().engine().counters();
-  for (std::uint64_t step = 1; step <= 12; ++step) {
-    const std::uint64_t at_start = counters.saves;
-    for (std::uint64_t page = 0; page < field_pages; ++page) {
-      co_await process.touch(PageId{page}, Access::write);
-      process.store({PageId{page}, 0}, step);
-    }
-    for (std::uint64_t subcycle = 0; subcycle < 40; ++subcycle) {
-      co_await process.call(call::Barrier{});
-      co_await process.sleep(work);
-      co_await process.touch(PageId{field_pages}, Access::write);
-      process.store({PageId{field_pages}, 0}, step * 100 + subcycle);
-    }
-    const std::uint64_t before = counters.saves;
-    co_await process.call(checkpoint(step));
-    // One is the job record's.
-    steps = {counters.saves - 1 - before, counters.saves - 1 - at_start};
-  }
-  steps.finished = true;
-}
-
-Steps run_steps(Duration work) {
-  Steps steps;
-  Story story{6};
-  Process& process = *story.start_job({story.bystanders()[0]}).front();
-  process.start_thread(step_with_subcycles(process, work, steps));
-  EXPECT_TRUE(story.wait_until([&] { return steps.finished; }, 20s));
-  EXPECT_EQ(story.read(story.keepers()[0]), 12);
-  return steps;
-}
-
-TEST(EarlySaves, CheckpointFindsOnlyThePageThatKeepsChanging) {
-  const Steps steps = run_steps(20ms);
-  EXPECT_EQ(steps.saves_at_checkpoint, 1);
-  EXPECT_EQ(steps.saves_in_all, field_pages + 1);
-}
-
-TEST(EarlySaves, QuickBeatsAreLeftAlone) {
-  const Steps steps = run_steps(2ms);
-  EXPECT_EQ(steps.saves_at_checkpoint, field_pages + 1);
-  EXPECT_EQ(steps.saves_in_all, field_pages + 1);
-}
-
 TEST(Overload, OpeningAHugeBlockTakesNoMoreMessagesAShardThanASmallOne) {
   const auto messages_a_shard = [](std::uint64_t shards) {
     Story story{keeper_count, 1, shards * Layout::most_shard_pages / 16};

@@ -103,11 +103,8 @@ std::size_t faults_in(const std::vector<std::int64_t>& pages) {
   std::set<std::int64_t> fetched;
   return std::ranges::count_if(pages, [&](std::int64_t page) {
     if (fetched.contains(page)) return false;
-    if (const auto ahead = streams.fault(PageId{static_cast<std::uint64_t>(page)}, Access::read)) {
-      for (std::uint64_t step = 0; step < ahead->pages; ++step) {
-        fetched.insert(ahead->first + static_cast<std::int64_t>(step) * ahead->stride);
-      }
-    }
+    Stretch ahead = streams.fault({PageId{static_cast<std::uint64_t>(page)}}).ahead;
+    while (ahead.pages > 0) fetched.insert(static_cast<std::int64_t>(raw(ahead.take())));
     return true;
   });
 }
@@ -124,7 +121,7 @@ TEST(Streams, ScatteredFaultsFetchNothing) {
   std::mt19937_64 random{1};
   std::size_t guesses = 0;
   for (int fault = 0; fault < 10'000; ++fault)
-    guesses += streams.fault(PageId{random() % 100'000}, Access::read) ? 1 : 0;
+    guesses += streams.fault({PageId{random() % 100'000}}).ahead.pages > 0 ? 1 : 0;
   EXPECT_LT(guesses, 10);
 }
 

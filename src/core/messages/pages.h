@@ -34,6 +34,15 @@ struct Stamp {
   std::uint32_t life = 0;  ///< The next write comes after this many more. Zero if that is unknown.
 };
 
+/// How much a request is needed, which decides how long the owner's programs may keep the page. Only ever a
+/// hint.
+struct Urge {
+  bool guess = false;         ///< No program waits for it yet.
+  std::uint8_t passes = 0;    ///< How often a later request has gone ahead of it.
+  std::uint64_t meeting = 0;  ///< The last that its programs have left.
+  std::uint64_t ticket = 0;   ///< Non-zero if they are taking turns with others.
+};
+
 /// Every message about a page names the generation that it belongs to, and is dropped in any other.
 struct Subject {
   PageId page{};
@@ -43,7 +52,8 @@ struct Subject {
 namespace msg {
 
 struct Request {
-  enum class Kind : std::uint8_t { read, own, operate, locate };
+  /// A `press` says that the sender's guess, which may be waiting at the owner, is needed now.
+  enum class Kind : std::uint8_t { read, own, operate, locate, press };
   Subject subject;
   Kind kind = Kind::read;
   Tenant from;
@@ -64,6 +74,7 @@ struct Request {
   Version held;  ///< For `own`: the sender keeps this version's bytes until it is answered.
   /// For `operate`: the sender's. The owner may not have heard yet that the ranks have met for a checkpoint.
   std::uint32_t interval = 0;
+  Urge urge;
 };
 
 struct Copy {

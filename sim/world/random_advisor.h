@@ -1,0 +1,54 @@
+// Stands in for the prefetcher, and gives the worst advice that its interface allows. Every promise must
+// still hold.
+#pragma once
+
+#include "coherence/advice.h"
+#include "world/random.h"
+
+namespace fdsm::sim {
+
+class RandomAdvisor final : public Advisor {
+ public:
+  RandomAdvisor(Advice& advice, std::uint64_t seed) : advice_(advice), random_(seed) {}
+
+  void fault(ProcessId /*process*/, PageId page, Access /*access*/, bool may_write) override {
+    seen_.at(random_.below(seen_.size())) = page;
+    may_write_ = may_write;
+    guess();
+  }
+  void hint(PageId first, std::uint64_t /*pages*/, Access access) override {
+    advice_.want(first, access, random_.percent(50));
+  }
+  void pause(ProcessId /*process*/, bool /*at_meeting*/) override { guess(); }
+  void leave_meeting(ProcessId /*process*/, std::uint64_t /*meeting*/) override { guess(); }
+  void forget(ProcessId /*process*/) override {}
+  Time advance() override { return never; }
+
+  [[nodiscard]] Urge urge() const override {
+    return {.meeting = random_.below(4), .ticket = random_.below(4)};
+  }
+  [[nodiscard]] Time keep_until(PageId page, const Rival& /*rival*/) override {
+    static_cast<void>(advice_.digest(random_.pick(seen_)));
+    static_cast<void>(advice_.resumed(page));
+    if (random_.percent(5)) advice_.reconsider(random_.pick(seen_));
+    if (random_.percent(70)) return {};
+    return random_.percent(10) ? never
+                               : advice_.context().now + random_.scaled(advice_.context().lease_over(100));
+  }
+
+ private:
+  void guess() {
+    while (random_.percent(40)) {
+      const PageId near{raw(random_.pick(seen_)) + random_.below(3) - 1};
+      advice_.want(near, may_write_ && random_.percent(50) ? Access::write : Access::read,
+                   random_.percent(10));
+    }
+  }
+
+  Advice& advice_;
+  mutable Random random_;
+  std::array<PageId, 8> seen_{};
+  bool may_write_ = false;
+};
+
+}  // namespace fdsm::sim

@@ -1,0 +1,57 @@
+#include "coherence/advice.h"
+
+#include "coherence/coherence.h"
+
+namespace fdsm {
+
+Advice::Advice(Context& context, Coherence& coherence)
+    : context_(context), table_(coherence.table_), frames_(coherence.frames_) {}
+
+PageView Advice::view(PageId id) const {
+  const Page* page = table_.find(id);
+  if (page == nullptr) return {};
+  PageView view{page->role == Role::owner, !page->copy_set.empty(), page->role == Role::reader, page->access};
+  if (!page->activity) return view;
+  const Demand& demand = page->activity->demand;
+  if (demand.read) view.asked = Access::read;
+  if (demand.write) view.asked = Access::write;
+  view.hinted = demand.hinted;
+  return view;
+}
+
+std::optional<std::uint64_t> Advice::digest(PageId id) const {
+  const Page* page = table_.find(id);
+  // Access that was given in this round of pages is not in force yet, and the Memory may lack the bytes.
+  if (page == nullptr || page->dirty == 0 || frames_.installing(*page)) return digest_of_version(id);
+  return frames_.glance(*page).low;
+}
+
+std::optional<std::uint64_t> Advice::digest_of_version(PageId id) const {
+  const Page* page = table_.find(id);
+  if (page == nullptr || page->role != Role::owner || !page->loaded()) return std::nullopt;
+  return page->fingerprint.low;
+}
+
+bool Advice::resumed(PageId id) const {
+  const Awaited awaited = context_.ports.memory.awaited(id);
+  return awaited == Awaited::no || awaited == Awaited::running;
+}
+
+bool Advice::want(PageId id, Access access, bool hinted) {
+  if (!context_.layout.in_block(id)) return false;
+  const PageView now = view(id);
+  if (std::max(now.access, now.asked) >= access) return false;
+  Page& page = table_[id];
+  (access == Access::write ? page.demand().write : page.demand().read) = true;
+  page.demand().hinted = hinted;
+  table_.wake(page);
+  ++context_.counters.prefetches;
+  return true;
+}
+
+void Advice::reconsider(PageId id) {
+  Page* page = table_.find(id);
+  if (page != nullptr && page->activity && !page->traffic().queue.empty()) table_.wake(*page);
+}
+
+}  // namespace fdsm

@@ -1,0 +1,73 @@
+// All that guesswork may see of the pages, and do about them. It can ask for a page, and have one stay for a
+// bounded time. So however bad it is, it costs only time.
+#pragma once
+
+#include "coherence/frames.h"
+
+namespace fdsm {
+
+class Coherence;
+
+struct PageView {
+  bool owned = false;
+  bool shared = false;  ///< It is owned, and others have copies.
+  bool copy = false;
+  Access access = Access::none;
+  Access asked = Access::none;  ///< More access, which is on its way.
+  bool hinted = false;          ///< A program asked for that.
+};
+
+class Advice {
+ public:
+  /// The parts are only remembered here, so they may be built later.
+  Advice(Context& context, Coherence& coherence);
+
+  [[nodiscard]] const Context& context() const { return context_; }
+  [[nodiscard]] PageView view(PageId id) const;
+  /// Digests of a page that this node owns and holds: of its bytes now, and as they came or were last shared.
+  [[nodiscard]] std::optional<std::uint64_t> digest(PageId id) const;
+  [[nodiscard]] std::optional<std::uint64_t> digest_of_version(PageId id) const;
+  /// False while a thread that was woken for the page has yet to get a processor. Costs a system call.
+  [[nodiscard]] bool resumed(PageId id) const;
+
+  /// False if the page has that access already, or has been asked for.
+  bool want(PageId id, Access access, bool hinted = false);
+  /// Has Advisor::keep_until asked again about whoever waits for the page.
+  void reconsider(PageId id);
+
+ private:
+  Context& context_;
+  PageTable& table_;
+  Frames& frames_;
+};
+
+/// Another node's request for a page that this one owns.
+struct Rival {
+  NodeId node{};
+  Urge urge;
+  bool takes = false;       ///< It wants the page, and not a copy.
+  std::size_t waiting = 1;  ///< How many do, this one included.
+};
+
+/// Is told what programs do, and gives advice.
+class Advisor {
+ public:
+  virtual ~Advisor() = default;
+
+  /// Comes before the fault is served.
+  virtual void fault(ProcessId process, PageId page, Access access, bool may_write) = 0;
+  virtual void hint(PageId first, std::uint64_t pages, Access access) = 0;
+  /// The process synchronises with others, so it has finished with its pages for now.
+  virtual void pause(ProcessId process, bool at_meeting) = 0;
+  virtual void leave_meeting(ProcessId process, std::uint64_t meeting) = 0;
+  virtual void forget(ProcessId process) = 0;
+  /// Returns when it should be called again, at the latest.
+  virtual Time advance() = 0;
+
+  /// For a request of this node's. The caller fills in `guess`.
+  [[nodiscard]] virtual Urge urge() const = 0;
+  /// When to ask again, if the rival should wait. Otherwise a time that has passed.
+  [[nodiscard]] virtual Time keep_until(PageId page, const Rival& rival) = 0;
+};
+
+}  // namespace fdsm

@@ -1,0 +1,97 @@
+#include "coherence/stays.h"
+
+namespace fdsm {
+namespace {
+
+using Kind = msg::Request::Kind;
+
+/// A guess that has been passed over so often is served in its turn, whatever the advice.
+constexpr std::uint8_t most_passes = 200;
+/// The receiver can work on one run of pages while this node sends the next, and no fault waits long behind
+/// them.
+constexpr std::size_t guesses_per_turn = 48;
+/// A press can overtake its guess and find nothing. The pause doubles.
+constexpr Duration first_press_pause = std::chrono::microseconds{400};
+
+bool needed(const Demand& demand) {
+  return demand.faulted_at != Time{} || demand.hinted || !demand.reads.empty() || !demand.waiters.empty() ||
+         demand.has_operations();
+}
+
+}  // namespace
+
+Urge Stays::urge_for(Page& page) const {
+  Urge urge = advisor_->urge();
+  urge.guess = !needed(page.demand()) && (page.demand().read || page.demand().write);
+  urge.passes = 0;
+  page.traffic().guessing = urge.guess;
+  page.traffic().pressed_at = Time{};
+  return urge;
+}
+
+void Stays::press(Page& page, const Tenancy& tenancy) {
+  Traffic& traffic = page.traffic();
+  const std::uint64_t serial = traffic.owning != 0 ? traffic.owning : traffic.reading;
+  if (!traffic.guessing || serial == 0 || !needed(page.demand())) return;
+  if (traffic.pressed_at == Time{}) traffic.pressed_at = traffic.next_press = context_.now;
+  if (context_.now >= traffic.next_press) {
+    traffic.next_press = context_.now + (context_.now - traffic.pressed_at) + first_press_pause;
+    router_.start(page, tenancy, {.kind = Kind::press, .serial = serial, .urge = advisor_->urge()});
+  }
+  table_.wake_at(page, traffic.next_press);
+}
+
+void Stays::pressed(Page& page, const msg::Request& press) {
+  for (msg::Request& request : page.traffic().queue) {
+    if (request.from.peer != press.from.peer || !request.urge.guess) continue;
+    request.urge = {.meeting = press.urge.meeting, .ticket = press.urge.ticket};
+  }
+}
+
+Time Stays::keep_until(Page& page, const msg::Request& request) {
+  const bool wants_bytes = request.kind == Kind::read && request.gate.kind != Gate::Kind::change;
+  const bool guess = request.urge.guess;
+  if ((request.kind != Kind::own && !wants_bytes) || request.from.peer == context_.self) return {};
+  Traffic& traffic = page.traffic();
+  const std::size_t waiting = traffic.queue.size();
+  const Time advised = advisor_->keep_until(
+      page.id, {request.from.peer.node, request.urge, request.kind == Kind::own, waiting});
+  if (advised <= context_.now) return {};
+  // The whole queue moves on in little more than that.
+  Time& since = guess ? traffic.guesses_kept_since : traffic.kept_since;
+  since = std::min(since, context_.now);
+  return std::min(advised, since + (guess ? context_.lease_over(4)
+                                          : context_.lease_over(25) / static_cast<int>(waiting)));
+}
+
+// Advice may say when the page leaves, but not to whom: requests that are needed keep their order.
+bool Stays::admit(Page& page) {
+  auto& queue = page.traffic().queue;
+  auto chosen = queue.end();
+  Time until = never;
+  const auto rank = [](const msg::Request& one) { return std::pair(one.urge.ticket, one.from.peer.node); };
+  for (auto request = queue.begin(); request != queue.end(); ++request) {
+    const Time kept = keep_until(page, *request);
+    if (kept > context_.now) {
+      until = std::min(until, kept);
+    } else if (chosen == queue.end() || rank(*request) < rank(*chosen)) {
+      chosen = request;  // Every owner picks the same order, so pages that are used together stay together.
+    }
+    if (chosen != queue.end() && !request->urge.guess) break;
+  }
+  if (chosen == queue.end()) return table_.wake_at(page, until), false;
+  const auto needed = std::ranges::find(queue, false, [](const msg::Request& one) { return one.urge.guess; });
+  if (needed != queue.end()) {
+    chosen = needed;
+  } else if (page.traffic().admitted_at != context_.now) {
+    if (std::exchange(turn_, context_.now) != context_.now) guesses_served_ = 0;
+    if (++guesses_served_ > guesses_per_turn) return table_.wake_at(page, context_.now + Duration{1}), false;
+    page.traffic().admitted_at = context_.now;
+  }
+  for (auto passed = queue.begin(); passed != chosen; ++passed)
+    passed->urge.guess = ++passed->urge.passes < most_passes;
+  std::rotate(queue.begin(), chosen, chosen + 1);
+  return true;
+}
+
+}  // namespace fdsm

@@ -1,0 +1,38 @@
+// Lets the advisor put off other nodes' requests, within bounds that no advice can break. Guesses wait
+// longest, so a node presses its guess once a program needs the page.
+#pragma once
+
+#include "coherence/advice.h"
+#include "coherence/router.h"
+
+namespace fdsm {
+
+class Stays {
+ public:
+  Stays(Context& context, PageTable& table, Router& router)
+      : context_(context), table_(table), router_(router) {}
+
+  void listen_to(Advisor& advisor) { advisor_ = &advisor; }
+
+  /// For a request that this node is about to make.
+  [[nodiscard]] Urge urge_for(Page& page) const;
+  /// Tells the owner, if this node's request was a guess and is one no longer.
+  void press(Page& page, const Tenancy& tenancy);
+  /// At the owner.
+  static void pressed(Page& page, const msg::Request& press);
+  /// Brings to the front of the owner's queue a request that need not wait. False, with a timer set, if all
+  /// must.
+  [[nodiscard]] bool admit(Page& page);
+
+ private:
+  [[nodiscard]] Time keep_until(Page& page, const msg::Request& request);
+
+  Context& context_;
+  PageTable& table_;
+  Router& router_;
+  Advisor* advisor_ = nullptr;
+  Time turn_{};
+  std::size_t guesses_served_ = 0;  ///< In that turn.
+};
+
+}  // namespace fdsm

@@ -1,0 +1,58 @@
+#include "prefetch/pace.h"
+
+namespace fdsm {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration shortest_look = 15us;
+constexpr Duration longest_look = 200us;
+constexpr Duration longest_fault = 1500us;
+/// Of a process with more threads at faults, the rest go unnoticed.
+constexpr std::size_t most_faults = 8;
+
+}  // namespace
+
+// The stretch before a fault is not counted, nor the one after it. Both are mostly this node's own delay.
+void Pace::fault(PageId page, Access access) {
+  if (!blocked()) blocked_at_ = advice_.context().now;
+  if (faults_.size() < most_faults) faults_.emplace_back(page, access);
+  counted_to_ = never;
+}
+
+void Pace::resume() {
+  woken_at_ = advice_.context().now;
+  counted_to_ = never;
+}
+
+void Pace::update(bool waiting) {
+  const Time now = advice_.context().now;
+  std::erase_if(faults_, [&](const auto& fault) {
+    const PageView view = advice_.view(fault.first);
+    if (view.access < fault.second && view.asked >= fault.second) return false;
+    woken_for_ = fault.first;
+    woken_at_ = now;
+    return true;
+  });
+  if (blocked() || now == woken_at_) return;
+  if (woken_for_ && waiting && !advice_.resumed(*woken_for_)) {
+    woken_at_ = now;
+    return;
+  }
+  woken_for_.reset();
+  if (counted_to_ < now) ran_ += now - counted_to_;
+  counted_to_ = now;
+}
+
+bool Pace::stuck() const {
+  const Context& context = advice_.context();
+  return blocked() && context.now - std::max(blocked_at_, woken_at_) > longest_fault + 4 * context.round_trip;
+}
+
+Time Pace::next_look() const {
+  const Time now = advice_.context().now;
+  return now + (blocked() ? longest_look
+                          : std::clamp<Duration>((now - woken_at_) / 2, shortest_look, longest_look));
+}
+
+}  // namespace fdsm

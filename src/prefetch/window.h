@@ -1,0 +1,31 @@
+// Limits the pages that are on their way ahead of use. More would only queue in front of faults.
+#pragma once
+
+#include <deque>
+
+#include "coherence/advice.h"
+
+namespace fdsm {
+
+class Window {
+ public:
+  explicit Window(Advice& advice) : advice_(advice) {}
+
+  /// Notices answers. True if there is room for a good many more requests, which keeps the batches large.
+  bool open();
+  [[nodiscard]] bool full() const { return asked_.size() >= width(); }
+  /// As Advice::want.
+  bool want(PageId page, Access access, bool hinted = false);
+
+ private:
+  [[nodiscard]] std::size_t width() const;
+
+  Advice& advice_;
+  std::deque<std::pair<PageId, Time>> asked_;
+  std::size_t allowance_ = 64;  ///< It doubles each round trip until answers are late.
+  std::size_t too_wide_ = SIZE_MAX;
+  std::size_t answers_ = 0;
+  Time backed_off_at_{};
+};
+
+}  // namespace fdsm
