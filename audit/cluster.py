@@ -27,8 +27,9 @@ class Cluster(Hosts):
 
     def __init__(self, binaries: Path, folder: Path, durability: str, workload: str, layout: Layout) -> None:
         run("ip", "link", "set", "lo", "up")
+        limit = ["--memory", layout.memory] if layout.memory else []
         super().__init__(binaries / "fdsm", folder, Network(isolated=True, slots=layout.slots),
-                         len(layout.nodes), ["--size", "16M", "--durability", durability])
+                         len(layout.nodes), ["--size", "16M", "--durability", durability, *limit])
         self.recorder, self.layout = recorder_in(binaries), layout
         self.workload, self.is_job = workload, workload != "load"
         self.programs: dict[int, Process] = {}
@@ -59,7 +60,8 @@ class Cluster(Hosts):
 
     def dump(self, name: str) -> Process:
         """In the background. A dump that fails leaves no history, and one that succeeds is checked."""
-        script = '"$1" dump --dir "$2" "$3" && shift 3 && "$@"'
+        part = "--array torus" if self.workload == "tiles" else ""
+        script = f'"$1" dump {part} --dir "$2" "$3" && shift 3 && "$@"'
         return self.spawn(self.log(name), "sh", "-c", script, "sh", self.fdsm, self.dir, self.folder / name,
                           *self.image_checker(name, time.time()))
 
@@ -73,7 +75,8 @@ class Cluster(Hosts):
 
     def start_nodes(self, nodes: Iterable[int]) -> None:
         """These outlive a job that is started on them."""
-        for starter in [self.bring_up(node, self.log("commands"), "--no-wait") for node in nodes]:
+        hosts = grouped(nodes, self.network.address).values()
+        for starter in [self.bring_up(its[0], self.log("commands"), "--no-wait") for its in hosts]:
             starter.wait("fdsm cluster up")
 
     def start(self, nodes: Iterable[int]) -> None:

@@ -20,11 +20,12 @@ constexpr const char* usage = R"(usage:
   fdsm-recorder audit job FOLDER                           a rank for `fdsm run`, until FOLDER/stop exists
   fdsm-recorder audit intrude SOCKET ID FILE STOP          tries to write into that job until STOP exists
   fdsm-recorder audit stencil FOLDER                       like `job`, with halos and threads; needs 16M
+  fdsm-recorder audit tiles FOLDER                         like `job`, with tiled arrays and reductions
   fdsm-recorder audit race FOLDER                          like `job`, on five ranks that do not wait
   fdsm-recorder audit onlook SOCKET ID FILE STOP           reads the race's cells until STOP exists
   fdsm-recorder audit inspect SOCKET ID FILE               reads them once, when no job runs
   fdsm-recorder audit meddle SOCKET ID FILE                tries a lock and a checkpoint after it has failed
-  fdsm-recorder audit image stencil|race DUMP FILE BEGUN   checks a dump that began at that Unix microsecond
+  fdsm-recorder audit image JOB DUMP FILE BEGUN            checks a dump that began at that Unix microsecond
 ID is the node's number. Run one load a node. FILE must be new. A load's takes 2 MB at most.
 THINNING makes the load that many times lighter, for many nodes on one machine.
 )";
@@ -49,20 +50,17 @@ History history_of_rank(const std::string& folder) {
           static_cast<std::uint16_t>(number(attempt) + 1)};
 }
 
-int check_image(History& history, std::string_view workload, const std::string& path,
-                std::uint64_t begun_us) {
+Finding check_dump(std::string_view workload, const std::string& path) {
   constexpr std::size_t trailer_words = 6;  // The block's size comes first, and then the step.
-  std::vector<std::uint64_t> image(std::filesystem::file_size(path) / 8);
+  std::vector<std::uint64_t> words(std::filesystem::file_size(path) / 8);
   std::ifstream file(path, std::ios::binary);
-  file.read(reinterpret_cast<char*>(image.data()), static_cast<std::streamsize>(image.size() * 8));
-  const std::uint64_t size = image.at(image.size() - trailer_words),
-                      step = image[image.size() - trailer_words + 1];
-  const std::uint64_t wrong = step > UINT32_MAX    ? garbage
-                              : workload == "race" ? race::wrong_words(image.data(), step)
-                                                   : wrong_in_stencil({image.data(), size / 8}, step);
-  Record& record = history.begin(Kind::image, 0, wrong, static_cast<std::uint32_t>(step));
-  record.start_us = begun_us;
-  return History::end(record, FDSM_OK);
+  file.read(reinterpret_cast<char*>(words.data()), static_cast<std::streamsize>(words.size() * 8));
+  if (workload == "tiles") return check_torus(words);
+  const std::uint64_t size = words.at(words.size() - trailer_words),
+                      step = words[words.size() - trailer_words + 1];
+  if (step > UINT32_MAX) return {.step = 0, .wrong = garbage};
+  if (workload == "race") return {.step = step, .wrong = race::wrong_words(words.data(), step)};
+  return {.step = step, .wrong = wrong_in_stencil({words.data(), size / 8}, step)};
 }
 
 }  // namespace
@@ -85,13 +83,16 @@ int run_command(int count, char** words) {
   }
   if (mode == "image" && count == 6) {
     History history(words[4], 1, 0);
-    return check_image(history, words[2], words[3], std::stoull(words[5]));
+    const auto [step, wrong] = check_dump(words[2], words[3]);
+    Record& record = history.begin(Kind::image, 0, wrong, static_cast<std::uint32_t>(step));
+    record.start_us = std::stoull(words[5]);
+    return History::end(record, FDSM_OK);
   }
-  if ((mode == "job" || mode == "stencil" || mode == "race") && count == 3) {
+  if ((mode == "job" || mode == "stencil" || mode == "tiles" || mode == "race") && count == 3) {
     const std::string folder = words[2];
     History history = history_of_rank(folder);
     if (mode == "race") return run_race(history, folder);
-    return (mode == "job" ? job : stencil)(history, folder + "/stop");
+    return (mode == "job" ? job : mode == "tiles" ? tiles : stencil)(history, folder + "/stop");
   }
   std::fputs(usage, stderr);
   return 2;

@@ -44,6 +44,18 @@ int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
   return breaks("start") ? fdsm_barrier(dsm) : real(fdsm_checkpoint_start, __func__)(dsm, step);
 }
 
+// The last bit of a sum differs, as it would in another order.
+int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
+  const int code = real(fdsm_allreduce, __func__)(dsm, values, count, type, op);
+  if (breaks("sum") && type == FDSM_FLOAT64) *static_cast<unsigned char*>(values) ^= 1;
+  return code;
+}
+
+int fdsm_tile_refresh(fdsm_t* dsm, const fdsm_tile_t* tile) {
+  static std::atomic<unsigned> calls;
+  return breaks("refresh") && ++calls % 100 == 0 ? FDSM_OK : real(fdsm_tile_refresh, __func__)(dsm, tile);
+}
+
 // A write is only a store, in a rank that maps the block.
 int fdsm_write(fdsm_t* dsm, uint64_t offset, const void* from, size_t bytes) {
   void* base = nullptr;

@@ -19,7 +19,8 @@ from reach import Reach
 from report import Promise, Report
 
 LAYOUTS = {"apart": Layout(7, 1), "local": Layout(1, 7), "crowd": Layout(72, 1, thinning=8),
-           "packed": Layout(1, 72, thinning=8), "racks": Layout(7, 10, ranks=50)}
+           "packed": Layout(1, 72, thinning=8), "racks": Layout(7, 10, ranks=50),
+           "six": Layout(7, 1, ranks=6), "tight": Layout(7, 1, memory="1M"), "watched": Layout(40, 1)}
 # How many hosts each fault takes. No more than two lose anything, and the next waits for a healthy cluster.
 VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back": 2, "pause-host": 2,
            "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
@@ -135,12 +136,13 @@ class Scenario:
         possible |= dict.fromkeys(SPARING, races)
         possible |= dict.fromkeys(FAILING, races and self.durability == "disk")
         if self.layout.machines == 1:  # And a job's only launcher restarts every node, or dies with them all.
-            possible |= dict.fromkeys(CUTTING, False)
+            possible |= dict.fromkeys([*CUTTING, *SPARING], False)
             possible |= {kind: False for kind in LOSING if self.cluster.is_job and kind not in ENDING}
         kinds = [kind for kind in allowed if possible.get(kind, True)]
         # Without disks a job can fail only at first, while no node would end with its launcher.
         opening = FAILING if self.durability == "disk" else FAILING[:2]
-        plan = [kind for kind in [*SPARING, *opening] if races and kind in allowed]
+        plan = [kind for kind in [*SPARING, *opening] if races and kind in allowed
+                and (kind in FAILING or possible[kind])]
         while (plan or kinds) and time.monotonic() < self.until - FINALE_SECONDS:
             plan = plan or self.chance.sample(kinds, len(kinds))
             kind = plan.pop()
@@ -169,7 +171,7 @@ class Scenario:
         if kind in FAILING or kind in SPARING:
             spares = self.await_work()
             time.sleep(self.chance.uniform(0, 0.3))
-            nodes = spares if kind in SPARING else nodes
+            nodes = self.chance.sample(spares, 2) if kind in SPARING else nodes
         if kind != "upgrade":
             self.reach.add(cluster.counters())
         if kind in ROLLING_BACK:
@@ -179,9 +181,9 @@ class Scenario:
             self.note("snapshot", nodes, start)
             time.sleep(2)
         dump, frozen = None, []
-        if cluster.workload in ("stencil", "race") and kind not in ("upgrade", *FAILING):
+        if cluster.workload in ("stencil", "tiles", "race") and kind not in ("upgrade", *FAILING):
             dump = cluster.dump(f"dump-{len(self.faults)}")
-            if cluster.workload == "race" and (kind not in LOSING or not cluster.disks):
+            if cluster.workload != "stencil" and (kind not in LOSING or not cluster.disks):
                 frozen = cluster.freeze_dump(dump, f"dump-{len(self.faults)}")
             time.sleep(self.chance.choice([0, 0.1, 0.6]))
         start = time.time()

@@ -12,6 +12,7 @@ import history as h
 from check import check, check_files
 from history import Fault, Op
 from report import Promise
+from stamps import CALLED_ONLY, FINAL_TICK
 
 WORD, GUARDED, COUNTER = h.FIRST_WORD, h.FIRST_GUARDED, h.FIRST_COUNTER
 
@@ -30,10 +31,19 @@ def rank(number: int, time: float, kind: int, value: int = 0, code: int = h.OK) 
     return op(0, time, kind, value, key=number, code=code, extra=2)
 
 
+def outsider(node: int, time: float, kind: int, value: int = 0) -> Op:
+    return replace(op(node, time, kind, value, key=0), process=0)
+
+
 OVERWRITTEN = [op(0, 1, h.WRITE, 7), op(0, 2, h.WRITE, 8)]
 HELD = [op(0, 1, h.LOCK, key=0), op(0, 2, h.READ, key=GUARDED)]
 STARTED = [rank(0, 0, h.RESTORE), rank(1, 0, h.RESTORE)]
 KEPT = [*STARTED, rank(0, 1, h.CHECKPOINT, 1), rank(1, 1, h.CHECKPOINT, 1)]
+# Attempt 1 stores to cell 0 on node 0: once for checkpoint 1, and once after it.
+CHECKPOINTED, LENT = 1 << 48 | 1 << 8 | FINAL_TICK, 1 << 48 | 2 << 8
+RACE = [*KEPT, rank(0, 0.5, h.STORE, CHECKPOINTED), rank(0, 2, h.STORE, LENT)]
+RESTARTED = replace(rank(0, 4, h.RESTORE, 1), process=2)
+REFUSAL = replace(outsider(1, 5, h.INSPECT_BY_CALL), code=h.UNAVAILABLE, extra=1)
 
 
 class Planted(unittest.TestCase):
@@ -163,6 +173,77 @@ class Planted(unittest.TestCase):
         for time in (1, 6):  # No rank is at work from 0.1 to 5, and the fault lasts until 7.
             self.plant(Promise.OUTSIDERS, before, between, op(0, time, h.INTRUSION),
                        [fault("stop-all", 2, 7)])
+
+    def test_overlapped_checkpoint_is_saved_when_it_is_awaited_or_the_next_starts(self) -> None:
+        before = [*STARTED, rank(0, 1, h.CHECKPOINT_START, 1), rank(1, 1, h.CHECKPOINT_START, 1),
+                  rank(0, 5, h.RESTORE, 0)]
+        for kind, step in ((h.CHECKPOINT_WAIT, 1), (h.CHECKPOINT_START, 2)):
+            self.plant(Promise.RESTORE, [*before, rank(1, 2, kind, step, h.NO_ANSWER)],
+                       rank(0, 2, kind, step, h.NO_ANSWER), rank(0, 2, kind, step))
+
+    def test_dump_is_older_than_a_saved_checkpoint(self) -> None:
+        self.plant(Promise.DUMP, KEPT, op(0, 2, h.IMAGE, extra=1), op(0, 2, h.IMAGE, extra=0))
+
+    def test_rank_finds_wrong_words(self) -> None:
+        for kind, promise in ((h.SURVEY, Promise.RESTORE), (h.HALO, Promise.TILES),
+                              (h.COLLECTIVE, Promise.COLLECTIVES)):
+            self.misread(promise, STARTED, rank(0, 1, kind), 1)
+
+    def test_loss_of_a_spare_restarts_the_job(self) -> None:
+        self.plant(Promise.REJOIN, STARTED, rank(0, 9, h.RESTORE), rank(0, 3, h.RESTORE),
+                   [fault("wipe-spares", 2, 4)])
+
+    def test_lent_value_is_taken_back(self) -> None:
+        before = [*RACE, outsider(1, 3, h.LOAD, LENT)]
+        for kind in (h.READ, h.LOAD, h.INSPECT_BY_CALL, h.INSPECT_BY_LOAD):
+            self.misread(Promise.OUTSIDERS_FORWARD, before, outsider(2, 4, kind, LENT), CHECKPOINTED)
+        self.misread(Promise.RANKS_FORWARD, before, op(2, 4, h.LOAD, LENT, key=0), CHECKPOINTED)
+
+    def test_store_may_be_lost_if_only_loads_of_its_own_node_saw_it(self) -> None:
+        self.plant(Promise.OUTSIDERS_FORWARD, [*RACE, outsider(2, 4, h.READ, CHECKPOINTED)],
+                   outsider(0, 3, h.LOAD, LENT), outsider(0, 3, h.READ, LENT))
+
+    def test_stamp_is_read_before_it_is_stored(self) -> None:
+        self.misread(Promise.OUTSIDERS_FORWARD, RACE, outsider(1, 1.5, h.LOAD, CHECKPOINTED), LENT)
+
+    def test_only_a_restore_or_an_accepted_loss_takes_a_value_back(self) -> None:
+        before = [*RACE, outsider(1, 3, h.LOAD, LENT), outsider(2, 5, h.READ, CHECKPOINTED)]
+        for cause in (RESTARTED, outsider(0, 4, h.LONE_RESTORE, 1), outsider(0, 4, h.ACCEPT_LOSS)):
+            self.plant(Promise.OUTSIDERS_FORWARD, before, cause, replace(cause, start=6e6, end=7e6))
+
+    def test_undone_store_outlives_the_restore(self) -> None:
+        for value in (LENT, 0):
+            self.misread(Promise.UNDONE, [*RACE, RESTARTED], outsider(1, 5, h.LOAD, CHECKPOINTED), value)
+
+    def test_undone_store_returns_while_the_restore_goes_on(self) -> None:
+        before = [*RACE, outsider(1, 3, h.LOAD, LENT), replace(RESTARTED, end=9e6),
+                  outsider(2, 5, h.READ, CHECKPOINTED)]
+        self.misread(Promise.OUTSIDERS_FORWARD, before, outsider(1, 6, h.LOAD, CHECKPOINTED), LENT)
+
+    def test_acknowledged_store_is_lost_with_its_job(self) -> None:
+        for kind, promise in ((h.READ, Promise.STORES_IN_JOB), (h.INSPECT_BY_CALL, Promise.KEPT)):
+            before = [*RACE, outsider(0, 4, h.ACCEPT_LOSS), outsider(1, 5, kind, CHECKPOINTED)]
+            self.plant(promise, before, rank(0, 3, h.SYNC, code=h.NO_ANSWER), rank(0, 3, h.SYNC))
+        self.misread(Promise.KEPT, [*RACE, outsider(0, 4, h.FINISHED)],
+                     outsider(1, 5, h.INSPECT_BY_LOAD, LENT), CHECKPOINTED)
+
+    def test_lost_page_is_refused_with_no_reason(self) -> None:
+        self.plant(Promise.LOST, RACE, REFUSAL, replace(REFUSAL, extra=0))
+        self.plant(Promise.LOST, RACE, REFUSAL, replace(REFUSAL, code=h.UNKNOWN))
+
+    def test_failed_job_allows_a_checkpoint(self) -> None:
+        meddling = outsider(1, 5, h.MEDDLING)
+        self.plant(Promise.LOST, RACE, replace(meddling, code=h.INVALID), meddling)
+
+    def test_page_is_refused_that_cannot_be_lost(self) -> None:
+        self.plant(Promise.SERVED, RACE, REFUSAL, replace(REFUSAL, key=CALLED_ONLY[0]))
+        for kind in (h.LONE_RESTORE, h.ACCEPT_LOSS, h.FINISHED):
+            self.plant(Promise.SERVED, [*RACE, REFUSAL], outsider(0, 6, kind, 1), outsider(0, 4, kind, 1))
+
+    def test_ranks_share_a_lock(self) -> None:
+        other = [replace(rank(1, time, kind), source="other") for time, kind in ((4, h.LOCK), (5, h.UNLOCK))]
+        self.plant(Promise.JOB_LOCKS, [*RACE, rank(0, 3, h.LOCK), *other], rank(0, 3.5, h.UNLOCK),
+                   rank(0, 6, h.UNLOCK))
 
     def test_request_waits_too_long(self) -> None:
         self.plant(Promise.BOUNDED, [], op(0, 1, h.READ, wait=2), op(0, 1, h.READ, wait=4),

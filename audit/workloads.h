@@ -21,6 +21,13 @@ int intrude(History& history, const char* socket, const std::string& stop);
 int stencil(History& history, const std::string& stop);
 // How many words of a block differ from that stencil's serial run at that step.
 std::uint64_t wrong_in_stencil(std::span<const std::uint64_t> block, std::uint64_t step);
+// One rank of a job on tiled arrays, with reductions and broadcasts, until the file `stop` exists.
+int tiles(History& history, const std::string& stop);
+struct Finding {
+  std::uint64_t step, wrong;
+};
+// Of which step a raw dump of that job's array "torus" is, and how many of its cells are not.
+Finding check_torus(std::span<const std::uint64_t> torus);
 // One of five ranks that race, until FOLDER/stop exists. If FOLDER/fail does, one exits with 3.
 int run_race(History& history, const std::string& folder);
 // Reads that job's cells from outside, by calls and by loads, and tries its lock, until `stop` exists.

@@ -10,6 +10,7 @@ class Layout:
     slots: int
     ranks: int = 5  # Of a job.
     thinning: int = 1  # The mixed load on each node is this many times lighter.
+    memory: str | None = None  # Each node's limit.
 
     @property
     def nodes(self) -> list[int]:
