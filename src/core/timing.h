@@ -19,8 +19,10 @@ struct Timing {
   Duration reply = lease / 10;
   /// A message that may be lost is sent again. Also the longest turn that is not a standstill.
   Duration resend = lease / 6;
-  /// Between two batches to a node that needs them.
+  /// Between two batches to a node that needs them, or is owed an answer.
   Duration heartbeat = lease / 5;
+  /// Between two heartbeats that are answered at once.
+  Duration idle_heartbeat = lease * 7 / 25;
   /// A way that has brought no echo is suspect, and others are tried.
   Duration suspect = lease * 3 / 10;
   /// A steward that has not been heard from may be replaced.
@@ -43,8 +45,11 @@ static_assert([] {
   return t.tick + t.ordinary_delay <= t.reply && t.heartbeat + t.tick + 4 * t.hold <= t.suspect &&
          // Another way is found before the node counts as silent, and before the keepers hear of it.
          t.suspect + 2 * t.tick < t.silence && t.silence + t.takeover < t.stranded &&
-         // A lease outlasts a lost heartbeat at each end, and the search that follows.
-         2 * t.heartbeat + t.suspect + t.reply < t.lease && t.heartbeat + t.suspect < t.fading &&
+         // A lease outlasts the pause before a heartbeat and before its answer, and the search that follows.
+         t.idle_heartbeat + t.heartbeat + t.suspect + t.reply < t.lease &&
+         t.heartbeat + t.suspect < t.fading &&
+         // An idle tenant is not missed.
+         t.idle_heartbeat + t.tick + t.ordinary_delay < t.silence &&
          // A steward can repeat itself before it is replaced, and a needed node gets two heartbeats.
          t.resend + t.reply < t.takeover && 2 * t.heartbeat < t.interest && t.stranded < t.lease &&
          t.lease < t.given_lease;

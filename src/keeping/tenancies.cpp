@@ -291,7 +291,7 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
     // A steward that is at work says when the shard opens.
     const bool expected = tenancy.gatherer && links_.responsive(*tenancy.gatherer);
     if (now - tenancy.asked_at <
-        (expected ? context_.settings.lease * 2 / 3 + context_.grace : context_.lease_over(6)))
+        (expected ? context_.settings.lease * 2 / 3 + context_.grace : context_.timing.resend))
       return;
     tenancy.gatherer.reset();
     return tell_released(shard, tenancy);
@@ -301,7 +301,8 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   const bool awaited = tenancy.awaited;
   review(shard, tenancy);
   const bool hurry = awaited || tenancy.expiry < now + context_.lease_over(3);
-  if (now - tenancy.asked_at >= context_.lease_over(hurry ? 10 : 2) + context_.grace / 2)
+  if (now - tenancy.asked_at >=
+      (hurry ? context_.timing.reply : context_.timing.interest) + context_.grace / 2)
     ask(shard, tenancy, false);
   if (tenancy.state != State::active) return;
 
@@ -344,7 +345,7 @@ void Tenancies::report_unreachable() {
     for (const Seat& seat : tenancy->view.seats)
       links_.post(seat.node, msg::Unreachable{shard, subject->generation, peer});
   }
-  next_report_ = context_.now + context_.lease_over(reported.empty() ? 30 : 6);
+  next_report_ = context_.now + (reported.empty() ? context_.timing.tick : context_.timing.resend);
 }
 
 void Tenancies::extend_deadline() {

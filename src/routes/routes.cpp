@@ -128,7 +128,7 @@ Plan Routes::plan(NodeId peer, const Cargo& cargo) {
   if (way_back && way_back != plan.path) plan.trials.push_back(*way_back);
   plan.searching = std::exchange(route.search.due, false);
   const bool untried = route[plan.path.way].echoed < route.doubted && !suspect(route, plan.path.way);
-  const bool awaited = cargo.bytes > 0 || way_back;
+  const bool awaited = cargo.bytes > 0 || (way_back && way_back->way != Way::direct);
   plan.race = plan.searching || (untried && awaited && !strained(route) && route.grace == Duration{});
   plan.race ? add_race(route, offers, plan) : add_retest(route, offers, plan);
   return plan;

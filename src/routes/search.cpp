@@ -118,7 +118,7 @@ boost::container::small_vector<NodeId, 8> Routes::next_relays(Route& route, Dura
   const bool sweeps = silent && search.tried < hosts && thrift(route.peer) == 1 && !strained(route);
   std::size_t count =
       sweeps ? std::max<std::size_t>(most_relays_a_step / std::max<std::size_t>(searches_, 1), 1) : 1;
-  if (!silent && !rounds_.adjacent(route.peer)) count = 0;
+  if (!silent && (!rounds_.adjacent(route.peer) || (waited == Duration{} && !relays.empty()))) count = 0;
   if (search.turn == 0) search.turn = context_.random() % hosts;
   for (std::size_t step = 0; step < hosts && count > 0; ++step) {
     if (!take(static_cast<NodeId>(++search.turn * stride % hosts))) continue;
@@ -166,12 +166,14 @@ void Routes::review_detours() {
   std::size_t peers = 0;
   std::size_t detours = 0;
   for (Route& route : routes_.all()) {
-    if (now - route.heard_at > timing.silence) continue;
+    // A relay that only ran in a race says nothing about the next cut.
+    if (route[Way::direct].echoed >= route[Way::relay].sent) route.relay.reset();
+    if (route.heard_at == Time{} || now - route.heard_at > timing.silence) continue;
     ++peers;
     const bool direct_failed =
         route[Way::direct].asked != 0 && now > due(route, Way::direct) &&
         route[Way::direct].asked <= std::ranges::max(route.trails, {}, &Trail::echoed).echoed;
-    const bool comes_round = now - route.relayed_at < timing.silence;
+    const bool comes_round = route.relayed_at != Time{} && now - route.relayed_at < timing.silence;
     detours += direct_failed || comes_round ? 1 : 0;
     // A corner that is not needed is not tested, and should be ready when it is.
     for (const Way way : {Way::row, Way::column}) {

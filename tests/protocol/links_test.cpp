@@ -1,0 +1,130 @@
+// Two nodes' links by themselves, with the clock and the network in the test's hands.
+#include "link/links.h"
+
+#include "link/weight.h"
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+class End final : Network, Programs {
+ public:
+  End(std::uint16_t node, Machine& lender)
+      : context{{.block_pages = 16, .founders = 5},
+                Layout{16, 5},
+                {NodeId{node}, Incarnation{node + 1U}},
+                std::vector<Host>(5),
+                {*this, lender.memory(), lender.disk(), *this},
+                100s,
+                100s,
+                std::mt19937_64{node}} {}
+
+  /// Takes what the other has sent, and ticks if that is due.
+  void turn(End& other, Duration pause) {
+    context.now += pause;
+    links.begin_turn();
+    for (Batch& batch : std::exchange(other.sent, {})) links.receive(std::move(batch));
+    if (pause >= context.timing.tick) links.tick();
+    links.flush({}, true);
+  }
+
+  Context context;
+  Links links{context};
+  std::vector<Batch> sent;
+  std::vector<Time> questions;
+
+ private:
+  void send(NodeId /*to*/, Batch batch) override { sent.push_back(std::move(batch)); }
+  void send_together(NodeId /*to*/, std::vector<Batch> /*batches*/) override {}
+  void ask_deputy(NodeId /*node*/, Time now) override { questions.push_back(now); }
+  void hold_back(std::vector<LockLimit> /*limits*/) override {}
+  void answer(CallId /*call*/, Answer /*answer*/) override {}
+  void fence(ProcessId /*process*/, std::string_view /*reason*/) override {}
+  void note(Severity /*severity*/, std::string /*text*/) override {}
+};
+
+class TwoLinks : public testing::Test {
+ protected:
+  TwoLinks() {
+    one.links.keep_in_touch(other.context.self.node);
+    for (int trip = 0; trip < 3; ++trip) round_trip(1us);
+  }
+
+  void round_trip(Duration pause) {
+    one.turn(other, pause);
+    other.turn(one, pause);
+  }
+
+  /// Posts pages until there is no room. Returns their bytes.
+  std::size_t fill_window() {
+    const Message page = msg::Copy{.bytes = std::make_shared<PageBytes>()};
+    std::size_t pages = 0;
+    for (; one.links.room_for_bulk() > 0; ++pages) one.links.post_bulk(other.context.self.node, page);
+    return pages * weight(page);
+  }
+
+  Story lender{5};
+  End one{0, lender.host(NodeId{0})};
+  End other{1, lender.host(NodeId{1})};
+  const Duration tick = one.context.timing.tick;
+};
+
+TEST_F(TwoLinks, BulkLeavesAfterOtherMessagesAndWaitsUntilItHasBeenRead) {
+  one.links.send(other.context.self, msg::Dropped{});
+  EXPECT_NEAR(fill_window(), BulkWindow::narrow, 2 * page_size);
+  one.links.send(other.context.self, msg::Dropped{});
+  one.turn(other, 1us);
+  EXPECT_EQ(one.sent.front().numbered.size(), 2);
+  EXPECT_TRUE(one.sent.front().casual.empty());
+  EXPECT_EQ(fill_window(), 0);
+
+  other.turn(one, 1us);
+  one.turn(other, 1us);
+  EXPECT_NEAR(fill_window(), BulkWindow::narrow, 2 * page_size);
+}
+
+TEST_F(TwoLinks, BulkHasAWideWindowWhileNothingElseMoves) {
+  EXPECT_NEAR(fill_window(), BulkWindow::wide, 2 * page_size);
+}
+
+TEST_F(TwoLinks, DeadReceiverDoesNotKeepTheWindow) {
+  ASSERT_GT(fill_window(), 0);
+  EXPECT_LE(one.context.wake, one.context.now + tick);
+  one.turn(other, tick);
+  EXPECT_GT(fill_window(), 0);
+}
+
+TEST_F(TwoLinks, IdleTenantKeepsMostOfItsLeaseWithFewHeartbeats) {
+  const NodeId keeper = other.context.self.node;
+  const Duration lease = one.context.timing.lease;
+  constexpr int leases = 10;
+  for (Duration passed{}; passed < leases * lease; passed += tick) {
+    one.links.keep_in_touch(keeper);
+    round_trip(tick);
+    one.turn(other, {});
+    EXPECT_GT(one.links.promise(keeper).until, one.context.now + lease * 2 / 3);
+  }
+  EXPECT_LT(one.context.counters.batches_sent + other.context.counters.batches_sent, 8 * leases);
+}
+
+TEST_F(TwoLinks, ReplayedAnswerOfADeputyDoesNotPutOffTheEndOfALease) {
+  const Peer tenant = other.context.self;
+  const std::uint64_t session = one.links.session(tenant);
+  const Duration lease = one.context.timing.lease;
+  one.turn(other, tick);
+  one.questions.clear();
+  while (one.questions.empty()) one.turn(other, tick);
+
+  const DeputyAnswer answer{tenant.node, one.questions.front(), true};
+  one.links.deputy_answered(answer);
+  EXPECT_GT(one.links.grace(tenant.node), lease);
+  const Time died_at = one.context.now;
+  while (one.context.now < one.links.session_end(tenant, session)) {
+    one.turn(other, tick);
+    one.links.deputy_answered(answer);
+  }
+  EXPECT_LT(one.context.now - died_at, lease * 5 / 4);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
