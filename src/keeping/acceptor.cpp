@@ -28,7 +28,7 @@ void Keeper::on(Peer from, const msg::Recall& recall) {
     kept.gathering = recall.gathers;
     kept.next_vacate =
         context_.now +
-        (recall.gathers && from != context_.self ? context_.lease_over(3) + context_.grace : Duration{});
+        (recall.gathers && from != context_.self ? context_.timing.takeover + context_.grace : Duration{});
   }
   const bool was_drained = kept.drained;
   if (kept.promised > kept.served.generation) drain(recall.shard, kept);
@@ -40,7 +40,7 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
   const Time now = context_.now;
   const Duration lease = context_.settings.lease;
   const bool remind = now >= kept.next_vacate;
-  if (remind) kept.next_vacate = now + context_.lease_over(6) + context_.grace / 4;
+  if (remind) kept.next_vacate = now + context_.timing.resend + context_.grace / 4;
   const bool gathers = kept.gathering && kept.steward == context_.self;
   const Duration idle = now - std::max(kept.promised_at, kept.saved_at);
   const bool capped = now - kept.promised_at > recall_cap * lease;
@@ -91,6 +91,8 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
                        .generation = generation,
                        .promised = kept.promised,
                        .refused = refused,
+                       .rival_at_work = refused && kept.recalling() && kept.steward.node != to &&
+                                        context_.now - kept.recall_heard_at < context_.timing.takeover,
                        .view = directory_.view(id),
                        .admitted = kept.admitted,
                        .intact = intact(kept),

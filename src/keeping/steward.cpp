@@ -65,7 +65,7 @@ std::optional<Replacement> Steward::replacement(ShardId shard, Duration early) {
     for (const NodeId candidate : directory_.candidates(shard, seat)) {
       links_.keep_in_touch(candidate);
       if (links_.can_keep(candidate)) return Replacement{seat, candidate};
-      if (links_.away_for(candidate) < context_.lease_over(2)) break;  // It may yet answer.
+      if (links_.away_for(candidate) < context_.timing.interest) break;  // It may yet answer.
     }
   }
   return std::nullopt;
@@ -115,7 +115,7 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
   // A keeper that is cut off would suspect everyone, and its promise would stop the shard when it is back.
   const Need need = able >= quorum ? this->need(shard, kept, watch) : Need::none;
   watch.suspected_since = need == Need::suspected ? std::min(watch.suspected_since, now) : never;
-  const bool seconded = watch.seconded_at != Time{} && now - watch.seconded_at < context_.lease_over(3);
+  const bool seconded = watch.seconded_at != Time{} && now - watch.seconded_at < context_.timing.takeover;
   const bool certain =
       need == Need::certain ||
       (need == Need::suspected && (seconded || now - watch.suspected_since > context_.settings.lease));
@@ -128,9 +128,9 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
 
   const bool under_way =
       kept.promised > view.generation &&
-      now - kept.recall_heard_at < context_.lease_over(3) + links_.grace(kept.steward.node);
+      now - kept.recall_heard_at < context_.timing.takeover + links_.grace(kept.steward.node);
   if (need != Need::none && !under_way &&
-      now - watch.complained_at >= repeat_after(context_.lease_over(10), keeper_.shards().size())) {
+      now - watch.complained_at >= repeat_after(context_.timing.reply, keeper_.shards().size())) {
     watch.complained_at = now;
     for (const Seat& seat : view.seats) {
       if (seat.node != context_.self.node)
@@ -211,14 +211,18 @@ bool Steward::my_turn(ShardId shard, const KeptShard& kept, const Watch& watch) 
   // After a restart it cannot know whether it is distrusted. If so, another keeper answers its complaint
   // first.
   if (view.generation != Generation{} && !keeper_.counts(shard) && kept.wanted.number <= view.rewind.number)
-    start += context_.lease_over(30);
+    start += context_.timing.tick;
   const bool promised_other = kept.steward != Peer{} && kept.steward != context_.self;
   const bool unfinished = kept.promised > kept.served.generation || watch.highest_refusal > view.generation;
   if (unfinished && kept.recall_heard_at != Time{}) {
-    start = std::max(start, kept.recall_heard_at + context_.lease_over(promised_other ? 3 : 30) +
+    start = std::max(start, kept.recall_heard_at +
+                                (promised_other ? context_.timing.takeover : context_.timing.tick) +
                                 links_.grace(kept.steward.node));
   }
-  return context_.now >= start + ahead * (context_.lease_over(6) + context_.grace / 2);
+  // Two stewards that cannot hear each other would outbid each other for ever.
+  if (unfinished && watch.rival_heard_at != Time{})
+    start = std::max(start, watch.rival_heard_at + context_.timing.takeover + context_.grace);
+  return context_.now >= start + ahead * (context_.timing.resend + context_.grace / 2);
 }
 
 void Steward::drive(ShardId shard, Watch& watch) {
@@ -315,6 +319,7 @@ void Steward::on(Peer from, const msg::Recalled& recalled) {
   if (recalled.refused) {
     Generation& highest = watches_[recalled.shard].highest_refusal;
     highest = std::max(highest, recalled.promised);
+    if (recalled.rival_at_work) watches_[recalled.shard].rival_heard_at = context_.now;
   }
   reset->on(from, recalled);
   directory_.learn(recalled.shard, recalled.view);

@@ -36,6 +36,7 @@ class Steward {
     Time seating_until{};          ///< A first writer has come, and may be seated until then.
     std::uint32_t seated_for = 0;  ///< The last attempt for which that was tried.
     Generation highest_refusal{};
+    Time rival_heard_at{};         ///< By the keepers that refused.
     std::unique_ptr<Reset> reset;  ///< Stays while its generation is open.
   };
 

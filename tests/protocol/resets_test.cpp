@@ -81,6 +81,21 @@ TEST(Resets, UnacknowledgedSaveThatAResetMissedNeverComesBack) {
   }
 }
 
+// Each takes the other for dead, and a reset lasts longer than a steward waits to try again.
+TEST(Resets, TwoStewardsThatCannotHearEachOtherDoNotOutbidEachOtherForEver) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story{7, seed};
+    const std::vector<NodeId> keepers = story.keepers();
+    const std::vector<NodeId> hosts = story.bystanders();
+    ASSERT_TRUE(story.store(story.map(hosts[0]), 1));
+    for (const NodeId keeper : keepers) story.host(keeper).disk().latency = 100ms;
+    const std::set rivals{keepers[0], keepers[1]};
+    story.lose([&](NodeId from, NodeId to, const Batch&) { return std::set{from, to} == rivals; });
+    story.destroy(hosts[0]);
+    EXPECT_TRUE(story.write(hosts[1], 2, 2 * Story::bound)) << "seed " << seed;
+  }
+}
+
 TEST(Resets, OvertakenStewardCannotServeWritesThatItsRivalWouldErase) {
   Story story{7};
   const std::vector<NodeId> keepers = story.keepers();

@@ -36,6 +36,7 @@ struct Recalled {
   Generation generation{};
   Generation promised{};  ///< Above `generation`, or equal with `refused`, if another steward is ahead.
   bool refused = false;
+  bool rival_at_work = false;  ///< That other steward has lately been heard.
   View view;
   Generation admitted{};  ///< The last reset that this incarnation caught up in; zero if none.
   bool intact = false;
