@@ -17,7 +17,7 @@ from fdsm_rig.system import Skipped, Violation, adopt_orphans, isolate
 from .cluster import Cluster, Setup
 from .history import NEVER, BadHistory, read_histories
 from .job import Job
-from .scenarios import load, ocean, soak, staged
+from .scenarios import load, ocean, soak, staged, timed
 from .trial import Trial
 from .verdict import judge
 
@@ -31,9 +31,9 @@ SCENARIOS: dict[str, Scenario] = {
             load.attrition,
             load.host_changes,
             load.full_disk,
-            load.bounded_wait,
             load.overload,
         ),
+        *(timed.bounded_wait, timed.thaw, timed.wrong_mtu, timed.bridge),
         *(staged.pairs, staged.former_owner, staged.paused_locks, staged.three_keepers, staged.most_gone),
         *(ocean.ocean, soak.soak, soak.ocean_soak),
     )

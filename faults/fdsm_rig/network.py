@@ -40,11 +40,19 @@ class Network:
         self._cuts = Counter(some)
         self._apply()
 
+    def narrow(self, some: Iterable[Link], largest: int) -> None:
+        """Those links, and no others, lose their packets of more bytes, as with a wrong MTU."""
+        self._drop("narrow", some, f"meta length > {largest} ")
+
     def _apply(self) -> None:
+        self._drop("fdsm", self._cuts)
+
+    def _drop(self, name: str, some: Iterable[Link], condition: str = "") -> None:
         assert self.can_cut
-        pairs = {(self.address(a), self.address(b)) for a, b in self._cuts}
+        pairs = {(self.address(a), self.address(b)) for a, b in some}
         lost = ", ".join(f"{a} . {b}" for a, b in pairs if a != b)
         # Dropped on arrival, a packet is lost in silence. On its way out, the sender would get an error.
-        rule = f"ip saddr . ip daddr {{ {lost} }} drop\n" if lost else ""
+        rule = f"ip saddr . ip daddr {{ {lost} }} {condition}drop\n" if lost else ""
         chain = f"chain cuts {{\ntype filter hook input priority 0\n{rule}}}"
-        run("nft", "-f", "-", text=f"table ip fdsm\ndelete table ip fdsm\ntable ip fdsm {{\n{chain}\n}}\n")
+        table = f"table ip {name}"
+        run("nft", "-f", "-", text=f"{table}\ndelete {table}\n{table} {{\n{chain}\n}}\n")

@@ -9,14 +9,12 @@ from fdsm_rig.system import Skipped, eventually, kill, require, run, spinners
 
 from ..clients import Crowd
 from ..faults import KEEPERS, SPARE_KEEPERS
-from ..history import NEVER, Code, Kind, Op
+from ..history import NEVER, Kind, Op
 from ..storm import Storm
 from ..trial import Trial
 
 REST_US = 1000
 DEFAULT_LEASE = 1.25
-# The waits hold for any lease up to this, and grow with a longer one.
-LONGEST_WAIT, LONGEST_LOCK_WAIT, LONGEST_LEASE = 2.0, 4.0, 1.5
 
 
 def storm(trial: Trial) -> None:
@@ -105,44 +103,6 @@ def full_disk(trial: Trial) -> None:
 
 def longest(ops: list[Op], locking: bool) -> float:
     return max((op.end - op.start for op in ops if (op.kind == Kind.LOCK) == locking), default=0) / 1e9
-
-
-def bounded_wait(trial: Trial) -> None:
-    """One failure at a time at full load: no other node's client waits over 2 s, or 4 s for a lock. Timed."""
-    trial.begin()
-    faults, cluster = trial.faults, trial.cluster
-    # A paused program rightly keeps its locks, and a split is many failures.
-    kinds = [fault for fault in faults.repertoire() if fault not in (faults.pause_programs, faults.split)]
-    windows = []
-    with Crowd(trial.recorders, rest_us=0, timeouts=False):
-        for index, fault in enumerate(kinds):
-            victim = cluster.members[(trial.setup.seed + index) % len(cluster.members)]
-            began = time.monotonic_ns()
-            trial.wait_leases(2)
-            mend = faults.strike(fault, victim)
-            trial.wait_leases(4)
-            mend()
-            cluster.await_healthy()
-            trial.wait_leases(1)
-            windows.append((fault.__name__, victim, began, time.monotonic_ns()))
-    trial.read_back()
-    histories = trial.judge()
-
-    scale = max(1, trial.setup.lease / LONGEST_LEASE)
-    nodes = {client.number: client.node for client in trial.recorders.clients}
-    for name, victim, began, ended in windows:
-        ops = [
-            op for h in histories if nodes[h.number] != victim for op in h.ops if began <= op.start < ended
-        ]
-        failed = [op for op in ops if op.code not in (Code.OK, Code.HOLDER_DIED)]
-        answered = [op for op in ops if op.end < NEVER]
-        wait, lock_wait = longest(answered, locking=False), longest(answered, locking=True)
-        figures = f"{name} of node {victim}: the longest wait was {wait:.2f} s, {lock_wait:.2f} s for a lock"
-        print(f"  {figures} ({len(ops)} operations)")
-        if wait > LONGEST_WAIT * scale or lock_wait > LONGEST_LOCK_WAIT * scale:
-            trial.verdict.violations.append(f"bounded time: {figures}")
-        if failed:
-            trial.verdict.violations.append(f"bounded time: {name} of node {victim} failed {failed[0]}")
 
 
 def overload(trial: Trial) -> None:
