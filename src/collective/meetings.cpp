@@ -12,7 +12,7 @@ void Meetings::begin(const Membership& membership) {
   for (Series& series : series_) series = {.lane = series.lane, .arrivals = std::move(series.arrivals)};
   // Nodes may disagree about hosts that were added later, and different trees could leave a rank out.
   place_ = tree_place(context_.self.node, membership.nodes, [&](NodeId node) {
-    return raw(node) < context_.settings.founders ? context_.host(node).domain : ~std::uint32_t{raw(node)};
+    return raw(node) < context_.settings.founders ? context_.host(node).machine : ~std::uint32_t{raw(node)};
   });
 }
 
@@ -34,9 +34,18 @@ void Meetings::advance(Series& series) {
   if (series.reported < series.reached) {
     if (!collect(series, place_.children, series.ours)) return;
     series.reported = series.reached;
-    report(series);
+    series.reported_at = context_.now;
+    series.told.clear();
+    if (place_.parent) tell(series, *place_.parent, series.told.emplace_back(std::move(series.ours)));
   }
-  if (!place_.parent && collect(series, place_.equals, series.ours)) pass(series, std::move(series.ours));
+  if (place_.parent) return;
+  for (;;) {
+    const std::size_t round = series.told.size();
+    if (round > 0 && !collect(series, place_.rounds[round - 1].from, series.ours)) return;
+    if (round == place_.rounds.size()) return pass(series, std::move(series.ours));
+    series.told.push_back(series.ours);
+    for (const NodeId node : place_.rounds[round].to) tell(series, node, series.ours);
+  }
 }
 
 bool Meetings::collect(Series& series, const std::vector<NodeId>& nodes, Tally& into) const {
@@ -51,13 +60,27 @@ bool Meetings::collect(Series& series, const std::vector<NodeId>& nodes, Tally& 
   return true;
 }
 
-void Meetings::report(Series& series) {
-  series.reported_at = context_.now;
-  const auto tell = [&](NodeId node) {
-    links_.post(node, msg::Arrive{attempt_, series.lane, series.reported, series.ours});
+void Meetings::tell(const Series& series, NodeId node, const Tally& tally) {
+  links_.post(node, msg::Arrive{attempt_, series.lane, series.reported, tally});
+}
+
+// A node that this one waits for either waits too, and repeats itself, or has passed, and answers with the
+// whole.
+void Meetings::repeat(Series& series) {
+  const bool due = context_.now - series.reported_at >= context_.lease_over(6);
+  if (due) series.reported_at = context_.now;
+  const auto remind = [&](NodeId node, const Tally& tally) {
+    links_.keep_in_touch(node);
+    if (due) tell(series, node, tally);
   };
-  if (place_.parent) tell(*place_.parent);
-  std::ranges::for_each(place_.equals, tell);
+  if (place_.parent) return remind(*place_.parent, series.told.front());
+  for (std::size_t index = 0; index < series.told.size(); ++index) {
+    const TreePlace::Round& round = place_.rounds[index];
+    for (const NodeId node : round.to) remind(node, series.told[index]);
+    for (const NodeId node : round.from) {
+      if (std::ranges::count(round.to, node) == 0) remind(node, series.told[index]);
+    }
+  }
 }
 
 void Meetings::pass(Series& series, Tally whole) {
@@ -94,10 +117,7 @@ void Meetings::on(Peer /*from*/, msg::Depart depart) {
 void Meetings::tick() {
   if (attempt_ <= context_.era.ended) return;
   for (Series& series : series_) {
-    if (series.passed == series.reported) continue;
-    if (place_.parent) links_.keep_in_touch(*place_.parent);
-    for (const NodeId node : place_.equals) links_.keep_in_touch(node);
-    if (context_.now - series.reported_at >= context_.lease_over(6)) report(series);
+    if (series.passed < series.reported) repeat(series);
   }
 }
 

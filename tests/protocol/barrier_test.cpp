@@ -22,10 +22,13 @@ std::size_t most_hops(std::size_t count, std::uint32_t slots) {
       std::ranges::count_if(places, [](const TreePlace& place) { return !place.parent; }));
   std::size_t children = 0;
   std::size_t depth = 0;
+  std::size_t rounds = 0;
   for (const NodeId node : nodes) {
     const TreePlace& place = places[raw(node)];
-    EXPECT_EQ(place.equals.size(), place.parent ? 0 : tops - 1);
-    for (const NodeId equal : place.equals) EXPECT_FALSE(places[raw(equal)].parent);
+    std::size_t heard_of = 1;
+    for (const TreePlace::Round& round : place.rounds) heard_of *= 1 + round.from.size();
+    EXPECT_LE(heard_of, place.parent ? 1 : 2 * tops);
+    rounds = std::max(rounds, place.rounds.size());
     for (const NodeId child : place.children) EXPECT_EQ(places[raw(child)].parent, node);
     children += place.children.size();
     std::size_t hops = 0;
@@ -36,7 +39,7 @@ std::size_t most_hops(std::size_t count, std::uint32_t slots) {
     depth = std::max(depth, hops);
   }
   EXPECT_EQ(children + tops, count);
-  return 2 * depth + (tops > 1 ? 1 : 0);
+  return 2 * depth + rounds;
 }
 
 TEST(BarrierTree, PlacesAgreeAtEverySize) {
@@ -46,8 +49,8 @@ TEST(BarrierTree, PlacesAgreeAtEverySize) {
 }
 
 TEST(BarrierTree, FourHundredNodesNeedFewHopsBetweenMachines) {
-  EXPECT_EQ(most_hops(400, 4), 3);
-  EXPECT_EQ(most_hops(400, 1), 5);
+  EXPECT_EQ(most_hops(400, 4), 2);
+  EXPECT_EQ(most_hops(400, 1), 4);
 }
 
 Task meet(Process& process, Duration lateness, std::size_t& reached, std::vector<std::size_t>& seen) {
