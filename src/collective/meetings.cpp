@@ -34,18 +34,9 @@ void Meetings::advance(Series& series) {
   if (series.reported < series.reached) {
     if (!collect(series, place_.children, series.ours)) return;
     series.reported = series.reached;
-    series.reported_at = context_.now;
-    series.told.clear();
-    if (place_.parent) tell(series, *place_.parent, series.told.emplace_back(std::move(series.ours)));
+    report(series);
   }
-  if (place_.parent) return;
-  for (;;) {
-    const std::size_t round = series.told.size();
-    if (round > 0 && !collect(series, place_.rounds[round - 1].from, series.ours)) return;
-    if (round == place_.rounds.size()) return pass(series, std::move(series.ours));
-    series.told.push_back(series.ours);
-    for (const NodeId node : place_.rounds[round].to) tell(series, node, series.ours);
-  }
+  if (!place_.parent && collect(series, place_.equals, series.ours)) pass(series, std::move(series.ours));
 }
 
 bool Meetings::collect(Series& series, const std::vector<NodeId>& nodes, Tally& into) const {
@@ -60,27 +51,13 @@ bool Meetings::collect(Series& series, const std::vector<NodeId>& nodes, Tally& 
   return true;
 }
 
-void Meetings::tell(const Series& series, NodeId node, const Tally& tally) {
-  links_.post(node, msg::Arrive{attempt_, series.lane, series.reported, tally});
-}
-
-// A node that this one waits for either waits too, and repeats itself, or has passed, and answers with the
-// whole.
-void Meetings::repeat(Series& series) {
-  const bool due = context_.now - series.reported_at >= context_.lease_over(6);
-  if (due) series.reported_at = context_.now;
-  const auto remind = [&](NodeId node, const Tally& tally) {
-    links_.keep_in_touch(node);
-    if (due) tell(series, node, tally);
+void Meetings::report(Series& series) {
+  series.reported_at = context_.now;
+  const auto tell = [&](NodeId node) {
+    links_.post(node, msg::Arrive{attempt_, series.lane, series.reported, series.ours});
   };
-  if (place_.parent) return remind(*place_.parent, series.told.front());
-  for (std::size_t index = 0; index < series.told.size(); ++index) {
-    const TreePlace::Round& round = place_.rounds[index];
-    for (const NodeId node : round.to) remind(node, series.told[index]);
-    for (const NodeId node : round.from) {
-      if (std::ranges::count(round.to, node) == 0) remind(node, series.told[index]);
-    }
-  }
+  if (place_.parent) tell(*place_.parent);
+  std::ranges::for_each(place_.equals, tell);
 }
 
 void Meetings::pass(Series& series, Tally whole) {
@@ -117,7 +94,10 @@ void Meetings::on(Peer /*from*/, msg::Depart depart) {
 void Meetings::tick() {
   if (attempt_ <= context_.era.ended) return;
   for (Series& series : series_) {
-    if (series.passed < series.reported) repeat(series);
+    if (series.passed == series.reported) continue;
+    if (place_.parent) links_.keep_in_touch(*place_.parent);
+    for (const NodeId node : place_.equals) links_.keep_in_touch(node);
+    if (context_.now - series.reported_at >= context_.lease_over(6)) report(series);
   }
 }
 

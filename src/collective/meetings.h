@@ -1,5 +1,5 @@
-// A job's nodes meet through a tree: tallies go up, are exchanged at its top, and the whole comes down. A
-// barrier is the meeting that carries no values. Messages name their meeting, so repeats do no harm.
+// A job's nodes meet through a tree: tallies go up, and the whole comes down. A barrier is the meeting that
+// carries no values. Messages name their meeting, so repeats do no harm.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -41,10 +41,9 @@ class Meetings {
     std::uint64_t reported = 0;
     std::uint64_t passed = 0;
     Time reported_at{};
-    Tally ours;               ///< All that it knows so far.
-    std::vector<Tally> told;  ///< What it has sent to its parent, or in each round so far.
-    Tally whole;              ///< Of the meeting that passed last, for those who missed it.
-    /// By the lowest bit of the number, because another node at the top may be one meeting ahead.
+    Tally ours;   ///< With the children's, once it is reported.
+    Tally whole;  ///< Of the meeting that passed last, for those who missed it.
+    /// By the lowest bit of the number, because an equal may be one meeting ahead.
     std::array<boost::container::flat_map<NodeId, Arrival>, 2> arrivals;
   };
 
@@ -53,8 +52,7 @@ class Meetings {
   void advance(Series& series);
   /// Adds those nodes' tallies, if all have arrived.
   bool collect(Series& series, const std::vector<NodeId>& nodes, Tally& into) const;
-  void tell(const Series& series, NodeId node, const Tally& tally);
-  void repeat(Series& series);
+  void report(Series& series);
   void pass(Series& series, Tally whole);
 
   Context& context_;

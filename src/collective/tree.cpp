@@ -1,50 +1,22 @@
 #include "collective/tree.h"
 
 #include <algorithm>
-#include <span>
+#include <cmath>
 
 namespace fdsm {
 namespace {
 
-constexpr std::size_t most_at_top = 100;
+/// A parent handles its children's packets one by one, and about this many cost as much as another level.
 constexpr std::size_t widest_group = 12;
-constexpr std::size_t widest_round = 10;
+constexpr std::size_t widest_flat_tree = 20;
+/// Within one machine a hop costs no more than two or three packets. See journal/collectives.md.
+constexpr std::size_t widest_local_star = 6;
+constexpr std::size_t local_group = 4;
 
-/// The narrowest that covers the count in no more levels than the widest would.
-std::size_t even_width(std::size_t count, std::size_t widest) {
-  std::size_t levels = 0;
-  for (std::size_t covered = 1; covered < count; covered *= widest) ++levels;
-  const auto covers = [&](std::size_t width) {
-    std::size_t covered = 1;
-    for (std::size_t level = 0; level < levels; ++level) covered *= width;
-    return covered >= count;
-  };
-  std::size_t width = 2;
-  while (!covers(width)) ++width;
-  return width;
-}
-
-/// Cuts the group into parts of nearly equal size, which first settle among themselves in the same way.
-void plan_rounds(std::span<const NodeId> group, std::size_t self, std::size_t widest,
-                 std::vector<TreePlace::Round>& rounds) {
-  if (group.size() == 1) return;
-  const std::size_t count = even_width(group.size(), widest);
-  const auto start = [&](std::size_t part) { return group.size() * part / count; };
-  const auto members = [&](std::size_t part) {
-    return group.subspan(start(part), start(part + 1) - start(part));
-  };
-  std::size_t own = 0;
-  while (start(own + 1) <= self) ++own;
-  const std::size_t seat = self - start(own);
-  plan_rounds(members(own), seat, widest, rounds);
-
-  TreePlace::Round& round = rounds.emplace_back();
-  // Each part begins with its successor, so that no node gets everybody's last packet.
-  for (std::size_t step = 1; step < count; ++step) {
-    const std::span other = members((own + step) % count);
-    round.from.push_back(other[seat % other.size()]);
-    for (std::size_t at = seat; at < other.size(); at += members(own).size()) round.to.push_back(other[at]);
-  }
+/// The narrowest that needs no more levels than the widest would.
+std::size_t tree_width(std::size_t nodes) {
+  const double levels = std::ceil(std::log(static_cast<double>(nodes)) / std::log(double{widest_group}));
+  return static_cast<std::size_t>(std::ceil(std::pow(static_cast<double>(nodes), 1 / levels)));
 }
 
 }  // namespace
@@ -71,12 +43,15 @@ TreePlace tree_place(NodeId self, std::vector<NodeId> nodes,
     nodes = std::move(heads);
   };
 
-  if (std::ranges::adjacent_find(nodes, std::not_equal_to{}, machine_of) != nodes.end())
-    gather(widest_group, true);
-  while (nodes.size() > most_at_top)
-    gather(even_width((nodes.size() + most_at_top - 1) / most_at_top, widest_group), false);
-  if (const auto top = std::ranges::find(nodes, self); top != nodes.end())
-    plan_rounds(nodes, static_cast<std::size_t>(top - nodes.begin()), widest_round, place.rounds);
+  const bool one_machine = std::ranges::adjacent_find(nodes, std::not_equal_to{}, machine_of) == nodes.end();
+  if (!one_machine) gather(widest_group, true);
+  if (nodes.size() <= widest_flat_tree) {
+    if (one_machine && nodes.size() > widest_local_star) gather(local_group, false);
+    gather(widest_flat_tree, false);
+  } else {
+    for (const std::size_t width = tree_width(nodes.size()); nodes.size() > width;) gather(width, false);
+  }
+  if (std::erase(nodes, self) > 0) place.equals = std::move(nodes);
   std::ranges::reverse(place.children);
   return place;
 }

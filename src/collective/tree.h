@@ -1,5 +1,5 @@
-// Who tells whom at a meeting. Nodes gather in a tree, and those at its top exchange in rounds in place of a
-// root, so that the news need not go all the way up and down again.
+// Who tells whom at a barrier. Every rank waits for the slowest path, so the tree has few hops between
+// machines: a machine's nodes gather first, and the few nodes at the top tell each other in place of a root.
 #pragma once
 
 #include <functional>
@@ -12,14 +12,9 @@ namespace fdsm {
 
 /// One node's place. Every node of the job must work it out from the same list.
 struct TreePlace {
-  /// It sends all that it knows, and then hears of the other parts of a larger group, from one node of each.
-  struct Round {
-    std::vector<NodeId> to;
-    std::vector<NodeId> from;
-  };
-  std::vector<NodeId> children;  ///< Those with the most behind them come first.
   std::optional<NodeId> parent;
-  std::vector<Round> rounds;  ///< Only without a parent. No two nodes deal with each other in two rounds.
+  std::vector<NodeId> children;  ///< Those with the most behind them come first.
+  std::vector<NodeId> equals;    ///< The other nodes that have no parent, if this one has none.
 };
 
 [[nodiscard]] TreePlace tree_place(NodeId self, std::vector<NodeId> nodes,

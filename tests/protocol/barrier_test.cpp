@@ -13,33 +13,30 @@ std::vector<NodeId> first_nodes(std::size_t count) {
 
 /// Checks that the places agree, and gives the most hops between machines from an arrival to a departure.
 std::size_t most_hops(std::size_t count, std::uint32_t slots) {
-  const auto domain_of = [&](NodeId node) { return raw(node) / slots; };
+  const auto machine_of = [&](NodeId node) { return raw(node) / slots; };
   const std::vector<NodeId> nodes = first_nodes(count);
   std::vector<TreePlace> places;
   places.reserve(count);
-  for (const NodeId node : nodes) places.push_back(tree_place(node, nodes, domain_of));
+  for (const NodeId node : nodes) places.push_back(tree_place(node, nodes, machine_of));
   const auto tops = static_cast<std::size_t>(
       std::ranges::count_if(places, [](const TreePlace& place) { return !place.parent; }));
   std::size_t children = 0;
   std::size_t depth = 0;
-  std::size_t rounds = 0;
   for (const NodeId node : nodes) {
     const TreePlace& place = places[raw(node)];
-    std::size_t heard_of = 1;
-    for (const TreePlace::Round& round : place.rounds) heard_of *= 1 + round.from.size();
-    EXPECT_LE(heard_of, place.parent ? 1 : 2 * tops);
-    rounds = std::max(rounds, place.rounds.size());
+    EXPECT_EQ(place.equals.size(), place.parent ? 0 : tops - 1);
+    for (const NodeId equal : place.equals) EXPECT_FALSE(places[raw(equal)].parent);
     for (const NodeId child : place.children) EXPECT_EQ(places[raw(child)].parent, node);
     children += place.children.size();
     std::size_t hops = 0;
     for (NodeId at = node; places[raw(at)].parent;) {
       const NodeId parent = places[raw(at)].parent.value_or(at);
-      hops += domain_of(std::exchange(at, parent)) != domain_of(parent) ? 1 : 0;
+      hops += machine_of(std::exchange(at, parent)) != machine_of(parent) ? 1 : 0;
     }
     depth = std::max(depth, hops);
   }
   EXPECT_EQ(children + tops, count);
-  return 2 * depth + rounds;
+  return 2 * depth + (tops > 1 ? 1 : 0);
 }
 
 TEST(BarrierTree, PlacesAgreeAtEverySize) {
@@ -49,8 +46,14 @@ TEST(BarrierTree, PlacesAgreeAtEverySize) {
 }
 
 TEST(BarrierTree, FourHundredNodesNeedFewHopsBetweenMachines) {
-  EXPECT_EQ(most_hops(400, 4), 2);
-  EXPECT_EQ(most_hops(400, 1), 4);
+  EXPECT_EQ(most_hops(400, 4), 3);
+  EXPECT_EQ(most_hops(400, 1), 5);
+}
+
+TEST(BarrierTree, NoNodeOfOneMachineTellsAllTheOthers) {
+  const std::vector<NodeId> nodes = first_nodes(16);
+  for (const NodeId node : nodes)
+    EXPECT_LE(tree_place(node, nodes, [](NodeId) { return 0U; }).children.size(), 6);
 }
 
 Task meet(Process& process, Duration lateness, std::size_t& reached, std::vector<std::size_t>& seen) {
