@@ -94,7 +94,9 @@ Checked<void> Tile::move_in() {
     }
   }
   if (before->state == Heading::State::unused && premises_.made_tiled())
-    return meet(looked).and_then([&] { return announce(heading_, marked_tiled); });
+    return meet(looked).and_then([&] { return announce(heading_, marked_tiled); }).map([&] {
+      fetch_ahead();
+    });
   return recut(*before);
 }
 
@@ -107,12 +109,18 @@ Checked<void> Tile::recut(const Heading& before) {
       .and_then([&] { return meet(looked); })
       .and_then([&] { return announce({Heading::State::moving}, marked_moving); })
       .and_then([&] {
-        (void)fdsm_prefetch(dsm_, berth_, cells.size(), 1);
+        fetch_ahead();
         std::ranges::copy(cells, memory());
         return arrays::ask(dsm_->connection, call::Sync{}, {});
       })
       .and_then([&](const Answer&) { return meet(moved); })
       .and_then([&] { return announce(heading_, marked_tiled); });
+}
+
+// A stencil loads each page before it stores to it, and would fault twice on each.
+void Tile::fetch_ahead() const {
+  (void)fdsm_prefetch(dsm_, berth_, tiles_.frame(rank_).cells() * arrays::element_type(array().type)->bytes,
+                      1);
 }
 
 void Tile::store_word(std::uint64_t offset, std::uint64_t value) const {
@@ -123,6 +131,7 @@ void Tile::store_word(std::uint64_t offset, std::uint64_t value) const {
 int Tile::refresh() {
   // They may hold an earlier run's numbers, or another cut's cells.
   if (!words_cleared_) {
+    fetch_ahead();
     for (const Passage& passage : out_) {
       store_word(passage.word, 0);
       store_word(passage.word + set_bytes_, 0);

@@ -39,6 +39,7 @@ class Tile {
   [[nodiscard]] arrays::Checked<void> recut(const arrays::Heading& before);
   [[nodiscard]] arrays::Checked<void> meet(std::uint32_t part) const;
   [[nodiscard]] arrays::Checked<void> announce(const arrays::Heading& heading, std::uint32_t part) const;
+  void fetch_ahead() const;
   void store_word(std::uint64_t offset, std::uint64_t value) const;
 
   fdsm_t* dsm_;
