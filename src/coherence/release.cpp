@@ -118,6 +118,15 @@ void Release::save(Page& page, Version version, Body body, Fingerprint fingerpri
   saver_.save(page.id, version, page.epoch, std::move(body), await_round, options);
 }
 
+void Release::vacate(Page& page) {
+  if (!page.traffic().saving) return void(keep(page));
+  if (!page.traffic().after_round) return;
+  // The version is saved. It would show once the old copies have gone, which may take the very reset that
+  // waits for this node.
+  debts_.covered(page.id);
+  frames_.clean(page);
+}
+
 void Release::resume_backlog() {
   for (std::size_t room = saver_.room(); room > 0 && !backlog_.empty(); --room, backlog_.pop_front()) {
     if (Page* page = table_.find(backlog_.front())) {

@@ -25,6 +25,8 @@ class Release {
   bool protect(Page& page);
   /// Saves the result of operations, whose senders have come that far. They show only when `done` is called.
   void save_applied(Page& page, Body body, std::uint32_t interval, std::function<void(Page&)> done);
+  /// Leaves nothing of the page unsaved, for a tenancy that is ending.
+  void vacate(Page& page);
   /// Takes up saves that were put off for want of room.
   void resume_backlog();
 

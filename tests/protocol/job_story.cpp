@@ -14,7 +14,9 @@ Task edit_record(Process& process, std::function<void(JobRecord&)> edit) {
 
 }  // namespace
 
-JobStory::JobStory(std::size_t hosts) : Story(hosts) { cluster().on_start = nullptr; }
+JobStory::JobStory(std::size_t hosts, std::uint64_t resident_limit) : Story(hosts, 1, 1, 1, resident_limit) {
+  cluster().on_start = nullptr;
+}
 
 std::optional<std::uint64_t> JobStory::resume(std::vector<NodeId> nodes) {
   if (nodes.empty()) nodes = {bystanders()[0], bystanders()[1]};

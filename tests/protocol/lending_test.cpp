@@ -78,6 +78,21 @@ TEST(Lending, AcknowledgedStoresAndWritesCanBeReadAfterTheJobHasFailed) {
   }
 }
 
+TEST(Lending, OwnerShortOfMemorySavesAPageThatCameUnsaved) {
+  JobStory story{9, 6};
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(1);
+  Process& heir = *story.ranks[1];
+  ASSERT_TRUE(story.finish(story.begin(heir.touch(Story::word.page, Access::write))));
+  ASSERT_EQ(story.load(*story.ranks[0]), 1U);
+  for (std::uint64_t page = 4; page < 16; ++page) {
+    ASSERT_TRUE(story.finish(story.begin(heir.touch(PageId{page}, Access::read))));
+    story.wait(30ms);
+  }
+  ASSERT_EQ(heir.machine().memory().usable(Story::word.page, Access::read), nullptr);
+  EXPECT_EQ(story.load(heir), 1U);
+}
+
 TEST(Lending, ForfeitedDebtKeepsTheJobFromFinishing) {
   JobStory story;
   ASSERT_EQ(story.resume(), 0U);
@@ -96,6 +111,22 @@ TEST(Lending, KeepersRejoinEndsNoAttemptAndTakesNothingBack) {
   story.lend(2);
   story.rejoin_a_keeper();
   EXPECT_EQ(story.read(story.outside()), 2U);
+  EXPECT_TRUE(story.all_call(story.ranks, call::Barrier{}));
+}
+
+TEST(Lending, RecallWhileASyncWaitsBehindADeadReaderEndsNoAttempt) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(1);
+  const NodeId reader = story.bystanders()[2];
+  ASSERT_EQ(story.load(story.map(reader)), 1U);
+  story.destroy(reader);
+  const auto stored = story.begin(story.ranks[0]->touch(Story::word.page, Access::write));
+  story.wait(10ms);
+  const auto synced = story.begin(story.ranks[0]->call(call::Sync{}));
+  story.rejoin_a_keeper();
+  EXPECT_EQ(story.outcome(synced), Outcome::ok);
+  EXPECT_TRUE(story.finish(stored));
   EXPECT_TRUE(story.all_call(story.ranks, call::Barrier{}));
 }
 
