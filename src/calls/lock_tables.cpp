@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "core/invariant.h"
+
 namespace fdsm {
 namespace {
 
@@ -26,6 +28,7 @@ constexpr std::size_t deaths_offset = entries_per_page * sizeof(Entry);
 
 SharedBytes LockTables::encode(const Table& table) {
   if (table.holders.empty() && table.deaths == Deaths{}) return nullptr;
+  INVARIANT(table.holders.size() <= entries_per_page, "a lock table outgrew its page");
   auto bytes = std::make_shared<PageBytes>();
   static_assert(deaths_offset + sizeof table.deaths == page_size);
   std::memcpy(bytes->data() + deaths_offset, &table.deaths, sizeof table.deaths);
@@ -179,6 +182,8 @@ void LockTables::step(PageId page, Table& table) {
 }
 
 void LockTables::answer(Table& table) {
+  INVARIANT(!table.changed && (!table.unsaved || table.saved_empty),
+            "locks were answered while the keepers had an older table");
   for (const auto& [peer, reply] : std::exchange(table.replies, {})) links_.send(peer, reply);
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/invariant.h"
+
 namespace fdsm {
 
 using Reply = msg::LockReply::Kind;
@@ -31,6 +33,8 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
                                  context_.now - ticket.asked_at, std::exchange(ticket.changed, {})});
   }
   if (ticket.ask != Ask::acquire || !ticket.confirmed || !tenancies_.leased(shard_of(ticket))) return;
+  INVARIANT(ticket.call && tenancy->writer,
+            "a lock was taken for nobody, or by a node whose death would not free it");
   ticket.ask = Ask::reclaim;
   ticket.good_until = tenancy->expiry;
   ticket.rewind = tenancy->view.rewind.number;

@@ -1,9 +1,24 @@
 // A keeper between resets: registrations, evictions and saves.
 #include "keeping/keeper.h"
 
+#include "core/invariant.h"
+
 namespace fdsm {
 
 using State = Registration::State;
+
+namespace {
+
+// Every message reaches its shard through here, so what one breaks is found before the next can use it.
+KeptShard& checked(KeptShard& kept) {
+  INVARIANT(kept.sealed <= kept.promised, "a keeper sealed a generation that it had not promised");
+  INVARIANT(kept.admitted <= kept.joined && kept.joined <= kept.shelf.recorded().generation,
+            "a keeper was admitted to a generation whose record it lacks");
+  INVARIANT(kept.seated_by <= kept.sealed, "a keeper took a seat without sealing");
+  return kept;
+}
+
+}  // namespace
 
 void KeptShard::release(const Tenant& tenant) {
   const auto applicant = applicants.find(tenant.peer);
@@ -37,11 +52,13 @@ Keeper::Keeper(Context& context, Links& links, Directory& directory, const Recov
   directory.follow([this](ShardId id) { follow_view(id); });
 }
 
-KeptShard& Keeper::shard(ShardId id) { return shards_.try_emplace(id, context_.ports.disk).first->second; }
+KeptShard& Keeper::shard(ShardId id) {
+  return checked(shards_.try_emplace(id, context_.ports.disk).first->second);
+}
 
 KeptShard* Keeper::find(ShardId shard) {
   const auto kept = shards_.find(shard);
-  return kept == shards_.end() ? nullptr : &kept->second;
+  return kept == shards_.end() ? nullptr : &checked(kept->second);
 }
 
 void Keeper::follow_view(ShardId id) {

@@ -4,6 +4,8 @@
 
 #include <bit>
 
+#include "core/invariant.h"
+
 namespace fdsm {
 
 Reset::Reset(Context& context, Links& links, Directory& directory, ShardId shard, Generation generation,
@@ -277,6 +279,8 @@ void Reset::try_choosing() {
   // the copies are made.
   mending_.emplace(context_, links_, view_.generation, view_.seats, Mending::Pace::urgent);
   for (const Chosen& chosen : versions) {
+    INVARIANT(chosen.version.generation < view_.generation,
+              "a reset chose a version that is not older than itself");
     append(record_.versions, chosen.page, chosen.version);
     if (static_cast<std::size_t>(std::popcount(chosen.holders)) >= quorum) continue;
     if (chosen.confirmed && (!(leaver_works || cold_ || joint_) || chosen.holders == 0)) {
@@ -315,6 +319,11 @@ msg::Open Reset::opening() const {
 }
 
 void Reset::open() {
+  INVARIANT(view_.generation > base_.generation && view_.rewind.number >= base_.rewind.number,
+            "a reset went back behind the view that it built on");
+  for (const Seat& seat : view_.seats)
+    INVARIANT(std::ranges::count(view_.seats, seat.node, &Seat::node) == 1,
+              "a node was given two seats of one shard");
   view_.opened = true;
   mending_.emplace(context_, links_, view_.generation, view_.seats, Mending::Pace::background);
   for (const Chosen& chosen : std::exchange(thin_, {})) mending_->add(chosen);
