@@ -103,5 +103,23 @@ TEST(Fencing, OwnerWhoseSuccessorSeesItsEndIsNotWaitedFor) {
   }
 }
 
+TEST(Fencing, HeartbeatsDoNotReviveTheCopyOfAReaderThatWasEvicted) {
+  Story story{7};
+  const NodeId writer = story.bystanders()[0];
+  const NodeId evicted = story.bystanders()[1];
+  ASSERT_TRUE(story.write(writer, 1));
+  Process& reader = story.map(evicted);
+  ASSERT_EQ(story.load(reader), 1U);
+  story.fabric().isolate({evicted});
+  ASSERT_TRUE(story.write(writer, 2));
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    return to == evicted && (carries<msg::Invalidate>(batch) || carries<msg::Registered>(batch));
+  });
+  story.fabric().heal();
+  EXPECT_NE(story.load(reader), 1U);
+  story.lose_nothing();
+  EXPECT_EQ(story.load(reader), 2U);
+}
+
 }  // namespace
 }  // namespace fdsm::sim

@@ -33,6 +33,24 @@ TEST(Overlap, PowerCutWhileHalfSavedGoesBackToTheCheckpointBefore) {
   EXPECT_EQ(word_of(story.call_from_outside(call::Read{JobStory::other_word.page}).value().bytes, 0), 1U);
 }
 
+TEST(Overlap, WriteOfAFastRankLeavesASlowRanksStoreInTheCheckpoint) {
+  JobStory story;
+  const std::vector<NodeId> hosts = story.bystanders();
+  ASSERT_EQ(story.resume({hosts[0], hosts[1], hosts[2]}), 0U);
+  ASSERT_TRUE(story.store(*story.ranks[2], 1));
+  story.lose([&hosts](NodeId, NodeId to, const Batch& batch) {
+    return to == hosts[2] && carries<msg::Depart>(batch);
+  });
+  const auto slow = story.begin(story.ranks[2]->call(start_checkpoint(1)));
+  ASSERT_TRUE(story.all_call({story.ranks[0], story.ranks[1]}, start_checkpoint(1)));
+  ASSERT_EQ(story.outcome(story.ranks[1]->write(Story::word, 2)), Outcome::ok);
+  ASSERT_FALSE(slow->has_value());
+  story.lose_nothing();
+  ASSERT_EQ(story.outcome(slow), Outcome::ok);
+  EXPECT_EQ(story.all_call(story.ranks, restore()), 1U);
+  EXPECT_EQ(story.load(*story.ranks[0]), 1U);
+}
+
 TEST(Overlap, LoneCheckpointHasTheWritesThatFollowedOneThatWasNeverSaved) {
   JobStory story;
   half_save(story);
