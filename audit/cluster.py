@@ -1,5 +1,6 @@
 """The audit's programs on the rig's hosts, and what it does to their processes and disks."""
 
+import contextlib
 import random
 import shutil
 import signal
@@ -67,8 +68,10 @@ class Cluster(Hosts):
 
     def freeze_dump(self, dump: Process, name: str) -> list[Process]:
         """Once it has begun to write, so that it reads the rest after a fault."""
-        while not (self.folder / f"{name}.partial").exists() and not dump.has_ended(0.001):
-            pass
+        while not dump.has_ended(0.001):
+            with contextlib.suppress(FileNotFoundError):
+                if (self.folder / f"{name}.partial").stat().st_size:
+                    break
         frozen = dump.descendants()
         send(frozen, signal.SIGSTOP)
         return frozen

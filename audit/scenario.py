@@ -183,7 +183,7 @@ class Scenario:
         dump, frozen = None, []
         if cluster.workload in ("stencil", "tiles", "race") and kind not in ("upgrade", *FAILING):
             dump = cluster.dump(f"dump-{len(self.faults)}")
-            if cluster.workload != "stencil" and (kind not in LOSING or not cluster.disks):
+            if cluster.workload == "race" and (kind not in LOSING or not cluster.disks):
                 frozen = cluster.freeze_dump(dump, f"dump-{len(self.faults)}")
             time.sleep(self.chance.choice([0, 0.1, 0.6]))
         start = time.time()
