@@ -129,6 +129,7 @@ class Cluster(Hosts):
     def kill(self, nodes: list[int]) -> None:
         kill(self.host_processes(nodes) if self.is_job else self.node_processes(nodes))
         for node in nodes if self.disks else []:
+            shutil.copy(self.path(node, "log"), self.log(f"node-{node}-until-{time.time():.0f}"))
             self.disks[node].cut_power()
 
     def bounce(self, nodes: list[int], copy_files: bool) -> None:

@@ -180,14 +180,15 @@ class Scenario:
                 cluster.snapshot(node)
             self.note("snapshot", nodes, start)
             time.sleep(2)
+        harm = kind.removesuffix("-spares")
         dump, frozen = None, []
         if cluster.workload in ("stencil", "tiles", "race") and kind not in ("upgrade", *FAILING):
             dump = cluster.dump(f"dump-{len(self.faults)}")
-            if cluster.workload == "race" and (kind not in LOSING or not cluster.disks):
+            # It would keep a disk from being unmounted.
+            if cluster.workload == "race" and (harm not in LOSING or not cluster.disks):
                 frozen = cluster.freeze_dump(dump, f"dump-{len(self.faults)}")
             time.sleep(self.chance.choice([0, 0.1, 0.6]))
         start = time.time()
-        harm = kind.removesuffix("-spares")
         if kind in FAILING:
             self.aftermath.fail(kind, nodes)
         elif harm in LOSING:
