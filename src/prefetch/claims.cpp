@@ -185,7 +185,8 @@ Time Claims::keep_until(PageId page, const Rival& rival, bool ahead) {
     if (pace_.blocked() && !claim.used) glance(page, claim);
     // A loop may need this page together with the one that it waits for. Keeping only lower ones cannot
     // deadlock.
-    const bool partner = (claim.lingers || !claim.used) && pace_.waits_above(page) && !pace_.stuck();
+    const bool just_before = claim.position + 2 == tracks_[claim.track].reached;
+    const bool partner = (claim.lingers || (!claim.used && just_before)) && pace_.waits_in_later_array(page);
     const bool idle_now = pace_.blocked() && !partner && (!rival.urge.guess || !claim.lingers) &&
                           advice_.view(page).asked == Access::none;
     if (!finished && !idle_now && waited < longest_use) return pace_.next_look();

@@ -6,7 +6,7 @@ namespace {
 constexpr std::size_t most_had = 32768;
 /// A script that was not expected is replayed only so far ahead of the signs that it is the right one.
 constexpr std::size_t first_lead = 16;
-constexpr std::size_t lead_per_hit = 32;
+constexpr std::size_t lead_per_hit = 64;
 constexpr std::size_t most_guesses = 1024;
 
 }  // namespace
@@ -93,7 +93,7 @@ void Follower::follow_streams(PageId page, Access access, const PageView& view) 
   if (view.owned && view.access != Access::none) reach = view.shared ? Reach::own : Reach::unshared;
   const bool local = reach == Reach::unshared;
   const auto [stream, fresh, ahead] =
-      streams_.fault({page, access, view.asked >= access, local,
+      streams_.fault({page, access, view.asked >= access, reach != Reach::anywhere,
                       [&](PageId passed) { return local || used(passed, access); }});
   const std::size_t track = Claims::replay + 1 + stream;
   if (fresh) claims_.end(track);
@@ -106,8 +106,8 @@ bool Follower::used(PageId page, Access access) {
   const PageView view = advice_.view(page);
   const bool guessed = guessed_.erase(page) > 0;
   if (view.asked >= access || (view.access < access && !guessed)) return false;
-  if (!guessed) return true;
-  if (view.access == Access::write && access == Access::write &&
+  if (!guessed || (access == Access::write && view.access != Access::write)) return true;
+  if (access == Access::write &&
       advice_.digest(page) == advice_.digest_of_version(page))
     return false;
   if (const auto position = scripts_.position(page, access)) {

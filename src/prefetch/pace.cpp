@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration shortest_look = 15us;
 constexpr Duration longest_look = 200us;
+constexpr std::uint64_t least_array_pages = 16;
+constexpr Duration usual_fault = 150us;
 constexpr Duration longest_fault = 1500us;
 /// Of a process with more threads at faults, the rest go unnoticed.
 constexpr std::size_t most_faults = 8;
@@ -47,6 +49,13 @@ void Pace::update(bool waiting) {
 bool Pace::stuck() const {
   const Context& context = advice_.context();
   return blocked() && context.now - std::max(blocked_at_, woken_at_) > longest_fault + 4 * context.round_trip;
+}
+
+// Holding on for longer would make the ranks go in single file, whenever the guess is wrong.
+bool Pace::waits_in_later_array(PageId page) const {
+  const Context& context = advice_.context();
+  return blocked() && raw(faults_.front().first) > raw(page) + least_array_pages &&
+         context.now - blocked_at_ < usual_fault + 2 * context.round_trip;
 }
 
 Time Pace::next_look() const {

@@ -18,7 +18,8 @@ class Pace {
   [[nodiscard]] bool blocked() const { return !faults_.empty(); }
   /// It has waited so long for one page that those who wait for its pages may be the cause.
   [[nodiscard]] bool stuck() const;
-  [[nodiscard]] bool waits_above(PageId page) const { return blocked() && faults_.front().first > page; }
+  /// It has only just faulted, on a page that is far above this one.
+  [[nodiscard]] bool waits_in_later_array(PageId page) const;
   [[nodiscard]] Duration ran() const { return ran_; }
   /// When to look again at what it is doing. Each look may interrupt it, so they get rarer as it runs on.
   [[nodiscard]] Time next_look() const;

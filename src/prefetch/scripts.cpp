@@ -1,6 +1,7 @@
 #include "prefetch/scripts.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace fdsm {
@@ -17,7 +18,7 @@ constexpr std::uint8_t longest_idle = 4;
 constexpr std::uint8_t rest_after_fight = 4;
 constexpr int highest_confidence = 2;
 constexpr int highest_recurrence = 16;
-constexpr int most_switches = 2;
+constexpr int most_switches = 4;
 
 }  // namespace
 
@@ -54,8 +55,6 @@ void Scripts::begin() {
   expected_ = previous->second.confidence > 0;
 }
 
-bool Scripts::confirmed() { return std::ranges::any_of(lines(), &Line::needed); }
-
 void Scripts::salvage(std::size_t most_untested) {
   for (Line line : lines()) {
     if (!line.needed()) {
@@ -69,11 +68,14 @@ void Scripts::salvage(std::size_t most_untested) {
 }
 
 bool Scripts::recognise(PageId page, Access access) {
-  if (settled_ || switches_ == most_switches) return false;
   const auto found = latest_.find(key(page, access));
-  if (found == latest_.end() || found->second == current_) return false;
-  settled_ = confirmed();
-  if (settled_) return false;
+  if (switches_ == most_switches || found == latest_.end() || found->second == current_) return false;
+  // Scripts can have pages in common, so one that has been right so far may still be the wrong one.
+  const std::size_t votes = ++votes_[found->second];
+  if (!std::has_single_bit(votes)) return false;
+  const auto needed = static_cast<std::size_t>(std::ranges::count_if(lines(), &Line::needed));
+  if (needed > 0 && votes < std::max<std::size_t>(needed, 4)) return false;
+  votes_.clear();
   ++switches_;
   salvage(scripts_.at(found->second).lines.size());
   load(found->second);
@@ -115,7 +117,8 @@ bool Scripts::revise(Line& line) {
     const unsigned pause = 2U << 2 * line.trust;
     line.until_test = static_cast<std::uint16_t>(pause + random_() % pause);
   } else if (line.fetched && line.until_test > 0) {
-    --line.until_test;
+    // A store that leaves no trace is rare, so one that has never been seen is tested at once.
+    line.until_test = line.access == Access::write && line.trust == 0 ? 0 : line.until_test - 1;
   }
   return line.idle <= longest_idle;
 }
@@ -166,7 +169,8 @@ void Scripts::end() {
   salvaged_.clear();
   load(0);
   novel_.clear();
-  after_meeting_ = settled_ = false;
+  votes_.clear();
+  after_meeting_ = false;
   switches_ = 0;
 }
 

@@ -74,7 +74,6 @@ class Scripts {
     return raw(page) * 2 + (access == Access::write ? 1 : 0);
   }
   void load(std::uint64_t number);
-  [[nodiscard]] bool confirmed();
   /// Of a script that was not this stretch's: keeps what the stretch did need, or may have.
   void salvage(std::size_t most_untested);
   /// False if the line is to go.
@@ -94,7 +93,7 @@ class Scripts {
   std::vector<Line> salvaged_;
   bool after_meeting_ = false;
   int switches_ = 0;
-  bool settled_ = false;
+  std::map<std::uint64_t, std::size_t> votes_;  ///< Faults that other scripts would have foreseen.
   bool expected_ = false;
 
   std::uint64_t previous_ = 0;

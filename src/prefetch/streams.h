@@ -31,7 +31,7 @@ class Streams {
     PageId page{};
     Access access = Access::read;
     bool foreseen = true;  ///< The page has been asked for. If not, the last stretch was cut short.
-    bool local = false;    ///< No other node has the page, so the guesses that follow will harm nobody.
+    bool local = false;    ///< The guesses that follow will keep to this node's own pages.
     /// For each page that the stream has passed since its last fault. False if the process cannot have used
     /// it.
     std::function<bool(PageId)> passed = [](PageId) { return true; };

@@ -32,8 +32,8 @@ std::optional<PageId> Updates::settle() {
   if (!loaded_) return std::nullopt;
   // A page that has gone again shows nothing, and one that is still on its way is another thread's.
   const bool writable = advice_.view(*loaded_).access == Access::write;
-  if (foreseen_ && (!writable || advice_.digest(*loaded_) != advice_.digest_of_version(*loaded_)))
-    return confirm();
+  if (foreseen_ && !writable) return loaded_.reset(), std::nullopt;
+  if (foreseen_ && advice_.digest(*loaded_) != advice_.digest_of_version(*loaded_)) return confirm();
   streak_ = 0;
   pages_.erase(*std::exchange(loaded_, std::nullopt));
   return std::nullopt;
