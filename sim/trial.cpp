@@ -19,16 +19,14 @@ Settings choose_settings(Random& random, std::size_t hosts) {
   if (random.percent(50)) settings.replace_after = 2 * settings.lease;
   if (random.percent(20)) settings.resident_limit = random.between(4, 12);
   if (random.percent(20)) settings.dirty_limit = random.between(2, 4);
-  settings.tuning = {
-      .routing = random.one_of({Routing::hints, Routing::hints, Routing::reversal, Routing::home}),
-      .ship_operations = random.percent(75),
-      .combine_operations = random.percent(85),
-      .pass_by = random.percent(85),
-      .invalidation_tree = random.percent(75),
-      .relay_reads = random.percent(75),
-      .reclaim = random.percent(85),
-      .prefetch = random.percent(75),
-      .hold = random.one_of<Duration>({0us, 20us, 20us, 1ms})};
+  settings.tuning = {.ship_operations = random.percent(75),
+                     .combine_operations = random.percent(85),
+                     .pass_by = random.percent(85),
+                     .invalidation_tree = random.percent(75),
+                     .relay_reads = random.percent(75),
+                     .reclaim = random.percent(85),
+                     .prefetch = random.percent(75),
+                     .hold = random.one_of<Duration>({0us, 20us, 20us, 1ms})};
   // The defaults are far above what a few hosts reach.
   settings.crowd = random.one_of<std::size_t>({1, 2, 3, 24});
   settings.tolerated_waste = random.one_of({0, 1, 16});
@@ -107,11 +105,11 @@ class Trial {
   void boot() {
     const Settings& settings = cluster_.settings();
     const Tuning& tuning = settings.tuning;
-    world_.trace(
-        "weather {} load {} hosts {} pages {} lease {} resident {} dirty {} routing {} ship {} prefetch {}",
-        raw(weather_), raw(load_), cluster_.size(), settings.block_pages, seconds(lease_),
-        settings.resident_limit, settings.dirty_limit, raw(tuning.routing), tuning.ship_operations,
-        tuning.prefetch);
+    world_.trace("weather {} load {} hosts {} pages {} lease {} resident {} dirty {} ship {} prefetch {}",
+                 raw(weather_), raw(load_), cluster_.size(), settings.block_pages, seconds(lease_),
+                 settings.resident_limit, settings.dirty_limit, tuning.ship_operations, tuning.prefetch);
+    cluster_.random_advice = random_.percent(25);
+    world_.trace("random advice {}", cluster_.random_advice);
     cluster_.turn_delay = random_.one_of<Duration>({2us, 20us, 200us});
     Conditions& conditions = cluster_.fabric().conditions;
     conditions.latency = random_.one_of<Duration>({20us, 100us, 500us});

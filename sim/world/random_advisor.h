@@ -20,7 +20,9 @@ class RandomAdvisor final : public Advisor {
     advice_.want(first, access, random_.percent(50));
   }
   void pause(ProcessId /*process*/, bool /*at_meeting*/) override { guess(); }
-  void leave_meeting(ProcessId /*process*/, std::uint64_t /*meeting*/) override { guess(); }
+  void leave_meeting(ProcessId /*process*/, std::uint64_t /*meeting*/, std::uint32_t /*site*/) override {
+    guess();
+  }
   void forget(ProcessId /*process*/) override {}
   Time advance() override { return never; }
 

@@ -2,6 +2,7 @@
 #include <cstdlib>
 
 #include "client/attachment.h"
+#include "client/call_site.h"
 #include "client/caller.h"
 #include "client/interposed.h"
 
@@ -105,7 +106,7 @@ int fdsm_map(fdsm_t* dsm, void** base) {
 }
 
 int fdsm_sync(fdsm_t* dsm) { return make(dsm, call::Sync{}); }
-int fdsm_barrier(fdsm_t* dsm) { return make(dsm, call::Barrier{}); }
+int fdsm_barrier(fdsm_t* dsm) { return make(dsm, call::Barrier{.site = call_site()}); }
 
 int fdsm_lock(fdsm_t* dsm, uint32_t id) { return make(dsm, call::Lock{{LockSpace::program, id}}); }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "arrays/array.h"
+#include "client/call_site.h"
 #include "client/deadline.h"
 #include "client/handle.h"
 #include "collective/elements.h"
@@ -40,7 +41,7 @@ int carry(fdsm_t* dsm, const Purpose& whole, std::span<std::byte> data) {
       return fail(Outcome::unknown, "timed out; call it again to finish it");
     const std::span rest = data.subspan(dsm->pieces_done * step);
     const std::span piece = rest.first(std::min(step, rest.size()));
-    call::Barrier meeting{whole};
+    call::Barrier meeting{.purpose = whole, .site = call_site()};
     meeting.purpose.part = static_cast<std::uint32_t>(dsm->pieces_done);
     meeting.purpose.bytes = static_cast<std::uint32_t>(piece.size());
     if (!broadcasts || is_root) meeting.values.assign(piece.begin(), piece.end());

@@ -59,7 +59,7 @@ class Advisor {
   virtual void hint(PageId first, std::uint64_t pages, Access access) = 0;
   /// The process synchronises with others, so it has finished with its pages for now.
   virtual void pause(ProcessId process, bool at_meeting) = 0;
-  virtual void leave_meeting(ProcessId process, std::uint64_t meeting) = 0;
+  virtual void leave_meeting(ProcessId process, std::uint64_t meeting, std::uint32_t site) = 0;
   virtual void forget(ProcessId process) = 0;
   /// Returns when it should be called again, at the latest.
   virtual Time advance() = 0;

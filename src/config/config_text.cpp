@@ -16,19 +16,19 @@ namespace {
 constexpr std::size_t longest_description = 16 << 20;  // 256 bytes for each of the most hosts.
 constexpr std::size_t most_dots = 256;
 
-constexpr std::array<std::string_view, 3> routing_names{"hints", "reversal", "home"};
-constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 11> switches{{
+constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 12> switches{{
     {"ship_operations", &Tuning::ship_operations},
     {"combine_operations", &Tuning::combine_operations},
     {"pass_by", &Tuning::pass_by},
     {"invalidation_tree", &Tuning::invalidation_tree},
     {"relay_reads", &Tuning::relay_reads},
     {"reclaim", &Tuning::reclaim},
-    {"early_saves", &Tuning::early_saves},
     {"shared_memory", &Tuning::shared_memory},
     {"seat_writers", &Tuning::seat_writers},
     {"compress", &Tuning::compress},
     {"prefetch", &Tuning::prefetch},
+    {"replay", &Tuning::replay},
+    {"turns", &Tuning::turns},
 }};
 
 template <class T, class Parsed>
@@ -73,6 +73,11 @@ Result<> set_cluster(ClusterConfig& config, std::string_view name, std::string_v
       "[[host]] and [tuning]");
 }
 
+// Clusters of 0.1.0 may name two switches that are gone.
+Result<> set_stored_tuning(Tuning& tuning, std::string_view name, std::string_view value) {
+  return name == "routing" || name == "early_saves" ? Result<>{} : set_tuning(tuning, name, value);
+}
+
 Result<std::string> text_of(const toml::node& node) {
   if (const auto* value = node.as_string()) return value->get();
   if (const auto* value = node.as_integer()) return fmt::to_string(value->get());
@@ -91,7 +96,7 @@ class Reader {
       if (name == "host") {
         FDSM_TRY(read_hosts(config.hosts, node));
       } else if (name == "tuning") {
-        FDSM_TRY(read_table(config.tuning, node, set_tuning));
+        FDSM_TRY(read_table(config.tuning, node, set_stored_tuning));
       } else {
         FDSM_TRY(read_value(config, name, node, set_cluster));
       }
@@ -181,8 +186,6 @@ std::string quoted(const std::string& text) {
 std::string changed_tuning(const Tuning& tuning) {
   const Tuning usual;
   std::string text;
-  if (tuning.routing != usual.routing)
-    text += fmt::format("routing = \"{}\"\n", routing_names[raw(tuning.routing)]);
   if (tuning.hold != usual.hold) text += fmt::format("hold = \"{}\"\n", format_duration(tuning.hold));
   for (const auto& [name, member] : switches) {
     if (tuning.*member != usual.*member) text += fmt::format("{} = {}\n", name, tuning.*member);
@@ -193,19 +196,13 @@ std::string changed_tuning(const Tuning& tuning) {
 }  // namespace
 
 Result<> set_tuning(Tuning& tuning, std::string_view name, std::string_view value) {
-  std::vector<std::string_view> known{"routing", "hold"};
+  std::vector<std::string_view> known{"hold"};
   for (const auto& [candidate, member] : switches) {
     if (name == candidate) return assign(tuning.*member, parse_bool(value));
     known.push_back(candidate);
   }
   if (name == "hold") return assign(tuning.hold, parse_duration(value));
-  if (name != "routing") return fail(fmt::format("no such switch; there are {}", fmt::join(known, ", ")));
-  const auto* found = std::ranges::find(routing_names, value);
-  if (found == routing_names.end()) {
-    return fail(fmt::format("\"{}\" is none of {}", value, fmt::join(routing_names, ", ")));
-  }
-  tuning.routing = static_cast<Routing>(found - routing_names.begin());
-  return {};
+  return fail(fmt::format("no such switch; there are {}", fmt::join(known, ", ")));
 }
 
 Result<ClusterConfig> parse_cluster(std::string_view text, const std::string& origin) {

@@ -58,6 +58,7 @@ struct Unlock {
 struct Barrier {
   Purpose purpose;
   std::vector<std::byte> values;  ///< Empty in a broadcast, except from its root.
+  std::uint32_t site = 0;         ///< Where in the program it is made. Only a hint.
 };
 /// Takes a checkpoint, starts one, or goes back to the last and answers with its step, as the purpose says.
 /// Every rank makes the same call. A checkpoint is invalid if the process holds a program's lock. Once it is

@@ -19,15 +19,8 @@ struct Host {
   return edition;
 }
 
-enum class Routing : std::uint8_t {
-  hints,     ///< A node's own hint when that has proved right, with the steward as a shortcut.
-  reversal,  ///< Li and Hudak's: each node that forwards a request for the page points to its sender.
-  home,      ///< Always through the steward.
-};
-
 /// Switches whose worth the benchmarks measure. None of them affects a promise.
 struct Tuning {
-  Routing routing = Routing::hints;
   bool ship_operations = true;
   bool combine_operations = true;
   bool pass_by = true;  ///< Calls with poor locality take no copies and move no pages.
@@ -35,7 +28,8 @@ struct Tuning {
   bool relay_reads = true;
   bool reclaim = true;
   bool prefetch = true;
-  bool early_saves = true;
+  bool replay = true;  ///< Prefetching also repeats what a process needed between the same two meetings.
+  bool turns = true;   ///< Processes that fight over pages keep them all for a while, in turn.
   bool seat_writers = true;   ///< See keeping/seating.h.
   bool shared_memory = true;  ///< Between nodes of one address, in place of TCP.
   bool compress = true;       ///< Batches for other machines.

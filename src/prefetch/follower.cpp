@@ -34,7 +34,7 @@ void Follower::fault(PageId page, Access access, bool may_write) {
   if (had_.size() >= most_had) had_.clear();
   guessed_.erase(page);
   const Access had = std::exchange(had_[page], std::max(had_[page], wanted));
-  if (wanted == Access::write) turns_.fault(page, had == wanted);
+  if (wanted == Access::write && advice_.context().settings.tuning.turns) turns_.fault(page, had == wanted);
   const bool scripted = follow_script(page, access, view);
   if (!scripted && had == Access::none && ticket() == 0 && !(view.copy && pushes_.handles(page)))
     follow_streams(page, wanted, view);
@@ -59,7 +59,8 @@ bool Follower::pushed(PageId page, Access access) const {
 }
 
 void Follower::record(PageId page, Access access) {
-  if (!pushed(page, access)) scripts_.add(page, access, claims_.reached(Claims::replay));
+  if (advice_.context().settings.tuning.replay && !pushed(page, access))
+    scripts_.add(page, access, claims_.reached(Claims::replay));
 }
 
 bool Follower::follow_script(PageId page, Access access, const PageView& view) {
@@ -107,9 +108,7 @@ bool Follower::used(PageId page, Access access) {
   const bool guessed = guessed_.erase(page) > 0;
   if (view.asked >= access || (view.access < access && !guessed)) return false;
   if (!guessed || (access == Access::write && view.access != Access::write)) return true;
-  if (access == Access::write &&
-      advice_.digest(page) == advice_.digest_of_version(page))
-    return false;
+  if (access == Access::write && advice_.digest(page) == advice_.digest_of_version(page)) return false;
   if (const auto position = scripts_.position(page, access)) {
     scripts_.lines()[*position].used = true;
   } else {
@@ -157,11 +156,11 @@ void Follower::pause(bool at_meeting) {
   guessed_.clear();
 }
 
-void Follower::leave_meeting() {
+void Follower::leave_meeting(std::uint32_t site) {
   // Its other threads may have gone on faulting.
   if (!had_.empty()) pause(true);
   pace_.resume();
-  scripts_.begin();
+  scripts_.begin(site);
   begin_replay();
 }
 

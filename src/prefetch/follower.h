@@ -29,7 +29,7 @@ class Follower {
 
   void fault(PageId page, Access access, bool may_write);
   void pause(bool at_meeting);
-  void leave_meeting();
+  void leave_meeting(std::uint32_t site);
   /// Asks for pages until the window is full.
   void fetch();
   Time advance();

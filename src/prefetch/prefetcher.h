@@ -12,7 +12,7 @@ class Prefetcher final : public Advisor {
   void fault(ProcessId process, PageId page, Access access, bool may_write) override;
   void hint(PageId first, std::uint64_t pages, Access access) override;
   void pause(ProcessId process, bool at_meeting) override;
-  void leave_meeting(ProcessId process, std::uint64_t meeting) override;
+  void leave_meeting(ProcessId process, std::uint64_t meeting, std::uint32_t site) override;
   void forget(ProcessId process) override;
   Time advance() override;
   [[nodiscard]] Urge urge() const override;

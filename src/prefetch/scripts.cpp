@@ -46,13 +46,19 @@ void Scripts::load(std::uint64_t number) {
   }
 }
 
-void Scripts::begin() {
-  after_meeting_ = true;
-  ++gap_;
-  const auto previous = scripts_.find(previous_);
-  if (previous == scripts_.end() || previous->second.gap != gap_) return;
-  load(previous->second.next);
-  expected_ = previous->second.confidence > 0;
+void Scripts::begin(std::uint32_t site) {
+  if (sites_.size() > most_scripts) sites_.clear();
+  site_ = std::uint64_t{site} + 1;
+  Site& here = sites_[site_];
+  ++here.gap;
+  const auto found = scripts_.find(here.previous);
+  if (found == scripts_.end()) return;
+  const Script& previous = found->second;
+  // With nothing to go by, the same again is likeliest.
+  if (previous.gap == 0 && here.gap == 1) return load(here.previous);
+  if (previous.gap != here.gap) return;
+  load(previous.next);
+  expected_ = previous.confidence > 0;
 }
 
 void Scripts::salvage(std::size_t most_untested) {
@@ -68,7 +74,7 @@ void Scripts::salvage(std::size_t most_untested) {
 }
 
 bool Scripts::recognise(PageId page, Access access) {
-  const auto found = latest_.find(key(page, access));
+  const auto found = latest_.find({site_, key(page, access)});
   if (switches_ == most_switches || found == latest_.end() || found->second == current_) return false;
   // Scripts can have pages in common, so one that has been right so far may still be the wrong one.
   const std::size_t votes = ++votes_[found->second];
@@ -132,7 +138,7 @@ bool Scripts::mistaken() {
       recurrence_ =
           std::clamp(recurrence_ + (line.needed() ? 1 : -1), -highest_recurrence, highest_recurrence);
     needed += line.needed() ? 1 : 0;
-    refuted += !line.needed() && (line.absent || (line.fetched && line.changes)) ? 1 : 0;
+    refuted += !line.needed() && line.trust > 0 && (line.absent || (line.fetched && line.changes)) ? 1 : 0;
   }
   return refuted > needed || (2 * novel_.size() > lines().size() && novel_.size() > 2 * needed);
 }
@@ -157,35 +163,36 @@ void Scripts::end() {
       kept.push_back(line);
     }
   }
-  if (current_ != 0 || kept.size() >= (after_meeting_ ? 1 : shortest_aside)) {
+  if (current_ != 0 || kept.size() >= (site_ != 0 ? 1 : shortest_aside)) {
     const std::uint64_t number = current_ != 0 ? current_ : ++clock_;
     std::ranges::stable_sort(kept, {}, &Line::place);
     kept.resize(std::min(kept.size(), longest_script));
     store(number, std::move(kept));
-    if (after_meeting_) link(number);
-  } else if (was_mistaken && after_meeting_) {
+    if (site_ != 0) link(number);
+  } else if (was_mistaken && site_ != 0) {
     link(0);
   }
   salvaged_.clear();
   load(0);
   novel_.clear();
   votes_.clear();
-  after_meeting_ = false;
+  site_ = 0;
   switches_ = 0;
 }
 
 void Scripts::store(std::uint64_t number, std::vector<Line> lines) {
   const auto unlist = [&](std::uint64_t from) {
     for (const Line& line : scripts_[from].lines) {
-      const auto found = latest_.find(key(line.page, line.access));
+      const auto found = latest_.find({scripts_[from].site, key(line.page, line.access)});
       if (found != latest_.end() && found->second == from) latest_.erase(found);
     }
     size_ -= scripts_[from].lines.size();
   };
   unlist(number);
-  for (const Line& line : lines) latest_[key(line.page, line.access)] = number;
+  for (const Line& line : lines) latest_[{site_, key(line.page, line.access)}] = number;
   size_ += lines.size();
   scripts_[number].lines = std::move(lines);
+  scripts_[number].site = site_;
   scripts_[number].used_at = ++clock_;
   while (size_ > most_lines || scripts_.size() > most_scripts) {
     const auto oldest =
@@ -197,19 +204,19 @@ void Scripts::store(std::uint64_t number, std::vector<Line> lines) {
 
 // The way out of a loop is taken once, and must not replace the way round it.
 void Scripts::link(std::uint64_t number) {
-  if (const auto found = scripts_.find(previous_); found != scripts_.end()) {
+  Site& here = sites_[site_];
+  if (const auto found = scripts_.find(here.previous); found != scripts_.end()) {
     Script& previous = found->second;
-    if (previous.next == number && previous.gap == gap_) {
+    if (previous.next == number && previous.gap == here.gap) {
       previous.confidence = std::min(previous.confidence + 1, highest_confidence);
     } else if (previous.confidence-- == 0) {
       previous.next = number;
-      previous.gap = gap_;
+      previous.gap = here.gap;
       previous.confidence = 0;
     }
   }
   if (number == 0) return;
-  previous_ = number;
-  gap_ = 0;
+  here = {.previous = number};
 }
 
 }  // namespace fdsm

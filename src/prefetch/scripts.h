@@ -48,8 +48,8 @@ class Scripts {
   /// The script has often followed the last one, so it need not prove itself as it goes.
   [[nodiscard]] bool expected() const { return expected_; }
 
-  /// A stretch begins after a meeting, with the script that is expected.
-  void begin();
+  /// A stretch begins after a meeting at that place in the program, with the script that is expected there.
+  void begin(std::uint32_t site);
   /// True if this fault, which is not in the script, shows that the stretch is another's. That one has then
   /// begun.
   bool recognise(PageId page, Access access);
@@ -62,9 +62,15 @@ class Scripts {
 
  private:
   using Key = std::uint64_t;
+  /// One place in the program may go round several scripts, as when it swaps two arrays.
+  struct Site {
+    std::uint64_t previous = 0;
+    std::uint64_t gap = 0;  ///< Meetings there since that script.
+  };
   struct Script {
+    std::uint64_t site = 0;
     std::vector<Line> lines;
-    std::uint64_t next = 0;  ///< The script that comes `gap` meetings after this one.
+    std::uint64_t next = 0;  ///< The script that comes `gap` meetings at its site after this one.
     std::uint64_t gap = 0;
     int confidence = 0;
     std::uint64_t used_at = 0;
@@ -83,7 +89,9 @@ class Scripts {
   void link(std::uint64_t number);
 
   std::map<std::uint64_t, Script> scripts_;
-  boost::unordered_flat_map<Key, std::uint64_t> latest_;  ///< The script that last had such a line.
+  /// The script of that site that last had such a line.
+  boost::unordered_flat_map<std::pair<std::uint64_t, Key>, std::uint64_t> latest_;
+  std::map<std::uint64_t, Site> sites_;
   std::size_t size_ = 0;
   std::uint64_t clock_ = 0;
 
@@ -91,13 +99,11 @@ class Scripts {
   boost::unordered_flat_map<Key, std::uint32_t> positions_;
   std::vector<Line> novel_;
   std::vector<Line> salvaged_;
-  bool after_meeting_ = false;
+  std::uint64_t site_ = 0;  ///< Zero unless the stretch began with a meeting.
   int switches_ = 0;
   std::map<std::uint64_t, std::size_t> votes_;  ///< Faults that other scripts would have foreseen.
   bool expected_ = false;
 
-  std::uint64_t previous_ = 0;
-  std::uint64_t gap_ = 0;
   int recurrence_ = 0;  ///< Not negative if most pages that faulted once have been needed again.
   std::minstd_rand random_;
 };

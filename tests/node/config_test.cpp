@@ -30,7 +30,8 @@ TEST_F(Config, ComesBackFromItsFile) {
   config.hosts.push_back({.address = "::1", .port = 9, .retired = true, .lost = true});
   config.memory_limit = 3 << 20;
   config.lease = 250ms;
-  ASSERT_TRUE(set_tuning(config.tuning, "routing", "home"));
+  ASSERT_TRUE(set_tuning(config.tuning, "replay", "false"));
+  EXPECT_FALSE(set_tuning(config.tuning, "routing", "home"));
   ASSERT_TRUE(set_tuning(config.tuning, "prefetch", "false"));
   ASSERT_TRUE(save_cluster(folder, config));
 
@@ -40,7 +41,7 @@ TEST_F(Config, ComesBackFromItsFile) {
   const Settings settings = loaded.core_settings(NodeId{0});
   EXPECT_EQ(settings.lease, 250ms);
   EXPECT_EQ(settings.resident_limit, 768);
-  EXPECT_EQ(settings.tuning.routing, Routing::home);
+  EXPECT_FALSE(settings.tuning.replay);
   EXPECT_FALSE(settings.tuning.prefetch);
   const std::vector<Host> hosts = loaded.core_hosts();
   EXPECT_EQ(hosts[0].domain, hosts[2].domain);
@@ -74,7 +75,8 @@ TEST_F(Config, AMistakeIsNamedWithItsLine) {
   EXPECT_THAT(with("\"disk\"", "\"tape\""), HasSubstr("c.toml:4: durability: \"tape\""));
   EXPECT_THAT(with("port =", "port = 70000 #"), HasSubstr("port: \"70000\" is not a number from 1 to 65535"));
   EXPECT_THAT(with("port =", "# port ="), HasSubstr("c.toml:13: a host needs an address and a port"));
-  EXPECT_THAT(with("[[host]]", "[tuning]\nrouting = 'fast'\n[[host]]"), HasSubstr("none of hints"));
+  EXPECT_THAT(with("[[host]]", "[tuning]\nrouting = 'home'\nearly_saves = false\nreplay = 'fast'\n[[host]]"),
+              HasSubstr("neither true nor false"));
 }
 
 TEST_F(Config, ImpossibleClustersAreRefused) {
