@@ -7,7 +7,7 @@ from itertools import compress, cycle
 
 import history as h
 from cluster import Cluster
-from fdsm_rig.system import Word, attempt, kill, require, send
+from fdsm_rig.system import Word, attempt, eventually, kill, require, send
 from report import Promise, Report
 
 FAILURE_STATUS = 3  # Of the rank that finds the file `fail`.
@@ -50,9 +50,15 @@ class Aftermath:
             (cluster.folder / "fail").touch()
             statuses = {launcher.wait("a launcher whose rank failed") for launcher in launchers}
             self.report.expect(Promise.RECOVERY, statuses == {FAILURE_STATUS}, f"it ended with {statuses}")
+        elif kind == "fail-by-restarts":
+            def have_given_up() -> bool:
+                kill([rank for node in nodes for rank in cluster.ranks_on(node)][:1])
+                return all(launcher.has_ended() for launcher in launchers)
+
+            eventually(have_given_up, "the job used up its restarts", interval=0.002)
         elif kind == "fail-abandoned":
             send([*launchers, *cluster.node_processes(victims)], signal.SIGSTOP)
-            kill([*launchers, *cluster.ranks(nodes)])
+            kill([*launchers, *cluster.below_programs(nodes)])
         cluster.kill(nodes if kind == "fail-in-the-dark" else victims)
         for node in victims:
             cluster.wipe(node)

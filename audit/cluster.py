@@ -108,10 +108,9 @@ class Cluster(Hosts):
 
     def clients(self, nodes: list[int]) -> list[Process]:
         onlookers = [self.onlookers[node] for node in nodes if node in self.onlookers]
-        return self.ranks(nodes) + [process for parent in onlookers for process in parent.descendants()]
+        return self.below_programs(nodes) + [child for parent in onlookers for child in parent.descendants()]
 
-    def ranks(self, nodes: list[int]) -> list[Process]:
-        """Or the processes of the mixed load."""
+    def below_programs(self, nodes: list[int]) -> list[Process]:
         programs = dict.fromkeys(self.programs[node] for node in nodes)
         below = [process for program in programs for process in program.descendants()]
         if self.is_job and self.layout.machines == 1:
@@ -120,8 +119,9 @@ class Cluster(Hosts):
         not_clients = {process.pid for process in self.node_processes(nodes)}
         return [process for process in below if process.pid not in not_clients]
 
-    def has_rank(self, node: int) -> bool:
-        return any(Process.named_in(file, self.path(node, "socket")) for file in self.dir.glob("rank-*.pid"))
+    def ranks_on(self, node: int) -> list[Process]:
+        found = (Process.named_in(file, self.path(node, "socket")) for file in self.dir.glob("rank-*.pid"))
+        return [rank for rank in found if rank]
 
     def host_processes(self, nodes: list[int]) -> list[Process]:
         return [self.programs[node] for node in nodes] + self.node_processes(nodes) + self.clients(nodes)

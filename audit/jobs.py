@@ -9,7 +9,7 @@ from report import Promise, Report
 from safety import highest_before
 from stamps import Stamps
 
-FAILING = ("fail-abandoned", "fail-by-exit", "fail-in-the-dark")  # See aftermath.py.
+FAILING = ("fail-abandoned", "fail-by-exit", "fail-in-the-dark", "fail-by-restarts")  # See aftermath.py.
 ENDING = ("stop-all", "upgrade", *FAILING)  # They end every launcher, and so the job. Another then starts.
 SPARING = ("kill-spares", "wipe-spares", "cut-spares")  # They strike only hosts that have no rank.
 SETTLING = 2 * h.SECOND  # No fault follows another this soon.

@@ -117,8 +117,8 @@ int inspect(History& history, const char* socket) {
 int meddle(History& history, const char* socket) {
   const Outsider self(socket, false);
   fdsm_set_timeout(self.dsm, patience_seconds * 1000);
-  history.call(Kind::meddling, 0, 0, [&](Record&) { return fdsm_lock(self.dsm, race::lock); });
   history.call(Kind::meddling, 1, 0, [&](Record&) { return fdsm_checkpoint(self.dsm, 0); });
+  history.call(Kind::meddling, 0, 0, [&](Record&) { return fdsm_lock(self.dsm, race::lock); });
   return fdsm_detach(self.dsm);
 }
 

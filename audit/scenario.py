@@ -12,7 +12,7 @@ from aftermath import Aftermath
 from check import check_files
 from cluster import Cluster
 from fdsm_rig.layout import Layout
-from fdsm_rig.system import IS_ROOT, eventually, send, starved
+from fdsm_rig.system import IS_ROOT, Process, eventually, kill, send, starved
 from history import CHECKPOINT, SECOND, Fault, read_history
 from jobs import ENDING, FAILING, SPARING
 from reach import Reach
@@ -26,10 +26,10 @@ VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back
            "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
            "pause-and-kill": 2, "stop-all": 2, "fill": 2, "kill-node": 2, "kill-under-pause": 2,
            "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6, "kill-twice": 2,
-           "mute-and-kill": 1, "roll": 7, "fray": 1, "stay-away": 2,
+           "mute-and-kill": 1, "roll": 7, "fray": 1, "stay-away": 2, "kill-in-restart": 2,
            **dict.fromkeys([*FAILING, *SPARING], 2)}
 LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill",
-          "wipe-in-turn", "mute-and-kill", "roll", "upgrade", "stay-away")
+          "wipe-in-turn", "mute-and-kill", "roll", "upgrade", "stay-away", "kill-in-restart")
 UNDER_PAUSE = ("kill-under-pause", "kill-and-copy", "kill-twice")  # The programs outlive their node.
 # Two hosts at a time, as soon as the cluster is healthy. If it said so too early, the last copies would go.
 IN_TURN = {"wipe-in-turn": "wipe", "roll": "kill"}
@@ -110,7 +110,7 @@ class Scenario:
             for _ in range(2):
                 pulse.unlink(missing_ok=True)
                 eventually(pulse.exists, "the job took a checkpoint")
-            idle = [node for node in self.nodes if not self.cluster.has_rank(node)]
+            idle = [node for node in self.nodes if not self.cluster.ranks_on(node)]
             return idle if len(idle) == len(self.nodes) - self.layout.ranks else None
 
         return eventually(spares, "each rank had a node of its own")
@@ -131,7 +131,7 @@ class Scenario:
 
     def harm(self, allowed: list[str]) -> None:
         possible = {"stop-all": self.durability == "disk", "fill": bool(self.cluster.disks),
-                    "starve": IS_ROOT, "starve-and-cut": IS_ROOT}
+                    "starve": IS_ROOT, "starve-and-cut": IS_ROOT, "kill-in-restart": self.cluster.is_job}
         races = self.cluster.workload == "race"
         possible |= dict.fromkeys(SPARING, races)
         possible |= dict.fromkeys(FAILING, races and self.durability == "disk")
@@ -238,6 +238,13 @@ class Scenario:
             time.sleep(seconds + 2)
             for node in nodes:
                 cluster.disks[node].make_room()
+        if kind == "kill-in-restart":  # Before the new ranks restore, or while they do.
+            def ranks() -> list[Process]:
+                return [rank for node in self.nodes for rank in cluster.ranks_on(node)]
+
+            kill(eventually(ranks, "ranks ran"))
+            eventually(ranks, "the job restarted", interval=0.002)
+            time.sleep(seconds / 40)
         if kind == "pause-and-kill":
             send(cluster.node_processes(nodes), signal.SIGSTOP)
             time.sleep(0.5)
