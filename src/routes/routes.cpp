@@ -209,6 +209,7 @@ void Routes::stamp(Batch& batch, Path path) {
   batch.via = path.hop;
   batch.number = batch.trial ? route.next_number : route.next_number++;
   batch.echoes = route.arrivals;
+  batch.tip = context_.now < recommend_until_ ? good_relay_.value_or(context_.self.node) : context_.self.node;
   batch.keeps_rounds = rounds_.active();
   if (batch.wants_answer) route[path.way].note_sent(batch.number, context_.now);
   if (path.way != Way::direct) route.carried_at = context_.now;
@@ -234,6 +235,12 @@ void Routes::take_arrival(const Batch& batch) {
   if (relayed) route.relayed_at = now;
   // The relay that it has settled on works its way, and is a good first guess for ours.
   if (relayed) good_relay_ = batch.via;
+  // Where one host joins two halves, the first to find it spare the rest the search.
+  if (batch.tip != route.peer && batch.tip != context_.self.node && searches_ > 0 &&
+      now >= recommend_until_ && now >= next_tip_at_) {
+    good_relay_ = batch.tip;
+    next_tip_at_ = now + context_.timing.resend;
+  }
   if (batch.prompt && (batch.way != Way::direct || !route.way_back))
     route.way_back = {reverse(batch.way), batch.way == Way::direct ? route.peer : batch.via};
 }
@@ -246,8 +253,10 @@ void Routes::take_echoes(const Batch& batch) {
     if (way == Way::direct) route.connected_until = context_.now + connection_life;
     if (way != Way::relay || batch.echoes.relay == context_.self.node) continue;
     route.relay = batch.echoes.relay;
-    if (route[Way::direct].echoed < number && route.search.stepped_at + context_.timing.lease > context_.now)
-      good_relay_ = route.relay;
+    if (route[Way::direct].echoed >= number || context_.now - route.search.stepped_at > context_.timing.lease)
+      continue;
+    recommend_until_ = context_.now + context_.timing.lease;
+    good_relay_ = route.relay;
   }
 }
 

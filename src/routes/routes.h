@@ -137,6 +137,8 @@ class Routes {
   std::size_t searches_ = 0;          ///< That began lately.
   Time wary_until_{};                 ///< Until then, a way that is not known to work starts out in a race.
   std::optional<NodeId> good_relay_;  ///< The last that was needed and worked, to or from any node.
+  Time recommend_until_{};
+  Time next_tip_at_{};
 };
 
 }  // namespace fdsm
