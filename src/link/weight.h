@@ -11,6 +11,7 @@ inline constexpr std::size_t header_weight = 180;
   constexpr std::size_t fields = 100;
   constexpr std::size_t entry = 28;
   const auto page = [](const SharedBytes& bytes) { return bytes ? page_size : 0; };
+  const auto values = [](const Tally& tally) { return tally.partials.size() * tally.first.purpose.bytes; };
   return std::visit(
       [&](const auto& kind) {
         std::size_t sum = fields;
@@ -29,6 +30,8 @@ inline constexpr std::size_t header_weight = 180;
         if constexpr (std::same_as<Kind, msg::Reclaimed>) sum += entry * kind.current.size();
         if constexpr (std::same_as<Kind, msg::Recalled>) sum += entry * kind.released.size();
         if constexpr (std::same_as<Kind, msg::Released>) sum += entry * kind.tenants.size();
+        if constexpr (std::same_as<Kind, msg::Arrive>) sum += values(kind.tally);
+        if constexpr (std::same_as<Kind, msg::Depart>) sum += values(kind.whole);
         if constexpr (requires { kind.operations; }) {
           for (const Operation& operation : kind.operations) sum += entry + operation.data.size();
         }
