@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from .mpi import mpirun
 from .rig import Failed, Figures, Rig, children_cpu_seconds, last_with, parse_figures, wait_figures
 
 RANKS = 16
@@ -42,26 +43,11 @@ def on_fdsm(rig: Rig, steps: int, checkpoint_every: int, *options: str) -> Figur
 
 
 def on_mpi(rig: Rig, steps: int, checkpoint_every: int, polling: bool, transport: str = "tcp") -> Figures:
-    """With checkpoints, each rank's changes are synced to three ranks' files.
-
-    Polling ranks get a core each, by taskset because Open MPI's own binding ignores the cores that we may
-    use. Otherwise waiting ranks yield, which is far better if anything else runs on those cores.
-    """
-    command = [rig.installed("mpirun"), "--oversubscribe", "--bind-to", "none"]
-    settings = ["pml ob1", f"btl {transport},self", "coll ^sm"]
-    settings += ["btl_tcp_if_include lo", "oob_tcp_if_include lo"]
-    for setting in [*settings, f"mpi_yield_when_idle {0 if polling else 1}"]:
-        command += ["--mca", *setting.split()]
-    if os.geteuid() == 0:
-        command.append("--allow-run-as-root")
-    cores = sorted(os.sched_getaffinity(0))
+    """With checkpoints, each rank's changes are synced to three ranks' files."""
     with rig.folder() as folder:
         program = [rig.built("fdsm-ocean-mpi"), *model(rig, steps, checkpoint_every)]
         program += ["--protect", str(folder)] if checkpoint_every else []
-        for rank in range(rig.ranks(RANKS)):
-            pinned = ["taskset", "-c", str(cores[rank % len(cores)])] if polling else []
-            command += ["-n", "1", *pinned, *program, ":"]
-        return measure(rig, command[:-1])
+        return measure(rig, mpirun(rig, rig.ranks(RANKS), program, polling, transport))
 
 
 def steps_for_kills(rig: Rig) -> int:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from functools import partial
 
-from . import ocean, peers
+from . import mpi, ocean, peers
 from .rig import Figures, Rig
 
 Contenders = dict[str, Callable[[Rig], Figures]]
@@ -20,6 +20,7 @@ class Metric:
 RATE = Metric("rate", "a second", True)
 STEPS = Metric("job_steps_per_hour", "steps an hour", True)
 MEDIAN = Metric("p50_us", "µs, median", False)
+SECONDS = Metric("seconds", "seconds", False)
 HOPS = Metric("mean_hops", "hops, mean", False)
 LONGEST = Metric("max_us", "µs, longest wait", False)
 
@@ -234,6 +235,30 @@ def all_rows() -> list[Row]:
             fdsm("barrier", 400, memory),
             goal=3800,
             reference=(central, 7600),
+        ),
+        Row(
+            "allreduce",
+            "A sum of one double over 16 ranks",
+            MEDIAN,
+            fdsm("allreduce", 16)
+            | fdsm("allreduce", 16, "--tune shared_memory=false", "fdsm over TCP")
+            | fdsm("barrier", 16, label="fdsm, a barrier"),
+            {"MPI over TCP": partial(mpi.allreduce, transport="tcp")},
+            lead=2,
+        ),
+        *(
+            Row(
+                f"heat-{side}",
+                f"A stencil on a tiled array of {side} x {side}, 16 ranks, no checkpoints",
+                SECONDS,
+                {
+                    label: partial(mpi.heat_on_tiles, side=side, program="example-tiled-heat" + suffix)
+                    for label, suffix in {"fdsm, C": "", "fdsm, Fortran": "-fortran"}.items()
+                },
+                {"MPI over TCP": partial(mpi.heat_on_mpi, side=side, transport="tcp")},
+                lead=1 / 1.2,
+            )
+            for side in (1000, 5000)
         ),
         *(
             Row(
