@@ -41,7 +41,11 @@ away with no word of a death, so that was not built.
 
 Such a program fills its arrays and then calls `fdsm_restore`. After a restart it meets lost pages. Failing the job would have broken programs
 that used to survive. Rewinding under a running rank would change bytes that it has just stored. So the rank is ended, and the launcher
-rewinds before the next attempt, which costs such programs one more restart for each failure.
+rewinds before the next attempt. The job record remembers that, so it costs such a job one more restart in its life.
+
+The launcher first guessed at such programs, and rewound after any attempt that died before its restore. The audit then saw values go back
+that no restore had been called for, when two hosts failed in a row, and outsiders take locks meanwhile, because that rewind also
+settled the block. Now the node that refuses the page says so in the record, and only the ranks' own restore ends the closure.
 
 ## Wrong guesses
 

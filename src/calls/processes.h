@@ -103,7 +103,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] std::optional<Answer> leave(ProcessId id, const Process& process);
   [[nodiscard]] bool may_write(const Process& process, PageId page) const;
   [[nodiscard]] bool may_lock(const Process& process, LockName name) const;
-  [[nodiscard]] bool waits_for_restore(const Process& process) const;
+  [[nodiscard]] bool waits_for_lost_page(const Process& process);
   [[nodiscard]] std::uint64_t mark_stores(const Process& process);
 
   Context& context_;

@@ -21,6 +21,7 @@ Answer refusal_for_job(const JobRecord& record) {
 void Checkpoints::begin(const Membership& membership) {
   stop(ranks_);
   stop(overlapped_);
+  stop(noting_);
   const std::set<NodeId> nodes(membership.nodes.begin(), membership.nodes.end());
   rank_ = static_cast<std::uint32_t>(std::ranges::find(membership.nodes, context_.self.node) -
                                      membership.nodes.begin());
@@ -77,9 +78,16 @@ bool Checkpoints::await_commit() {
   return false;
 }
 
+bool Checkpoints::note_early_use() {
+  if (record_.runs(context_.attempt) && record_.uses_block_early) return true;
+  if (!noting_.agent.busy())
+    noting_.agent.start(change(noting_, [](JobRecord& record) { record.uses_block_early = true; }));
+  return false;
+}
+
 void Checkpoints::advance() {
   // A debt that was lost has ended the attempt, and must not pass for one that was paid.
-  for (Party* party : {&overlapped_, &ranks_, &overlapped_}) {
+  for (Party* party : {&overlapped_, &ranks_, &overlapped_, &noting_}) {
     if (party->agent.busy() && context_.attempt <= context_.era.ended) stop(*party);
     party->agent.advance();
   }

@@ -40,6 +40,10 @@ class Checkpoints {
   /// True if no checkpoint that the ranks have gone on from is still to be committed. Otherwise hastens it.
   [[nodiscard]] bool await_commit();
 
+  /// A rank needs a lost page before its restore. True once the record says so, for the launchers to put the
+  /// block back before they start the ranks again.
+  [[nodiscard]] bool note_early_use();
+
   /// For a process outside the job. A second call takes up one that was cancelled. Otherwise, the refusal.
   [[nodiscard]] std::optional<Answer> start_alone(ProcessId process, const Purpose& purpose);
   [[nodiscard]] std::optional<Answer> take_answer(ProcessId process);
@@ -93,6 +97,7 @@ class Checkpoints {
   bool hastened_ = false;
   Party ranks_{*this};
   Party overlapped_{*this};
+  Party noting_{*this};
   std::map<ProcessId, Party> alone_;
 };
 

@@ -114,9 +114,10 @@ struct JobRecord {
   std::uint32_t lender = 0;  ///< These three are as in Era.
   std::uint32_t settled = 0;
   Pin pinned;
-  bool strict = false;     ///< This run's job saves each store before another node sees it.
-  bool rewinding = false;  ///< The block must go back to the checkpoint before the next attempt.
-  std::array<std::uint8_t, 2> unused{};
+  bool strict = false;            ///< This run's job saves each store before another node sees it.
+  bool rewinding = false;         ///< The block must go back to the checkpoint before the next attempt.
+  bool uses_block_early = false;  ///< A rank of this job has needed a lost page before its restore.
+  std::uint8_t unused = 0;
   std::array<std::uint32_t, 9> spare{};  ///< Zeros, for fields whose zero means what older records did.
 
   [[nodiscard]] bool active() const { return state == State::starting || state == State::running; }

@@ -94,12 +94,13 @@ std::string describe_start(const JobRecord& record, const Order& order) {
 
 void plan_rewind(JobRecord& record) {
   record.rewinding = record.restores && record.has_checkpoint && record.unsettled() &&
-                     (record.lender < record.attempt || record.unlaunched);
+                     (record.uses_block_early || record.unlaunched);
   if (record.rewinding) ++record.restore;
 }
 
 void begin_job(JobRecord& record, const Order& order) {
-  if (record.fresh || !same_command(record.last_job, order)) record.restores = false;
+  if (record.fresh || !same_command(record.last_job, order))
+    record.restores = record.uses_block_early = false;
   if (record.fresh && !order.blank) {
     record.wiping = true;
     record.has_checkpoint = false;

@@ -38,8 +38,8 @@ struct Order {
 [[nodiscard]] Result<> check_may_follow(const job::JobRecord& record, const Order& order);
 /// What the user is told before begin_job(). Empty if the job takes over no earlier work.
 [[nodiscard]] std::string describe_start(const job::JobRecord& record, const Order& order);
-/// A program may use the block before it restores, and must not find pages that are lost. If the last attempt
-/// never got to its restore, or no second one could follow, the launcher puts the block back first.
+/// A program may use the block before it restores, and must not find pages that are lost. If it has done so,
+/// or no second attempt could follow, the launcher puts the block back first.
 void plan_rewind(job::JobRecord& record);
 /// The block passes to the run's job, and an erasure can no longer be called off. For when the hosts have
 /// gathered and the cluster serves.

@@ -54,7 +54,7 @@ void begin_run(JobRecord& record, const Order& order, const ClusterConfig& confi
 }
 
 void begin_attempt(JobRecord& record, std::uint32_t ended, const job::NodeSet& suspects) {
-  if (record.wiping || record.rewinding) record.settle();
+  if (record.wiping) record.settle();
   record.state = State::running;
   record.attempt = std::max(record.attempt, ended) + 1;
   ++record.attempts;
