@@ -12,7 +12,9 @@ Result<int> stand_in() {
   if (!ticket) return fail("this command is only for `fdsm run` to start");
   const auto connection = Connection::attach(nullptr, nullptr, Timeout{});
   if (!connection || !job::Participant{*connection}.enter(ticket)) return fail(last_error());
-  (void)connection->call(call::Barrier{.purpose = {.kind = Purpose::Kind::exit}});
+  const call::Barrier exited{.purpose = {.kind = Purpose::Kind::exit}};
+  // The first may only finish a call in which the rank had timed out.
+  for (int calls = 0; calls < 2; ++calls) (void)connection->call(exited);
   return 0;
 }
 

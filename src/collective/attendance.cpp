@@ -25,6 +25,11 @@ std::optional<Answer> Attendance::enter(std::uint32_t rank, const Purpose& purpo
     return refusal(fmt::format("another thread or process of rank {} is already waiting in {}", rank,
                                call_of(*seat.purpose)));
   }
+  // The rank timed out in a call and then exited. It has been counted, so its stand-in sees that call out.
+  if (seat.purpose && purpose.kind == Purpose::Kind::exit) {
+    seat.calling = true;
+    return std::nullopt;
+  }
   if (seat.purpose && seat.purpose != purpose) return refusal(call_again(*seat.purpose));
   const bool brings = purpose.kind != Purpose::Kind::broadcast || purpose.root == rank;
   if (values.size() != (brings ? purpose.bytes : 0)) return refusal("the values have the wrong length");
