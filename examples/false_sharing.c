@@ -1,4 +1,6 @@
-/* A mistake for `fdsm top` to find. Each rank counts in a slot of its own, but the odd ranks' slots in
+/* A mistake for `fdsm run` and `fdsm top` to find.
+ *
+ * Each rank counts in a slot of its own, but the odd ranks' slots in
  * "crowded" share one page, which has to travel between them. In "padded" each slot has a page to itself.
  *
  *   fdsm run -n 4 --dir cluster -- example-false-sharing 30 &

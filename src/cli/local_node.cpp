@@ -26,16 +26,4 @@ Result<std::unique_ptr<Connection>> attach_locally(const ClusterFolder& folder, 
                           folder.root.string()));
 }
 
-std::string ranges_of(std::vector<unsigned> numbers) {
-  std::ranges::sort(numbers);
-  numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
-  std::vector<std::string> ranges;
-  for (std::size_t first = 0, last = 0; first < numbers.size(); first = ++last) {
-    while (last + 1 < numbers.size() && numbers[last + 1] == numbers[last] + 1) ++last;
-    ranges.push_back(first == last ? fmt::to_string(numbers[first])
-                                   : fmt::format("{}-{}", numbers[first], numbers[last]));
-  }
-  return ranges.empty() ? "none" : fmt::to_string(fmt::join(ranges, ", "));
-}
-
 }  // namespace fdsm::cli

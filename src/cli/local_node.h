@@ -3,6 +3,7 @@
 
 #include "client/connection.h"
 #include "config/config.h"
+#include "launch/story.h"
 
 namespace fdsm::cli {
 
@@ -18,7 +19,6 @@ namespace fdsm::cli {
   return numbers;
 }
 
-/// Such as "0-3, 7", or "none".
-[[nodiscard]] std::string ranges_of(std::vector<unsigned> numbers);
+using launch::ranges_of;
 
 }  // namespace fdsm::cli

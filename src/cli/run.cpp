@@ -38,7 +38,9 @@ void add_run(CLI::App& app) {
   add_duration(command, "--wait-for-hosts", options->limits.wait_for_hosts,
                "Then the job starts without late hosts, if most are there");
   add_duration(command, "--give-up-after", options->limits.give_up_after,
-               "The longest wait for hosts, a cluster that does not serve, or a stopped rank");
+               "The longest wait for hosts, a cluster that does not serve, or a stopped rank; if given, also "
+               "while all ranks wait")
+      ->each([options](const std::string&) { options->limits.give_up_on_ranks = true; });
   add_site_options(command, options->site, nodes);
   command.footer("Example: fdsm run -n 16 --size 4G --dir run1 -- ./model --steps 1000");
 }

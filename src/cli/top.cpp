@@ -8,7 +8,7 @@
 #include "cli/command.h"
 #include "cli/json.h"
 #include "cli/local_node.h"
-#include "system/text.h"
+#include "launch/hot_pages.h"
 #include "transport/observer.h"
 
 namespace fdsm::cli {
@@ -130,14 +130,8 @@ std::vector<arrays::Array> list_arrays(const ClusterFolder& folder, const Cluste
 }
 
 std::string describe_page(PageId page, std::span<const arrays::Array> known, const ClusterConfig& config) {
-  const std::uint64_t offset = raw(page) * page_size;
-  if (offset >= config.size) return "(locks or the job record)";
-  const arrays::Array* array = arrays::array_at(known, offset);
-  if (array == nullptr) return fmt::format("offset {}", offset);
-  const std::uint64_t element = arrays::element_type(array->type)->bytes;
-  const std::uint64_t start = offset - array->offset;
-  return fmt::format("{}[{}..{}]", printable(arrays::name_of(*array)), start / element,
-                     std::min(start + page_size, array->bytes) / element - 1);
+  return raw(page) * page_size >= config.size ? "(locks or the job record)"
+                                              : launch::describe_page(page, known);
 }
 
 std::string fight_table(const Reports& reports, const ClusterFolder& folder, const ClusterConfig& config,

@@ -6,10 +6,11 @@
 
 namespace fdsm::launch {
 
-std::map<NodeId, NodeReport> reports_from(const Site& site, const std::vector<NodeId>& nodes) {
+std::map<NodeId, NodeReport> reports_from(const Site& site, const std::vector<NodeId>& nodes,
+                                          Question question, std::optional<Duration> patience) {
   const job::NodeSet asked = job::set_of(nodes);
   auto all = load_key(site.folder.key()).and_then([&](const ClusterKey& key) {
-    return observe(site.config, key, {}, site.config.lease / 3,
+    return observe(site.config, key, question, patience.value_or(site.config.lease / 3),
                    [&](NodeId node) { return asked[raw(node)]; });
   });
   std::map<NodeId, NodeReport> reports;

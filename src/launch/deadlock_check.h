@@ -9,8 +9,10 @@
 
 namespace fdsm::launch {
 
-/// From those of the nodes that answer within a third of a lease.
-[[nodiscard]] std::map<NodeId, NodeReport> reports_from(const Site& site, const std::vector<NodeId>& nodes);
+/// From those of the nodes that answer within `patience`, or by default a third of a lease.
+[[nodiscard]] std::map<NodeId, NodeReport> reports_from(const Site& site, const std::vector<NodeId>& nodes,
+                                                        Question question = {},
+                                                        std::optional<Duration> patience = {});
 
 class DeadlockCheck {
  public:

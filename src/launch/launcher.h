@@ -16,6 +16,8 @@ struct Limits {
   Duration wait_for_hosts = std::chrono::seconds{30};
   /// For whatever holds the job up.
   Duration give_up_after = std::chrono::minutes{10};
+  /// That holds too while all ranks wait for a wake-up, which may be meant to come from outside.
+  bool give_up_on_ranks = false;
 };
 
 struct Ending {
@@ -35,6 +37,10 @@ class Launcher {
   [[nodiscard]] Result<Ending> run();
   /// Stays until the other hosts have seen the end too, since they need our nodes for that.
   void take_leave();
+  /// The other hosts' nodes that the job can use, if this host speaks for all.
+  [[nodiscard]] job::NodeSet nodes_spoken_for() const {
+    return leads() && record_.run == run_ ? record_.usable & ~own_nodes_ : job::NodeSet{};
+  }
 
  private:
   using Edit = std::function<void(job::JobRecord&)>;

@@ -7,6 +7,7 @@
 #include "launch/slurm.h"
 #include "launch/story.h"
 #include "launch/tally.h"
+#include "launch/time_split.h"
 #include "system/files.h"
 
 namespace fdsm::launch {
@@ -64,6 +65,7 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   const auto supervisor = Supervisor::start(site, program, !options.keep_nodes_down, **guardian);
   FDSM_TRY(supervisor);
   const Tally tally{site.folder, options.quiet ? job::NodeSet{} : (*supervisor)->situation().adopted};
+  if (!options.quiet) forget_time_split(site, (*supervisor)->situation().adopted);
 
   const bool alone = working_hosts(site.config).size() == 1;
   Order order = options.order;
@@ -73,10 +75,15 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   FDSM_TRY(ending);
   if (ending->status != 0) say("the job has ended: {}", ending->reason);
   if (!options.quiet) {
-    say("{} in {:.1f} s: {}, {}; {}{}",
-        ending->status == 0 ? "finished" : fmt::format("status {}", ending->status),
-        in_seconds(boot_time() - began), counted(order.ranks, "rank"), counted(ending->restarts, "restart"),
-        alone ? "" : "on this host ", tally.describe((*supervisor)->situation().up));
+    const Duration took = boot_time() - began;
+    const job::NodeSet up = (*supervisor)->situation().up;
+    const job::NodeSet others = launcher.nodes_spoken_for();
+    const std::string split = describe_time_split(site, up | others, up);
+    const std::string_view whose = alone ? "time" : others.any() ? "time on all hosts" : "time on this host";
+    say("{} in {:.1f} s: {}, {}; {}{}{}",
+        ending->status == 0 ? "finished" : fmt::format("status {}", ending->status), in_seconds(took),
+        counted(order.ranks, "rank"), counted(ending->restarts, "restart"), alone ? "" : "on this host ",
+        tally.describe(up), split.empty() ? "" : fmt::format("; {}: {}", whose, split));
   }
   launcher.take_leave();
   return ending->status;
@@ -93,12 +100,26 @@ Result<> complete_from_slurm(RunOptions& options) {
   return {};
 }
 
+/// systemd gives a unit's command again at each boot, also after a power cut and after the job has finished.
+Result<> refuse_fresh_in_unit(const RunOptions& options) {
+  const char* main_process = std::getenv("SYSTEMD_EXEC_PID");
+  if (!options.order.fresh || options.site.dir.empty() || options.site.durability == "memory" ||
+      main_process == nullptr || main_process != std::to_string(::getpid())) {
+    return {};
+  }
+  return fail(
+      "--fresh in a systemd unit would erase the job's checkpoint at every restart and boot; leave it out, "
+      "and "
+      "give a new job a new --dir");
+}
+
 }  // namespace
 
 Result<int> run_job(RunOptions options) {
   const Time began = boot_time();
   if (!options.site.acts_for_host()) return 0;
   FDSM_TRY(complete_from_slurm(options));
+  FDSM_TRY(refuse_fresh_in_unit(options));
   const auto path = find_program(options.order.command.front());
   if (!path) {
     fmt::print(stderr, "fdsm: {}\n", path.error().message);

@@ -4,6 +4,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdio>
 
 #include "core/types.h"
@@ -36,6 +37,19 @@ void say(fmt::format_string<Args...> format, Args&&... args) {
   const std::size_t shown = std::min<std::size_t>(names.size(), 6);
   const std::string text = fmt::format("{}", fmt::join(names.data(), names.data() + shown, ", "));
   return shown == names.size() ? text : fmt::format("{} and {} more", text, names.size() - shown);
+}
+
+/// "0-3, 7".
+[[nodiscard]] inline std::string ranges_of(std::vector<unsigned> numbers) {
+  std::ranges::sort(numbers);
+  numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
+  std::vector<std::string> ranges;
+  for (std::size_t first = 0, last = 0; first < numbers.size(); first = ++last) {
+    while (last + 1 < numbers.size() && numbers[last + 1] == numbers[last] + 1) ++last;
+    ranges.push_back(first == last ? fmt::to_string(numbers[first])
+                                   : fmt::format("{}-{}", numbers[first], numbers[last]));
+  }
+  return ranges.empty() ? "none" : fmt::to_string(fmt::join(ranges, ", "));
 }
 
 }  // namespace fdsm::launch

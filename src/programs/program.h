@@ -10,6 +10,12 @@
 
 namespace fdsm {
 
+struct OpenFault {
+  PageId page{};
+  Access access{};
+  Time since{};
+};
+
 struct Program {
   ProcessId id{};
   Fd socket;
@@ -20,10 +26,13 @@ struct Program {
   int userfault = -1;  ///< Owned by SharedPages.
   bool ever_mapped = false;
   std::optional<std::uint32_t> rank;
+  bool timed = false;  ///< It is on the timesheet, under its rank.
   bool ending = false;
   /// A collective call ended after its caller had given up, so the next one must be that same call.
   std::optional<std::pair<Purpose, Answer>> unclaimed;
   std::unordered_map<std::size_t, CallId> calls;  ///< By slot.
+  /// Only while it is timed.
+  std::vector<OpenFault> faults;
 
   [[nodiscard]] Channel& channel() const { return *reinterpret_cast<Channel*>(region.data()); }
   [[nodiscard]] bool maps() const { return userfault >= 0 && channel().mapped; }

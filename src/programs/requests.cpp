@@ -4,6 +4,7 @@
 
 #include "channel/encoding.h"
 #include "collective/tally.h"
+#include "system/clock.h"
 
 namespace fdsm {
 
@@ -16,6 +17,15 @@ LockName lock_of(const Call& call) {
   if (const auto* lock = std::get_if<call::Lock>(&call)) return lock->name;
   if (const auto* unlock = std::get_if<call::Unlock>(&call)) return unlock->name;
   return {};
+}
+
+Delay delay_by(const Call& call, Kind kind) {
+  const Time now = boot_time();
+  if (std::holds_alternative<call::Checkpoint>(call) || std::holds_alternative<call::AwaitCommit>(call))
+    return {Stall::checkpoint, true, now};
+  if (std::holds_alternative<call::Barrier>(call) || kind == Kind::wait)
+    return {Stall::other_ranks, true, now};
+  return {kind == Kind::lock ? Stall::other_ranks : Stall::call, false, now};
 }
 
 }  // namespace
@@ -76,8 +86,12 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
     return encode_answer(request, std::exchange(program.unclaimed, std::nullopt)->second, payload);
   }
   if (purpose || request.kind == Kind::wait) hooks_.meeting(program);
+  // A stand-in's time is nobody's.
+  if (purpose && purpose->kind == Purpose::Kind::exit && std::exchange(program.timed, false))
+    timesheet_.leave(*program.rank, program.process.pid(), boot_time());
   const CallId id{++last_call_};
-  calls_.emplace(id, OpenCall{&program, slot, request, lock_of(*call), purpose});
+  calls_.emplace(id, OpenCall{&program, slot, request, lock_of(*call), purpose,
+                              program.timed ? delay_by(*call, request.kind) : Delay{}});
   program.calls.emplace(slot, id);
   engine_->call(program.id, id, std::move(*call));
   return std::nullopt;
@@ -129,6 +143,8 @@ Result<Reply> Requests::join(Program& program, Result<Membership> membership) {
                 ", but has attached to node " + std::to_string(raw(options_.node)));
   }
   program.rank = membership->rank;
+  program.timed = true;
+  timesheet_.join(*program.rank, program.process.pid(), boot_time());
   engine_->join(program.id, std::move(*membership));
   return Reply{};
 }
@@ -146,9 +162,10 @@ Result<Reply> Requests::counter(const std::string& wanted) const {
 void Requests::answer(CallId id, const Answer& answer) {
   const auto found = calls_.find(id);
   if (found == calls_.end()) return;
-  const auto [program, slot, request, lock, purpose] = found->second;
+  const auto [program, slot, request, lock, purpose, delay] = found->second;
   calls_.erase(found);
   program->calls.erase(slot);
+  if (program->timed && delay.since != Time{}) timesheet_.charge(*program->rank, delay, boot_time());
   if (reply(*program, slot, encode_answer(request, answer, program->channel().payloads[slot]))) return;
   // The caller was told `unknown` while this node was stalled. Make that true.
   const bool succeeded = answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died;
@@ -172,7 +189,12 @@ void Requests::wake_callers() {
 }
 
 void Requests::forget(const Program& program) {
-  for (const auto& [slot, call] : program.calls) calls_.erase(call);
+  const Time now = boot_time();
+  for (const auto& [slot, call] : program.calls) {
+    const Delay delay = calls_.extract(call).mapped().delay;
+    if (program.timed && delay.since != Time{}) timesheet_.charge(*program.rank, delay, now);
+  }
+  if (program.timed) timesheet_.leave(*program.rank, program.process.pid(), now);
   std::erase_if(to_wake_, [&](const auto& entry) { return entry.first == &program; });
   std::erase_if(unwanted_locks_, [&](const auto& entry) { return entry.first == program.id; });
 }

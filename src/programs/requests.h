@@ -3,6 +3,7 @@
 
 #include "programs/program.h"
 #include "programs/server.h"
+#include "programs/timesheet.h"
 
 namespace fdsm {
 
@@ -15,8 +16,8 @@ class Requests {
     std::function<void(const Program&)> meeting;
   };
 
-  Requests(const ProgramOptions& options, const Layout& layout, Hooks hooks)
-      : options_(options), layout_(layout), hooks_(std::move(hooks)) {}
+  Requests(const ProgramOptions& options, const Layout& layout, Timesheet& timesheet, Hooks hooks)
+      : options_(options), layout_(layout), timesheet_(timesheet), hooks_(std::move(hooks)) {}
   void set_engine(Engine& engine) { engine_ = &engine; }
 
   /// Serves what the program has posted or cancelled. True if there was anything.
@@ -38,6 +39,7 @@ class Requests {
     Request request;
     LockName lock;
     std::optional<Purpose> purpose;
+    Delay delay;
   };
 
   void look_at(Program& program, std::size_t index);
@@ -52,6 +54,7 @@ class Requests {
 
   const ProgramOptions& options_;
   const Layout& layout_;
+  Timesheet& timesheet_;
   Hooks hooks_;
   Engine* engine_ = nullptr;
   std::unordered_map<CallId, OpenCall> calls_;

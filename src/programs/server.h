@@ -9,6 +9,7 @@
 
 #include "core/rank_wait.h"
 #include "engine/engine.h"
+#include "programs/timesheet.h"
 
 namespace fdsm {
 
@@ -66,6 +67,7 @@ class ProgramServer : public Programs {
   [[nodiscard]] virtual Time next_timeout() const = 0;
 
   [[nodiscard]] virtual std::vector<ProgramInfo> programs() const = 0;
+  [[nodiscard]] virtual Timesheet& timesheet() = 0;
 };
 
 }  // namespace fdsm

@@ -7,6 +7,7 @@
 #include "core/calls.h"
 #include "core/contention.h"
 #include "core/counters.h"
+#include "core/profile.h"
 #include "core/rank_wait.h"
 
 namespace fdsm {
@@ -16,6 +17,10 @@ struct Question {
   bool contention = false;
   /// Also describe the work that is pending.
   bool pending = false;
+  /// Also report where the ranks' time has gone.
+  bool profile = false;
+  /// Start that account afresh.
+  bool forget_profile = false;
 };
 
 struct Reading {
@@ -34,6 +39,7 @@ struct NodeReport {
   std::uint64_t cluster = 0;
   std::string disk_trouble;  ///< Why it keeps no pages now, and what will mend that. Empty if its disk works.
   Backing backing;
+  Profile profile;
 
   /// Zero if the node has no such counter.
   [[nodiscard]] std::uint64_t operator[](std::string_view name) const {

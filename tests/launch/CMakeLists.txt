@@ -2,6 +2,10 @@ add_executable(host_list_tests host_list_test.cpp)
 target_link_libraries(host_list_tests PRIVATE fdsm_launch GTest::gtest_main)
 add_test(NAME launch.host_list COMMAND host_list_tests)
 
+add_executable(time_split_tests time_split_test.cpp)
+target_link_libraries(time_split_tests PRIVATE fdsm_launch fdsm_programs GTest::gtest_main)
+add_test(NAME launch.time_split COMMAND time_split_tests)
+
 foreach(program stepper impatient)
   add_executable(test-${program} ${program}.cpp)
   target_link_libraries(test-${program} PRIVATE fdsm)
@@ -12,6 +16,7 @@ foreach(suite run restarts resuming hosts slurm cluster)
 endforeach()
 fdsm_user_test(launch.waits test_waits.py CLASS Waits SANITIZED)
 fdsm_user_test(launch.limits test_waits.py CLASS Limits)
+fdsm_user_test(launch.profile test_profile.py)
 fdsm_user_test(launch.seams test_seams.py)
 fdsm_user_test(launch.join test_join.py CLASS Join SANITIZED)
 # Open MPI leaks by design, which a sanitizer would report.

@@ -81,17 +81,71 @@ class Limits(HostsTest):
         self.assertEqual(status, 1, output)
         self.assertRegex(output, r"gave up .*node \d.*(space|full)")
 
-    def test_ranks_that_all_wait_are_named_and_given_up_on_only_if_one_has_exited(self) -> None:
+    def test_ranks_that_all_wait_are_named_and_given_up_on_if_the_user_says_so(self) -> None:
         code = "import fdsm; b = fdsm.attach(); b.rank == 2 or b.wait_at_least(8, 5)"
         program = sys.executable, "-c", code
         self.enterContext(cluster(self.dir, 5))
-        with Background(*self.command(2, "--give-up-after", "1s"), *program) as job:
+        with Background(*self.command(2), *program) as job:
             job.await_line("rank 0 in fdsm_wait_at_least(offset 8, 5), rank 1 in")
             with python_on(self.dir, 0, "block.fetch_add(8, 5)") as outsider:
                 outsider.finish()
             self.assertEqual(job.finish()[0], 0)
+        command = self.command(2, "--fresh", "--give-up-after", "3s")
+        self.assert_fails(1, "gave up after waiting 3s for something to wake the ranks", *command, *program)
         command = self.command(3, "--fresh", "--give-up-after", "3s")
         self.assert_fails(1, "for rank 2, which exited, while all others wait", *command, *program)
+
+    def test_a_rank_that_times_out_in_a_meeting_and_exits_ends_the_job(self) -> None:
+        code = """
+import fdsm, os, sys, time
+b = fdsm.attach()
+meet = b.barrier if sys.argv[2] == "barrier" else lambda: b.checkpoint(1)
+if b.rank == 0:
+    b.set_timeout(0.3)
+    while not os.path.exists(sys.argv[1]):
+        try:
+            meet()
+        except fdsm.Unknown:
+            open(sys.argv[1], "w").close()
+        except fdsm.Unavailable:
+            pass
+    os._exit(0)
+while not os.path.exists(sys.argv[1]):
+    time.sleep(0.01)
+time.sleep(float(sys.argv[3]))
+meet()
+b.barrier()
+"""
+        for call, lateness in ("barrier", 0), ("barrier", 1), ("checkpoint", 1):
+            program = sys.executable, "-c", code, self.folder / f"{call}{lateness}", call, lateness
+            self.assert_fails(1, "rank 0 exited", *self.command(2, "--fresh"), *program)
+
+    def test_a_ranks_forked_workers_store_as_a_part_of_it(self) -> None:
+        code = """
+import fdsm, multiprocessing, os
+b = fdsm.attach()
+rank, step = b.rank, b.restore()
+cells = b.array("cells", (2, 600))
+def fill(column):
+    cells[rank, column] += column
+for step in range(step, 2):
+    with multiprocessing.get_context("fork").Pool(3) as pool:
+        pool.map(fill, range(600))
+    if step == 1 and b.rank == 0 and os.environ["FDSM_ATTEMPT"] == "1":
+        os.kill(os.getpid(), 9)
+    b.checkpoint(step + 1)
+print("sum", int(cells.sum()))
+"""
+        output = run(*self.command(2), sys.executable, "-c", code)
+        self.assertIn(f"sum {4 * sum(range(600))}", output)
+        self.assertIn("1 restart;", output)
+
+    def test_a_systemd_unit_may_not_erase_at_every_start(self) -> None:
+        as_unit = "sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"
+        self.assert_fails(1, "--fresh in a systemd unit", *as_unit, *self.command(1, "--fresh"), "true")
+        run(*as_unit, *self.command(1), "true")
+        # A terminal inherits the variable from the unit that it runs in.
+        run("env", "SYSTEMD_EXEC_PID=1", *self.command(1, "--fresh"), "true")
 
     def test_a_new_cluster_keeps_clear_of_the_ports_that_connections_get(self) -> None:
         if attempt("unshare", "-rn", "true")[0] != 0:

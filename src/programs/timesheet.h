@@ -1,0 +1,58 @@
+// Keeps account of the time that this node's ranks spend waiting for it.
+#pragma once
+
+#include <map>
+
+#include "core/profile.h"
+
+namespace fdsm {
+
+/// One thread's wait, which has just ended.
+struct Delay {
+  Stall stall = Stall::call;
+  /// The rank's other threads are taken to be idle meanwhile, as they are around a barrier. Otherwise the
+  /// thread's time counts as a share of all that the rank's threads did.
+  bool whole_rank = false;
+  Time since{};
+};
+
+/// A rank may have several processes, and its time runs while it has any.
+class Timesheet {
+ public:
+  void join(std::uint32_t rank, int pid, Time now);
+  void leave(std::uint32_t rank, int pid, Time now);
+  void charge(std::uint32_t rank, const Delay& delay, Time now);
+  void charge_fault(std::uint32_t rank, PageId page, Access access, Time since, Time now);
+
+  /// Since the last clear(), without the waits that have not ended.
+  [[nodiscard]] Profile read(Time now);
+  void clear(Time now);
+
+ private:
+  /// A stretch of a rank's life, short enough for the number of its busy threads to be steady.
+  struct Slice {
+    Time began{};
+    Time last_delay_ended{};
+    Time whole_until{};
+    std::array<Duration, stall_kinds> whole{};
+    std::array<Duration, stall_kinds> threads{};
+    Duration polling{};
+  };
+  struct Account {
+    std::vector<int> pids;
+    Duration processor_time{};
+    Slice slice;
+  };
+
+  void close_slice(Account& account, Time now);
+  void sample(FaultSample fault);
+
+  std::map<std::uint32_t, Account> accounts_;
+  Profile profile_;
+  /// One fault is sampled in each stride of their summed time.
+  static constexpr Duration first_stride = std::chrono::microseconds{100};
+  Duration stride_ = first_stride;
+  Duration unsampled_{};
+};
+
+}  // namespace fdsm
