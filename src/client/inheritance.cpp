@@ -9,7 +9,6 @@
 #include "client/attachment.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
-#include "job/participant.h"
 
 namespace fdsm {
 namespace {
@@ -69,9 +68,7 @@ bool claim_inheritance() {
   if (Nameplate::of(*link).cluster != estate.cluster) give_up("the socket leads to another cluster now");
   claimed = new Attachment{std::move(link)};
   // The child of a rank is a part of that rank, so it may store, and it ends with the attempt.
-  if (job::Ticket::from_environment() && join_job(*claimed->link, false, claimed->place) != FDSM_OK) {
-    give_up(last_error());
-  }
+  if (join_job(*claimed->link, false, claimed->place) != FDSM_OK) give_up(last_error());
   claimed->mapping = Mapping::create(*claimed->link, {}, outcome);
   if (!claimed->mapping) give_up(last_error());
   inherited_bytes = 0;
