@@ -119,9 +119,12 @@ void PageTable::await_tenancy(Page& page) {
 }
 
 std::vector<PageId> PageTable::take_ready(std::size_t most) {
-  for (; !timers_.empty() && timers_.top().first <= context_.now; timers_.pop()) {
-    Page* page = find(timers_.top().second);
-    if (page == nullptr || !page->activity || page->traffic().timer > context_.now) continue;
+  for (; !timers_.empty(); timers_.pop()) {
+    const auto [time, id] = timers_.top();
+    Page* page = find(id);
+    // One that was called off would wake the node for nothing.
+    if (page == nullptr || !page->activity || page->traffic().timer > std::max(time, context_.now)) continue;
+    if (time > context_.now) break;
     page->traffic().timer = never;
     wake(*page);
   }

@@ -113,6 +113,7 @@ bool Exchange::holds(ProcessId process) {
   if (found == members_.end() || found->second.released) return false;
   Member& member = found->second;
   habits_.advance();
+  if (habits_.has_more()) return true;
   const bool waits = !member.round.empty();
   const Time until = patience_ends(member);
   if (!habits_.expecting(process, waits) && !offers_.expecting(process)) {

@@ -4,6 +4,8 @@ namespace fdsm {
 namespace {
 
 constexpr std::size_t most_habits = 65536;
+/// Other nodes may be waiting for a page of this one's meanwhile.
+constexpr std::size_t endings_per_turn = 96;
 constexpr std::uint32_t test_step = 8;
 constexpr std::uint32_t rarest_test = 4096;
 constexpr std::uint16_t most_shyness = 256;
@@ -156,6 +158,7 @@ void Habits::copy_invalidated(const Page& page, std::uint64_t beat) {
   if (beat == 0 || (beat <= habit.stamp.beat && !habit.unchanged && !habit.waited_on)) return give_up(habit);
   if (!renew(page, habit)) return;
   habit.stamp.beat = habit.due_after = beat;
+  sorted_ = false;
   endings_.push_back({.page = page.id, .renews = true, .invalidated = true});
 }
 
@@ -171,6 +174,7 @@ void Habits::beat(ProcessId process) {
     if (habit == nullptr || --habit->still_using > 0 || page == nullptr || page->role != Role::reader)
       continue;
     habit->due_after = beats.name();
+    sorted_ = false;
     endings_.push_back({.page = use.page, .renews = renew(*page, *habit)});
   }
   for (const Use use : user.spent.at(beats.count() + 1)) {
@@ -185,13 +189,16 @@ void Habits::beat(ProcessId process) {
 }
 
 void Habits::send_subscriptions() {
-  std::ranges::sort(endings_, {}, &Ending::page);
+  // They stay in runs, and the lowest go first.
+  if (!std::exchange(sorted_, true)) std::ranges::sort(endings_, std::greater{}, &Ending::page);
   const std::uint64_t serial = coherence_.next_serial();
   std::map<Peer, msg::Subscribe> messages;
-  for (const Ending& ending : endings_) {
+  for (; !endings_.empty() && endings_left_ > 0; endings_.pop_back(), --endings_left_) {
+    const Ending ending = endings_.back();
     Page* page = coherence_.find(ending.page);
     const auto found = habits_.find(ending.page);
-    if (page == nullptr || found == habits_.end() || (ending.invalidated && page->role != Role::none))
+    if (page == nullptr || found == habits_.end() || found->second.copy != 0 ||
+        (ending.invalidated && page->role != Role::none))
       continue;
     auto run = coherence_.subscribe(*page, ending.renews ? serial : 0);
     if (!run) continue;
@@ -209,18 +216,21 @@ void Habits::send_subscriptions() {
       if (list.size() < most_habits) list.push_back(ending.page);
     }
   }
-  endings_.clear();
   coherence_.frames().apply();
-  for (auto& [owner, message] : messages) links_.send(owner, std::move(message), Haste::with_next);
+  // Without lending, this node's own copies leave a save later, and the owners cannot go on before that.
+  const Haste haste = context_.lending() ? Haste::now : Haste::with_next;
+  for (auto& [owner, message] : messages) links_.send(owner, std::move(message), haste);
 }
 
 bool Habits::advance() {
-  if (endings_.empty()) return false;
+  if (endings_.empty() || endings_left_ == 0) return false;
   send_subscriptions();
   return true;
 }
 
 void Habits::end_turn() {
+  endings_left_ = endings_per_turn;
+  if (!endings_.empty()) context_.wake_at(context_.now);
   for (auto& [process, user] : users_) {
     if (user.to_unmap.empty()) continue;
     std::ranges::sort(user.to_unmap);

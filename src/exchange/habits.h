@@ -31,6 +31,7 @@ class Habits {
   void beat(ProcessId process);
   /// Gives those up, and subscribes. True if there was anything to do.
   bool advance();
+  [[nodiscard]] bool has_more() const { return !endings_.empty(); }
   /// Has processes unmap, as they next meet, the copies that are then given up. Those must be mapped by now.
   void end_turn();
 
@@ -94,7 +95,9 @@ class Habits {
   std::map<ProcessId, User> users_;
   boost::unordered_flat_map<PageId, Habit> habits_;
   std::vector<Ending> endings_;
-  std::uint64_t beats_ = 0;  ///< Of the process that has had most.
+  bool sorted_ = true;
+  std::size_t endings_left_ = 0;  ///< For this turn.
+  std::uint64_t beats_ = 0;       ///< Of the process that has had most.
   std::uint64_t copies_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "paging/unmapper.h"
 
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -10,6 +11,8 @@
 namespace fdsm {
 namespace {
 
+/// The node may share this core, and have a page to pass on that the process has just finished with.
+constexpr long bytes_between_yields = 64 * page_size;
 constexpr long sys_pidfd_open = 434;
 constexpr long sys_process_madvise = 440;
 
@@ -35,14 +38,16 @@ void Unmapper::catch_up(Unmaps& unmaps) {
   const std::uint64_t asked = unmaps.asked.load(std::memory_order_acquire);
   for (std::uint64_t done = unmaps.done; done < asked;) {
     std::array<iovec, 64> room;  // NOLINT(*-member-init): filled next.
-    const std::span ranges{room.data(), std::min<std::uint64_t>(room.size(), asked - done)};
+    std::size_t count = 0;
     long bytes = 0;
-    for (iovec& range : ranges) {
-      const PageRun run = unmaps.runs[done++ % Unmaps::capacity];
+    for (; done < asked && count < room.size() && bytes < bytes_between_yields; ++done, ++count) {
+      const PageRun run = unmaps.runs[done % Unmaps::capacity];
       // NOLINTNEXTLINE(performance-no-int-to-ptr)
-      range = {reinterpret_cast<void*>(base_ + raw(run.first) * page_size), run.count * page_size};
-      bytes += static_cast<long>(range.iov_len);
+      room[count] = {reinterpret_cast<void*>(base_ + raw(run.first) * page_size), run.count * page_size};
+      bytes += static_cast<long>(room[count].iov_len);
     }
+    const std::span ranges{room.data(), count};
+    if (bytes >= bytes_between_yields) ::sched_yield();
     if (self_ && direct_call(sys_process_madvise, self_.get(), reinterpret_cast<long>(ranges.data()),
                              std::ssize(ranges), MADV_DONTNEED) != bytes) {
       self_.reset();
