@@ -83,7 +83,7 @@ bool Exchange::wait(ProcessId process, const call::Wait& wait) {
 
 void Exchange::beat(ProcessId process, Member& member) {
   beaten_ = true;
-  member.held_since = never;
+  member.held_since = member.copies_in_at = never;
   member.released = false;
   note_pace(member);
   offers_.beat(process);
@@ -115,14 +115,20 @@ bool Exchange::holds(ProcessId process) {
   habits_.advance();
   if (habits_.has_more()) return true;
   const bool waits = !member.round.empty();
-  const Time until = patience_ends(member);
-  if (!habits_.expecting(process, waits) && !offers_.expecting(process)) {
-    usual_hold_ += (context_.now - member.held_since - usual_hold_) / 8;
-  } else if (context_.now < until) {
-    context_.wake_at(until);
-    return true;
-  } else {
+  if (habits_.expecting(process, waits)) {
+    const Time until = patience_ends(member);
+    if (context_.now < until) return context_.wake_at(until), true;
     habits_.stop_expecting(process, waits);
+  } else if (member.copies_in_at == never && member.held_since != never) {
+    usual_hold_ += (context_.now - member.held_since - usual_hold_) / 8;
+  }
+  // Readers that are in step have sent word by now. To wait longer than an invalidation takes would hold up
+  // this node's neighbours until their own patience ended, and so on for ever.
+  member.copies_in_at = std::min(member.copies_in_at, context_.now);
+  if (offers_.expecting(process)) {
+    const Time until =
+        member.copies_in_at + std::min(coherence_.push_patience() / 2, context_.lease_over(200));
+    if (context_.now < until) return context_.wake_at(until), true;
     offers_.stop_expecting(process);
   }
   member.released = true;

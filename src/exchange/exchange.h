@@ -56,6 +56,7 @@ class Exchange final : public PageWatcher {
     bool rank = false;
     std::vector<call::Wait> round;  ///< Empty if its last beat was a barrier.
     Time held_since = never;
+    Time copies_in_at = never;
     bool released = true;
   };
 

@@ -10,6 +10,10 @@ constexpr std::uint32_t rarest_test = 1024;
 /// Bounds what a calendar holds for beats that may never come.
 constexpr std::uint64_t longest_gap = 65536;
 
+void add_once(auto& nodes, NodeId node) {
+  if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+}
+
 }  // namespace
 
 void Offers::remove(ProcessId process) {
@@ -31,7 +35,8 @@ void Offers::forget(ProcessId writer) {
 
 bool Offers::handles(PageId page) const {
   const auto found = offers_.find(page);
-  return found != offers_.end() && found->second.due != 0 && found->second.awaited != 0;
+  return found != offers_.end() && found->second.due != 0 && found->second.stamp.life != 0 &&
+         !(found->second.awaited.empty() && found->second.regulars.empty());
 }
 
 void Offers::write_fault(ProcessId process, PageId id) {
@@ -52,8 +57,9 @@ Offers::Offer* Offers::note_write(ProcessId process, PageId page) {
   if (writer == writers_.end() || writer->second.beats->count() == 0 || !context_.layout.in_block(page))
     return nullptr;
   if (offers_.size() >= most_offers && !offers_.contains(page)) {
-    erase_if(offers_,
-             [](const auto& entry) { return entry.second.subscribers.empty() && entry.second.awaited == 0; });
+    erase_if(offers_, [](const auto& entry) {
+      return entry.second.subscribers.empty() && entry.second.awaited.empty();
+    });
     if (offers_.size() >= most_offers / 2) {
       for (const auto& entry : writers_) forget(entry.first);
     }
@@ -76,7 +82,11 @@ Stamp Offers::stamp(const Page& page) {
   Offer& offer = found->second;
   const Beats& beats = *writers_.at(offer.writer).beats;
   offer.serial = page.version.serial;
-  return offer.opened || offer.due == 0 ? Stamp{.beat = beats.name()} : offer.stamp;
+  if (offer.due == 0) return {.beat = beats.name()};
+  if (!offer.opened) return offer.stamp;
+  // A waiter's word may be seen just before the beat. If more stores follow, they invalidate this copy
+  // anyway.
+  return {beats.name() + 1, offer.gap > 1 ? static_cast<std::uint32_t>(offer.gap - 1) : 0};
 }
 
 void Offers::on(Peer from, const msg::Subscribe& subscribe) {
@@ -103,7 +113,7 @@ void Offers::subscribe(Peer from, const msg::Subscribe& subscribe, const msg::Su
   }
   Offer& offer = found->second;
   if (run.renews && offer.stamp.beat > run.seen) {
-    ++offer.awaited;
+    add_once(offer.awaited, from.node);
     return answer(id, subscriber);  // It has missed a write already.
   }
   if (run.renews) {
@@ -111,10 +121,10 @@ void Offers::subscribe(Peer from, const msg::Subscribe& subscribe, const msg::Su
                                        [](const Subscriber& one) { return one.reader.tenant.peer.node; });
     if (old != offer.subscribers.end()) offer.subscribers.erase(old);
     offer.subscribers.push_back(subscriber);
-    ++offer.regulars;
-  } else if (offer.awaited > 0) {
-    --offer.awaited;
+    add_once(offer.regulars, from.node);
   }
+  offer.awaited.erase(std::remove(offer.awaited.begin(), offer.awaited.end(), from.node),
+                      offer.awaited.end());
   if (run.dropped != 0) open(*page, offer);
 }
 
@@ -168,7 +178,7 @@ void Offers::answer_all(PageId page, Offer& offer) {
 }
 
 bool Offers::learn(Page& page, Offer& offer, std::uint64_t count) {
-  const bool read = offer.regulars != 0;
+  const bool read = !offer.regulars.empty();
   const bool written = std::exchange(offer.faulted, false) ||
                        (read && (page.version.serial != offer.serial ||
                                  (page.dirty != 0 && coherence_.frames().looks_changed(page))));
@@ -201,8 +211,8 @@ void Offers::beat(ProcessId process) {
     Page* page = coherence_.find(id);
     const bool owned = page != nullptr && page->role == Role::owner;
     const bool goes_on = owned && learn(*page, offer, count) && offer.gap > 1 && offer.gap <= longest_gap;
-    if (offer.regulars >= offer.awaited) offer.readers.in_time();
-    offer.awaited = std::exchange(offer.regulars, 0);
+    if (offer.awaited.empty()) offer.readers.in_time();
+    offer.awaited = std::exchange(offer.regulars, {});
     offer.stamp = {writer.beats->name(), goes_on ? static_cast<std::uint32_t>(offer.gap - 1) : 0};
     offer.due = 0;
     offer.opened = false;
@@ -220,7 +230,7 @@ bool Offers::expecting(ProcessId process) {
     const auto found = offers_.find(pages.back());
     if (found == offers_.end()) continue;
     const Offer& offer = found->second;
-    if (offer.regulars < offer.awaited && offer.readers.worth_waiting()) return true;
+    if (!offer.awaited.empty() && offer.readers.worth_waiting()) return true;
   }
   return false;
 }

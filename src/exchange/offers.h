@@ -35,6 +35,7 @@ class Offers {
   void reopen();
 
  private:
+  using Nodes = boost::container::small_vector<NodeId, 8>;
   struct Subscriber {
     Generation generation{};
     Reader reader;
@@ -56,8 +57,8 @@ class Offers {
     /// protected for once, ever less often.
     std::uint32_t presumed = 0;
     std::uint32_t test_after = 0;
-    std::uint32_t regulars = 0;  ///< Subscriptions since the last write.
-    std::uint32_t awaited = 0;   ///< And before it.
+    Nodes regulars;  ///< They have subscribed since the last write.
+    Nodes awaited;   ///< They had before it, and have not been heard from since.
     Punctuality readers;
 
     [[nodiscard]] bool on_trial() const { return presumed >= test_after; }
