@@ -73,10 +73,10 @@ Task Lifetime::operate(Process& process) {
   for (const PageId page : arena_.pages) {
     if (random_.percent(50)) co_await racer.read(page);
   }
-  const std::uint64_t choice = record.has_checkpoint ? random_.below(10) : 0;
+  const std::uint64_t choice = record.has_checkpoint ? random_.below(10) : random_.one_of({0, 0, 0, 5, 9});
   if (choice < 4) {
-    kind_ = random_.one_of({Kind::lends, Kind::lends, Kind::lends, Kind::lends, Kind::strict,
-                            record.has_checkpoint ? Kind::never_restores : Kind::lends});
+    kind_ = random_.one_of(
+        {Kind::lends, Kind::lends, Kind::lends, Kind::lends, Kind::strict, Kind::never_restores});
     co_await launch(process, record);
   } else if (choice == 4) {
     co_await restore_alone(process, record);
@@ -133,7 +133,10 @@ Task Lifetime::launch(Process& process, JobRecord& record) {
 
   Attempt& attempt = attempts_.emplace_back(Attempt{kind_, {.attempt = record.attempt}});
   // It is ended if it meets a lost page.
-  attempt.doomed = kind_ == Kind::never_restores && !ledger_.settlement();
+  const bool starts_early = kind_ == Kind::never_restores || random_.percent(record.has_checkpoint ? 15 : 50);
+  attempt.doomed = starts_early && !ledger_.settlement();
+  attempt.needs_first_checkpoint = !record.has_checkpoint;
+  if (starts_early) attempt.meetings = {{}, {.kind = Meant::barrier, .then_race = false}};
   if (kind_ != Kind::never_restores) attempt.meetings.push_back({Meant::restore});
   for (std::uint64_t rounds = random_.one_of({2, 4, 8, 16}); rounds > 0; --rounds) {
     const std::optional<Meant> kind = random_.pick(meeting_mix_);
@@ -197,6 +200,7 @@ Task Lifetime::run(Attempt& attempt, Process& process, std::uint32_t rank) {
   std::optional<std::uint64_t> started;
   for (std::size_t round = 0; round < attempt.meetings.size(); ++round) {
     co_await meet(attempt, attempt.meetings[round], racer, started);
+    if (!attempt.meetings[round].then_race) continue;
     co_await race(racer, process, rank_mix_);
     if (winding_down_ || scramble(membership.attempt * 31 + round) % 2 != 0) continue;
     co_await process.sleep(until_next_beat(world_, beat_));
@@ -215,6 +219,9 @@ Task Lifetime::meet(Attempt& attempt, Meeting& meeting, Racer& racer, std::optio
   const bool cuts = !restores && meeting.kind != Meant::barrier;
   if (meeting.arrived++ == 0) {
     if (cuts) meeting.number = ledger_.next_step();
+    // A restore with no checkpoint to go back to takes one, of step zero.
+    if (restores && number > ended_ && std::exchange(attempt.needs_first_checkpoint, false))
+      ledger_.cut(racer.actor(), 0);
     if (restores && number > ended_) meeting.number = ledger_.begin_restore(attempt.kind == Kind::lends);
   }
   if (cuts && meeting.arrived == attempt.ranks.size()) ledger_.cut(racer.actor(), meeting.number);

@@ -23,6 +23,7 @@ class Lifetime final : public Workload {
   struct Meeting {
     std::optional<Purpose::Kind> kind;
     std::uint64_t number = 0;  ///< A checkpoint's step, or the ledger's number for a restore.
+    bool then_race = true;
     std::size_t arrived = 0;
   };
   struct Attempt {
@@ -31,6 +32,7 @@ class Lifetime final : public Workload {
     std::vector<Meeting> meetings;
     std::vector<Process*> ranks;
     std::size_t done = 0;
+    bool needs_first_checkpoint = false;
     bool doomed = false;  ///< It may end although no host fails.
   };
 

@@ -28,7 +28,10 @@ std::vector<Address> words_of(const std::vector<PageId>& pages) {
 }  // namespace
 
 Arena::Arena(Cluster& home)
-    : cluster(home), pages(choose_pages(home)), ledger(home.world(), home.witness(), words_of(pages)) {}
+    : cluster(home),
+      pages(choose_pages(home)),
+      ledger(home.world(), home.witness(), words_of(pages)),
+      timeout_percent(home.world().random.one_of({0, 0, 0, 40})) {}
 
 Racer::Racer(Arena& arena, Process& process, std::uint32_t attempt, std::optional<std::uint64_t> settlement)
     : arena_(arena),
@@ -101,7 +104,9 @@ Task Racer::write(PageId page) {
   const std::uint64_t expected = word_of(answer.bytes, address.word);
   const Ledger::Glance glance = ledger_.begin_read(actor_, page);
   const std::uint64_t value = ledger_.propose(actor_, address);
-  answer = co_await process_.compare_swap(address, expected, value);
+  const Duration timeout =
+      world_.random.percent(arena_.timeout_percent) ? 1us + world_.random.scaled(2ms) : 0ns;
+  answer = co_await process_.compare_swap(address, expected, value, timeout);
   if (answer.outcome == Outcome::ok) {
     acknowledge_stores();
     ledger_.saw(actor_, glance, address, answer.value, true);

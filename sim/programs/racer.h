@@ -15,6 +15,7 @@ struct Arena {
   Cluster& cluster;
   std::vector<PageId> pages;
   Ledger ledger;
+  std::uint64_t timeout_percent;  ///< Of writes.
   /// Sections of the one lock so far, and the ledger's upheavals when the last began, unless it has ended.
   std::uint64_t sections = 0;
   std::optional<std::uint64_t> section_open;
