@@ -5,6 +5,8 @@
 #include <set>
 #include <utility>
 
+#include "core/invariant.h"
+
 namespace fdsm {
 namespace {
 
@@ -272,6 +274,8 @@ void Tenancies::end(ShardId shard) {
   shards_.erase(shard);
   vacating_.erase(shard);
   for (Occupant* occupant : occupants_) occupant->forfeit(shard);
+  const Occupant::Holdings left = holdings(shard);
+  INVARIANT(!left.visible && !left.unsaved, "pages or saves outlasted their tenancy");
   for (Occupant* occupant : occupants_) occupant->resume(shard);
 }
 
