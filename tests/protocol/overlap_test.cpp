@@ -82,6 +82,21 @@ TEST(Overlap, StoresAfterTheEndOfAnAttemptStayOutOfACheckpointThatStillCommits) 
   EXPECT_EQ(story.load(*story.ranks[0]), 1U);
 }
 
+TEST(Overlap, WriteThatTimedOutBeforeARestoreDoesNotLandAfterIt) {
+  JobStory story;
+  const std::vector<NodeId> hosts = story.bystanders();
+  ASSERT_EQ(story.resume({hosts[0], hosts[1], hosts[2]}), 0U);
+  ASSERT_TRUE(story.store(*story.ranks[2], 1));
+  story.lose([&hosts](NodeId from, NodeId, const Batch& batch) {
+    return from == hosts[2] && carries<msg::Results>(batch);
+  });
+  ASSERT_EQ(story.outcome(story.ranks[1]->write(Story::word, 2, 20ms)), Outcome::unknown);
+  ASSERT_EQ(story.all_call(story.ranks, restore()), 0U);
+  story.lose_nothing();
+  story.wait(Story::lease);
+  EXPECT_EQ(story.load(*story.ranks[0]), 0U);
+}
+
 TEST(Overlap, PinnedCheckpointOutlastsLaterOnesAndARestartOfAllItsKeepers) {
   JobStory story;
   ASSERT_EQ(story.resume(), 0U);
