@@ -126,6 +126,8 @@ Task Checkpoints::take(Party& party, std::uint64_t step, bool overlap) {
 
   // Before the meeting, or a faster rank's write could land on a dirty page and carry its stores away.
   freeze(party, true);
+  if (lent) coherence_.sweep().begin(!overlap);
+  while (!coherence_.sweep().done()) co_await party.agent.pause();
   const std::uint64_t mark = overlap ? frames.snapshot_all() : frames.flush();
   if (!overlap) debts.call_in_unmoved();
   while (!frames.cleaned(mark) || coherence_.local().block_bundles_pending()) co_await party.agent.pause();

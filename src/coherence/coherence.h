@@ -6,6 +6,7 @@
 #include "coherence/owner.h"
 #include "coherence/reclaimer.h"
 #include "coherence/requester.h"
+#include "coherence/sweep.h"
 #include "core/contention.h"
 
 namespace fdsm {
@@ -37,6 +38,7 @@ class Coherence final : public Occupant {
   [[nodiscard]] bool knows(PageId page) const { return table_.knows(page); }
   [[nodiscard]] Frames& frames() { return frames_; }
   [[nodiscard]] Debts& debts() { return debts_; }
+  [[nodiscard]] Sweep& sweep() { return sweep_; }
   [[nodiscard]] LocalWork& local() { return local_; }
   [[nodiscard]] Duration push_patience() const { return requester_.push_patience(); }
   void watch_pages(PageWatcher& watcher);
@@ -99,6 +101,7 @@ class Coherence final : public Occupant {
   Combiner combiner_;
   Release release_;
   Stays stays_{context_, table_, router_};
+  Sweep sweep_;
   Owner owner_;
   Requester requester_;
   Reclaimer reclaimer_;

@@ -83,6 +83,13 @@ void Debts::call_in_oldest(std::size_t count) {
   call_in(std::next(debts_.begin(), static_cast<std::ptrdiff_t>(std::min(count, debts_.size() - 1)))->first);
 }
 
+void Debts::pay_now(const Page& page) {
+  const auto last = last_.find(page.id);
+  if (last == last_.end()) return;
+  const Debt& debt = last->second->second;
+  if (debt.state <= State::due && debt.version == page.version) pay(last->second, false);
+}
+
 void Debts::call_in_unmoved() {
   make_due_by_page(awaited_, [&](const Debt& debt) {
     const Page* page = table_.find(debt.page);

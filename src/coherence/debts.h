@@ -28,6 +28,9 @@ class Debts {
   void call_in(std::uint64_t mark);
   void call_in(ShardId shard);
   void call_in_oldest(std::size_t count);
+  /// Whether there is room or not.
+  void pay_now(const Page& page);
+  [[nodiscard]] bool paying() const { return paying_ > 0; }
   [[nodiscard]] bool paid(std::uint64_t mark) const { return debts_.empty() || debts_.begin()->first > mark; }
 
   /// Those of clean pages that are still here, which no other node can have overtaken.

@@ -61,10 +61,18 @@ bool LocalWork::block_is_closed(const Page& page) const {
   return context_.layout.in_block(page.id) && (frozen_ || !context_.era.informed);
 }
 
+bool LocalWork::leased_as_writer(const Page& page) {
+  const ShardId shard = context_.layout.shard_of(page.id);
+  return tenancies_.obtain(shard, true) != nullptr && tenancies_.leased(shard);
+}
+
+bool LocalWork::may_open(const Page& page) {
+  return leased_as_writer(page) && !frames_.crowded() && !block_is_closed(page);
+}
+
 bool LocalWork::may_store(Page& page) {
   if (!page.demand().write) return false;
-  const ShardId shard = context_.layout.shard_of(page.id);
-  if (tenancies_.obtain(shard, true) == nullptr || !tenancies_.leased(shard)) {
+  if (!leased_as_writer(page)) {
     table_.await_tenancy(page);
     return false;
   }

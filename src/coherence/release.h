@@ -21,6 +21,8 @@ class Release {
   bool keep(Page& page, bool urgent = true) { return save_changes(page, false, urgent); }
   /// Turns a dirty page into a debt, for a checkpoint that is saved later.
   bool snapshot(Page& page);
+  /// The same for one that is protected already, and is not to be opened again.
+  void make_debt(Page& page);
   /// No store can reach the page.
   bool protect(Page& page);
   /// Saves the result of operations, whose senders have come that far. They show only when `done` is called.
@@ -33,7 +35,6 @@ class Release {
  private:
   bool save_changes(Page& page, bool to_share, bool urgent);
   void save(Page& page, Version version, Body body, Fingerprint fingerprint, std::function<void(Page&)> done);
-  void make_debt(Page& page);
   void adopt(Page& page, Version version, Fingerprint fingerprint);
 
   /// Guesses, which only decide how soon a page is lent or can be written again.

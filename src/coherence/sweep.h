@@ -1,0 +1,52 @@
+// Most pages of a checkpoint are their rank's own, and nobody else has asked for them. A sweep takes those in
+// order and in runs, which spares each of them seven steps. It leaves any other page to its steps.
+#pragma once
+
+#include "coherence/local_work.h"
+#include "coherence/release.h"
+
+namespace fdsm {
+
+class Sweep {
+ public:
+  Sweep(Context& context, const Tenancies& tenancies, const Saver& saver, PageTable& table, Frames& frames,
+        Debts& debts, LocalWork& local, Release& release)
+      : context_(context),
+        tenancies_(tenancies),
+        saver_(saver),
+        table_(table),
+        frames_(frames),
+        debts_(debts),
+        local_(local),
+        release_(release) {}
+
+  /// For a frozen node that lends. Makes debts of its dirty pages, and opens them again after the thaw. If
+  /// they are to be paid at once, it keeps pace with the saves, so that their bytes are still in the cache.
+  void begin(bool pays);
+  [[nodiscard]] bool done() const { return ahead_.empty(); }
+
+  void begin_turn() { took_run_ = false; }
+  /// Call it when no page is due a look. True if it did anything.
+  bool advance();
+
+ private:
+  /// Null unless the page is this node's, with that access, and nothing else goes on with it.
+  [[nodiscard]] Page* undisturbed(PageId id, Access access);
+  void take_run();
+  void reopen();
+
+  Context& context_;
+  const Tenancies& tenancies_;
+  const Saver& saver_;
+  PageTable& table_;
+  Frames& frames_;
+  Debts& debts_;
+  LocalWork& local_;
+  Release& release_;
+  std::vector<PageId> ahead_;  ///< The lowest last.
+  std::vector<PageId> to_reopen_;
+  bool pays_ = false;
+  bool took_run_ = false;
+};
+
+}  // namespace fdsm
