@@ -169,7 +169,7 @@ void Transport::send_frames(NodeId to, std::span<const Batch> batches) {
       config_.tuning.compress && config_.hosts[raw(to)].address != config_.hosts[raw(self_)].address;
   for (const Batch& batch : batches) {
     wire::append_frame(frame_, [&](wire::Buffer& out) {
-      if (!packs) return wire::encode_batch(batch, out);
+      if (!packs || wire::is_packed_already(batch)) return wire::encode_batch(batch, out);
       unpacked_.clear(kept_frame);
       wire::encode_batch(batch, unpacked_);
       wire::pack(unpacked_.bytes(), out);

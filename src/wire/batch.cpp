@@ -39,6 +39,15 @@ struct BatchRules {
 
 void encode_batch(const Batch& batch, Buffer& out) { encode(batch, out); }
 
+bool is_packed_already(const Batch& batch) {
+  const auto is_save = [](const Message& message) { return std::holds_alternative<msg::Save>(message); };
+  const auto is_plain = [&](const Message& message) {
+    return !is_save(message) && !std::holds_alternative<msg::Saved>(message);
+  };
+  return batch.numbered.empty() && std::ranges::any_of(batch.casual, is_save) &&
+         std::ranges::none_of(batch.casual, is_plain);
+}
+
 Result<Batch> decode_batch(Bytes payload, const Bounds& bounds) {
   Result<Batch> batch;
   if (const char* fault = Decoder{payload, BatchRules{bounds}}.decode(*batch)) {

@@ -16,6 +16,9 @@ struct Bounds {
 
 void encode_batch(const Batch& batch, Buffer& out);
 
+/// It has saves, and nothing else but answers to saves.
+[[nodiscard]] bool is_packed_already(const Batch& batch);
+
 /// Accepts any bytes. In the result every kind and id is in range, and every operation lies inside its page.
 [[nodiscard]] Result<Batch> decode_batch(Bytes payload, const Bounds& bounds);
 
