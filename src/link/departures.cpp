@@ -127,7 +127,11 @@ void Links::hand_over(Batch batch, Link& link) {
   counters.messages_enclosed += messages;
   counters.heartbeats_enclosed += messages == 0 ? 1 : 0;
   Link& hop = this->link(batch.via);
-  batch.in_round ? schedule(hop) : rounds_.hurry(hop.node);
+  if (batch.in_round) {
+    schedule(hop);
+  } else {
+    batch.way == Way::relay ? depart_soon(hop) : rounds_.hurry(hop.node);
+  }
   hop.enclosures.push_back(std::move(batch));
 }
 

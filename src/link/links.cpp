@@ -188,7 +188,7 @@ void Links::pass_on(Batch batch) {
   } else {
     // Not for a search, or each search for a dead node would start another here.
     if (!batch.searching) keep_in_touch(next);
-    rounds_.hurry(next);
+    batch.way == Way::relay ? depart_soon(link(next)) : rounds_.hurry(next);
   }
   link(next).enclosures.push_back(std::move(batch));
 }

@@ -11,6 +11,11 @@ constexpr std::size_t scarce_packet = 12 << 10;
 /// Dials that only a search may have.
 constexpr std::size_t spare_dials = 64;
 
+/// Ranks in step have few peers, and all wait for the last batch. And a roomy machine has packets to spare.
+bool speed_first(const Context& context, const Rounds& rounds, const Route& route, std::size_t bytes) {
+  return bytes > 0 && (context.now < context.in_step_until || (rounds.roomy() && route.grace == Duration{}));
+}
+
 }  // namespace
 
 Duration Routes::lone_packet_time(const Route& route) const {
@@ -20,11 +25,9 @@ Duration Routes::lone_packet_time(const Route& route) const {
 std::size_t Routes::direct_price(const Route& route, std::size_t bytes) const {
   const Time now = context_.now;
   const std::size_t burst = context_.settings.direct_peers;
-  // Ranks in step have few peers, and all of them wait for whichever batch is the last.
-  const bool worth_anything =
-      bytes > 0 && (now < context_.in_step_until || (rounds_.roomy() && route.grace == Duration{}));
   if (!connected(route) && !dials_.has_room(now, context_.timing.tick, burst)) return heavy;
-  if (worth_anything || (connected(route) && context_.same_machine(route.peer))) return 0;
+  if (speed_first(context_, rounds_, route, bytes) || (connected(route) && context_.same_machine(route.peer)))
+    return 0;
   if (strained(route)) return connected(route) ? scarce_packet : heavy;
   const bool affordable = connected(route) ? lone_packets_.has_room(now, lone_packet_time(route), burst / 2)
                                            : route.busy_until > now + context_.timing.lease;
@@ -39,7 +42,9 @@ void Routes::price(Offers& offers, const Route& route, std::size_t bytes) const 
     const auto delay = corner != nullptr ? corner->round_trip / context_.timing.ordinary_delay : 0;
     offers[raw(way)].cost = bytes + std::bit_width(static_cast<std::uint64_t>(delay));
   }
-  offers[raw(Way::relay)].cost = bytes + 2 * scarce_packet;
+  // A relay holds nothing back, where a corner may, and may need the same relay itself.
+  const bool quick = speed_first(context_, rounds_, route, bytes) && suspect(route, Way::direct);
+  offers[raw(Way::relay)].cost = quick ? 1 : bytes + 2 * scarce_packet;
 }
 
 void Routes::pay_for_direct(Route& route) {

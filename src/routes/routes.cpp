@@ -209,7 +209,9 @@ void Routes::stamp(Batch& batch, Path path) {
   batch.via = path.hop;
   batch.number = batch.trial ? route.next_number : route.next_number++;
   batch.echoes = route.arrivals;
-  batch.tip = context_.now < recommend_until_ ? good_relay_.value_or(context_.self.node) : context_.self.node;
+  // With fewer broken ways, the tip would only draw every search for a dead node to one relay.
+  const bool recommends = context_.now < std::min(recommend_until_, wary_until_);
+  batch.tip = recommends ? good_relay_.value_or(context_.self.node) : context_.self.node;
   batch.keeps_rounds = rounds_.active();
   if (batch.wants_answer) route[path.way].note_sent(batch.number, context_.now);
   if (path.way != Way::direct) route.carried_at = context_.now;
