@@ -4,8 +4,8 @@
 
 #include "arrays/array.h"
 #include "client/call_site.h"
-#include "client/deadline.h"
 #include "client/handle.h"
+#include "client/time_budget.h"
 #include "collective/elements.h"
 
 namespace fdsm {
@@ -34,10 +34,10 @@ int carry(fdsm_t* dsm, const Purpose& whole, std::span<std::byte> data) {
   const bool broadcasts = whole.kind == Purpose::Kind::broadcast;
   const bool is_root = broadcasts && std::cmp_equal(whole.root, dsm->place->rank);
   const std::size_t step = piece_bytes(whole, static_cast<std::size_t>(dsm->place->ranks));
-  const Deadline deadline{dsm->timeout()};
+  const TimeBudget budget{dsm->timeout()};
   const std::size_t resumed_at = dsm->pieces_done;
   do {
-    if (dsm->pieces_done > resumed_at && deadline.passed())
+    if (dsm->pieces_done > resumed_at && budget.passed())
       return fail(Outcome::unknown, "timed out; call it again to finish it");
     const std::span rest = data.subspan(dsm->pieces_done * step);
     const std::span piece = rest.first(std::min(step, rest.size()));
@@ -45,7 +45,7 @@ int carry(fdsm_t* dsm, const Purpose& whole, std::span<std::byte> data) {
     meeting.purpose.part = static_cast<std::uint32_t>(dsm->pieces_done);
     meeting.purpose.bytes = static_cast<std::uint32_t>(piece.size());
     if (!broadcasts || is_root) meeting.values.assign(piece.begin(), piece.end());
-    const Answer answer = dsm->connection.call(std::move(meeting), deadline.left());
+    const Answer answer = dsm->connection.call(std::move(meeting), budget.left());
     if (answer.outcome == Outcome::unavailable && dsm->pieces_done != 0) return FDSM_UNKNOWN;
     if (answer.outcome != Outcome::ok) return raw(answer.outcome);
     if (!piece.empty() && !is_root) {

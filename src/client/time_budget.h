@@ -5,9 +5,9 @@
 namespace fdsm {
 
 /// One timeout for a call that asks its node several times.
-class Deadline {
+class TimeBudget {
  public:
-  explicit Deadline(Timeout whole)
+  explicit TimeBudget(Timeout whole)
       : whole_(whole), end_(whole == Timeout{} ? Clock::time_point{} : Clock::now() + whole) {}
 
   /// For the next request. Zero only if the whole was.
