@@ -1,7 +1,7 @@
 # Testing the promises on real processes
 
 The simulator covers the protocol, but not TCP, the kernel's paging, timers, real disks, the launcher or a shortage of
-processor time. The fault test covers those, from outside. It was written from the interface and the brief, apart
+processor time. The fault test covers those, from outside. It was written from the interface and the requirements, apart
 from the protocol, and shares no checking code with the simulator, so that one mistake cannot blind both.
 
 All figures were measured on one 32-core machine with other work on it, at load averages of 50 to 300.

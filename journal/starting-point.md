@@ -5,7 +5,7 @@ Figures marked *(given)* come from the founders' notes. The rest were measured h
 ## Li and Hudak's managers
 
 Their paper, *Memory Coherence in Shared Virtual Memory Systems*, compares centralised and distributed ways to find a
-page's owner. Only its opening was at hand, so this summary rests on the brief and on general knowledge of it.
+page's owner. Only its opening was at hand, so this summary rests on that and on general knowledge of it.
 
 | algorithm | finding the owner | why not as it stands |
 | --- | --- | --- |
@@ -20,7 +20,7 @@ The dynamic manager assumes that nothing fails, and its bound on hops is amortis
 2. **Fencing.** A paused owner cannot be told from a dead one. Leases and generations take its rights away.
 3. **A bound for each request.** Writers in strict turns make one request in each round walk all N - 1 hints. A request
    here visits the steward after two hops; see [forwarding.md](forwarding.md).
-4. **Fewer round trips.** One page a fault gives 450 faults a second between small machines *(given)*, and the brief
+4. **Fewer round trips.** One page a fault gives 450 faults a second between small machines *(given)*, and the ocean job
    needs 5,000. See [halo-exchange.md](halo-exchange.md).
 
 ## Central-DSM's real bottleneck *(all given)*
