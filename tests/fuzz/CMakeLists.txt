@@ -1,2 +1,3 @@
 fdsm_add_fuzzer(log_fuzzer fdsm_storage)
 fdsm_add_fuzzer(frame_fuzzer fdsm_wire)
+fdsm_add_fuzzer(packing_fuzzer fdsm_packing)
