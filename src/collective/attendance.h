@@ -13,7 +13,6 @@ class Attendance {
  public:
   /// For an attempt that is new to this node.
   void begin(const Membership& membership, NodeId self);
-  [[nodiscard]] std::size_t local_ranks() const { return seats_.size(); }
 
   /// The rank comes to its next gathering, or back to the one that it stepped out of. Otherwise, the answer
   /// that refuses it.

@@ -165,11 +165,11 @@ std::vector<double> NetcdfFile::read(const std::string& variable, std::span<cons
 
   // Limits are in stored units, unless they are real numbers for a variable of integers.
   double lowest = -NC_FILL_FLOAT, highest = NC_FILL_FLOAT;
-  for (const std::string_view attribute : {"valid_range", "valid_min", "valid_max"}) {
-    std::vector<double> limits = numbers(variable, attribute.data());
+  for (const std::string attribute : {"valid_range", "valid_min", "valid_max"}) {
+    std::vector<double> limits = numbers(variable, attribute.c_str());
     if (limits.empty()) continue;
     nc_type limit_type = 0;
-    check(nc_inq_atttype(id_, id, attribute.data(), &limit_type), failure);
+    check(nc_inq_atttype(id_, id, attribute.c_str(), &limit_type), failure);
     const bool packed = is_real(type) || !is_real(limit_type);
     if (attribute == "valid_min") limits = {limits.front(), HUGE_VAL};
     if (attribute == "valid_max") limits = {-HUGE_VAL, limits.front()};
