@@ -133,7 +133,7 @@ bool Reset::enough(Done done) const {
 
 bool Reset::waited_for_stragglers() {
   quorum_at_ = std::min(quorum_at_, context_.now);
-  const Time until = quorum_at_ + context_.lease_over(15);
+  const Time until = quorum_at_ + context_.timing.ordinary_delay;
   if (context_.now < until) context_.wake_at(until);
   return context_.now >= until;
 }
@@ -359,7 +359,7 @@ void Reset::finish_in_background(std::size_t shares) {
   const bool settled =
       caught_up().size() == keeper_count || context_.now - phase_began_ > 2 * context_.settings.lease;
   if (settled) record_ = {};
-  if (context_.now - reminded_at_ < context_.lease_over(settled ? 1 : 10)) return;
+  if (context_.now - reminded_at_ < (settled ? context_.timing.lease : context_.timing.reply)) return;
   // One that took the record late, as after a pause, has nothing to ask for, and must still be counted.
   remind();
   if (settled && outgoing_ && mended()) links_.post(*outgoing_, opening());
@@ -423,7 +423,7 @@ void Reset::advance(const Shelf& shelf, std::size_t shares) {
 
   if (hopeless()) {
     phase_ = Phase::abandoned;
-  } else if (context_.now - reminded_at_ >= context_.lease_over(10)) {
+  } else if (context_.now - reminded_at_ >= context_.timing.reply) {
     if (!stranded()) return remind();
     // A keeper that is back with an empty disk may not know of its seat, and so calls nobody.
     for (const Member& member : members_) links_.keep_in_touch(member.peer.node);
