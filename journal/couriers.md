@@ -4,6 +4,8 @@
 half a million connections, each costing eight packets to make, and then lone packets of one request each. The machines' packets ran out
 within seconds of the start, and a rank was lost with no failure ([overload.md](overload.md)).
 
+The choice among routes has since become one rule of prices: see [routes.md](routes.md).
+
 ## Options
 
 | option | verdict |

@@ -128,7 +128,7 @@ needs the keeper that was to leave, or an operator's word that it is lost.
 One cause of late answers is left, in about one seed of 200,000. A writer with unsaved stores reaches only two keepers, and the
 reset needs one of those. That keeper goes on renewing it for an idle lease, and then waits out that renewal.
 
-At 93d0819 the same million, 3000001 to 4000000, had no safety failure and seven late answers, which were not traced: 3091411 and 3478991 stall in
+At 93d0819 the same million, 3000001 to 4000000, had no safety failure and seven late answers, whose causes are in [routes.md](routes.md): 3091411 and 3478991 stall in
 calm weather, for 0.18 and 0.45 s; 3140181, 3260841, 3460279 and 3881501 are not served within 1.67 s with three keepers; 3904361 waits 1.77 s.
 
 ## Wrong guesses
