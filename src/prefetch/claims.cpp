@@ -11,7 +11,9 @@ constexpr std::size_t pages_in_use = 8;
 constexpr Duration idle = 15us;
 /// A rival that needs a page waits about as long as it would take to get the page back.
 constexpr Duration patience = 50us;
-constexpr Duration longest_use = 1ms;
+constexpr Duration longest_wait = 400us;
+/// The process will not reach a page soon that is further ahead of it.
+constexpr std::size_t near = 32;
 /// A rival that wants more pages than this is sweeping them too, and the two must keep to one order.
 constexpr std::uint32_t few_pages = 8;
 constexpr std::size_t largest_concession = 256;
@@ -174,7 +176,13 @@ Time Claims::keep_until(PageId page, const Rival& rival, bool ahead) {
   Claim& claim = found->second;
   const std::size_t number = raw(rival.node) % rival_bits;
   note_rival(claim, number);
-  if (!rival.urge.guess) claim.needed_at = std::min(claim.needed_at, pace_.ran());
+  if (!rival.urge.guess) {
+    claim.needed_at = std::min(claim.needed_at, pace_.ran());
+    claim.needed_since = std::min(claim.needed_since, now);
+  }
+  // A process that faults often is seldom seen to run.
+  const bool overdue =
+      !rival.urge.guess && now - claim.needed_since > longest_wait + 2 * advice_.context().round_trip;
   const Duration waited = rival.urge.guess ? Duration{} : pace_.ran() - claim.needed_at;
 
   const bool sweeping = wanted_by_.at(number) > few_pages;
@@ -189,15 +197,16 @@ Time Claims::keep_until(PageId page, const Rival& rival, bool ahead) {
     const bool partner = (claim.lingers || (!claim.used && just_before)) && pace_.waits_in_later_array(page);
     const bool idle_now = pace_.blocked() && !partner && (!rival.urge.guess || !claim.lingers) &&
                           advice_.view(page).asked == Access::none;
-    if (!finished && !idle_now && waited < longest_use) return pace_.next_look();
+    if (!finished && !idle_now && !overdue) return pace_.next_look();
     drop(page);
     return {};
   }
 
   if (!claim.conceded) {
     if (rival.urge.guess) return never;
-    if (pace_.blocked() ? sweeping && !ahead && !pace_.stuck() : waited < patience) return pace_.next_look();
-    concede(claim, number, !pace_.blocked() || !sweeping);
+    const bool soon = claim.position < tracks_[claim.track].reached + near && !overdue;
+    if (soon && (pace_.blocked() ? sweeping && !ahead : waited < patience)) return pace_.next_look();
+    concede(claim, number, !(pace_.blocked() && sweeping && ahead));
   }
   if (rival.takes) {
     leaving_.push_back(page);
@@ -218,7 +227,7 @@ Time Claims::advance() {
       return drop(page), true;
     claim.conceded = false;
     claim.digest.reset();
-    claim.needed_at = never;
+    claim.needed_at = claim.needed_since = never;
     advice_.want(page, Access::write);
     return true;
   });

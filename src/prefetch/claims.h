@@ -62,6 +62,7 @@ class Claims {
     std::optional<std::uint64_t> digest;
     Duration changed_at{};  ///< These two are by the pace's clock.
     Duration needed_at = never;
+    Time needed_since = never;
     std::uint64_t rivals = 0;
     std::uint8_t concessions = 0;
     bool conceded = false;
