@@ -6,7 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration shortest_look = 15us;
-constexpr Duration longest_look = 200us;
+constexpr Duration usual_look = 200us;
 constexpr std::uint64_t least_array_pages = 16;
 constexpr Duration usual_fault = 150us;
 constexpr Duration longest_fault = 1500us;
@@ -37,10 +37,7 @@ void Pace::update(bool waiting) {
     return true;
   });
   if (blocked() || now == woken_at_) return;
-  if (woken_for_ && waiting && !advice_.resumed(*woken_for_)) {
-    woken_at_ = now;
-    return;
-  }
+  if (woken_for_ && waiting && !advice_.resumed(*woken_for_)) return;
   woken_for_.reset();
   if (counted_to_ < now) ran_ += now - counted_to_;
   counted_to_ = now;
@@ -60,8 +57,8 @@ bool Pace::waits_in_later_array(PageId page) const {
 
 Time Pace::next_look() const {
   const Time now = advice_.context().now;
-  return now + (blocked() ? longest_look
-                          : std::clamp<Duration>((now - woken_at_) / 2, shortest_look, longest_look));
+  const Duration since = now - std::max(woken_at_, blocked_at_);
+  return now + std::max(std::clamp<Duration>(since / 2, blocked() ? usual_fault / 2 : shortest_look, usual_look), since / 16);
 }
 
 }  // namespace fdsm

@@ -1,0 +1,118 @@
+// Programs that take no care over pages: what they cost in faults, and that no advice can starve anybody.
+#include "prefetch/scripts.h"
+#include "prefetch/streams.h"
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+constexpr std::uint32_t ranks = 3;
+constexpr std::uint64_t pages = 48;
+
+struct Visitor {
+  std::vector<std::uint64_t> order;
+  std::uint64_t rounds = 0;
+  std::uint64_t done = 0;
+  std::uint64_t wrong = 0;
+};
+
+/// Each round adds one to the rank's own word in each page of the order, and ends at a barrier.
+Task visit(Process& process, std::uint32_t rank, Visitor& visitor) {
+  std::map<std::uint64_t, std::uint64_t> counts;
+  for (; visitor.done < visitor.rounds; ++visitor.done) {
+    for (const std::uint64_t page : visitor.order) {
+      const Address address{PageId{page}, static_cast<std::uint16_t>(rank)};
+      const Mapped mapped = co_await process.touch(address.page, Access::write);
+      visitor.wrong += word_of(mapped.bytes, rank) != counts[page] ? 1 : 0;
+      process.store(address, ++counts[page]);
+      co_await process.sleep(1us);
+    }
+    co_await process.call(call::Barrier{});
+  }
+}
+
+/// Demand faults over all nodes, in the rounds after the first `learning`.
+std::uint64_t faults_of(std::array<Visitor, ranks> visitors, std::uint64_t learning) {
+  Story story{8, 1, 4 * pages};
+  const std::vector<NodeId> nodes = story.bystanders();
+  for (std::uint32_t rank = 0; rank < ranks; ++rank) {
+    Process& process = story.map(nodes[rank]);
+    process.join({1, rank, nodes});
+    process.start_thread(visit(process, rank, visitors.at(rank)));
+  }
+  EXPECT_TRUE(story.wait_until([&] { return visitors[0].done == learning; }, 60s));
+  const std::uint64_t before = story.cluster().total(&Counters::demand_faults);
+  EXPECT_TRUE(story.wait_until(
+      [&] { return std::ranges::all_of(visitors, [](const Visitor& one) { return one.done == one.rounds; }); }, 60s));
+  for (const Visitor& visitor : visitors) EXPECT_EQ(visitor.wrong, 0);
+  return story.cluster().total(&Counters::demand_faults) - before;
+}
+
+TEST(Sharing, RanksThatAllWriteTheSamePagesInAnOddOrderPassThemOnInRuns) {
+  constexpr std::uint64_t rounds = 10;
+  Visitor visitor{.rounds = 2 * rounds};
+  for (std::uint64_t step = 1; step < pages - 1; ++step) visitor.order.push_back(step * step * step % (pages - 1));
+  const std::uint64_t without_replay = rounds * (ranks - 1) * visitor.order.size();
+  EXPECT_LT(faults_of({visitor, visitor, visitor}, rounds), without_replay / 3);
+}
+
+TEST(Sharing, RanksThatScatterOverFewPagesTakeTurnsWithAllOfThem) {
+  constexpr std::uint64_t stores = 3000;
+  std::array<Visitor, ranks> visitors;
+  Random random{1};
+  for (Visitor& visitor : visitors) {
+    visitor.rounds = 1;
+    for (std::uint64_t store = 0; store < stores; ++store) visitor.order.push_back(random.below(16));
+  }
+  EXPECT_LT(faults_of(visitors, 0), ranks * stores / 20);
+}
+
+std::vector<PageId> expected_at(Scripts& scripts, std::uint32_t site, const std::vector<PageId>& needed) {
+  scripts.begin(site);
+  std::vector<PageId> expected;
+  for (const Scripts::Line& line : scripts.lines()) expected.push_back(line.page);
+  for (const PageId page : needed) {
+    if (!scripts.position(page, Access::read)) scripts.recognise(page, Access::read);
+    if (const auto position = scripts.position(page, Access::read)) {
+      ++scripts.lines()[*position].faults;
+    } else {
+      scripts.add(page, Access::read, 0);
+    }
+  }
+  scripts.end();
+  return expected;
+}
+
+TEST(Scripts, TwoArraysThatAreSwappedAndALoopInBetweenAreEachExpectedInTurn) {
+  const std::array<std::vector<PageId>, 2> halos{{{PageId{9}, PageId{3}}, {PageId{19}, PageId{13}}}};
+  const std::vector inner{PageId{3}, PageId{19}, PageId{40}};
+  Scripts scripts;
+  for (std::uint64_t step = 0; step < 12; ++step) {
+    const std::vector<PageId> outer = expected_at(scripts, 1, halos.at(step % 2));
+    EXPECT_TRUE(step < 4 || outer == halos.at(step % 2)) << step;
+    for (std::uint64_t loop = 0; loop <= step % 5; ++loop) {
+      const std::vector<PageId> found = expected_at(scripts, 2, inner);
+      EXPECT_TRUE(step == 0 || found == inner) << step;
+    }
+  }
+}
+
+TEST(Streams, AWriterOvershootsItsArrayByLessEachTime) {
+  constexpr std::int64_t end = 100;
+  Streams streams;
+  std::vector<std::int64_t> overshoots;
+  for (int sweep = 0; sweep < 5; ++sweep) {
+    std::int64_t fetched_to = 0;
+    for (std::int64_t page = 0; page < end; page = fetched_to) {
+      Stretch ahead = streams.fault({PageId{static_cast<std::uint64_t>(page)}, Access::write, false}).ahead;
+      for (fetched_to = page + 1; ahead.pages > 0 && !streams.fenced(ahead.take());) ++fetched_to;
+    }
+    streams.end();
+    overshoots.push_back(fetched_to - end);
+  }
+  EXPECT_LE(overshoots.front(), end / 3);
+  EXPECT_LT(overshoots.back(), overshoots.front() / 2);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
