@@ -17,7 +17,7 @@ constexpr std::size_t near = 32;
 /// A rival that wants more pages than this is sweeping them too, and the two must keep to one order.
 constexpr std::uint32_t few_pages = 8;
 constexpr std::size_t largest_concession = 256;
-constexpr std::uint8_t most_concessions = 4;
+constexpr std::uint8_t most_concessions = 16;
 
 }  // namespace
 
@@ -202,13 +202,22 @@ Time Claims::keep_until(PageId page, const Rival& rival, bool ahead) {
     return {};
   }
 
+  // Among three writers or more, only one order for all pages keeps the runs together.
+  if (sweeping && rival.takes && (rival.waiting > 1 || !std::has_single_bit(claim.rivals))) {
+    claim.late = false;
+    claim.conceded = ahead;
+    if (!ahead && rival.urge.guess) return never;
+    if (!ahead && waited < longest_wait) return pace_.next_look();
+    claim.conceded = true;
+  }
   if (!claim.conceded) {
     if (rival.urge.guess) return never;
     const bool soon = claim.position < tracks_[claim.track].reached + near && !overdue;
     if (soon && (pace_.blocked() ? sweeping && !ahead : waited < patience)) return pace_.next_look();
     concede(claim, number, !(pace_.blocked() && sweeping && ahead));
   }
-  if (rival.takes) {
+  // The process may have used it since the last look.
+  if (rival.takes && !glance(page, claim)) {
     leaving_.push_back(page);
   } else {
     drop(page);

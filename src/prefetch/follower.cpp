@@ -82,7 +82,8 @@ bool Follower::follow_script(PageId page, Access access, const PageView& view) {
   if (*position + 1 < reached && line.faults < 2) line.place = static_cast<std::uint32_t>(2 * reached);
   claims_.reach(Claims::replay, *position);
   ++evidence_;
-  line.lingers = line.lingers || (line.used && view.asked == Access::none && *position < reached);
+  line.lingers =
+      line.lingers || (line.access == Access::write && view.asked == Access::none && *position + 1 < reached);
   if (line.left_out()) line.absent = true;
   return !line.left_out();
 }

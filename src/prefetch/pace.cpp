@@ -58,7 +58,9 @@ bool Pace::waits_in_later_array(PageId page) const {
 Time Pace::next_look() const {
   const Time now = advice_.context().now;
   const Duration since = now - std::max(woken_at_, blocked_at_);
-  return now + std::max(std::clamp<Duration>(since / 2, blocked() ? usual_fault / 2 : shortest_look, usual_look), since / 16);
+  return now +
+         std::max(std::clamp<Duration>(since / 2, blocked() ? usual_fault / 2 : shortest_look, usual_look),
+                  since / 16);
 }
 
 }  // namespace fdsm

@@ -18,6 +18,7 @@ constexpr std::uint8_t longest_idle = 4;
 constexpr std::uint8_t rest_after_fight = 4;
 constexpr int highest_confidence = 2;
 constexpr int highest_recurrence = 16;
+constexpr std::size_t faults_to_borrow_by = 8;
 constexpr int most_switches = 4;
 
 }  // namespace
@@ -73,7 +74,26 @@ void Scripts::salvage(std::size_t most_untested) {
   }
 }
 
+// A loop's first round follows another meeting than its later ones.
+bool Scripts::borrow(Key wanted) {
+  const Script* best = nullptr;
+  sites_.try_emplace(0);
+  for (const auto& [site, unused] : sites_) {
+    const auto found = latest_.find({site, wanted});
+    if (found == latest_.end()) continue;
+    const Script& script = scripts_.at(found->second);
+    if (best == nullptr || script.used_at > best->used_at) best = &script;
+  }
+  if (best == nullptr) return false;
+  const std::uint64_t number = ++clock_;
+  store(number, best->lines);
+  load(number);
+  return true;
+}
+
 bool Scripts::recognise(PageId page, Access access) {
+  const bool first_visit = site_ != 0 && current_ == 0 && sites_[site_].previous == 0;
+  if (first_visit && novel_.size() < faults_to_borrow_by && borrow(key(page, access))) return true;
   const auto found = latest_.find({site_, key(page, access)});
   if (switches_ == most_switches || found == latest_.end() || found->second == current_) return false;
   // Scripts can have pages in common, so one that has been right so far may still be the wrong one.

@@ -80,6 +80,8 @@ class Scripts {
     return raw(page) * 2 + (access == Access::write ? 1 : 0);
   }
   void load(std::uint64_t number);
+  /// Begins a copy of another site's script that has such a line. False if none has.
+  bool borrow(Key wanted);
   /// Of a script that was not this stretch's: keeps what the stretch did need, or may have.
   void salvage(std::size_t most_untested);
   /// False if the line is to go.

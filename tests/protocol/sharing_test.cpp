@@ -33,8 +33,8 @@ Task visit(Process& process, std::uint32_t rank, Visitor& visitor) {
 
 /// Demand faults over all nodes, in the rounds after the first `learning`.
 std::uint64_t faults_of(std::array<Visitor, ranks> visitors, std::uint64_t learning) {
-  Story story{8, 1, 4 * pages};
-  const std::vector<NodeId> nodes = story.bystanders();
+  Story story{8, 1, pages / 16};
+  const std::vector<NodeId> nodes{NodeId{5}, NodeId{6}, NodeId{7}};
   for (std::uint32_t rank = 0; rank < ranks; ++rank) {
     Process& process = story.map(nodes[rank]);
     process.join({1, rank, nodes});
@@ -43,7 +43,10 @@ std::uint64_t faults_of(std::array<Visitor, ranks> visitors, std::uint64_t learn
   EXPECT_TRUE(story.wait_until([&] { return visitors[0].done == learning; }, 60s));
   const std::uint64_t before = story.cluster().total(&Counters::demand_faults);
   EXPECT_TRUE(story.wait_until(
-      [&] { return std::ranges::all_of(visitors, [](const Visitor& one) { return one.done == one.rounds; }); }, 60s));
+      [&] {
+        return std::ranges::all_of(visitors, [](const Visitor& one) { return one.done == one.rounds; });
+      },
+      60s));
   for (const Visitor& visitor : visitors) EXPECT_EQ(visitor.wrong, 0);
   return story.cluster().total(&Counters::demand_faults) - before;
 }
@@ -51,7 +54,8 @@ std::uint64_t faults_of(std::array<Visitor, ranks> visitors, std::uint64_t learn
 TEST(Sharing, RanksThatAllWriteTheSamePagesInAnOddOrderPassThemOnInRuns) {
   constexpr std::uint64_t rounds = 10;
   Visitor visitor{.rounds = 2 * rounds};
-  for (std::uint64_t step = 1; step < pages - 1; ++step) visitor.order.push_back(step * step * step % (pages - 1));
+  for (std::uint64_t step = 1; step < pages - 1; ++step)
+    visitor.order.push_back(step * step * step % (pages - 1));
   const std::uint64_t without_replay = rounds * (ranks - 1) * visitor.order.size();
   EXPECT_LT(faults_of({visitor, visitor, visitor}, rounds), without_replay / 3);
 }
@@ -71,14 +75,18 @@ std::vector<PageId> expected_at(Scripts& scripts, std::uint32_t site, const std:
   scripts.begin(site);
   std::vector<PageId> expected;
   for (const Scripts::Line& line : scripts.lines()) expected.push_back(line.page);
+  std::size_t reached = 0;
   for (const PageId page : needed) {
-    if (!scripts.position(page, Access::read)) scripts.recognise(page, Access::read);
+    if (!scripts.position(page, Access::read) && scripts.recognise(page, Access::read)) reached = 0;
     if (const auto position = scripts.position(page, Access::read)) {
       ++scripts.lines()[*position].faults;
+      reached = *position + 1;
     } else {
-      scripts.add(page, Access::read, 0);
+      scripts.add(page, Access::read, reached);
     }
   }
+  // As if none had been fetched ahead, so that each is tested.
+  for (Scripts::Line& line : scripts.lines()) line.absent = true;
   scripts.end();
   return expected;
 }
