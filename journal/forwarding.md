@@ -3,6 +3,7 @@
 **The problem.** A node's probable owner goes stale with every handoff, and a request follows the stale chain.
 
 Measured with `fdsm bench chains --durability memory --tune routing=...`: 64 nodes, 4,096 pages, every page moved once a round, one run each.
+The losers, `reversal` and `home`, were last in 692ce8b.
 
 | routing | commit, migrations | random: mean, most | strict turns: mean, most |
 | --- | --- | --- | --- |
