@@ -33,6 +33,35 @@ TEST(Overlap, PowerCutWhileHalfSavedGoesBackToTheCheckpointBefore) {
   EXPECT_EQ(word_of(story.call_from_outside(call::Read{JobStory::other_word.page}).value().bytes, 0), 1U);
 }
 
+TEST(Overlap, AttemptThatEndsWhileHalfSavedGoesBackAndItsSuccessorCheckpointsAsUsual) {
+  JobStory story;
+  half_save(story);
+  for (const std::uint64_t value : {3, 4, 5}) {
+    ASSERT_EQ(story.outcome(story.ranks[0]->write(Story::word, value)), Outcome::ok);
+    story.wait(Story::lease / 6);
+  }
+  story.end_job(State::failed);
+  story.lose_nothing();
+  ASSERT_EQ(story.resume(), 1U);
+  EXPECT_EQ(story.load(*story.ranks[0]), 1U);
+  ASSERT_TRUE(story.store(*story.ranks[0], 6));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(2)));
+  EXPECT_EQ(story.all_call(story.ranks, restore()), 2U);
+  EXPECT_EQ(story.load(*story.ranks[0]), 6U);
+}
+
+TEST(Overlap, RestoreWaitsForTheCheckpointThatIsBeingSaved) {
+  JobStory story;
+  half_save(story);
+  const auto first = story.begin(story.ranks[0]->call(restore()));
+  const auto second = story.begin(story.ranks[1]->call(restore()));
+  story.wait(Story::lease / 6);
+  story.lose_nothing();
+  EXPECT_EQ(story.finish(first).value().value, 2U);
+  EXPECT_EQ(story.finish(second).value().value, 2U);
+  EXPECT_EQ(story.load(*story.ranks[1]), 2U);
+}
+
 TEST(Overlap, WriteOfAFastRankLeavesASlowRanksStoreInTheCheckpoint) {
   JobStory story;
   const std::vector<NodeId> hosts = story.bystanders();
