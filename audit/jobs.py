@@ -27,8 +27,13 @@ def lifetimes(ops: list[Op], faults: list[Fault]) -> list[tuple[float, float]]:
     restores = [op for op in ops if op.kind == h.RESTORE and op.code == h.OK]
     last_seen = max(op.start for op in ops if is_of_rank(op))
     kills = [fault.start for fault in faults if fault.kind in ENDING]
-    return [(min((op.end for op in restores if op.start > begun + DYING), default=math.inf), ended)
-            for begun, ended in zip([-math.inf, *kills], [*kills, last_seen])]
+    meddlings = [op.start for op in ops if op.kind == h.MEDDLING]
+    times = []
+    for killed, ended in zip([-math.inf, *kills], [*kills, last_seen]):
+        # A job that is using up its restarts goes on restoring. It is gone when the meddling begins.
+        gone = max([killed + DYING, *(start for start in meddlings if killed < start < ended)])
+        times.append((min((op.end for op in restores if op.start > gone), default=math.inf), ended))
+    return times
 
 
 def check_intrusions(ops: list[Op], faults: list[Fault], report: Report) -> None:
