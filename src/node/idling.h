@@ -12,8 +12,11 @@ class Idling {
  public:
   explicit Idling(Duration window) : spin_(window), longest_poll_(10 * window) {}
 
-  /// A few times a second.
-  void tend() { bound_ = allowed_cores() < cores_at_start_; }
+  /// A few times a second, with Engine::distance.
+  void tend(Duration distance) {
+    bound_ = allowed_cores() < cores_at_start_;
+    far_ = distance > far;
+  }
   void inputs_came(Time now) { spin_.pause_ends(now); }
   void pause_begins(Time now) {
     spin_.pause_begins(now);
@@ -22,6 +25,7 @@ class Idling {
 
   /// False if the node should sleep.
   [[nodiscard]] bool polls(Time now, bool ranks_wait, Time input_due_by) {
+    if (far_) return false;
     if (!ranks_wait) ranks_ran_at_ = now;
     const bool expecting = ranks_wait && !crowded_ && now < poll_until_ && now - ranks_ran_at_ < longest_wait;
     if (!expecting) return !bound_ && spin_.once(now, now < input_due_by);
@@ -35,6 +39,8 @@ class Idling {
  private:
   /// After this, one more wake-up hardly matters.
   static constexpr Duration longest_wait = std::chrono::milliseconds{100};
+  /// Beside such a round trip a wake-up is nothing, and the network's own work needs the cores.
+  static constexpr Duration far = std::chrono::milliseconds{1};
   static constexpr Duration crowded_yield = std::chrono::microseconds{300};
 
   Spin spin_;
@@ -43,6 +49,7 @@ class Idling {
   /// The launcher found more nodes than cores. If all that wait polled, they would only hold up the rest.
   bool crowded_ = ::sched_getscheduler(0) == SCHED_BATCH;
   bool bound_ = false;
+  bool far_ = false;
   Time poll_until_{};
   Time ranks_ran_at_{};
 };
