@@ -17,9 +17,13 @@ struct PageRun {
 /// A ring that the node fills. Unmapping too much is harmless: it only costs a fault.
 struct Unmaps {
   static constexpr std::size_t capacity = 1024;
+  /// The node may share the process's core, and gets a turn on it after each so many pages.
+  static constexpr std::uint64_t longest_run = 64;
 
   /// Set by the node before its welcome. Without it the process must have its userfaultfd report madvise.
   std::atomic<bool> wanted;
+  /// The process has gone to its meeting first, and is now unmapping what it was asked to before.
+  std::atomic<bool> under_way;
   std::atomic<std::uint64_t> asked;
   /// The process has unmapped the runs before this one, each at some time after it was asked.
   std::atomic<std::uint64_t> done;

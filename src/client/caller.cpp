@@ -68,6 +68,7 @@ Caller::Caller(NodeLink& link, Timeout timeout)
       next_slot_(usual_slot) {}
 
 Caller::~Caller() {
+  link_.finish_unmapping();
   // Only an exception leaves requests in flight.
   if (holds_slot_) release();
   for (deadline_ = Time{}; posted_ != collected_; release()) (void)await();
@@ -213,6 +214,7 @@ void Caller::wait_for_answer(Slot& slot, Kind kind) {
   // While a rank waits for others, its node protects and discards its pages. Each of those must interrupt a
   // thread that is running, which costs more than the one wake-up that spinning would save.
   const bool pages_move = (kind == Kind::collective || kind == Kind::wait) && link_.channel().mapped;
+  if (pages_move) link_.finish_unmapping();
   pages_move ? go_to_sleep() : spin.wait(answered, go_to_sleep);
 }
 

@@ -55,10 +55,13 @@ class NodeLink final : public Connection {
   [[nodiscard]] std::optional<std::uint64_t> peek(PageId page, std::size_t offset) const;
   /// Call it before a barrier or a round of waits. It unmaps the copies that the node will then give up.
   void about_to_meet() {
-    if (!inherited() && channel().mapped.load(std::memory_order_relaxed))
-      unmapper_.catch_up(channel().unmaps);
+    if (!inherited() && channel().mapped.load(std::memory_order_relaxed)) unmapper_.begin(channel().unmaps);
   }
   void about_to_make(const Call& call);
+  /// Call it once the node has been told, or will not be.
+  void finish_unmapping() {
+    if (!inherited() && channel().mapped.load(std::memory_order_relaxed)) unmapper_.finish(channel().unmaps);
+  }
 
   /// In a child of fork, which has none of the mappings and must leave the socket alone.
   [[nodiscard]] bool inherited() const { return fork_depth() != fork_depth_; }

@@ -64,7 +64,6 @@ void Meetings::pass(Series& series, Tally whole) {
   series.passed = series.reported;
   series.whole = std::move(whole);
   if (series.lane == Lane::calls) {
-    context_.met = context_.beat;
     ++context_.counters.barriers;
   }
   for (const NodeId child : place_.children)

@@ -61,6 +61,8 @@ class Memory {
   virtual void discard(std::span<const PageId> pages) = 0;
   /// Advice: the process reads these pages, and they will be discarded when it next meets other ranks.
   virtual void expect_discard(ProcessId /*process*/, std::span<const PageId> /*pages*/) {}
+  /// Advice: the process is still letting go of such pages, so their discard will soon cost less.
+  [[nodiscard]] virtual bool letting_go(ProcessId /*process*/) { return false; }
   /// Changes a held page that is not writable. Loads may race with this, so aligned words change whole.
   virtual void update(PageId page, const SharedBytes& bytes) = 0;
   /// A held page's bytes. Stores may race with the reader if the page is writable.

@@ -97,10 +97,10 @@ void Exchange::note_pace(const Member& member) {
   if (member.beats.name() <= context_.beat) return;
   const std::uint64_t sent = context_.counters.batches_sent + context_.counters.messages_enclosed;
   const bool light = sent - std::exchange(sent_by_beat_, sent) <= most_batches_in_step;
-  quick_beats_ = light && context_.now - context_.beat_at < context_.lease_over(6) ? quick_beats_ + 1 : 0;
+  quick_beats_ = light && context_.now - beat_at_ < context_.lease_over(6) ? quick_beats_ + 1 : 0;
   if (quick_beats_ >= beats_in_step) context_.in_step_until = context_.now + 2 * context_.settings.lease;
   context_.beat = member.beats.name();
-  context_.beat_at = context_.now;
+  beat_at_ = context_.now;
 }
 
 Time Exchange::patience_ends(Member& member) {

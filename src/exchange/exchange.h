@@ -75,6 +75,7 @@ class Exchange final : public PageWatcher {
   boost::container::flat_set<PageId> awaited_here_;  ///< Owned pages that processes wait on.
   Duration usual_hold_{};
   bool beaten_ = false;  ///< There has been a beat since the last checkpoint.
+  Time beat_at_{};
   std::uint64_t quick_beats_ = 0;
   std::uint64_t sent_by_beat_ = 0;
 };

@@ -87,6 +87,7 @@ class Habits {
   /// False, and the habit is given up, if the copy that is ending was on trial and went unused.
   bool renew(const Page& page, Habit& habit);
   static void give_up(Habit& habit);
+  [[nodiscard]] bool being_unmapped();
   void send_subscriptions();
 
   Context& context_;
@@ -95,6 +96,7 @@ class Habits {
   std::map<ProcessId, User> users_;
   boost::unordered_flat_map<PageId, Habit> habits_;
   std::vector<Ending> endings_;
+  Time unmapping_since_ = never;
   bool sorted_ = true;
   std::size_t endings_left_ = 0;  ///< For this turn.
   std::uint64_t beats_ = 0;       ///< Of the process that has had most.

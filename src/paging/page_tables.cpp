@@ -50,7 +50,9 @@ void PageTables::ask_to_unmap(Processes process, std::span<const PageId> pages) 
   ++clock_;
   for (std::size_t next = 0; next < pages.size() && asked->open.size() < Unmaps::capacity;) {
     PageRun run{pages[next], 0};
-    for (; next < pages.size() && raw(pages[next]) == raw(run.first) + run.count; ++next, ++run.count)
+    for (; next < pages.size() && run.count < Unmaps::longest_run &&
+           raw(pages[next]) == raw(run.first) + run.count;
+         ++next, ++run.count)
       pages_[pages[next]].users |= process;
     asked->unmaps->runs[asked->count++ % Unmaps::capacity] = run;
     asked->open.push_back({run, clock_});
@@ -70,6 +72,11 @@ void PageTables::catch_up() {
       }
     }
   }
+}
+
+bool PageTables::unmapping(Processes process) const {
+  const auto asked = std::ranges::find(asked_, process, &Asked::process);
+  return asked != asked_.end() && asked->unmaps->under_way.load(std::memory_order_acquire);
 }
 
 PageTables::Processes PageTables::mapped(PageId page) const {

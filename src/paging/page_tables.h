@@ -31,6 +31,7 @@ class PageTables {
   /// Takes note of what processes have unmapped.
   void catch_up();
 
+  [[nodiscard]] bool unmapping(Processes process) const;
   [[nodiscard]] Processes mapped(PageId page) const;
   /// Those that will want the page mapped whenever it arrives. None unless it comes and goes in step.
   [[nodiscard]] Processes users(PageId page) const;

@@ -11,8 +11,7 @@
 namespace fdsm {
 namespace {
 
-/// The node may share this core, and have a page to pass on that the process has just finished with.
-constexpr long bytes_between_yields = 64 * page_size;
+constexpr long bytes_between_yields = Unmaps::longest_run * page_size;
 constexpr long sys_pidfd_open = 434;
 constexpr long sys_process_madvise = 440;
 
@@ -29,18 +28,32 @@ long direct_call(long number, long first, long second, long third, long fourth =
 
 }  // namespace
 
-void Unmapper::catch_up(Unmaps& unmaps) {
+void Unmapper::begin(Unmaps& unmaps) {
   if (unmaps.done.load(std::memory_order_relaxed) == unmaps.asked.load(std::memory_order_relaxed)) return;
   const std::unique_lock lock{busy_, std::try_to_lock};
   if (!lock) return;
+  asked_ = unmaps.asked.load(std::memory_order_acquire);
+  std::uint64_t pages = 0;
+  for (std::uint64_t run = unmaps.done; run < asked_ && pages < Unmaps::longest_run; ++run)
+    pages += unmaps.runs[run % Unmaps::capacity].count;
+  pages < Unmaps::longest_run ? unmap(unmaps) : unmaps.under_way.store(true);
+}
+
+void Unmapper::finish(Unmaps& unmaps) {
+  if (!unmaps.under_way.load(std::memory_order_relaxed)) return;
+  const std::lock_guard lock{busy_};
+  unmap(unmaps);
+  unmaps.under_way = false;
+}
+
+void Unmapper::unmap(Unmaps& unmaps) {
   if (!std::exchange(opened_, true))
     self_.reset(static_cast<int>(std::max(direct_call(sys_pidfd_open, ::getpid(), 0, 0), -1L)));
-  const std::uint64_t asked = unmaps.asked.load(std::memory_order_acquire);
-  for (std::uint64_t done = unmaps.done; done < asked;) {
+  for (std::uint64_t done = unmaps.done; done < asked_;) {
     std::array<iovec, 64> room;  // NOLINT(*-member-init): filled next.
     std::size_t count = 0;
     long bytes = 0;
-    for (; done < asked && count < room.size() && bytes < bytes_between_yields; ++done, ++count) {
+    for (; done < asked_ && count < room.size() && bytes < bytes_between_yields; ++done, ++count) {
       const PageRun run = unmaps.runs[done % Unmaps::capacity];
       // NOLINTNEXTLINE(performance-no-int-to-ptr)
       room[count] = {reinterpret_cast<void*>(base_ + raw(run.first) * page_size), run.count * page_size};

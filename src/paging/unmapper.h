@@ -13,12 +13,18 @@ class Unmapper {
   /// `base` is where this process maps the block.
   explicit Unmapper(std::uintptr_t base) : base_(base) {}
 
-  /// Unmaps what the node has asked for. Any thread may call it.
-  void catch_up(Unmaps& unmaps);
+  /// Before a meeting. A few pages are unmapped at once. Many would hold up whatever the node has to send, so
+  /// they are left for finish(). Any thread may call these.
+  void begin(Unmaps& unmaps);
+  /// Once the node has been told of the meeting, or will not be.
+  void finish(Unmaps& unmaps);
 
  private:
+  void unmap(Unmaps& unmaps);
+
   std::uintptr_t base_;
   Fd self_;  ///< Closed if the kernel cannot unmap several runs in one call, as before Linux 6.13.
+  std::uint64_t asked_ = 0;  ///< When it began. Later runs are for the next meeting.
   bool opened_ = false;
   std::mutex busy_;
 };

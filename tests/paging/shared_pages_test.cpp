@@ -40,7 +40,11 @@ struct Process {
 
   ~Process() { userfault.stop_watching(region); }
 
-  void meet() { Unmapper{reinterpret_cast<std::uintptr_t>(region.data())}.catch_up(unmaps); }
+  void meet() {
+    Unmapper unmapper{reinterpret_cast<std::uintptr_t>(region.data())};
+    unmapper.begin(unmaps);
+    unmapper.finish(unmaps);
+  }
 
   [[nodiscard]] std::atomic_ref<std::uint64_t> word(PageId at = page) const {
     return std::atomic_ref{*reinterpret_cast<std::uint64_t*>(region.data() + raw(at) * page_size)};
@@ -400,6 +404,22 @@ TEST_P(Unmapping, EveryUserGetsTheNextVersionWithoutAFault) {
       pages->expect_discard(process->id, just_page);
     }
   }
+}
+
+TEST_P(Unmapping, ManyPagesWaitUntilTheNodeHasHeardOfTheMeeting) {
+  std::vector<PageId> halo;
+  for (std::uint64_t at = 100; at < 300; ++at) install(at, Access::read, halo.emplace_back(PageId{at}));
+  pages->expect_discard(first.id, halo);
+  Unmapper unmapper{reinterpret_cast<std::uintptr_t>(first.region.data())};
+  unmapper.begin(first.unmaps);
+  EXPECT_TRUE(pages->letting_go(first.id));
+  install(5, Access::read, PageId{500});
+  pages->expect_discard(first.id, std::array{PageId{500}});
+  unmapper.finish(first.unmaps);
+  EXPECT_FALSE(pages->letting_go(first.id));
+  EXPECT_EQ(first.word(PageId{500}).load(), 5);  // That one is for the next meeting.
+  pages->discard(halo);
+  EXPECT_EQ(pages_in_file(), halo.size() + 2);
 }
 
 TEST_P(Unmapping, PagesThatAreLeftInTheFileAreBounded) {

@@ -1,0 +1,151 @@
+// Ranks in a ring exchange strips, each with its round in it. Once that is learnt they neither fault nor
+// invalidate, and a reader's old copy is still gone before the next store lands.
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+constexpr std::uint64_t rounds = 90;
+constexpr std::uint64_t learning = 30;
+constexpr std::uint64_t idle_barriers = 40;
+
+struct Ring {
+  std::uint32_t ranks = 3;
+  std::uint32_t ranks_a_node = 1;
+  bool waits = false;
+  bool same_bytes = false;
+  /// Rank 0 dawdles between its store and its meeting in this round, until its neighbours lose patience.
+  std::uint64_t late_round = 0;
+};
+
+struct Progress {
+  std::uint64_t round = 0;
+  std::uint64_t wrong_loads = 0;
+  Duration longest_round{};
+};
+
+Address strip(std::uint32_t rank, std::uint64_t round) {
+  return {PageId{rank * std::uint64_t{2} + round % 2}, 0};
+}
+
+Task go_round(Story& story, Process& process, Ring ring, std::uint32_t rank, Progress& progress) {
+  const std::array neighbours{(rank + 1) % ring.ranks, (rank + ring.ranks - 1) % ring.ranks};
+  for (std::uint64_t round = 1; round <= rounds; progress.round = round++) {
+    const Time began = story.now();
+    const std::uint64_t value = ring.same_bytes ? 7 : round;
+    co_await process.sleep(1ms + rank * 100us);
+    co_await process.touch(strip(rank, round).page, Access::write);
+    process.store(strip(rank, round), value);
+    if (rank == 0 && round == ring.late_round) co_await process.sleep(200ms);
+    if (!ring.waits) co_await process.call(call::Barrier{});
+    for (const std::uint32_t other : neighbours) {
+      if (ring.waits) co_await process.call(call::Wait{strip(other, round).page, 0, round});
+      const Mapped halo = co_await process.touch(strip(other, round).page, Access::read);
+      if (word_of(halo.bytes, 0) != value) ++progress.wrong_loads;
+    }
+    if (round > std::max(learning, ring.late_round + ring.ranks))
+      progress.longest_round = std::max(progress.longest_round, story.now() - began);
+  }
+  for (; progress.round < rounds + idle_barriers; ++progress.round) co_await process.call(call::Barrier{});
+}
+
+class Exchanges : public testing::Test {
+ protected:
+  void start(const Ring& ring) {
+    for (std::uint32_t rank = 0; rank < ring.ranks; ++rank)
+      nodes.push_back(story.bystanders()[rank / ring.ranks_a_node]);
+    ranks = story.start_job(nodes);
+    ASSERT_TRUE(story.all_call(ranks, restore()));
+    progress.resize(ring.ranks);
+    for (std::uint32_t rank = 0; rank < ring.ranks; ++rank)
+      ranks[rank]->start_thread(go_round(story, *ranks[rank], ring, rank, progress[rank]));
+  }
+
+  void run_to(std::uint64_t round) {
+    ASSERT_TRUE(story.wait_until(
+        [&] { return std::ranges::min(progress, {}, &Progress::round).round >= round; }, 20s));
+  }
+
+  std::uint64_t total(std::uint64_t Counters::* counter) {
+    std::uint64_t sum = 0;
+    for (const NodeId node : std::set(nodes.begin(), nodes.end()))
+      sum += story.host(node).engine().counters().*counter;
+    return sum;
+  }
+
+  void expect_steady_from(std::uint64_t round) {
+    run_to(round);
+    const std::uint64_t invalidations = total(&Counters::invalidations);
+    const std::uint64_t waited = total(&Counters::demand_faults);
+    const std::uint64_t local = total(&Counters::local_faults);
+    run_to(rounds - 2);
+    EXPECT_GT(invalidations, 0);
+    EXPECT_EQ(total(&Counters::invalidations), invalidations);
+    EXPECT_EQ(total(&Counters::demand_faults), waited);
+    // Only the odd trial of whether a page is still in use.
+    EXPECT_LE(total(&Counters::local_faults) - local, 6 * progress.size());
+    run_to(rounds);
+    for (const Progress& rank : progress) {
+      EXPECT_EQ(rank.wrong_loads, 0);
+      EXPECT_LT(rank.longest_round, 5ms);
+    }
+  }
+
+  std::vector<Progress> progress;
+  Story story{9};
+  std::vector<NodeId> nodes;
+  std::vector<Process*> ranks;
+};
+
+TEST_F(Exchanges, NeighbourWaitsNeedOnePacketForEachNeighbour) {
+  start({.ranks = 4, .waits = true});
+  run_to(learning);
+  const auto packets = [&] { return total(&Counters::batches_sent) - total(&Counters::heartbeats_sent); };
+  const std::uint64_t before = packets();
+  expect_steady_from(learning);
+  EXPECT_LE(packets() - before, (rounds - learning + 1) * 4 * 2);
+}
+
+TEST_F(Exchanges, AStripThatIsRewrittenWithTheSameBytesTakesNoFault) {
+  start({.same_bytes = true});
+  expect_steady_from(learning);
+}
+
+TEST_F(Exchanges, RanksThatShareANodeWaitForTheirNeighboursEachAtItsOwnPace) {
+  start({.ranks = 6, .ranks_a_node = 3, .waits = true});
+  expect_steady_from(learning);
+}
+
+TEST_F(Exchanges, RanksThatShareANodeMeetAtBarriers) {
+  start({.ranks = 6, .ranks_a_node = 3});
+  expect_steady_from(learning);
+}
+
+TEST_F(Exchanges, OneLateRankMakesNoLaterRoundLate) {
+  start({.ranks = 4, .waits = true, .late_round = learning});
+  expect_steady_from(learning + 10);
+}
+
+TEST_F(Exchanges, PagesStopMovingWhenTheLoopIsOver) {
+  start({});
+  run_to(rounds + idle_barriers / 2);
+  const std::uint64_t fetched = total(&Counters::pages_fetched);
+  run_to(rounds + idle_barriers);
+  EXPECT_EQ(total(&Counters::pages_fetched), fetched);
+}
+
+TEST_F(Exchanges, ARacingLoadNeverSeesAStripThatHasBeenOverwritten) {
+  start({});
+  run_to(learning);
+  for (int look = 0; progress[0].round < rounds && look < 100'000; ++look, story.wait(20us)) {
+    for (const std::uint64_t turn : {0, 1}) {
+      const PageId page = strip(0, turn).page;
+      const auto* writer = story.host(nodes[0]).memory().usable(page, Access::write);
+      ASSERT_FALSE(writer != nullptr && story.host(nodes[1]).memory().usable(page, Access::read) != nullptr);
+    }
+  }
+  EXPECT_GE(progress[0].round, rounds);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
