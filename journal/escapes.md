@@ -22,7 +22,7 @@ what that meant:
 
 The remove event is the same for `MADV_DONTNEED`, which is harmless, and `MADV_REMOVE`, which empties the node's own copy. The
 node cannot tell them apart or stop the call, so it stops itself. The library answers `MADV_DONTNEED` without the kernel,
-so only a call that it does not see costs a node.
+so only a call that it does not see costs a node. Where ranks unmap pages themselves, inotify takes the event's place: see [exchange.md](exchange.md).
 
 **MPI.** Open MPI overwrites the code that `dlsym` finds for `munmap` and its kin, to hear of `free`. If it found ours, it
 would miss libc's own calls and keep stale RDMA registrations. So these four are exported only under a hidden version, which

@@ -1,5 +1,7 @@
 # The ocean's halo exchange
 
+This is the first design, in which readers timed the exchange and each one waited for a save. [exchange.md](exchange.md) has the present one.
+
 A step has 120 subcycles. In each, a rank stores into one page, meets the others, and loads that page of about six
 neighbours. The twin spends one packet a neighbour on that. fdsm must also sync the page to three disks before a
 neighbour sees it, and take the neighbours' copies away before the next store.

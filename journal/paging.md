@@ -36,6 +36,12 @@ Before Linux 6.4 a page that is already in the file cannot be mapped write-prote
 refuse a second process, the node punches the page and copies it in again. The paging tests run both ways on one
 new kernel; no old kernel has been tried.
 
+## Kernels that lose protection
+
+Before commit 51d3d5eb74ff, Linux rebuilt a page-table entry from the mapping's default rights, which included writing. Migration cannot be brought about at will,
+but `mprotect` takes the same path, as the reproducer that led to the fix shows. So the probe protects a page, takes `mprotect` there and back, and has the kernel
+store to it. No faulty kernel was at hand: the test lifts the protection itself, to see the refusal.
+
 ## Has the woken thread run?
 
 A contended page should stay until the thread that faulted has used it. The node reads the thread's `schedstat`

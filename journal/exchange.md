@@ -1,0 +1,68 @@
+# A lean exchange
+
+With lending, a subcycle of the ocean waits for no disk. What is left is paging, bookkeeping and wake-ups. Figures are for 16 ranks on 16 cores of a
+32-core virtual machine, with no checkpoints and memory durability, unless they say otherwise. They are medians of 20 steps of one run each.
+Most come from a busy machine, so the timelines and counts are better evidence than the totals.
+
+## The roofline
+
+The twin takes 33 ms a step over shared memory, and 44 over TCP. Strict protection adds, for each subcycle, six unmappings, six mappings, a protection and its
+lifting. A bare program that does only that, with a node process beside each rank, takes 46 µs an exchange, and 185 µs if it punches holes. With 670 halo
+pages at 1.8 µs, the least is about 33 + 5.5 + 1.2 = 40 ms.
+
+## Who unmaps
+
+A punched hole takes locks that all nodes of a machine share. In a timeline, five holes took 200 µs of a 390 µs subcycle. Only a process can take a page out
+of its own page table and leave it in the file.
+
+| option | result |
+| --- | --- |
+| The node wakes the rank to unmap, and waits for it | A prototype. Two more context switches a beat |
+| The node lists pages ahead, and the rank unmaps them on its way into the meeting | Chosen. A page that was mapped again after it was listed, or whose rank has not got there, is punched as before. So a wrong list costs only time |
+| Keep the userfaultfd's remove event | Argued. It blocks each run's unmapping until the node has read it |
+| Guard regions, which raise no event | Argued. A racing thread would get SIGSEGV |
+
+Without that event, a raw `MADV_REMOVE` must be noticed in another way. inotify reports it, and the node's own mapping raises SIGBUS at a hole, so zeros are never sent or saved.
+One gap is new: an explicit read of that very page fills the hole with zeros, and may come before the node has looked at inotify.
+
+*A wrong guess:* the first version listed a page before it had installed it, so every page counted as mapped again and was punched. The step fell from about 100 ms to 75 once that was put right.
+
+## Who keeps time
+
+Readers used to learn each page's life from the beats at which it was invalidated, and the owner opened a page only if its last version had differed. Now the owner, which sees the
+faults and the bytes, learns the gap between writes and stamps each copy with it (d427d7b).
+
+- **The gap is the smaller of the last two.** A loop's last gap is longer, and a needless exchange costs less than a fault and an invalidation.
+- **A store of the same bytes leaves no trace.** The owner presumes one, and leaves the page protected after 3, 12, 48 and so on, to see whether it faults.
+- **Subscriptions were not made to stand.** A reader must say that it has given up its copy anyway, so the same message renews, for runs of pages. A subscription stays an ordinary read
+  with a serial, and needs no new rule of safety.
+- **Copies were not packed into runs.** They already share a packet and a page-table call, and a copy's own fields are a small part of its cost. This was judged from a profile, not tried.
+- **Without lending** subscriptions still wait for the copies that go the same way, and pushes for room to save.
+
+| a node's step | before | now |
+| --- | --- | --- |
+| Packets a subcycle, with neighbour waits | 12 to 14, with saves | 5.0, one for each neighbour |
+| Holes punched | about 600 | 1.3, for the pages of sums |
+
+## 400 ranks on 100 machines
+
+Neighbour waits, 8 fields, single runs within a quarter of an hour. The twin took 1.04 s a step before them and 1.27 after.
+
+| | a step, s | patience ran out, a node and step |
+| --- | --- | --- |
+| As above | 2.90 | 5 to 25 times |
+| Lateness no longer feeds itself (4526d56) | 2.39 | 2 |
+| No polling where a round trip is over 1 ms | 2.09 | |
+| And a lease of 6 s, which has a quarter of the heartbeats | 2.24 | |
+
+A reader that lost patience asked for the page by its word. The owner could see the word just before the beat, and sent a copy with no life. The reader kept it, the owner waited 62 ms
+for it to be given up, and its own neighbours lost patience meanwhile. On one machine that died down. Among 400 it never did.
+*A wrong guess:* heartbeats, which were nearly half of the packets.
+
+Of the 2.09 s, the subcycles take 1.44 for the twin's 1.09, at the pace of the two or three slowest machines. The sums take 0.46 for the twin's 0.12, as about sixty handoffs in a row. The first two steps take 13 and 5 s, while pages get their
+marks and the exchange is learnt.
+
+## The sums
+
+A rank adds to a boundary page and goes straight to a barrier, at which it gives up its whole halo. It unmapped for half a millisecond, and its node dropped copies for as long, before the
+page went on. The rank now tells its node first, and the node drops 96 copies a turn.
