@@ -172,6 +172,7 @@ void Debts::advance() {
   // Pages that others wait for may never leave any room.
   while ((!awaited_.empty() || !background_.empty()) && (saver_.room() > 0 || paying_ == 0)) {
     const bool in_background = awaited_.empty();
+    if (in_background && !saver_.takes_background()) return;
     std::deque<std::uint64_t>& line = in_background ? background_ : awaited_;
     const auto entry = debts_.find(line.front());
     line.pop_front();
