@@ -58,6 +58,24 @@ Packing once made a costlier way affordable. On the 18,544 pages that differ bet
 It is 60 lines of our own. The libraries that were tried, Blosc and Zstandard, leave over 2,800 bytes in 3 to 9 µs ([one-disk.md](one-disk.md)). Trying both ways means
 that no data takes more room than before. Rough fields and those of floats gain less, or nothing.
 
+## Saves that yield
+
+An overlapped checkpoint's pages were packed a window at a time, 768 in one turn. Now it is a parcel a turn, and only while the links have room for bulk. Among 120 ranks on 30 machines the median step went
+from 2.32 to 1.89 s, in one run each, which is within their noise. It was no faster there than a checkpoint that blocks.
+
+## Small saves
+
+Release and parcels took turns three times on a busy machine, for a second each; writes a second.
+
+| | release | now |
+| --- | --- | --- |
+| One writer, memory | 4,127; 3,456; 3,331 | 4,338; 3,238; 4,277 |
+| One writer, disk | 1,024; 628; 871 | 738; 931; 959 |
+| Saturated, memory | 198,000; 374,000; 436,000 | 246,000; 416,000; 424,000 |
+| Saturated, disk | 106,000; 91,000; 95,000 | 107,000; 110,000; 99,000 |
+
+That shows no loss, but would hide the 0.4 µs that a lone write in memory now spends on packing.
+
 ## What lending made needless
 
 Keepers held a sync until the saves of one beat were in, and ranks in step asked a fourth keeper ([lock-step.md](lock-step.md)). Both were removed in ef60473.

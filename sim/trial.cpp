@@ -14,7 +14,8 @@ Settings choose_settings(Random& random, std::size_t hosts) {
   Settings settings;
   settings.block_pages = hosts > 16 ? 16 * random.between(2, 5) : random.one_of({16, 16, 32, 48});
   settings.founders = hosts;
-  if (random.percent(50)) settings.least_seated_shard = 0;
+  const bool seat_writers = random.percent(50);
+  settings.least_seated_shard = 0;
   if (random.percent(15)) settings.lease = 400ms;
   if (random.percent(50)) settings.replace_after = 2 * settings.lease;
   if (random.percent(20)) settings.resident_limit = random.between(4, 12);
@@ -26,6 +27,7 @@ Settings choose_settings(Random& random, std::size_t hosts) {
                      .relay_reads = random.percent(75),
                      .reclaim = random.percent(85),
                      .prefetch = random.percent(75),
+                     .seat_writers = seat_writers,
                      .hold = random.one_of<Duration>({0us, 20us, 20us, 1ms})};
   // The defaults are far above what a few hosts reach.
   settings.crowd = random.one_of<std::size_t>({1, 2, 3, 24});

@@ -15,7 +15,6 @@ class KeeperLoads {
   /// It has answered, or is no longer waited for.
   void done(NodeId keeper, std::size_t pages) { unanswered_[keeper] -= static_cast<int>(pages); }
   void finished(Duration wait) { quickest_ = std::min(quickest_, wait); }
-  [[nodiscard]] Duration quickest() const { return quickest_; }
 
   /// The packets that the keeper has yet to answer. Lower is better.
   [[nodiscard]] int backlog(NodeId keeper) { return unanswered_[keeper] / saves_a_packet; }

@@ -13,7 +13,8 @@ constexpr std::uint64_t size = 256 * 256 / 16;
 constexpr Address word_in(std::uint64_t shard) { return {PageId{shard * 256}, 0}; }
 
 struct Job {
-  explicit Job(std::size_t hosts, std::size_t domain_size = 1) : story(hosts, 1, size, domain_size) {}
+  explicit Job(std::size_t hosts, std::size_t domain_size = 1)
+      : story(hosts, 1, size, domain_size, Settings{}.resident_limit, {.seat_writers = true}) {}
 
   std::vector<Process*> start(const std::vector<NodeId>& nodes) {
     std::vector<Process*> ranks = story.start_job(nodes);

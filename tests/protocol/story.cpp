@@ -10,12 +10,15 @@
 namespace fdsm::sim {
 
 Story::Story(std::size_t hosts, std::uint64_t seed, std::uint64_t shards, std::size_t domain_size,
-             std::uint64_t resident_limit)
+             std::uint64_t resident_limit, Tuning tuning)
     : world_(seed, std::getenv("FDSM_TRACE") != nullptr),
-      cluster_(
-          world_,
-          {.block_pages = 16 * shards, .founders = hosts, .lease = lease, .resident_limit = resident_limit},
-          domain_size) {
+      cluster_(world_,
+               {.block_pages = 16 * shards,
+                .founders = hosts,
+                .lease = lease,
+                .resident_limit = resident_limit,
+                .tuning = tuning},
+               domain_size) {
   // No job ever runs here, so every node may be told what it would read in the job record.
   cluster_.on_start = [](Machine& machine) { machine.input().raise_era(JobRecord{}.era()); };
   for (Machine& machine : cluster_.machines()) machine.start();

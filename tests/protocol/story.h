@@ -34,7 +34,8 @@ class Story {
 
   /// Returns once the cluster is whole.
   explicit Story(std::size_t hosts, std::uint64_t seed = 1, std::uint64_t shards = 1,
-                 std::size_t domain_size = 1, std::uint64_t resident_limit = Settings{}.resident_limit);
+                 std::size_t domain_size = 1, std::uint64_t resident_limit = Settings{}.resident_limit,
+                 Tuning tuning = {});
   ~Story();
 
   [[nodiscard]] Cluster& cluster() { return cluster_; }
