@@ -44,6 +44,9 @@ The checkpoint itself is now about the twin's (127, 161, 171 against 126, 156, 1
 **The aim of 20 µs is missed.** By a profile, copies take about 8 µs, packing 2.5, the allocator up to 4, and the keepers' and the owner's tables 4; most of that waits for memory.
 Packing straight into a ring that the keeper's disk thread reads would remove half of the copies on one machine, and none between machines. Neither that nor a pool for snapshots is built.
 
+The rest of a step is slower after a checkpoint than without one: by about 20 ms in these runs, and by up to 55 in others. By the nodes' counters with ten fields, compaction is not the cause: a step reads 3 MB and
+writes 401. The step's tracer has to be opened again, which takes 20 faults and 580 pages read ahead a rank, and the ocean's phase grows by 9 ms. Nodes sleep 127 times a step and not 82. The remainder was not found.
+
 ## Fewer bytes
 
 Packing once made a costlier way affordable. On the 18,544 pages that differ between two steps of a real run:
