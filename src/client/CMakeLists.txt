@@ -24,7 +24,7 @@ set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/fdsm)
 install(TARGETS fdsm EXPORT fdsmTargets)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE)
 install(EXPORT fdsmTargets NAMESPACE fdsm:: FILE fdsmConfig.cmake DESTINATION ${package_folder})
-write_basic_package_version_file(fdsmConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(fdsmConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fdsmConfigVersion.cmake DESTINATION ${package_folder})
 
 # Relative paths keep it right wherever the tree is installed or moved.
