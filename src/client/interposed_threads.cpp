@@ -8,6 +8,10 @@
 #include "client/interposed.h"
 #include "client/thread_timers.h"
 
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/asan_interface.h>
+#endif
+
 namespace fdsm {
 namespace {
 
@@ -23,6 +27,12 @@ struct Start {
   void* argument;
 
   static Value run(void* self) {
+#ifdef __SANITIZE_ADDRESS__
+    // The sanitizer clears a new stack only after this. In a child of fork, a thread of the parent has marked
+    // it.
+    constexpr std::size_t depth = 32 << 10;
+    ASAN_UNPOISON_MEMORY_REGION(static_cast<char*>(__builtin_frame_address(0)) - depth, depth);
+#endif
     const Start start = *static_cast<Start*>(self);
     delete static_cast<Start*>(self);
     thread_timers::cover_this_thread();

@@ -66,7 +66,8 @@ TEST(Mapping, AChildOfForkMapsTheBlockWhenItFirstUsesAPointer) {
       return status;
     };
     REQUIRE(in_child([&] {
-              REQUIRE(dsm.word(0)++ == 1);
+              const std::uint64_t inherited = dsm.word(0)++;
+              REQUIRE(inherited == 1);
               REQUIRE(in_child([&] { REQUIRE(dsm.word(0) == 2); }) == 0);
             }) == 0);
     REQUIRE(in_child([&] { REQUIRE(::write(::memfd_create("out", 0), base + 9 * page, 8) == 8); }) == 0);
