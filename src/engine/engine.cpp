@@ -92,7 +92,7 @@ struct Engine::Parts {
     offer(coherence, exchange, keeper, steward, tenancies, saver, locks, lock_tables, meetings, inquiries,
           stocktaking, recollection);
   }
-  void dispatch(Peer from, msg::Save save) {
+  void dispatch(Peer from, const msg::Save& save) {
     if (!keeper.on(from, save)) return;
     for (const msg::SavedPage& saved : save.pages)
       coherence.on(from, msg::Moved{{saved.page, saved.version.generation}, from, saved.epoch});

@@ -142,7 +142,9 @@ bool Habits::renew(const Page& page, Habit& habit) {
     return true;
   }
   // It may have come between one loop and the next. The following ones are on trial too.
-  if (habit.unchanged || (habit.test_every /= test_step) > 0) return true;
+  if (habit.unchanged) return true;
+  habit.test_every /= test_step;
+  if (habit.test_every > 0) return true;
   give_up(habit);
   return false;
 }

@@ -440,7 +440,10 @@ TEST_P(Unmapping, TheNodeDiesBeforeItReadsAHoleThatAProgramPunched) {
   action.sa_handler = [](int) { siglongjmp(died, 1); };
   struct sigaction before{};
   ::sigaction(SIGBUS, &action, &before);
-  if (sigsetjmp(died, 1) == 0) ADD_FAILURE() << "the node read " << held();
+  if (sigsetjmp(died, 1) == 0) {
+    const auto word = held();  // The jump would leak a message that was begun.
+    ADD_FAILURE() << "the node read " << word;
+  }
   ::sigaction(SIGBUS, &before, nullptr);
 }
 

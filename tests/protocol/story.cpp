@@ -1,7 +1,5 @@
 #include "story.h"
 
-#include "programs/job_record.h"
-
 #include <algorithm>
 
 #include "keeping/directory.h"
