@@ -66,3 +66,26 @@ marks and the exchange is learnt.
 
 A rank adds to a boundary page and goes straight to a barrier, at which it gives up its whole halo. It unmapped for half a millisecond, and its node dropped copies for as long, before the
 page went on. The rank now tells its node first, and the node drops 96 copies a turn.
+The sums took 8 to 12 ms a step before that, and about 5 after.
+
+*What failed:* the kernel often lets a woken rank interrupt its node, which then waits out the rank's time slice. Ranks with `SCHED_BATCH`, short slices or a lower priority
+gained up to 10 ms a step while the sums were slow, and nothing afterwards. None was kept.
+
+## Where it stands
+
+On an otherwise idle machine, with 10 fields: ms a step in each of three turns of 60 steps. fdsm's are medians after the fifth step, and the twin's are means. All gave one digest.
+
+| | ms a step | of the rate of the twin over TCP |
+| --- | --- | --- |
+| The twin over TCP | 40.8, 42.7, 41.1 | |
+| The twin over shared memory | 29.0, 29.9, 29.1 | 1.41 |
+| Barriers | 65.0, 63.5, 64.5 | 0.64 |
+| Neighbour waits | 64.0, 69.0, 67.0 | 0.61 |
+| Barriers, over TCP | 100, 100, 82.5 | 0.41 |
+| Neighbour waits, over TCP | 87.5, 91.0, 89.0 | 0.46 |
+| Five nodes for the 16 ranks, 20 steps: barriers | 105, 115, 111 | 0.37 |
+| The same, with neighbour waits | 92.5, 98.0, 96.5 | 0.43 |
+
+That is 24 ms above the roofline. A subcycle takes about 230 µs. The slowest rank needs 80 to 90 of them to compute, unmap and change places with its node, the node works for about 50, and the last arrival is 55
+from the release. The rest is that a different rank is slowest each time. A page costs the engine about 2 µs to send and 3 to receive, and the allocator is the largest part of that in a profile. The first store to each
+opened page also takes a minor fault in the kernel. Over TCP each send takes 10 to 15 µs more. Ranks that share a node wait for its one thread.
