@@ -42,7 +42,13 @@ Steward::Steward(Context& context, Links& links, Directory& directory, Keeper& k
   });
   directory.follow([this](ShardId shard) {
     const auto watch = watches_.find(shard);
-    if (watch == watches_.end() || !directory_.view(shard).opened) return;
+    if (watch == watches_.end()) return;
+    if (const View& view = directory_.view(shard); !view.opened) {
+      // A rival's record is going round.
+      if (running_.contains(shard) && view.steward != context_.self)
+        watch->second.rival_heard_at = context_.now;
+      return;
+    }
     watch->second.view_since = context_.now;
     watch->second.suspected_since = watch->second.due_since = never;
     watch->second.seconded_at = watch->second.complained_at = Time{};
