@@ -20,6 +20,10 @@ and a dial, with the same thresholds as in [couriers.md](couriers.md). The searc
 | --- | --- | --- |
 | Two halves of 80 real nodes, any host | 20.2 s, the length of the cut | 0.85 to 1.07 s in three runs; 2.3 to 2.7 s for a lock, with its time in line |
 | `fdsm-census --hosts 400`, a host dies | 1.06 s | 1.06 s |
+| `--hosts 200 --hosts-a-machine 20 --roamers 2`, a machine dies; its keepers are replaced | 2.32 s; 1.50 s | 2.40 s; 0.84 s |
+| 240 real nodes on 24 machines, one machine's killed; one run, as seen on three machines | 1.58 to 1.75 s | 1.69 to 1.82 s |
+
+In that last run the clients made 8 to 17% fewer faults than with 692ce8b. Much else had changed, and the cause was not sought.
 
 ## The seven seeds
 
@@ -34,7 +38,7 @@ They replay at 692ce8b. Any change in the protocol changes what a seed does, so 
 | 3091411 | No timer was waited for. A rank stood at a barrier while some 50 hosts took their turns at one page, with a save of 3 ms each | The check is unchanged. With lending those saves are gone |
 
 **Resets could follow each other for ever.** Two stewards that cannot hear each other each tried again a tick after a refusal. With syncs of 100 ms neither finished, in 7
-of 10 runs of a story. A keeper that refuses now says whether it has lately heard the rival, and the loser then waits a third of a lease.
+of 10 runs of a story. A keeper that refuses now says whether it has lately heard the rival, and the loser then waits a third of a lease. So does one that sees the rival's record first.
 
 ## A wrong MTU
 
@@ -62,8 +66,12 @@ how long it has wanted a processor. Other delays count only if they are short an
 | fdsm | 0.78, 0.80 | 6.0 | 54 |
 | With a lease of 10 s, and so next to no heartbeats | 0.71, 0.65 | 4.5 | 46 |
 
-A heartbeat and its answer each drew an acknowledgement from TCP. They are now answered at once and sent less often, which makes three packets every 0.3 of a lease where
-there were four every 0.22.
+A heartbeat and its answer each draw an acknowledgement from TCP. In d0cef6a they were answered at once and sent less often. That **lost**: on a later build the median step was
+0.61, 0.54, 0.78, 0.81 and 0.92 s with it, and 0.56, 0.50, 0.56, 0.65 and 0.86 s without, in turns, with 5.4 and 5.5 packets. Most pairs need each other's heartbeats, so probably few
+got the longer pause. It was taken back, and the excess remains.
+
+The window for bulk has not paid on these machines either. With overlapped checkpoints the median step was 1.28, 1.41 and 1.39 s with it, and 1.10, 1.20, 1.52 and 1.36 s with no
+limit but the saver's. Its prompt answers cost two packets a subcycle. Sizes between the two were not tried.
 
 Set aside: Cubic in place of BBR was no faster, and turning compression off was slower, in one or two runs. Sharing heartbeats between the nodes of two machines
 would save up to three quarters of what is left, and was not built.

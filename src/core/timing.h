@@ -21,8 +21,6 @@ struct Timing {
   Duration resend = lease / 6;
   /// Between two batches to a node that needs them, or is owed an answer.
   Duration heartbeat = lease / 5;
-  /// Between two heartbeats that are answered at once.
-  Duration idle_heartbeat = lease * 7 / 25;
   /// A way that has brought no echo is suspect, and others are tried.
   Duration suspect = lease * 3 / 10;
   /// A steward that has not been heard from may be replaced.
@@ -46,10 +44,7 @@ static_assert([] {
          // Another way is found before the node counts as silent, and before the keepers hear of it.
          t.suspect + 2 * t.tick < t.silence && t.silence + t.takeover < t.stranded &&
          // A lease outlasts the pause before a heartbeat and before its answer, and the search that follows.
-         t.idle_heartbeat + t.heartbeat + t.suspect + t.reply < t.lease &&
-         t.heartbeat + t.suspect < t.fading &&
-         // An idle tenant is not missed.
-         t.idle_heartbeat + t.tick + t.ordinary_delay < t.silence &&
+         2 * t.heartbeat + t.suspect + t.reply < t.lease && t.heartbeat + t.suspect < t.fading &&
          // A steward can repeat itself before it is replaced, and a needed node gets two heartbeats.
          t.resend + t.reply < t.takeover && 2 * t.heartbeat < t.interest && t.stranded < t.lease &&
          t.lease < t.given_lease;

@@ -64,10 +64,7 @@ void Lease::stamp(Batch& batch, Leeway leeway) {
   batch.echo = echo_;
   batch.held = now - heard_at_;
   batch.session = deaf_ ? 0 : session_;
-  // An idle heartbeat comes later but is answered sooner, so a dead peer is missed no later for it.
-  const Duration head_start =
-      batch.prompt ? context_.timing.idle_heartbeat - context_.timing.heartbeat : Duration{};
-  if (batch.wants_answer) waiting_since_ = std::min(waiting_since_, now - head_start);
+  if (batch.wants_answer) waiting_since_ = std::min(waiting_since_, now);
   unechoed_since_ = std::min(unechoed_since_, now);
 }
 

@@ -89,19 +89,10 @@ bool Links::wanted(const Link& link) const {
 void Links::send_heartbeats() {
   const Timing& timing = context_.timing;
   const Duration pause = timing.heartbeat + (rounds_.active() ? 2 * timing.hold : Duration{});
-  // An answer that comes at once keeps a lease fresher, so heartbeats can be rarer. It also carries TCP's
-  // acknowledgement, which would otherwise be a packet of its own.
-  const auto idle = [&](const Link& link) {
-    return wanted(link) && !rounds_.active() && !routes_.keeps_rounds(link.node) && grace(link) == Duration{};
-  };
   const auto due = [&](const Link& link) {
-    const Duration quiet = context_.now - link.heartbeat_at;
-    return quiet >= pause && (link.owed || (wanted(link) && (quiet >= timing.idle_heartbeat || !idle(link))));
+    return (wanted(link) || link.owed) && context_.now - link.heartbeat_at >= pause;
   };
-  for (Link* link : ration(heartbeats_a_tick, due, &Link::heartbeat_at)) {
-    link->prompt = link->prompt || idle(*link);
-    schedule(*link);
-  }
+  for (Link* link : ration(heartbeats_a_tick, due, &Link::heartbeat_at)) schedule(*link);
 }
 
 Duration Links::missed_for(const Link& link) const {

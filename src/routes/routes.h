@@ -70,7 +70,6 @@ class Routes {
   [[nodiscard]] std::vector<NodeId> hops();
   /// How much later the peer's answers may be, because others carry its batches.
   [[nodiscard]] Duration slack(NodeId peer) const;
-  [[nodiscard]] bool keeps_rounds(NodeId peer) { return route(peer).keeps_rounds; }
   /// What the peer last reported of its own network.
   [[nodiscard]] Duration reported_round_trip(NodeId peer) { return route(peer).round_trip; }
   /// The least time between two packets to that node, if they carry only others' batches.

@@ -94,19 +94,6 @@ TEST_F(TwoLinks, DeadReceiverDoesNotKeepTheWindow) {
   EXPECT_GT(fill_window(), 0);
 }
 
-TEST_F(TwoLinks, IdleTenantKeepsMostOfItsLeaseWithFewHeartbeats) {
-  const NodeId keeper = other.context.self.node;
-  const Duration lease = one.context.timing.lease;
-  constexpr int leases = 10;
-  for (Duration passed{}; passed < leases * lease; passed += tick) {
-    one.links.keep_in_touch(keeper);
-    round_trip(tick);
-    one.turn(other, {});
-    EXPECT_GT(one.links.promise(keeper).until, one.context.now + lease * 2 / 3);
-  }
-  EXPECT_LT(one.context.counters.batches_sent + other.context.counters.batches_sent, 8 * leases);
-}
-
 TEST_F(TwoLinks, ReplayedAnswerOfADeputyDoesNotPutOffTheEndOfALease) {
   const Peer tenant = other.context.self;
   const std::uint64_t session = one.links.session(tenant);
