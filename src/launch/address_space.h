@@ -9,4 +9,7 @@ namespace fdsm::launch {
 /// thread is started.
 [[nodiscard]] Result<> check_address_space(const ClusterConfig& config, std::uint32_t ranks);
 
+/// How many nodes this process may visit at a time. Each connection takes address space.
+[[nodiscard]] std::size_t connections_at_once();
+
 }  // namespace fdsm::launch

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "config/disks.h"
+#include "launch/address_space.h"
 #include "launch/binding.h"
 #include "launch/story.h"
 #include "system/files.h"
@@ -232,11 +233,12 @@ std::optional<std::uint64_t> save_stores(const ClusterFolder& folder, NodeId nod
 std::size_t stop_nodes(const ClusterFolder& folder, std::span<const NodeId> nodes) {
   // All before any stops, since each is a keeper for the others.
   const Time deadline = boot_time() + time_to_save;
-  in_parallel(nodes.size(), [&](std::size_t i) {
+  const auto save = [&](std::size_t i) {
     const std::optional<Process> process = Process::find(running_pid(folder, nodes[i]));
     const auto left = std::chrono::ceil<Timeout>(deadline - boot_time());
     if (process && !process->stopped() && left > Timeout{}) (void)save_stores(folder, nodes[i], left);
-  });
+  };
+  in_parallel(nodes.size(), save, connections_at_once());
   std::vector<Process> running;
   for (const NodeId id : nodes) {
     std::optional<Process> process = Process::find(running_pid(folder, id));

@@ -1,6 +1,7 @@
 #include "launch/tally.h"
 
 #include "job/placement.h"
+#include "launch/address_space.h"
 #include "launch/process.h"
 #include "launch/story.h"
 #include "system/parallel.h"
@@ -11,7 +12,7 @@ std::map<NodeId, Tally::Reading> Tally::read(const job::NodeSet& nodes) const {
   const std::vector<NodeId> asked = job::members(nodes);
   std::map<NodeId, Reading> readings;
   for (const NodeId node : asked) readings[node].pid = running_pid(folder_, node);
-  in_parallel(asked.size(), [&](std::size_t i) {
+  const auto visit = [&](std::size_t i) {
     Reading& reading = readings.at(asked[i]);
     const auto process = Process::find(reading.pid);
     const auto connection =
@@ -19,7 +20,8 @@ std::map<NodeId, Tally::Reading> Tally::read(const job::NodeSet& nodes) const {
     for (std::size_t k = 0; connection && k < names.size(); ++k) {
       reading.counts[k] = connection->counter(names[k]).value_or(0);
     }
-  });
+  };
+  in_parallel(asked.size(), visit, connections_at_once());
   return readings;
 }
 
