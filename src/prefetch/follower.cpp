@@ -143,7 +143,7 @@ void Follower::take_outcomes() {
 
 void Follower::pause(bool at_meeting) {
   if (const auto updated = updates_.settle()) note_update(*updated, false);
-  turns_.end_turn();
+  turns_.pause();
   claims_.end_all();
   take_outcomes();
   for (Scripts::Line& line : scripts_.lines().subspan(replayed_))

@@ -7,7 +7,8 @@ using namespace std::chrono_literals;
 
 constexpr int thrashing = 3;
 constexpr int highest_score = 8;
-constexpr std::size_t most_pages = 4096;
+constexpr std::size_t most_pages = 1024;
+constexpr std::size_t most_ranks = 32;
 /// The time in which all that wait get a slice: several times what it takes to move the pages.
 constexpr Duration round_time = 1ms;
 constexpr Duration round_time_a_page = 50us;
@@ -19,19 +20,37 @@ constexpr Duration patience = 50us;
 
 }  // namespace
 
+// Turns put the ranks in single file, and each must move all the pages. So they begin only once repeated
+// faults have cost several times that.
+bool Turns::worth_it() const {
+  const std::size_t ranks = std::min(advice_.context().hosts.size(), most_ranks);
+  return written_.size() <=
+             std::min<std::size_t>(most_pages, advice_.context().settings.resident_limit / 4) &&
+         (took_turns_ ? 4 : 1) * repeats_ >= written_.size() * ranks / 2;
+}
+
 void Turns::fault(PageId page, bool repeated) {
   score_ = std::clamp(score_ + (repeated ? 1 : -1), 0, highest_score);
-  if (score_ == 0) {
-    end_turn();
-    pages_.clear();
-  }
+  repeats_ += repeated ? 1 : 0;
+  if (!repeated && written_.size() <= most_pages) written_.push_back(page);
+  if (score_ == 0) end_turn();
   if (ticket_ == 0) {
-    if (!repeated || score_ < thrashing) return;
-    if (!pages_.contains(page) && pages_.size() > 1 && score_ < highest_score) pages_.clear();
+    if (score_ < thrashing || !worth_it()) return;
+    if (!std::exchange(taking_turns_, true)) {
+      for (const PageId written : written_) pages_.try_emplace(written);
+    }
     begin_turn();
   }
-  if (pages_.size() < std::min<std::size_t>(most_pages, advice_.context().settings.resident_limit / 4))
-    pages_[page] = {};
+  if (pages_.size() < most_pages) pages_[page] = {};
+}
+
+void Turns::pause() {
+  end_turn();
+  if (!written_.empty()) took_turns_ = taking_turns_;
+  pages_.clear();
+  written_.clear();
+  repeats_ = 0;
+  taking_turns_ = false;
 }
 
 void Turns::begin_turn() {

@@ -15,7 +15,8 @@ class Turns {
 
   /// A write fault. It is `repeated` if the process has had the page since it last synchronised.
   void fault(PageId page, bool repeated);
-  void end_turn();
+  /// The process synchronises with others.
+  void pause();
 
   /// Zero unless it is having a turn, or waiting for one. Lower tickets go first.
   [[nodiscard]] std::uint64_t ticket() const { return ticket_; }
@@ -32,13 +33,21 @@ class Turns {
     bool leaving = false;
   };
 
+  [[nodiscard]] bool worth_it() const;
   void begin_turn();
+  void end_turn();
   bool glance(PageId page, Kept& kept);
 
   Advice& advice_;
   const Pace& pace_;
   std::uint64_t& last_ticket_;
   int score_ = 0;  ///< How many more of its recent faults were repeated than not.
+  /// Since it last synchronised: the pages that it has faulted on, its repeated faults, and whether it has
+  /// had a turn.
+  std::vector<PageId> written_;
+  std::size_t repeats_ = 0;
+  bool taking_turns_ = false;
+  bool took_turns_ = false;  ///< Between its last two such moments that had any faults.
   std::uint64_t ticket_ = 0;
   Duration began_{};
   std::map<PageId, Kept> pages_;
