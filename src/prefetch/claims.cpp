@@ -202,14 +202,6 @@ Time Claims::keep_until(PageId page, const Rival& rival, bool ahead) {
     return {};
   }
 
-  // Among three writers or more, only one order for all pages keeps the runs together.
-  if (sweeping && rival.takes && (rival.waiting > 1 || !std::has_single_bit(claim.rivals))) {
-    claim.late = false;
-    claim.conceded = ahead;
-    if (!ahead && rival.urge.guess) return never;
-    if (!ahead && waited < longest_wait) return pace_.next_look();
-    claim.conceded = true;
-  }
   if (!claim.conceded) {
     if (rival.urge.guess) return never;
     const bool soon = claim.position < tracks_[claim.track].reached + near && !overdue;
