@@ -7,7 +7,9 @@ using namespace std::chrono_literals;
 
 constexpr int thrashing = 3;
 constexpr int highest_score = 8;
-constexpr std::size_t most_pages = 1024;
+/// With several hundred, turns were seen to take longer than the faults that they save. See
+/// journal/prefetch.md.
+constexpr std::size_t most_pages = 128;
 constexpr std::size_t most_ranks = 32;
 /// The time in which all that wait get a slice: several times what it takes to move the pages.
 constexpr Duration round_time = 1ms;
