@@ -65,11 +65,12 @@ TEST(Mapping, AChildOfForkMapsTheBlockWhenItFirstUsesAPointer) {
       std::fputs(child.errors().c_str(), stderr);
       return status;
     };
-    REQUIRE(in_child([&] {
-              const std::uint64_t inherited = dsm.word(0)++;
-              REQUIRE(inherited == 1);
-              REQUIRE(in_child([&] { REQUIRE(dsm.word(0) == 2); }) == 0);
-            }) == 0);
+    const auto add_and_pass_on = [&] {
+      const std::uint64_t inherited = dsm.word(0)++;
+      REQUIRE(inherited == 1);
+      REQUIRE(in_child([&] { REQUIRE(dsm.word(0) == 2); }) == 0);
+    };
+    REQUIRE(in_child(add_and_pass_on) == 0);
     REQUIRE(in_child([&] { REQUIRE(::write(::memfd_create("out", 0), base + 9 * page, 8) == 8); }) == 0);
     REQUIRE(in_child([&] { REQUIRE(in_child([&] { ++dsm.word(0); }) == 0); }) == 0);
     REQUIRE(in_child([&] {
