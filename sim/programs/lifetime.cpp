@@ -42,6 +42,7 @@ void Lifetime::supervise() {
     Machine* machine = cluster_.any_up();
     if (alive(process) || machine == nullptr || machine->paused()) return;
     process = &machine->spawn();
+    process->checks_refusals = true;
     process->start_thread((this->*program)(*process));
   };
   if (idle_) return;
@@ -298,6 +299,7 @@ Task Lifetime::dump(Process& process) {
 }
 
 Task Lifetime::audit(Process& auditor) {
+  auditor.checks_refusals = true;
   for (const bool restores : {false, true}) {
     JobRecord record;
     co_await read_record(auditor, record);

@@ -83,7 +83,7 @@ Eventual<Answer> Process::call(Call call, Duration timeout) {
       const bool timed_out = answer.outcome == Outcome::unavailable || answer.outcome == Outcome::unknown;
       world_.require(!was_fenced || timed_out || answer.outcome == Outcome::fenced,
                      "fencing: call {:x} of a fenced process was accepted", raw(id));
-      const bool has_cause = std::holds_alternative<Refusal>(answer.report);
+      const bool has_cause = checks_refusals && std::holds_alternative<Refusal>(answer.report);
       world_.require(!timed_out || timeout > 0ns || fenced_ || has_cause,
                      "contract: call {:x} timed out unasked", raw(id));
       if (!waits) report_wait(since, locks);

@@ -61,6 +61,8 @@ class Process {
   void answer(CallId call, Answer answer);
   void fence();
 
+  /// Its program checks for itself that a page was rightly refused as lost.
+  bool checks_refusals = false;
   /// Told how long each read, write, sync, lock or mapped access took.
   std::function<void(Duration waited, bool for_lock)> on_wait;
 
