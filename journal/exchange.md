@@ -23,7 +23,9 @@ of its own page table and leave it in the file.
 | Guard regions, which raise no event | Argued. A racing thread would get SIGSEGV |
 
 Without that event, a raw `MADV_REMOVE` must be noticed in another way. inotify reports it, and the node's own mapping raises SIGBUS at a hole, so zeros are never sent or saved.
-One gap is new: an explicit read of that very page fills the hole with zeros, and may come before the node has looked at inotify.
+At first that left a gap: an explicit read of that very page filled the hole with zeros, before the node had looked at inotify. A program now reads through a private
+mapping with a userfaultfd of its own, where a hole gets a stand-in and the read misses (`paging/block_view`). SIGBUS would not do there, since a read may fairly race with a
+discard, and asking inotify would not, since its event comes after the hole.
 
 *A wrong guess:* the first version listed a page before it had installed it, so every page counted as mapped again and was punched. The step fell from about 100 ms to 75 once that was put right.
 

@@ -26,8 +26,16 @@ Region::~Region() {
 }
 
 Result<Region> Region::map(int fd, std::uint64_t bytes, int protection, void* address) {
+  return map_as(MAP_SHARED, fd, bytes, protection, address);
+}
+
+Result<Region> Region::map_privately(int fd, std::uint64_t bytes) {
+  return map_as(MAP_PRIVATE, fd, bytes, PROT_READ, nullptr);
+}
+
+Result<Region> Region::map_as(int sharing, int fd, std::uint64_t bytes, int protection, void* address) {
   // Inaccessible at first: after mlockall(MCL_FUTURE), the kernel would otherwise fill every hole.
-  const int flags = MAP_SHARED | MAP_NORESERVE | (address != nullptr ? MAP_FIXED_NOREPLACE : 0);
+  const int flags = sharing | MAP_NORESERVE | (address != nullptr ? MAP_FIXED_NOREPLACE : 0);
   void* const start = ::mmap(address, bytes, PROT_NONE, flags, fd, 0);
   if (start == MAP_FAILED) {
     return fail_errno("cannot map " + std::to_string(bytes) + " bytes" +

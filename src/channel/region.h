@@ -13,7 +13,7 @@ namespace fdsm {
 /// A file in memory whose size nobody can change. It takes room only for pages that are touched.
 [[nodiscard]] Result<Fd> create_memory_file(const char* name, std::uint64_t bytes);
 
-/// Owns a shared mapping. Children of fork do not inherit it, and core dumps leave it out.
+/// Owns a mapping of a file. Children of fork do not inherit it, and core dumps leave it out.
 class Region {
  public:
   Region() = default;
@@ -29,6 +29,8 @@ class Region {
   /// With an `address`, there or nowhere.
   [[nodiscard]] static Result<Region> map(int fd, std::uint64_t bytes, int protection,
                                           void* address = nullptr);
+  /// Read-only. It shows the file, except where a userfaultfd puts pages of the process's own.
+  [[nodiscard]] static Result<Region> map_privately(int fd, std::uint64_t bytes);
   [[nodiscard]] Result<> set_protection(int protection);
   /// Copies into whole pages, which may be holes. False if there is no memory for them. Unlike a write to the
   /// file, it never makes the kernel allocate a huge page.
@@ -38,6 +40,8 @@ class Region {
   [[nodiscard]] std::uint64_t size() const { return size_; }
 
  private:
+  [[nodiscard]] static Result<Region> map_as(int sharing, int fd, std::uint64_t bytes, int protection,
+                                             void* address);
   void swap(Region& other) noexcept {
     std::swap(data_, other.data_);
     std::swap(size_, other.size_);

@@ -104,22 +104,19 @@ NodeLink::NodeLink(Fd socket, const Welcome& welcome, Timeout patience)
       patience_(patience) {}
 
 Result<> NodeLink::map_files(std::vector<Fd> files, bool with_view) {
-  auto view = with_view
-                  ? Region::map(files[Welcome::block].get(), layout_.block_pages() * page_size, PROT_READ)
-                  : Region{};
-  FDSM_TRY(view);
   auto table = Region::map(files[Welcome::table].get(), Holdings::bytes(layout_.pages()), PROT_READ);
   FDSM_TRY(table);
   auto channel = Region::map(files[Welcome::channel].get(), sizeof(Channel), PROT_READ | PROT_WRITE);
   FDSM_TRY(channel);
-  view_ = std::move(*view);
   table_region_ = std::move(*table);
   channel_ = std::move(*channel);
   table_ = Holdings{table_region_.data()};
   block_file_ = std::move(files[Welcome::block]);
   doorbell_ = std::move(files[Welcome::doorbell]);
   token_ = std::move(files[Welcome::token]);
-  return {};
+  if (!with_view) return {};
+  // A node that lets processes unmap pages hears of their holes only afterwards.
+  return view_.open(block_file(), layout_.block_pages() * page_size, this->channel().unmaps.wanted);
 }
 
 std::optional<std::uint64_t> NodeLink::peek(PageId page, std::size_t offset) const {
@@ -128,11 +125,12 @@ std::optional<std::uint64_t> NodeLink::peek(PageId page, std::size_t offset) con
   if (!usable() || !rank_ || !channel().mapped) return std::nullopt;
   const Time deadline = channel().deadline.load(std::memory_order_acquire);
   if (table_.access(page) != Access::write) return std::nullopt;
-  auto& place = *reinterpret_cast<std::uint64_t*>(view_.data() + raw(page) * page_size + offset);
-  word = std::atomic_ref{place}.load(std::memory_order_acquire);
-  // If the page left meanwhile, the word is its last here, or the zero of a hole.
-  return word != 0 && table_.access(page) == Access::write && boot_time() < deadline ? std::optional{word}
-                                                                                     : std::nullopt;
+  const auto load = [&](std::byte* from) {
+    word = std::atomic_ref{*reinterpret_cast<std::uint64_t*>(from + offset)}.load(std::memory_order_acquire);
+    // If the page left meanwhile, the word is its last here, or the zero of a hole.
+    return word != 0 && table_.access(page) == Access::write;
+  };
+  return view_.read(page, load) && boot_time() < deadline ? std::optional{word} : std::nullopt;
 }
 
 // The meetings of a checkpoint or a restore are no beats, so the node keeps its copies through them.
@@ -150,12 +148,15 @@ NodeLink::~NodeLink() {
 
 void NodeLink::watch() {
   // The node sends nothing after its welcome, so anything to read is the end.
-  pollfd wanted{.fd = socket(), .events = POLLIN};
-  while (::poll(&wanted, 1, -1) != 1) {
+  std::array wanted{pollfd{.fd = socket(), .events = POLLIN}, pollfd{.fd = view_.fd(), .events = POLLIN}};
+  while (::poll(wanted.data(), wanted.size(), -1) <= 0 || wanted[0].revents == 0) {
+    if ((wanted[1].revents & POLLNVAL) != 0) break;  // The program has closed the library's descriptors.
+    if (wanted[1].revents != 0) view_.serve();
   }
   if (closing_) return;
   lost_ = true;
   if (must_end_on_loss()) end();
+  view_.close();
   wake_all();
 }
 

@@ -10,6 +10,7 @@
 #include "channel/region.h"
 #include "client/connection.h"
 #include "client/process.h"
+#include "paging/block_view.h"
 #include "paging/unmapper.h"
 #include "paging/userfault.h"
 
@@ -46,8 +47,10 @@ class NodeLink final : public Connection {
     // The node takes pages back before it raises the deadline, so the deadline is read first. The clock is
     // read last, because the thread may be paused anywhere.
     const Time deadline = channel().deadline.load(std::memory_order_acquire);
-    const std::byte* const from = view_.data() + raw(page) * page_size + offset;
-    return table_.read_saved(page, [&] { std::memcpy(to, from, bytes); }) && boot_time() < deadline;
+    const auto load = [&](const std::byte* from) {
+      return table_.read_saved(page, [&] { std::memcpy(to, from + offset, bytes); });
+    };
+    return view_.read(page, load) && boot_time() < deadline;
   }
 
   /// A word of the block, if that takes no message. A rank that maps the block could load it anyway, so it
@@ -101,7 +104,7 @@ class NodeLink final : public Connection {
   Fd doorbell_;
   Fd token_;  ///< While it is open, the node's successor lets the leases that this process uses run their
               ///< course.
-  Region view_;
+  BlockView view_;
   Region table_region_;
   Region channel_;
   Holdings table_;

@@ -1,4 +1,4 @@
-add_library(fdsm_userfault STATIC probe.cpp unmapper.cpp userfault.cpp)
+add_library(fdsm_userfault STATIC block_view.cpp probe.cpp unmapper.cpp userfault.cpp)
 target_link_libraries(fdsm_userfault PUBLIC fdsm_channel)
 
 # The node's side.

@@ -51,6 +51,8 @@ class Userfault {
   [[nodiscard]] static Result<Userfault> watch(const Region& region, Mode mode = Mode::plain);
   /// Makes any access to a hole in `region` raise SIGBUS, where it would have filled the hole with zeros.
   [[nodiscard]] static Result<Userfault> forbid_holes(const Region& region);
+  /// The same, but the access waits.
+  [[nodiscard]] static Result<Userfault> catch_holes(const Region& region);
 
   /// Call it before unmapping the region, which would otherwise wait for the node.
   void stop_watching(const Region& region) const;
@@ -74,6 +76,8 @@ class Userfault {
   [[nodiscard]] Tampering read_faults(std::vector<Fault>& faults) const;
 
  private:
+  [[nodiscard]] static Result<Userfault> watch_holes(const Region& region, std::uint64_t features);
+
   Fd fd_;
   std::uintptr_t base_ = 0;
   bool kernel_faults_ = false;

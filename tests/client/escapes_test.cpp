@@ -111,6 +111,21 @@ TEST_F(Escapes, PagesThatAreEmptiedBehindTheLibrarysBackAreNeverSaved) {
   expect_ended([](char* at) { bare_syscall(SYS_madvise, at, page, MADV_REMOVE); });
 }
 
+TEST_F(Escapes, APageThatIsEmptiedBehindTheLibrarysBackIsNeverReadAsZeros) {
+  Child program{[&] {
+    Program dsm{cluster, 0};
+    REQUIRE(dsm.word(page) == 5 && dsm.read(page) == 5);
+    bare_syscall(SYS_madvise, dsm.map() + page, page, MADV_REMOVE);
+    std::uint64_t word = 0;
+    REQUIRE(fdsm_read(dsm, page, &word, sizeof word) != FDSM_OK || word == 5);
+    REQUIRE(dsm.word(page) == 5);
+    std::this_thread::sleep_for(10s);
+  }};
+  EXPECT_EQ(program.wait(), Child::killed) << program.errors();
+  EXPECT_EQ(program.errors().find("== 5"), std::string::npos) << program.errors();
+  EXPECT_EQ(Program(cluster, 1).read(page), 5);
+}
+
 TEST_F(Escapes, AChildOfForkNeverInheritsTheBlock) {
   Child program = start([](char* at) {
     REQUIRE(bare_syscall(SYS_madvise, at, page, MADV_DOFORK) == 0);

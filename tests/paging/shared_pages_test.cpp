@@ -13,6 +13,7 @@
 #include <set>
 #include <thread>
 
+#include "paging/block_view.h"
 #include "paging/probe.h"
 #include "paging/unmapper.h"
 
@@ -445,6 +446,33 @@ TEST_P(Unmapping, TheNodeDiesBeforeItReadsAHoleThatAProgramPunched) {
     ADD_FAILURE() << "the node read " << word;
   }
   ::sigaction(SIGBUS, &before, nullptr);
+}
+
+TEST_P(Unmapping, AnExplicitReadOfAHoleMissesAndLeavesItAHole) {
+  BlockView view;
+  ASSERT_TRUE(view.open(pages->block_file(), layout.block_pages() * page_size, true));
+  const auto read = [&](PageId from) -> std::optional<std::uint64_t> {
+    std::uint64_t word = 0;
+    const auto load = [&](const std::byte* bytes) {
+      return std::memcpy(&word, bytes, sizeof word) != nullptr;
+    };
+    return view.read(from, load) ? std::optional{word} : std::nullopt;
+  };
+  const auto read_hole = [&](PageId from, void (BlockView::*answer)()) {
+    const std::jthread server{[&] {
+      pollfd wanted{.fd = view.fd(), .events = POLLIN};
+      if (::poll(&wanted, 1, 60'000) == 1) (view.*answer)();
+    }};
+    const auto before = pages_in_file();
+    EXPECT_EQ(read(from), std::nullopt);
+    EXPECT_EQ(pages_in_file(), before);
+  };
+  read_hole(PageId{500}, &BlockView::serve);
+  install(7, Access::read, PageId{500});
+  EXPECT_EQ(read(PageId{500}), std::nullopt);  // This one clears the stand-in away.
+  EXPECT_EQ(read(PageId{500}), 7);
+  read_hole(PageId{501}, &BlockView::close);
+  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_EQ(read(PageId{500}), std::nullopt);
 }
 
 INSTANTIATE_TEST_SUITE_P(Kernels, Unmapping, testing::Values(true));
