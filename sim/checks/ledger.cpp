@@ -161,6 +161,12 @@ std::uint64_t Ledger::begin_restore(bool lends) {
   return ++restores_;
 }
 
+void Ledger::restore_refused(std::uint64_t restore, bool rewinding) {
+  if (restore != restores_) return;
+  rewinding_ = rewinding;
+  ++upheavals_;
+}
+
 void Ledger::restored(std::uint64_t restore, std::uint64_t step, std::uint32_t ended) {
   if (restore != restores_ || !rewinding_) return;
   if (!world_.require(cuts_.contains(step), "restore: step {} was committed before all had arrived", step))

@@ -57,6 +57,8 @@ class Ledger {
 
   /// Nothing is promised from the start of a restore until the latest has returned. Gives its number.
   [[nodiscard]] std::uint64_t begin_restore(bool lends);
+  /// It did nothing. `rewinding` is what held before it began.
+  void restore_refused(std::uint64_t restore, bool rewinding);
   /// Attempts up to `ended` can write no more.
   void restored(std::uint64_t restore, std::uint64_t step, std::uint32_t ended);
   /// Stores of attempts up to that one may be lost although they were seen.

@@ -85,7 +85,7 @@ Task Lifetime::operate(Process& process) {
     co_await racer.write(random_.pick(arena_.pages));
   } else {
     if (choice < 8) co_await accept_loss(process, record);
-    if (choice > 6) co_await checkpoint_alone(racer);
+    if (choice > 6) co_await checkpoint_alone(process, racer, record);
   }
 }
 
@@ -157,17 +157,31 @@ Task Lifetime::launch(Process& process, JobRecord& record) {
   if (nodes.empty()) attempt.kind = Kind::never_restores;
 }
 
+// A launcher that has died may have left its change of the record on the way. No other job can have begun.
+Task Lifetime::require_later_job(Process& process, const JobRecord& before, Outcome outcome,
+                                 std::string_view complaint) {
+  JobRecord after;
+  co_await read_record(process, after);
+  world_.require(outcome == Outcome::invalid && after.active() && after.attempt > before.attempt, "{}",
+                 complaint);
+  world_.count("lone calls overtaken by a dead launcher");
+}
+
 Task Lifetime::restore_alone(Process& process, const JobRecord& record) {
+  const bool rewinding = ledger_.rewinding();
   const std::uint64_t number = ledger_.begin_restore(false);
   const Call call = call::Checkpoint{{.kind = Meant::restore}};
   const Answer answer = co_await process.call(call);
-  if (!world_.require(answer.outcome == Outcome::ok, "restore: one outside any job was refused")) co_return;
+  if (answer.outcome != Outcome::ok) {
+    co_await require_later_job(process, record, answer.outcome, "restore: one outside any job was refused");
+    co_return ledger_.restore_refused(number, rewinding);
+  }
   ledger_.restored(number, answer.value, record.attempt);
   ledger_.settled();
   world_.count("lone restores");
 }
 
-Task Lifetime::checkpoint_alone(Racer& racer) {
+Task Lifetime::checkpoint_alone(Process& process, Racer& racer, const JobRecord& record) {
   const std::uint64_t step = ledger_.next_step();
   ledger_.cut(racer.actor(), step);
   const Call call = call::Checkpoint{{.kind = Meant::checkpoint, .argument = step}};
@@ -175,8 +189,9 @@ Task Lifetime::checkpoint_alone(Racer& racer) {
   co_await racer.make(call, answer);
   world_.count(answer.outcome == Outcome::ok ? "lone checkpoints" : "lone checkpoints refused");
   if (answer.outcome == Outcome::ok) ledger_.saved(step);
-  world_.require(answer.outcome == Outcome::ok || !ledger_.settlement(),
-                 "checkpoint: one was refused, although no job has lost anything");
+  if (answer.outcome == Outcome::ok || !ledger_.settlement()) co_return;
+  co_await require_later_job(process, record, answer.outcome,
+                             "checkpoint: one was refused, although no job has lost anything");
 }
 
 Task Lifetime::accept_loss(Process& process, JobRecord& record) {

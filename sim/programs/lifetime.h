@@ -42,7 +42,9 @@ class Lifetime final : public Workload {
   Task change(Process& process, JobRecord& record);
   Task launch(Process& process, JobRecord& record);
   Task restore_alone(Process& process, const JobRecord& record);
-  Task checkpoint_alone(Racer& racer);
+  Task checkpoint_alone(Process& process, Racer& racer, const job::JobRecord& record);
+  Task require_later_job(Process& process, const job::JobRecord& before, Outcome outcome,
+                         std::string_view complaint);
   Task accept_loss(Process& process, JobRecord& record);
 
   Task run(Attempt& attempt, Process& process, std::uint32_t rank);
