@@ -18,6 +18,8 @@ class Invalidation {
   void begin(Page& page, const Tenancy& tenancy, std::uint64_t beat);
   /// That reader has given up that copy unasked. True if it was in the copy set.
   bool drop(Page& page, Peer from, std::uint64_t serial);
+  /// Empties the copy set for the next owner, which would have to wait for the evicted readers again.
+  [[nodiscard]] std::vector<Reader> take_readers(Page& page) const;
   void on(Peer from, const msg::Invalidated& answer);
   void on(Peer from, const msg::Dropped& dropped);
   void on(Peer from, const msg::Evicted& evicted);

@@ -66,5 +66,23 @@ TEST(Handoff, OwnerCutOffAtEachStepLeavesOneOwnerAndEverySavedWrite) { interrupt
 TEST(Handoff, SuccessorKilledAtEachStepLeavesOneOwnerAndEveryStore) { interrupt_every_step({false, true}); }
 TEST(Handoff, SuccessorCutOffAtEachStepLeavesOneOwnerAndEveryStore) { interrupt_every_step({false, false}); }
 
+TEST(Handoff, NewOwnerDoesNotWaitForAReaderThatTheOldOneHasEvicted) {
+  Story story{8};
+  const std::vector<NodeId> hosts = story.bystanders();
+  const PageId other{raw(Story::word.page) + 2};
+  Process& owner = story.map(hosts[0]);
+  Process& reader = story.attach(hosts[1]);
+  for (const PageId page : {Story::word.page, other}) {
+    ASSERT_TRUE(story.finish(story.begin(owner.touch(page, Access::write))));
+    ASSERT_EQ(story.outcome(reader.read(page)), Outcome::ok);
+  }
+  story.destroy(hosts[1]);
+  ASSERT_TRUE(story.store(owner, 1));
+  ASSERT_EQ(story.host(hosts[0]).engine().counters().evictions, 1);
+
+  ASSERT_TRUE(story.finish(story.begin(story.map(hosts[2]).touch(other, Access::write))));
+  EXPECT_EQ(story.host(hosts[2]).engine().counters().evictions, 0);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
