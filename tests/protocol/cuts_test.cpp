@@ -148,7 +148,7 @@ TEST(Cuts, StewardThatCannotFinishItsRecallLetsAnotherTakeOver) {
 
 // One batch finds a way to each keeper. It echoes one from before the cut, which they had not seen it answer.
 TEST(Cuts, OwnerThatCannotHearIsNotRenewedForAnOldEchoThatComesByADetour) {
-  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
     Story story{7, seed};
     const std::vector<NodeId> hosts{story.keepers()[1], story.bystanders()[0]};
     ASSERT_TRUE(story.store(story.map(hosts[0]), 1));
