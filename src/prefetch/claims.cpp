@@ -111,7 +111,7 @@ void Claims::drop(PageId page) {
   Claim& claim = found->second;
   if (claim.track == replay) {
     if (!claim.used) glance(page, claim);
-    outcomes_.push_back({claim.position, claim.used, claim.rivals != 0, claim.late});
+    outcomes_.push_back({claim.position, claim.used, claim.rivals != 0, claim.late, claim.concessions});
   }
   if (claim.rivals != 0) {
     --wanted_;

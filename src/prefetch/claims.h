@@ -18,8 +18,9 @@ class Claims {
   struct Outcome {
     std::size_t position = 0;
     bool used = false;
-    bool wanted = false;  ///< By another node.
-    bool late = false;    ///< Another node needed it well before this process did.
+    bool wanted = false;           ///< By another node.
+    bool late = false;             ///< Another node needed it well before this process did.
+    std::uint8_t concessions = 0;  ///< How often it left unused.
   };
 
   Claims(Advice& advice, const Pace& pace) : advice_(advice), pace_(pace) {}

@@ -71,8 +71,10 @@ bool Follower::follow_script(PageId page, Access access, const PageView& view) {
   const auto position = scripts_.position(page, access);
   if (!position) return false;
   Scripts::Line& line = scripts_.lines()[*position];
+  const bool lost = line.fetched && view.asked == Access::none;
+  if (lost) scripts_.miss();
   // A copy that came and went before it was used was fetched too early, which counts as a fight.
-  const bool too_early = line.fetched && line.access == Access::read && view.asked == Access::none;
+  const bool too_early = lost && line.access == Access::read;
   if (access < line.access) {
     line.loaded = true;
   } else {
@@ -138,6 +140,7 @@ void Follower::take_outcomes() {
     line.used = line.used || outcome.used;
     line.wanted = outcome.wanted;
     line.late = outcome.late;
+    scripts_.waste(outcome.concessions);
   }
 }
 

@@ -20,6 +20,11 @@ constexpr int highest_confidence = 2;
 constexpr int highest_recurrence = 16;
 constexpr std::size_t faults_to_borrow_by = 8;
 constexpr int most_switches = 4;
+/// A few pages at a boundary go to and fro with or without a script. And ranks that are only settling who
+/// goes first waste many pages, but get each back in time.
+constexpr std::size_t tolerated_misses = 12;
+constexpr std::uint16_t shortest_rest = 16;
+constexpr std::uint8_t most_offences = 6;
 
 }  // namespace
 
@@ -51,6 +56,7 @@ void Scripts::begin(std::uint32_t site) {
   if (sites_.size() > most_scripts) sites_.clear();
   site_ = std::uint64_t{site} + 1;
   Site& here = sites_[site_];
+  if (here.rest > 0) return;
   ++here.gap;
   const auto found = scripts_.find(here.previous);
   if (found == scripts_.end()) return;
@@ -92,6 +98,7 @@ bool Scripts::borrow(Key wanted) {
 }
 
 bool Scripts::recognise(PageId page, Access access) {
+  if (sites_[site_].rest > 0) return false;
   const bool first_visit = site_ != 0 && current_ == 0 && sites_[site_].previous == 0;
   if (first_visit && novel_.size() < faults_to_borrow_by && borrow(key(page, access))) return true;
   const auto found = latest_.find({site_, key(page, access)});
@@ -110,7 +117,7 @@ bool Scripts::recognise(PageId page, Access access) {
 }
 
 void Scripts::add(PageId page, Access access, std::size_t reached) {
-  if (novel_.size() >= longest_script) return;
+  if (novel_.size() >= longest_script || sites_[site_].rest > 0) return;
   // One in eight is tested at the first replay, and all of them if such pages are seldom needed again.
   const auto until_test = static_cast<std::uint16_t>(recurrence_ >= 0 ? random_() % 8 : 0);
   novel_.push_back({.page = page,
@@ -163,7 +170,23 @@ bool Scripts::mistaken() {
   return refuted > needed || (2 * novel_.size() > lines().size() && novel_.size() > 2 * needed);
 }
 
+// The site rests, not the script, which would only be learnt again.
+void Scripts::judge_harm() {
+  Site& here = sites_[site_];
+  const auto foreseen = static_cast<std::size_t>(std::ranges::count_if(lines(), &Line::needed));
+  if (here.rest > 0) {
+    --here.rest;
+  } else if (missed_ > tolerated_misses && wasted_ + missed_ > foreseen) {
+    here.rest = static_cast<std::uint16_t>(shortest_rest << here.offences);
+    here.offences = std::min<std::uint8_t>(here.offences + 1, most_offences);
+  } else if (foreseen > 2 * (wasted_ + missed_) && here.offences > 0) {
+    --here.offences;
+  }
+  wasted_ = missed_ = 0;
+}
+
 void Scripts::end() {
+  judge_harm();
   const bool was_mistaken = current_ != 0 && mistaken();
   if (was_mistaken) {
     salvage(novel_.size() + 1);
@@ -236,7 +259,8 @@ void Scripts::link(std::uint64_t number) {
     }
   }
   if (number == 0) return;
-  here = {.previous = number};
+  here.previous = number;
+  here.gap = 0;
 }
 
 }  // namespace fdsm

@@ -1,7 +1,8 @@
 // A time-stepped program needs the same pages from others, in the same order, each time that it comes round
 // to the same stretch between two meetings. A script is that list. It is replayed when the stretch is
 // expected, or as soon as a fault gives it away. A page that is fetched ahead no longer faults, so now and
-// then one is left out, as a test.
+// then one is left out, as a test. Where a replay moves more pages in vain than it foresees, replays stop for
+// a while.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -57,6 +58,10 @@ class Scripts {
   void add(PageId page, Access access, std::size_t reached);
   /// The last load was the start of an update, so a line for the store will do for both.
   void upgrade(PageId page);
+  /// The replay has fetched pages that left again before the process was done with them.
+  void waste(std::size_t pages) { wasted_ += pages; }
+  /// The process has faulted on such a page, which nobody had asked for again.
+  void miss() { ++missed_; }
   /// The stretch is over. Its script learns from it.
   void end();
 
@@ -65,7 +70,9 @@ class Scripts {
   /// One place in the program may go round several scripts, as when it swaps two arrays.
   struct Site {
     std::uint64_t previous = 0;
-    std::uint64_t gap = 0;  ///< Meetings there since that script.
+    std::uint64_t gap = 0;   ///< Meetings there since that script.
+    std::uint16_t rest = 0;  ///< Stretches that are still to go without any script.
+    std::uint8_t offences = 0;
   };
   struct Script {
     std::uint64_t site = 0;
@@ -87,6 +94,8 @@ class Scripts {
   /// False if the line is to go.
   bool revise(Line& line);
   [[nodiscard]] bool mistaken();
+  /// Begins a rest, or counts one down.
+  void judge_harm();
   void store(std::uint64_t number, std::vector<Line> lines);
   void link(std::uint64_t number);
 
@@ -105,6 +114,8 @@ class Scripts {
   int switches_ = 0;
   std::map<std::uint64_t, std::size_t> votes_;  ///< Faults that other scripts would have foreseen.
   bool expected_ = false;
+  std::size_t wasted_ = 0;
+  std::size_t missed_ = 0;
 
   int recurrence_ = 0;  ///< Not negative if most pages that faulted once have been needed again.
   std::minstd_rand random_;
