@@ -45,13 +45,33 @@ A request says whether it is a guess, and is pressed once a program waits for it
   in which they did little. Starting the slice only once the pages had come did not help, and the cause is not known. Turns are limited to 128 pages.
 - Early saves, last in 692ce8b, never overlapped anything.
 
+## Replays that do harm
+
+`tiles -n 16` was up to twice as slow as with no prefetch. Each of its pages has two or three writers, which all reach it at about the same time, so no order holds. A page that was
+replayed is conceded unused and asked for again, and 14,000 pages moved in a round, against 5,000. Means for one rank's stretch, on 16 ranks:
+
+| pattern | lines known to be needed | wasted: conceded and asked for again | missed: fetched, gone, and faulted on |
+| --- | --- | --- | --- |
+| tiles | 151 | 342 | 38 |
+| pipeline | 1,292 | 958 | 2,166 |
+| split-rows | 346 | 174 | 0 |
+| row-halo, elimination, butterfly, red-black, stencil, transpose | 12 to 252 | 0 to 8 | 0 |
+
+| option | result |
+| --- | --- |
+| Time stretches with and without their script | Argued. One rank's replay slows the others, and all wait at the same barrier |
+| Rest when waste exceeds need | Cured tiles, but split-rows fell from 9.0 and 9.4 rounds a second to 6.3 and 6.8. A few of its ranks waste four times their need while they settle who goes first |
+| **Rest when waste and misses exceed need, with more than 12 misses** | Chosen. The place in the program goes without scripts for 16 stretches, doubling to 1,024. Split-rows and the packed ocean never rested |
+
+Rounds a second of `tiles -n 16`, alternating on 16 cores of a busy machine: 6.6, 9.9 and 8.5 before; 13.3, 15.6 and 9.2 after; 13.1, 14.4 and 5.8 without prefetch.
+Pipeline rests too. Its runs vary so much (0.4 to 3.2 rounds a second) that no effect could be shown either way. The first harmful replay is still paid for in full.
+
 ## What is missed
 
 | | result | cause |
 | --- | --- | --- |
 | Twenty times 692ce8b | About five | A page that moves costs some 15 µs over its two nodes, in a request and a grant of its own. Runs share packets and page-table calls, but not messages. Scripts take several rounds to settle, and a page's first handoff is still saved |
 | The ocean on global arrays, 16 ranks, faster than one thread | 470 to 600 ms a step, against 160; packed, 80 | Each of 120 subcycles passes shared pages three or four times in series, 1.5 ms in all. Ice-free pages are rewritten with the same bytes, so claims cannot see them used. The step's tracer is new each time |
-| Prefetch never 1.2 times slower than none | `tiles -n 16` is twice as slow in its first second | Its ranks come back to pages that they have passed, and each such fault waits for a claim. `replay=false` is level with none |
 | 150 writers in a job: 8,700 handoffs a second, and Jain 0.95 in stores | 1,520 and 0.73 to 0.87, nobody passed twice; 692ce8b made 895 | Not traced at that size. Turns make no difference to it. Among 24, waking a node and then its thread took most of a handoff |
 | The same under one lock: 8,700 | 2,240; 692ce8b made 590 | Not profiled |
 
