@@ -61,10 +61,11 @@ replayed is conceded unused and asked for again, and 14,000 pages moved in a rou
 | --- | --- |
 | Time stretches with and without their script | Argued. One rank's replay slows the others, and all wait at the same barrier |
 | Rest when waste exceeds need | Cured tiles, but split-rows fell from 9.0 and 9.4 rounds a second to 6.3 and 6.8. A few of its ranks waste four times their need while they settle who goes first |
-| **Rest when waste and misses exceed need, with more than 12 misses** | Chosen. The place in the program goes without scripts for 16 stretches, doubling to 1,024. Split-rows and the packed ocean never rested |
+| Count misses as waste too | Pipeline rested as well, and its median fell from 0.77 rounds a second to 0.66, in runs that varied from 0.4 to 3.2 |
+| **Rest when waste exceeds need, with more than 12 misses** | Chosen. The place in the program goes without scripts for 16 stretches, doubling to 1,024. Split-rows and the packed ocean never rested |
 
 Rounds a second of `tiles -n 16`, alternating on 16 cores of a busy machine: 6.6, 9.9 and 8.5 before; 13.3, 15.6 and 9.2 after; 13.1, 14.4 and 5.8 without prefetch.
-Pipeline rests too. Its runs vary so much (0.4 to 3.2 rounds a second) that no effect could be shown either way. The first harmful replay is still paid for in full.
+Those were taken with misses counted as waste. The first harmful replay is still paid for in full.
 
 ## What is missed
 

@@ -176,7 +176,7 @@ void Scripts::judge_harm() {
   const auto foreseen = static_cast<std::size_t>(std::ranges::count_if(lines(), &Line::needed));
   if (here.rest > 0) {
     --here.rest;
-  } else if (missed_ > tolerated_misses && wasted_ + missed_ > foreseen) {
+  } else if (missed_ > tolerated_misses && wasted_ > foreseen) {
     here.rest = static_cast<std::uint16_t>(shortest_rest << here.offences);
     here.offences = std::min<std::uint8_t>(here.offences + 1, most_offences);
   } else if (foreseen > 2 * (wasted_ + missed_) && here.offences > 0) {
