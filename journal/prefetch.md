@@ -65,7 +65,8 @@ replayed is conceded unused and asked for again, and 14,000 pages moved in a rou
 | **Rest when waste exceeds need, with more than 12 misses** | Chosen. The place in the program goes without scripts for 16 stretches, doubling to 1,024. Split-rows and the packed ocean never rested |
 
 Rounds a second of `tiles -n 16`, alternating on 16 cores of a busy machine: 6.6, 9.9 and 8.5 before; 13.3, 15.6 and 9.2 after; 13.1, 14.4 and 5.8 without prefetch.
-Those were taken with misses counted as waste. The first harmful replay is still paid for in full.
+Those were taken with misses counted as waste. The final rule, on a busier machine, made 3.35, 3.18 and 3.15, against 3.44, 3.22 and 3.37 without prefetch.
+The first harmful replay is still paid for in full.
 
 ## What is missed
 
