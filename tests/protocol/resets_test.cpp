@@ -191,6 +191,18 @@ TEST(Resets, RankPastABarrierNeverLoadsBytesFromBeforeItsNeighboursLostStore) {
   EXPECT_TRUE(neighbour.fenced());
 }
 
+// Its loss would not end the attempt, of which no keeper has heard.
+TEST(Resets, NewRankCannotStoreToAPageThatWasHeldForAnOutsider) {
+  Story story{7, 1, 1, 1, Settings{}.resident_limit, {.hold = 50ms}};
+  const std::vector<NodeId> hosts = story.bystanders();
+  ASSERT_TRUE(story.store(story.map(hosts[0]), 1));
+  story.fabric().isolate({hosts[0]});
+  Process& rank = story.map(hosts[0]);
+  rank.join({1, 0, hosts});
+  story.wait(1ms);
+  EXPECT_FALSE(story.store(rank, 2));
+}
+
 // The keeper that is catching up could answer the rank's first request only in the next generation.
 TEST(Resets, RankThatHasLeftAShardIsNotMissedThere) {
   for (const bool hears_release : {true, false}) {
