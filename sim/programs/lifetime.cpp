@@ -211,6 +211,9 @@ Task Lifetime::run(Attempt& attempt, Process& process, std::uint32_t rank) {
   co_await read_record(process, record);
   if (!record.runs(membership.attempt)) co_return;
   process.join(membership);
+  // The library waits for its node here, so no rank touches the block before the node knows of it.
+  if (const Answer joined = co_await process.call(call::AwaitCommit{}); joined.outcome != Outcome::ok)
+    co_return;
   process.map();
   Racer racer{arena_, process, membership.attempt, settlement};
   std::optional<std::uint64_t> started;
