@@ -145,6 +145,7 @@ Result<Reply> Requests::join(Program& program, Result<Membership> membership) {
   program.rank = membership->rank;
   program.timed = true;
   timesheet_.join(*program.rank, program.process.pid(), boot_time());
+  // The reply may go at once. The rank has yet to map, and faults are read only after the engine's next turn.
   engine_->join(program.id, std::move(*membership));
   return Reply{};
 }
