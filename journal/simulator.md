@@ -131,6 +131,31 @@ reset needs one of those. That keeper goes on renewing it for an idle lease, and
 At 93d0819 the same million, 3000001 to 4000000, had no safety failure and seven late answers, whose causes are in [routes.md](routes.md): 3091411 and 3478991 stall in
 calm weather, for 0.18 and 0.45 s; 3140181, 3260841, 3460279 and 3881501 are not served within 1.67 s with three keepers; 3904361 waits 1.77 s.
 
+## With lending, pushes and advice
+
+Seeds 3000001 to 3800000 ran at f1019e7. That is 800,000 of an intended million, in 25 minutes on a busy machine. 43 failed.
+
+| failure | seeds | cause | now |
+| --- | --- | --- | --- |
+| **A rank read bytes older than another rank's store** | 1: 3465833 | The store went to a page that an outsider had left writable, before any keeper knew of the attempt. The node was cut off, so the store was lost and the attempt went on | Fixed at c7618cc; see below |
+| A checkpoint or restore outside a job was refused | 32, such as 3008753 and 3133996 | The check was wrong. A dead launcher's change of the job record landed after the next operator had read it, so a job was running | The check demands that a later attempt is active. All 32 pass with that alone |
+| A process was fenced in calm weather | 5, such as 3243369 | It had exited under 2 ms before, and the job was closed before its node heard of that | Harmless. The check is unchanged |
+| A job stalled in calm weather for 0.18 to 0.20 s | 3: 3299131, 3416856, 3725337 | Random advice kept page after page for the 50 ms that advice may, and the ranks' waits added up | Not changed |
+| A job on 57 hosts stalled for 0.18 s | 1: 3473057 | One node kept one page for 0.17 s under random advice, although others pressed for it. The cause was not found | Open |
+| A read on 63 hosts stalled for 0.27 s | 1: 3637674 | Reordered batches left a gap in a channel until the next heartbeat, probably because complaints are rationed | Open |
+
+The first seed stored a microsecond before its node's turn, which a real rank cannot do, and a simulated one now waits as a real one does. But the gap was real:
+a join only asked for the writable pages to be protected, and one that was held for a thread stayed writable. A scenario shows that without the fix. The seed itself
+passes only with the wait.
+
+At e70f565, with these changes, seeds 3800001 to 3830000 had one failure, 3809297, another fence of a process that had exited.
+
+Of seeds 1 to 600 at f1019e7 with `--hosts 48 --weather one-failure --load clients`, two missed a bound, both with a lease of 0.4 s. In 566 an owner evicted a dead
+reader, served its old request, and handed it on in the copy set, so the next owner waited again. Grants now leave such readers out. In 333 a lock's long
+queue took 1.083 s against 1.067 s while one disk was slow; the cause was not found.
+
+Two seeds of an earlier build had a cut-off node spin. That build's prefetcher looked at a process every 200 us without end, which 3e85af6 stopped. None of the 830,000 spun.
+
 ## Wrong guesses
 
 - Many seeds do not make up for aimed ones. Of 30 planted bugs, 20 fell within 400 seeds and 7 within 3,100, but three
