@@ -1,8 +1,41 @@
 # Runs of the fault test and the audit
 
-Each holds for the commit that it names. In those commits `fdsm-recorder audit` was `fdsm-record`.
+Each holds for the commit that it names.
 
 ## The fault test
+
+`fdsm-faults run ocean`, with lending, on one 32-core machine that other work overloaded. Each run has 50 random faults, and a power
+cut of every host while a checkpoint is half saved, which loses unsynced writes. All gave the serial digest.
+
+| commit | checkpoints | exchange | restarts |
+| --- | --- | --- | --- |
+| 8883c28 | Blocking | Barriers | 51. The first power cut came too late, so it had a second |
+| 8883c28 | Overlapped | Neighbour waits | 35 |
+| 3573047 | Blocking | Neighbour waits | 44 |
+| 3573047 | Overlapped | Barriers | 36 |
+| 3573047 | Overlapped | Global arrays | 40 |
+| 4980590 | Blocking | Global arrays | 45 |
+
+[soak.md](soak.md#with-lending) has the soaks.
+
+## The audit
+
+[The table](../audit/README.md#results) holds for **8883c28**, with 692ce8b as the release. Its first command was repeated with seed 8 at e70f565,
+which has a later fix for ranks that join: 362 faults, and no violation of any row.
+
+On seven real machines of 4 cores, at 65278ec, `race`, `tiles` and `load` ran side by side with disk durability. Their 520,479 records showed
+no violation of safety, at an assumed skew of 50 ms. Waits were not judged. There were a pause, three partitions (one of them one-way), a power
+loss on one machine, and two on all. After the first of those, two disks were wiped. Lost pages were refused with the reason, `--accept-loss` gave every
+acknowledged write, and `dump --restore` the checkpoint. Both jobs resumed and finished.
+
+| found, at | what | outcome |
+| --- | --- | --- |
+| 5d70343 | When an attempt was lost before its restore, the launcher rewound the block itself and settled the job. Outsiders read older values, acknowledged writes were undone with no restore asked for, and outsiders got the job's locks | Fixed in af4b457. One whole run met it only once, so `kill-in-restart` and `fail-by-restarts` now aim at it |
+| 5d70343 | At a load of 103, a node stood still for 2.2 s while two others were away, got no grace, and three of its programs were fenced | Cause unknown: the next power cut took its log, which the audit now keeps. Not seen again in six later whole runs |
+| 65278ec | Outsiders got the job's lock after a job had used up its restarts | The checker's mistake. No job ran, and the loss had been accepted. It took the old job's last restore for the new one's first |
+| a9eeda3 | Nine waits of over 1 s at a page that 72 nodes write, at a load of 147 | A known limit. None in a minute of `load-memory-packed` on 16 cores of its own |
+
+## Earlier runs of the fault test
 
 One 32-core machine that had other work, with the nodes' folders in memory, at commits 4e8cedd and 5e9fe19. Where there
 are two figures, they are for disk, then memory durability. None of these runs found a violation.
@@ -15,9 +48,9 @@ are two figures, they are for disk, then memory durability. None of these runs f
 | `bounded-wait --nodes 16 --durability memory --seed 3`, on 16 cores | 10 | Longest wait 1.59 s; 1.93 s for a lock, with its time in line |
 | `overload --seconds 30`, on four cores | none | Nobody fenced. Longest wait 0.27 s; 4.3 s in line for a lock |
 
-## The audit
+## The audit before lending
 
-At commit 93d0819, with a build of 870cbbc as the release, on one machine of 32 cores that other tests shared (load 84 to 153).
+`fdsm-recorder audit` was then `fdsm-record`. At commit 93d0819, with a build of 870cbbc as the release, on one machine of 32 cores that other tests shared (load 84 to 153).
 The table sums four runs:
 
 ```sh

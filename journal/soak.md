@@ -22,6 +22,25 @@ Both ran with six nodes, seed 1 and their logs in memory, on eight cores that ot
 The logs rose at first to 11 MB a node, around 2 MB of live data, and stayed there: that is compaction's slack and the spare segments. The ocean's first soak
 failed after four minutes by its own fault. The job had taken a step before the test began to wait for it.
 
+## With lending
+
+`ocean-soak --overlap`, with seven nodes and their logs on disk, on a machine that other work overloaded. That load moved a step's time tenfold
+from one minute to the next, so the step times show no trend either way.
+
+| | d0981d8, barriers | a9eeda3, neighbour waits |
+| --- | --- | --- |
+| Length | 61 minutes, 2,402 steps, 399 restarts, the serial digest | 36 minutes, 1,402 steps, 227 restarts, the serial digest |
+| Faults; verdict | 675; **failed**, for memory | 393; passed |
+| Memory of the node that never failed, MB | 25.65, 27.74, 30.62 | 25.9, 28.0, 28.0 |
+| All logs, MB | 57, 65, 64 | 61, 65, 62 |
+| Mean hops; the most | 1.06, 1.05, 1.06; 7 | 1.01, 1.01, 1.01; 7 |
+| Time of a step, ms | 466, 563, 618 | 278, 489, 248 |
+| The nodes' processor time in a step, ms | 446, 483, 419 | 349, 308, 285 |
+
+The first run's last third is 1.104 times its second, where 1.1 is allowed. The cause is not known. Memory rises in a few steps of about 2 MB, and
+12 MB of it was heap at the end. At a9eeda3 a node's anonymous memory levelled off within three minutes of calm steps (6.6 MB), of killing a rank
+257 times (8.2 MB) and of killing a peer 120 times (8.6 MB). That suggests a high-water mark and no leak, but no hour has been flat with lending yet.
+
 ## What could wrap
 
 | number | bits | lasts |
