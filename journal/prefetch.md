@@ -78,3 +78,15 @@ The first harmful replay is still paid for in full.
 | The same under one lock: 8,700 | 2,240; 692ce8b made 590 | Not profiled |
 
 Tidewater, 16 ranks of 32 MB: 605,000 faults a second as a job and 328,000 with `--strict`, against 309,000.
+
+## Writers of unchanged bytes
+
+A guess at writing counts as used only if the page's digest changes. The ocean's land tiles store zeros to empty pages, so their
+streams never grew. At 400 hosts the median node took 242 demand faults to fill its 160 MB, and some took 11,000 to 22,000, at 3 to 19 ms each,
+while everyone waited. No pattern showed it, since they all store new values, and on one machine a fault takes 21 µs.
+
+Unchanged pages now cost a stream nothing if its next fault is just where its lead ends. Two ranks that each store zeros to 64 MB took
+19,581 faults before and 1,914 after; with other bytes, 202 and 189. The lead still grows only by a page every third fault there.
+
+Wrong guesses before the counters were read: hinting the halos, and a longer reading lead. The first step at 400 hosts waited 18 s without them,
+and 20 and 21 s with them.

@@ -25,10 +25,13 @@ constexpr std::size_t most_fences = 16384;
 Streams::Progress Streams::follow(Stream& stream, const Fault& fault) {
   const auto page = static_cast<std::int64_t>(raw(fault.page));
   const std::int64_t steps = (page - stream.last) / stream.stride;
+  // A store of the bytes that a page already has leaves no trace. So a fault just where the lead ends counts
+  // for more than unchanged pages before it.
+  const std::int64_t penalty =
+      stream.access == Access::write && steps == stream.ahead + 1 ? 0 : unused_penalty;
   for (Stretch passed{stream.last + stream.stride, stream.stride, static_cast<std::uint64_t>(steps - 1)};
        passed.pages > 0;)
-    stream.length =
-        std::max<std::int64_t>(stream.length + (fault.passed(passed.take()) ? 1 : -unused_penalty), 0);
+    stream.length = std::max<std::int64_t>(stream.length + (fault.passed(passed.take()) ? 1 : -penalty), 0);
   ++stream.length;
   stream.last = page;
   stream.ahead = fault.foreseen ? std::max<std::int64_t>(stream.ahead - steps, 0) : 0;

@@ -122,5 +122,17 @@ TEST(Streams, AWriterOvershootsItsArrayByLessEachTime) {
   EXPECT_LT(overshoots.back(), overshoots.front() / 2);
 }
 
+TEST(Streams, AWriterOfUnchangedBytesFaultsSeldom) {
+  constexpr std::uint64_t end = 20'000;
+  Streams streams;
+  std::uint64_t faults = 0;
+  for (std::uint64_t page = 0; page < end; ++faults) {
+    const Streams::Fault fault{
+        .page = PageId{page}, .access = Access::write, .passed = [](auto) { return false; }};
+    page += 1 + streams.fault(fault).ahead.pages;
+  }
+  EXPECT_LT(faults, end / 20);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
