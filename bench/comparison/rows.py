@@ -192,7 +192,7 @@ def all_rows() -> list[Row]:
             "read-fault",
             "Read fault on demand",
             MEDIAN,
-            fdsm("read-fault", 2),
+            fdsm("read-fault", 2, "--tune prefetch=false"),
             goal=95,
             reference=("ArgoDSM", 191),
         ),
