@@ -45,6 +45,10 @@ None of these was traced, except that the ocean without lending has lost its hel
 | The ocean with no lending and no checkpoints, ms a step | 184 | 203 |
 | `fan-out-read`, within its noise | 261,000 | 227,000 |
 
+Most of that rise in memory was the benchmark's error. A node now has the block's file open twice, and `node_mb` counted it twice. Counted once, on the
+development machine, `sweep` takes 133.5, 132.9 and 133.0 MB, and tidewater's overhead is 65.6, 65.5 and 65.6 MB. The 7 to 11 MB that remain are not traced.
+The other memory figures on this page are from before the correction.
+
 `fdsm bench read-fault` no longer times a fault as it comes: its p50 is 0.5 µs, against 67 at 692ce8b, so its pages must arrive ahead of the loads. Both builds were timed with `prefetch=false`.
 
 ## Every run

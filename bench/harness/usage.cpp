@@ -5,6 +5,7 @@
 #include <ctime>
 #include <fstream>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -60,11 +61,13 @@ NodeMemory memory_of(pid_t node) {
   // A node's resident size leaves out the pages that it holds and has not touched itself.
   std::uint64_t shared = 0;
   std::uint64_t pages = 0;
+  std::set<ino_t> counted;  // A file may be open more than once.
   std::error_code unreadable;
   for (const auto& entry : std::filesystem::directory_iterator{folder / "fd", unreadable}) {
     const std::string name = std::filesystem::read_symlink(entry, unreadable).string();
     struct stat file{};
     if (!name.starts_with("/memfd:") || ::stat(entry.path().c_str(), &file) != 0) continue;
+    if (!counted.insert(file.st_ino).second) continue;
     const auto size = static_cast<std::uint64_t>(file.st_blocks) * 512;
     shared += size;
     if (name.starts_with("/memfd:fdsm-block")) pages = size;
