@@ -89,8 +89,11 @@ void Links::ping(NodeId node) {
   schedule(link);
 }
 
+// The last complaint may have been answered before this gap opened, and then nothing else would show it to
+// the sender until a heartbeat. So one that comes too soon waits for a tick.
 void Links::complain(Link& link) {
-  if (context_.now - link.complained_at < context_.timing.hold) return;
+  link.complaint_put_off = context_.now - link.complained_at < context_.timing.hold;
+  if (link.complaint_put_off) return;
   link.complained_at = context_.now;
   ping(link.node);
 }

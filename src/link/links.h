@@ -124,6 +124,7 @@ class Links {
     Time heartbeat_at{};  ///< When a batch last left by a way that may work.
     Time packet_at{};
     Time complained_at{};  ///< Of a gap or a lost connection.
+    bool complaint_put_off = false;
     bool owed = false;
     bool prompt = false;
     bool listed = false;

@@ -62,6 +62,7 @@ void Links::tick() {
   context_.counters.deputies_unheard = 0;
   for (Link& link : links_.all()) {
     if (&link == &self_) continue;
+    if (link.complaint_put_off) complain(link);
     routes_.set_grace(link.node, grace(link));
     if (can_keep(link.node)) link.able_at = now;
     if (link.patience.ignored_greeting(context_, rounds_.adjacent(link.node)) &&

@@ -94,6 +94,25 @@ TEST_F(TwoLinks, DeadReceiverDoesNotKeepTheWindow) {
   EXPECT_GT(fill_window(), 0);
 }
 
+TEST_F(TwoLinks, GapThatOpensJustAfterAnotherIsMendedWithinATick) {
+  const auto send_backwards = [this](std::size_t batches) {
+    for (; batches > 0; --batches) {
+      one.links.send(other.context.self, msg::Dropped{});
+      one.turn(other, 1us);
+    }
+    std::ranges::reverse(one.sent);
+    for (int trip = 0; trip < 3; ++trip) round_trip(1us);
+  };
+  send_backwards(2);
+  ASSERT_EQ(other.links.take_deliveries().size(), 2);
+
+  constexpr std::size_t burst = 100;  // Far more than the receiver holds while it waits for the first.
+  send_backwards(burst);
+  round_trip(tick);
+  round_trip(1us);
+  EXPECT_EQ(other.links.take_deliveries().size(), burst);
+}
+
 TEST_F(TwoLinks, ReplayedAnswerOfADeputyDoesNotPutOffTheEndOfALease) {
   const Peer tenant = other.context.self;
   const std::uint64_t session = one.links.session(tenant);
