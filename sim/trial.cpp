@@ -129,10 +129,10 @@ class Trial {
 
   void start_workload(int rounds) {
     if (weather_ == Weather::spares_fail) faults_.choose_spares();
+    const bool ranks_fail = weather_ == Weather::one_failure || weather_ == Weather::storm;
     if (load_ == Load::job) {
-      workload_ = std::make_unique<Job>(cluster_, beat_, rounds * beats_ / 2);
+      workload_ = std::make_unique<Job>(cluster_, beat_, rounds * beats_ / 2, ranks_fail);
     } else if (load_ == Load::lifetime) {
-      const bool ranks_fail = weather_ == Weather::one_failure || weather_ == Weather::storm;
       workload_ = std::make_unique<Lifetime>(cluster_, beat_,
                                              ranks_fail ? std::nullopt : std::optional{faults_.spares()});
       workload_->on_half_saved = [this] { faults_.notice_half_saved(); };
@@ -254,20 +254,18 @@ class Trial {
             *cluster_.any_up(), [this](Process& process) { return workload_->audit(process); }, 20 * lease_),
         "liveness: the final reads are stuck");
     for (const Machine& machine : cluster_.machines()) {
-      // One rank's failure rightly ends the others.
-      const bool spared = weather_ != Weather::one_failure ||
-                          (load_ == Load::clients && !faults_.victims().contains(machine.id()));
-      if (weather_ == Weather::storm || weather_ == Weather::spares_fail || !spared) continue;
-      const Counters& counters = machine.engine().counters();
-      const bool kills = load_ == Load::lifetime;
-      world_.require(counters.fences == 0 || kills,
-                     "fencing: node {} fenced a process, although it was healthy", raw(machine.id()));
+      if (weather_ == Weather::storm || faults_.victims().contains(machine.id())) continue;
+      world_.require(!machine.undeserved_fence,
+                     "fencing: node {} fenced a process, although it was healthy: {}", raw(machine.id()),
+                     machine.undeserved_fence.value_or(""));
       if (weather_ != Weather::calm) continue;
+      const Counters& counters = machine.engine().counters();
       const std::uint64_t replacements = counters.replacements - counters.writers_seated;
-      world_.require(
-          counters.lapses + counters.evictions + replacements == 0 && (counters.locks_broken == 0 || kills),
-          "calm: node {} saw {} lapses, {} evictions, {} broken locks and {} replacements", raw(machine.id()),
-          counters.lapses, counters.evictions, counters.locks_broken, replacements);
+      world_.require(counters.lapses + counters.evictions + replacements == 0 &&
+                         (counters.locks_broken == 0 || cluster_.lock_abandoned),
+                     "calm: node {} saw {} lapses, {} evictions, {} broken locks and {} replacements",
+                     raw(machine.id()), counters.lapses, counters.evictions, counters.locks_broken,
+                     replacements);
     }
   }
 

@@ -4,12 +4,13 @@
 
 namespace fdsm::sim {
 
-Job::Job(Cluster& cluster, Duration beat, std::uint64_t steps)
+Job::Job(Cluster& cluster, Duration beat, std::uint64_t steps, bool ranks_fail)
     : cluster_(cluster),
       world_(cluster.world()),
       random_(world_.random),
       beat_(beat),
       steps_(steps),
+      ranks_fail_(ranks_fail),
       subcycles_(random_.one_of({1, 2, 2, 6})),
       rank_count_(cluster.size() > 16 ? cluster.size() : random_.between(1, 6)),
       cells_(rank_count_ * random_.between(1, 3)),
@@ -62,6 +63,7 @@ void Job::supervise() {
 }
 
 Task Job::conclude(Process& launcher, std::uint32_t attempt) {
+  concluded_ = attempt;
   JobRecord record;
   co_await read_record(launcher, record);
   if (record.runs(attempt)) {
@@ -119,6 +121,10 @@ Task Job::run(Rank& rank) {
   Process& process = rank.process;
   co_await read_record(process, rank.record);
   if (!rank.record.runs(rank.membership.attempt)) co_return;
+  // A rank that has just exited is fenced if the job is closed before its node hears of the exit.
+  process.deserves = [this, attempt = rank.membership.attempt](Fence fence) {
+    return fence == Fence::attempt_ended && (ranks_fail_ || attempt == concluded_);
+  };
   process.join(rank.membership);
   process.map();
   std::uint64_t step = 0;

@@ -9,7 +9,8 @@ namespace fdsm::sim {
 
 class Job final : public Workload {
  public:
-  Job(Cluster& cluster, Duration beat, std::uint64_t steps);
+  /// Unless `ranks_fail`, no attempt may end before all its ranks are done.
+  Job(Cluster& cluster, Duration beat, std::uint64_t steps, bool ranks_fail);
 
   void wind_down() override { hurrying_ = true; }
   [[nodiscard]] bool finished() const override { return finished_; }
@@ -51,6 +52,7 @@ class Job final : public Workload {
   Random& random_;
   Duration beat_;
   std::uint64_t steps_;
+  bool ranks_fail_;
   /// Several, now and then, so that the prefetcher learns the ranks' habits.
   std::uint64_t subcycles_;
   std::size_t rank_count_;
@@ -70,6 +72,7 @@ class Job final : public Workload {
   std::vector<std::vector<std::uint64_t>> serial_;
   std::deque<Rank> ranks_;
   std::uint32_t attempt_ = 0;
+  std::uint32_t concluded_ = 0;  ///< An attempt whose ranks are all done.
   Process* launcher_ = nullptr;
   Process* outsider_ = nullptr;
   Time launched_at_{};

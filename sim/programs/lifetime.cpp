@@ -210,6 +210,10 @@ Task Lifetime::run(Attempt& attempt, Process& process, std::uint32_t rank) {
   JobRecord record;
   co_await read_record(process, record);
   if (!record.runs(membership.attempt)) co_return;
+  // Its racer checks that a page was rightly called lost.
+  process.deserves = [this, &attempt](Fence fence) {
+    return fence == Fence::page_lost || (fence == Fence::attempt_ended && (attempt.doomed || !spares_));
+  };
   process.join(membership);
   // The library waits for its node here, so no rank touches the block before the node knows of it.
   if (const Answer joined = co_await process.call(call::AwaitCommit{}); joined.outcome != Outcome::ok)
@@ -286,6 +290,10 @@ Task Lifetime::watch(Process& process) {
   JobRecord record;
   co_await read_record(process, record);
   if (random_.percent(50)) process.map();
+  process.deserves = [this, upheavals = ledger_.upheavals(), rewinding = ledger_.rewinding()](Fence fence) {
+    return fence == Fence::page_lost ||
+           (fence == Fence::lock_restored && (rewinding || upheavals != ledger_.upheavals()));
+  };
   const Racer::Activity look = process.maps() ? &Racer::load : &Racer::read;
   const std::vector<Racer::Activity> mix{&Racer::read, look, look, look,
                                          random_.one_of({&Racer::prefetch, &Racer::read, &Racer::use_lock})};

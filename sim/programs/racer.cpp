@@ -52,17 +52,27 @@ Task Racer::make(Call call, Answer& answer) {
   if (answer.outcome == Outcome::fenced || process_.fenced()) co_await exit_now(process_);
 }
 
-Task Racer::check_refusal(const Ledger::Glance& glance, const Answer& answer) {
-  const auto* refusal = std::get_if<Refusal>(&answer.report);
-  if (answer.outcome == Outcome::ok || refusal == nullptr) co_return;
+Ledger::Glance Racer::begin_use(PageId page) {
+  const Ledger::Glance glance = ledger_.begin_read(actor_, page);
+  process_.on_page_lost = [this, glance] { check_loss(glance); };
+  return glance;
+}
+
+void Racer::check_loss(const Ledger::Glance& glance) {
   world_.require(!actor_.restored, "lending: page {} was refused to a rank that had restored",
                  raw(glance.page));
   ledger_.was_lost(glance, settlement_);
+}
+
+Task Racer::check_refusal(const Ledger::Glance& glance, const Answer& answer) {
+  const auto* refusal = std::get_if<Refusal>(&answer.report);
+  if (answer.outcome == Outcome::ok || refusal == nullptr) co_return;
+  check_loss(glance);
   if (refusal->effect == Refusal::Effect::ends_job) co_await exit_now(process_);
 }
 
 Task Racer::fetch(PageId page, Answer& answer) {
-  const Ledger::Glance glance = ledger_.begin_read(actor_, page);
+  const Ledger::Glance glance = begin_use(page);
   answer = co_await process_.read(page);
   if (process_.fenced()) co_await exit_now(process_);
   if (answer.outcome == Outcome::ok) ledger_.saw(actor_, glance, answer.bytes, true);
@@ -75,6 +85,7 @@ Task Racer::read(PageId page) {
 }
 
 Task Racer::touch(PageId page, Access access) {
+  begin_use(page);
   const Mapped mapped = co_await process_.touch(page, access);
   ledger_.saw(actor_, ledger_.begin_read(actor_, page), mapped.bytes, mapped.saved);
 }
@@ -102,7 +113,7 @@ Task Racer::write(PageId page) {
   if (answer.outcome != Outcome::ok) co_return;
   const Address address{page, world_.random.below(Arena::words_a_page)};
   const std::uint64_t expected = word_of(answer.bytes, address.word);
-  const Ledger::Glance glance = ledger_.begin_read(actor_, page);
+  const Ledger::Glance glance = begin_use(page);
   const std::uint64_t value = ledger_.propose(actor_, address);
   const Duration timeout =
       world_.random.percent(arena_.timeout_percent) ? 1us + world_.random.scaled(2ms) : 0ns;

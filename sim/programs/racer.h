@@ -45,8 +45,11 @@ class Racer {
   Task sync_node(bool& whole);
 
  private:
+  /// For a use of the page that begins now, and may end in a fence.
+  Ledger::Glance begin_use(PageId page);
   Task fetch(PageId page, Answer& answer);
   Task touch(PageId page, Access access);
+  void check_loss(const Ledger::Glance& glance);
   Task check_refusal(const Ledger::Glance& glance, const Answer& answer);
   void store_now(PageId page);
   void acknowledge_stores();

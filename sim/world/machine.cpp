@@ -160,7 +160,7 @@ void Machine::answer(CallId call, Answer answer) {
 
 void Machine::fence(ProcessId process, std::string_view reason) {
   trace("fences process {}: {}", raw(process), reason);
-  processes_.at(raw(process) - 1).fence();
+  processes_.at(raw(process) - 1).fence(reason);
 }
 
 void Machine::note(Severity /*severity*/, std::string text) { trace("notes: {}", text); }

@@ -65,6 +65,8 @@ class Machine final : private Network, private Programs {
 
   /// Only processes died, not the kernel. So senders hear that it is down, and its next start sees their end.
   bool refuses_connections = false;
+  /// The reason for the last fence that only a failure of this host could justify.
+  std::optional<std::string> undeserved_fence;
 
  private:
   void send(NodeId to, Batch batch) override;

@@ -4,6 +4,16 @@
 #include "world/show.h"
 
 namespace fdsm::sim {
+namespace {
+
+std::optional<Fence> kind_of(std::string_view reason) {
+  if (reason.starts_with("attempt ")) return Fence::attempt_ended;
+  if (reason.starts_with("the page at offset ")) return Fence::page_lost;
+  if (reason.ends_with(" by a restore")) return Fence::lock_restored;
+  return std::nullopt;
+}
+
+}  // namespace
 
 Process::Process(World& world, Machine& machine, ProcessId id) : world_(world), machine_(machine), id_(id) {
   machine_.input().attach(id_);
@@ -34,6 +44,7 @@ Task Process::run_thread(Task thread) {
 void Process::kill() {
   if (!std::exchange(alive_, false)) return;
   machine_.trace("process {} ends", raw(id_));
+  if (locks_ > 0) machine_.cluster().lock_abandoned = true;
   machine_.memory().forget(*this);
   machine_.later(world_.random.scaled(2ms), [this] {
     machine_.trace("process {} detaches", raw(id_));
@@ -54,7 +65,11 @@ void Process::later(Duration delay, World::Action action) {
   });
 }
 
-void Process::fence() {
+void Process::fence(std::string_view reason) {
+  const std::optional<Fence> kind = kind_of(reason);
+  if (kind == Fence::page_lost && alive_ && on_page_lost) on_page_lost();
+  if (!kind || !deserves(*kind)) machine_.undeserved_fence = reason;
+  if (locks_ > 0) machine_.cluster().lock_abandoned = true;
   fenced_ = true;
   if (maps_ || rank_) kill();
 }
@@ -79,6 +94,8 @@ Eventual<Answer> Process::call(Call call, Duration timeout) {
     if (world_.tracing()) machine_.trace("call {:x}: {}", raw(id), show(call));
     const bool waits = std::holds_alternative<call::Wait>(call);
     const bool locks = std::holds_alternative<call::Lock>(call);
+    const bool unlocks = std::holds_alternative<call::Unlock>(call);
+    locks_ += locks ? 1 : 0;
     calls_[id] = [=, this, since = world_.now(), was_fenced = fenced_](const Answer& answer) {
       const bool timed_out = answer.outcome == Outcome::unavailable || answer.outcome == Outcome::unknown;
       world_.require(!was_fenced || timed_out || answer.outcome == Outcome::fenced,
@@ -86,6 +103,8 @@ Eventual<Answer> Process::call(Call call, Duration timeout) {
       const bool has_cause = checks_refusals && std::holds_alternative<Refusal>(answer.report);
       world_.require(!timed_out || timeout > 0ns || fenced_ || has_cause,
                      "contract: call {:x} timed out unasked", raw(id));
+      const bool granted = answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died;
+      if (locks ? !granted : unlocks && granted) --locks_;
       if (!waits) report_wait(since, locks);
       deliver(answer);
     };

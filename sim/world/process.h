@@ -18,6 +18,9 @@ struct Mapped {
   bool saved = false;
 };
 
+/// The reasons for a fence that need no failure of the process's own host.
+enum class Fence : std::uint8_t { attempt_ended, page_lost, lock_restored };
+
 class Process {
  public:
   Process(World& world, Machine& machine, ProcessId id);
@@ -59,10 +62,14 @@ class Process {
 
   [[nodiscard]] static ProcessId caller_of(CallId call) { return ProcessId{raw(call) >> call_bits}; }
   void answer(CallId call, Answer answer);
-  void fence();
+  void fence(std::string_view reason);
 
   /// Its program checks for itself that a page was rightly refused as lost.
   bool checks_refusals = false;
+  /// Says whether the program has brought such a fence on itself.
+  std::function<bool(Fence)> deserves = [](Fence) { return false; };
+  /// Told if it is fenced because the page that it waits for is lost.
+  std::function<void()> on_page_lost;
   /// Told how long each read, write, sync, lock or mapped access took.
   std::function<void(Duration waited, bool for_lock)> on_wait;
 
@@ -81,6 +88,8 @@ class Process {
   std::vector<World::Action> put_off_;
   std::vector<Task> threads_;
   std::size_t unfinished_ = 0;
+  /// Those that it holds or has asked for.
+  std::size_t locks_ = 0;
   bool alive_ = true;
   bool paused_ = false;
   bool fenced_ = false;
