@@ -15,6 +15,9 @@ struct PageView {
   Access access = Access::none;
   Access asked = Access::none;  ///< More access, which is on its way.
   bool hinted = false;          ///< A program asked for that.
+  /// It is here and took nothing from anyone: it is empty, or no other node has asked to own it since a
+  /// reset.
+  bool spare = false;
 };
 
 class Advice {

@@ -98,7 +98,8 @@ void Follower::follow_streams(PageId page, Access access, const PageView& view) 
   const bool local = reach == Reach::unshared;
   const auto [stream, fresh, ahead] =
       streams_.fault({page, access, view.asked >= access, reach != Reach::anywhere,
-                      [&](PageId passed) { return local || used(passed, access); }});
+                      [&](PageId passed) { return local ? Streams::Fate::used : fate_of(passed, access); },
+                      [&](PageId earlier) { return advice_.view(earlier).spare; }});
   const std::size_t track = Claims::replay + 1 + stream;
   if (fresh) claims_.end(track);
   if (reach == Reach::anywhere && access == Access::write && !claims_.has(page)) claims_.add(track, page);
@@ -106,18 +107,20 @@ void Follower::follow_streams(PageId page, Access access, const PageView& view) 
     guesses_.push_back({ahead, reach, track});
 }
 
-bool Follower::used(PageId page, Access access) {
+Streams::Fate Follower::fate_of(PageId page, Access access) {
+  using enum Streams::Fate;
   const PageView view = advice_.view(page);
   const bool guessed = guessed_.erase(page) > 0;
-  if (view.asked >= access || (view.access < access && !guessed)) return false;
-  if (!guessed || (access == Access::write && view.access != Access::write)) return true;
-  if (access == Access::write && advice_.digest(page) == advice_.digest_of_version(page)) return false;
+  if (view.asked >= access || (view.access < access && !guessed)) return absent;
+  if (!guessed || (access == Access::write && view.access != Access::write)) return used;
+  if (access == Access::write && advice_.digest(page) == advice_.digest_of_version(page))
+    return view.spare ? spare : unchanged;
   if (const auto position = scripts_.position(page, access)) {
     scripts_.lines()[*position].used = true;
   } else {
     record(page, access);
   }
-  return true;
+  return used;
 }
 
 void Follower::begin_replay() {

@@ -54,7 +54,7 @@ class Follower {
   bool follow_script(PageId page, Access access, const PageView& view);
   void follow_streams(PageId page, Access access, const PageView& view);
   /// Judges a page that a stream has passed.
-  bool used(PageId page, Access access);
+  Streams::Fate fate_of(PageId page, Access access);
   /// The last load was the start of an update. If its store has `faulted`, that is recorded in its turn.
   void note_update(PageId page, bool faulted);
   [[nodiscard]] bool pushed(PageId page, Access access) const;

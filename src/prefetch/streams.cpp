@@ -16,22 +16,40 @@ constexpr std::int64_t longest_lead = 256;
 constexpr std::int64_t longest_reading_lead = 1024;
 /// A run goes on past this many pages that it skips or already has.
 constexpr std::int64_t longest_gap = 16;
+/// A fault waits about as long as this many more pages would take. So where they are spare, a sweep that
+/// leaves such gaps, as over a coast, is better off with every page.
+constexpr std::int64_t longest_spare_gap = 32;
 constexpr std::int64_t unused_penalty = 3;
 constexpr std::int64_t length_at_fence = 16;
 constexpr std::size_t most_fences = 16384;
 
 }  // namespace
 
+void Streams::measure(Stream& stream, const Fault& fault, std::int64_t steps, bool among_spare) {
+  std::vector<Fate> fates;
+  for (Stretch passed{stream.last + stream.stride, stream.stride, static_cast<std::uint64_t>(steps - 1)};
+       passed.pages > 0;)
+    fates.push_back(fault.passed(passed.take()));
+  // A process that faults on the first page that has not come is using them all, whatever they show.
+  const bool keeps_up = !fates.empty() && fates.back() != Fate::absent && steps <= stream.ahead + 1;
+  std::int64_t gap = 0;
+  for (const Fate fate : fates) {
+    gap = fate == Fate::used ? 0 : gap + 1;
+    std::int64_t worth = -unused_penalty;
+    if (fate == Fate::used || (keeps_up && fate != Fate::absent)) {
+      worth = 1;
+    } else if (fate == Fate::spare || (fate == Fate::absent && among_spare)) {
+      worth = gap <= longest_spare_gap ? 1 : -1;
+    }
+    stream.length = std::max<std::int64_t>(stream.length + worth, 0);
+  }
+}
+
 Streams::Progress Streams::follow(Stream& stream, const Fault& fault) {
   const auto page = static_cast<std::int64_t>(raw(fault.page));
   const std::int64_t steps = (page - stream.last) / stream.stride;
-  // A store of the bytes that a page already has leaves no trace. So a fault just where the lead ends counts
-  // for more than unchanged pages before it.
-  const std::int64_t penalty =
-      stream.access == Access::write && steps == stream.ahead + 1 ? 0 : unused_penalty;
-  for (Stretch passed{stream.last + stream.stride, stream.stride, static_cast<std::uint64_t>(steps - 1)};
-       passed.pages > 0;)
-    stream.length = std::max<std::int64_t>(stream.length + (fault.passed(passed.take()) ? 1 : -penalty), 0);
+  const bool among_spare = fault.spare(PageId{static_cast<std::uint64_t>(stream.last)});
+  measure(stream, fault, steps, among_spare);
   ++stream.length;
   stream.last = page;
   stream.ahead = fault.foreseen ? std::max<std::int64_t>(stream.ahead - steps, 0) : 0;
@@ -43,8 +61,9 @@ Streams::Progress Streams::follow(Stream& stream, const Fault& fault) {
     stream.ahead = 0;
   }
   const bool reads = stream.access == Access::read;
-  const std::int64_t lead = std::min(fault.local ? 2 * stream.length : stream.length / (reads ? 2 : 3),
-                                     reads ? longest_reading_lead : longest_lead);
+  std::int64_t lead = fault.local ? 2 * stream.length : stream.length / (reads ? 2 : 3);
+  if (among_spare) lead = std::max(lead, stream.length);
+  lead = std::min(lead, reads ? longest_reading_lead : longest_lead);
   Progress progress{.stream = static_cast<std::size_t>(&stream - streams_.data())};
   if (stream.length < shortest || 4 * stream.ahead > 3 * lead) return progress;
   progress.ahead = {page + (stream.ahead + 1) * stream.stride, stream.stride,
@@ -89,6 +108,15 @@ Streams::Progress Streams::fault(const Fault& fault) {
     }
   }
   const std::int64_t stride = nearest != nullptr ? at - nearest->last : 0;
+  // Three faults that go one way in short and uneven steps are a sweep with gaps.
+  if (nearest != nullptr && stride * nearest->stride > 0 &&
+      std::max(std::abs(stride), std::abs(nearest->stride)) <= longest_spare_gap &&
+      fault.spare(PageId{static_cast<std::uint64_t>(nearest->last)})) {
+    nearest->stride = stride > 0 ? 1 : -1;
+    nearest->ahead = 0;
+    nearest->used = ++faults_;
+    return follow(*nearest, fault);
+  }
   auto* oldest = std::ranges::min_element(streams_, {}, &Stream::used);
   *oldest = {at, stride, 0, stride != 0 ? 1 : 0, access, ++faults_};
   return {.stream = static_cast<std::size_t>(oldest - streams_.data()), .fresh = true};

@@ -27,14 +27,22 @@ class Streams {
   /// Enough for several threads that each walk several arrays.
   static constexpr std::size_t count = 64;
 
+  /// What became of a page that a stream has passed.
+  enum class Fate : std::uint8_t {
+    used,
+    spare,      ///< No use of it shows, but nobody else is the worse for that.
+    unchanged,  ///< It was taken from another node. A store of the bytes that it had would leave no trace.
+    absent,
+  };
   struct Fault {
     PageId page{};
     Access access = Access::read;
     bool foreseen = true;  ///< The page has been asked for. If not, the last stretch was cut short.
     bool local = false;    ///< The guesses that follow will keep to this node's own pages.
-    /// For each page that the stream has passed since its last fault. False if the process cannot have used
-    /// it.
-    std::function<bool(PageId)> passed = [](PageId) { return true; };
+    /// For each page that the stream has passed since its last fault.
+    std::function<Fate(PageId)> passed = [](PageId) { return Fate::used; };
+    /// As PageView::spare, for the page of an earlier fault.
+    std::function<bool(PageId)> spare = [](PageId) { return false; };
   };
   struct Progress {
     std::size_t stream = 0;
@@ -60,6 +68,8 @@ class Streams {
     std::uint64_t used = 0;
   };
 
+  /// Adds the pages between its last fault and this one to its length.
+  static void measure(Stream& stream, const Fault& fault, std::int64_t steps, bool among_spare);
   [[nodiscard]] Progress follow(Stream& stream, const Fault& fault);
 
   std::array<Stream, count> streams_{};

@@ -1,4 +1,7 @@
 // Programs that take no care over pages: what they cost in faults, and that no advice can starve anybody.
+#include <numeric>
+#include <random>
+
 #include "prefetch/scripts.h"
 #include "prefetch/streams.h"
 #include "story.h"
@@ -122,16 +125,57 @@ TEST(Streams, AWriterOvershootsItsArrayByLessEachTime) {
   EXPECT_LT(overshoots.back(), overshoots.front() / 2);
 }
 
-TEST(Streams, AWriterOfUnchangedBytesFaultsSeldom) {
-  constexpr std::uint64_t end = 20'000;
+struct Cost {
+  std::size_t faults = 0;
+  std::size_t fetched = 0;
+};
+
+/// Of storing to those pages in that order. One that was fetched and shows no change has that fate.
+Cost cost_of_writing(const std::vector<std::uint64_t>& pages, bool changes, Streams::Fate idle) {
   Streams streams;
-  std::uint64_t faults = 0;
-  for (std::uint64_t page = 0; page < end; ++faults) {
+  std::set<PageId> here;
+  std::set<PageId> changed;
+  const auto fate = [&](PageId page) {
+    if (changed.contains(page)) return Streams::Fate::used;
+    return here.contains(page) ? idle : Streams::Fate::absent;
+  };
+  std::size_t faults = 0;
+  for (const std::uint64_t number : pages) {
+    const PageId page{number};
+    if (changes) changed.insert(page);
+    if (!here.insert(page).second) continue;
+    ++faults;
     const Streams::Fault fault{
-        .page = PageId{page}, .access = Access::write, .passed = [](auto) { return false; }};
-    page += 1 + streams.fault(fault).ahead.pages;
+        .page = page, .access = Access::write, .passed = fate, .spare = [idle](PageId) {
+          return idle == Streams::Fate::spare;
+        }};
+    for (Stretch ahead = streams.fault(fault).ahead; ahead.pages > 0;) here.insert(ahead.take());
   }
-  EXPECT_LT(faults, end / 20);
+  return {faults, here.size()};
+}
+
+TEST(Streams, AWriterOfUnchangedBytesFaultsSeldom) {
+  std::vector<std::uint64_t> pages(20'000);
+  std::iota(pages.begin(), pages.end(), 0);
+  for (const Streams::Fate idle : {Streams::Fate::spare, Streams::Fate::unchanged})
+    EXPECT_LT(cost_of_writing(pages, false, idle).faults, pages.size() / 150);
+}
+
+TEST(Streams, SweepsWithUnevenGapsTakeEveryPageOnlyIfThoseAreSpare) {
+  std::vector<std::uint64_t> pages;
+  for (std::uint64_t row = 0; row < 1000; ++row) {
+    for (const std::uint64_t array : {0U, 20'000U, 40'000U}) pages.push_back(array + row * 21 / 2);
+  }
+  EXPECT_LT(cost_of_writing(pages, true, Streams::Fate::spare).faults, pages.size() / 15);
+  EXPECT_LT(cost_of_writing(pages, true, Streams::Fate::unchanged).fetched, pages.size() * 11 / 10);
+}
+
+TEST(Streams, ASweepThatTurnsSparseStopsTakingSparePages) {
+  std::vector<std::uint64_t> pages(2000);
+  std::iota(pages.begin(), pages.end(), 0);
+  std::mt19937_64 random{1};
+  while (pages.size() < 3000) pages.push_back(pages.back() + 100 + random() % 100);
+  EXPECT_LT(cost_of_writing(pages, true, Streams::Fate::spare).fetched, 4 * pages.size());
 }
 
 }  // namespace
