@@ -11,7 +11,7 @@ namespace fdsm {
 Result<NodeLog> NodeLog::open(const std::filesystem::path& file, NodeId node, Options options) try {
   constexpr std::size_t file_bytes = 8 << 20;
   constexpr std::size_t old_files = 2;
-  constexpr std::size_t queued_lines = 2048;
+  constexpr std::size_t queued_lines = 512;  // Each takes 400 bytes, used or not.
   std::vector<spdlog::sink_ptr> sinks{
       std::make_shared<spdlog::sinks::rotating_file_sink_st>(file, file_bytes, old_files)};
   if (options.to_terminal) sinks.push_back(std::make_shared<spdlog::sinks::stderr_sink_st>());
