@@ -8,7 +8,9 @@ namespace fdsm {
 namespace {
 
 /// A batch of pages stays in the processor's cache from its encoding to its sending.
+/// Every buffer on its way grows to its size, and a message may hold many pages.
 constexpr std::size_t messages_per_batch = 48;
+constexpr std::size_t bytes_per_batch = messages_per_batch * page_size;
 constexpr std::size_t numbered_per_turn = 4096;
 constexpr std::size_t least_share = 16;
 
@@ -18,6 +20,24 @@ std::size_t weigh(auto&& messages) {
     bytes += weight(*message);
   return bytes;
 }
+
+/// What a batch can still take. The message that fills it may overshoot.
+class Room {
+ public:
+  /// How many of the first `most` messages go in.
+  std::size_t fill(auto&& messages, std::size_t most) {
+    std::size_t taken = 0;
+    for (auto message = messages.begin(); taken < most && !full(); ++message, ++taken, ++messages_)
+      bytes_ += weight(*message);
+    return taken;
+  }
+
+ private:
+  [[nodiscard]] bool full() const { return messages_ == messages_per_batch || bytes_ >= bytes_per_batch; }
+
+  std::size_t messages_ = 0;
+  std::size_t bytes_ = 0;
+};
 
 }  // namespace
 
@@ -96,13 +116,15 @@ void Links::load(Link& link, const Plan& plan, std::size_t share) {
   std::size_t casual_sent = 0;
   std::size_t numbered_left = std::min(link.numbered.unsent(), share);
   do {
-    const std::size_t casual = std::min(link.casual.size() - casual_sent, messages_per_batch);
+    Room room;
+    const std::size_t casual =
+        room.fill(std::span{link.casual}.subspan(casual_sent), link.casual.size() - casual_sent);
     Batch batch = header(link, plan.path, prompt, casual > 0);
     batch.searching = plan.searching;
     const auto from = std::make_move_iterator(link.casual.begin()) + static_cast<std::ptrdiff_t>(casual_sent);
     batch.casual.assign(from, from + static_cast<std::ptrdiff_t>(casual));
     casual_sent += casual;
-    link.numbered.load(batch, std::min(numbered_left, messages_per_batch - casual));
+    link.numbered.load(batch, room.fill(link.numbered.waiting(), numbered_left));
     numbered_left -= batch.numbered.size();
     if (!sure) link.unconfirmed.add(batch);
     hand_over(std::move(batch), link);

@@ -18,7 +18,7 @@ constexpr std::size_t read_size = 256 << 10;
 constexpr std::size_t turn_read_size = 2 << 20;
 constexpr std::size_t least_read_size = 64 << 10;
 /// Shared buffers that have grown beyond this are freed.
-constexpr std::size_t kept_buffer = 4 << 20;
+constexpr std::size_t kept_buffer = 1 << 19;
 
 bool would_block() { return errno == EAGAIN || errno == EINTR; }
 

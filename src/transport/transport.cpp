@@ -32,7 +32,7 @@ constexpr Duration look_pause = 60ms;
 constexpr std::size_t sized_questions_a_look = 8;
 constexpr Duration warning_pause = 10s;
 constexpr std::size_t most_warnings = 32;
-constexpr std::size_t kept_frame = 4 << 20;
+constexpr std::size_t kept_frame = 1 << 19;
 
 }  // namespace
 

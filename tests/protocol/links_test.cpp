@@ -87,6 +87,17 @@ TEST_F(TwoLinks, BulkHasAWideWindowWhileNothingElseMoves) {
   EXPECT_NEAR(fill_window(), BulkWindow::wide, 2 * page_size);
 }
 
+TEST_F(TwoLinks, BatchOfParcelsIsNoLargerThanOneOfSinglePages) {
+  constexpr std::size_t parcels = 48;
+  const msg::SavedPage page{.body = {.bytes = {.size = page_size}}};
+  for (std::size_t parcel = 0; parcel < parcels; ++parcel)
+    one.links.post(other.context.self.node, msg::Save{.pages = std::vector(16, page)});
+  one.turn(other, 1us);
+  for (const Batch& batch : one.sent) EXPECT_LE(batch.casual.size(), 3);
+  other.turn(one, 1us);
+  EXPECT_EQ(other.links.take_deliveries().size(), parcels);
+}
+
 TEST_F(TwoLinks, DeadReceiverDoesNotKeepTheWindow) {
   ASSERT_GT(fill_window(), 0);
   EXPECT_LE(one.context.wake, one.context.now + tick);
