@@ -31,6 +31,7 @@ Settings choose_settings(Random& random, std::size_t hosts) {
                      .hold = random.one_of<Duration>({0us, 20us, 20us, 1ms})};
   // The defaults are far above what a few hosts reach.
   settings.crowd = random.one_of<std::size_t>({1, 2, 3, 24});
+  settings.line_lead = std::min(settings.crowd, settings.line_lead);
   settings.tolerated_waste = random.one_of({0, 1, 16});
   if (random.percent(50)) settings.direct_peers = random.one_of<std::size_t>({0, 2, 2});
   if (random.percent(40)) {

@@ -50,7 +50,7 @@ void Router::launch(Page& page, const Tenancy& tenancy, msg::Request request) {
   // A writer that has just had its turn belongs behind the queue that it handed on, so it waits there.
   const bool had_turn =
       request.kind == msg::Request::Kind::own && context_.now - page.touched_at < context_.lease_over(10);
-  if (had_turn && send_to_tail(page, request)) return;
+  if (had_turn && (send_into_line(page, request) || send_to_tail(page, request))) return;
   if (page.hint == Peer{}) {
     // Neighbouring pages tend to have one owner. It is a writer here, so its death resets the shard.
     const PageTable::Shard& shard = table_.shard_of(page);
@@ -69,7 +69,8 @@ void Router::forward(Page& page, const Tenancy& tenancy, msg::Request request) {
     send(page, tenancy, std::move(request), true);
     return table_.wake(page);
   }
-  if (page.epoch <= request.epoch || page.hint == context_.self || page.hint == Peer{}) {
+  if (page.epoch <= request.epoch || page.hint == context_.self || page.hint == Peer{} ||
+      may_wait_here(page, request)) {
     return page.traffic().parked.push_back(std::move(request));
   }
   if (request.hops >= hops_before_tail && send_to_tail(page, request)) return;
@@ -78,33 +79,67 @@ void Router::forward(Page& page, const Tenancy& tenancy, msg::Request request) {
   table_.wake(page);
 }
 
-bool Router::send_to_tail(const Page& page, msg::Request& request) {
+const Router::Tail* Router::tail_for(const Page& page, const msg::Request& request) const {
   // A guess must wait in the owner's queue, where a press can find it.
-  if (request.urge.guess || request.kind == msg::Request::Kind::press) return false;
+  if (request.urge.guess || request.kind == msg::Request::Kind::press) return nullptr;
   const auto tail = tails_.find(page.id);
-  if (tail == tails_.end() || tail->second.generation != request.subject.generation ||
-      tail->second.epoch != page.epoch) {
-    return false;
-  }
+  const bool current = tail != tails_.end() && tail->second.generation == request.subject.generation &&
+                       tail->second.epoch == page.epoch;
+  return current ? &tail->second : nullptr;
+}
+
+bool Router::send_to_tail(const Page& page, msg::Request& request) {
+  const Tail* tail = tail_for(page, request);
+  if (tail == nullptr) return false;
   request.epoch = page.epoch;
   ++request.hops;
-  links_.send(tail->second.writer, std::move(request));
+  links_.send(tail->writer, std::move(request));
   return true;
 }
 
-bool Router::waited_at_tail(const msg::Request& request, std::uint64_t epoch) {
-  return request.epoch < epoch;
+bool Router::send_into_line(const Page& page, msg::Request& request) {
+  const Tail* tail = tail_for(page, request);
+  if (tail == nullptr || tail->ahead == Peer{}) return false;
+  // The epoch that it owned the page in, so that it can pass the request on if it does not come back itself.
+  request.epoch = page.epoch - 1 - context_.settings.line_lead;
+  request.in_line = true;
+  ++request.hops;
+  links_.send(tail->ahead, std::move(request));
+  return true;
 }
 
-void Router::note_handoff(Subject subject, std::uint64_t epoch, const std::vector<msg::Request>& queue) {
+// Each wait leads to an earlier turn, so there is no cycle, and the earliest request is bound for the queue.
+bool Router::may_wait_here(Page& page, const msg::Request& request) {
+  const Traffic& traffic = page.traffic();
+  return request.in_line && traffic.owning != 0 && !traffic.guessing && page.last_turn < request.last_seen;
+}
+
+bool Router::waited_at_tail(const msg::Request& request, std::uint64_t epoch) {
+  return request.epoch < epoch && !request.in_line;
+}
+
+std::vector<Peer> Router::note_handoff(Page& page, const msg::Request& first) {
+  const std::vector<msg::Request>& queue = page.traffic().queue;
+  std::vector<Peer> before = std::exchange(page.traffic().before, {});
   const auto last =
       std::ranges::find(queue.rbegin(), queue.rend(), msg::Request::Kind::own, &msg::Request::kind);
   // A queue that advice may put in another order has no last writer.
-  if (last == queue.rend() ||
-      std::ranges::any_of(queue, [](const msg::Request& one) { return one.urge.guess; }))
-    return;
+  if (std::ranges::any_of(queue, [](const msg::Request& one) { return one.urge.guess; })) return {};
+  const std::size_t lead = context_.settings.line_lead;
+  const auto writers = std::ranges::count(queue, msg::Request::Kind::own, &msg::Request::kind);
+  const bool lined = std::cmp_greater(writers, 2 * lead) || first.in_line ||
+                     std::ranges::any_of(queue, &msg::Request::in_line);
+  // If a few writers go round within the lead, the queue is short anyway.
+  const bool crowd = lined && std::ranges::count(before, context_.self) == 0;
+  const Peer ahead = crowd && before.size() == lead ? before.front() : Peer{};
+  if (last == queue.rend() && ahead == Peer{}) return {};
   if (tails_.size() >= most_tails) tails_.clear();
-  tails_[subject.page] = {subject.generation, epoch, last->from.peer};
+  tails_[page.id] = {first.subject.generation, page.epoch + 1,
+                     last != queue.rend() ? last->from.peer : first.from.peer, ahead};
+  if (!crowd) return {};
+  if (before.size() >= lead) before.erase(before.begin());
+  before.push_back(context_.self);
+  return before;
 }
 
 void Router::learn(Page& page, Peer owner, std::uint64_t epoch) const {

@@ -1,5 +1,9 @@
 // Gets a request to the page's owner. Each hop leads to a higher epoch, apart from one visit to the steward,
 // which hears of every handoff, so a request cannot loop and a stale chain is never followed far.
+//
+// Writers that keep coming back form a line. Each waits at one that had its turn a little earlier, and joins
+// the queue only when the page gets there. So grants carry a few requests however large the crowd is, and a
+// writer deals with the same few nodes in every round.
 #pragma once
 
 #include "coherence/frames.h"
@@ -26,8 +30,8 @@ class Router {
   /// For a request that has reached a node which is not the owner.
   void forward(Page& page, const Tenancy& tenancy, msg::Request request);
   void learn(Page& page, Peer owner, std::uint64_t epoch) const;
-  /// The page is about to leave for that epoch, with that queue.
-  void note_handoff(Subject subject, std::uint64_t epoch, const std::vector<msg::Request>& queue);
+  /// The page is about to leave with its queue, in answer to `first`. Returns the grant's `before`.
+  [[nodiscard]] std::vector<Peer> note_handoff(Page& page, const msg::Request& first);
   /// Whether a parked request came to wait behind this node, rather than overtook its grant for that epoch.
   [[nodiscard]] static bool waited_at_tail(const msg::Request& request, std::uint64_t epoch);
   /// One of this node's requests was answered by that owner.
@@ -38,12 +42,18 @@ class Router {
   void send(const Page& page, const Tenancy& tenancy, msg::Request request, bool to_steward);
   /// True if this node handed the page on with writers in its queue, and has sent the request to the last.
   bool send_to_tail(const Page& page, msg::Request& request);
+  /// True if a crowd is taking turns, and the request has gone to wait at a writer that is a little ahead.
+  bool send_into_line(const Page& page, msg::Request& request);
+  [[nodiscard]] static bool may_wait_here(Page& page, const msg::Request& request);
 
   struct Tail {
     Generation generation{};
     std::uint64_t epoch = 0;
     Peer writer;  ///< The last in the queue then, so it owns the page in a later epoch.
+    Peer ahead;   ///< In a crowd: the owner `line_lead` turns before this node.
   };
+  /// Null unless this node handed the page on with writers in its queue, and knows of no later epoch.
+  [[nodiscard]] const Tail* tail_for(const Page& page, const msg::Request& request) const;
 
   Context& context_;
   Links& links_;

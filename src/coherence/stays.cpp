@@ -53,7 +53,10 @@ Time Stays::keep_until(Page& page, const msg::Request& request) {
   const bool guess = request.urge.guess;
   if ((request.kind != Kind::own && !wants_bytes) || request.from.peer == context_.self) return {};
   Traffic& traffic = page.traffic();
-  const std::size_t waiting = traffic.queue.size();
+  // Most of a line waits elsewhere, and all of it has had a turn since this request's last.
+  const std::uint64_t line =
+      request.in_line && page.epoch > request.last_seen ? page.epoch - request.last_seen + 1 : 0;
+  const std::size_t waiting = std::max<std::size_t>(traffic.queue.size(), line);
   const Time advised = advisor_->keep_until(
       page.id, {request.from.peer.node, request.urge, request.kind == Kind::own, waiting});
   if (advised <= context_.now) return {};

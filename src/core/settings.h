@@ -52,6 +52,8 @@ struct Settings {
   std::uint64_t dirty_limit = std::uint64_t{1} << 16;
   /// Operations go through delegates once this many nodes share one save.
   std::size_t crowd = 24;
+  /// In a crowd, a writer waits for its next turn at the one that had the page this many turns before it.
+  std::size_t line_lead = 4;
   /// Larger copy sets are invalidated through delegates.
   std::size_t direct_invalidations = 32;
   /// An owner that sends more copies than this in a burst has the first readers of its hot pages pass them

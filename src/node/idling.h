@@ -23,6 +23,11 @@ class Idling {
     poll_until_ = now + longest_poll_;
   }
 
+  /// A timer would wake the node much later than that, and perhaps behind the thread that it is watching.
+  [[nodiscard]] bool too_short_to_sleep(Time now, Duration pause) const {
+    return pause < shortest_sleep && !bound_ && cores_are_free(now);
+  }
+
   /// False if the node should sleep.
   [[nodiscard]] bool polls(Time now, bool ranks_wait, Time input_due_by) {
     if (far_) return false;
@@ -41,6 +46,7 @@ class Idling {
   static constexpr Duration longest_wait = std::chrono::milliseconds{100};
   /// Beside such a round trip a wake-up is nothing, and the network's own work needs the cores.
   static constexpr Duration far = std::chrono::milliseconds{1};
+  static constexpr Duration shortest_sleep = std::chrono::microseconds{60};
   static constexpr Duration crowded_yield = std::chrono::microseconds{300};
 
   Spin spin_;

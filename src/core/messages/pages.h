@@ -75,6 +75,8 @@ struct Request {
   /// For `operate`: the sender's. The owner may not have heard yet that the ranks have met for a checkpoint.
   std::uint32_t interval = 0;
   Urge urge;
+  /// For `own`: it may wait at any writer that had its last turn earlier, and is waiting for the page too.
+  bool in_line = false;
 };
 
 struct Copy {
@@ -150,6 +152,8 @@ struct Grant {
   bool held = false;     ///< The request named this version, so the bytes are left out.
   bool unsaved = false;  ///< The version may still be a debt,
   NodeId author{};       ///< of this node.
+  /// While a crowd of writers takes turns: the owners of the last few epochs, with the sender last.
+  std::vector<Peer> before;
 };
 
 /// The sender answers to checkpoints for these versions, so earlier ones of their intervals need not be in
