@@ -28,6 +28,7 @@ void FakeMemory::install(std::span<const Frame> frames) {
     machine_.trace("memory install p{} access {}", raw(frame.page), raw(frame.access));
     const auto [page, fresh] = pages_.try_emplace(frame.page, Page{.bytes = frame.bytes});
     world_.require(fresh, "contract: installed page {}, which is held", raw(frame.page));
+    aside_.erase(frame.page);
     machine_.cluster().note_holder(frame.page, machine_.id());
     raise(frame.page, page->second, frame.access);
   }
@@ -70,6 +71,36 @@ void FakeMemory::discard(std::span<const PageId> pages) {
     held(id, "discard");
     pages_.erase(id);
   }
+}
+
+bool FakeMemory::mapped(PageId id) { return !held(id, "mapped").users.empty(); }
+
+void FakeMemory::lay_aside(std::span<const PageId> pages) {
+  for (const PageId id : pages) {
+    world_.require(!mapped(id), "contract: page {} was laid aside while mapped", raw(id));
+    const SharedBytes& bytes = pages_[id].bytes;
+    aside_[id] = bytes ? bytes : std::make_shared<const PageBytes>();
+  }
+  discard(pages);
+}
+
+const PageBytes* FakeMemory::aside(PageId id) {
+  const auto found = aside_.find(id);
+  return found != aside_.end() ? found->second.get() : nullptr;
+}
+
+void FakeMemory::take_up(std::span<const PageId> pages) {
+  std::vector<Frame> frames;
+  for (const PageId id : pages) {
+    world_.require(aside_.contains(id), "contract: page {} was taken up, and did not lie aside", raw(id));
+    world_.count("pages taken up where they lay");
+    frames.push_back({id, aside_[id]});
+  }
+  install(frames);
+}
+
+void FakeMemory::free_aside(std::span<const PageId> pages) {
+  for (const PageId id : pages) aside_.erase(id);
 }
 
 void FakeMemory::update(PageId id, const SharedBytes& bytes) {
@@ -147,7 +178,10 @@ const FakeMemory::Page* FakeMemory::usable(PageId id, Access access) const {
 }
 
 void FakeMemory::when_usable(Process& process, PageId page, Access access, World::Action then) {
-  if (usable(process, page, access) != nullptr) return then();
+  if (usable(process, page, access) != nullptr) {
+    pages_.at(page).users.insert(&process);
+    return then();
+  }
   const bool parked = stopped(process);
   machine_.trace("process {} {} p{} access {}", raw(process.id()), parked ? "parks at" : "faults on",
                  raw(page), raw(access));
@@ -180,6 +214,7 @@ void FakeMemory::store(Address address, std::uint64_t value) {
 }
 
 void FakeMemory::forget(const Process& process) {
+  for (auto& [id, page] : pages_) page.users.erase(&process);
   waiters_.remove_if([&process](const Waiter& waiter) { return waiter.process == &process; });
 }
 

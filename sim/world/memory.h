@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "core/ports.h"
 #include "world/words.h"
@@ -18,6 +19,7 @@ class FakeMemory final : public Memory {
     SharedBytes bytes;
     Access access = Access::none;
     bool saved = false;
+    std::set<const Process*> users;
   };
 
   FakeMemory(World& world, Machine& machine) : world_(world), machine_(machine) {}
@@ -26,6 +28,11 @@ class FakeMemory final : public Memory {
   void allow(std::span<const PageId> pages, Access access) override;
   void protect(std::span<const PageId> pages) override;
   void discard(std::span<const PageId> pages) override;
+  bool mapped(PageId page) override;
+  void lay_aside(std::span<const PageId> pages) override;
+  const PageBytes* aside(PageId page) override;
+  void take_up(std::span<const PageId> pages) override;
+  void free_aside(std::span<const PageId> pages) override;
   void update(PageId page, const SharedBytes& bytes) override;
   const PageBytes& bytes(PageId page) override;
   void mark_saved(PageId page) override;
@@ -64,6 +71,7 @@ class FakeMemory final : public Memory {
   World& world_;
   Machine& machine_;
   std::map<PageId, Page> pages_;
+  std::map<PageId, SharedBytes> aside_;
   std::list<Waiter> waiters_;
   std::map<PageId, Time> seen_running_until_;
   Time deadline_{};

@@ -59,6 +59,16 @@ class Memory {
   virtual void protect(std::span<const PageId> pages) = 0;
   /// Takes held pages from every process and frees them. Threads that wait for them go on waiting.
   virtual void discard(std::span<const PageId> pages) = 0;
+  /// False if no process can reach the held page without a fault.
+  [[nodiscard]] virtual bool mapped(PageId page) = 0;
+  /// As discard, for pages that are not mapped. Their bytes stay where they are until the page is installed.
+  virtual void lay_aside(std::span<const PageId> pages) = 0;
+  /// Null unless the page's bytes lie aside.
+  [[nodiscard]] virtual const PageBytes* aside(PageId page) = 0;
+  /// As install with read access, of the bytes that lie aside.
+  virtual void take_up(std::span<const PageId> pages) = 0;
+  /// Passes over those that do not lie aside.
+  virtual void free_aside(std::span<const PageId> pages) = 0;
   /// Advice: the process reads these pages, and they will be discarded when it next meets other ranks.
   virtual void expect_discard(ProcessId /*process*/, std::span<const PageId> /*pages*/) {}
   /// Advice: the process is still letting go of such pages, so their discard will soon cost less.

@@ -154,6 +154,53 @@ class Paging : public testing::TestWithParam<bool> {
   std::vector<ProcessId> trespassers;
 };
 
+class PagesAside : public Paging {
+ protected:
+  /// As if the process that had used it were gone.
+  void lay_aside(std::uint64_t word) {
+    pages->set_read_only(first.id, true);
+    pages->set_read_only(second.id, true);
+    install(word, Access::read);
+    pages->set_read_only(first.id, false);
+    pages->set_read_only(second.id, false);
+    ASSERT_FALSE(pages->mapped(page));
+    pages->lay_aside(just_page);
+  }
+};
+
+TEST_P(PagesAside, AreOutOfReachAndGiveWayToAnInstall) {
+  lay_aside(5);
+  expect_out_of_reach(first);
+  EXPECT_EQ(pages->aside(page), nullptr);
+  pages->free_aside(just_page);
+  EXPECT_EQ(held(), 77);
+}
+
+TEST_P(PagesAside, OutlastTheirNeighboursAndAreTakenUpForReadingOnly) {
+  lay_aside(5);
+  const std::array around{PageId{raw(page) - 1}, PageId{raw(page) + 1}};
+  for (const PageId neighbour : around) install(1, Access::read, neighbour);
+  pages->discard(around);
+
+  auto load = first.load();
+  EXPECT_EQ(next_fault(), (Asked{first.id, page, Access::read}));
+  pages->take_up(just_page);
+  EXPECT_EQ(finish(std::move(load)), 5);
+  auto store = first.store(6);
+  EXPECT_EQ(next_fault(), (Asked{first.id, page, Access::write}));
+  pages->allow(just_page, Access::write);
+  finish(std::move(store));
+  EXPECT_EQ(held(), 6);
+}
+
+TEST_P(PagesAside, TakeNoMemoryOnceFreed) {
+  lay_aside(5);
+  pages->free_aside(just_page);
+  EXPECT_EQ(pages_in_file(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kernels, PagesAside, testing::Bool());
+
 TEST_P(Paging, NoStoreIsLostWhenAPageIsHandedOnUnderRunningWriters) {
   std::atomic<bool> stop{false};
   const auto count_up = [&](const Process& process) {
