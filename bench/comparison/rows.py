@@ -240,11 +240,10 @@ def all_rows() -> list[Row]:
             "allreduce",
             "A sum of one double over 16 ranks",
             MEDIAN,
-            fdsm("allreduce", 16)
-            | fdsm("allreduce", 16, "--tune shared_memory=false", "fdsm over TCP")
-            | fdsm("barrier", 16, label="fdsm, a barrier"),
+            fdsm("allreduce", 16) | fdsm("allreduce", 16, "--tune shared_memory=false", "fdsm over TCP"),
             {"MPI over TCP": partial(mpi.allreduce, transport="tcp")},
             lead=2,
+            at_most={"to_barrier": 1.2},
         ),
         *(
             Row(

@@ -12,17 +12,24 @@ std::uint64_t words_of(const Options& options) {
   return std::max<std::uint64_t>(1, options.pages * page_words);
 }
 
-/// `call` gets its number, from one, and the waits to add its own to.
+/// `call` gets its number, from one, and the waits to add its own to. Rounds of barriers alternate with the
+/// calls, as a yardstick that has seen the same machine.
 void repeat(Rank& rank, auto call) {
   Tally tally;
+  Tally barriers;
   std::uint64_t calls = 0;
   rank.start_clock();
   do {
     for (std::uint64_t i = 0; i < timed_a_round; ++i) call(++calls, tally.waits);
+    for (std::uint64_t i = 0; i < timed_a_round; ++i) timed(barriers.waits, [&] { rank.barrier(); });
   } while (rank.end_round());
   rank.stop_clock();
   if (rank.leads()) tally.operations = calls;
-  rank.report(rank.collect(tally).figures());
+  const Outcome outcome = rank.collect(tally);
+  const auto barrier = rank.collect(barriers).total.waits.quantile(0.5);
+  rank.report(outcome.figures()
+                  .add("barrier_p50_us", ratio(barrier, 1e3))
+                  .add("to_barrier", ratio(outcome.total.waits.quantile(0.5), barrier)));
 }
 
 }  // namespace
