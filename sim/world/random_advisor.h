@@ -20,15 +20,21 @@ class RandomAdvisor final : public Advisor {
     advice_.want(first, access, random_.percent(50));
   }
   void pause(ProcessId /*process*/, bool /*at_meeting*/) override { guess(); }
+  void reach_barrier(ProcessId /*process*/, std::uint32_t /*site*/) override { guess(); }
   void leave_meeting(ProcessId /*process*/, std::uint64_t /*meeting*/, std::uint32_t /*site*/) override {
     guess();
   }
   void forget(ProcessId /*process*/) override {}
   Time advance() override { return never; }
 
-  [[nodiscard]] Urge urge() const override {
-    return {.meeting = random_.below(4), .ticket = random_.below(4)};
+  [[nodiscard]] Urge urge(PageId /*page*/, bool /*needed*/) const override {
+    const bool planned = random_.percent(30);
+    return {.guess = planned,
+            .precedence = planned ? static_cast<std::uint32_t>(1 + random_.below(4)) : 0,
+            .meeting = random_.below(4),
+            .ticket = random_.below(4)};
   }
+  [[nodiscard]] bool keeps_shut(PageId /*page*/) const override { return random_.percent(30); }
   [[nodiscard]] Time keep_until(PageId page, const Rival& /*rival*/) override {
     static_cast<void>(advice_.digest(random_.pick(seen_)));
     static_cast<void>(advice_.resumed(page));
@@ -45,6 +51,9 @@ class RandomAdvisor final : public Advisor {
       advice_.want(near, may_write_ && random_.percent(50) ? Access::write : Access::read,
                    random_.percent(10));
     }
+    if (random_.percent(10)) advice_.want_unmapped(random_.pick(seen_));
+    if (random_.percent(10)) advice_.withdraw(random_.pick(seen_));
+    if (random_.percent(10)) advice_.give_up(random_.pick(seen_));
   }
 
   Advice& advice_;

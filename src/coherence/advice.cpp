@@ -5,7 +5,7 @@
 namespace fdsm {
 
 Advice::Advice(Context& context, Coherence& coherence)
-    : context_(context), table_(coherence.table_), frames_(coherence.frames_) {}
+    : context_(context), coherence_(coherence), table_(coherence.table_), frames_(coherence.frames_) {}
 
 PageView Advice::view(PageId id) const {
   const Page* page = table_.find(id);
@@ -50,6 +50,38 @@ bool Advice::want(PageId id, Access access, bool hinted) {
   ++context_.counters.prefetches;
   return true;
 }
+
+void Advice::want_unmapped(PageId id) {
+  if (!context_.layout.in_block(id)) return;
+  Page& page = table_[id];
+  if (page.role != Role::none) return;
+  table_.wake(page);
+  if (page.traffic().reading != 0 || page.traffic().owning != 0) return;
+  page.demand().subscription = Gate{};
+  ++context_.counters.prefetches;
+}
+
+void Advice::withdraw(PageId id) {
+  Page* page = table_.find(id);
+  if (page == nullptr || !page->activity || Stays::needed(page->demand())) return;
+  Demand& demand = page->demand();
+  if (!demand.read && !demand.write) return;
+  demand.read = demand.write = false;
+  table_.wake(*page);
+}
+
+void Advice::give_up(PageId id) {
+  Page* page = table_.find(id);
+  if (page != nullptr && (!page->activity || (page->demand().empty() && page->traffic().owning == 0)))
+    coherence_.relinquish(id);
+}
+
+void Advice::expect_discard(ProcessId process, std::vector<PageId> pages) {
+  std::ranges::sort(pages);
+  context_.ports.memory.expect_discard(process, pages);
+}
+
+bool Advice::letting_go(ProcessId process) const { return context_.ports.memory.letting_go(process); }
 
 void Advice::reconsider(PageId id) {
   Page* page = table_.find(id);

@@ -35,11 +35,21 @@ class Advice {
 
   /// False if the page has that access already, or has been asked for.
   bool want(PageId id, Access access, bool hinted = false);
+  /// Asks for a copy that programs do not see until they fault on it.
+  void want_unmapped(PageId id);
+  /// Takes back a guess. The page may come all the same.
+  void withdraw(PageId id);
+  /// Gives up a copy, unless something is wanted of it.
+  void give_up(PageId id);
+  /// These two are as the Memory's.
+  void expect_discard(ProcessId process, std::vector<PageId> pages);
+  [[nodiscard]] bool letting_go(ProcessId process) const;
   /// Has Advisor::keep_until asked again about whoever waits for the page.
   void reconsider(PageId id);
 
  private:
   Context& context_;
+  Coherence& coherence_;
   PageTable& table_;
   Frames& frames_;
 };
@@ -62,15 +72,19 @@ class Advisor {
   virtual void hint(PageId first, std::uint64_t pages, Access access) = 0;
   /// The process synchronises with others, so it has finished with its pages for now.
   virtual void pause(ProcessId process, bool at_meeting) = 0;
+  /// Follows the pause.
+  virtual void reach_barrier(ProcessId process, std::uint32_t site) = 0;
   virtual void leave_meeting(ProcessId process, std::uint64_t meeting, std::uint32_t site) = 0;
   virtual void forget(ProcessId process) = 0;
   /// Returns when it should be called again, at the latest.
   virtual Time advance() = 0;
 
-  /// For a request of this node's. The caller fills in `guess`.
-  [[nodiscard]] virtual Urge urge() const = 0;
+  /// For a request of this node's. If this sets `guess`, it goes as one although it may be needed.
+  [[nodiscard]] virtual Urge urge(PageId page, bool needed) const = 0;
   /// When to ask again, if the rival should wait. Otherwise a time that has passed.
   [[nodiscard]] virtual Time keep_until(PageId page, const Rival& rival) = 0;
+  /// True if an owned page, whose urge is a guess, should not be made writable yet.
+  [[nodiscard]] virtual bool keeps_shut(PageId page) const = 0;
 };
 
 }  // namespace fdsm

@@ -12,19 +12,27 @@ constexpr std::uint8_t most_passes = 200;
 constexpr std::size_t guesses_per_turn = 48;
 /// A press can overtake its guess and find nothing. The pause doubles.
 constexpr Duration first_press_pause = std::chrono::microseconds{400};
+/// A planned page is mostly on its way, and a press would only interrupt the process that has it.
+constexpr Duration planned_press_delay = std::chrono::microseconds{150};
+/// A thread that has faulted on a page which is kept shut may only have loaded from it. It may also be
+/// waiting to store, so the page stays shut for this small a part of what a rival could be made to wait.
+constexpr std::size_t shut_share = 32;
 
-bool needed(const Demand& demand) {
+}  // namespace
+
+bool Stays::needed(const Demand& demand) {
   return demand.faulted_at != Time{} || demand.hinted || !demand.reads.empty() || !demand.waiters.empty() ||
          demand.has_operations();
 }
 
-}  // namespace
-
 Urge Stays::urge_for(Page& page) const {
-  Urge urge = advisor_->urge();
-  urge.guess = !needed(page.demand()) && (page.demand().read || page.demand().write);
+  const Demand& demand = page.demand();
+  const bool now = needed(demand);
+  Urge urge = advisor_->urge(page.id, now);
+  urge.awaited = urge.guess && now;
+  urge.guess = urge.guess || (!now && (demand.read || demand.write || demand.subscription == Gate{}));
   urge.passes = 0;
-  page.traffic().guessing = urge.guess;
+  page.traffic().guessing = !urge.needed();
   page.traffic().pressed_at = Time{};
   return urge;
 }
@@ -33,10 +41,14 @@ void Stays::press(Page& page, const Tenancy& tenancy) {
   Traffic& traffic = page.traffic();
   const std::uint64_t serial = traffic.owning != 0 ? traffic.owning : traffic.reading;
   if (!traffic.guessing || serial == 0 || !needed(page.demand())) return;
-  if (traffic.pressed_at == Time{}) traffic.pressed_at = traffic.next_press = context_.now;
+  const Urge urge = advisor_->urge(page.id, true);
+  if (traffic.pressed_at == Time{}) {
+    traffic.pressed_at = context_.now;
+    traffic.next_press = context_.now + (urge.guess ? planned_press_delay : Duration{});
+  }
   if (context_.now >= traffic.next_press) {
     traffic.next_press = context_.now + (context_.now - traffic.pressed_at) + first_press_pause;
-    router_.start(page, tenancy, {.kind = Kind::press, .serial = serial, .urge = advisor_->urge()});
+    router_.start(page, tenancy, {.kind = Kind::press, .serial = serial, .urge = urge});
   }
   table_.wake_at(page, traffic.next_press);
 }
@@ -44,14 +56,42 @@ void Stays::press(Page& page, const Tenancy& tenancy) {
 void Stays::pressed(Page& page, const msg::Request& press) {
   for (msg::Request& request : page.traffic().queue) {
     if (request.from.peer != press.from.peer || !request.urge.guess) continue;
-    request.urge = {.meeting = press.urge.meeting, .ticket = press.urge.ticket};
+    const std::uint8_t passes = request.urge.passes;
+    request.urge = press.urge;
+    request.urge.awaited = true;
+    request.urge.passes = passes;
   }
 }
 
-Time Stays::keep_until(Page& page, const msg::Request& request) {
+// The whole queue moves on in little more than that.
+Time Stays::latest(Page& page, bool needed, std::size_t waiting) const {
+  Time& since = needed ? page.traffic().kept_since : page.traffic().guesses_kept_since;
+  since = std::min(since, context_.now);
+  return since + (needed ? context_.lease_over(25) / static_cast<int>(waiting) : context_.lease_over(4));
+}
+
+void Stays::forget_waits(Page& page) {
+  Traffic& traffic = page.traffic();
+  if (traffic.kept_since == never && traffic.guesses_kept_since == never) return;
+  // The page's next step sets any timer that it still needs.
+  traffic.kept_since = traffic.guesses_kept_since = traffic.timer = never;
+  table_.wake(page);
+}
+
+Time Stays::keep_shut_until(Page& page, Urge& urge) {
+  const Demand& demand = page.demand();
+  const bool now = needed(demand);
+  urge = demand.write && !demand.has_operations() ? advisor_->urge(page.id, now) : Urge{};
+  const Time until = urge.guess && advisor_->keeps_shut(page.id) ? latest(page, now, shut_share) : Time{};
+  urge.guess = urge.guess && (!now || until > context_.now);
+  return until;
+}
+
+Time Stays::keep_until(Page& page, msg::Request& request) {
   const bool wants_bytes = request.kind == Kind::read && request.gate.kind != Gate::Kind::change;
-  const bool guess = request.urge.guess;
-  if ((request.kind != Kind::own && !wants_bytes) || request.from.peer == context_.self) return {};
+  if (request.from.peer == context_.self)
+    return request.kind == Kind::own ? keep_shut_until(page, request.urge) : Time{};
+  if (request.kind != Kind::own && !wants_bytes) return {};
   Traffic& traffic = page.traffic();
   // Most of a line waits elsewhere, and all of it has had a turn since this request's last.
   const std::uint64_t line =
@@ -59,12 +99,7 @@ Time Stays::keep_until(Page& page, const msg::Request& request) {
   const std::size_t waiting = std::max<std::size_t>(traffic.queue.size(), line);
   const Time advised = advisor_->keep_until(
       page.id, {request.from.peer.node, request.urge, request.kind == Kind::own, waiting});
-  if (advised <= context_.now) return {};
-  // The whole queue moves on in little more than that.
-  Time& since = guess ? traffic.guesses_kept_since : traffic.kept_since;
-  since = std::min(since, context_.now);
-  return std::min(advised, since + (guess ? context_.lease_over(4)
-                                          : context_.lease_over(25) / static_cast<int>(waiting)));
+  return advised <= context_.now ? Time{} : std::min(advised, latest(page, request.urge.needed(), waiting));
 }
 
 // Advice may say when the page leaves, but not to whom: requests that are needed keep their order.
@@ -72,7 +107,10 @@ bool Stays::admit(Page& page) {
   auto& queue = page.traffic().queue;
   auto chosen = queue.end();
   Time until = never;
-  const auto rank = [](const msg::Request& one) { return std::pair(one.urge.ticket, one.from.peer.node); };
+  const auto rank = [](const msg::Request& one) {
+    const std::uint64_t meeting = one.urge.precedence != 0 ? one.urge.meeting : 0;
+    return std::tuple(meeting, one.urge.precedence, one.urge.ticket, one.from.peer.node);
+  };
   for (auto request = queue.begin(); request != queue.end(); ++request) {
     const Time kept = keep_until(page, *request);
     if (kept > context_.now) {
@@ -86,7 +124,8 @@ bool Stays::admit(Page& page) {
   const auto needed = std::ranges::find(queue, false, [](const msg::Request& one) { return one.urge.guess; });
   if (needed != queue.end()) {
     chosen = needed;
-  } else if (page.traffic().admitted_at != context_.now) {
+  } else if (!chosen->urge.awaited && chosen->from.peer != context_.self &&
+             page.traffic().admitted_at != context_.now) {
     if (std::exchange(turn_, context_.now) != context_.now) guesses_served_ = 0;
     if (++guesses_served_ > guesses_per_turn) return table_.wake_at(page, context_.now + Duration{1}), false;
     page.traffic().admitted_at = context_.now;

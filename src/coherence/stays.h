@@ -14,6 +14,8 @@ class Stays {
 
   void listen_to(Advisor& advisor) { advisor_ = &advisor; }
 
+  /// A program waits for the page, or has asked for it.
+  [[nodiscard]] static bool needed(const Demand& demand);
   /// For a request that this node is about to make.
   [[nodiscard]] Urge urge_for(Page& page) const;
   /// Tells the owner, if this node's request was a guess and is one no longer.
@@ -23,9 +25,14 @@ class Stays {
   /// Brings to the front of the owner's queue a request that need not wait. False, with a timer set, if all
   /// must.
   [[nodiscard]] bool admit(Page& page);
+  /// Nobody waits at this node any longer.
+  void forget_waits(Page& page);
 
  private:
-  [[nodiscard]] Time keep_until(Page& page, const msg::Request& request);
+  [[nodiscard]] Time keep_until(Page& page, msg::Request& request);
+  /// The same for the place that this node's own programs have in the queue.
+  [[nodiscard]] Time keep_shut_until(Page& page, Urge& urge);
+  [[nodiscard]] Time latest(Page& page, bool needed, std::size_t waiting) const;
 
   Context& context_;
   PageTable& table_;

@@ -12,10 +12,12 @@ class Prefetcher final : public Advisor {
   void fault(ProcessId process, PageId page, Access access, bool may_write) override;
   void hint(PageId first, std::uint64_t pages, Access access) override;
   void pause(ProcessId process, bool at_meeting) override;
+  void reach_barrier(ProcessId /*process*/, std::uint32_t /*site*/) override {}
   void leave_meeting(ProcessId process, std::uint64_t meeting, std::uint32_t site) override;
   void forget(ProcessId process) override;
   Time advance() override;
-  [[nodiscard]] Urge urge() const override;
+  [[nodiscard]] Urge urge(PageId page, bool needed) const override;
+  [[nodiscard]] bool keeps_shut(PageId /*page*/) const override { return false; }
   [[nodiscard]] Time keep_until(PageId page, const Rival& rival) override;
 
  private:

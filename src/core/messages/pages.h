@@ -37,10 +37,14 @@ struct Stamp {
 /// How much a request is needed, which decides how long the owner's programs may keep the page. Only ever a
 /// hint.
 struct Urge {
-  bool guess = false;         ///< No program waits for it yet.
-  std::uint8_t passes = 0;    ///< How often a later request has gone ahead of it.
-  std::uint64_t meeting = 0;  ///< The last that its programs have left.
-  std::uint64_t ticket = 0;   ///< Non-zero if they are taking turns with others.
+  bool guess = false;       ///< Others may go ahead of it.
+  bool awaited = false;     ///< A program waits for that guess, which keeps its place in a planned order.
+  std::uint8_t passes = 0;  ///< How often a later request has gone ahead of it.
+  std::uint32_t precedence = 0;  ///< Non-zero if its programs follow a plan. The lowest goes first.
+  std::uint64_t meeting = 0;     ///< After which the page is wanted.
+  std::uint64_t ticket = 0;      ///< Non-zero if they are taking turns with others.
+
+  [[nodiscard]] bool needed() const { return !guess || awaited; }
 };
 
 /// Every message about a page names the generation that it belongs to, and is dropped in any other.
