@@ -25,4 +25,8 @@ foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes Locks)
   set_tests_properties(${name} PROPERTIES PROCESSORS 4 TIMEOUT 300)
 endforeach()
 
+add_executable(call_site_tests call_site_test.cpp ${PROJECT_SOURCE_DIR}/src/client/call_site.cpp)
+target_link_libraries(call_site_tests PRIVATE fdsm_system GTest::gtest_main)
+add_test(NAME client_call_site COMMAND call_site_tests)
+
 fdsm_user_test(client_tools test_tools.py)
