@@ -24,12 +24,18 @@ class KeeperLoads {
   [[nodiscard]] std::size_t window() const {
     return std::clamp<std::size_t>(quickest_ / time_a_save, narrowest_window, widest_window);
   }
+  /// The same in packed bytes. Each is in memory about six times until it is on the disks, so pages that
+  /// do not shrink get a narrower window, unless the keepers are so distant that it would slow them.
+  [[nodiscard]] std::size_t byte_window() const {
+    return quickest_ == never ? nearby_bytes : widest_window * page_size;
+  }
 
  private:
   static constexpr int saves_a_packet = 14;
   static constexpr Duration time_a_save = std::chrono::microseconds{12};
   static constexpr std::size_t narrowest_window = 320;
   static constexpr std::size_t widest_window = 768;
+  static constexpr std::size_t nearby_bytes = 1792 << 10;
 
   boost::unordered_flat_map<NodeId, int> unanswered_;
   Duration quickest_ = never;

@@ -68,6 +68,37 @@ Task rewrite_field(Process& process, std::uint64_t& sweeps) {
   }
 }
 
+Task fill_with_noise(Process& process, std::uint64_t pages) {
+  for (std::uint64_t page = 0; page < pages; ++page) {
+    co_await process.touch(PageId{page}, Access::write);
+    for (std::size_t word = 0; word < page_words; ++word)
+      process.store({PageId{page}, word}, scramble(page * page_words + word + 1));
+  }
+  co_await process.call(call::Sync{});
+}
+
+TEST(Saves, PagesThatDoNotShrinkAreSavedUnderTwoMegabytesAtATime) {
+  constexpr std::uint64_t pages = 700;
+  Story story{keeper_count, 1, field_pages / 16, keeper_count};
+  const Counters& counters = story.host(NodeId{0}).engine().counters();
+  std::set<PageId> sent;
+  std::uint64_t most_at_once = 0;
+  story.lose([&](NodeId /*from*/, NodeId /*to*/, const Batch& batch) {
+    for (const Message& message : batch.casual) {
+      if (const auto* save = std::get_if<msg::Save>(&message)) {
+        for (const msg::SavedPage& saved : save->pages) sent.insert(saved.page);
+        most_at_once = std::max(most_at_once, sent.size() - counters.saves);
+      }
+    }
+    return false;
+  });
+  Process& process = story.map(NodeId{0});
+  process.start_thread(fill_with_noise(process, pages));
+  ASSERT_TRUE(story.wait_until([&] { return process.exited(); }, 60s));
+  EXPECT_EQ(sent.size(), pages);
+  EXPECT_LT(most_at_once * page_size, 2 << 20);
+}
+
 TEST(Saves, SlowKeeperGetsLittleOfTheBulk) {
   std::uint64_t sweeps = 0;
   Story story{keeper_count + 1, 1, field_pages / 16};
