@@ -81,17 +81,16 @@ std::vector<std::uint64_t> Catalogue::commit() {
   return std::exchange(tickets_, {});
 }
 
-std::vector<Completions::Load> Catalogue::load() {
-  std::vector<EntryId> ids;
-  ids.reserve(loads_.size());
-  for (const auto& [token, id] : loads_) ids.push_back(id);
+std::vector<Completions::Load> Catalogue::load(std::size_t most) {
+  std::vector<EntryId> ids(std::min(most, loads_.size()));
+  for (std::size_t index = 0; index < ids.size(); ++index) ids[index] = loads_[index].second;
   const auto entries = log_.read(ids);
   std::vector<Completions::Load> loaded(ids.size());
   for (std::size_t index = 0; index < ids.size(); ++index) {
     loaded[index].token = loads_[index].first;
     if (ids[index] != EntryId{}) loaded[index].body = decode_body(entries[index]);
   }
-  loads_.clear();
+  loads_.erase(loads_.begin(), loads_.begin() + std::ssize(ids));
   return loaded;
 }
 

@@ -37,7 +37,7 @@ using Request =
     std::variant<request::Put, request::Erase, Seal, request::PutRecord, request::Commit, request::Load>;
 
 /// For one thread. Calls block, and throw as the log's do. A round of work is apply() for each request,
-/// then commit(), load() and finish_round().
+/// then commit(), load() until none is left, and finish_round().
 class Catalogue {
  public:
   Catalogue(std::unique_ptr<Device> log, Witness witness,
@@ -54,7 +54,8 @@ class Catalogue {
   void apply(const Request& request);
   /// Returns the round's tickets, once they are durable.
   [[nodiscard]] std::vector<std::uint64_t> commit();
-  [[nodiscard]] std::vector<Completions::Load> load();
+  /// Does the first `most` of the round's loads that are left.
+  [[nodiscard]] std::vector<Completions::Load> load(std::size_t most = SIZE_MAX);
   void finish_round();
 
   /// Makes everything durable, the witness too.

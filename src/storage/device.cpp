@@ -93,11 +93,11 @@ void Device::write_patiently(std::uint64_t offset, std::span<const std::byte> by
   }
 }
 
-AlignedBuffer::AlignedBuffer(std::size_t size, std::size_t alignment)
-    : bytes_(static_cast<std::byte*>(
-          std::aligned_alloc(alignment, round_up(std::max<std::size_t>(size, 1), alignment)))),
-      size_(size) {
-  if (!bytes_) throw std::bad_alloc();
+// The size is not rounded up, so the heap can use the rest of a huge page.
+AlignedBuffer::AlignedBuffer(std::size_t size, std::size_t alignment) : size_(size) {
+  void* bytes = nullptr;
+  if (::posix_memalign(&bytes, alignment, std::max<std::size_t>(size, 1)) != 0) throw std::bad_alloc();
+  bytes_.reset(static_cast<std::byte*>(bytes));
 }
 
 AlignedBuffer AlignedBuffer::contiguous(std::size_t size) {

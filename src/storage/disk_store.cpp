@@ -27,6 +27,8 @@ constexpr std::size_t submit_size = 256;
 constexpr std::size_t write_behind = 8;
 /// A round ends after this many requests, so that an early commit does not wait for all later writes.
 constexpr std::size_t round_size = 2048;
+/// Each takes memory twice while it is read. The node can also pass one lot on while the next is read.
+constexpr std::size_t loads_at_once = 256;
 /// Segments that have stayed free for this long go back to the file system, but for a few.
 constexpr auto trim_period = std::chrono::seconds{5};
 constexpr std::size_t kept_spares = 2;
@@ -146,7 +148,7 @@ class DiskThread {
       if (failure_.empty()) move_onto(done_.tickets, tickets);
       announce();
     }
-    if (auto loads = catalogue_.load(); !loads.empty()) {
+    for (std::vector<Completions::Load> loads; !(loads = catalogue_.load(loads_at_once)).empty();) {
       const std::scoped_lock lock(mutex_);
       move_onto(done_.loads, loads);
       announce();

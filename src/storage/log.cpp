@@ -279,7 +279,7 @@ void Log::start_frame_with_map() {
     Segment& segment = segments_[index];
     if (can_release(index)) {
       segment.in_use = false;
-      segment.slots = {};
+      segment.slots = std::vector<std::uint32_t>{};
       released_.push_back(index);
     }
     if (!segment.in_use) continue;
