@@ -76,6 +76,8 @@ bool Release::save_changes(Page& page, bool to_share, bool urgent) {
   if (fingerprint == page.fingerprint) version.interval = page.version.interval;
   version.marked =
       context_.lending() && !unmark && (page.version.marked || (to_share && worth_marking(page)));
+  if (version.marked && !page.version.marked && !frames_.synced_lately() && continues_read_run(page))
+    read_runs_.push_back(page.id);
   save(page, version, {bytes, page.receipts}, fingerprint, worth_reopening(page) ? reopen : [](Page&) {});
   return false;
 }
@@ -136,16 +138,17 @@ void Release::resume_backlog() {
   }
 }
 
-// A mark costs a save at the next sync, so it is no use to a page that is written once, or once between
-// syncs.
+// A mark costs a save at the next sync, so it is no use to a page that is shared once between syncs.
 bool Release::worth_marking(Page& page) const {
   const auto round = static_cast<std::uint16_t>(frames_.syncs() | 0x8000U);
-  const bool again = std::exchange(page.shared_in, round) == round;
-  // One that goes to another writer is about to be written again.
+  return std::exchange(page.shared_in, round) == round || !frames_.synced_lately();
+}
+
+bool Release::continues_read_run(Page& page) const {
   const auto& queue = page.traffic().queue;
-  if (!queue.empty() && queue.front().kind == msg::Request::Kind::own && !frames_.synced_lately())
-    return true;
-  return again || (page.version.serial != 0 && !frames_.synced_lately());
+  if (queue.empty() || queue.front().kind != msg::Request::Kind::read || raw(page.id) == 0) return false;
+  const Page* before = table_.find(PageId{raw(page.id) - 1});
+  return before != nullptr && before->version.marked && !before->copy_set.empty();
 }
 
 // A page that is written again after each sync would cost a fault each time.

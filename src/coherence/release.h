@@ -31,6 +31,8 @@ class Release {
   void vacate(Page& page);
   /// Takes up saves that were put off for want of room.
   void resume_backlog();
+  /// Pages that have begun to get their marks for a reader who has the page before them too.
+  [[nodiscard]] std::vector<PageId> take_read_runs() { return std::exchange(read_runs_, {}); }
 
  private:
   bool save_changes(Page& page, bool to_share, bool urgent);
@@ -39,6 +41,7 @@ class Release {
 
   /// Guesses, which only decide how soon a page is lent or can be written again.
   [[nodiscard]] bool worth_marking(Page& page) const;
+  [[nodiscard]] bool continues_read_run(Page& page) const;
   [[nodiscard]] bool worth_reopening(const Page& page) const;
   void found_unchanged(Page& page);
 
@@ -48,6 +51,7 @@ class Release {
   Frames& frames_;
   Debts& debts_;
   std::deque<PageId> backlog_;
+  std::vector<PageId> read_runs_;
 };
 
 }  // namespace fdsm
