@@ -16,6 +16,8 @@ class Beats {
   [[nodiscard]] std::uint64_t name() const { return names_.empty() ? 0 : names_.back(); }
   [[nodiscard]] std::uint64_t count() const { return count_; }
 
+  [[nodiscard]] bool after_barrier() const { return count_ != 0 && name() % (1U << round_bits) == 0; }
+
   void barrier(std::uint64_t number) { add(number << round_bits); }
   void round() { add(name() + 1); }
 

@@ -113,7 +113,8 @@ bool Exchange::holds(ProcessId process) {
   if (found == members_.end() || found->second.released) return false;
   Member& member = found->second;
   habits_.advance();
-  if (habits_.has_more()) return true;
+  // The process may share this node's core, and would keep it for a whole time slice.
+  if (habits_.has_more() || offers_.sending(process)) return true;
   const bool waits = !member.round.empty();
   if (habits_.expecting(process, waits)) {
     const Time until = patience_ends(member);
@@ -132,6 +133,7 @@ bool Exchange::holds(ProcessId process) {
     offers_.stop_expecting(process);
   }
   member.released = true;
+  offers_.released(process);
   return false;
 }
 

@@ -4,6 +4,7 @@ namespace fdsm {
 namespace {
 
 constexpr std::size_t most_offers = 65536;
+constexpr std::size_t most_first_reads = 16384;
 /// Enough to bridge the few beats between one loop and the next.
 constexpr std::uint32_t first_test = 3;
 constexpr std::uint32_t rarest_test = 1024;
@@ -19,6 +20,7 @@ void add_once(auto& nodes, NodeId node) {
 void Offers::remove(ProcessId process) {
   if (writers_.contains(process)) forget(process);
   writers_.erase(process);
+  first_read_.clear();
 }
 
 void Offers::forget(ProcessId writer) {
@@ -67,9 +69,23 @@ Offers::Offer* Offers::note_write(ProcessId process, PageId page) {
   Offer& offer = offers_[page];
   if (offer.writer != process)
     offer = {.writer = process, .subscribers = std::move(offer.subscribers), .test_after = first_test};
+  if (const auto first = first_read_.find(page); first != first_read_.end()) {
+    offer.written_at = std::min(first->second, writer->second.beats->count());
+    offer.guessed = true;
+    first_read_.erase(first);
+  }
   offer.faulted = offer.opened = true;
   schedule(page, offer, writer->second.beats->count() + 1);
   return &offer;
+}
+
+void Offers::note_first_read(const Page& page) {
+  const auto writer = writers_.find(last_writer_);
+  // Between waits, a read may come before the beat that follows the write, and so says too little.
+  if (writer == writers_.end() || !writer->second.beats->after_barrier() || !page.changed_in_epoch) return;
+  if (first_read_.size() >= most_first_reads) first_read_.clear();
+  // The reader has yet to reach a barrier at which the writer waits.
+  first_read_.emplace(page.id, writer->second.beats->count() - (writer->second.at_beat ? 1 : 0));
 }
 
 void Offers::schedule(PageId page, Offer& offer, std::uint64_t due) {
@@ -78,7 +94,7 @@ void Offers::schedule(PageId page, Offer& offer, std::uint64_t due) {
 
 Stamp Offers::stamp(const Page& page) {
   const auto found = offers_.find(page.id);
-  if (found == offers_.end()) return {.beat = context_.beat};
+  if (found == offers_.end()) return note_first_read(page), Stamp{.beat = context_.beat};
   Offer& offer = found->second;
   const Beats& beats = *writers_.at(offer.writer).beats;
   offer.serial = page.version.serial;
@@ -193,7 +209,7 @@ bool Offers::learn(Page& page, Offer& offer, std::uint64_t count) {
     // A loop has a longer gap at its end, and a copy that is given up too soon costs less than a fault.
     const std::uint64_t gap = count - offer.written_at;
     offer.gap = std::min(gap, offer.last_gap != 0 ? offer.last_gap : gap);
-    offer.last_gap = gap;
+    offer.last_gap = std::exchange(offer.guessed, false) ? 0 : gap;
   }
   if (offer.on_trial()) offer.test_after = std::min(4 * offer.test_after, rarest_test);
   offer.presumed = 0;
@@ -204,7 +220,9 @@ bool Offers::learn(Page& page, Offer& offer, std::uint64_t count) {
 void Offers::beat(ProcessId process) {
   Writer& writer = writers_.at(process);
   const std::uint64_t count = writer.beats->count();
-  for (const PageId id : writer.due.take(count)) {
+  writer.at_beat = true;
+  writer.going_out = writer.due.take(count);
+  for (const PageId id : writer.going_out) {
     const auto found = offers_.find(id);
     if (found == offers_.end() || found->second.writer != process || found->second.due != count) continue;
     Offer& offer = found->second;
@@ -222,6 +240,16 @@ void Offers::beat(ProcessId process) {
   }
   const auto next = writer.due.at(count + 1);
   writer.about_to_write.assign(next.begin(), next.end());
+}
+
+bool Offers::sending(ProcessId process) {
+  std::vector<PageId>& pages = writers_.at(process).going_out;
+  for (; !pages.empty(); pages.pop_back()) {
+    const Page* page = coherence_.find(pages.back());
+    if (page != nullptr && page->ready && page->activity && !page->activity->traffic.queue.empty())
+      return true;
+  }
+  return false;
 }
 
 bool Offers::expecting(ProcessId process) {

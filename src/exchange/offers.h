@@ -28,6 +28,10 @@ class Offers {
 
   /// Sends out what the process has written, if it is due.
   void beat(ProcessId process);
+  /// It has gone on from its last beat.
+  void released(ProcessId process) { writers_.at(process).at_beat = false; }
+  /// Some of that has yet to be looked at.
+  [[nodiscard]] bool sending(ProcessId process);
   /// Readers have yet to give up pages that the process is about to write.
   [[nodiscard]] bool expecting(ProcessId process);
   void stop_expecting(ProcessId process);
@@ -51,7 +55,8 @@ class Offers {
     std::uint64_t serial = 0;      ///< Of the version that readers last got.
     std::uint64_t gap = 0;
     std::uint64_t last_gap = 0;
-    bool opened = false;  ///< For the next write, by a fault or ahead of one.
+    bool guessed = false;  ///< `written_at` is only when the page was first read.
+    bool opened = false;   ///< For the next write, by a fault or ahead of one.
     bool faulted = false;
     /// A store of the same bytes leaves no trace. So after some beats that only presume one, the page is left
     /// protected for once, ever less often.
@@ -66,10 +71,13 @@ class Offers {
   struct Writer {
     const Beats* beats = nullptr;
     Calendar<PageId> due;
+    bool at_beat = false;
+    std::vector<PageId> going_out;
     std::vector<PageId> about_to_write;
   };
 
   Offer* note_write(ProcessId process, PageId page);
+  void note_first_read(const Page& page);
   void schedule(PageId page, Offer& offer, std::uint64_t due);
   void subscribe(Peer from, const msg::Subscribe& subscribe, const msg::Subscribe::Run& run, PageId id);
   void open(Page& page, Offer& offer);
@@ -83,6 +91,9 @@ class Offers {
   Coherence& coherence_;
   std::map<ProcessId, Writer> writers_;
   boost::unordered_flat_map<PageId, Offer> offers_;
+  /// The writer's count when a page that has no offer yet was first read, which was probably just after a
+  /// write.
+  boost::unordered_flat_map<PageId, std::uint64_t> first_read_;
   /// Pages that are fetched ahead of a store are put down to the process whose fault set that off.
   ProcessId last_writer_{};
 };

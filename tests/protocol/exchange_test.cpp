@@ -49,8 +49,29 @@ Task go_round(Story& story, Process& process, Ring ring, std::uint32_t rank, Pro
   for (; progress.round < rounds + idle_barriers; ++progress.round) co_await process.call(call::Barrier{});
 }
 
+constexpr std::uint64_t wide_pages = 48;
+
+/// Rank 0 rewrites a wide strip in each step of four barriers, and rank 1 reads it.
+Task pass_wide_strip(Process& process, std::uint32_t rank, Progress& progress) {
+  for (std::uint64_t step = 1; step <= 4; progress.round = step++) {
+    for (std::uint64_t page = 0; rank == 0 && page < wide_pages; ++page) {
+      co_await process.touch(PageId{page}, Access::write);
+      process.store({PageId{page}, 0}, step);
+    }
+    co_await process.call(call::Barrier{});
+    for (std::uint64_t page = 0; rank == 1 && page < wide_pages; ++page) {
+      const Mapped halo = co_await process.touch(PageId{page}, Access::read);
+      if (word_of(halo.bytes, 0) != step) ++progress.wrong_loads;
+    }
+    for (int barrier = 0; barrier < 3; ++barrier) co_await process.call(call::Barrier{});
+    co_await process.sleep(5ms);
+  }
+}
+
 class Exchanges : public testing::Test {
  protected:
+  explicit Exchanges(std::uint64_t shards = 1) : story(9, 1, shards) {}
+
   void start(const Ring& ring) {
     for (std::uint32_t rank = 0; rank < ring.ranks; ++rank)
       nodes.push_back(story.bystanders()[rank / ring.ranks_a_node]);
@@ -59,6 +80,15 @@ class Exchanges : public testing::Test {
     progress.resize(ring.ranks);
     for (std::uint32_t rank = 0; rank < ring.ranks; ++rank)
       ranks[rank]->start_thread(go_round(story, *ranks[rank], ring, rank, progress[rank]));
+  }
+
+  void start_wide() {
+    nodes = {story.bystanders()[0], story.bystanders()[1]};
+    ranks = story.start_job(nodes);
+    ASSERT_TRUE(story.all_call(ranks, restore()));
+    progress.resize(2);
+    for (const std::uint32_t rank : {0, 1})
+      ranks[rank]->start_thread(pass_wide_strip(*ranks[rank], rank, progress[rank]));
   }
 
   void run_to(std::uint64_t round) {
@@ -92,9 +122,14 @@ class Exchanges : public testing::Test {
   }
 
   std::vector<Progress> progress;
-  Story story{9};
+  Story story;
   std::vector<NodeId> nodes;
   std::vector<Process*> ranks;
+};
+
+class WideExchanges : public Exchanges {
+ protected:
+  WideExchanges() : Exchanges(wide_pages / 16) {}
 };
 
 TEST_F(Exchanges, NeighbourWaitsNeedOnePacketForEachNeighbour) {
@@ -124,6 +159,20 @@ TEST_F(Exchanges, RanksThatShareANodeMeetAtBarriers) {
 TEST_F(Exchanges, OneLateRankMakesNoLaterRoundLate) {
   start({.ranks = 4, .waits = true, .late_round = learning});
   expect_steady_from(learning + 10);
+}
+
+TEST_F(WideExchanges, AStripIsSavedOnceAheadOfItsReaderAndInvalidatedOnce) {
+  start_wide();
+  const std::uint64_t saves_before = total(&Counters::saves);
+  const Counters& reader = story.host(nodes[1]).engine().counters();
+  ASSERT_TRUE(story.wait_until([&] { return reader.pages_fetched >= 8; }, 1s));
+  EXPECT_GE(total(&Counters::saves) - saves_before, wide_pages * 3 / 4);
+  run_to(2);
+  const std::uint64_t invalidations = total(&Counters::invalidations);
+  run_to(4);
+  EXPECT_EQ(total(&Counters::saves) - saves_before, wide_pages);
+  EXPECT_EQ(total(&Counters::invalidations), invalidations);
+  EXPECT_EQ(progress[1].wrong_loads, 0);
 }
 
 TEST_F(Exchanges, PagesStopMovingWhenTheLoopIsOver) {
