@@ -60,9 +60,14 @@ void for_each_part(T& whole, Visit&& visit) {
   }
 }
 
-[[nodiscard]] inline bool all_zero(const PageBytes& page) {
-  static constexpr PageBytes zeros{};
-  return std::memcmp(page.data(), zeros.data(), page_size) == 0;
+constexpr std::size_t line_size = 64;
+
+/// Strips and mailboxes are padded to whole pages, and zeros cost as much to encrypt as anything else.
+[[nodiscard]] inline std::uint8_t lines_in_use(const PageBytes& page) {
+  static constexpr std::array<std::byte, line_size> zeros{};
+  std::size_t lines = page_size / line_size;
+  while (lines > 0 && std::memcmp(&page[(lines - 1) * line_size], zeros.data(), line_size) == 0) --lines;
+  return static_cast<std::uint8_t>(lines);
 }
 
 }  // namespace detail
@@ -72,9 +77,9 @@ void encode(const T& value, Buffer& out) {
   if constexpr (detail::Number<T>) {
     out.append(&value, sizeof value);
   } else if constexpr (std::is_same_v<T, SharedBytes>) {
-    const bool present = value && !detail::all_zero(*value);
-    encode(present, out);
-    if (present) out.append(*value);
+    const std::uint8_t lines = value ? detail::lines_in_use(*value) : 0;
+    encode(lines, out);
+    if (lines != 0) out.append(value->data(), lines * detail::line_size);
   } else if constexpr (std::is_same_v<T, PackedBytes>) {
     encode(value.packing, out);
     encode(value.size, out);
@@ -101,7 +106,7 @@ std::string shape() {
   if constexpr (detail::Number<T>) {
     text = std::to_string(sizeof(T)) + "/" + std::to_string(detail::choices<T>());
   } else if constexpr (std::is_same_v<T, SharedBytes>) {
-    text = "page";
+    text = "lines";
   } else if constexpr (std::is_same_v<T, PackedBytes>) {
     text = "packed" + shape<Packing>();
   } else if constexpr (detail::List<T>) {
@@ -182,9 +187,12 @@ class Decoder {
   }
 
   void read_form(SharedBytes& value) {
-    if (!next<bool>() || !has(page_size)) return;
+    const std::size_t size = next<std::uint8_t>() * detail::line_size;
+    if (size > page_size) return refuse("has a page that is too long");
+    if (size == 0 || !has(size)) return;
     auto page = std::make_shared_for_overwrite<PageBytes>();
-    take(page->data(), page_size);
+    take(page->data(), size);
+    std::memset(page->data() + size, 0, page_size - size);
     value = std::move(page);
   }
 

@@ -42,11 +42,19 @@ TEST(Wire, FieldsAreLittleEndianAndUnpadded) {
   EXPECT_TRUE(std::ranges::equal(out.bytes(), std::as_bytes(std::span{expected})));
 }
 
-TEST(Wire, APageKeepsItsBytesAndAPageOfZerosTakesNoRoom) {
+TEST(Wire, APageKeepsItsBytesAndZerosAtItsEndTakeNoRoom) {
   auto page = std::make_shared<PageBytes>();
   const Batch batch{.numbered = {msg::Copy{.bytes = page}}};
   const auto of_zeros = encoded(batch);
   EXPECT_EQ(std::get<msg::Copy>(decode_batch(of_zeros, bounds)->numbered[0]).bytes, nullptr);
+
+  page->at(100) = std::byte{5};
+  EXPECT_EQ(encoded(batch).size(), of_zeros.size() + 128);
+  EXPECT_EQ(*std::get<msg::Copy>(decode_batch(encoded(batch), bounds)->numbered[0]).bytes, *page);
+
+  std::vector<std::byte> too_long(1 + 2 * page_size, std::byte{65});
+  SharedBytes decoded;
+  EXPECT_THAT(Decoder{too_long}.decode(decoded), HasSubstr("too long"));
 
   page->back() = std::byte{7};
   EXPECT_EQ(encoded(batch).size(), of_zeros.size() + page_size);
@@ -78,7 +86,7 @@ std::vector<std::byte> batch_of_pages(std::size_t noise) {
   Batch batch;
   while (batch.numbered.size() < 8) {
     auto page = std::make_shared<PageBytes>();
-    std::generate_n(page->begin(), noise, [&] { return static_cast<std::byte>(random()); });
+    std::generate_n(page->rbegin(), noise, [&] { return static_cast<std::byte>(random()); });
     batch.numbered.emplace_back(msg::Copy{.bytes = page});
   }
   return encoded(batch);
