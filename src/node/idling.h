@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/types.h"
+#include "programs/stints.h"
 #include "system/spin.h"
 
 namespace fdsm {
@@ -29,9 +30,12 @@ class Idling {
   }
 
   /// False if the node should sleep.
-  [[nodiscard]] bool polls(Time now, bool ranks_wait, Time input_due_by) {
+  [[nodiscard]] bool polls(Time now, RanksAre ranks, Time input_due_by) {
     if (far_) return false;
+    const bool ranks_wait = ranks == RanksAre::waiting;
     if (!ranks_wait) ranks_ran_at_ = now;
+    // Asleep, the node would be woken by each early neighbour, and so hold up the rank that all wait for.
+    if (bound_ && ranks == RanksAre::nearly_done && now < poll_until_) return ::sched_yield(), true;
     const bool expecting = ranks_wait && !crowded_ && now < poll_until_ && now - ranks_ran_at_ < longest_wait;
     if (!expecting) return !bound_ && spin_.once(now, now < input_due_by);
     if (!bound_ && !cores_are_free(now)) return false;

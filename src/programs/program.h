@@ -7,6 +7,7 @@
 #include "channel/handshake.h"
 #include "channel/region.h"
 #include "paging/process_handle.h"
+#include "programs/stints.h"
 
 namespace fdsm {
 
@@ -33,6 +34,7 @@ struct Program {
   std::unordered_map<std::size_t, CallId> calls;  ///< By slot.
   /// Only while it is timed.
   std::vector<OpenFault> faults;
+  Stints stints;
 
   [[nodiscard]] Channel& channel() const { return *reinterpret_cast<Channel*>(region.data()); }
   [[nodiscard]] bool maps() const { return userfault >= 0 && channel().mapped; }

@@ -85,7 +85,10 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
     if (program.unclaimed->first != purpose) return fail(call_again(program.unclaimed->first));
     return encode_answer(request, std::exchange(program.unclaimed, std::nullopt)->second, payload);
   }
-  if (purpose || request.kind == Kind::wait) hooks_.meeting(program);
+  if (purpose || request.kind == Kind::wait) {
+    program.stints.end(boot_time());
+    hooks_.meeting(program);
+  }
   // A stand-in's time is nobody's.
   if (purpose && purpose->kind == Purpose::Kind::exit && std::exchange(program.timed, false))
     timesheet_.leave(*program.rank, program.process.pid(), boot_time());
@@ -160,10 +163,19 @@ Result<Reply> Requests::counter(const std::string& wanted) const {
   return fail("the node has no counter named \"" + wanted.substr(0, 100) + "\"");
 }
 
+// A rank that went on at once could take the node's core for a whole time slice, before the turn's messages
+// had left for those who wait for them.
 void Requests::answer(CallId id, const Answer& answer) {
+  const auto found = calls_.find(id);
+  if (found == calls_.end() || !found->second.meets()) return deliver(id, answer);
+  ended_meetings_.emplace_back(id, answer);
+}
+
+void Requests::deliver(CallId id, const Answer& answer) {
   const auto found = calls_.find(id);
   if (found == calls_.end()) return;
   const auto [program, slot, request, lock, purpose, delay] = found->second;
+  if (found->second.meets()) program->stints.begin(boot_time());
   calls_.erase(found);
   program->calls.erase(slot);
   if (program->timed && delay.since != Time{}) timesheet_.charge(*program->rank, delay, boot_time());
@@ -185,6 +197,8 @@ bool Requests::free_unwanted_locks() {
 }
 
 void Requests::wake_callers() {
+  for (const auto& [id, answer] : ended_meetings_) deliver(id, answer);
+  ended_meetings_.clear();
   for (const auto& [program, slot] : to_wake_) program->channel().slots[slot].wake();
   to_wake_.clear();
 }

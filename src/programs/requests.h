@@ -27,6 +27,7 @@ class Requests {
   [[nodiscard]] bool idle() const { return unwanted_locks_.empty(); }
 
   void answer(CallId id, const Answer& answer);
+  /// At the end of a turn.
   void wake_callers();
   [[nodiscard]] std::optional<RankWait> wait_of(const Program& program) const;
   /// Call it before the program is destroyed.
@@ -40,12 +41,15 @@ class Requests {
     LockName lock;
     std::optional<Purpose> purpose;
     Delay delay;
+
+    [[nodiscard]] bool meets() const { return purpose || request.kind == Request::Kind::wait; }
   };
 
   void look_at(Program& program, std::size_t index);
   /// Empty if the engine will answer.
   Result<std::optional<Reply>> serve(Program& program, std::size_t slot, const Request& request,
                                      Channel::Payload& payload);
+  void deliver(CallId id, const Answer& answer);
   /// False if the caller has given up on it.
   bool reply(Program& program, std::size_t index, const Reply& reply);
   void prefetch(const Program& program, const Request& request);
@@ -58,6 +62,7 @@ class Requests {
   Hooks hooks_;
   Engine* engine_ = nullptr;
   std::unordered_map<CallId, OpenCall> calls_;
+  std::vector<std::pair<CallId, Answer>> ended_meetings_;
   std::vector<std::pair<Program*, std::size_t>> to_wake_;
   std::vector<std::pair<ProcessId, call::Unlock>> unwanted_locks_;
   std::uint64_t last_call_ = 0;

@@ -9,6 +9,7 @@
 
 #include "core/rank_wait.h"
 #include "engine/engine.h"
+#include "programs/stints.h"
 #include "programs/timesheet.h"
 
 namespace fdsm {
@@ -61,8 +62,7 @@ class ProgramServer : public Programs {
   /// waiting.
   [[nodiscard]] virtual bool may_sleep() = 0;
   virtual void woke() = 0;
-  /// There are ranks here, and each has a thread that waits for the node.
-  [[nodiscard]] virtual bool ranks_wait() const = 0;
+  [[nodiscard]] virtual RanksAre ranks_are(Time now) const = 0;
   /// The latest time at which to poll again, or `never`.
   [[nodiscard]] virtual Time next_timeout() const = 0;
 
