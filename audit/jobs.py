@@ -23,7 +23,7 @@ def is_of_rank(op: Op) -> bool:
 
 def lifetimes(ops: list[Op], faults: list[Fault]) -> list[tuple[float, float]]:
     """The times in which a job that restores surely ran, with all its restarts: from the return of its first
-    restore until its launchers were killed, or else until a rank was last seen at work."""
+    restore until its launchers were killed or it last restored, or else until a rank was last at work."""
     restores = [op for op in ops if op.kind == h.RESTORE and op.code == h.OK]
     last_seen = max(op.start for op in ops if is_of_rank(op))
     kills = [fault.start for fault in faults if fault.kind in ENDING]
@@ -32,6 +32,7 @@ def lifetimes(ops: list[Op], faults: list[Fault]) -> list[tuple[float, float]]:
     for killed, ended in zip([-math.inf, *kills], [*kills, last_seen]):
         # A job that is using up its restarts goes on restoring. It is gone when the meddling begins.
         gone = max([killed + DYING, *(start for start in meddlings if killed < start < ended)])
+        times += [(killed, op.start) for op in restores if killed + DYING < op.start <= gone]
         times.append((min((op.end for op in restores if op.start > gone), default=math.inf), ended))
     return times
 

@@ -174,11 +174,12 @@ class Planted(unittest.TestCase):
             self.plant(Promise.OUTSIDERS, before, between, op(0, time, h.INTRUSION),
                        [fault("stop-all", 2, 7)])
 
-    def test_outsider_locks_after_a_job_has_used_up_its_restarts_and_not_in_the_next(self) -> None:
+    def test_outsider_locks_after_a_job_has_used_up_its_restarts_and_in_no_job(self) -> None:
         before = [*STARTED, rank(0, 3, h.RESTORE), replace(outsider(1, 4, h.MEDDLING), code=h.INVALID),
                   rank(0, 6, h.RESTORE), rank(0, 8, h.STATE, 2)]
-        self.plant(Promise.OUTSIDERS, before, outsider(1, 5, h.INTRUSION), outsider(1, 7, h.INTRUSION),
-                   [fault("fail-by-restarts", 2, 7)])
+        for time in (2.5, 7):
+            self.plant(Promise.OUTSIDERS, before, outsider(1, 5, h.INTRUSION), outsider(1, time, h.INTRUSION),
+                       [fault("fail-by-restarts", 2, 7)])
 
     def test_overlapped_checkpoint_is_saved_when_it_is_awaited_or_the_next_starts(self) -> None:
         before = [*STARTED, rank(0, 1, h.CHECKPOINT_START, 1), rank(1, 1, h.CHECKPOINT_START, 1),
