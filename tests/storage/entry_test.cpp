@@ -93,8 +93,7 @@ TEST(Entries, ARecordKeepsItsBytesAndLeavesOutWhatARestartMustForget) {
   EXPECT_EQ(read.era.started, 0);
   EXPECT_EQ(read.view.rewind, record.view.rewind);
   EXPECT_EQ(read.era.pin, record.era.pin);
-  entry.resize(entry.size() - 20);
-  const Record of_format_2 = decode_record(entry);
+  const Record of_format_2 = decode_record(std::span{entry}.first(entry.size() - 20));
   EXPECT_EQ(of_format_2.view.rewind, (Rewind{5, 6, 0}));
   EXPECT_EQ(of_format_2.era, (Era{7, 8, 9, true}));
 }
