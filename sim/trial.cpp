@@ -1,6 +1,7 @@
 #include "trial.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "faults.h"
 #include "programs/clients.h"
@@ -165,8 +166,18 @@ class Trial {
   }
 
   // Timers are for failures. One that a fault-free run waits for hides a missing message or wake-up.
+  // Random advice asks for timers, and the bound has room for two of its longest. A wait that meets more may
+  // take little longer than those.
   void require_no_stall(NodeId node, Duration waited, bool for_lock) {
-    world_.require(waited < (for_lock || lease_ < 1s ? failure_bound() : lease_ / 7),
+    Duration advised{};
+    Time counted_from = world_.now();  // Stays that overlap count once.
+    for (const auto& [end, stay] : cluster_.longest_stays | std::views::reverse) {
+      const Time start = std::max(end - stay, world_.now() - waited);
+      advised += std::max(std::min(end, counted_from) - start, Duration{});
+      counted_from = std::min(counted_from, start);
+    }
+    const Duration bound = std::max(lease_ / 7, advised + lease_ / 20);
+    world_.require(waited < (for_lock || lease_ < 1s ? failure_bound() : bound),
                    "calm: node {} stalled for {:.3f} s", raw(node), seconds(waited));
   }
 

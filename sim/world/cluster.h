@@ -43,7 +43,9 @@ class Cluster {
 
   /// The longest that an input waits for its node's next turn.
   Duration turn_delay = 20us;
-  bool random_advice = false;   ///< For the nodes that start from now on.
+  bool random_advice = false;  ///< For the nodes that start from now on.
+  /// When each ended that such advice had asked for, and how long it was.
+  std::vector<std::pair<Time, Duration>> longest_stays;
   bool lock_abandoned = false;  ///< A process has ended or been fenced while it held or awaited a lock.
   std::function<void(Machine&)> on_start;
   std::function<void(Machine&, PageId)> before_protect;

@@ -25,7 +25,9 @@ void Machine::start() {
   trace("starts as incarnation {} with drift {} ppm", raw(peer_.incarnation), drift_ppm_);
   memory_ = std::make_unique<FakeMemory>(world_, *this);
   const AdvisorMaker at_random = [this](Advice& advice) {
-    return std::make_unique<RandomAdvisor>(advice, world_.random.next());
+    return std::make_unique<RandomAdvisor>(advice, world_.random.next(), [this](Duration stay) {
+      cluster_.longest_stays.emplace_back(world_.now(), stay);
+    });
   };
   engine_ = std::make_unique<Engine>(cluster_.settings(), cluster_.hosts(), peer_, disk_.recover(),
                                      Ports{*this, *memory_, disk_, *this}, clock(), world_.random.next(),

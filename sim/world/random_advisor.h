@@ -2,6 +2,8 @@
 // still hold.
 #pragma once
 
+#include <map>
+
 #include "coherence/advice.h"
 #include "world/random.h"
 
@@ -9,7 +11,10 @@ namespace fdsm::sim {
 
 class RandomAdvisor final : public Advisor {
  public:
-  RandomAdvisor(Advice& advice, std::uint64_t seed) : advice_(advice), random_(seed) {}
+  /// `on_longest_stay` is told how long that is, each time that a page which a program needs has stayed for
+  /// as long as advice can keep one.
+  RandomAdvisor(Advice& advice, std::uint64_t seed, std::function<void(Duration)> on_longest_stay)
+      : advice_(advice), random_(seed), on_longest_stay_(std::move(on_longest_stay)) {}
 
   void fault(ProcessId /*process*/, PageId page, Access /*access*/, bool may_write) override {
     seen_.at(random_.below(seen_.size())) = page;
@@ -35,13 +40,18 @@ class RandomAdvisor final : public Advisor {
             .ticket = random_.below(4)};
   }
   [[nodiscard]] bool keeps_shut(PageId /*page*/) const override { return random_.percent(30); }
-  [[nodiscard]] Time keep_until(PageId page, const Rival& /*rival*/) override {
+  [[nodiscard]] Time keep_until(PageId page, const Rival& rival) override {
+    const Time now = advice_.context().now;
+    const Duration longest = advice_.context().lease_over(25) / static_cast<int>(rival.waiting);
+    if (const auto kept = kept_for_ever_.extract(page); kept && now - kept.mapped() > longest * 3 / 4)
+      on_longest_stay_(std::min(now - kept.mapped(), longest));
     static_cast<void>(advice_.digest(random_.pick(seen_)));
     static_cast<void>(advice_.resumed(page));
     if (random_.percent(5)) advice_.reconsider(random_.pick(seen_));
     if (random_.percent(70)) return {};
-    return random_.percent(10) ? never
-                               : advice_.context().now + random_.scaled(advice_.context().lease_over(100));
+    if (!random_.percent(10)) return now + random_.scaled(advice_.context().lease_over(100));
+    if (!rival.urge.guess || rival.urge.awaited) kept_for_ever_[page] = now;
+    return never;
   }
 
  private:
@@ -58,6 +68,8 @@ class RandomAdvisor final : public Advisor {
 
   Advice& advice_;
   mutable Random random_;
+  std::function<void(Duration)> on_longest_stay_;
+  std::map<PageId, Time> kept_for_ever_;  ///< Since when.
   std::array<PageId, 8> seen_{};
   bool may_write_ = false;
 };
