@@ -6,14 +6,18 @@ namespace fdsm::sim {
 
 void Witness::sent(const Batch& batch) {
   for (const Message& message : batch.casual) learn(batch.from, message);
-  for (const Message& message : batch.numbered) {
-    const auto* grant = std::get_if<msg::Grant>(&message);
-    if (grant == nullptr) continue;
+  const auto granted = [&](Subject subject, std::uint64_t epoch) {
     const std::pair handoff{batch.from, batch.to};
-    const auto first =
-        grants_.try_emplace({grant->subject.page, grant->subject.generation, grant->epoch}, handoff).first;
-    world_.require(first->second == handoff, "ownership: epoch {} of page {} was granted twice", grant->epoch,
-                   raw(grant->subject.page));
+    const auto first = grants_.try_emplace({subject.page, subject.generation, epoch}, handoff).first;
+    world_.require(first->second == handoff, "ownership: epoch {} of page {} was granted twice", epoch,
+                   raw(subject.page));
+  };
+  for (const Message& message : batch.numbered) {
+    if (const auto* grant = std::get_if<msg::Grant>(&message)) granted(grant->subject, grant->epoch);
+    if (const auto* regained = std::get_if<msg::Regained>(&message)) {
+      for (const VersionRun& run : regained->versions)
+        run.for_each([&](PageId page) { granted({page, regained->subject.generation}, 1); });
+    }
   }
 }
 

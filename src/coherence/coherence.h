@@ -48,6 +48,8 @@ class Coherence final : public Occupant {
   void on(Peer from, msg::Relay relay);
   void on(Peer from, msg::Reclaim reclaim);
   void on(Peer from, const msg::Reclaimed& answer);
+  void on(Peer from, msg::Regain regain);
+  void on(Peer from, const msg::Regained& answer);
   void on(Peer from, msg::Grant grant);
   void on(Peer /*from*/, const msg::Overtaken& overtaken) { debts_.on(overtaken); }
   void on(Peer from, const msg::Lost& lost);
@@ -81,6 +83,9 @@ class Coherence final : public Occupant {
   /// True if the message is for a steward that is still registering, and will be handled then.
   template <class Kind>
   bool too_early(Peer from, Kind& message);
+  /// For a message that only the steward takes.
+  template <class Kind>
+  void as_steward(Peer from, Kind& message);
   void pass_on(msg::Request bundle);
   void refuse(Page& page, const msg::Request& request);
   void step(Page& page);
@@ -93,6 +98,7 @@ class Coherence final : public Occupant {
   PageUsers& users_;
   PageTable table_;
   Debts debts_;
+  Snapshots snapshots_{context_, tenancies_};
   Frames frames_;
   Router router_;
   Invalidation invalidation_;

@@ -73,6 +73,13 @@ void PageTable::erase(Page& page) {
   shard_of(page).pages.erase(PageId{page.id});
 }
 
+void PageTable::note_first_handoff(PageId id, Peer owner) {
+  shard(context_.layout.shard_of(id))
+      .dormant.insert(id, 0,
+                      {.epoch = 1, .generation_or_incarnation = raw(owner.incarnation), .node = owner.node});
+  ++dormant_;
+}
+
 void PageTable::forfeit(ShardId id) {
   Shard& shard = this->shard(id);
   dormant_ -= std::exchange(shard.dormant, {}).size();

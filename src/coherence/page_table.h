@@ -58,6 +58,8 @@ class PageTable {
   [[nodiscard]] Shard& shard_of(const Page& page) { return shard(context_.layout.shard_of(page.id)); }
   [[nodiscard]] const Shard* find(ShardId id) const { return shards_[raw(id)].get(); }
   void erase(Page& page);
+  /// At the steward, for a page that it does not know: it has gone there in epoch one.
+  void note_first_handoff(PageId id, Peer owner);
   /// Forgets all but the entries in `pages`, when the tenancy is over.
   void forfeit(ShardId id);
 

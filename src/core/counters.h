@@ -21,6 +21,7 @@ namespace fdsm {
   X(bundles_combined, "Bundles of operations sent on as a delegate")                          \
   X(copies_relayed, "Copies sent on an owner's behalf")                                       \
   X(copies_reclaimed, "Copies that outlasted a reset")                                        \
+  X(pages_regained, "Pages owned again after a reset, with the bytes that were here")         \
   X(grants_without_bytes, "Pages granted to nodes that had their bytes")                      \
   X(invalidations, "Invalidations sent")                                                      \
   X(operations_shipped, "Writes and atomics sent to an owner")                                \
@@ -61,6 +62,7 @@ namespace fdsm {
   X(resident_pages, "Pages in memory now")                                                    \
   X(dirty_pages, "Pages with unsaved stores now")                                             \
   X(debts, "Versions that this node has yet to save now")                                     \
+  X(snapshots, "Pages kept now as they were at the last checkpoint")                          \
   X(lost_pages_refused, "Requests refused for pages that were lost with an attempt")          \
   X(tenancies, "Shards in use now")
 

@@ -14,7 +14,8 @@ Task edit_record(Process& process, std::function<void(JobRecord&)> edit) {
 
 }  // namespace
 
-JobStory::JobStory(std::size_t hosts, std::uint64_t resident_limit) : Story(hosts, 1, 1, 1, resident_limit) {
+JobStory::JobStory(std::size_t hosts, std::uint64_t resident_limit, std::uint64_t shards)
+    : Story(hosts, 1, shards, 1, resident_limit) {
   cluster().on_start = nullptr;
 }
 

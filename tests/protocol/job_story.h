@@ -12,7 +12,8 @@ class JobStory : public Story {
   static constexpr Address other_word{PageId{9}, 0};
 
   /// Nodes learn the era only from the job record.
-  explicit JobStory(std::size_t hosts = 9, std::uint64_t resident_limit = Settings{}.resident_limit);
+  explicit JobStory(std::size_t hosts = 9, std::uint64_t resident_limit = Settings{}.resident_limit,
+                    std::uint64_t shards = 1);
 
   /// Starts the next attempt, and gives the step that it restores. By default its two ranks keep no shard.
   std::optional<std::uint64_t> resume(std::vector<NodeId> nodes = {});

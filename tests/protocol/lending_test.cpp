@@ -40,10 +40,16 @@ TEST(Lending, FinishedJobLosesNoPageWithItsHosts) {
   JobStory story;
   ASSERT_EQ(story.resume(), 0U);
   story.lend(2);
-  story.rejoin_a_keeper();  // The page leaves with its mark, so the sync cannot clear that.
+  // The page leaves with its mark and does not come back, so the sync cannot clear that.
+  story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Regain>(batch); });
+  story.rejoin_a_keeper();
+  ASSERT_EQ(story.read(story.outside()), 2U);
+  story.lose_nothing();
   ASSERT_TRUE(story.all_call(story.ranks, call::Sync{.whole_node = true}));
   story.end_job(State::finished);
+  const Generation before = story.view().generation;
   story.destroy(story.node_of(0));
+  ASSERT_TRUE(story.wait_until([&] { return story.view().generation > before; }, 10s));
   EXPECT_EQ(story.read(story.outside(), 10s), 2U);
 }
 

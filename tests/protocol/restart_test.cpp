@@ -1,0 +1,141 @@
+// After a reset, and above all a restore, a node gets back the pages whose bytes it still has.
+#include "job_story.h"
+
+namespace fdsm::sim {
+namespace {
+
+constexpr Address other_word = JobStory::other_word;
+
+Counters counters_of(Story& story, NodeId node) { return story.host(node).engine().counters(); }
+
+std::optional<std::uint64_t> load_at(Story& story, Process& process, Address address) {
+  const std::optional<Mapped> mapped = story.finish(story.begin(process.touch(address.page, Access::read)));
+  return mapped ? std::optional{word_of(mapped->bytes, address.word)} : std::nullopt;
+}
+
+/// The second rank's host is lost, and that rank moves.
+std::optional<std::uint64_t> restart_after_a_loss(JobStory& story) {
+  const NodeId survivor = story.node_of(0);
+  story.destroy(story.node_of(1));
+  return story.resume({survivor, story.outside()});
+}
+
+/// Outside any job, a node writes the page twice, so that it would rather own it than have a copy.
+Process& writer_of(JobStory& story, std::uint64_t value) {
+  const NodeId owner = story.bystanders()[0];
+  story.host(owner).input().raise_era(job::JobRecord{}.era());
+  Process& process = story.map(owner);
+  for (const std::uint64_t stored : {value - 1, value}) {
+    EXPECT_TRUE(story.store(process, stored));
+    EXPECT_EQ(story.load(story.map(story.bystanders()[1])), stored);
+  }
+  return process;
+}
+
+TEST(Restart, SurvivorGoesBackToTheCheckpointAndFetchesNothing) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  const NodeId survivor = story.node_of(0);
+  ASSERT_TRUE(story.store(*story.ranks[0], 1));
+  ASSERT_TRUE(story.store_at(*story.ranks[0], other_word, 2));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  ASSERT_TRUE(story.store(*story.ranks[0], 3));
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Sync{})), Outcome::ok);
+  ASSERT_EQ(restart_after_a_loss(story), 1U);
+
+  const Counters before = counters_of(story, survivor);
+  EXPECT_EQ(story.load(*story.ranks[0]), 1U);
+  EXPECT_EQ(load_at(story, *story.ranks[0], other_word), 2U);
+  ASSERT_TRUE(story.store(*story.ranks[0], 4));
+  ASSERT_TRUE(story.store_at(*story.ranks[0], other_word, 5));
+  EXPECT_EQ(counters_of(story, survivor).pages_fetched, before.pages_fetched);
+  EXPECT_EQ(counters_of(story, survivor).pages_loaded, before.pages_loaded);
+  EXPECT_EQ(story.load(*story.ranks[1]), 4U);
+  EXPECT_EQ(load_at(story, *story.ranks[1], other_word), 5U);
+}
+
+TEST(Restart, BytesOfAnEarlierCheckpointDoNotPassForTheLast) {
+  // Reading the job record would settle what the node has kept of the first shard.
+  constexpr Address far{PageId{20}, 0};
+  JobStory story{14, Settings{}.resident_limit, 2};
+  ASSERT_EQ(story.resume(), 0U);
+  const std::vector<NodeId> hosts = story.bystanders();
+  ASSERT_TRUE(story.store_at(*story.ranks[0], far, 1));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  ASSERT_EQ(story.resume({hosts[1], hosts[2]}), 1U);
+  ASSERT_TRUE(story.store_at(*story.ranks[0], far, 2));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(2)));
+  ASSERT_EQ(story.resume({hosts[0], hosts[2]}), 2U);
+  EXPECT_EQ(load_at(story, *story.ranks[0], far), 2U);
+}
+
+TEST(Restart, CheckpointThatWasOnlyStartedDoesNotPassForTheLast) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  const std::vector<NodeId> hosts{story.node_of(0), story.node_of(1)};
+  ASSERT_TRUE(story.store(*story.ranks[0], 1));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  ASSERT_TRUE(story.store(*story.ranks[0], 2));
+  ASSERT_TRUE(story.store_at(*story.ranks[1], other_word, 2));
+  story.lose(
+      [&](NodeId from, NodeId, const Batch& batch) { return from == hosts[1] && carries<msg::Save>(batch); });
+  ASSERT_TRUE(story.all_call(story.ranks, start_checkpoint(2)));
+  ASSERT_TRUE(story.store(*story.ranks[0], 3));
+  story.host(hosts[1]).crash();
+  story.lose_nothing();
+  story.host(hosts[1]).start();
+  ASSERT_EQ(story.resume(hosts), 1U);
+  EXPECT_EQ(story.load(*story.ranks[0]), 1U);
+  EXPECT_EQ(counters_of(story, hosts[0]).pages_regained, 1U);
+}
+
+TEST(Restart, SnapshotsLastUntilTheNextCheckpointAndStayWithinTheMemoryLimit) {
+  constexpr std::uint64_t limit = 12;
+  JobStory story{9, limit};
+  ASSERT_EQ(story.resume(), 0U);
+  const NodeId node = story.node_of(0);
+  ASSERT_TRUE(story.store(*story.ranks[0], 1));
+  EXPECT_EQ(counters_of(story, node).snapshots, 1U);
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  EXPECT_EQ(counters_of(story, node).snapshots, 0U);
+  for (std::uint64_t page = 0; page < 10; ++page) {
+    ASSERT_TRUE(story.store_at(*story.ranks[0], {PageId{page}, 0}, 2));
+    const Counters now = counters_of(story, node);
+    EXPECT_TRUE(now.snapshots == 0 || now.snapshots + now.resident_pages <= limit);
+  }
+}
+
+TEST(Restart, RankKeepsItsPagesThroughAResetThatEndsNothing) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  ASSERT_TRUE(story.store(*story.ranks[0], 1));
+  const Counters before = counters_of(story, story.node_of(0));
+  story.rejoin_a_keeper();
+  EXPECT_EQ(story.load(*story.ranks[0]), 1U);
+  ASSERT_TRUE(story.store(*story.ranks[0], 2));
+  EXPECT_EQ(counters_of(story, story.node_of(0)).pages_fetched, before.pages_fetched);
+  EXPECT_EQ(story.load(*story.ranks[1]), 2U);
+}
+
+TEST(Restart, ReaderThatComesBackFirstLosesItsCopyToTheOwnersNextStore) {
+  JobStory story;
+  Process& writer = writer_of(story, 7);
+  story.rejoin_a_keeper();
+  Process& reader = story.map(story.bystanders()[1]);
+  ASSERT_EQ(story.load(reader), 7U);
+  ASSERT_EQ(counters_of(story, reader.machine().id()).copies_reclaimed, 1U);
+  ASSERT_TRUE(story.store(writer, 8));
+  EXPECT_EQ(story.load(reader), 8U);
+}
+
+TEST(Restart, OwnerThatComesBackToReadAndDiesTakesNoPageWithIt) {
+  JobStory story;
+  const NodeId owner = writer_of(story, 7).machine().id();
+  story.rejoin_a_keeper();
+  ASSERT_EQ(story.read(owner), 7U);
+  story.destroy(owner);
+  EXPECT_EQ(story.read(story.outside(), 10s), 7U);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
