@@ -94,7 +94,7 @@ void LockTables::handle(Table& table, Peer from, const msg::LockRequest& request
 
   if (holds) {
     table.changed = true;
-    table.sections.ended(request.name, request.changed);
+    table.sections.ended(request.name, request.section);
     // A waiter that gave up never learnt of a death, so the next one must.
     if (request.kind == Ask::abandon || (request.kind == Ask::cancel && holder->second.after_death)) {
       holder->second = {.after_death = true};
@@ -130,6 +130,16 @@ bool LockTables::find_room(Table& table, ShardId shard, const Tenancy& tenancy, 
   return true;
 }
 
+void LockTables::announce(const Table& table, LockName name, const std::vector<Waiter>& line) {
+  const std::vector<msg::Moved> pages = table.sections.likely(name);
+  if (pages.empty()) return;
+  const bool followed = line.size() > 1 && table.sections.brisk(name);
+  links_.send(line[0].peer, msg::Upcoming{.ticket = line[0].ticket, .pages = pages, .followed = followed});
+  if (!followed) return;
+  links_.send(line[1].peer, msg::Upcoming{.ticket = line[1].ticket, .pages = pages, .early = true});
+  if (line.size() > 2) links_.post(line[2].peer.node, msg::Next{});
+}
+
 void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& tenancy) {
   for (auto entry = table.lines.begin(); entry != table.lines.end();) {
     auto& [name, line] = *entry;
@@ -140,8 +150,7 @@ void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& ten
     if (!line.empty() && (known ? dead : find_room(table, shard, tenancy, name.space))) {
       if (dead) ++context_.counters.locks_broken;
       tell_holder(table, name, table.holders[name.id] = {line.front().peer, line.front().ticket, dead, true});
-      if (auto pages = table.sections.likely(name); !pages.empty())
-        links_.send(line.front().peer, msg::Upcoming{line.front().ticket, std::move(pages)});
+      announce(table, name, line);
       line.erase(line.begin());
       table.changed = true;
     }

@@ -70,6 +70,8 @@ class LockTables final : public Occupant {
   void set_unsaved(PageId page, Table& table, bool unsaved);
   void answer(Table& table);
   void handle(Table& table, Peer from, const msg::LockRequest& request);
+  /// Tells the first in line, who is getting the lock, and those behind it which pages they will need.
+  void announce(const Table& table, LockName name, const std::vector<Waiter>& line);
   void promote_waiters(Table& table, ShardId shard, const Tenancy& tenancy);
   [[nodiscard]] bool is_dead(const Table& table, ShardId shard, const Tenancy& tenancy,
                              const Holder& holder) const;

@@ -30,7 +30,7 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
   if (!std::exchange(ticket.sent, true)) {
     links_.send(tenancy->view.steward,
                 msg::LockRequest{tenancy->view.generation, ticket.ask, ticket.name, number,
-                                 context_.now - ticket.asked_at, std::exchange(ticket.changed, {})});
+                                 context_.now - ticket.asked_at, std::exchange(ticket.section, {})});
   }
   if (ticket.ask != Ask::acquire || !ticket.confirmed || !tenancies_.leased(shard_of(ticket))) return;
   INVARIANT(ticket.call && tenancy->writer,
@@ -43,11 +43,11 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
 }
 
 bool Locks::release(ProcessId process, CallId call, const call::Unlock& unlock,
-                    std::vector<msg::Moved> changed) {
+                    SectionReport section) {
   for (auto& [number, ticket] : tickets_) {
     if (ticket.process != process || ticket.name != unlock.name || ticket.ask != Ask::reclaim) continue;
     ticket.call = call;
-    ticket.changed = std::move(changed);
+    ticket.section = std::move(section);
     ask(number, ticket, unlock.unused ? Ask::cancel : Ask::release);
     return true;
   }
@@ -154,7 +154,7 @@ void Locks::on(Peer /*from*/, const msg::LockReply& reply) {
 void Locks::on(Peer /*from*/, const msg::Upcoming& upcoming) {
   const auto entry = tickets_.find(upcoming.ticket);
   if (entry != tickets_.end() && entry->second.ask == Ask::acquire)
-    users_.lock_coming(entry->second.process, upcoming.pages);
+    users_.lock_coming(entry->second.process, upcoming);
 }
 
 void Locks::resume(ShardId shard) {

@@ -15,7 +15,7 @@ class LockUsers {
   /// `by_restore`: a restore freed it, as it frees all locks.
   virtual void lock_lost(ProcessId process, LockName name, bool by_restore) = 0;
   /// The process is about to get a lock under which these pages are usually written.
-  virtual void lock_coming(ProcessId process, const std::vector<msg::Moved>& pages) = 0;
+  virtual void lock_coming(ProcessId process, const msg::Upcoming& upcoming) = 0;
   /// A lock that was in doubt is good again.
   virtual void lock_reclaimed() = 0;
 };
@@ -27,7 +27,7 @@ class Locks final : public Occupant {
 
   void acquire(ProcessId process, CallId call, LockName name);
   /// False if the process does not hold it.
-  bool release(ProcessId process, CallId call, const call::Unlock& unlock, std::vector<msg::Moved> changed);
+  bool release(ProcessId process, CallId call, const call::Unlock& unlock, SectionReport section);
   /// Takes a waiter out of its line. True if it had been sent there.
   bool cancel(CallId call);
   /// The process is dead or fenced.
@@ -66,7 +66,7 @@ class Locks final : public Occupant {
     bool after_death = false;
     std::uint32_t rewind = 0;  ///< The shard's last restore when it was granted.
     Time good_until{};
-    std::vector<msg::Moved> changed;  ///< For the release to tell.
+    SectionReport section;  ///< For the release to tell.
   };
 
   [[nodiscard]] ShardId shard_of(const Ticket& ticket) const;

@@ -7,6 +7,7 @@
 
 #include "calls/inquiries.h"
 #include "calls/locks.h"
+#include "calls/section_pages.h"
 #include "calls/stocktaking.h"
 #include "checkpoint/checkpoints.h"
 #include "checkpoint/recollection.h"
@@ -56,7 +57,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   bool fault_refused(ProcessId process, PageId page) override;
   void stores_lost(ShardId shard) override;
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
-  void lock_coming(ProcessId process, const std::vector<msg::Moved>& pages) override;
+  void lock_coming(ProcessId process, const msg::Upcoming& upcoming) override;
   void lock_reclaimed() override;
   [[nodiscard]] CallId make(Call call, std::optional<Answer>& answer) override;
   void forget_locks(std::optional<ProcessId> alone) override;
@@ -75,7 +76,6 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
     bool gone = false;
 
     boost::container::flat_set<CallId> operations;  ///< Handed to their pages and not ended.
-    boost::container::flat_set<PageId> section;     ///< Written under a lock, since the last unlock.
     std::uint64_t saved_mark = 0;                   ///< Once it is gone, its locks wait for this.
   };
   struct Pending {
@@ -95,8 +95,6 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Outcome withdraw(CallId id, Pending& pending);
   void fence(ProcessId id, Process& process, std::string_view reason);
   void retire(ProcessId id, Process& process);
-  void note_stores(Process& process);
-  [[nodiscard]] std::vector<msg::Moved> end_section(Process& process);
   void reach_barrier(CallId id, const Process& process, call::Barrier barrier);
   void reach_checkpoint(CallId id, ProcessId caller, const Purpose& purpose);
   /// For a rank that has entered a collective call, once it may go on.
@@ -118,6 +116,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Recollection& recollection_;
   std::map<ProcessId, Process> processes_{{the_node, {}}};
   Attendance attendance_;
+  SectionPages sections_{context_, coherence_};
   boost::unordered_flat_map<CallId, std::unique_ptr<Pending>> calls_;
   std::vector<CallId> blocked_;
   std::vector<ProcessId> retiring_;

@@ -24,6 +24,8 @@ struct Unmaps {
   std::atomic<bool> wanted;
   /// The process has gone to its meeting first, and is now unmapping what it was asked to before.
   std::atomic<bool> under_way;
+  /// Its next unlock is such a moment too. The process clears this.
+  std::atomic<bool> at_unlock;
   std::atomic<std::uint64_t> asked;
   /// The process has unmapped the runs before this one, each at some time after it was asked.
   std::atomic<std::uint64_t> done;

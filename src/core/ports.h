@@ -71,6 +71,8 @@ class Memory {
   virtual void free_aside(std::span<const PageId> pages) = 0;
   /// Advice: the process reads these pages, and they will be discarded when it next meets other ranks.
   virtual void expect_discard(ProcessId /*process*/, std::span<const PageId> /*pages*/) {}
+  /// Advice: these pages will be discarded when the process next unlocks.
+  virtual void expect_handoff(ProcessId /*process*/, std::span<const PageId> /*pages*/) {}
   /// Advice: the process is still letting go of such pages, so their discard will soon cost less.
   [[nodiscard]] virtual bool letting_go(ProcessId /*process*/) { return false; }
   /// Changes a held page that is not writable. Loads may race with this, so aligned words change whole.

@@ -44,7 +44,7 @@ void PageTables::punched(PageRun run) {
   }
 }
 
-void PageTables::ask_to_unmap(Processes process, std::span<const PageId> pages) {
+void PageTables::ask_to_unmap(Processes process, std::span<const PageId> pages, bool at_unlock) {
   const auto asked = std::ranges::find(asked_, process, &Asked::process);
   if (asked == asked_.end()) return;
   ++clock_;
@@ -58,6 +58,7 @@ void PageTables::ask_to_unmap(Processes process, std::span<const PageId> pages) 
     asked->open.push_back({run, clock_});
   }
   asked->unmaps->asked.store(asked->count, std::memory_order_release);
+  if (at_unlock) asked->unmaps->at_unlock = true;
 }
 
 void PageTables::catch_up() {

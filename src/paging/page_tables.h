@@ -27,7 +27,7 @@ class PageTables {
   /// The pages are out of the file, and so of every page table.
   void punched(PageRun run);
   /// The pages are sorted. From now on the process counts among their users.
-  void ask_to_unmap(Processes process, std::span<const PageId> pages);
+  void ask_to_unmap(Processes process, std::span<const PageId> pages, bool at_unlock = false);
   /// Takes note of what processes have unmapped.
   void catch_up();
 

@@ -14,14 +14,17 @@ class Sections {
   /// A section that writes more than this is not helped.
   static constexpr std::size_t most_pages = 8;
 
-  void ended(LockName lock, const std::vector<msg::Moved>& changed);
+  void ended(LockName lock, const SectionReport& section);
   /// The pages that each of the last two sections wrote, or the only one so far.
   [[nodiscard]] std::vector<msg::Moved> likely(LockName lock) const;
+  /// The last two sections were brief, so the next but one can queue for the pages already.
+  [[nodiscard]] bool brisk(LockName lock) const;
 
  private:
   struct Trail {
     std::vector<PageId> last;
     std::vector<msg::Moved> likely;
+    int brief_in_a_row = 0;
   };
 
   std::map<LockName, Trail> trails_;

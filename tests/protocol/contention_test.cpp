@@ -51,6 +51,22 @@ TEST_F(Crowd, WritersGoRoundInTurnAndTheirRequestsDoNotChaseThePage) {
   EXPECT_LE(sum(&Counters::hops) - hops, 5 * crowd);
 }
 
+TEST_F(Crowd, GrantsCarryOnlyTheFrontOfTheLine) {
+  std::size_t longest_queue = 0;
+  std::set<std::pair<NodeId, NodeId>> askings;
+  story.lose([&](NodeId /*from*/, NodeId /*to*/, const Batch& batch) {
+    for (const Message& message : batch.numbered) {
+      if (const auto* grant = std::get_if<msg::Grant>(&message))
+        longest_queue = std::max(longest_queue, grant->queue.size());
+      if (std::holds_alternative<msg::Request>(message)) askings.emplace(batch.from.node, batch.to.node);
+    }
+    return false;
+  });
+  EXPECT_EQ(next_turns(5 * crowd).size(), crowd);
+  EXPECT_LE(longest_queue, Settings{}.line_lead);
+  EXPECT_EQ(askings.size(), crowd) << "each writer should wait at the same node in every round";
+}
+
 TEST_F(Crowd, APageWaitsForItsWokenThreadHoweverFarThatIsFromRunning) {
   EXPECT_EQ(next_turns(crowd).size(), crowd);
   for (const char* thread : {"a running thread", "an imminent thread", "a thread without a processor"}) {
@@ -139,6 +155,71 @@ TEST_F(LockedPages, ComeToTheNextHolderWithTheLock) {
 TEST_F(LockedPages, StayWhereTheyAreIfEachSectionWritesOthers) {
   for (const std::uint64_t page : {1, 9}) section(PageId{page});
   for (const std::uint64_t page : {4, 14, 6, 11}) EXPECT_EQ(section(PageId{page}), 0U);
+}
+
+struct Queue {
+  Duration section{};
+  std::uint64_t sections = 0;
+  std::uint64_t early_hints = 0;
+};
+
+Task lock_and_store_twice(Process& process, Queue& queue) {
+  for (;;) {
+    co_await process.call(call::Lock{lock});
+    for (std::uint64_t half = 1; half <= 2; ++half) {
+      co_await process.touch(Story::word.page, Access::write);
+      process.store(Story::word, 2 * queue.sections + half);
+      co_await process.sleep(queue.section / 2);
+    }
+    ++queue.sections;
+    co_await process.call(call::Unlock{lock});
+  }
+}
+
+class ContendedLock : public testing::Test {
+ protected:
+  ContendedLock() {
+    for (Machine& machine : story.cluster().machines()) machine.disk().latency = 20us;
+    story.lose([this](NodeId /*from*/, NodeId /*to*/, const Batch& batch) {
+      queue.early_hints += std::ranges::count_if(batch.numbered, [](const Message& message) {
+        return std::holds_alternative<msg::Upcoming>(message) && std::get<msg::Upcoming>(message).early;
+      });
+      return false;
+    });
+    for (const NodeId node : story.bystanders()) {
+      Process& process = story.map(node);
+      process.start_thread(lock_and_store_twice(process, queue));
+    }
+  }
+
+  /// How often the page moves in forty sections of that length, once they have settled.
+  std::uint64_t handoffs_with(Duration section) {
+    const auto handoffs_after = [this](std::uint64_t sections) {
+      queue.sections = queue.early_hints = 0;
+      EXPECT_TRUE(story.wait_until([&] { return queue.sections == sections; }, Story::bound));
+      std::uint64_t total = 0;
+      for (const Machine& machine : story.cluster().machines()) total += machine.engine().counters().handoffs;
+      return total;
+    };
+    queue.section = section;
+    const std::uint64_t before = handoffs_after(20);
+    return handoffs_after(40) - before;
+  }
+
+  Queue queue;
+  Story story{6 + keeper_count};
+};
+
+TEST_F(ContendedLock, TheNextHolderQueuesForThePageWithoutTakingItFromTheSection) {
+  // Now and then the page outruns the word of the lock, and goes back and forth.
+  EXPECT_LE(handoffs_with(400us), 44U);
+  EXPECT_EQ(queue.early_hints, 40U);
+}
+
+TEST_F(ContendedLock, NobodyAsksEarlyOnceSectionsGrowLong) {
+  handoffs_with(400us);
+  EXPECT_EQ(handoffs_with(20ms), 40U);
+  EXPECT_EQ(queue.early_hints, 0U);
 }
 
 }  // namespace

@@ -6,7 +6,15 @@
 #include "core/layout.h"
 #include "core/messages/pages.h"
 
-namespace fdsm::msg {
+namespace fdsm {
+
+/// What a holder did under its lock. Only a hint.
+struct SectionReport {
+  std::vector<msg::Moved> changed;  ///< The pages that it wrote.
+  bool brief = false;               ///< It could have kept them from the next holder throughout.
+};
+
+namespace msg {
 
 struct LockRequest {
   enum class Kind : std::uint8_t { acquire, reclaim, release, cancel, abandon };
@@ -15,13 +23,15 @@ struct LockRequest {
   LockName name;
   std::uint64_t ticket = 0;
   Duration waited{};           ///< Keeps a waiter's place in line across a reset.
-  std::vector<Moved> changed;  ///< With a release: the pages that the section wrote. Only a hint.
+  SectionReport section;  ///< With a release.
 };
 
 /// The receiver is about to get the lock, and will probably write these pages. Only a hint.
 struct Upcoming {
   std::uint64_t ticket = 0;
   std::vector<Moved> pages;
+  bool early = false;     ///< Another has only just got it, and keeps the pages until it unlocks.
+  bool followed = false;  ///< The receiver is that other.
 };
 
 struct LockReply {
@@ -34,4 +44,5 @@ struct LockReply {
 
 using Locks = boost::mp11::mp_list<LockRequest, Upcoming, LockReply>;
 
-}  // namespace fdsm::msg
+}  // namespace msg
+}  // namespace fdsm
