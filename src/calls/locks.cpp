@@ -42,8 +42,7 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
   users_.finish(call, {ticket.after_death ? Outcome::holder_died : Outcome::ok});
 }
 
-bool Locks::release(ProcessId process, CallId call, const call::Unlock& unlock,
-                    SectionReport section) {
+bool Locks::release(ProcessId process, CallId call, const call::Unlock& unlock, SectionReport section) {
   for (auto& [number, ticket] : tickets_) {
     if (ticket.process != process || ticket.name != unlock.name || ticket.ask != Ask::reclaim) continue;
     ticket.call = call;

@@ -16,7 +16,8 @@ constexpr Duration lock_lag = std::chrono::microseconds{300};
 void SectionPages::begin(ProcessId process, const msg::Upcoming& upcoming) {
   Section& section = sections_[process];
   let_go(section);
-  section.brief_until = context_.now + std::min(brief_section + 2 * context_.round_trip, context_.lease_over(25));
+  section.brief_until =
+      context_.now + std::min(brief_section + 2 * context_.round_trip, context_.lease_over(25));
   section.early = upcoming.early;
   if (!upcoming.followed && !upcoming.early) return;
   for (const msg::Moved& place : upcoming.pages) {

@@ -137,7 +137,8 @@ std::optional<std::uint64_t> NodeLink::peek(PageId page, std::size_t offset) con
 void NodeLink::about_to_make(const Call& call) {
   const auto* barrier = std::get_if<call::Barrier>(&call);
   if (barrier != nullptr && barrier->purpose.kind < Purpose::Kind::checkpoint) about_to_meet();
-  if (std::holds_alternative<call::Unlock>(call) && !inherited() && channel().unmaps.at_unlock.exchange(false))
+  if (std::holds_alternative<call::Unlock>(call) && !inherited() &&
+      channel().unmaps.at_unlock.exchange(false))
     about_to_meet();
 }
 

@@ -127,8 +127,7 @@ std::vector<Peer> Router::note_handoff(Page& page, const msg::Request& first) {
   if (std::ranges::any_of(queue, [](const msg::Request& one) { return one.urge.guess; })) return {};
   const std::size_t lead = context_.settings.line_lead;
   const auto writers = std::ranges::count(queue, msg::Request::Kind::own, &msg::Request::kind);
-  const bool lined = std::cmp_greater(writers, 2 * lead) || first.in_line ||
-                     std::ranges::any_of(queue, &msg::Request::in_line);
+  const bool lined = first.in_line || std::cmp_greater(writers, before.empty() ? 2 * lead : 0);
   // If a few writers go round within the lead, the queue is short anyway.
   const bool crowd = lined && std::ranges::count(before, context_.self) == 0;
   const Peer ahead = crowd && before.size() == lead ? before.front() : Peer{};

@@ -22,7 +22,7 @@ struct LockRequest {
   Kind kind = Kind::acquire;
   LockName name;
   std::uint64_t ticket = 0;
-  Duration waited{};           ///< Keeps a waiter's place in line across a reset.
+  Duration waited{};      ///< Keeps a waiter's place in line across a reset.
   SectionReport section;  ///< With a release.
 };
 
