@@ -6,6 +6,7 @@
 #include <map>
 
 #include "calls/inquiries.h"
+#include "calls/leftovers.h"
 #include "calls/locks.h"
 #include "calls/section_pages.h"
 #include "calls/stocktaking.h"
@@ -116,6 +117,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Recollection& recollection_;
   std::map<ProcessId, Process> processes_{{the_node, {}}};
   Attendance attendance_;
+  Leftovers leftovers_{context_, coherence_};
   SectionPages sections_{context_, coherence_};
   boost::unordered_flat_map<CallId, std::unique_ptr<Pending>> calls_;
   std::vector<CallId> blocked_;

@@ -181,6 +181,16 @@ void Debts::advance() {
   }
 }
 
+void Debts::write_off(ShardId shard) {
+  if (table_.shard(shard).debts == 0) return;
+  for (auto entry = debts_.begin(); entry != debts_.end();) {
+    const bool dropped =
+        entry->second.state <= State::due && context_.layout.shard_of(entry->second.page) == shard;
+    context_.counters.versions_written_off += dropped ? 1 : 0;
+    entry = dropped ? erase(entry) : std::next(entry);
+  }
+}
+
 bool Debts::forfeit(ShardId shard) {
   if (table_.shard(shard).debts == 0) return false;
   for (auto entry = debts_.begin(); entry != debts_.end();)

@@ -47,6 +47,8 @@ class Debts {
   [[nodiscard]] std::size_t size() const { return debts_.size(); }
   /// True if any was unpaid.
   bool forfeit(ShardId shard);
+  /// Drops those that are not being saved.
+  void write_off(ShardId shard);
 
  private:
   enum class State : std::uint8_t { owed, due, paying, covered };

@@ -67,7 +67,7 @@ bool LocalWork::leased_as_writer(const Page& page) {
 }
 
 bool LocalWork::may_open(const Page& page) {
-  return leased_as_writer(page) && !frames_.crowded() && !block_is_closed(page);
+  return leased_as_writer(page) && !frames_.crowded() && !frames_.abandoned() && !block_is_closed(page);
 }
 
 bool LocalWork::may_store(Page& page) {
@@ -77,7 +77,7 @@ bool LocalWork::may_store(Page& page) {
     return false;
   }
   const bool crowded = page.dirty == 0 && frames_.crowded();
-  if (!crowded && !block_is_closed(page)) return true;
+  if (!crowded && !frames_.abandoned() && !block_is_closed(page)) return true;
   was_crowded_ = was_crowded_ || crowded;
   stall(page);
   return false;

@@ -5,65 +5,66 @@
 namespace fdsm {
 
 /// What a node has done since it started, each with the line that explains it to users.
-#define FDSM_COUNTERS(X)                                                                      \
-  X(demand_faults, "Faults for which a thread waited on another node")                        \
-  X(local_faults, "Faults that needed no other node")                                         \
-  X(pages_fetched, "Copies and grants received")                                              \
-  X(upgrades, "Owned pages made writable after invalidating other nodes")                     \
-  X(prefetches, "Pages asked for ahead of use")                                               \
-  X(wait_ns, "Nanoseconds from faults to their pages, summed")                                \
-  X(requests, "Requests of this node that were answered")                                     \
-  X(hops, "Hops that those requests took, summed")                                            \
-  X(most_hops, "The most hops that one took")                                                 \
-  X(handoffs, "Pages granted to other nodes")                                                 \
-  X(copies_served, "Copies sent as the owner")                                                \
-  X(reads_in_passing, "Explicit reads answered by an owner without a copy")                   \
-  X(bundles_combined, "Bundles of operations sent on as a delegate")                          \
-  X(copies_relayed, "Copies sent on an owner's behalf")                                       \
-  X(copies_reclaimed, "Copies that outlasted a reset")                                        \
-  X(pages_regained, "Pages owned again after a reset, with the bytes that were here")         \
-  X(grants_without_bytes, "Pages granted to nodes that had their bytes")                      \
-  X(invalidations, "Invalidations sent")                                                      \
-  X(operations_shipped, "Writes and atomics sent to an owner")                                \
-  X(operations_repeated, "Bundles answered from a receipt after a reset")                     \
-  X(versions_lent, "Page versions let out before they were saved")                            \
-  X(writers_seated, "Resets begun to give an empty shard's first writer a seat")              \
-  X(debts_excused, "Versions that a checkpoint skipped for another node's later one")         \
-  X(saves, "Page versions saved")                                                             \
-  X(saves_hedged, "Saves also sent to the other keepers")                                     \
-  X(saves_kept, "Page versions stored as a keeper")                                           \
-  X(saves_refused, "Saves refused from a fenced generation")                                  \
-  X(pages_loaded, "Pages read back from keepers")                                             \
-  X(pages_mended, "Versions copied to restore three copies")                                  \
-  X(pages_dropped, "Pages dropped to stay within the memory limit")                           \
-  X(resets, "Resets completed as the steward")                                                \
-  X(cold_resets, "Those of them that needed all five keepers")                                \
-  X(replacements, "Those of them that replaced a keeper")                                     \
-  X(joint_resets, "Those of them that took up a replacement cut short")                       \
-  X(recalls, "Tenancies given up for a reset")                                                \
-  X(lapses, "Leases that ran out")                                                            \
-  X(evictions, "Silent readers dropped from copy sets")                                       \
-  X(writers_barred, "Registrations put off from nodes that keep causing resets")              \
-  X(fences, "Processes fenced")                                                               \
-  X(locks_broken, "Locks taken from dead holders")                                            \
-  X(barriers, "Barriers passed")                                                              \
-  X(messages_sent, "Messages to other nodes")                                                 \
-  X(batches_sent, "Batches to other nodes")                                                   \
-  X(heartbeats_sent, "Those of them that carried no message")                                 \
-  X(heartbeats_enclosed, "Heartbeats that went inside a batch to another node")               \
-  X(messages_enclosed, "Messages that went so")                                               \
-  X(deputies_asked, "Questions to the deputies of nodes that were missed")                    \
-  X(deputies_unheard, "Peers now whose deputies have never answered, as when UDP is blocked") \
-  X(nodes_vouched_for, "Answers that a missed node was only held up")                         \
-  X(races, "Times that several ways to a node were tried at once")                            \
-  X(batches_relayed, "Batches passed on between nodes that cannot reach each other")          \
-  X(messages_resent, "Messages sent again for want of an acknowledgement")                    \
-  X(messages_refused, "Messages that were late or made no sense")                             \
-  X(resident_pages, "Pages in memory now")                                                    \
-  X(dirty_pages, "Pages with unsaved stores now")                                             \
-  X(debts, "Versions that this node has yet to save now")                                     \
-  X(snapshots, "Pages kept now as they were at the last checkpoint")                          \
-  X(lost_pages_refused, "Requests refused for pages that were lost with an attempt")          \
+#define FDSM_COUNTERS(X)                                                                           \
+  X(demand_faults, "Faults for which a thread waited on another node")                             \
+  X(local_faults, "Faults that needed no other node")                                              \
+  X(pages_fetched, "Copies and grants received")                                                   \
+  X(upgrades, "Owned pages made writable after invalidating other nodes")                          \
+  X(prefetches, "Pages asked for ahead of use")                                                    \
+  X(wait_ns, "Nanoseconds from faults to their pages, summed")                                     \
+  X(requests, "Requests of this node that were answered")                                          \
+  X(hops, "Hops that those requests took, summed")                                                 \
+  X(most_hops, "The most hops that one took")                                                      \
+  X(handoffs, "Pages granted to other nodes")                                                      \
+  X(copies_served, "Copies sent as the owner")                                                     \
+  X(reads_in_passing, "Explicit reads answered by an owner without a copy")                        \
+  X(bundles_combined, "Bundles of operations sent on as a delegate")                               \
+  X(copies_relayed, "Copies sent on an owner's behalf")                                            \
+  X(copies_reclaimed, "Copies that outlasted a reset")                                             \
+  X(pages_regained, "Pages owned again after a reset, with the bytes that were here")              \
+  X(grants_without_bytes, "Pages granted to nodes that had their bytes")                           \
+  X(invalidations, "Invalidations sent")                                                           \
+  X(operations_shipped, "Writes and atomics sent to an owner")                                     \
+  X(operations_repeated, "Bundles answered from a receipt after a reset")                          \
+  X(versions_lent, "Page versions let out before they were saved")                                 \
+  X(writers_seated, "Resets begun to give an empty shard's first writer a seat")                   \
+  X(debts_excused, "Versions that a checkpoint skipped for another node's later one")              \
+  X(versions_written_off, "Dirty pages and debts of an ended attempt that a restore left unsaved") \
+  X(saves, "Page versions saved")                                                                  \
+  X(saves_hedged, "Saves also sent to the other keepers")                                          \
+  X(saves_kept, "Page versions stored as a keeper")                                                \
+  X(saves_refused, "Saves refused from a fenced generation")                                       \
+  X(pages_loaded, "Pages read back from keepers")                                                  \
+  X(pages_mended, "Versions copied to restore three copies")                                       \
+  X(pages_dropped, "Pages dropped to stay within the memory limit")                                \
+  X(resets, "Resets completed as the steward")                                                     \
+  X(cold_resets, "Those of them that needed all five keepers")                                     \
+  X(replacements, "Those of them that replaced a keeper")                                          \
+  X(joint_resets, "Those of them that took up a replacement cut short")                            \
+  X(recalls, "Tenancies given up for a reset")                                                     \
+  X(lapses, "Leases that ran out")                                                                 \
+  X(evictions, "Silent readers dropped from copy sets")                                            \
+  X(writers_barred, "Registrations put off from nodes that keep causing resets")                   \
+  X(fences, "Processes fenced")                                                                    \
+  X(locks_broken, "Locks taken from dead holders")                                                 \
+  X(barriers, "Barriers passed")                                                                   \
+  X(messages_sent, "Messages to other nodes")                                                      \
+  X(batches_sent, "Batches to other nodes")                                                        \
+  X(heartbeats_sent, "Those of them that carried no message")                                      \
+  X(heartbeats_enclosed, "Heartbeats that went inside a batch to another node")                    \
+  X(messages_enclosed, "Messages that went so")                                                    \
+  X(deputies_asked, "Questions to the deputies of nodes that were missed")                         \
+  X(deputies_unheard, "Peers now whose deputies have never answered, as when UDP is blocked")      \
+  X(nodes_vouched_for, "Answers that a missed node was only held up")                              \
+  X(races, "Times that several ways to a node were tried at once")                                 \
+  X(batches_relayed, "Batches passed on between nodes that cannot reach each other")               \
+  X(messages_resent, "Messages sent again for want of an acknowledgement")                         \
+  X(messages_refused, "Messages that were late or made no sense")                                  \
+  X(resident_pages, "Pages in memory now")                                                         \
+  X(dirty_pages, "Pages with unsaved stores now")                                                  \
+  X(debts, "Versions that this node has yet to save now")                                          \
+  X(snapshots, "Pages kept now as they were at the last checkpoint")                               \
+  X(lost_pages_refused, "Requests refused for pages that were lost with an attempt")               \
   X(tenancies, "Shards in use now")
 
 struct Counters {

@@ -52,7 +52,11 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
     drained = false;
     expects_more = expects_more || !links_.fading(tenant);
     if (remind)
-      links_.post(tenant.node, msg::Vacate{id, kept.served, {tenant, registration.number}, gathers});
+      links_.post(tenant.node, msg::Vacate{id,
+                                           kept.served,
+                                           {tenant, registration.number},
+                                           gathers,
+                                           kept.wanted.number > kept.served.rewind.number});
     if (capped || idle > lease + links_.grace(tenant.node))
       links_.close_session(tenant, registration.session);
   }

@@ -218,6 +218,9 @@ void Tenancies::on(Peer from, const msg::Vacate& vacate) {
   if (tenancy->view.generation < vacate.view.generation) return directory_.learn(vacate.shard, vacate.view);
   if (tenancy->state == State::active) ++context_.counters.recalls;
   tenancy->gatherer = vacate.gathers ? std::optional{from.node} : std::nullopt;
+  if (vacate.restores && !std::exchange(tenancy->restoring, true) && tenancy->state == State::vacating) {
+    for (Occupant* occupant : occupants_) occupant->withdraw(vacate.shard);
+  }
   this->vacate(vacate.shard);
 }
 

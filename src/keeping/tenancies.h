@@ -41,6 +41,7 @@ struct Tenancy {
   std::optional<NodeId> gatherer;  ///< The one keeper to tell of its release.
   bool lapsed = false;
   bool awaited = false;
+  bool restoring = false;  ///< It has been recalled for a restore.
 
   [[nodiscard]] bool bound() const { return state != State::registering; }
 };

@@ -105,6 +105,7 @@ TEST(Overlap, StoresAfterTheEndOfAnAttemptStayOutOfACheckpointThatStillCommits) 
   ASSERT_TRUE(story.store(*story.ranks[1], 2));
   story.host(story.node_of(1)).input().raise_era({.ended = 1});
   story.wait(50ms);
+  ASSERT_EQ(story.outcome(story.map(story.node_of(1)).call(call::Sync{})), Outcome::ok);
   story.lose_nothing();
   story.wait(Story::lease);
   EXPECT_EQ(story.resume(), 1U);

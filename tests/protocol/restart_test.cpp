@@ -13,6 +13,18 @@ std::optional<std::uint64_t> load_at(Story& story, Process& process, Address add
   return mapped ? std::optional{word_of(mapped->bytes, address.word)} : std::nullopt;
 }
 
+std::size_t disks_with(Story& story, Address address, std::uint64_t value) {
+  return story.cluster().witness().disks_with(address,
+                                              [value](std::uint64_t found) { return found == value; });
+}
+
+/// As a launcher does that has lost a rank.
+void end_attempt(JobStory& story) {
+  story.change_record([](job::JobRecord& record) { record.state = job::State::starting; });
+  story.wait(1s);
+  ASSERT_FALSE(story.ranks[0]->alive());
+}
+
 /// The second rank's host is lost, and that rank moves.
 std::optional<std::uint64_t> restart_after_a_loss(JobStory& story) {
   const NodeId survivor = story.node_of(0);
@@ -40,7 +52,7 @@ TEST(Restart, SurvivorGoesBackToTheCheckpointAndFetchesNothing) {
   ASSERT_TRUE(story.store_at(*story.ranks[0], other_word, 2));
   ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
   ASSERT_TRUE(story.store(*story.ranks[0], 3));
-  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Sync{})), Outcome::ok);
+  ASSERT_EQ(story.load(*story.ranks[1]), 3U);
   ASSERT_EQ(restart_after_a_loss(story), 1U);
 
   const Counters before = counters_of(story, survivor);
@@ -103,6 +115,68 @@ TEST(Restart, SnapshotsLastUntilTheNextCheckpointAndStayWithinTheMemoryLimit) {
     const Counters now = counters_of(story, node);
     EXPECT_TRUE(now.snapshots == 0 || now.snapshots + now.resident_pages <= limit);
   }
+}
+
+TEST(Restart, StoresOfTheEndedAttemptAreNeitherSavedNorSeen) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  ASSERT_TRUE(story.store_at(*story.ranks[0], other_word, 1));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  story.lend(2);
+  ASSERT_TRUE(story.store_at(*story.ranks[0], other_word, 2));
+  ASSERT_EQ(story.resume(), 1U);
+  EXPECT_EQ(story.load(*story.ranks[0]), 0U);
+  EXPECT_EQ(load_at(story, *story.ranks[0], other_word), 1U);
+  for (const Address address : {Story::word, other_word}) EXPECT_EQ(disks_with(story, address, 2), 0U);
+}
+
+TEST(Restart, StoresOfTheEndedAttemptAreSavedByAResetThatDoesNotRestore) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  ASSERT_TRUE(story.store(*story.ranks[0], 2));
+  end_attempt(story);
+  story.rejoin_a_keeper();
+  EXPECT_EQ(story.read(story.outside()), 2U);
+}
+
+TEST(Restart, StoresOfTheEndedAttemptAreSavedWhenTheJobFailsOrNothingFollows) {
+  for (const bool fails : {true, false}) {
+    JobStory story;
+    ASSERT_EQ(story.resume(), 0U);
+    ASSERT_TRUE(story.store(*story.ranks[0], 2));
+    end_attempt(story);
+    ASSERT_EQ(disks_with(story, Story::word, 2), 0U);
+    if (fails) story.end_job(job::State::failed);
+    story.wait(fails ? 1s : 60s);
+    EXPECT_GE(disks_with(story, Story::word, 2), quorum);
+  }
+}
+
+TEST(Restart, StoresOfARankThatExitsAreSavedUnlessARestoreFollowsSoon) {
+  for (const bool restarts : {true, false}) {
+    JobStory story;
+    ASSERT_EQ(story.resume(), 0U);
+    ASSERT_TRUE(story.store(*story.ranks[0], 2));
+    story.ranks[0]->kill();
+    story.wait(1s);
+    if (restarts) {
+      ASSERT_EQ(story.resume(), 0U);
+    }
+    story.wait(10s);
+    EXPECT_EQ(disks_with(story, Story::word, 2) > 0, !restarts);
+  }
+}
+
+TEST(Restart, StoreOfTheNextAttemptBeforeItsRestoreIsNotWrittenOff) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  ASSERT_TRUE(story.store(*story.ranks[0], 2));
+  story.ranks = story.start_job({story.node_of(0), story.node_of(1)});
+  story.wait(10ms);
+  ASSERT_TRUE(story.store(*story.ranks[0], 3));
+  ASSERT_EQ(story.all_call(story.ranks, restore()), 0U);
+  EXPECT_EQ(counters_of(story, story.node_of(0)).versions_written_off, 0U);
+  EXPECT_EQ(story.load(*story.ranks[0]), 0U);
 }
 
 TEST(Restart, RankKeepsItsPagesThroughAResetThatEndsNothing) {

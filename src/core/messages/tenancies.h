@@ -45,7 +45,8 @@ struct Vacate {
   ShardId shard{};
   View view;
   Tenant tenant;
-  bool gathers = false;  ///< The sender will tell the other keepers of the release.
+  bool gathers = false;   ///< The sender will tell the other keepers of the release.
+  bool restores = false;  ///< The block is to go back to its checkpoint.
 };
 
 /// The tenant has saved everything and holds nothing. From a writer, it also calls for a reset.
