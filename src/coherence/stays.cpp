@@ -10,6 +10,8 @@ constexpr std::uint8_t most_passes = 200;
 /// The receiver can work on one run of pages while this node sends the next, and no fault waits long behind
 /// them.
 constexpr std::size_t guesses_per_turn = 48;
+constexpr Duration longest_turn = std::chrono::microseconds{400};
+constexpr std::size_t most_put_off = 16384;
 /// A press can overtake its guess and find nothing. The pause doubles.
 constexpr Duration first_press_pause = std::chrono::microseconds{400};
 /// A planned page is mostly on its way, and a press would only interrupt the process that has it.
@@ -42,12 +44,14 @@ void Stays::press(Page& page, const Tenancy& tenancy) {
   const std::uint64_t serial = traffic.owning != 0 ? traffic.owning : traffic.reading;
   if (!traffic.guessing || serial == 0 || !needed(page.demand())) return;
   const Urge urge = advisor_->urge(page.id, true);
+  // Between machines, the answer to the guess is mostly on its way.
+  const Duration answer_time = context_.one_machine() ? Duration{} : 2 * context_.round_trip;
   if (traffic.pressed_at == Time{}) {
     traffic.pressed_at = context_.now;
-    traffic.next_press = context_.now + (urge.guess ? planned_press_delay : Duration{});
+    traffic.next_press = context_.now + answer_time + (urge.guess ? planned_press_delay : Duration{});
   }
   if (context_.now >= traffic.next_press) {
-    traffic.next_press = context_.now + (context_.now - traffic.pressed_at) + first_press_pause;
+    traffic.next_press = context_.now + (context_.now - traffic.pressed_at) + first_press_pause + answer_time;
     router_.start(page, tenancy, {.kind = Kind::press, .serial = serial, .urge = urge});
   }
   table_.wake_at(page, traffic.next_press);
@@ -102,6 +106,24 @@ Time Stays::keep_until(Page& page, msg::Request& request) {
   return advised <= context_.now ? Time{} : std::min(advised, latest(page, request.urge.needed(), waiting));
 }
 
+// Those that find no room wait in a line. If all were woken at each turn, a thousand would take twenty steps
+// each.
+bool Stays::has_room_for(Page& page) {
+  if (std::exchange(turn_, context_.now) != context_.now) {
+    guesses_served_ = 0;
+    for (std::size_t room = guesses_per_turn; room > 1 && !put_off_.empty(); --room, put_off_.pop_front())
+      table_.wake(put_off_.front());
+    if (Page* next = put_off_.empty() ? nullptr : table_.find(put_off_.front()))
+      table_.wake_at(*next, context_.now + Duration{1});
+  }
+  if (++guesses_served_ <= guesses_per_turn) return true;
+  // The page that was to call the next turn may need nothing by then.
+  const auto turns = static_cast<int>(put_off_.size() / guesses_per_turn);
+  table_.wake_at(page, context_.now + Duration{1} + turns * longest_turn);
+  if (put_off_.size() < most_put_off) put_off_.push_back(page.id);
+  return false;
+}
+
 // Advice may say when the page leaves, but not to whom: requests that are needed keep their order.
 bool Stays::admit(Page& page) {
   auto& queue = page.traffic().queue;
@@ -126,8 +148,7 @@ bool Stays::admit(Page& page) {
     chosen = needed;
   } else if (!chosen->urge.awaited && chosen->from.peer != context_.self &&
              page.traffic().admitted_at != context_.now) {
-    if (std::exchange(turn_, context_.now) != context_.now) guesses_served_ = 0;
-    if (++guesses_served_ > guesses_per_turn) return table_.wake_at(page, context_.now + Duration{1}), false;
+    if (!has_room_for(page)) return false;
     page.traffic().admitted_at = context_.now;
   }
   for (auto passed = queue.begin(); passed != chosen; ++passed)

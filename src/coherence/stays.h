@@ -2,6 +2,8 @@
 // longest, so a node presses its guess once a program needs the page.
 #pragma once
 
+#include <deque>
+
 #include "coherence/advice.h"
 #include "coherence/router.h"
 
@@ -33,6 +35,8 @@ class Stays {
   /// The same for the place that this node's own programs have in the queue.
   [[nodiscard]] Time keep_shut_until(Page& page, Urge& urge);
   [[nodiscard]] Time latest(Page& page, bool needed, std::size_t waiting) const;
+  /// For a guess in this turn. If not, the page is woken in a later one.
+  [[nodiscard]] bool has_room_for(Page& page);
 
   Context& context_;
   PageTable& table_;
@@ -40,6 +44,7 @@ class Stays {
   Advisor* advisor_ = nullptr;
   Time turn_{};
   std::size_t guesses_served_ = 0;  ///< In that turn.
+  std::deque<PageId> put_off_;
 };
 
 }  // namespace fdsm
