@@ -107,13 +107,14 @@ def thaw(trial: Trial) -> None:
     sleeper, *victims = cluster.members
     with Crowd(trial.recorders, REST_US, timeouts=False):
         for victim in victims:
+            trial.wait_leases(1)  # The sleeper's calls from the last window must not span the freeze.
             with frozen(cluster.running[sleeper]):
                 trial.wait_leases(3)
             trial.faults.counts["freeze"] += 1
             trial.wait_leases(0.4)  # The clients that it has fenced are started again.
             with stopwatch.window(f"crash of node {victim} after a thaw", victim):
                 mend = trial.faults.strike(trial.faults.crash, victim)
-                trial.wait_leases(3)
+                trial.wait_leases(4)
                 mend()
     stopwatch.judge()
 
