@@ -3,7 +3,7 @@
 **The problem.** An idle node with a 64 GB block should take 25 MB, and a busy one its pages plus 10% and 50 MB, under the user's limit. All
 figures were measured, as the node's anonymous and file pages plus all of its shared files.
 
-| `fdsm bench` | at 681220a | now | beyond its pages and 10%; the target is 50 |
+| `fdsm bench` | at 681220a | at 692ce8b | beyond its pages and 10%; the target is 50 |
 | --- | --- | --- | --- |
 | `idle`: 5 nodes, 64 GB | 21 MB | 22.5 MB | |
 | `sweep`: a block ten times the limit of 67 MB | 167 MB | 115 MB | 41 MB |
@@ -38,6 +38,25 @@ often half empty.
 
 Two things that were not the index gave as much again. Streams held megabytes for batches of 256 pages (10 MB with many peers). And the store's thread had a heap of its
 own, where the pages that it had read left 8 MB free that the node could not use.
+
+## What parcels cost
+
+At 9c3d9d4 a node took 7 to 11 MB more than at 692ce8b. A sampling profile of the live heap, at its peak and by call site, found all of it in bytes on their way. The heap is never
+given back, so a burst sets a node's size for good. Each row adds to those above it; two or three runs each, on 16 cores beside other work.
+
+| MB | `sweep`; the bound is 123.8 | `tidewater -n 64 --rank-size 16M`, beyond its pages and 10%; the target is 50 | `idle`; the target is 25 |
+| --- | --- | --- | --- |
+| 9c3d9d4 | 131 to 133 | 63.4 to 66.4 | 25.3 |
+| **A batch has at most 192 KB.** It had up to 48 messages, and a parcel is one message, so the buffers for its frame, its packed form and its ciphertext grew to 4 MB each, and were kept. The log's queue of lines is shorter too | 126 | 54.8 to 58.9 | 24.4 to 24.6 |
+| **The window of saves counts packed bytes too**, on one machine. A page is in memory about six times until it is saved, and noise is two thirds larger than the ocean's pages | 124 to 126 | 48.4 to 50.5 | |
+| A keeper reads 256 versions at a time, not 2,048, and the heap has the other half of the log's huge page | **121.8 to 124.0** | **46.6 to 48.6** | **21.9 to 24.6** |
+
+The heap grows by huge pages, so `sweep` lands on one side of its bound or the other. The ocean's 16 steps on 16 ranks took 5.9 and 5.6 s before the last two rows, and 5.8 and 6.2 after, which is within the noise.
+
+| set aside | why |
+| --- | --- |
+| A window of 448 pages for all data | The same memory, but it narrows the ocean's too: 5.3, 5.5 and 5.2 s against 5.1, 5.1 and 5.3 |
+| `malloc_trim` after a burst | It does not lower the peak, and would split the huge pages that gain a busy node 10%. Not built |
 
 ## Pages that have left
 

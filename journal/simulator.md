@@ -139,10 +139,10 @@ Seeds 3000001 to 3800000 ran at f1019e7. That is 800,000 of an intended million,
 | --- | --- | --- | --- |
 | **A rank read bytes older than another rank's store** | 1: 3465833 | The store went to a page that an outsider had left writable, before any keeper knew of the attempt. The node was cut off, so the store was lost and the attempt went on | Fixed at c7618cc; see below |
 | A checkpoint or restore outside a job was refused | 32, such as 3008753 and 3133996 | The check was wrong. A dead launcher's change of the job record landed after the next operator had read it, so a job was running | The check demands that a later attempt is active. All 32 pass with that alone |
-| A process was fenced in calm weather | 5, such as 3243369 | It had exited under 2 ms before, and the job was closed before its node heard of that | Harmless. The check is unchanged |
-| A job stalled in calm weather for 0.18 to 0.20 s | 3: 3299131, 3416856, 3725337 | Random advice kept page after page for the 50 ms that advice may, and the ranks' waits added up | Not changed |
-| A job on 57 hosts stalled for 0.18 s | 1: 3473057 | One node kept one page for 0.17 s under random advice, although others pressed for it. The cause was not found | Open |
-| A read on 63 hosts stalled for 0.27 s | 1: 3637674 | Reordered batches left a gap in a channel until the next heartbeat, probably because complaints are rationed | Open |
+| A process was fenced in calm weather | 5, such as 3243369 | It had exited under 2 ms before, and the job was closed before its node heard of that | Harmless. The check now says so; see below |
+| A job stalled in calm weather for 0.18 to 0.20 s | 3: 3299131, 3416856, 3725337 | Random advice kept page after page for the 50 ms that advice may, and the ranks' waits added up | The check allows for them; see below |
+| A job on 57 hosts stalled for 0.18 s | 1: 3473057 | A gap in a channel, as in the next row. The requests were held up behind it, so the presses found nothing at the owner | Fixed; see below |
+| A read on 63 hosts stalled for 0.27 s | 1: 3637674 | Reordered batches left a gap in a channel until the next heartbeat, because complaints are rationed | Fixed; see below |
 
 The first seed stored a microsecond before its node's turn, which a real rank cannot do, and a simulated one now waits as a real one does. But the gap was real:
 a join only asked for the writable pages to be protected, and one that was held for a thread stayed writable. A scenario shows that without the fix. The seed itself
@@ -152,9 +152,32 @@ At e70f565, with these changes, seeds 3800001 to 3830000 had one failure, 380929
 
 Of seeds 1 to 600 at f1019e7 with `--hosts 48 --weather one-failure --load clients`, two missed a bound, both with a lease of 0.4 s. In 566 an owner evicted a dead
 reader, served its old request, and handed it on in the copy set, so the next owner waited again. Grants now leave such readers out. In 333 a lock's long
-queue took 1.083 s against 1.067 s while one disk was slow; the cause was not found.
+queue took 1.083 s against 1.067 s while one disk was slow.
 
 Two seeds of an earlier build had a cut-off node spin. That build's prefetcher looked at a process every 200 us without end, which 3e85af6 stopped. None of the 830,000 spun.
+
+## The last open seeds, and a million more
+
+Seeds 4000001 to 5000000 ran at 9c3d9d4, and broke no safety check. 19 failed otherwise, with the same three causes as above.
+
+| failure | seeds | cause | now |
+| --- | --- | --- | --- |
+| **A calm stall of up to 0.27 s** | 4504894; earlier 3473057 and 3637674 | A receiver holds 16 batches that come early, drops the rest, and complains. A complaint within 20 ms of the last was dropped, so the second gap stayed until a heartbeat | It is put off to the next tick. `TwoLinks.GapThatOpensJustAfterAnother*` |
+| A fence in calm weather | 9, such as 4115156 | Each rank had exited 0.4 to 1.7 ms before, and its launcher had closed the finished job | The check allows just that |
+| A calm subcycle of 0.18 to 0.22 s | 9, such as 4815988 | Random advice kept three or four pages in turn for the 50 ms that advice may | The bound is as before for two such stays. With more it is their time and 62 ms |
+
+The last two rows change checks. At 295b612, where those seeds still take nearly the same course, one fails the new bound too: in 4051895 two stays
+and a late subscription's timer add up to 0.186 s. A budget for a node's stays was set aside, since processes that take turns need one after another.
+
+**The exemption from the check of fences hid no fault.** The lifetime workload ends attempts on purpose, so it was allowed any fence and any broken lock, and both jobs were under one
+failure. Now each program says which fences it has brought on itself: the end of a doomed attempt, a lost page, or a lock that a restore took. A lost page is checked against the ledger, as a refused call always was.
+Any other fence on a host that no fault struck fails the seed, in every weather but a storm. Reading the reasons found one wrong message: a restore's taking a lock was blamed on the node.
+
+Two late answers are queues, and are not fixed:
+
+- **333** (48 hosts, at 9c3d9d4). The slow disk cost 76 ms, once: its own node saved a page there, and waited for its hedge. The other second is 15 holders of a lock, each of whom stood in the page's queue
+  behind about 17 writers that took no lock, at 4 ms a save. The bound shrinks with that seed's lease of 0.4 s, and the saves do not. Serving a lock's holder first would shorten it, at the price of the queue's fairness. That is not built.
+- **3091411** stalled at 93d0819 while some 50 hosts saved one page in turn ([routes.md](routes.md)). It passes at f1019e7 and at 9c3d9d4.
 
 ## Wrong guesses
 

@@ -37,9 +37,11 @@ from one minute to the next, so the step times show no trend either way.
 | Time of a step, ms | 466, 563, 618 | 278, 489, 248 |
 | The nodes' processor time in a step, ms | 446, 483, 419 | 349, 308, 285 |
 
-The first run's last third is 1.104 times its second, where 1.1 is allowed. The cause is not known. Memory rises in a few steps of about 2 MB, and
-12 MB of it was heap at the end. At a9eeda3 a node's anonymous memory levelled off within three minutes of calm steps (6.6 MB), of killing a rank
-257 times (8.2 MB) and of killing a peer 120 times (8.6 MB). That suggests a high-water mark and no leak, but no hour has been flat with lending yet.
+The first run's last third is 1.104 times its second, where 1.1 is allowed. Memory rose in a few steps of about 2 MB.
+
+**The cause was a high-water mark, and no leak.** A profile of that node's live heap every 20 s, through 129 faults, had one call site that grew by more than 0.1 MB: the transport's shared buffers,
+from 0.6 to 2.7 MB. Each doubled when a larger batch than ever went through it, and was kept up to 4 MB. The largest batches need a rare coincidence of faults, so a step could come at any time. Batches are now
+limited by bytes, and a buffer of over 0.5 MB is freed ([memory.md](memory.md)).
 
 ## What could wrap
 
