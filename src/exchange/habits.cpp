@@ -14,6 +14,10 @@ constexpr std::uint32_t rarest_test = 4096;
 constexpr std::uint16_t most_shyness = 256;
 /// A page that is reread later than this after its invalidation is not being exchanged in step.
 constexpr std::uint64_t promptly = 2;
+/// A run that long is a strip, and will be read again once it has been rewritten.
+constexpr std::uint64_t shortest_strip = 4;
+/// A fault in the middle of a strip on trial passes for this many more.
+constexpr std::uint64_t vouched_for = 3;
 
 bool needed(const Page& page) {
   return page.activity &&
@@ -40,6 +44,7 @@ void Habits::remove(ProcessId process) {
     return users_.empty() || std::ranges::count(entry.second.users, process) != 0;
   });
   if (users_.empty()) beats_ = 0;
+  read_runs_ = {};
 }
 
 bool Habits::handles(PageId page) const {
@@ -59,7 +64,11 @@ Habits::Habit* Habits::find(Use use) {
 
 void Habits::wanted(ProcessId process, PageId id, Access access) {
   const auto found = habits_.find(id);
-  if (found == habits_.end()) return;
+  if (found == habits_.end()) {
+    const auto user = access == Access::read ? users_.find(process) : users_.end();
+    if (user != users_.end()) read_runs_.add(id, process, user->second.beats->name());
+    return;
+  }
   Habit& habit = found->second;
   habit.mapped = true;
   if (access == Access::write) return give_up(habit);
@@ -70,6 +79,23 @@ void Habits::wanted(ProcessId process, PageId id, Access access) {
   if (habit.last_interval && page->role == Role::reader && std::ranges::count(habit.users, process) != 0)
     users_.at(process).to_unmap.push_back(id);
   if (!habit.users.empty() || again) adopt(process, *page, habit);
+  if (habit.on_trial && page->role == Role::reader) pass_trial(id);
+}
+
+void Habits::pass_trial(PageId page) {
+  const auto on_trial = [&](std::uint64_t id, bool mapped) {
+    const auto habit = habits_.find(PageId{id});
+    const Page* entry =
+        habit != habits_.end() && habit->second.on_trial ? coherence_.find(PageId{id}) : nullptr;
+    return entry != nullptr && entry->role == Role::reader && entry->resident() == mapped;
+  };
+  if (!on_trial(raw(page) - 1, true)) return;
+  for (std::uint64_t id = raw(page) + 1; id <= raw(page) + vouched_for && on_trial(id, false); ++id) {
+    coherence_.demand(PageId{id}).read = true;
+    const Habit& habit = habits_.at(PageId{id});
+    if (!habit.last_interval) continue;
+    for (const ProcessId user : habit.users) users_.at(user).to_unmap.push_back(PageId{id});
+  }
 }
 
 void Habits::waits_on(ProcessId process, PageId id) {
@@ -88,6 +114,13 @@ void Habits::adopt(ProcessId process, const Page& page, Habit& habit) {
   if (page.role != Role::reader || habit.still_using == 0) return;
   ++habit.still_using;
   start_using(user->second, {page.id, habit.copy}, habit, true);
+}
+
+// Otherwise each page would be fetched on demand once more, which takes seconds between machines.
+void Habits::adopt_at_first_sight(const Page& page, Habit& habit, std::uint64_t beat) {
+  const ReadRuns::Run* run = read_runs_.find(page.id);
+  if (run == nullptr || run->pages < shortest_strip || beat <= run->beat || !page.resident()) return;
+  habit.users.push_back(run->process);
 }
 
 void Habits::give_up(Habit& habit) {
@@ -155,7 +188,9 @@ void Habits::copy_invalidated(const Page& page, std::uint64_t beat) {
     erase_if(habits_, [](const auto& entry) { return entry.second.users.empty(); });
     if (habits_.size() >= most_habits / 2) habits_.clear();
   }
-  Habit& habit = habits_[page.id];
+  const auto [entry, fresh] = habits_.try_emplace(page.id);
+  Habit& habit = entry->second;
+  if (fresh) adopt_at_first_sight(page, habit, beat);
   habit.lost_at = beats_;
   habit.mapped = habit.mapped || page.resident();
   if (habit.users.empty()) return;

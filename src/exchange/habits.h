@@ -6,6 +6,7 @@
 
 #include "coherence/coherence.h"
 #include "exchange/beats.h"
+#include "exchange/read_runs.h"
 
 namespace fdsm {
 
@@ -83,6 +84,8 @@ class Habits {
 
   [[nodiscard]] Habit* find(Use use);
   void adopt(ProcessId process, const Page& page, Habit& habit);
+  void adopt_at_first_sight(const Page& page, Habit& habit, std::uint64_t beat);
+  void pass_trial(PageId page);
   void start_using(User& user, Use use, Habit& habit, bool needed_now);
   /// False, and the habit is given up, if the copy that is ending was on trial and went unused.
   bool renew(const Page& page, Habit& habit);
@@ -95,6 +98,7 @@ class Habits {
   Coherence& coherence_;
   std::map<ProcessId, User> users_;
   boost::unordered_flat_map<PageId, Habit> habits_;
+  ReadRuns read_runs_;
   std::vector<Ending> endings_;
   Time unmapping_since_ = never;
   bool sorted_ = true;
