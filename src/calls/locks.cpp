@@ -152,8 +152,9 @@ void Locks::on(Peer /*from*/, const msg::LockReply& reply) {
 
 void Locks::on(Peer /*from*/, const msg::Upcoming& upcoming) {
   const auto entry = tickets_.find(upcoming.ticket);
-  if (entry != tickets_.end() && entry->second.ask == Ask::acquire)
-    users_.lock_coming(entry->second.process, upcoming);
+  if (entry == tickets_.end() || entry->second.ask != Ask::acquire) return;
+  users_.lock_coming(entry->second.process, upcoming);
+  if (entry->second.call && upcoming.early) context_.ports.programs.expect_answer(*entry->second.call);
 }
 
 void Locks::resume(ShardId shard) {

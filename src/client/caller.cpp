@@ -226,6 +226,11 @@ bool Caller::sleep(Slot& slot, Time until, bool interruptible) const {
     if (!done && slot.state.load() != State::answered) futex_wait(slot.asleep, 1, left);
     slot.asleep = 0;
     if (done) return slot.state.load() == State::answered;
+    if (!slot.answer_is_near.exchange(false)) continue;
+    Spin brief;
+    brief.pause_begins(boot_time());
+    while (slot.state.load(std::memory_order_relaxed) != State::answered && brief.once(boot_time(), true)) {
+    }
   }
   return true;
 }

@@ -53,7 +53,10 @@ class Coherence final : public Occupant {
   void on(Peer from, msg::Grant grant);
   void on(Peer /*from*/, const msg::Overtaken& overtaken) { debts_.on(overtaken); }
   void on(Peer from, const msg::Lost& lost);
-  void on(Peer /*from*/, const msg::Next& /*next*/) { context_.expect_input({}); }
+  void on(Peer /*from*/, const msg::Next& /*next*/) {
+    context_.expect_input({});
+    context_.ports.memory.expect_page();
+  }
   void on(Peer from, const msg::Invalidate& invalidate);
   void on(Peer from, const msg::Invalidated& answer) { invalidation_.on(from, answer); }
   void on(Peer from, const msg::Dropped& dropped) { invalidation_.on(from, dropped); }

@@ -73,6 +73,8 @@ class Memory {
   virtual void expect_discard(ProcessId /*process*/, std::span<const PageId> /*pages*/) {}
   /// Advice: these pages will be discarded when the process next unlocks.
   virtual void expect_handoff(ProcessId /*process*/, std::span<const PageId> /*pages*/) {}
+  /// Advice: a page that a thread waits to write is about to come.
+  virtual void expect_page() {}
   /// Advice: the process is still letting go of such pages, so their discard will soon cost less.
   [[nodiscard]] virtual bool letting_go(ProcessId /*process*/) { return false; }
   /// Changes a held page that is not writable. Loads may race with this, so aligned words change whole.
@@ -154,6 +156,8 @@ class Programs {
   /// These processes' deadlines rise no further than that, until the next such call. One may be named twice.
   virtual void hold_back(std::vector<LockLimit> limits) = 0;
   virtual void answer(CallId call, Answer answer) = 0;
+  /// Advice: the call has waited for long, and is about to be answered.
+  virtual void expect_answer(CallId /*call*/) {}
   /// The process must not run on: end it if it maps the block or is a rank. The deadline may rise as soon as
   /// this returns. The core refuses its calls from now on; Engine::detach must still follow.
   virtual void fence(ProcessId process, std::string_view reason) = 0;

@@ -5,6 +5,7 @@
 #include "channel/encoding.h"
 #include "collective/tally.h"
 #include "system/clock.h"
+#include "system/load.h"
 
 namespace fdsm {
 
@@ -188,6 +189,14 @@ void Requests::deliver(CallId id, const Answer& answer) {
   const auto* refused = std::get_if<Refusal>(&answer.report);
   if (purpose && (succeeded || (refused != nullptr && refused->effect != Refusal::Effect::none)))
     program->unclaimed.emplace(*purpose, answer);
+}
+
+void Requests::expect_answer(CallId id) {
+  const auto found = calls_.find(id);
+  if (found == calls_.end() || !cores_are_free(boot_time())) return;
+  const OpenCall& open = found->second;
+  open.program->channel().slots[open.slot].answer_is_near = true;
+  to_wake_.emplace_back(open.program, open.slot);
 }
 
 bool Requests::free_unwanted_locks() {

@@ -27,6 +27,7 @@ class Requests {
   [[nodiscard]] bool idle() const { return unwanted_locks_.empty(); }
 
   void answer(CallId id, const Answer& answer);
+  void expect_answer(CallId id);
   /// At the end of a turn.
   void wake_callers();
   [[nodiscard]] std::optional<RankWait> wait_of(const Program& program) const;

@@ -154,6 +154,20 @@ class Paging : public testing::TestWithParam<bool> {
   std::vector<ProcessId> trespassers;
 };
 
+TEST_P(Paging, RoomThatIsMadeForAComingPageShowsNothing) {
+  auto store = first.store(2);
+  EXPECT_EQ(next_fault().access, Access::write);
+  pages->expect_page();
+  EXPECT_EQ(pages_in_file(), 1);
+  auto load = second.load();
+  EXPECT_EQ(next_fault(), (Asked{second.id, page, Access::read}));
+  install(5, Access::read);
+  EXPECT_EQ(finish(std::move(load)), 5);
+  pages->allow(just_page, Access::write);
+  finish(std::move(store));
+  EXPECT_EQ(held(), 2);
+}
+
 class PagesAside : public Paging {
  protected:
   /// As if the process that had used it were gone.
@@ -418,6 +432,23 @@ TEST_P(Unmapping, ACopyThatItsReaderHasUnmappedNeedsNoHoleAndIsOutOfReach) {
   EXPECT_EQ(next_fault().access, Access::write);
   pages->allow(just_page, Access::write);
   finish(std::move(store));
+}
+
+TEST_P(Unmapping, APageThatItsWriterHasUnmappedKeepsItsStoresAndNeedsNoHole) {
+  for (std::uint64_t section = 2; section < 5; ++section) {
+    first.meet();
+    pages->discard(just_page);
+    install(0, Access::write);
+    pages->expect_handoff(first.id, just_page);
+    EXPECT_TRUE(first.unmaps.at_unlock.exchange(false));
+    finish(first.store(section));
+    first.meet();
+    pages->protect(just_page);
+    EXPECT_EQ(held(), section);
+  }
+  pages->discard(just_page);
+  EXPECT_EQ(pages_in_file(), 1);
+  expect_out_of_reach(first);
 }
 
 TEST_P(Unmapping, AReaderThatIsStillComputingLosesItsCopyAllTheSame) {
