@@ -27,7 +27,8 @@ struct Program {
   int userfault = -1;  ///< Owned by SharedPages.
   bool ever_mapped = false;
   std::optional<std::uint32_t> rank;
-  bool timed = false;  ///< It is on the timesheet, under its rank.
+  bool timed = false;      ///< It is on the timesheet, under its rank.
+  bool stands_in = false;  ///< For a rank that has exited. It is meant to end with the attempt.
   bool ending = false;
   /// A collective call ended after its caller had given up, so the next one must be that same call.
   std::optional<std::pair<Purpose, Answer>> unclaimed;

@@ -90,8 +90,9 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
     program.stints.end(boot_time());
     hooks_.meeting(program);
   }
+  program.stands_in = program.stands_in || (purpose && purpose->kind == Purpose::Kind::exit);
   // A stand-in's time is nobody's.
-  if (purpose && purpose->kind == Purpose::Kind::exit && std::exchange(program.timed, false))
+  if (program.stands_in && std::exchange(program.timed, false))
     timesheet_.leave(*program.rank, program.process.pid(), boot_time());
   const CallId id{++last_call_};
   calls_.emplace(id, OpenCall{&program, slot, request, lock_of(*call), purpose,

@@ -54,6 +54,10 @@ class Waits(HostsTest):
             program = "sh", "-c", script, STEPPER, self.stop_file, *words
             self.assert_fails(1, "rank 1 exited", *command, *program)
 
+    def test_a_rank_that_finishes_long_before_the_others_causes_no_warning(self) -> None:
+        run(*self.command(3), "sh", "-c", "test $FDSM_RANK = 1 || sleep 2")
+        self.assertNotIn("ending rank", (self.dir / "node-1" / "log").read_text())
+
 
 class Limits(HostsTest):
     """These cannot run with sanitizers."""
