@@ -225,6 +225,7 @@ Duration Engine::grace() const { return parts_->context.grace; }
 
 void Engine::set_hosts(std::vector<Host> hosts) {
   if (hosts.size() >= parts_->context.hosts.size()) parts_->context.hosts = std::move(hosts);
+  parts_->links.follow_hosts();
 }
 
 void Engine::outlived(Incarnation predecessor) {

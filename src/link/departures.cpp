@@ -127,6 +127,7 @@ void Links::load(Link& link, const Plan& plan, std::size_t share) {
     link.numbered.load(batch, room.fill(link.numbered.waiting(), numbered_left));
     numbered_left -= batch.numbered.size();
     if (!sure) link.unconfirmed.add(batch);
+    add_unhurried(batch, link);
     hand_over(std::move(batch), link);
   } while (casual_sent < link.casual.size() || numbered_left > 0);
 
@@ -134,6 +135,10 @@ void Links::load(Link& link, const Plan& plan, std::size_t share) {
   if (link.casual.capacity() > 16) link.casual.shrink_to_fit();
   link.heartbeat_at = context_.now;
   link.owed = false;
+}
+
+void Links::add_unhurried(Batch& batch, Link& link) {
+  std::ranges::move(std::exchange(link.unhurried, {}), std::back_inserter(batch.casual));
 }
 
 void Links::hand_over(Batch batch, Link& link) {
@@ -215,6 +220,7 @@ void Links::begin_round() {
     }
     Batch batch = header(*link, *corner, false, false);
     batch.in_round = true;
+    add_unhurried(batch, *link);
     hand_over(std::move(batch), *link);
     depart_soon(this->link(corner->hop));
   }

@@ -11,6 +11,8 @@ namespace fdsm {
 namespace {
 
 constexpr std::size_t messages_per_acknowledgement = 256;
+/// So many fill a packet of their own.
+constexpr std::size_t most_unhurried = 256;
 
 }  // namespace
 
@@ -26,6 +28,7 @@ bool Links::meet(Peer peer, Link& link) {
     context_.ports.programs.note(Severity::notice, fmt::format("node {} has restarted", raw(peer.node)));
     link.numbered.discard();
     link.casual.clear();
+    link.unhurried.clear();
     link.unconfirmed = {};
     routes_.restart(peer.node);
   }
@@ -67,6 +70,14 @@ void Links::post(NodeId to, Message message) {
   Link& link = this->link(to);
   link.casual.push_back(std::move(message));
   schedule(link);
+}
+
+void Links::post_with_heartbeat(NodeId to, Message message) {
+  Link& link = this->link(to);
+  if (&link == &self_) return post(to, std::move(message));
+  link.unhurried.push_back(std::move(message));
+  link.owed = true;
+  if (link.unhurried.size() >= most_unhurried) schedule(link);
 }
 
 void Links::post_bulk(NodeId to, Message message) {
@@ -116,11 +127,13 @@ void Links::receive(Batch batch) {
   link.settled.bundles = std::max(link.settled.bundles, batch.bundles_settled);
   if (batch.to.incarnation == context_.self.incarnation && batch.echo <= context_.now)
     take_answer(batch, link);
-  if (!batch.in_round) take_messages(batch, link);
+  for (Message& message : batch.casual) deliveries_.push_back({batch.from, std::move(message)});
+  if (!batch.in_round) take_numbered(batch, link);
 }
 
 void Links::take_heartbeat(const Batch& batch, Link& link) {
   link.outlived = std::max(link.outlived, batch.outlived);
+  any_outlived_ = any_outlived_ || link.outlived != Incarnation{};
   if (batch.sent_at >= link.lease.echo()) link.keeping = batch.keeping;
   if (batch.sent_at > link.lease.echo()) {
     link.patience.take_request(context_, batch.grace, batch.deputy_known);
@@ -169,8 +182,7 @@ void Links::recover(Link& link) {
   if (!link.casual.empty()) schedule(link);
 }
 
-void Links::take_messages(Batch& batch, Link& link) {
-  for (Message& message : batch.casual) deliveries_.push_back({batch.from, std::move(message)});
+void Links::take_numbered(Batch& batch, Link& link) {
   const auto fresh = link.numbered.take_messages(batch);
   if (!fresh) return complain(link);
   if (!fresh->empty()) bulk_window_.note_urgent_traffic();

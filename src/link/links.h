@@ -42,6 +42,8 @@ class Links {
   void hasten(bool all);
   /// May be lost, repeated or overtaken.
   void post(NodeId to, Message message);
+  /// The same for a few words that are not worth a packet. They go with the next heartbeat.
+  void post_with_heartbeat(NodeId to, Message message);
   /// The same for what nobody waits for. It leaves last in the turn, and uses up room_for_bulk.
   void post_bulk(NodeId to, Message message);
   /// About how many bytes of bulk may be posted now without holding up other messages. If none, a turn comes
@@ -52,6 +54,8 @@ class Links {
   /// Asks for a sign of life now.
   void ping(NodeId node);
 
+  /// The host list has changed.
+  void follow_hosts() { rounds_.follow_hosts(); }
   void begin_turn();
   void receive(Batch batch);
   void connection_lost(NodeId node);
@@ -82,6 +86,8 @@ class Links {
   [[nodiscard]] bool superseded(Peer peer) const;
   /// It has ended for certain, with all its programs.
   [[nodiscard]] bool outlived(Peer peer) const;
+  /// False while that is true of no peer.
+  [[nodiscard]] bool any_outlived() const { return any_outlived_; }
   [[nodiscard]] bool superseded_before(Peer peer, Time time) const;
   [[nodiscard]] Settled settled(Peer peer) const;
   [[nodiscard]] std::optional<Incarnation> successor() const { return successor_; }
@@ -115,6 +121,7 @@ class Links {
 
     NumberedChannel numbered;
     std::vector<Message> casual;
+    std::vector<Message> unhurried;
     std::vector<Message> bulk;
     Unconfirmed unconfirmed;
     std::vector<Batch> direct;      ///< Made in this turn.
@@ -145,7 +152,7 @@ class Links {
   void schedule(Link& link);
   void take_heartbeat(const Batch& batch, Link& link);
   void take_answer(const Batch& batch, Link& link);
-  void take_messages(Batch& batch, Link& link);
+  void take_numbered(Batch& batch, Link& link);
   /// Something may have been lost, and the answer will show what.
   void complain(Link& link);
   /// Sends again what took a way that has since been given up.
@@ -157,6 +164,8 @@ class Links {
   /// Makes the link's batches, with at most `share` numbered messages.
   void compose(Link& link, std::size_t share);
   void load(Link& link, const Plan& plan, std::size_t share);
+  /// They ask for no answer, and are not sent again.
+  static void add_unhurried(Batch& batch, Link& link);
   void hand_over(Batch batch, Link& link);
   void depart_soon(Link& link);
   void depart(Link& link);
@@ -188,6 +197,7 @@ class Links {
   std::vector<Delivery> deliveries_;
   std::vector<Batch> passing_;  ///< On their third hop.
   bool deputy_known_ = false;
+  bool any_outlived_ = false;
   Time last_turn_;
   Time consulted_at_{};
   Duration slowest_deputy_{};  ///< Lately.

@@ -24,6 +24,7 @@ bool Links::superseded_before(Peer peer, Time time) const {
 
 void Links::outlive(Incarnation predecessor) {
   self_.outlived = predecessor;
+  any_outlived_ = true;
   for (const Link& link : links_.all()) ping(link.node);
 }
 

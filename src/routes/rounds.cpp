@@ -4,10 +4,14 @@
 
 namespace fdsm {
 
-void Rounds::count_peers(std::size_t peers) {
+void Rounds::follow_hosts() {
   const std::size_t direct = context_.settings.direct_peers;
-  active_ = peers > direct;
-  roomy_ = context_.nodes_on_this_machine() * context_.hosts.size() <= direct * direct;
+  const std::size_t hosts = context_.hosts.size();
+  width_ = static_cast<std::uint32_t>(context_.group_width());
+  roomy_ = context_.nodes_on_this_machine() * hosts <= direct * direct;
+  distant_.resize(hosts);
+  for (std::size_t node = 0; node < hosts; ++node)
+    distant_[node] = hosts > direct && !in_line(context_.self.node, static_cast<NodeId>(node));
 }
 
 Duration Rounds::gap(Duration round_trip) const {
@@ -22,19 +26,13 @@ bool Rounds::in_line(NodeId one, NodeId other) const {
   return is_an_end(corner(one, other)) || is_an_end(corner(other, one));
 }
 
-bool Rounds::adjacent(NodeId node) const {
-  const std::size_t hosts = context_.hosts.size();
-  return hosts <= context_.settings.direct_peers || raw(node) >= hosts || in_line(context_.self.node, node);
-}
-
 void Rounds::hurry(NodeId node) {
   if (std::ranges::find(hurried_, node) == hurried_.end()) hurried_.push_back(node);
 }
 
 std::optional<NodeId> Rounds::corner(NodeId row, NodeId column) const {
-  const std::size_t width = context_.group_width();
-  std::size_t index = raw(row) - raw(row) % width + raw(column) % width;
-  if (index >= context_.hosts.size() && index >= width) index -= width;  // The last row is short.
+  std::size_t index = raw(row) - raw(row) % width_ + raw(column) % width_;
+  if (index >= context_.hosts.size() && index >= width_) index -= width_;  // The last row is short.
   if (index >= context_.hosts.size() || context_.hosts[index].lost) return std::nullopt;
   return static_cast<NodeId>(index);
 }

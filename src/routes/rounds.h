@@ -12,10 +12,13 @@ namespace fdsm {
 
 class Rounds {
  public:
-  explicit Rounds(Context& context) : context_(context) {}
+  explicit Rounds(Context& context) : context_(context) { follow_hosts(); }
+
+  /// Call it when the host list has changed.
+  void follow_hosts();
 
   /// Call it at every tick, with the number of peers that need heartbeats.
-  void count_peers(std::size_t peers);
+  void count_peers(std::size_t peers) { active_ = peers > context_.settings.direct_peers; }
   [[nodiscard]] bool active() const { return active_; }
   /// This machine could afford a connection from each of its nodes to every other node.
   [[nodiscard]] bool roomy() const { return roomy_; }
@@ -29,7 +32,9 @@ class Rounds {
   /// They share a row or a column.
   [[nodiscard]] bool in_line(NodeId one, NodeId other) const;
   /// No courier stands between this node and that one.
-  [[nodiscard]] bool adjacent(NodeId node) const;
+  [[nodiscard]] bool adjacent(NodeId node) const {
+    return raw(node) >= distant_.size() || distant_[raw(node)] == 0;
+  }
 
   /// True once for each round.
   [[nodiscard]] bool begins();
@@ -46,6 +51,8 @@ class Rounds {
 
  private:
   Context& context_;
+  std::uint32_t width_ = 1;
+  std::vector<std::uint8_t> distant_;  ///< By node. Ticks ask it of every peer, many times.
   bool active_ = false;
   bool roomy_ = false;
   Time next_round_{};

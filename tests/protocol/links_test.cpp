@@ -124,6 +124,18 @@ TEST_F(TwoLinks, GapThatOpensJustAfterAnotherIsMendedWithinATick) {
   EXPECT_EQ(other.links.take_deliveries().size(), burst);
 }
 
+TEST_F(TwoLinks, UnhurriedMessageTakesNoBatchOfItsOwnAndComesWithTheNextHeartbeat) {
+  one.links.ping(other.context.self.node);
+  round_trip(1us);
+  const std::uint64_t batches = one.context.counters.batches_sent;
+  one.links.post_with_heartbeat(other.context.self.node, msg::Next{});
+  round_trip(1us);
+  EXPECT_EQ(one.context.counters.batches_sent, batches);
+  const Time due = one.context.now + one.context.timing.heartbeat + 2 * tick;
+  while (one.context.now < due) round_trip(tick);
+  EXPECT_EQ(other.links.take_deliveries().size(), 1);
+}
+
 TEST_F(TwoLinks, ReplayedAnswerOfADeputyDoesNotPutOffTheEndOfALease) {
   const Peer tenant = other.context.self;
   const std::uint64_t session = one.links.session(tenant);
