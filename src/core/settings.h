@@ -30,10 +30,7 @@ struct Tuning {
   bool prefetch = true;
   bool replay = true;  ///< Prefetching also repeats what a process needed between the same two meetings.
   bool turns = true;   ///< Processes that fight over pages keep them all for a while, in turn.
-  /// Keeps one of a checkpoint's three copies on its writer's machine. Off, because each shard then costs a
-  /// reset, some 25 s in all among 400 hosts, and 120 ranks gained nothing clear. Turn it on for a long job
-  /// whose checkpoints fill the network. See journal/seating.md.
-  bool seat_writers = false;
+  bool seat_writers = true;   ///< Keeps one of a checkpoint's three copies on its writer's machine.
   bool shared_memory = true;  ///< Between nodes of one address, in place of TCP.
   bool compress = true;       ///< Batches for other machines.
   /// The least time that a contended page stays after a fault.

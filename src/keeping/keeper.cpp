@@ -162,8 +162,7 @@ void Keeper::on(Peer from, const msg::Register& request) {
     registration.session = links_.session(from);
     registration.writer = registration.writer || request.writer;
     registration.attempt = std::max(registration.attempt, request.attempt);
-    if (request.writer && request.attempt != 0 && shard(request.shard).shelf.empty())
-      first_writer_(request.shard);
+    if (request.seeks_seat && shard(request.shard).shelf.empty()) first_writer_(request.shard);
   }
   const msg::Registered answer{
       request.shard,       view, request.number, accepted, registration.writer, registration.attempt,
@@ -242,8 +241,9 @@ void Keeper::on(Peer from, const msg::Unreachable& report) {
 }
 
 bool Keeper::outlived_a_writer(const KeptShard& kept) const {
-  return std::ranges::any_of(
-      kept.tenants, [&](const auto& entry) { return entry.second.writer && links_.outlived(entry.first); });
+  return links_.any_outlived() && std::ranges::any_of(kept.tenants, [&](const auto& entry) {
+           return entry.second.writer && links_.outlived(entry.first);
+         });
 }
 
 bool Keeper::misses_a_writer(const KeptShard& kept) const {

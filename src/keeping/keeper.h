@@ -76,7 +76,7 @@ class Keeper {
   void on(Peer from, const msg::Accept& accept);
   void on(Peer from, const msg::Open& open);
 
-  /// Told when a rank registers to write a shard that holds nothing yet.
+  /// Told when a rank that seeks a seat registers to write a shard that holds nothing yet.
   void on_first_writer(std::function<void(ShardId)> follower) { first_writer_ = std::move(follower); }
 
   void committed(std::uint64_t ticket);

@@ -341,10 +341,6 @@ void Reset::open() {
     ++context_.counters.replacements;
     what +=
         fmt::format(", with node {} as keeper in place of node {}", raw(replacement_->by), raw(*outgoing_));
-    for (std::size_t node = 0; node < context_.hosts.size(); ++node) {
-      if (static_cast<NodeId>(node) != context_.self.node)
-        links_.post(static_cast<NodeId>(node), msg::Opened{shard_, view_});
-    }
   }
   if (!first) context_.ports.programs.note(outgoing_ ? Severity::notice : Severity::detail, std::move(what));
 }

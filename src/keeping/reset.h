@@ -34,6 +34,8 @@ class Reset {
 
   [[nodiscard]] Phase phase() const { return phase_; }
   [[nodiscard]] Generation generation() const { return view_.generation; }
+  /// Once it is open: the shard has other keepers than before.
+  [[nodiscard]] bool moved_a_seat() const { return outgoing_.has_value(); }
   /// Open, and every version is on three keepers.
   [[nodiscard]] bool mended() const { return phase_ == Phase::open && (!mending_ || mending_->done()); }
   /// Keepers that have confirmed that they count in this generation.

@@ -7,6 +7,22 @@
 
 namespace fdsm {
 
+/// The writer's side. Only it knows at once how many seats it has been asking for.
+class SeatSeeker {
+ public:
+  SeatSeeker(const Context& context, const Directory& directory) : context_(context), directory_(directory) {}
+
+  /// This node's ranks are about to write that shard. True if it should ask for a seat.
+  [[nodiscard]] bool seeks(ShardId shard);
+
+ private:
+  const Context& context_;
+  const Directory& directory_;
+  boost::container::flat_set<ShardId> sought_;
+  std::uint32_t sought_in_ = 0;  ///< These are attempts.
+  std::uint32_t sated_in_ = 0;
+};
+
 /// For the steward. Empty if the shard has no such writer, or is better left as it is.
 [[nodiscard]] std::optional<Replacement> seat_for_writer(const Context& context, const Directory& directory,
                                                          ShardId shard, const KeptShard& kept);

@@ -177,6 +177,7 @@ void Steward::consider_seating(ShardId shard, const KeptShard& kept, Watch& watc
   watch.seated_for = context_.era.lender;
   ++context_.counters.writers_seated;
   start(shard, kept, watch, change);
+  watch.seating = true;
 }
 
 void Steward::start(ShardId shard, const KeptShard& kept, Watch& watch, std::optional<Replacement> change) {
@@ -189,6 +190,7 @@ void Steward::start(ShardId shard, const KeptShard& kept, Watch& watch, std::opt
   const Duration rush = crowded && context_.now - watch.view_since > 3 * lease ? lease : Duration{};
   watch.reset = std::make_unique<Reset>(context_, links_, directory_, shard,
                                         generation_after(highest, context_.self), change, crowded, rush);
+  watch.seating = false;
   running_.insert(shard);
 }
 
@@ -237,6 +239,12 @@ void Steward::drive(ShardId shard, Watch& watch) {
   if (opened && !watch.reset->mended() && mending_.size() < concurrent_mendings) mending_.insert(shard);
   watch.reset->advance(keeper_.find(shard)->shelf,
                        mending_.contains(shard) ? concurrent_mendings / mending_.size() : 0);
+  if (!opened && watch.reset->phase() == Reset::Phase::open && watch.reset->moved_a_seat()) {
+    unannounced_.insert(shard);
+    // Ranks fill their shards all at once, and each announcement costs a packet for every host.
+    announce_at_ =
+        std::min(announce_at_, context_.now + (watch.seating ? 2 * context_.settings.lease : Duration{}));
+  }
   if (watch.reset->phase() == Reset::Phase::abandoned) watch.reset.reset();
   if (!watch.reset || watch.reset->phase() == Reset::Phase::open) running_.erase(shard);
   if (!watch.reset || watch.reset->mended()) mending_.erase(shard);
@@ -252,6 +260,17 @@ void Steward::advance() {
     drive(shard, watch);
     // A reset that has just opened has yet to tell this node's own keeper.
     if (!was_running) consider(shard, *kept, watch);
+  }
+  if (context_.now >= announce_at_) announce();
+}
+
+void Steward::announce() {
+  announce_at_ = never;
+  for (const ShardId shard : std::exchange(unannounced_, {})) {
+    for (std::size_t node = 0; node < context_.hosts.size(); ++node) {
+      if (static_cast<NodeId>(node) != context_.self.node)
+        links_.post(static_cast<NodeId>(node), msg::Opened{shard, directory_.view(shard)});
+    }
   }
 }
 

@@ -35,6 +35,7 @@ class Steward {
     Time complained_at{};
     Time seating_until{};          ///< A first writer has come, and may be seated until then.
     std::uint32_t seated_for = 0;  ///< The last attempt for which that was tried.
+    bool seating = false;          ///< That is what `reset` is for.
     Generation highest_refusal{};
     Time rival_heard_at{};         ///< By the keepers that refused.
     std::unique_ptr<Reset> reset;  ///< Stays while its generation is open.
@@ -48,6 +49,8 @@ class Steward {
   void start(ShardId shard, const KeptShard& kept, Watch& watch, std::optional<Replacement> change);
   [[nodiscard]] bool my_turn(ShardId shard, const KeptShard& kept, const Watch& watch) const;
   void drive(ShardId shard, Watch& watch);
+  /// Tells every host of the seats that have moved.
+  void announce();
   Reset* reset_of(ShardId shard);
 
   Context& context_;
@@ -59,6 +62,8 @@ class Steward {
   ShardId last_looked_at_{};
   boost::container::flat_set<ShardId> running_;  ///< Resets that have not opened.
   boost::container::flat_set<ShardId> mending_;  ///< Open shards whose turn it is to copy.
+  boost::container::flat_set<ShardId> unannounced_;
+  Time announce_at_ = never;
 };
 
 }  // namespace fdsm

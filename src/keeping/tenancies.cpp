@@ -30,8 +30,13 @@ std::optional<Subject> subject_of(const Layout& layout, const Kind& message) {
 }
 
 msg::Register request_of(ShardId shard, const Tenancy& tenancy) {
-  return {shard,           tenancy.view,           tenancy.number,
-          tenancy.bound(), tenancy.wants_to_write, tenancy.wanted_attempt};
+  return {shard,
+          tenancy.view,
+          tenancy.number,
+          tenancy.bound(),
+          tenancy.wants_to_write,
+          tenancy.wanted_attempt,
+          tenancy.seeks_seat};
 }
 
 }  // namespace
@@ -56,9 +61,13 @@ Tenancy& Tenancies::begin(ShardId shard) {
   return *tenancy;
 }
 
+bool Tenancies::roams() const {
+  return shards_.size() >= std::max(least_roaming_tenancies, tenancies_.size() / 8);
+}
+
 // Shards that started out with the same keepers share the ten packets that a registration costs.
 void Tenancies::join_siblings(ShardId shard) {
-  if (shards_.size() < std::max(least_roaming_tenancies, tenancies_.size() / 8)) return;
+  if (!roams()) return;
   const std::size_t stride = context_.settings.founders;
   for (std::size_t index = raw(shard) % stride; index < tenancies_.size(); index += stride) {
     const auto sibling = static_cast<ShardId>(index);
@@ -78,11 +87,14 @@ const Tenancy* Tenancies::obtain(ShardId shard, bool writer) {
     begin(shard);
     if (!writer) join_siblings(shard);
   }
+  if (changed || context_.now - tenancy->used_at > idle_leases / 4 * context_.settings.lease)
+    roamed_at_ = context_.now;
   tenancy->used_at = context_.now;
   if (tenancy->state == State::vacating || tenancy->state == State::released) return nullptr;
   if (writer && (!tenancy->wants_to_write || tenancy->wanted_attempt < context_.attempt)) {
     tenancy->wants_to_write = changed = true;
     tenancy->wanted_attempt = context_.attempt;
+    tenancy->seeks_seat = seat_seeker_.seeks(shard);
   }
   if (changed) ask(shard, *tenancy, true);
   const bool enough = !writer || (tenancy->writer && tenancy->attempt >= context_.attempt);
@@ -324,7 +336,9 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   if (lapsed && holdings(shard).visible) {
     for (Occupant* occupant : occupants_) occupant->withdraw(shard);
   }
-  if (!tenancy.wants_to_write && now - tenancy.used_at > idle_leases * context_.settings.lease) {
+  // A node that still roams would soon be back, and pay fifteen packets for having left.
+  const Time needed_at = std::max(tenancy.used_at, roams() ? roamed_at_ : Time{});
+  if (!tenancy.wants_to_write && now - needed_at > idle_leases * context_.settings.lease) {
     tenancy.used_at = now;
     if (!holdings(shard).anything) vacate(shard);
   }

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "keeping/directory.h"
+#include "keeping/seating.h"
 #include "link/links.h"
 
 namespace fdsm {
@@ -30,6 +31,7 @@ struct Tenancy {
   std::uint64_t number = 0;
   bool wants_to_write = false;
   std::uint32_t wanted_attempt = 0;
+  bool seeks_seat = false;
   bool writer = false;  ///< Three keepers know it as one, with ranks of `attempt`.
   std::uint32_t attempt = 0;
   std::array<Support, keeper_count> support{};
@@ -95,6 +97,8 @@ class Tenancies {
 
  private:
   Tenancy& begin(ShardId shard);
+  /// This node seems to read all over the block.
+  [[nodiscard]] bool roams() const;
   void join_siblings(ShardId shard);
   void await(ShardId shard, Tenancy& tenancy);
   void follow_view(ShardId shard);
@@ -110,6 +114,7 @@ class Tenancies {
   Context& context_;
   Links& links_;
   Directory& directory_;
+  SeatSeeker seat_seeker_{context_, directory_};
   std::vector<Occupant*> occupants_;
   std::vector<std::unique_ptr<Tenancy>> tenancies_;
   /// By shard. A node may have thousands of tenancies, so ticks pass over those with a long lease until then.
@@ -117,6 +122,7 @@ class Tenancies {
   boost::container::flat_set<ShardId> shards_;
   boost::container::flat_set<ShardId> vacating_;
   std::uint64_t last_number_ = 0;
+  Time roamed_at_{};  ///< When a shard was last needed that had long been idle.
   Time deadline_{};
   Time next_report_{};
 };

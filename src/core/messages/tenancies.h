@@ -23,6 +23,7 @@ struct Register {
   bool bound = false;  ///< The tenancy belongs to that view's generation, and can join no other.
   bool writer = false;
   std::uint32_t attempt = 0;  ///< Of the ranks that may store under this tenancy.
+  bool seeks_seat = false;    ///< It would be one of the keepers, if the shard is still empty.
 };
 
 struct Registered {
