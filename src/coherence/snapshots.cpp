@@ -39,6 +39,12 @@ std::vector<PageVersion> Snapshots::list(ShardId shard) const {
   return versions;
 }
 
+std::size_t Snapshots::count(ShardId shard) const {
+  std::size_t count = 0;
+  for (const auto& [key, pages] : kept_in(shard)) count += pages.size();
+  return count;
+}
+
 // A checkpoint leaves every page clean, so one that is opened after it has its bytes kept anew.
 void Snapshots::prune(bool short_of_memory) {
   const std::uint32_t needed =

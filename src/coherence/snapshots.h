@@ -31,7 +31,7 @@ class Snapshots {
   [[nodiscard]] SharedBytes* place_for(const Page& page);
   [[nodiscard]] const Remnant* find(PageId page, Version version) const;
   [[nodiscard]] std::vector<PageVersion> list(ShardId shard) const;
-  [[nodiscard]] bool any_in(ShardId shard) const { return !kept_in(shard).empty(); }
+  [[nodiscard]] std::size_t count(ShardId shard) const;
   [[nodiscard]] std::size_t size() const { return context_.counters.snapshots; }
   /// Lets go of those that no restore can ask for, or of all if memory is short.
   void prune(bool short_of_memory);

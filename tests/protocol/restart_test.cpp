@@ -66,6 +66,17 @@ TEST(Restart, SurvivorGoesBackToTheCheckpointAndFetchesNothing) {
   EXPECT_EQ(load_at(story, *story.ranks[1], other_word), 5U);
 }
 
+TEST(Restart, SurvivorThatHasOnlyReadTheJobRecordStillOwnsItsPagesBesideIt) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  ASSERT_TRUE(story.store(*story.ranks[1], 1));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  ASSERT_TRUE(story.store(*story.ranks[1], 2));
+  ASSERT_EQ(story.resume(), 1U);
+  EXPECT_EQ(story.load(*story.ranks[1]), 1U);
+  EXPECT_EQ(counters_of(story, story.node_of(1)).pages_regained, 1U);
+}
+
 TEST(Restart, BytesOfAnEarlierCheckpointDoNotPassForTheLast) {
   // Reading the job record would settle what the node has kept of the first shard.
   constexpr Address far{PageId{20}, 0};
