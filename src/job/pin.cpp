@@ -8,6 +8,7 @@ namespace {
 constexpr LockName pin_lock{LockSpace::control, 0};
 // How often a pinner makes sure that the job's launchers are still there.
 constexpr Timeout recheck_interval = std::chrono::seconds{5};
+constexpr Timeout silent_wait = std::chrono::seconds{2};
 
 Tried<JobRecord> next_revision(Connection& connection, const JobRecord& known) {
   const call::Wait change{.page = connection.layout().control_page(record_page), .value = known.revision + 1};
@@ -16,8 +17,12 @@ Tried<JobRecord> next_revision(Connection& connection, const JobRecord& known) {
 
 }  // namespace
 
-Tried<std::optional<Pinned>> pin(Connection& connection) {
-  JOB_TRY(ask(connection, call::Lock{pin_lock}));
+Tried<std::optional<Pinned>> pin(Connection& connection, const std::function<void()>& waiting) {
+  if (const auto at_once = ask(connection, call::Lock{pin_lock}, silent_wait); !at_once) {
+    // With any other outcome the request has not even reached the lock's line.
+    if (at_once.error() == Outcome::unknown) waiting();
+    JOB_TRY(ask(connection, call::Lock{pin_lock}));
+  }
   auto record = current_job(connection);
   JOB_TRY(record);
   // Any other job has not asked for the checkpoint that it found, and may have left it far behind.

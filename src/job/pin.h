@@ -1,6 +1,8 @@
 // Keeping a running job's checkpoint readable for as long as a dump takes, while the job goes on.
 #pragma once
 
+#include <functional>
+
 #include "job/record.h"
 
 namespace fdsm::job {
@@ -12,8 +14,8 @@ struct Pinned {
 
 /// Pins the running job's last checkpoint, or waits for its first. Empty, with nothing held, if no job is
 /// running or it ends first. Others who would pin wait until unpin(), or until this process dies. After a
-/// failure, detach.
-[[nodiscard]] Tried<std::optional<Pinned>> pin(Connection& connection);
+/// failure, detach. `waiting` is called once if this process has to wait for another.
+[[nodiscard]] Tried<std::optional<Pinned>> pin(Connection& connection, const std::function<void()>& waiting);
 /// False if another job has taken the pin away meanwhile: what was read is then no checkpoint.
 [[nodiscard]] Tried<bool> unpin(Connection& connection, const Pinned& held);
 

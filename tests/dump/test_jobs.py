@@ -91,6 +91,26 @@ class Jobs(UserTest):
         values = np.unique([*words[:60 * 512], *words[-3 * 512::512]])
         self.assertEqual([str(value) for value in values], re.findall(r"at step (\d+)", output))
 
+    def test_a_dump_says_that_it_waits_behind_a_paused_one(self) -> None:
+        draft, ballast = self.folder / "image.partial", self.folder / "ballast"
+        ballast.write_bytes(bytes(1 << 20) + b"\1" * (127 << 20))
+        first = self.enterContext(cluster(self.folder / "first", nodes=5, size="256M"))
+        run(FDSM, "load", "--dir", first, "--format", "raw", ballast)
+        with Background(*self.job("first", 3, 10**9)) as job:
+            job.await_line("passed")
+            with Background(FDSM, "dump", "--dir", first, self.folder / "image") as paused:
+                while paused.process.poll() is None and not (draft.exists() and draft.stat().st_size):
+                    time.sleep(0.001)
+                paused.process.send_signal(signal.SIGSTOP)
+                with Background(*self.data("dump")) as second:
+                    try:
+                        second.await_line("waiting for another dump")
+                    finally:
+                        paused.process.send_signal(signal.SIGCONT)
+                    status, output = second.finish()
+                self.assertEqual((paused.finish()[0], status), (0, 0), output)
+        self.assertEqual(self.dumped_values(), [int(step) for step in re.findall(r"at step (\d+)", output)])
+
     def test_a_run_moves_to_a_cluster_of_another_size(self) -> None:
         with cluster(self.folder / "first", nodes=5, size="4M") as first:
             run(*self.job("first", 2, 7))
