@@ -117,7 +117,9 @@ class Dump {
     FDSM_TRY(record);
     if (options_.as_is || !record->active()) return std::nullopt;
     if (!record->restores || !record->has_checkpoint) say("waiting for the running job's next checkpoint");
-    return in_words(job::pin(session_.connection(), [this] { say("waiting for another dump of the running job, which may be paused"); }));
+    return in_words(job::pin(session_.connection(), [this] {
+      say("waiting for another dump of the running job, which may be paused");
+    }));
   }
 
   Result<bool> no_job_since(const job::JobRecord& before) const {

@@ -70,9 +70,7 @@ Result<> Transport::listen(const std::string& choice, const ClusterKey& key) {
   auto address = local_address(choice.empty() ? own.address : choice, own.port);
   FDSM_TRY(address);
   // Debian gives a machine's own name the address 127.0.1.1, which other machines cannot reach.
-  const bool one_machine =
-      std::ranges::all_of(config_.hosts, [&](auto& host) { return host.address == own.address; });
-  if (choice.empty() && !one_machine && address->is_loopback() && !Address::numeric(own.address, 0)) {
+  if (choice.empty() && !all_here_ && address->is_loopback() && !Address::numeric(own.address, 0)) {
     address = *Address::numeric("0.0.0.0", own.port);
   } else {
     source_ = *address;
@@ -127,7 +125,9 @@ void Transport::ask_deputy(NodeId node, Time now) {
 
 void Transport::set_hosts(const std::vector<HostConfig>& hosts) {
   config_.hosts = hosts;
-  context_.ring_bytes = ring_size(std::ranges::count(hosts, hosts[raw(self_)].address, &HostConfig::address));
+  const auto neighbours = std::ranges::count(hosts, hosts[raw(self_)].address, &HostConfig::address);
+  context_.ring_bytes = ring_size(neighbours);
+  all_here_ = neighbours == std::ssize(hosts);
   for (std::size_t i = 0; i < hosts.size(); ++i) {
     if (i == remotes_.size()) remotes_.push_back({.route = Route{hosts[i]}});
     if (!remotes_[i].route.leads_to(hosts[i])) remotes_[i].route = Route{hosts[i]};
@@ -375,7 +375,7 @@ bool Transport::tend(Time now) {
   if (deputy_) deputy_->note_turn(now);
   context_.busy_before = std::exchange(context_.busy, 0);
   if (now >= next_sweep_) sweep(now);
-  if (now >= next_look_ && deputy_) look_for_lost_packets(now);
+  if (now >= next_look_ && deputy_ && !all_here_) look_for_lost_packets(now);
   for (int i = 0; i < handshakes_a_turn && !planned_dials_.empty() && planned_dials_.begin()->first <= now;
        ++i) {
     dial(planned_dials_.extract(planned_dials_.begin()).value().second, now);

@@ -145,6 +145,7 @@ class Transport final : public Network, private StreamListener {
   Duration grace_{};
   Time refused_until_{};
   Time next_sweep_{};
+  bool all_here_ = false;  ///< Every host has this one's address.
   Time next_look_{};
   std::size_t last_asked_ = 0;  ///< The node that was last asked in sizes.
   std::map<std::string, Time> warned_;
