@@ -26,6 +26,9 @@ class RandomAdvisor final : public Advisor {
   }
   void pause(ProcessId /*process*/, bool /*at_meeting*/) override { guess(); }
   void reach_barrier(ProcessId /*process*/, std::uint32_t /*site*/) override { guess(); }
+  [[nodiscard]] Time hold_until(ProcessId /*process*/) override {
+    return random_.percent(20) ? never : Time{};
+  }
   void leave_meeting(ProcessId /*process*/, std::uint64_t /*meeting*/, std::uint32_t /*site*/) override {
     guess();
   }

@@ -75,6 +75,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
     bool maps = false;
     bool fenced = false;
     bool gone = false;
+    Time free_since = never;  ///< Only advice has kept it at its barrier since then.
 
     boost::container::flat_set<CallId> operations;  ///< Handed to their pages and not ended.
     std::uint64_t saved_mark = 0;                   ///< Once it is gone, its locks wait for this.
@@ -99,7 +100,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void reach_barrier(CallId id, const Process& process, call::Barrier barrier);
   void reach_checkpoint(CallId id, ProcessId caller, const Purpose& purpose);
   /// For a rank that has entered a collective call, once it may go on.
-  [[nodiscard]] std::optional<Answer> leave(ProcessId id, const Process& process);
+  [[nodiscard]] std::optional<Answer> leave(ProcessId id, Process& process);
+  [[nodiscard]] bool advised_to_stay(ProcessId id, Process& process);
   [[nodiscard]] bool may_write(const Process& process, PageId page) const;
   [[nodiscard]] bool may_lock(const Process& process, LockName name) const;
   [[nodiscard]] bool waits_for_lost_page(const Process& process);

@@ -18,6 +18,8 @@ PageView Advice::view(PageId id) const {
   if (demand.read) view.asked = Access::read;
   if (demand.write) view.asked = Access::write;
   view.hinted = demand.hinted;
+  const Traffic& traffic = page->activity->traffic;
+  view.coming = !view.owned && (traffic.reading != 0 || traffic.owning != 0 || page->ready);
   return view;
 }
 

@@ -15,6 +15,7 @@ struct PageView {
   Access access = Access::none;
   Access asked = Access::none;  ///< More access, which is on its way.
   bool hinted = false;          ///< A program asked for that.
+  bool coming = false;          ///< A request for it is unanswered, or is about to be made.
   /// It is here and took nothing from anyone: it is empty, or no other node has asked to own it since a
   /// reset.
   bool spare = false;
@@ -74,6 +75,9 @@ class Advisor {
   virtual void pause(ProcessId process, bool at_meeting) = 0;
   /// Follows the pause.
   virtual void reach_barrier(ProcessId process, std::uint32_t site) = 0;
+  /// The barrier is over. Returns until when the process should stay there all the same, or a time that has
+  /// passed. It is asked again at each turn, and is heeded only for a moment.
+  [[nodiscard]] virtual Time hold_until(ProcessId process) = 0;
   virtual void leave_meeting(ProcessId process, std::uint64_t meeting, std::uint32_t site) = 0;
   virtual void forget(ProcessId process) = 0;
   /// Returns when it should be called again, at the latest.

@@ -26,10 +26,6 @@ Claims::Track& Claims::track(std::size_t index) {
   return tracks_[index];
 }
 
-std::size_t Claims::reached(std::size_t index) const {
-  return index < tracks_.size() ? tracks_[index].reached : 0;
-}
-
 Claims::Claim* Claims::find(std::size_t index, std::size_t position) {
   const Track& along = tracks_[index];
   const auto found = claims_.find(along.pages[position - along.first]);
@@ -38,18 +34,10 @@ Claims::Claim* Claims::find(std::size_t index, std::size_t position) {
   return same ? &found->second : nullptr;
 }
 
-void Claims::add_unclaimed(std::size_t index, PageId page) { track(index).pages.push_back(page); }
-
-void Claims::add(std::size_t index, PageId page, bool late, bool lingers) {
+void Claims::add(std::size_t index, PageId page) {
   Track& along = track(index);
   const std::size_t position = along.first + along.pages.size();
-  const auto digest = advice_.digest(page);
-  claims_.try_emplace(page, Claim{.track = index,
-                                  .position = position,
-                                  .digest = digest,
-                                  .conceded = late && digest,
-                                  .late = late,
-                                  .lingers = lingers});
+  claims_.try_emplace(page, Claim{.track = index, .position = position, .digest = advice_.digest(page)});
   along.pages.push_back(page);
 }
 
@@ -109,11 +97,8 @@ void Claims::look(std::size_t index) {
 void Claims::drop(PageId page) {
   const auto found = claims_.find(page);
   Claim& claim = found->second;
-  if (claim.track == replay) {
-    if (!claim.used) glance(page, claim);
-    outcomes_.push_back({claim.position, claim.used, claim.rivals != 0, claim.late, claim.concessions});
-  }
   if (claim.rivals != 0) {
+    if (claim.used || glance(page, claim)) used_.push_back(page);
     --wanted_;
     --tracks_[claim.track].wanted;
     for (std::uint64_t rivals = claim.rivals; rivals != 0; rivals &= rivals - 1)
@@ -168,7 +153,7 @@ void Claims::concede(const Claim& claim, std::size_t rival, bool late) {
 Time Claims::keep_until(PageId page, const Rival& rival, bool ahead) {
   const Time now = advice_.context().now;
   auto found = claims_.find(page);
-  if (found != claims_.end() && !rival.urge.guess && std::exchange(looked_at_, now) != now) {
+  if (found != claims_.end() && rival.urge.needed() && std::exchange(looked_at_, now) != now) {
     look(found->second.track);
     found = claims_.find(page);
   }
@@ -176,14 +161,14 @@ Time Claims::keep_until(PageId page, const Rival& rival, bool ahead) {
   Claim& claim = found->second;
   const std::size_t number = raw(rival.node) % rival_bits;
   note_rival(claim, number);
-  if (!rival.urge.guess) {
+  if (rival.urge.needed()) {
     claim.needed_at = std::min(claim.needed_at, pace_.ran());
     claim.needed_since = std::min(claim.needed_since, now);
   }
   // A process that faults often is seldom seen to run.
   const bool overdue =
-      !rival.urge.guess && now - claim.needed_since > longest_wait + 2 * advice_.context().round_trip;
-  const Duration waited = rival.urge.guess ? Duration{} : pace_.ran() - claim.needed_at;
+      rival.urge.needed() && now - claim.needed_since > longest_wait + 2 * advice_.context().round_trip;
+  const Duration waited = !rival.urge.needed() ? Duration{} : pace_.ran() - claim.needed_at;
 
   const bool sweeping = wanted_by_.at(number) > few_pages;
 
@@ -194,16 +179,15 @@ Time Claims::keep_until(PageId page, const Rival& rival, bool ahead) {
     // A loop may need this page together with the one that it waits for. Keeping only lower ones cannot
     // deadlock.
     const bool just_before = claim.position + 2 == tracks_[claim.track].reached;
-    const bool partner = (claim.lingers || (!claim.used && just_before)) && pace_.waits_in_later_array(page);
-    const bool idle_now = pace_.blocked() && !partner && (!rival.urge.guess || !claim.lingers) &&
-                          advice_.view(page).asked == Access::none;
+    const bool partner = !claim.used && just_before && pace_.waits_in_later_array(page);
+    const bool idle_now = pace_.blocked() && !partner && advice_.view(page).asked == Access::none;
     if (!finished && !idle_now && !overdue) return pace_.next_look();
     drop(page);
     return {};
   }
 
   if (!claim.conceded) {
-    if (rival.urge.guess) return never;
+    if (!rival.urge.needed()) return never;
     const bool soon = claim.position < tracks_[claim.track].reached + near && !overdue;
     if (soon && (pace_.blocked() ? sweeping && !ahead : waited < patience)) return pace_.next_look();
     concede(claim, number, !(pace_.blocked() && sweeping && ahead));
@@ -224,8 +208,7 @@ Time Claims::advance() {
     if (advice_.view(page).owned) return false;
     Claim& claim = found->second;
     // A stream that others are well ahead of has probably run into their data.
-    if (++claim.concessions > most_concessions || (claim.late && claim.track != replay))
-      return drop(page), true;
+    if (++claim.concessions > most_concessions || claim.late) return drop(page), true;
     claim.conceded = false;
     claim.digest.reset();
     claim.needed_at = claim.needed_since = never;

@@ -1,6 +1,6 @@
-// The pages that a process is about to write, in order. Other nodes' guesses at them wait until it has
-// passed, so ranks that sweep the same pages form a pipeline. A fault shows how far it has got, and so does a
-// page that changes.
+// The pages that a process's streams are about to write, in order. Other nodes' guesses at them wait until it
+// has passed, so ranks that sweep the same pages form a pipeline. A fault shows how far it has got, and so
+// does a page that changes.
 #pragma once
 
 #include <deque>
@@ -11,34 +11,16 @@ namespace fdsm {
 
 class Claims {
  public:
-  /// A track is one sequence of pages: the replay, or one of the streams.
-  static constexpr std::size_t replay = 0;
-
-  /// What became of a claim on the replay's track.
-  struct Outcome {
-    std::size_t position = 0;
-    bool used = false;
-    bool wanted = false;           ///< By another node.
-    bool late = false;             ///< Another node needed it well before this process did.
-    std::uint8_t concessions = 0;  ///< How often it left unused.
-  };
-
   Claims(Advice& advice, const Pace& pace) : advice_(advice), pace_(pace) {}
 
-  /// Adds a page to the end of a track. One that is `late` is left to any other node that wants it first. One
-  /// that `lingers` is used together with later ones.
-  void add(std::size_t track, PageId page, bool late = false, bool lingers = false);
-  /// Adds a page that will only be read.
-  void add_unclaimed(std::size_t track, PageId page);
+  /// Adds a page to the end of a track. Each stream has one.
+  void add(std::size_t track, PageId page);
   /// The process has faulted there.
-  void reach(std::size_t track, std::size_t position);
   void reach(PageId page);
-  /// Finds from the pages themselves how far the process has got.
-  void look(std::size_t track);
-  [[nodiscard]] std::size_t reached(std::size_t track) const;
   void end(std::size_t track);
   void end_all();
-  [[nodiscard]] std::vector<Outcome> take_outcomes() { return std::exchange(outcomes_, {}); }
+  /// Pages that the process has been seen to change and has finished with, since the last call.
+  [[nodiscard]] std::vector<PageId> take_used() { return std::exchange(used_, {}); }
 
   [[nodiscard]] bool has(PageId page) const { return claims_.contains(page); }
   [[nodiscard]] bool contested() const { return wanted_ > 0; }
@@ -68,11 +50,13 @@ class Claims {
     std::uint8_t concessions = 0;
     bool conceded = false;
     bool used = false;
-    bool late = false;
-    bool lingers = false;
+    bool late = false;  ///< Another node needed it well before this process did.
   };
 
   Track& track(std::size_t index);
+  void reach(std::size_t track, std::size_t position);
+  /// Finds from the pages themselves how far the process has got.
+  void look(std::size_t track);
   [[nodiscard]] Claim* find(std::size_t track, std::size_t position);
   /// True if the page has changed since the last glance.
   bool glance(PageId page, Claim& claim);
@@ -87,7 +71,7 @@ class Claims {
   std::array<std::uint32_t, rival_bits> wanted_by_{};
   std::size_t wanted_ = 0;
   std::vector<PageId> leaving_;  ///< Conceded, and to be asked for again once they have gone.
-  std::vector<Outcome> outcomes_;
+  std::vector<PageId> used_;
   Time next_look_{};
   Time looked_at_{};
 };

@@ -3,19 +3,13 @@
 #pragma once
 
 #include "prefetch/claims.h"
-#include "prefetch/scripts.h"
+#include "prefetch/replay.h"
 #include "prefetch/streams.h"
 #include "prefetch/turns.h"
 #include "prefetch/updates.h"
 #include "prefetch/window.h"
 
 namespace fdsm {
-
-/// Pages that one node rewrites and others reread in step are pushed, which beats any prefetching.
-struct Pushes {
-  std::function<void(ProcessId, PageId, Access)> wanted;
-  std::function<bool(PageId)> handles;
-};
 
 class Follower {
  public:
@@ -29,13 +23,26 @@ class Follower {
 
   void fault(PageId page, Access access, bool may_write);
   void pause(bool at_meeting);
-  void leave_meeting(std::uint32_t site);
+  /// These two take the meeting's number.
+  void reach_barrier(std::uint64_t meeting, std::uint32_t site);
+  void leave_meeting(std::uint64_t meeting, std::uint32_t site);
+  [[nodiscard]] Time hold_until();
   /// Asks for pages until the window is full.
   void fetch();
   Time advance();
+  [[nodiscard]] Time next_fetch() const { return replay_.next_fetch(); }
 
   [[nodiscard]] std::uint64_t ticket() const { return turns_.ticket(); }
+  /// It has yet to finish with its pages of the time before that meeting.
+  [[nodiscard]] bool short_of(std::uint64_t meeting) const {
+    return meeting_ != 0 && (meeting_ < meeting || replay_.unmapping());
+  }
+  [[nodiscard]] std::uint64_t meeting() const { return meeting_; }
+  void plan(PageId page, bool needed, Urge& urge) const;
   [[nodiscard]] Time keep_until(PageId page, const Rival& rival);
+  [[nodiscard]] bool keeps_shut(PageId page) const {
+    return replay_.reserves(page) && replay_.keeps_shut(page);
+  }
 
  private:
   /// The pages that a stream may take. It goes by the page whose fault set it off.
@@ -50,18 +57,13 @@ class Follower {
     std::size_t track = 0;
   };
 
-  /// True if the script has the fault in hand.
-  bool follow_script(PageId page, Access access, const PageView& view);
+  void note_local(PageId page, Access access);
+  void note_used();
   void follow_streams(PageId page, Access access, const PageView& view);
   /// Judges a page that a stream has passed.
   Streams::Fate fate_of(PageId page, Access access);
   /// The last load was the start of an update. If its store has `faulted`, that is recorded in its turn.
   void note_update(PageId page, bool faulted);
-  [[nodiscard]] bool pushed(PageId page, Access access) const;
-  void record(PageId page, Access access);
-  void begin_replay();
-  void take_outcomes();
-  void replay_next();
   void guess_next();
 
   ProcessId process_;
@@ -72,14 +74,13 @@ class Follower {
   Claims claims_{advice_, pace_};
   Turns turns_;
   Updates updates_{advice_};
-  Scripts scripts_;
+  Replay replay_{process_, advice_, window_, pushes_, pace_};
   Streams streams_;
   std::deque<Guess> guesses_;
   boost::unordered_flat_set<PageId> guessed_;  ///< By streams that have yet to pass them.
-  std::size_t replayed_ =
-      0;  ///< Lines of the script; those of them that were asked for; and those known to be right.
-  std::size_t fetched_ = 0;
-  std::size_t evidence_ = 0;
+  std::uint64_t meeting_ = 0;                  ///< The last that it has left, or the barrier that it is at.
+  bool at_barrier_ = false;
+  std::optional<PageId> last_fault_;
   bool may_write_ = true;
   /// What it has needed from other nodes since it last synchronised.
   boost::unordered_flat_map<PageId, Access> had_;

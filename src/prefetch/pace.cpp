@@ -23,6 +23,7 @@ void Pace::fault(PageId page, Access access) {
 }
 
 void Pace::resume() {
+  meeting_ = false;
   woken_at_ = advice_.context().now;
   counted_to_ = never;
 }
@@ -36,7 +37,7 @@ void Pace::update(bool waiting) {
     woken_at_ = now;
     return true;
   });
-  if (blocked() || now == woken_at_) return;
+  if (!running() || now == woken_at_) return;
   if (woken_for_ && waiting && !advice_.resumed(*woken_for_)) return;
   woken_for_.reset();
   if (counted_to_ < now) ran_ += now - counted_to_;

@@ -10,12 +10,15 @@ class Pace {
   explicit Pace(const Advice& advice) : advice_(advice) {}
 
   void fault(PageId page, Access access);
-  /// It has been at a meeting.
+  /// It has come to a meeting, and has left it.
+  void meet() { meeting_ = true; }
   void resume();
   /// Notices faults that have been served. Only while somebody is `waiting` need the clock be exact.
   void update(bool waiting);
 
   [[nodiscard]] bool blocked() const { return !faults_.empty(); }
+  [[nodiscard]] bool meeting() const { return meeting_; }
+  [[nodiscard]] bool running() const { return !meeting_ && !blocked(); }
   /// It has waited so long for one page that those who wait for its pages may be the cause.
   [[nodiscard]] bool stuck() const;
   /// It has only just faulted, on a page that is far above this one.
@@ -32,6 +35,7 @@ class Pace {
   Time blocked_at_{};
   Time counted_to_ = never;
   Duration ran_{};
+  bool meeting_ = false;
 };
 
 }  // namespace fdsm

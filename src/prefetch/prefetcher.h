@@ -12,16 +12,20 @@ class Prefetcher final : public Advisor {
   void fault(ProcessId process, PageId page, Access access, bool may_write) override;
   void hint(PageId first, std::uint64_t pages, Access access) override;
   void pause(ProcessId process, bool at_meeting) override;
-  void reach_barrier(ProcessId /*process*/, std::uint32_t /*site*/) override {}
+  void reach_barrier(ProcessId process, std::uint32_t site) override;
+  [[nodiscard]] Time hold_until(ProcessId process) override;
   void leave_meeting(ProcessId process, std::uint64_t meeting, std::uint32_t site) override;
   void forget(ProcessId process) override;
   Time advance() override;
   [[nodiscard]] Urge urge(PageId page, bool needed) const override;
-  [[nodiscard]] bool keeps_shut(PageId /*page*/) const override { return false; }
   [[nodiscard]] Time keep_until(PageId page, const Rival& rival) override;
+  [[nodiscard]] bool keeps_shut(PageId page) const override;
 
  private:
+  Follower& follower(ProcessId process);
   void fetch();
+  Time serve_early();
+  [[nodiscard]] bool too_early(std::uint64_t meeting) const;
 
   Advice& advice_;
   Pushes pushes_;
@@ -30,8 +34,10 @@ class Prefetcher final : public Advisor {
   std::deque<Stretch> hints_;
   std::uint64_t last_ticket_ = 0;
   std::uint64_t meeting_ = 0;  ///< The last that a process here has left.
-  bool at_meeting_ = false;
-  std::vector<PageId> early_;  ///< Guessed at by nodes that have left this meeting already.
+  /// Guessed at for the time after a meeting, which the processes here have yet to reach.
+  std::map<std::uint64_t, std::deque<PageId>> early_;
+  Time turn_{};
+  std::size_t early_served_ = 0;  ///< In that turn.
 };
 
 }  // namespace fdsm

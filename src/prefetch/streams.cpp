@@ -14,6 +14,8 @@ constexpr std::int64_t longest_stride = 4096;
 constexpr std::int64_t longest_lead = 256;
 /// A reader takes nothing away. Ranks that sweep the block in step must reach several owners at once.
 constexpr std::int64_t longest_reading_lead = 1024;
+/// Where a fault takes milliseconds, this many copies too many cost less than one more fault.
+constexpr std::int64_t far_reading_lead = 64;
 /// A run goes on past this many pages that it skips or already has.
 constexpr std::int64_t longest_gap = 16;
 /// A fault waits about as long as this many more pages would take. So where they are spare, a sweep that
@@ -63,6 +65,10 @@ Streams::Progress Streams::follow(Stream& stream, const Fault& fault) {
   const bool reads = stream.access == Access::read;
   std::int64_t lead = fault.local ? 2 * stream.length : stream.length / (reads ? 2 : 3);
   if (among_spare) lead = std::max(lead, stream.length);
+  if (fault.far && std::abs(stream.stride) == 1)
+    lead = std::max(lead, among_spare ? 4 * stream.length
+                          : reads     ? std::min(2 * stream.length, far_reading_lead)
+                                      : 0);
   lead = std::min(lead, reads ? longest_reading_lead : longest_lead);
   Progress progress{.stream = static_cast<std::size_t>(&stream - streams_.data())};
   if (stream.length < shortest || 4 * stream.ahead > 3 * lead) return progress;

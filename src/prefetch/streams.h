@@ -43,6 +43,7 @@ class Streams {
     std::function<Fate(PageId)> passed = [](PageId) { return Fate::used; };
     /// As PageView::spare, for the page of an earlier fault.
     std::function<bool(PageId)> spare = [](PageId) { return false; };
+    bool far = false;  ///< A round trip takes a millisecond or more.
   };
   struct Progress {
     std::size_t stream = 0;

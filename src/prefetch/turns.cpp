@@ -92,7 +92,7 @@ Time Turns::keep_until(PageId page, const Rival& rival, bool ahead) {
     kept.changed_at = pace_.ran();
   }
 
-  if (rival.urge.ticket == 0 && !rival.urge.guess) {
+  if (rival.urge.ticket == 0 && rival.urge.needed()) {
     kept.needed_at = std::min(kept.needed_at, pace_.ran());
     ahead = pace_.blocked() || pace_.ran() - kept.needed_at >= patience;
   } else if (rival.urge.ticket == 0) {
@@ -100,7 +100,7 @@ Time Turns::keep_until(PageId page, const Rival& rival, bool ahead) {
   }
   // With one page there is nothing to gather, and the owner's queue is the only order.
   if (count == 1 && rival.urge.ticket != 0 && !pace_.blocked()) ahead = false;
-  if (!ahead && !(pace_.stuck() && !rival.urge.guess)) return pace_.next_look();
+  if (!ahead && !(pace_.stuck() && rival.urge.needed())) return pace_.next_look();
   if (rival.takes && !std::exchange(kept.leaving, true)) leaving_.push_back(page);
   return {};
 }

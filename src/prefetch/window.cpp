@@ -16,20 +16,26 @@ std::size_t Window::width() const {
 
 bool Window::want(PageId page, Access access, bool hinted) {
   if (!advice_.want(page, access, hinted)) return false;
-  asked_.emplace_back(page, advice_.context().now);
+  asked_.push_back({page, advice_.context().now});
   return true;
+}
+
+void Window::want_for_trial(PageId page, Access access) {
+  access == Access::write ? void(advice_.want(page, access)) : advice_.want_unmapped(page);
+  asked_.push_back({page, advice_.context().now, true});
 }
 
 bool Window::open() {
   const Context& context = advice_.context();
   for (; !asked_.empty(); asked_.pop_front()) {
-    const auto& [page, time] = asked_.front();
+    const auto& [page, time, for_trial] = asked_.front();
     const PageView view = advice_.view(page);
+    const bool answered = for_trial ? !view.coming : view.asked == Access::none;
     // A page whose keepers are away must not hold up the others.
-    if (view.asked != Access::none && context.now - time < context.lease_over(10)) break;
+    if (!answered && context.now - time < context.lease_over(10)) break;
     // Hundreds of nodes may be asking one owner. Each backs off when answers are late, as TCP would. A guess
     // at writing may only be waiting for the owner's program.
-    if (view.asked == Access::none) {
+    if (answered) {
       if (allowance_ < too_wide_ / 2 || ++answers_ % answers_per_widening == 0)
         allowance_ = std::min(allowance_ + 1, widest);
     } else if (time > backed_off_at_ && (view.hinted || view.asked == Access::read)) {

@@ -16,12 +16,20 @@ class Window {
   [[nodiscard]] bool full() const { return asked_.size() >= width(); }
   /// As Advice::want.
   bool want(PageId page, Access access, bool hinted = false);
+  /// The page only has to come, since the process is meant to fault on it.
+  void want_for_trial(PageId page, Access access);
 
  private:
+  struct Asked {
+    PageId page{};
+    Time time{};
+    bool for_trial = false;
+  };
+
   [[nodiscard]] std::size_t width() const;
 
   Advice& advice_;
-  std::deque<std::pair<PageId, Time>> asked_;
+  std::deque<Asked> asked_;
   std::size_t allowance_ = 64;  ///< It doubles each round trip until answers are late.
   std::size_t too_wide_ = SIZE_MAX;
   std::size_t answers_ = 0;

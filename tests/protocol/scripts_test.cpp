@@ -19,7 +19,7 @@ class HarmfulScripts : public testing::Test {
       const PageId page{site * pages + i};
       if (!scripts.position(page, Access::write)) scripts.recognise(page, Access::write);
       if (const auto position = scripts.position(page, Access::write)) {
-        scripts.lines()[*position].used = scripts.lines()[*position].fetched = true;
+        scripts.lines()[*position].now.used = scripts.lines()[*position].now.fetched = true;
       } else {
         scripts.add(page, Access::write, 0);
       }
@@ -41,7 +41,7 @@ class HarmfulScripts : public testing::Test {
   static constexpr std::uint64_t pages = 200;
   static constexpr std::uint32_t here = 1;
   static constexpr std::uint32_t elsewhere = 2;
-  Scripts scripts;
+  Scripts scripts{1000};
 };
 
 TEST_F(HarmfulScripts, RestForLongerEachTimeAndLeaveOtherPlacesAlone) {

@@ -77,19 +77,19 @@ TEST(Sharing, RanksThatScatterOverFewPagesTakeTurnsWithAllOfThem) {
 std::vector<PageId> expected_at(Scripts& scripts, std::uint32_t site, const std::vector<PageId>& needed) {
   scripts.begin(site);
   std::vector<PageId> expected;
-  for (const Scripts::Line& line : scripts.lines()) expected.push_back(line.page);
+  for (const Line& line : scripts.lines()) expected.push_back(line.page);
   std::size_t reached = 0;
   for (const PageId page : needed) {
     if (!scripts.position(page, Access::read) && scripts.recognise(page, Access::read)) reached = 0;
     if (const auto position = scripts.position(page, Access::read)) {
-      ++scripts.lines()[*position].faults;
+      ++scripts.lines()[*position].now.faults;
       reached = *position + 1;
     } else {
       scripts.add(page, Access::read, reached);
     }
   }
   // As if none had been fetched ahead, so that each is tested.
-  for (Scripts::Line& line : scripts.lines()) line.absent = true;
+  for (Line& line : scripts.lines()) line.now.absent = true;
   scripts.end();
   return expected;
 }
@@ -97,7 +97,7 @@ std::vector<PageId> expected_at(Scripts& scripts, std::uint32_t site, const std:
 TEST(Scripts, TwoArraysThatAreSwappedAndALoopInBetweenAreEachExpectedInTurn) {
   const std::array<std::vector<PageId>, 2> halos{{{PageId{9}, PageId{3}}, {PageId{19}, PageId{13}}}};
   const std::vector inner{PageId{3}, PageId{19}, PageId{40}};
-  Scripts scripts;
+  Scripts scripts{100};
   for (std::uint64_t step = 0; step < 12; ++step) {
     const std::vector<PageId> outer = expected_at(scripts, 1, halos.at(step % 2));
     EXPECT_TRUE(step < 4 || outer == halos.at(step % 2)) << step;

@@ -1,0 +1,49 @@
+#include "prefetch/partings.h"
+
+namespace fdsm {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Other nodes may be waiting for a page of this one's meanwhile.
+constexpr std::size_t copies_per_turn = 128;
+constexpr std::size_t copies_on_arrival = 32;
+/// A process that takes longer has been stopped.
+constexpr Duration longest_unmapping = 10ms;
+constexpr Duration unmapping_look = 100us;
+
+}  // namespace
+
+void Partings::meet(std::vector<PageId> copies) {
+  expected_.clear();
+  copies_ = std::move(copies);
+  std::ranges::reverse(copies_);
+  // Many would hold up the news of the meeting.
+  if (copies_.size() > copies_on_arrival) last_turn_ = advice_.context().now;
+  unmapping_since_ = advice_.letting_go(process_) ? advice_.context().now : never;
+}
+
+Time Partings::advance() {
+  const Time now = advice_.context().now;
+  if (unmapping() && now - unmapping_since_ < longest_unmapping && advice_.letting_go(process_))
+    return now + unmapping_look;
+  unmapping_since_ = never;
+  if (!copies_.empty() && std::exchange(last_turn_, now) != now) {
+    for (std::size_t left = copies_per_turn; left > 0 && !copies_.empty(); --left, copies_.pop_back())
+      advice_.give_up(copies_.back());
+  }
+  // A page that is mapped after it was listed counts as still mapped.
+  std::vector<PageId> mapped;
+  for (; !expected_.empty(); expected_.pop_front()) {
+    const PageView view = advice_.view(expected_.front());
+    if (view.access != Access::none) {
+      mapped.push_back(expected_.front());
+    } else if (view.asked != Access::none) {
+      break;
+    }
+  }
+  if (!mapped.empty()) advice_.expect_discard(process_, std::move(mapped));
+  return copies_.empty() ? never : now + Duration{1};
+}
+
+}  // namespace fdsm
