@@ -1,4 +1,6 @@
 // Crowds on one page or one lock.
+#include <random>
+
 #include "story.h"
 
 namespace fdsm::sim {
@@ -78,6 +80,28 @@ TEST_F(Crowd, NobodyIsForgottenWhenTheLastInTheQueueDies) {
   story.host(turns[turns.size() - 2]).crash();
   next_turns(3 * crowd);
   EXPECT_EQ(next_turns(crowd - 1).size(), crowd - 1);
+}
+
+/// Now and then it stays away for about as long as a round takes.
+Task store_fitfully(Process& process, std::uint64_t& finished) {
+  std::mt19937 random{raw(process.machine().id())};
+  for (std::uint64_t left = 20 + random() % 40; left > 0; --left) {
+    co_await process.touch(Story::word.page, Access::write);
+    process.store(Story::word, random());
+    co_await process.sleep(1us * (random() % 3 == 0 ? random() % 30'000 : 300));
+  }
+  ++finished;
+}
+
+TEST(FitfulCrowd, NobodyIsStrandedBehindAWriterThatIsLateOrHasLeft) {
+  constexpr std::size_t writers = 16;
+  std::uint64_t finished = 0;
+  Story story{writers + keeper_count};
+  for (const NodeId node : story.bystanders()) {
+    Process& process = story.map(node);
+    process.start_thread(store_fitfully(process, finished));
+  }
+  EXPECT_TRUE(story.wait_until([&] { return finished == writers; }, Story::bound)) << finished;
 }
 
 struct Waits {
