@@ -88,6 +88,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
     std::optional<Answer>* own = nullptr;  ///< Where the answer goes, if the node made the call itself.
   };
 
+  // dispatch.cpp
   void start(CallId id, Pending& pending, Process& process);
   /// For a call in `blocked_`. True once it has been answered or handed on.
   bool proceed(CallId id, Pending& pending, Process& process);
@@ -95,13 +96,17 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool withholds(const Pending& pending);
   /// Takes the call out of whatever it waits in, and says what may have become of it.
   Outcome withdraw(CallId id, Pending& pending);
-  void fence(ProcessId id, Process& process, std::string_view reason);
-  void retire(ProcessId id, Process& process);
+
+  // gatherings.cpp
   void reach_barrier(CallId id, const Process& process, call::Barrier barrier);
   void reach_checkpoint(CallId id, ProcessId caller, const Purpose& purpose);
   /// For a rank that has entered a collective call, once it may go on.
   [[nodiscard]] std::optional<Answer> leave(ProcessId id, Process& process);
   [[nodiscard]] bool advised_to_stay(ProcessId id, Process& process);
+
+  // processes.cpp
+  void fence(ProcessId id, Process& process, std::string_view reason);
+  void retire(ProcessId id, Process& process);
   [[nodiscard]] bool may_write(const Process& process, PageId page) const;
   [[nodiscard]] bool may_lock(const Process& process, LockName name) const;
   [[nodiscard]] bool waits_for_lost_page(const Process& process);

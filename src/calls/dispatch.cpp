@@ -1,0 +1,256 @@
+// A call's way from its start to its answer: which part gets it, what it waits for, and how it is withdrawn.
+#include <ranges>
+
+#include "calls/processes.h"
+#include "core/overloaded.h"
+
+namespace fdsm {
+namespace {
+
+constexpr std::string_view locks_are_closed =
+    "only its ranks may take locks from a job's fdsm_restore until it has finished, or the block is restored";
+
+bool meets(const Call& call) {
+  return std::holds_alternative<call::Barrier>(call) || std::holds_alternative<call::Checkpoint>(call);
+}
+
+bool synchronises(const Call& call) {
+  return meets(call) || std::holds_alternative<call::Wait>(call) ||
+         std::holds_alternative<call::Lock>(call) || std::holds_alternative<call::Unlock>(call);
+}
+
+}  // namespace
+
+void Processes::call(ProcessId id, CallId call_id, Call call) {
+  const auto entry = processes_.find(id);
+  if (entry == processes_.end() || entry->second.fenced)
+    return context_.ports.programs.answer(call_id, {Outcome::fenced});
+  auto& pending = calls_[call_id] = std::make_unique<Pending>(Pending{id, std::move(call)});
+  start(call_id, *pending, entry->second);
+}
+
+void Processes::start(CallId id, Pending& pending, Process& process) {
+  const auto after_stores = [&] {
+    pending.mark = mark_stores(process);
+    blocked_.push_back(id);
+  };
+  if (synchronises(pending.call)) advisor_.pause(pending.process, meets(pending.call));
+  std::visit(Overloaded{
+                 [&](const call::Read& read) { coherence_.demand(read.page).reads.push_back(id); },
+                 [&](const call::Wait& wait) {
+                   exchange_.wait(pending.process, wait);
+                   coherence_.demand(wait.page).waiters.push_back(
+                       {id, wait.offset, wait.value, process.maps && process.attempt != 0});
+                 },
+                 [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
+                 [&](const call::Modify& modify) {
+                   if (!may_write(process, modify.page)) return finish(id, {Outcome::invalid});
+                   if (locks_.holds_any(pending.process, LockSpace::program))
+                     sections_.note_write(pending.process, modify.page);
+                   after_stores();
+                 },
+                 [&](const call::Sync& sync) {
+                   after_stores();
+                   if (sync.whole_node) pending.mark = coherence_.frames().save_all();
+                 },
+                 [&](const call::Lock& lock) {
+                   if (!may_lock(process, lock.name))
+                     return finish(id, refusal(std::string{locks_are_closed}));
+                   locks_.acquire(pending.process, id, lock.name);
+                 },
+                 [&](const call::Unlock& unlock) {
+                   if (!locks_.holds(pending.process, unlock.name)) return finish(id, {Outcome::invalid});
+                   if (process.maps) sections_.note_stores(pending.process);
+                   // The death of a holder ends a lending attempt anyway.
+                   if (context_.lending() && process.attempt == context_.attempt)
+                     return blocked_.push_back(id);
+                   after_stores();
+                 },
+                 [&](call::Barrier& barrier) {
+                   advisor_.reach_barrier(pending.process, barrier.site);
+                   reach_barrier(id, process, std::move(barrier));
+                 },
+                 [&](const call::Checkpoint& made) { reach_checkpoint(id, pending.process, made.purpose); },
+                 [&](const call::AwaitCommit&) { blocked_.push_back(id); },
+                 [&](const call::ReadPinned& read) { recollection_.start(id, read); },
+                 [&](const call::Restore& restore) { inquiries_.start(id, restore); },
+                 [&](const call::Survey& survey) { inquiries_.start(id, survey); },
+                 [&](const call::Spread& spread) { inquiries_.start(id, spread); },
+                 [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
+             },
+             pending.call);
+}
+
+CallId Processes::make(Call call, std::optional<Answer>& answer) {
+  const CallId id{++last_own_call_};
+  auto& pending = calls_[id] =
+      std::make_unique<Pending>(Pending{.process = the_node, .call = std::move(call), .own = &answer});
+  start(id, *pending, processes_.at(the_node));
+  return id;
+}
+
+bool Processes::proceed(CallId id, Pending& pending, Process& process) {
+  if (pending.withheld) {
+    if (withholds(pending)) return false;
+    finish(id, *std::exchange(pending.withheld, std::nullopt));
+    return true;
+  }
+  if (pending.mark && !coherence_.frames().saved(*pending.mark)) return false;
+  if (auto* modify = std::get_if<call::Modify>(&pending.call)) {
+    process.operations.insert(id);
+    pending.mark.reset();
+    coherence_.demand(modify->page).operations.push_back({id, pending.process, std::move(modify->operation)});
+    return true;
+  }
+  if (const auto* unlock = std::get_if<call::Unlock>(&pending.call)) {
+    // A write that timed out could otherwise land in the next holder's section. Later ones are other
+    // threads', and may never cease.
+    if (!process.operations.empty() && *process.operations.begin() < id) return false;
+    // Success would tell it that the whole section was its own.
+    if (locks_.in_doubt(pending.process, unlock->name.space)) return false;
+    if (!locks_.release(pending.process, id, *unlock, sections_.end(pending.process)))
+      finish(id, {Outcome::invalid});
+    return true;
+  }
+  if (const auto* sync = std::get_if<call::Sync>(&pending.call)) {
+    if (sync->whole_node && !checkpoints_.await_commit()) return false;
+    finish(id, {.value = lost_stores_of_});
+    return true;
+  }
+  std::optional<Answer> answer;
+  if (std::holds_alternative<call::AwaitCommit>(pending.call)) {
+    if (process.attempt == 0 || checkpoints_.await_commit()) answer.emplace();
+  } else {
+    answer =
+        process.attempt != 0 ? leave(pending.process, process) : checkpoints_.take_answer(pending.process);
+  }
+  if (answer) finish(id, *answer);
+  return answer.has_value();
+}
+
+bool Processes::advance() {
+  answered_own_ = false;
+  checkpoints_.advance();
+  follow_era();
+  bool worked = false;
+  std::erase_if(blocked_, [&](CallId id) {
+    const auto call = calls_.find(id);
+    if (call == calls_.end()) return true;
+    const bool done = proceed(id, *call->second, processes_.at(call->second->process));
+    worked = worked || done;
+    return done;
+  });
+  sections_.advance();
+  for (auto& [call, answer] : inquiries_.take_finished()) finish(call, std::move(answer));
+  for (auto& [call, answer] : stocktaking_.take_finished()) finish(call, std::move(answer));
+  for (auto& [call, answer] : recollection_.take_finished()) finish(call, std::move(answer));
+
+  std::erase_if(retiring_, [&](ProcessId id) {
+    const Process& process = processes_.at(id);
+    if (!process.operations.empty() || !coherence_.frames().saved(process.saved_mark)) return false;
+    locks_.abandon(id);
+    static_cast<void>(sections_.end(id));
+    if (process.gone) processes_.erase(id);
+    return worked = true;
+  });
+  return worked || answered_own_;
+}
+
+bool Processes::withholds(const Pending& pending) {
+  const bool waits = std::holds_alternative<call::Wait>(pending.call);
+  if (!waits && !std::holds_alternative<call::Read>(pending.call)) return false;
+  // Bytes read under a lock that has passed on may be from the middle of the next holder's section.
+  if (locks_.in_doubt(pending.process, LockSpace::program)) return true;
+  // The rest of the round then finds its words ready, and the process is woken once.
+  return waits && exchange_.holds(pending.process);
+}
+
+void Processes::finish(CallId call, Answer answer) {
+  const auto pending = calls_.find(call);
+  if (pending == calls_.end()) return;
+  Pending& made = *pending->second;
+  if (made.own != nullptr) {
+    *made.own = std::move(answer);
+    answered_own_ = true;
+    return void(calls_.erase(pending));
+  }
+  if (answer.outcome == Outcome::ok && withholds(made)) {
+    made.withheld = std::move(answer);
+    return blocked_.push_back(call);
+  }
+  const auto* lock = std::get_if<call::Lock>(&made.call);
+  const bool granted = answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died;
+  if (lock != nullptr && granted && !may_lock(processes_.at(made.process), lock->name)) {
+    locks_.release(made.process, call, {.name = lock->name, .unused = true}, {});
+    answer = refusal(std::string{locks_are_closed});
+  }
+  if (const auto* wait = std::get_if<call::Wait>(&made.call)) exchange_.waited(made.process, wait->page);
+  if (made.mark || std::holds_alternative<call::Modify>(made.call)) exchange_.saved(false);
+  if (meets(made.call)) {
+    const auto* barrier = std::get_if<call::Barrier>(&made.call);
+    advisor_.leave_meeting(made.process, meetings_.reached(), barrier != nullptr ? barrier->site : 0);
+  }
+  const bool gone = processes_.at(made.process).gone;
+  calls_.erase(pending);
+  if (!gone) context_.ports.programs.answer(call, std::move(answer));
+}
+
+void Processes::operation_ended(const PendingOperation& operation, Outcome outcome, std::uint64_t result) {
+  processes_.at(operation.process).operations.erase(operation.call);
+  finish(operation.call, {outcome, result});
+}
+
+Outcome Processes::withdraw(CallId id, Pending& pending) {
+  Process& process = processes_.at(pending.process);
+  const auto mine = [&](const auto& entry) { return entry.call == id; };
+  const bool left = std::visit(
+      Overloaded{
+          [&](const call::Read& read) { return std::erase(coherence_.demand(read.page).reads, id), false; },
+          [&](const call::Wait& wait) {
+            return std::erase_if(coherence_.demand(wait.page).waiters, mine), false;
+          },
+          [&](const call::Where& where) {
+            return std::erase(coherence_.demand(where.page).locates, id), false;
+          },
+          [&](const call::Modify& modify) {
+            if (pending.mark) return false;
+            Demand& demand = coherence_.demand(modify.page);
+            // It may have been applied. Sent again after a restore's reset, it would change the restored
+            // block.
+            if (demand.bundle) {
+              for (PendingOperation& sent : demand.bundle->operations | std::views::filter(mine))
+                sent.operation = {};
+            }
+            const std::size_t unsent = std::erase_if(demand.operations, mine);
+            if (unsent != 0) process.operations.erase(id);
+            return unsent == 0;
+          },
+          [&](const call::Lock&) { return locks_.cancel(id); },
+          [&](const call::Unlock&) { return locks_.cancel(id); },
+          [&](const call::Barrier&) {
+            if (process.attempt == context_.attempt) attendance_.step_out(process.rank);
+            return true;
+          },
+          [&](const call::Checkpoint&) {
+            if (process.attempt == 0) return !checkpoints_.cancel(pending.process);
+            if (process.attempt == context_.attempt) attendance_.step_out(process.rank);
+            return true;
+          },
+          [&](const call::AwaitCommit&) { return false; },
+          [&](const call::ReadPinned&) { return recollection_.cancel(id), false; },
+          [&](const call::Restore&) { return inquiries_.cancel(id), true; },
+          [&](const call::Spread&) { return inquiries_.cancel(id), true; },
+          [&](const call::Survey&) { return inquiries_.cancel(id), false; },
+          [&](const call::Stocktake&) { return stocktaking_.cancel(id), false; },
+          [&](const auto&) { return true; },
+      },
+      pending.call);
+  return left ? Outcome::unknown : Outcome::unavailable;
+}
+
+void Processes::cancel(CallId id) {
+  if (const auto pending = calls_.find(id); pending != calls_.end())
+    finish(id, {withdraw(id, *pending->second)});
+}
+
+}  // namespace fdsm

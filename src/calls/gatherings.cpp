@@ -1,0 +1,54 @@
+// The calls that a job's ranks make together: how a rank enters one, and when it may leave.
+#include "calls/processes.h"
+#include "collective/tally.h"
+
+namespace fdsm {
+
+void Processes::reach_barrier(CallId id, const Process& process, call::Barrier barrier) {
+  if (process.attempt == 0)
+    return finish(id, answer_to(0, tally_of(0, barrier.purpose, std::move(barrier.values))));
+  if (auto refused = attendance_.enter(process.rank, barrier.purpose, std::move(barrier.values)))
+    return finish(id, std::move(*refused));
+  blocked_.push_back(id);
+  std::optional<Tally> ours = attendance_.take_tally();
+  if (!ours) return;
+  in_checkpoint_ = ours->agreed() && Checkpoints::concerns(ours->first.purpose);
+  if (in_checkpoint_) return checkpoints_.start(std::move(*ours));
+  meetings_.meet(std::move(*ours));
+  exchange_.reach_barrier(meetings_.reached(), false);
+}
+
+void Processes::reach_checkpoint(CallId id, ProcessId caller, const Purpose& purpose) {
+  if (!Checkpoints::concerns(purpose))
+    return finish(id, refusal("that is neither a checkpoint nor a restore"));
+  if (purpose.kind != Purpose::Kind::restore && locks_.holds_any(caller, LockSpace::program))
+    return finish(id, refusal("this process holds a lock"));
+  const Process& process = processes_.at(caller);
+  if (process.attempt != 0) return reach_barrier(id, process, {purpose});
+  if (auto refused = checkpoints_.start_alone(caller, purpose)) return finish(id, std::move(*refused));
+  blocked_.push_back(id);
+}
+
+void Processes::met_for_checkpoint() { exchange_.reach_barrier(meetings_.reached(), true); }
+
+void Processes::thawed() { exchange_.saved(true); }
+
+bool Processes::advised_to_stay(ProcessId id, Process& process) {
+  process.free_since = std::min(process.free_since, context_.now);
+  const Time until = std::min(advisor_.hold_until(id), process.free_since + context_.lease_over(100));
+  if (until > context_.now) return context_.wake_at(until), true;
+  process.free_since = never;
+  return false;
+}
+
+std::optional<Answer> Processes::leave(ProcessId id, Process& process) {
+  const Tally* whole = attendance_.early(process.rank) ? nullptr : meetings_.passed();
+  if (whole == nullptr || (in_checkpoint_ ? checkpoints_.answer() == nullptr
+                                          : exchange_.holds(id) || advised_to_stay(id, process)))
+    return std::nullopt;
+  Answer answer = attendance_.leave(process.rank, *whole);
+  if (in_checkpoint_ && whole->agreed()) return *checkpoints_.answer();
+  return answer;
+}
+
+}  // namespace fdsm
