@@ -123,10 +123,14 @@ Task Checkpoints::take(Party& party, std::uint64_t step, bool overlap) {
   const std::uint32_t next = context_.era.checkpoint + 1;
   Frames& frames = coherence_.frames();
   Debts& debts = coherence_.debts();
+  // On one machine saves fill no network, but take the ranks' cores. Spread thinly, each would hold up all
+  // ranks.
+  const bool yields = overlap && !context_.one_machine();
+  const Sweep::Pays early = yields ? Sweep::Pays::none : Sweep::Pays::what_fits;
 
   // Before the meeting, or a faster rank's write could land on a dirty page and carry its stores away.
   freeze(party, true);
-  if (lent) coherence_.sweep().begin(!overlap);
+  if (lent) coherence_.sweep().begin(overlap ? early : Sweep::Pays::all);
   while (!coherence_.sweep().done()) co_await party.agent.pause();
   const std::uint64_t mark = overlap ? frames.snapshot_all() : frames.flush();
   if (!overlap) debts.call_in_unmoved();
@@ -134,7 +138,7 @@ Task Checkpoints::take(Party& party, std::uint64_t step, bool overlap) {
   debts.close_interval();
   co_await meet(party, Lane::calls);
 
-  if (party.going()) debts.pay_interval(overlap);
+  if (party.going()) debts.pay_interval(yields);
   if (party.going() && overlap) {
     context_.begun = {restore_, next};
     hastened_ = false;

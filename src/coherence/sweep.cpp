@@ -8,7 +8,7 @@ constexpr std::size_t run_pages = 128;
 
 }  // namespace
 
-void Sweep::begin(bool pays) {
+void Sweep::begin(Pays pays) {
   ahead_ = frames_.dirty_pages();
   std::ranges::sort(ahead_, std::greater{});
   pays_ = pays;
@@ -31,7 +31,8 @@ bool Sweep::advance() {
     return true;
   }
   // Pages that others wait for may never leave any room.
-  if (ahead_.empty() || (pays_ && saver_.room() < run_pages / 2 && debts_.paying())) return false;
+  if (ahead_.empty() || (pays_ == Pays::all && saver_.room() < run_pages / 2 && debts_.paying()))
+    return false;
   if (std::exchange(took_run_, true)) {
     context_.wake_at(context_.now);
     return false;
@@ -69,7 +70,7 @@ void Sweep::take_run() {
     release_.make_debt(*page);
     if (page->rewritten) to_reopen_.push_back(page->id);
     table_.tidy(*page);
-    if (pays_) debts_.pay_now(*page);
+    if (pays_ == Pays::all || (pays_ == Pays::what_fits && saver_.room() > 0)) debts_.pay_now(*page);
   }
 }
 

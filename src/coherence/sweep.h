@@ -21,9 +21,14 @@ class Sweep {
         local_(local),
         release_(release) {}
 
-  /// For a frozen node that lends. Makes debts of its dirty pages, and opens them again after the thaw. If
-  /// they are to be paid at once, it keeps pace with the saves, so that their bytes are still in the cache.
-  void begin(bool pays);
+  /// Which debts are paid at once, while their bytes are still in the cache.
+  enum class Pays : std::uint8_t {
+    none,
+    what_fits,
+    all,  ///< It keeps pace with the saves.
+  };
+  /// For a frozen node that lends. Makes debts of its dirty pages, and opens them again after the thaw.
+  void begin(Pays pays);
   [[nodiscard]] bool done() const { return ahead_.empty(); }
 
   void begin_turn() { took_run_ = false; }
@@ -47,7 +52,7 @@ class Sweep {
   Release& release_;
   std::vector<PageId> ahead_;  ///< The lowest last.
   std::vector<PageId> to_reopen_;
-  bool pays_ = false;
+  Pays pays_ = Pays::none;
   bool took_run_ = false;
 };
 
