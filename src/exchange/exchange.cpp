@@ -38,6 +38,7 @@ void Exchange::leave(ProcessId process) {
   if (members_.erase(process) == 0 || !members_.empty()) return;
   context_.beat = 0;
   context_.in_step_until = {};
+  context_.saves_gather = false;
 }
 
 void Exchange::wanted(ProcessId process, PageId page, Access access) {
@@ -47,6 +48,7 @@ void Exchange::wanted(ProcessId process, PageId page, Access access) {
 
 // A checkpoint mostly comes straight after another beat, and counting it would put every habit out of step.
 bool Exchange::reach_barrier(std::uint64_t barrier, bool in_checkpoint) {
+  if (in_checkpoint) context_.saves_gather = false;
   if (in_checkpoint && beaten_) return false;
   for (auto& [process, member] : members_) {
     if (!member.rank) continue;
@@ -112,6 +114,7 @@ bool Exchange::holds(ProcessId process) {
   const auto found = members_.find(process);
   if (found == members_.end() || found->second.released) return false;
   Member& member = found->second;
+  context_.saves_gather = false;
   habits_.advance();
   // The process may share this node's core, and would keep it for a whole time slice.
   if (habits_.has_more() || offers_.sending(process)) return true;
@@ -134,6 +137,8 @@ bool Exchange::holds(ProcessId process) {
   }
   member.released = true;
   offers_.released(process);
+  context_.saves_gather =
+      !context_.lending() && !waits && member.held_since != never && quick_beats_ >= beats_in_step;
   return false;
 }
 

@@ -340,7 +340,11 @@ void Keeper::reply_when_durable(NodeId to, Message message) {
 }
 
 void Keeper::commit() {
-  if (context_.now < sync_due_) return context_.wake_at(sync_due_);
+  if (sync_due_ == never) return;
+  // Saves that come during a sync must wait for it, and then for their own.
+  constexpr Duration longest_gathering = std::chrono::microseconds{400};
+  const Time due = sync_due_ + (context_.saves_gather ? longest_gathering : Duration{});
+  if (context_.now < due) return context_.wake_at(due);
   sync_due_ = never;
   context_.ports.disk.commit(ticket_++);
 }
