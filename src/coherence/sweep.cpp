@@ -68,8 +68,8 @@ void Sweep::take_run() {
   frames_.apply();
   for (Page* page : run) {
     release_.make_debt(*page);
-    if (page->rewritten) to_reopen_.push_back(page->id);
-    table_.tidy(*page);
+    // One that is opened again keeps its bytes at hand until then, or they would be copied twice.
+    page->rewritten ? to_reopen_.push_back(page->id) : table_.tidy(*page);
     if (pays_ == Pays::all || (pays_ == Pays::what_fits && saver_.room() > 0)) debts_.pay_now(*page);
   }
 }
@@ -77,7 +77,11 @@ void Sweep::take_run() {
 void Sweep::reopen() {
   for (const PageId id : std::exchange(to_reopen_, {})) {
     Page* page = undisturbed(id, Access::read);
-    if (page != nullptr && local_.may_open(*page)) frames_.allow_writing(*page);
+    if (page != nullptr && local_.may_open(*page)) {
+      frames_.allow_writing(*page);
+    } else if (Page* closed = table_.find(id)) {
+      table_.tidy(*closed);
+    }
   }
   frames_.apply();
 }
