@@ -277,7 +277,8 @@ bool Keeper::on(Peer from, const msg::Save& save) {
     saves.push_back({save.number, saved.page, saved.version});
   }
   context_.counters.saves_kept += save.pages.size();
-  replies_.push_back({ticket_, from.node, msg::Saved{from.incarnation, save.number}, context_.now});
+  const msg::Saved answer{from.incarnation, save.number, context_.counters.saves_kept};
+  replies_.push_back({ticket_, from.node, answer, context_.now});
   sync_due_ = std::min(sync_due_, context_.now + (save.background ? context_.lease_over(200) : Duration{}));
   confirm_saves(from, saves);
   return true;
