@@ -21,6 +21,7 @@ constexpr std::int64_t longest_gap = 16;
 /// A fault waits about as long as this many more pages would take. So where they are spare, a sweep that
 /// leaves such gaps, as over a coast, is better off with every page.
 constexpr std::int64_t longest_spare_gap = 32;
+constexpr std::int64_t most_arrays = 8;
 constexpr std::int64_t unused_penalty = 3;
 constexpr std::int64_t length_at_fence = 16;
 constexpr std::size_t most_fences = 16384;
@@ -106,6 +107,9 @@ Streams::Progress Streams::fault(const Fault& fault) {
     if (steps >= 1 &&
         steps <= stream.ahead + 1 + (std::abs(stream.stride) == 1 && stream.length > 1 ? longest_gap : 0)) {
       stream.used = ++faults_;
+      // Arrays of one size that are swept together look like one long stride, and each needs its own stream.
+      if (std::abs(stream.stride) > longest_spare_gap && stream.length < most_arrays)
+        oldest() = {.last = stream.last, .access = access, .used = faults_};
       return follow(stream, fault);
     }
     if (std::abs(distance) <= longest_stride &&
@@ -123,9 +127,9 @@ Streams::Progress Streams::fault(const Fault& fault) {
     nearest->used = ++faults_;
     return follow(*nearest, fault);
   }
-  auto* oldest = std::ranges::min_element(streams_, {}, &Stream::used);
-  *oldest = {at, stride, 0, stride != 0 ? 1 : 0, access, ++faults_};
-  return {.stream = static_cast<std::size_t>(oldest - streams_.data()), .fresh = true};
+  Stream& fresh = oldest();
+  fresh = {at, stride, 0, stride != 0 ? 1 : 0, access, ++faults_};
+  return {.stream = static_cast<std::size_t>(&fresh - streams_.data()), .fresh = true};
 }
 
 }  // namespace fdsm

@@ -1,6 +1,7 @@
 // Notices faults that walk through the block at a steady stride, and says how far to run ahead of them.
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 
@@ -71,6 +72,7 @@ class Streams {
 
   /// Adds the pages between its last fault and this one to its length.
   static void measure(Stream& stream, const Fault& fault, std::int64_t steps, bool among_spare);
+  [[nodiscard]] Stream& oldest() { return *std::ranges::min_element(streams_, {}, &Stream::used); }
   [[nodiscard]] Progress follow(Stream& stream, const Fault& fault);
 
   std::array<Stream, count> streams_{};

@@ -170,6 +170,14 @@ TEST(Streams, SweepsWithUnevenGapsTakeEveryPageOnlyIfThoseAreSpare) {
   EXPECT_LT(cost_of_writing(pages, true, Streams::Fate::unchanged).fetched, pages.size() * 11 / 10);
 }
 
+TEST(Streams, ArraysOfOneSizeThatAreSweptTogetherEachGetAStream) {
+  std::vector<std::uint64_t> pages;
+  for (std::uint64_t page = 0; page < 400; ++page) {
+    for (std::uint64_t array = 0; array < 4; ++array) pages.push_back(array * 500 + page);
+  }
+  EXPECT_LT(cost_of_writing(pages, true, Streams::Fate::spare).faults, pages.size() / 15);
+}
+
 TEST(Streams, ASweepThatTurnsSparseStopsTakingSparePages) {
   std::vector<std::uint64_t> pages(2000);
   std::iota(pages.begin(), pages.end(), 0);
