@@ -71,7 +71,7 @@ void Habits::wanted(ProcessId process, PageId id, Access access) {
   }
   Habit& habit = found->second;
   habit.mapped = true;
-  if (access == Access::write) return give_up(habit);
+  if (access == Access::write) return take_over(id, habit);
   const Page* page = coherence_.find(id);
   if (page == nullptr) return;
   const bool again = page->role == Role::none && beats_ - habit.lost_at <= promptly;
@@ -80,6 +80,19 @@ void Habits::wanted(ProcessId process, PageId id, Access access) {
     users_.at(process).to_unmap.push_back(id);
   if (!habit.users.empty() || again) adopt(process, *page, habit);
   if (habit.on_trial && page->role == Role::reader) pass_trial(id);
+}
+
+// A neighbour's stream may have run on into this process's array, and so made it look like a strip. Streams
+// leave such pages alone, and each would take a fault of its own.
+void Habits::take_over(PageId page, Habit& habit) {
+  if (habit.users.empty()) return;
+  give_up(habit);
+  if (raw(std::exchange(taken_over_, page)) + 1 != raw(page)) return;
+  for (std::uint64_t next = raw(page) + 1;; ++next) {
+    const auto found = habits_.find(PageId{next});
+    if (found == habits_.end() || found->second.users.empty() || found->second.test_every > 1) return;
+    give_up(found->second);
+  }
 }
 
 void Habits::pass_trial(PageId page) {

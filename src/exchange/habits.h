@@ -85,6 +85,8 @@ class Habits {
   [[nodiscard]] Habit* find(Use use);
   void adopt(ProcessId process, const Page& page, Habit& habit);
   void adopt_at_first_sight(const Page& page, Habit& habit, std::uint64_t beat);
+  /// The process writes the page itself.
+  void take_over(PageId page, Habit& habit);
   void pass_trial(PageId page);
   void start_using(User& user, Use use, Habit& habit, bool needed_now);
   /// False, and the habit is given up, if the copy that is ending was on trial and went unused.
@@ -99,6 +101,7 @@ class Habits {
   std::map<ProcessId, User> users_;
   boost::unordered_flat_map<PageId, Habit> habits_;
   ReadRuns read_runs_;
+  PageId taken_over_{};
   std::vector<Ending> endings_;
   Time unmapping_since_ = never;
   bool sorted_ = true;
