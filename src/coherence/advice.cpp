@@ -11,8 +11,10 @@ PageView Advice::view(PageId id) const {
   const Page* page = table_.find(id);
   if (page == nullptr) return {};
   PageView view{page->role == Role::owner, !page->copy_set.empty(), page->role == Role::reader, page->access};
-  view.spare =
-      page->loaded() && !view.shared && (page->version.serial == 0 || page->epoch <= (view.owned ? 1U : 0U));
+  const Tenancy* tenancy = coherence_.tenancies_.find(context_.layout.shard_of(id));
+  if (tenancy != nullptr && page->loaded() && !view.shared) {
+    view.spare = page->version.generation < tenancy->view.generation || page->epoch <= (view.owned ? 1U : 0U);
+  }
   if (!page->activity) return view;
   const Demand& demand = page->activity->demand;
   if (demand.read) view.asked = Access::read;

@@ -16,8 +16,8 @@ struct PageView {
   Access asked = Access::none;  ///< More access, which is on its way.
   bool hinted = false;          ///< A program asked for that.
   bool coming = false;          ///< A request for it is unanswered, or is about to be made.
-  /// It is here and took nothing from anyone: it is empty, or no other node has asked to own it since a
-  /// reset.
+  /// It is here and took nothing from anyone: since the last reset, nobody has changed it, or no other node
+  /// has asked to own it.
   bool spare = false;
 };
 
