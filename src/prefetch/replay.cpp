@@ -214,12 +214,13 @@ void Replay::fetch(bool may_write) {
 }
 
 Time Replay::advance() {
-  const Time next_look = reservations_.advance();
+  const Time next_part = partings_.advance();
+  const Time next_look = partings_.unmapping() ? never : reservations_.advance();
   for (const std::size_t position : reservations_.take_contested()) {
     const Line& line = scripts_.lines()[position];
     if (line.passed_on_last) partings_.expect(line.page);
   }
-  return std::min(next_look, partings_.advance());
+  return std::min({next_look, next_part, partings_.advance()});
 }
 
 Time Replay::next_fetch() const {

@@ -26,6 +26,7 @@ constexpr std::size_t unchanged_in_a_look = 16;
 constexpr std::size_t longest_look = 512;
 /// The order of a script is only roughly that of its stores.
 constexpr std::size_t disorder = 64;
+constexpr std::size_t pages_per_turn = 32;
 constexpr std::uint8_t most_yields = 16;
 
 constexpr int level_shift = 17;
@@ -158,7 +159,7 @@ void Reservations::release(std::size_t position) {
   line.passed_on_last = false;
   for (; slot.rivals != 0; slot.rivals &= slot.rivals - 1) --wanted_by_.at(std::countr_zero(slot.rivals));
   contested_.erase(position);
-  advice_.reconsider(line.page);
+  released_.push_back(line.page);
 }
 
 void Reservations::note_rival(std::size_t position, std::size_t rival) {
@@ -233,7 +234,7 @@ Time Reservations::keep_until(std::size_t position, const Rival& rival) {
   const Duration waited = pace_.ran() - slot.needed_at;
   if (slot.begun()) return waited < patience_in_use ? soon : yield(position, rival);
   // One that runs for longer than it did last time may be spinning, on a flag of this very rival's.
-  const Duration usual = scripts_.form().ran - (slot.needed_at - began_);
+  const Duration usual = 2 * scripts_.form().ran - (slot.needed_at - began_);
   const Duration in_sweep =
       std::max(patience_in_sweep, std::min<Duration>(usual, patience_a_page * wanted_by_.at(number)));
   if (waited < (sweeping ? in_sweep : patience) && pace_.running()) return soon;
@@ -275,6 +276,15 @@ void Reservations::release_finished() {
   }
 }
 
+// Pages that are woken together go in the order of their numbers, and the rival needs them in that of the script.
+Time Reservations::pass_on() {
+  const Time now = advice_.context().now;
+  if (std::exchange(turn_, now) != now) passed_on_ = 0;
+  for (; !released_.empty() && passed_on_ < pages_per_turn; released_.pop_front(), ++passed_on_)
+    advice_.reconsider(released_.front());
+  return released_.empty() ? never : now + Duration{1};
+}
+
 Time Reservations::advance() {
   ask_again();
   const Time now = advice_.context().now;
@@ -283,8 +293,8 @@ Time Reservations::advance() {
   if (due) look();
   if (std::exchange(moved_on_, false) || due) release_finished();
   if (due || !running) next_look_ = never;
-  if (!running || !contested()) return never;
-  return next_look_ = std::min(next_look_, std::max(pace_.next_look(), now + shortest_look));
+  if (running && contested()) next_look_ = std::min(next_look_, std::max(pace_.next_look(), now + shortest_look));
+  return std::min(next_look_, pass_on());
 }
 
 }  // namespace fdsm

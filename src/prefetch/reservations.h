@@ -7,6 +7,7 @@
 // and does not use the page goes after that rival for a while.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "prefetch/pace.h"
@@ -76,6 +77,7 @@ class Reservations {
   [[nodiscard]] Time yield(std::size_t position, const Rival& rival);
   void concede(std::size_t position, std::size_t rival, std::uint32_t theirs, bool all);
   void ask_again();
+  Time pass_on();
 
   Advice& advice_;
   const Pace& pace_;
@@ -94,6 +96,9 @@ class Reservations {
   std::vector<std::size_t> leaving_;
   std::array<std::uint32_t, rival_bits> wanted_by_{};
   std::array<std::uint8_t, rival_bits> level_after_{};  ///< For every page that such a rival wants.
+  std::deque<PageId> released_;
+  Time turn_{};
+  std::size_t passed_on_ = 0;  ///< In that turn.
   Time next_look_ = never;
   bool moved_on_ = false;
 };
