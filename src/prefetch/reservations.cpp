@@ -86,11 +86,32 @@ void Reservations::reconsider() {
   for (const std::size_t position : contested_) advice_.reconsider(lines_[position].page);
 }
 
+// One line that is out of its place must not pass for the process's position, or all the others would be put
+// behind it.
+bool Reservations::leaps_to(std::size_t position) const {
+  if (position < reached_ + unchanged_in_a_look || scripts_.audition()) return false;
+  int doubt = 0;
+  for (std::size_t before = position - unchanged_in_a_look; before < position; ++before) {
+    if (lines_[before].changes) doubt += slots_[before].begun() || changed_bytes(before) ? -1 : 1;
+  }
+  return doubt >= Line::usual_span / 2;
+}
+
+bool Reservations::changed_bytes(std::size_t position) const {
+  const PageId page = lines_[position].page;
+  const auto digest = advice_.digest(page);
+  return digest && digest != (slots_[position].digest ? slots_[position].digest : advice_.digest_of_version(page));
+}
+
 void Reservations::note_use(std::size_t position) {
   Slot& slot = slots_[position];
   if (!slot.begun()) {
+    if (leaps_to(position)) {
+      scripts_.misplace(position, reached_);
+    } else {
+      reached_ = scripts_.audition() ? position + 1 : std::max(reached_, position + 1);
+    }
     slot.ordinal = ++begun_;
-    reached_ = position + 1;
     if (slot.rivals != 0) in_use_.push_back(position);
   }
   slot.changed_at = pace_.ran();
@@ -133,7 +154,7 @@ void Reservations::look() {
   for (std::size_t position = reached_;
        position < std::min(lines_.size(), reached_ + longest_look) && unchanged < unchanged_in_a_look;
        ++position) {
-    if (slots_[position].held) unchanged = glance(position) ? 0 : unchanged + 1;
+    if (slots_[position].held && !slots_[position].begun()) unchanged = glance(position) ? 0 : unchanged + 1;
   }
 }
 
@@ -152,7 +173,7 @@ void Reservations::release(std::size_t position) {
   Line& line = lines_[position];
   Slot& slot = slots_[position];
   slot.held = false;
-  if (const std::size_t reached = reached_; !line.now.used && glance(position)) reached_ = reached;
+  if (!line.now.used) line.now.used = changed_bytes(position);
   if (line.now.tested && !line.needed()) line.now.absent = advice_.view(line.page).access < Access::write;
   advice_.withdraw(line.page);
   if (slot.rivals == 0) return;

@@ -30,7 +30,7 @@ class Reservations {
   void look();
   /// The levels have changed.
   void reconsider();
-  /// The position after that of the line which the process was last seen to begin on.
+  /// The position after the last one that the process is known to have reached.
   [[nodiscard]] std::size_t reached() const { return reached_; }
   /// Lines that have been seen used since the last call.
   [[nodiscard]] std::size_t take_uses() { return std::exchange(uses_, 0); }
@@ -66,6 +66,9 @@ class Reservations {
 
   /// True if the page has changed since the last glance.
   bool glance(std::size_t position);
+  [[nodiscard]] bool changed_bytes(std::size_t position) const;
+  /// The process is at that line without having used those before it.
+  [[nodiscard]] bool leaps_to(std::size_t position) const;
   void note_use(std::size_t position);
   [[nodiscard]] bool finished(std::size_t position);
   void release_finished();

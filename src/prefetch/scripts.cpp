@@ -96,9 +96,13 @@ void Scripts::place(std::size_t position, std::size_t reached) {
   if (audition_) {
     line.now.place = ++faults_;
   } else if (position + Line::usual_span < reached && line.access == Access::write) {
-    line.now.place = static_cast<std::uint32_t>(2 * reached);
-    misplaced_ += position + 4 * Line::usual_span < reached ? 1 : 0;
+    misplace(position, reached);
   }
+}
+
+void Scripts::misplace(std::size_t position, std::size_t reached) {
+  lines()[position].now.place = static_cast<std::uint32_t>(2 * reached);
+  misplaced_ += std::max(position, reached) - std::min(position, reached) > 4 * Line::usual_span ? 1 : 0;
 }
 
 void Scripts::end_audition(Script& script) {

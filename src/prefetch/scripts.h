@@ -57,6 +57,8 @@ class Scripts {
   void add(PageId page, Access access, std::size_t reached);
   /// The process has faulted on that line, after its first `reached` ones.
   void place(std::size_t position, std::size_t reached);
+  /// That line belongs after the first `reached` ones.
+  void misplace(std::size_t position, std::size_t reached);
   /// The process has come back to a page that it had been given.
   void repeat(PageId page);
   /// It has come back to that line from so many lines further on.
