@@ -74,8 +74,8 @@ bool Release::save_changes(Page& page, bool to_share, bool urgent) {
   Version version = saver_.next_version(page.id, page.version);
   // It has not been written since the checkpoint just because it is saved again.
   if (fingerprint == page.fingerprint) version.interval = page.version.interval;
-  version.marked =
-      context_.lending() && !unmark && (page.version.marked || (to_share && worth_marking(page)));
+  version.marked = context_.lending() && !unmark &&
+                   (page.version.marked || (to_share && worth_marking(page)) || has_two_writers(page));
   if (version.marked && !page.version.marked && !frames_.synced_lately() && continues_read_run(page))
     read_runs_.push_back(page.id);
   save(page, version, {bytes, page.receipts}, fingerprint, worth_reopening(page) ? reopen : [](Page&) {});
@@ -142,6 +142,12 @@ void Release::resume_backlog() {
 bool Release::worth_marking(Page& page) const {
   const auto round = static_cast<std::uint16_t>(frames_.syncs() | 0x8000U);
   return std::exchange(page.shared_in, round) == round || !frames_.synced_lately();
+}
+
+// The first handoff of such a page needed no save if a checkpoint had just made one. The next would wait.
+bool Release::has_two_writers(const Page& page) const {
+  return page.epoch > 1 && page.version.serial != 0 && !page.changed_in_epoch &&
+         page.author != context_.self.node && !frames_.synced_lately();
 }
 
 bool Release::continues_read_run(Page& page) const {

@@ -33,6 +33,8 @@ class Release {
   void resume_backlog();
   /// Pages that have begun to get their marks for a reader who has the page before them too.
   [[nodiscard]] std::vector<PageId> take_read_runs() { return std::exchange(read_runs_, {}); }
+  /// A guess, about a dirty page: its last version was another node's, so its next save should mark it.
+  [[nodiscard]] bool has_two_writers(const Page& page) const;
 
  private:
   bool save_changes(Page& page, bool to_share, bool urgent);

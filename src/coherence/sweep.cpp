@@ -62,6 +62,8 @@ void Sweep::take_run() {
   for (; !ahead_.empty() && run.size() < run_pages; ahead_.pop_back()) {
     Page* page = undisturbed(ahead_.back(), Access::write);
     if (page == nullptr || frames_.wants_saving(*page) || frames_.may_be_held(*page)) continue;
+    // A debt cannot carry a first mark.
+    if (pays_ == Pays::all && !page->version.marked && release_.has_two_writers(*page)) continue;
     frames_.protect_in_passing(*page);
     run.push_back(page);
   }

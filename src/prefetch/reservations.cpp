@@ -100,7 +100,8 @@ bool Reservations::leaps_to(std::size_t position) const {
 bool Reservations::changed_bytes(std::size_t position) const {
   const PageId page = lines_[position].page;
   const auto digest = advice_.digest(page);
-  return digest && digest != (slots_[position].digest ? slots_[position].digest : advice_.digest_of_version(page));
+  return digest &&
+         digest != (slots_[position].digest ? slots_[position].digest : advice_.digest_of_version(page));
 }
 
 void Reservations::note_use(std::size_t position) {
@@ -297,7 +298,8 @@ void Reservations::release_finished() {
   }
 }
 
-// Pages that are woken together go in the order of their numbers, and the rival needs them in that of the script.
+// Pages that are woken together go in the order of their numbers, and the rival needs them in that of the
+// script.
 Time Reservations::pass_on() {
   const Time now = advice_.context().now;
   if (std::exchange(turn_, now) != now) passed_on_ = 0;
@@ -314,7 +316,8 @@ Time Reservations::advance() {
   if (due) look();
   if (std::exchange(moved_on_, false) || due) release_finished();
   if (due || !running) next_look_ = never;
-  if (running && contested()) next_look_ = std::min(next_look_, std::max(pace_.next_look(), now + shortest_look));
+  if (running && contested())
+    next_look_ = std::min(next_look_, std::max(pace_.next_look(), now + shortest_look));
   return std::min(next_look_, pass_on());
 }
 
