@@ -121,13 +121,13 @@ bool Router::waited_at_tail(const msg::Request& request, std::uint64_t epoch) {
 std::vector<Peer> Router::note_handoff(Page& page, const msg::Request& first) {
   const std::vector<msg::Request>& queue = page.traffic().queue;
   std::vector<Peer> before = std::exchange(page.traffic().before, {});
-  const auto last =
-      std::ranges::find(queue.rbegin(), queue.rend(), msg::Request::Kind::own, &msg::Request::kind);
-  // A queue that advice may put in another order has no last writer.
-  if (std::ranges::any_of(queue, [](const msg::Request& one) { return one.urge.guess; })) return {};
+  const auto is_writer = [](const msg::Request& one) { return one.kind == msg::Request::Kind::own && !one.urge.guess; };
+  const auto last = std::find_if(queue.rbegin(), queue.rend(), is_writer);
   const std::size_t lead = context_.settings.line_lead;
-  const auto writers = std::ranges::count(queue, msg::Request::Kind::own, &msg::Request::kind);
+  const auto writers = std::ranges::count_if(queue, is_writer);
   const bool lined = first.in_line || std::cmp_greater(writers, before.empty() ? 2 * lead : 0);
+  // A short queue that advice may put in another order has no last writer.
+  if (!lined && std::ranges::any_of(queue, [](const msg::Request& one) { return one.urge.guess; })) return {};
   // If a few writers go round within the lead, the queue is short anyway.
   const bool crowd = lined && std::ranges::count(before, context_.self) == 0;
   const Peer ahead = crowd && before.size() == lead ? before.front() : Peer{};

@@ -20,6 +20,16 @@ constexpr Duration planned_press_delay = std::chrono::microseconds{150};
 /// waiting to store, so the page stays shut for this small a part of what a rival could be made to wait.
 constexpr std::size_t shut_share = 32;
 
+/// In a crowd no plan holds, and nobody may go twice while a store waits. Among a few writers the same rule
+/// cost a seventh of the `tiles` pattern's rate.
+void keep_turns_fair(std::vector<msg::Request>& queue, std::size_t crowd) {
+  const auto next = std::ranges::find(queue, false, [](const msg::Request& one) { return one.urge.guess; });
+  if (next == queue.end() || next->kind != Kind::own || (!next->in_line && queue.size() <= crowd)) return;
+  for (msg::Request& ahead : std::span(queue.begin(), next)) {
+    if (ahead.kind == Kind::own && ahead.urge.awaited && ahead.last_seen < next->last_seen) ahead.urge.guess = false;
+  }
+}
+
 }  // namespace
 
 bool Stays::needed(const Demand& demand) {
@@ -127,6 +137,7 @@ bool Stays::has_room_for(Page& page) {
 // Advice may say when the page leaves, but not to whom: requests that are needed keep their order.
 bool Stays::admit(Page& page) {
   auto& queue = page.traffic().queue;
+  keep_turns_fair(queue, 2 * context_.settings.line_lead);
   auto chosen = queue.end();
   Time until = never;
   const auto rank = [](const msg::Request& one) {

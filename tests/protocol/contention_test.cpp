@@ -69,6 +69,21 @@ TEST_F(Crowd, GrantsCarryOnlyTheFrontOfTheLine) {
   EXPECT_EQ(askings.size(), crowd) << "each writer should wait at the same node in every round";
 }
 
+TEST_F(Crowd, AWriterThatFollowsAPlanKeepsItsTurnAmongThoseThatDoNot) {
+  const NodeId planner = turns.back();
+  story.lose([&](NodeId from, NodeId /*to*/, const Batch& batch) {
+    // NOLINTNEXTLINE(*-const-cast): as if its script had the page.
+    for (Message& message : const_cast<Batch&>(batch).numbered) {
+      if (auto* request = std::get_if<msg::Request>(&message); request != nullptr && from == planner) {
+        request->urge = {.guess = true, .awaited = true, .precedence = 1};
+        request->in_line = false;
+      }
+    }
+    return false;
+  });
+  for (int round = 0; round < 5; ++round) EXPECT_EQ(next_turns(crowd).size(), crowd);
+}
+
 TEST_F(Crowd, APageWaitsForItsWokenThreadHoweverFarThatIsFromRunning) {
   EXPECT_EQ(next_turns(crowd).size(), crowd);
   for (const char* thread : {"a running thread", "an imminent thread", "a thread without a processor"}) {
