@@ -29,6 +29,8 @@ constexpr std::size_t ring_every = 32;
 // A thread goes back to the slot that it had last, which is in its cache and likely free.
 thread_local std::size_t usual_slot = 0;
 thread_local Spin spin;
+// Apart, since the unlocks between long waits for a lock are quick.
+thread_local Spin lock_spin;
 // Only a guess, since any thread may unlock.
 thread_local std::size_t locks_held = 0;
 
@@ -215,7 +217,7 @@ void Caller::wait_for_answer(Slot& slot, Kind kind) {
   // thread that is running, which costs more than the one wake-up that spinning would save.
   const bool pages_move = (kind == Kind::collective || kind == Kind::wait) && link_.channel().mapped;
   if (pages_move) link_.finish_unmapping();
-  pages_move ? go_to_sleep() : spin.wait(answered, go_to_sleep);
+  pages_move ? go_to_sleep() : (kind == Kind::lock ? lock_spin : spin).wait(answered, go_to_sleep);
 }
 
 bool Caller::sleep(Slot& slot, Time until, bool interruptible) const {

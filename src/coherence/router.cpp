@@ -121,7 +121,9 @@ bool Router::waited_at_tail(const msg::Request& request, std::uint64_t epoch) {
 std::vector<Peer> Router::note_handoff(Page& page, const msg::Request& first) {
   const std::vector<msg::Request>& queue = page.traffic().queue;
   std::vector<Peer> before = std::exchange(page.traffic().before, {});
-  const auto is_writer = [](const msg::Request& one) { return one.kind == msg::Request::Kind::own && !one.urge.guess; };
+  const auto is_writer = [](const msg::Request& one) {
+    return one.kind == msg::Request::Kind::own && !one.urge.guess;
+  };
   const auto last = std::find_if(queue.rbegin(), queue.rend(), is_writer);
   const std::size_t lead = context_.settings.line_lead;
   const auto writers = std::ranges::count_if(queue, is_writer);

@@ -26,7 +26,8 @@ void keep_turns_fair(std::vector<msg::Request>& queue, std::size_t crowd) {
   const auto next = std::ranges::find(queue, false, [](const msg::Request& one) { return one.urge.guess; });
   if (next == queue.end() || next->kind != Kind::own || (!next->in_line && queue.size() <= crowd)) return;
   for (msg::Request& ahead : std::span(queue.begin(), next)) {
-    if (ahead.kind == Kind::own && ahead.urge.awaited && ahead.last_seen < next->last_seen) ahead.urge.guess = false;
+    if (ahead.kind == Kind::own && ahead.urge.awaited && ahead.last_seen < next->last_seen)
+      ahead.urge.guess = false;
   }
 }
 

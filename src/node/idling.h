@@ -26,7 +26,7 @@ class Idling {
 
   /// A timer would wake the node much later than that, and perhaps behind the thread that it is watching.
   [[nodiscard]] bool too_short_to_sleep(Time now, Duration pause) const {
-    return pause < shortest_sleep && !bound_ && cores_are_free(now);
+    return pause < shortest_sleep && !bound_ && a_core_can_be_had(now);
   }
 
   /// False if the node should sleep.
@@ -37,6 +37,8 @@ class Idling {
     // Asleep, the node would be woken by each early neighbour, and so hold up the rank that all wait for.
     if (bound_ && ranks == RanksAre::nearly_done && now < poll_until_) return ::sched_yield(), true;
     const bool expecting = ranks_wait && !crowded_ && now < poll_until_ && now - ranks_ran_at_ < longest_wait;
+    // In a line of writers each would poll for several turns after its own, and leave no core free.
+    if (crowded_ && now >= input_due_by && spin_.outlasts_the_usual(now)) return false;
     if (!expecting) return !bound_ && spin_.once(now, now < input_due_by);
     if (!bound_ && !cores_are_free(now)) return false;
     ::sched_yield();

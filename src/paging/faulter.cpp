@@ -73,7 +73,8 @@ Awaited Faulter::progress() {
   if (!schedule || schedule->ran - when_woken_.ran > patience) return Awaited::no;
   const Time now = boot_time();
   if (schedule->turns == when_woken_.turns && schedule->ran - when_woken_.ran <= falling_asleep) {
-    if (now - woken_at_ > starting_up || !cores_are_free(now)) return Awaited::later;
+    if (now - woken_at_ > starting_up || !a_core_can_be_had(now) || allowed_cores() < 2)
+      return Awaited::later;
     // Once the thread ran on this processor, the node would not get it back for a millisecond or more.
     return runs_elsewhere() || leave_this_core() ? Awaited::imminent : Awaited::later;
   }

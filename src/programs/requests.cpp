@@ -194,7 +194,7 @@ void Requests::deliver(CallId id, const Answer& answer) {
 
 void Requests::expect_answer(CallId id) {
   const auto found = calls_.find(id);
-  if (found == calls_.end() || !cores_are_free(boot_time())) return;
+  if (found == calls_.end() || !a_core_can_be_had(boot_time())) return;
   const OpenCall& open = found->second;
   open.program->channel().slots[open.slot].answer_is_near = true;
   to_wake_.emplace_back(open.program, open.slot);

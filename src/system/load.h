@@ -58,8 +58,8 @@ namespace fdsm {
   return count;
 }
 
-/// Whether a quarter of the processors are idle, as of a moment ago.
-[[nodiscard]] inline bool cores_are_free(std::chrono::nanoseconds now) {
+/// Threads that want a processor, for each one that there is, as of a moment ago.
+[[nodiscard]] inline double crowding(std::chrono::nanoseconds now) {
   using namespace std::chrono_literals;
   static const double cores = usable_cores();
   static std::atomic<std::chrono::nanoseconds> stale_at{};
@@ -74,7 +74,12 @@ namespace fdsm {
     // What it saw long ago says nothing.
     runnable = now - due > 20ms ? sample : std::max(sample, (3 * runnable + sample) / 4);
   }
-  return runnable.load(std::memory_order_relaxed) <= cores * 0.75;
+  return runnable.load(std::memory_order_relaxed) / cores;
 }
+
+/// For polling in the hope of work.
+[[nodiscard]] inline bool cores_are_free(std::chrono::nanoseconds now) { return crowding(now) <= 0.75; }
+/// For polling when work is known to be near, and others wait for it.
+[[nodiscard]] inline bool a_core_can_be_had(std::chrono::nanoseconds now) { return crowding(now) <= 1; }
 
 }  // namespace fdsm
