@@ -37,7 +37,9 @@ void Follower::fault(PageId page, Access access, bool may_write) {
   if (wanted == Access::write && advice_.context().settings.tuning.turns) turns_.fault(page, had == wanted);
   if (std::exchange(last_fault_, page) == page && access == Access::read) replay_.spin();
   const bool scripted = replay_.fault(page, access, view);
-  if (!scripted && had == Access::none && ticket() == 0 && !(view.copy && pushes_.handles(page)))
+  // A rank that has moved reads its state first, and then takes it over.
+  const bool first_need = had == Access::none || (had < wanted && view.copy && view.spare && far());
+  if (!scripted && first_need && ticket() == 0 && !(view.copy && pushes_.handles(page)))
     follow_streams(page, wanted, view);
   had < access ? replay_.record(page, access, true) : replay_.repeat(page);
   if (advice_.view(page).asked == Access::write || wanted == Access::write) claims_.reach(page);
@@ -59,14 +61,16 @@ void Follower::note_update(PageId page, bool faulted) {
   if (!faulted) replay_.record(page, Access::write, false);
 }
 
+bool Follower::far() const {
+  return advice_.context().round_trip >= std::chrono::milliseconds{1} && !advice_.context().one_machine();
+}
+
 void Follower::follow_streams(PageId page, Access access, const PageView& view) {
   // Reading ahead would map the copies that are on trial.
   const bool on_trial = access == Access::read && view.copy;
   Reach reach = Reach::anywhere;
   if (view.owned && view.access != Access::none) reach = view.shared ? Reach::own : Reach::unshared;
   const bool local = reach == Reach::unshared;
-  const Context& context = advice_.context();
-  const bool far = context.round_trip >= std::chrono::milliseconds{1} && !context.one_machine();
   const auto [stream, fresh, ahead] = streams_.fault(
       {page, access, view.asked >= access, reach != Reach::anywhere,
        [&](PageId passed) {
@@ -75,7 +79,7 @@ void Follower::follow_streams(PageId page, Access access, const PageView& view) 
            note_local(passed, access);
          return Streams::Fate::used;
        },
-       [&](PageId earlier) { return advice_.view(earlier).spare; }, far});
+       [&](PageId earlier) { return advice_.view(earlier).spare; }, far()});
   if (fresh) claims_.end(stream);
   if (reach == Reach::anywhere && access == Access::write && !claims_.has(page)) claims_.add(stream, page);
   if (ahead.pages > 0 && !on_trial && guesses_.size() < most_guesses)

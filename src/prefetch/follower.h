@@ -59,6 +59,8 @@ class Follower {
 
   void note_local(PageId page, Access access);
   void note_used();
+  /// As Streams::Fault::far.
+  [[nodiscard]] bool far() const;
   void follow_streams(PageId page, Access access, const PageView& view);
   /// Judges a page that a stream has passed.
   Streams::Fate fate_of(PageId page, Access access);

@@ -43,8 +43,8 @@ struct Line {
   [[nodiscard]] bool refuted() const { return !needed() && (now.absent || now.upgraded); }
   /// It was fetched to be written, and shows no sign of that.
   [[nodiscard]] bool suspect() const {
-    return !needed() && now.fetched && access == Access::write &&
-           (changes || trust == 0 || (now.tested && !silent));
+    return !needed() && now.fetched && access == Access::write && !silent &&
+           (changes || trust == 0 || now.tested);
   }
 };
 

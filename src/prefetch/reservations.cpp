@@ -76,7 +76,7 @@ std::vector<PageId> Reservations::end(bool at_meeting) {
   newly_contested_.clear();
   level_after_ = {};
   in_use_.clear();
-  reached_ = uses_ = begun_ = 0;
+  reached_ = uses_ = begun_ = run_ended_ = 0;
   next_look_ = never;
   return departing;
 }
@@ -224,9 +224,23 @@ void Reservations::concede(std::size_t position, std::size_t rival, std::uint32_
   }
 }
 
+// A rival that is far ahead would otherwise have to press for each page.
+void Reservations::concede_run(std::size_t position, std::size_t rival, std::uint32_t theirs) {
+  run_ = position > run_ended_ && position < run_ended_ + disorder ? std::min(4 * run_, disorder) : 1;
+  std::size_t left = run_;
+  for (auto next = contested_.find(position); left > 0 && next != contested_.end(); ++next) {
+    if ((slots_[*next].rivals >> rival & 1) == 0) continue;
+    concede(run_ended_ = *next, rival, theirs, false);
+    released_.push_back(lines_[*next].page);
+    --left;
+  }
+}
+
 Time Reservations::keep_until(std::size_t position, const Rival& rival) {
   const Urge& urge = rival.urge;
   if (urge.meeting < meeting_ && (urge.precedence != 0 || pace_.meeting())) return yield(position, rival);
+  // If two arrays are swapped each round, the last round's stores are to the very pages that others now read.
+  if (!rival.takes && begun_ == 0 && !scripts_.expected()) return {};
   Line& line = lines_[position];
   Slot& slot = slots_[position];
   const std::size_t number = raw(rival.node) % rival_bits;
@@ -243,7 +257,10 @@ Time Reservations::keep_until(std::size_t position, const Rival& rival) {
   const Context& context = advice_.context();
   const Time soon = std::max(pace_.next_look(), context.now + shortest_look);
   const bool sweeping = wanted_by_.at(number) > few_pages && precedence(position) != 0;
-  if (sweeping && out_of_order(position, number)) return yield(position, rival);
+  if (sweeping && out_of_order(position, number)) {
+    if (position > reached_) concede_run(position, number, theirs);
+    return yield(position, rival);
+  }
   const bool near = slot.begun() || position < reached_ + disorder;
   slot.needed_since = std::min(slot.needed_since, context.now);
   if (!pace_.running() && (near || sweeping)) {

@@ -79,6 +79,7 @@ class Reservations {
   /// Lets the rival go first, and asks for the page again once it has gone.
   [[nodiscard]] Time yield(std::size_t position, const Rival& rival);
   void concede(std::size_t position, std::size_t rival, std::uint32_t theirs, bool all);
+  void concede_run(std::size_t position, std::size_t rival, std::uint32_t theirs);
   void ask_again();
   Time pass_on();
 
@@ -99,6 +100,8 @@ class Reservations {
   std::vector<std::size_t> leaving_;
   std::array<std::uint32_t, rival_bits> wanted_by_{};
   std::array<std::uint8_t, rival_bits> level_after_{};  ///< For every page that such a rival wants.
+  std::size_t run_ = 1;  ///< The last run of lines that was conceded: its length, and its last position.
+  std::size_t run_ended_ = 0;
   std::deque<PageId> released_;
   Time turn_{};
   std::size_t passed_on_ = 0;  ///< In that turn.

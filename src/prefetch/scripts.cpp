@@ -259,7 +259,7 @@ bool Scripts::revise(Line& line) {
     line = {.page = line.page, .moves = line.moves, .until_test = 1, .now = {.place = now.place}};
   }
   const bool suspect = line.suspect();
-  line.silent = line.access == Access::write && !now.used && (line.silent || suspect);
+  line.silent = line.silent || suspect;
   line.changes = line.access == Access::write && (now.used || (line.changes && !now.tested));
   line.idle = now.fetched || now.wanted || now.faults > 0 || now.loaded ? 0 : line.idle + 1;
   if (now.faults > 1 && line.access == Access::read) {
@@ -402,8 +402,8 @@ bool Scripts::mistaken() {
       recurrence_ =
           std::clamp(recurrence_ + (line.needed() ? 1 : -1), -highest_recurrence, highest_recurrence);
     needed += line.needed() ? 1 : 0;
-    refuted += (line.refuted() || (line.suspect() && line.changes)) && !line.now.upgraded && line.trust > 0 &&
-                       !line.moves
+    refuted += (line.refuted() || (line.suspect() && line.changes && !novel_.empty())) &&
+                       !line.now.upgraded && line.trust > 0 && !line.moves
                    ? 1
                    : 0;
   }
