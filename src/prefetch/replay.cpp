@@ -179,12 +179,8 @@ void Replay::fetch(std::size_t position, bool may_write) {
   // A rival that needs it first will take it, or read it.
   if (line.left_out() || (line.level > 0 && view.shared)) return;
   pushes_.wanted(process_, line.page, line.access);
-  if (line.on_trial()) {
-    window_.want_for_trial(line.page, line.access);
-  } else {
-    window_.want(line.page, line.access);
-    if (returns_copy(line) && !view.owned) partings_.expect(line.page);
-  }
+  window_.plan(line.page, line.access, line.on_trial(), pace_.meeting() && !resumed());
+  if (!line.on_trial() && returns_copy(line) && !view.owned) partings_.expect(line.page);
   fetched_ += std::exchange(line.now.fetched, true) ? 0 : 1;
   ++asked_in_turn_;
 }

@@ -20,15 +20,15 @@ bool Window::want(PageId page, Access access, bool hinted) {
   return true;
 }
 
-void Window::want_for_trial(PageId page, Access access) {
-  access == Access::write ? void(advice_.want(page, access)) : advice_.want_unmapped(page);
-  asked_.push_back({page, advice_.context().now, true});
+void Window::plan(PageId page, Access access, bool for_trial, bool early) {
+  for_trial && access == Access::read ? advice_.want_unmapped(page) : void(advice_.want(page, access));
+  asked_.push_back({page, advice_.context().now, for_trial, early});
 }
 
 bool Window::open() {
   const Context& context = advice_.context();
   for (; !asked_.empty(); asked_.pop_front()) {
-    const auto& [page, time, for_trial] = asked_.front();
+    const auto& [page, time, for_trial, early] = asked_.front();
     const PageView view = advice_.view(page);
     const bool answered = for_trial ? !view.coming : view.asked == Access::none;
     // A page whose keepers are away must not hold up the others.
@@ -38,7 +38,7 @@ bool Window::open() {
     if (answered) {
       if (allowance_ < too_wide_ / 2 || ++answers_ % answers_per_widening == 0)
         allowance_ = std::min(allowance_ + 1, widest);
-    } else if (time > backed_off_at_ && (view.hinted || view.asked == Access::read)) {
+    } else if (!early && time > backed_off_at_ && (view.hinted || view.asked == Access::read)) {
       too_wide_ = allowance_;
       allowance_ = std::max(allowance_ / 4, narrowest);
       backed_off_at_ = context.now;

@@ -16,14 +16,16 @@ class Window {
   [[nodiscard]] bool full() const { return asked_.size() >= width(); }
   /// As Advice::want.
   bool want(PageId page, Access access, bool hinted = false);
-  /// The page only has to come, since the process is meant to fault on it.
-  void want_for_trial(PageId page, Access access);
+  /// For a script. A page `for_trial` only has to come, since the process is meant to fault on it. One that is
+  /// asked for `early` waits for the other ranks, which says nothing about the network.
+  void plan(PageId page, Access access, bool for_trial, bool early);
 
  private:
   struct Asked {
     PageId page{};
     Time time{};
     bool for_trial = false;
+    bool early = false;
   };
 
   [[nodiscard]] std::size_t width() const;
