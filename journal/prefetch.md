@@ -20,6 +20,8 @@ Figures are from an otherwise idle 32-core AMD EPYC guest, confined to 16 cores,
 Without prefetch the exchange's pushes are off too, and they are most of the gain in the last three rows. The later commits, described below, were timed
 only on a busy machine: 0.61 to 0.95, 0.06, 0.91 to 0.99, 0.37 to 0.45, 0.31 to 0.52, 0.18 to 0.25 and 0.13 to 0.18.
 
+Scripts have since been given [a planned order](planned-order.md), which replaces what is said here of their claims and tests.
+
 ## The design
 
 The prefetcher can ask for a page, and have one stay. `coherence/stays` bounds the second, and keeps needed requests in their order.

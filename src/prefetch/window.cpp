@@ -21,7 +21,7 @@ bool Window::want(PageId page, Access access, bool hinted) {
 }
 
 void Window::plan(PageId page, Access access, bool for_trial, bool early) {
-  for_trial && access == Access::read ? advice_.want_unmapped(page) : void(advice_.want(page, access));
+  for_trial&& access == Access::read ? advice_.want_unmapped(page) : void(advice_.want(page, access));
   asked_.push_back({page, advice_.context().now, for_trial, early});
 }
 

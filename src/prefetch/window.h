@@ -16,8 +16,8 @@ class Window {
   [[nodiscard]] bool full() const { return asked_.size() >= width(); }
   /// As Advice::want.
   bool want(PageId page, Access access, bool hinted = false);
-  /// For a script. A page `for_trial` only has to come, since the process is meant to fault on it. One that is
-  /// asked for `early` waits for the other ranks, which says nothing about the network.
+  /// For a script. A page `for_trial` only has to come, since the process is meant to fault on it. One that
+  /// is asked for `early` waits for the other ranks, which says nothing about the network.
   void plan(PageId page, Access access, bool for_trial, bool early);
 
  private:
