@@ -44,14 +44,15 @@ void Uplinks::packet(NodeId from, NodeId to, std::size_t bytes, World::Action ar
   if (source == target) return world_.after(latency_ / 20, std::move(arrive));
   ++totals_.packets;
   totals_.bytes += bytes;
-  world_.after(join(queues_[source].out, bytes) + latency_,
+  world_.after(join(source, &Queues::out, bytes) + latency_,
                [this, target, bytes, arrive = std::move(arrive)]() mutable {
-                 world_.after(join(queues_[target].in, bytes), std::move(arrive));
+                 world_.after(join(target, &Queues::in, bytes), std::move(arrive));
                });
 }
 
-Duration Uplinks::join(Time& queue, std::size_t bytes) {
-  constexpr Duration second = 1s;
+Duration Uplinks::join(std::uint32_t machine, Time Queues::* way, std::size_t bytes) {
+  const Duration second = queues_[machine].slowness * 1s;
+  Time& queue = queues_[machine].*way;
   queue = std::max(queue, world_.now()) + second / capacity_.packets_a_second +
           second * bytes / capacity_.bytes_a_second;
   totals_.longest_queue = std::max(totals_.longest_queue, queue - world_.now());

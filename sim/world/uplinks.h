@@ -32,6 +32,8 @@ class Uplinks {
   void stream(NodeId from, NodeId to, std::size_t bytes, World::Action arrive);
   /// Alone, with no connection.
   void packet(NodeId from, NodeId to, std::size_t bytes, World::Action arrive);
+  /// That node's machine takes so many times as long over each packet.
+  void slow_down(NodeId node, int times) { queues_[hosts_[raw(node)].machine].slowness = times; }
   /// Since the last call.
   [[nodiscard]] Totals take_totals() { return std::exchange(totals_, {}); }
 
@@ -44,11 +46,12 @@ class Uplinks {
   struct Queues {
     Time out{};  ///< When each is next empty.
     Time in{};
+    int slowness = 1;
   };
 
   void shake_hands(NodeId from, NodeId to, Connection& connection, int packets_left);
   /// Returns how long it takes to get through.
-  Duration join(Time& queue, std::size_t bytes);
+  Duration join(std::uint32_t machine, Time Queues::* way, std::size_t bytes);
 
   World& world_;
   const std::vector<Host>& hosts_;

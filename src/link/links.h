@@ -78,6 +78,8 @@ class Links {
   /// Responsive, and with a working disk.
   [[nodiscard]] bool can_keep(NodeId node) const;
   [[nodiscard]] bool slow_disk(NodeId node) const;
+  /// Its round trips take far longer than this node's.
+  [[nodiscard]] bool congested(NodeId node);
   /// How long the node has been unable to keep.
   [[nodiscard]] Duration away_for(NodeId node) const;
   /// How much more patience is due, because that node or this one is overloaded.

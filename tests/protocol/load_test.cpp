@@ -43,6 +43,35 @@ TEST(Overload, BlockedDeputiesAreCounted) {
   EXPECT_EQ(keeper.engine().counters().deputies_unheard, 1);
 }
 
+// Each rank has only a parcel or two on its way to any one keeper, and together they could bury it.
+TEST(Overload, CheckpointOfScatteredPagesSparesASlowKeeper) {
+  constexpr std::size_t hosts = 32;
+  constexpr std::uint64_t run = 16;
+  constexpr std::uint64_t runs_a_rank = 48;
+  Story story{hosts, 1, hosts * runs_a_rank + 16};
+  std::vector<NodeId> nodes;
+  for (std::size_t node = 1; node < hosts; ++node) nodes.push_back(static_cast<NodeId>(node));
+  const std::vector<Process*> ranks = story.start_job(nodes);
+  ASSERT_TRUE(story.all_call(ranks, restore(), 10s));
+  std::uint64_t untouched = ranks.size() * runs_a_rank * run;
+  for (std::uint64_t page = 0; page < untouched; ++page) {
+    Process* rank = ranks[page / run % ranks.size()];
+    rank->touch(PageId{page}, Access::write).then([&untouched, rank, page](const Mapped&) {
+      for (std::uint16_t word = 0; word < 64; ++word)
+        rank->store({PageId{page}, word}, scramble(page * 64 + word + 1));
+      --untouched;
+    });
+  }
+  ASSERT_TRUE(story.wait_until([&] { return untouched == 0; }, 10s));
+  Uplinks& uplinks = story.fabric().limit({.packets_a_second = 300'000, .bytes_a_second = 8'000'000});
+  uplinks.slow_down(NodeId{0}, 6);
+  story.wait(2s);
+  std::ignore = uplinks.take_totals();
+
+  EXPECT_TRUE(story.all_call(ranks, checkpoint(1), 10s));
+  EXPECT_LT(uplinks.take_totals().longest_queue, Story::lease / 4);
+}
+
 TEST(Overload, NodeThatHasBeenCrawlingIsWaitedFor) { EXPECT_TRUE(survives_stall(600ms)); }
 
 TEST(Overload, OrdinaryDelaysEarnNoPatience) { EXPECT_FALSE(survives_stall(80ms)); }
