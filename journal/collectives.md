@@ -59,3 +59,26 @@ same. Those are whole time slices, so a node that yields while it polls probably
 
 The ocean does not use `fdsm_allreduce`. Its only global sum is made from the sums for each latitude, which are the boundary
 pages that ranks must write in turn, so there is nothing left for a reduction to carry.
+
+## The barrier over rings, again
+
+The barrier of 16 had gone from 33 µs to 52 in one sitting, and from 32 to 41 in another. Medians in µs of alternating runs of 0.8 s, on 16 cores of a machine whose other cores were busy:
+
+| | runs |
+| --- | --- |
+| 692ce8b | 31.5, 28.9, 32.5, 29.4, 26.4 |
+| Before | 38.4, 43.5, 39.4, 39.4, 41.5 |
+| **Return addresses are looked up where they were last time, not unwound** (74b46b6) | 35.3, 40.5, 34.3, 35.3, 42.5 |
+| With that, a star | 45.6, 37.4, 33.3, 32.0, 42.5 |
+| Heads of four that tell each other | 35.3, 39.4, 32.5, 37.4, 39.4 |
+| Heads of eight; of three | 33 to 39; 33 to 40 |
+
+So the shape makes no difference, and stays. In later sittings the barrier took 32.0 against 692ce8b's 31.5 (seven runs each), and 35.3 against 33.3 (five). The root's profile is led by cache
+misses on rings and bells. Prefetching a ring's first lines gained nothing, and slowed a lone write from 15 to 19 µs. Skipping the poll's system calls when the bell has rung gave 31.0 against 33.3,
+within the noise, and would let rings hold up faults. Neither was kept.
+
+`fdsm bench allreduce` now times barriers in the same run. A sum cost 1.07 to 1.19 barriers over rings, in seven runs, and 1.03 to 1.09 over TCP. Half of MPI's 68 µs over TCP is **missed** about
+fourfold: the tree has four encrypted hops of some 25 µs each, and MPI's own sum already takes as long as three of them.
+
+The barrier of 400 is **still slower than 692ce8b's**: 10.6, 11.1 and 10.1 ms against 9.3, 9.0 and 8.5 on a very busy machine. No function leads its profile. A node's own code takes 1.7 times as long
+for each barrier, set-up included, and the largest rises are in what 400 nodes do on their timers: reviews of routes, greetings to deputies, and the search for lost packets, which one machine now skips (ea1ad0c).

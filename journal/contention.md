@@ -5,6 +5,8 @@
 Figures were measured with `fdsm bench NAME --durability memory --seconds 2` at 4cd3c86, on 16 cores of an otherwise idle AMD EPYC
 guest. Each is the median of three runs, with the range in brackets. Those marked *(notes)* are the founders'.
 
+[handoffs.md](handoffs.md) has the later work on stores and locks in a job, whose handoffs are not saved.
+
 ## Atomics (`fetch-add`)
 
 | design | a second | p50 wait | Jain |

@@ -49,6 +49,15 @@ Most of that rise in memory was the benchmark's error. A node now has the block'
 development machine, `sweep` takes 133.5, 132.9 and 133.0 MB, and tidewater's overhead is 65.6, 65.5 and 65.6 MB. The 7 to 11 MB that remain are not traced.
 The other memory figures on this page are from before the correction.
 
+The calls' rows were profiled later, old beside new, on a busy machine. The barriers are in [collectives.md](collectives.md), and `stores` and `locks` in [handoffs.md](handoffs.md).
+
+| row | what was found |
+| --- | --- |
+| `zipf`, saturated writes | In single profiled runs they took 0.90 and 0.96 of 692ce8b's processor time for a call; three timed runs each were 11% and 17% slower in the median, with overlapping ranges. The new costs are packing a parcel and decoding it (1% and about 6%), and choosing a route for each batch (2% of `zipf`). Both pay between machines, and not on one |
+| A lone write | Still 1 to 2.5 µs slower. Its save takes that same path, but it was not profiled |
+| `fetch-add`; a write to a page that 350 hold | Not slower in alternating runs: 60,000 to 77,000 against 28,000 to 44,000, and 3.8 and 4.7 ms against 5.0 and 4.7. The machine was too busy for that to rule out the earlier loss |
+| `locks --strict` | 1,978, 1,731 and 1,352 against 2,116, 1,628 and 1,293, one build after the other, so level within the noise |
+
 `fdsm bench read-fault` no longer times a fault as it comes: its p50 is 0.5 µs, against 67 at 692ce8b, so its pages must arrive ahead of the loads. Both builds were timed with `prefetch=false`.
 
 ## Every run
