@@ -3,12 +3,17 @@
 namespace fdsm {
 namespace {
 
+/// A restore after more than this repeats so many meetings that loading a page from its keepers is nothing
+/// beside them. Meanwhile each page that is first written would cost a copy and fresh memory.
+constexpr std::uint64_t most_beats = 200;
+
 bool job_restores(const Era& era) { return era.exclusive % 2 == 1; }
 
 }  // namespace
 
 SharedBytes* Snapshots::place_for(const Page& page) {
   if (!context_.settings.tuning.reclaim || !job_restores(context_.era)) return nullptr;
+  if (context_.beats_since_checkpoint > most_beats) return nullptr;
   if (page.dirty != 0 || !page.receipts.empty() || !context_.layout.in_block(page.id)) return nullptr;
   const ShardId shard = context_.layout.shard_of(page.id);
   const std::uint32_t interval = context_.interval(tenancies_.find(shard)->view);

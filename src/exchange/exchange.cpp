@@ -36,7 +36,7 @@ void Exchange::leave(ProcessId process) {
   habits_.remove(process);
   offers_.remove(process);
   if (members_.erase(process) == 0 || !members_.empty()) return;
-  context_.beat = 0;
+  context_.beat = context_.beats_since_checkpoint = 0;
   context_.in_step_until = {};
   context_.saves_gather = false;
 }
@@ -102,6 +102,7 @@ void Exchange::note_pace(const Member& member) {
   quick_beats_ = light && context_.now - beat_at_ < context_.lease_over(6) ? quick_beats_ + 1 : 0;
   if (quick_beats_ >= beats_in_step) context_.in_step_until = context_.now + 2 * context_.settings.lease;
   context_.beat = member.beats.name();
+  ++context_.beats_since_checkpoint;
   beat_at_ = context_.now;
 }
 
@@ -148,7 +149,10 @@ Time Exchange::due_by(const Page& page) {
 }
 
 void Exchange::saved(bool checkpoint) {
-  if (checkpoint) beaten_ = false;
+  if (checkpoint) {
+    beaten_ = false;
+    context_.beats_since_checkpoint = 0;
+  }
   offers_.reopen();
 }
 
