@@ -17,6 +17,8 @@ constexpr Duration patience_in_use = 400us;
 constexpr std::uint32_t few_pages = 8;
 constexpr Duration patience_in_sweep = 2ms;
 constexpr Duration patience_a_page = 50us;
+/// Ranks that have conceded some pages to each other, and not the rest, pass them all back and forth.
+constexpr Duration patience_far_ahead = 12ms;
 /// A process that waits for a page may be held up by the very rival that waits for it, in a way that no
 /// precedence shows.
 constexpr Duration longest_standstill = 600us;
@@ -257,12 +259,13 @@ Time Reservations::keep_until(std::size_t position, const Rival& rival) {
   const Context& context = advice_.context();
   const Time soon = std::max(pace_.next_look(), context.now + shortest_look);
   const bool sweeping = wanted_by_.at(number) > few_pages && precedence(position) != 0;
+  slot.needed_since = std::min(slot.needed_since, context.now);
   if (sweeping && out_of_order(position, number)) {
-    if (position > reached_) concede_run(position, number, theirs);
-    return yield(position, rival);
+    if (position < reached_) return yield(position, rival);
+    if (context.now - slot.needed_since < patience_far_ahead && run_ended_ == 0) return soon;
+    return concede_run(position, number, theirs), yield(position, rival);
   }
   const bool near = slot.begun() || position < reached_ + disorder;
-  slot.needed_since = std::min(slot.needed_since, context.now);
   if (!pace_.running() && (near || sweeping)) {
     const Duration longest = longest_standstill + 2 * context.round_trip;
     // Whoever waits, waits for a lower precedence, so no circle can form.

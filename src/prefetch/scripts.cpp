@@ -346,7 +346,7 @@ void Scripts::follow_drift() {
       move(line, *error);
       line.moves = true;
       line.until_test = static_cast<std::uint16_t>(1 + random_() % first_tests);
-      line.trust = std::max<std::uint8_t>(line.trust, 1);
+      line.silent = false;
       line.now = {.wanted = true, .place = line.now.place};
     }
   }
