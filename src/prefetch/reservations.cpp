@@ -177,7 +177,8 @@ void Reservations::release(std::size_t position) {
   Slot& slot = slots_[position];
   slot.held = false;
   if (!line.now.used) line.now.used = changed_bytes(position);
-  // A page that has been loaded from stays shut only for a moment, in which an update's store would have come.
+  // A page that has been loaded from stays shut only for a moment, in which an update's store would have
+  // come.
   if (line.now.tested && !line.needed())
     line.now.absent = (line.now.loaded && line.silent) || advice_.view(line.page).access < Access::write;
   advice_.withdraw(line.page);

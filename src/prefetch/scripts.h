@@ -77,6 +77,10 @@ class Scripts {
   void end(Duration ran = {});
 
  private:
+  static constexpr std::size_t longest_script = 16384;
+  /// Where a sample of the lines is tested, it is one in so many.
+  static constexpr std::uint64_t sampled_inside = 8;
+
   using Key = std::uint64_t;
   /// One place in the program may go round several scripts, as when it swaps two arrays.
   struct Site {
