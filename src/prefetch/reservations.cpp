@@ -283,7 +283,12 @@ Time Reservations::keep_until(std::size_t position, const Rival& rival) {
   const Duration in_sweep =
       std::max(patience_in_sweep, std::min<Duration>(usual, patience_a_page * wanted_by_.at(number)));
   if (waited < (sweeping ? in_sweep : patience) && pace_.running()) return soon;
-  concede(position, number, theirs, sweeping);
+  // That rival would only spin on this process's flag.
+  if (scripts_.join_wavefront(context.self.node, rival.node, theirs >> level_shift)) {
+    level_after_ = {};
+  } else {
+    concede(position, number, theirs, sweeping);
+  }
   return yield(position, rival);
 }
 

@@ -26,6 +26,10 @@ constexpr std::size_t first_spins = 8;
 constexpr std::size_t tolerated_disorder = 8;
 constexpr std::uint32_t longest_audition_pause = 1024;
 
+std::uint8_t rising_level(NodeId node) {
+  return static_cast<std::uint8_t>(1 + std::min<std::uint32_t>(raw(node), UINT8_MAX / 2 - 1));
+}
+
 }  // namespace
 
 void Scripts::begin_audition() {
@@ -101,11 +105,11 @@ void Scripts::repeat(PageId page) {
 // A wavefront mostly runs from the first rank to the last, and the rank that it starts from never waits. If a
 // replay in that order spins on, it runs the other way.
 bool Scripts::spin(NodeId node) {
-  const auto rising = static_cast<std::uint8_t>(1 + std::min<std::uint32_t>(raw(node), UINT8_MAX / 2 - 1));
+  const std::uint8_t rising = rising_level(node);
   const bool in_order =
       !lines().empty() &&
       std::ranges::all_of(lines().first(std::min(first_spins, lines().size())), [&](const Line& line) {
-        return line.access == Access::read || line.level >= rising;
+        return line.access == Access::read || line.level == rising || line.level == UINT8_MAX - rising;
       });
   if (++spins_ < (in_order ? first_spins + lines().size() / 4 : first_spins + novel_.size() / 64))
     return false;
@@ -113,6 +117,13 @@ bool Scripts::spin(NodeId node) {
   wavefront_level_ = in_order && lines().front().level <= UINT8_MAX / 2
                          ? static_cast<std::uint8_t>(UINT8_MAX - rising)
                          : rising;
+  for (Line& line : lines()) line.level = line.access == Access::write ? wavefront_level_ : 0;
+  return true;
+}
+
+bool Scripts::join_wavefront(NodeId node, NodeId rival, std::uint32_t level) {
+  if (rival < node || level != rising_level(rival)) return false;
+  wavefront_level_ = rising_level(node);
   for (Line& line : lines()) line.level = line.access == Access::write ? wavefront_level_ : 0;
   return true;
 }

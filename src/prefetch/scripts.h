@@ -65,6 +65,8 @@ class Scripts {
   static void extend(Line& line, std::size_t lines);
   /// The process seems to wait for another rank. True if that has changed the levels of its lines.
   bool spin(NodeId node);
+  /// True if a rival's level shows that it has taken its place in a wavefront, after this node.
+  bool join_wavefront(NodeId node, NodeId rival, std::uint32_t level);
   /// The last load was the start of an update, so a line for the store will do for both.
   void upgrade(PageId page);
   /// The replay has fetched pages that left again before the process was done with them.
