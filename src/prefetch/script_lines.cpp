@@ -27,7 +27,7 @@ constexpr std::size_t tolerated_disorder = 8;
 constexpr std::uint32_t longest_audition_pause = 1024;
 
 std::uint8_t rising_level(NodeId node) {
-  return static_cast<std::uint8_t>(1 + std::min<std::uint32_t>(raw(node), UINT8_MAX / 2 - 1));
+  return static_cast<std::uint8_t>(1 + std::min<std::uint32_t>(raw(node), UINT8_MAX - 1));
 }
 
 }  // namespace
@@ -102,29 +102,23 @@ void Scripts::repeat(PageId page) {
     extend(novel_[found->second], novel_.size() - found->second);
 }
 
-// A wavefront mostly runs from the first rank to the last, and the rank that it starts from never waits. If a
-// replay in that order spins on, it runs the other way.
+// A wavefront mostly runs from the first rank to the last, and the rank that it starts from never waits. One
+// that runs the other way wastes pages until its place rests.
 bool Scripts::spin(NodeId node) {
-  const std::uint8_t rising = rising_level(node);
-  const bool in_order =
-      !lines().empty() &&
-      std::ranges::all_of(lines().first(std::min(first_spins, lines().size())), [&](const Line& line) {
-        return line.access == Access::read || line.level == rising || line.level == UINT8_MAX - rising;
-      });
-  if (++spins_ < (in_order ? first_spins + lines().size() / 4 : first_spins + novel_.size() / 64))
-    return false;
+  if (++spins_ < first_spins + novel_.size() / 64) return false;
   spins_ = 0;
-  wavefront_level_ = in_order && lines().front().level <= UINT8_MAX / 2
-                         ? static_cast<std::uint8_t>(UINT8_MAX - rising)
-                         : rising;
-  for (Line& line : lines()) line.level = line.access == Access::write ? wavefront_level_ : 0;
+  enter_wavefront(node);
   return true;
+}
+
+void Scripts::enter_wavefront(NodeId node) {
+  wavefront_level_ = rising_level(node);
+  for (Line& line : lines()) line.level = line.access == Access::write ? wavefront_level_ : 0;
 }
 
 bool Scripts::join_wavefront(NodeId node, NodeId rival, std::uint32_t level) {
   if (rival < node || level != rising_level(rival)) return false;
-  wavefront_level_ = rising_level(node);
-  for (Line& line : lines()) line.level = line.access == Access::write ? wavefront_level_ : 0;
+  enter_wavefront(node);
   return true;
 }
 

@@ -124,6 +124,7 @@ class Scripts {
   /// False if the line is to go.
   bool revise(Line& line);
   [[nodiscard]] bool mistaken();
+  void enter_wavefront(NodeId node);
   void begin_audition();
   /// Orders the lines after an audition, or calls for one.
   void end_audition(Script& script);
