@@ -18,11 +18,12 @@ from scenario import VICTIMS, Scenario  # noqa: E402
 
 SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk", "stencil-memory",
              "load-disk-local", "stencil-disk-local", "race-disk", "race-memory", "race-disk-local",
-             "race-disk-tight", "tiles-disk-six")
+             "race-disk-tight", "tiles-disk-six",
+             "rewind-disk", "rewind-memory", "rewind-disk-local", "rewind-disk-snug", "rewind-memory-unlent")
 # These run only when named.
 LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks", "race-memory-watched")
 SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap", "start", "write", "lock", "cache",
-            "sum", "refresh", "hidden-loss")  # See sabotage.cpp, and for the last aftermath.py.
+            "sum", "refresh", "leftover", "hidden-loss")  # See sabotage.cpp, and for the last aftermath.py.
 CHECKING_SECONDS = 200
 # A scenario's packets and processes cannot leave its namespaces. The shell reaps orphans there.
 ISOLATED = ["unshare", *(["--map-root-user"] if os.geteuid() else []), "--net", "--pid", "--fork",

@@ -29,14 +29,15 @@ class Cluster(Hosts):
     def __init__(self, binaries: Path, folder: Path, durability: str, workload: str, layout: Layout) -> None:
         run("ip", "link", "set", "lo", "up")
         limit = ["--memory", layout.memory] if layout.memory else []
+        size = "256M" if workload == "rewind" else "16M"  # Writers are seated only in large shards.
         super().__init__(binaries / "fdsm", folder, Network(isolated=True, slots=layout.slots),
-                         len(layout.nodes), ["--size", "16M", "--durability", durability, *limit])
+                         len(layout.nodes), ["--size", size, "--durability", durability, *limit])
         self.recorder, self.layout = recorder_in(binaries), layout
         self.workload, self.is_job = workload, workload != "load"
         self.programs: dict[int, Process] = {}
         self.onlookers: dict[int, Process] = {}
         self.disks = [Disk(folder / f"disk-{node}", self.dir / f"node-{node}") for node in layout.nodes
-                      if IS_ROOT and durability == "disk" and workload in ("load", "race")]
+                      if IS_ROOT and durability == "disk" and workload in ("load", "race", "rewind")]
 
     def install(self, binaries: Path) -> None:
         """From now on, starts this build's nodes, and gives programs its library."""
@@ -86,6 +87,7 @@ class Cluster(Hosts):
         for its in grouped(nodes, self.network.address).values():
             if self.is_job:
                 launcher = self.launch(its[0], self.log(f"host-{its[0]}"), "-n", self.layout.ranks,
+                                       *([] if self.layout.lends else ["--no-lending"]),
                                        "--no-bind", "--", *self.recorder, self.workload, self.folder)
                 self.programs.update(dict.fromkeys(its, launcher))
             else:

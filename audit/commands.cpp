@@ -21,6 +21,7 @@ constexpr const char* usage = R"(usage:
   fdsm-recorder audit intrude SOCKET ID FILE STOP          tries to write into that job until STOP exists
   fdsm-recorder audit stencil FOLDER                       like `job`, with halos and threads; needs 16M
   fdsm-recorder audit tiles FOLDER                         like `job`, with tiled arrays and reductions
+  fdsm-recorder audit rewind FOLDER                        like `job`, with restores of its own; needs 256M
   fdsm-recorder audit race FOLDER                          like `job`, on five ranks that do not wait
   fdsm-recorder audit onlook SOCKET ID FILE STOP           reads the race's cells until STOP exists
   fdsm-recorder audit inspect SOCKET ID FILE               reads them once, when no job runs
@@ -88,10 +89,12 @@ int run_command(int count, char** words) {
     record.start_us = std::stoull(words[5]);
     return History::end(record, FDSM_OK);
   }
-  if ((mode == "job" || mode == "stencil" || mode == "tiles" || mode == "race") && count == 3) {
+  if ((mode == "job" || mode == "stencil" || mode == "tiles" || mode == "race" || mode == "rewind") &&
+      count == 3) {
     const std::string folder = words[2];
     History history = history_of_rank(folder);
     if (mode == "race") return run_race(history, folder);
+    if (mode == "rewind") return rewinder(history, folder);
     return (mode == "job" ? job : mode == "tiles" ? tiles : stencil)(history, folder + "/stop");
   }
   std::fputs(usage, stderr);

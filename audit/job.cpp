@@ -67,8 +67,11 @@ int intrude(History& history, const char* socket, const std::string& stop) {
     if (fdsm_attach(socket, &dsm) != FDSM_OK) continue;
     fdsm_set_timeout(dsm, 1000);
     for (int i = 0; i < tries_a_handle && !std::filesystem::exists(stop); i++, pause()) {
+      const std::uint64_t target = now_us() % cells * 8;
+      std::uint64_t seen = 0;  // Not judged. It leaves a copy on this node for the next restore to deal with.
+      if (i % 4 == 3) fdsm_read(dsm, target, &seen, sizeof(seen));
       const int code = history.call(Kind::intrusion, 0, 0, [&](Record&) {
-        return i % 2 == 0 ? fdsm_write(dsm, 8, &garbage, sizeof(garbage))
+        return i % 2 == 0 ? fdsm_write(dsm, target, &garbage, sizeof(garbage))
                           : fdsm_fetch_add(dsm, added * 8, 1, nullptr);
       });
       if (code != FDSM_OK && code != FDSM_INVALID) break;

@@ -10,7 +10,8 @@ from safety import highest_before
 from stamps import Stamps
 
 FAILING = ("fail-abandoned", "fail-by-exit", "fail-in-the-dark", "fail-by-restarts")  # See aftermath.py.
-ENDING = ("stop-all", "upgrade", *FAILING)  # They end every launcher, and so the job. Another then starts.
+# They end every launcher, and so the job. Another then starts.
+ENDING = ("stop-all", "upgrade", "abandon", *FAILING)
 SPARING = ("kill-spares", "wipe-spares", "cut-spares")  # They strike only hosts that have no rank.
 SETTLING = 2 * h.SECOND  # No fault follows another this soon.
 COMPARED = {h.SURVEY: Promise.RESTORE, h.COLLECTIVE: Promise.COLLECTIVES, h.HALO: Promise.TILES}
@@ -101,4 +102,8 @@ def check_job(ops: list[Op], faults: list[Fault], report: Report) -> None:
             arrived = {op.key for op in calls if op.start < call.end}
             report.expect(Promise.BARRIER, len(arrived) == call.extra, f"only {arrived} had arrived", call)
     steps = max((op.value for op in checkpoints), default=0)
-    report.notes.append(f"{steps} steps, and {len(restores)} starts of a rank")
+    last_started = highest_before([op for op in checkpoints if op.code == h.OK], lambda op: int(op.start))
+    unsaved = {op.process for op in ops if op.kind == h.RESTORE and op.code == h.OK
+               and (started := last_started(op.start)) and started.value > op.value}
+    report.notes.append(f"{steps} steps, {len(restores)} restores by a rank, and {len(unsaved)} attempts "
+                        "that went back past a started checkpoint")

@@ -44,6 +44,19 @@ int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
   return breaks("start") ? fdsm_barrier(dsm) : real(fdsm_checkpoint_start, __func__)(dsm, step);
 }
 
+// The block's first 32 pages outlast a restore that the program asks for.
+int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
+  static unsigned calls = 0;
+  void* base = nullptr;
+  if (!breaks("leftover") || calls++ == 0 || fdsm_map(dsm, &base) != FDSM_OK) {
+    return real(fdsm_restore, __func__)(dsm, step);
+  }
+  const std::string before(static_cast<char*>(base), std::size_t{32} * FDSM_PAGE_SIZE);
+  const int code = real(fdsm_restore, __func__)(dsm, step);
+  before.copy(static_cast<char*>(base), before.size());
+  return code;
+}
+
 // The last bit of a sum differs, as it would in another order.
 int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
   const int code = real(fdsm_allreduce, __func__)(dsm, values, count, type, op);

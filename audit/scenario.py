@@ -5,6 +5,7 @@ import random
 import signal
 import time
 from dataclasses import asdict
+from functools import partial
 from itertools import product
 from pathlib import Path
 
@@ -13,21 +14,22 @@ from check import check_files
 from cluster import Cluster
 from fdsm_rig.layout import Layout
 from fdsm_rig.system import IS_ROOT, Process, eventually, kill, send, starved
-from history import CHECKPOINT, SECOND, Fault, read_history
+from history import CHECKPOINTS, SECOND, Fault, read_history
 from jobs import ENDING, FAILING, SPARING
 from reach import Reach
 from report import Promise, Report
 
 LAYOUTS = {"apart": Layout(7, 1), "local": Layout(1, 7), "crowd": Layout(72, 1, thinning=8),
            "packed": Layout(1, 72, thinning=8), "racks": Layout(7, 10, ranks=50),
-           "six": Layout(7, 1, ranks=6), "tight": Layout(7, 1, memory="1M"), "watched": Layout(40, 1)}
+           "six": Layout(7, 1, ranks=6), "tight": Layout(7, 1, memory="1M"), "watched": Layout(40, 1),
+           "snug": Layout(7, 1, memory="4M"), "unlent": Layout(7, 1, lends=False)}
 # How many hosts each fault takes. No more than two lose anything, and the next waits for a healthy cluster.
 VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back": 2, "pause-host": 2,
            "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
            "pause-and-kill": 2, "stop-all": 2, "fill": 2, "kill-node": 2, "kill-under-pause": 2,
            "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6, "kill-twice": 2,
            "mute-and-kill": 1, "roll": 7, "fray": 1, "stay-away": 2, "kill-in-restart": 2,
-           **dict.fromkeys([*FAILING, *SPARING], 2)}
+           "relapse": 2, "abandon": 2, "kill-in-checkpoint": 2, **dict.fromkeys([*FAILING, *SPARING], 2)}
 LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill",
           "wipe-in-turn", "mute-and-kill", "roll", "upgrade", "stay-away", "kill-in-restart")
 UNDER_PAUSE = ("kill-under-pause", "kill-and-copy", "kill-twice")  # The programs outlive their node.
@@ -60,7 +62,7 @@ class Scenario:
         released = released if self.durability == "disk" and cluster.workload in RELEASED else None
         if released:
             cluster.install(released)
-        if cluster.workload == "race":
+        if cluster.workload in ("race", "rewind"):
             cluster.start_nodes(self.nodes)
         cluster.start(self.nodes)
         if not cluster.becomes_healthy(self.until):
@@ -73,7 +75,7 @@ class Scenario:
                 cluster.programs[node] = cluster.record("load", node, f"load-{node}", seconds, self.seed,
                                                         self.layout.thinning)
         time.sleep(QUIET_SECONDS)
-        if cluster.workload == "job":
+        if cluster.workload in ("job", "rewind"):
             self.await_checkpoint()  # Until then, what outsiders write becomes the job's initial state.
             for node in self.nodes:
                 cluster.record("intrude", node, f"intrude-{node}", cluster.folder / "stop")
@@ -97,7 +99,7 @@ class Scenario:
         return report
 
     def await_checkpoint(self) -> None:
-        while not any(op.kind == CHECKPOINT for path in self.cluster.folder.glob("rank-*.history")
+        while not any(op.kind in CHECKPOINTS for path in self.cluster.folder.glob("rank-*.history")
                       for op in read_history(path, 0)):
             if time.monotonic() > self.until:
                 raise RuntimeError(f"the job did not start: see {self.cluster.folder}")
@@ -131,7 +133,9 @@ class Scenario:
 
     def harm(self, allowed: list[str]) -> None:
         possible = {"stop-all": self.durability == "disk", "fill": bool(self.cluster.disks),
-                    "starve": IS_ROOT, "starve-and-cut": IS_ROOT, "kill-in-restart": self.cluster.is_job}
+                    "starve": IS_ROOT, "starve-and-cut": IS_ROOT, "kill-in-restart": self.cluster.is_job,
+                    "relapse": self.cluster.is_job, "kill-in-checkpoint": self.cluster.workload == "rewind",
+                    "abandon": self.cluster.workload == "rewind" and self.durability == "disk"}
         races = self.cluster.workload == "race"
         possible |= dict.fromkeys(SPARING, races)
         possible |= dict.fromkeys(FAILING, races and self.durability == "disk")
@@ -191,6 +195,12 @@ class Scenario:
         start = time.time()
         if kind in FAILING:
             self.aftermath.fail(kind, nodes)
+        elif kind == "relapse":
+            self.relapse(nodes)
+        elif kind == "kill-in-checkpoint":
+            self.kill_in_checkpoints(nodes)
+        elif kind == "abandon":
+            self.abandon(seconds)
         elif harm in LOSING:
             self.stop_hosts(harm, nodes, seconds)
         else:
@@ -213,6 +223,42 @@ class Scenario:
                 sweep.wait("the sweep after the upgrade")
             time.sleep(1)
         return healthy
+
+    def restart_job(self) -> None:
+        """Returns as soon as a new rank runs."""
+        def ranks() -> list[Process]:
+            return [rank for node in self.nodes for rank in self.cluster.ranks_on(node)]
+
+        kill(eventually(ranks, "ranks ran"))
+        eventually(ranks, "the job restarted", interval=0.002)
+
+    def relapse(self, nodes: list[int]) -> None:
+        """Attempts end in a row: before their restore, in it, or in their first steps and checkpoints."""
+        for node in [*nodes[:1], None, *nodes[-1:], None]:
+            self.restart_job()
+            time.sleep(self.chance.uniform(0, 0.6) ** 2)
+            if node is not None:
+                self.cluster.bounce([node], False)
+
+    def kill_in_checkpoints(self, nodes: list[int]) -> None:
+        """Rank 0 kills each as an overlapped checkpoint starts, so the survivors go back two steps."""
+        cluster = self.cluster
+        draft, victim = cluster.folder / "draft", cluster.folder / "victim"
+        for node in [nodes[0], nodes[-1]] * 2:
+            draft.write_text(str(eventually(partial(cluster.node_process, node), "its node ran").pid))
+            draft.replace(victim)
+            eventually(lambda: not victim.exists(), "a checkpoint was started")
+            time.sleep(1)
+
+    def abandon(self, seconds: float) -> None:
+        """Outsiders write between two jobs, on nodes that still have the first one's pages."""
+        cluster = self.cluster
+        launchers = list(cluster.programs.values())
+        send(launchers, signal.SIGSTOP)
+        kill([*launchers, *cluster.below_programs(self.nodes)])
+        cluster.start_nodes(self.nodes)
+        time.sleep(seconds)
+        cluster.start(self.nodes)
 
     def stop_hosts(self, kind: str, nodes: list[int], seconds: float) -> None:
         cluster = self.cluster
@@ -239,11 +285,7 @@ class Scenario:
             for node in nodes:
                 cluster.disks[node].make_room()
         if kind == "kill-in-restart":  # Before the new ranks restore, or while they do.
-            def ranks() -> list[Process]:
-                return [rank for node in self.nodes for rank in cluster.ranks_on(node)]
-
-            kill(eventually(ranks, "ranks ran"))
-            eventually(ranks, "the job restarted", interval=0.002)
+            self.restart_job()
             time.sleep(seconds / 40)
         if kind == "pause-and-kill":
             send(cluster.node_processes(nodes), signal.SIGSTOP)

@@ -28,6 +28,8 @@ struct Finding {
 };
 // Of which step a raw dump of that job's array "torus" is, and how many of its cells are not.
 Finding check_torus(std::span<const std::uint64_t> torus);
+// One rank of a job that tries its steps in ever new ways, until FOLDER/stop exists. It needs 256M.
+int rewinder(History& history, const std::string& folder);
 // One of five ranks that race, until FOLDER/stop exists. If FOLDER/fail does, one exits with 3.
 int run_race(History& history, const std::string& folder);
 // Reads that job's cells from outside, by calls and by loads, and tries its lock, until `stop` exists.

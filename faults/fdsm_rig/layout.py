@@ -11,6 +11,7 @@ class Layout:
     ranks: int = 5  # Of a job.
     thinning: int = 1  # The mixed load on each node is this many times lighter.
     memory: str | None = None  # Each node's limit.
+    lends: bool = True  # Whether a job does.
 
     @property
     def nodes(self) -> list[int]:
