@@ -91,3 +91,25 @@ On an otherwise idle machine, with 10 fields: ms a step in each of three turns o
 That is 24 ms above the roofline. A subcycle takes about 230 µs. The slowest rank needs 80 to 90 of them to compute, unmap and change places with its node, the node works for about 50, and the last arrival is 55
 from the release. The rest is that a different rank is slowest each time. A page costs the engine about 2 µs to send and 3 to receive, and the allocator is the largest part of that in a profile. The first store to each
 opened page also takes a minor fault in the kernel. Over TCP each send takes 10 to 15 µs more. Ranks that share a node wait for its one thread.
+
+## A node and its rank on one core
+
+Timelines showed three ways in which they held each other up (b824bc5, 40cf6c2).
+
+- A rank that saw its answer in the middle of a turn took the core for 4 ms, with its halo unsent. Meetings are now answered after the turn's messages, and not before the beat's pages have left.
+- Each early neighbour woke the slowest rank's node, which interrupted that rank. After four stints of under 250 µs, a bound node only yields. It sleeps 19 times a step and not 87.
+  The heat example at order 1,000 took 0.41 and 0.45 s against 0.51 twice; on a busier machine 0.56, 0.59 and 0.59 against 1.40, 0.83 and 0.59. MPI over TCP takes 0.30, so **1.2 times that is missed**.
+  The ocean's step changed by less than its noise.
+- *What failed:* ranks with `SCHED_BATCH` or a nice value of 10 gained nothing again. `SCHED_IDLE` gave 61 ms against 71 once and 75 against 65 once, and would starve a rank beside any other process.
+
+The zeros at a page's end no longer travel (685309a), so an ice strip's packet has 1.6 KB and not 4.5.
+
+| a node's subcycle | fdsm | the twin |
+| --- | --- | --- |
+| Packets sent, with neighbour waits; with barriers | 5.4; 6.7 | 5.1 |
+| Replies | None: a subscription shares its packet with a copy | None |
+| Wake-ups of the node | 0.15 | None |
+| Page-table calls | 1 to unmap, 1 to protect, 1 to open, about 5 to map | None |
+
+So standing subscriptions would save no packet, and were not built. Over rings the median subcycle takes 172 µs: 55 in the slowest rank, 32 to unmap and change places, 35 in its node and 40 in the barrier.
+Over TCP it takes 385, since a send costs 13 µs and the barrier's four hops 160. The twin has no barrier. Of the rest of a step, the sums take 5 ms and the ocean's halos about 7.

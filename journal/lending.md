@@ -22,7 +22,8 @@ A mark costs a save at the next sync, which must clear it. Marking at the first 
 every checkpoint is free, but a job's exit would then save its whole block again. Always waiting for the second shared save costs
 every shared page one more synchronous save. **Chosen:** a page that already has a version is marked at its first shared save, unless
 the node has synced since the last checkpoint; then it takes two shared saves with no sync between. So a program that makes an atomic call
-in every round pays what it did before.
+in every round pays what it did before. A page with no version yet is now marked at once too, since its second save cost a large job seconds
+([first-steps.md](first-steps.md)).
 
 ## A cold reset
 

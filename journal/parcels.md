@@ -82,4 +82,25 @@ That shows no loss, but would hide the 0.4 µs that a lone write in memory now s
 ## What lending made needless
 
 Keepers held a sync until the saves of one beat were in, and ranks in step asked a fourth keeper ([lock-step.md](lock-step.md)). Both were removed in ef60473.
-A job that does not lend loses them: its subcycle took 1.3 ms without the held sync, and 0.75 with it.
+A job that does not lend lost them, and became a tenth slower than the release: a keeper began a sync for a beat's first save, and the others waited for two.
+
+A simpler hold is back (0e0b8da). While a node's ranks wait for strictly saved copies at each barrier, its keeper holds a sync until the barrier passes, or for 400 µs.
+Median ms a step without checkpoints, ten fields, taking turns:
+
+| the release | no hold | the hold |
+| --- | --- | --- |
+| 178, 187, 205 | 180, 207, 220 | 180, 189, 202 |
+
+## Even shares
+
+The ocean's five busy fields lie in about 24 shards, whose seats fall unevenly. The keepers stored 4,269 to 13,302 pages a step, for a mean of 9,336. On one machine a keeper's answer now
+says how much it has stored, and after each checkpoint a node moves stripes away from the busy ones (e9b65c3). Then they stored 5,952 to 9,990. Choosing by backlog, as between machines,
+would move stripes at every checkpoint and leave old versions behind.
+
+The gain in time is not established. Overlapped over TCP, the median step took 237 ms against 259 and 271. Over rings it took 169 against 166, and blocking 258 against 227, in single runs on a shared disk.
+
+## What a page still costs
+
+Over TCP, by a profile: about 5 µs to encrypt and decrypt, 6 in sockets, 6 in the disk's thread, 2.5 to pack, 3 in the allocator, 3.5 in the node's copies, and 3 to protect it and fault it open again.
+That fault cannot be had for less: lifting a userfaultfd's protection from a shared page leaves it read-only in the page table. Skipping LZ4 where residues win would save 1.4 µs and
+add 1% to the bytes, which bind a blocking checkpoint. It was not done, and **20 µs is still missed**.
