@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws the lines of figures that tidewater prints. See docs/benchmarks.md."""
+"""Draws the lines of figures that tidewater or the ocean prints. See docs/benchmarks.md."""
 
 import argparse
 from pathlib import Path
@@ -43,9 +43,18 @@ def draw_scaling(figure: Figure, lines: list[Figures]) -> None:
     axes.legend()
 
 
+def draw_steps(figure: Figure, lines: list[Figures]) -> None:
+    """Each bar lasts from one step's end to the next, so a restart counts towards the step after it."""
+    ends = column([line for line in lines if "step" in line], "time")
+    waits = [later - earlier for earlier, later in zip(ends, ends[1:])]
+    axes = figure.subplots()
+    axes.bar([end - ends[0] for end in ends[:-1]], waits, waits, align="edge", edgecolor="white")
+    axes.set(xlabel="seconds since the first step ended", ylabel="seconds until the next step ends")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("lines", type=argparse.FileType(), help="a timeline, or the last lines of some runs")
+    parser.add_argument("lines", type=argparse.FileType(), help="a timeline, some runs' last lines, or the ocean's")
     parser.add_argument("picture", type=Path)
     parser.add_argument("--title", default="")
     options = parser.parse_args()
@@ -56,8 +65,10 @@ def main() -> None:
         draw_timeline(figure, lines)
     elif any("ranks" in line and "rate" in line for line in lines):
         draw_scaling(figure, lines)
+    elif any("step" in line and "time" in line for line in lines):
+        draw_steps(figure, lines)
     else:
-        parser.error(f"{options.lines.name} has no lines of `fdsm bench timeline` or `fdsm bench tidewater`")
+        parser.error(f"{options.lines.name} has no lines of a timeline, tidewater or a verbose ocean")
     figure.savefig(options.picture, dpi=100)
 
 
