@@ -10,26 +10,32 @@ unless the writer's machine happened to hold one of the shard's five seats.
 | Move a seat to a shard's main writer | The shard stands still while its pages are copied |
 | **Built:** seat the first writer, while the shard is empty | An ordinary replacement with nothing to copy. No safety rule changes |
 
-The steward decides when a lending rank registers to write, once an attempt. It leaves the shard alone if it has other writers, is under 1 MB, or has a keeper on that machine, and
-if the rank's node has two seats in five more than its share. No domain comes to hold more seats than before. The writer is not made steward: loads go to a node's own seat anyway.
+A lending rank asks for a seat when it registers to write, unless the shard is under 1 MB, has a keeper on its machine, or its node has two seats in five more than its share.
+The steward agrees once an attempt, if the shard is empty and has no other writer. No domain comes to hold more seats than before. The writer is not made steward: loads go to a node's own seat anyway.
 
-**What it costs.** A reset for each shard when a job first fills its block, and a notice of it to every host. Keepers are no longer all neighbours on the ring. Among 400 hosts, about
+**What it costs.** A reset for each shard when a job first fills its block. Keepers are no longer all neighbours on the ring. Among 400 hosts, about
 0.25% of all triples then share a shard, against 0.02%, which matters only beyond the two failures that are promised. A rank that has moved to another host sends three copies again.
-Writes with a stride can pass the share, because reading ahead asks many stewards at once.
 
-## Measured, and switched off
+## First measured, and switched off
 
-The ocean with neighbour waits and a checkpoint each step: 120 ranks on 30 virtual machines of 4 cores, with tunnels and a round trip of 2 ms. Runs of 8 or 9 steps took turns, and all
-gave the twin's digest. These machines vary by up to two times.
+The ocean with neighbour waits and a checkpoint each step, 120 ranks on 30 virtual machines. Median steps were 3.5, 1.22 and 2.22 s seated, and 1.52, 1.4 and 2.0 s not.
+With 400 ranks, 3,550 seatings took 25 s, since each was announced to every host by itself. So it was off by default.
 
-| | median step, s |
-| --- | --- |
-| Seated | about 3.5; 1.22; 2.22 |
-| Not seated | 1.52; 1.4; 2.0 |
-| The protected twin | 1.65; 1.72 |
+*Wrong guess:* that bytes no longer bound the checkpoint. Step times on those machines vary by more than the gain, and the bytes had not been counted.
 
-**No gain shows.** The checkpoint took 0.61 s in the first run without seats, against the twin's 1.2, and 0.45 to 1.8 s in the first with them. The wrong guess was that bytes were still what binds:
-after packing, the waits of the exchange are the larger part, and vary more than a third of a checkpoint. The bytes sent were not counted in these runs.
+## Switched on
 
-With 400 ranks on 100 machines, 3,550 seatings took 25 s, and two runs did not finish nine steps in 70 s, against about 55 s without them. Each seating is announced to every host, which is the likely cause.
-So `seat_writers` is off. Before it goes on, a steward's seatings should share one reset and one announcement.
+A steward now announces its seatings together, two leases after the first. A node that has not heard learns from the four keepers that stayed.
+400 ranks on 100 machines, `--fields 8`, one run each, back to back. Counts are of the median machine, in a step:
+
+| | not seated | seated | protected twin |
+| --- | --- | --- | --- |
+| MB sent | 136 | 90 | |
+| Packets sent | 16,000 | 9,100 | |
+| The nodes' processor time, s | 2.1 | 1.4 | |
+| The checkpoint, median of the last five steps, s | 3.74 | 0.98 | 1.14 |
+| The step, s | 6.54 | 3.15 | 2.24 |
+
+The first of those runs had the more starved machine, so the counts say more than the times. The 3,585 seatings of a later run took 3 s, within the fill.
+
+The share was first the steward's to judge, from the announcements. Once they came late, a rank that filled the whole block passed it, and a story caught that. The writer now counts for itself.
