@@ -54,7 +54,7 @@ def draw_steps(figure: Figure, lines: list[Figures]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("lines", type=argparse.FileType(), help="a timeline, some runs' last lines, or the ocean's")
+    parser.add_argument("lines", type=argparse.FileType(), help="a timeline, or the output of some runs")
     parser.add_argument("picture", type=Path)
     parser.add_argument("--title", default="")
     options = parser.parse_args()
