@@ -39,14 +39,15 @@ They now stop 200 beats after a checkpoint (94ebaff). A reserve of touched memor
 
 ## Where it stands
 
-16 ranks on 16 cores, no checkpoints, ms a step, taking turns. The guest's other 16 cores were overloaded, and the first twin took 575.
+16 ranks on 16 cores, no checkpoints, ms a step, taking turns while tests ran on the guest's other 16 cores. All gave one digest.
 
-| | all 20 steps | median of steps 7 to 20 | the first three |
+| | all 20 steps | steps 7 to 20 | the first three, in the last run |
 | --- | --- | --- | --- |
-| The twin over TCP | 40, 49 | 36, 43 | 114, 35, 35 |
-| 9c3d9d4 | 149, 109, 117 | 72, 76, 79 | 398, 323, 97 |
-| 94ebaff | 101, 97 | 76, 76 | 374, 129, 95 |
-| 9c3d9d4 over TCP | 151, 160 | 104, 115 | 514, 478, 151 |
-| 94ebaff over TCP | 127, 128 | 101, 102 | 342, 228, 144 |
+| The twin over TCP | 41.3, 41.6, 38.6 | 39.8, 39.9, 36.7 | 74, 36, 37 |
+| 9c3d9d4 | 93.1, 94.8, 94.9 | 69.8, 73.5, 72.2 | 288, 283, 92 |
+| 5cc3812 | 77.6, 83.9, 76.7 | 65.9, 66.4, 62.7 | 233, 147, 77 |
+| 9c3d9d4 over TCP | 135, 136, 128 | 104, 108, 97.3 | 357, 322, 163 |
+| 5cc3812 over TCP | 111, 109, 98.8 | 90.2, 89.1, 80.1 | 296, 198, 106 |
 
-**Half the twin's rate over a whole run is not shown:** 0.41 in the one clean pair. At a quieter time the same old build took 85 to 96 and the twin 37.
+Over a whole run that is 0.50 to 0.53 of the twin's rate, **with no margin above a half**, and 0.37 to 0.39 over TCP. When the other cores were overloaded it was 0.41: 97 ms
+against the twin's 40, with 109 for the old build.
