@@ -15,6 +15,11 @@ cut of every host while a checkpoint is half saved, which loses unsynced writes.
 | 3573047 | Overlapped | Barriers | 36 |
 | 3573047 | Overlapped | Global arrays | 40 |
 | 4980590 | Blocking | Global arrays | 45 |
+| 36db7b8 | Blocking | Barriers | 41 |
+| 36db7b8 | Overlapped | Neighbour waits | 40 |
+
+At 1c6c6eb the longest waits were 1.35 s in `thaw`, 0.28 s in `wrong-mtu` and 0.88 s in `bridge --nodes 80`; for a lock 3.86, 0.52 and 3.36 s. In a busier run of `thaw`, such a wait for a lock was the sleeper's own: a call
+from the end of one window that spanned the next freeze. The scenario now waits a lease between the two.
 
 [soak.md](soak.md#with-lending) has the soaks.
 

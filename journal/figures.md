@@ -46,7 +46,7 @@ None of these was traced, except that the ocean without lending has lost its hel
 | `fan-out-read`, within its noise | 261,000 | 227,000 |
 
 Most of that rise in memory was the benchmark's error. A node now has the block's file open twice, and `node_mb` counted it twice. Counted once, on the
-development machine, `sweep` takes 133.5, 132.9 and 133.0 MB, and tidewater's overhead is 65.6, 65.5 and 65.6 MB. The 7 to 11 MB that remain are not traced.
+development machine, `sweep` takes 133.5, 132.9 and 133.0 MB, and tidewater's overhead is 65.6, 65.5 and 65.6 MB. The 7 to 11 MB that remained were bytes on their way; [memory.md](memory.md#what-parcels-cost) has the fixes.
 The other memory figures on this page are from before the correction.
 
 The calls' rows were profiled later, old beside new, on a busy machine. The barriers are in [collectives.md](collectives.md), and `stores` and `locks` in [handoffs.md](handoffs.md).

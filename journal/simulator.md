@@ -179,6 +179,8 @@ Two late answers are queues, and are not fixed:
   behind about 17 writers that took no lock, at 4 ms a save. The bound shrinks with that seed's lease of 0.4 s, and the saves do not. Serving a lock's holder first would shorten it, at the price of the queue's fairness. That is not built.
 - **3091411** stalled at 93d0819 while some 50 hosts saved one page in turn ([routes.md](routes.md)). It passes at f1019e7 and at 9c3d9d4.
 
+At edde9ba, seeds 7000001 to 7070000 passed, and so did 90,000 of calm weather and 10,000 of one failure. At 2b17576, of seeds 1 to 800 with 48 hosts, only 333 was late, by 4 ms.
+
 ## Wrong guesses
 
 - Many seeds do not make up for aimed ones. Of 30 planted bugs, 20 fell within 400 seeds and 7 within 3,100, but three
