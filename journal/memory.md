@@ -53,6 +53,9 @@ given back, so a burst sets a node's size for good. Each row adds to those above
 
 The heap grows by huge pages, so `sweep` lands on one side of its bound or the other. The ocean's 16 steps on 16 ranks took 5.9 and 5.6 s before the last two rows, and 5.8 and 6.2 after, which is within the noise.
 
+At aadde7b, with the changes to prefetching, restores and the exchange that followed, `sweep` took 124.7, 122.4 and 124.5 MB, tidewater's overhead was 52.8, 48.7 and 50.6, and `idle` 24.1, 22.0 and 24.4.
+So **the first two miss in two runs of three**, by up to 0.9 and 2.8 MB. A page that is being saved is still held twice at its owner, plain and packed; packing straight from the mapping would save about 2 MB.
+
 | set aside | why |
 | --- | --- |
 | A window of 448 pages for all data | The same memory, but it narrows the ocean's too: 5.3, 5.5 and 5.2 s against 5.1, 5.1 and 5.3 |
