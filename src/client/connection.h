@@ -1,6 +1,7 @@
 // A process's link to its node. It lies behind fdsm_t, and the command line uses it directly.
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <optional>
 #include <span>
@@ -31,6 +32,8 @@ class Connection {
   virtual ~Connection() = default;
 
   [[nodiscard]] virtual NodeId node() const = 0;
+  /// The node's. Absolute, and with no symbolic link in it.
+  [[nodiscard]] virtual const std::filesystem::path& socket_path() const = 0;
   [[nodiscard]] virtual const Layout& layout() const = 0;
   [[nodiscard]] virtual Duration lease() const = 0;
   /// False once the node is lost or has fenced this process. No later call can succeed.

@@ -71,8 +71,7 @@ class NodeLink final : public Connection {
   [[nodiscard]] Channel& channel() const { return *reinterpret_cast<Channel*>(channel_.data()); }
   [[nodiscard]] const Holdings& table() const { return table_; }
   [[nodiscard]] int socket() const { return socket_.get(); }
-  /// Absolute, and with no symbolic link in it.
-  [[nodiscard]] const std::filesystem::path& socket_path() const { return socket_path_; }
+  [[nodiscard]] const std::filesystem::path& socket_path() const override { return socket_path_; }
   [[nodiscard]] int block_file() const { return block_file_.get(); }
 
   /// Says why the node is lost or has fenced the process, and dies. Takes no lock and allocates nothing.

@@ -1,9 +1,12 @@
 #include "job/presence.h"
 
+#include <fcntl.h>
+
 #include <cstring>
 
 #include "job/placement.h"
 #include "system/clock.h"
+#include "system/files.h"
 
 namespace fdsm::job {
 namespace {
@@ -40,7 +43,27 @@ Tried<> read_roll(Connection& connection, Roll roll, const NodeSet& hosts, Timeo
   return {};
 }
 
+// A byte of the folder for each run. No file system shares a folder's locks between machines, so a host that
+// has died leaves none behind.
+struct flock byte_of(std::uint32_t run, short type) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = run, .l_len = 1};
+}
+
+bool present_here(const Connection& connection, std::uint32_t run) {
+  const auto root = connection.socket_path().parent_path().parent_path();
+  const Fd folder{::open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  struct flock lock = byte_of(run, F_WRLCK);
+  return folder && ::fcntl(folder.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
 }  // namespace
+
+Result<Fd> show_presence_here(const std::filesystem::path& folder, std::uint32_t run) {
+  Fd held{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  struct flock lock = byte_of(run, F_RDLCK);
+  if (!held || ::fcntl(held.get(), F_OFD_SETLK, &lock) != 0) return fail_to_lock(folder);
+  return held;
+}
 
 LockName presence_lock(std::uint32_t run, NodeId host) {
   constexpr std::uint32_t runs_told_apart = 1 << 16;
@@ -65,7 +88,7 @@ Tried<JobRecord> close_abandoned(Connection& connection, const JobRecord& record
 }
 
 Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& record, Timeout patience) {
-  if (!record.active()) return record;
+  if (!record.active() || present_here(connection, record.run)) return record;
   for (const NodeId host : members(record.launchers)) {
     const LockName lock = presence_lock(record.run, host);
     const auto taken = ask(connection, call::Lock{lock}, patience);

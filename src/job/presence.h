@@ -3,17 +3,24 @@
 #pragma once
 
 #include "job/record.h"
+#include "system/fd.h"
+#include "system/result.h"
 
 namespace fdsm::job {
 
 /// Held, with all its ranks, by the launcher of the host whose first node is `host`.
 [[nodiscard]] LockName presence_lock(std::uint32_t run, NodeId host);
 
+/// That lock is lost with the node that it was taken through, though the launcher lives on. While the result
+/// is open, the kernel tells the processes of this machine so. `folder` is the cluster's.
+[[nodiscard]] Result<Fd> show_presence_here(const std::filesystem::path& folder, std::uint32_t run);
+
 /// Ends the record's run as abandoned, which fences its ranks and lets other processes write. It changes
 /// nothing if a launcher has been at work since that record.
 [[nodiscard]] Tried<JobRecord> close_abandoned(Connection& connection, const JobRecord& record,
                                                Timeout timeout);
-/// Does so if none of the run's launchers holds its lock. One that stays taken for `patience` counts as held.
+/// Does so if none of the run's launchers shows its presence here, or holds its lock. One that stays taken
+/// for `patience` counts as held.
 [[nodiscard]] Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& record,
                                                   Timeout patience);
 /// The record once it has changed, been closed as abandoned, or outlasted any dead launcher's lock.

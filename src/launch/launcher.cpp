@@ -197,6 +197,12 @@ Tried<> Launcher::seek_admission() {
 
 void Launcher::join_run() {
   run_ = record_.run;
+  auto presence = job::show_presence_here(site_.folder.root, run_);
+  if (presence) {
+    presence_ = std::move(*presence);
+  } else {
+    result_ = fail(presence.error());
+  }
   ring_.emplace(supervisor_, order_, run_, limits_.wait_for_hosts);
   pause_ = {};
   narrator_.join(record_);

@@ -93,6 +93,7 @@ class Launcher {
   Duration pause_{};
 
   std::uint32_t run_ = 0;  ///< Zero until we have joined one.
+  Fd presence_;
   /// The attempt whose ranks we started, or should have but for an earlier launcher on this host.
   std::optional<Attempt> attempt_;
   bool owes_ring_ = false;  ///< A change timed out, so it may have been made and not announced.

@@ -43,6 +43,16 @@ TEST_F(Presence, AnyOneLauncherKeepsItsJobAlive) {
   EXPECT_FALSE(job::close_if_abandoned(*outsider, record, {}).value().active());
 }
 
+// As when the node through which it took its lock has died, or was paused together with it.
+TEST_F(Presence, ALauncherOnThisMachineKeepsItsJobAliveWithoutItsLock) {
+  const job::JobRecord record = begin_job();
+  const std::filesystem::path folder = outsider->socket_path().parent_path().parent_path();
+  Fd presence = job::show_presence_here(folder, record.run).value();
+  EXPECT_TRUE(stays_active(record));
+  presence = job::show_presence_here(folder, record.run + 1).value();
+  EXPECT_FALSE(job::close_if_abandoned(*outsider, record, {}).value().active());
+}
+
 // Each lock is free when its turn comes, as when the hosts are restarted one after another.
 TEST_F(Presence, AJobThatWentOnWhileItsLocksWereTriedIsNotClosed) {
   const job::JobRecord first = begin_job();
