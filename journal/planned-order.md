@@ -39,3 +39,44 @@ The times of single parts are from a busy machine, in single runs. The counts ar
 - **Anchoring the drift in the longer list of pages** missed the true distance one time in three, and took a multiple of the row for it.
 - **Keeping a page shut for 50 ms against a waiting thread.** The simulator's random advice stalled a calm run. The bound is now 1.6 ms.
 - **Runs of pages in one message** were not built. In a profile the nodes polled for three quarters of a step, and no function of the engine had more than 1%. The time was in waiting.
+- **Turning a wavefront round when it spun on.** One rank whose order had lapsed made all those after it turn. A wavefront from the last rank to the first now gets no help.
+- **Backing off when guesses were late.** Those made at a barrier wait for the slowest rank, and narrowed the window to 16 pages. `tiles -n 16` made 1.5 rounds a second before that was put right, and 12 to 15 after.
+
+## Where it stands
+
+At 672fd7f and a few unrelated commits, on 16 cores of a 32-core guest whose other cores were busy. One thread took 230 ms a step there, and 158 on the idle guest.
+Ranks in step suffer more from such noise than one thread does, but no idle run was made. Steps 5 to 14, with 22 fields and no checkpoints; medians in ms. At 16 ranks the digest was the serial one.
+
+| | fdsm | one thread | floor |
+| --- | --- | --- | --- |
+| 16 ranks, three alternating runs | 240, 233, 226 | 226, 227, 240 | Level, so **not shown** |
+| 12 ranks, one run | 256 | 175 | **Missed** |
+| 9c3d9d4, 16 ranks, one run, busier | about 700 | 235 | |
+
+The first three steps take 1.7, 0.6 and 0.3 s. In a later one the subcycles take 55 to 70 ms, with no fault to speak of. The water takes 100 against a least time of 35: any rank that is held up
+holds up the three behind it, and at its end four ranks write each page of two planes. The halos take 40 to 50 against 12.
+
+The seven programs, as times 692ce8b's speed. Nobody had tuned on the second set of sizes.
+
+| | split rows | scatter | pipeline | row halo | allgather | column halo | sum | geometric mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The other sizes of [figures.md](figures.md), one run | 18.7 | 43 | 5.2 | 4.4 | 2.6 | 3.0 | 2.3 | 6.2 |
+| New sizes, 3 to 13 ranks | 9.1 | 81 | 3.2 | 5.2 | 2.9 | 3.1 | 2.7 | 6.0 |
+| The same again | 8.6 | 60 | 2.9 | 4.3 | 2.5 | 2.3 | 2.2 | 5.0 |
+
+Rounds a second of `fdsm bench` over 2 s, learning included, in single runs. The last column is pages fetched without prefetching over pages fetched with it, which stands in for the share that is used.
+
+| | on | `prefetch=false` | used |
+| --- | --- | --- | --- |
+| `tiles -n 16` | **19.3** | 39.2 | 81% |
+| `tiles -n 7` | **2.47** | 2.99 | 66% |
+| `butterfly -n 16` | 680 | 507 | 85% |
+| `pipeline -n 16` | 1.77 | 0.77 | All |
+| `split-rows -n 16` | 19.3 | 18.0 | All |
+| `scatter -n 16` | 4.96 | 4.47 | All |
+
+`tiles` misses its floor. It swaps two grids at one place in the program, and its first script is borrowed from the loop that filled both. So pages that are only read begin as lines for stores,
+and its two scripts take ten rounds or more to come apart. The rule that rests a harmful replay no longer fires there, since a page that leaves in its planned turn does not count as waste.
+
+The packed ocean took 55 ms a step against 46 at 9c3d9d4 in one pair of runs, and 58 against 65 in an earlier one. That is not settled.
+`transpose` made 4.64 rounds a second against 692ce8b's 3.17 in one pair of runs on 16 ranks, and was the slower on a crowded machine.
