@@ -329,6 +329,11 @@ Task Lifetime::audit(Process& auditor) {
   for (const bool restores : {false, true}) {
     JobRecord record;
     co_await read_record(auditor, record);
+    // A dead launcher's attempt may have begun only after the last operator had looked.
+    if (record.active()) {
+      record.close(job::State::failed, 1, "");
+      co_await change(auditor, record);
+    }
     if (restores && record.has_checkpoint) co_await restore_alone(auditor, record);
     Racer racer{arena_, auditor, 0, ledger_.settlement()};
     for (const PageId page : arena_.pages) co_await racer.read(page);
