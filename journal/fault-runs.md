@@ -25,8 +25,14 @@ from the end of one window that spanned the next freeze. The scenario now waits 
 
 ## The audit
 
-[The table](../audit/README.md#results) holds for **8883c28**, with 692ce8b as the release. Its first command was repeated with seed 8 at e70f565,
-which has a later fix for ranks that join: 362 faults, and no violation of any row.
+[The table](../audit/README.md#results) holds for **c80e374**, with 692ce8b as the release: 564 faults and 6.2 million records. All 14 kinds of
+sabotage failed their rows there.
+
+The older workloads rewrite most of their pages at each step and read them all after a restore, in shards too small for a seat. So they
+regained few pages, seated nobody, and almost never lost a checkpoint that was half saved. `rewind` was added for that. Six bugs of
+`tests/protocol/mutants/bugs/restarts.toml` were planted in real nodes, and each failed its Restore row within a minute: `old-enough-is-regained`,
+`undone-step-is-regained`, `any-snapshot-is-regained`, `regained-twice`, `regained-over-its-readers` and `written-off-bytes-kept`. The third
+passed until rank 0 itself killed a node as a checkpoint started (`kill-in-checkpoint`).
 
 On seven real machines of 4 cores, at 65278ec, `race`, `tiles` and `load` ran side by side with disk durability. Their 520,479 records showed
 no violation of safety, at an assumed skew of 50 ms. Waits were not judged. There were a pause, three partitions (one of them one-way), a power
@@ -38,6 +44,7 @@ acknowledged write, and `dump --restore` the checkpoint. Both jobs resumed and f
 | 5d70343 | When an attempt was lost before its restore, the launcher rewound the block itself and settled the job. Outsiders read older values, acknowledged writes were undone with no restore asked for, and outsiders got the job's locks | Fixed in af4b457. One whole run met it only once, so `kill-in-restart` and `fail-by-restarts` now aim at it |
 | 5d70343 | At a load of 103, a node stood still for 2.2 s while two others were away, got no grace, and three of its programs were fenced | Cause unknown: the next power cut took its log, which the audit now keeps. Not seen again in six later whole runs |
 | 65278ec | Outsiders got the job's lock after a job had used up its restarts | The checker's mistake. No job ran, and the loss had been accepted. It took the old job's last restore for the new one's first |
+| a5598c4 | With one launcher, an outsider took the live job for abandoned once the launcher's node was killed, or paused with it. 728 of its writes were accepted, and the job's next restore undid them. 692ce8b does the same | Fixed in c80e374. No scenario had had both one launcher and outsiders that attach often; `rewind-disk-local` does |
 | a9eeda3 | Nine waits of over 1 s at a page that 72 nodes write, at a load of 147 | A known limit. None in a minute of `load-memory-packed` on 16 cores of its own |
 
 ## Earlier runs of the fault test
