@@ -181,6 +181,24 @@ Two late answers are queues, and are not fixed:
 
 At edde9ba, seeds 7000001 to 7070000 passed, and so did 90,000 of calm weather and 10,000 of one failure. At 2b17576, of seeds 1 to 800 with 48 hosts, only 333 was late, by 4 ms.
 
+## A million at c80e374
+
+Seeds 5000001 to 6000000 gave no wrong answer and lost nothing, and none stalled in calm weather. Three failed.
+
+| seed | failure | cause | now |
+| --- | --- | --- | --- |
+| 5512705 | **An outsider was ended for a lost page that it was not waiting for** | Its load had been served, but it stayed among the page's faulters while a guess at write access was outstanding. The check of fences for lost pages, which is new, found it | Open |
+| 5176993 | A survey called a healthy keeper missing, for good | The surveyor had never spoken to that new host, and its courier for it was dead. A survey only pings, and only a wanted link searches for another way. The shards were whole | Open. It needs couriers, which a real cluster has from 65 hosts on. The seed passes if a survey keeps in touch with those that it has not heard |
+| 5690104 | A restore outside a job was refused | The workload was wrong. A dead launcher's change of the job record took effect after the last operator had read it, so a job was running | The last audit ends such an attempt first |
+
+Of seeds 1 to 3,000 with `--hosts 48 --weather one-failure --load clients`, five missed the simulator's bound, which is 4/3 of a lease and twice that for a lock. None is fixed.
+
+| seed | wait | cause |
+| --- | --- | --- |
+| 447 | 1.68 s against 1.67 | The reset for a paused host took 1.3 s. That host was also the courier of a reader's answer to an invalidation, which cost another 0.38 s |
+| 810 | 1.84 s against 1.67 | Two readers crashed at once, one of them the other's delegate. The owner asked the second only when the first had been evicted, and waited 0.54 s more |
+| 333, 1090, 2949 | 1.07 to 1.15 s for a lock, against 1.07 | The queue described above: 190 to 320 turns at the page during the wait. No fault had struck in the first two |
+
 ## Wrong guesses
 
 - Many seeds do not make up for aimed ones. Of 30 planted bugs, 20 fell within 400 seeds and 7 within 3,100, but three
