@@ -153,8 +153,8 @@ void LocalWork::refuse(Page& page) {
   Demand& demand = page.demand();
   if (demand.bundle && demand.bundle->sends == 0) unbundle(page);
   users_.page_lost(page.id);
-  for (const ProcessId process : std::exchange(demand.faulters, {})) {
-    if (!users_.fault_refused(process, page.id)) demand.faulters.push_back(process);
+  for (const auto& faulter : std::exchange(demand.faulters, {})) {
+    if (!users_.fault_refused(faulter.first, page.id)) demand.faulters.push_back(faulter);
   }
   demand.subscription.reset();
   if (demand.faulters.empty()) {

@@ -27,6 +27,21 @@ TEST(Lending, LostPageIsRefusedAndKeptOutOfCheckpointsUntilARestore) {
   EXPECT_EQ(story.read(story.outside()), 1U);
 }
 
+TEST(Lending, ProcessWhoseLoadWasServedOutlivesTheLossOfThatPage) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(2);
+  story.end_job(State::failed);
+  // The write access that was asked for ahead of use waits for an old copy to go.
+  story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Invalidate>(batch); });
+  Process& outsider = story.map(story.outside());
+  story.host(story.outside()).input().prefetch(outsider.id(), Story::word.page, 1, Access::write);
+  ASSERT_EQ(story.load(outsider, 100ms), 2U);
+  story.rejoin_a_keeper();
+  ASSERT_TRUE(story.is_lost());
+  EXPECT_TRUE(outsider.alive());
+}
+
 TEST(Lending, JobThatNeverRestoresUncoversNoLostPage) {
   JobStory story;
   lose_a_lent_store(story);
