@@ -105,7 +105,11 @@ void Inquiries::tick() {
     }
     inquiry.asked_at = context_.now;
     for (const ShardId shard : inquiry.unanswered) ask(inquiry, shard, true);
-    for (const NodeId node : inquiry.unheard) links_.ping(node);
+    for (const NodeId node : inquiry.unheard) {
+      links_.ping(node);
+      // Pings alone would go on through a dead courier, and a healthy keeper would pass for missing.
+      if (inquiry.kind == Inquiry::Kind::survey) links_.keep_in_touch(node);
+    }
   }
 }
 
