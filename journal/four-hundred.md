@@ -1,50 +1,109 @@
-# Lending at 400 hosts: what was measured, and what is still wrong
+# Lending at 400 hosts
 
-100 machines of 4 cores, four nodes each. Single runs, in turns. All that finished gave one digest for one size.
+100 virtual machines of 4 cores, four nodes each, joined by tunnels that use those cores. Single runs, back to back. Compare only within a table.
 
-## The step
+**The problem.** With lending, 400 hosts made 532 steps an hour beside 570 of 692ce8b. The first step took 10 to 24 s, and the first after a restart 22 to 48 s, so that
+64 GB through four failures made 166 and 240 steps an hour. Tidewater restarted with no failure given, and gave no figure.
 
-`fdsm-ocean --tiles 400 --fields 8`, with barriers and a checkpoint each step. Steps an hour over eight steps, and the median step.
+## The roofline
 
-| sitting | f1019e7 | 692ce8b | protected twin |
+A plain program with one process a machine, medians in ms:
+
+| | TCP | TCP, polling | UDP |
 | --- | --- | --- | --- |
-| One machine starved: its host took 25 times the usual from it | 338; 8.2 s | 420; 7.7 s | 1,227; 2.8 s |
-| That machine replaced; 100 more were starting during the twin's run | 532; 4.6 s | 570; 5.8 s | 574; 6.2 s |
+| A round trip | 2.4 | 2.4 | 3.2 |
+| A barrier of 100, in groups of ten whose heads tell each other | 6.7 | 7.7 | 7.8 |
+| The same in two rounds among ten | 8.8 | 7.9 | 8.7 |
+| An exchange with four neighbours | 2.6 | 3.1 | 3.2 |
 
-Earlier, 4bf9923 made 758 blocking and 879 overlapped, beside 1,454 of the protected twin. Without checkpoints it took 2.5 s a step with barriers and
-2.9 s with neighbour waits, beside the twin's 0.8 s. With the lean exchange it took 2.1 s beside 1.3 s.
+So no barrier here comes near one and a half round trips, and the twin's subcycle of 6 ms is the mark for neighbour waits. The median machine is three quarters idle.
+But in every run one to six machines had one or two cores stolen by their hosts, for half a core of work, and those set the pace. Which they are changes within minutes.
+What helps is whatever such a machine is spared: packets, wake-ups and bytes. Counts were steady where times were not. For the median machine, in a 120th of a step:
 
-So the floor of 1.5 times 692ce8b is missed. In a subcycle a node sends 29 messages where 692ce8b sends 202, but a rank's share of packets only falls from 42 to 28,
-and the twin's is 4. Of a node's 25 batches, 13 are heartbeats. The barrier is no faster (16 to 18 ms), and 120 of them are 2 s. A checkpoint
-takes 1.5 s where it took 0.2, since the saves have moved there from the exchanges.
+| | packets | KB | context switches | ms of nodes and tunnel |
+| --- | --- | --- | --- | --- |
+| No checkpoints: the twin; now; 692ce8b | 16; 28; 94 | 55; 87; 392 | 123; 214; 784 | 1.2; 6.6; 21 |
+| A checkpoint each step: the protected twin; now; 692ce8b | 42; 59; 133 | 781; 730; 1,230 | 298; 456; 1,126 | 3.8; 15; 32 |
 
-## The start, and the first step
+## What was changed
 
-The first step took 15 to 24 s, against 8 to 11 s. Filling 64 GB took over six minutes in one run. Hints for the halos and a longer reading lead gained nothing.
-Counters then showed a few ranks filling their state a fault at a time: see [writers of unchanged bytes](prefetch.md#writers-of-unchanged-bytes). With that fixed, on
-other machines, the fill took 80 s and the first step 10 s. The two builds have not been run in turns at this size: in the one try, on the first machines, the fixed build restarted twice
-with no fault given and finished no step in 120 s. The cause was not looked into.
+Traces of every batch, fault and call on all 400 nodes found these.
+
+| cause | change | by itself |
+| --- | --- | --- |
+| A few ranks took 1,000 faults in series in their first step, while all waited | Streams go on over gaps, and strips are learnt sooner: [restarts.md](restarts.md), [exchange.md](exchange.md) | The first step: 8.7 s, then 5.5, then under 3 |
+| A checkpoint sent three copies | [A copy on the writer's machine](seating.md) | A third fewer bytes |
+| After a restore everything was fetched again | [Survivors keep their bytes](restarts.md) | Not measured alone here |
+| Of tidewater's 2,970 packets a node and step, 463 only told a steward where a page had gone | That rides with heartbeats, if the page had rested | With the next two rows, 2,180 packets |
+| 474 gave up idle tenancies, and took them up again | A node that still roams keeps them | 189 are left |
+| A guess that a program waited for was pressed six times in one round trip | Presses wait two round trips | Requests fell from 744 packets to 630 |
+| Tidewater's checkpoint buried a slow machine, whose heartbeats then came a lease late. Each sender had only a parcel or two on its way there, and saw no backlog | Lateness is judged by machine, and the window starts narrow and follows the wait | Both runs before it restarted, and none of 400 hosts after it. In the simulator the longest queue fell from 425 to 292 ms |
+
+## What gained nothing
+
+| | s a step | |
+| --- | --- | --- |
+| Binding each node and its rank to a core, without polling | 2.12 against 2.23 | Within the noise |
+| All rows' heartbeats in step, so that they disturb a job once | 2.26 against 2.23 | *Wrong guess:* that bursts cost the time. It follows the count |
+| One node a machine, with four ranks | 2.69 against 2.14 | The exchange took 1.16 s against 1.40, but one thread saves for four, in 1.40 s against 0.68. So a node a slot stays the default. Two a machine, and dozens of ranks, were not tried |
+
+With a lease of 10 s, and so few heartbeats, a step took 1.12 s against 1.56. Sharing heartbeats between the nodes of two machines would get most of that. It is not built: every route of a machine would
+then depend on one of its nodes, unseen by the others. Nor are runs of pages in one message. A run already shares a packet.
+
+## Where it stands
+
+At c80e374. `fdsm-ocean --reference --steps 20`, in steps an hour over all twenty, in the order run. All gave the serial digest.
+
+| | | against | floor | target |
+| --- | --- | --- | --- | --- |
+| A checkpoint each step, neighbour waits | 1,877 | 2.18 times 692ce8b; 1.24 times the protected twin | 1.5: met | Level: met in this run |
+| The protected twin | 1,512 | Its first six steps took 1.7 s, against our 1.9, and the rest 2.6 | | |
+| 692ce8b, barriers | 862 | | | |
+| No checkpoints, neighbour waits | 2,957 | 2.76 times 692ce8b; 0.61 of the twin | 1.8: met | 0.8: missed |
+| The twin | 4,858 | | | |
+| 692ce8b, barriers, no checkpoints | 1,073 | | | |
+| Overlapped, which can lose two steps | 1,414 | 0.94 of the protected twin | | Twice: missed |
+| A checkpoint each step, barriers | 500 | Three machines were starved by then | | |
+
+The overlap gains nothing here: the subcycles take as much longer as the checkpoint took. A barrier of 400 took 18.6 ms with those three machines, and 16 to 18 earlier; the target of 1.5 round trips is missed.
+
+`fdsm bench tidewater --spread-boundary --step-faults 2500`, at 5860efa, in faults a second:
+
+| | now | on demand | 692ce8b | on demand | |
+| --- | --- | --- | --- | --- | --- |
+| As a job, 64 GB, 300 s, with its checkpoints | 880,000 | 97,600 | 355,000 | 97,300 | 2.48 times: the floor is met, and 2 million is missed |
+| `--strict`, 8 GB, 18 s | 336,000 | 86,400 | 285,000 | 106,000 | No slower |
+
+The job's p99.9 was 89 ms and its longest wait 1.6 s, against 121 ms and 0.44 s. Its largest node took 737 MB against 411. Half of its time is the wait for the slowest machine, which is short of packets.
+`--strict` stands for clients outside a job. The rate a host at 50, and a healthy client's longest wait in a failure, were not measured again.
 
 ## Failures
 
-`--reference --steps 20`: a power loss, two at once, a pause of 5 s and a partition of 7 s, 40 to 55 s apart, with no spare hosts.
+`--reference --steps 50` with neighbour waits and no spare hosts: a power loss, two at once, a pause of 5 s, and two machines cut off for 7 s, some 30 s apart. Both runs gave the serial digest.
 
-| | ranks start again after the attempt ends | first step after | later steps | steps before |
+| | steps an hour | ranks compute again after, s | the next step ends after, s | steps before; the last ten |
 | --- | --- | --- | --- | --- |
-| Blocking, before that fix | 0.9 to 2.2 s | 37 to 48 s; twice it was not done before the next failure | 8 to 10 s | 6 to 17 s |
-| Overlapped, with it | 0.9 to 3.5 s | 22 to 31 s | 6.5 to 15 s | 5 to 6 s |
+| [Overlapped](../docs/failures.png) | 1,235 | 3.5, 4.3, 4.0, 6.5 | 6.7, 7.1, 6.5, 10.6 | 1.9; 2.5 |
+| [Blocking](failures-blocking.png), with the starved machines | 666 | 4.5, 3.9, 4.8, 4.9 | 20.7, 11.4, 12.5, 13.1 | 5.7; 2.7 |
 
-With the failures, the blocking run made 166 steps an hour and the overlapped 240; the unprotected twin made 2,761 with none. 692ce8b had finished its next step after 8.6 to 9.8 s, on other machines. So this is a regression,
-and the first thing to mend. After a restore every rank fetches its state from the keepers again, and the prefetcher starts from nothing. Survivors
-that keep their bytes (rules 18 and 19 of the lending design) are not built. An earlier run with neighbour waits was stopped at step 17 of 50 by its time limit.
+The target of 3 s is missed: the lease takes 1.3, new ranks start 0.6 to 1.2 s later, and the rest is their start and the restore. A lost machine's four ranks went to four machines.
 
 ## 1,000 nodes
 
-Ten a machine, `--fields 8`, six steps, one power loss: the twin's digest, at 68 steps an hour beside the unprotected twin's 1,457. The job restarted twice more
-with no fault given. In its first step a node had 800 connections, and four batches in five were heartbeats.
+Ten a machine, at 5860efa, each through one power loss. The ocean with `--fields 8` gave the twin's digest after six steps, at 356 steps an hour beside the unprotected twin's 3,568. It had made 68.
+Tidewater as a job of 990 ranks finished with every value right, at 57,000 faults a second. **It restarted once more, with no failure given.** That was not traced; the machines had a quarter of their time left.
 
-## Not measured
+## 16 machines
 
-Tidewater as a job of 64 GB had restarted twice and given no figure when it was stopped after 150 s. An overlapped ocean on 100 other machines ran meanwhile, and was stopped
-at its limit of 150 s after four steps; its folder had been replaced under it by mistake. The two sets of machines share hosts, so neither run says much. Nor was a node for each machine compared
-with one for each slot.
+One rank each, `--tiles 16 --fields 10 --steps 20`, at c80e374, in steps an hour. All gave the serial digest. The machines slowed in the third round, which was cut short.
+
+| | | | |
+| --- | --- | --- | --- |
+| A checkpoint each step, neighbour waits | 2,868 | 2,814 | 1,723 |
+| Overlapped | 3,227 | 3,577 | 2,363 |
+| The protected twin | 5,143 | 4,834 | 2,722 |
+| 692ce8b, barriers | 1,805 | 2,257 | |
+| No checkpoints | 5,066 | 5,681 | |
+| The twin | 7,315 | 11,289 | |
+
+With a core to spare for each of its threads the protected twin is well ahead. Here fdsm makes 0.56 to 0.63 of its rate, and 1.25 to 1.6 times that of 692ce8b.

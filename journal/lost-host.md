@@ -15,7 +15,7 @@ Ranks and launchers each work the placement out from the job record, so the reco
 | Spread evenly by node number | Wrong when machines differ in size |
 | **Runs of equal hosts, as Slurm writes `4(x100)`** | Chosen: 64 bytes. Past sixteen runs, the rest count as the largest of them |
 
-The gain in step time has not been measured on real machines.
+[four-hundred.md](four-hundred.md) has the step times after losses on real machines.
 
 ## The restart
 
