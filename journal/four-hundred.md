@@ -35,9 +35,9 @@ Traces of every batch, fault and call on all 400 nodes found these.
 | A checkpoint sent three copies | [A copy on the writer's machine](seating.md) | A third fewer bytes |
 | After a restore everything was fetched again | [Survivors keep their bytes](restarts.md) | Not measured alone here |
 | Of tidewater's 2,970 packets a node and step, 463 only told a steward where a page had gone | That rides with heartbeats, if the page had rested | With the next two rows, 2,180 packets |
-| 474 gave up idle tenancies, and took them up again | A node that still roams keeps them | 189 are left |
+| 473 were registrations and releases, as idle tenancies were given up and taken again | A node that still roams keeps them | 189 are left |
 | A guess that a program waited for was pressed six times in one round trip | Presses wait two round trips | Requests fell from 744 packets to 630 |
-| Tidewater's checkpoint buried a slow machine, whose heartbeats then came a lease late. Each sender had only a parcel or two on its way there, and saw no backlog | Lateness is judged by machine, and the window starts narrow and follows the wait | Both runs before it restarted, and none of 400 hosts after it. In the simulator the longest queue fell from 425 to 292 ms |
+| Tidewater's checkpoint buried a slow machine, whose heartbeats then came a lease late. Each sender had only a parcel or two on its way there, and saw no backlog | Lateness is judged by machine, and the window starts narrow and follows the wait | Two runs of three restarted before it, of which one was traced to this. Neither of two at 400 hosts did after it. In the simulator the longest queue fell from 425 to 292 ms |
 
 ## What gained nothing
 
@@ -74,7 +74,7 @@ The overlap gains nothing here: the subcycles take as much longer as the checkpo
 | As a job, 64 GB, 300 s, with its checkpoints | 880,000 | 97,600 | 355,000 | 97,300 | 2.48 times: the floor is met, and 2 million is missed |
 | `--strict`, 8 GB, 18 s | 336,000 | 86,400 | 285,000 | 106,000 | No slower |
 
-The job's p99.9 was 89 ms and its longest wait 1.6 s, against 121 ms and 0.44 s. Its largest node took 737 MB against 411. Half of its time is the wait for the slowest machine, which is short of packets.
+The job's p99.9 was 89 ms and its longest wait 1.6 s, against 121 ms and 0.44 s. Its largest node took 737 MB against 411. Half of its time is the wait for other ranks, probably those of the starved machines.
 `--strict` stands for clients outside a job. The rate a host at 50, and a healthy client's longest wait in a failure, were not measured again.
 
 ## Failures
@@ -91,7 +91,7 @@ The target of 3 s is missed: the lease takes 1.3, new ranks start 0.6 to 1.2 s l
 ## 1,000 nodes
 
 Ten a machine, at 5860efa, each through one power loss. The ocean with `--fields 8` gave the twin's digest after six steps, at 356 steps an hour beside the unprotected twin's 3,568. It had made 68.
-Tidewater as a job of 990 ranks finished with every value right, at 57,000 faults a second. **It restarted once more, with no failure given.** That was not traced; the machines had a quarter of their time left.
+Tidewater as a job of 990 ranks finished with every value right, at 57,000 faults a second. **It restarted once more, with no failure given.** That was not traced.
 
 ## 16 machines
 
