@@ -199,6 +199,14 @@ Of seeds 1 to 3,000 with `--hosts 48 --weather one-failure --load clients`, five
 | 810 | 1.84 s against 1.67 | Two readers crashed at once, one of them the other's delegate. The owner asked the second only when the first had been evicted, and waited 0.54 s more |
 | 333, 1090, 2949 | 1.07 to 1.15 s for a lock, against 1.07 | The queue described above: 190 to 320 turns at the page during the wait. No fault had struck in the first two |
 
+## A million at 8b6d876
+
+Seeds 6000001 to 7000000 gave no wrong answer, lost nothing, and had no late answer but one, which never came. **It is open.**
+
+In 6449856 a job's last checkpoint overlapped, and was committed. The root of its last meeting sent the word to leave, and one copy was lost with a connection. The root's rank finished and synced,
+and 9 ms later its host was cut off, and then restarted. No rank was lost, so the attempt went on. The new start knew nothing of the meeting, and the other node repeated its arrival for ever.
+The simulated operator waits for as long as a rank lives. What a real launcher does there was not tried. A node could end an attempt when its partner in an open meeting has restarted, since that meeting can never end.
+
 ## Wrong guesses
 
 - Many seeds do not make up for aimed ones. Of 30 planted bugs, 20 fell within 400 seeds and 7 within 3,100, but three

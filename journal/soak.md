@@ -43,21 +43,21 @@ The first run's last third is 1.104 times its second, where 1.1 is allowed. Memo
 from 0.6 to 2.7 MB. Each doubled when a larger batch than ever went through it, and was kept up to 4 MB. The largest batches need a rare coincidence of faults, so a step could come at any time. Batches are now
 limited by bytes, and a buffer of over 0.5 MB is freed ([memory.md](memory.md)).
 
-With that, at 1c6c6eb and with barriers, an hour passed:
+With that, two runs of an hour passed, on the same overloaded machine:
 
-| | 1c6c6eb, barriers |
-| --- | --- |
-| Length | 61 minutes, 2,402 steps, 433 restarts, the serial digest |
-| Faults; verdict | 723; passed |
-| Memory of the node that never failed, MB | 22.97, 25.05, 25.05 |
-| Of the largest node | 25.1, 29.3, 25.1 |
-| All logs, MB | 56, 64, 58 |
-| Mean hops; the most | 1.01, 1.01, 1.01; 8 |
-| Time of a step, ms | 154, 213, 336 |
-| The nodes' processor time in a step, ms | 298, 345, 427 |
+| | 1c6c6eb, barriers | a5598c4, neighbour waits |
+| --- | --- | --- |
+| Length | 61 minutes, 2,402 steps, 433 restarts, the serial digest | 61 minutes, 2,402 steps, 444 restarts, the serial digest |
+| Faults; verdict | 723; passed | 732; passed |
+| Memory of the node that never failed, MB | 22.97, 25.05, 25.05 | 27.14, 27.18, 27.16 |
+| Of the largest node | 25.1, 29.3, 25.1 | 27.3, 27.2, 27.3 |
+| All logs, MB | 56, 64, 58 | 63, 59, 62 |
+| Mean hops; the most | 1.01, 1.01, 1.01; 8 | 1.03, 1.03, 1.02; 7 |
+| Time of a step, ms | 154, 213, 336 | 320, 203, 161 |
+| The nodes' processor time in a step, ms | 298, 345, 427 | 429, 344, 394 |
 
-The node that never failed took one more huge page in its 17th minute, and no other. A node that meets a burst keeps that memory until it restarts; one had 35.6 MB.
-The times rose with the machine's other load. To tell that from ageing, a new cluster of the same build ran beside minutes 51 to 57: its steps took 349 ms and 507 of processor
+In the first, the node that never failed took one more huge page in its 17th minute, and no other. A node that meets a burst keeps that memory until it restarts; one had 35.6 MB.
+The times followed the machine's other load. To tell that from ageing, a new cluster of the same build ran beside the first run's minutes 51 to 57: its steps took 349 ms and 507 of processor
 time, and the old cluster's 385 and 449.
 
 ## What could wrap
