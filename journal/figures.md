@@ -1,64 +1,58 @@
 # The figures of 0.2.0
 
-Builds and peers took turns, row by row, on 16 cores of an idle 32-core AMD EPYC guest (family 25, Linux 6.18, ext4), three runs each. "Now" is f1019e7; later changes to replays (3e8512f, 588685a) and to paging were not measured.
-Rows marked * are of 8dd9c95, a little earlier, on another guest of that kind. Runs are short: 1 s, but 1.5 for `stores` and `locks`, 2 for tidewater, 5 for `failover`,
-and 0.3 to 0.5 for reads and `idle`. Every ocean of 8 or 20 steps gave the serial digest, and each plate MPI's sum. The killed runs agreed with each other.
+Builds and peers took turns, row by row, on 16 cores of an otherwise idle 32-core AMD EPYC guest (Linux 6.18), three runs each. "Now" is c80e374; the two small fixes up to 8b6d876 were not measured.
+There were two sittings, each on a fresh guest. The first had the ocean, the patterns, the sum and the plates. The second had the rest, and three more runs of the ocean's rows with checkpoints,
+because in the first sitting's third round the guest waited 64 s for its host's cores. No run was dropped. Runs are short: 1 s, but 5 for `stores`, `locks` and `failover`, 2 for tidewater,
+and 0.3 to 0.5 for lone writes, reads, the barrier of 16 and `idle`. Every ocean gave the serial digest, the killed ones too, and each plate MPI's sum. Ratios are of medians.
 
 ## Floors and targets
 
+The ocean's figures are of steps 7 to 20, unless they say all 20.
+
 | work | result | floor | target |
 | --- | --- | --- | --- |
-| Ocean, a checkpoint each step | 1.63 times 692ce8b, and 1.63 over TCP; 3.19 times 5c3b647; 0.78 of the protected twin over TCP | 1.5 times: met | Level: missed |
-| Overlapped, which can lose two steps | 1.09 times that; 0.85 of the twin, and 0.94 with neighbour waits | Faster: met over rings, level over TCP | 1.25: missed |
-| No checkpoints | 2.51 times 692ce8b; 0.58 of the twin over TCP; 0.40 with both over TCP | 0.5: met after the first steps; 0.43 over all 20 | 0.85 and 0.6: missed |
-| Global arrays | 3.30 times as long as one thread | **Missed** | Missed |
-| Seven patterns, geometric mean | 5.2 times 692ce8b, or 3.3 without `scatter`. On other sizes 4.6 and 3.1. None is slower | 5: met, but **not on other sizes** | 20: missed |
-| Prefetch on, against off | Faster in all fourteen | Met | Use of fetched pages was not measured |
-| A sum over 16 ranks | 1.29 barriers, and 1.31 over TCP, in separate runs whose pairs gave 1.10 to 1.31; 3.04 times MPI's time over TCP | 1.2: **not shown** | Half: missed |
-| A host lost every 60 s | 94%, scaled from single losses | | 95%: missed |
-| 150 writers in a job | 1,670 handoffs and 2,100 sections a second; Jain index 0.75 to 0.81 in stores | | 8,700 and 0.95: missed |
-| `fdsm_fetch_add` | 1.15 times Valkey in memory, 1.49 on disk | | 2: missed |
-| Saturated writes | 2.91 times Valkey in memory and 2.39 on disk; over TCP 1.64 and 2.14 | | 2: met, but not over TCP in memory |
-| A page that 350 hold; barrier of 400; Zipf | 3.18 ms; 4.03 ms; 172,000, and 59,000 over TCP | | 3.3 ms: met; 3.8 ms: missed; 160,000: met over rings |
-| Tidewater | 31,400 faults a CPU-second, 1.51 times 692ce8b; 0.98 with `--strict` | | 50,000: missed |
-| Memory | Idle, 25.0 MB. Busy, 105 MB beyond the pages and a tenth in tidewater, and 126 in `sweep` | | 25: barely met; 50: missed |
+| Ocean, a checkpoint each step | 1.49 times 692ce8b, and 1.46 over all 20; single rounds gave 1.71, 1.47, 0.73, 1.55, 1.54 and 1.53. Over TCP 1.59 and 1.58. 2.97 times 5c3b647; 0.75 of the protected twin over TCP | 1.5 times: **just missed over rings**, met over TCP | Level: missed |
+| Overlapped, which can lose two steps | 1.19 times that, and 1.06 over TCP; 0.89 of the twin | Faster: met, in five rounds of six on each transport | 1.25: missed |
+| No checkpoints | 2.85 times 692ce8b; 0.64 of the twin over TCP; 0.41 with both over TCP | 0.5: met after the first steps; **0.48 over all 20** | 0.85 and 0.6: missed |
+| Global arrays, no checkpoints | 2.15 times as long as one thread; 2.42 on 14 ranks with 12 fields | **Missed** | Missed |
+| Seven patterns, geometric mean | 6.6 times 692ce8b, or 4.4 without `scatter`. On new sizes 6.4 and 4.3. None is slower | 5: met | 20: missed |
+| Prefetch on, against off | Faster in all fourteen. But `tiles -n 16` took twice as long in [another run](planned-order.md#where-it-stands) | On any program: **missed** | Use of fetched pages was not measured here |
+| A sum over 16 ranks | 1.12 to 1.16 barriers, and 1.06 to 1.08 over TCP; over TCP 2.77 times MPI's time | 1.2: met | Half: missed |
+| Tiled stencil, order 5000, to MPI over TCP | C 1.09, and 1.26 over TCP; Fortran 1.29 and 1.17. The worst run took 1.48 | 1.2: **missed in two of four** | |
+| Order 1000 | C 1.73 and 2.39; Fortran 2.07 and 3.04 | 1.2: **missed** | |
+| A host lost every 60 s | 96%, scaled from single losses | | 95%: met by arithmetic, not run |
+| 150 writers in a job | 2,990 handoffs and 3,820 sections a second; Jain index 0.91 to 0.93 in stores; 6 to 17 passed twice | | 8,700, 0.95 and none: missed |
+| `fdsm_fetch_add` | 1.12 times Valkey in memory, 1.47 on disk | | 2: missed |
+| Saturated writes | 2.99 times Valkey in memory and 1.89 on disk; over TCP 1.66 and 1.87 | | 2: met only over rings in memory |
+| A page that 350 hold; barrier of 400; Zipf | 3.31 ms; 4.16 ms; 182,000, and 56,700 over TCP | | 3.3 and 3.8 ms: missed; 160,000: met over rings, in two runs of three |
+| Tidewater | 25,200 faults a CPU-second, 1.20 times 692ce8b; 0.81 with `--strict` | | 50,000: missed |
+| Memory | Idle, 24.7 MB. Busy, 48.7 MB beyond the pages and a tenth in tidewater, and 46.5 in `sweep` | | 25 and 50: met by the medians; one run each took 25.05 and 52.8 |
 
 ## Worse than 692ce8b
 
-None of these was traced, except that the ocean without lending has lost its held syncs ([parcels.md](parcels.md)).
+| | 692ce8b | now | cause |
+| --- | --- | --- | --- |
+| Barrier of 400, ms | 2.98 | 4.16 | Partly what 400 nodes do on their timers ([collectives.md](collectives.md)) |
+| A lone write, memory, µs | 14.2 | 18.7 | Not traced |
+| A write to a page that 350 hold, ms | 2.52 | 3.31 | Not traced |
+| Barrier of 16, µs | 36.4 | 44.5 | Not traced; [other sittings](collectives.md) had them nearly level |
+| `transpose` | 2.95 | 2.35 | Not traced |
+| Tidewater with `--strict`, faults a CPU-second | 21,000 | 17,000 | Not traced |
+| The ocean with no lending and no checkpoints, ms a step | 170 | 201 | Not traced; it was level once [syncs were held again](parcels.md). The best run took 181 |
+| A lone write, disk, µs | 422 | 487 | Within the noise |
+| Saturated writes, disk | 111,000 | 95,200 | Not traced |
+| `fetch-add`, memory | 93,600 | 82,400 | Not traced |
+| `zipf` | 205,000 | 182,000 | Not traced |
+| `fetch-add`, disk | 51,100 | 47,000 | Within the noise |
+| `cached-read`, ns | 34.3 | 36.4 | Not traced |
+| Saturated writes, memory | 444,000 | 428,000 | Within the noise |
+| `idle`, MB | 24 | 24.7 | Not traced |
 
-| | 692ce8b | now |
-| --- | --- | --- |
-| `sweep`, MB of a node under a limit of 67 | 122 | 200 |
-| Tidewater, MB beyond a node's pages and a tenth | 58.7 | 105 |
-| `idle`, MB | 23.7 | 25 |
-| Barrier of 16, µs | 33.3 | 51.7 |
-| Barrier of 400, ms | 3.31 | 4.03 |
-| A write to a page that 350 hold, ms | 2.52 | 3.18 |
-| `locks --strict`, memory | 1,840 | 1,430 |
-| `transpose` | 2.81 | 2.31 |
-| A lone write, memory, µs | 15.7 | 18.7 |
-| `stores`, memory | 2,040 | 1,800 |
-| `zipf` | 193,000 | 172,000 |
-| `fetch-add`, memory | 94,200 | 84,800 |
-| Saturated writes, memory | 461,000 | 417,000 |
-| The ocean with no lending and no checkpoints, ms a step | 184 | 203 |
-| `fan-out-read`, within its noise | 261,000 | 227,000 |
+Some rows are also below f1019e7's, which were taken on another guest and not in turns with these: tidewater (458,000 faults a second, and 31,400 a CPU-second), `stencil` (457), `red-black` (416),
+saturated writes on disk (120,000) and `fan-out-read` (227,000). 692ce8b's figures for tidewater, `stencil` and those writes were at most 9% lower on this guest, which explains only part of that.
+Only the fall of `stencil` had been seen, with [sweeps over gaps](restarts.md#sweeps-with-gaps). None was traced.
 
-Most of that rise in memory was the benchmark's error. A node now has the block's file open twice, and `node_mb` counted it twice. Counted once, on the
-development machine, `sweep` takes 133.5, 132.9 and 133.0 MB, and tidewater's overhead is 65.6, 65.5 and 65.6 MB. The 7 to 11 MB that remained were bytes on their way; [memory.md](memory.md#what-parcels-cost) has the fixes.
-The other memory figures on this page are from before the correction.
-
-The calls' rows were profiled later, old beside new, on a busy machine. The barriers are in [collectives.md](collectives.md), and `stores` and `locks` in [handoffs.md](handoffs.md).
-
-| row | what was found |
-| --- | --- |
-| `zipf`, saturated writes | In single profiled runs they took 0.90 and 0.96 of 692ce8b's processor time for a call; three timed runs each were 11% and 17% slower in the median, with overlapping ranges. The new costs are packing a parcel and decoding it (1% and about 6%), and choosing a route for each batch (2% of `zipf`). Both pay between machines, and not on one |
-| A lone write | Still 1 to 2.5 µs slower. Its save takes that same path, but it was not profiled |
-| `fetch-add`; a write to a page that 350 hold | Not slower in alternating runs: 60,000 to 77,000 against 28,000 to 44,000, and 3.8 and 4.7 ms against 5.0 and 4.7. The machine was too busy for that to rule out the earlier loss |
-| `locks --strict` | 1,978, 1,731 and 1,352 against 2,116, 1,628 and 1,293, one build after the other, so level within the noise |
-
-`fdsm bench read-fault` no longer times a fault as it comes: its p50 is 0.5 µs, against 67 at 692ce8b, so its pages must arrive ahead of the loads. Both builds were timed with `prefetch=false`.
+`fdsm bench read-fault` is timed with `prefetch=false` in both builds, since its pages otherwise arrive ahead of the loads.
 
 ## Every run
 
@@ -66,50 +60,52 @@ The calls' rows were profiled later, old beside new, on a busy machine. The barr
 
 | | a checkpoint each step: steps 7 to 20 | all 20 | none: steps 7 to 20 | all 20 |
 | --- | --- | --- | --- | --- |
-| 5c3b647 | 784, 696, 738 | 798, 734, 762 | | |
-| 692ce8b | 377, 372, 379 | 401, 393, 398 | 184, 179, 193 | 201, 197, 212 |
-| 692ce8b, TCP | 429, 422, 484 | 452, 440, 505 | 229, 233, 252 | 254, 256, 280 |
-| Now | 232, 231, 228 | 256, 254, 249 | 73.4, 66, 76.7 | 97.3, 89.4, 102 |
-| Now, TCP | 263, 241, 276 | 287, 270, 310 | 89.3, 106, 113 | 119, 136, 141 |
-| Neighbour waits | 226, 231, 256 | 247, 251, 290 | 69.6, 63.5, 69.1 | 91.6, 87.2, 93.2 |
-| Neighbour waits, TCP | | | 95, 86.3, 89.6 | 126, 116, 120 |
-| `--no-lending` | 353, 327, 385 | 378, 349, 400 | 199, 203, 204 | 221, 224, 225 |
-| Overlapped | 211, 195, 226 | 226, 213, 242 | | |
-| Overlapped, TCP | 262, 245, 268 | 277, 254, 290 | | |
-| Overlapped, neighbour waits | 191, 183, 193 | 211, 197, 212 | | |
-| Twin, shared memory | 162, 157, 178 | 170, 163, 179 | 31.2, 29.1, 32.9 | 31.7, 29.2, 32.4 |
-| Twin, TCP | 176, 180, 195 | 176, 179, 203 | 42, 42.4, 42.9 | 42.2, 42.3, 43.2 |
+| 5c3b647 | 790, 717, 669 | 825, 773, 710 | | |
+| 692ce8b | 413, 354, 363, 349, 358, 374 | 430, 368, 381, 368, 374, 389 | 182, 165, 170 | 201, 183, 187 |
+| 692ce8b, TCP | 511, 448, 488, 436, 421, 450 | 539, 465, 500, 456, 439, 480 | | |
+| Now | 242, 242, 498, 225, 232, 244 | 260, 256, 474, 242, 248, 260 | 63.9, 59.6, 57.5 | 81.5, 76.5, 80.2 |
+| Now, TCP | 303, 261, 549, 277, 241, 287 | 319, 280, 488, 287, 260, 310 | 98.9, 92.7, 77.9 | 115, 114, 92.2 |
+| Neighbour waits | 242, 219, 248 | 258, 228, 264 | 67.8, 66.6, 49.5 | 81.9, 79.9, 63 |
+| `--no-lending` | 356, 340, 325 | 370, 355, 364 | 201, 181, 326 | 213, 199, 400 |
+| Overlapped | 256, 200, 231, 203, 200, 203 | 256, 204, 288, 209, 209, 207 | | |
+| Overlapped, TCP | 298, 267, 415, 244, 240, 263 | 302, 275, 415, 249, 252, 271 | | |
+| Overlapped, neighbour waits | 216, 210, 202 | 222, 211, 207 | | |
+| Twin, shared memory | 182, 162, 168, 150, 158, 177 | 183, 165, 177, 153, 161, 180 | 32.4, 25.9, 22.4 | 32.4, 26.4, 22.2 |
+| Twin, TCP | 190, 170, 194, 153, 171, 191 | 191, 174, 191, 155, 173, 194 | 38.4, 39.9, 30.8 | 38.8, 41, 31.8 |
+| Global arrays | 620, 572, 578 | 670, 599, 612 | 348, 319, 345 | 401, 382, 394 |
+| One thread | | | 173, 160, 158 | 173, 161, 159 |
+| One thread, on global arrays | | | 174, 164, 168 | 176, 164, 166 |
+| Global arrays, 14 ranks, `--tiles 14 --fields 12` | | | 353, 298, 351 | 428, 363, 410 |
+| One thread, that size | | | 145, 135, 149 | 145, 136, 150 |
 
-Global arrays took 524, 512, 522 over steps 5 to 8, and one thread 161, 158, 152. The twin polls, with a core a rank.
-
-A random node and its rank were killed within step 21 of 40, under `--no-node-restart`. The time lost is that of steps 20 to 40, less 21 steps at the earlier pace.
+The twin polls, with a core a rank. A random node and its rank were killed within step 21 of 40, under `--no-node-restart`. The time lost is that of steps 20 to 40, less 21 steps at the earlier pace.
 
 | a step before, ms | lost, ms | longest step, ms | a step of the last ten, ms |
 | --- | --- | --- | --- |
-| 233, 212, 237 | 3,752, 3,179, 3,367 | 2,798, 2,618, 2,244 | 279, 235, 278 |
+| 245, 250, 235 | 2,050, 2,244, 2,194 | 1,743, 1,735, 1,798 | 278, 288, 260 |
 
-The 94% supposes that the host is back after those steps. If it never is, the job goes on at about 85%.
+The 96% supposes that the host is back after those steps. If it never is, the job goes on at about 88%.
 
 ### Patterns, seconds
 
-Seven small C programs that are not in the repository, from which the patterns of `fdsm bench` were drawn. Nobody had tuned on the other sizes.
+Seven small C programs that are not in the repository, from which the patterns of `fdsm bench` were drawn. The new sizes were chosen for this run, before any result.
 
 | | ranks and size | 692ce8b | now | ratio | `prefetch=false` | threads |
 | --- | --- | --- | --- | --- | --- | --- |
-| `split_rows` | 4; as tuned on | 2.36, 2.29, 2.38 | 0.571, 0.63, 0.543 | 4.1 | 2.38, 2.29, 2.37 | 0.0041, 0.0055, 0.0061 |
-| `scatter` | 4; as tuned on | 3.71, 3.67, 3.68 | 0.0454, 0.0437, 0.0468 | 81.1 | 1.11, 1.07, 1.06 | 0.0002, 0.0001, 0.0002 |
-| `pipeline` | 4; as tuned on | 2.31, 3.52, 2.81 | 0.895, 0.931, 0.895 | 3.1 | 1.88, 1.93, 1.98 | 0.0033, 0.0034, 0.0032 |
-| `row_halo` | 4; as tuned on | 1.44, 1.56, 1.68 | 0.478, 0.412, 0.53 | 3.3 | 1.51, 1.62, 1.72 | 0.106, 0.0898, 0.0984 |
-| `allgather` | 4; as tuned on | 0.833, 0.892, 0.957 | 0.254, 0.292, 0.302 | 3.1 | 0.948, 1.04, 1.05 | 0.0647, 0.0637, 0.0591 |
-| `column_halo` | 4; as tuned on | 0.575, 0.461, 0.542 | 0.208, 0.207, 0.216 | 2.6 | 2.36, 2.4, 2.77 | 0.0162, 0.0159, 0.0204 |
-| `allreduce` | 4; as tuned on | 0.481, 0.487, 0.61 | 0.129, 0.125, 0.148 | 3.8 | 0.481, 0.476, 0.547 | 0.0562, 0.0482, 0.0522 |
-| `split_rows` | 7; 1301 x 233, 10 sweeps | 2.13, 1.96, 2.19 | 0.305, 0.217, 0.333 | 7.0 | 0.809, 0.749, 0.851 | |
-| `scatter` | 6; 700 buckets of 3 | 0.931, 1.28, 1.44 | 0.0259, 0.0233, 0.0271 | 49.4 | 0.278, 0.264, 0.32 | |
-| `pipeline` | 5; 311 rows of 730 | 0.689, 0.762, 0.891 | 0.34, 0.319, 0.294 | 2.4 | 0.63, 0.64, 0.679 | |
-| `row_halo` | 12; 3 fields of 611 x 530, 70 stages | 0.697, 0.712, 0.73 | 0.194, 0.181, 0.191 | 3.7 | 0.541, 0.537, 0.533 | |
-| `allgather` | 9; 23,000 values, 80 rounds | 0.437, 0.358, 0.415 | 0.159, 0.148, 0.164 | 2.6 | 0.666, 0.628, 0.685 | |
-| `column_halo` | 6; side 190, 120 sweeps | 0.616, 0.595, 0.668 | 0.211, 0.222, 0.231 | 2.8 | 1.99, 1.98, 2 | |
-| `allreduce` | 11; 400 rounds | 0.37, 0.366, 0.344 | 0.177, 0.16, 0.176 | 2.1 | 0.802, 0.802, 0.85 | |
+| `allreduce` | 4; as tuned on | 0.608, 0.565, 0.631 | 0.149, 0.129, 0.156 | 4.1 | 0.534, 0.499, 0.597 | 0.0526, 0.0494, 0.0598 |
+| `allgather` | 4; as tuned on | 1.02, 0.864, 0.982 | 0.231, 0.228, 0.229 | 4.3 | 1.09, 1.06, 1.11 | 0.0653, 0.0584, 0.0603 |
+| `row_halo` | 4; as tuned on | 1.49, 1.53, 1.75 | 0.504, 0.489, 0.516 | 3.0 | 1.94, 1.62, 1.86 | 0.155, 0.11, 0.129 |
+| `column_halo` | 4; as tuned on | 0.584, 0.504, 0.609 | 0.213, 0.177, 0.211 | 2.8 | 2.65, 2.64, 2.46 | 0.0189, 0.0191, 0.0157 |
+| `split_rows` | 4; as tuned on | 2.21, 2.16, 2.51 | 0.304, 0.355, 0.282 | 7.3 | 2.32, 2.22, 2.4 | 0.003, 0.0055, 0.0058 |
+| `pipeline` | 4; as tuned on | 2.75, 2.59, 2.95 | 0.414, 0.33, 0.392 | 7.0 | 1.02, 1.02, 1.18 | 0.0036, 0.0031, 0.0031 |
+| `scatter` | 4; as tuned on | 3.58, 3.55, 3.87 | 0.0517, 0.0435, 0.0627 | 69.1 | 1.06, 1.05, 1.32 | 0.0002, 0.0001, 0.0003 |
+| `allreduce` | 13; 450 rounds | 0.448, 0.411, 0.441 | 0.208, 0.197, 0.211 | 2.1 | 1.09, 0.997, 1.01 | 0.0689, 0.0598, 0.0842 |
+| `allgather` | 7; 19,000 values, 120 rounds | 0.59, 0.568, 0.579 | 0.171, 0.146, 0.129 | 4.0 | 0.764, 0.644, 0.611 | 0.0328, 0.0303, 0.0248 |
+| `row_halo` | 10; 5 fields of 707 x 450, 80 stages | 1.41, 1.24, 1.42 | 0.285, 0.231, 0.275 | 5.1 | 1.28, 1.08, 1.19 | 0.0735, 0.0651, 0.0745 |
+| `column_halo` | 8; side 220, 90 sweeps | 0.68, 0.573, 0.649 | 0.222, 0.214, 0.225 | 2.9 | 3.2, 2.77, 2.92 | 0.0266, 0.021, 0.027 |
+| `split_rows` | 6; 1117 x 290, 12 sweeps | 3.52, 2.61, 2.81 | 0.207, 0.19, 0.225 | 13.6 | 1.3, 1.21, 1.22 | 0.0034, 0.0028, 0.0031 |
+| `pipeline` | 6; 420 rows of 610 | 1.68, 1.26, 1.06 | 0.34, 0.249, 0.323 | 3.9 | 0.646, 0.589, 0.625 | 0.0019, 0.0018, 0.0018 |
+| `scatter` | 5; 900 buckets of 5 | 2.61, 2.38, 2.27 | 0.0388, 0.0358, 0.0315 | 66.5 | 0.699, 0.74, 0.644 | 0.0002, 0.0002, 0.0001 |
 
 ### The rest
 
@@ -117,44 +113,46 @@ Operations a second, unless a unit is given. Workloads that stand for jobs now r
 
 | | 692ce8b | now | now, TCP | beside it |
 | --- | --- | --- | --- | --- |
-| Lone write, memory, µs * | 15.7, 13.9, 16.6 | 18.7, 17.7, 18.7 | 72.7, 55.8, 68.6 | Valkey: 299, 223, 274 |
-| Lone write, disk, µs * | 582, 389, 471 | 582, 389, 455 | 614, 455, 549 | Valkey: 1,393, 1,196, 1,327 |
-| Saturated writes, memory * | 460,946, 513,399, 419,866 | 386,335, 464,355, 416,875 | 208,838, 257,942, 235,255 | Valkey: 143,264, 146,144, 138,864; its other set-up: 83,280, 112,160, 95,216 |
-| Saturated writes, disk * | 117,255, 121,527, 114,079 | 120,327, 133,381, 119,106 | 107,878, 113,579, 106,953 | Valkey: 44,224, 53,456, 50,384; its other set-up: 23,909, 24,208, 22,366 |
-| `fetch-add`, memory * | 87,178, 96,686, 94,157 | 84,828, 88,693, 82,365 | 47,783, 50,915, 47,990 | Valkey: 76,786, 65,809, 73,515; its other set-up: 47,993, 41,947, 40,477 |
-| `fetch-add`, disk * | 47,202, 48,394, 52,243 | 47,665, 45,974, 49,872 | 32,922, 33,900, 29,501 | Valkey: 32,024, 33,328, 26,561; its other set-up: 21,533, 25,127, 24,409 |
-| `cached-read`, ns * | 34.3, 34.3, 50.7 | 34.3, 34.3, 48.6 | | |
-| `mapped-hit`, to native * | 1.04, 0.982, 1 | 0.978, 1, 0.956 | | |
-| `zipf`, memory * | 193,393, 198,412, 181,969 | 172,053, 178,306, 167,601 | 64,671, 58,959, 52,862 | |
-| `fan-out-write`, ms * | 2.52, 2.52, 2.52 | 3.31, 3.18, 3.11 | | |
-| `fan-out-read` * | 151,317, 262,864, 261,117 | 229,970, 108,444, 226,752 | | |
-| Barrier of 400, ms * | 3.31, 3.31, 2.98 | 4.03, 4.39, 3.9 | | |
-| `idle`, MB * | 23.7, 23.8, 21.7 | 24.2, 25, 25.2 | | |
-| `read-fault`, no prefetch, µs | 66.6, 70.7, 55.8 | 68.6, 70.7, 66.6 | 101, 108, 103 | |
-| Barrier of 16, µs | 50.7, 29.9, 33.3 | 58.9, 42.5, 51.7 | 186, 124, 158 | |
-| Sum of 16, µs | | 70.7, 46.6, 66.6 | 215, 137, 207 | MPI over TCP: 69.3, 60.4, 68.1; over shared memory: 2.7, 2.3, 2.6 |
-| `stores`, memory | 1,961, 2,215, 2,041 | 1,677, 1,805, 1,942 | | `--strict`: 1,829, 1,848, 1,622 |
-| `stores`, disk | | 1,636, 1,848, 1,674 | 1,380, 1,443, 1,324 | |
-| `locks`, memory | 1,902, 1,837, 1,535 | 2,368, 2,307, 1,992 | | `--strict`: 1,428, 1,641, 1,344 |
-| `locks`, disk | | 2,106, 2,100, 1,681 | 1,214, 1,096, 1,103 | |
-| Tidewater, faults a CPU-second | 21,904, 20,141, 20,848 | 33,751, 31,392, 28,926 | 22,372, 23,738, 20,288 | `--strict`: 20,784, 20,507, 19,291 |
-| Its faults a second | 301,592, 283,655, 302,252 | 494,859, 457,593, 420,138 | 332,734, 355,662, 298,724 | `--strict`: 294,551, 285,131, 273,938 |
-| Its demand faults a second | 44,799, 42,256, 45,655 | 63,586, 59,063, 54,089 | 39,193, 41,448, 35,201 | `--strict`: 41,361, 39,964, 38,263 |
-| Its p99.9, ms | 50.9, 56.1, 50.9 | 31.2, 31.7, 34.1 | 49.8, 45.6, 54 | `--strict`: 41.4, 45.6, 44.6 |
-| Its longest wait, ms | 73, 76.2, 80.5 | 51.1, 48.2, 54.2 | 67.8, 68.2, 79.2 | `--strict`: 63.1, 70.1, 70.6 |
-| Its overhead, MB | 58.7, 60.7, 56.7 | 106, 101, 105 | 97.9, 90.6, 88.8 | `--strict`: 98.9, 96.7, 99.2 |
-| `stencil` | 187, 191, 179 | 457, 472, 411 | | |
-| `red-black` | 155, 148, 140 | 418, 416, 386 | | |
-| `transpose` | 2.81, 3.3, 2.72 | 2.31, 2.48, 2.09 | | |
-| `pointer-chase` | 33,417, 33,321, 30,550 | 42,829, 43,091, 29,984 | | |
-| `lock-updates` | 5,401, 5,332, 4,867 | 63,598, 60,938, 55,901 | | |
-| `sweep`, pages | 66,783, 70,054, 70,725 | 77,765, 72,869, 68,393 | | |
-| `sweep`, MB | 120, 122, 122 | 200, 200, 201 | | |
-| `failover`, s | 1.382, 1.372 | 1.373, 1.378, 1.377 | | |
-| Heat, 1000, s | | 0.589, 0.659, 0.575 | 0.79, 0.815, 0.807 | MPI over TCP: 0.304, 0.276, 0.288 |
-| Heat, 5000, s | | 1.38, 1.25, 1.55 | 1.47, 1.19, 1.51 | MPI over TCP: 1.24, 1.24, 1.33; Fortran: 1.5, 1.6, 1.53 |
+| Lone write, memory, µs | 18.7, 14.2, 13.7 | 22.8, 18.7, 18.7 | 97.3, 80.9, 62 | Valkey: 299, 223, 274 |
+| Lone write, disk, µs | 532, 422, 414 | 487, 487, 446 | 598, 565, 565 | Valkey: 1,393, 1,196, 1,327 |
+| Saturated writes, memory | 444,000, 470,000, 423,000 | 428,000, 427,000, 452,000 | 223,000, 240,000, 238,000 | Valkey: 143,264, 146,144, 138,864 |
+| Saturated writes, disk | 111,000, 105,000, 117,000 | 91,800, 95,200, 110,000 | 93,200, 94,100, 101,000 | Valkey: 44,224, 53,456, 50,384 |
+| `fetch-add`, memory | 93,600, 87,200, 99,600 | 79,300, 82,400, 95,400 | 38,400, 44,900, 50,300 | Valkey: 76,786, 65,809, 73,515 |
+| `fetch-add`, disk | 41,000, 51,100, 62,300 | 39,600, 47,000, 54,200 | 29,200, 33,300, 37,100 | Valkey: 32,024, 33,328, 26,561 |
+| `cached-read`, ns | 35.3, 34.3, 34.3 | 36.4, 36.4, 36.4 | | |
+| `mapped-hit`, to native | | 1, 1.31, 1.02 | | |
+| `zipf`, memory | 180,000, 205,000, 241,000 | 152,000, 182,000, 193,000 | 47,300, 56,700, 68,700 | |
+| `fan-out-write`, memory, ms | 2.72, 2.46, 2.52 | 3.44, 2.92, 3.31 | | |
+| `fan-out-read`, memory | | 108,000, 131,000, 189,000 | | |
+| Barrier of 400, memory, ms | 3.51, 2.98, 2.79 | 4.39, 4.16, 3.77 | | |
+| `idle`, MB | 24, 24.1, 24 | 24.7, 25.1, 24.5 | | |
+| `read-fault`, no prefetch, µs | 62, 59.9, 47.6 | 63, 55.8, 60.9 | 108, 112, 110 | |
+| Barrier of 16, µs | 36.4, 31, 36.4 | 42.5, 45.6, 44.5 | | |
+| Sum of 16, µs | | 60.9, 46.6, 54.8 | 199, 170, 215 | MPI over TCP: 76.2, 69.1, 71.7; over shared memory: 3, 2.6, 2.9 |
+| Barriers in those runs, µs | | 52.7, 41.5, 47.6 | 186, 158, 203 | |
+| `stores`, disk | 1,280, 1,280, 1,100 | 2,990, 3,010, 2,860 | 2,600, 2,560, 2,390 | |
+| Its writers passed twice | 2, 1, 3 | 6, 16, 17 | 10, 6, 3 | |
+| `locks`, disk | 802, 768, 717 | 3,940, 3,610, 3,820 | 2,160, 1,870, 1,990 | |
+| Tidewater, faults | 267,000, 306,000, 302,000 | 368,000, 365,000, 376,000 | 249,000, 201,000, 256,000 | `--strict`: 241,000, 231,000, 253,000 |
+| Its demand faults | 39,200, 46,800, 45,400 | 41,200, 40,800, 42,100 | 25,700, 21,600, 26,600 | `--strict`: 30,000, 28,900, 31,500 |
+| Its faults a CPU-second | 19,000, 21,000, 21,500 | 24,900, 25,200, 26,000 | 16,600, 14,600, 17,300 | `--strict`: 16,500, 17,000, 17,400 |
+| Its p99.9, ms | 58.2, 48.8, 51.9 | 31.7, 32.2, 31.7 | 48.8, 56.1, 47.7 | `--strict`: 45.6, 48.8, 43.5 |
+| Its longest wait, ms | 89, 69.4, 75.2 | 71.2, 53, 59.8 | 90.4, 103, 84 | `--strict`: 86.4, 118, 92.6 |
+| Its overhead, MB | 54.4, 58.7, 56.6 | 52.8, 48.7, 48.5 | 40.5, 42.5, 38.4 | `--strict`: 52.8, 48.5, 52.9 |
+| `stencil` | 195, 168, 171 | 375, 319, 318 | | |
+| `red-black` | | 287, 246, 256 | | |
+| `transpose` | 3.16, 2.95, 2.84 | 2.51, 2.35, 2.3 | | |
+| `pointer-chase` | | 60,800, 55,300, 55,100 | | |
+| `lock-updates` | | 68,600, 57,500, 55,800 | | |
+| `sweep`, pages | 77,400, 75,800, 72,700 | 86,900, 81,900, 75,200 | | |
+| `sweep`, MB | 120, 120, 120 | 120, 120, 122 | | |
+| `failover`, s | | 1.36, 1.37, 1.38 | | |
+| Heat, 1000, C, s | | 0.509, 0.511, 0.467 | 0.741, 0.704, 0.582 | MPI over TCP: 0.298, 0.294, 0.278 |
+| Heat, 1000, Fortran, s | | 0.675, 0.609, 0.548 | 0.923, 0.896, 0.827 | |
+| Heat, 5000, C, s | | 1.27, 1.14, 1.66 | 1.46, 1.22, 1.67 | MPI over TCP: 1.24, 1.15, 1.16 |
+| Heat, 5000, Fortran, s | | 1.5, 1.31, 1.71 | 1.36, 1.2, 1.48 | |
 
-Valkey ran in two of the set-ups of `bench/compare`, not all, so its best may be higher. 692ce8b's `failover` has two runs, from the earlier guest.
+Valkey's figures are from an earlier guest of the same kind, so it did not take turns with these. It ran in two of the set-ups of `bench/compare`, not all, so its best may be higher.
 
 ## Not measured again
 
