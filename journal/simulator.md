@@ -201,11 +201,12 @@ Of seeds 1 to 3,000 with `--hosts 48 --weather one-failure --load clients`, five
 
 ## A million at 8b6d876
 
-Seeds 6000001 to 7000000 gave no wrong answer, lost nothing, and had no late answer but one, which never came. **It is open.**
+Seeds 6000001 to 7000000 gave no wrong answer, lost nothing, and had no late answer but one, which never came.
 
 In 6449856 a job's last checkpoint overlapped, and was committed. The root of its last meeting sent the word to leave, and one copy was lost with a connection. The root's rank finished and synced,
 and 9 ms later its host was cut off, and then restarted. No rank was lost, so the attempt went on. The new start knew nothing of the meeting, and the other node repeated its arrival for ever.
-The simulated operator waits for as long as a rank lives. What a real launcher does there was not tried. A node could end an attempt when its partner in an open meeting has restarted, since that meeting can never end.
+A node now ends the attempt when a partner whose word it lacks has restarted since it last spoke in that attempt (`Barrier.PartnerThatFinishes*`), and the seed passes.
+That leaves a job whose only meeting loses its only word in this way. It was not tried with real launchers.
 
 ## Wrong guesses
 

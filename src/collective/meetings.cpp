@@ -41,14 +41,22 @@ void Meetings::advance(Series& series) {
 
 bool Meetings::collect(Series& series, const std::vector<NodeId>& nodes, Tally& into) const {
   auto& arrivals = series.arrivals.at(series.reached % 2);
-  const auto here = [&](NodeId node) {
-    const auto arrival = arrivals.find(node);
-    return arrival != arrivals.end() && arrival->second.attempt == attempt_ &&
-           arrival->second.number == series.reached;
-  };
-  if (!std::ranges::all_of(nodes, here)) return false;
+  if (!std::ranges::all_of(nodes, [&](NodeId node) { return has_arrived(series, node); })) return false;
   for (const NodeId node : nodes) merge(into, std::move(arrivals.at(node).tally), ranks_);
   return true;
+}
+
+bool Meetings::has_arrived(const Series& series, NodeId node) const {
+  const auto& arrivals = series.arrivals.at(series.reached % 2);
+  const auto arrival = arrivals.find(node);
+  return arrival != arrivals.end() && arrival->second.attempt == attempt_ &&
+         arrival->second.number == series.reached;
+}
+
+bool Meetings::has_forgotten(NodeId node) const {
+  const auto partner = partners_.find(node);
+  return partner != partners_.end() && partner->second.first == attempt_ &&
+         links_.superseded(partner->second.second);
 }
 
 void Meetings::report(Series& series) {
@@ -71,6 +79,7 @@ void Meetings::pass(Series& series, Tally whole) {
 }
 
 void Meetings::on(Peer from, msg::Arrive arrive) {
+  partners_[from.node] = {arrive.attempt, from};
   Series& series = this->series(arrive.lane);
   if (arrive.attempt == attempt_ && arrive.number <= series.passed) {
     // No meeting passes without its sender, so an older arrival is only a late copy.
@@ -84,7 +93,8 @@ void Meetings::on(Peer from, msg::Arrive arrive) {
   advance(series);
 }
 
-void Meetings::on(Peer /*from*/, msg::Depart depart) {
+void Meetings::on(Peer from, msg::Depart depart) {
+  partners_[from.node] = {depart.attempt, from};
   Series& series = this->series(depart.lane);
   if (depart.attempt == attempt_ && depart.number == series.reported && series.passed < series.reported)
     pass(series, std::move(depart.whole));
@@ -94,6 +104,10 @@ void Meetings::tick() {
   if (attempt_ <= context_.era.ended) return;
   for (Series& series : series_) {
     if (series.passed == series.reported) continue;
+    // Its ranks may have finished, so that nothing else ends the attempt, while its last word was lost.
+    const auto in_vain = [&](NodeId node) { return !has_arrived(series, node) && has_forgotten(node); };
+    if ((place_.parent && has_forgotten(*place_.parent)) || std::ranges::any_of(place_.equals, in_vain))
+      return context_.learn({.ended = attempt_});
     if (place_.parent) links_.keep_in_touch(*place_.parent);
     for (const NodeId node : place_.equals) links_.keep_in_touch(node);
     if (context_.now - series.reported_at >= context_.lease_over(6)) report(series);

@@ -52,6 +52,9 @@ class Meetings {
   void advance(Series& series);
   /// Adds those nodes' tallies, if all have arrived.
   bool collect(Series& series, const std::vector<NodeId>& nodes, Tally& into) const;
+  [[nodiscard]] bool has_arrived(const Series& series, NodeId node) const;
+  /// Whether it has restarted since it took part in this attempt.
+  [[nodiscard]] bool has_forgotten(NodeId node) const;
   void report(Series& series);
   void pass(Series& series, Tally whole);
 
@@ -60,6 +63,8 @@ class Meetings {
   std::uint32_t attempt_ = 0;
   std::uint32_t ranks_ = 1;
   TreePlace place_;
+  /// The start of each node that was last heard from, and in which attempt.
+  boost::container::flat_map<NodeId, std::pair<std::uint32_t, Peer>> partners_;
   std::array<Series, 2> series_{Series{Lane::calls}, Series{Lane::background}};
 };
 

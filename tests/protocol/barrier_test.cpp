@@ -84,5 +84,25 @@ TEST(Barrier, WaitsForALateRankAndOutlastsLostMessages) {
   }
 }
 
+TEST(Barrier, PartnerThatFinishesAndRestartsWithItsLastWordLostEndsTheAttempt) {
+  Story story{7};
+  const std::vector<NodeId> nodes = story.bystanders();
+  const std::vector<Process*> ranks = story.start_job(nodes);
+  ASSERT_TRUE(story.all_call(ranks, call::Barrier{}));
+  story.lose([&](NodeId from, NodeId /*to*/, const Batch& batch) {
+    return from == nodes[0] && (carries<msg::Arrive>(batch) || carries<msg::Depart>(batch));
+  });
+  story.begin(ranks[1]->call(call::Barrier{}));
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Barrier{})), Outcome::ok);
+  ranks[0]->kill();
+  story.wait(Story::lease);
+  ASSERT_FALSE(ranks[1]->fenced());
+
+  story.host(nodes[0]).crash();
+  story.host(nodes[0]).start();
+  story.lose_nothing();
+  EXPECT_TRUE(story.wait_until([&] { return ranks[1]->fenced(); }, Story::bound));
+}
+
 }  // namespace
 }  // namespace fdsm::sim
