@@ -25,8 +25,14 @@ from the end of one window that spanned the next freeze. The scenario now waits 
 
 ## The audit
 
-[The table](../audit/README.md#results) holds for **c80e374**, with 692ce8b as the release: 564 faults and 6.2 million records. All 14 kinds of
-sabotage failed their rows there.
+[The table](../audit/README.md#results) holds for **8b6d876**, with 692ce8b as the release: 564 faults and 6.6 million records. All 14 kinds of
+sabotage failed their rows there. The same three runs at c80e374, at loads of 47 to 96, had no violation of safety, and six waits of 1.01 to 1.24 s
+at the page that 72 nodes write. Nothing was done about those between the two commits: the machine was only less busy.
+
+On seven real machines of 2 cores, at 8b6d876, `race`, `rewind`, `tiles` and `load` ran side by side with disk durability. Their 621,003 records
+showed no violation of safety, at an assumed skew of 50 ms. Waits were not judged. There were killed ranks, a pause, a partition, and a power loss on one machine,
+on two and on all. Two disks were wiped after each of the last two. Lost pages were refused with the reason, and all three jobs resumed and finished.
+Survivors regained 36,662 pages, 3,935 versions were written off, and 15 writers were seated.
 
 The older workloads rewrite most of their pages at each step and read them all after a restore, in shards too small for a seat. So they
 regained few pages, seated nobody, and almost never lost a checkpoint that was half saved. `rewind` was added for that. Six bugs of
@@ -34,7 +40,7 @@ regained few pages, seated nobody, and almost never lost a checkpoint that was h
 `undone-step-is-regained`, `any-snapshot-is-regained`, `regained-twice`, `regained-over-its-readers` and `written-off-bytes-kept`. The third
 passed until rank 0 itself killed a node as a checkpoint started (`kill-in-checkpoint`).
 
-On seven real machines of 4 cores, at 65278ec, `race`, `tiles` and `load` ran side by side with disk durability. Their 520,479 records showed
+Earlier, on seven machines of 4 cores, at 65278ec, `race`, `tiles` and `load` ran side by side with disk durability. Their 520,479 records showed
 no violation of safety, at an assumed skew of 50 ms. Waits were not judged. There were a pause, three partitions (one of them one-way), a power
 loss on one machine, and two on all. After the first of those, two disks were wiped. Lost pages were refused with the reason, `--accept-loss` gave every
 acknowledged write, and `dump --restore` the checkpoint. Both jobs resumed and finished.
