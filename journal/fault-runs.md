@@ -25,9 +25,10 @@ from the end of one window that spanned the next freeze. The scenario now waits 
 
 ## The audit
 
-[The table](../audit/README.md#results) holds for **8b6d876**, with 692ce8b as the release: 564 faults and 6.6 million records. All 14 kinds of
-sabotage failed their rows there. The same three runs at c80e374, at loads of 47 to 96, had no violation of safety, and six waits of 1.01 to 1.24 s
-at the page that 72 nodes write. Nothing was done about those between the two commits: the machine was only less busy.
+[The table](../audit/README.md#results) holds for **8a65a51**, with 692ce8b as the release: 559 faults and 6.4 million records. The same three
+runs had no violation of safety at c80e374 and 8b6d876 either, where all 14 kinds of sabotage failed their rows. Waits of over 1 s at the page that 72 nodes
+write come and go: six, none and five, with no change aimed at them. The late fence at 8a65a51 followed a `starve-and-cut` of its own node, and
+two other nodes were killed twice meanwhile. Why it was late was not traced; d0a1cf4 had one like it.
 
 On seven real machines of 2 cores, at 8b6d876, `race`, `rewind`, `tiles` and `load` ran side by side with disk durability. Their 621,003 records
 showed no violation of safety, at an assumed skew of 50 ms. Waits were not judged. There were killed ranks, a pause, a partition, and a power loss on one machine,
