@@ -1,6 +1,6 @@
 # The figures of 0.2.0
 
-Builds and peers took turns, row by row, on 16 cores of an otherwise idle 32-core AMD EPYC guest (Linux 6.18), three runs each. "Now" is c80e374; the two small fixes up to 8b6d876 were not measured.
+Builds and peers took turns, row by row, on 16 cores of an otherwise idle 32-core AMD EPYC guest (Linux 6.18), three runs each. "Now" is c80e374; after the three small fixes up to 8a65a51 only the ocean was timed again, in a third sitting of four rounds.
 There were two sittings, each on a fresh guest. The first had the ocean, the patterns, the sum and the plates. The second had the rest, and three more runs of the ocean's rows with checkpoints,
 because in the first sitting's third round the guest waited 64 s for its host's cores. No run was dropped. Runs are short: 1 s, but 5 for `stores`, `locks` and `failover`, 2 for tidewater,
 and 0.3 to 0.5 for lone writes, reads, the barrier of 16 and `idle`. Every ocean gave the serial digest, the killed ones too, and each plate MPI's sum. Ratios are of medians.
@@ -11,7 +11,7 @@ The ocean's figures are of steps 7 to 20, unless they say all 20.
 
 | work | result | floor | target |
 | --- | --- | --- | --- |
-| Ocean, a checkpoint each step | 1.49 times 692ce8b, and 1.46 over all 20; single rounds gave 1.71, 1.47, 0.73, 1.55, 1.54 and 1.53. Over TCP 1.59 and 1.58. 2.97 times 5c3b647; 0.75 of the protected twin over TCP | 1.5 times: **just missed over rings**, met over TCP | Level: missed |
+| Ocean, a checkpoint each step | 1.52 times 692ce8b by all ten rounds, and 1.49 over all 20 steps. Six rounds at c80e374 gave 1.49 (1.71, 1.47, 0.73, 1.55, 1.54, 1.53), and four at 8a65a51 gave 1.55 (1.62, 1.40, 1.53, 1.50). Over TCP 1.59 and 1.58. 2.97 times 5c3b647; 0.75 of the protected twin over TCP | 1.5 times: met over rings **by less than the noise**, and not with the first steps; met over TCP | Level: missed |
 | Overlapped, which can lose two steps | 1.19 times that, and 1.06 over TCP; 0.89 of the twin | Faster: met, in five rounds of six on each transport | 1.25: missed |
 | No checkpoints | 2.85 times 692ce8b; 0.64 of the twin over TCP; 0.41 with both over TCP | 0.5: met after the first steps; **0.48 over all 20** | 0.85 and 0.6: missed |
 | Global arrays, no checkpoints | 2.15 times as long as one thread; 2.42 on 14 ranks with 12 fields | **Missed** | Missed |
@@ -50,7 +50,15 @@ The ocean's figures are of steps 7 to 20, unless they say all 20.
 
 Some rows are also below f1019e7's, which were taken on another guest and not in turns with these: tidewater (458,000 faults a second, and 31,400 a CPU-second), `stencil` (457), `red-black` (416),
 saturated writes on disk (120,000) and `fan-out-read` (227,000). 692ce8b's figures for tidewater, `stencil` and those writes were at most 9% lower on this guest, which explains only part of that.
-Only the fall of `stencil` had been seen, with [sweeps over gaps](restarts.md#sweeps-with-gaps). None was traced.
+Three were then traced, in turns with 9c3d9d4 on a busy machine, and **none is mended**:
+
+| a second | 9c3d9d4 | now | now, `replay=false` | cause |
+| --- | --- | --- | --- | --- |
+| `stencil` | 445, 482 | 286, 321 | 391, 379 | The [planned order](planned-order.md). It takes fewer faults, but a sweep is slower, probably since ranks wait for their turns at the pages that straddle two bands |
+| `red-black` | 424, 422 | 273, 266 | 477, 417 | The same |
+| Tidewater | 238,000, 276,000 | 237,000, 225,000 | 232,000, 213,000 | It fetches 1.3 pages for each fault in a run of 2 s, where it fetched 0.8. Without subscribing to a strip at its first invalidation (3984d77) that is 1.1. Five minutes at 400 hosts fetched 0.8 |
+
+At 8a65a51 a step of the ocean took 233, 240, 243 and 254 ms, against 377, 337, 371 and 381 of 692ce8b. Over TCP it took 282 against 455, and with no checkpoints 66 against 189, as medians.
 
 `fdsm bench read-fault` is timed with `prefetch=false` in both builds, since its pages otherwise arrive ahead of the loads.
 

@@ -75,7 +75,12 @@ The overlap gains nothing here: the subcycles take as much longer as the checkpo
 | `--strict`, 8 GB, 18 s | 336,000 | 86,400 | 285,000 | 106,000 | No slower |
 
 The job's p99.9 was 89 ms and its longest wait 1.6 s, against 121 ms and 0.44 s. Its largest node took 737 MB against 411. Half of its time is the wait for other ranks, probably those of the starved machines.
-`--strict` stands for clients outside a job. The rate a host at 50, and a healthy client's longest wait in a failure, were not measured again.
+
+Clients outside a job, on 8 GB at 8a65a51, **miss their floor**. In two pairs of runs they made 289,000 and 292,000 faults a second, and 692ce8b 328,000 and 340,000: 0.87 of it. Those are seconds 10 to 21 of the 376 clients
+whose logs came back. A pair on other machines gave about 285,000 and 340,000. Their median wait is 14 ms against 10. The cause was not traced. *Wrong guess:* that `--strict` would stand for them.
+
+When one machine lost power under those clients, the longest wait of a healthy one was 2.04 s, against a target of 2. With no failure it reached 1.5 s.
+As a job of 20 MB a rank for under half a minute, 52 hosts made 5,140 faults a second each and 400 made 900, with one machine starved. That is 17%, against a target of 80%.
 
 ## Failures
 
