@@ -34,6 +34,8 @@ class Connection {
   [[nodiscard]] virtual NodeId node() const = 0;
   /// The node's. Absolute, and with no symbolic link in it.
   [[nodiscard]] virtual const std::filesystem::path& socket_path() const = 0;
+  /// The cluster's.
+  [[nodiscard]] std::filesystem::path folder() const { return socket_path().parent_path().parent_path(); }
   [[nodiscard]] virtual const Layout& layout() const = 0;
   [[nodiscard]] virtual Duration lease() const = 0;
   /// False once the node is lost or has fenced this process. No later call can succeed.

@@ -27,7 +27,7 @@ std::optional<T> read_from(pid_t process, std::uintptr_t address) {
 
 Nameplate Nameplate::of(const NodeLink& link) {
   struct stat folder{};
-  ::stat(link.socket_path().parent_path().parent_path().c_str(), &folder);
+  ::stat(link.folder().c_str(), &folder);
   Nameplate plate{.block_bytes = link.layout().block_pages() * page_size,
                   .cluster = {folder.st_dev, folder.st_ino},
                   .deadline_address = word(&link.channel().deadline)};

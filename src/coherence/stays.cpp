@@ -56,7 +56,7 @@ void Stays::press(Page& page, const Tenancy& tenancy) {
   if (!traffic.guessing || serial == 0 || !needed(page.demand())) return;
   const Urge urge = advisor_->urge(page.id, true);
   // Between machines, the answer to the guess is mostly on its way.
-  const Duration answer_time = context_.one_machine() ? Duration{} : 2 * context_.round_trip;
+  const Duration answer_time = 2 * context_.distance();
   if (traffic.pressed_at == Time{}) {
     traffic.pressed_at = context_.now;
     traffic.next_press = context_.now + answer_time + (urge.guess ? planned_press_delay : Duration{});

@@ -77,6 +77,9 @@ class Memory {
   virtual void expect_page() {}
   /// Advice: the process is still letting go of such pages, so their discard will soon cost less.
   [[nodiscard]] virtual bool letting_go(ProcessId /*process*/) { return false; }
+  /// A process that takes longer over that has been stopped, and its copies are taken from it.
+  static constexpr Duration longest_unmapping = std::chrono::milliseconds{10};
+  static constexpr Duration unmapping_look = std::chrono::microseconds{100};
   /// Changes a held page that is not writable. Loads may race with this, so aligned words change whole.
   virtual void update(PageId page, const SharedBytes& bytes) = 0;
   /// A held page's bytes. Stores may race with the reader if the page is writable.

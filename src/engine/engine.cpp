@@ -299,9 +299,7 @@ void Engine::raise_era(Era era) {
 
 Era Engine::era() const { return parts_->context.era; }
 
-Duration Engine::distance() const {
-  return parts_->context.one_machine() ? Duration{} : parts_->context.round_trip;
-}
+Duration Engine::distance() const { return parts_->context.distance(); }
 
 Time Engine::input_due_by() const { return parts_->context.input_due_by; }
 

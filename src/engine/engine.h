@@ -73,7 +73,7 @@ class Engine {
   [[nodiscard]] Era era() const;
   /// Until then an input is due at any moment, and someone waits for it.
   [[nodiscard]] Time input_due_by() const;
-  /// How long the network between machines has lately taken. Zero if there is only one.
+  /// As Context::distance.
   [[nodiscard]] Duration distance() const;
   [[nodiscard]] const Counters& counters() const;
   /// The most contended pages since the last call, worst first.

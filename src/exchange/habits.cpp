@@ -6,9 +6,6 @@ namespace {
 constexpr std::size_t most_habits = 65536;
 /// Other nodes may be waiting for a page of this one's meanwhile.
 constexpr std::size_t endings_per_turn = 96;
-/// A process that takes longer has been stopped, and its copies are taken from it.
-constexpr Duration longest_unmapping = std::chrono::milliseconds{10};
-constexpr Duration unmapping_look = std::chrono::microseconds{100};
 constexpr std::uint32_t test_step = 8;
 constexpr std::uint32_t rarest_test = 4096;
 constexpr std::uint16_t most_shyness = 256;
@@ -279,7 +276,7 @@ bool Habits::being_unmapped() {
   const bool any = std::ranges::any_of(
       users_, [&](const auto& user) { return context_.ports.memory.letting_go(user.first); });
   unmapping_since_ = any ? std::min(unmapping_since_, context_.now) : never;
-  return any && context_.now - unmapping_since_ < longest_unmapping;
+  return any && context_.now - unmapping_since_ < Memory::longest_unmapping;
 }
 
 bool Habits::advance() {
@@ -293,7 +290,7 @@ void Habits::end_turn() {
   if (endings_.empty()) {
     unmapping_since_ = never;
   } else {
-    context_.wake_at(context_.now + (being_unmapped() ? unmapping_look : Duration{}));
+    context_.wake_at(context_.now + (being_unmapped() ? Memory::unmapping_look : Duration{}));
   }
   for (auto& [process, user] : users_) {
     if (user.to_unmap.empty()) continue;

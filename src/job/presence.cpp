@@ -50,8 +50,7 @@ struct flock byte_of(std::uint32_t run, short type) {
 }
 
 bool present_here(const Connection& connection, std::uint32_t run) {
-  const auto root = connection.socket_path().parent_path().parent_path();
-  const Fd folder{::open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  const Fd folder{::open(connection.folder().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   struct flock lock = byte_of(run, F_WRLCK);
   return folder && ::fcntl(folder.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }

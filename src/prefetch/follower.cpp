@@ -61,9 +61,7 @@ void Follower::note_update(PageId page, bool faulted) {
   if (!faulted) replay_.record(page, Access::write, false);
 }
 
-bool Follower::far() const {
-  return advice_.context().round_trip >= std::chrono::milliseconds{1} && !advice_.context().one_machine();
-}
+bool Follower::far() const { return advice_.context().distance() >= std::chrono::milliseconds{1}; }
 
 void Follower::follow_streams(PageId page, Access access, const PageView& view) {
   // Reading ahead would map the copies that are on trial.

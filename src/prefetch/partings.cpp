@@ -3,14 +3,9 @@
 namespace fdsm {
 namespace {
 
-using namespace std::chrono_literals;
-
 /// Other nodes may be waiting for a page of this one's meanwhile.
 constexpr std::size_t copies_per_turn = 128;
 constexpr std::size_t copies_on_arrival = 32;
-/// A process that takes longer has been stopped.
-constexpr Duration longest_unmapping = 10ms;
-constexpr Duration unmapping_look = 100us;
 
 }  // namespace
 
@@ -25,8 +20,8 @@ void Partings::meet(std::vector<PageId> copies) {
 
 Time Partings::advance() {
   const Time now = advice_.context().now;
-  if (unmapping() && now - unmapping_since_ < longest_unmapping && advice_.letting_go(process_))
-    return now + unmapping_look;
+  if (unmapping() && now - unmapping_since_ < Memory::longest_unmapping && advice_.letting_go(process_))
+    return now + Memory::unmapping_look;
   unmapping_since_ = never;
   if (!copies_.empty() && std::exchange(last_turn_, now) != now) {
     for (std::size_t left = copies_per_turn; left > 0 && !copies_.empty(); --left, copies_.pop_back())

@@ -46,7 +46,7 @@ TEST_F(Presence, AnyOneLauncherKeepsItsJobAlive) {
 // As when the node through which it took its lock has died, or was paused together with it.
 TEST_F(Presence, ALauncherOnThisMachineKeepsItsJobAliveWithoutItsLock) {
   const job::JobRecord record = begin_job();
-  const std::filesystem::path folder = outsider->socket_path().parent_path().parent_path();
+  const std::filesystem::path folder = outsider->folder();
   Fd presence = job::show_presence_here(folder, record.run).value();
   EXPECT_TRUE(stays_active(record));
   presence = job::show_presence_here(folder, record.run + 1).value();
