@@ -26,9 +26,14 @@ Cluster::Cluster(World& world, const Settings& settings, std::size_t domain_size
   while (size() < settings.founders) add_machine();
 }
 
-Machine& Cluster::add_machine() {
+Cluster::Cluster(World& world, const Settings& settings, const std::vector<Host>& founders)
+    : Cluster(world, settings) {
+  hosts_ = founders;
+}
+
+Machine& Cluster::add_machine(std::optional<Host> place) {
   const auto group = static_cast<std::uint32_t>(size() / domain_size_);
-  hosts_.push_back({.domain = group, .machine = group});
+  hosts_.push_back(place.value_or(Host{.domain = group, .machine = group}));
   return machines_.emplace_back(world_, *this, NodeId{static_cast<std::uint16_t>(size())});
 }
 
@@ -40,8 +45,8 @@ Machine* Cluster::any_up() {
   return nullptr;
 }
 
-Machine& Cluster::add_host() {
-  Machine& machine = add_machine();
+Machine& Cluster::add_host(std::optional<Host> place) {
+  Machine& machine = add_machine(place);
   machine.trace("IS ADDED");
   announce_hosts();
   machine.start();

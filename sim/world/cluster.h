@@ -11,6 +11,8 @@ class Cluster {
  public:
   /// Formats `settings.founders` machines, none of them started yet. So many in a row share a domain.
   Cluster(World& world, const Settings& settings, std::size_t domain_size = 1);
+  /// The same, with the founders in those places.
+  Cluster(World& world, const Settings& settings, const std::vector<Host>& founders);
 
   [[nodiscard]] World& world() { return world_; }
   [[nodiscard]] const Settings& settings() const { return settings_; }
@@ -24,7 +26,8 @@ class Cluster {
   [[nodiscard]] Machine* any_up();
 
   [[nodiscard]] const std::vector<Host>& hosts() const { return hosts_; }
-  Machine& add_host();
+  /// By default it continues the row of the founders.
+  Machine& add_host(std::optional<Host> place = {});
   void retire(NodeId node);
   void declare_lost(NodeId node);
 
@@ -51,7 +54,7 @@ class Cluster {
   std::function<void(Machine&, PageId)> before_protect;
 
  private:
-  Machine& add_machine();
+  Machine& add_machine(std::optional<Host> place = {});
   void announce_hosts();
 
   World& world_;

@@ -2,8 +2,8 @@
 
 namespace fdsm {
 
-Inquiries::Inquiries(Context& context, Links& links, Directory& directory)
-    : context_(context), links_(links), directory_(directory) {
+Inquiries::Inquiries(Context& context, Links& links, Directory& directory, Finder& finder)
+    : context_(context), links_(links), directory_(directory), finder_(finder) {
   directory.follow([this](ShardId shard) {
     for (const auto& [call, inquiry] : inquiries_) {
       if (inquiry.unanswered.contains(shard) && directory_.view(shard).opened) ask(inquiry, shard, false);
@@ -15,14 +15,10 @@ void Inquiries::ask(const Inquiry& inquiry, ShardId shard, bool all_keepers) {
   const View& view = directory_.view(shard);
   const msg::Inquire question{shard, inquiry.rewind};
   const NodeId first = view.generation != Generation{} ? view.steward.node : view.seats[0].node;
-  std::size_t reachable = 0;
   for (const Seat& seat : view.seats) {
     if (all_keepers || seat.node == first) links_.post(seat.node, question);
-    reachable += links_.silent(links_.peer(seat.node)) ? 0 : 1;
   }
-  // Its keepers may have been replaced while this node was away.
-  if (reachable < quorum)
-    links_.post(static_cast<NodeId>(context_.random() % context_.hosts.size()), question);
+  finder_.seek(shard);
 }
 
 void Inquiries::start(CallId call, const call::Restore& restore) {
@@ -77,11 +73,30 @@ void Inquiries::on(Peer from, const msg::Standing& standing) {
 
 void Inquiries::take_survey_answer(Inquiry& inquiry, Peer from, const msg::Standing& standing) {
   inquiry.standings[standing.shard] = standing;
-  for (const Seat& seat : standing.view.seats) {
-    if (!links_.answered_since(seat.node, inquiry.began) && inquiry.unheard.insert(seat.node).second)
-      links_.ping(seat.node);
+  for (const Seat& seat : standing.view.seats) await_word(inquiry, seat.node);
+  if (from != standing.view.steward) return;
+  inquiry.unanswered.erase(standing.shard);
+  directory_.learn(standing.shard, standing.view);
+  // The steward may not have noticed yet that such a host is back.
+  for (const Replacement& change : inquiry.spreadings[standing.shard] = directory_.spreadings(standing.shard))
+    await_word(inquiry, change.by);
+}
+
+void Inquiries::await_word(Inquiry& inquiry, NodeId node) {
+  if (!links_.answered_since(node, inquiry.began) && inquiry.unheard.insert(node).second) links_.ping(node);
+}
+
+void Inquiries::on(Peer /*from*/, const msg::Awaiting& awaiting) {
+  for (auto& [call, inquiry] : inquiries_) {
+    if (inquiry.unanswered.contains(awaiting.shard))
+      inquiry.awaited.insert(awaiting.hosts.begin(), awaiting.hosts.end());
   }
-  if (from == standing.view.steward) inquiry.unanswered.erase(standing.shard);
+}
+
+bool Inquiries::may_be_lost(ShardId shard) const {
+  const auto gone = std::ranges::count(directory_.view(shard).seats, true,
+                                       [&](const Seat& seat) { return context_.host(seat.node).lost; });
+  return static_cast<std::size_t>(gone) > keeper_count - quorum;
 }
 
 // A node that is cut off from this one may go on writing. Once three keepers of a shard have heard, it cannot
@@ -96,6 +111,10 @@ void Inquiries::take_witness(Inquiry& inquiry, Peer from, const msg::Standing& s
 
 void Inquiries::tick() {
   for (auto& [call, inquiry] : inquiries_) {
+    for (const ShardId shard : inquiry.surveyed) {
+      if (may_be_lost(shard) && !finder_.canvass(shard))
+        inquiry.limit = inquiry.began + 2 * context_.lease_over(3);
+    }
     if (context_.now - inquiry.asked_at < repeat_after(context_.lease_over(6), inquiry.unanswered.size()))
       continue;
     // A spread troubles the shards only if some node has not answered at once.
@@ -114,13 +133,12 @@ void Inquiries::tick() {
 }
 
 Health Inquiries::health(const Inquiry& inquiry) const {
-  Health health{.shards = static_cast<std::uint32_t>(inquiry.surveyed.size())};
-  health.oldest_edition = health.newest_edition = edition_of(context_.hosts);
-  for (const auto& [shard, standing] : inquiry.standings) {
-    health.oldest_edition = std::min(health.oldest_edition, standing.edition);
-    health.newest_edition = std::max(health.newest_edition, standing.edition);
-  }
-  std::set<NodeId> missing;
+  Health health{.shards = static_cast<std::uint32_t>(inquiry.surveyed.size()),
+                .host_list = directory_.host_list()};
+  for (const auto& [shard, standing] : inquiry.standings)
+    health.lists_differ = health.lists_differ || standing.host_list != health.host_list;
+  const auto heard = [&](NodeId node) { return links_.answered_since(node, inquiry.began); };
+  std::set<NodeId> missing = inquiry.awaited;
   for (const ShardId shard : inquiry.surveyed) {
     const auto standing = inquiry.standings.find(shard);
     const bool answered = standing != inquiry.standings.end();
@@ -128,23 +146,30 @@ Health Inquiries::health(const Inquiry& inquiry) const {
     std::size_t present = 0;
     bool settled = answered && standing->second.mended;
     for (const Seat& seat : seats) {
+      const Host host = context_.host(seat.node);
       const bool caught_up =
           answered && std::ranges::count(standing->second.present, links_.peer(seat.node)) != 0;
-      const bool heard = links_.answered_since(seat.node, inquiry.began);
-      present += heard && caught_up ? 1 : 0;
-      if (!heard || (answered && !caught_up)) missing.insert(seat.node);
-      settled = settled && !context_.host(seat.node).retired;
-      const auto together =
-          std::ranges::count(seats, context_.host(seat.node).domain,
-                             [&](const Seat& other) { return context_.host(other.node).domain; });
-      health.most_in_one_domain = std::max(health.most_in_one_domain, static_cast<std::uint32_t>(together));
+      present += heard(seat.node) && caught_up ? 1 : 0;
+      if (!heard(seat.node) || !links_.can_keep(seat.node) || (answered && !caught_up))
+        missing.insert(seat.node);
+      settled = settled && !host.retired;
+      const Crowding beside = crowding(host, directory_.keepers(shard));
+      health.most_on_one_machine = std::max<std::uint32_t>(health.most_on_one_machine, beside.on_machines);
+      health.most_in_one_domain = std::max<std::uint32_t>(health.most_in_one_domain, beside.in_domains);
     }
-    const auto gone =
-        std::ranges::count(seats, true, [&](const Seat& seat) { return context_.host(seat.node).lost; });
-    if (present<quorum&& static_cast<std::size_t>(gone)> keeper_count - quorum)
-      health.lost.emplace_back(shard);
+    if (present < quorum && may_be_lost(shard)) {
+      const bool certain = finder_.canvass(shard);
+      if (certain) health.lost.emplace_back(shard);
+      if (!certain) std::ranges::copy(finder_.unanswered(shard), std::inserter(missing, missing.end()));
+    }
+    const auto spreadings = inquiry.spreadings.find(shard);
+    const bool crowded = spreadings != inquiry.spreadings.end() &&
+                         std::ranges::any_of(spreadings->second, [&](const Replacement& change) {
+                           return heard(change.by) && links_.can_keep(change.by);
+                         });
     health.serving += present >= quorum ? 1 : 0;
-    health.whole += present == keeper_count && settled ? 1 : 0;
+    health.crowded += crowded ? 1 : 0;
+    health.whole += present == keeper_count && settled && !crowded ? 1 : 0;
   }
   health.missing.assign(missing.begin(), missing.end());
   return health;

@@ -5,20 +5,21 @@
 #include <map>
 #include <set>
 
-#include "keeping/directory.h"
+#include "keeping/finder.h"
 #include "link/links.h"
 
 namespace fdsm {
 
 class Inquiries {
  public:
-  Inquiries(Context& context, Links& links, Directory& directory);
+  Inquiries(Context& context, Links& links, Directory& directory, Finder& finder);
 
   void start(CallId call, const call::Restore& restore);
   void start(CallId call, const call::Survey& survey);
   void start(CallId call, const call::Spread& spread);
   void cancel(CallId call);
   void on(Peer from, const msg::Standing& standing);
+  void on(Peer from, const msg::Awaiting& awaiting);
   void tick();
   [[nodiscard]] std::vector<std::pair<CallId, Answer>> take_finished();
 
@@ -35,6 +36,9 @@ class Inquiries {
     std::set<ShardId> unanswered;
     std::map<ShardId, msg::Standing> standings;
     std::set<NodeId> unheard;  ///< Nodes that have not answered since it began.
+    std::set<NodeId> awaited;  ///< By stewards.
+    /// For a survey: the hosts that would put a shard's keepers further apart.
+    std::map<ShardId, std::vector<Replacement>> spreadings;
     /// For a spread: the keepers of each view that have heard.
     std::map<std::pair<ShardId, Generation>, std::set<NodeId>> witnesses;
   };
@@ -42,12 +46,16 @@ class Inquiries {
   void ask(const Inquiry& inquiry, ShardId shard, bool all_keepers);
   void take_survey_answer(Inquiry& inquiry, Peer from, const msg::Standing& standing);
   void take_witness(Inquiry& inquiry, Peer from, const msg::Standing& standing) const;
+  void await_word(Inquiry& inquiry, NodeId node);
+  /// Three of the keepers that it had, as far as this node knows, were declared lost.
+  [[nodiscard]] bool may_be_lost(ShardId shard) const;
   [[nodiscard]] bool finished(Inquiry& inquiry) const;
   [[nodiscard]] Health health(const Inquiry& inquiry) const;
 
   Context& context_;
   Links& links_;
   Directory& directory_;
+  Finder& finder_;
   std::map<CallId, Inquiry> inquiries_;
 };
 

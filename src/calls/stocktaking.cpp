@@ -4,11 +4,12 @@ namespace fdsm {
 
 static_assert(Layout::most_shard_pages <= 8 * page_size, "a shard's bits must fit in a page");
 
-Stocktaking::Stocktaking(Context& context, Links& links, Directory& directory, Tenancies& tenancies,
-                         const Keeper& keeper, const Coherence& coherence)
+Stocktaking::Stocktaking(Context& context, Links& links, Directory& directory, Finder& finder,
+                         Tenancies& tenancies, const Keeper& keeper, const Coherence& coherence)
     : context_(context),
       links_(links),
       directory_(directory),
+      finder_(finder),
       tenancies_(tenancies),
       keeper_(keeper),
       coherence_(coherence) {
@@ -33,8 +34,7 @@ void Stocktaking::tick() {
     question.asked_at = context_.now;
     for (const Seat& seat : directory_.view(question.message.shard).seats)
       links_.post(seat.node, question.message);
-    // Its keepers may have been replaced while this node was away.
-    links_.post(static_cast<NodeId>(context_.random() % context_.hosts.size()), question.message);
+    finder_.seek(question.message.shard);
   }
 }
 

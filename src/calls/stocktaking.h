@@ -10,7 +10,7 @@ namespace fdsm {
 
 class Stocktaking {
  public:
-  Stocktaking(Context& context, Links& links, Directory& directory, Tenancies& tenancies,
+  Stocktaking(Context& context, Links& links, Directory& directory, Finder& finder, Tenancies& tenancies,
               const Keeper& keeper, const Coherence& coherence);
 
   void start(CallId call, const call::Stocktake& stocktake);
@@ -36,6 +36,7 @@ class Stocktaking {
   Context& context_;
   Links& links_;
   Directory& directory_;
+  Finder& finder_;
   Tenancies& tenancies_;
   const Keeper& keeper_;
   const Coherence& coherence_;

@@ -54,8 +54,7 @@ void Recollection::ask_for_lists(ShardId id, Shard& shard) {
   shard.asked_at = context_.now;
   const msg::Recollect question{id, directory_.view(id), shard.nonce, pin_};
   for (const Seat& seat : question.view.seats) links_.post(seat.node, question);
-  // Its keepers may have been replaced while this node was away.
-  links_.post(static_cast<NodeId>(context_.random() % context_.hosts.size()), question);
+  finder_.seek(id);
 }
 
 void Recollection::on(Peer from, const msg::Recollect& question) {

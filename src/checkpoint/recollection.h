@@ -3,14 +3,15 @@
 
 #include <map>
 
+#include "keeping/finder.h"
 #include "keeping/keeper.h"
 
 namespace fdsm {
 
 class Recollection {
  public:
-  Recollection(Context& context, Links& links, Directory& directory, Keeper& keeper)
-      : context_(context), links_(links), directory_(directory), keeper_(keeper) {}
+  Recollection(Context& context, Links& links, Directory& directory, Finder& finder, Keeper& keeper)
+      : context_(context), links_(links), directory_(directory), finder_(finder), keeper_(keeper) {}
 
   void start(CallId call, const call::ReadPinned& read);
   void cancel(CallId call);
@@ -49,6 +50,7 @@ class Recollection {
   Context& context_;
   Links& links_;
   Directory& directory_;
+  Finder& finder_;
   Keeper& keeper_;
   Pin pin_;
   std::map<ShardId, Shard> shards_;

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cli/local_node.h"
+#include "core/context.h"
 #include "system/clock.h"
 
 namespace fdsm::cli {
@@ -15,7 +16,7 @@ Result<Health> survey_once(const ClusterFolder& folder, const ClusterConfig& con
   FDSM_TRY(connection);
   Answer answer = (*connection)->call(call::Survey{}, std::chrono::ceil<Timeout>(config.lease + 1s));
   if (auto* health = std::get_if<Health>(&answer.report)) {
-    health->newest_edition = std::max(health->newest_edition, config.edition());
+    health->lists_differ = health->lists_differ || health->host_list != digest_of(config.core_hosts());
     return std::move(*health);
   }
   return fail(config.name((*connection)->node()) + " did not answer: " + last_error());

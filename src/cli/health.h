@@ -5,13 +5,9 @@
 
 namespace fdsm::cli {
 
-/// If not, shards that look whole may depend on a host that was retired elsewhere.
-[[nodiscard]] inline bool host_lists_agree(const Health& health) {
-  return health.oldest_edition == health.newest_edition;
-}
-
+/// While host lists differ, shards that look whole may depend on a host that was retired elsewhere.
 [[nodiscard]] inline bool is_healthy(const Health& health) {
-  return health.shards != 0 && health.whole == health.shards && host_lists_agree(health);
+  return health.shards != 0 && health.whole == health.shards && !health.lists_differ;
 }
 
 /// Asks this machine's nodes until the cluster is healthy or `wait` has passed, and at least once. Returns

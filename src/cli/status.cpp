@@ -21,12 +21,12 @@ struct StatusArguments {
   Duration wait{};
 };
 
-std::size_t count_domains(const ClusterConfig& config) {
-  std::set<std::uint32_t> domains;
+std::size_t count_machines(const ClusterConfig& config) {
+  std::set<std::uint32_t> machines;
   for (const Host& host : config.core_hosts()) {
-    if (!host.retired && !host.lost) domains.insert(host.domain);
+    if (!host.retired && !host.lost) machines.insert(host.machine);
   }
-  return domains.size();
+  return machines.size();
 }
 
 /// What the nodes say of the disks under them.
@@ -63,21 +63,21 @@ Disks ask_about_disks(const ClusterFolder& folder, const ClusterConfig& config) 
   if (!reports) return {};
   const std::vector<Host> hosts = config.core_hosts();
   Disks disks;
-  std::map<std::string, std::vector<std::uint32_t>> domains_on;
+  std::map<std::string, std::vector<std::uint32_t>> machines_on;
   for (std::size_t node = 0; node < reports->size(); ++node) {
     if (!keeps(static_cast<NodeId>(node))) continue;
     if (!(*reports)[node]) return {};
     const Backing& backing = (*reports)[node]->backing;
     disks.outlast_reboot = disks.outlast_reboot && backing.kind != Backing::Kind::memory;
-    auto& domains = domains_on[backing.holder];
-    domains.push_back(hosts[node].domain);
-    // Keepers are spread by the host list, which allows for nodes that share a domain there.
-    if (std::ranges::count(domains, domains.front()) != std::ssize(domains))
-      disks.most_together = std::max(disks.most_together, domains.size());
+    auto& machines = machines_on[backing.holder];
+    machines.push_back(hosts[node].machine);
+    // Keepers are spread by the host list, which allows for nodes that share an address there.
+    if (std::ranges::count(machines, machines.front()) != std::ssize(machines))
+      disks.most_together = std::max(disks.most_together, machines.size());
     if (backing.kind == Backing::Kind::network &&
-        domains.size() > std::max<std::size_t>(disks.on_file_system, 1)) {
+        machines.size() > std::max<std::size_t>(disks.on_file_system, 1)) {
       disks.file_system = backing.holder;
-      disks.on_file_system = domains.size();
+      disks.on_file_system = machines.size();
     }
   }
   disks.known = true;
@@ -85,7 +85,7 @@ Disks ask_about_disks(const ClusterFolder& folder, const ClusterConfig& config) 
 }
 
 std::uint32_t most_keepers_together(const Health& health, const Disks& disks) {
-  return std::max({health.most_in_one_domain, 1U,
+  return std::max({health.most_on_one_machine, 1U,
                    static_cast<std::uint32_t>(std::min<std::size_t>(disks.most_together, keeper_count))});
 }
 
@@ -107,7 +107,7 @@ std::string describe_survival(const Health& health, const Disks& disks) {
   }
   return fmt::format(
       "the loss of any two nodes, but not of a machine: one has {}{} of a shard's five keepers{}",
-      most_keepers_together(health, disks) > health.most_in_one_domain ? "up to " : "",
+      most_keepers_together(health, disks) > health.most_on_one_machine ? "up to " : "",
       most_keepers_together(health, disks),
       disks.outlast_reboot ? " (a reboot loses nothing that was saved)" : "");
 }
@@ -116,22 +116,27 @@ const char* describe_state(const Health& health) {
   if (is_healthy(health)) return "healthy";
   if (!health.lost.empty()) return "lost in part: some pages will never be served again";
   if (health.serving != health.shards) return "unavailable in part: operations on some pages wait";
+  if (health.crowded != 0 && health.missing.empty())
+    return "changing: every page is served, but some keepers are still being spread over the machines";
   if (health.whole == health.shards)
     return "changing: every page is served, but the host list is not settled";
   return "degraded: every page is served, but some keepers are behind or away";
 }
 
 void print_text(const Health& health, const Disks& disks, const ClusterConfig& config) {
-  const std::size_t domains = count_domains(config);
+  const std::size_t machines = count_machines(config);
   fmt::print("cluster   {:016x}: {} nodes on {} machine{}, a block of {}, {} durability, lease {}\n",
-             config.id, config.hosts.size(), domains, domains == 1 ? "" : "s", format_size(config.size),
+             config.id, config.hosts.size(), machines, machines == 1 ? "" : "s", format_size(config.size),
              name_of(config.durability), format_duration(config.lease));
   fmt::print("state     {}\n", describe_state(health));
   fmt::print("shards    {} in all, {} serving, {} whole\n", health.shards, health.serving, health.whole);
   fmt::print("survives  {}\n", describe_survival(health, disks));
+  if (health.most_in_one_domain > std::max<std::uint32_t>(health.most_on_one_machine, keeper_count - quorum))
+    fmt::print("domains   one has {} of a shard's five keepers, so its loss would end that shard\n",
+               health.most_in_one_domain);
   if (disks.known && !disks.outlast_reboot && config.durability == Durability::disk)
     fmt::print("disks     some nodes' folders are in memory, so a power cut loses their copies\n");
-  if (!host_lists_agree(health)) {
+  if (health.lists_differ) {
     fmt::print(
         "hosts     nodes go by different host lists; if that lasts, give every host the same cluster.toml\n");
   }
@@ -159,7 +164,7 @@ nlohmann::ordered_json to_json(const Health& health, const Disks& disks, const C
           {"durability", name_of(config.durability)},
           {"lease_seconds", std::chrono::duration<double>{config.lease}.count()},
           {"nodes", config.hosts.size()},
-          {"machines", count_domains(config)},
+          {"machines", count_machines(config)},
           {"shards", health.shards},
           {"serving", health.serving},
           {"whole", health.whole},

@@ -109,7 +109,9 @@ std::vector<Host> ClusterConfig::core_hosts() const {
     result.push_back({.domain = domains.try_emplace(domain_of(host), domains.size()).first->second,
                       .machine = machines.try_emplace(host.address, machines.size()).first->second,
                       .retired = host.retired,
-                      .lost = host.lost});
+                      .lost = host.lost,
+                      .name = static_cast<std::uint32_t>(
+                          XXH3_64bits_withSeed(host.address.data(), host.address.size(), host.port))});
   }
   return result;
 }

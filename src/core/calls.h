@@ -89,7 +89,7 @@ struct Where {
   PageId page{};
 };
 /// Answers with the Health of the shards whose number is `part` modulo `parts`, after a third of a lease at
-/// most.
+/// most, or two thirds if some may be lost.
 struct Survey {
   static constexpr bool only_asks = true;
   std::uint32_t part = 0;
@@ -126,12 +126,15 @@ struct Health {
   std::uint32_t shards = 0;
   std::uint32_t serving = 0;  ///< Open, with three keepers or more.
   std::uint32_t whole = 0;    ///< All five keepers are caught up, and every page has three copies.
-  /// The most keepers that any shard has in one failure domain.
+  /// Not whole, because a host that answers would put their keepers further apart. Seats are moving there.
+  std::uint32_t crowded = 0;
+  /// The most keepers that any shard has on one machine, and in one failure domain.
+  std::uint32_t most_on_one_machine = 0;
   std::uint32_t most_in_one_domain = 0;
-  /// Of the host lists that this node and the stewards go by.
-  std::uint32_t oldest_edition = 0;
-  std::uint32_t newest_edition = 0;
-  std::vector<NodeId> missing;  ///< Keepers that are away or not caught up.
+  std::uint32_t host_list = 0;  ///< The digest of this node's.
+  bool lists_differ = false;    ///< Some keeper goes by another.
+  /// Keepers that are away or not caught up, and hosts that a shard may have moved to unseen.
+  std::vector<NodeId> missing;
   /// Shards that will never serve again, because three of their keepers were declared lost. In order.
   std::vector<ShardId> lost;
 };

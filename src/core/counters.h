@@ -27,6 +27,7 @@ namespace fdsm {
   X(operations_shipped, "Writes and atomics sent to an owner")                                     \
   X(operations_repeated, "Bundles answered from a receipt after a reset")                          \
   X(versions_lent, "Page versions let out before they were saved")                                 \
+  X(keepers_spread, "Resets begun to put a shard's keepers further apart")                         \
   X(writers_seated, "Resets begun to give an empty shard's first writer a seat")                   \
   X(debts_excused, "Versions that a checkpoint skipped for another node's later one")              \
   X(versions_written_off, "Dirty pages and debts of an ended attempt that a restore left unsaved") \

@@ -10,6 +10,7 @@ struct Host {
   std::uint32_t machine = 0;  ///< Nodes of one machine share its processors and its uplink.
   bool retired = false;       ///< Its seats move to other hosts.
   bool lost = false;          ///< The operator says that it and its disk will never be back.
+  std::uint32_t name = 0;     ///< A digest of its address and port.
 };
 
 /// Rises each time that a host is added, retired or declared lost.

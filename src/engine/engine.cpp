@@ -31,14 +31,15 @@ struct Engine::Parts {
   Context context;
   Links links{context};
   Directory directory{context};
+  Finder finder{context, links, directory};
   Keeper keeper;
-  Steward steward{context, links, directory, keeper};
-  Tenancies tenancies{context, links, directory};
+  Steward steward{context, links, directory, finder, keeper};
+  Tenancies tenancies{context, links, directory, finder};
   Saver saver{context, links, tenancies};
   Meetings meetings{context, links};
-  Inquiries inquiries{context, links, directory};
-  Stocktaking stocktaking{context, links, directory, tenancies, keeper, coherence};
-  Recollection recollection{context, links, directory, keeper};
+  Inquiries inquiries{context, links, directory, finder};
+  Stocktaking stocktaking{context, links, directory, finder, tenancies, keeper, coherence};
+  Recollection recollection{context, links, directory, finder, keeper};
   Advice advice{context, coherence};
   std::unique_ptr<Advisor> advisor;
   Processes processes{context,  coherence, exchange,    *advisor,    locks,
@@ -90,7 +91,7 @@ struct Engine::Parts {
       (hand(parts), ...);
     };
     offer(coherence, exchange, keeper, steward, tenancies, saver, locks, lock_tables, meetings, inquiries,
-          stocktaking, recollection);
+          stocktaking, recollection, finder);
   }
   void dispatch(Peer from, const msg::Save& save) {
     if (!keeper.on(from, save)) return;
@@ -105,6 +106,11 @@ struct Engine::Parts {
   void dispatch(Peer from, msg::Release release) {
     keeper.on(from, release);
     if (release.writer) steward.notice(release.shard);
+  }
+  void dispatch(Peer from, const msg::Standing& standing) {
+    inquiries.on(from, standing);
+    if (standing.mended && !seat_of(standing.view.seats, context.self.node))
+      keeper.on(from, msg::Open{.shard = standing.shard, .view = standing.view, .mended = true});
   }
   void dispatch(Peer from, msg::Opened opened) {
     directory.learn(opened.shard, opened.view);
@@ -145,6 +151,7 @@ struct Engine::Parts {
     inquiries.tick();
     stocktaking.tick();
     recollection.tick();
+    finder.tick();
     links.tick();
   }
 
@@ -226,6 +233,7 @@ Duration Engine::grace() const { return parts_->context.grace; }
 void Engine::set_hosts(std::vector<Host> hosts) {
   if (hosts.size() >= parts_->context.hosts.size()) parts_->context.hosts = std::move(hosts);
   parts_->links.follow_hosts();
+  parts_->directory.follow_hosts();
 }
 
 void Engine::outlived(Incarnation predecessor) {

@@ -49,6 +49,16 @@ std::size_t ring_step(std::size_t size) {
   return step;
 }
 
+struct Move {
+  Crowding change;
+  std::size_t seat = 0;
+};
+
+/// The pairs that `host` makes with the other four if it has that seat.
+Crowding crowding_in(std::size_t seat, const Host& host, std::span<const Host> seated) {
+  return crowding(host, seated) - crowding(host, seated[seat]);
+}
+
 }  // namespace
 
 std::vector<Seats> first_seats(std::span<const Host> founders, std::size_t shards) {
@@ -68,6 +78,7 @@ Directory::Directory(const Context& context) : context_(context), views_(context
   const std::vector<Seats> seats =
       first_seats({context.hosts.data(), context.settings.founders}, views_.size());
   for (std::size_t shard = 0; shard < views_.size(); ++shard) views_[shard].seats = seats[shard];
+  follow_hosts();
 }
 
 void Directory::learn(ShardId shard, const View& view) {
@@ -76,23 +87,62 @@ void Directory::learn(ShardId shard, const View& view) {
   for (const auto& follower : followers_) follower(shard);
 }
 
-std::vector<NodeId> Directory::candidates(ShardId shard, std::size_t seat) const {
-  const Seats& seats = view(shard).seats;
-  std::vector<std::tuple<std::ptrdiff_t, std::uint64_t, NodeId>> ranked;
+void Directory::follow_hosts() {
+  least_crowding_ = least_crowding(context_.hosts);
+  host_list_ = digest_of(context_.hosts);
+}
+
+std::array<Host, keeper_count> Directory::keepers(ShardId shard) const {
+  std::array<Host, keeper_count> hosts;
+  std::ranges::transform(view(shard).seats, hosts.begin(),
+                         [&](const Seat& seat) { return context_.host(seat.node); });
+  return hosts;
+}
+
+template <class Rank>
+std::vector<Replacement> Directory::ranked(ShardId shard, Rank rank) const {
+  std::vector<std::tuple<Crowding, std::uint64_t, NodeId, std::size_t>> order;
   for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
     const auto node = static_cast<NodeId>(index);
     const Host& host = context_.hosts[index];
-    if (host.retired || host.lost || seat_of(seats, node)) continue;
-    const auto crowding = std::ranges::count_if(seats, [&](const Seat& other) {
-      return other != seats[seat] && context_.host(other.node).domain == host.domain;
-    });
-    ranked.emplace_back(crowding, scramble((std::uint64_t{raw(shard)} << 16) + index), node);
+    if (host.retired || host.lost || seat_of(view(shard).seats, node)) continue;
+    if (const std::optional<Move> move = rank(host))
+      order.emplace_back(move->change, scramble((std::uint64_t{raw(shard)} << 16) + index), node, move->seat);
   }
-  std::ranges::sort(ranked);
+  std::ranges::sort(order);
+  std::vector<Replacement> changes;
+  changes.reserve(order.size());
+  for (const auto& [change, hash, node, seat] : order) changes.push_back({seat, node});
+  return changes;
+}
+
+std::vector<NodeId> Directory::candidates(ShardId shard, std::size_t seat) const {
+  const std::array<Host, keeper_count> seated = keepers(shard);
   std::vector<NodeId> nodes;
-  nodes.reserve(ranked.size());
-  for (const auto& entry : ranked) nodes.push_back(std::get<NodeId>(entry));
+  const auto rank = [&](const Host& host) { return Move{crowding_in(seat, host, seated), seat}; };
+  for (const Replacement& change : ranked(shard, rank)) nodes.push_back(change.by);
   return nodes;
+}
+
+std::vector<Replacement> Directory::spreadings(ShardId shard) const {
+  const std::array<Host, keeper_count> seated = keepers(shard);
+  if (crowding(seated) <= least_crowding_) return {};
+  // The latest to come goes first, so that a host that is back gets its own seat again.
+  const Seats& seats = view(shard).seats;
+  std::vector<Move> leavers;
+  for (std::size_t seat = keeper_count; seat-- > 0;) {
+    if (seats[seat].node != view(shard).steward.node)
+      leavers.push_back({crowding_in(seat, seated[seat], seated), seat});
+  }
+  std::ranges::stable_sort(leavers, std::greater{}, [&](const Move& move) { return seats[move.seat].since; });
+  return ranked(shard, [&](const Host& host) {
+    std::optional<Move> best;
+    for (const auto& [before, seat] : leavers) {
+      const Crowding change = crowding_in(seat, host, seated) - before;
+      if (change < (best ? best->change : Crowding{})) best = {change, seat};
+    }
+    return best;
+  });
 }
 
 }  // namespace fdsm

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/context.h"
+#include "keeping/crowding.h"
 
 namespace fdsm {
 
@@ -22,21 +23,40 @@ namespace fdsm {
 /// Where each shard starts out. Part of the stored format, and so are the founders' domains.
 [[nodiscard]] std::vector<Seats> first_seats(std::span<const Host> founders, std::size_t shards);
 
+struct Replacement {
+  std::size_t seat = 0;
+  NodeId by{};
+};
+
 class Directory {
  public:
   explicit Directory(const Context& context);
 
   /// The newest view heard of. Until there is one, generation zero with the shard's first keepers.
   [[nodiscard]] const View& view(ShardId shard) const { return views_[raw(shard)]; }
+  [[nodiscard]] std::array<Host, keeper_count> keepers(ShardId shard) const;
   /// Keeps the view if it is news, and tells the followers.
   void learn(ShardId shard, const View& view);
   void follow(std::function<void(ShardId)> follower) { followers_.push_back(std::move(follower)); }
 
-  /// Hosts that could take that seat, best first: in the least used domain, then by rendezvous hash.
+  /// The host list has changed.
+  void follow_hosts();
+  /// The digest of the host list.
+  [[nodiscard]] std::uint32_t host_list() const { return host_list_; }
+
+  /// Hosts that could take that seat, best first: the least crowded, then by rendezvous hash.
   [[nodiscard]] std::vector<NodeId> candidates(ShardId shard, std::size_t seat) const;
+  /// Changes that would put its keepers further apart, best first. None moves the steward, which makes them.
+  [[nodiscard]] std::vector<Replacement> spreadings(ShardId shard) const;
 
  private:
+  /// The hosts that could take a seat, in the order of their `rank`, less those that have none.
+  template <class Rank>
+  [[nodiscard]] std::vector<Replacement> ranked(ShardId shard, Rank rank) const;
+
   const Context& context_;
+  Crowding least_crowding_;
+  std::uint32_t host_list_ = 0;
   std::vector<View> views_;
   std::vector<std::function<void(ShardId)>> followers_;
 };

@@ -94,6 +94,8 @@ class Keeper {
   [[nodiscard]] bool refilling(ShardId shard) const;
   /// It counts, and the newest generation is open.
   [[nodiscard]] bool serving(ShardId shard) const;
+  /// Its disk is not known to have lost anything of the shard.
+  [[nodiscard]] bool intact(const KeptShard& kept) const;
   /// Its tenants take long to recall.
   [[nodiscard]] bool crowded(const KeptShard& kept) const {
     return kept.tenants.size() > context_.settings.crowd;
@@ -136,8 +138,6 @@ class Keeper {
   /// Ends a registration for good if its lease has run out.
   bool over(Peer tenant, Registration& registration);
   void take_seat(ShardId id, KeptShard& kept);
-  /// Its disk is not known to have lost anything of the shard.
-  [[nodiscard]] bool intact(const KeptShard& kept) const;
   void answer_waiting(ShardId id, KeptShard& kept);
   void drain(ShardId id, KeptShard& kept);
   void pass_on_releases(ShardId id, KeptShard& kept, bool last);

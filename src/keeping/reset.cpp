@@ -8,11 +8,12 @@
 
 namespace fdsm {
 
-Reset::Reset(Context& context, Links& links, Directory& directory, ShardId shard, Generation generation,
-             std::optional<Replacement> replacement, bool gathers, Duration rush)
+Reset::Reset(Context& context, Links& links, Directory& directory, Finder& finder, ShardId shard,
+             Generation generation, std::optional<Replacement> replacement, bool gathers, Duration rush)
     : context_(context),
       links_(links),
       directory_(directory),
+      finder_(finder),
       shard_(shard),
       base_(directory.view(shard)),
       view_{generation, context.self, base_.seats},
@@ -159,6 +160,16 @@ std::optional<std::size_t> Reset::newcomer() const {
   return counting == quorum - 1 && awaits_the_absent ? found : std::nullopt;
 }
 
+// Three of them recorded their first replacement, if there was one. That is more than two old copies of a
+// disk can hide, but a keeper that has left may lose its disk at any time, and is not one of the shard's two
+// losses.
+bool Reset::still_its_keepers() {
+  canvassing_ = !std::ranges::all_of(std::span(members_).first(keeper_count), [](const Member& member) {
+    return member.recalled.intact;
+  }) && !finder_.canvass(shard_);
+  return !canvassing_;
+}
+
 void Reset::try_sealing() {
   const auto drained = [](const Member& member) { return member.recalled.drained; };
   // One that answered and then went away will never be drained.
@@ -169,6 +180,7 @@ void Reset::try_sealing() {
     members_[*seat].counts = joint_ = true;
   cold_ = static_cast<std::size_t>(std::ranges::count_if(members_, usable)) < quorum;
   if (!enough(drained)) return;
+  if (cold_ && !still_its_keepers()) return;
   const bool all_heard = std::ranges::all_of(members_, [&](const Member& member) {
     return member.answered() || !links_.can_keep(member.peer.node);
   });

@@ -3,24 +3,19 @@
 
 #include <optional>
 
-#include "keeping/directory.h"
+#include "keeping/finder.h"
 #include "keeping/mending.h"
 #include "keeping/shelf.h"
 
 namespace fdsm {
-
-struct Replacement {
-  std::size_t seat = 0;
-  NodeId by{};
-};
 
 class Reset {
  public:
   enum class Phase : std::uint8_t { recalling, sealing, mending, accepting, open, abandoned };
 
   /// Copying in the background begins once the shard has been open for `rush`.
-  Reset(Context& context, Links& links, Directory& directory, ShardId shard, Generation generation,
-        std::optional<Replacement> replacement, bool gathers, Duration rush);
+  Reset(Context& context, Links& links, Directory& directory, Finder& finder, ShardId shard,
+        Generation generation, std::optional<Replacement> replacement, bool gathers, Duration rush);
 
   void on(Peer from, const msg::Recalled& recalled);
   void on(Peer from, msg::Sealed sealed);
@@ -38,6 +33,8 @@ class Reset {
   [[nodiscard]] bool moved_a_seat() const { return outgoing_.has_value(); }
   /// Open, and every version is on three keepers.
   [[nodiscard]] bool mended() const { return phase_ == Phase::open && (!mending_ || mending_->done()); }
+  /// It cannot go on until more hosts have said that the shard has not moved.
+  [[nodiscard]] bool canvasses() const { return phase_ == Phase::recalling && canvassing_; }
   /// Keepers that have confirmed that they count in this generation.
   [[nodiscard]] std::vector<Peer> caught_up() const;
   /// That seat's keeper was there when the versions were counted.
@@ -69,6 +66,8 @@ class Reset {
   [[nodiscard]] bool waited_for_stragglers();
   /// The seat of a keeper whose replacement may or may not have opened, if it would complete a quorum.
   [[nodiscard]] std::optional<std::size_t> newcomer() const;
+  /// In a cold start: these are the shard's keepers, and not a set that was replaced long ago.
+  [[nodiscard]] bool still_its_keepers();
   void try_sealing();
   void end_lost_attempts();
   [[nodiscard]] bool complete(std::span<const msg::Sealed* const> reports,
@@ -89,6 +88,7 @@ class Reset {
   Context& context_;
   Links& links_;
   Directory& directory_;
+  Finder& finder_;
   const ShardId shard_;
   const View base_;
   View view_;
@@ -100,6 +100,7 @@ class Reset {
   std::vector<Member> members_;  ///< By seat, and until sealing the replacement after them.
   Phase phase_ = Phase::recalling;
   bool cold_ = false;
+  bool canvassing_ = false;
   Peer vouched_;           ///< The newcomer, once the keeper whose seat it took has promised too.
   bool joint_ = false;     ///< The quorum rests on that.
   bool refilled_ = false;  ///< Every version that any keeper had is on three.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t concurrent_resets = 256;
 constexpr std::size_t concurrent_mendings = 4;
+constexpr std::size_t pages_spread_at_once = 4095;
 // A few hosts with a huge block keep far more, and look at them in rotation.
 constexpr std::size_t shards_a_tick = 2048;
 
@@ -33,8 +34,8 @@ Duration replace_after(const Context& context, ShardId shard) {
 
 }  // namespace
 
-Steward::Steward(Context& context, Links& links, Directory& directory, Keeper& keeper)
-    : context_(context), links_(links), directory_(directory), keeper_(keeper) {
+Steward::Steward(Context& context, Links& links, Directory& directory, Finder& finder, Keeper& keeper)
+    : context_(context), links_(links), directory_(directory), finder_(finder), keeper_(keeper) {
   keeper.on_first_writer([this](ShardId shard) {
     if (directory_.view(shard).steward != context_.self) return;
     watches_[shard].seating_until = context_.now + context_.timing.reply;
@@ -112,7 +113,8 @@ Steward::Need Steward::need(ShardId shard, const KeptShard& kept, const Watch& w
 void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
   const Time now = context_.now;
   const View& view = directory_.view(shard);
-  if (!seat_of(view.seats, context_.self.node)) return;
+  if (!seat_of(view.seats, context_.self.node)) return ask_for_leave(shard, kept, watch);
+  if (!view.opened) finder_.seek(shard, !keeper_.intact(kept));
   std::size_t able = 0;
   for (const Seat& seat : view.seats) {
     links_.keep_in_touch(seat.node);
@@ -128,6 +130,7 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
   if (certain) watch.due_since = std::min(watch.due_since, now);
   if (need == Need::none && able == keeper_count && now < watch.seating_until)
     consider_seating(shard, kept, watch);
+  if (need == Need::none && able == keeper_count) consider_spreading(shard, kept, watch);
 
   if (need == Need::suspected && links_.silent(view.steward) && !links_.superseded(view.steward))
     kept.steward_unreachable = true;
@@ -180,6 +183,62 @@ void Steward::consider_seating(ShardId shard, const KeptShard& kept, Watch& watc
   watch.seating = true;
 }
 
+void Steward::consider_spreading(ShardId shard, const KeptShard& kept, Watch& watch) {
+  const Time now = context_.now;
+  const Duration lease = context_.settings.lease;
+  const View& view = directory_.view(shard);
+  const bool whole = watch.reset && watch.reset->generation() == view.generation && watch.reset->mended() &&
+                     watch.reset->caught_up().size() == keeper_count && keeper_.serving(shard);
+  // The shard stands still while the leaver's pages are copied, and its tenants need time between two moves.
+  const std::size_t at_once =
+      kept.shelf.empty() ? concurrent_resets : 1 + pages_spread_at_once / context_.layout.shard_pages();
+  if (!whole || now < watch.spread_at || watch.due_since != never || running_.size() >= at_once ||
+      (kept.tenants.size() > 1 && now - watch.view_since < lease)) {
+    return;
+  }
+  const std::vector<Replacement> changes = directory_.spreadings(shard);
+  const std::optional<Replacement> change = first_at_hand(changes);
+  watch.spread_at = now + (change ? 8 * lease : context_.timing.reply);  // Until it is seen to have moved.
+  if (!change) return;
+  ++context_.counters.keepers_spread;
+  start(shard, kept, watch, change);
+  watch.seating = true;
+}
+
+// Whole racks may be down for weeks, so it calls only the best two, and now and then one of the rest.
+std::optional<Replacement> Steward::first_at_hand(std::span<const Replacement> changes) {
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    const NodeId node = changes[index].by;
+    const bool called = index < 2;
+    if (called) links_.keep_in_touch(node);
+    if (links_.can_keep(node) && links_.answered_since(node, context_.now - context_.settings.lease))
+      return changes[index];
+    if (called && links_.away_for(node) < context_.timing.interest)
+      return std::nullopt;  // It may yet answer.
+  }
+  if (!changes.empty() && context_.now - probed_at_ > context_.timing.reply) {
+    probed_at_ = context_.now;
+    links_.keep_in_touch(changes[context_.random() % changes.size()].by);
+  }
+  return std::nullopt;
+}
+
+// Its old record would otherwise stay for ever, and so would its pages.
+void Steward::ask_for_leave(ShardId shard, const KeptShard& kept, Watch& watch) {
+  const View& view = directory_.view(shard);
+  const View& recorded = kept.shelf.recorded();
+  const bool outdated = recorded.generation == Generation{} || seat_of(recorded.seats, context_.self.node) ||
+                        !kept.shelf.empty();
+  if (!outdated || recorded.generation >= view.generation || kept.promised > view.generation ||
+      context_.now - std::max(watch.view_since, watch.complained_at) < 3 * context_.settings.lease) {
+    return;
+  }
+  watch.complained_at = context_.now;
+  // The steward knows when every page has its copies. If it is gone, another keeper names its successor.
+  for (const NodeId node : {view.steward.node, view.seats[context_.random() % keeper_count].node})
+    links_.post(node, msg::Inquire{shard, {}});
+}
+
 void Steward::start(ShardId shard, const KeptShard& kept, Watch& watch, std::optional<Replacement> change) {
   const View& view = directory_.view(shard);
   const Generation highest = std::max({view.generation, kept.promised, watch.highest_refusal});
@@ -188,7 +247,7 @@ void Steward::start(ShardId shard, const KeptShard& kept, Watch& watch, std::opt
   // those up, they would never be made.
   const Duration lease = context_.settings.lease;
   const Duration rush = crowded && context_.now - watch.view_since > 3 * lease ? lease : Duration{};
-  watch.reset = std::make_unique<Reset>(context_, links_, directory_, shard,
+  watch.reset = std::make_unique<Reset>(context_, links_, directory_, finder_, shard,
                                         generation_after(highest, context_.self), change, crowded, rush);
   watch.seating = false;
   running_.insert(shard);
@@ -241,6 +300,7 @@ void Steward::drive(ShardId shard, Watch& watch) {
                        mending_.contains(shard) ? concurrent_mendings / mending_.size() : 0);
   if (!opened && watch.reset->phase() == Reset::Phase::open && watch.reset->moved_a_seat()) {
     unannounced_.insert(shard);
+    watch.spread_at = Time{};
     // Ranks fill their shards all at once, and each announcement costs a packet for every host.
     announce_at_ =
         std::min(announce_at_, context_.now + (watch.seating ? 2 * context_.settings.lease : Duration{}));
@@ -314,10 +374,12 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
     kept->waiting.insert(from.node);
     // Going by seats that have long been replaced, the sender could take the shard for lost.
     if (std::ranges::any_of(context_.hosts, &Host::lost)) links_.post(from.node, msg::Opened{shard, view});
+    if (const Reset* reset = reset_of(shard); reset != nullptr && reset->canvasses())
+      links_.post(from.node, msg::Awaiting{shard, finder_.unanswered(shard)});
     return;
   }
 
-  msg::Standing standing{.shard = shard, .view = view, .edition = edition_of(context_.hosts)};
+  msg::Standing standing{.shard = shard, .view = view, .host_list = directory_.host_list()};
   const Reset* reset = reset_of(shard);
   if (reset != nullptr && reset->generation() == view.generation) {
     standing.mended =

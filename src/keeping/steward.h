@@ -8,7 +8,7 @@ namespace fdsm {
 
 class Steward {
  public:
-  Steward(Context& context, Links& links, Directory& directory, Keeper& keeper);
+  Steward(Context& context, Links& links, Directory& directory, Finder& finder, Keeper& keeper);
 
   void on(Peer from, const msg::Complain& complaint);
   void on(Peer from, const msg::Inquire& inquiry);
@@ -35,7 +35,8 @@ class Steward {
     Time complained_at{};
     Time seating_until{};          ///< A first writer has come, and may be seated until then.
     std::uint32_t seated_for = 0;  ///< The last attempt for which that was tried.
-    bool seating = false;          ///< That is what `reset` is for.
+    bool seating = false;          ///< `reset` only moves a seat to a better place.
+    Time spread_at{};              ///< When to look for such a place again.
     Generation highest_refusal{};
     Time rival_heard_at{};         ///< By the keepers that refused.
     std::unique_ptr<Reset> reset;  ///< Stays while its generation is open.
@@ -46,6 +47,11 @@ class Steward {
   [[nodiscard]] std::optional<Replacement> replacement(ShardId shard, Duration early);
   void consider(ShardId shard, KeptShard& kept, Watch& watch);
   void consider_seating(ShardId shard, const KeptShard& kept, Watch& watch);
+  void consider_spreading(ShardId shard, const KeptShard& kept, Watch& watch);
+  /// The best of them whose host is known to work.
+  [[nodiscard]] std::optional<Replacement> first_at_hand(std::span<const Replacement> changes);
+  /// For a keeper that has lost its seat, and has not been told that it may drop its pages.
+  void ask_for_leave(ShardId shard, const KeptShard& kept, Watch& watch);
   void start(ShardId shard, const KeptShard& kept, Watch& watch, std::optional<Replacement> change);
   [[nodiscard]] bool my_turn(ShardId shard, const KeptShard& kept, const Watch& watch) const;
   void drive(ShardId shard, Watch& watch);
@@ -56,6 +62,7 @@ class Steward {
   Context& context_;
   Links& links_;
   Directory& directory_;
+  Finder& finder_;
   Keeper& keeper_;
   std::map<ShardId, Watch> watches_;
   boost::container::flat_set<ShardId> noticed_;
@@ -64,6 +71,7 @@ class Steward {
   boost::container::flat_set<ShardId> mending_;  ///< Open shards whose turn it is to copy.
   boost::container::flat_set<ShardId> unannounced_;
   Time announce_at_ = never;
+  Time probed_at_{};
 };
 
 }  // namespace fdsm

@@ -43,10 +43,11 @@ msg::Register request_of(ShardId shard, const Tenancy& tenancy) {
 
 using State = Tenancy::State;
 
-Tenancies::Tenancies(Context& context, Links& links, Directory& directory)
+Tenancies::Tenancies(Context& context, Links& links, Directory& directory, Finder& finder)
     : context_(context),
       links_(links),
       directory_(directory),
+      finder_(finder),
       tenancies_(context.layout.shards()),
       calm_until_(context.layout.shards()) {
   directory.follow([this](ShardId shard) { follow_view(shard); });
@@ -150,21 +151,16 @@ bool Tenancies::supported(const Tenancy& tenancy, std::size_t seat) const {
 void Tenancies::ask(ShardId shard, Tenancy& tenancy, bool everyone) {
   tenancy.asked_at = context_.now;
   const msg::Register request = request_of(shard, tenancy);
-  std::size_t reachable = 0;
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     const NodeId keeper = tenancy.view.seats[seat].node;
     const Tenancy::Support& support = tenancy.support[seat];
     links_.keep_in_touch(keeper);
     const bool silent = links_.silent(links_.peer(keeper));
-    reachable += silent ? 0 : 1;
     const bool done = supported(tenancy, seat) && support.writer == tenancy.wants_to_write &&
                       support.attempt == tenancy.wanted_attempt;
     if (!done && (everyone || !silent)) links_.post(keeper, request);
   }
-  // Its keepers may have been replaced while this node was away. Any node can say.
-  if (reachable < quorum) {
-    links_.post(static_cast<NodeId>(context_.random() % context_.hosts.size()), request);
-  }
+  finder_.seek(shard);
 }
 
 void Tenancies::on(Peer from, const msg::Registered& registered) {

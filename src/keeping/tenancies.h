@@ -5,7 +5,7 @@
 #include <boost/container/flat_set.hpp>
 #include <map>
 
-#include "keeping/directory.h"
+#include "keeping/finder.h"
 #include "keeping/seating.h"
 #include "link/links.h"
 
@@ -68,7 +68,7 @@ class Occupant {
 
 class Tenancies {
  public:
-  Tenancies(Context& context, Links& links, Directory& directory);
+  Tenancies(Context& context, Links& links, Directory& directory, Finder& finder);
   void add(Occupant& occupant) { occupants_.push_back(&occupant); }
 
   /// The tenancy, if it is active with those rights. Otherwise registers, and resumes the occupants later.
@@ -114,6 +114,7 @@ class Tenancies {
   Context& context_;
   Links& links_;
   Directory& directory_;
+  Finder& finder_;
   SeatSeeker seat_seeker_{context_, directory_};
   std::vector<Occupant*> occupants_;
   std::vector<std::unique_ptr<Tenancy>> tenancies_;

@@ -93,6 +93,14 @@ TEST(Keepers, AWriteWaitsWhileAllTheirDisksAreFullAndEndsOnceThereIsRoom) {
   EXPECT_EQ(story.read(story.keepers()[0]), 7U);
 }
 
+TEST(Keepers, ASurveyNamesThemAllWhenAllTheirDisksAreFull) {
+  Story story{5};
+  for (Machine& machine : story.cluster().machines()) machine.disk().fill();
+  ASSERT_FALSE(story.write(NodeId{0}, 7));
+  story.wait(2s);
+  EXPECT_EQ(story.survey(NodeId{0}).value_or(Health{}).missing.size(), keeper_count);
+}
+
 TEST(Keepers, ASlowDiskIsSparedEvenIfItIsTheOnlyOneOnItsMachine) {
   for (std::size_t slow = 0; slow < keeper_count; ++slow) {
     SCOPED_TRACE(slow);

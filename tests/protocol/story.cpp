@@ -17,6 +17,16 @@ Story::Story(std::size_t hosts, std::uint64_t seed, std::uint64_t shards, std::s
                 .resident_limit = resident_limit,
                 .tuning = tuning},
                domain_size) {
+  boot();
+}
+
+Story::Story(const std::vector<Host>& founders, std::uint64_t seed, std::uint64_t shards)
+    : world_(seed, std::getenv("FDSM_TRACE") != nullptr),
+      cluster_(world_, {.block_pages = 16 * shards, .founders = founders.size(), .lease = lease}, founders) {
+  boot();
+}
+
+void Story::boot() {
   // No job ever runs here, so every node may be told what it would read in the job record.
   cluster_.on_start = [](Machine& machine) { machine.input().raise_era(JobRecord{}.era()); };
   for (Machine& machine : cluster_.machines()) machine.start();
@@ -126,6 +136,12 @@ std::optional<NodeId> Story::owner_according_to(NodeId node) {
   const std::optional<Answer> answer = finish(begin(attach(node).call(call::Where{word.page})));
   if (!answer || answer->outcome != Outcome::ok) return std::nullopt;
   return std::get<Whereabouts>(answer->report).owner;
+}
+
+std::optional<Health> Story::survey(NodeId asking) {
+  const std::optional<Answer> answer = finish(begin(attach(asking).call(call::Survey{})));
+  if (!answer || answer->outcome != Outcome::ok) return std::nullopt;
+  return std::get<Health>(answer->report);
 }
 
 void Story::lose(std::function<bool(NodeId, NodeId, const Batch&)> matches) {

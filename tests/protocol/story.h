@@ -36,6 +36,8 @@ class Story {
   explicit Story(std::size_t hosts, std::uint64_t seed = 1, std::uint64_t shards = 1,
                  std::size_t domain_size = 1, std::uint64_t resident_limit = Settings{}.resident_limit,
                  Tuning tuning = {});
+  /// The same, with the founders in those places.
+  Story(const std::vector<Host>& founders, std::uint64_t seed, std::uint64_t shards);
   ~Story();
 
   [[nodiscard]] Cluster& cluster() { return cluster_; }
@@ -90,9 +92,12 @@ class Story {
   void destroy(NodeId node);
   /// Stops the node and its programs.
   void pause(NodeId node);
+  std::optional<Health> survey(NodeId asking);
   bool becomes_whole(NodeId asking) { return cluster_.becomes_whole(asking, 60s); }
 
  private:
+  void boot();
+
   World world_;
   Cluster cluster_;
 };

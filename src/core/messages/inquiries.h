@@ -17,9 +17,34 @@ struct Inquire {
 struct Standing {
   ShardId shard{};
   View view;
-  bool mended = false;        ///< Only the steward says so.
-  std::vector<Peer> present;  ///< The keepers that it believes healthy.
-  std::uint32_t edition = 0;  ///< Of its host list.
+  bool mended = false;          ///< Only the steward says so.
+  std::vector<Peer> present;    ///< The keepers that it believes healthy.
+  std::uint32_t host_list = 0;  ///< The digest of its own.
+};
+
+/// From a steward whose reset cannot go on until those hosts say whether the shard has moved.
+struct Awaiting {
+  ShardId shard{};
+  std::vector<NodeId> hosts;
+};
+
+/// Do you know of keepers of these shards that took their seats after those generations?
+struct Seek {
+  struct Shard {
+    ShardId shard{};
+    Generation seating{};
+  };
+  Time asked_at{};
+  std::vector<Shard> shards;
+};
+
+struct Found {
+  struct Shard {
+    ShardId shard{};
+    View view;
+  };
+  Time asked_at{};
+  std::vector<Shard> views;
 };
 
 /// To the steward. See call::Stocktake.
@@ -49,6 +74,7 @@ struct Recollected {
   std::vector<VersionRun> versions;
 };
 
-using Inquiries = boost::mp11::mp_list<Inquire, Standing, Stocktake, Stock, Recollect, Recollected>;
+using Inquiries =
+    boost::mp11::mp_list<Inquire, Standing, Awaiting, Seek, Found, Stocktake, Stock, Recollect, Recollected>;
 
 }  // namespace fdsm::msg

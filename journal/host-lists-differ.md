@@ -1,0 +1,13 @@
+# `status` said healthy while hosts went by different lists
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** Two `cluster add` commands reached the hosts in different orders, so node 6 was one machine for some and another for the rest.
+
+**Cause.** Lists were compared by their number of entries and marks.
+
+**Fix.** They are compared by a digest of every address, port, domain and mark.
+
+**Test.** `Finding.ASurveySaysThatHostListsOfOneLengthDiffer`.
+
+**Cost.** None.

@@ -1,0 +1,137 @@
+#include "keeping/finder.h"
+
+namespace fdsm {
+namespace {
+
+constexpr std::size_t spare_keepers = keeper_count - quorum;
+constexpr std::size_t few_hosts = 4;
+/// Only its keepers answer for each shard of a longer question, or hundreds of hosts would each list them
+/// all.
+constexpr std::size_t longest_open_question = 64;
+
+Generation seating_of(const View& view) { return std::ranges::max(view.seats, {}, &Seat::since).since; }
+
+}  // namespace
+
+Finder::Finder(Context& context, Links& links, Directory& directory)
+    : context_(context), links_(links), directory_(directory) {
+  directory.follow([this](ShardId shard) {
+    const auto search = searches_.find(shard);
+    const View& view = directory_.view(shard);
+    if (search != searches_.end() && (view.opened || search->second.seating != seating_of(view)))
+      searches_.erase(search);
+  });
+}
+
+Finder::Search& Finder::search(ShardId shard, Reach reach) {
+  const Search fresh{.began = context_.now, .seating = seating_of(directory_.view(shard))};
+  Search& search = searches_.try_emplace(shard, fresh).first->second;
+  search.wanted_at = context_.now;
+  search.reach = std::max(search.reach, reach);
+  return search;
+}
+
+bool Finder::deserted(const View& view) const {
+  const auto gone = [&](const Seat& seat) {
+    return context_.host(seat.node).retired || context_.host(seat.node).lost;
+  };
+  return static_cast<std::size_t>(std::ranges::count_if(view.seats, gone)) > spare_keepers;
+}
+
+void Finder::seek(ShardId shard, bool forgetful) {
+  const View& view = directory_.view(shard);
+  const auto silent = [&](const Seat& seat) { return links_.silent(links_.peer(seat.node)); };
+  const bool unreachable =
+      static_cast<std::size_t>(std::ranges::count_if(view.seats, silent)) > spare_keepers;
+  if (view.opened && !unreachable) return;
+  if (deserted(view)) {
+    if (std::exchange(search(shard, Reach::one).reach, Reach::all) != Reach::all) seek_deserted_ = true;
+    return;
+  }
+  Search& found = search(shard, unreachable ? Reach::few : Reach::one);
+  if (forgetful && context_.now - found.began > context_.timing.silence) search(shard, Reach::few);
+}
+
+bool Finder::canvass(ShardId shard) {
+  search(shard, Reach::all);
+  return unanswered(shard).size() <= spare_keepers;
+}
+
+bool Finder::answered_since(NodeId node, Time time) const {
+  const auto answer = answered_.find(node);
+  return node == context_.self.node || (answer != answered_.end() && answer->second >= time);
+}
+
+std::vector<NodeId> Finder::unanswered(ShardId shard) const {
+  const auto search = searches_.find(shard);
+  const Time since = search == searches_.end() ? never : search->second.canvassed_since;
+  std::vector<NodeId> nodes;
+  for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
+    const auto node = static_cast<NodeId>(index);
+    if (!context_.host(node).retired && !context_.host(node).lost && !answered_since(node, since))
+      nodes.push_back(node);
+  }
+  return nodes;
+}
+
+void Finder::tick() {
+  const Time now = context_.now;
+  std::erase_if(searches_, [&](const auto& entry) {
+    return now - entry.second.wanted_at > 2 * context_.settings.lease + context_.grace;
+  });
+  // One question to every host finds them all.
+  if (std::exchange(seek_deserted_, false)) {
+    for (std::uint32_t index = 0; index < context_.layout.shards(); ++index) {
+      const View& view = directory_.view(ShardId{index});
+      if (!view.opened && deserted(view)) search(ShardId{index}, Reach::all);
+    }
+  }
+
+  msg::Seek question{now};
+  bool hurry = false;
+  Time newest_canvass{};
+  for (auto& [shard, search] : searches_) {
+    // Keepers that have just started take a moment to open their shards.
+    if (search.reach == Reach::one && now - search.began < context_.settings.lease + context_.grace) continue;
+    question.shards.push_back({shard, search.seating});
+    hurry = hurry || search.reach != Reach::one;
+    if (search.reach != Reach::all) continue;
+    search.canvassed_since = std::min(search.canvassed_since, now);
+    newest_canvass = std::max(newest_canvass, search.canvassed_since);
+  }
+  if (question.shards.empty()) return;
+
+  if (newest_canvass == now ||
+      (newest_canvass != Time{} && now - canvassed_at_ >= context_.timing.resend + context_.grace)) {
+    canvassed_at_ = now;
+    for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
+      const auto node = static_cast<NodeId>(index);
+      if (!context_.host(node).lost && !answered_since(node, newest_canvass)) links_.post(node, question);
+    }
+  }
+  if (now - sampled_at_ < (hurry ? context_.timing.reply : context_.settings.lease) + context_.grace) return;
+  sampled_at_ = now;
+  for (std::size_t count = 0; count < (hurry ? few_hosts : 1); ++count)
+    links_.post(static_cast<NodeId>(context_.random() % context_.hosts.size()), question);
+}
+
+void Finder::on(Peer from, const msg::Seek& seek) {
+  msg::Found found{seek.asked_at};
+  for (const auto& [shard, seating] : seek.shards) {
+    if (raw(shard) >= context_.layout.shards()) continue;
+    const View& view = directory_.view(shard);
+    if (seating_of(view) > seating &&
+        (seek.shards.size() <= longest_open_question || seat_of(view.seats, context_.self.node)))
+      found.views.push_back({shard, view});
+  }
+  links_.post(from.node, std::move(found));
+}
+
+void Finder::on(Peer from, const msg::Found& found) {
+  if (found.asked_at <= context_.now) answered_[from.node] = std::max(answered_[from.node], found.asked_at);
+  for (const auto& [shard, view] : found.views) {
+    if (raw(shard) < context_.layout.shards()) directory_.learn(shard, view);
+  }
+}
+
+}  // namespace fdsm

@@ -1,0 +1,54 @@
+// Asks other hosts where a shard is kept now. Only keepers store views, so a node that has restarted or been
+// away may know only of keepers that were replaced long ago.
+#pragma once
+
+#include <map>
+
+#include "keeping/directory.h"
+#include "link/links.h"
+
+namespace fdsm {
+
+class Finder {
+ public:
+  Finder(Context& context, Links& links, Directory& directory);
+
+  /// Call it with each question to that shard's keepers. It asks others too if those may have been replaced,
+  /// and more of them if this node is `forgetful`: a first keeper that may have lost its record.
+  void seek(ShardId shard, bool forgetful = false);
+  /// Asks every host, for as long as it is called. True once all but two have answered and know of no later
+  /// keepers: of those, at least three would know.
+  [[nodiscard]] bool canvass(ShardId shard);
+  /// The hosts whose answers that canvass lacks.
+  [[nodiscard]] std::vector<NodeId> unanswered(ShardId shard) const;
+
+  void on(Peer from, const msg::Seek& seek);
+  void on(Peer from, const msg::Found& found);
+  void tick();
+
+ private:
+  enum class Reach : std::uint8_t { one, few, all };
+
+  struct Search {
+    Time began{};
+    Time wanted_at{};
+    Generation seating{};
+    Reach reach = Reach::one;
+    Time canvassed_since = never;
+  };
+
+  Search& search(ShardId shard, Reach reach);
+  [[nodiscard]] bool deserted(const View& view) const;
+  [[nodiscard]] bool answered_since(NodeId node, Time time) const;
+
+  Context& context_;
+  Links& links_;
+  Directory& directory_;
+  std::map<ShardId, Search> searches_;
+  std::map<NodeId, Time> answered_;  ///< When the last question that each has answered was asked.
+  bool seek_deserted_ = false;
+  Time sampled_at_{};
+  Time canvassed_at_{};
+};
+
+}  // namespace fdsm

@@ -1,0 +1,150 @@
+// Shards that have left their first keepers, and nodes that do not know.
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+void restart(Story& story, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) story.host(node).crash();
+  for (const NodeId node : nodes) story.host(node).start();
+}
+
+std::vector<NodeId> running(Story& story) {
+  std::vector<NodeId> nodes;
+  for (const Machine& machine : story.cluster().machines()) {
+    if (machine.up()) nodes.push_back(machine.id());
+  }
+  return nodes;
+}
+
+/// They fail one by one, and each is replaced before the next.
+void replace_while_away(Story& story, std::span<const NodeId> keepers, NodeId asking) {
+  for (const NodeId keeper : keepers) {
+    story.host(keeper).crash();
+    ASSERT_TRUE(story.becomes_whole(asking));
+  }
+}
+
+TEST(Finding, AShardWhoseFirstKeepersWereAllRetiredIsFoundAtOnceAfterAPowerCut) {
+  for (const bool back_empty : {false, true}) {
+    SCOPED_TRACE(back_empty);
+    Story story{60};
+    const std::vector<NodeId> first = story.keepers();
+    ASSERT_TRUE(story.write(first[0], 7));
+    for (const NodeId keeper : first) story.cluster().retire(keeper);
+    story.wait(Story::lease);
+    ASSERT_TRUE(story.becomes_whole(first[0]));
+    for (const NodeId keeper : first) story.destroy(keeper);
+    restart(story, running(story));
+    for (const NodeId keeper : back_empty ? first : std::vector<NodeId>{}) story.host(keeper).start();
+    story.wait(3 * Story::lease);
+    const std::vector<NodeId> readers = story.bystanders();
+    for (const NodeId reader : std::span{readers}.last(10)) EXPECT_EQ(story.read(reader, 500ms), 7U);
+  }
+}
+
+TEST(Finding, AShardWhoseFirstKeepersAllCameBackEmptyIsFoundAfterAPowerCut) {
+  Story story{20};
+  const std::vector<NodeId> first = story.keepers();
+  const NodeId client = story.bystanders()[0];
+  ASSERT_TRUE(story.write(client, 7));
+  replace_while_away(story, first, client);
+  for (const NodeId keeper : first) story.host(keeper).disk().wipe();
+  restart(story, running(story));
+  for (const NodeId keeper : first) story.host(keeper).start();
+  EXPECT_EQ(story.read(story.bystanders().back(), 10s), 7U);
+}
+
+TEST(Finding, ANodeThatHasRestartedDoesNotCallAShardLostForItsFirstKeepers) {
+  Story story{30};
+  const std::vector<NodeId> first = story.keepers();
+  const NodeId client = story.bystanders()[0];
+  replace_while_away(story, first, client);
+  for (const NodeId keeper : first) story.cluster().declare_lost(keeper);
+  const NodeId stranger = story.bystanders().back();
+  const std::vector<NodeId> keepers = story.keepers();
+
+  // While nobody knows where it went, it is not known to be lost either, and those who might know are named.
+  for (const NodeId keeper : keepers) story.host(keeper).crash();
+  restart(story, running(story));
+  const Health unknown = story.survey(stranger).value_or(Health{});
+  EXPECT_TRUE(unknown.lost.empty());
+  EXPECT_EQ(std::ranges::count(unknown.missing, keepers[0]), 1);
+
+  for (const NodeId keeper : keepers) story.host(keeper).start();
+  ASSERT_TRUE(story.becomes_whole(keepers[0]));
+  restart(story, {stranger});
+  const Health health = story.survey(stranger).value_or(Health{});
+  EXPECT_TRUE(health.lost.empty());
+  EXPECT_EQ(health.serving, 1U);
+}
+
+TEST(Finding, AShardThatHasLostThreeKeepersIsCalledLostAlsoAfterAPowerCut) {
+  Story story{30};
+  const std::vector<NodeId> keepers = story.keepers();
+  for (const NodeId keeper : std::span{keepers}.first(3)) {
+    story.destroy(keeper);
+    story.cluster().declare_lost(keeper);
+  }
+  story.wait(Story::lease);
+  const NodeId stranger = story.bystanders().back();
+  EXPECT_EQ(story.survey(stranger).value_or(Health{}).lost.size(), 1U);
+  restart(story, running(story));
+  EXPECT_EQ(story.survey(stranger).value_or(Health{}).lost.size(), 1U);
+}
+
+// Of the five that were replaced, two never heard of it, two have new disks, and one has an old copy of its
+// own.
+TEST(Finding, KeepersThatWereReplacedLongAgoWaitForTheirSuccessors) {
+  Story story{12};
+  const std::vector<NodeId> first = story.keepers();
+  ASSERT_TRUE(story.write(first[0], 7));
+  story.host(first[1]).crash();
+  story.host(first[2]).crash();
+  ASSERT_TRUE(story.becomes_whole(first[0]));
+  replace_while_away(story, std::span{first}.last(2), first[0]);
+  ASSERT_TRUE(story.write(first[0], 8));
+
+  const std::vector<NodeId> others = running(story);
+  for (const NodeId node : others) story.host(node).crash();
+  story.host(first[0]).disk().roll_back_to_formatting();
+  for (const NodeId keeper : {first[3], first[4]}) story.host(keeper).disk().wipe();
+  for (const NodeId keeper : first) story.host(keeper).start();
+  EXPECT_EQ(story.read(first[1], 20s), std::nullopt);
+  EXPECT_EQ(std::ranges::count(story.survey(first[1]).value_or(Health{}).missing, story.keepers()[1]), 1);
+  for (const NodeId node : others) {
+    if (node != first[0]) story.host(node).start();
+  }
+  EXPECT_EQ(story.read(first[1], 20s), 8U);
+}
+
+TEST(Finding, AKeeperThatWasReplacedWhileAwayStoresThatAndDropsItsPages) {
+  Story story{9};
+  const std::vector<NodeId> first = story.keepers();
+  story.write_only_to({first[0], first[1], first[2]}, 7);
+  story.host(first[1]).crash();
+  ASSERT_TRUE(story.becomes_whole(first[0]));
+  // Only the reset that replaces a keeper tells it so.
+  restart(story, {first[3]});
+  ASSERT_TRUE(story.becomes_whole(first[0]));
+  story.host(first[1]).start();
+  story.wait(10s);
+  story.host(first[1]).crash();
+  const Recovered disk = story.host(first[1]).disk().recover();
+  ASSERT_EQ(disk.shards.size(), 1U);
+  EXPECT_EQ(disk.shards[0].record.view.seats, story.view().seats);
+  EXPECT_TRUE(disk.shards[0].record.versions.empty());
+}
+
+TEST(Finding, ASurveySaysThatHostListsOfOneLengthDiffer) {
+  Story story{5};
+  std::vector<Host> mine = story.cluster().hosts();
+  mine[3].name = 1;
+  const NodeId asking = story.keepers()[1];
+  EXPECT_FALSE(story.survey(asking).value_or(Health{.lists_differ = true}).lists_differ);
+  story.host(asking).input().set_hosts(mine);
+  EXPECT_TRUE(story.survey(asking).value_or(Health{}).lists_differ);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
