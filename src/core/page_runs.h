@@ -53,8 +53,10 @@ class PageRuns {
  private:
   using Run = std::vector<Entry>;
 
-  /// A run that fills up once has none left.
-  static std::size_t spare_room(const Run& run) { return std::clamp<std::size_t>(run.size(), 1, 8); }
+  /// A run that fills up once has none left. One with very many entries grows by an eighth.
+  static std::size_t spare_room(const Run& run) {
+    return std::max(std::clamp<std::size_t>(run.size(), 1, 8), run.size() / 8);
+  }
 
   static std::uint8_t slot_of(PageId page) { return raw(page) % (1U << page_slot_bits); }
 
@@ -62,7 +64,11 @@ class PageRuns {
     return std::ranges::partition_point(run, [&](const Entry& entry) { return entry.slot < slot_of(page); });
   }
   static auto end_of(auto first, auto end, PageId page) {
-    return std::find_if(first, end, [&](const Entry& entry) { return entry.slot != slot_of(page); });
+    const auto own = [&](const Entry& entry) { return entry.slot == slot_of(page); };
+    // Nearly every page has one or two.
+    const auto near = first + std::min<std::ptrdiff_t>(end - first, 4);
+    const auto other = std::find_if_not(first, near, own);
+    return other != near ? other : std::partition_point(near, end, own);
   }
 
   template <class Element>

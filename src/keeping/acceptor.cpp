@@ -129,7 +129,7 @@ void Keeper::on(Peer from, const msg::Seal& seal) {
     store_seal(seal.shard, *kept);
   }
   msg::Sealed sealed{seal.shard, seal.generation};
-  kept->shelf.report(sealed);
+  kept->shelf.report(sealed, context_.era);
   reply_when_durable(from.node, std::move(sealed));
 }
 

@@ -45,8 +45,12 @@ Keeper::Keeper(Context& context, Links& links, Directory& directory, const Recov
       context.learn(era);
     }
   }
-  for (const StoredVersion& stored : recovered.versions) {
-    shard(context.layout.shard_of(stored.page)).shelf.recover(stored);
+  for (auto first = recovered.versions.begin(); first != recovered.versions.end();) {
+    const auto end = std::find_if(first, recovered.versions.end(),
+                                  [&](const StoredVersion& stored) { return stored.page != first->page; });
+    Shelf& shelf = shard(context.layout.shard_of(first->page)).shelf;
+    for (auto stored = end; stored != first;) shelf.recover(*--stored);
+    first = end;
   }
   for (std::uint32_t index = 0; index < context.layout.shards(); ++index) follow_view(ShardId{index});
   directory.follow([this](ShardId id) { follow_view(id); });

@@ -2,15 +2,27 @@
 
 #include <algorithm>
 #include <optional>
+#include <tuple>
+#include <utility>
 
 #include "keeping/retention.h"
 
 namespace fdsm {
+namespace {
+
+/// Of one page's unconfirmed versions in one generation and span.
+constexpr std::size_t most_reported = 4;
+
+auto place_of(auto versions, Version version) {
+  return std::ranges::lower_bound(versions, version, std::greater{}, &Shelf::Kept::version);
+}
+
+}  // namespace
 
 const Shelf::Kept* Shelf::find(PageId page, Version version) const {
   const auto versions = pages_.of(page);
-  const auto kept = std::ranges::find(versions, version, &Kept::version);
-  return kept == versions.end() ? nullptr : &*kept;
+  const auto kept = place_of(versions, version);
+  return kept == versions.end() || kept->version() != version ? nullptr : &*kept;
 }
 
 Version Shelf::newest(PageId page) const {
@@ -22,7 +34,7 @@ Version Shelf::newest(PageId page) const {
 
 Shelf::Kept& Shelf::entry(PageId page, Version version) {
   const auto versions = pages_.of(page);
-  const auto at = std::ranges::find_if(versions, [&](const Kept& kept) { return kept.version() <= version; });
+  const auto at = place_of(versions, version);
   if (at != versions.end() && at->version() == version) return *at;
   const Kept fresh{.generation = version.generation,
                    .serial = version.serial,
@@ -84,9 +96,17 @@ void Shelf::apply(const Record& record) {
   });
 }
 
-void Shelf::report(msg::Sealed& sealed) const {
+// A start brings back versions that were erased, by the million. A reset that has this report never chooses
+// one that it leaves out for a later one. If it takes another keeper's record that lists one, it asks for it.
+void Shelf::report(msg::Sealed& sealed, const Era& era) const {
   sealed.recorded = recorded_;
+  const Retention retention{era};
+  std::tuple<PageId, Generation, std::uint32_t, bool> group;
+  std::size_t place = 0;
   pages_.for_each([&](PageId page, const Kept& kept) {
+    const decltype(group) own{page, kept.generation, retention.span_of(kept.version()), kept.listed};
+    place = std::exchange(group, own) == own ? place + 1 : 1;
+    if (place > most_reported && !kept.confirmed) return;
     if (kept.listed) append(kept.confirmed ? sealed.confirmed : sealed.unconfirmed, page, kept.version());
     if (kept.handle != Handle{}) append(sealed.held, page, kept.version());
   });

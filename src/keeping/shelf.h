@@ -33,6 +33,7 @@ class Shelf {
   [[nodiscard]] bool empty() const { return pages_.empty(); }
 
   void recover(const Record& record);
+  /// Quickest by page, and each page's newest first.
   void recover(const StoredVersion& stored);
 
   /// False if it knew of that version already.
@@ -41,7 +42,8 @@ class Shelf {
   void confirm(PageId page, Version version, const Era& era);
   /// Keeps what the record lists and what was saved after it, and deletes the rest.
   void apply(const Record& record);
-  void report(msg::Sealed& sealed) const;
+  /// Leaves out versions that several later ones make needless in that era.
+  void report(msg::Sealed& sealed, const Era& era = {}) const;
 
  private:
   Kept& entry(PageId page, Version version);

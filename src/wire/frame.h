@@ -9,7 +9,8 @@
 namespace fdsm::wire {
 
 using FrameLength = std::uint32_t;
-inline constexpr std::size_t largest_frame = std::size_t{64} << 20;
+/// The longest messages list one shard's versions. This is room for thousands of each page of the largest.
+inline constexpr std::size_t largest_frame = std::size_t{15} << 28;
 
 /// Appends one frame, whose payload `fill` appends.
 template <class Fill>

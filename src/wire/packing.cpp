@@ -12,13 +12,15 @@ constexpr std::uint16_t packed_mark = 0xffff;
 constexpr std::size_t head_size = sizeof packed_mark + sizeof(FrameLength);
 /// Anything smaller fits one packet as it is.
 constexpr std::size_t least_packed = 1400;
+/// The receiver sets this much aside on the sender's word. Anything longer goes as it is.
+constexpr std::size_t most_packed = std::size_t{64} << 20;
 /// LZ4 skips ahead this fast where it finds no repeats, so that noise costs it little more than a copy.
 constexpr int acceleration = 8;
 
 }  // namespace
 
 void pack(Bytes plain, Buffer& out) {
-  if (plain.size() < least_packed || plain.size() > largest_frame) return out.append(plain);
+  if (plain.size() < least_packed || plain.size() > most_packed) return out.append(plain);
   const auto length = static_cast<FrameLength>(plain.size());
   std::byte* room = out.room(length);
   const int packed = LZ4_compress_fast(reinterpret_cast<const char*>(plain.data()),
@@ -36,7 +38,7 @@ Result<Bytes> unpack(Bytes payload, Buffer& room) {
   FrameLength length = 0;
   std::memcpy(&length, payload.data() + sizeof packed_mark, sizeof length);
   const Bytes packed = payload.subspan(head_size);
-  if (length == 0 || length > largest_frame) return fail("it sent a compressed frame of an impossible size");
+  if (length == 0 || length > most_packed) return fail("it sent a compressed frame of an impossible size");
   std::byte* plain = room.room(length);
   if (LZ4_decompress_safe(reinterpret_cast<const char*>(packed.data()), reinterpret_cast<char*>(plain),
                           static_cast<int>(packed.size()),
