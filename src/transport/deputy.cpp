@@ -106,7 +106,6 @@ Deputy::Deputy(Fd answering, Fd asking, const ClusterConfig& config, const Clust
       lease_(config.lease),
       answering_signet_(std::make_unique<Signet>(key, config.id)),
       asking_signet_(std::make_unique<Signet>(key, config.id)),
-      last_turn_(boot_time()),
       thread_([this] { serve(); }) {}
 
 Deputy::~Deputy() {
@@ -130,6 +129,8 @@ void Deputy::serve() {
         datagram.subject != self_) {
       continue;
     }
+    // The node is still reading its log, and the asker would go on waiting for its last start.
+    if (last_turn_.load(std::memory_order_relaxed) == never) continue;
     datagram.kind = node_is_held_up(boot_time()) ? Datagram::Kind::held_up : Datagram::Kind::running;
     answering_signet_->send(answering_.get(), datagram, sender, size);
   }

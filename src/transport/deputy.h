@@ -22,7 +22,7 @@ class Deputy {
                                                              const ClusterKey& key, NodeId self);
   ~Deputy();
 
-  /// The node's thread calls it once a loop.
+  /// The node's thread calls it once a loop. Until it first has, no question is answered.
   void note_turn(Time now) { last_turn_.store(now, std::memory_order_relaxed); }
 
   struct Reply {
@@ -50,7 +50,7 @@ class Deputy {
   Duration lease_;
   std::unique_ptr<Signet> answering_signet_;
   std::unique_ptr<Signet> asking_signet_;
-  std::atomic<Time> last_turn_;
+  std::atomic<Time> last_turn_ = never;
   Time looked_at_{};
   bool runnable_ = false;
   std::atomic<bool> stopping_ = false;

@@ -194,7 +194,9 @@ TEST_P(Transports, WhatAPeerSentBeforeItEndedStillArrives) {
 
 TEST_P(Transports, DeputyVouchesForANodeThatRunsAndTakesNoTurn) {
   Endpoint& asker = start(0);
-  start(1).paused = true;
+  Endpoint& starved = start(1);
+  starved.transport->tend(boot_time());
+  starved.paused = true;
   EXPECT_TRUE(eventually([&] {
     if (!asker.answers.empty() && asker.answers.back().held_up) return true;
     asker.transport->ask_deputy(NodeId{1}, Time{7s});
@@ -204,6 +206,24 @@ TEST_P(Transports, DeputyVouchesForANodeThatRunsAndTakesNoTurn) {
   EXPECT_EQ(asker.answers.back().asked_at, Time{7s});
 }
 
+// A node reads its log before its first turn, and peers who ask then are asking about its last start.
+TEST_P(Transports, DeputyIsSilentUntilItsNodesFirstTurn) {
+  Endpoint& asker = start(0);
+  Endpoint& starting = start(1);
+  starting.paused = true;
+  const Time until = boot_time() + config.lease / 5;
+  EXPECT_TRUE(eventually([&] {
+    asker.transport->ask_deputy(NodeId{1}, boot_time());
+    return boot_time() > until;
+  }));
+  EXPECT_EQ(asker.answers.size(), 0);
+  starting.paused = false;
+  EXPECT_TRUE(eventually([&] {
+    asker.transport->ask_deputy(NodeId{1}, boot_time());
+    return !asker.answers.empty();
+  }));
+}
+
 TEST_P(Transports, DeputyDoesNotVouchForANodeThatIsBlocked) {
   Endpoint& asker = start(0);
   std::promise<void> started;
@@ -211,6 +231,7 @@ TEST_P(Transports, DeputyDoesNotVouchForANodeThatIsBlocked) {
   const std::jthread blocked{[&] {
     Poller poller = Poller::create().value();
     const auto transport = Transport::start(poller, config, key, NodeId{1}, "", {}).value();
+    transport->tend(boot_time());
     started.set_value();
     released.get_future().wait();
   }};
@@ -226,7 +247,7 @@ TEST_P(Transports, DeputyDoesNotVouchForANodeThatIsBlocked) {
 }
 
 TEST_P(Transports, DeputyIgnoresQuestionsWithAnotherKey) {
-  start(0);
+  start(0).transport->tend(boot_time());
   Endpoint& member = start(1);
   key[0] ^= 1;
   Endpoint& stranger = start(2);
@@ -313,6 +334,19 @@ TEST_P(Transports, APeerThatStopsReadingFillsOnlyItsOwnBoundedQueue) {
   slow.paused = false;
   EXPECT_TRUE(eventually([&] { return !a.lost.empty() && a.transport->traffic().backlog_bytes == 0; }));
   expect_delivery(a, 0, slow, 1);
+}
+
+TEST_P(Transports, AReportOfMillionsOfVersionsArrives) {
+  Endpoint& a = start(0);
+  Endpoint& b = start(1);
+  expect_delivery(a, 0, b, 1);
+  constexpr std::size_t versions = 2'200'000;
+  Batch batch = batch_from(0, 5);
+  batch.casual.emplace_back(msg::Sealed{.held = std::vector<VersionRun>(versions, {.pages = 1})});
+  a.transport->send(NodeId{1}, std::move(batch));
+  ASSERT_EQ(a.transport->counters().batches_dropped, 0);
+  ASSERT_TRUE(eventually([&] { return b.received.back().first == 5; }));
+  EXPECT_EQ(std::get<msg::Sealed>(b.received.back().casual.front()).held.size(), versions);
 }
 
 TEST_P(Transports, AWrongKeyIsNamedAtBothEnds) {
