@@ -112,11 +112,22 @@ void LockTables::handle(Table& table, Peer from, const msg::LockRequest& request
 bool LockTables::is_dead(const Table& table, ShardId shard, const Tenancy& tenancy,
                          const Holder& holder) const {
   if (holder.ticket == 0) return true;
+  if (holder.reclaimed) return false;
   // A holder goes on under its old lease until it has reclaimed, and that lease is over by now.
-  const bool unclaimed_are_dead = context_.now > tenancy.active_since + context_.lease_with_drift();
-  return !holder.reclaimed &&
-         (unclaimed_are_dead || keeper_.lapsed_before(shard, table.generation, holder.peer) ||
-          links_.outlived(holder.peer));
+  const bool unclaimed_are_dead =
+      context_.now > tenancy.active_since + context_.lease_with_drift() + grace(tenancy, holder);
+  return unclaimed_are_dead || keeper_.lapsed_before(shard, table.generation, holder.peer) ||
+         links_.outlived(holder.peer);
+}
+
+// To reclaim, a holder must first register with the keepers, so any of them can make it late.
+Duration LockTables::grace(const Tenancy& tenancy, const Holder& holder) const {
+  if (links_.superseded(holder.peer)) return {};
+  links_.keep_in_touch(holder.peer.node);  // Or its deputy would not be asked.
+  Duration longest = links_.grace(holder.peer.node);
+  if (links_.silent(holder.peer)) return longest;
+  for (const Seat& seat : tenancy.view.seats) longest = std::max(longest, links_.grace(seat.node));
+  return longest;
 }
 
 // Nobody may ever ask for a dead holder's lock again, as with those of a run that is over.

@@ -75,6 +75,8 @@ class LockTables final : public Occupant {
   void promote_waiters(Table& table, ShardId shard, const Tenancy& tenancy);
   [[nodiscard]] bool is_dead(const Table& table, ShardId shard, const Tenancy& tenancy,
                              const Holder& holder) const;
+  /// How much longer than a lease that holder has to reclaim, because nodes are overloaded.
+  [[nodiscard]] Duration grace(const Tenancy& tenancy, const Holder& holder) const;
   [[nodiscard]] bool find_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const;
   static void tell_holder(Table& table, LockName name, const Holder& holder);
   [[nodiscard]] static SharedBytes encode(const Table& table);
