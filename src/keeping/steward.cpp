@@ -100,12 +100,13 @@ Steward::Need Steward::need(ShardId shard, const KeptShard& kept, const Watch& w
   if (!view.opened || age < context_.settings.lease) return Need::none;
   if (in_sight && replacement(shard, Duration{})) return Need::suspected;
   // With no host to take its seat, the copies that an absent keeper has are made again on the other four.
-  if (!watch.reset || watch.reset->phase() != Reset::Phase::open) return Need::none;
+  // Only the steward knows which keepers have copies, and one whose disk has failed does nothing about it.
+  const bool knows = watch.reset && watch.reset->phase() == Reset::Phase::open;
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
-    const Duration away = links_.away_for(view.seats[seat].node);
-    if (watch.reset->relies_on(seat) && away > replace_after(context_, shard) + context_.settings.lease) {
+    const NodeId node = view.seats[seat].node;
+    const bool relied_on = node == view.steward.node || (knows && watch.reset->relies_on(seat));
+    if (relied_on && links_.away_for(node) > replace_after(context_, shard) + context_.settings.lease)
       return Need::certain;
-    }
   }
   return Need::none;
 }
