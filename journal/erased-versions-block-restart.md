@@ -14,9 +14,10 @@ Shelving them also took quadratic time.
   the report cannot choose an older one. Their bytes stay until the record comes: a reset that did not hear this keeper may choose one.
 - The transport takes frames of up to 3.75 GiB, far above any shard's list.
 - The shelf finds a version by bisection, and long runs grow by an eighth.
+- Compaction also counts pieces, so a start finds at most about three dead versions for each live one, however small they are.
 
 Nothing stored changes, so a folder that was left in this state opens.
 
-**Tests.** `ShelfAfterAStart.*`, `Transports.AReportOfMillionsOfVersionsArrives`.
+**Tests.** `ShelfAfterAStart.*`, `Compaction.AStartFinds*`, `Transports.AReportOfMillionsOfVersionsArrives`.
 
-**Cost.** None in use.
+**Cost.** A load that mixes many tiny rewrites with lasting pages has its segments copied once more.

@@ -65,12 +65,26 @@ void FakeDisk::make_room() {
 
 void FakeDisk::load(std::uint64_t token, Handle handle) {
   if (!world_.require(live_.contains(handle), "contract: loaded a handle that names nothing")) return;
-  machine_.later(world_.random.up_to(latency),
-                 [this, token, body = std::get<Put>(log_[raw(handle) - 1]).body] {
-                   when_there_is_room([this, token, body] {
-                     machine_.input().loaded(token, failed_ ? std::nullopt : std::optional{body});
-                   });
-                 });
+  machine_.later(world_.random.up_to(latency), [this, token, rotten = rotten_.contains(handle),
+                                                body = std::get<Put>(log_[raw(handle) - 1]).body] {
+    when_there_is_room([this, token, rotten, body] {
+      machine_.input().loaded(token, failed_ || rotten ? std::nullopt : std::optional{body});
+    });
+  });
+}
+
+std::vector<Handle> FakeDisk::sound_versions(PageId page) const {
+  std::vector<Handle> handles;
+  std::ranges::copy_if(live_, std::back_inserter(handles), [&](Handle handle) {
+    return !rotten_.contains(handle) && std::get<Put>(log_[raw(handle) - 1]).page == page;
+  });
+  return handles;
+}
+
+std::vector<Handle> FakeDisk::rot(PageId page) {
+  std::vector<Handle> handles = sound_versions(page);
+  rotten_.insert(handles.begin(), handles.end());
+  return handles;
 }
 
 void FakeDisk::make_durable(std::size_t entries) {
@@ -92,6 +106,7 @@ void FakeDisk::lose_unsynced() {
 
 void FakeDisk::wipe() {
   log_.clear();
+  rotten_.clear();
   durable_ = 0;
   intact_ = false;
   failed_ = false;

@@ -30,6 +30,9 @@ class FakeDisk final : public Disk {
   void roll_back_to_formatting();
   /// Nothing more becomes durable until it is wiped.
   void fail() { failed_ = true; }
+  /// The bytes of that page's versions change. Returns their handles.
+  std::vector<Handle> rot(PageId page);
+  [[nodiscard]] bool holds(PageId page) const { return !sound_versions(page).empty(); }
   /// Commits and loads wait until there is room again, and the keeper is told both times.
   void fill() { full_ = true; }
   void make_room();
@@ -60,6 +63,7 @@ class FakeDisk final : public Disk {
   };
   using Entry = std::variant<Put, Erase, Seal, Accept>;
 
+  [[nodiscard]] std::vector<Handle> sound_versions(PageId page) const;
   void append(Entry entry);
   void make_durable(std::size_t entries);
   void when_there_is_room(World::Action action);
@@ -71,6 +75,7 @@ class FakeDisk final : public Disk {
   /// The log's length when the machine died part way through a turn.
   std::optional<std::size_t> reached_;
   std::set<Handle> live_;
+  std::set<Handle> rotten_;
   std::uint64_t last_ticket_ = 0;
   Time busy_until_{};
   bool intact_ = true;

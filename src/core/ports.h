@@ -119,6 +119,12 @@ struct Recovered {
   std::vector<StoredVersion> versions;
 };
 
+/// What a disk has found damaged while it ran. It says so again until each is erased or replaced.
+struct Spoilt {
+  std::vector<Handle> versions;  ///< One that was erased meanwhile may name another version by now.
+  std::vector<ShardId> shards;   ///< Their seals or records.
+};
+
 /// A keeper's storage. Writes become durable in order: a crash keeps a prefix of them.
 class Disk {
  public:

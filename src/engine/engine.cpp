@@ -252,6 +252,10 @@ void Engine::disk_failed() {
   parts_->inputs.emplace_back([this] { parts_->keeper.disk_failed(); });
 }
 
+void Engine::disk_spoilt(Spoilt spoilt) {
+  parts_->inputs.emplace_back([this, spoilt = std::move(spoilt)] { parts_->keeper.disk_spoilt(spoilt); });
+}
+
 void Engine::disk_resumed() {
   parts_->inputs.emplace_back([this] { parts_->keeper.disk_resumed(); });
 }

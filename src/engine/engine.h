@@ -51,6 +51,8 @@ class Engine {
   void disk_failed();
   /// The disk has lost nothing, and carries out all that it was given before and since it failed.
   void disk_resumed();
+  /// Some of what it holds has been damaged. The rest is sound.
+  void disk_spoilt(Spoilt spoilt);
 
   void attach(ProcessId process);
   /// Makes an attached process a rank.

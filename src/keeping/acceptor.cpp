@@ -130,6 +130,7 @@ void Keeper::on(Peer from, const msg::Seal& seal) {
   }
   msg::Sealed sealed{seal.shard, seal.generation};
   kept->shelf.report(sealed, context_.era);
+  kept->lost_bytes = false;
   reply_when_durable(from.node, std::move(sealed));
 }
 

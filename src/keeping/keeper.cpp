@@ -84,7 +84,8 @@ void Keeper::follow_view(ShardId id) {
   kept.tenants.clear();
   kept.served = view;
   kept.served_since = context_.now;
-  kept.drained = kept.reset_demanded = kept.steward_unreachable = false;
+  kept.drained = kept.steward_unreachable = false;
+  kept.reset_demanded = kept.lost_bytes;
   // If the steward dies before it registers, the shard still needs a reset.
   if (seated) kept.tenants[view.steward] = {.session = links_.session(view.steward), .writer = true};
   answer_waiting(id, kept);
@@ -319,9 +320,8 @@ void Keeper::on(Peer from, const msg::Fetch& fetch) {
 void Keeper::loaded(std::uint64_t token, std::optional<Body> body) {
   const auto load = loads_.extract(token);
   if (!load) return;
-  // It has reported that version as held, and a reset that has chosen it would wait for ever.
-  if (!body) disk_failed();
   const auto& [node, fetch] = load.mapped();
+  if (!body) lose_bytes(fetch);
   const auto kind = body ? msg::Fetched::Kind::found : msg::Fetched::Kind::absent;
   links_.post(node,
               msg::Fetched{fetch.page, fetch.version, fetch.to_mend, kind, std::move(body).value_or(Body{})});

@@ -54,6 +54,7 @@ struct KeptShard {
 
   Bars bars;
   bool reset_demanded = false;
+  bool lost_bytes = false;  ///< Since its last report.
   bool steward_unreachable = false;
   Rewind wanted;
 };
@@ -83,6 +84,7 @@ class Keeper {
   void loaded(std::uint64_t token, std::optional<Body> body);
   void disk_failed();
   void disk_resumed();
+  void disk_spoilt(const Spoilt& spoilt);
   /// Starts to make this turn's writes durable.
   void commit();
   void tick();
@@ -135,6 +137,7 @@ class Keeper {
   /// Call it before storing a version.
   void store_era(ShardId id, const KeptShard& kept);
   void confirm_saves(Peer saver, std::deque<Unconfirmed>& saves);
+  void lose_bytes(const msg::Fetch& fetch);
   /// Ends a registration for good if its lease has run out.
   bool over(Peer tenant, Registration& registration);
   void take_seat(ShardId id, KeptShard& kept);

@@ -86,6 +86,12 @@ void Shelf::confirm(PageId page, Version version, const Era& era) {
   });
 }
 
+void Shelf::lose_bytes(PageId page, Version version) {
+  Kept& kept = entry(page, version);
+  free_bytes(kept);
+  kept.handle = {};
+}
+
 void Shelf::apply(const Record& record) {
   pages_.for_each(
       [&](PageId /*page*/, Kept& kept) { kept.listed = kept.generation >= record.view.generation; });

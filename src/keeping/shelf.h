@@ -31,6 +31,7 @@ class Shelf {
   [[nodiscard]] const Kept* find(PageId page, Version version) const;
   [[nodiscard]] Version newest(PageId page) const;
   [[nodiscard]] bool empty() const { return pages_.empty(); }
+  [[nodiscard]] std::size_t size() const { return pages_.size(); }
 
   void recover(const Record& record);
   /// Quickest by page, and each page's newest first.
@@ -40,6 +41,10 @@ class Shelf {
   bool store(PageId page, Version version, const PackedBody& body);
   /// The version is on three keepers, so those that it makes needless can go.
   void confirm(PageId page, Version version, const Era& era);
+  /// The version stays listed, and can be stored again.
+  void lose_bytes(PageId page, Version version);
+  /// Calls `visit(page, kept)`.
+  void for_each(auto visit) const { pages_.for_each(visit); }
   /// Keeps what the record lists and what was saved after it, and deletes the rest.
   void apply(const Record& record);
   /// Leaves out versions that several later ones make needless in that era.

@@ -88,7 +88,7 @@ std::vector<Completions::Load> Catalogue::load(std::size_t most) {
   std::vector<Completions::Load> loaded(ids.size());
   for (std::size_t index = 0; index < ids.size(); ++index) {
     loaded[index].token = loads_[index].first;
-    if (ids[index] != EntryId{}) loaded[index].body = decode_body(entries[index]);
+    if (!entries[index].empty()) loaded[index].body = decode_body(entries[index]);
   }
   loads_.erase(loads_.begin(), loads_.begin() + std::ssize(ids));
   return loaded;
@@ -98,6 +98,26 @@ void Catalogue::finish_round() {
   for (const EntryId id : obsolete_) log_.erase(id);
   obsolete_.clear();
   witness_.advance(log_.durable_sequence());
+}
+
+void Catalogue::scrub_one() {
+  log_.scrub_one();
+  witness_.scrub();
+}
+
+std::optional<Spoilt> Catalogue::mend() {
+  if (log_.damaged()) log_.rescue();
+  if (!log_.take_news_of_damage() && !log_.any_spoilt()) return std::nullopt;
+  Spoilt spoilt;
+  for (std::uint32_t handle = 1; log_.any_spoilt() && handle < versions_.size(); ++handle) {
+    if (log_.spoilt(versions_[handle])) spoilt.versions.push_back(Handle{handle});
+  }
+  for (const auto* entries : {&seals_, &records_}) {
+    for (const auto& [shard, id] : *entries) {
+      if (log_.spoilt(id)) spoilt.shards.push_back(shard);
+    }
+  }
+  return spoilt;
 }
 
 void Catalogue::sync() {

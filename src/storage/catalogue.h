@@ -58,6 +58,12 @@ class Catalogue {
   [[nodiscard]] std::vector<Completions::Load> load(std::size_t most = SIZE_MAX);
   void finish_round();
 
+  /// Looks for damage in one more part of the log.
+  void scrub_one();
+  /// Between rounds. Saves what can be saved from any damage that is known, and says what cannot. Empty if
+  /// none is new and none is left.
+  [[nodiscard]] std::optional<Spoilt> mend();
+
   /// Makes everything durable, the witness too.
   void sync();
   [[nodiscard]] Log& log() { return log_; }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <system_error>
+#include <thread>
 
 #include "system/fd.h"
 #include "system/huge_page.h"
@@ -79,6 +80,18 @@ class File final : public Device {
 };
 
 }  // namespace
+
+void Device::read_patiently(std::uint64_t offset, std::span<std::byte> bytes) {
+  constexpr int most_tries = 4;
+  for (int tries = 1;; ++tries) {
+    try {
+      return read(offset, bytes);
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::io_error || tries == most_tries) throw;
+    }
+    std::this_thread::sleep_for(tries * std::chrono::milliseconds{50});
+  }
+}
 
 void Device::write_patiently(std::uint64_t offset, std::span<const std::byte> bytes,
                              const AwaitRoom& await_room) {

@@ -42,6 +42,8 @@ class Device {
   /// Gives space back to the file system. False if it does not take it.
   virtual bool punch(std::uint64_t offset, std::uint64_t bytes) = 0;
 
+  /// A read spoils nothing, so one that meets an I/O error is tried a few more times.
+  void read_patiently(std::uint64_t offset, std::span<std::byte> bytes);
   /// A write that was refused for want of room has spoilt nothing, so it alone may be tried again.
   void write_patiently(std::uint64_t offset, std::span<const std::byte> bytes, const AwaitRoom& await_room);
 };

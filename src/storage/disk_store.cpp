@@ -29,9 +29,10 @@ constexpr std::size_t write_behind = 8;
 constexpr std::size_t round_size = 2048;
 /// Each takes memory twice while it is read. The node can also pass one lot on while the next is read.
 constexpr std::size_t loads_at_once = 256;
-/// Segments that have stayed free for this long go back to the file system, but for a few.
-constexpr auto trim_period = std::chrono::seconds{5};
+/// Free segments that do not go back to the file system.
 constexpr std::size_t kept_spares = 2;
+/// That is 5.6 GiB an hour, and hardly delays a commit.
+constexpr std::size_t scrubs_a_period = 8;
 constexpr auto full_disk_pause = std::chrono::milliseconds{100};
 /// Emptying a segment wins at least a quarter of one, so at this pace compaction keeps up with any writer.
 constexpr std::uint64_t bytes_per_compaction = Geometry{}.segment_size / 4;
@@ -59,9 +60,10 @@ void move_onto(Items& to, auto&& from) {
 /// The thread that waits for the disk. Its public calls are for the node's thread, and never wait for it.
 class DiskThread {
  public:
-  DiskThread(Catalogue catalogue, std::uint64_t backlog_limit)
+  DiskThread(Catalogue catalogue, DiskLimits limits)
       : catalogue_(std::move(catalogue)),
-        backlog_limit_(backlog_limit),
+        next_trim_(Clock::now() + limits.chore_period),
+        limits_(limits),
         event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
     if (event_.get() < 0) throw std::system_error(errno, std::generic_category(), "cannot make an eventfd");
     publish_usage();
@@ -79,8 +81,8 @@ class DiskThread {
     std::unique_lock lock(mutex_);
     const std::uint64_t backlog = backlog_ += weight(requests);
     move_onto(queue_, requests);
-    if (backlog > backlog_limit_) {
-      stall("the disk is too slow: " + std::to_string(backlog_limit_ >> 20) +
+    if (backlog > limits_.backlog) {
+      stall("the disk is too slow: " + std::to_string(limits_.backlog >> 20) +
             " MiB are waiting for it; it goes on by itself once they are written");
     }
     if (!failure_.empty()) refuse(queue_);
@@ -89,6 +91,7 @@ class DiskThread {
   }
 
   Completions take_completions() {
+    watch();
     if (!announced_.load(std::memory_order_acquire)) return {};
     const std::scoped_lock lock(mutex_);
     eventfd_t count = 0;
@@ -104,6 +107,20 @@ class DiskThread {
   [[nodiscard]] Usage usage() const { return {live_bytes_, disk_bytes_}; }
 
  private:
+  // Savers steer round a disk that hangs, so its backlog may never reach the limit.
+  void watch() {
+    const Clock::time_point now = Clock::now();
+    if (now - looked_at_ < limits_.silence / 100) return;
+    // Time in which the whole process stood still says nothing about the disk.
+    silent_for_ += std::min<Duration>(now - std::exchange(looked_at_, now), limits_.silence / 10);
+    const std::scoped_lock lock(mutex_);
+    if (std::exchange(steps_seen_, steps_) != steps_ || idle_) silent_for_ = {};
+    if (silent_for_ > limits_.silence && stall_.empty()) {
+      stall("the disk has not answered for " + std::to_string(limits_.silence / std::chrono::seconds{1}) +
+            " s; it goes on by itself once it does");
+    }
+  }
+
   void run(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "fdsm-disk");
     catalogue_.when_full([&](const std::system_error& error) {
@@ -133,8 +150,11 @@ class DiskThread {
                [&] {
                  lock.lock();
                  if (queue_.empty()) resume();
+                 idle_ = true;
                  if (!untidy_) wake_.wait_until(lock, stop, next_trim_, [this] { return !queue_.empty(); });
+                 idle_ = false;
                });
+    ++steps_;
     const auto end = queue_.begin() + static_cast<std::ptrdiff_t>(std::min(queue_.size(), round_size));
     std::move(queue_.begin(), end, std::back_inserter(round_));
     queue_.erase(queue_.begin(), end);
@@ -150,6 +170,7 @@ class DiskThread {
     }
     for (std::vector<Completions::Load> loads; !(loads = catalogue_.load(loads_at_once)).empty();) {
       const std::scoped_lock lock(mutex_);
+      ++steps_;
       move_onto(done_.loads, loads);
       announce();
     }
@@ -172,17 +193,32 @@ class DiskThread {
     compaction_credit_ = 0;
 
     fewest_spares_ = std::min(fewest_spares_, log.spare_segments());
-    if (Clock::now() >= next_trim_) {
+    const bool chores = Clock::now() >= next_trim_;
+    if (chores) {
+      scrubs_left_ = std::min(log.segments_in_use(), scrubs_a_period);
       surplus_ = std::max(fewest_spares_, kept_spares) - kept_spares;
       log.settle();
       catalogue_.sync();
       fewest_spares_ = log.spare_segments();
-      next_trim_ = Clock::now() + trim_period;
+      next_trim_ = Clock::now() + limits_.chore_period;
       written_before_ = std::exchange(written_, 0);
       untidy_ = true;
     }
     if (surplus_ > 0) surplus_ = log.trim(1) == 1 ? surplus_ - 1 : 0;
-    untidy_ = untidy_ || surplus_ > 0;
+    if (scrubs_left_ > 0) {
+      --scrubs_left_;
+      catalogue_.scrub_one();
+    }
+    if (log.news_of_damage() || (log.damaged() && (chores || !log.any_spoilt()))) mend();
+    untidy_ = untidy_ || surplus_ > 0 || scrubs_left_ > 0;
+  }
+
+  void mend() {
+    std::optional<Spoilt> spoilt = catalogue_.mend();
+    if (!spoilt) return;
+    const std::scoped_lock lock(mutex_);
+    done_.spoilt = std::move(spoilt);
+    announce();
   }
 
   void publish_usage() {
@@ -235,10 +271,16 @@ class DiskThread {
   std::uint64_t written_before_ = 0;
   std::size_t fewest_spares_ = 0;
   std::size_t surplus_ = 0;
-  Clock::time_point next_trim_ = Clock::now() + trim_period;
+  Clock::time_point next_trim_;
+  std::size_t scrubs_left_ = 0;
+
+  // The node thread's own.
+  Clock::time_point looked_at_ = Clock::now();
+  std::uint64_t steps_seen_ = 0;
+  Duration silent_for_{};
 
   // Shared.
-  const std::uint64_t backlog_limit_;
+  const DiskLimits limits_;
   const Fd event_;
   std::atomic<bool> announced_ = false;
   std::atomic<std::uint64_t> backlog_ = 0;
@@ -250,6 +292,8 @@ class DiskThread {
   std::condition_variable_any wake_;
   std::deque<Request> queue_;
   Completions done_;
+  bool idle_ = false;
+  std::uint64_t steps_ = 0;
   std::string failure_;  ///< For good.
   std::string stall_;    ///< Until the queue has been worked off.
 
@@ -258,8 +302,8 @@ class DiskThread {
 
 class DiskStore final : public Store {
  public:
-  DiskStore(Catalogue catalogue, std::size_t handles_taken, std::uint64_t backlog_limit)
-      : handles_(handles_taken), thread_(std::move(catalogue), backlog_limit) {}
+  DiskStore(Catalogue catalogue, std::size_t handles_taken, DiskLimits limits)
+      : handles_(handles_taken), thread_(std::move(catalogue), limits) {}
   ~DiskStore() override { submit(); }
 
   Handle put(PageId page, Version version, const PackedBody& body) override {
@@ -312,9 +356,9 @@ class DiskStore final : public Store {
 
 }  // namespace
 
-Opened start_disk_store(Catalogue catalogue, std::uint64_t backlog_limit) {
+Opened start_disk_store(Catalogue catalogue, DiskLimits limits) {
   Recovered recovered = catalogue.recover();
-  auto store = std::make_unique<DiskStore>(std::move(catalogue), recovered.versions.size(), backlog_limit);
+  auto store = std::make_unique<DiskStore>(std::move(catalogue), recovered.versions.size(), limits);
   return {std::move(store), std::move(recovered)};
 }
 

@@ -4,12 +4,17 @@
 
 namespace fdsm::storage {
 
-/// Pages that wait for the disk may take this much memory. A disk that falls further behind is taken out of
-/// use until it has caught up.
-inline constexpr std::uint64_t default_backlog_limit = std::uint64_t{1} << 30;
+struct DiskLimits {
+  /// Pages that wait for the disk may take this much memory. A disk that falls further behind is taken out of
+  /// use until it has caught up.
+  std::uint64_t backlog = std::uint64_t{1} << 30;
+  /// So is one that takes this long over one step of its work.
+  Duration silence = std::chrono::seconds{10};
+  /// Segments that have stayed free for this long go back to the file system, and a few others are checked.
+  Duration chore_period = std::chrono::seconds{5};
+};
 
 /// Recovers the catalogue, which may throw, and gives it a thread of its own.
-[[nodiscard]] Opened start_disk_store(Catalogue catalogue,
-                                      std::uint64_t backlog_limit = default_backlog_limit);
+[[nodiscard]] Opened start_disk_store(Catalogue catalogue, DiskLimits limits = {});
 
 }  // namespace fdsm::storage

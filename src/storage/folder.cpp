@@ -82,6 +82,8 @@ Result<std::optional<Label>> Folder::read_label() const {
                           line_at(text->substr(format_line.size())), line_at(owner_line(identity_))));
 }
 
+bool Folder::has_label() const { return may_exist(path_ / label_name); }
+
 Result<> Folder::write_label(Origin origin) const {
   return write_private_file(path_ / label_name, label(format_line, origin));
 }

@@ -14,6 +14,11 @@ constexpr double space_factor = 1.35;
 constexpr std::uint64_t slack_segments = 6;
 /// A segment with less than this part of it live is worth emptying, whatever the leeway.
 constexpr std::uint32_t nearly_empty = 16;
+/// A start takes time and memory for every piece, however small, so the dead may be only so many times the
+/// live.
+constexpr std::int64_t piece_factor = 4;
+/// A disk that has lost more is not worth mending.
+constexpr std::size_t most_spoilt = 1024;
 /// Reading over a gap of this size is cheaper than a second read.
 constexpr std::uint64_t widest_gap = 64 << 10;
 /// A log that writes only shorter frames would waste a huge page.
@@ -67,6 +72,7 @@ std::vector<Log::Found> Log::assemble(std::vector<ScannedPiece> pieces) {
         const std::uint32_t slot = slots_.take();
         occupy(slot, piece.position, sizeof(PieceHeader) + piece.header.size);
         places_[slot].next = std::exchange(next, slot);
+        places_[slot].stamp = static_cast<std::uint32_t>(piece.header.checksum);
       }
       found.push_back({EntryId{next}, first->head});
     }
@@ -92,7 +98,7 @@ EntryId Log::append(std::span<const std::byte> entry) {
     const auto room = make_room(slot, sizeof header + payload.size());
     std::memcpy(room.data(), &header, sizeof header);
     copy_bytes(payload, room.data() + sizeof header);
-    stamp_checksum(room, geometry_.salt);
+    places_[slot].stamp = static_cast<std::uint32_t>(stamp_checksum(room, geometry_.salt));
     const std::uint32_t next = entry.empty() ? 0 : slots_.take();
     places_[slot].next = next;
     slot = next;
@@ -103,6 +109,7 @@ EntryId Log::append(std::span<const std::byte> entry) {
 void Log::erase(EntryId id) {
   for (auto slot = static_cast<std::uint32_t>(id); slot != 0; slot = places_[slot].next) {
     vacate(slot);
+    spoilt_.erase(slot);
     slots_.give_back(slot);
   }
 }
@@ -128,12 +135,15 @@ std::vector<std::vector<std::byte>> Log::read(std::span<const EntryId> ids) {
   visit_pieces(slots, [&](std::size_t index, std::span<const std::byte> piece) {
     copy_bytes(piece.subspan(sizeof(PieceHeader)), targets[index]);
   });
+  for (std::size_t index = 0; any_spoilt() && index < ids.size(); ++index) {
+    if (spoilt(ids[index])) entries[index].clear();
+  }
   return entries;
 }
 
 void Log::visit_pieces(std::span<const std::uint32_t> slots,
                        const std::function<void(std::size_t, std::span<const std::byte>)>& visit) {
-  const auto start_of = [&](std::size_t index) { return places_[slots[index]].position; };
+  const auto start_of = [&](std::size_t index) { return std::uint64_t{places_[slots[index]].position}; };
   const auto end_of = [&](std::size_t index) { return start_of(index) + places_[slots[index]].length; };
   std::vector<std::size_t> order(slots.size());
   std::iota(order.begin(), order.end(), 0);
@@ -152,15 +162,57 @@ void Log::visit_pieces(std::span<const std::uint32_t> slots,
       ++end;
     }
     AlignedBuffer buffer(round_up(end_of(end[-1]) - start, block_size));
-    device_->read(start, buffer.bytes());
+    device_->read_patiently(start, buffer.bytes());
     for (; first != end; ++first) {
       const auto piece = buffer.bytes().subspan(start_of(*first) - start, places_[slots[*first]].length);
-      if (!checksum_holds(piece, geometry_.salt)) {
-        throw Damage("the log fails its checksum at byte " + std::to_string(start_of(*first)));
-      }
-      visit(*first, piece);
+      if (check_piece(slots[*first], piece)) visit(*first, piece);
     }
   }
+}
+
+bool Log::check_piece(std::uint32_t slot, std::span<const std::byte> piece) {
+  const Place& place = places_[slot];
+  if (std::memcmp(piece.data(), &place.stamp, sizeof place.stamp) == 0 &&
+      checksum_holds(piece, geometry_.salt)) {
+    spoilt_.erase(slot);
+    return true;
+  }
+  damaged_.insert(place.position / geometry_.segment_size);
+  news_of_damage_ = spoilt_.insert(slot).second || news_of_damage_;
+  if (spoilt_.size() > most_spoilt)
+    throw Damage("the log fails its checksums in many places, as at byte " + std::to_string(place.position));
+  return false;
+}
+
+bool Log::spoilt(EntryId id) const {
+  for (auto slot = static_cast<std::uint32_t>(id); slot != 0; slot = places_[slot].next) {
+    if (spoilt_.contains(slot)) return true;
+  }
+  return false;
+}
+
+std::size_t Log::segments_in_use() const { return std::ranges::count(segments_, true, &Segment::in_use); }
+
+void Log::scrub_one() {
+  for (std::size_t step = 0; step < segments_.size(); ++step) {
+    scrubbed_ = (scrubbed_ + 1) % segments_.size();
+    if (!segments_[scrubbed_].in_use) continue;
+    if (scrubbed_ == head_) write_frame();
+    AlignedBuffer buffer(geometry_.segment_size);
+    const std::uint64_t start = geometry_.start_of(scrubbed_);
+    device_->read_patiently(start, buffer.bytes());
+    if (last_checksum_in(buffer.bytes(), start, geometry_.salt) != segments_[scrubbed_].last_checksum)
+      news_of_damage_ = damaged_.insert(scrubbed_).second || news_of_damage_;
+    return;
+  }
+}
+
+void Log::rescue() {
+  if (damaged_.contains(head_)) start_segment();
+  for (const std::uint32_t segment : std::vector(damaged_.begin(), damaged_.end())) {
+    if (damaged_.contains(segment)) move_pieces_from(segment);
+  }
+  settle();
 }
 
 void Log::sync() {
@@ -171,29 +223,46 @@ void Log::sync() {
   for (const std::uint32_t segment : std::exchange(released_, {})) make_free(segment);
 }
 
+std::optional<std::uint32_t> Log::cheapest(auto cost) const {
+  std::optional<std::uint32_t> best;
+  for (std::uint32_t index = 0; index < segments_.size(); ++index) {
+    if (index == head_ || segments_[index].live_bytes == 0 || damaged_.contains(index)) continue;
+    if (!best || cost(segments_[index]) < cost(segments_[*best])) best = index;
+  }
+  return best;
+}
+
 bool Log::compact_one(std::uint64_t leeway) {
   const auto wastes = [&](std::uint64_t extra) {
     const double allowed = space_factor * static_cast<double>(live_bytes_) + static_cast<double>(extra);
-    return static_cast<double>(occupied_segments_) > allowed / geometry_.segment_size + slack_segments;
+    return static_cast<double>(occupied_segments_ - std::min(occupied_segments_, damaged_.size())) >
+           allowed / geometry_.segment_size + slack_segments;
   };
-  if (!wastes(0)) return false;
-  const auto cost = [&](std::uint32_t index) {
-    return index == head_ || segments_[index].live_bytes == 0 ? ~0U : segments_[index].live_bytes;
-  };
-  const auto victim =
-      std::ranges::min(std::views::iota(0U, static_cast<std::uint32_t>(segments_.size())), {}, cost);
-  if (cost(victim) > geometry_.segment_size / nearly_empty && !wastes(leeway)) return false;
+  std::optional<std::uint32_t> victim;
+  if (wastes(0)) victim = cheapest([](const Segment& segment) { return segment.live_bytes; });
+  if (victim && segments_[*victim].live_bytes > geometry_.segment_size / nearly_empty && !wastes(leeway))
+    victim.reset();
+  if (!victim && pieces_ > piece_factor * live_pieces_ + geometry_.segment_size / 4) {
+    const auto cost = [](const Segment& segment) {
+      return piece_factor * segment.live_pieces - std::ssize(segment.slots);
+    };
+    victim = cheapest(cost);
+    if (victim && cost(segments_[*victim]) >= 0) victim.reset();
+  }
+  if (victim) move_pieces_from(*victim);
+  return victim.has_value();
+}
 
-  std::vector<std::uint32_t> slots = segments_[victim].slots;
+void Log::move_pieces_from(std::uint32_t segment) {
+  std::vector<std::uint32_t> slots = segments_[segment].slots;
   std::erase_if(slots, [&](std::uint32_t slot) {
-    return places_[slot].length == 0 || places_[slot].position / geometry_.segment_size != victim;
+    return places_[slot].length == 0 || places_[slot].position / geometry_.segment_size != segment;
   });
   std::ranges::sort(slots);
   slots.erase(std::ranges::unique(slots).begin(), slots.end());
   visit_pieces(slots, [&](std::size_t index, std::span<const std::byte> piece) {
     copy_bytes(piece, make_room(slots[index], piece.size()).data());
   });
-  return true;
 }
 
 void Log::settle() {
@@ -231,8 +300,14 @@ void Log::occupy(std::uint32_t slot, std::uint64_t position, std::size_t length)
   place.position = position;
   place.length = static_cast<std::uint32_t>(length);
   Segment& segment = segment_at(position);
-  if (segment.live_bytes == 0) ++occupied_segments_;
+  if (segment.live_bytes == 0) {
+    ++occupied_segments_;
+    pieces_ += segment.slots.size();
+  }
   segment.live_bytes += place.length;
+  ++segment.live_pieces;
+  ++live_pieces_;
+  ++pieces_;
   segment.slots.push_back(slot);
   live_bytes_ += length;
 }
@@ -241,8 +316,14 @@ void Log::vacate(std::uint32_t slot) {
   Place& place = places_[slot];
   Segment& segment = segment_at(place.position);
   segment.live_bytes -= place.length;
-  if (segment.live_bytes == 0) --occupied_segments_;
-  live_bytes_ -= std::exchange(place.length, 0);
+  --segment.live_pieces;
+  --live_pieces_;
+  if (segment.live_bytes == 0) {
+    --occupied_segments_;
+    pieces_ -= segment.slots.size();
+  }
+  live_bytes_ -= place.length;
+  place.length = 0;
 }
 
 // A piece that is being moved keeps its old place until here, so that a map written first still has it.
@@ -281,6 +362,7 @@ void Log::start_frame_with_map() {
       segment.in_use = false;
       segment.slots = std::vector<std::uint32_t>{};
       released_.push_back(index);
+      damaged_.erase(index);
     }
     if (!segment.in_use) continue;
     map[index / 8] |= std::byte{1} << (index % 8);

@@ -3,6 +3,8 @@
 
 #include <deque>
 #include <functional>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "storage/log_reader.h"
@@ -31,7 +33,7 @@ class Log {
   [[nodiscard]] EntryId append(std::span<const std::byte> entry);
   /// Leaves no record. A crash cannot lose both the entry and any that was appended before this call.
   void erase(EntryId id);
-  /// Entries that lie close together cost one read.
+  /// Entries that lie close together cost one read. One that is spoilt comes back empty.
   [[nodiscard]] std::vector<std::vector<std::byte>> read(std::span<const EntryId> ids);
   /// Hands what has been appended to the device, so that the next sync has less to wait for.
   void write_frame();
@@ -45,6 +47,20 @@ class Log {
   /// Gives up to `most` free segments' space back to the file system, and returns how many.
   std::size_t trim(std::size_t most);
 
+  /// Checks the next segment in turn, as a start would.
+  void scrub_one();
+  /// Some segment would make a start refuse the log. It is freed once no entry is left in it.
+  [[nodiscard]] bool damaged() const { return !damaged_.empty(); }
+  /// Damage has been found since the news was last taken.
+  [[nodiscard]] bool news_of_damage() const { return news_of_damage_; }
+  [[nodiscard]] bool take_news_of_damage() { return std::exchange(news_of_damage_, false); }
+  /// Moves all that is sound out of the damaged segments.
+  void rescue();
+  /// Its bytes were found to have changed.
+  [[nodiscard]] bool spoilt(EntryId id) const;
+  [[nodiscard]] bool any_spoilt() const { return !spoilt_.empty(); }
+
+  [[nodiscard]] std::size_t segments_in_use() const;
   [[nodiscard]] std::uint64_t durable_sequence() const { return durable_; }
   [[nodiscard]] std::uint64_t live_bytes() const { return live_bytes_; }
   [[nodiscard]] std::uint64_t disk_bytes() const { return disk_bytes_; }
@@ -53,12 +69,15 @@ class Log {
 
  private:
   struct Place {
-    std::uint64_t position = 0;
-    std::uint32_t length = 0;  ///< With its header. Zero if the slot is free.
-    std::uint32_t next = 0;    ///< The slot of the entry's next piece.
+    std::uint64_t position : 44 = 0;
+    std::uint64_t length : 20 = 0;  ///< With its header. Zero if the slot is free.
+    std::uint32_t next = 0;         ///< The slot of the entry's next piece.
+    /// Half its checksum. After a lost write, the piece that lay here before passes its own.
+    std::uint32_t stamp = 0;
   };
   struct Segment : ScannedSegment {
     std::uint32_t live_bytes = 0;
+    std::uint32_t live_pieces = 0;
     std::vector<std::uint32_t> slots;  ///< Of every piece written here. Many have moved on.
   };
 
@@ -66,8 +85,14 @@ class Log {
   [[nodiscard]] Segment& segment_at(std::uint64_t position);
   void occupy(std::uint32_t slot, std::uint64_t position, std::size_t length);
   void vacate(std::uint32_t slot);
+  /// Passes over those that are spoilt.
   void visit_pieces(std::span<const std::uint32_t> slots,
                     const std::function<void(std::size_t, std::span<const std::byte>)>& visit);
+  /// Notes the outcome.
+  [[nodiscard]] bool check_piece(std::uint32_t slot, std::span<const std::byte> piece);
+  /// The occupied segment of the least `cost`, other than the one in hand and the damaged.
+  [[nodiscard]] std::optional<std::uint32_t> cheapest(auto cost) const;
+  void move_pieces_from(std::uint32_t segment);
 
   [[nodiscard]] std::span<std::byte> make_room(std::uint32_t slot, std::size_t length);
   void start_segment();
@@ -97,6 +122,13 @@ class Log {
   std::uint64_t live_bytes_ = 0;
   std::uint64_t disk_bytes_ = 0;
   std::size_t occupied_segments_ = 0;  ///< With any live data.
+  std::size_t pieces_ = 0;             ///< In those, live or not.
+  std::size_t live_pieces_ = 0;
+
+  std::uint32_t scrubbed_ = 0;  ///< The last segment that was.
+  std::set<std::uint32_t> damaged_;
+  std::set<std::uint32_t> spoilt_;  ///< Slots.
+  bool news_of_damage_ = false;
 };
 
 }  // namespace fdsm::storage

@@ -51,7 +51,7 @@ class Scanner {
       if (hole <= start) hole = device.next_hole(start);
       const auto bytes =
           buffer.bytes().first(std::min(buffer.bytes().size(), round_up(size - start, block_size)));
-      device.read(start, bytes);
+      device.read_patiently(start, bytes);
       scan_segment(start, bytes);
       scan_.segments.push_back(
           {.allocated = static_cast<std::uint32_t>(std::min(bytes.size(), hole - start))});
@@ -122,6 +122,16 @@ class Scanner {
 };
 
 }  // namespace
+
+std::uint64_t last_checksum_in(std::span<const std::byte> segment, std::uint64_t start, std::uint64_t salt) {
+  FrameHeader last;
+  for (std::size_t offset = 0; offset < segment.size(); offset += round_up(last.length(), block_size)) {
+    const auto frame = parse_frame(segment.subspan(offset), start + offset, salt);
+    if (!frame || (offset != 0 && frame->header.sequence != last.sequence + 1)) break;
+    last = frame->header;
+  }
+  return last.checksum;
+}
 
 Scan scan_log(Device& device, const Geometry& geometry, std::uint64_t witnessed) {
   return Scanner(geometry, witnessed).scan(device);

@@ -33,6 +33,10 @@ struct Scan {
   std::vector<std::uint64_t> orphans;
 };
 
+/// The checksum of the last frame that a start would reach in that segment.
+[[nodiscard]] std::uint64_t last_checksum_in(std::span<const std::byte> segment, std::uint64_t start,
+                                             std::uint64_t salt);
+
 /// Reads and checks the whole log. Throws Damage if anything is missing that was ever synced, as far as the
 /// log's own frames and `witnessed`, a sequence number known to have been durable, can tell.
 [[nodiscard]] Scan scan_log(Device& device, const Geometry& geometry, std::uint64_t witnessed);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "storage/disk_store.h"
+#include "storage/failed_store.h"
 #include "storage/folder.h"
 #include "storage/memory_store.h"
 
@@ -26,6 +27,8 @@ Result<Opened> replace_log(const Folder& folder, std::string warning) {
   FDSM_TRY(folder.write_label(Origin::replacement));
   if (fs::exists(folder.log())) {
     fs::rename(folder.log(), folder.damaged_log());
+    // Nothing in the log can be checked without its salt.
+    if (fs::exists(folder.witness())) fs::rename(folder.witness(), folder.damaged_witness());
     warning += "; the old log is kept as " + folder.damaged_log().string() + ", which may be deleted";
   }
   FDSM_TRY(folder.mark_started());
@@ -36,20 +39,27 @@ Result<Opened> replace_log(const Folder& folder, std::string warning) {
 }
 
 Result<Opened> open_on_disk(const Folder& folder, std::optional<Label> label, bool first_start) {
-  if (!label) return replace_log(folder, "the data folder is blank, or its identity file is damaged");
+  if (!label && !(folder.has_label() && fs::exists(folder.witness())))
+    return replace_log(folder, "the data folder is blank, or its identity file is missing or damaged");
+  // The witness shows whose log it is. Only the origin is lost, and each shard's record makes up for that.
+  if (!label) label = {.origin = Origin::replacement, .outdated = true};
   // An older fdsm must refuse the folder from now on. It would take the new entries for damage.
   if (label->outdated) FDSM_TRY(folder.write_label(label->origin));
   if (first_start) create_witness(folder);
   try {
     Opened opened = start_log(folder);
     opened.recovered.intact = label->origin == Origin::founder;
-    if (!opened.recovered.intact) opened.warning = "the data folder took the place of one that was lost";
+    if (!opened.recovered.intact)
+      opened.warning =
+          "the data folder took the place of one that was lost, or its identity file was damaged";
     return opened;
   } catch (const Damage& damage) {
     return replace_log(folder, damage.what());
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::io_error) throw;
-    return replace_log(folder, error.what());
+    // The error may pass, and may have met other nodes too.
+    return Opened{
+        make_failed_store(error.what()), {}, "the data folder cannot be read, and is left as it is"};
   }
 }
 
@@ -91,7 +101,7 @@ Result<Opened> open(const fs::path& path, const Identity& identity, Durability d
   Result<Opened> opened = durability == Durability::disk ? open_on_disk(*folder, *label, first_start)
                                                          : open_in_memory(*folder, *label, first_start);
   FDSM_TRY(opened);
-  FDSM_TRY(folder->mark_started());
+  if (opened->store->failure().empty()) FDSM_TRY(folder->mark_started());
   opened->recovered.first_start = first_start && opened->recovered.intact;
   opened->store->keep_locked(std::move(*folder).take_lock());
   return opened;

@@ -30,11 +30,14 @@ struct Completions {
   };
   std::vector<std::uint64_t> tickets;
   std::vector<Load> loads;
+  std::optional<Spoilt> spoilt;
   /// The store should be given no more. It is full or far behind, or has failed for good; then no commit
   /// completes any more.
   bool failed = false;
   bool resumed =
       false;  ///< It has since carried out all that it was given. Never set together with `failed`.
+
+  [[nodiscard]] bool any() const { return !tickets.empty() || !loads.empty() || spoilt || failed || resumed; }
 };
 
 struct Usage {
@@ -58,11 +61,13 @@ class Store : public Disk {
   template <class Receiver>
   bool deliver(Receiver& engine) {
     Completions done = take_completions();
+    const bool any = done.any();
     for (const std::uint64_t ticket : done.tickets) engine.committed(ticket);
     if (done.resumed) engine.disk_resumed();
     for (Completions::Load& load : done.loads) engine.loaded(load.token, std::move(load.body));
+    if (done.spoilt) engine.disk_spoilt(std::move(*done.spoilt));
     if (done.failed) engine.disk_failed();
-    return !done.tickets.empty() || !done.loads.empty() || done.failed || done.resumed;
+    return any;
   }
 
   /// Holds the folder's lock until the store has stopped writing.
@@ -86,7 +91,8 @@ struct Opened {
 [[nodiscard]] bool is_blank(const std::filesystem::path& folder);
 
 /// Blocks while it reads the store. A missing, blank or damaged folder opens as not intact, and so does a
-/// memory store after its first start. Another node's folder, one in use and a newer format are errors.
+/// memory store after its first start. One that cannot be read is left alone, and opens as a store that has
+/// failed. Another node's folder, one in use and a newer format are errors.
 [[nodiscard]] Result<Opened> open(const std::filesystem::path& path, const Identity& identity,
                                   Durability durability);
 

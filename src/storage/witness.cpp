@@ -16,7 +16,7 @@ void Witness::create(Device& device, std::uint64_t owner) {
 Witness::Witness(std::unique_ptr<Device> device, std::uint64_t owner)
     : device_(std::move(device)), owner_(owner) {
   const auto bytes = std::as_writable_bytes(std::span(&note_, 1));
-  device_->read(0, bytes);
+  device_->read_patiently(0, bytes);
   if (!checksum_holds(bytes, owner_)) throw Damage("the log's witness file is missing or fails its checksum");
 }
 
@@ -25,6 +25,15 @@ void Witness::advance(std::uint64_t sequence) {
   note_.sequence = sequence;
   write(*device_, note_, owner_, await_room_);
   synced_ = false;
+}
+
+void Witness::scrub() {
+  Note stored;
+  const auto bytes = std::as_writable_bytes(std::span(&stored, 1));
+  device_->read_patiently(0, bytes);
+  if (checksum_holds(bytes, owner_) && stored.salt == note_.salt) return;
+  write(*device_, note_, owner_, await_room_);
+  device_->sync();
 }
 
 void Witness::sync() {

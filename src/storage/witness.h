@@ -21,6 +21,8 @@ class Witness {
   /// Does not wait for the disk: a note that lags is still true.
   void advance(std::uint64_t sequence);
   void sync();
+  /// Writes the note again if the stored one is damaged.
+  void scrub();
 
  private:
   struct Note {

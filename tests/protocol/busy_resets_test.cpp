@@ -60,8 +60,8 @@ TEST(Keepers, CopiesAreMadeAgainOnTheOtherFourWhenTheStewardsDiskFails) {
   story.host(steward).input().disk_failed();
 
   const auto copies_made = [&] {
-    return std::ranges::any_of(others,
-                               [&](NodeId node) { return story.host(node).engine().counters().pages_mended > 0; });
+    return std::ranges::any_of(
+        others, [&](NodeId node) { return story.host(node).engine().counters().pages_mended > 0; });
   };
   EXPECT_TRUE(story.wait_until(copies_made, 20s));
   story.wait(5s);

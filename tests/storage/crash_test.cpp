@@ -179,6 +179,26 @@ TEST_F(Damaged, ALogCutShortOrASegmentGoneBackInTimeIsNoticedOrHarmless) {
   EXPECT_TRUE(noticed(old));
 }
 
+TEST(Compaction, AStartFindsOnlyAFewErasedVersionsForEachLiveOneHoweverSmallTheyAre) {
+  SimulatedFolder folder;
+  folder.log.remember = false;
+  Catalogue catalogue = folder.catalogue();
+  ASSERT_TRUE(catalogue.recover().versions.empty());
+  constexpr std::uint32_t steps = 8000;
+  constexpr std::uint32_t sparse = 20;
+  const PackedBody result = packed(full_page(1));
+  for (std::uint32_t step = 1; step <= steps; ++step) {
+    for (std::uint32_t page = 1; page <= sparse; ++page)
+      catalogue.apply(request::Put{Handle{page}, {PageId{page}, version_of(step)}, {}});
+    catalogue.apply(request::Put{Handle{sparse + step}, {PageId{sparse + step}, version_of(step)}, result});
+    catalogue.finish_round();
+    catalogue.log().compact_one();
+    if (step % 100 == 0) catalogue.sync();
+  }
+  catalogue.log().settle();
+  EXPECT_LT(folder.catalogue().recover().versions.size(), 10 * steps);
+}
+
 TEST(Compaction, KeepsTheFileNearTheLiveDataUnderRandomOverwrites) {
   SimulatedFolder folder;
   folder.log.remember = false;

@@ -75,7 +75,7 @@ inline bool same(const Record& left, const Record& right) {
 inline Completions next_completions(Store& store) {
   while (true) {
     Completions done = store.take_completions();
-    if (!done.tickets.empty() || !done.loads.empty() || done.failed || done.resumed) return done;
+    if (done.any()) return done;
     pollfd ready{.fd = store.fd(), .events = POLLIN};
     if (store.fd() < 0 || ::poll(&ready, 1, 60'000) == 0)
       throw std::runtime_error("the store never answered");

@@ -73,6 +73,12 @@ class InFolder : public testing::Test {
     EXPECT_NE(opened.warning, "");
   }
 
+  void spoil(const char* name, std::streamoff at, int bits) {
+    std::fstream file(folder / name, std::ios::in | std::ios::out | std::ios::binary);
+    const int byte = file.seekg(at).get();
+    file.seekp(at).put(static_cast<char>(byte ^ bits));
+  }
+
   const Identity me{"5eaf100d", NodeId{3}};
   fs::path root;
   fs::path folder;
@@ -216,16 +222,40 @@ TEST_F(InFolder, AnotherNodesLogDoesNotPassUnderThisNodesLabel) {
 class EachFile : public InFolder, public testing::WithParamInterface<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Store, EachFile, testing::Values("identity", "witness", "log"));
 
-TEST_P(EachFile, OneWrongByteSetsTheLogAside) {
-  write_samples();
-  {
-    std::fstream file(folder / GetParam(), std::ios::in | std::ios::out | std::ios::binary);
-    const int byte = file.seekg(20).get();
-    file.seekp(20).put(static_cast<char>(byte ^ 1));
+TEST_F(InFolder, ALogOrWitnessWithAWrongByteIsSetAsideWithTheOther) {
+  for (const char* name : {"log", "witness"}) {
+    write_samples();
+    spoil(name, 20, 0xff);
+    const std::string witness = read_file(folder / "witness").value();
+    expect_lost();
+    EXPECT_TRUE(fs::exists(folder / "log.damaged"));
+    EXPECT_EQ(read_file(folder / "witness.damaged").value(), witness);
+    expect_lost();
   }
-  expect_lost();
-  EXPECT_TRUE(fs::exists(folder / "log.damaged"));
-  expect_lost();
+}
+
+TEST_F(InFolder, ADamagedIdentityCostsNoVersionAndNoRecord) {
+  write_samples();
+  spoil("identity", 20, 0xff);
+  const Recovered recovered = start().recovered;
+  EXPECT_FALSE(recovered.intact);
+  EXPECT_EQ(recovered.versions.size(), 12);
+  EXPECT_TRUE(same(recovered.shards.at(1).record, record_of(8, 2500)));
+}
+
+// The start of a process's memory is not mapped, so reading it is an I/O error.
+TEST_F(InFolder, AFolderThatCannotBeReadIsLeftForTheNextStart) {
+  write_samples();
+  fs::rename(folder / "witness", root / "witness");
+  fs::create_symlink("/proc/self/mem", folder / "witness");
+  {
+    const Opened opened = start();
+    EXPECT_FALSE(opened.recovered.intact);
+    EXPECT_TRUE(opened.store->take_completions().failed);
+    EXPECT_NE(opened.store->failure().find("cannot read"), std::string::npos);
+  }
+  fs::rename(root / "witness", folder / "witness");
+  expect_samples();
 }
 
 TEST_P(EachFile, ItsLossIsNoticed) {

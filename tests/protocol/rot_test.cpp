@@ -1,0 +1,57 @@
+// Disks damage single versions, and say so.
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+std::vector<NodeId> holders(Story& story) {
+  std::vector<NodeId> nodes = story.keepers();
+  std::erase_if(nodes, [&](NodeId node) { return !story.host(node).disk().holds(Story::word.page); });
+  return nodes;
+}
+
+void rot(Story& story, NodeId node) {
+  story.host(node).input().disk_spoilt({.versions = story.host(node).disk().rot(Story::word.page)});
+}
+
+TEST(Rot, EachCopyOfAPageInTurnIsMadeAgainAndNoKeeperStops) {
+  Story story{6};
+  const NodeId writer = story.bystanders()[0];
+  ASSERT_TRUE(story.write(writer, 7));
+  story.wait(1s);
+  const std::vector<NodeId> first = holders(story);
+  ASSERT_EQ(first.size(), quorum);
+  for (const NodeId node : first) {
+    rot(story, node);
+    ASSERT_TRUE(story.wait_until([&] { return holders(story).size() == quorum; }, Story::bound));
+    ASSERT_TRUE(story.becomes_whole(writer));
+  }
+  const Generation settled = story.view().generation;
+  story.wait(10s);
+  EXPECT_EQ(story.view().generation, settled);
+  story.destroy(writer);
+  EXPECT_EQ(story.read(first[0]), 7U);
+}
+
+TEST(Rot, PageWhoseCopiesAllRotAtOnceWaitsAndNeverReadsAsOlder) {
+  Story story{6};
+  const NodeId writer = story.bystanders()[0];
+  ASSERT_TRUE(story.write(writer, 7));
+  story.wait(1s);
+  for (const NodeId node : holders(story)) rot(story, node);
+  story.destroy(writer);
+  const NodeId reader = story.keepers()[0];
+  EXPECT_EQ(story.read(reader, 10s), std::nullopt);
+  EXPECT_EQ(story.outcome(story.attach(reader).write({PageId{4}, 0}, 1)), Outcome::ok);
+}
+
+TEST(Rot, DamagedRecordIsReplaced) {
+  Story story{6};
+  ASSERT_TRUE(story.write(story.bystanders()[0], 7));
+  const Generation before = story.view().generation;
+  story.host(story.keepers()[2]).input().disk_spoilt({.shards = {ShardId{0}}});
+  EXPECT_TRUE(story.wait_until([&] { return story.view().generation > before; }, Story::bound));
+}
+
+}  // namespace
+}  // namespace fdsm::sim

@@ -1,0 +1,161 @@
+// Bytes change under a running store. It never returns them, finds them by itself, and keeps all the rest.
+#include "samples.h"
+#include "simulated_disk.h"
+#include "storage/disk_store.h"
+
+namespace fdsm::storage {
+namespace {
+
+using namespace std::chrono_literals;
+using Call = SimulatedDisk::Call;
+
+class Rot : public testing::Test {
+ protected:
+  static constexpr std::uint32_t pages = 100;
+
+  Rot() { std::ignore = catalogue.recover(); }
+
+  void put(std::uint32_t page, std::uint64_t serial) {
+    catalogue.apply(
+        request::Put{Handle{page}, {PageId{page}, version_of(serial)}, packed(full_page(serial))});
+    catalogue.sync();
+    catalogue.finish_round();
+    serial_of[page] = serial;
+  }
+  void put_all() {
+    for (std::uint32_t page = 1; page <= pages; ++page) put(page, ++last_serial);
+  }
+  std::size_t place_of(std::uint64_t serial) {
+    const Image& image = folder.log.image;
+    const Body body = full_page(serial);
+    return std::ranges::search(image, std::span(*body.bytes).first(64)).begin() - image.begin();
+  }
+  /// The pages that cannot be read. Any other must have its last bytes.
+  std::vector<Handle> unreadable(Catalogue& from) {
+    for (const auto& [page, serial] : serial_of) from.apply(request::Load{page, Handle{page}});
+    std::vector<Handle> handles;
+    for (const Completions::Load& loaded : from.load()) {
+      if (!loaded.body) handles.push_back(static_cast<Handle>(loaded.token));
+      EXPECT_TRUE(!loaded.body || same(*loaded.body, full_page(serial_of[loaded.token]))) << loaded.token;
+    }
+    return handles;
+  }
+  std::optional<Spoilt> scrub() {
+    for (std::size_t left = catalogue.log().segments_in_use(); left > 0; --left) catalogue.scrub_one();
+    return catalogue.mend();
+  }
+  Recovered start_again() {
+    return SimulatedFolder(folder.log.image, folder.witness.image).catalogue().recover();
+  }
+
+  SimulatedFolder folder;
+  Catalogue catalogue = folder.catalogue();
+  std::map<std::uint32_t, std::uint64_t> serial_of;
+  std::uint64_t last_serial = 0;
+};
+
+class LostWrite : public Rot, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(ThenCompacted, LostWrite, testing::Bool());
+
+// Segments are recycled, so what lay there before is a whole piece with a good checksum.
+TEST_P(LostWrite, NeverGivesWhatLayThereBefore) {
+  for (int round = 0; round < 3; ++round) put_all();
+  const Image before = folder.log.image;
+  put_all();
+  const std::size_t lost = place_of(serial_of[50]) / block_size * block_size;
+  write_into(folder.log.image, lost, std::span(before).subspan(lost, 2 * block_size));
+  for (int round = 0; GetParam() && round < 4; ++round) {
+    for (std::uint32_t page = 1; page <= pages; ++page) {
+      if (page != 50) put(page, ++last_serial);
+      catalogue.log().compact_one();
+    }
+  }
+  EXPECT_EQ(unreadable(catalogue), std::vector{Handle{50}});
+}
+
+TEST_F(Rot, ASoundLogNeedsNoMending) {
+  EXPECT_FALSE(scrub());
+  for (int round = 0; round < 3; ++round) {
+    put_all();
+    EXPECT_FALSE(scrub());
+  }
+}
+
+TEST_F(Rot, DamageToBytesThatNobodyNeedsCostsNothingAtTheNextStart) {
+  put_all();
+  for (const std::uint32_t page : {20U, pages}) {
+    const std::size_t dead = place_of(serial_of[page]);
+    put(page, ++last_serial);
+    std::fill_n(&folder.log.image[dead], 100, std::byte{0});
+  }
+  const std::optional<Spoilt> spoilt = scrub();
+  ASSERT_TRUE(spoilt);
+  EXPECT_TRUE(spoilt->versions.empty());
+  EXPECT_FALSE(scrub());
+  EXPECT_TRUE(unreadable(catalogue).empty());
+  EXPECT_GE(start_again().versions.size(), pages);
+}
+
+TEST_F(Rot, DamageToAVersionOrARecordCostsOnlyThat) {
+  const auto put_record = [&] {
+    catalogue.apply(request::PutRecord{ShardId{3}, std::make_unique<Record>(record_of(1, 100))});
+    catalogue.sync();
+    catalogue.finish_round();
+  };
+  put_record();
+  put_all();
+  std::fill_n(&folder.log.image[1000], 100, std::byte{0xff});
+  std::fill_n(&folder.log.image[place_of(serial_of[20]) / block_size * block_size], block_size, std::byte{0});
+  const std::optional<Spoilt> spoilt = scrub();
+  ASSERT_TRUE(spoilt);
+  EXPECT_EQ(spoilt->versions, std::vector{Handle{20}});
+  EXPECT_EQ(spoilt->shards, std::vector{ShardId{3}});
+  EXPECT_EQ(unreadable(catalogue), spoilt->versions);
+
+  catalogue.apply(request::Erase{Handle{20}});
+  put_record();
+  EXPECT_FALSE(catalogue.mend());
+  const Recovered recovered = start_again();
+  EXPECT_EQ(recovered.versions.size(), pages - 1);
+  EXPECT_TRUE(same(recovered.shards.at(0).record, record_of(1, 100)));
+}
+
+TEST_F(Rot, ADamagedWitnessIsWrittenAgain) {
+  put_all();
+  std::ranges::fill(folder.witness.image, std::byte{0});
+  EXPECT_FALSE(scrub());
+  EXPECT_EQ(start_again().versions.size(), pages);
+}
+
+TEST_F(Rot, OnePassingReadErrorCostsNothing) {
+  put_all();
+  bool fails = true;
+  SimulatedFolder copy(folder.log.image, folder.witness.image);
+  copy.log.before = [&](Call call) {
+    if (call == Call::read && std::exchange(fails, false))
+      throw std::system_error(EIO, std::generic_category());
+  };
+  Catalogue again = copy.catalogue();
+  EXPECT_EQ(again.recover().versions.size(), pages);
+  fails = true;
+  EXPECT_TRUE(unreadable(again).empty());
+}
+
+TEST_F(Rot, AStoreThatNobodyReadsFindsItsDamage) {
+  put_all();
+  SimulatedFolder copy(folder.log.image, folder.witness.image);
+  const std::size_t at = place_of(serial_of[20]);
+  std::atomic<bool> rots = false;
+  copy.log.before = [&](Call) {
+    if (rots.exchange(false)) copy.log.image[at] ^= std::byte{1};
+  };
+  const auto store = start_disk_store(copy.catalogue(), {.chore_period = 10ms}).store;
+  rots = true;
+  const Completions done = next_completions(*store);
+  ASSERT_TRUE(done.spoilt);
+  EXPECT_EQ(done.spoilt->versions, std::vector{Handle{20}});
+  EXPECT_EQ(store->failure(), "");
+}
+
+}  // namespace
+}  // namespace fdsm::storage
