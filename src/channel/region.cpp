@@ -14,7 +14,10 @@ constexpr int populate_write = 23;  // MADV_POPULATE_WRITE, which a system's hea
 
 Result<Fd> create_memory_file(const char* name, std::uint64_t bytes) {
   Fd file{::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING)};
+  // A write can then only go past the end, and fails. It would come from a thread that prints to a closed
+  // standard descriptor, whose number the file has for a moment when it is received.
   if (!file || ::ftruncate(file.get(), static_cast<off_t>(bytes)) != 0 ||
+      ::fcntl(file.get(), F_SETFL, O_APPEND) != 0 ||
       ::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW) != 0) {
     return fail_errno("cannot create a shared memory file of " + std::to_string(bytes) + " bytes");
   }

@@ -10,7 +10,8 @@
 
 namespace fdsm {
 
-/// A file in memory whose size nobody can change. It takes room only for pages that are touched.
+/// A file in memory whose size nobody can change, and whose bytes only a mapping can. It takes room only for
+/// pages that are touched.
 [[nodiscard]] Result<Fd> create_memory_file(const char* name, std::uint64_t bytes);
 
 /// Owns a mapping of a file. Children of fork do not inherit it, and core dumps leave it out.

@@ -1,6 +1,8 @@
 #include "cli/command.h"
+#include "system/fd.h"
 
 int main(int argc, char** argv) try {
+  fdsm::fill_closed_standard_descriptors();
   CLI::App app{"One block of memory, shared by programs on many hosts, that survives failures.", "fdsm"};
   app.set_version_flag("--version", "fdsm " FDSM_VERSION);
   app.require_subcommand(0, 1);

@@ -9,17 +9,27 @@ add_executable(secretive_reader paused_reader.cpp)
 target_compile_definitions(secretive_reader PRIVATE SECRETIVE)
 target_link_libraries(secretive_reader PRIVATE OpenMP::OpenMP_CXX ${CMAKE_DL_LIBS})
 
-add_executable(client_tests calls_test.cpp escapes_test.cpp guard_test.cpp mapping_test.cpp odd_threads_test.cpp
-                            ordering_test.cpp other_processes_test.cpp shared_objects_test.cpp)
+add_executable(
+  client_tests
+  calls_test.cpp
+  descriptors_test.cpp
+  escapes_test.cpp
+  guard_test.cpp
+  mapping_test.cpp
+  odd_threads_test.cpp
+  ordering_test.cpp
+  other_processes_test.cpp
+  shared_objects_test.cpp)
 # One library that pins memory comes before fdsm in the loader's search, and one after it.
 target_link_libraries(client_tests PRIVATE uring fdsm fdsm_test_cluster fdsm_system GTest::gtest_main ibverbs
                                            OpenMP::OpenMP_CXX)
 target_compile_definitions(
   client_tests PRIVATE LINKED_READER="$<TARGET_FILE:linked_reader>" LOADING_READER="$<TARGET_FILE:loading_reader>"
-                       SECRETIVE_READER="$<TARGET_FILE:secretive_reader>" LIBRARY="$<TARGET_FILE:fdsm>")
+                       SECRETIVE_READER="$<TARGET_FILE:secretive_reader>" LIBRARY="$<TARGET_FILE:fdsm>"
+                       FDSM_COMMAND="$<TARGET_FILE:fdsm_cli>")
 add_dependencies(client_tests linked_reader loading_reader secretive_reader)
 
-foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes Locks)
+foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes Locks Descriptors)
   string(TOLOWER client_${suite} name)
   add_test(NAME ${name} COMMAND client_tests --gtest_filter=${suite}*)
   set_tests_properties(${name} PROPERTIES PROCESSORS 4 TIMEOUT 300)

@@ -1,0 +1,53 @@
+// What a program does with its descriptors never harms the block.
+#include <fcntl.h>
+
+#include "program.h"
+
+namespace fdsm::test {
+namespace {
+
+void close_standard_descriptors() {
+  for (int fd = 0; fd <= 2; ++fd) ::close(fd);
+}
+
+TEST(Descriptors, TheLibraryLeavesClosedStandardOnesClosed) {
+  const LocalCluster cluster;
+  Program{cluster, 0}.write(0, 5);
+  Child program{[&] {
+    close_standard_descriptors();
+    Program dsm{cluster, 0};
+    REQUIRE(dsm.word(0) == 5);
+    for (int fd = 0; fd <= 2; ++fd) REQUIRE(::write(fd, "started\n", 8) == -1 && errno == EBADF);
+    REQUIRE(dsm.word(0) == 5 && dsm.read(0) == 5);
+  }};
+  EXPECT_SUCCEEDS(program);
+}
+
+TEST(Descriptors, AStrayWriteChangesNoneOfTheSharedFiles) {
+  const LocalCluster cluster;
+  const Program dsm{cluster, 0};
+  dsm.write(0, 5);
+  int files = 0;
+  for (const auto& entry : std::filesystem::directory_iterator{"/proc/self/fd"}) {
+    std::error_code gone;
+    if (!std::filesystem::read_symlink(entry, gone).string().starts_with("/memfd:fdsm-")) continue;
+    ++files;
+    ASSERT_EQ(::write(std::stoi(entry.path().filename()), "started\n", 8), -1);
+  }
+  EXPECT_GT(files, 0);
+  EXPECT_EQ(dsm.read(0), 5);
+}
+
+TEST(Descriptors, ALauncherWithNoStandardOnesGivesItsRanksAllThree) {
+  const LocalCluster cluster;
+  Child launcher{[&] {
+    close_standard_descriptors();
+    ::execl(FDSM_COMMAND, "fdsm", "run", "-n", "2", "--dir", cluster.folder().c_str(), "--", "sh", "-c",
+            "for fd in 0 1 2; do [ /proc/$$/fd/$fd -ef /dev/null ] || exit 1; done", nullptr);
+    ::_exit(2);
+  }};
+  EXPECT_SUCCEEDS(launcher);
+}
+
+}  // namespace
+}  // namespace fdsm::test
