@@ -2,5 +2,11 @@
 class(fdsm_block), intent(in) :: dsm
 integer, intent(in), optional :: op
 integer, intent(out), optional :: stat
+type(array_layout) :: layout
+integer(int8), allocatable, target :: copy(:)
+integer(c_int) :: code
 
-call check(fdsm_allreduce(dsm%handle, c_loc(values), size(values, kind=c_size_t), element, or_else(op, FDSM_SUM)), stat)
+call lay_out(values, layout)
+code = fdsm_allreduce(dsm%handle, packed(layout, copy), size(values, kind=c_size_t), element, or_else(op, FDSM_SUM))
+call unpack_after(code, layout, copy)
+call check(code, stat)

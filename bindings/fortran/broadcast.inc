@@ -2,6 +2,12 @@
 class(fdsm_block), intent(in) :: dsm
 integer, intent(in), optional :: root
 integer, intent(out), optional :: stat
+type(array_layout) :: layout
+integer(int8), allocatable, target :: copy(:)
+integer(c_int) :: code
 
-call check(fdsm_broadcast(dsm%handle, c_loc(data), size(data, kind=c_size_t) * (storage_size(data) / 8), &
-                          or_else(root, 0)), stat)
+call lay_out(data, layout)
+code = fdsm_broadcast(dsm%handle, packed(layout, copy), size(data, kind=c_size_t) * layout%element_bytes, or_else(root, 0))
+! The others go on before the root does, and a copy that it put back would undo their stores.
+if (or_else(root, 0) /= dsm%rank) call unpack_after(code, layout, copy)
+call check(code, stat)

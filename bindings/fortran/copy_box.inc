@@ -3,5 +3,7 @@ class(fdsm_block), intent(in) :: dsm
 character(*), intent(in) :: name
 integer, intent(in), optional :: first(:)
 integer, intent(out), optional :: stat
+type(array_layout) :: layout
 
-call copy_box(dsm, name, element, writes, c_loc(cells), shape(cells), first, stat)
+call lay_out(cells, layout)
+call copy_box(dsm, name, element, writes, layout, shape(cells), first, stat)

@@ -63,6 +63,17 @@ module fdsm
     procedure :: refresh
   end type
 
+  ! Where an array's elements lie. Strides are in bytes.
+  type :: array_layout
+    type(c_ptr) :: first = c_null_ptr
+    integer(int64) :: element_bytes = 0, extents(15) = 1, strides(15) = 0
+  end type
+
+  interface lay_out
+    module procedure lay_out_int8, lay_out_int16, lay_out_int32, lay_out_int64, lay_out_real32, lay_out_real64, &
+      lay_out_complex32, lay_out_complex64, lay_out_logical, lay_out_text
+  end interface
+
 contains
 
   ! The cause of this thread's last failed call, in words.
@@ -133,7 +144,7 @@ contains
     integer(int64), intent(in) :: offset, bytes
     type(*), target, contiguous, intent(inout) :: to(..)
     integer, intent(out), optional :: stat
-    call check(fdsm_read(dsm%handle, offset, c_loc(to), bytes), stat)
+    if (arrived_packed(to, stat)) call check(fdsm_read(dsm%handle, offset, c_loc(to), bytes), stat)
   end subroutine
 
   subroutine write(dsm, offset, from, bytes, stat)
@@ -141,7 +152,7 @@ contains
     integer(int64), intent(in) :: offset, bytes
     type(*), target, contiguous, intent(in) :: from(..)
     integer, intent(out), optional :: stat
-    call check(fdsm_write(dsm%handle, offset, c_loc(from), bytes), stat)
+    if (arrived_packed(from, stat)) call check(fdsm_write(dsm%handle, offset, c_loc(from), bytes), stat)
   end subroutine
 
   subroutine fetch_add(dsm, offset, delta, before, stat)
@@ -230,6 +241,7 @@ contains
   end subroutine
 
   include 'each_type.inc'
+  include 'packing.inc'
 
   logical function open_tile(dsm, name, element, dimensions, tile, shape, halo, parts, periodic, corners, stat)
     class(fdsm_block), intent(in) :: dsm
@@ -263,11 +275,13 @@ contains
     character(*), intent(in) :: name
     integer(c_int), intent(in) :: element
     logical, intent(in) :: writes
-    type(c_ptr), intent(in) :: cells
+    type(array_layout), intent(in) :: cells
     integer, intent(in) :: extents(:)
     integer, intent(in), optional :: first(:)
     integer, intent(out), optional :: stat
     integer(int64) :: from(7), count(7)
+    integer(int8), allocatable, target :: copy(:)
+    integer(c_int) :: code
     integer :: n
     n = size(extents)
     if (n == 0 .and. present(first)) n = size(first)
@@ -278,10 +292,12 @@ contains
     from(:n) = from(n:1:-1)
     count(:n) = count(n:1:-1)
     if (writes) then
-      call check(fdsm_array_put(dsm%handle, trim(name)//c_null_char, element, n, from, count, cells), stat)
+      code = fdsm_array_put(dsm%handle, trim(name)//c_null_char, element, n, from, count, packed(cells, copy))
     else
-      call check(fdsm_array_get(dsm%handle, trim(name)//c_null_char, element, n, from, count, cells), stat)
+      code = fdsm_array_get(dsm%handle, trim(name)//c_null_char, element, n, from, count, packed(cells, copy))
+      call unpack_after(code, cells, copy)
     end if
+    call check(code, stat)
   end subroutine
 
   function for_each_axis(name, dimensions, numbers) result(padded)

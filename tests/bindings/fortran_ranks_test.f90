@@ -7,6 +7,8 @@ program fortran_ranks_test
 
   call dsm%attach()
   call collectives()
+  call layouts()
+  call root_is_only_read()
   call tiles()
   call overlap()
   call dsm%detach()
@@ -36,6 +38,92 @@ contains
     done = dsm%rank == 0
     call dsm%broadcast(done)
     call expect(done, 'a broadcast from rank 0')
+  end subroutine
+
+  subroutine layouts()
+    type :: pair
+      integer :: used, spare
+    end type
+    integer, target :: a(0:3, 0:3)
+    type(pair), target :: pairs(3)
+    integer, pointer :: shared(:, :), used(:)
+    character(3) :: words(4)
+    integer :: stat
+    a = 1
+    associate (inner => a(1:2, 1:2))
+      call dsm%allreduce(inner)
+      call expect(all(inner == 4) .and. sum(a) == 28, 'a sum of an associated section')
+      inner = dsm%rank
+      call dsm%broadcast(inner(2, :), 3)
+      call dsm%broadcast(inner, 2)
+      call expect(all(inner(1, :) == 2) .and. all(inner(2, :) == 3) .and. sum(a) == 22, 'its broadcast')
+
+      call dsm%array('layouts', shared, [2, 2])
+      call dsm%put('layouts', inner)
+      call expect(all(shared == inner), 'its put')
+      call dsm%write(dsm%offset_of(shared(1, 1)), inner, 16_int64, stat)
+      call expect(all(shared == inner) .and. any(stat == [FDSM_OK, FDSM_INVALID]), 'its write is right or refused')
+      inner = 0
+      call dsm%get('layouts', inner)
+      call expect(all(inner == shared) .and. sum(a) == 22, 'its get')
+      inner = 0
+      call dsm%read(dsm%offset_of(shared(1, 1)), inner, 16_int64, stat)
+      call expect(merge(all(inner == shared) .and. sum(a) == 22, sum(a) == 12, stat == FDSM_OK), 'its read too')
+    end associate
+    call dsm%read(dsm%offset_of(shared(1, 1)), a(1:2, 1:2), 16_int64)
+    call expect(all(a(1:2, 1:2) == shared) .and. sum(a) == 22, 'a read into the section itself')
+
+    a = 1
+    call sum_selected(a(0:3:3, 1))
+    call expect(all(a(0:3:3, 1) == 4) .and. sum(a) == 22, 'a sum inside select rank')
+    a(:, 0) = merge([1, 2, 3, 4], 0, dsm%rank == 0)
+    if (dsm%rank == 0) call dsm%broadcast(a(3:0:-1, 0))
+    if (dsm%rank /= 0) call dsm%broadcast(a(:, 0))
+    call expect(dsm%rank == 0 .or. all(a(:, 0) == [4, 3, 2, 1]), 'a section that runs backwards')
+    words = achar(iachar('0') + dsm%rank)//'ab'
+    associate (odd => words(1:4:2))
+      call dsm%broadcast(odd, 1)
+    end associate
+    call expect(words(3) == '1ab' .and. words(2) == achar(iachar('0') + dsm%rank)//'ab', 'every other word')
+
+    pairs = pair(1, 2)
+    call dsm%allreduce(pairs%used)
+    call expect(all(pairs%used == 4) .and. all(pairs%spare == 2), 'a sum of a component')
+    used => pairs%used
+    call dsm%allreduce(used)
+    call expect(all(pairs%used == 16) .and. all(pairs%spare == 2), 'a sum through a pointer to a component')
+    associate (named => pairs%used)
+      call dsm%allreduce(named)
+    end associate
+    call expect(all(pairs%used == 64) .and. all(pairs%spare == 2), 'a sum of an associated component')
+  end subroutine
+
+  subroutine sum_selected(values)
+    integer, intent(inout) :: values(..)
+    select rank (values)
+    rank (1)
+      call dsm%allreduce(values)
+    end select
+  end subroutine
+
+  ! A store to the root's data, which are read-only zeros, would end the program.
+  subroutine root_is_only_read()
+    use, intrinsic :: iso_c_binding
+    interface
+      type(c_ptr) function mmap(address, bytes, protection, flags, file, offset) bind(c)
+        import
+        integer(c_size_t), value :: address, bytes, offset
+        integer(c_int), value :: protection, flags, file
+      end function
+    end interface
+    integer(c_int), parameter :: readable = 1, private_zeros = 34
+    integer, pointer :: t(:, :)
+    integer :: row(32)
+    call c_f_pointer(mmap(0_c_size_t, 4096_c_size_t, readable, private_zeros, -1, 0_c_size_t), t, [32, 32])
+    row = 1
+    if (dsm%rank == 0) call dsm%broadcast(t(1, :))
+    if (dsm%rank /= 0) call dsm%broadcast(row)
+    call expect(dsm%rank == 0 .or. all(row == 0), 'a broadcast of a row with a stride')
   end subroutine
 
   subroutine tiles()

@@ -116,6 +116,64 @@ with block.lock(5):
             self.block.lock(5).release()
             self.assertEqual(other.finish(), (0, "waiting\ninterrupted\nlocked\n"))
 
+    def test_a_copy_of_a_block_is_the_same_attachment(self) -> None:
+        code = """
+import copy, gc, pickle
+view = block.array('copied', 1)
+copy.deepcopy({'block': block})
+copy.deepcopy(block.lock(1))
+gc.collect()
+view[0] = 3
+try:
+    pickle.loads(pickle.dumps(block))
+except TypeError as error:
+    print(view[0], error)
+"""
+        self.assertIn("3.0 an attachment to fdsm belongs to one process", self.elsewhere(code))
+
+    def test_a_mask_is_refused_unless_it_hides_nothing(self) -> None:
+        masked = np.ma.array([1.0, -999.0], mask=[False, True])
+        self.assertRaisesRegex(fdsm.Invalid, "mask", self.block.allreduce, masked)
+        self.assertRaisesRegex(fdsm.Invalid, "mask", self.block.broadcast, masked)
+        self.assertEqual(self.block.allreduce(np.ma.array([1.0], mask=[False]))[0], 1)
+
+    def test_the_root_of_a_broadcast_is_only_read(self) -> None:
+        column = np.arange(9).reshape(3, 3)[:, 0]
+        column.flags.writeable = False
+        self.block.broadcast(column)
+        self.assertEqual(list(column), [0, 3, 6])
+
+    def test_a_ctrl_c_that_was_caught_spares_the_next_call_and_leaves_no_lock_held(self) -> None:
+        code = """
+block.set_timeout(30)
+signal.signal(signal.SIGINT, signal.default_int_handler)
+import ctypes
+libc = ctypes.CDLL(None)
+timer = ctypes.c_void_p()
+assert libc.timer_create(1, (ctypes.c_int * 16)(0, 0, signal.SIGINT, 0), ctypes.byref(timer)) == 0
+count = block.array('sections', 1)
+
+def until_ctrl_c(body, microseconds):
+    try:
+        libc.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 0, 1000 * microseconds), None)
+        while True:
+            body()
+    except KeyboardInterrupt:
+        pass
+
+def section():
+    with block.lock(6):
+        count[0] += 1
+
+for delay in range(2000, 5000, 30):
+    until_ctrl_c(lambda: block.read(0, 8), delay)
+    block.write(block.offset_of(count), bytes(8))
+    until_ctrl_c(section, delay)
+    section()
+print('done')
+"""
+        self.assertEqual(self.elsewhere(code), "done")
+
     def test_a_forked_child_leaves_the_attachment_alone(self) -> None:
         code = """
 view = block.array('forked', 1)

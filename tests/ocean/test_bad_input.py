@@ -39,6 +39,10 @@ class BadData(OceanTest):
     def test_cut_short(self) -> None:
         self.assert_refused(self.run_with(WATER, original(WATER)[:-100_000]), WATER, "cut short")
 
+    def test_cut_short_by_less_than_its_header(self) -> None:
+        for file, cut in ((RELIEF, 200), (RELIEF, 1), (WINDS, 4)):
+            self.assert_refused(self.run_with(file, original(file)[:-cut]), file, "cut short")
+
     def test_the_wrong_file(self) -> None:
         self.assert_refused(self.run_with(RELIEF, original(AIR)), RELIEF, "has no variable ROSE")
 

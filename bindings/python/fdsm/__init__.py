@@ -6,8 +6,9 @@ with fdsm.attach() as block:
     block.barrier()
 """
 
-from ._block import ArrayInfo, Block, Lock, attach
+from ._block import ArrayInfo, Block, attach
 from ._errors import Error, Fenced, HolderDied, Invalid, NotFound, Unavailable, Unknown
+from ._lock import Lock
 from ._tiles import Tile
 
 PAGE_SIZE = 4096

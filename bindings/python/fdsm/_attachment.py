@@ -7,7 +7,7 @@ import os
 from collections.abc import Callable
 from ctypes import c_void_p
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,6 +29,13 @@ class Attachment:
         # The defaults outlive this module at exit. A forked child does not own its parent's attachment.
         if getpid() == self._pid:
             library.fdsm_detach(self.handle)
+
+    # A second object with this handle would detach it under the first.
+    def __deepcopy__(self, _: object) -> Attachment:
+        return self
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("an attachment to fdsm belongs to one process; call fdsm.attach() in the other")
 
     def call(self, function: Callable[..., int], *arguments: object) -> None:
         check(call_interruptibly(function, self.handle, arguments))

@@ -1,4 +1,4 @@
-"""The block, its arrays and its locks. Each call means what it does in fdsm.h."""
+"""The block and its arrays. Each call means what it does in fdsm.h."""
 
 from __future__ import annotations
 
@@ -17,8 +17,9 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from ._arguments import DTYPES, text, type_code, unsigned
 from ._attachment import Attachment
-from ._errors import HolderDied, Invalid, NotFound, check
+from ._errors import Invalid, NotFound, check
 from ._library import ArrayEntry, c
+from ._lock import Lock
 from ._tiles import Box, Numbers, Tile, Where, tiling_of
 
 _DETACH_LIMIT_MS = 1000
@@ -34,9 +35,17 @@ def _in_c_order(array: NDArray[Any]) -> Iterator[NDArray[Any]]:
     packed = array if array.flags.c_contiguous else array.copy()
     try:
         yield packed
+    except Invalid:
+        packed = array  # Nothing happened.
+        raise
     finally:
         if packed is not array:
             array[...] = packed
+
+
+def _refuse_masks(values: object) -> None:
+    if isinstance(values, np.ma.MaskedArray) and np.any(values.mask):
+        raise Invalid("a mask cannot go between ranks; give the array's filled() values")
 
 
 @dataclass(frozen=True)
@@ -84,6 +93,12 @@ class Block:
         # Nothing can interrupt the detach, so it must not wait for ever on a cluster that is gone.
         c.fdsm_set_timeout(self._open.handle, _DETACH_LIMIT_MS)
         self._attachment = None
+
+    def __copy__(self) -> Block:
+        return self
+
+    def __deepcopy__(self, _: object) -> Block:
+        return self
 
     def __enter__(self) -> Block:
         return self
@@ -223,7 +238,7 @@ class Block:
 
     def lock(self, number: int, repair: Callable[[], object] | None = None) -> Lock:
         """One of the block's locks, not yet held: `with block.lock(7): ...`."""
-        return Lock(self, number, repair)
+        return Lock(lambda: self._open, number, repair)
 
     def barrier(self) -> None:
         """Waits for all ranks. Saves nothing."""
@@ -235,6 +250,7 @@ class Block:
             raise Invalid(f"op must be one of {', '.join(_OPS)}; not {op!r}")
         if not isinstance(values, (np.ndarray, np.number, int, float, complex)):
             raise Invalid(f"allreduce takes a number or a NumPy array, not {type(values).__name__}")
+        _refuse_masks(values)
         with _in_c_order(np.asarray(values)) as array:
             code = type_code(array.dtype)
             self._open.call(c.fdsm_allreduce, array.ctypes.data, array.size, code, _OPS[op])
@@ -248,7 +264,10 @@ class Block:
             data = np.frombuffer(data, np.uint8)
         if not isinstance(data, np.ndarray) or data.dtype.hasobject:
             raise Invalid("broadcast works in place, on a bytearray or a NumPy array that holds no objects")
-        with _in_c_order(data) as array:
+        _refuse_masks(data)
+        # The others go on before the root does, and a copy that it put back would undo their stores.
+        sends = root == self.rank
+        with contextlib.nullcontext(np.ascontiguousarray(data)) if sends else _in_c_order(data) as array:
             self._open.call(c.fdsm_broadcast, array.ctypes.data, array.nbytes, unsigned("a root", root, 31))
 
     def checkpoint(self, step: int) -> None:
@@ -270,38 +289,6 @@ class Block:
     def counter(self, name: str) -> int:
         """What this process's node has done since it started, such as "saves"."""
         return self._word(c.fdsm_counter, text(name))
-
-
-class Lock:
-    """A fair lock, held by a process.
-
-    If the last holder died inside, acquire() calls `repair` with the lock held, or else raises HolderDied.
-    An exception leaves the lock held, so that nobody takes the half-changed data for whole.
-    """
-
-    def __init__(self, block: Block, number: int, repair: Callable[[], object] | None = None) -> None:
-        self._block = block
-        self._number = unsigned("a lock's number", number, 32)
-        self._repair = repair
-
-    def acquire(self) -> None:
-        try:
-            self._block._open.call(c.fdsm_lock, self._number)
-        except HolderDied:
-            if self._repair is None:
-                raise
-            self._repair()
-
-    def release(self) -> None:
-        """Saves this process's stores first."""
-        self._block._open.call(c.fdsm_unlock, self._number)
-
-    def __enter__(self) -> Lock:
-        self.acquire()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.release()
 
 
 def attach(socket: str | os.PathLike[str] | None = None) -> Block:

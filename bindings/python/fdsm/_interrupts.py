@@ -5,6 +5,7 @@ wake-up descriptor at once. While the main thread is in a call, a watcher thread
 """
 
 import os
+import select
 import signal
 import threading
 import time
@@ -20,36 +21,50 @@ class _Watcher:
     def __init__(self) -> None:
         self._signals, self._wakeup = os.pipe()
         os.set_blocking(self._wakeup, False)
+        os.set_blocking(self._signals, False)
         self._mutex = threading.Lock()  # Keeps the handle alive, and the call the same, during an interrupt.
         self._waiting: Optional[list[int]] = None  # The main thread's handle, in a new list for each call.
         self._outer_wakeup = -1  # An event loop's descriptor, which must still hear of every signal.
         threading.Thread(target=self._watch, name="fdsm-ctrl-c", daemon=True).start()
 
     def call(self, function: Callable[..., int], handle: int, arguments: tuple[object, ...]) -> int:
+        with self._mutex:
+            self._take_signals()  # Python has dealt with those that came during an earlier call.
         outer = self._outer_wakeup = signal.set_wakeup_fd(self._wakeup)
         try:
             self._waiting = [handle]
             return function(handle, *arguments)
         finally:
-            with self._mutex:
-                self._waiting = None
+            self._waiting = None
             signal.set_wakeup_fd(outer)
+            with self._mutex:
+                pass  # An interrupt may be under way.
+
+    def _take_signals(self) -> bytes:
+        try:
+            numbers = os.read(self._signals, 1 << 16)
+        except BlockingIOError:
+            return b""
+        if self._outer_wakeup not in (-1, self._wakeup):
+            try:
+                os.write(self._outer_wakeup, numbers)
+            except OSError:
+                pass  # Full or closed: Python's own handler drops the bytes then, too.
+        return numbers
 
     def _watch(self) -> None:
+        readable = select.poll()
+        readable.register(self._signals, select.POLLIN)
         while True:
-            numbers = os.read(self._signals, 256)
-            if self._outer_wakeup not in (-1, self._wakeup):
-                try:
-                    os.write(self._outer_wakeup, numbers)
-                except OSError:
-                    pass  # Full or closed: Python's own handler drops the bytes then, too.
+            readable.poll()
+            with self._mutex:
+                numbers, call = self._take_signals(), self._waiting
             # Under any other handler the program has not asked for the call to fail.
             if signal.SIGINT in numbers and signal.getsignal(signal.SIGINT) is signal.default_int_handler:
-                self._interrupt()
+                self._interrupt(call)
 
-    def _interrupt(self) -> None:
+    def _interrupt(self, call: Optional[list[int]]) -> None:
         """Repeats, because the signal may have come just before the call began to wait."""
-        call = self._waiting
         while call is not None:
             with self._mutex:
                 if self._waiting is not call:

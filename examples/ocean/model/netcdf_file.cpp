@@ -1,13 +1,18 @@
 #include "netcdf_file.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <netcdf.h>
+#include <netcdf_mem.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cmath>
 #include <functional>
 #include <map>
+#include <memory>
 #include <numeric>
 #include <stdexcept>
 
@@ -25,6 +30,34 @@ std::vector<double> default_fill(nc_type type) {
                                                {NC_FLOAT, NC_FILL_FLOAT}, {NC_DOUBLE, NC_FILL_DOUBLE}};
   return fills.contains(type) ? std::vector{fills.at(type)} : std::vector<double>{};
 }
+
+/// A private mapping of a file, followed by bytes that are not zero.
+class PaddedFile {
+ public:
+  explicit PaddedFile(const std::filesystem::path& path)
+      : size_(std::filesystem::file_size(path) + padding),
+        data_(mmap(nullptr, size_, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS, -1, 0)) {
+    const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    const bool mapped = data_ != MAP_FAILED && mmap(data_, size_ - padding, PROT_READ | PROT_WRITE,
+                                                    flags | MAP_FIXED, file, 0) == data_;
+    const int error = errno;
+    close(file);
+    if (!mapped) throw std::system_error(error, std::generic_category(), path.string());
+    std::fill_n(static_cast<char*>(data_) + size_ - padding, padding, '\1');
+  }
+  PaddedFile(const PaddedFile&) = delete;
+  PaddedFile& operator=(const PaddedFile&) = delete;
+  ~PaddedFile() { munmap(data_, size_); }
+
+  [[nodiscard]] void* data() const { return data_; }
+  [[nodiscard]] std::size_t size() const { return size_; }
+
+ private:
+  static constexpr std::size_t padding = 1 << 20;  // The library reads a header in large pieces.
+  static constexpr int flags = MAP_PRIVATE | MAP_NORESERVE;
+  std::size_t size_;
+  void* data_;
+};
 
 }  // namespace
 
@@ -52,23 +85,29 @@ void NetcdfFile::check(int status, const std::string& cause) const {
   if (status != NC_NOERR) refuse(fmt::format("{} ({})", cause, nc_strerror(status)));
 }
 
-// The library reads zeros past the end of a classic file that was cut short, so measure the file.
+// The library reads zeros past the end of a classic file that was cut short, and does not say where a
+// variable lies. So each one's last value is read again from a copy that goes on with other bytes.
 void NetcdfFile::check_complete() const {
-  int format = 0, variables = 0;
+  int format = 0, variables = 0, copy = 0;
   check(nc_inq_format(id_, &format), "cannot read its format");
   if (format == NC_FORMAT_NETCDF4 || format == NC_FORMAT_NETCDF4_CLASSIC) return;
   check(nc_inq_nvars(id_, &variables), "cannot list its variables");
-  std::size_t needed = 0;
+  const PaddedFile padded{path_};
+  if (nc_open_mem("copy", NC_NOWRITE, padded.size(), padded.data(), &copy) != NC_NOERR)
+    refuse("the file is cut short");
+  const std::unique_ptr<const int, int (*)(const int*)> closer{&copy,
+                                                               [](const int* id) { return nc_close(*id); }};
   for (int variable = 0; variable < variables; variable++) {
     std::array<char, NC_MAX_NAME + 1> name{};
-    nc_type type = 0;
-    std::size_t bytes = 0;
-    check(nc_inq_var(id_, variable, name.data(), &type, nullptr, nullptr, nullptr), "bad variable");
-    check(nc_inq_type(id_, type, nullptr, &bytes), "bad type");
-    for (const Dimension& dimension : dimensions(name.data())) bytes *= dimension.length;
-    needed += bytes;
+    check(nc_inq_varname(id_, variable, name.data()), "bad variable");
+    std::vector<std::size_t> last;
+    for (const Dimension& dimension : dimensions(name.data())) last.push_back(dimension.length - 1);
+    if (std::ranges::count(last, SIZE_MAX) != 0) continue;  // It has no records.
+    std::uint64_t in_file = 0, in_copy = 0;
+    check(nc_get_var1(id_, variable, last.data(), &in_file), "bad variable");
+    if (nc_get_var1(copy, variable, last.data(), &in_copy) != NC_NOERR || in_copy != in_file)
+      refuse("the file is cut short");
   }
-  if (std::filesystem::file_size(path_) < needed) refuse("the file is cut short");
 }
 
 bool NetcdfFile::has(const std::string& variable) const {

@@ -1,0 +1,78 @@
+"""The block's locks. Ctrl-C can strike between any two lines here, and must not leave one held."""
+
+from __future__ import annotations
+
+import os
+import threading
+import weakref
+from collections.abc import Callable
+from itertools import starmap
+
+from ._arguments import unsigned
+from ._attachment import Attachment
+from ._errors import HolderDied, Unavailable
+from ._library import c
+
+
+class Lock:
+    """A fair lock, held by a process.
+
+    If the last holder died inside, acquire() calls `repair` with the lock held, or else raises HolderDied.
+    An exception leaves the lock held, so that nobody takes the half-changed data for whole.
+    """
+
+    def __init__(
+        self, attachment: Callable[[], Attachment], number: int, repair: Callable[[], object] | None = None
+    ) -> None:
+        self._attachment = attachment
+        self._number = unsigned("a lock's number", number, 32)
+        self._repair = repair
+        self._last_resort: weakref.ref[Lock] | None = None
+
+    def _call(self, function: Callable[..., int], codes: list[int]) -> None:
+        """Leaves the function's code in `codes`, even if KeyboardInterrupt is raised as it returns."""
+
+        def noting(*arguments: object) -> int:
+            codes.extend(starmap(function, [arguments]))
+            return codes[-1]
+
+        self._attachment().call(noting, self._number)
+
+    def acquire(self) -> None:
+        codes: list[int] = []
+        try:
+            self._call(c.fdsm_lock, codes)
+        except HolderDied:
+            if self._repair is None:
+                raise
+            self._repair()
+        except KeyboardInterrupt:
+            if codes == [0]:
+                self.release()
+            raise
+
+    def release(self) -> None:
+        """Saves this process's stores first."""
+        codes: list[int] = []
+        try:
+            self._last_resort = None
+            self._call(c.fdsm_unlock, codes)
+        except KeyboardInterrupt:
+            # It may have come before the call, or ended it before it left this process.
+            if codes in ([], [Unavailable.code]):
+                self._call(c.fdsm_unlock, codes)
+            raise
+
+    def __enter__(self) -> Lock:
+        # Python can raise KeyboardInterrupt on entering __exit__, before its first line. The lock is then
+        # released when this object goes. A __del__ would run every time, and now and then swallow a Ctrl-C.
+        twin = Lock(self._attachment, self._number)
+        process = os.getpid() if threading.current_thread() is threading.main_thread() else None
+        held_by = None
+        last_resort = weakref.ref(self, lambda _: twin.release() if held_by == os.getpid() else None)
+        self.acquire()
+        held_by, self._last_resort = process, last_resort
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.release()

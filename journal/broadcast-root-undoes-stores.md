@@ -1,0 +1,13 @@
+# The root of a broadcast undid other ranks' stores, in Python and Fortran
+
+**Found by** an independent tester of the bindings.
+
+**How it showed.** Rank 0 broadcast a column of a shared array, and the others then added to their own rows of it. Most additions were lost, with status 0.
+
+**Cause.** A strided array is packed, and the copy was put back on the root too, after the meeting had let the others go on.
+
+**Fix.** The root's copy is never put back, nor is any after a refused call. Python accepts a read-only array on the root.
+
+**Test.** `root_is_only_read` in `tests/bindings/fortran_ranks_test.f90`; `test_the_root_of_a_broadcast_is_only_read`.
+
+**Cost.** None.
