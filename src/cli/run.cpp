@@ -21,7 +21,8 @@ void add_run(CLI::App& app) {
   command
       .add_option("--dir", options->site.dir,
                   "The cluster's folder; a job resumes from it [temporary, removed after a success]")
-      ->type_name("DIR");
+      ->type_name("DIR")
+      ->check([](const std::string& path) { return path.empty() ? "the folder's name is empty" : ""; });
   add_job(command, order, [options] { return launch::run_job(*options); });
   command.add_flag("--label", options->label, "Start each line of output with its rank");
   command.add_flag("--no-bind", options->unbound, "Leave the ranks' cores and scheduling policy alone");

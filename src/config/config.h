@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -98,7 +99,9 @@ using ClusterKey = std::array<unsigned char, 32>;
 [[nodiscard]] Result<std::vector<HostConfig>> loopback_hosts(std::size_t count);
 /// Makes the folder, key and description of a new cluster, and formats no node. Fills in `id` and `founders`
 /// if they are zero, and rounds the size up to whole pages. Refuses a folder that holds a cluster.
-[[nodiscard]] Result<ClusterConfig> create_cluster(const ClusterFolder& folder, ClusterConfig config);
+/// `prepare` is called once the folder exists, and before the description does.
+[[nodiscard]] Result<ClusterConfig> create_cluster(const ClusterFolder& folder, ClusterConfig config,
+                                                   const std::function<Result<>()>& prepare = {});
 /// Includes the settings that never change, so that a node refuses its data folder if they were edited.
 [[nodiscard]] storage::Identity store_identity(const ClusterConfig& config, NodeId id);
 /// Gives a founder its first, empty data folder. Only for a new cluster: a node that finds its folder

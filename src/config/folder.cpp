@@ -131,7 +131,8 @@ Result<std::vector<HostConfig>> loopback_hosts(std::size_t count) {
   return hosts;
 }
 
-Result<ClusterConfig> create_cluster(const ClusterFolder& folder, ClusterConfig config) {
+Result<ClusterConfig> create_cluster(const ClusterFolder& folder, ClusterConfig config,
+                                     const std::function<Result<>()>& prepare) {
   if (folder.holds_cluster()) return fail(folder.root.string() + " already holds a cluster");
   std::random_device random;
   if (config.id == 0) config.id = std::uniform_int_distribution<std::uint64_t>{1}(random);
@@ -141,6 +142,7 @@ Result<ClusterConfig> create_cluster(const ClusterFolder& folder, ClusterConfig 
   FDSM_TRY(check_some_node_durable(folder, config));
   FDSM_TRY(make_private_folder(folder.root));
   FDSM_TRY(ensure_key(folder.key()));
+  if (prepare) FDSM_TRY(prepare());
   FDSM_TRY(write_private_file(folder.description(), to_toml(config), IfExists::keep));
   auto written = load_cluster(folder);
   if (written && written->id != config.id) return fail(folder.root.string() + " already holds a cluster");

@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "launch/identity.h"
-#include "launch/site.h"
 #include "launch/story.h"
 #include "system/clock.h"
 
@@ -34,25 +33,33 @@ constexpr Duration reminder_interval = 10s;
 struct Report {
   std::uint64_t cluster = 0;
   std::uint64_t host = 0;
+  std::uint64_t formatted = 0;
   Nonce nonce{};
   Proof proof{};
 };
 struct Ruling {
-  enum class Kind : std::uint64_t { format, wrong_key, other_settings } kind{};
+  enum class Kind : std::uint64_t { format, wrong_key, other_settings, start } kind{};
   std::uint64_t cluster = 0;
   Proof proof{};
 };
 
 Proof prove(const ClusterKey& key, std::string_view claim, const Nonce& challenge, const Report& report) {
-  const std::string text = fmt::format("fdsm {} {} {} {:02x} {:02x}", claim, report.cluster, report.host,
-                                       fmt::join(challenge, ""), fmt::join(report.nonce, ""));
+  const std::string text =
+      fmt::format("fdsm {} {} {} {} {:02x} {:02x}", claim, report.cluster, report.host, report.formatted,
+                  fmt::join(challenge, ""), fmt::join(report.nonce, ""));
   Proof proof{};
   HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
        reinterpret_cast<const unsigned char*>(text.data()), text.size(), proof.data(), nullptr);
   return proof;
 }
 
-std::string order_to_format(std::uint64_t cluster) { return fmt::format("format {}", cluster); }
+std::string wording(const Ruling& ruling) {
+  return fmt::format("rule {} {}", raw(ruling.kind), ruling.cluster);
+}
+
+Verdict verdict_of(const Ruling& ruling) {
+  return {ruling.kind == Ruling::Kind::start ? Verdict::Kind::start : Verdict::Kind::format, ruling.cluster};
+}
 
 bool same(const Proof& a, const Proof& b) { return CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0; }
 
@@ -99,18 +106,17 @@ class Line {
 
 class Founding {
  public:
-  Founding(const ClusterConfig& config, NodeId self, const ClusterKey& key, Duration patience)
-      : config_(config), self_(self), key_(key), deadline_(boot_time() + patience) {
-    ClusterConfig founders{.hosts = config.hosts};
-    founders.hosts.resize(config.founders);
+  Founding(const Site& site, bool formatted, const ClusterKey& key, Duration patience)
+      : site_(site), formatted_(formatted), key_(key), deadline_(boot_time() + patience) {
+    ClusterConfig founders{.hosts = config_.hosts};
+    founders.hosts.resize(config_.founders);
     others_ = working_hosts(founders);
-    std::erase(others_, self);
+    std::erase(others_, self_);
     std::ranges::shuffle(others_, std::random_device{});
   }
 
   Result<Verdict> collect() {
-    const Verdict format{.all_blank = true, .cluster = new_id_};
-    if (others_.empty()) return format;
+    if (others_.empty()) return verdict_of(decide());
     FDSM_TRY(listen());
     accept();
     while (!all_reported()) {
@@ -120,11 +126,13 @@ class Founding {
       if (all_reported()) break;
       const auto running = find_running_cluster();
       FDSM_TRY(running);
-      if (*running) return Verdict{.cluster = **running};
+      if (*running) return Verdict{Verdict::Kind::join, **running};
       remind(waiting_for());
     }
-    for (const auto& [host, guest] : reported_) rule(*guest, Ruling::Kind::format);
-    return format;
+    const Ruling ruling = decide();
+    acceptor_.close();  // The next reports are for the next round.
+    for (const auto& [host, guest] : reported_) rule(*guest, ruling);
+    return verdict_of(ruling);
   }
 
   Result<Verdict> report() {
@@ -132,24 +140,24 @@ class Founding {
     while (true) {
       Line line;
       Nonce challenge{};
-      Report report{.cluster = config_.id, .host = raw(self_), .nonce = fresh_nonce()};
+      Report report{
+          .cluster = config_.id, .host = raw(self_), .formatted = formatted_, .nonce = fresh_nonce()};
       std::string trouble;
       if (line.connect(collector.address, collector.port - 1U) &&
           line.read(buffer_of(challenge), greeting_timeout)) {
         report.proof = prove(key_, "blank", challenge, report);
         Ruling ruling;
         if (line.write(buffer_of(report)) && line.read(buffer_of(ruling), deadline_ - boot_time())) {
-          return obey(ruling, prove(key_, order_to_format(ruling.cluster), challenge, report));
+          return obey(ruling, prove(key_, wording(ruling), challenge, report));
         }
         trouble = fmt::format("for {}, which has not heard that every host is blank", collector.address);
       } else {
         trouble =
             fmt::format("for {} at port {} ({})", collector.address, collector.port - 1, line.trouble());
       }
-      // Nobody can format while we are not reporting, so a node that runs now is of an older cluster.
       const auto running = find_running_cluster();
       FDSM_TRY(running);
-      if (*running) return Verdict{.cluster = **running};
+      if (*running) return Verdict{Verdict::Kind::join, **running};
       if (boot_time() > deadline_) return give_up(trouble);
       remind(trouble);
       std::this_thread::sleep_for(next_pause());
@@ -183,7 +191,7 @@ class Founding {
 
   void accept() {
     acceptor_.async_accept([this](error_code error, tcp::socket socket) {
-      accept();
+      if (acceptor_.is_open()) accept();
       if (error) return;
       auto guest = std::make_shared<Guest>(Guest{std::move(socket)});
       asio::write(guest->socket, buffer_of(guest->challenge), error);
@@ -198,10 +206,10 @@ class Founding {
     const Report& report = guest->report;
     const auto host = static_cast<NodeId>(report.host);
     if (!same(report.proof, prove(key_, "blank", guest->challenge, report))) {
-      return rule(*guest, Ruling::Kind::wrong_key);
+      return rule(*guest, {Ruling::Kind::wrong_key});
     }
     if (!same_plan(report.cluster, config_.id) || std::ranges::count(others_, host) == 0) {
-      return rule(*guest, Ruling::Kind::other_settings);
+      return rule(*guest, {Ruling::Kind::other_settings});
     }
     reported_[host] = guest;
     guest->socket.async_wait(tcp::socket::wait_read, [this, guest, host](error_code) {
@@ -211,23 +219,28 @@ class Founding {
     });
   }
 
-  void rule(Guest& guest, Ruling::Kind kind) {
-    Ruling ruling{kind};
+  [[nodiscard]] Ruling decide() const {
+    const bool ready =
+        formatted_ && std::ranges::all_of(reported_, [&](const auto& entry) {
+          return entry.second->report.formatted != 0 && entry.second->report.cluster == config_.id;
+        });
+    return ready ? Ruling{Ruling::Kind::start, config_.id}
+                 : Ruling{Ruling::Kind::format, redrawn(config_.id)};
+  }
+
+  void rule(Guest& guest, Ruling ruling) {
     error_code error;
-    if (kind == Ruling::Kind::format) {
-      ruling.cluster = new_id_;
-      ruling.proof = prove(key_, order_to_format(new_id_), guest.challenge, guest.report);
+    if (ruling.cluster != 0) {
+      ruling.proof = prove(key_, wording(ruling), guest.challenge, guest.report);
     } else {
       say("turned away {}: it has {}", guest.socket.remote_endpoint(error).address().to_string(),
-          kind == Ruling::Kind::wrong_key ? "another key" : "another host list or other options");
+          ruling.kind == Ruling::Kind::wrong_key ? "another key" : "another host list or other options");
     }
     asio::write(guest.socket, buffer_of(ruling), error);
   }
 
   [[nodiscard]] Result<Verdict> obey(const Ruling& ruling, const Proof& expected) const {
-    if (ruling.kind == Ruling::Kind::format && same(ruling.proof, expected)) {
-      return Verdict{.all_blank = true, .cluster = ruling.cluster};
-    }
+    if (same(ruling.proof, expected)) return verdict_of(ruling);
     const std::string& collector = config_.hosts.front().address;
     if (ruling.kind == Ruling::Kind::other_settings) {
       return fail(collector +
@@ -243,10 +256,12 @@ class Founding {
       const NodeId host = others_[probes_++ % others_.size()];
       if (reported_.contains(host)) continue;
       if (!Line{}.connect(config_.hosts[raw(host)].address, config_.hosts[raw(host)].port)) break;
-      auto cluster = running_cluster(config_, key_);
-      if (cluster && *cluster)
+      const auto seen = running_cluster(site_, key_);
+      FDSM_TRY(seen);
+      doubt_ = seen->doubt.empty() ? "" : "; " + seen->doubt;
+      if (seen->cluster && !formatted_)
         say("this host is blank, but {} is running; joining its cluster", config_.name(host));
-      return cluster;
+      return seen->cluster;
     }
     return std::nullopt;
   }
@@ -267,18 +282,21 @@ class Founding {
   void remind(const std::string& trouble) {
     if (boot_time() < next_reminder_) return;
     next_reminder_ = boot_time() + reminder_interval;
-    say("a new cluster needs every listed host; waiting {}", trouble);
+    say("a new cluster needs every listed host; waiting {}{}", trouble, doubt_);
   }
 
-  static tl::unexpected<Error> give_up(const std::string& trouble) {
-    return fail("nothing was formatted: gave up waiting " + trouble);
+  [[nodiscard]] tl::unexpected<Error> give_up(const std::string& trouble) const {
+    return fail(fmt::format("{}: gave up waiting {}{}",
+                            formatted_ ? "no node was started" : "nothing was formatted", trouble, doubt_));
   }
 
-  const ClusterConfig& config_;
-  NodeId self_;
+  const Site& site_;
+  const ClusterConfig& config_ = site_.config;
+  NodeId self_ = site_.host();
+  bool formatted_;
   const ClusterKey& key_;
   Time deadline_;
-  std::uint64_t new_id_ = redrawn(config_.id);  ///< The collector's is the one that counts.
+  std::string doubt_;
   std::vector<NodeId> others_;
   std::size_t probes_ = 0;
   Duration pause_ = 10ms;
@@ -291,10 +309,9 @@ class Founding {
 
 }  // namespace
 
-Result<Verdict> report_blank(const ClusterConfig& config, NodeId self, const ClusterKey& key,
-                             Duration patience) {
-  Founding founding{config, self, key, patience};
-  return self == NodeId{} ? founding.collect() : founding.report();
+Result<Verdict> report_unused(const Site& site, bool formatted, const ClusterKey& key, Duration patience) {
+  Founding founding{site, formatted, key, patience};
+  return site.host() == NodeId{} ? founding.collect() : founding.report();
 }
 
 }  // namespace fdsm::launch

@@ -7,7 +7,7 @@
 #include <map>
 #include <random>
 
-#include "launch/site.h"
+#include "storage/store.h"
 #include "transport/observer.h"
 #include "wire/greeting.h"
 
@@ -18,7 +18,7 @@ constexpr std::uint64_t drawn_bits = 0xffff'ffff;
 constexpr Duration answer_patience = std::chrono::seconds{2};
 
 struct Poll {
-  std::map<std::uint64_t, std::size_t> hosts_by_id;
+  std::map<std::uint64_t, std::vector<NodeReport>> hosts_by_id;
   std::string refusal;  ///< Of some node with another key or other settings.
 };
 
@@ -31,7 +31,7 @@ Result<Poll> ask_for_ids(ClusterConfig config, const std::vector<NodeId>& hosts,
   for (const NodeId host : hosts) {
     const Result<NodeReport>& report = (*reports)[raw(host)];
     if (report) {
-      ++poll.hosts_by_id[report->cluster];
+      poll.hosts_by_id[report->cluster].push_back(*report);
     } else if (report.error().code == 0) {
       poll.refusal = fmt::format("{} is running, but {}", config.name(host), report.error().message);
     }
@@ -40,7 +40,40 @@ Result<Poll> ask_for_ids(ClusterConfig config, const std::vector<NodeId>& hosts,
 }
 
 auto most_common(const Poll& poll) {
-  return *std::ranges::max_element(poll.hosts_by_id, {}, [](const auto& entry) { return entry.second; });
+  return *std::ranges::max_element(poll.hosts_by_id, {},
+                                   [](const auto& entry) { return entry.second.size(); });
+}
+
+/// From the last name to the root.
+std::vector<std::string> names_upwards(const std::filesystem::path& folder) {
+  std::vector<std::string> names{folder.begin(), folder.end()};
+  std::erase(names, "");
+  std::ranges::reverse(names);
+  return names;
+}
+
+/// Hosts need not give their folders the same path, but as far as the others agree, so must this one.
+bool is_named_like(const std::filesystem::path& folder, const std::vector<NodeReport>& others) {
+  std::vector<std::string> shared = names_upwards(others.front().folder);
+  for (const NodeReport& other : others)
+    shared.erase(std::ranges::mismatch(shared, names_upwards(other.folder)).in1, shared.end());
+  return others.size() == 1 || std::ranges::mismatch(shared, names_upwards(folder)).in1 == shared.end();
+}
+
+/// The next job on the same hosts has the same plan, and the last one's nodes may be slow to stop.
+std::string doubt_about(const std::vector<NodeReport>& running, const Site& site) {
+  const NodeReport& one = running.front();
+  const bool has_its_own = !storage::is_blank(ClusterFolder{one.folder}.data(site.nodes.front())) &&
+                           names_upwards(one.folder) != names_upwards(site.folder.root);
+  if (has_its_own || !is_named_like(site.folder.root, running)) {
+    return fmt::format(
+        "other hosts still run the cluster of {}; to join that one, give the same --dir, or copy its "
+        "cluster.toml to this folder",
+        one.folder);
+  }
+  if (2 * running.size() < working_hosts(site.config).size() && one.edition == site.config.edition())
+    return "too few hosts run a cluster for this one to join it";
+  return "";
 }
 
 }  // namespace
@@ -63,17 +96,22 @@ std::uint64_t redrawn(std::uint64_t id) {
   return (id & ~drawn_bits) | std::uniform_int_distribution<std::uint64_t>{1, drawn_bits - 1}(random);
 }
 
-Result<std::optional<std::uint64_t>> running_cluster(const ClusterConfig& config, const ClusterKey& key) {
+Result<Sighting> running_cluster(const Site& site, const ClusterKey& key) {
+  const ClusterConfig& config = site.config;
   auto poll = ask_for_ids(config, working_hosts(config), key);
   FDSM_TRY(poll);
-  if (poll->hosts_by_id.contains(config.id)) return config.id;
+  if (poll->hosts_by_id.contains(config.id)) return Sighting{config.id};
   if (std::erase_if(poll->hosts_by_id,
                     [&](const auto& entry) { return !same_plan(entry.first, config.id); }) != 0) {
     poll->refusal =
         "the listed hosts run a cluster that was formatted with another host list or other options";
   }
-  if (!poll->hosts_by_id.empty()) return most_common(*poll).first;
-  if (poll->refusal.empty()) return std::nullopt;
+  if (!poll->hosts_by_id.empty()) {
+    const auto [id, running] = most_common(*poll);
+    std::string doubt = doubt_about(running, site);
+    return doubt.empty() ? Sighting{id} : Sighting{.doubt = std::move(doubt)};
+  }
+  if (poll->refusal.empty()) return Sighting{};
   return fail(poll->refusal + "; use the command and key that formatted it, or choose another --port");
 }
 
@@ -88,8 +126,8 @@ Result<> check_not_left_over(const ClusterFolder& folder, const ClusterConfig& c
   poll = ask_for_ids(config, hosts, key);
   FDSM_TRY(poll);
   if (poll->hosts_by_id.empty()) return {};
-  const auto [id, count] = most_common(*poll);
-  if (id == config.id || 2 * count <= hosts.size()) return {};
+  const auto [id, running] = most_common(*poll);
+  if (id == config.id || 2 * running.size() <= hosts.size()) return {};
   return fail(fmt::format(
       "{} is left from cluster {:016x}, but most hosts run cluster {:016x}; give --dir the right folder, or "
       "an empty one, and this host catches up from the others",

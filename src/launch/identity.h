@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "config/config.h"
+#include "launch/site.h"
 
 namespace fdsm::launch {
 
@@ -14,10 +14,14 @@ namespace fdsm::launch {
 /// The id for a new formatting: the same plan, and a lower half that is drawn afresh.
 [[nodiscard]] std::uint64_t redrawn(std::uint64_t id);
 
-/// For a blank host: the id of the cluster that runs on the listed hosts. Empty if no node answers. An error
-/// if those that do have another key or plan.
-[[nodiscard]] Result<std::optional<std::uint64_t>> running_cluster(const ClusterConfig& config,
-                                                                   const ClusterKey& key);
+struct Sighting {
+  std::optional<std::uint64_t> cluster;
+  std::string doubt;  ///< Why nodes that answered are taken for another cluster's.
+};
+
+/// For a blank host: the cluster that runs on the listed hosts, if it is this folder's. An error if the nodes
+/// that answer have another key or plan.
+[[nodiscard]] Result<Sighting> running_cluster(const Site& site, const ClusterKey& key);
 /// For a host with data: an error if most hosts run another cluster. Nodes refuse such a host in any case;
 /// this only spares the user a long wait.
 [[nodiscard]] Result<> check_not_left_over(const ClusterFolder& folder, const ClusterConfig& config,

@@ -1,5 +1,7 @@
 #include "launch/site.h"
 
+#include <sys/file.h>
+
 #include <map>
 
 #include "launch/founding.h"
@@ -74,19 +76,29 @@ Result<> reconcile(Site& site, const SiteOptions& options) {
   return save_cluster(site.folder, site.config);
 }
 
+bool is_unused(const Site& site) {
+  return !any_running(site) && std::ranges::all_of(site.nodes, [&](NodeId node) {
+    return storage::is_unused(site.folder.data(node));
+  });
+}
+
+bool awaits_first_start(const Site& site) {
+  return std::ranges::all_of(site.nodes, [&](NodeId node) {
+    return storage::awaits_first_start(site.folder.data(node), store_identity(site.config, node));
+  });
+}
+
+bool gives_up_block(const Site& site, const SiteOptions& options) {
+  return options.fresh && site.config.durability == Durability::memory && !any_running(site);
+}
+
 bool has_nothing_to_lose(const Site& site, const SiteOptions& options) {
-  if (any_running(site)) return false;
-  return (options.fresh && site.config.durability == Durability::memory) ||
-         std::ranges::all_of(site.nodes,
-                             [&](NodeId node) { return storage::is_blank(site.folder.data(node)); });
+  return gives_up_block(site, options) || is_unused(site);
 }
 
 /// For a site with nothing to lose. Hosts that share the folder race to write the same text.
 Result<> take_id(Site& site, std::uint64_t id) {
-  if (site.config.durability == Durability::memory) {
-    std::error_code ignored;  // What cannot be removed is refused later, as another cluster's.
-    for (const NodeId node : site.nodes) fs::remove_all(site.folder.data(node), ignored);
-  }
+  for (const NodeId node : site.nodes) storage::discard(site.folder.data(node));
   site.config.id = id;
   return save_cluster(site.folder, site.config);
 }
@@ -102,8 +114,35 @@ Result<> format_nodes(Site& site) {
   in_parallel(site.nodes.size(),
               [&](std::size_t i) { results[i] = format_node(site.folder, site.config, site.nodes[i]); });
   for (const Result<>& result : results) FDSM_TRY(result);
-  site.just_formatted = true;
   return {};
+}
+
+/// Tells a folder that is being formatted from one whose disks are all lost, or not mounted.
+fs::path formatting_mark(const ClusterFolder& folder) { return folder.root / "formatting"; }
+
+Result<> remove_formatting_mark(const ClusterFolder& folder) {
+  const fs::path mark = formatting_mark(folder);
+  if ((::unlink(mark.c_str()) != 0 && errno != ENOENT) || !sync_name(mark))
+    return fail_errno("cannot remove " + mark.string());
+  return {};
+}
+
+Result<> begin_formatting(Site& site, std::uint64_t id) {
+  FDSM_TRY(write_private_file(formatting_mark(site.folder), ""));
+  return take_id(site, id);
+}
+
+Result<> format_whole_cluster(Site& site) {
+  FDSM_TRY(format_nodes(site));
+  site.just_formatted = true;
+  return remove_formatting_mark(site.folder);
+}
+
+/// Commands that are given at once take turns.
+Fd lock_folder(const ClusterFolder& folder) {
+  Fd held{::open((folder.root / "formatting.lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)};
+  ::flock(held.get(), LOCK_EX);
+  return held;
 }
 
 Result<> find_own_nodes(Site& site, const SiteOptions& options) {
@@ -124,11 +163,15 @@ Result<> found_on_this_machine(Site& site, const SiteOptions& options) {
   auto hosts = loopback_hosts(options.nodes != 0 ? options.nodes : options.least_nodes);
   FDSM_TRY(hosts);
   config->hosts = std::move(*hosts);
-  config = create_cluster(site.folder, *config);
+  Fd turn;
+  config = create_cluster(site.folder, *config, [&] {
+    turn = lock_folder(site.folder);
+    return site.folder.holds_cluster() ? Result<>{} : write_private_file(formatting_mark(site.folder), "");
+  });
   FDSM_TRY(config);
   site.config = std::move(*config);
   site.nodes = nodes_beside(site.config, NodeId{});
-  return format_nodes(site);
+  return format_whole_cluster(site);
 }
 
 Result<> reopen(Site& site, const SiteOptions& options) {
@@ -137,6 +180,22 @@ Result<> reopen(Site& site, const SiteOptions& options) {
   site.config = std::move(*config);
   FDSM_TRY(find_own_nodes(site, options));
   return reconcile(site, options);
+}
+
+/// With --fresh, or after a formatting that was cut short.
+Result<> format_again_if_due(Site& site, const SiteOptions& options) {
+  if (!options.fresh && !fs::exists(formatting_mark(site.folder))) return {};
+  const Fd turn = lock_folder(site.folder);
+  const bool cut_short = fs::exists(formatting_mark(site.folder));
+  if (!has_nothing_to_lose(site, options))
+    return cut_short ? remove_formatting_mark(site.folder) : Result<>{};
+  if (!cut_short && awaits_first_start(site)) {
+    site.just_formatted = true;
+    return {};
+  }
+  if (!cut_short && !options.fresh) return {};
+  FDSM_TRY(begin_formatting(site, redrawn(site.config.id)));
+  return format_whole_cluster(site);
 }
 
 Result<fs::path> default_key_file() {
@@ -152,7 +211,7 @@ Result<fs::path> default_key_file() {
 /// Copies the key into the folder, unless it has one.
 Result<ClusterKey> install_key(const ClusterFolder& folder, const SiteOptions& options) {
   if (options.key.empty() && fs::exists(folder.key())) return load_key(folder.key());
-  const Result<fs::path> source = options.key.empty() ? default_key_file() : fs::path{options.key};
+  const Result<fs::path> source = key_source(options);
   FDSM_TRY(source);
   FDSM_TRY(ensure_key(*source));
   const auto key = load_key(*source);
@@ -178,7 +237,12 @@ Result<> settle_on_listed_hosts(const ClusterFolder& folder, const std::vector<H
   auto config = load_cluster(folder);
   FDSM_TRY(config);
   // A host file need not have the hosts that were added later, but an allocation is all there is.
-  if (!first_missing(listed, config->hosts) && !(slurm && first_missing(config->hosts, listed))) return {};
+  std::vector<HostConfig> expected = config->hosts;
+  if (!slurm) {
+    expected.resize(config->founders);
+    std::erase_if(expected, [](const HostConfig& node) { return node.retired; });
+  }
+  if (!first_missing(listed, config->hosts) && !first_missing(expected, listed)) return {};
   FDSM_TRY(move_if_stopped(folder, *config, listed, key));
   FDSM_TRY(config = load_cluster(folder));
   const HostConfig* stranger = first_missing(listed, config->hosts);
@@ -189,7 +253,34 @@ Result<> settle_on_listed_hosts(const ClusterFolder& folder, const std::vector<H
       stranger->address, folder.root.string()));
 }
 
-Result<> open_among_hosts(Site& site, const SiteOptions& options) {
+Result<bool> may_found(const Site& site, const SiteOptions& options, const ClusterKey& key) {
+  if (raw(site.nodes.back()) >= site.config.founders) return false;
+  const bool formatted = site.folder.holds_cluster() && !fs::exists(formatting_mark(site.folder));
+  if (formatted && !options.fresh) return false;
+  if (site.config.edition() == site.config.founders) return has_nothing_to_lose(site, options);
+  // Once the host list has changed, blank founders prove nothing: other hosts may keep every page.
+  if (!gives_up_block(site, options)) return false;
+  return running_cluster(site, key).map([](const Sighting& seen) { return !seen.cluster; });
+}
+
+Result<> found_among_hosts(Site& site, const SiteOptions& options, const ClusterKey& key) {
+  while (true) {
+    const bool formatted = awaits_first_start(site);
+    const auto verdict = report_unused(site, formatted, key, options.patience);
+    FDSM_TRY(verdict);
+    const bool known = verdict->cluster == site.config.id;
+    if (verdict->kind != Verdict::Kind::format) {
+      if (!known) FDSM_TRY(take_id(site, verdict->cluster));
+      site.just_formatted = formatted && known;
+      return remove_formatting_mark(site.folder);
+    }
+    FDSM_TRY(begin_formatting(site, verdict->cluster));
+    FDSM_TRY(format_nodes(site));
+  }
+}
+
+Result<> open_among_hosts(Site& site, const SiteOptions& options,
+                          const std::function<Result<>(const Site&)>& check_blank) {
   const auto list = options.slurm ? slurm::hosts(options.slots, options.least_nodes != 0 ? options.least_nodes
                                                                                          : job::most_nodes)
                                   : read_host_file(options.host_file, options.slots);
@@ -210,16 +301,14 @@ Result<> open_among_hosts(Site& site, const SiteOptions& options) {
     site.config.id = plan_of(site.config, *key);
     FDSM_TRY(validate(site.config));
     FDSM_TRY(find_own_nodes(site, options));
+    if (check_blank) FDSM_TRY(check_blank(site));
   }
 
-  if (raw(site.nodes.back()) >= site.config.founders || !has_nothing_to_lose(site, options)) {
-    return described ? check_not_left_over(site.folder, site.config, site.host(), *key)
-                     : undescribed_data(site);
-  }
-  const auto verdict = report_blank(site.config, site.host(), *key, options.patience);
-  FDSM_TRY(verdict);
-  if (verdict->cluster != site.config.id) FDSM_TRY(take_id(site, verdict->cluster));
-  return verdict->all_blank ? format_nodes(site) : Result<>{};
+  const auto founds = may_found(site, options, *key);
+  FDSM_TRY(founds);
+  if (*founds) return found_among_hosts(site, options, *key);
+  return described ? check_not_left_over(site.folder, site.config, site.host(), *key)
+                   : undescribed_data(site);
 }
 
 }  // namespace
@@ -228,19 +317,23 @@ bool SiteOptions::acts_for_host() const { return !many_hosts() || !host.empty() 
 
 NodeId Site::host() const { return nodes_beside(config, nodes.front()).front(); }
 
-Result<Site> open_site(const SiteOptions& options) {
+Result<fs::path> key_source(const SiteOptions& options) {
+  return options.key.empty() ? default_key_file() : fs::path{options.key};
+}
+
+Result<Site> open_site(const SiteOptions& options, const std::function<Result<>(const Site&)>& check_blank) {
   if (options.dir.empty()) return fail("--dir needs the name of a folder");
   Site site{.folder = {fs::absolute(options.dir).lexically_normal()}, .interface = options.interface};
   if (options.many_hosts()) {
-    FDSM_TRY(open_among_hosts(site, options));
+    FDSM_TRY(open_among_hosts(site, options, check_blank));
   } else if (!site.folder.holds_cluster() && (options.nodes != 0 || options.least_nodes != 0)) {
     FDSM_TRY(found_on_this_machine(site, options));
   } else {
     FDSM_TRY(reopen(site, options));
-    if (options.fresh && whole_cluster(site) && has_nothing_to_lose(site, options)) {
-      FDSM_TRY(take_id(site, redrawn(site.config.id)));
-      FDSM_TRY(format_nodes(site));
-    }
+    if (whole_cluster(site)) FDSM_TRY(format_again_if_due(site, options));
+    if (fs::exists(formatting_mark(site.folder)) && !whole_cluster(site))
+      return fail(site.folder.root.string() +
+                  " is not fully formatted; give the command that began it on every host");
   }
   return site;
 }

@@ -46,8 +46,12 @@ struct Site {
   [[nodiscard]] NodeId host() const;
 };
 
-/// Starts no node. With a host list it waits until it is clear whether the cluster is new.
-[[nodiscard]] Result<Site> open_site(const SiteOptions& options);
+/// Starts no node. With a host list it waits until it is clear whether the cluster is new, and `check_blank`
+/// may first refuse a folder that holds none.
+[[nodiscard]] Result<Site> open_site(const SiteOptions& options,
+                                     const std::function<Result<>(const Site&)>& check_blank = {});
+/// The key file that hosts' folders get their copies from.
+[[nodiscard]] Result<std::filesystem::path> key_source(const SiteOptions& options);
 /// Refuses a cluster without disks whose nodes have all stopped, which would never serve again.
 [[nodiscard]] Result<> check_block_survives(const Site& site);
 

@@ -41,6 +41,23 @@ bool is_blank(const std::filesystem::path& folder) {
   return std::ranges::none_of(file_names, [&](const char* name) { return may_exist(folder / name); });
 }
 
+bool is_unused(const std::filesystem::path& folder) {
+  std::error_code error;
+  return is_blank(folder) ||
+         (std::filesystem::exists(folder / unstarted_name, error) &&
+          (!may_exist(folder / "log") || std::filesystem::is_empty(folder / "log", error)));
+}
+
+bool awaits_first_start(const std::filesystem::path& folder, const Identity& identity) {
+  return is_unused(folder) &&
+         read_file(folder / label_name).value_or("").find(owner_line(identity)) != std::string::npos;
+}
+
+void discard(const std::filesystem::path& folder) {
+  for (const char* name : file_names) ::unlink((folder / name).c_str());
+  ::unlink((folder / unstarted_name).c_str());
+}
+
 Result<Folder> Folder::lock(const std::filesystem::path& path, const Identity& identity) {
   if (identity.cluster.empty() ||
       !std::ranges::all_of(identity.cluster, [](char letter) { return letter > ' ' && letter <= '~'; })) {

@@ -90,6 +90,13 @@ struct Opened {
 /// Whether the folder is missing, or holds no trace of a store.
 [[nodiscard]] bool is_blank(const std::filesystem::path& folder);
 
+/// Whether the folder is blank, or was formatted and no node has started on it since.
+[[nodiscard]] bool is_unused(const std::filesystem::path& folder);
+/// Whether it is unused, and its formatting for that node was completed.
+[[nodiscard]] bool awaits_first_start(const std::filesystem::path& folder, const Identity& identity);
+/// Makes it blank, whatever it holds. What cannot be removed is refused later, as another cluster's.
+void discard(const std::filesystem::path& folder);
+
 /// Blocks while it reads the store. A missing, blank or damaged folder opens as not intact, and so does a
 /// memory store after its first start. One that cannot be read is left alone, and opens as a store that has
 /// failed. Another node's folder, one in use and a newer format are errors.
