@@ -118,7 +118,13 @@ struct JobRecord {
   bool rewinding = false;         ///< The block must go back to the checkpoint before the next attempt.
   bool uses_block_early = false;  ///< A rank of this job has needed a lost page before its restore.
   std::uint8_t unused = 0;
-  std::array<std::uint32_t, 9> spare{};  ///< Zeros, for fields whose zero means what older records did.
+  std::array<std::uint32_t, 5> spare{};  ///< Zeros, for fields whose zero means what older records did.
+
+  // Digests that launchers compare. Zero is unknown.
+  std::uint32_t terms = 0;         ///< What all launchers of this run must share, beside the job.
+  std::uint32_t surroundings = 0;  ///< Of `last_job`: its working folder, libraries and modules.
+  std::uint32_t input = 0;         ///< What rank 0 has been offered as its standard input.
+  std::uint32_t erased_for = 0;    ///< Goes with `erasures`: a bit for each job, and one if a bit came twice.
 
   [[nodiscard]] bool active() const { return state == State::starting || state == State::running; }
   [[nodiscard]] bool runs(std::uint32_t which) const { return state == State::running && attempt == which; }

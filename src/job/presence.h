@@ -34,7 +34,7 @@ namespace fdsm::job {
 enum class Roll : std::uint8_t {
   arrived,  ///< See arrival().
   done,     ///< The last attempt in which all of the host's ranks exited with zero.
-  leaving,  ///< The last run whose end the host has seen.
+  leaving,  ///< How far the host is in leaving which run.
 };
 
 /// A host's first answer in a run. It adds one each time that it has to take its lock again.

@@ -14,8 +14,15 @@ using job::Tried;
 // Between the hosts' inquiries into a job that may be abandoned. The first usually settles it for all.
 constexpr Duration inquiry_stagger = std::chrono::milliseconds{20};
 
-Error describe_rival(const JobRecord& record, const Order& order) {
+Error describe_rival(const JobRecord& record, const Order& order, const ClusterConfig& config) {
   if (record.unlaunched) return {"a job that was started with `fdsm join` is running on this cluster"};
+  if (is_same_job(record, order) && !is_same_run(record, order)) {
+    return {
+        "this cluster's other hosts run this command in another working folder or Slurm step, with other "
+        "libraries or modules, or with another choice of --no-lending"};
+  }
+  if (is_same_job(record, order) && !has_same_hosts(record, config))
+    return {"the job's other hosts go by another host list; give the same `fdsm cluster` commands on each"};
   if (is_same_job(record, order)) {
     return {fmt::format("other hosts wait to start this job {} --fresh; give the same command on every host",
                         record.fresh ? "with" : "without")};
@@ -35,10 +42,12 @@ Tried<Admission::Verdict> Admission::seek(Connection& connection, JobRecord& rec
 
 Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, JobRecord& record) {
   const std::vector<NodeId> hosts = working_hosts(site_.config);
-  const bool same = is_same_job(record, order_) && !record.unlaunched;
+  // A host that lacks some of the run's nodes might own them, and would never start their ranks.
+  const bool same =
+      is_same_run(record, order_) && !record.unlaunched && record.homes <= site_.config.hosts.size();
   // The launchers of a run that gathers may all have given up, so joining it is as good as beginning it.
   const bool agreed = record.fresh == (record.begun ? order_.fresh : erases(record, order_));
-  if (same && agreed && record.attempts == 0 && hosts.size() != 1) {
+  if (same && agreed && has_same_hosts(record, site_.config) && record.attempts == 0 && hosts.size() != 1) {
     const Result<> allowed = record.begun ? Result<>{} : check_may_follow(record, order_);
     return allowed ? Verdict{Join{}} : allowed.error();
   }
@@ -54,8 +63,8 @@ Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, Job
     if (same && record.begun && record.state != job::State::abandoned) return Ended{};
     return AskAgain{};
   }
-  if (same && record.begun) return Join{};
-  return describe_rival(record, order_);
+  if (same && (record.begun || (agreed && check_may_follow(record, order_)))) return Join{};
+  return describe_rival(record, order_, site_.config);
 }
 
 Tried<JobRecord> Admission::inquire(Connection& connection, const JobRecord& record) const {
@@ -78,8 +87,8 @@ Tried<Admission::Verdict> Admission::begin_next_run(Connection& connection, JobR
   const auto begun = job::change_record(connection, record, begin, call_timeout_);
   JOB_TRY(begun);
   record = *begun;
-  const bool ours = record.run == last_run + 1 && is_same_job(record, order_) && record.fresh == fresh &&
-                    !record.unlaunched;
+  const bool ours = record.run == last_run + 1 && is_same_run(record, order_) &&
+                    has_same_hosts(record, site_.config) && record.fresh == fresh && !record.unlaunched;
   return record.active() && ours ? Verdict{Join{}} : AskAgain{};
 }
 

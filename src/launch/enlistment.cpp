@@ -55,7 +55,7 @@ Tried<std::string> Enlistment::lead() {
     (void)job::await_answer(connection_, Roll::arrived, late.back(), job::arrival(run_), call_timeout_);
     std::vector<std::string> names;
     for (const NodeId rank : late) names.push_back(fmt::format("rank {}", raw(rank)));
-    return some_of(names) + " to join, with the same command and build";
+    return some_of(names) + " to join, with the same command, build and working folder";
   }
   JOB_TRY(preparation_.prepare_block(connection_, record_));
   const std::optional<Era> era = connection_.era();
@@ -77,7 +77,7 @@ Tried<std::string> Enlistment::lead() {
 Tried<std::string> Enlistment::follow() {
   if (!record_.active()) JOB_TRY(check_order());
   if (record_.run != run_ && record_.unlaunched && record_.state == State::starting &&
-      is_same_job(record_, order_)) {
+      is_same_run(record_, order_)) {
     JOB_TRY(hold_lock(record_.run));
   } else {
     const call::Wait next{.page = connection_.layout().control_page(job::record_page),

@@ -14,6 +14,8 @@ constexpr unsigned seconds_for_last_rites = 30;
 [[noreturn]] void stand_guard(int line, const std::function<void()>& last_rites) {
   ::setsid();
   ::prctl(PR_SET_NAME, "fdsm-guardian");
+  // A scheduler may send these to every process of a job.
+  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGQUIT}) std::signal(number, SIG_IGN);
   ::dup2(line, STDIN_FILENO);
   ::dup2(null_device(), STDOUT_FILENO);
   ::dup2(null_device(), STDERR_FILENO);

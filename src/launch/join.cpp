@@ -81,7 +81,8 @@ class Member {
         Process::start({.program = path,
                         .arguments = order_.command,
                         .environment = rank_environment({record.cluster, record.attempt, rank_}, order_.ranks,
-                                                        site_.folder.socket(connection_.node()))});
+                                                        site_.folder.socket(connection_.node())),
+                        .rank = true});
     FDSM_TRY(process);
     std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals.get(), POLLIN}}};
     Result<> patient;
@@ -143,6 +144,7 @@ class Member {
 }  // namespace
 
 Result<int> join_job(JoinOptions options) {
+  ignore_user_signals();
   const auto place = mpi_place();
   FDSM_TRY(place);
   if (place->ranks > job::most_nodes)
@@ -151,6 +153,8 @@ Result<int> join_job(JoinOptions options) {
   FDSM_TRY(path);
   options.order.ranks = place->ranks;
   options.order.program_digest = digest_of_program(*path, options.order.command);
+  options.order.surroundings = digest_of_surroundings(*path, options.order.command);
+  options.order.step = place->step;
   options.order.batch_job = slurm::batch_job();
 
   const auto site = open_site(options.site);

@@ -52,7 +52,10 @@ void LabelledOutput::close() {
 void LabelledOutput::emit(std::string_view lines) const {
   while (!lines.empty()) {
     const ssize_t count = ::write(target_, lines.data(), lines.size());
-    if (count < 0 && errno != EAGAIN && errno != EINTR) return;
+    if (count < 0 && errno != EAGAIN && errno != EINTR) {
+      error_ = errno;
+      return;
+    }
     pollfd room{.fd = target_, .events = POLLOUT};
     if (count < 0) ::poll(&room, 1, -1);
     if (count > 0) lines.remove_prefix(static_cast<std::size_t>(count));

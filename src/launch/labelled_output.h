@@ -7,8 +7,9 @@ namespace fdsm::launch {
 /// Copies what is written to a pipe onto one of our descriptors, in whole lines that each start with a label.
 class LabelledOutput {
  public:
-  LabelledOutput(Poller& poller, std::string label, int target)
-      : poller_(poller), label_(std::move(label)), target_(target) {}
+  /// A write that fails leaves its errno in `error`.
+  LabelledOutput(Poller& poller, std::string label, int target, int& error)
+      : poller_(poller), label_(std::move(label)), target_(target), error_(error) {}
   /// Passes on what is left, and ends an unfinished line.
   ~LabelledOutput();
   LabelledOutput(const LabelledOutput&) = delete;
@@ -26,6 +27,7 @@ class LabelledOutput {
   Poller& poller_;
   std::string label_;
   int target_;
+  int& error_;
   Fd outlet_;
   std::string unfinished_;
 };

@@ -6,6 +6,7 @@
 #include "core/overloaded.h"
 #include "job/placement.h"
 #include "job/presence.h"
+#include "launch/departure.h"
 #include "launch/program_digest.h"
 #include "launch/story.h"
 
@@ -25,6 +26,12 @@ constexpr Duration retry_pause = 20ms;
 constexpr Duration time_to_stop = 10s;
 // For the last hosts to learn that everybody is leaving.
 constexpr Duration time_to_linger = 200ms;
+// For the writer of a short input to close it.
+constexpr Duration time_to_end_input = 200ms;
+// For an input that the job is known to have had.
+constexpr Duration time_to_repeat_input = 2s;
+// Before a host asks itself whether the others have finished and gone.
+constexpr Duration time_to_serve = 5s;
 constexpr std::string_view same_command = "the same command on";
 
 Tried<> listen_for_bell(Connection& connection, Wakeup& wakeup) {
@@ -34,13 +41,15 @@ Tried<> listen_for_bell(Connection& connection, Wakeup& wakeup) {
 
 }  // namespace
 
-Launcher::Launcher(Supervisor& supervisor, Order order, Limits limits, bool quiet)
+Launcher::Launcher(Supervisor& supervisor, Order order, const Whereabouts& whereabouts, Limits limits,
+                   bool quiet)
     : supervisor_(supervisor),
       site_(supervisor.site()),
       order_(std::move(order)),
+      whereabouts_(whereabouts),
       limits_(limits),
       self_(site_.host()),
-      own_nodes_(job::set_of(site_.nodes)),
+      own_nodes_(job::set_of(nodes_beside(site_.config, self_))),
       hosts_(working_hosts(site_.config)),
       call_timeout_(call_timeout_for(site_.config)),
       narrator_(site_.config, quiet && order_.resume && !order_.accept_loss),
@@ -71,8 +80,11 @@ Result<Ending> Launcher::run() {
       if (advanced.error() == Outcome::invalid) result_ = fail(last_error());
       waiting_for_ = connection_ != nullptr ? "the cluster to serve" : wait_for_own_nodes();
       pause_ = retry_pause;
+      if (!result_) look_for_missed_finish();
     }
-    if (!result_ && own_ending_ && boot_time() > own_ending_deadline_) result_ = *own_ending_;
+    // A success counts only once the record has it, so that is waited for like anything else.
+    if (!result_ && own_ending_ && own_ending_->status != 0 && boot_time() > own_ending_deadline_)
+      result_ = *own_ending_;
     if (!result_) note_wait();
     if (!result_) rest(seen);
   }
@@ -91,6 +103,16 @@ void Launcher::rest(std::uint64_t seen) {
 }
 
 void Launcher::look_at_ranks() {
+  if (situation_.output_error != 0 && !own_ending_) {
+    supervisor_.kill_ranks();
+    end_run({1, fmt::format("its output cannot be written: {}", std::strerror(situation_.output_error))});
+  }
+  if (input_.misread() && !own_ending_) {
+    supervisor_.kill_ranks();
+    end_run({1,
+             "rank 0 reads its standard input, but this host cannot give it the one that the job began with. "
+             "Give every host the same file to go on with that, or add --resume to go on with another"});
+  }
   if (!attempt_ || attempt_->casualty() || own_ending_) return;
   if (!situation_.casualties.empty()) return stop_ranks();
   attempt_->settle_finishers(situation_);
@@ -111,8 +133,14 @@ void Launcher::end_run(Ending ending) {
 }
 
 void Launcher::leave_on_signal() {
-  supervisor_.await_no_ranks(time_to_stop);
-  supervisor_.kill_ranks();
+  // The signal reaches hosts at different times. A spare cannot tell whether the ranks will get it.
+  const bool spare = record_.state == State::running && !has_ranks_on(record_, own_nodes_);
+  connection_ = run_ != 0 && hosts_.size() > 1 ? link_.get() : nullptr;
+  // Should the job start again meanwhile, it does so elsewhere.
+  if (connection_ != nullptr && !spare)
+    (void)change_if([](const JobRecord&) { return true; },
+                    [&](JobRecord& now) { now.usable &= ~own_nodes_; });
+  depart(time_to_stop, spare ? time_to_stop : call_timeout_);
   const Ending ending{128 + situation_.stop_signal,
                       fmt::format("it was stopped by SIG{}", ::sigabbrev_np(situation_.stop_signal))};
   result_ = ending;
@@ -128,7 +156,8 @@ void Launcher::leave_on_signal() {
 std::string Launcher::wait_for_own_nodes() const {
   if (situation_.up.any() && situation_.starting.none())
     return fmt::format("a node of this host to accept us: {}", last_error());
-  const NodeId node = job::members(situation_.starting.any() ? situation_.starting : own_nodes_).front();
+  const NodeId node =
+      job::members(situation_.starting.any() ? situation_.starting : job::set_of(site_.nodes)).front();
   return fmt::format("{} to run; see {}", site_.config.name(node), site_.folder.log(node).string());
 }
 
@@ -143,10 +172,24 @@ void Launcher::note_wait() {
     result_ = fail(patient.error());
 }
 
+void Launcher::look_for_missed_finish() {
+  // With these options the command may as well mean the next run, whose other hosts are late.
+  const bool may_be_next = run_ == 0 && (order_.fresh || order_.resume);
+  if (boot_time() - served_at_ < (may_be_next ? limits_.wait_for_hosts : time_to_serve)) return;
+  served_at_ = boot_time();
+  const std::optional<std::uint32_t> run = whereabouts_.finished_run(site_);
+  if (!run || (run_ != 0 && run != run_) || 2 * reports_from(site_, hosts_).size() > hosts_.size()) return;
+  const std::string story =
+      "this cluster's job has finished while this host was away, and the others have gone";
+  if (run_ != 0) say("{}", story);
+  result_ = run_ != 0 ? Result<Ending>{} : fail(story);
+}
+
 Tried<> Launcher::advance() {
   const auto record = job::read_record(*connection_, call_timeout_);
   JOB_TRY(record);
   record_ = *record;
+  served_at_ = boot_time();
   if (run_ == 0) return seek_admission();
   if (owes_ring_) JOB_TRY(job::ring_bell(*connection_, call_timeout_));
   owes_ring_ = false;
@@ -163,7 +206,7 @@ Tried<> Launcher::advance() {
                         now.close(ending.status == 0 ? State::finished : State::failed, ending.status,
                                   ending.reason);
                       }));
-    result_ = ending;
+    result_ = ending.status != 0 ? ending : Ending{record_.status, record_.reason.get()};
     return {};
   }
   narrator_.follow(record_, leads(), attempt_.has_value());
@@ -218,7 +261,7 @@ Tried<> Launcher::follow_newer_run() {
   if (next && record_.previous_state != State::abandoned) {
     result_ = Ending{record_.previous_status,
                      record_.previous_status == 0 ? "" : "see the other hosts for the cause"};
-  } else if (next && is_same_job(record_, order_) && !record_.unlaunched) {
+  } else if (next && is_same_run(record_, order_) && !record_.unlaunched) {
     attempt_.reset();
     join_run();
   } else {
@@ -281,31 +324,52 @@ Tried<> Launcher::start_attempt() {
       [&](JobRecord& now) { begin_attempt(now, era->ended, suspects); });
 }
 
-void Launcher::take_up_attempt() {
-  const job::NodeSet needed = job::set_of(job::placement(record_)) & own_nodes_;
+// The record learns of the input before rank zero can read any of it.
+Tried<> Launcher::agree_on_input() {
+  const Time due = boot_time() + time_to_repeat_input;
+  const bool expected = Input::outlasts_run(record_.input);
+  std::optional<std::uint32_t> mark;
+  while (!(mark = input_.mark(expected ? time_to_repeat_input : time_to_end_input)) && expected &&
+         boot_time() < due)
+    std::this_thread::sleep_for(retry_pause);
+  if (!mark) return {};
+  return change_if([&](const JobRecord& now) { return now.input == 0 && now.runs(record_.attempt); },
+                   [&](JobRecord& now) { now.input = *mark; });
+}
+
+Tried<> Launcher::take_up_attempt() {
+  const std::vector<NodeId> placement = job::placement(record_);
+  const job::NodeSet needed = job::set_of(placement) & own_nodes_;
   if ((needed & situation_.starting).any()) {
     waiting_for_ = wait_for_own_nodes();
-    return;
+    return {};
   }
-  attempt_.emplace(supervisor_, record_.attempt, call_timeout_);
   pause_ = {};
-  if (const job::NodeSet missing = needed & ~situation_.up; missing.any())
-    return attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
-  if (digest_of_program(supervisor_.program().path, order_.command) != order_.program_digest) {
-    return end_run(
-        {1, "the program has changed since the job started; --resume carries on with the new one"});
+  const std::uint32_t attempt = record_.attempt;
+  const bool has_rank_zero = own_nodes_[raw(placement.front())];
+  if (has_rank_zero) JOB_TRY(agree_on_input());
+  if (!record_.runs(attempt)) return {};
+  attempt_.emplace(supervisor_, attempt, call_timeout_);
+  whereabouts_.forget_finish(site_);
+  if (const job::NodeSet missing = needed & ~situation_.up; missing.any()) {
+    attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
+  } else if (const std::string& path = supervisor_.program().path;
+             digest_of_program(path, order_.command) != order_.program_digest ||
+             (record_.attempts > 1 && digest_of_surroundings(path, order_.command) != order_.surroundings)) {
+    end_run({1, "the program has changed since the job started; --resume carries on with the new one"});
+  } else if (const Result<> started =
+                 (has_rank_zero ? input_.open(record_.input) : null_device()).and_then([&](int input) {
+                   return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
+                 });
+             !started) {
+    supervisor_.kill_ranks();
+    end_run({started.error().code == ENOENT ? 127 : 126, started.error().message});
   }
-  const auto started = supervisor_.start_ranks({record_.cluster, record_.attempt}, job::placement(record_));
-  if (started) return;
-  supervisor_.kill_ranks();
-  end_run({started.error().code == ENOENT ? 127 : 126, started.error().message});
+  return {};
 }
 
 Tried<> Launcher::attend_attempt() {
-  if (!attempt_) {
-    take_up_attempt();
-    return {};
-  }
+  if (!attempt_) return take_up_attempt();
   if (const std::optional<Casualty>& casualty = attempt_->casualty()) {
     // Nodes fence the bystanders with the same signal, and the cause may be out of our sight.
     const bool bystander = casualty->killed && !casualty->lost_its_node &&
@@ -314,6 +378,10 @@ Tried<> Launcher::attend_attempt() {
     const std::string why =
         bystander ? "the nodes ended the attempt, because a rank or host was lost" : casualty->story;
     return change_state([&](JobRecord& now) { lose_attempt(now, order_, casualty->status, why); });
+  }
+  if (input_.held() && own_nodes_[raw(job::placement(record_).front())]) {
+    JOB_TRY(agree_on_input());
+    if (record_.input != 0 && record_.runs(attempt_->number())) input_.release();
   }
   if (attempt_->saving(situation_)) {
     waiting_for_ = "the ranks' last stores to be saved";
@@ -355,19 +423,22 @@ bool Launcher::leads() const {
   return record_.launchers.any() && job::members(record_.launchers).front() == self_;
 }
 
+void Launcher::depart(Duration time_for_ranks, Duration time_for_hosts) {
+  if (all_departed_) return;
+  all_departed_ = Departure{supervisor_, link_, run_, call_timeout_}.leave(record_.launchers, time_for_ranks,
+                                                                           time_for_hosts);
+}
+
 void Launcher::take_leave() {
   ring_.reset();
   const bool seen_the_end = run_ != 0 && record_.run == run_ && !record_.active();
-  connection_ = seen_the_end && record_.launchers.count() > 1 ? link_.get() : nullptr;
-  if (connection_ == nullptr) return;
-  if (!job::answer_roll(*connection_, Roll::leaving, self_, run_, call_timeout_)) return;
-  if ((own_nodes_ & ~situation_.adopted).none()) return;
-  const Time deadline = boot_time() + 2 * call_timeout_;
-  for (const NodeId host : job::members(record_.launchers)) {
-    const auto left = std::max(std::chrono::ceil<Timeout>(deadline - boot_time()), 1ms);
-    if (!job::await_answer(*connection_, Roll::leaving, host, run_, left)) return;
-  }
-  std::this_thread::sleep_for(time_to_linger);
+  if (record_.last_job.finished || (seen_the_end && !record_.has_checkpoint)) whereabouts_.forget_hosts();
+  depart({}, seen_the_end ? 2 * call_timeout_ : Duration{});
+  if (seen_the_end && record_.state == State::finished &&
+      (all_departed_ == false || record_.launchers.count() < hosts_.size()))
+    whereabouts_.note_finish(site_, run_);
+  if (run_ != 0 && hosts_.size() > 1 && (situation_.up & ~situation_.adopted).any())
+    std::this_thread::sleep_for(time_to_linger);
 }
 
 }  // namespace fdsm::launch

@@ -4,10 +4,12 @@
 
 #include "launch/admission.h"
 #include "launch/attempt.h"
+#include "launch/input.h"
 #include "launch/lookout.h"
 #include "launch/narrator.h"
 #include "launch/preparation.h"
 #include "launch/ring.h"
+#include "launch/whereabouts.h"
 
 namespace fdsm::launch {
 
@@ -28,14 +30,14 @@ struct Ending {
 
 class Launcher {
  public:
-  Launcher(Supervisor& supervisor, Order order, Limits limits, bool quiet);
+  Launcher(Supervisor& supervisor, Order order, const Whereabouts& whereabouts, Limits limits, bool quiet);
   ~Launcher() { supervisor_.on_stop({}); }
   Launcher(const Launcher&) = delete;
   Launcher& operator=(const Launcher&) = delete;
 
   /// Returns when the job has ended, or this host has left it. No rank runs then.
   [[nodiscard]] Result<Ending> run();
-  /// Stays until the other hosts have seen the end too, since they need our nodes for that.
+  /// Saves our nodes' stores, and stays until the other hosts have done so too, since they need our nodes.
   void take_leave();
   /// The other hosts' nodes that the job can use, if this host speaks for all.
   [[nodiscard]] job::NodeSet nodes_spoken_for() const {
@@ -50,8 +52,10 @@ class Launcher {
   void stop_ranks();
   void end_run(Ending ending);
   void leave_on_signal();
+  void depart(Duration time_for_ranks, Duration time_for_hosts);
   [[nodiscard]] std::string wait_for_own_nodes() const;
   void note_wait();
+  void look_for_missed_finish();
 
   job::Tried<> advance();
   job::Tried<> seek_admission();
@@ -59,7 +63,8 @@ class Launcher {
   job::Tried<> follow_newer_run();
   job::Tried<> offer_own_nodes();
   job::Tried<> start_attempt();
-  void take_up_attempt();
+  job::Tried<> take_up_attempt();
+  job::Tried<> agree_on_input();
   job::Tried<> attend_attempt();
 
   /// Edits the record while our run is active and `holds` is true of it.
@@ -71,6 +76,7 @@ class Launcher {
   Supervisor& supervisor_;
   const Site& site_;
   const Order order_;
+  const Whereabouts& whereabouts_;
   const Limits limits_;
   const NodeId self_;
   const job::NodeSet own_nodes_;
@@ -81,6 +87,7 @@ class Launcher {
   Preparation preparation_{site_, call_timeout_, limits_.give_up_after};
   Narrator narrator_;
   Lookout lookout_{supervisor_, call_timeout_};
+  Input input_{supervisor_.wakeup()};
   Link link_;
   Errand bell_;
   std::optional<Ring> ring_;
@@ -102,6 +109,8 @@ class Launcher {
   std::optional<Ending> own_ending_;
   Time own_ending_deadline_{};
   std::optional<Result<Ending>> result_;
+  std::optional<bool> all_departed_;  ///< Set once this host has departed.
+  Time served_at_ = boot_time();      ///< When the cluster last did, or we last asked why not.
 };
 
 }  // namespace fdsm::launch

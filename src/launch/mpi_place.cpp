@@ -11,13 +11,14 @@ struct Names {
   const char* rank;
   const char* ranks;
   const char* local_rank;
+  const char* step;
 };
 
 // Slurm's come last, because under it mpirun's processes inherit those of mpirun's own helpers.
 constexpr std::array launchers{
-    Names{"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_LOCAL_RANK"},
-    Names{"PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID"},
-    Names{"SLURM_PROCID", "SLURM_STEP_NUM_TASKS", "SLURM_LOCALID"},
+    Names{"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_LOCAL_RANK", "PMIX_NAMESPACE"},
+    Names{"PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID", "PMI_KVSNAME"},
+    Names{"SLURM_PROCID", "SLURM_STEP_NUM_TASKS", "SLURM_LOCALID", "SLURM_STEP_ID"},
 };
 
 bool read(const char* name, std::uint32_t& number) {
@@ -33,6 +34,7 @@ Result<MpiPlace> mpi_place() {
     if (!read(names.rank, place.rank) || !read(names.ranks, place.ranks) || place.rank >= place.ranks)
       continue;
     if (!read(names.local_rank, place.local_rank)) place.local_rank = place.rank;
+    if (const char* step = std::getenv(names.step)) place.step = step;
     return place;
   }
   return fail("this process has no rank; start it with mpirun, mpiexec or srun, or use `fdsm run`");

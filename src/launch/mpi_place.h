@@ -11,6 +11,7 @@ struct MpiPlace {
   std::uint32_t rank = 0;
   std::uint32_t ranks = 0;
   std::uint32_t local_rank = 0;  ///< Among those on this host.
+  std::string step;              ///< The same for all ranks that were started together. Empty if unknown.
 };
 
 [[nodiscard]] Result<MpiPlace> mpi_place();

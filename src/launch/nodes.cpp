@@ -230,15 +230,33 @@ std::optional<std::uint64_t> save_stores(const ClusterFolder& folder, NodeId nod
   return answer.outcome == Outcome::ok ? std::optional{answer.value} : std::nullopt;
 }
 
-std::size_t stop_nodes(const ClusterFolder& folder, std::span<const NodeId> nodes) {
-  // All before any stops, since each is a keeper for the others.
-  const Time deadline = boot_time() + time_to_save;
+bool save_all_stores(const ClusterFolder& folder, std::span<const NodeId> nodes) {
+  std::atomic<Time> deadline = boot_time() + time_to_save;
+  std::atomic<bool> complete = true;
+  const auto time_left = [&] {
+    return std::max(std::chrono::ceil<Timeout>(deadline.load() - boot_time()), 1ms);
+  };
   const auto save = [&](std::size_t i) {
     const std::optional<Process> process = Process::find(running_pid(folder, nodes[i]));
-    const auto left = std::chrono::ceil<Timeout>(deadline - boot_time());
-    if (process && !process->stopped() && left > Timeout{}) (void)save_stores(folder, nodes[i], left);
+    if (!process || process->stopped()) return;
+    const auto connection = Connection::attach(folder.socket(nodes[i]).c_str(), nullptr, time_left());
+    if (!connection) return;
+    for (auto saves = connection->counter("saves");
+         connection->call(call::Sync{.whole_node = true}, time_left()).outcome != Outcome::ok;) {
+      const auto before = std::exchange(saves, connection->counter("saves"));
+      if (saves <= before) {
+        complete = false;
+        return;
+      }
+      deadline = boot_time() + time_to_save;
+    }
   };
   in_parallel(nodes.size(), save, connections_at_once());
+  return complete;
+}
+
+std::size_t stop_nodes(const ClusterFolder& folder, std::span<const NodeId> nodes) {
+  save_all_stores(folder, nodes);  // All before any stops, since each is a keeper for the others.
   std::vector<Process> running;
   for (const NodeId id : nodes) {
     std::optional<Process> process = Process::find(running_pid(folder, id));

@@ -74,6 +74,10 @@ class NodeGroup {
 [[nodiscard]] std::optional<std::uint64_t> save_stores(const ClusterFolder& folder, NodeId node,
                                                        Timeout timeout);
 
+/// Has those of the nodes that run on this machine save their stores, for as long as they get on with it.
+/// False if some are left unsaved.
+bool save_all_stores(const ClusterFolder& folder, std::span<const NodeId> nodes);
+
 /// Stops those of the nodes that run on this machine, after a chance to save their stores, and returns how
 /// many did.
 std::size_t stop_nodes(const ClusterFolder& folder, std::span<const NodeId> nodes);

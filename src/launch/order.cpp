@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "launch/input.h"
 #include "launch/story.h"
 
 namespace fdsm::launch {
@@ -19,6 +20,21 @@ bool same_program(const Job& job, const Order& order) {
   return job.program_digest == 0 || job.program_digest == order.program_digest;
 }
 
+bool same_surroundings(const JobRecord& record, const Order& order) {
+  return record.surroundings == 0 || record.surroundings == order.surroundings;
+}
+
+constexpr std::uint32_t erased_twice = 1U << 31;
+
+std::uint32_t erasure_bit(const Order& order) {
+  return 1U << (digest_of(order.command) ^ order.surroundings) % 31;
+}
+
+/// A script has given one command for several runs, so the command does not say which of them this is.
+bool is_series(const JobRecord& record) {
+  return record.erased_for == 0 ? record.erasures.count > 1 : (record.erased_for & erased_twice) != 0;
+}
+
 bool in_same_batch_job(const JobRecord& record, const Order& order) {
   return order.batch_job.id != 0 && record.erasures.batch_job == order.batch_job.id;
 }
@@ -32,6 +48,8 @@ void note_erasures(JobRecord& record, const Order& order) {
   if (record.fresh) {
     const bool another = in_same_batch_job(record, order) && !first_since_requeue(record, order);
     erasures = {.batch_job = order.batch_job.id, .count = another ? erasures.count + 1 : 1};
+    const std::uint32_t before = another ? record.erased_for & ~erased_twice : 0;
+    record.erased_for = before | erasure_bit(order) | ((before & erasure_bit(order)) != 0 ? erased_twice : 0);
   }
   if (in_same_batch_job(record, order)) erasures.requeues = order.batch_job.requeues;
 }
@@ -62,10 +80,22 @@ bool is_same_job(const JobRecord& record, const Order& order) {
   return same_command(record, order) && same_program(record, order);
 }
 
+std::uint32_t terms_of(const Order& order) {
+  const auto digest =
+      digest_of({order.step, std::to_string(order.surroundings), order.strict ? "strict" : ""});
+  return static_cast<std::uint32_t>(digest) | 1;
+}
+
+bool is_same_run(const JobRecord& record, const Order& order) {
+  return is_same_job(record, order) && record.terms == terms_of(order);
+}
+
 bool erases(const JobRecord& record, const Order& order) {
-  // A script that has erased twice is a series of runs, and its first must not go on from a later one.
-  const bool spent = first_since_requeue(record, order) && record.erasures.count == 1 && record.restores &&
-                     record.has_checkpoint;
+  // A script that makes several runs erases each once it has finished. One that makes a single run does not.
+  const bool only_run =
+      record.erasures.count == 1 && same_command(record.last_job, order) && same_surroundings(record, order);
+  const bool spent = first_since_requeue(record, order) && record.restores && record.has_checkpoint &&
+                     (!record.last_job.finished || only_run);
   return order.fresh && !spent;
 }
 
@@ -75,15 +105,22 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
   const std::string job = fmt::format("{} of `{}`", counted(last.ranks, "rank"), record.command.get());
   const std::string choice =
       order.fresh
-          ? "This batch job did that work before it was requeued, so its --fresh erases nothing"
+          ? "This batch job did that work before it was requeued, so its --fresh erases nothing. Submit it "
+            "anew to erase the block, or give --resume in place of --fresh to carry on from it"
           : fmt::format("Add --resume to carry on from its {}, or --fresh to erase it",
                         record.has_checkpoint ? fmt::format("checkpoint at step {}", record.step) : "block");
   if (!same_command(last, order))
     return fail(fmt::format("this cluster holds another job: {}. {}", job, choice));
   if (!same_program(last, order))
     return fail(fmt::format("the program has changed since this cluster ran {}. {}", job, choice));
-  if (last.finished && !order.fresh)
-    return fail(fmt::format("this cluster's job has finished: {}. {}", job, choice));
+  if (last.finished) return fail(fmt::format("this cluster's job has finished: {}. {}", job, choice));
+  if (!same_surroundings(record, order))
+    return fail(
+        fmt::format("the working folder, or a library or module, has changed since this cluster ran {}. {}",
+                    job, choice));
+  if (order.fresh && is_series(record))
+    return fail(fmt::format("this cluster holds one of several runs of {}, and this may be another. {}", job,
+                            choice));
   return {};
 }
 
@@ -111,6 +148,9 @@ void begin_job(JobRecord& record, const Order& order) {
   if (order.accept_loss) record.settle();
   plan_rewind(record);
   note_erasures(record, order);
+  const bool goes_on = record.last_job.ranks != 0 && record.has_checkpoint && !order.resume;
+  if (!goes_on || !Input::outlasts_run(record.input)) record.input = 0;
+  record.surroundings = order.surroundings;
   record.last_job = {.command_digest = record.command_digest,
                      .program_digest = record.program_digest,
                      .ranks = record.ranks};

@@ -16,6 +16,8 @@ struct BatchJob {
 struct Order {
   std::vector<std::string> command;
   std::uint64_t program_digest = 0;
+  std::uint32_t surroundings = 0;  ///< See digest_of_surroundings().
+  std::string step;                ///< What srun or mpirun calls this start of the job. Empty if unknown.
   std::uint32_t ranks = 0;
   bool resume = false;
   bool fresh = false;
@@ -31,6 +33,10 @@ struct Order {
 [[nodiscard]] bool is_same_command(const job::JobRecord& record, const Order& order);
 /// And this build of the program.
 [[nodiscard]] bool is_same_job(const job::JobRecord& record, const Order& order);
+
+[[nodiscard]] std::uint32_t terms_of(const Order& order);
+/// And the same surroundings, step and options, so that its launchers may work together.
+[[nodiscard]] bool is_same_run(const job::JobRecord& record, const Order& order);
 
 /// True with --fresh, unless a requeued script would erase its own progress.
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);

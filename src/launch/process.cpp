@@ -76,6 +76,7 @@ int become(void* data) {
   if (const sched_param none{}; birth.command.patient && ::sched_getscheduler(0) == SCHED_OTHER)
     ::sched_setscheduler(0, SCHED_BATCH, &none);
   for (const int number : {SIGPIPE, SIGINT, SIGQUIT}) std::signal(number, SIG_DFL);
+  for (const int number : {SIGUSR1, SIGUSR2}) std::signal(number, birth.command.rank ? SIG_DFL : SIG_IGN);
   sigset_t none;
   sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -186,6 +187,10 @@ Result<std::string> find_program(const std::string& name) {
 int null_device() {
   static const Fd null{::open("/dev/null", O_RDWR | O_CLOEXEC)};
   return null.get();
+}
+
+void ignore_user_signals() {
+  for (const int number : {SIGUSR1, SIGUSR2}) std::signal(number, SIG_IGN);
 }
 
 void raise_file_limit() {

@@ -40,6 +40,7 @@ struct Command {
   bool detached = false;
   /// Told of the process group by the child itself, since we may be killed before we could.
   const Guardian* guardian = nullptr;
+  bool rank = false;               ///< Any other child goes on ignoring SIGUSR1 and SIGUSR2.
   std::optional<cpu_set_t> cores;  ///< Empty for the same as ours.
   bool patient = false;            ///< Its threads do not interrupt others when they wake.
 };
@@ -77,6 +78,8 @@ void terminate(std::span<const Process> processes);
 [[nodiscard]] Result<std::string> find_program(const std::string& name);
 /// A descriptor for /dev/null, open for as long as we run.
 [[nodiscard]] int null_device();
+/// Until they are passed on to ranks, these must not end us, nor our other children.
+void ignore_user_signals();
 /// Lets us hold descriptors for thousands of children. They start with the old limit.
 void raise_file_limit();
 

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "launch/dependencies.h"
 #include "launch/process.h"
 
 namespace fdsm::launch {
@@ -37,18 +38,37 @@ std::uint64_t digest_of_file(const fs::path& file, std::uint64_t digest) {
   return digest;
 }
 
-}  // namespace
-
-std::uint64_t digest_of_program(const std::string& path, const std::vector<std::string>& command) {
+std::vector<fs::path> code_in(const std::string& path, const std::vector<std::string>& command) {
   std::vector<fs::path> files;
   for (std::size_t i = 1; i < command.size(); ++i) {
     const fs::path file = is_code(command[i]) ? command[i] : find_program(command[i]).value_or("");
     if (is_code(file) && !belongs_to_system(file)) files.push_back(file);
   }
   if (files.empty() || !belongs_to_system(path)) files.emplace_back(path);
+  return files;
+}
+
+}  // namespace
+
+std::uint64_t digest_of_program(const std::string& path, const std::vector<std::string>& command) {
   std::uint64_t digest = 0;
-  for (const fs::path& file : files) digest = digest_of_file(file, digest);
+  for (const fs::path& file : code_in(path, command)) digest = digest_of_file(file, digest);
   return digest | 1;
+}
+
+std::uint32_t digest_of_surroundings(const std::string& path, const std::vector<std::string>& command) {
+  const std::string folder = working_folder();
+  std::uint64_t digest = XXH3_64bits(folder.data(), folder.size());
+  for (const fs::path& file : own_dependencies(code_in(path, command), command))
+    digest = digest_of_file(file, digest);
+  return static_cast<std::uint32_t>(digest) | 1;
+}
+
+std::string working_folder() {
+  std::error_code ignored;
+  const char* entered = std::getenv("PWD");
+  return entered != nullptr && fs::equivalent(entered, ".", ignored) ? entered
+                                                                     : fs::current_path(ignored).string();
 }
 
 }  // namespace fdsm::launch

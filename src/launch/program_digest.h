@@ -13,4 +13,11 @@ namespace fdsm::launch {
 [[nodiscard]] std::uint64_t digest_of_program(const std::string& path,
                                               const std::vector<std::string>& command);
 
+/// Covers the working folder's name, the user's own shared libraries that those programs are linked with, and
+/// the Python modules that those scripts import from beside them or from $PYTHONPATH. Never zero.
+[[nodiscard]] std::uint32_t digest_of_surroundings(const std::string& path,
+                                                   const std::vector<std::string>& command);
+/// By the name under which the user entered it, since hosts may resolve links differently.
+[[nodiscard]] std::string working_folder();
+
 }  // namespace fdsm::launch

@@ -28,25 +28,25 @@ std::vector<std::string> rank_environment(const job::Ticket& ticket, std::uint32
   return environment;
 }
 
-Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const std::optional<cpu_set_t>& cores,
-                          bool patient) {
+Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, int input,
+                          const std::optional<cpu_set_t>& cores, bool patient) {
   const std::uint32_t rank = ticket.rank;
   Command command{.program = program_.path,
                   .arguments = program_.arguments,
                   .environment = rank_environment(ticket, program_.ranks, folder_.socket(node)),
+                  .input = input,
                   .guardian = &guardian_,
+                  .rank = true,
                   .cores = cores,
                   .patient = patient};
-  // Reading a terminal from another process group would stop the rank.
-  if (rank != 0 || ::isatty(STDIN_FILENO) != 0) command.input = null_device();
 
   std::array<std::unique_ptr<LabelledOutput>, 2> streams;
   std::array<Fd, 2> inlets;
   const std::array targets{&command.output, &command.errors};
   for (std::size_t i = 0; program_.label && i < streams.size(); ++i) {
     const std::size_t width = std::to_string(program_.ranks - 1).size();
-    streams[i] =
-        std::make_unique<LabelledOutput>(poller_, fmt::format("[{:>{}}] ", rank, width), *targets[i]);
+    streams[i] = std::make_unique<LabelledOutput>(poller_, fmt::format("[{:>{}}] ", rank, width), *targets[i],
+                                                  output_error_);
     auto inlet = streams[i]->open();
     FDSM_TRY(inlet);
     inlets[i] = std::move(*inlet);

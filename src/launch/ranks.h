@@ -38,8 +38,8 @@ class RankGroup {
   RankGroup(const RankGroup&) = delete;
   RankGroup& operator=(const RankGroup&) = delete;
 
-  [[nodiscard]] Result<> start(const job::Ticket& ticket, NodeId node, const std::optional<cpu_set_t>& cores,
-                               bool patient);
+  [[nodiscard]] Result<> start(const job::Ticket& ticket, NodeId node, int input,
+                               const std::optional<cpu_set_t>& cores, bool patient);
   /// For a rank that has exited with zero. Without one the job is only slower to see a mistake.
   void start_stand_in(const job::Ticket& ticket, NodeId node);
   void signal_all(int number) const;
@@ -53,6 +53,8 @@ class RankGroup {
   [[nodiscard]] const std::vector<RankExit>& casualties() const { return casualties_; }
   /// The others.
   [[nodiscard]] const std::vector<RankExit>& finishers() const { return finishers_; }
+  /// Why labelled output was lost, or zero.
+  [[nodiscard]] int output_error() const { return output_error_; }
   void forget_exits() {
     casualties_.clear();
     finishers_.clear();
@@ -72,6 +74,7 @@ class RankGroup {
   ClusterFolder folder_;
   Poller& poller_;
   Guardian& guardian_;
+  int output_error_ = 0;
   std::map<std::uint32_t, Rank> ranks_;
   std::vector<Process> stand_ins_;
   std::vector<RankExit> casualties_;

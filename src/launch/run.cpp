@@ -55,7 +55,8 @@ void close_job_if_abandoned(const Site& site) {
   }
 }
 
-Result<int> run_at(const Site& site, const Program& program, const RunOptions& options, Time began) {
+Result<int> run_at(const Site& site, const Program& program, const RunOptions& options,
+                   const Whereabouts& whereabouts, Time began) {
   FDSM_TRY(check_site(site));
   FDSM_TRY(check_address_space(site.config, program.ranks));
   const auto claim = claim_host(site);
@@ -70,8 +71,13 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   const bool alone = working_hosts(site.config).size() == 1;
   Order order = options.order;
   order.blank = alone && site.just_formatted;
-  Launcher launcher{**supervisor, order, options.limits, options.quiet};
+  if (options.site.slurm && site.just_formatted && site.host() == NodeId{} &&
+      (!options.quiet || order.batch_job.requeues != 0))
+    say("these hosts had no cluster in {}, so the job starts from the beginning", site.folder.root.string());
+  whereabouts.note_hosts(site);
+  Launcher launcher{**supervisor, order, whereabouts, options.limits, options.quiet};
   const auto ending = launcher.run();
+  if (!ending) launcher.take_leave();
   FDSM_TRY(ending);
   if (ending->status != 0) say("the job has ended: {}", ending->reason);
   if (!options.quiet) {
@@ -91,6 +97,7 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
 
 Result<> complete_from_slurm(RunOptions& options) {
   options.order.batch_job = slurm::batch_job();
+  if (options.site.slurm) options.order.step = slurm::step();
   if (options.order.ranks == 0 && options.site.slurm) options.order.ranks = slurm::tasks();
   if (options.order.ranks == 0) return fail("-n is required: how many ranks run the program");
   if (options.order.ranks > job::most_ranks)
@@ -117,6 +124,7 @@ Result<> refuse_fresh_in_unit(const RunOptions& options) {
 
 Result<int> run_job(RunOptions options) {
   const Time began = boot_time();
+  ignore_user_signals();
   if (!options.site.acts_for_host()) return 0;
   FDSM_TRY(complete_from_slurm(options));
   FDSM_TRY(refuse_fresh_in_unit(options));
@@ -127,7 +135,9 @@ Result<int> run_job(RunOptions options) {
   }
   const Program program{*path, options.order.command, options.order.ranks, options.label, !options.unbound};
   options.order.program_digest = digest_of_program(*path, options.order.command);
+  options.order.surroundings = digest_of_surroundings(*path, options.order.command);
   raise_file_limit();
+  const Whereabouts whereabouts{options.site, options.order};
 
   const bool temporary = options.site.dir.empty();
   if (temporary) {
@@ -138,9 +148,10 @@ Result<int> run_job(RunOptions options) {
   options.site.least_nodes = std::clamp<std::size_t>(options.order.ranks, keeper_count, job::most_nodes);
   options.site.fresh = options.order.fresh;
   options.site.patience = options.limits.give_up_after;
-  const auto site = open_site(options.site);
+  const auto site =
+      open_site(options.site, [&](const Site& blank) { return whereabouts.check_may_begin(blank); });
   const Result<int> status =
-      site.and_then([&](const Site& opened) { return run_at(opened, program, options, began); });
+      site.and_then([&](const Site& opened) { return run_at(opened, program, options, whereabouts, began); });
 
   std::error_code ignored;
   if (temporary && (status == 0 || !site)) {

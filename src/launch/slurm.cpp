@@ -58,6 +58,8 @@ BatchJob batch_job() {
   return {number_at(first_set({"SLURM_JOB_ID"})), number_at(first_set({"SLURM_RESTART_COUNT"}))};
 }
 
+std::string step() { return fmt::format("{}.{}", first_set({"SLURM_JOB_ID"}), first_set({"SLURM_STEP_ID"})); }
+
 bool act_for_host() {
   if (number_at(first_set({"SLURM_LOCALID"})) != 0) return false;
   if (std::ranges::any_of(tasks_by_host(), [](unsigned count) { return count > 1; })) {

@@ -12,6 +12,8 @@ namespace fdsm::launch::slurm {
 /// Of our step, on all hosts. Zero if unknown.
 [[nodiscard]] std::uint32_t tasks();
 [[nodiscard]] BatchJob batch_job();
+/// Tells one srun from any other.
+[[nodiscard]] std::string step();
 
 /// A host needs one launcher. True in its first task, which takes over the processors of the others, and
 /// outside Slurm. The others have nothing to do.

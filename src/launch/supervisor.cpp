@@ -80,6 +80,7 @@ void Supervisor::on_signal() {
     std::raise(SIGSTOP);
     ranks_.signal_all(SIGCONT);
   } else if (stop_signal_ != 0) {
+    hurried_ = true;
     ranks_.kill_all();
   } else {
     stop_signal_ = number;
@@ -98,7 +99,9 @@ void Supervisor::publish() {
                 .adopted = job::set_of(nodes_.adopted()),
                 .ranks_running = ranks_.running() != 0,
                 .rank_pids = ranks_.pids(),
+                .output_error = ranks_.output_error(),
                 .stop_signal = stop_signal_,
+                .hurried = hurried_,
                 .failure = nodes_.failure().value_or(Error{}).message};
   for (const auto& [rank, node, exit] : ranks_.casualties()) {
     const bool lost_its_node = nodes_.deaths(node) != deaths_before_ranks_[node];
@@ -120,7 +123,7 @@ Situation Supervisor::situation() {
   return situation_;
 }
 
-Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement) {
+Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement, int input) {
   Result<> result;
   on_own_thread([&] {
     ranks_.kill_all();
@@ -130,7 +133,8 @@ Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& 
       const NodeId node = placement[ticket.rank];
       if (!deaths_before_ranks_.contains(node)) continue;
       const Program& program = ranks_.program();
-      result = ranks_.start(ticket, node, program.bind ? nodes_.bind(node, program.ranks) : std::nullopt,
+      result = ranks_.start(ticket, node, ticket.rank == 0 ? input : null_device(),
+                            program.bind ? nodes_.bind(node, program.ranks) : std::nullopt,
                             program.bind && crowds_cores(site_));
     }
   });

@@ -37,7 +37,9 @@ struct Situation {
   std::map<std::uint32_t, int> rank_pids;
   std::vector<Casualty> casualties;  ///< Since the ranks were last started.
   std::vector<Finisher> finishers;   ///< Likewise, in the order of their ends.
+  int output_error = 0;              ///< Why some of the ranks' output could not be written.
   int stop_signal = 0;               ///< It has been passed on to the ranks. A second one kills them.
+  bool hurried = false;              ///< That second one has come.
   std::string failure;               ///< Why a node could not start in the first place.
   bool operator==(const Situation&) const = default;
 };
@@ -63,8 +65,8 @@ class Supervisor {
   void on_stop(std::function<void()> handler);
 
   // For one thread. The situation is up to date when they return.
-  /// Starts the ranks that `placement` puts on this host's nodes.
-  [[nodiscard]] Result<> start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement);
+  /// Starts the ranks that `placement` puts on this host's nodes. Rank zero gets `input`.
+  [[nodiscard]] Result<> start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement, int input);
   void start_stand_in(const job::Ticket& ticket, NodeId node);
   /// And their stand-ins.
   void kill_ranks();
@@ -83,6 +85,7 @@ class Supervisor {
   RankGroup ranks_;
   std::map<NodeId, unsigned> deaths_before_ranks_;
   int stop_signal_ = 0;
+  bool hurried_ = false;
   std::function<void()> on_stop_;
   bool serving_ = true;
   Fd signals_;

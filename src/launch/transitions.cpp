@@ -40,6 +40,7 @@ void begin_run(JobRecord& record, const Order& order, const ClusterConfig& confi
   record.cluster = config.id;
   record.command_digest = digest_of(order.command);
   record.program_digest = order.program_digest;
+  record.terms = terms_of(order);
   record.ranks = order.ranks;
   record.homes = static_cast<std::uint32_t>(config.hosts.size());
   record.host_runs = host_runs_in(config);
@@ -51,6 +52,11 @@ void begin_run(JobRecord& record, const Order& order, const ClusterConfig& confi
   for (std::size_t node = 0; node < config.hosts.size(); ++node) {
     record.usable[node] = takes_ranks(config.hosts[node]);
   }
+}
+
+bool has_same_hosts(const JobRecord& record, const ClusterConfig& config) {
+  return record.homes == config.hosts.size() &&
+         job::bytes_of(record.host_runs) == job::bytes_of(host_runs_in(config));
 }
 
 void begin_attempt(JobRecord& record, std::uint32_t ended, const job::NodeSet& suspects) {

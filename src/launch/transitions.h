@@ -8,6 +8,8 @@ namespace fdsm::launch {
 
 /// Changes nothing that outlasts the run: see begin_job().
 void begin_run(job::JobRecord& record, const Order& order, const ClusterConfig& config);
+/// Whether the run began with as many nodes on each host as that list has.
+[[nodiscard]] bool has_same_hosts(const job::JobRecord& record, const ClusterConfig& config);
 /// `ended` is the nodes' Era::ended, which they may have raised by themselves.
 /// `suspects` get no ranks if other nodes can take them.
 void begin_attempt(job::JobRecord& record, std::uint32_t ended, const job::NodeSet& suspects = {});

@@ -86,11 +86,35 @@ TEST_F(Orders, ARequeuedScriptErasesOnce) {
   EXPECT_TRUE(erased) << "another batch job means its --fresh";
 }
 
-TEST_F(Orders, AScriptThatErasesForEachOfItsRunsStartsOverWhenRequeued) {
+TEST_F(Orders, AScriptThatErasesForEachOfItsRunsStartsOverWhenRequeuedBetweenTwo) {
   for (const std::uint32_t requeues : {0, 0, 1, 1}) {
-    run(fresh_in({7, requeues}), State::failed);
+    run(fresh_in({7, requeues}), State::finished);
     EXPECT_TRUE(erased);
   }
+}
+
+TEST_F(Orders, ARequeuedSeriesOfOneCommandNeitherErasesNorTakesUpItsUnfinishedRun) {
+  run(fresh_in({7, 0}), State::finished);
+  run(fresh_in({7, 0}), State::failed);
+  EXPECT_TRUE(refusal(fresh_in({7, 1})).starts_with("this cluster holds one of several runs"));
+  run(fresh_in({8, 0}), State::finished);
+  EXPECT_TRUE(erased);
+}
+
+TEST_F(Orders, ARequeuedSpinUpLeavesTheLongRunItsCheckpoint) {
+  const auto spin_up = [](std::uint32_t requeues) {
+    return with(&Order::command, {"spin"}, fresh_in({7, requeues}));
+  };
+  run(spin_up(0), State::finished);
+  run(fresh_in({7, 0}), State::failed);
+  EXPECT_TRUE(refusal(spin_up(1)).starts_with("this cluster holds another job"));
+  run(fresh_in({7, 1}), State::finished);
+  EXPECT_FALSE(erased);
+}
+
+TEST_F(Orders, ARequeuedFreshDoesNotGoOnFromAFinishedRun) {
+  run(fresh_in({7, 0}), State::finished);
+  EXPECT_TRUE(refusal(fresh_in({7, 1})).starts_with("this cluster's job has finished"));
 }
 
 }  // namespace

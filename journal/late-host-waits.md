@@ -1,0 +1,9 @@
+# A host that came back after the end waited until it gave up
+
+- **Found by:** The project's own list of limits; an independent tester of the launcher showed it.
+- **How it showed:** It waited ten minutes for a cluster that had stopped.
+- **Cause:** Its own disk does not know that the job finished, and hosts that are gone look like hosts that are still booting.
+- **Fix:** Launchers that finish without some host leave a note beside the key file. A host whose cluster does not serve reads it.
+  Hosts that share no folder still wait: giving up early would break a start after a power cut.
+- **Test:** `launch.elsewhere`; the rest is the known issue `late-host-without-shared-key-folder`.
+- **Cost:** A small file.

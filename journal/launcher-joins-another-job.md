@@ -1,0 +1,12 @@
+# A launcher joined another experiment's job
+
+- **Found by:** An independent tester of the launcher.
+- **How it showed:** Hosts ran one command in several working folders in turn. A host whose launcher was killed went on to the
+  next, took a rank of the last, and gave it its own input: status 0, wrong bits. In the same way `--no-lending` was ignored after
+  an interrupted try, and a host with an outdated list never started a rank, though the job finished.
+- **Cause:** Launchers compared only the command, rank count and executable.
+- **Fix:** The record has a digest of the run's terms: working folder, own libraries and modules, Slurm step or MPI namespace, and
+  `--no-lending`. A gathering run with other terms or hosts is closed if its launchers are gone, and refused otherwise. A host
+  whose list is shorter than the run's is refused.
+- **Test:** `launch.company`.
+- **Cost:** Every host needs the same working folder.

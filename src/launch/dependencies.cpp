@@ -1,0 +1,128 @@
+#include "launch/dependencies.h"
+
+#include <link.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
+
+#include <boost/algorithm/string.hpp>
+#include <fstream>
+
+#include "launch/process.h"
+#include "system/files.h"
+
+namespace fdsm::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using Files = std::vector<fs::path>;
+
+std::vector<std::string> split(const std::string& text, const char* separators) {
+  std::vector<std::string> parts;
+  boost::split(parts, text, boost::is_any_of(separators));
+  std::erase(parts, "");
+  return parts;
+}
+
+void add_if_own(const fs::path& file, Files& files) {
+  std::error_code error;
+  const fs::path real = fs::canonical(file, error);
+  struct stat status{};
+  if (error || ::stat(real.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_uid != ::geteuid())
+    return;
+  const bool systems = std::ranges::any_of(std::array{"/usr/", "/lib", "/opt/"},
+                                           [&](const char* top) { return real.string().starts_with(top); });
+  if (!systems && !real.filename().string().starts_with("libfdsm") && std::ranges::count(files, real) == 0)
+    files.push_back(real);
+}
+
+/// The dynamic loader that started us, or nothing if none did.
+std::string own_loader() {
+  std::string name;
+  const auto look = [](dl_phdr_info* object, std::size_t, void* found) {
+    if (object->dlpi_addr == ::getauxval(AT_BASE)) *static_cast<std::string*>(found) = object->dlpi_name;
+    return 0;
+  };
+  ::dl_iterate_phdr(look, &name);
+  return name;
+}
+
+void add_libraries(const fs::path& program, Files& files) {
+  const std::string loader = own_loader();
+  const Fd list{::memfd_create("libraries", MFD_CLOEXEC)};
+  std::error_code ignored;
+  const auto process = Process::start({.program = loader,
+                                       .arguments = {loader, "--list", fs::canonical(program, ignored)},
+                                       .input = null_device(),
+                                       .output = list.get(),
+                                       .errors = null_device()});
+  if (!process) return;
+  process->reap();
+  ::lseek(list.get(), 0, SEEK_SET);
+  // Each line is "NAME => PATH (ADDRESS)", or "PATH (ADDRESS)".
+  for (std::string line : split(read_all(list.get(), loader).value_or(""), "\t\n")) {
+    if (const std::size_t arrow = line.find(" => "); arrow != std::string::npos) line.erase(0, arrow + 4);
+    add_if_own(line.substr(0, line.rfind(" (")), files);
+  }
+}
+
+/// With the packages that hold it.
+void add_module(const std::string& name, const Files& roots, Files& files) {
+  const std::vector<std::string> parts = split(name, ".");
+  if (!parts.empty() && parts.front() == "fdsm") return;
+  for (fs::path place : roots) {
+    for (const std::string& part : parts) {
+      place /= part;
+      add_if_own(place.string() + ".py", files);
+      add_if_own(place / "__init__.py", files);
+    }
+  }
+}
+
+void add_imports(const fs::path& script, const Files& roots, Files& files) {
+  std::ifstream in{script};
+  for (std::string line; std::getline(in, line);) {
+    for (const std::string& statement : split(line.substr(0, line.find('#')), ";")) {
+      const std::vector<std::string> words = split(statement, " \t\r,()");
+      if (words.size() < 2 || (words[0] != "import" && words[0] != "from")) continue;
+      const std::string package = words[0] == "from" ? words[1] + '.' : "";
+      const Files near{script.parent_path() / (words[1].starts_with("..") ? ".." : ".")};
+      for (const std::string& word : std::span{words}.subspan(1))
+        add_module(package + word, package.starts_with('.') ? near : roots, files);
+    }
+  }
+}
+
+bool is_python(const fs::path& file) {
+  std::string start(80, '\0');
+  std::ifstream{file}.getline(start.data(), std::ssize(start));
+  return file.extension() == ".py" || (start.starts_with("#!") && start.find("python") != std::string::npos);
+}
+
+}  // namespace
+
+Files own_dependencies(const Files& programs, const std::vector<std::string>& command) {
+  const char* python_path = std::getenv("PYTHONPATH");
+  Files roots;
+  std::ranges::copy(split(python_path != nullptr ? python_path : "", ":"), std::back_inserter(roots));
+  Files files;
+  for (const fs::path& program : programs) {
+    if (is_python(program)) {
+      roots.push_back(fs::absolute(program).parent_path());
+      add_imports(program, roots, files);
+    } else {
+      add_libraries(program, files);
+    }
+  }
+  for (std::size_t i = 2; i < command.size(); ++i) {
+    if (command[i - 1] != "-m" || !fs::path{command[i - 2]}.filename().string().starts_with("python"))
+      continue;
+    roots.emplace_back(".");
+    add_module(command[i] + ".__main__", roots, files);
+  }
+  for (std::size_t next = 0; next < files.size(); ++next) {
+    if (files[next].extension() == ".py") add_imports(fs::path{files[next]}, roots, files);
+  }
+  return files;
+}
+
+}  // namespace fdsm::launch

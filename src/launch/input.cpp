@@ -1,0 +1,179 @@
+#include "launch/input.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <random>
+
+#include "launch/process.h"
+#include "system/clock.h"
+
+namespace fdsm::launch {
+namespace {
+
+// The rank's pipe holds one chunk, so it has room exactly when the rank has read all that it was given.
+constexpr std::size_t chunk_size = 4096;
+constexpr std::size_t most_peeked = std::size_t{1} << 16;
+// Of a stream, for the next attempt. Of a file, so much is compared, and its size.
+constexpr std::size_t most_kept = std::size_t{64} << 20;
+
+bool is_ready(short events, Duration patience) {
+  pollfd input{.fd = STDIN_FILENO, .events = events};
+  const timespec limit = to_timespec(patience);
+  return ::ppoll(&input, 1, &limit, nullptr) > 0;
+}
+
+/// The next bytes of a pipe or socket that is ready, which stay in it. None at its end.
+std::string peek(std::size_t most) {
+  std::string bytes(most, '\0');
+  ssize_t count = ::recv(STDIN_FILENO, bytes.data(), most, MSG_PEEK | MSG_DONTWAIT);
+  if (std::array<int, 2> ends{};
+      count < 0 && errno == ENOTSOCK && ::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) == 0) {
+    const Fd outlet{ends[0]};
+    const Fd inlet{ends[1]};
+    if (::tee(STDIN_FILENO, inlet.get(), most, SPLICE_F_NONBLOCK) > 0)
+      count = ::read(outlet.get(), bytes.data(), most);
+  }
+  bytes.resize(static_cast<std::size_t>(std::max<ssize_t>(count, 0)));
+  return bytes;
+}
+
+std::size_t bytes_waiting(int fd) {
+  int count = 0;
+  ::ioctl(fd, FIONREAD, &count);
+  return static_cast<std::size_t>(count);
+}
+
+std::uint32_t mark_of(std::string_view start, std::uint64_t size) {
+  return size == 0 ? Input::empty
+                   : static_cast<std::uint32_t>(XXH3_64bits_withSeed(start.data(), start.size(), size)) | 1;
+}
+
+std::uint32_t mark_of_file(off_t start) {
+  struct stat status{};
+  ::fstat(STDIN_FILENO, &status);
+  const auto size = static_cast<std::size_t>(std::max<off_t>(status.st_size - start, 0));
+  std::string bytes(std::min(size, most_kept), '\0');
+  const ssize_t count = ::pread(STDIN_FILENO, bytes.data(), bytes.size(), start);
+  return mark_of(bytes, count > 0 ? size : 0);
+}
+
+}  // namespace
+
+Input::Input(Wakeup& wakeup) : wakeup_(wakeup), start_(::lseek(STDIN_FILENO, 0, SEEK_CUR)) {
+  struct stat status{};
+  struct stat null{};
+  ::fstat(null_device(), &null);
+  // Reading a terminal from another process group would stop the rank.
+  if (::fstat(STDIN_FILENO, &status) != 0 || ::isatty(STDIN_FILENO) != 0) return;
+  if (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode)) {
+    kind_ = Kind::stream;
+  } else if (S_ISREG(status.st_mode)) {
+    kind_ = Kind::file;
+  } else if (status.st_rdev != null.st_rdev) {
+    kind_ = Kind::device;
+  }
+}
+
+std::optional<std::uint32_t> Input::mark(Duration patience) {
+  if (kind_ == Kind::none) return empty;
+  if (kind_ == Kind::device) return mark_of("", 1);
+  if (kind_ == Kind::file) return mark_of_file(start_);
+  if (stream_mark_ || !is_ready(POLLIN, {})) return stream_mark_;
+  const bool ended = is_ready(POLLRDHUP, patience);
+  const std::string bytes = peek(most_peeked);
+  const bool whole = ended && bytes.size() >= bytes_waiting(STDIN_FILENO);
+  return stream_mark_ = whole ? mark_of(bytes, bytes.size()) : (std::random_device{}() | 4) & ~1U;
+}
+
+Result<int> Input::open(std::uint32_t agreed) {
+  stop();
+  held_ = trapped_ = false;
+  if (agreed == empty) return null_device();
+  if (agreed != 0 && (mark({}) != agreed || taken_.size() < taken_count_)) {
+    trapped_ = true;
+    return start_relay(&Input::watch_trap);
+  }
+  if (kind_ != Kind::stream) {
+    ::lseek(STDIN_FILENO, start_, SEEK_SET);
+    return kind_ == Kind::none ? null_device() : STDIN_FILENO;
+  }
+  held_ = agreed == 0;
+  return start_relay(held_ ? &Input::await_first_byte : &Input::relay);
+}
+
+void Input::release() {
+  stop();
+  held_ = false;
+  thread_ = std::thread{&Input::relay, this};
+}
+
+bool Input::misread() const { return trapped_ && unread() == 0; }
+
+Result<int> Input::start_relay(void (Input::*work)()) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("cannot make a pipe");
+  outlet_.reset(ends[0]);
+  inlet_.reset(ends[1]);
+  dismissal_.reset(::eventfd(0, EFD_CLOEXEC));
+  fed_ = 0;
+  if (!dismissal_ || ::fcntl(inlet_.get(), F_SETPIPE_SZ, chunk_size) < 0 ||
+      (trapped_ && ::write(inlet_.get(), "", 1) != 1))
+    return fail_errno("cannot prepare the input of rank 0");
+  thread_ = std::thread{work, this};
+  return outlet_.get();
+}
+
+void Input::stop() {
+  if (!thread_.joinable()) return;
+  eventfd_t count = 1;
+  ::eventfd_write(dismissal_.get(), count);
+  thread_.join();
+  ::eventfd_read(dismissal_.get(), &count);
+}
+
+void Input::await_first_byte() {
+  if (await(STDIN_FILENO, POLLIN)) wakeup_.notify();
+}
+
+void Input::watch_trap() {
+  if (await(inlet_.get(), POLLOUT)) wakeup_.notify();
+}
+
+void Input::relay() {
+  while (await(inlet_.get(), POLLOUT)) {
+    catch_up();
+    const bool again = fed_ < taken_count_;
+    if (!again && !await(STDIN_FILENO, POLLIN)) break;
+    const std::string bytes = again ? taken_.substr(fed_, chunk_size) : peek(chunk_size);
+    const ssize_t count = ::write(inlet_.get(), bytes.data(), bytes.size());
+    if (count <= 0) return inlet_.reset();
+    fed_ += static_cast<std::size_t>(count);
+  }
+  catch_up();
+}
+
+bool Input::await(int fd, short events) const {
+  std::array<pollfd, 2> both{{{fd, events}, {dismissal_.get(), POLLIN}}};
+  while (::poll(both.data(), both.size(), -1) < 0 && errno == EINTR) continue;
+  return both[1].revents == 0;
+}
+
+std::size_t Input::unread() const { return bytes_waiting(outlet_.get()); }
+
+void Input::catch_up() {
+  std::array<char, chunk_size> chunk{};
+  for (const std::size_t read = fed_ - unread(); taken_count_ < read && is_ready(POLLIN, {});) {
+    const ssize_t count = ::read(STDIN_FILENO, chunk.data(), std::min(read - taken_count_, chunk.size()));
+    if (count <= 0) return;
+    taken_count_ += static_cast<std::size_t>(count);
+    if (taken_count_ <= most_kept) taken_.append(chunk.data(), static_cast<std::size_t>(count));
+  }
+}
+
+}  // namespace fdsm::launch

@@ -1,0 +1,91 @@
+#include "launch/whereabouts.h"
+
+#include <set>
+#include <sstream>
+
+#include "config/disks.h"
+#include "launch/program_digest.h"
+#include "launch/story.h"
+#include "system/files.h"
+
+namespace fdsm::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string founders_of(const ClusterConfig& config) {
+  std::set<std::string> names;
+  for (const HostConfig& host : std::span{config.hosts}.first(config.founders)) names.insert(host.address);
+  return fmt::to_string(fmt::join(names, ","));
+}
+
+bool is_shared(const Site& site) {
+  std::error_code ignored;
+  return backing_of(site.folder.root).kind == Backing::Kind::network ||
+         std::ranges::any_of(working_hosts(site.config), [&](NodeId host) {
+           return host != site.host() && fs::exists(site.folder.node(host), ignored);
+         });
+}
+
+}  // namespace
+
+Whereabouts::Whereabouts(const SiteOptions& options, const Order& order) : order_(order) {
+  if (!options.many_hosts() || options.dir.empty()) return;
+  if (const auto key = key_source(options)) place_ = fs::absolute(*key).parent_path();
+  job_ = fmt::format("{:016x}", digest_of({std::to_string(digest_of(order.command)), working_folder()}));
+  name_ = (fs::absolute(options.dir) / "").lexically_normal().parent_path().filename();
+}
+
+void Whereabouts::note_hosts(const Site& site) const {
+  if (place_.empty() || site.host() != working_hosts(site.config).front()) return;
+  if (site.config.durability == Durability::memory || is_shared(site)) return forget_hosts();
+  (void)write_private_file(hosts_note(), fmt::format("{} {}\n{}", order_.batch_job.id,
+                                                     founders_of(site.config), site.folder.root.string()));
+}
+
+void Whereabouts::forget_hosts() const {
+  if (!place_.empty()) ::unlink(hosts_note().c_str());
+}
+
+Result<> Whereabouts::check_may_begin(const Site& site) const {
+  if (place_.empty() || order_.fresh) return {};
+  std::istringstream note{read_file(hosts_note()).value_or("")};
+  std::uint64_t batch_job = 0;
+  std::string hosts;
+  std::string folder;
+  if (!std::getline(note >> batch_job >> hosts >> std::ws, folder, '\0') || hosts == founders_of(site.config))
+    return {};
+  const bool requeued = order_.batch_job.requeues != 0 && batch_job == order_.batch_job.id;
+  if (!requeued && folder != site.folder.root) return {};
+  return fail(
+      fmt::format("this job was left unfinished in {} on other hosts, and would start over here. To resume "
+                  "it, ask for {}, or carry its checkpoint over. "
+                  "To start over, add --fresh, or remove {}",
+                  folder, hosts, hosts_note().string()));
+}
+
+void Whereabouts::note_finish(const Site& site, std::uint32_t run) const {
+  if (!place_.empty()) (void)write_private_file(finish_note(site), fmt::format("{} {}\n", job_, run));
+}
+
+void Whereabouts::forget_finish(const Site& site) const {
+  if (!place_.empty()) ::unlink(finish_note(site).c_str());
+}
+
+std::optional<std::uint32_t> Whereabouts::finished_run(const Site& site) const {
+  if (place_.empty()) return std::nullopt;
+  std::istringstream note{read_file(finish_note(site)).value_or("")};
+  std::string job;
+  std::uint32_t run = 0;
+  return note >> job >> run && job == job_ ? std::optional{run} : std::nullopt;
+}
+
+fs::path Whereabouts::hosts_note() const {
+  return place_ / fmt::format(".fdsm-unfinished-{:016x}", digest_of({job_, name_}));
+}
+
+fs::path Whereabouts::finish_note(const Site& site) const {
+  return place_ / fmt::format(".fdsm-finished-{:016x}", site.config.id);
+}
+
+}  // namespace fdsm::launch

@@ -1,0 +1,38 @@
+// What hosts with folders of their own cannot learn from the cluster, because it is elsewhere or has stopped.
+// Launchers leave notes of it beside the key file, which hosts usually share. Where they do not, or cannot
+// write there, the notes go unread.
+#pragma once
+
+#include "launch/order.h"
+#include "launch/site.h"
+
+namespace fdsm::launch {
+
+class Whereabouts {
+ public:
+  Whereabouts(const SiteOptions& options, const Order& order);
+
+  /// The job's work is about to be on these hosts.
+  void note_hosts(const Site& site) const;
+  /// There is nothing to resume.
+  void forget_hosts() const;
+  /// For a blank folder: refuses to begin anew a job that was left unfinished on other hosts.
+  [[nodiscard]] Result<> check_may_begin(const Site& site) const;
+
+  /// Some host has not seen that run finish.
+  void note_finish(const Site& site, std::uint32_t run) const;
+  void forget_finish(const Site& site) const;
+  /// That run, if it was of this job.
+  [[nodiscard]] std::optional<std::uint32_t> finished_run(const Site& site) const;
+
+ private:
+  [[nodiscard]] std::filesystem::path hosts_note() const;
+  [[nodiscard]] std::filesystem::path finish_note(const Site& site) const;
+
+  const Order& order_;
+  std::filesystem::path place_;  ///< Empty if no notes are kept.
+  std::string job_;
+  std::string name_;  ///< Of the cluster's folder.
+};
+
+}  // namespace fdsm::launch

@@ -1,0 +1,84 @@
+"""Rank 0 gets the same input in every attempt, or the job fails. Its output is written, or the job fails."""
+
+import os
+import shlex
+import signal
+import unittest
+
+from jobs import STEPPER, HostsTest, eventually, rank_pid
+from user import FDSM, Background, run
+
+# Rank 0 reads its input, and then all ranks step.
+READER = 'test $FDSM_RANK != 0 || echo "input $(cksum)"; exec "$0" "$1"'
+DEAF = 'exec "$0" "$1"'
+
+
+class Streams(HostsTest):
+    def fed(self, feed, *command):
+        """`feed` is a line of the shell, with @ for the command."""
+        line = feed.replace("@", shlex.join(map(str, command)))
+        return self.enterContext(Background("bash", "-c", line, cwd=self.folder))
+
+    def sum_of(self, count):
+        return "input " + run("sh", "-c", f"seq {count} | cksum")
+
+    def test_a_restarted_rank_reads_a_file_or_a_pipe_from_its_start(self) -> None:
+        for feed in "seq 50000 >in; exec @ <in", "exec @ < <(seq 50000)", "exec @ < <(sleep 1; seq 50000)":
+            job = self.fed(feed, *self.command(2, "--fresh"), "sh", "-c", READER, STEPPER, self.stop_file)
+            job.await_line("passed")
+            os.kill(rank_pid(self.dir, 1), signal.SIGKILL)
+            self.await_restart(job)
+            self.assertEqual(self.finish(job).count(self.sum_of(50000)), 2)
+
+    def test_what_no_rank_reads_is_left_for_the_next_command(self) -> None:
+        job = self.fed("seq 3 | { @; cat; }", *self.command(1, "-q"), "sh", "-c", "read -r one; sleep 0.2")
+        self.assertEqual(job.finish(), (0, "2\n3\n"))
+
+    def move_rank_zero(self, script, feed_of_others):
+        self.list_hosts(5)
+        program = "--", "sh", "-c", script, STEPPER, self.stop_file
+        feeds = ["exec @ < <(seq 9)"] + [feed_of_others] * 4
+        hosts = [self.fed(feeds[i], FDSM, "run", "-n", 2, *self.where(i), *program) for i in range(5)]
+        hosts[0].await_line("passed")
+        hosts[0].process.kill()
+        moved = [self.dir_of(host) / "rank-0.pid" for host in range(1, 5)]
+        eventually(lambda: any(map(os.path.exists, moved)) or hosts[1].process.poll(), "rank 0 had moved")
+        self.stop_file.touch()
+        return [host.finish() for host in hosts[1:]]
+
+    def test_rank_zero_moves_to_a_host_with_the_same_input(self) -> None:
+        (self.folder / "in").write_text(run("seq", 9))
+        ends = self.move_rank_zero(READER, "exec @ <in")
+        self.assertEqual([status for status, _ in ends], [0] * 4, ends)
+        self.assertIn(self.sum_of(9), "".join(output for _, output in ends))
+
+    def test_rank_zero_does_not_go_on_with_another_input(self) -> None:
+        for status, output in self.move_rank_zero(READER, "exec @ </dev/null"):
+            self.assertEqual(status, 1, output)
+            self.assertIn("standard input", output)
+
+    def test_an_input_that_is_never_read_does_not_hold_rank_zero_to_its_host(self) -> None:
+        self.assertEqual([status for status, _ in self.move_rank_zero(DEAF, "exec @ </dev/null")], [0] * 4)
+
+    def test_a_job_resumes_with_another_input_only_if_told_to(self) -> None:
+        program = "sh", "-c", READER, STEPPER, self.stop_file
+        for _ in range(2):
+            job = self.fed("seq 8 >in; exec @ <in", *self.command(1), *program)
+            job.await_line("passed")
+            job.process.terminate()
+            job.finish()
+        self.stop_file.touch()
+        status, output = self.fed("seq 9 | @", *self.command(1), *program).finish()
+        self.assertEqual(status, 1, output)
+        self.assertIn("standard input", output)
+        resumed = self.finish(self.fed("seq 9 | @", *self.command(1, "--resume"), *program))
+        self.assertIn(self.sum_of(9), resumed)
+
+    def test_labelled_output_that_cannot_be_written_fails_the_job(self) -> None:
+        status, output = self.fed("@ >/dev/full", *self.command(1, "--label"), "echo", "x").finish()
+        self.assertEqual(status, 1, output)
+        self.assertIn("output cannot be written: No space left", output)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,156 @@
+"""A launcher works only with those of its own job, and a job goes on only from its own work."""
+
+import os
+import sys
+import unittest
+
+from jobs import SMALL, STEPPER, HostsTest, steps
+from known_issue import known_issue
+from user import FDSM, Background, attempt, python_on, run
+
+
+class Company(HostsTest):
+    def test_a_launcher_of_the_next_experiment_takes_no_rank_of_this_one(self) -> None:
+        self.list_hosts(5)
+        hosts = [self.launch(host, 5) for host in range(5)]
+        hosts[0].await_line("passed")
+        hosts[4].process.kill()
+        self.await_restart(hosts[0])
+        command = FDSM, "run", "-n", 5, *self.where(4), "--fresh", "--", STEPPER, self.stop_file
+        with Background(*command, cwd=self.folder) as stranger:
+            hosts[0].await_line("passed")
+            stranger.await_line("fdsm:")
+            self.assertIn("another working folder", stranger.output)
+        self.finish(*hosts[:4])
+
+    def test_a_host_whose_list_lacks_one_of_its_nodes_takes_no_part(self) -> None:
+        self.list_hosts(5)
+        self.bring_up(5)
+        for host in range(4):
+            run(FDSM, "cluster", "add", "--dir", self.dir_of(host), f"{self.prefix}5:2")
+
+        def launch(host):
+            options = "--wait-for-hosts", "15s", "--", "sh", "-c", "echo ran $FDSM_RANK"
+            return self.enterContext(Background(FDSM, "run", "-n", 6, *self.where(host), *options))
+
+        hosts = [launch(host) for host in range(4)]
+        hosts[0].await_line("waiting for the same command")
+        ends = [host.finish() for host in [launch(4), *hosts]]
+        self.assertEqual(sorted(steps("ran", "".join(output for _, output in ends))), list(range(6)), ends)
+        self.assertEqual([status for status, _ in ends], [1, 0, 0, 0, 0], ends)
+
+    def test_no_lending_holds_after_a_try_without_it_was_interrupted(self) -> None:
+        self.list_hosts(3)
+        self.bring_up(3)
+        first = self.launch(0, 2)
+        first.await_line("waiting for the same command")
+        first.process.terminate()
+        first.finish()
+        hosts = [self.launch(host, 2, "--no-lending") for host in range(3)]
+        hosts[0].await_line("passed")
+        with python_on(self.dir_of(0), 0, "with block.lock(2): pass") as outsider:
+            self.assertEqual(outsider.finish(), (0, ""))
+        self.finish(*hosts)
+
+
+class Elsewhere(HostsTest):
+    def step(self, hosts, *options, **slurm):
+        """Each host's folder is on its own disk."""
+        tasks = []
+        for host in hosts:
+            names = {"STEP_NODELIST": ",".join(f"{self.prefix}{i}" for i in hosts), "JOB_ID": "7", **slurm}
+            place = "--host", f"{self.prefix}{host}", "--dir", self.dir_of(host) / "run"
+            command = FDSM, "run", "-n", 2, "--slurm", *SMALL, "--key", self.folder / "key", *place, *options
+            environment = os.environ | {f"SLURM_{name}": value for name, value in names.items()}
+            task = Background(*command, "--", STEPPER, self.stop_file, env=environment)
+            tasks.append(self.enterContext(task))
+        return tasks
+
+    def test_a_job_that_is_requeued_on_other_hosts_does_not_start_over_unasked(self) -> None:
+        self.list_hosts(6)
+        tasks = self.step([1, 2, 3])
+        tasks[0].await_line("passed")
+        for task in tasks:
+            task.process.terminate()
+        self.assertEqual([task.finish()[0] for task in tasks], [143] * 3)
+        self.stop_file.touch()
+        for status, output in [task.finish() for task in self.step([4, 5, 6], RESTART_COUNT="1")]:
+            self.assertEqual(status, 1, output)
+            self.assertIn(f"ask for {self.prefix}1,{self.prefix}2,{self.prefix}3", output)
+        self.assertIn("resuming", self.finish(*self.step([1, 2, 3], RESTART_COUNT="2")))
+        self.assertIn("from the beginning", self.finish(*self.step([4, 5, 6], RESTART_COUNT="3")))
+
+    def miss_the_end(self):
+        hosts = [self.launch(host, 2) for host in range(5)]
+        hosts[0].await_line("passed")
+        hosts[4].process.kill()
+        hosts[3].await_line("was lost")
+        self.finish(*hosts[:4])
+
+    def test_a_host_that_returns_after_the_end_is_told_so(self) -> None:
+        self.list_hosts(5)
+        self.miss_the_end()
+        self.assertIn("job has finished", self.launch(4, 2, "--give-up-after", "20s").finish()[1])
+
+    def test_it_is_told_so_where_hosts_share_no_folder_at_all(self) -> None:
+        self.list_hosts(5)
+        self.miss_the_end()
+        for note in self.folder.glob(".fdsm-*"):
+            note.unlink()
+        status, output = self.launch(4, 2, "--give-up-after", "8s").finish()
+        self.assertEqual(status, 1, output)
+        with known_issue("late-host-without-shared-key-folder"):
+            self.assertIn("job has finished", output)
+
+
+class Changes(HostsTest):
+    def stop_after_a_checkpoint(self, *program, cwd=None):
+        with Background(*self.command(1), *program, cwd=cwd) as job:
+            job.await_line("passed")
+        self.stop_file.touch()
+
+    def test_the_same_command_in_another_folder_is_another_job(self) -> None:
+        self.stop_after_a_checkpoint(STEPPER, self.stop_file, cwd=self.folder)
+        self.assert_fails(1, "the working folder", *self.command(1), STEPPER, self.stop_file)
+        self.assertIn("resuming", run(*self.command(1, "--resume"), STEPPER, self.stop_file))
+
+    def test_a_changed_python_module_is_noticed(self) -> None:
+        (self.folder / "physics").mkdir()
+        (self.folder / "physics/__init__.py").write_text("from . import constants\n")
+        (self.folder / "physics/constants.py").write_text("g = 9.8\n")
+        script = "import os, physics, sys\nos.execv(sys.argv[1], sys.argv[1:])\n"
+        (self.folder / "model.py").write_text(script)
+        program = sys.executable, self.folder / "model.py", STEPPER, self.stop_file
+        self.stop_after_a_checkpoint(*program)
+        (self.folder / "physics/constants.py").write_text("g = 1.6\n")
+        self.assert_fails(1, "library or module", *self.command(1), *program)
+
+    def test_a_changed_library_is_noticed(self) -> None:
+        library, model = self.folder / "libphysics.so", self.folder / "model"
+        (self.folder / "model.c").write_text(
+            "#include <unistd.h>\nint g(void);\nint main(int n, char** v) { g(); execv(v[1], v + 1); }"
+        )
+
+        def build_library(value):
+            (self.folder / "physics.c").write_text(f"int g(void) {{ return {value}; }}")
+            run("cc", "-shared", "-fPIC", self.folder / "physics.c", "-o", library)
+
+        build_library(1)
+        run("cc", self.folder / "model.c", library, "-o", model)
+        self.stop_after_a_checkpoint(model, STEPPER, self.stop_file)
+        build_library(2)
+        self.assert_fails(1, "library or module", *self.command(1), model, STEPPER, self.stop_file)
+
+    def test_a_changed_input_file_is_noticed(self) -> None:
+        forcing = self.folder / "forcing"
+        forcing.write_text("1\n")
+        program = "sh", "-c", 'cat "$2"; exec "$0" "$1"', STEPPER, self.stop_file, forcing
+        self.stop_after_a_checkpoint(*program)
+        forcing.write_text("2\n")
+        status, output = attempt(*self.command(1), *program)
+        with known_issue("changed-input-file-resumes"):
+            self.assertNotEqual(status, 0, output)
+
+
+if __name__ == "__main__":
+    unittest.main()
