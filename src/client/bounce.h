@@ -3,21 +3,45 @@
 // O_DIRECT it stores behind the write protection.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include "client/mapped_range.h"
 
 namespace fdsm {
 
-// Larger calls are made in pieces. It is a multiple of any block size, and larger than any datagram.
-inline constexpr std::size_t longest_piece = std::size_t{4} << 20;
+enum class Way : std::uint8_t { in, out };
+
+// A multiple of any block size, and larger than any datagram.
+inline constexpr std::size_t small_piece = std::size_t{4} << 20;
+// The kernel moves no more in one call.
+inline constexpr std::size_t largest_transfer = INT_MAX & ~(page_size - 1);
+
+/// What a call does with its buffer.
+struct Use {
+  Way way{};
+  int fd = -1;
+  bool at_offset = false;  ///< It does not go by the descriptor's position.
+  bool whole = false;      ///< Its flags make two calls differ from one.
+
+  /// Pieces save memory, and copying what a socket has no room for. But another's record could land between
+  /// two of them, and a second read could wait for bytes that never come.
+  [[nodiscard]] bool allows_pieces() const {
+    if (whole) return false;
+    if (fd < 0) return true;
+    if (at_offset) return way == Way::in || (::fcntl(fd, F_GETFL) & O_APPEND) == 0;
+    struct stat status{};
+    return way == Way::out && ::fstat(fd, &status) == 0 && !S_ISREG(status.st_mode);
+  }
+};
 
 /// Page-aligned for O_DIRECT, and from mmap because these calls are allowed in signal handlers.
 class Scratch {
  public:
   explicit Scratch(std::size_t bytes)
       : bytes_(std::max<std::size_t>(bytes, 1)),
-        data_(::mmap(nullptr, bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {}
+        data_(::mmap(nullptr, bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {}
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
   ~Scratch() {
@@ -30,8 +54,6 @@ class Scratch {
   std::size_t bytes_;
   void* data_;
 };
-
-enum class Way : std::uint8_t { in, out };
 
 /// Copies `bytes` between `scratch` and the buffers, from `skip` bytes into them.
 inline void copy(Way way, Buffers buffers, std::size_t skip, char* scratch, std::size_t bytes) {
@@ -48,10 +70,14 @@ inline void copy(Way way, Buffers buffers, std::size_t skip, char* scratch, std:
 
 /// Calls `transfer(scratch, bytes, done)` until all is done or it falls short. Returns as read and write do.
 template <class Transfer>
-ssize_t bounce(Way way, Buffers buffers, Transfer&& transfer) {
+ssize_t bounce(Use use, Buffers buffers, Transfer&& transfer) {
+  const Way way = use.way;
   std::size_t total = 0;
   for (const iovec& buffer : buffers) total += buffer.iov_len;
-  const Scratch scratch{std::min(total, longest_piece)};
+  const bool in_pieces = total > small_piece && use.allows_pieces();
+  if (!in_pieces) total = std::min(total, largest_transfer);
+  const std::size_t longest_piece = in_pieces ? small_piece : total;
+  const Scratch scratch{longest_piece};
   if (scratch.data() == nullptr) return -1;
   std::size_t done = 0;
   do {
@@ -69,9 +95,9 @@ ssize_t bounce(Way way, Buffers buffers, Transfer&& transfer) {
 
 /// `transfer` is as for bounce(), and gets the caller's own buffer if that is outside the block.
 template <class Transfer>
-ssize_t pass(Way way, const void* buffer, std::size_t bytes, Transfer&& transfer) {
+ssize_t pass(Use use, const void* buffer, std::size_t bytes, Transfer&& transfer) {
   const iovec whole{.iov_base = const_cast<void*>(buffer), .iov_len = bytes};
-  return in_block(buffer) ? bounce(way, {&whole, 1}, transfer) : transfer(whole.iov_base, bytes, 0);
+  return in_block(buffer) ? bounce(use, {&whole, 1}, transfer) : transfer(whole.iov_base, bytes, 0);
 }
 
 }  // namespace fdsm

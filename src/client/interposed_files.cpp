@@ -1,6 +1,7 @@
 // Makes the usual file calls work on the block: see bounce.h.
 #undef _FORTIFY_SOURCE  // It would define some of these functions inline.
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -10,10 +11,13 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
+#include <memory>
 #include <span>
 
 #include "client/bounce.h"
 #include "client/interposed.h"
+
+extern "C" [[noreturn]] void __chk_fail();  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*)
 
 namespace fdsm {
 namespace {
@@ -27,20 +31,17 @@ std::size_t pass_items(Way way, NextCall& next, const void* buffer, std::size_t 
   }
   // Other threads' items must not land between the pieces.
   ::flockfile(file);
-  const ssize_t done = pass(way, buffer, bytes, [&](void* piece, std::size_t length, off_t) {
-    return static_cast<ssize_t>(next(piece, std::size_t{1}, length, file));
-  });
-  ::funlockfile(file);
-  return static_cast<std::size_t>(std::max<ssize_t>(done, 0)) / size;
-}
-
-template <class NextCall>
-ssize_t pass_flagged(Way way, NextCall& next, int fd, const iovec* list, int count, off_t offset, int flags) {
-  if (!in_block(buffers_of(list, count))) return next(fd, list, count, offset, flags);
-  return bounce(way, buffers_of(list, count), [&](void* piece, size_t length, off_t done) {
-    const iovec one{.iov_base = piece, .iov_len = length};
-    return next(fd, &one, 1, offset < 0 ? offset : offset + done, flags);  // -1 is the file's position.
-  });
+  const std::unique_ptr<FILE, void (*)(FILE*)> unlocks_even_if_cancelled{file, ::funlockfile};
+  const Use use{way, ::fileno(file), true};
+  std::size_t done = 0;
+  ssize_t moved = 0;
+  do {
+    moved = pass(use, static_cast<const char*>(buffer) + done, bytes - done, [&](void* piece, std::size_t length, off_t) {
+      return static_cast<ssize_t>(next(piece, std::size_t{1}, length, file));
+    });
+    done += static_cast<std::size_t>(std::max<ssize_t>(moved, 0));
+  } while (moved == largest_transfer && done < bytes);
+  return done / size;
 }
 
 Buffers buffers_in(const msghdr* message) {
@@ -49,19 +50,36 @@ Buffers buffers_in(const msghdr* message) {
              : buffers_of(message->msg_iov, static_cast<std::int64_t>(message->msg_iovlen));
 }
 
+/// The kernel goes on reading a zero-copy buffer after the call, and counts such calls.
+Use use_of_socket(Way way, int fd, int flags) { return {way, fd, false, (flags & MSG_ZEROCOPY) != 0}; }
+
+/// TCP then counts the bytes, and leaves the buffer alone.
+bool discards(Way way, int fd, int flags) {
+  if (way != Way::in || (flags & (MSG_TRUNC | MSG_ERRQUEUE)) != MSG_TRUNC) return false;
+  int protocol = 0;
+  socklen_t size = sizeof protocol;
+  return ::getsockopt(fd, SOL_SOCKET, SO_PROTOCOL, &protocol, &size) == 0 &&
+         (protocol == IPPROTO_TCP || protocol == IPPROTO_MPTCP);
+}
+
+template <class Transfer>
+ssize_t pass_on_socket(Way way, int fd, int flags, const void* buffer, std::size_t bytes, Transfer&& transfer) {
+  if (in_block(buffer) && discards(way, fd, flags)) return transfer(const_cast<void*>(buffer), bytes, 0);
+  return pass(use_of_socket(way, fd, flags), buffer, bytes, transfer);
+}
+
 /// `next(message)` is sendmsg or recvmsg. The address and the ancillary data go with the first piece.
 template <class NextCall>
-ssize_t pass_message(Way way, const msghdr* whole, int flags, NextCall&& next) {
+ssize_t pass_message(Way way, int fd, const msghdr* whole, int flags, NextCall&& next) {
   auto* const message = const_cast<msghdr*>(whole);
-  if (!in_block(buffers_in(message))) return next(message);
-  return bounce(way, buffers_in(message), [&](void* piece, size_t length, off_t done) -> ssize_t {
-    if (done > 0 && way == Way::in && (flags & (MSG_WAITALL | MSG_PEEK)) != MSG_WAITALL) return 0;
+  if (!in_block(buffers_in(message)) || discards(way, fd, flags)) return next(message);
+  return bounce(use_of_socket(way, fd, flags), buffers_in(message), [&](void* piece, size_t length, off_t done) {
     iovec one{.iov_base = piece, .iov_len = length};
     msghdr part = done == 0 ? *message : msghdr{};
     part.msg_iov = &one;
     part.msg_iovlen = 1;
     const ssize_t result = next(&part);
-    if (way == Way::in && done == 0) {
+    if (way == Way::in) {
       message->msg_namelen = part.msg_namelen;
       message->msg_controllen = part.msg_controllen;
       message->msg_flags = part.msg_flags;
@@ -70,9 +88,23 @@ ssize_t pass_message(Way way, const msghdr* whole, int flags, NextCall&& next) {
   });
 }
 
-/// A second piece would see the same bytes again.
-std::size_t to_receive(const void* buffer, std::size_t bytes, int flags) {
-  return (flags & MSG_PEEK) != 0 && in_block(buffer) ? std::min(bytes, longest_piece) : bytes;
+Use use_with_flags(Way way, int fd, off_t offset, int flags) {
+  return {way, fd, offset >= 0, (flags & RWF_APPEND) != 0};
+}
+
+template <class NextCall>
+ssize_t pass_flagged(Way way, NextCall& next, int fd, const iovec* list, int count, off_t offset, int flags) {
+  if (!in_block(buffers_of(list, count))) return next(fd, list, count, offset, flags);
+  return bounce(use_with_flags(way, fd, offset, flags), buffers_of(list, count), [&](void* piece, size_t length, off_t done) {
+    const iovec one{.iov_base = piece, .iov_len = length};
+    return next(fd, &one, 1, offset < 0 ? offset : offset + done, flags);  // -1 is the file's position.
+  });
+}
+
+/// As libc's fortified calls check it.
+std::size_t within(std::size_t room, std::size_t size, std::size_t count = 1) {
+  if (std::size_t bytes = 0; __builtin_mul_overflow(size, count, &bytes) || bytes > room) __chk_fail();
+  return size;
 }
 
 /// The system calls whose second and third arguments are a buffer, or a list of them.
@@ -119,8 +151,9 @@ constinit Next<ItemCall> next_fread_unlocked{"fread_unlocked"}, next_fwrite_unlo
 
 std::optional<long> file_call_on_block(long number, const Arguments& arguments) {
   Arguments changed = arguments;
+  const auto fd = static_cast<int>(arguments[0]);
   if (number == SYS_recvmsg || number == SYS_sendmsg) {
-    return pass_message(number == SYS_recvmsg ? Way::in : Way::out, at<msghdr>(arguments[1]),
+    return pass_message(number == SYS_recvmsg ? Way::in : Way::out, fd, at<msghdr>(arguments[1]),
                         static_cast<int>(arguments[2]), [&](msghdr* message) {
                           changed[1] = word(message);
                           return unchecked_syscall(number, changed);
@@ -128,14 +161,20 @@ std::optional<long> file_call_on_block(long number, const Arguments& arguments) 
   }
   const auto* const call = std::ranges::find(file_calls, number, &FileCall::number);
   if (call == file_calls.end()) return std::nullopt;
-  iovec whole{.iov_base = at<void>(arguments[1]), .iov_len = arguments[2]};
-  if (number == SYS_recvfrom)
-    whole.iov_len = to_receive(whole.iov_base, whole.iov_len, static_cast<int>(arguments[3]));
+  const iovec whole{.iov_base = at<void>(arguments[1]), .iov_len = arguments[2]};
   const Buffers buffers = call->takes_list
                               ? buffers_of(at<const iovec>(arguments[1]), static_cast<int>(arguments[2]))
                               : Buffers{&whole, 1};
   if (!in_block(buffers)) return std::nullopt;
-  return bounce(call->way, buffers, [&](void* piece, size_t length, off_t done) {
+  Use use{call->way, fd, call->takes_offset};
+  if (number == SYS_recvfrom || number == SYS_sendto) {
+    const auto flags = static_cast<int>(arguments[3]);
+    if (discards(call->way, fd, flags)) return std::nullopt;
+    use = use_of_socket(call->way, fd, flags);
+  } else if (number == SYS_preadv2 || number == SYS_pwritev2) {
+    use = use_with_flags(call->way, fd, static_cast<off_t>(arguments[3]), static_cast<int>(arguments[5]));
+  }
+  return bounce(use, buffers, [&](void* piece, size_t length, off_t done) {
     const iovec one{.iov_base = piece, .iov_len = length};
     changed[1] = call->takes_list ? word(&one) : word(piece);
     changed[2] = call->takes_list ? 1 : length;
@@ -149,79 +188,79 @@ std::optional<long> file_call_on_block(long number, const Arguments& arguments) 
 extern "C" {
 
 ssize_t read(int fd, void* buffer, size_t bytes) {
-  return pass(Way::in, buffer, bytes,
+  return pass({Way::in, fd}, buffer, bytes,
               [&](void* piece, size_t length, off_t) { return next_read(fd, piece, length); });
 }
 
 ssize_t write(int fd, const void* buffer, size_t bytes) {
-  return pass(Way::out, buffer, bytes,
+  return pass({Way::out, fd}, buffer, bytes,
               [&](void* piece, size_t length, off_t) { return next_write(fd, piece, length); });
 }
 
 ssize_t pread(int fd, void* buffer, size_t bytes, off_t offset) {
-  return pass(Way::in, buffer, bytes, [&](void* piece, size_t length, off_t done) {
+  return pass({Way::in, fd, true}, buffer, bytes, [&](void* piece, size_t length, off_t done) {
     return next_pread(fd, piece, length, offset + done);
   });
 }
 
 ssize_t pwrite(int fd, const void* buffer, size_t bytes, off_t offset) {
-  return pass(Way::out, buffer, bytes, [&](void* piece, size_t length, off_t done) {
+  return pass({Way::out, fd, true}, buffer, bytes, [&](void* piece, size_t length, off_t done) {
     return next_pwrite(fd, piece, length, offset + done);
   });
 }
 
 ssize_t recv(int fd, void* buffer, size_t bytes, int flags) {
-  return pass(Way::in, buffer, to_receive(buffer, bytes, flags),
+  return pass_on_socket(Way::in, fd, flags, buffer, bytes,
               [&](void* piece, size_t length, off_t) { return next_recv(fd, piece, length, flags); });
 }
 
 ssize_t send(int fd, const void* buffer, size_t bytes, int flags) {
-  return pass(Way::out, buffer, bytes,
+  return pass_on_socket(Way::out, fd, flags, buffer, bytes,
               [&](void* piece, size_t length, off_t) { return next_send(fd, piece, length, flags); });
 }
 
 ssize_t recvfrom(int fd, void* buffer, size_t bytes, int flags, sockaddr* from, socklen_t* size) {
-  return pass(Way::in, buffer, to_receive(buffer, bytes, flags), [&](void* piece, size_t length, off_t) {
+  return pass_on_socket(Way::in, fd, flags, buffer, bytes, [&](void* piece, size_t length, off_t) {
     return next_recvfrom(fd, piece, length, flags, from, size);
   });
 }
 
 ssize_t sendto(int fd, const void* buffer, size_t bytes, int flags, const sockaddr* to, socklen_t size) {
-  return pass(Way::out, buffer, bytes, [&](void* piece, size_t length, off_t) {
+  return pass_on_socket(Way::out, fd, flags, buffer, bytes, [&](void* piece, size_t length, off_t) {
     return next_sendto(fd, piece, length, flags, to, size);
   });
 }
 
 ssize_t recvmsg(int fd, msghdr* message, int flags) {
-  return pass_message(Way::in, message, flags, [&](msghdr* part) { return next_recvmsg(fd, part, flags); });
+  return pass_message(Way::in, fd, message, flags, [&](msghdr* part) { return next_recvmsg(fd, part, flags); });
 }
 
 ssize_t sendmsg(int fd, const msghdr* message, int flags) {
-  return pass_message(Way::out, message, flags, [&](msghdr* part) { return next_sendmsg(fd, part, flags); });
+  return pass_message(Way::out, fd, message, flags, [&](msghdr* part) { return next_sendmsg(fd, part, flags); });
 }
 
 ssize_t readv(int fd, const iovec* list, int count) {
   if (!in_block(buffers_of(list, count))) return next_readv(fd, list, count);
-  return bounce(Way::in, buffers_of(list, count),
+  return bounce({Way::in, fd}, buffers_of(list, count),
                 [&](void* piece, size_t length, off_t) { return next_read(fd, piece, length); });
 }
 
 ssize_t writev(int fd, const iovec* list, int count) {
   if (!in_block(buffers_of(list, count))) return next_writev(fd, list, count);
-  return bounce(Way::out, buffers_of(list, count),
+  return bounce({Way::out, fd}, buffers_of(list, count),
                 [&](void* piece, size_t length, off_t) { return next_write(fd, piece, length); });
 }
 
 ssize_t preadv(int fd, const iovec* list, int count, off_t offset) {
   if (!in_block(buffers_of(list, count))) return next_preadv(fd, list, count, offset);
-  return bounce(Way::in, buffers_of(list, count), [&](void* piece, size_t length, off_t done) {
+  return bounce({Way::in, fd, true}, buffers_of(list, count), [&](void* piece, size_t length, off_t done) {
     return next_pread(fd, piece, length, offset + done);
   });
 }
 
 ssize_t pwritev(int fd, const iovec* list, int count, off_t offset) {
   if (!in_block(buffers_of(list, count))) return next_pwritev(fd, list, count, offset);
-  return bounce(Way::out, buffers_of(list, count), [&](void* piece, size_t length, off_t done) {
+  return bounce({Way::out, fd, true}, buffers_of(list, count), [&](void* piece, size_t length, off_t done) {
     return next_pwrite(fd, piece, length, offset + done);
   });
 }
@@ -249,6 +288,32 @@ size_t(fread_unlocked)(void* buffer, size_t size, size_t count, FILE* file) {
 size_t(fwrite_unlocked)(const void* buffer, size_t size, size_t count, FILE* file) {
   return pass_items(Way::out, next_fwrite_unlocked, buffer, size, count, file);
 }
+
+// With _FORTIFY_SOURCE, a call becomes one of these where the compiler knows the buffer's size.
+// NOLINTBEGIN(*-reserved-identifier,*-identifier-naming,cert-dcl*)
+ssize_t __read_chk(int fd, void* buffer, size_t bytes, size_t room) { return read(fd, buffer, within(room, bytes)); }
+
+ssize_t __pread_chk(int fd, void* buffer, size_t bytes, off_t offset, size_t room) {
+  return pread(fd, buffer, within(room, bytes), offset);
+}
+[[gnu::alias("__pread_chk")]] ssize_t __pread64_chk(int, void*, size_t, off64_t, size_t);
+
+ssize_t __recv_chk(int fd, void* buffer, size_t bytes, size_t room, int flags) {
+  return recv(fd, buffer, within(room, bytes), flags);
+}
+
+ssize_t __recvfrom_chk(int fd, void* buffer, size_t bytes, size_t room, int flags, sockaddr* from, socklen_t* size) {
+  return recvfrom(fd, buffer, within(room, bytes), flags, from, size);
+}
+
+size_t __fread_chk(void* buffer, size_t room, size_t size, size_t count, FILE* file) {
+  return fread(buffer, within(room, size, count), count, file);
+}
+
+size_t __fread_unlocked_chk(void* buffer, size_t room, size_t size, size_t count, FILE* file) {
+  return (fread_unlocked)(buffer, within(room, size, count), count, file);
+}
+// NOLINTEND(*-reserved-identifier,*-identifier-naming,cert-dcl*)
 
 // Programs built with 64-bit file offsets call these, which are the same on a 64-bit machine.
 [[gnu::alias("pread")]] ssize_t pread64(int, void*, size_t, off64_t);

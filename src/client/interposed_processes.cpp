@@ -161,7 +161,7 @@ long copy_between_processes(long number, const Arguments& arguments) {
   const auto piece_by_piece = [&](char* piece, std::size_t bytes, off_t) {
     return other.transfer(piece, bytes);
   };
-  const ssize_t result = in_block(own) ? bounce(other.way(), own, piece_by_piece) : other.transfer(own);
+  const ssize_t result = in_block(own) ? bounce({other.way()}, own, piece_by_piece) : other.transfer(own);
   if (result > 0) other.finish();
   return result;
 }

@@ -26,7 +26,7 @@ constexpr std::array interposed{
     "pkey_mprotect",  "read",        "write",     "pread",          "pwrite",          "readv",
     "writev",         "preadv",      "pwritev",   "preadv2",        "pwritev2",        "recv",
     "send",           "fread",       "fwrite",    "fread_unlocked", "fwrite_unlocked", "recvfrom",
-    "sendto",         "recvmsg",     "sendmsg"};
+    "sendto",         "recvmsg", "sendmsg", "__read_chk", "__pread_chk", "__pread64_chk", "__recv_chk", "__recvfrom_chk", "__fread_chk", "__fread_unlocked_chk"};
 
 class Diversion {
  public:

@@ -14,6 +14,7 @@ add_executable(
   calls_test.cpp
   descriptors_test.cpp
   escapes_test.cpp
+  file_calls_test.cpp
   guard_test.cpp
   mapping_test.cpp
   odd_threads_test.cpp
@@ -29,7 +30,7 @@ target_compile_definitions(
                        FDSM_COMMAND="$<TARGET_FILE:fdsm_cli>")
 add_dependencies(client_tests linked_reader loading_reader secretive_reader)
 
-foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes Locks Descriptors)
+foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes Locks Descriptors FileCalls)
   string(TOLOWER client_${suite} name)
   add_test(NAME ${name} COMMAND client_tests --gtest_filter=${suite}*)
   set_tests_properties(${name} PROPERTIES PROCESSORS 4 TIMEOUT 300)
