@@ -23,6 +23,8 @@ constexpr Duration first_in_line_poll = 200us;
 constexpr Duration slotless_poll = 20ms;
 // How long a call that has timed out waits to hear from its node whether anything happened.
 constexpr Duration cancel_grace = 200ms;
+constexpr Duration shortest_turn = 100ms;
+constexpr Duration longest_turn = 2s;
 // Requests of a long call that are posted before the node is first woken for them.
 constexpr std::size_t ring_every = 32;
 
@@ -33,6 +35,10 @@ thread_local Spin spin;
 thread_local Spin lock_spin;
 // Only a guess, since any thread may unlock.
 thread_local std::size_t locks_held = 0;
+
+constexpr std::size_t slots_of(Caller::Pool pool) {
+  return Channel::slot_count - (raw(Caller::Pool::all) - raw(pool)) * slots_a_pool;
+}
 
 bool has_effects(Kind kind) {
   return kind != Kind::read && kind != Kind::wait && kind != Kind::inquiry && kind != Kind::era &&
@@ -84,14 +90,34 @@ Reply Caller::ask(const Request& request) {
 Outcome Caller::make(const Call& call) {
   link_.about_to_make(call);
   const bool locks = std::holds_alternative<call::Lock>(call);
-  const Reply reply = one([&](Channel::Payload& payload) { return encode_call(call, payload); },
-                          [](const Channel::Payload&) {},
-                          !locks            ? Pool::all
-                          : locks_held == 0 ? Pool::first_locks
-                                            : Pool::common);
-  if (locks && (reply.outcome == Outcome::ok || reply.outcome == Outcome::holder_died)) ++locks_held;
+  const Outcome outcome = locks && locks_held > 0
+                              ? take_nested_lock(call)
+                              : one([&](Channel::Payload& payload) { return encode_call(call, payload); },
+                                    [](const Channel::Payload&) {}, locks ? Pool::first_locks : Pool::all)
+                                    .outcome;
+  if (locks && (outcome == Outcome::ok || outcome == Outcome::holder_died)) ++locks_held;
   if (std::holds_alternative<call::Unlock>(call) && locks_held > 0) --locks_held;
-  return reply.outcome;
+  return outcome;
+}
+
+// Those that have the slots may all be waiting for the lock that this thread holds already. So a slot that is
+// kept for nested locks is had only for a turn, and then the request starts again.
+Outcome Caller::take_nested_lock(const Call& call) {
+  const Time end = deadline_;
+  for (Duration turn = shortest_turn;; turn = std::min(2 * turn, longest_turn)) {
+    Outcome stopped = Outcome::ok;
+    next_slot_ = 0;
+    const auto slot = claim(Pool::nested_locks, stopped);
+    if (!slot) return stopped;
+    if (*slot >= slots_of(Pool::first_locks)) deadline_ = std::min(end, boot_time() + turn);
+    post(*slot, 0, encode_call(call, link_.channel().payloads[*slot]));
+    const Outcome outcome = await().outcome;
+    release();
+    const Time turn_ends = std::exchange(deadline_, end);
+    const bool given_up = outcome == Outcome::unknown || outcome == Outcome::unavailable;
+    if (!given_up || turn_ends == end || boot_time() < turn_ends) return outcome;
+    abandon_at_ = never;
+  }
 }
 
 Reply Caller::wait_for_word(const Request& request) {
@@ -136,7 +162,7 @@ Outcome Caller::standing() {
 }
 
 std::optional<std::size_t> Caller::try_claim(Pool pool) {
-  const std::size_t limit = Channel::slot_count - (raw(Pool::all) - raw(pool)) * slots_a_pool;
+  const std::size_t limit = slots_of(pool);
   for (std::size_t step = 0; step < limit; ++step) {
     const std::size_t index = (next_slot_ + step) % limit;
     Slot& slot = link_.channel().slots[index];

@@ -9,7 +9,7 @@ class Caller {
  public:
   /// Each has the slots of the one before, and some more. So requests that wait for other threads cannot
   /// crowd out those that they wait for.
-  enum class Pool : std::uint8_t { waits, first_locks, common, all };
+  enum class Pool : std::uint8_t { waits, first_locks, nested_locks, common, all };
 
   Caller(NodeLink& link, Timeout timeout);
   Caller(const Caller&) = delete;
@@ -85,6 +85,7 @@ class Caller {
   };
 
   [[nodiscard]] Reply wait_for_word(const Request& request);
+  [[nodiscard]] Outcome take_nested_lock(const Call& call);
   [[nodiscard]] std::optional<std::size_t> try_claim(Pool pool);
   /// Waits only if nothing is in flight. Sets `stopped` if no more requests may start.
   [[nodiscard]] std::optional<std::size_t> claim(Pool pool, Outcome& stopped);

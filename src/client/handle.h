@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "client/connection.h"
+#include "client/process.h"
 #include "fdsm.h"
 
 namespace fdsm {
@@ -26,6 +27,7 @@ struct Place {
 /// Runs the body of a C function, which no exception may leave.
 template <class Body>
 int without_exceptions(Body&& body) noexcept {
+  const Uncancellable whole;
   try {
     return body();
   } catch (const std::exception& error) {

@@ -55,6 +55,7 @@ void become_heir() {
 
 bool claim_inheritance() {
   if (claiming) return false;
+  const Uncancellable whole;
   const std::lock_guard lock{claim_mutex};
   if (inherited_bytes == 0) return block_is_mapped();
   const int before = errno;

@@ -44,6 +44,7 @@ void await_earlier_requests(int fd) {
 
 /// False if the transfer failed, which aio_error then tells.
 bool carry_out(aiocb& request, int operation) {
+  const Uncancellable whole;
   const int fd = request.aio_fildes;
   void* const buffer = const_cast<void*>(request.aio_buf);
   if ((::fcntl(fd, F_GETFL) & O_APPEND) != 0) await_earlier_requests(fd);

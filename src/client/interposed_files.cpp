@@ -36,9 +36,10 @@ std::size_t pass_items(Way way, NextCall& next, const void* buffer, std::size_t 
   std::size_t done = 0;
   ssize_t moved = 0;
   do {
-    moved = pass(use, static_cast<const char*>(buffer) + done, bytes - done, [&](void* piece, std::size_t length, off_t) {
-      return static_cast<ssize_t>(next(piece, std::size_t{1}, length, file));
-    });
+    moved = pass(use, static_cast<const char*>(buffer) + done, bytes - done,
+                 [&](void* piece, std::size_t length, off_t) {
+                   return static_cast<ssize_t>(next(piece, std::size_t{1}, length, file));
+                 });
     done += static_cast<std::size_t>(std::max<ssize_t>(moved, 0));
   } while (moved == largest_transfer && done < bytes);
   return done / size;
@@ -63,7 +64,8 @@ bool discards(Way way, int fd, int flags) {
 }
 
 template <class Transfer>
-ssize_t pass_on_socket(Way way, int fd, int flags, const void* buffer, std::size_t bytes, Transfer&& transfer) {
+ssize_t pass_on_socket(Way way, int fd, int flags, const void* buffer, std::size_t bytes,
+                       Transfer&& transfer) {
   if (in_block(buffer) && discards(way, fd, flags)) return transfer(const_cast<void*>(buffer), bytes, 0);
   return pass(use_of_socket(way, fd, flags), buffer, bytes, transfer);
 }
@@ -73,19 +75,20 @@ template <class NextCall>
 ssize_t pass_message(Way way, int fd, const msghdr* whole, int flags, NextCall&& next) {
   auto* const message = const_cast<msghdr*>(whole);
   if (!in_block(buffers_in(message)) || discards(way, fd, flags)) return next(message);
-  return bounce(use_of_socket(way, fd, flags), buffers_in(message), [&](void* piece, size_t length, off_t done) {
-    iovec one{.iov_base = piece, .iov_len = length};
-    msghdr part = done == 0 ? *message : msghdr{};
-    part.msg_iov = &one;
-    part.msg_iovlen = 1;
-    const ssize_t result = next(&part);
-    if (way == Way::in) {
-      message->msg_namelen = part.msg_namelen;
-      message->msg_controllen = part.msg_controllen;
-      message->msg_flags = part.msg_flags;
-    }
-    return result;
-  });
+  return bounce(use_of_socket(way, fd, flags), buffers_in(message),
+                [&](void* piece, size_t length, off_t done) {
+                  iovec one{.iov_base = piece, .iov_len = length};
+                  msghdr part = done == 0 ? *message : msghdr{};
+                  part.msg_iov = &one;
+                  part.msg_iovlen = 1;
+                  const ssize_t result = next(&part);
+                  if (way == Way::in) {
+                    message->msg_namelen = part.msg_namelen;
+                    message->msg_controllen = part.msg_controllen;
+                    message->msg_flags = part.msg_flags;
+                  }
+                  return result;
+                });
 }
 
 Use use_with_flags(Way way, int fd, off_t offset, int flags) {
@@ -95,10 +98,12 @@ Use use_with_flags(Way way, int fd, off_t offset, int flags) {
 template <class NextCall>
 ssize_t pass_flagged(Way way, NextCall& next, int fd, const iovec* list, int count, off_t offset, int flags) {
   if (!in_block(buffers_of(list, count))) return next(fd, list, count, offset, flags);
-  return bounce(use_with_flags(way, fd, offset, flags), buffers_of(list, count), [&](void* piece, size_t length, off_t done) {
-    const iovec one{.iov_base = piece, .iov_len = length};
-    return next(fd, &one, 1, offset < 0 ? offset : offset + done, flags);  // -1 is the file's position.
-  });
+  return bounce(use_with_flags(way, fd, offset, flags), buffers_of(list, count),
+                [&](void* piece, size_t length, off_t done) {
+                  const iovec one{.iov_base = piece, .iov_len = length};
+                  return next(fd, &one, 1, offset < 0 ? offset : offset + done,
+                              flags);  // -1 is the file's position.
+                });
 }
 
 /// As libc's fortified calls check it.
@@ -210,13 +215,15 @@ ssize_t pwrite(int fd, const void* buffer, size_t bytes, off_t offset) {
 }
 
 ssize_t recv(int fd, void* buffer, size_t bytes, int flags) {
-  return pass_on_socket(Way::in, fd, flags, buffer, bytes,
-              [&](void* piece, size_t length, off_t) { return next_recv(fd, piece, length, flags); });
+  return pass_on_socket(Way::in, fd, flags, buffer, bytes, [&](void* piece, size_t length, off_t) {
+    return next_recv(fd, piece, length, flags);
+  });
 }
 
 ssize_t send(int fd, const void* buffer, size_t bytes, int flags) {
-  return pass_on_socket(Way::out, fd, flags, buffer, bytes,
-              [&](void* piece, size_t length, off_t) { return next_send(fd, piece, length, flags); });
+  return pass_on_socket(Way::out, fd, flags, buffer, bytes, [&](void* piece, size_t length, off_t) {
+    return next_send(fd, piece, length, flags);
+  });
 }
 
 ssize_t recvfrom(int fd, void* buffer, size_t bytes, int flags, sockaddr* from, socklen_t* size) {
@@ -232,11 +239,13 @@ ssize_t sendto(int fd, const void* buffer, size_t bytes, int flags, const sockad
 }
 
 ssize_t recvmsg(int fd, msghdr* message, int flags) {
-  return pass_message(Way::in, fd, message, flags, [&](msghdr* part) { return next_recvmsg(fd, part, flags); });
+  return pass_message(Way::in, fd, message, flags,
+                      [&](msghdr* part) { return next_recvmsg(fd, part, flags); });
 }
 
 ssize_t sendmsg(int fd, const msghdr* message, int flags) {
-  return pass_message(Way::out, fd, message, flags, [&](msghdr* part) { return next_sendmsg(fd, part, flags); });
+  return pass_message(Way::out, fd, message, flags,
+                      [&](msghdr* part) { return next_sendmsg(fd, part, flags); });
 }
 
 ssize_t readv(int fd, const iovec* list, int count) {
@@ -291,7 +300,9 @@ size_t(fwrite_unlocked)(const void* buffer, size_t size, size_t count, FILE* fil
 
 // With _FORTIFY_SOURCE, a call becomes one of these where the compiler knows the buffer's size.
 // NOLINTBEGIN(*-reserved-identifier,*-identifier-naming,cert-dcl*)
-ssize_t __read_chk(int fd, void* buffer, size_t bytes, size_t room) { return read(fd, buffer, within(room, bytes)); }
+ssize_t __read_chk(int fd, void* buffer, size_t bytes, size_t room) {
+  return read(fd, buffer, within(room, bytes));
+}
 
 ssize_t __pread_chk(int fd, void* buffer, size_t bytes, off_t offset, size_t room) {
   return pread(fd, buffer, within(room, bytes), offset);
@@ -302,7 +313,8 @@ ssize_t __recv_chk(int fd, void* buffer, size_t bytes, size_t room, int flags) {
   return recv(fd, buffer, within(room, bytes), flags);
 }
 
-ssize_t __recvfrom_chk(int fd, void* buffer, size_t bytes, size_t room, int flags, sockaddr* from, socklen_t* size) {
+ssize_t __recvfrom_chk(int fd, void* buffer, size_t bytes, size_t room, int flags, sockaddr* from,
+                       socklen_t* size) {
   return recvfrom(fd, buffer, within(room, bytes), flags, from, size);
 }
 

@@ -157,6 +157,7 @@ long copy_between_processes(long number, const Arguments& arguments) {
   const auto plate = std::ranges::any_of(theirs, may_be_in_a_block) ? Nameplate::of(process) : std::nullopt;
   if (!plate && !in_block(own)) return unchecked_syscall(number, arguments);
 
+  const Uncancellable whole;
   OtherProcess other{number, process, theirs, plate};
   const auto piece_by_piece = [&](char* piece, std::size_t bytes, off_t) {
     return other.transfer(piece, bytes);

@@ -113,7 +113,7 @@ class NodeLink final : public Connection {
   std::atomic<bool> rank_{false};
   std::atomic<bool> closing_{false};
   std::atomic<std::uint32_t> interrupts_{0};
-  std::array<Line, 4> lines_;
+  std::array<Line, 5> lines_;
   std::thread watcher_;
 };
 

@@ -25,6 +25,7 @@ std::atomic<unsigned> forks{0};
 }  // namespace
 
 void say(std::string_view first, std::string_view second, std::string_view third) {
+  const Uncancellable whole;
   const auto part = [](std::string_view text) { return iovec{const_cast<char*>(text.data()), text.size()}; };
   const std::array parts{part("fdsm: "), part(first), part(second), part(third), part("\n")};
   pollfd output{.fd = STDERR_FILENO, .events = POLLOUT};
@@ -34,6 +35,7 @@ void say(std::string_view first, std::string_view second, std::string_view third
 }
 
 void end_process(std::string_view why, std::string_view detail) {
+  const Uncancellable whole;
   static std::atomic<bool> said{false};
   if (said.exchange(true)) {
     std::this_thread::sleep_for(100ms);  // Lets the first thread finish its line.

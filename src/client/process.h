@@ -1,11 +1,25 @@
 // What the library does to the process that it lives in.
 #pragma once
 
+#include <pthread.h>
+
 #include <functional>
 #include <string_view>
 #include <thread>
 
 namespace fdsm {
+
+/// Puts off the thread's cancellation, which would unwind through functions that let nothing leave.
+class Uncancellable {
+ public:
+  Uncancellable() { ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
+  Uncancellable(const Uncancellable&) = delete;
+  Uncancellable& operator=(const Uncancellable&) = delete;
+  ~Uncancellable() { ::pthread_setcancelstate(before_, nullptr); }
+
+ private:
+  int before_ = PTHREAD_CANCEL_ENABLE;
+};
 
 /// Writes a line on standard error, unless that would block. Takes no lock and allocates nothing.
 void say(std::string_view first, std::string_view second = {}, std::string_view third = {});

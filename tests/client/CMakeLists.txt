@@ -20,7 +20,8 @@ add_executable(
   odd_threads_test.cpp
   ordering_test.cpp
   other_processes_test.cpp
-  shared_objects_test.cpp)
+  shared_objects_test.cpp
+  threads_test.cpp)
 # One library that pins memory comes before fdsm in the loader's search, and one after it.
 target_link_libraries(client_tests PRIVATE uring fdsm fdsm_test_cluster fdsm_system GTest::gtest_main ibverbs
                                            OpenMP::OpenMP_CXX)
