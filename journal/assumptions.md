@@ -16,9 +16,9 @@ man-pages 6.03, OpenSSL 3.0.22 and Slurm 22.05.8. Tests ran on Linux 7.3.
 | glibc never lets a program block signal 33 | nptl(7) | Holds. The page also reserves it for glibc, so the guard checks the handler that it finds and otherwise uses the kill timer |
 | `SA_RESTART` hides the guard's signal | signal(7) | Not from `poll`, sleeps or sockets with timeouts. They see `EINTR`, but only after a lapse |
 | `PR_SET_PDEATHSIG` follows the parent *thread* | prctl(2) | Holds: one long-lived thread starts all children |
-| A failed `fdatasync` cannot be retried | fsync(2) | Holds: the store fails for good. Without `O_DIRECT`, a restart could still have read unwritten pages from the cache, so it now drops them first. Argued, not tested |
+| A failed `fdatasync` cannot be retried | fsync(2) | Holds: the store fails for good. Without `O_DIRECT`, a restart could still have read unwritten pages from the cache, so it now drops them first. `FailedSync.*` tests the restart; the cache is only argued |
 | A synced file can be found again | fsync(2) | **Mismatch:** new folders' own names were never synced. Fixed; `storage.names` |
-| 4 KiB alignment suits `O_DIRECT` | open(2) | Not promised. A stricter file system gives `EINVAL`, which fails the store and acknowledges nothing |
+| 4 KiB alignment suits `O_DIRECT` | open(2) | Not promised. A stricter file system gives `EINVAL`, and the log then goes through the page cache; `folders` |
 | `TCP_USER_TIMEOUT` ends a silent connection | tcp(7) | Only once established. Dialling has its own limit. It also ends one whose reader is paused, and the core resends |
 | A pre-shared key shows as `SSL_session_reused`; no early data; no partial writes | SSL_CTX_set_psk_client_callback(3), SSL_read_early_data(3), SSL_CTX_set_mode(3) | Holds, all by default |
 | `SSL_get_error` describes this session | SSL_get_error(3) | **Mismatch:** the thread's error queue must be empty first. A stray entry broke a good connection. Fixed; `node.tls` |

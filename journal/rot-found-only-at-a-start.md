@@ -12,10 +12,14 @@ when no copy can be made. One I/O error or a damaged `identity` at a start cost 
 - A running store checks eight segments and its witness every 5 s.
 - Damage that it finds, in that way or by any read, costs only the pieces that are bad. The rest is moved and the segment freed.
   The keeper goes on listing a bad version, so it cannot be forgotten, and a reset copies it again.
+- A start corrects one wrong byte in a piece, a frame's header or the witness, by trying each against the checksum. That covers rot in a stopped node.
 - A read that meets an I/O error is tried four times. If a start still cannot read the folder, it leaves it alone, and the node keeps no pages.
 - A damaged `identity` beside a sound witness keeps its log. A log that is set aside keeps its witness.
 
-**Tests.** `Rot.*` in `tests/storage` and `tests/protocol`, `RottenDisk.*`, `InFolder.ADamagedIdentity*`, `InFolder.AFolderThatCannotBeRead*`.
+**Tests.** `Rot.*` in `tests/storage` and `tests/protocol`, `RottenDisk.*`, `InFolder.OneWrongByte*`, `InFolder.ADamagedIdentity*`, `InFolder.AFolderThatCannotBeRead*`.
 
 **Cost.** Each node reads up to 1.6 MiB a second, idle or not. A log with a sector that can never be read is no longer replaced by itself:
 `fdsm status` names the node, and its data folder has to be emptied.
+
+**Not done.** Worse damage that a start is the first to see still costs the whole log. Keeping its sound pieces would not help: nothing says
+which versions the others were, so three such logs could together have forgotten a write, and the shard would have to wait all the same.

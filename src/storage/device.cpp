@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <system_error>
 #include <thread>
+#include <utility>
 
 #include "system/fd.h"
 #include "system/huge_page.h"
@@ -20,9 +21,8 @@ class File final : public Device {
       : path_(std::move(path)), file_(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
     if (file_.get() < 0) fail("open");
     // A file system that refuses this is slower, and as safe.
-    if (caching != Caching::direct || ::fcntl(file_.get(), F_SETFL, O_DIRECT) == 0) return;
-    // After a failed write-back the cache can hold clean pages that the disk lacks.
-    ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    direct_ = caching == Caching::direct && ::fcntl(file_.get(), F_SETFL, O_DIRECT) == 0;
+    if (caching == Caching::direct && !direct_) empty_cache();
   }
 
   std::uint64_t size() override {
@@ -39,7 +39,7 @@ class File final : public Device {
   void read(std::uint64_t offset, std::span<std::byte> bytes) override {
     while (!bytes.empty()) {
       const ssize_t done = ::pread(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-      if (done < 0 && errno == EINTR) continue;
+      if (done < 0 && may_try_again()) continue;
       if (done < 0) fail("read");
       bytes = bytes.subspan(done);
       offset += done;
@@ -51,7 +51,7 @@ class File final : public Device {
   void write(std::uint64_t offset, std::span<const std::byte> bytes) override {
     while (!bytes.empty()) {
       const ssize_t done = ::pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-      if (done < 0 && errno == EINTR) continue;
+      if (done < 0 && may_try_again()) continue;
       if (done < 0) fail("write");
       bytes = bytes.subspan(done);
       offset += done;
@@ -69,6 +69,17 @@ class File final : public Device {
   }
 
  private:
+  // After a failed write-back the cache can hold clean pages that the disk lacks.
+  void empty_cache() const { ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
+  // Some file systems take the flag for direct I/O, and then want more alignment than a block's.
+  bool may_try_again() {
+    if (errno != EINVAL || !std::exchange(direct_, false)) return errno == EINTR;
+    if (::fcntl(file_.get(), F_SETFL, 0) != 0) return false;
+    empty_cache();
+    return true;
+  }
+
   [[noreturn]] void fail(const char* verb) const {
     const int error = errno;
     throw std::system_error(error, std::generic_category(),
@@ -77,6 +88,7 @@ class File final : public Device {
 
   std::filesystem::path path_;
   Fd file_;
+  bool direct_ = false;
 };
 
 }  // namespace

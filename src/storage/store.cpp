@@ -6,16 +6,35 @@
 #include "storage/failed_store.h"
 #include "storage/folder.h"
 #include "storage/memory_store.h"
+#include "storage/repair.h"
 
 namespace fdsm::storage {
 namespace {
 
 namespace fs = std::filesystem;
 
+Witness read_witness(const Folder& folder) {
+  return {open_file(folder.witness(), Caching::buffered), folder.identity_hash()};
+}
+
 Opened start_log(const Folder& folder) {
-  Witness witness(open_file(folder.witness(), Caching::buffered), folder.identity_hash());
+  Witness witness = read_witness(folder);
   return start_disk_store(Catalogue(open_file(folder.log(), Caching::direct), std::move(witness)));
 }
+
+Opened start_or_repair_log(const Folder& folder) try {
+  return start_log(folder);
+} catch (const Damage& damage) {
+  const bool witness =
+      Witness::repair(*open_file(folder.witness(), Caching::buffered), folder.identity_hash());
+  const Geometry geometry{read_witness(folder).salt()};
+  if (repair_log(*open_file(folder.log(), Caching::direct), geometry) == 0 && !witness) throw;
+  Opened opened = start_log(folder);
+  opened.warning = std::string{damage.what()} + "; the wrong bytes have been corrected, but check the disk";
+  return opened;
+}
+
+bool holds_bytes(const fs::path& file) { return fs::exists(file) && fs::file_size(file) != 0; }
 
 void create_witness(const Folder& folder) {
   Witness::create(*open_file(folder.witness(), Caching::buffered), folder.identity_hash());
@@ -25,10 +44,10 @@ void create_witness(const Folder& folder) {
 // log is used: a record in it would vouch for versions that may be gone.
 Result<Opened> replace_log(const Folder& folder, std::string warning) {
   FDSM_TRY(folder.write_label(Origin::replacement));
-  if (fs::exists(folder.log())) {
-    fs::rename(folder.log(), folder.damaged_log());
+  if (holds_bytes(folder.log())) {
     // Nothing in the log can be checked without its salt.
-    if (fs::exists(folder.witness())) fs::rename(folder.witness(), folder.damaged_witness());
+    if (holds_bytes(folder.witness())) fs::rename(folder.witness(), folder.damaged_witness());
+    fs::rename(folder.log(), folder.damaged_log());
     warning += "; the old log is kept as " + folder.damaged_log().string() + ", which may be deleted";
   }
   FDSM_TRY(folder.mark_started());
@@ -47,7 +66,7 @@ Result<Opened> open_on_disk(const Folder& folder, std::optional<Label> label, bo
   if (label->outdated) FDSM_TRY(folder.write_label(label->origin));
   if (first_start) create_witness(folder);
   try {
-    Opened opened = start_log(folder);
+    Opened opened = start_or_repair_log(folder);
     opened.recovered.intact = label->origin == Origin::founder;
     if (!opened.recovered.intact)
       opened.warning =
@@ -76,10 +95,6 @@ Result<Opened> open_in_memory(const Folder& folder, std::optional<Label> label, 
                 first_start ? "" : "a store in memory keeps nothing across a restart"};
 }
 
-bool holds_frames(const Folder& folder) {
-  return fs::exists(folder.log()) && fs::file_size(folder.log()) != 0;
-}
-
 }  // namespace
 
 Result<> format(const fs::path& path, const Identity& identity) {
@@ -97,7 +112,7 @@ Result<Opened> open(const fs::path& path, const Identity& identity, Durability d
   const auto label = folder->read_label();
   FDSM_TRY(label);
   const bool first_start =
-      *label && (*label)->origin == Origin::founder && folder->unstarted() && !holds_frames(*folder);
+      *label && (*label)->origin == Origin::founder && folder->unstarted() && !holds_bytes(folder->log());
   Result<Opened> opened = durability == Durability::disk ? open_on_disk(*folder, *label, first_start)
                                                          : open_in_memory(*folder, *label, first_start);
   FDSM_TRY(opened);

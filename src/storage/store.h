@@ -80,7 +80,7 @@ class Store : public Disk {
 struct Opened {
   std::unique_ptr<Store> store;
   Recovered recovered;
-  /// For the log: why the folder is not intact, and what was done about it. Empty if it is intact.
+  /// For the log: what was wrong with the folder, if anything, and what was done about it.
   std::string warning;
 };
 

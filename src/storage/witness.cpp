@@ -3,7 +3,7 @@
 #include <random>
 #include <utility>
 
-#include "storage/frame.h"
+#include "storage/repair.h"
 
 namespace fdsm::storage {
 
@@ -11,6 +11,17 @@ void Witness::create(Device& device, std::uint64_t owner) {
   std::random_device random;
   write(device, {.salt = std::uniform_int_distribution<std::uint64_t>()(random)}, owner);
   device.sync();
+}
+
+bool Witness::repair(Device& device, std::uint64_t owner) {
+  Note note;
+  const auto bytes = std::as_writable_bytes(std::span(&note, 1));
+  device.read_patiently(0, bytes);
+  const auto sound = [&] { return checksum_holds(bytes, owner); };
+  if (sound() || !correct_one_byte(bytes, bytes.size(), sound)) return false;
+  write(device, note, owner);
+  device.sync();
+  return true;
 }
 
 Witness::Witness(std::unique_ptr<Device> device, std::uint64_t owner)

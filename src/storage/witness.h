@@ -10,6 +10,8 @@ class Witness {
  public:
   /// Starts a new log, with a random salt.
   static void create(Device& device, std::uint64_t owner);
+  /// Corrects a note that has one wrong byte. True if it did.
+  static bool repair(Device& device, std::uint64_t owner);
   /// `owner` is a hash of the node's identity. Throws Damage if the note is spoilt or another node's.
   Witness(std::unique_ptr<Device> device, std::uint64_t owner);
 

@@ -2,9 +2,11 @@
 //   ODD_TYPE      statfs gives that number
 //   ODD_HOLDER    F_GETLK gives that pid, as Lustre does for a holder on another host
 //   ODD_NO_LOCKS  fcntl locks fail, as on Lustre without `flock`
+//   ODD_ALIGNMENT direct writes must be aligned to so many bytes
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/statfs.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstdarg>
@@ -31,4 +33,14 @@ extern "C" int fcntl(int fd, int cmd, ...) {
   if (const char* holder = std::getenv("ODD_HOLDER"); holder != nullptr && cmd == F_GETLK)
     static_cast<struct flock*>(argument)->l_pid = static_cast<int>(std::strtol(holder, nullptr, 10));
   return result;
+}
+
+extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
+  const char* alignment = std::getenv("ODD_ALIGNMENT");
+  if (alignment != nullptr && (::fcntl(fd, F_GETFL) & O_DIRECT) != 0 &&
+      (static_cast<size_t>(offset) | n) % std::strtoul(alignment, nullptr, 10) != 0) {
+    errno = EINVAL;
+    return -1;
+  }
+  return reinterpret_cast<decltype(&pwrite)>(::dlsym(RTLD_NEXT, "pwrite"))(fd, buf, n, offset);
 }

@@ -60,6 +60,13 @@ class Folders(UserTest):
         self.assertNotIn("a reboot loses nothing", self.status())
         self.assertFalse(json.loads(self.status("--json"))["survives_power_cut"])
 
+    def test_a_file_system_with_large_direct_blocks_keeps_a_cluster(self) -> None:
+        large_blocks = mounted_as(alignment=65536)
+        for options in NEW, []:
+            run(FDSM, "cluster", "up", *options, "--dir", self.dir, env=large_blocks)
+            self.assertTrue(json.loads(self.status("--json"))["healthy"])
+            run(FDSM, "cluster", "down", "--dir", self.dir)
+
     def five_hosts(self, env: dict[str, str] | None) -> str:
         addresses = [f"127.{os.getpid() % 250 + 1}.{os.getpid() // 250 % 250}.{i}" for i in range(1, 6)]
         (self.folder / "hosts").write_text("\n".join(addresses))

@@ -222,16 +222,41 @@ TEST_F(InFolder, AnotherNodesLogDoesNotPassUnderThisNodesLabel) {
 class EachFile : public InFolder, public testing::WithParamInterface<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Store, EachFile, testing::Values("identity", "witness", "log"));
 
-TEST_F(InFolder, ALogOrWitnessWithAWrongByteIsSetAsideWithTheOther) {
+TEST_F(InFolder, ALogOrWitnessWithSeveralWrongBytesIsSetAsideWithTheOther) {
   for (const char* name : {"log", "witness"}) {
     write_samples();
-    spoil(name, 20, 0xff);
+    for (const int at : {10, 20}) spoil(name, at, 0xff);
     const std::string witness = read_file(folder / "witness").value();
     expect_lost();
     EXPECT_TRUE(fs::exists(folder / "log.damaged"));
     EXPECT_EQ(read_file(folder / "witness.damaged").value(), witness);
     expect_lost();
   }
+}
+
+TEST_F(InFolder, AnEmptyLogNeverReplacesOneThatWasSetAside) {
+  write_samples();
+  fs::remove(folder / "witness");
+  expect_lost();
+  const auto size = fs::file_size(folder / "log.damaged");
+  fs::remove(folder / "witness");
+  expect_lost();
+  EXPECT_EQ(fs::file_size(folder / "log.damaged"), size);
+}
+
+TEST_F(InFolder, OneWrongByteAnywhereInAFrameOrTheWitnessIsCorrectedAtTheStart) {
+  write_samples();
+  // Each field of the first frame's header, its map, and each of its first piece's.
+  for (const int at : {3, 8, 16, 24, 33, 40, 44, 46, 48, 50, 58, 65, 67, 69, 71, 80}) {
+    SCOPED_TRACE(at);
+    spoil("log", at, 0x5a);
+    spoil("witness", at % 24, 0x81);
+    expect_samples();
+  }
+  for (const int at : {60, 200, 400}) spoil("log", at, 4);
+  expect_samples();
+  EXPECT_FALSE(fs::exists(folder / "log.damaged"));
+  EXPECT_EQ(start().warning, "");
 }
 
 TEST_F(InFolder, ADamagedIdentityCostsNoVersionAndNoRecord) {
