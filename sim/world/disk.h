@@ -32,7 +32,7 @@ class FakeDisk final : public Disk {
   void fail() { failed_ = true; }
   /// The bytes of that page's versions change. Returns their handles.
   std::vector<Handle> rot(PageId page);
-  [[nodiscard]] bool holds(PageId page) const { return !sound_versions(page).empty(); }
+  [[nodiscard]] std::size_t versions_of(PageId page) const { return sound_versions(page).size(); }
   /// Commits and loads wait until there is room again, and the keeper is told both times.
   void fill() { full_ = true; }
   void make_room();

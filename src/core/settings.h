@@ -62,6 +62,8 @@ struct Settings {
   int tolerated_waste = 16;
   /// With more peers than this, a node sends its heartbeats in rounds, and small batches by couriers.
   std::size_t direct_peers = 64;
+  /// A node starts no reset that can wait while those that it runs have this many versions to go through.
+  std::size_t versions_in_resets = 32768;
   /// Smaller shards, in pages, are not worth a reset that seats their writer.
   std::uint64_t least_seated_shard = 256;
   Tuning tuning;

@@ -293,13 +293,25 @@ bool Keeper::on(Peer from, const msg::Save& save) {
 // would otherwise choose a version that has a single copy left.
 void Keeper::confirm_saves(Peer saver, std::deque<Unconfirmed>& saves) {
   const std::uint64_t settled = links_.settled(saver).saves;
-  for (; !saves.empty() && saves.front().number < settled; saves.pop_front()) {
-    const Unconfirmed& save = saves.front();
-    KeptShard& kept = shard(context_.layout.shard_of(save.page));
-    // Saves of a replaced generation count as settled without having succeeded.
-    if (keeping_ && save.version.generation >= std::max(kept.sealed, kept.served.generation)) {
-      kept.shelf.confirm(save.page, save.version, stored_era_);
-    }
+  for (; !saves.empty() && saves.front().number < settled; saves.pop_front()) confirm(saves.front());
+}
+
+void Keeper::on(Peer from, const msg::Unsettled& unsettled) {
+  const auto saves = unconfirmed_.find(from);
+  if (saves == unconfirmed_.end()) return;
+  std::erase_if(saves->second, [&](const Unconfirmed& save) {
+    if (save.number >= unsettled.below || std::ranges::binary_search(unsettled.numbers, save.number))
+      return false;
+    confirm(save);
+    return true;
+  });
+}
+
+void Keeper::confirm(const Unconfirmed& save) {
+  KeptShard& kept = shard(context_.layout.shard_of(save.page));
+  // Saves of a replaced generation count as settled without having succeeded.
+  if (keeping_ && save.version.generation >= std::max(kept.sealed, kept.served.generation)) {
+    kept.shelf.confirm(save.page, save.version, stored_era_);
   }
 }
 

@@ -69,6 +69,7 @@ class Keeper {
   void on(Peer from, const msg::Unreachable& report);
   /// True if it was stored.
   bool on(Peer from, const msg::Save& save);
+  void on(Peer from, const msg::Unsettled& unsettled);
   void on(Peer from, const msg::Fetch& fetch);
   void on(Peer from, const msg::Recall& recall);
   void on(Peer from, const msg::Released& released);
@@ -137,6 +138,7 @@ class Keeper {
   /// Call it before storing a version.
   void store_era(ShardId id, const KeptShard& kept);
   void confirm_saves(Peer saver, std::deque<Unconfirmed>& saves);
+  void confirm(const Unconfirmed& save);
   void lose_bytes(const msg::Fetch& fetch);
   /// Ends a registration for good if its lease has run out.
   bool over(Peer tenant, Registration& registration);

@@ -154,7 +154,7 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
       view.generation == Generation{} ? std::ranges::count_if(view.seats, exists) : quorum;
   if (able < needed) watch.due_since = never;
   if (watch.due_since == never || running_.contains(shard) || running_.size() >= concurrent_resets ||
-      !my_turn(shard, kept, watch)) {
+      !my_turn(shard, kept, watch) || puts_off(shard, kept)) {
     return;
   }
   std::optional<Replacement> change = replacement(shard, context_.settings.lease);
@@ -251,7 +251,33 @@ void Steward::start(ShardId shard, const KeptShard& kept, Watch& watch, std::opt
   watch.reset = std::make_unique<Reset>(context_, links_, directory_, finder_, shard,
                                         generation_after(highest, context_.self), change, crowded, rush);
   watch.seating = false;
+  watch.started_at = context_.now;
+  watch.versions = versions_in(shard, kept);
   running_.insert(shard);
+}
+
+// A keeper that has lost its disk must expect the most.
+std::size_t Steward::versions_in(ShardId shard, const KeptShard& kept) const {
+  const bool blank =
+      kept.shelf.recorded().generation == Generation{} && directory_.view(shard).generation != Generation{};
+  return blank ? context_.layout.shard_pages() : kept.shelf.size();
+}
+
+// Each phase of resets that began together falls in one turn, which for full shards would take seconds.
+bool Steward::puts_off(ShardId shard, const KeptShard& kept) const {
+  const bool awaited = (keeper_.counts(shard) && !keeper_.serving(shard)) || kept.reset_demanded ||
+                       kept.wanted.number > directory_.view(shard).rewind.number ||
+                       keeper_.outlived_a_writer(kept) || keeper_.misses_a_writer(kept);
+  if (awaited || versions_in(shard, kept) == 0) return false;
+  std::size_t versions = 0;
+  for (const ShardId other : running_) {
+    // An older one is waiting for something, perhaps for ever.
+    const Watch& watch = watches_.at(other);
+    if (context_.now - watch.started_at < context_.settings.lease + context_.grace)
+      versions += watch.versions;
+    if (versions >= context_.settings.versions_in_resets) return true;
+  }
+  return false;
 }
 
 // Keepers take turns in seat order, and stay with a steward that they hear from.

@@ -37,6 +37,8 @@ class Steward {
     std::uint32_t seated_for = 0;  ///< The last attempt for which that was tried.
     bool seating = false;          ///< `reset` only moves a seat to a better place.
     Time spread_at{};              ///< When to look for such a place again.
+    Time started_at{};             ///< Of `reset`,
+    std::size_t versions = 0;      ///< and about how many it goes through.
     Generation highest_refusal{};
     Time rival_heard_at{};         ///< By the keepers that refused.
     std::unique_ptr<Reset> reset;  ///< Stays while its generation is open.
@@ -53,6 +55,9 @@ class Steward {
   /// For a keeper that has lost its seat, and has not been told that it may drop its pages.
   void ask_for_leave(ShardId shard, const KeptShard& kept, Watch& watch);
   void start(ShardId shard, const KeptShard& kept, Watch& watch, std::optional<Replacement> change);
+  /// Nobody waits for that shard's reset, and others have this node's hands full.
+  [[nodiscard]] bool puts_off(ShardId shard, const KeptShard& kept) const;
+  [[nodiscard]] std::size_t versions_in(ShardId shard, const KeptShard& kept) const;
   [[nodiscard]] bool my_turn(ShardId shard, const KeptShard& kept, const Watch& watch) const;
   void drive(ShardId shard, Watch& watch);
   /// Tells every host of the seats that have moved.

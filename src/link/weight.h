@@ -26,6 +26,7 @@ inline constexpr std::size_t header_weight = 180;
         if constexpr (std::same_as<Kind, msg::Sealed>)
           sum += entry * (kind.confirmed.size() + kind.unconfirmed.size() + kind.held.size());
         if constexpr (requires { kind.versions; }) sum += entry * kind.versions.size();
+        if constexpr (std::same_as<Kind, msg::Unsettled>) sum += sizeof(std::uint64_t) * kind.numbers.size();
         if constexpr (std::same_as<Kind, msg::Reclaim>) sum += entry * kind.held.size();
         if constexpr (std::same_as<Kind, msg::Reclaimed>) sum += entry * kind.current.size();
         if constexpr (std::same_as<Kind, msg::Recalled>) sum += entry * kind.released.size();

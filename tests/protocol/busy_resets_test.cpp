@@ -50,6 +50,39 @@ TEST_P(BusyAfterAReset, LiveHolderKeepsItsLock) {
 INSTANTIATE_TEST_SUITE_P(Locks, BusyAfterAReset,
                          testing::Values(Busy::holder, Busy::steward, Busy::other_keepers));
 
+// A reset's work grows with its shard's pages, and a node does all that is due in one turn.
+TEST(Resets, KeeperThatReturnsHasOnlyAFewFullShardsResetAtOnce) {
+  constexpr std::uint64_t pages = 1600;
+  for (const bool blank : {false, true}) {
+    Story story{Settings{.block_pages = pages, .founders = 5, .versions_in_resets = 32}};
+    Process& process = story.attach(NodeId{0});
+    for (std::uint64_t page = 0; page < pages; ++page)
+      ASSERT_EQ(story.outcome(process.write({PageId{page}, 0}, 1)), Outcome::ok);
+    Machine& returning = story.host(NodeId{4});
+    returning.crash();
+    if (blank) returning.disk().wipe();
+    story.wait(4s);
+
+    std::map<std::pair<NodeId, Time>, std::set<ShardId>> sealed_in_a_turn;
+    std::size_t most = 0;
+    story.lose([&](NodeId from, NodeId, const Batch& batch) {
+      for (const Message& message : batch.casual) {
+        if (const auto* seal = std::get_if<msg::Seal>(&message)) {
+          std::set<ShardId>& shards = sealed_in_a_turn[{from, batch.sent_at}];
+          shards.insert(seal->shard);
+          most = std::max(most, shards.size());
+        }
+      }
+      return false;
+    });
+    returning.start();
+    EXPECT_TRUE(story.becomes_whole(NodeId{0}));
+    story.lose_nothing();
+    EXPECT_GE(most, 1);
+    EXPECT_LE(most, 8);  // Two, and any that had waited for over a lease. Each node stewards twenty.
+  }
+}
+
 TEST(Keepers, CopiesAreMadeAgainOnTheOtherFourWhenTheStewardsDiskFails) {
   Story story{5};
   const NodeId steward = story.view().steward.node;

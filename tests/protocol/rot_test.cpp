@@ -6,7 +6,8 @@ namespace {
 
 std::vector<NodeId> holders(Story& story) {
   std::vector<NodeId> nodes = story.keepers();
-  std::erase_if(nodes, [&](NodeId node) { return !story.host(node).disk().holds(Story::word.page); });
+  std::erase_if(nodes,
+                [&](NodeId node) { return story.host(node).disk().versions_of(Story::word.page) == 0; });
   return nodes;
 }
 

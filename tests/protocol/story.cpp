@@ -6,6 +6,14 @@
 #include "programs/job_record.h"
 
 namespace fdsm::sim {
+namespace {
+
+Settings with_lease(Settings settings) {
+  settings.lease = Story::lease;
+  return settings;
+}
+
+}  // namespace
 
 Story::Story(std::size_t hosts, std::uint64_t seed, std::uint64_t shards, std::size_t domain_size,
              std::uint64_t resident_limit, Tuning tuning)
@@ -23,6 +31,11 @@ Story::Story(std::size_t hosts, std::uint64_t seed, std::uint64_t shards, std::s
 Story::Story(const std::vector<Host>& founders, std::uint64_t seed, std::uint64_t shards)
     : world_(seed, std::getenv("FDSM_TRACE") != nullptr),
       cluster_(world_, {.block_pages = 16 * shards, .founders = founders.size(), .lease = lease}, founders) {
+  boot();
+}
+
+Story::Story(Settings settings)
+    : world_(1, std::getenv("FDSM_TRACE") != nullptr), cluster_(world_, with_lease(settings), 1) {
   boot();
 }
 

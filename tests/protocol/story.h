@@ -38,6 +38,8 @@ class Story {
                  Tuning tuning = {});
   /// The same, with the founders in those places.
   Story(const std::vector<Host>& founders, std::uint64_t seed, std::uint64_t shards);
+  /// With the stories' own lease.
+  explicit Story(Settings settings);
   ~Story();
 
   [[nodiscard]] Cluster& cluster() { return cluster_; }

@@ -27,6 +27,12 @@ struct Saved {
   std::uint64_t kept = 0;  ///< Pages that the sender has stored since it started. Only steers later saves.
 };
 
+/// Some save is stuck, so the sender's batches no longer say which later ones have reached three keepers.
+struct Unsettled {
+  std::uint64_t below = 0;             ///< Its saves with lower numbers have,
+  std::vector<std::uint64_t> numbers;  ///< but for these, which are in order.
+};
+
 struct Fetch {
   PageId page{};
   Version version;
@@ -42,6 +48,6 @@ struct Fetched {
   Body body;
 };
 
-using Saves = boost::mp11::mp_list<Save, Saved, Fetch, Fetched>;
+using Saves = boost::mp11::mp_list<Save, Saved, Unsettled, Fetch, Fetched>;
 
 }  // namespace fdsm::msg
