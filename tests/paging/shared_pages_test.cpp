@@ -207,6 +207,17 @@ TEST_P(PagesAside, OutlastTheirNeighboursAndAreTakenUpForReadingOnly) {
   EXPECT_EQ(held(), 6);
 }
 
+TEST_P(PagesAside, KeepTheirBytesWhenRoomIsMadeForAComingPage) {
+  lay_aside(5);
+  auto store = first.store(6);
+  EXPECT_EQ(next_fault(), (Asked{first.id, page, Access::write}));
+  pages->expect_page();
+  pages->take_up(just_page);
+  EXPECT_EQ(pages->bytes(page), *holding(5));
+  pages->allow(just_page, Access::write);
+  finish(std::move(store));
+}
+
 TEST_P(PagesAside, TakeNoMemoryOnceFreed) {
   lay_aside(5);
   pages->free_aside(just_page);

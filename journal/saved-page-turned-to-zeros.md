@@ -1,0 +1,11 @@
+# A saved page turned to zeros after a reset
+
+- **Found by** an independent tester of pages and checkpoints.
+- **Showed as** 511 words of a page reading zero for everybody, and being saved so, after a store to its other word. It took a
+  reset (a restore, a failure or a new seat) and a contended page or lock, but no fault.
+- **Cause.** Told that some page is about to come, `SharedPages::expect_page` fills the place of every absent page that a thread
+  waits to write. A page that lies aside through a reset is absent too, but its place has the bytes that are revived afterwards.
+- **Fix.** Only vacant places are filled. The node stops rather than free a place whose bytes are wanted, discard a page that it
+  does not hold, or take up one that was counted as spare.
+- **Test.** `PagesAside.KeepTheirBytesWhenRoomIsMadeForAComingPage`.
+- **Cost.** A look-up for each discarded page.
