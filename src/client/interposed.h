@@ -21,7 +21,7 @@ namespace fdsm {
 
 /// For the libraries that pin memory, which a program may have linked or loaded before this one.
 void step_in_front_of_pinners();
-/// For an OpenMP runtime that is loaded by now.
+/// For the OpenMP runtimes that are loaded now or later.
 void step_in_front_of_openmp();
 
 struct Route {

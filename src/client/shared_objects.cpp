@@ -23,6 +23,8 @@ constexpr Duration patience = 2 * Waiter::longest_nap;
 constexpr int type_bits = 3;
 constexpr int robust_bit = 16;
 
+constexpr std::uint64_t depth_bits = 0xffff;
+
 /// Thread ids repeat from machine to machine.
 std::uint64_t this_thread() {
   thread_local std::uint64_t name = 0;
@@ -161,6 +163,36 @@ int ReadWriteLock::unlock() {
   }
   Waiter::wake(this);
   return 0;
+}
+
+bool PlainLock::try_lock() { return held_ == 0 && held_.exchange(1) == 0; }
+
+void PlainLock::lock() {
+  Waiter{this, {}}.until([&] { return try_lock(); });
+}
+
+void PlainLock::unlock() {
+  held_ = 0;
+  Waiter::wake(this);
+}
+
+int NestableLock::try_lock() {
+  const std::uint64_t mine = this_thread() & ~depth_bits;
+  std::uint64_t seen = holder_and_depth_;
+  if (seen == 0) return holder_and_depth_.compare_exchange_strong(seen, mine + 1) ? 1 : 0;
+  if ((seen & ~depth_bits) != mine) return 0;
+  if ((seen & depth_bits) == depth_bits) end_process("an OpenMP lock in the block is nested too deeply");
+  return static_cast<int>(++holder_and_depth_ & depth_bits);
+}
+
+void NestableLock::lock() {
+  Waiter{this, {}}.until([&] { return try_lock() != 0; });
+}
+
+void NestableLock::unlock() {
+  const std::uint64_t seen = holder_and_depth_;
+  holder_and_depth_ = (seen & depth_bits) > 1 ? seen - 1 : 0;
+  Waiter::wake(this);
 }
 
 int Barrier::wait() {

@@ -61,6 +61,29 @@ class ReadWriteLock {
   std::atomic<std::uint64_t> writer_;
 };
 
+/// OpenMP's lock has four bytes, or eight.
+class PlainLock {
+ public:
+  void lock();
+  bool try_lock();
+  void unlock();
+
+ private:
+  std::atomic<std::uint32_t> held_{0};
+};
+
+/// OpenMP's nestable lock has at least eight bytes. A thread holds it.
+class NestableLock {
+ public:
+  void lock();
+  /// How many times the thread now holds it, or zero.
+  int try_lock();
+  void unlock();
+
+ private:
+  std::atomic<std::uint64_t> holder_and_depth_{0};
+};
+
 class Barrier {
  public:
   explicit Barrier(unsigned parties) : parties_(parties) {}
