@@ -24,6 +24,18 @@ Result<Fd> create_memory_file(const char* name, std::uint64_t bytes) {
   return file;
 }
 
+void* map_beyond_lock_limit(void* address, std::size_t bytes, int protection, int flags, int fd) {
+  void* const whole = ::mmap(address, bytes, protection, flags, fd, 0);
+  if (whole != MAP_FAILED || errno != EAGAIN) return whole;
+  // A mapping that has been unlocked stays so as it grows.
+  void* const seed = ::mmap(address, 1, protection, flags, fd, 0);
+  if (seed == MAP_FAILED) return seed;
+  ::munlock(seed, 1);
+  void* const grown = ::mremap(seed, 1, bytes, address == nullptr ? MREMAP_MAYMOVE : 0);
+  if (grown == MAP_FAILED) ::munmap(seed, 1);
+  return grown;
+}
+
 Region::~Region() {
   if (data_ != nullptr) ::munmap(data_, size_);
 }
@@ -39,7 +51,7 @@ Result<Region> Region::map_privately(int fd, std::uint64_t bytes) {
 Result<Region> Region::map_as(int sharing, int fd, std::uint64_t bytes, int protection, void* address) {
   // Inaccessible at first: after mlockall(MCL_FUTURE), the kernel would otherwise fill every hole.
   const int flags = sharing | MAP_NORESERVE | (address != nullptr ? MAP_FIXED_NOREPLACE : 0);
-  void* const start = ::mmap(address, bytes, PROT_NONE, flags, fd, 0);
+  void* const start = map_beyond_lock_limit(address, bytes, PROT_NONE, flags, fd);
   if (start == MAP_FAILED) {
     return fail_errno("cannot map " + std::to_string(bytes) + " bytes" +
                       (errno == ENOMEM ? " (is `ulimit -v` too low?)" : ""));

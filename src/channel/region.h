@@ -14,6 +14,10 @@ namespace fdsm {
 /// pages that are touched.
 [[nodiscard]] Result<Fd> create_memory_file(const char* name, std::uint64_t bytes);
 
+/// As mmap, but also where mlockall(MCL_FUTURE) would count it against the user's limit on locked memory.
+[[nodiscard]] void* map_beyond_lock_limit(void* address, std::size_t bytes, int protection, int flags,
+                                          int fd);
+
 /// Owns a mapping of a file. Children of fork do not inherit it, and core dumps leave it out.
 class Region {
  public:

@@ -13,7 +13,10 @@ struct Attachment : fdsm_handle {
   explicit Attachment(std::unique_ptr<NodeLink> opened) : fdsm_handle{*opened}, link(std::move(opened)) {}
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
-  ~Attachment() { place.reset(); }
+  ~Attachment() {
+    place.reset();
+    if (!link->has_its_files()) std::ignore = link.release();
+  }
 
   std::unique_ptr<NodeLink> link;
   std::mutex mapping_mutex;

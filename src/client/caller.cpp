@@ -208,7 +208,7 @@ void Caller::post(std::size_t slot, std::size_t index, const Request& request) {
 }
 
 void Caller::ring() {
-  if (!std::exchange(rung_, true) && link_.table().node_asleep().load())
+  if (!std::exchange(rung_, true) && link_.table().node_asleep().load() && link_.doorbell_mark_.intact())
     ::eventfd_write(link_.doorbell_.get(), 1);
 }
 

@@ -16,24 +16,26 @@ constexpr Duration least_margin = 1ms;
 constexpr Duration parked_poll = 1ms;
 // A program that makes its own system calls can start a thread, or block the signal, unseen.
 constexpr Duration scan_every = 1s;
+constexpr Duration look_every = 10ms;
 
 }  // namespace
 
-Guard::Guard(const NodeLink& link, bool sees_new_threads)
+Guard::Guard(const NodeLink& link, int userfault, bool sees_new_threads)
     : link_(link),
       margin_(std::max(least_margin, link.lease() / 100)),
       always_kills_(!sees_new_threads),
-      stop_(::eventfd(0, EFD_CLOEXEC)) {}
+      stop_(::eventfd(0, EFD_CLOEXEC)),
+      files_{FileMark{stop_.get()}, FileMark{userfault}} {}
 
-Result<std::unique_ptr<Guard>> Guard::start(const NodeLink& link, bool sees_new_threads,
+Result<std::unique_ptr<Guard>> Guard::start(const NodeLink& link, int userfault, bool sees_new_threads,
                                             const std::function<bool()>& keep_waiting) {
-  std::unique_ptr<Guard> guard{new Guard(link, sees_new_threads)};
+  std::unique_ptr<Guard> guard{new Guard(link, userfault, sees_new_threads)};
   if (!guard->stop_) return fail_errno("cannot create an eventfd");
   while (link.channel().deadline.load() < boot_time() + link.lease() / 8) {
     if (!keep_waiting()) return fail_errno("the node holds no lease yet", ETIMEDOUT);
     std::this_thread::sleep_for(parked_poll);
   }
-  guard->thread_ = start_library_thread("fdsm-guard", [self = guard.get()] { self->run(); });
+  FDSM_TRY(guard->thread_.start("fdsm-guard", [self = guard.get()] { self->run(); }));
   guard->started_.wait(false);
   if (!guard->has_timers_) return fail("cannot create the timers that guard the mapping; raise `ulimit -i`");
   thread_timers::wait_while_expired();
@@ -42,7 +44,8 @@ Result<std::unique_ptr<Guard>> Guard::start(const NodeLink& link, bool sees_new_
 
 Guard::~Guard() {
   if (!thread_.joinable()) return;
-  ::eventfd_write(stop_.get(), 1);
+  stopping_ = true;
+  if (files_[0].intact()) ::eventfd_write(stop_.get(), 1);
   thread_.join();
 }
 
@@ -57,10 +60,10 @@ void Guard::run() {
                      pollfd{.fd = link_.socket(), .events = POLLIN}};
   while (has_timers_) {
     const timespec wait = to_timespec(std::max(next - boot_time(), Duration{}));
-    if (::ppoll(watched.data(), watched.size(), &wait, nullptr) > 0) {
-      if (watched[0].revents == POLLIN) break;
-      link_.end();
-    }
+    const bool woken = ::ppoll(watched.data(), watched.size(), &wait, nullptr) > 0;
+    if (!link_.has_its_files() || !std::ranges::all_of(files_, &FileMark::intact)) end_process(closed_files);
+    if (stopping_) break;
+    if (woken) link_.end();
     next = follow_deadline();
   }
   thread_timers::close();
@@ -83,8 +86,11 @@ Time Guard::follow_deadline() {
     thread_timers::run_until(running_until_);
   } else if (kills_ && now >= running_until_ + least_margin) {
     call_off_kill_if_parked();
+  } else if (now >= running_until_ + margin_) {
+    hear_stragglers();
   }
-  return std::clamp(running_until_, now + parked_poll, now + std::max(parked_poll, link_.lease() / 20));
+  const Duration longest = has_sleepers_ ? std::min(look_every, link_.lease() / 20) : link_.lease() / 20;
+  return std::clamp(running_until_, now + parked_poll, now + std::max(parked_poll, longest));
 }
 
 void Guard::look_for_escapes(Time now) {
@@ -94,15 +100,28 @@ void Guard::look_for_escapes(Time now) {
     thread_timers::cover_all();
     scanned_at_ = now;
   }
-  // Parked threads block the signal too.
-  if (expired) next_hearing_ = now + scan_every;
-  if (now < next_hearing_) return;
-  next_hearing_ = now + scan_every;
-  deaf_ = thread_timers::find_deaf_thread();
+  if (now < next_look_) return;
+  next_look_ = now + look_every;
+  if (!expired && now >= next_hearing_) {
+    next_hearing_ = now + scan_every;
+    for_each_other_thread([this](ListedThread thread) {
+      hearing_.consider(thread);
+      sleepers_.consider(thread);
+    });
+  }
+  has_sleepers_ = !expired && sleepers_.wake();
+  deaf_ = hearing_.find_deaf_thread();
   if (deaf_ && !std::exchange(warned_, true)) {
     say("a thread blocks signal 33, which guards the mapping. While it does, this process is killed if it or "
         "its node is paused for a third of a lease");
   }
+}
+
+// Once for each stall of the node. Its leases last a good while longer, so a thread that has blocked the
+// signal since the last scan is still found in time.
+void Guard::hear_stragglers() {
+  if (std::exchange(heard_stall_of_, running_until_) == running_until_) return;
+  for_each_other_thread([this](ListedThread thread) { hearing_.consider(thread); });
 }
 
 void Guard::call_off_kill_if_parked() {

@@ -3,9 +3,9 @@
 // came.
 #pragma once
 
-#include <thread>
-
+#include "client/hearing.h"
 #include "client/node_link.h"
+#include "client/sleepers.h"
 
 namespace fdsm {
 
@@ -17,7 +17,8 @@ namespace fdsm {
 class Guard {
  public:
   /// Waits for a deadline that lies ahead, for as long as `keep_waiting` says.
-  [[nodiscard]] static Result<std::unique_ptr<Guard>> start(const NodeLink& link, bool sees_new_threads,
+  [[nodiscard]] static Result<std::unique_ptr<Guard>> start(const NodeLink& link, int userfault,
+                                                            bool sees_new_threads,
                                                             const std::function<bool()>& keep_waiting);
   Guard(const Guard&) = delete;
   Guard& operator=(const Guard&) = delete;
@@ -25,12 +26,13 @@ class Guard {
   ~Guard();
 
  private:
-  Guard(const NodeLink& link, bool sees_new_threads);
+  Guard(const NodeLink& link, int userfault, bool sees_new_threads);
 
   void run();
   /// Returns when to look again.
   Time follow_deadline();
   void look_for_escapes(Time now);
+  void hear_stragglers();
   void call_off_kill_if_parked();
 
   const NodeLink& link_;
@@ -43,9 +45,16 @@ class Guard {
   Time running_until_{};
   Time scanned_at_{};
   Time next_hearing_{};
+  Time heard_stall_of_{};
+  Time next_look_{};  ///< At the threads that stood out in a scan.
+  bool has_sleepers_ = false;
+  Hearing hearing_;
+  Sleepers sleepers_;
   Fd stop_;
+  std::array<FileMark, 2> files_;
+  std::atomic<bool> stopping_{false};
   std::atomic<bool> started_{false};
-  std::thread thread_;
+  LibraryThread thread_;
 };
 
 }  // namespace fdsm

@@ -49,7 +49,7 @@ void become_heir() {
   if (before.sa_sigaction != on_fault) earlier_action = before;
 }
 
-[[maybe_unused]] const int leaves_child_a_claim = ::pthread_atfork(nullptr, nullptr, become_heir);
+[[maybe_unused]] const bool leaves_child_a_claim = run_in_children(become_heir);
 
 }  // namespace
 

@@ -57,6 +57,11 @@ long wait_by_proxy(Arguments arguments) {
   return 0;
 }
 
+/// libc++ gives such a wait two seconds, and then starts it again.
+bool may_be_by_proxy(const timespec* limit) {
+  return limit == nullptr || (limit->tv_sec == 2 && limit->tv_nsec == 0);
+}
+
 bool names_a_second_word(int command) {
   return command == FUTEX_REQUEUE || command == FUTEX_CMP_REQUEUE || command == FUTEX_WAKE_OP ||
          command == FUTEX_WAIT_REQUEUE_PI || command == FUTEX_CMP_REQUEUE_PI;
@@ -69,8 +74,9 @@ long futex_call(const Arguments& arguments) {
   const auto operation = static_cast<int>(operation_word);
   const int command = operation & FUTEX_CMD_MASK;
   if (!in_block(address) && !(names_a_second_word(command) && in_block(second))) {
-    return command == FUTEX_WAIT && time == 0 ? wait_by_proxy(arguments)
-                                              : unchecked_syscall(SYS_futex, arguments);
+    return command == FUTEX_WAIT && may_be_by_proxy(at<const timespec>(time))
+               ? wait_by_proxy(arguments)
+               : unchecked_syscall(SYS_futex, arguments);
   }
   if (address % sizeof(std::uint32_t) != 0) return result(EINVAL);
   const auto& futex = *at<const std::atomic<std::uint32_t>>(address);

@@ -5,7 +5,9 @@
 #include <cerrno>
 #include <new>
 
+#include "client/hearing.h"
 #include "client/interposed.h"
+#include "client/process.h"
 #include "client/thread_timers.h"
 
 #ifdef __SANITIZE_ADDRESS__
@@ -44,6 +46,7 @@ struct Start {
   int launch(int no_memory, Create&& create) const {
     auto* const copy = new (std::nothrow) Start{*this};
     if (copy == nullptr) return no_memory;
+    const Excuse blocks_all_signals{true};
     const int error = create(run, copy);
     if (error != 0) delete copy;
     return error;
@@ -55,11 +58,11 @@ struct Start {
 bool a_new_thread_comes_through() {
   // Others, such as a sanitizer, may stand in front of the library and still pass the call on. So try it.
   void* const program = ::dlopen(nullptr, RTLD_LAZY);
-  auto* const create = reinterpret_cast<PthreadCreate*>(::dlsym(program, "pthread_create"));
+  auto* const create = reinterpret_cast<decltype(&::pthread_create)>(::dlsym(program, "pthread_create"));
   ::dlclose(program);
   came_through = false;
   pthread_t thread{};
-  if (create == nullptr || create(&thread, nullptr, [](void* same) { return same; }, nullptr) != 0)
+  if (create == nullptr || create_thread(create, thread, [](void* same) { return same; }, nullptr) != 0)
     return false;
   ::pthread_join(thread, nullptr);
   return came_through;
@@ -69,7 +72,9 @@ bool a_new_thread_comes_through() {
 
 bool sees_new_threads() {
   static const bool from_the_start = a_new_thread_comes_through();
-  return from_the_start || (step_in_front_of_libc() && a_new_thread_comes_through());
+  // Even then a plugin that is loaded with RTLD_DEEPBIND finds libc first.
+  const bool in_front = step_in_front_of_libc();
+  return from_the_start || (in_front && a_new_thread_comes_through());
 }
 
 }  // namespace fdsm

@@ -1,4 +1,4 @@
-// After dlopen, libc comes before the library in the loader's search, so no call passes through the library.
+// After dlopen, and for a plugin with RTLD_DEEPBIND, libc comes before the library in the loader's search.
 // This puts it in front, as LD_PRELOAD would have: in libc's symbol table for what is bound from now on, and
 // in each object's table of addresses for what is bound already.
 #include <fcntl.h>
@@ -128,7 +128,10 @@ bool divert_libc(std::span<const char* const> names) {
   if (library == nullptr || libc == nullptr) return false;
   std::vector<Route> routes(names.size());
   std::ranges::transform(names, routes.begin(), [&](const char* name) {
-    return Route{::dlsym(libc, name), ::dlsym(library, name)};
+    // A library that stands between this one and libc would be sent back here, for ever.
+    void* const original = ::dlsym(libc, name);
+    void* const next = ::dlsym(RTLD_NEXT, name);
+    return Route{next == nullptr || next == original ? original : nullptr, ::dlsym(library, name)};
   });
   return divert(routes);
 }

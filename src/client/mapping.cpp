@@ -79,7 +79,7 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
 
   link_.channel().mapped = true;
   if (!in_time()) return fail("no node");
-  auto guard = Guard::start(link_, sees_new_threads(), in_time);
+  auto guard = Guard::start(link_, userfault_.fd(), sees_new_threads(), in_time);
   FDSM_TRY(guard);
   guard_ = std::move(*guard);
   step_in_front_of_pinners();

@@ -14,6 +14,8 @@ namespace {
 
 using Kind = Request::Kind;
 
+constexpr int look_round_ms = 500;
+
 Result<Fd> connect_to(const std::string& path, Timeout patience) {
   const auto address = UnixAddress::of(path);
   FDSM_TRY(address);
@@ -86,7 +88,10 @@ std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, T
     std::error_code ignored;
     opened->socket_path_ = std::filesystem::canonical(path, ignored);
     FDSM_TRY(opened->map_files(std::move(*files), with_view));
-    opened->watcher_ = start_library_thread("fdsm-watch", [self = opened.get()] { self->watch(); });
+    opened->doorbell_mark_ = FileMark{opened->doorbell_.get()};
+    opened->other_marks_ = {FileMark{opened->socket()}, FileMark{opened->block_file()},
+                            FileMark{opened->token_.get()}, FileMark{opened->view_.fd()}};
+    FDSM_TRY(opened->watcher_.start("fdsm-watch", [self = opened.get()] { self->watch(); }));
     return opened;
   }();
   outcome = Outcome::ok;
@@ -146,24 +151,32 @@ NodeLink::~NodeLink() {
   closing_ = true;
   // Unlike close, this reaches the node even while a child of fork has the socket too.
   ::shutdown(socket(), SHUT_RDWR);
-  if (watcher_.joinable()) watcher_.join();
+  watcher_.join();
+}
+
+bool NodeLink::has_its_files() const {
+  return doorbell_mark_.intact() && std::ranges::all_of(other_marks_, &FileMark::intact);
 }
 
 void NodeLink::watch() {
   // The node sends nothing after its welcome, so anything to read is the end.
   std::array wanted{pollfd{.fd = socket(), .events = POLLIN}, pollfd{.fd = view_.fd(), .events = POLLIN}};
-  while (::poll(wanted.data(), wanted.size(), -1) <= 0 || wanted[0].revents == 0) {
-    if ((wanted[1].revents & POLLNVAL) != 0) break;  // The program has closed the library's descriptors.
-    if (wanted[1].revents != 0) view_.serve();
+  bool has_files = true;
+  for (;;) {
+    const bool woken = ::poll(wanted.data(), wanted.size(), look_round_ms) > 0;
+    has_files = has_its_files();
+    if (!has_files || (woken && wanted[0].revents != 0)) break;
+    woken ? view_.serve() : exit_if_the_program_has_ended();
   }
   if (closing_) return;
   lost_ = true;
   if (must_end_on_loss()) end();
-  view_.close();
+  if (has_files) view_.close();
   wake_all();
 }
 
 void NodeLink::end() const {
+  if (!has_its_files()) end_process(closed_files);
   if (channel().fenced) end_process("it was fenced: ", channel().reason.data());
   end_process("it has lost its node");
 }

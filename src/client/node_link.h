@@ -9,6 +9,7 @@
 #include "channel/holdings.h"
 #include "channel/region.h"
 #include "client/connection.h"
+#include "client/file_mark.h"
 #include "client/process.h"
 #include "paging/block_view.h"
 #include "paging/unmapper.h"
@@ -74,6 +75,9 @@ class NodeLink final : public Connection {
   [[nodiscard]] const std::filesystem::path& socket_path() const override { return socket_path_; }
   [[nodiscard]] int block_file() const { return block_file_.get(); }
 
+  /// False once the program has closed one of its descriptors. Then it must not be destroyed.
+  [[nodiscard]] bool has_its_files() const;
+
   /// Says why the node is lost or has fenced the process, and dies. Takes no lock and allocates nothing.
   [[noreturn]] void end() const;
 
@@ -94,6 +98,7 @@ class NodeLink final : public Connection {
   [[nodiscard]] bool must_end_on_loss() const { return rank_ || channel().mapped; }
 
   Fd socket_;
+  KeptFromChildren only_here_{socket_.get()};  ///< So that the node hears of an exec.
   std::filesystem::path socket_path_;
   Welcome welcome_;
   Layout layout_;
@@ -104,6 +109,8 @@ class NodeLink final : public Connection {
   Fd token_;  ///< While it is open, the node's successor lets the leases that this process uses run their
               ///< course.
   BlockView view_;
+  FileMark doorbell_mark_;
+  std::array<FileMark, 4> other_marks_;
   Region table_region_;
   Region channel_;
   Holdings table_;
@@ -114,7 +121,7 @@ class NodeLink final : public Connection {
   std::atomic<bool> closing_{false};
   std::atomic<std::uint32_t> interrupts_{0};
   std::array<Line, 5> lines_;
-  std::thread watcher_;
+  LibraryThread watcher_;
 };
 
 }  // namespace fdsm

@@ -3,12 +3,16 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <climits>
 #include <csignal>
+#include <utility>
 
 #include "system/clock.h"
 
@@ -20,7 +24,18 @@ namespace {
 using namespace std::chrono_literals;
 
 std::atomic<unsigned> forks{0};
-[[maybe_unused]] const int counts_forks = ::pthread_atfork(nullptr, nullptr, [] { ++forks; });
+std::atomic<unsigned> library_threads{0};
+std::atomic<bool> exiting{false};
+constinit std::array<void (*)(), 8> child_handlers{};
+
+[[maybe_unused]] const int sees_forks = ::pthread_atfork(nullptr, nullptr, begin_child);
+
+void* exit_as_last_thread(void* /*nothing*/) {
+  sigset_t none;
+  ::sigemptyset(&none);
+  ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  std::exit(0);
+}
 
 }  // namespace
 
@@ -46,21 +61,70 @@ void end_process(std::string_view why, std::string_view detail) {
   ::_exit(128 + SIGKILL);  // The first process of a container ignores its own signals.
 }
 
-std::thread start_library_thread(const char* name, std::function<void()> body) {
-  struct AllSignalsBlocked {
-    sigset_t before{};
-    AllSignalsBlocked() {
-      sigset_t all;
-      ::sigfillset(&all);
-      ::pthread_sigmask(SIG_SETMASK, &all, &before);
-    }
-    ~AllSignalsBlocked() { ::pthread_sigmask(SIG_SETMASK, &before, nullptr); }
-  } const inherited;
-  return std::thread{[name, body = std::move(body)] {
-    ::pthread_setname_np(::pthread_self(), name);
+int create_thread(decltype(&::pthread_create) create, pthread_t& thread, void* (*body)(void*),
+                  void* argument) {
+  if (create(&thread, nullptr, body, argument) == 0) return 0;
+  pthread_attr_t small{};
+  ::pthread_attr_init(&small);
+  ::pthread_attr_setstacksize(&small, std::size_t{256} << 10);
+  const int error = create(&thread, &small, body, argument);
+  ::pthread_attr_destroy(&small);
+  return error;
+}
+
+Result<> LibraryThread::start(const char* name, std::function<void()> body) {
+  name_ = name;
+  body_ = std::move(body);
+  const auto run = [](void* thread) -> void* {
+    const auto& self = *static_cast<LibraryThread*>(thread);
+    ++library_threads;
+    ::pthread_setname_np(::pthread_self(), self.name_);
     stop_waiting_in_turn();
-    body();
-  }};
+    self.body_();
+    --library_threads;
+    return nullptr;
+  };
+  sigset_t all;
+  sigset_t before;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  const int error = create_thread(::pthread_create, thread_, run, this);
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (error != 0) return fail_errno("cannot start the library's thread", error);
+  joinable_ = true;
+  return {};
+}
+
+void LibraryThread::join() {
+  if (std::exchange(joinable_, false)) ::pthread_join(thread_, nullptr);
+}
+
+void exit_if_the_program_has_ended() {
+  // The first thread stays listed after its end, but without a program.
+  if (char first = 0; ::readlink("/proc/self/exe", &first, 1) >= 0 || errno != ENOENT) return;
+  constexpr unsigned other_links = 3;  // The folder's own two, and the first thread's.
+  const unsigned before = library_threads;
+  struct stat threads{};
+  if (::stat("/proc/self/task", &threads) != 0 || threads.st_nlink != before + other_links ||
+      library_threads != before || exiting.exchange(true))
+    return;
+  // Not on this thread, which an exit handler's fdsm_detach waits for.
+  if (pthread_t last{}; create_thread(::pthread_create, last, exit_as_last_thread, nullptr) != 0)
+    exiting = false;
+}
+
+bool run_in_children(void (*handler)()) {
+  *std::ranges::find(child_handlers, nullptr) = handler;
+  return true;
+}
+
+void begin_child() {
+  ++forks;
+  library_threads = 0;
+  exiting = false;
+  for (const auto handler : child_handlers) {
+    if (handler != nullptr) handler();
+  }
 }
 
 unsigned fork_depth() { return forks.load(std::memory_order_relaxed); }

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <thread>
 
+#include "system/result.h"
+
 namespace fdsm {
 
 /// Puts off the thread's cancellation, which would unwind through functions that let nothing leave.
@@ -27,8 +29,35 @@ void say(std::string_view first, std::string_view second = {}, std::string_view 
 /// Says why on standard error, and dies of SIGKILL. Takes no lock and allocates nothing.
 [[noreturn]] void end_process(std::string_view why, std::string_view detail = {});
 
-/// Starts a thread that never takes the program's signals.
-[[nodiscard]] std::thread start_library_thread(const char* name, std::function<void()> body);
+/// Calls `create`, which is a pthread_create. After mlockall there may be room only for a small stack.
+int create_thread(decltype(&::pthread_create) create, pthread_t& thread, void* (*body)(void*),
+                  void* argument);
+
+/// It never takes the program's signals. Join it before it is destroyed.
+class LibraryThread {
+ public:
+  LibraryThread() = default;
+  LibraryThread(const LibraryThread&) = delete;
+  LibraryThread& operator=(const LibraryThread&) = delete;
+
+  [[nodiscard]] Result<> start(const char* name, std::function<void()> body);
+  [[nodiscard]] bool joinable() const { return joinable_; }
+  void join();
+
+ private:
+  const char* name_ = nullptr;
+  std::function<void()> body_;
+  pthread_t thread_{};
+  bool joinable_ = false;
+};
+
+/// libc exits when the last thread ends, but counts the library's too. One of those calls this now and then.
+void exit_if_the_program_has_ended();
+
+/// For initializers. `handler` runs first in each child of fork. Returns true.
+bool run_in_children(void (*handler)());
+/// For the child of a fork that libc runs no handlers for.
+void begin_child();
 
 /// How many forks lie between this process and the one that loaded the library.
 [[nodiscard]] unsigned fork_depth();

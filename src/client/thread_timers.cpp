@@ -1,21 +1,18 @@
 #include "client/thread_timers.h"
 
-#include <dirent.h>
-#include <fcntl.h>
 #include <pthread.h>
 #include <ucontext.h>
 
 #include <algorithm>
-#include <charconv>
 #include <csignal>
-#include <cstdio>
-#include <cstring>
 #include <mutex>
 #include <span>
 
 #include "channel/futex.h"
+#include "client/hearing.h"
 #include "client/interposed.h"
-#include "system/fd.h"
+#include "client/mapped_range.h"
+#include "client/process.h"
 
 namespace fdsm::thread_timers {
 namespace {
@@ -58,7 +55,7 @@ constinit std::array<Cover, most_threads> covers{};
 constinit std::atomic<Handler> libc_handler{nullptr};
 
 // A child of fork has neither the timers nor the block.
-[[maybe_unused]] const int resets_in_child = ::pthread_atfork(nullptr, nullptr, [] { new (&state) State; });
+[[maybe_unused]] const bool resets_in_child = run_in_children([] { new (&state) State; });
 
 SignalMask change_mask(int how, SignalMask mask) {
   SignalMask before = 0;
@@ -84,6 +81,7 @@ class Locked {
   }
 
  private:
+  Excuse excuse_;
   SignalMask before_;
 };
 
@@ -105,7 +103,10 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   // Each timer is set before its time is published. If that time passes after the last look at the clock,
   // the signal is pending again, and comes before the thread's next instruction.
   const int before = errno;
+  const Excuse excuse;
   admit_plain_signals(*static_cast<ucontext_t*>(context));
+  if (void* const fetch = info->si_value.sival_ptr; word(fetch) - block_address < mapped_bytes)
+    std::ignore = static_cast<const std::atomic<char>*>(fetch)->load();
   ++state.parked;
   wait_while_expired();
   --state.parked;
@@ -183,34 +184,6 @@ void cover_afresh(int thread) {
   if (!cover(thread) && state.missed) set_timer(state.kill_timer, state.until);
 }
 
-struct Signals {
-  bool blocked = false;
-  bool pending = false;
-};
-
-/// What the kernel says of the park signal. Nothing for a thread that has exited or is stuck in the kernel.
-Signals signals_of(int thread) {
-  std::array<char, 4096> text{};
-  std::snprintf(text.data(), text.size(), "/proc/self/task/%d/status", thread);
-  const Fd file{::open(text.data(), O_RDONLY | O_CLOEXEC)};
-  const std::string_view status{text.data(), static_cast<std::size_t>(std::max<ssize_t>(
-                                                 ::read(file.get(), text.data(), text.size()), 0))};
-  const auto field = [&](std::string_view name) {
-    const std::size_t place = status.find(name);
-    return place == std::string_view::npos ? std::string_view{} : status.substr(place + name.size());
-  };
-  const auto has_signal = [](std::string_view digits) {
-    SignalMask mask = 0;
-    std::from_chars(digits.begin(), digits.end(), mask, 16);
-    return (mask & bit(park_signal)) != 0;
-  };
-  const std::string_view activity = field("\nState:\t");
-  // The kernel's workers for io_uring block every signal, and run no code of the program.
-  if (status.starts_with("Name:\tiou-") || !(activity.starts_with('R') || activity.starts_with('S')))
-    return {};
-  return {.blocked = has_signal(field("\nSigBlk:\t")), .pending = has_signal(field("\nSigPnd:\t"))};
-}
-
 void publish(Time until) {
   state.until = until;
   ++state.moves;
@@ -258,45 +231,20 @@ void wait_while_expired() {
 
 std::optional<std::size_t> cover_all() {
   const Locked locked;
-  const Fd folder{::open("/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  if (!folder) return std::nullopt;
   std::size_t threads = 0;
-  alignas(dirent64) std::array<char, 4096> entries{};
-  for (ssize_t length = 0; (length = ::getdents64(folder.get(), entries.data(), entries.size())) > 0;) {
-    for (ssize_t at = 0; at < length;) {
-      const auto& entry = *reinterpret_cast<const dirent64*>(entries.data() + at);
-      at += entry.d_reclen;
-      const std::string_view name{static_cast<const char*>(entry.d_name)};
-      int thread = 0;
-      std::from_chars(name.begin(), name.end(), thread);
-      if (thread == 0 || thread == state.mover) continue;
-      ++threads;
-      if (std::ranges::find(in_use(), thread, &Cover::thread) == in_use().end()) cover(thread);
-    }
-  }
-  return threads;
+  const bool listed = for_each_other_thread([&](ListedThread thread) {
+    ++threads;
+    if (std::ranges::find(in_use(), thread.id, &Cover::thread) == in_use().end()) cover(thread.id);
+  });
+  return listed ? std::optional{threads} : std::nullopt;
 }
 
 bool missed_a_thread() { return state.missed; }
 
-bool find_deaf_thread() {
-  // A copy, so that new threads need not wait while the files are read.
-  static std::array<int, most_threads> threads;
-  std::size_t count = 0;
-  {
-    const Locked locked;
-    for (const Cover& cover : in_use()) threads[count++] = cover.thread;
-  }
-  bool found = false;
-  for (const int thread : std::span{threads}.first(count)) {
-    // libc blocks every signal for moments. So send it one, which it takes as soon as it can and ignores.
-    const Signals signals = signals_of(thread);
-    siginfo_t probe{.si_signo = park_signal, .si_code = SI_TIMER};
-    if (signals.blocked && !signals.pending)
-      ::syscall(SYS_rt_tgsigqueueinfo, ::getpid(), thread, park_signal, &probe);
-    found = found || (signals.blocked && signals.pending);
-  }
-  return found;
+void nudge(int thread, void* fetch) {
+  siginfo_t info{.si_signo = park_signal, .si_code = SI_TIMER};
+  info.si_value.sival_ptr = fetch;
+  ::syscall(SYS_rt_tgsigqueueinfo, ::getpid(), thread, park_signal, &info);
 }
 
 void run_until(Time time) {

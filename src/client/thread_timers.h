@@ -41,13 +41,13 @@ void cover_new_thread(int thread);
 /// For a thread whose timer is new: one that is set in the past takes a moment to fire.
 void wait_while_expired();
 /// Gives a timer to each thread that has none. Returns how many threads should have one, if they can be
-/// listed.
+/// listed. For the moving thread.
 std::optional<std::size_t> cover_all();
 /// Whether some thread has ever had to go without, since open().
 [[nodiscard]] bool missed_a_thread();
 
-/// Whether some thread has kept the signal blocked ever since the last call. For the moving thread.
-[[nodiscard]] bool find_deaf_thread();
+/// Sends the signal early. The thread only loads from `fetch`, if that is in the block, and goes on.
+void nudge(int thread, void* fetch = nullptr);
 
 /// Threads may run until this time. It never falls.
 void run_until(Time time);

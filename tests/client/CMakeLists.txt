@@ -42,3 +42,4 @@ target_link_libraries(call_site_tests PRIVATE fdsm_system GTest::gtest_main)
 add_test(NAME client_call_site COMMAND call_site_tests)
 
 fdsm_user_test(client_tools test_tools.py)
+fdsm_user_test(client_plugins test_plugins.py)

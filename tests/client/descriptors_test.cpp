@@ -49,5 +49,41 @@ TEST(Descriptors, ALauncherWithNoStandardOnesGivesItsRanksAllThree) {
   EXPECT_SUCCEEDS(launcher);
 }
 
+TEST(Descriptors, AChildThatOutlivesAnExecDoesNotKeepItsParentsLock) {
+  const LocalCluster cluster;
+  Shared<std::atomic<bool>> locked;
+  const Child program{[&] {
+    const Program dsm{cluster, 0};
+    const Child helper{[] { ::pause(); }};
+    Program::check(fdsm_lock(dsm, 7));
+    *locked = true;
+    ::execlp("sleep", "sleep", "300", nullptr);
+  }};
+  wait_until([&] { return locked->load(); });
+  const Program next{cluster, 1};
+  fdsm_set_timeout(next, 20'000);
+  EXPECT_EQ(fdsm_lock(next, 7), FDSM_HOLDER_DIED);
+}
+
+TEST(Descriptors, FilesThatHaveTakenTheLibrarysNumbersAreLeftAlone) {
+  const LocalCluster cluster;
+  Child program{[&] {
+    fdsm_t* dsm = nullptr;
+    REQUIRE(fdsm_attach(cluster.socket(0).c_str(), &dsm) == FDSM_OK);
+    ::closefrom(3);
+    std::array<int, 32> files{};
+    for (int& file : files) file = ::memfd_create("results", 0);
+    fdsm_set_timeout(dsm, 1000);
+    for (int count = 0; count < 5; ++count) {
+      std::this_thread::sleep_for(20ms);
+      fdsm_fetch_add(dsm, 0, 1, nullptr);
+    }
+    for (const int file : files) REQUIRE(::lseek(file, 0, SEEK_END) == 0);
+    fdsm_detach(dsm);
+    for (const int file : files) REQUIRE(::lseek(file, 0, SEEK_END) == 0);
+  }};
+  EXPECT_SUCCEEDS(program);
+}
+
 }  // namespace
 }  // namespace fdsm::test

@@ -2,6 +2,7 @@
 #include <aio.h>
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <mqueue.h>
 #include <netdb.h>
 #include <sched.h>
@@ -10,6 +11,7 @@
 
 #include "bare_syscall.h"
 #include "program.h"
+#include "support/known_issue.h"
 
 namespace fdsm::test {
 namespace {
@@ -85,11 +87,10 @@ void start_clone() {
   REQUIRE(::clone(thread_body, stack.end(), as_thread, nullptr) > 0);
 }
 
-void start_hidden() {
-  // glibc's other name for the call, which the library does not stand in front of.
-  const auto hidden = reinterpret_cast<decltype(&::clone)>(::dlsym(RTLD_DEFAULT, "__clone"));
-  REQUIRE(hidden(thread_body, stack.end(), as_thread, nullptr) > 0);
-}
+// glibc's other name for the call, looked up before the library has stepped in front of it.
+const auto hidden_clone = reinterpret_cast<decltype(&::clone)>(::dlsym(RTLD_DEFAULT, "__clone"));
+
+void start_hidden() { REQUIRE(hidden_clone(thread_body, stack.end(), as_thread, nullptr) > 0); }
 
 constexpr std::uint64_t all_signals = ~std::uint64_t{0};
 
@@ -103,10 +104,33 @@ void start_deaf() {
   load_for_ever();
 }
 
+/// Goes on in a child, in a PID namespace that still has this one's /proc.
+void enter_pid_namespace() {
+  REQUIRE(::unshare(CLONE_NEWPID) == 0);
+  const pid_t first = ::fork();
+  if (first != 0) ::_exit(::waitpid(first, nullptr, 0) == first ? 0 : 1);
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+}
+
+void close_and_reuse_descriptors() {
+  ::closefrom(3);
+  for (int count = 0; count < 64; ++count) REQUIRE(::open("/dev/null", O_RDONLY) >= 0);
+  load_for_ever();
+}
+
+/// The whole process is paused before the guard has had a chance to look at the thread.
+int pause_and_load(void*) {
+  board->seen = *first_word;
+  bare_syscall(SYS_tgkill, bare_syscall(SYS_getpid), bare_syscall(SYS_gettid), SIGSTOP);
+  load_for_ever();
+}
+
 class OddThread {
  public:
-  explicit OddThread(void (*start)())
+  explicit OddThread(
+      void (*start)(), void (*prepare)() = [] {})
       : reader_([&] {
+          prepare();
           board = &*board_;
           Program dsm{cluster_, 0};
           dsm.word(0) = 1;
@@ -118,7 +142,9 @@ class OddThread {
   }
 
   /// Another node rewrites the word while this one is paused, and the program too if `both`.
-  void rewrite(bool both) {
+  void rewrite(bool both) { EXPECT_EQ(stale_loads(both), 0); }
+
+  std::uint64_t stale_loads(bool both) {
     if (both) reader_.stop();
     cluster_.pause(0);
     Program{cluster_, 1}.write(0, 2);
@@ -127,7 +153,13 @@ class OddThread {
     std::this_thread::sleep_for(50ms);
     cluster_.resume(0);
     await(2);
-    EXPECT_EQ(board_->stale, 0);
+    return board_->stale;
+  }
+
+  void pause_node_until_the_reader_ends() {
+    cluster_.pause(0);
+    for (int tries = 0; tries < 300 && reader_.running(); ++tries) std::this_thread::sleep_for(100ms);
+    cluster_.resume(0);
   }
 
   Child& reader() { return reader_; }
@@ -178,6 +210,65 @@ TEST(Threads, OneThatBlocksTheSignalUnseenIsReportedAndEndsItsProcessAtTheDeadli
   thread.rewrite(true);
   ASSERT_FALSE(thread.reader().running());
   EXPECT_EQ(thread.reader().wait(), Child::killed);
+}
+
+TEST(Threads, OneThatHasJustBlockedTheSignalEndsItsProcessWhenTheNodeStalls) {
+  OddThread thread{[] {
+    std::this_thread::sleep_for(300ms);  // Between two of the guard's scans.
+    start_deaf();
+  }};
+  thread.pause_node_until_the_reader_ends();
+  ASSERT_FALSE(thread.reader().running());
+  EXPECT_EQ(thread.reader().wait(), Child::killed);
+}
+
+TEST(Threads, ThoseInAPidNamespaceWithTheHostsProcAreParked) {
+  if (Child{[] { REQUIRE(::unshare(CLONE_NEWPID) == 0); }}.wait() != 0)
+    GTEST_SKIP() << "it needs a PID namespace";
+  OddThread thread{load_for_ever, enter_pid_namespace};
+  thread.rewrite(false);
+  EXPECT_TRUE(thread.reader().running()) << thread.reader().errors();
+}
+
+TEST(Threads, AProcessThatClosesAndReusesTheLibrarysDescriptorsIsEnded) {
+  OddThread thread{close_and_reuse_descriptors};
+  thread.pause_node_until_the_reader_ends();
+  ASSERT_FALSE(thread.reader().running());
+  EXPECT_EQ(thread.reader().wait(), Child::killed);
+}
+
+TEST(Threads, OneThatNoCallAnnouncedIsParkedEvenIfItsProcessIsPausedAtOnce) {
+  // The guard wins the race after the pause now and then.
+  std::uint64_t stale = 0;
+  for (int trial = 0; trial < 20 && stale == 0; ++trial) {
+    OddThread thread{[] { REQUIRE(hidden_clone(pause_and_load, stack.end(), as_thread, nullptr) > 0); }};
+    stale = thread.stale_loads(true);
+  }
+  KNOWN_ISSUE("unseen-thread-paused", stale == 0);
+}
+
+TEST(Threads, OneThatSleepsOnAFutexInTheBlockUnseenIsWokenFromAnotherNode) {
+  const LocalCluster cluster;
+  Shared<std::atomic<int>> woken;
+  Child program{[&] {
+    Program dsm{cluster, 0};
+    become(User::ordinary);
+    char* const base = dsm.map();
+    const auto sleep = [&](int operation) {
+      ++*woken;
+      while (dsm.word(0) == 0) bare_syscall(SYS_futex, base, operation, 0, nullptr);
+      ++*woken;
+    };
+    std::ignore = dsm.word(0).load();
+    const std::jthread other{sleep, FUTEX_WAIT};
+    sleep(FUTEX_WAIT_PRIVATE);
+  }};
+  wait_until([&] { return *woken == 2; });
+  std::this_thread::sleep_for(200ms);
+  Child waker{[&] { Program{cluster, 1}.word(0) = 1; }};
+  EXPECT_SUCCEEDS(waker);
+  for (int tries = 0; tries < 300 && *woken != 4; ++tries) std::this_thread::sleep_for(100ms);
+  EXPECT_EQ(*woken, 4);
 }
 
 }  // namespace

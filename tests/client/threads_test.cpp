@@ -1,8 +1,12 @@
 // What programs do with their threads works as it does without the library.
 #include <aio.h>
+#include <linux/futex.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <latch>
 
+#include "bare_syscall.h"
 #include "program.h"
 
 namespace fdsm::test {
@@ -61,6 +65,89 @@ TEST(Threads, ACrowdThatWaitsForASecondLockLetsItsHolderReadAndLock) {
   }};
   EXPECT_SUCCEEDS(program);
 }
+
+TEST(Threads, TheProcessExitsWhenTheProgramsLastOneHas) {
+  const LocalCluster cluster;
+  Child program{[&] {
+    static fdsm_t* dsm = nullptr;
+    void* base = nullptr;
+    REQUIRE(fdsm_attach(cluster.socket(0).c_str(), &dsm) == FDSM_OK && fdsm_map(dsm, &base) == FDSM_OK);
+    std::ignore = std::atexit([] { ::_exit(fdsm_detach(dsm) == FDSM_OK ? 7 : 1); });
+    std::thread{[base] {
+      std::this_thread::sleep_for(700ms);
+      *static_cast<std::uint64_t*>(base) = 5;
+    }}.detach();
+    // What pthread_exit ends with. It would first unwind through the test's frames.
+    ::syscall(SYS_exit, 0);
+  }};
+  for (int tries = 0; tries < 300 && program.running(); ++tries) std::this_thread::sleep_for(100ms);
+  ASSERT_FALSE(program.running());
+  EXPECT_EQ(program.wait(), 7) << program.errors();
+  EXPECT_EQ(Program(cluster, 1).read(0), 5);
+}
+
+// Inside pthread_create every signal is blocked, and on a crowded core a thread stays there for seconds.
+TEST(Threads, OneThatGetsNoProcessorWithItsSignalsBlockedIsNotTakenForDeaf) {
+  const LocalCluster cluster{5, "1M", {"--lease", "60s"}};
+  Child program{[&] {
+    Program dsm{cluster, 0};
+    dsm.map();
+    cpu_set_t one{};
+    CPU_SET(::sched_getcpu(), &one);
+    REQUIRE(::sched_setaffinity(0, sizeof one, &one) == 0);
+    const auto end = std::chrono::steady_clock::now() + 4s;
+    const auto in_time = [&] { return std::chrono::steady_clock::now() < end; };
+    std::vector<std::jthread> threads;
+    for (int count = 0; count < 8; ++count) {
+      threads.emplace_back([&] {
+        while (in_time()) {
+        }
+      });
+    }
+    for (int count = 0; count < 32; ++count) {
+      threads.emplace_back([&] {
+        const sched_param none{};
+        REQUIRE(::sched_setscheduler(0, SCHED_IDLE, &none) == 0);
+        while (in_time()) std::jthread{[] { REQUIRE(::usleep(200) == 0); }};
+      });
+    }
+    threads.clear();
+  }};
+  EXPECT_SUCCEEDS(program);
+  EXPECT_EQ(program.errors(), "");
+}
+
+TEST(Threads, AWaitAsLibcxxMakesForAWideAtomicEndsEarly) {
+  const LocalCluster cluster;
+  Child program{[&] {
+    Program dsm{cluster, 0};
+    dsm.map();
+    int proxy = 0;
+    const timespec limit{.tv_sec = 2};
+    REQUIRE(::syscall(SYS_futex, &proxy, FUTEX_WAIT_PRIVATE, 0, &limit) == 0);
+  }};
+  EXPECT_SUCCEEDS(program);
+}
+
+#ifndef __SANITIZE_ADDRESS__  // It ignores mlockall.
+TEST(Threads, AUserWhoLocksAllFutureMemoryCanStillMap) {
+  const LocalCluster cluster{5, "64M"};
+  Child program{[&] {
+    // Root may attach to the node, but without its capabilities it has a user's limit.
+    const std::array<std::uint32_t, 2> header{0x20080522, 0};
+    const std::array<std::uint32_t, 6> none{};
+    const rlimit limit{8 << 20, 8 << 20};
+    if (::setrlimit(RLIMIT_MEMLOCK, &limit) != 0) ::_exit(77);
+    REQUIRE(bare_syscall(SYS_capset, header.data(), none.data()) == 0 && ::mlockall(MCL_FUTURE) == 0);
+    Program dsm{cluster, 0};
+    dsm.word(0) = 5;
+    REQUIRE(::write(::memfd_create("out", 0), dsm.map(), 9 << 20) == 9 << 20);
+  }};
+  if (program.wait() == 77) GTEST_SKIP() << "the limit on locked memory is lower than usual";
+  EXPECT_SUCCEEDS(program);
+  EXPECT_EQ(Program(cluster, 1).read(0), 5);
+}
+#endif
 
 }  // namespace
 }  // namespace fdsm::test

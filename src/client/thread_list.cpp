@@ -1,0 +1,105 @@
+#include "client/thread_list.h"
+
+#include <dirent.h>
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cstdio>
+#include <string_view>
+
+#include "system/fd.h"
+
+namespace fdsm {
+namespace {
+
+/// Zero if the text does not start with one.
+template <class Number>
+Number number_in(std::string_view text, int base) {
+  Number number = 0;
+  std::from_chars(text.begin(), text.end(), number, base);
+  return number;
+}
+
+/// A file of one thread, or of the caller for the name zero. Empty if it cannot be read.
+class ThreadFile {
+ public:
+  // NOLINTNEXTLINE(*-member-init): filled next.
+  ThreadFile(int name, const char* file) {
+    std::ignore = name == 0 ? std::snprintf(room_.data(), room_.size(), "/proc/thread-self/%s", file)
+                            : std::snprintf(room_.data(), room_.size(), "/proc/self/task/%d/%s", name, file);
+    const Fd opened{::open(room_.data(), O_RDONLY | O_CLOEXEC)};
+    length_ =
+        static_cast<std::size_t>(std::max<ssize_t>(::read(opened.get(), room_.data(), room_.size()), 0));
+  }
+
+  [[nodiscard]] std::string_view text() const { return {room_.data(), length_}; }
+
+  /// The rest of the line.
+  [[nodiscard]] std::string_view after(std::string_view label) const {
+    const std::size_t place = text().find(label);
+    const std::string_view rest = place == std::string_view::npos ? "" : text().substr(place + label.size());
+    return rest.substr(0, rest.find('\n'));
+  }
+
+ private:
+  std::array<char, 16384> room_;  // A user's groups come before the fields that matter.
+  std::size_t length_ = 0;
+};
+
+// One id for each namespace, from that of /proc inwards.
+constexpr std::string_view ids_label = "\nNSpid:\t";
+
+int id_of(int name) {
+  const ThreadFile status{name, "status"};
+  const std::string_view ids = status.after(ids_label);
+  return number_in<int>(ids.substr(ids.rfind('\t') + 1), 10);
+}
+
+}  // namespace
+
+bool for_each_other_thread(const std::function<void(ListedThread)>& visit) {
+  const bool outer = ThreadFile{0, "status"}.after(ids_label).find('\t') != std::string_view::npos;
+  const Fd folder{::open("/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  const int self = ::gettid();
+  bool saw_self = false;
+  alignas(dirent64) std::array<char, 4096> entries{};
+  for (ssize_t length = 0; (length = ::getdents64(folder.get(), entries.data(), entries.size())) > 0;) {
+    for (ssize_t at = 0; at < length;) {
+      const auto& entry = *reinterpret_cast<const dirent64*>(entries.data() + at);
+      at += entry.d_reclen;
+      const int name = number_in<int>(static_cast<const char*>(entry.d_name), 10);
+      const int id = outer && name != 0 ? id_of(name) : name;
+      saw_self = saw_self || id == self;
+      if (id != 0 && id != self) visit({id, name});
+    }
+  }
+  return saw_self;
+}
+
+std::optional<ThreadStatus> status_of(ListedThread thread) {
+  const ThreadFile status{thread.name, "status"};
+  const std::string_view state = status.after("\nState:\t");
+  // The kernel's workers for io_uring block every signal.
+  if (state.empty() || state.starts_with('Z') || status.text().starts_with("Name:\tiou-"))
+    return std::nullopt;
+  return ThreadStatus{.asleep = state.starts_with('S'),
+                      .blocked = number_in<std::uint64_t>(status.after("\nSigBlk:\t"), 16),
+                      .pending = number_in<std::uint64_t>(status.after("\nSigPnd:\t"), 16)};
+}
+
+std::optional<FutexWait> futex_wait_of(ListedThread thread) {
+  // The call's number, and then its arguments.
+  const ThreadFile call{thread.name, "syscall"};
+  if (number_in<long>(call.text(), 10) != SYS_futex) return std::nullopt;
+  constexpr std::string_view gap = " 0x";
+  const std::string_view arguments = call.after(gap);
+  const auto operation = number_in<unsigned>(arguments.substr(arguments.find(gap) + gap.size()), 16);
+  const auto command = static_cast<int>(operation) & FUTEX_CMD_MASK;
+  if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET) return std::nullopt;
+  return FutexWait{number_in<std::uintptr_t>(arguments, 16), (operation & FUTEX_PRIVATE_FLAG) != 0};
+}
+
+}  // namespace fdsm

@@ -1,0 +1,35 @@
+// The process's threads, as /proc shows them. Nothing here allocates or takes a lock of libc.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+namespace fdsm {
+
+struct ListedThread {
+  int id = 0;    ///< For system calls.
+  int name = 0;  ///< In /proc, which may belong to an outer PID namespace.
+};
+
+/// All but the caller. False if they cannot be listed. `visit` must be small enough not to allocate.
+bool for_each_other_thread(const std::function<void(ListedThread)>& visit);
+
+struct ThreadStatus {
+  bool asleep = false;  ///< So that a signal would wake it.
+  std::uint64_t blocked = 0;
+  std::uint64_t pending = 0;
+};
+
+/// Nothing for a thread that has exited, or that runs no code of the program.
+[[nodiscard]] std::optional<ThreadStatus> status_of(ListedThread thread);
+
+struct FutexWait {
+  std::uintptr_t address = 0;
+  bool is_private = false;
+};
+
+/// Nothing unless the thread sleeps in the kernel's futex wait.
+[[nodiscard]] std::optional<FutexWait> futex_wait_of(ListedThread thread);
+
+}  // namespace fdsm
