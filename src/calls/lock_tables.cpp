@@ -20,29 +20,34 @@ struct Entry {
   std::uint64_t ticket;
 };
 static_assert(sizeof(Entry) == 24 && std::endian::native == std::endian::little);
-/// Further locks that share the page take the entry of a dead holder, or wait for one to be freed.
+/// Further ones go in the version's receipts, which a lock page has no other use for.
 constexpr std::size_t entries_per_page = page_size / sizeof(Entry);
 constexpr std::size_t deaths_offset = entries_per_page * sizeof(Entry);
 
 }  // namespace
 
-SharedBytes LockTables::encode(const Table& table) {
-  if (table.holders.empty() && table.deaths == Deaths{}) return nullptr;
-  INVARIANT(table.holders.size() <= entries_per_page, "a lock table outgrew its page");
+Body LockTables::encode(const Table& table) {
+  if (table.holders.empty() && table.deaths == Deaths{}) return {};
   auto bytes = std::make_shared<PageBytes>();
   static_assert(deaths_offset + sizeof table.deaths == page_size);
   std::memcpy(bytes->data() + deaths_offset, &table.deaths, sizeof table.deaths);
-  std::byte* at = bytes->data();
+  Body body{bytes};
+  std::size_t offset = 0;
   for (const auto& [id, holder] : table.holders) {
+    if (offset == deaths_offset) {
+      body.receipts.push_back({holder.peer, holder.ticket, {id, holder.after_death ? 1U : 0U}});
+      continue;
+    }
     const Entry entry{
         id, raw(holder.peer.node), 1, holder.after_death, raw(holder.peer.incarnation), holder.ticket};
-    std::memcpy(at, &entry, sizeof entry);
-    at += sizeof entry;
+    std::memcpy(bytes->data() + offset, &entry, sizeof entry);
+    offset += sizeof entry;
   }
-  return bytes;
+  return body;
 }
 
-void LockTables::decode(const SharedBytes& bytes, Table& table) {
+void LockTables::decode(const Body& body, Table& table) {
+  const SharedBytes& bytes = body.bytes;
   if (bytes) std::memcpy(&table.deaths, bytes->data() + deaths_offset, sizeof table.deaths);
   for (std::size_t index = 0; bytes && index < entries_per_page; ++index) {
     Entry entry{};
@@ -50,6 +55,10 @@ void LockTables::decode(const SharedBytes& bytes, Table& table) {
     if (entry.used == 0) break;
     table.holders[entry.id] = {
         {NodeId{entry.node}, Incarnation{entry.incarnation}}, entry.ticket, entry.after_death != 0};
+  }
+  for (const auto& [peer, ticket, words] : body.receipts) {
+    INVARIANT(words.size() == 2, "a lock page has a receipt that is no holder");
+    table.holders[static_cast<std::uint32_t>(words[0])] = {peer, ticket, words[1] != 0};
   }
 }
 
@@ -130,15 +139,13 @@ Duration LockTables::grace(const Tenancy& tenancy, const Holder& holder) const {
   return longest;
 }
 
-// Nobody may ever ask for a dead holder's lock again, as with those of a run that is over.
-bool LockTables::find_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const {
-  if (table.holders.size() < entries_per_page) return true;
+// Nobody may ever ask for a launcher's dead lock again, and no restore frees it. A program's must stay,
+// because its next holder is to be told.
+void LockTables::make_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const {
+  if (space == LockSpace::program || table.holders.size() < entries_per_page) return;
   const auto dead = std::ranges::find_if(
       table.holders, [&](const auto& entry) { return is_dead(table, shard, tenancy, entry.second); });
-  if (dead == table.holders.end()) return false;
-  if (space == LockSpace::program) table.deaths.add(dead->first);
-  table.holders.erase(dead);
-  return true;
+  if (dead != table.holders.end()) table.holders.erase(dead);
 }
 
 void LockTables::announce(const Table& table, LockName name, const std::vector<Waiter>& line) {
@@ -158,7 +165,8 @@ void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& ten
     const auto holder = table.holders.find(name.id);
     const bool known = holder != table.holders.end();
     const bool dead = known ? is_dead(table, shard, tenancy, holder->second) : table.deaths.may_have(name.id);
-    if (!line.empty() && (known ? dead : find_room(table, shard, tenancy, name.space))) {
+    if (!line.empty() && (dead || !known)) {
+      if (!known) make_room(table, shard, tenancy, name.space);
       if (dead) ++context_.counters.locks_broken;
       tell_holder(table, name, table.holders[name.id] = {line.front().peer, line.front().ticket, dead, true});
       announce(table, name, line);
@@ -181,8 +189,8 @@ void LockTables::step(PageId page, Table& table) {
     if (version->serial != 0) {
       table.busy = true;
       return saver_.load(page, *version, [this, page, &table](const Body& body) {
-        decode(body.bytes, table);
-        table.saved_empty = !encode(table);
+        decode(body, table);
+        table.saved_empty = !encode(table).bytes;
         table.busy = false;
         ready_.insert(page);
       });
@@ -220,11 +228,11 @@ void LockTables::set_unsaved(PageId page, Table& table, bool unsaved) {
 void LockTables::save(PageId page, Table& table) {
   table.busy = true;
   table.version = saver_.next_version(page, table.version);
-  const SharedBytes bytes = encode(table);
-  table.saved_empty = !bytes;
+  Body body = encode(table);
+  table.saved_empty = !body.bytes;
   set_unsaved(page, table, false);
   context_.expect_input(saver_.usual_wait());
-  saver_.save(page, table.version, 0, {bytes, {}}, [this, page, &table] {
+  saver_.save(page, table.version, 0, std::move(body), [this, page, &table] {
     answer(table);
     table.busy = false;
     if (!table.inbox.empty()) ready_.insert(page);

@@ -39,12 +39,11 @@ class LockTables final : public Occupant {
     std::uint64_t ticket = 0;
     Time since{};
   };
-  /// The locks whose holders died and whose entries had to make room. It may name other locks too, since a
-  /// needless repair is harmless and a missed one is not.
+  /// Locks whose holders died, and whose entries an earlier fdsm gave up to make room. It may name others
+  /// too.
   struct Deaths {
     std::array<std::uint64_t, 2> bits{};
 
-    void add(std::uint32_t id) { bits[id / 64 % 2] |= std::uint64_t{1} << id % 64; }
     [[nodiscard]] bool may_have(std::uint32_t id) const { return (bits[id / 64 % 2] >> id % 64 & 1) != 0; }
     bool operator==(const Deaths&) const = default;
   };
@@ -77,10 +76,10 @@ class LockTables final : public Occupant {
                              const Holder& holder) const;
   /// How much longer than a lease that holder has to reclaim, because nodes are overloaded.
   [[nodiscard]] Duration grace(const Tenancy& tenancy, const Holder& holder) const;
-  [[nodiscard]] bool find_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const;
+  void make_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const;
   static void tell_holder(Table& table, LockName name, const Holder& holder);
-  [[nodiscard]] static SharedBytes encode(const Table& table);
-  static void decode(const SharedBytes& bytes, Table& table);
+  [[nodiscard]] static Body encode(const Table& table);
+  static void decode(const Body& body, Table& table);
 
   Context& context_;
   Links& links_;
