@@ -307,6 +307,23 @@ void Keeper::on(Peer from, const msg::Unsettled& unsettled) {
   });
 }
 
+void Keeper::on(Peer /*from*/, const msg::SavedElsewhere& saved) {
+  for (const VersionRun& run : saved.versions) {
+    run.for_each([&](PageId page) {
+      const ShardId id = context_.layout.shard_of(page);
+      if (!counts(id)) return;
+      KeptShard& kept = shard(id);
+      const Generation generation = run.version.generation;
+      if (generation < kept.sealed || generation != kept.served.generation ||
+          !kept.shelf.holds_older(page, run.version))
+        return;
+      store_era(id, kept);
+      kept.shelf.list(page, run.version);
+      confirm({0, page, run.version});
+    });
+  }
+}
+
 void Keeper::confirm(const Unconfirmed& save) {
   KeptShard& kept = shard(context_.layout.shard_of(save.page));
   // Saves of a replaced generation count as settled without having succeeded.

@@ -70,6 +70,7 @@ class Keeper {
   /// True if it was stored.
   bool on(Peer from, const msg::Save& save);
   void on(Peer from, const msg::Unsettled& unsettled);
+  void on(Peer from, const msg::SavedElsewhere& saved);
   void on(Peer from, const msg::Fetch& fetch);
   void on(Peer from, const msg::Recall& recall);
   void on(Peer from, const msg::Released& released);

@@ -32,6 +32,11 @@ Version Shelf::newest(PageId page) const {
   return {};
 }
 
+bool Shelf::holds_older(PageId page, Version version) const {
+  return std::ranges::any_of(
+      pages_.of(page), [&](const Kept& kept) { return kept.handle != Handle{} && kept.version() < version; });
+}
+
 Shelf::Kept& Shelf::entry(PageId page, Version version) {
   const auto versions = pages_.of(page);
   const auto at = place_of(versions, version);

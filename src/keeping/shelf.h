@@ -30,6 +30,7 @@ class Shelf {
   [[nodiscard]] const View& recorded() const { return recorded_; }
   [[nodiscard]] const Kept* find(PageId page, Version version) const;
   [[nodiscard]] Version newest(PageId page) const;
+  [[nodiscard]] bool holds_older(PageId page, Version version) const;
   [[nodiscard]] bool empty() const { return pages_.empty(); }
   [[nodiscard]] std::size_t size() const { return pages_.size(); }
 
@@ -39,6 +40,8 @@ class Shelf {
 
   /// False if it knew of that version already.
   bool store(PageId page, Version version, const PackedBody& body);
+  /// Notes a version whose bytes are elsewhere.
+  void list(PageId page, Version version) { entry(page, version); }
   /// The version is on three keepers, so those that it makes needless can go.
   void confirm(PageId page, Version version, const Era& era);
   /// The version stays listed, and can be stored again.

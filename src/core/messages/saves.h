@@ -4,6 +4,7 @@
 #include <boost/mp11/list.hpp>
 
 #include "core/packed.h"
+#include "core/version_runs.h"
 
 namespace fdsm::msg {
 
@@ -33,6 +34,11 @@ struct Unsettled {
   std::vector<std::uint64_t> numbers;  ///< but for these, which are in order.
 };
 
+/// Versions that are on three other keepers, so that the receiver can drop those which they replace.
+struct SavedElsewhere {
+  std::vector<VersionRun> versions;
+};
+
 struct Fetch {
   PageId page{};
   Version version;
@@ -48,6 +54,6 @@ struct Fetched {
   Body body;
 };
 
-using Saves = boost::mp11::mp_list<Save, Saved, Unsettled, Fetch, Fetched>;
+using Saves = boost::mp11::mp_list<Save, Saved, Unsettled, SavedElsewhere, Fetch, Fetched>;
 
 }  // namespace fdsm::msg
