@@ -14,6 +14,7 @@ void Processes::reach_barrier(CallId id, const Process& process, call::Barrier b
   if (!ours) return;
   in_checkpoint_ = ours->agreed() && Checkpoints::concerns(ours->first.purpose);
   if (in_checkpoint_) return checkpoints_.start(std::move(*ours));
+  meetings_.greet_if_first();
   meetings_.meet(std::move(*ours));
   exchange_.reach_barrier(meetings_.reached(), false);
 }

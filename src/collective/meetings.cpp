@@ -14,6 +14,16 @@ void Meetings::begin(const Membership& membership) {
   place_ = tree_place(context_.self.node, membership.nodes, [&](NodeId node) {
     return raw(node) < context_.settings.founders ? context_.host(node).machine : ~std::uint32_t{raw(node)};
   });
+  wary_ = false;
+}
+
+void Meetings::greet_if_first() {
+  if (reached() != 0) return;
+  wary_ = true;
+  series(Lane::calls).reported_at = context_.now;
+  for (const auto* nodes : {&place_.children, &place_.equals}) {
+    for (const NodeId node : *nodes) links_.post(node, msg::Depart{attempt_, Lane::calls, 0, {}});
+  }
 }
 
 void Meetings::meet(Tally ours, Lane lane) {
@@ -32,7 +42,8 @@ const Tally* Meetings::passed(Lane lane) const {
 void Meetings::advance(Series& series) {
   if (series.passed == series.reached) return;
   if (series.reported < series.reached) {
-    if (!collect(series, place_.children, series.ours)) return;
+    if ((series.reported == 0 && !strangers().empty()) || !collect(series, place_.children, series.ours))
+      return;
     series.reported = series.reached;
     report(series);
   }
@@ -59,6 +70,33 @@ bool Meetings::has_forgotten(NodeId node) const {
          links_.superseded(partner->second.second);
 }
 
+// A partner could pass the first meeting, lose its only word to us and restart, and we would never know that
+// it had been there. So it learns of our arrival only once we know which start of it takes part.
+std::vector<NodeId> Meetings::strangers() const {
+  if (!wary_) return {};
+  std::vector<NodeId> nodes = place_.equals;
+  if (place_.parent) nodes.push_back(*place_.parent);
+  std::erase_if(nodes, [&](NodeId node) {
+    const auto partner = partners_.find(node);
+    return partner != partners_.end() && partner->second.first >= attempt_;
+  });
+  return nodes;
+}
+
+bool Meetings::hear_from(Peer from, std::uint32_t attempt) {
+  auto& partner = partners_[from.node];
+  // A node that has restarted counts its meetings from one again, and would be given an earlier one's result.
+  if (attempt == partner.first && from != partner.second) {
+    context_.learn({.ended = attempt});
+    return false;
+  }
+  if (attempt > partner.first) {
+    partner = {attempt, from};
+    for (Series& series : series_) advance(series);
+  }
+  return true;
+}
+
 void Meetings::report(Series& series) {
   series.reported_at = context_.now;
   const auto tell = [&](NodeId node) {
@@ -79,7 +117,7 @@ void Meetings::pass(Series& series, Tally whole) {
 }
 
 void Meetings::on(Peer from, msg::Arrive arrive) {
-  partners_[from.node] = {arrive.attempt, from};
+  if (!hear_from(from, arrive.attempt)) return;
   Series& series = this->series(arrive.lane);
   if (arrive.attempt == attempt_ && arrive.number <= series.passed) {
     // No meeting passes without its sender, so an older arrival is only a late copy.
@@ -94,15 +132,25 @@ void Meetings::on(Peer from, msg::Arrive arrive) {
 }
 
 void Meetings::on(Peer from, msg::Depart depart) {
-  partners_[from.node] = {depart.attempt, from};
+  if (!hear_from(from, depart.attempt)) return;
   Series& series = this->series(depart.lane);
   if (depart.attempt == attempt_ && depart.number == series.reported && series.passed < series.reported)
     pass(series, std::move(depart.whole));
 }
 
+void Meetings::ask_strangers(Series& series) {
+  const bool due = context_.now - series.reported_at >= context_.lease_over(6);
+  for (const NodeId node : strangers()) {
+    if (due) series.reported_at = context_.now;
+    links_.keep_in_touch(node);
+    if (due) links_.post(node, msg::Arrive{attempt_, series.lane, 0, {}});
+  }
+}
+
 void Meetings::tick() {
   if (attempt_ <= context_.era.ended) return;
   for (Series& series : series_) {
+    if (series.reported == 0 && series.reached != 0) ask_strangers(series);
     if (series.passed == series.reported) continue;
     // Its ranks may have finished, so that nothing else ends the attempt, while its last word was lost.
     const auto in_vain = [&](NodeId node) { return !has_arrived(series, node) && has_forgotten(node); };

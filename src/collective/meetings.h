@@ -17,6 +17,8 @@ class Meetings {
   /// For an attempt that is new to this node. Meetings of the one before are forgotten.
   void begin(const Membership& membership);
 
+  /// Before a meeting that may be the attempt's only one. A checkpoint or restore has several.
+  void greet_if_first();
   /// Goes to the lane's next meeting, on behalf of all this node's ranks. The last one must have passed.
   void meet(Tally ours, Lane lane = Lane::calls);
   /// How many meetings it has gone to in this attempt.
@@ -55,6 +57,11 @@ class Meetings {
   [[nodiscard]] bool has_arrived(const Series& series, NodeId node) const;
   /// Whether it has restarted since it took part in this attempt.
   [[nodiscard]] bool has_forgotten(NodeId node) const;
+  /// The parent or equals that have not been heard from in this attempt. Meeting zero serves as a greeting.
+  [[nodiscard]] std::vector<NodeId> strangers() const;
+  void ask_strangers(Series& series);
+  /// False if the sender has restarted during that attempt, which ends it.
+  [[nodiscard]] bool hear_from(Peer from, std::uint32_t attempt);
   void report(Series& series);
   void pass(Series& series, Tally whole);
 
@@ -63,7 +70,8 @@ class Meetings {
   std::uint32_t attempt_ = 0;
   std::uint32_t ranks_ = 1;
   TreePlace place_;
-  /// The start of each node that was last heard from, and in which attempt.
+  bool wary_ = false;  ///< It has greeted its partners, and waits to be greeted.
+  /// The latest attempt in which each node was heard from, and the start of it that spoke first in that.
   boost::container::flat_map<NodeId, std::pair<std::uint32_t, Peer>> partners_;
   std::array<Series, 2> series_{Series{Lane::calls}, Series{Lane::background}};
 };

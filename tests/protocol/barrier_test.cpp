@@ -84,15 +84,23 @@ TEST(Barrier, WaitsForALateRankAndOutlastsLostMessages) {
   }
 }
 
-TEST(Barrier, PartnerThatFinishesAndRestartsWithItsLastWordLostEndsTheAttempt) {
+void lose_words_of(Story& story, NodeId node) {
+  story.lose([node](NodeId from, NodeId /*to*/, const Batch& batch) {
+    return from == node && (carries<msg::Arrive>(batch) || carries<msg::Depart>(batch));
+  });
+}
+
+void restart_partner_whose_last_word_is_lost(bool after_a_meeting) {
   Story story{7};
   const std::vector<NodeId> nodes = story.bystanders();
   const std::vector<Process*> ranks = story.start_job(nodes);
-  ASSERT_TRUE(story.all_call(ranks, call::Barrier{}));
-  story.lose([&](NodeId from, NodeId /*to*/, const Batch& batch) {
-    return from == nodes[0] && (carries<msg::Arrive>(batch) || carries<msg::Depart>(batch));
-  });
+  if (after_a_meeting) {
+    ASSERT_TRUE(story.all_call(ranks, call::Barrier{}));
+  }
+  // It waits long enough to have asked after its partner.
   story.begin(ranks[1]->call(call::Barrier{}));
+  story.wait(Story::lease);
+  lose_words_of(story, nodes[0]);
   ASSERT_EQ(story.outcome(ranks[0]->call(call::Barrier{})), Outcome::ok);
   ranks[0]->kill();
   story.wait(Story::lease);
@@ -102,6 +110,41 @@ TEST(Barrier, PartnerThatFinishesAndRestartsWithItsLastWordLostEndsTheAttempt) {
   story.host(nodes[0]).start();
   story.lose_nothing();
   EXPECT_TRUE(story.wait_until([&] { return ranks[1]->fenced(); }, Story::bound));
+}
+
+TEST(Barrier, PartnerThatFinishesAndRestartsWithItsLastWordLostEndsTheAttempt) {
+  restart_partner_whose_last_word_is_lost(true);
+}
+
+TEST(Barrier, PartnerThatFinishesAndRestartsWithItsOnlyWordLostEndsTheAttempt) {
+  restart_partner_whose_last_word_is_lost(false);
+}
+
+TEST(Barrier, RankThatComesBackOnARestartedNodeIsNotGivenAnEarlierMeeting) {
+  Story story{7};
+  const std::vector<NodeId> nodes = story.bystanders();
+  const std::vector<Process*> ranks = story.start_job(nodes);
+  ASSERT_TRUE(story.all_call(ranks, call::Barrier{}));
+  ranks[1]->kill();
+  story.host(nodes[1]).crash();
+  story.host(nodes[1]).start();
+  Process& again = story.attach(nodes[1]);
+  again.join({1, 1, nodes});
+  EXPECT_NE(story.outcome(again.call(call::Barrier{})), Outcome::ok);
+  EXPECT_TRUE(ranks[0]->fenced());
+}
+
+TEST(Barrier, NodeThatWasNeverHeardFromDoesNotPassTheFirstMeetingAlone) {
+  Story story{7};
+  const std::vector<NodeId> nodes = story.bystanders();
+  lose_words_of(story, nodes[0]);
+  const std::vector<Process*> ranks = story.start_job(nodes);
+  const auto unheard = story.begin(ranks[0]->call(call::Barrier{}));
+  const auto other = story.begin(ranks[1]->call(call::Barrier{}));
+  EXPECT_FALSE(story.outcome(unheard, Story::lease));
+  story.lose_nothing();
+  EXPECT_EQ(story.outcome(unheard), Outcome::ok);
+  EXPECT_EQ(story.outcome(other), Outcome::ok);
 }
 
 }  // namespace
