@@ -9,6 +9,10 @@ Result<> check_change(const ClusterConfig& running, const ClusterConfig& wanted)
     return fail("hosts were removed; set retired = true instead");
   ClusterConfig others = wanted;
   others.hosts = running.hosts;
+  // Another host that shares the folder may have set these for its own nodes. Ours take them up at their next
+  // start.
+  others.memory_limit = running.memory_limit;
+  others.tuning = running.tuning;
   if (to_toml(others) != to_toml(running)) return fail("only the host list can change while nodes run");
   if (wanted.founders_grouping() != running.founders_grouping()) {
     return fail("which founders share a domain or an address is fixed at formatting");

@@ -117,6 +117,9 @@ TEST_F(Config, OnlyTheHostListChangesWhileNodesRun) {
   grown.hosts.push_back({.address = "n6", .port = 7400});
   EXPECT_TRUE(check_change(config, grown));
   EXPECT_THAT(cause_of(check_change(grown, config)), HasSubstr("hosts were removed"));
+  grown.memory_limit = 1 << 30;
+  grown.tuning.ship_operations = false;
+  EXPECT_TRUE(check_change(config, grown)) << "one host's options must not freeze the others' lists";
   grown.lease *= 2;
   EXPECT_THAT(cause_of(check_change(config, grown)), HasSubstr("only the host list"));
 }
