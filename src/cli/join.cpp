@@ -12,7 +12,9 @@ void add_join(CLI::App& app) {
   command.add_option("--host", options->site.host, "Which of the cluster's hosts this is [found by name]")
       ->type_name("NAME");
   add_duration(command, "--give-up-after", options->site.patience,
-               "The longest wait for other ranks, or a cluster that does not serve");
+               "The longest wait for other ranks, or a cluster that does not serve; if given, also while all "
+               "ranks wait")
+      ->each([options](const std::string&) { options->give_up_on_ranks = true; });
   add_job(command, options->order, [options] { return launch::join_job(*options); });
   command.footer("Example: mpirun -n 16 fdsm join --dir c -- ./model");
 }

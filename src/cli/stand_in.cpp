@@ -9,7 +9,7 @@ namespace {
 
 Result<int> stand_in() {
   const auto ticket = job::Ticket::from_environment();
-  if (!ticket) return fail("this command is only for `fdsm run` to start");
+  if (!ticket) return fail("this command is only for `fdsm run` and `fdsm join` to start");
   const auto connection = Connection::attach(nullptr, nullptr, Timeout{});
   if (!connection || !job::Participant{*connection}.enter(ticket)) return fail(last_error());
   const call::Barrier exited{.purpose = {.kind = Purpose::Kind::exit}};

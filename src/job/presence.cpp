@@ -15,32 +15,15 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t word_size = sizeof(std::uint64_t);
 constexpr std::size_t pages_per_roll = most_nodes * word_size / page_size;
-static_assert(first_roll_page + 3 * pages_per_roll <= 64);
+static_assert(first_roll_page + 3 * pages_per_roll + pages_per_roll / 2 <= 64);
+
+std::size_t word_size_of(Roll roll) { return roll == Roll::pulse ? word_size / 2 : word_size; }
 
 call::Wait word_of(const Connection& connection, Roll roll, NodeId host) {
-  const std::size_t byte = raw(host) * word_size;
+  const std::size_t byte = raw(host) * word_size_of(roll);
   return {.page = connection.layout().control_page(first_roll_page + raw(roll) * pages_per_roll +
                                                    byte / page_size),
           .offset = static_cast<std::uint16_t>(byte % page_size)};
-}
-
-Tried<> read_roll(Connection& connection, Roll roll, const NodeSet& hosts, Timeout timeout,
-                  const std::function<void(NodeId, std::uint64_t)>& take) {
-  std::optional<PageId> loaded;
-  SharedBytes bytes;
-  for (const NodeId host : members(hosts)) {
-    const call::Wait word = word_of(connection, roll, host);
-    if (loaded != word.page) {
-      const auto page = ask(connection, call::Read{word.page}, timeout);
-      JOB_TRY(page);
-      loaded = word.page;
-      bytes = page->bytes;
-    }
-    std::uint64_t answer = 0;
-    if (bytes) std::memcpy(&answer, bytes->data() + word.offset, sizeof answer);
-    take(host, answer);
-  }
-  return {};
 }
 
 // A byte of the folder for each run. No file system shares a folder's locks between machines, so a host that
@@ -120,8 +103,10 @@ Tried<JobRecord> current_job(Connection& connection, Timeout timeout) {
 
 Tried<> answer_roll(Connection& connection, Roll roll, NodeId host, std::uint64_t value, Timeout timeout) {
   const call::Wait word = word_of(connection, roll, host);
+  std::vector<std::byte> bytes = bytes_of(value);
+  bytes.resize(word_size_of(roll));
   JOB_TRY(
-      ask(connection, call::Modify{word.page, {.offset = word.offset, .data = bytes_of(value)}}, timeout));
+      ask(connection, call::Modify{word.page, {.offset = word.offset, .data = std::move(bytes)}}, timeout));
   return {};
 }
 
@@ -130,6 +115,25 @@ Tried<std::uint64_t> await_answer(Connection& connection, Roll roll, NodeId host
   call::Wait word = word_of(connection, roll, host);
   word.value = value;
   return ask(connection, word, timeout).map([](const Answer& answer) { return answer.value; });
+}
+
+Tried<> read_roll(Connection& connection, Roll roll, const NodeSet& hosts, Timeout timeout,
+                  const std::function<void(NodeId, std::uint64_t)>& take) {
+  std::optional<PageId> loaded;
+  SharedBytes bytes;
+  for (const NodeId host : members(hosts)) {
+    const call::Wait word = word_of(connection, roll, host);
+    if (loaded != word.page) {
+      const auto page = ask(connection, call::Read{word.page}, timeout);
+      JOB_TRY(page);
+      loaded = word.page;
+      bytes = page->bytes;
+    }
+    std::uint64_t answer = 0;
+    if (bytes) std::memcpy(&answer, bytes->data() + word.offset, word_size_of(roll));
+    take(host, answer);
+  }
+  return {};
 }
 
 Tried<NodeSet> yet_to_answer(Connection& connection, Roll roll, const NodeSet& hosts, std::uint64_t value,

@@ -35,6 +35,7 @@ enum class Roll : std::uint8_t {
   arrived,  ///< See arrival().
   done,     ///< The last attempt in which all of the host's ranks exited with zero.
   leaving,  ///< How far the host is in leaving which run.
+  pulse,    ///< Unlike the others: 32 bits that merely change, and cannot be awaited.
 };
 
 /// A host's first answer in a run. It adds one each time that it has to take its lock again.
@@ -45,6 +46,8 @@ enum class Roll : std::uint8_t {
 /// Returns the host's answer once it is at least `value`.
 [[nodiscard]] Tried<std::uint64_t> await_answer(Connection& connection, Roll roll, NodeId host,
                                                 std::uint64_t value, Timeout timeout = {});
+[[nodiscard]] Tried<> read_roll(Connection& connection, Roll roll, const NodeSet& hosts, Timeout timeout,
+                                const std::function<void(NodeId, std::uint64_t)>& take);
 /// Those of `hosts` whose answer is below `value`. Of hosts that each answer and then look, the last finds
 /// none.
 [[nodiscard]] Tried<NodeSet> yet_to_answer(Connection& connection, Roll roll, const NodeSet& hosts,

@@ -8,8 +8,6 @@ namespace {
 
 // For ranks that are about to report the same error.
 constexpr Duration time_to_explain = std::chrono::milliseconds{250};
-// For the other ranks of a job that is finishing as it should.
-constexpr Duration time_to_finish = std::chrono::milliseconds{300};
 
 /// The one that best explains the others.
 std::optional<Casualty> prime_casualty(const std::vector<Casualty>& all) {

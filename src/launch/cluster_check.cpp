@@ -30,8 +30,9 @@ ClusterCheck::ClusterCheck(const Site& site, std::uint32_t ranks, std::size_t po
 }
 
 Obstacle ClusterCheck::look(Connection& connection, bool leads) {
-  const bool busy = rose(connection, "pages_fetched", pages_fetched_);
-  if (rose(connection, "barriers", barriers_)) {
+  const bool busy = rose(connection, "demand_faults", faults_);
+  moves_ = rose(connection, "barriers", barriers_);
+  if (moves_) {
     deadlock_.reset();
     found_ = {};
   } else if (troubled_ || boot_time() - surveyed_at_ >= (busy ? pause_when_busy : pause_when_still)) {

@@ -13,6 +13,8 @@ class ClusterCheck {
   ClusterCheck(const Site& site, std::uint32_t ranks, std::size_t position, std::size_t askers,
                Timeout call_timeout);
 
+  /// Whether the ranks had passed a barrier at the last look.
+  [[nodiscard]] bool job_moves() const { return moves_; }
   /// Call it about once a second. It may take a few thirds of a lease. The one asker that `leads` also looks
   /// whether all ranks wait for each other.
   [[nodiscard]] Obstacle look(Connection& connection, bool leads);
@@ -26,9 +28,10 @@ class ClusterCheck {
   call::Survey share_;
   DeadlockCheck deadlock_;
   std::uint64_t barriers_ = 0;
-  std::uint64_t pages_fetched_ = 0;
+  std::uint64_t faults_ = 0;
   Time surveyed_at_{};
   bool troubled_ = false;
+  bool moves_ = false;
   Obstacle found_;
 };
 

@@ -1,33 +1,39 @@
-// How a host leaves a run. Its nodes keep other hosts' pages, so it stays while those may still have to save.
+// How a host, or a rank under `join`, leaves a run. It stays while others that are leaving still need it.
 #pragma once
 
-#include "launch/link.h"
+#include "job/record.h"
 
 namespace fdsm::launch {
 
+/// For ranks that were sent a signal.
+inline constexpr Duration time_to_stop = std::chrono::seconds{10};
+
 class Departure {
  public:
-  /// What a host has told the others. It only ever goes forward.
-  enum class Stage : std::uint8_t { staying, going, ready };
+  /// Tells the `others` that we are going. `connect` may give null.
+  Departure(std::function<Connection*()> connect, std::uint32_t run, NodeId self, const job::NodeSet& others,
+            Timeout call_timeout);
 
-  Departure(Supervisor& supervisor, Link& link, std::uint32_t run, Timeout call_timeout)
-      : supervisor_(supervisor), link_(link), run_(run), call_timeout_(call_timeout) {}
-
-  /// Gives this host's ranks `time_to_stop`, saves its nodes' stores, and returns when the other `hosts` have
-  /// done the same. Those that have not begun to are waited for during `time_to_begin`.
-  /// False if some never did.
-  bool leave(const job::NodeSet& hosts, Duration time_to_stop, Duration time_to_begin);
+  /// Our ranks have gone, and their stores are saved.
+  void report_ready() { announce(Stage::ready); }
+  /// Returns when the others that are going are ready too, or once `hurried`. Those that have not begun to
+  /// are waited for until `time_to_begin` after we did. True if all are known to be ready.
+  bool await_others(Duration time_to_begin, const std::function<bool()>& hurried);
 
  private:
+  enum class Stage : std::uint8_t { going, ready };
+
   void announce(Stage stage);
-  /// Whether some of them are going and not ready, or with `all` merely not ready.
-  [[nodiscard]] job::Tried<bool> must_wait(const job::NodeSet& hosts, bool all);
+  /// Whether some are going and not ready, or with `all` merely not ready.
+  [[nodiscard]] job::Tried<bool> must_wait(bool all);
   [[nodiscard]] std::uint64_t answer(Stage stage) const { return std::uint64_t{run_} << 32 | raw(stage); }
 
-  Supervisor& supervisor_;
-  Link& link_;
+  std::function<Connection*()> connect_;
   std::uint32_t run_;
+  NodeId self_;
+  job::NodeSet others_;
   Timeout call_timeout_;
+  Time began_;
 };
 
 }  // namespace fdsm::launch

@@ -98,7 +98,27 @@ Tried<> Enlistment::check_order() const {
   return allowed ? Tried<>{} : job::refuse(allowed.error().message);
 }
 
+Tried<bool> Enlistment::still_runs(Timeout patience) {
+  const auto runs = [&] { return record_.run == run_ && record_.active(); };
+  if (!runs()) return false;
+  if (patience != Timeout{}) (void)job::await_bell(connection_, rings_heard_, patience);
+  const auto rings = job::await_bell(connection_, UINT64_MAX, call_timeout_);  // At once.
+  JOB_TRY(rings);
+  // Whoever ends the job may die before it rings, but then the nodes know.
+  if (*rings == rings_heard_ && connection_.era().value_or(Era{}).ended < record_.attempt) return true;
+  const auto record = job::read_record(connection_, call_timeout_);
+  JOB_TRY(record);
+  record_ = *record;
+  rings_heard_ = *rings;
+  return runs();
+}
+
+int Enlistment::status() const {
+  return record_.run == run_ ? record_.status : record_.run == run_ + 1 ? record_.previous_status : 1;
+}
+
 Tried<> Enlistment::report_done() {
+  if (record_.run != run_) return {};
   JOB_TRY(job::answer_roll(connection_, Roll::done, self_, record_.attempt, call_timeout_));
   const auto busy = job::yet_to_answer(connection_, Roll::done, everyone(), record_.attempt, call_timeout_);
   JOB_TRY(busy);

@@ -23,8 +23,12 @@ class Enlistment {
   [[nodiscard]] job::Tried<std::string> advance();
   [[nodiscard]] const job::JobRecord& record() const { return record_; }
 
+  /// Reads the record again if the bell has rung, or does so within `patience`. True while our attempt runs.
+  [[nodiscard]] job::Tried<bool> still_runs(Timeout patience = {});
   /// This rank has exited with zero, and its stores are saved. The last to say so finishes the job.
   [[nodiscard]] job::Tried<> report_done();
+  /// Zero while the job runs.
+  [[nodiscard]] int status() const;
   /// Ends the job, unless it has ended already.
   [[nodiscard]] job::Tried<> close(job::State state, int status, const std::string& why);
 
@@ -46,6 +50,7 @@ class Enlistment {
   job::JobRecord record_;
   std::uint32_t run_ = 0;  ///< The one whose lock we hold.
   std::uint32_t enlisted_in_ = 0;
+  std::uint64_t rings_heard_ = 0;
 };
 
 }  // namespace fdsm::launch

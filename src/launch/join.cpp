@@ -6,10 +6,12 @@
 #include <csignal>
 
 #include "launch/address_space.h"
+#include "launch/departure.h"
 #include "launch/enlistment.h"
 #include "launch/lookout.h"
 #include "launch/mpi_place.h"
 #include "launch/narrator.h"
+#include "launch/neighbour_watch.h"
 #include "launch/program_digest.h"
 #include "launch/slurm.h"
 #include "launch/story.h"
@@ -39,34 +41,43 @@ Fd take_signals() {
   for (const int number : {SIGINT, SIGTERM, SIGQUIT, SIGHUP, SIGUSR1, SIGUSR2}) sigaddset(&taken, number);
   std::signal(SIGCHLD, SIG_DFL);
   ::pthread_sigmask(SIG_BLOCK, &taken, nullptr);
-  return Fd{::signalfd(-1, &taken, SFD_CLOEXEC)};
+  return Fd{::signalfd(-1, &taken, SFD_CLOEXEC | SFD_NONBLOCK)};
 }
 
 class Member {
  public:
-  Member(Connection& connection, const Site& site, const JoinOptions& options, std::uint32_t rank)
+  Member(Connection& connection, const Site& site, const JoinOptions& options, const MpiPlace& place)
       : connection_(connection),
         site_(site),
         order_(options.order),
-        rank_(rank),
-        patience_(options.site.patience) {}
+        rank_(place.rank),
+        under_mpi_(place.under_mpi),
+        patience_(options.site.patience),
+        gives_up_on_ranks_(options.give_up_on_ranks) {}
 
   Result<int> run(const std::string& path) {
     FDSM_TRY(keep_trying([&] { return enlistment_.advance(); }));
     const job::JobRecord& record = enlistment_.record();
     if (!record.active()) return record.status;
+    run_ = record.run;
+    environment_ = rank_environment({record.cluster, record.attempt, rank_}, order_.ranks,
+                                    site_.folder.socket(connection_.node()));
     narrator_.join(record);
     const Result<Exit> exit = attend(path);
     const Result<> done = exit.and_then([&](const Exit& how) {
-      return how.status() == 0 && stop_signal_ == 0 ? finish()
+      return how.status() == 0 && stop_signal_ == 0 ? finish().and_then([&] { return await_end(); })
                                                     : fail(fmt::format("rank {} {}", rank_, how.describe()));
     });
-    if (done) return 0;
+    if (done) return enlistment_.status();
+    // Closing the job would end the ranks that are still seeing to the same signal.
+    if (departure_) {
+      departure_->report_ready();
+      departure_->await_others(call_timeout_, [&] { return take_signal() != 0; });
+    }
 
     const int status = stop_signal_ != 0 ? 128 + stop_signal_ : std::max(exit.value_or(Exit{}).status(), 1);
     const std::string& why = done.error().message;
-    const std::uint32_t run = record.run;
-    const bool told = enlistment_.close(State::failed, status, why) && record.run == run;
+    const bool told = enlistment_.close(State::failed, status, why) && record.run == run_;
     // The first failure ends the other ranks, and is the one that counts.
     if (told && record.state == State::failed && record.reason.get() != why) return record.status;
     if (stop_signal_ == 0) say("the job has ended: {}", why);
@@ -75,31 +86,77 @@ class Member {
 
  private:
   Result<Exit> attend(const std::string& path) {
-    const job::JobRecord& record = enlistment_.record();
-    const Fd signals = take_signals();
-    const auto process =
-        Process::start({.program = path,
-                        .arguments = order_.command,
-                        .environment = rank_environment({record.cluster, record.attempt, rank_}, order_.ranks,
-                                                        site_.folder.socket(connection_.node())),
-                        .rank = true});
+    signals_ = take_signals();
+    auto spare_connection = Connection::attach(connection_.socket_path().c_str());
+    if (!spare_connection) return fail(last_error());
+    neighbours_.emplace(std::move(spare_connection), enlistment_.record(), rank_);
+    const auto process = Process::start(
+        {.program = path, .arguments = order_.command, .environment = environment_, .rank = true});
     FDSM_TRY(process);
-    std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals.get(), POLLIN}}};
+    std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals_.get(), POLLIN}}};
     Result<> patient;
     while (patient && events[0].revents == 0) {
       const int ready = ::poll(events.data(), events.size(), static_cast<int>(Lookout::interval / 1ms));
-      if (signalfd_siginfo info{}; events[1].revents != 0 && ::read(signals.get(), &info, sizeof info) > 0) {
-        const auto number = static_cast<int>(info.ssi_signo);
-        if (number != SIGUSR1 && number != SIGUSR2) stop_signal_ = number;
+      if (const int number = take_signal(); number != 0) {
         process->signal_group(number);
+        if (stop_signal_ != 0 && !departure_) {
+          departure_.emplace([&] { return &connection_; }, run_, static_cast<NodeId>(rank_),
+                             enlistment_.record().launchers, call_timeout_);
+        }
       }
       if (ready != 0) continue;
-      const std::string stopped = describe_stopped({{rank_, process->pid()}});
-      patient = note_wait(stopped.empty() ? cluster_.look(connection_, rank_ == 0) : Obstacle{stopped});
+      patient = enlistment_.still_runs() == false ? fail("its other ranks have ended it")
+                                                  : look_around(describe_stopped({{rank_, process->pid()}}));
     }
     process->signal_group(SIGKILL);
     const Exit exit = process->reap().value_or(Exit{.signal = SIGKILL});
     return patient.map([&] { return exit; });
+  }
+
+  /// The job's status is this rank's, so it stays for that if it may.
+  Result<> await_end() {
+    Result<Process> stand_in = fail("it is not due yet");
+    Result<> patient;
+    bool owes_look = false;
+    auto pause = std::chrono::ceil<Timeout>(time_to_finish);
+    while (patient && enlistment_.still_runs(pause) != false) {
+      if (under_mpi_) return start_stand_in(environment_, true).map([](const Process&) {});
+      if (!stand_in) stand_in = start_stand_in(environment_);
+      pause = std::chrono::ceil<Timeout>(Lookout::interval);
+      owes_look = owes_look || neighbours_->take_news();
+      if (owes_look) owes_look = !enlistment_.report_done();
+      while (take_signal() != 0) continue;
+      patient = stop_signal_ != 0 ? fail(fmt::format("rank {} was told to stop", rank_)) : look_around("");
+    }
+    if (stand_in) {
+      stand_in->signal(SIGKILL);
+      stand_in->reap();
+    }
+    return patient;
+  }
+
+  /// Zero if none has come.
+  int take_signal() {
+    signalfd_siginfo info{};
+    if (::read(signals_.get(), &info, sizeof info) <= 0) return 0;
+    const auto number = static_cast<int>(info.ssi_signo);
+    if (number != SIGUSR1 && number != SIGUSR2) stop_signal_ = number;
+    return number;
+  }
+
+  /// Fails if the job cannot go on. `stopped` describes our rank, if it is.
+  Result<> look_around(const std::string& stopped) {
+    const std::optional<std::uint32_t> lost = connection_.usable() ? neighbours_->lost() : rank_;
+    if (lost) return fail(fmt::format("rank {} was lost, or its node", *lost));
+    std::vector<std::string> still;
+    for (const NodeId rank : pulse_.beat(connection_, enlistment_.record()))
+      still.push_back(fmt::format("rank {}", raw(rank)));
+    Obstacle obstacle = stopped.empty() ? cluster_.look(connection_, rank_ == 0) : Obstacle{stopped};
+    if (obstacle.what.empty() && !still.empty() && !cluster_.job_moves())
+      obstacle.what = fmt::format("the `fdsm join` of {}, which is suspended", some_of(still));
+    if (obstacle.kind == Obstacle::Kind::perhaps_meant && gives_up_on_ranks_)
+      obstacle.kind = Obstacle::Kind::given_up_in_time;
+    return note_wait(obstacle);
   }
 
   // Through the connection that we have had all along, so a node that was started again cannot vouch for it.
@@ -133,12 +190,22 @@ class Member {
   const Site& site_;
   const Order& order_;
   const std::uint32_t rank_;
+  const bool under_mpi_;
   const Duration patience_;
+  const bool gives_up_on_ranks_;
   const Timeout call_timeout_ = call_timeout_for(site_.config);
   Enlistment enlistment_{connection_, site_, order_, rank_, call_timeout_, patience_};
   ClusterCheck cluster_{site_, order_.ranks, rank_, order_.ranks, call_timeout_};
   Narrator narrator_{site_.config, true};
+  Pulse pulse_{static_cast<NodeId>(rank_), call_timeout_};
+
+  // Once the attempt has begun.
+  std::uint32_t run_ = 0;
+  std::vector<std::string> environment_;
+  std::optional<NeighbourWatch> neighbours_;
+  Fd signals_;
   int stop_signal_ = 0;
+  std::optional<Departure> departure_;
 };
 
 }  // namespace
@@ -164,7 +231,7 @@ Result<int> join_job(JoinOptions options) {
   FDSM_TRY(node);
   const auto connection = Connection::attach(site->folder.socket(*node).c_str());
   if (!connection) return fail(last_error());
-  return Member{*connection, *site, options, place->rank}.run(*path);
+  return Member{*connection, *site, options, *place}.run(*path);
 }
 
 }  // namespace fdsm::launch

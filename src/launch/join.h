@@ -9,9 +9,10 @@ namespace fdsm::launch {
 struct JoinOptions {
   SiteOptions site;
   Order order;
+  bool give_up_on_ranks = false;  ///< As in Limits.
 };
 
-/// Runs the program as this process's rank, and returns its exit status. Call it before any thread is
+/// Runs the program as this process's rank, and returns the job's exit status. Call it before any thread is
 /// started.
 [[nodiscard]] Result<int> join_job(JoinOptions options);
 

@@ -15,15 +15,12 @@ namespace {
 
 using namespace std::chrono_literals;
 using job::JobRecord;
-using job::Roll;
 using job::State;
 using job::Tried;
 
 // In case a launcher dies between changing the record and ringing the bell.
 constexpr Duration idle_pause = 10s;
 constexpr Duration retry_pause = 20ms;
-// For ranks that were sent a signal.
-constexpr Duration time_to_stop = 10s;
 // For the last hosts to learn that everybody is leaving.
 constexpr Duration time_to_linger = 200ms;
 // For the writer of a short input to close it.
@@ -210,6 +207,7 @@ Tried<> Launcher::advance() {
     return {};
   }
   narrator_.follow(record_, leads(), attempt_.has_value());
+  lookout_.follow(record_);
   ring_->follow(record_, situation_);
   switch (record_.state) {
     case State::abandoned:
@@ -425,8 +423,22 @@ bool Launcher::leads() const {
 
 void Launcher::depart(Duration time_for_ranks, Duration time_for_hosts) {
   if (all_departed_) return;
-  all_departed_ = Departure{supervisor_, link_, run_, call_timeout_}.leave(record_.launchers, time_for_ranks,
-                                                                           time_for_hosts);
+  const job::NodeSet hosts = run_ != 0 ? record_.launchers : job::NodeSet{};
+  const Time ranks_due = boot_time() + time_for_ranks;
+  Departure departure{[this] { return link_.get(); }, run_, self_, hosts, call_timeout_};
+  supervisor_.await_no_ranks(ranks_due - boot_time());
+  supervisor_.kill_ranks();
+
+  // Nodes that stay go on saving by themselves, but their keepers on other hosts may not stay.
+  const Situation now = supervisor_.situation();
+  const bool stops_nodes = (now.up & ~now.adopted).any();
+  if ((stops_nodes || hosts.count() > 1) && !save_all_stores(site_.folder, job::members(now.up)))
+    say("some stores on this host could not be saved, because the cluster does not serve");
+  departure.report_ready();
+  // After a signal, our leaving the record would also end the other hosts' ranks.
+  const bool needed = stops_nodes || time_for_ranks != Duration{};
+  all_departed_ =
+      !needed || departure.await_others(time_for_hosts, [this] { return supervisor_.situation().hurried; });
 }
 
 void Launcher::take_leave() {

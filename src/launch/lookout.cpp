@@ -28,7 +28,8 @@ Lookout::Lookout(Supervisor& supervisor, Timeout call_timeout)
     : supervisor_(supervisor),
       next_look_(boot_time() + interval),
       link_(supervisor, Link::Through::first_node),
-      cluster_(check_for_host(supervisor.site(), supervisor.program().ranks, call_timeout)) {}
+      cluster_(check_for_host(supervisor.site(), supervisor.program().ranks, call_timeout)),
+      pulse_(supervisor.site().host(), call_timeout) {}
 
 Lookout::~Lookout() {
   while (looking_.valid() && looking_.wait_for(2ms) == std::future_status::timeout) link_.interrupt();
@@ -38,16 +39,25 @@ const Obstacle& Lookout::obstacle(bool leads) {
   if (looking_.valid() && looking_.wait_for(0s) == std::future_status::ready) obstacle_ = looking_.get();
   if (!looking_.valid() && boot_time() >= next_look_) {
     next_look_ = boot_time() + interval;
-    looking_ = std::async(std::launch::async, [this, leads] { return look(leads); });
+    looking_ =
+        std::async(std::launch::async, [this, leads, record = record_] { return look(leads, record); });
   }
   return obstacle_;
 }
 
-Obstacle Lookout::look(bool leads) {
+Obstacle Lookout::look(bool leads, const job::JobRecord& record) {
+  Connection* const connection = link_.get();
+  const std::vector<NodeId> still =
+      connection != nullptr ? pulse_.beat(*connection, record) : std::vector<NodeId>{};
   if (std::string stopped = describe_stopped(supervisor_.situation().rank_pids); !stopped.empty())
     return {std::move(stopped)};
-  Connection* const connection = link_.get();
-  return connection != nullptr ? cluster_.look(*connection, leads) : Obstacle{};
+  Obstacle found = connection != nullptr ? cluster_.look(*connection, leads) : Obstacle{};
+  if (!found.what.empty() || still.empty() || cluster_.job_moves()) return found;
+  const ClusterConfig& config = supervisor_.site().config;
+  std::vector<std::string> names;
+  for (const NodeId host : still)
+    names.push_back(raw(host) < config.hosts.size() ? config.hosts[raw(host)].address : config.name(host));
+  return {fmt::format("the launcher on {}, which is suspended or cannot write its output", some_of(names))};
 }
 
 }  // namespace fdsm::launch

@@ -3,6 +3,7 @@
 
 #include "launch/cluster_check.h"
 #include "launch/link.h"
+#include "launch/pulse.h"
 
 namespace fdsm::launch {
 
@@ -19,13 +20,15 @@ class Lookout {
   Lookout(const Lookout&) = delete;
   Lookout& operator=(const Lookout&) = delete;
 
+  void follow(const job::JobRecord& record) { record_ = record; }
   /// What the job was last seen to wait for. Call it at least once in each `interval`.
   [[nodiscard]] const Obstacle& obstacle(bool leads);
 
  private:
-  Obstacle look(bool leads);
+  Obstacle look(bool leads, const job::JobRecord& record);
 
   Supervisor& supervisor_;
+  job::JobRecord record_;
   Obstacle obstacle_;
   Time next_look_;
   std::future<Obstacle> looking_;
@@ -33,6 +36,7 @@ class Lookout {
   // For the thread that looks.
   Link link_;
   ClusterCheck cluster_;
+  Pulse pulse_;
 };
 
 }  // namespace fdsm::launch

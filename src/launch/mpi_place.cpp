@@ -35,6 +35,7 @@ Result<MpiPlace> mpi_place() {
       continue;
     if (!read(names.local_rank, place.local_rank)) place.local_rank = place.rank;
     if (const char* step = std::getenv(names.step)) place.step = step;
+    place.under_mpi = &names != &launchers.back() || std::getenv("PMIX_RANK") != nullptr;
     return place;
   }
   return fail("this process has no rank; start it with mpirun, mpiexec or srun, or use `fdsm run`");

@@ -11,7 +11,9 @@ struct MpiPlace {
   std::uint32_t rank = 0;
   std::uint32_t ranks = 0;
   std::uint32_t local_rank = 0;  ///< Among those on this host.
-  std::string step;              ///< The same for all ranks that were started together. Empty if unknown.
+  /// Its launcher sums up the ranks' statuses, and sees that one has left MPI only when `join` exits.
+  bool under_mpi = false;
+  std::string step;  ///< The same for all ranks that were started together. Empty if unknown.
 };
 
 [[nodiscard]] Result<MpiPlace> mpi_place();

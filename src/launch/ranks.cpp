@@ -61,19 +61,29 @@ Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, int input,
   return write_pid(pid_file(rank), process.pid());
 }
 
+Result<Process> start_stand_in(std::vector<std::string> environment, bool detached) {
+  return Process::start({.program = "/proc/self/exe",
+                         .arguments = {"fdsm", "stand-in"},
+                         .environment = std::move(environment),
+                         .input = null_device(),
+                         .output = null_device(),
+                         .errors = null_device(),
+                         .detached = detached});
+}
+
 void RankGroup::start_stand_in(const job::Ticket& ticket, NodeId node) {
-  auto started =
-      Process::start({.program = "/proc/self/exe",
-                      .arguments = {"fdsm", "stand-in"},
-                      .environment = rank_environment(ticket, program_.ranks, folder_.socket(node)),
-                      .input = null_device(),
-                      .output = null_device(),
-                      .errors = null_device()});
+  auto started = launch::start_stand_in(rank_environment(ticket, program_.ranks, folder_.socket(node)));
   if (started) stand_ins_.push_back(std::move(*started));
 }
 
 void RankGroup::signal_all(int number) const {
   for (const auto& [id, rank] : ranks_) rank.process.signal_group(number);
+}
+
+void RankGroup::kill_those_on(NodeId node) const {
+  for (const auto& [id, rank] : ranks_) {
+    if (rank.node == node) rank.process.signal_group(SIGKILL);
+  }
 }
 
 std::map<std::uint32_t, int> RankGroup::pids() const {

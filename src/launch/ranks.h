@@ -28,6 +28,12 @@ struct RankExit {
 [[nodiscard]] std::vector<std::string> rank_environment(const job::Ticket& ticket, std::uint32_t ranks,
                                                         const std::filesystem::path& socket);
 
+/// For a rank that has exited with zero, with that rank's `environment`. It tells the others so, should they
+/// make a collective call. Its node ends it with the attempt.
+[[nodiscard]] Result<Process> start_stand_in(std::vector<std::string> environment, bool detached = false);
+/// For the other ranks of a job that is finishing as it should, before one is started.
+inline constexpr Duration time_to_finish = std::chrono::milliseconds{300};
+
 /// For the poller's thread. A rank leads a process group, and whatever is left of that is killed when it
 /// ends.
 class RankGroup {
@@ -43,6 +49,7 @@ class RankGroup {
   /// For a rank that has exited with zero. Without one the job is only slower to see a mistake.
   void start_stand_in(const job::Ticket& ticket, NodeId node);
   void signal_all(int number) const;
+  void kill_those_on(NodeId node) const;
   /// Returns when they are gone.
   void kill_all();
 

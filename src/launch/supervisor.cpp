@@ -61,6 +61,10 @@ Result<> Supervisor::listen() {
 void Supervisor::serve() {
   while (serving_) {
     const Duration patience = nodes_.tend();
+    // A rank that is not attached at the moment would go on with a node that has forgotten its calls.
+    for (const auto& [node, deaths] : deaths_before_ranks_) {
+      if (nodes_.deaths(node) != deaths) ranks_.kill_those_on(node);
+    }
     publish();
     poller_.poll(patience);
   }

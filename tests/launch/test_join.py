@@ -65,6 +65,49 @@ class Join(HostsTest):
         run(FDSM, "cluster", "up", "--dir", self.dir)
         self.assertGreaterEqual(steps("begins", self.finish(*self.tasks([0] * 5, program=program)))[0], 10)
 
+    def test_a_rank_that_is_lost_ends_the_others(self) -> None:
+        self.shared = True
+        self.enterContext(cluster(self.dir, 5))
+        for with_its_node in False, True:
+            tasks = self.tasks([0] * 3, "--fresh", program=(STEPPER, self.stop_file, "no-restore"))
+            tasks[0].await_line("passed")
+            os.kill(node_pid(self.dir, 1) if with_its_node else tasks[1].process.pid, signal.SIGKILL)
+            eventually(lambda: all(task.process.poll() for task in tasks), "all ranks had failed")
+
+    def test_a_rank_that_exits_before_the_others_meet_fails_them_all(self) -> None:
+        self.shared = True
+        self.enterContext(cluster(self.dir, 5))
+        script = 'test $FDSM_RANK = 1 || exec "$0" "$1" no-restore'
+        tasks = self.tasks([0] * 3, program=("sh", "-c", script, STEPPER, self.stop_file))
+        eventually(lambda: all(task.process.poll() for task in tasks), "all ranks had failed")
+        self.assertIn("rank 1 exited", "".join(task.finish()[1] for task in tasks))
+
+    def test_ranks_that_are_told_to_stop_all_get_their_time(self) -> None:
+        self.shared = True
+        self.enterContext(cluster(self.dir, 5))
+        script = 'trap "sleep $((3 * FDSM_RANK)); echo tidied; exit" TERM; echo ready'
+        script += "; while :; do sleep 0.1; done"
+        tasks = self.tasks([0] * 2, program=("sh", "-c", script))
+        for task in tasks:
+            task.await_line("ready")
+        for task in reversed(tasks):
+            task.process.terminate()
+        for status, output in (task.finish() for task in tasks):
+            self.assertEqual(status, 143, output)
+            self.assertIn("tidied", output)
+
+    def test_a_suspended_join_is_named_and_given_up_on(self) -> None:
+        self.shared = True
+        self.enterContext(cluster(self.dir, 5))
+        tasks = self.tasks([0] * 2, "--give-up-after", "8s")
+        tasks[0].await_line("passed")
+        tasks[1].process.send_signal(signal.SIGSTOP)
+        self.stop_file.touch()
+        status, output = tasks[0].finish()
+        tasks[1].process.send_signal(signal.SIGCONT)
+        self.assertEqual([status, tasks[1].finish()[0]], [1, 1], output)
+        self.assertIn("`fdsm join` of rank 1", output)
+
     def test_mistakes_are_named(self) -> None:
         self.shared = True
         self.assert_fails(1, "start it with mpirun", FDSM, "join", "--dir", self.dir, "--", "true")
@@ -73,6 +116,16 @@ class Join(HostsTest):
 
 
 class Mpi(JobTest):
+    def test_a_rank_that_exits_early_lets_mpirun_see_it_and_still_fails_the_job(self) -> None:
+        self.enterContext(cluster(self.dir, 5))
+        script = 'test $FDSM_RANK = 1 || { sleep 2; exec "$0" "$1" no-restore; }'
+        command = FDSM, "join", "--dir", self.dir, "--", "sh", "-c", script, STEPPER, self.stop_file
+        mpirun = os.environ["MPIEXEC"], "--allow-run-as-root", "--oversubscribe", "-n", "2"
+        status, output = attempt(*mpirun, *command)
+        self.assertNotEqual(status, 0, output)
+        self.assertIn("rank 1 exited", output)
+        eventually(lambda: len(self.survivors()) == 5, "only the nodes were left")
+
     def test_the_example_is_killed_resumes_and_writes_the_right_field(self) -> None:
         mpirun = os.environ["MPIEXEC"], "--allow-run-as-root", "--oversubscribe", "--bind-to", "none"
         mpirun += "--mca", "btl", "self,vader", "--mca", "mpi_yield_when_idle", "1", "-n", "3"

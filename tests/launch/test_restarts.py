@@ -96,6 +96,14 @@ class Restarts(JobTest):
         self.assertEqual(status, 137, output)
         self.assertIn("after 10 restarts in a row", output)
 
+    def test_a_rank_that_is_between_two_programs_is_lost_with_its_node(self) -> None:
+        with Background(*self.command(1), "sh", "-c", "echo ready; sleep 20; echo second") as job:
+            job.await_line("ready")
+            os.kill(node_pid(self.dir, 0), signal.SIGKILL)
+            status, output = job.finish()
+        self.assertEqual(status, 137, output)
+        self.assertNotIn("second", output)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -38,6 +38,17 @@ class Waits(HostsTest):
             self.assertIn("gave up", output)
         self.assertRegex(hosts[0].output, f"waiting for the cluster to serve: .*{self.prefix}[6-9]")
 
+    def test_a_suspended_launcher_is_named_and_may_go_on(self) -> None:
+        self.list_hosts(3)
+        hosts = [self.launch(host, 3) for host in range(3)]
+        hosts[0].await_line("passed")
+        hosts[2].process.send_signal(signal.SIGSTOP)
+        self.addCleanup(hosts[2].process.send_signal, signal.SIGCONT)
+        self.stop_file.touch()
+        hosts[0].await_line(f"waiting for the launcher on {self.prefix}3")
+        hosts[2].process.send_signal(signal.SIGCONT)
+        self.finish(*hosts)
+
     def test_a_stopped_rank_is_named_and_may_go_on(self) -> None:
         job = self.start_stepper(3)
         stopped = rank_pid(self.dir, 1)
