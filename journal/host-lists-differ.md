@@ -6,7 +6,7 @@
 
 **Cause.** Lists were compared by their number of entries and marks.
 
-**Fix.** They are compared by a digest of every address, port, domain and mark.
+**Fix.** They are compared by a digest of every address, port, domain and mark, which each batch carries.
 
 **Test.** `Finding.ASurveySaysThatHostListsOfOneLengthDiffer`.
 

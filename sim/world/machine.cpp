@@ -29,9 +29,10 @@ void Machine::start() {
       cluster_.longest_stays.emplace_back(world_.now(), stay);
     });
   };
-  engine_ = std::make_unique<Engine>(cluster_.settings(), cluster_.hosts(), peer_, disk_.recover(),
-                                     Ports{*this, *memory_, disk_, *this}, clock(), world_.random.next(),
-                                     cluster_.random_advice ? at_random : AdvisorMaker{});
+  engine_ =
+      std::make_unique<Engine>(cluster_.settings(), hosts_at_start.value_or(cluster_.hosts()), peer_,
+                               disk_.recover(), Ports{*this, *memory_, disk_, *this}, clock(),
+                               world_.random.next(), cluster_.random_advice ? at_random : AdvisorMaker{});
   run_within(0ns);
   if (refuses_connections) later(world_.random.scaled(100ms), [this, last] { input().outlived(last); });
   cluster_.started(*this);

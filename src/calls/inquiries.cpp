@@ -93,6 +93,10 @@ void Inquiries::on(Peer /*from*/, const msg::Awaiting& awaiting) {
   }
 }
 
+bool Inquiries::same_list(NodeId node) const {
+  return links_.host_list(node) == links_.host_list(context_.self.node);
+}
+
 bool Inquiries::may_be_lost(ShardId shard) const {
   const auto gone = std::ranges::count(directory_.view(shard).seats, true,
                                        [&](const Seat& seat) { return context_.host(seat.node).lost; });
@@ -134,9 +138,7 @@ void Inquiries::tick() {
 
 Health Inquiries::health(const Inquiry& inquiry) const {
   Health health{.shards = static_cast<std::uint32_t>(inquiry.surveyed.size()),
-                .host_list = directory_.host_list()};
-  for (const auto& [shard, standing] : inquiry.standings)
-    health.lists_differ = health.lists_differ || standing.host_list != health.host_list;
+                .host_list = links_.host_list(context_.self.node)};
   const auto heard = [&](NodeId node) { return links_.answered_since(node, inquiry.began); };
   std::set<NodeId> missing = inquiry.awaited;
   for (const ShardId shard : inquiry.surveyed) {
@@ -153,6 +155,7 @@ Health Inquiries::health(const Inquiry& inquiry) const {
       if (!heard(seat.node) || !links_.can_keep(seat.node) || (answered && !caught_up))
         missing.insert(seat.node);
       settled = settled && !host.retired;
+      health.lists_differ = health.lists_differ || (heard(seat.node) && !same_list(seat.node));
       const Crowding beside = crowding(host, directory_.keepers(shard));
       health.most_on_one_machine = std::max<std::uint32_t>(health.most_on_one_machine, beside.on_machines);
       health.most_in_one_domain = std::max<std::uint32_t>(health.most_in_one_domain, beside.in_domains);
@@ -178,7 +181,11 @@ Health Inquiries::health(const Inquiry& inquiry) const {
 bool Inquiries::finished(Inquiry& inquiry) const {
   if (context_.now >= inquiry.limit) return true;
   if (!inquiry.unanswered.empty() && inquiry.kind != Inquiry::Kind::spread) return false;
-  std::erase_if(inquiry.unheard, [&](NodeId node) { return links_.answered_since(node, inquiry.began); });
+  // A node with another list may be serving hosts that this one has not asked.
+  std::erase_if(inquiry.unheard, [&](NodeId node) {
+    return links_.answered_since(node, inquiry.began) &&
+           (inquiry.kind != Inquiry::Kind::spread || same_list(node));
+  });
   return inquiry.unheard.empty();
 }
 

@@ -47,6 +47,7 @@ class Inquiries {
   void take_survey_answer(Inquiry& inquiry, Peer from, const msg::Standing& standing);
   void take_witness(Inquiry& inquiry, Peer from, const msg::Standing& standing) const;
   void await_word(Inquiry& inquiry, NodeId node);
+  [[nodiscard]] bool same_list(NodeId node) const;
   /// Three of the keepers that it had, as far as this node knows, were declared lost.
   [[nodiscard]] bool may_be_lost(ShardId shard) const;
   [[nodiscard]] bool finished(Inquiry& inquiry) const;

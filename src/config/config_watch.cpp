@@ -1,5 +1,8 @@
 #include "config/config_watch.h"
 
+#include <fmt/format.h>
+
+#include <map>
 #include <utility>
 
 namespace fdsm {
@@ -14,6 +17,16 @@ Result<> check_change(const ClusterConfig& running, const ClusterConfig& wanted)
   others.memory_limit = running.memory_limit;
   others.tuning = running.tuning;
   if (to_toml(others) != to_toml(running)) return fail("only the host list can change while nodes run");
+  std::map<std::pair<std::string_view, std::uint16_t>, std::size_t> numbers;
+  for (std::size_t node = 0; node < running.hosts.size(); ++node)
+    numbers[{running.hosts[node].address, running.hosts[node].port}] = node;
+  for (std::size_t node = 0; node < wanted.hosts.size(); ++node) {
+    const auto before = numbers.find({wanted.hosts[node].address, wanted.hosts[node].port});
+    if (before != numbers.end() && before->second != node && !wanted.hosts[before->second].lost) {
+      return fail(fmt::format("{} would become node {}; new hosts go at the end of the list",
+                              running.name(static_cast<NodeId>(before->second)), node));
+    }
+  }
   if (wanted.founders_grouping() != running.founders_grouping()) {
     return fail("which founders share a domain or an address is fixed at formatting");
   }

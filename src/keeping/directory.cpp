@@ -87,10 +87,7 @@ void Directory::learn(ShardId shard, const View& view) {
   for (const auto& follower : followers_) follower(shard);
 }
 
-void Directory::follow_hosts() {
-  least_crowding_ = least_crowding(context_.hosts);
-  host_list_ = digest_of(context_.hosts);
-}
+void Directory::follow_hosts() { least_crowding_ = least_crowding(context_.hosts); }
 
 std::array<Host, keeper_count> Directory::keepers(ShardId shard) const {
   std::array<Host, keeper_count> hosts;

@@ -41,8 +41,6 @@ class Directory {
 
   /// The host list has changed.
   void follow_hosts();
-  /// The digest of the host list.
-  [[nodiscard]] std::uint32_t host_list() const { return host_list_; }
 
   /// Hosts that could take that seat, best first: the least crowded, then by rendezvous hash.
   [[nodiscard]] std::vector<NodeId> candidates(ShardId shard, std::size_t seat) const;
@@ -56,7 +54,6 @@ class Directory {
 
   const Context& context_;
   Crowding least_crowding_;
-  std::uint32_t host_list_ = 0;
   std::vector<View> views_;
   std::vector<std::function<void(ShardId)>> followers_;
 };

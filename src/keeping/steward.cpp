@@ -406,7 +406,7 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
     return;
   }
 
-  msg::Standing standing{.shard = shard, .view = view, .host_list = directory_.host_list()};
+  msg::Standing standing{.shard = shard, .view = view};
   const Reset* reset = reset_of(shard);
   if (reset != nullptr && reset->generation() == view.generation) {
     standing.mended =

@@ -43,7 +43,9 @@ Result<> inform_local_nodes(const ClusterFolder& folder, const ClusterConfig& co
 Result<Nodes> edit_description(const ClusterFolder& folder,
                                const std::function<Result<Nodes>(ClusterConfig&)>& edit) {
   FDSM_TRY(load_cluster(folder));
-  const Fd turn{::open((folder.root / "cluster.lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)};
+  FDSM_TRY(check_own_folder(folder.root));
+  const Fd turn{
+      ::open((folder.root / "cluster.lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600)};
   if (!turn || ::lockf(turn.get(), F_LOCK, 0) != 0) return fail_errno("cannot lock " + folder.root.string());
   auto config = load_cluster(folder);
   FDSM_TRY(config);
@@ -54,7 +56,8 @@ Result<Nodes> edit_description(const ClusterFolder& folder,
   return nodes;
 }
 
-Result<> append_nodes(ClusterConfig& config, const ListedHost& host, Nodes& added) {
+Result<> append_nodes(const ClusterFolder& folder, ClusterConfig& config, const ListedHost& host,
+                      Nodes& added) {
   unsigned port = config.hosts.front().port - 1U;
   for (const HostConfig& node : config.hosts) {
     if (node.address == host.name) port = std::max<unsigned>(port, node.port);
@@ -62,6 +65,11 @@ Result<> append_nodes(ClusterConfig& config, const ListedHost& host, Nodes& adde
   if (port + host.slots > UINT16_MAX) return fail(host.name + " has run out of ports");
   for (unsigned slot = 0; slot < host.slots; ++slot) {
     added.push_back(static_cast<NodeId>(config.hosts.size()));
+    // Its records could outrank the real ones, as when the rest of the folder was put back from a backup.
+    if (!storage::is_blank(folder.data(added.back()))) {
+      return fail(fmt::format("{} is left from a node that this cluster.toml does not list; remove it first",
+                              folder.node(added.back()).string()));
+    }
     config.hosts.push_back(
         {.address = host.name, .port = static_cast<std::uint16_t>(++port), .domain = host.domain});
   }
@@ -79,7 +87,7 @@ Result<Nodes> add_hosts(const ClusterFolder& folder, const HostList& hosts) {
         return node.address == host.name && takes_ranks(node);
       });
       host.slots -= std::min(host.slots, static_cast<unsigned>(present));
-      FDSM_TRY(append_nodes(config, host, added));
+      FDSM_TRY(append_nodes(folder, config, host, added));
     }
     return added;
   });
@@ -91,7 +99,7 @@ Result<Nodes> add_local_nodes(const ClusterFolder& folder, unsigned count) {
       return fail("this cluster spans several hosts, so name the host, as in n017:4, instead of giving -n");
     }
     Nodes added;
-    FDSM_TRY(append_nodes(config, {config.hosts.front().address, count}, added));
+    FDSM_TRY(append_nodes(folder, config, {config.hosts.front().address, count}, added));
     return added;
   });
 }

@@ -28,10 +28,19 @@ std::vector<Target> targets_in(const std::vector<HostConfig>& listed) {
   return targets;
 }
 
-/// The nodes that once had a host to themselves, in the order of their first.
-std::vector<std::vector<HostConfig*>> groups_in(ClusterConfig& config) {
+/// Nodes that once had a host to themselves.
+using Group = std::vector<HostConfig*>;
+
+bool is_gone(const Group& group) { return std::ranges::all_of(group, &HostConfig::lost); }
+
+bool works(const Group& group) {
+  return std::ranges::any_of(group, [](const HostConfig* node) { return takes_ranks(*node); });
+}
+
+/// In the order of their first nodes.
+std::vector<Group> groups_in(ClusterConfig& config) {
   std::map<std::pair<std::string, std::string>, std::size_t> positions;
-  std::vector<std::vector<HostConfig*>> groups;
+  std::vector<Group> groups;
   for (HostConfig& node : config.hosts) {
     const auto [position, first] = positions.try_emplace({node.address, node.domain}, groups.size());
     if (first) groups.emplace_back();
@@ -62,11 +71,13 @@ bool may_be_running(const ClusterFolder& folder, const ClusterConfig& config, co
 
 ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed) {
   std::vector<Target> targets = targets_in(listed);
-  std::vector<std::vector<HostConfig*>> homeless;
-  for (const std::vector<HostConfig*>& group : groups_in(config)) {
+  // Retired nodes keep nothing, so the others choose first, and have the hosts to themselves.
+  std::vector<Group> groups = groups_in(config);
+  std::ranges::stable_partition(groups, works);
+  std::vector<Group> homeless;
+  for (const Group& group : groups) {
     const auto target = std::ranges::find(targets, group.front()->address, &Target::address);
-    const bool gone = std::ranges::all_of(group, &HostConfig::lost);
-    if (target != targets.end() && target->nodes == 0 && !gone) {
+    if (target != targets.end() && target->nodes == 0 && !is_gone(group)) {
       target->nodes = group.size();
       for (const HostConfig* node : group)
         target->next_port = std::max(target->next_port, static_cast<std::uint16_t>(node->port + 1));
@@ -74,10 +85,10 @@ ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& list
       homeless.push_back(group);
     }
   }
-  for (const std::vector<HostConfig*>& group : homeless) {
+  const auto settle = [&](const Group& group) {
     Target& target = *std::ranges::min_element(targets, {}, &Target::nodes);
     const std::string own_domain = fmt::format("host of node {}", group.front() - config.hosts.data());
-    const bool gone = std::ranges::all_of(group, &HostConfig::lost);
+    const bool gone = is_gone(group);
     for (HostConfig* node : group) {
       // Which founders share a domain must never change.
       if (node->domain.empty() && (gone || target.nodes != 0)) node->domain = own_domain;
@@ -85,17 +96,28 @@ ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& list
       if (!gone) node->port = target.next_port++;
     }
     if (!gone) target.nodes += group.size();
+  };
+  const auto idle = std::ranges::partition_point(homeless, works);
+  std::for_each(homeless.begin(), idle, settle);
+
+  std::vector<HostConfig> added;
+  std::ranges::copy_if(listed, std::back_inserter(added), [&](const HostConfig& node) {
+    return std::ranges::find(targets, node.address, &Target::address)->nodes == 0;
+  });
+  for (const HostConfig& node : added) {
+    Target& target = *std::ranges::find(targets, node.address, &Target::address);
+    ++target.nodes;
+    target.next_port = std::max(target.next_port, static_cast<std::uint16_t>(node.port + 1));
   }
-  for (const HostConfig& node : listed) {
-    if (std::ranges::find(targets, node.address, &Target::address)->nodes == 0) config.hosts.push_back(node);
-  }
+  std::for_each(idle, homeless.end(), settle);
+  config.hosts.insert(config.hosts.end(), added.begin(), added.end());
   return config;
 }
 
 Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& config,
                          const std::vector<HostConfig>& listed, const ClusterKey& key) {
   for (std::size_t node = 0; node < config.founders; ++node) {
-    if (!config.hosts[node].lost && !std::filesystem::exists(folder.node(static_cast<NodeId>(node))))
+    if (takes_ranks(config.hosts[node]) && !std::filesystem::exists(folder.node(static_cast<NodeId>(node))))
       return {};
   }
   // They may be the nodes of quicker hosts, which have moved the cluster already.

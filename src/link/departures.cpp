@@ -80,6 +80,8 @@ Batch Links::header(Link& link, Path path, bool prompt, bool wants_answer, bool 
               .deputy_heard = link.patience.deputy_heard(),
               .deputy_known = deputy_known_,
               .outlived = self_.outlived,
+              .host_list = self_.host_list,
+              .disowns = context_.host(link.node).lost,
               .era = context_.era,
               .keeping = self_.keeping,
               .slow_disk = slow_disk(context_.self.node),

@@ -18,6 +18,7 @@ constexpr std::size_t most_unhurried = 256;
 
 Links::Links(Context& context) : context_(context), last_turn_(context.now) {
   self_.incarnation = context.self.incarnation;
+  self_.host_list = digest_of(context.hosts);
   begin_turn();
 }
 
@@ -88,6 +89,11 @@ void Links::post_bulk(NodeId to, Message message) {
   link.bulk.push_back(std::move(message));
 }
 
+void Links::follow_hosts() {
+  rounds_.follow_hosts();
+  self_.host_list = digest_of(context_.hosts);
+}
+
 void Links::keep_in_touch(NodeId node) {
   Link& link = this->link(node);
   link.wanted_until = context_.now + context_.timing.interest;
@@ -115,6 +121,11 @@ void Links::receive(Batch batch) {
   if (&link == &self_) return;
   if (!meet(batch.from, link)) return ping(link.node);  // Tells it of its successor.
 
+  // Nobody waits for a lost host to hear of a checkpoint or a restore, so it must have no part in anything.
+  disowned_ = disowned_ || batch.disowns;
+  if (batch.disowns) return;
+  if (context_.host(link.node).lost) return ping(link.node);
+
   routes_.take_arrival(batch);
   take_heartbeat(batch, link);
   if (batch.to.incarnation != Incarnation{} && batch.to.incarnation != context_.self.incarnation) {
@@ -134,7 +145,10 @@ void Links::receive(Batch batch) {
 void Links::take_heartbeat(const Batch& batch, Link& link) {
   link.outlived = std::max(link.outlived, batch.outlived);
   any_outlived_ = any_outlived_ || link.outlived != Incarnation{};
-  if (batch.sent_at >= link.lease.echo()) link.keeping = batch.keeping;
+  if (batch.sent_at >= link.lease.echo()) {
+    link.keeping = batch.keeping;
+    link.host_list = batch.host_list;
+  }
   if (batch.sent_at > link.lease.echo()) {
     link.patience.take_request(context_, batch.grace, batch.deputy_known);
     routes_.set_grace(link.node, grace(link));

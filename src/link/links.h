@@ -55,7 +55,7 @@ class Links {
   void ping(NodeId node);
 
   /// The host list has changed.
-  void follow_hosts() { rounds_.follow_hosts(); }
+  void follow_hosts();
   void begin_turn();
   void receive(Batch batch);
   void connection_lost(NodeId node);
@@ -74,6 +74,8 @@ class Links {
   /// The incarnation is over, or has left heartbeats unanswered.
   [[nodiscard]] bool silent(Peer peer) const;
   [[nodiscard]] bool answered_since(NodeId node, Time time) const;
+  /// The digest of its host list, when it was last heard.
+  [[nodiscard]] std::uint32_t host_list(NodeId node) const;
   [[nodiscard]] bool heard_lately(Peer peer) const;
   /// Responsive, and with a working disk.
   [[nodiscard]] bool can_keep(NodeId node) const;
@@ -93,6 +95,9 @@ class Links {
   [[nodiscard]] bool superseded_before(Peer peer, Time time) const;
   [[nodiscard]] Settled settled(Peer peer) const;
   [[nodiscard]] std::optional<Incarnation> successor() const { return successor_; }
+
+  /// Some peer's host list says that this node is lost.
+  [[nodiscard]] bool disowned() const { return disowned_; }
 
   /// As a tenant.
   [[nodiscard]] Promise promise(NodeId keeper) const;
@@ -114,6 +119,7 @@ class Links {
     Incarnation outlived{};
     bool keeping = true;
     bool slow_disk = false;
+    std::uint32_t host_list = 0;
     Time able_at;  ///< When it was last able to keep.
     Settled settled;
 
@@ -200,6 +206,7 @@ class Links {
   std::vector<Batch> passing_;  ///< On their third hop.
   bool deputy_known_ = false;
   bool any_outlived_ = false;
+  bool disowned_ = false;
   Time last_turn_;
   Time consulted_at_{};
   Duration slowest_deputy_{};  ///< Lately.

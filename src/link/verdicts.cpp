@@ -53,6 +53,11 @@ bool Links::answered_since(NodeId node, Time time) const {
   return link != nullptr && link->lease.answered() >= time;
 }
 
+std::uint32_t Links::host_list(NodeId node) const {
+  const Link* link = find(node);
+  return link != nullptr ? link->host_list : 0;
+}
+
 bool Links::heard_lately(Peer peer) const {
   const Link* link = find(peer.node);
   return link != nullptr && link->incarnation == peer.incarnation &&

@@ -60,6 +60,23 @@ class Cluster(JobTest):
         run(*self.verb("down", "--node", 0, 1, 2))
         self.assertEqual([int(from_outside(self.dir, "peek", node=7))], last)
 
+    def test_a_node_is_not_added_on_a_folder_that_a_backup_has_left_over(self) -> None:
+        with cluster(self.dir, 5):
+            backup = (self.dir / "cluster.toml").read_text()
+            run(*self.verb("add", "-n", 1))
+        (self.dir / "cluster.toml").write_text(backup)
+        self.assert_fails(1, "node-5 is left from a node", *self.verb("add", "-n", 1))
+        self.assertEqual((self.dir / "cluster.toml").read_text(), backup)
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can write in another user's folder")
+    def test_a_refused_change_leaves_nothing_in_another_users_folder(self) -> None:
+        with cluster(self.dir, 6):
+            pass
+        os.chown(self.dir, 65534, 65534)
+        before = sorted(self.dir.iterdir())
+        self.assert_fails(1, str(self.dir), *self.verb("retire", 0))
+        self.assertEqual(sorted(self.dir.iterdir()), before)
+
     def test_a_cold_start_waits_for_a_lost_node_until_it_is_forgotten(self) -> None:
         self.enterContext(cluster(self.dir, 6))
         last = steps("ends", self.finish(self.start_stepper(6)))

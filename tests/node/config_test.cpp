@@ -124,6 +124,12 @@ TEST_F(Config, OnlyTheHostListChangesWhileNodesRun) {
   EXPECT_THAT(cause_of(check_change(config, grown)), HasSubstr("only the host list"));
 }
 
+TEST_F(Config, RunningNodesAreNotRenumbered) {
+  ClusterConfig edited = config;
+  edited.hosts.insert(edited.hosts.begin(), {.address = config.hosts[0].address, .port = 9999});
+  EXPECT_THAT(cause_of(check_change(config, edited)), HasSubstr("would become node 1"));
+}
+
 // Shards would be looked for on other keepers, which might start them afresh.
 TEST_F(Config, FoundersCanMoveButNotRegroup) {
   ClusterConfig edited = config;

@@ -26,6 +26,32 @@ TEST(Spread, WaitsWhileAWriterAndThreeKeepersGoOnWithoutHearing) {
   EXPECT_EQ(story.host(others[0]).input().era().checkpoint, checkpointed.checkpoint);
 }
 
+TEST(Spread, ReachesAWriterThatOnlyTheOthersHaveBeenToldOf) {
+  Story story{6};
+  const NodeId unaware = story.bystanders()[0];
+  const NodeId added = story.cluster().add_host().id();
+  std::vector<Host> shorter = story.cluster().hosts();
+  shorter.pop_back();
+  story.host(unaware).crash();
+  story.host(unaware).hosts_at_start = shorter;
+  story.host(unaware).start();
+  story.wait(Story::lease);
+  ASSERT_TRUE(story.write(added, 1, 2 * Story::bound));
+  ASSERT_EQ(story.outcome(spread_from(story, unaware), 2 * Story::bound), Outcome::ok);
+  EXPECT_EQ(story.host(added).input().era().checkpoint, checkpointed.checkpoint);
+}
+
+TEST(Spread, AForgottenHostThatComesBackWithItsOldListWritesNothing) {
+  Story story{6};
+  const NodeId forgotten = story.bystanders()[0];
+  story.host(forgotten).crash();
+  story.host(forgotten).hosts_at_start = story.cluster().hosts();
+  story.cluster().declare_lost(forgotten);
+  story.wait(Story::lease);
+  story.host(forgotten).start();
+  EXPECT_FALSE(story.write(forgotten, 1, 10s));
+}
+
 TEST(Spread, CostsOneBoundWhenTwoKeepersAndAnotherHostAreGone) {
   Story story{8};
   std::vector<NodeId> keepers = story.keepers();

@@ -17,9 +17,8 @@ struct Inquire {
 struct Standing {
   ShardId shard{};
   View view;
-  bool mended = false;          ///< Only the steward says so.
-  std::vector<Peer> present;    ///< The keepers that it believes healthy.
-  std::uint32_t host_list = 0;  ///< The digest of its own.
+  bool mended = false;        ///< Only the steward says so.
+  std::vector<Peer> present;  ///< The keepers that it believes healthy.
 };
 
 /// From a steward whose reset cannot go on until those hosts say whether the shard has moved.
