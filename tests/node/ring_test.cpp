@@ -61,6 +61,7 @@ TEST_F(Rings, LightTrafficKeepsToOnePlace) {
 
 TEST_F(Rings, SpoiledCountsAreRefused) {
   const std::vector<std::byte> rubbish(ring_bytes, std::byte{0x5a});
+  ASSERT_EQ(::fcntl(file.get(), F_SETFL, 0), 0);  // It was made to refuse writes.
   ASSERT_EQ(::pwrite(file.get(), rubbish.data(), rubbish.size(), 0), rubbish.size());
   EXPECT_FALSE(reader.peek());
   EXPECT_FALSE(writer.write(rubbish));

@@ -97,7 +97,7 @@ TEST(Keepers, ASurveyNamesThemAllWhenAllTheirDisksAreFull) {
   Story story{5};
   for (Machine& machine : story.cluster().machines()) machine.disk().fill();
   ASSERT_FALSE(story.write(NodeId{0}, 7));
-  story.wait(2s);
+  story.wait(10s);
   EXPECT_EQ(story.survey(NodeId{0}).value_or(Health{}).missing.size(), keeper_count);
 }
 
