@@ -1,4 +1,5 @@
 // Keepers that come and go.
+#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -295,6 +296,16 @@ TEST(Keepers, NewcomerThatNoOpeningReachedCountsOnlyTogetherWithTheOneThatItRepl
   EXPECT_EQ(story.read(keepers[2], 20s), std::nullopt);
   story.fabric().heal();
   EXPECT_EQ(story.read(keepers[2], 2 * Story::bound), 7U);
+}
+
+TEST(Keepers, ThreeOfTheNewSetServeWhenTheKeeperThatWasBeingReplacedDiesToo) {
+  Story story{10};
+  const std::vector<NodeId> keepers = story.keepers();
+  die_during_a_replacement<msg::Accept>(story);
+  story.host(keepers[4]).crash();
+  const std::optional<std::uint64_t> value = story.read(keepers[2], 60s);
+  ASSERT_EQ(value.value_or(7), 7U);
+  KNOWN_ISSUE("replacement-cut-short-waits", value.has_value());
 }
 
 // Only the steward stored the new set, but told everyone of it. The leaver has the last copy.
