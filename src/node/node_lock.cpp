@@ -34,19 +34,21 @@ Result<NodeLock> NodeLock::take(const ClusterFolder& folder, NodeId node) {
     }
     // The last holder may have removed the file between the open and the lock.
     if (!still_named(file.get(), path)) continue;
+    const bool crashed = ::lseek(file.get(), 0, SEEK_END) > 0;
     const std::string text = fmt::format("{}\n", ::getpid());
     const auto size = static_cast<ssize_t>(text.size());
-    if (::write(file.get(), text.data(), text.size()) != size || ::ftruncate(file.get(), size) != 0) {
+    if (::pwrite(file.get(), text.data(), text.size(), 0) != size || ::ftruncate(file.get(), size) != 0) {
       return fail_errno("cannot write " + path.string());
     }
-    return NodeLock{folder, path, std::move(file)};
+    return NodeLock{folder, path, std::move(file), crashed};
   }
 }
 
-NodeLock::NodeLock(const ClusterFolder& folder, std::filesystem::path path, Fd file)
+NodeLock::NodeLock(const ClusterFolder& folder, std::filesystem::path path, Fd file, bool follows_a_crash)
     : path_(std::move(path)),
       file_(std::move(file)),
-      root_(::open(folder.root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
+      root_(::open(folder.root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)),
+      follows_a_crash_(follows_a_crash) {
   // systemd-tmpfiles deletes old files under /var/tmp, as the key is in a long run. It spares a locked
   // folder.
   ::flock(root_.get(), LOCK_SH | LOCK_NB);

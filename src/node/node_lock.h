@@ -15,12 +15,16 @@ class NodeLock {
   /// Removes the pid file, so that nobody signals a stranger who later has the same pid.
   ~NodeLock();
 
+  /// The last holder was killed. The kernel frees its ports only after its lock.
+  [[nodiscard]] bool follows_a_crash() const { return follows_a_crash_; }
+
  private:
-  NodeLock(const ClusterFolder& folder, std::filesystem::path path, Fd file);
+  NodeLock(const ClusterFolder& folder, std::filesystem::path path, Fd file, bool follows_a_crash);
 
   std::filesystem::path path_;
   Fd file_;
   Fd root_;
+  bool follows_a_crash_;
 };
 
 }  // namespace fdsm

@@ -118,6 +118,20 @@ class Command : public ScratchCluster {
   std::map<std::uint16_t, pid_t> nodes_;
 };
 
+TEST_F(Command, ANodeThatWasKilledStartsAgainThoughItsPortIsFreedAMomentAfterItsLock) {
+  ASSERT_TRUE(format_node(folder, config, NodeId{0}));
+  start(0);
+  stop(0, SIGKILL);
+  const HostConfig& host = config.hosts[0];
+  Fd lingering = net::listen_on(*net::Address::numeric(host.address, 0), host.port).value();
+  const std::jthread closer{[&] {
+    eventually([&] { return running_pid(folder, NodeId{0}) != 0; });
+    std::this_thread::sleep_for(200ms);
+    lingering.reset();
+  }};
+  start(0);
+}
+
 TEST_F(Command, ANodeRefusesAFolderInUseAndLeavesItsOwnerAlone) {
   start(0);
   const std::string pid = read_file(folder.pid(NodeId{0})).value();
