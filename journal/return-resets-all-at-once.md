@@ -7,7 +7,7 @@
 **Cause.** A reset goes through all its shard's versions, on the node's one thread. Up to 256 ran at once, and each phase of all of them fell in one turn.
 
 **Fix.** A reset of a shard that still serves, for a keeper's return or replacement, waits while the node's other resets have 32,768 versions between them.
-Resets that a failure or a restore needs do not wait.
+Resets that a failure or a restore needs do not wait. Choosing versions now sorts each once, and not once for each time that a report names it.
 
 **Test.** `Resets.KeeperThatReturnsHasOnlyAFewFullShardsResetAtOnce`.
 

@@ -1,6 +1,7 @@
 #include "keeping/choice.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "keeping/retention.h"
 
@@ -12,9 +13,19 @@ struct Sighting {
   bool candidate = false;
 };
 
-/// Every version that any report mentions, once, by page and then newest first.
+struct PageVersionHash {
+  std::size_t operator()(const PageVersion& key) const { return raw(key.page) ^ key.version.serial << 32; }
+};
+
+/// Every version that any report holds or puts forward, once, by page and then newest first.
 std::vector<Sighting> gather(std::span<const msg::Sealed* const> reports, Generation recorded) {
   std::vector<Sighting> all;
+  // Each is mentioned about eight times, and sorting all of those would take most of a full shard's reset.
+  boost::unordered_flat_map<PageVersion, std::size_t, PageVersionHash> places;
+  const auto sighting = [&](PageId page, Version version) -> Sighting& {
+    const auto [place, fresh] = places.try_emplace({page, version}, all.size());
+    return fresh ? all.emplace_back(Sighting{{page, version}}) : all[place->second];
+  };
   for (std::size_t index = 0; index < reports.size(); ++index) {
     const msg::Sealed* report = reports[index];
     if (report == nullptr) continue;
@@ -23,30 +34,21 @@ std::vector<Sighting> gather(std::span<const msg::Sealed* const> reports, Genera
       for (const VersionRun& run : *listed) {
         // A keeper that missed the highest record still lists versions which that record made void.
         const bool candidate = report->recorded.generation == recorded || run.version.generation >= recorded;
-        const bool confirmed = candidate && listed == &report->confirmed;
-        run.for_each([&](PageId page) { all.push_back({{page, run.version, 0, confirmed}, candidate}); });
+        if (!candidate) continue;
+        run.for_each([&](PageId page) {
+          Sighting& seen = sighting(page, run.version);
+          seen.candidate = true;
+          seen.entry.confirmed = seen.entry.confirmed || listed == &report->confirmed;
+        });
       }
     }
     for (const VersionRun& run : report->held)
-      run.for_each([&](PageId page) { all.push_back({{page, run.version, bit}}); });
+      run.for_each([&](PageId page) { sighting(page, run.version).entry.holders |= bit; });
   }
   std::ranges::sort(all, [](const Sighting& a, const Sighting& b) {
     return std::tie(a.entry.page, b.entry.version) < std::tie(b.entry.page, a.entry.version);
   });
-
-  std::vector<Sighting> merged;
-  for (const Sighting& next : all) {
-    if (merged.empty() || merged.back().entry.page != next.entry.page ||
-        merged.back().entry.version != next.entry.version) {
-      merged.push_back(next);
-      continue;
-    }
-    Sighting& last = merged.back();
-    last.entry.holders |= next.entry.holders;
-    last.entry.confirmed = last.entry.confirmed || next.entry.confirmed;
-    last.candidate = last.candidate || next.candidate;
-  }
-  return merged;
+  return all;
 }
 
 }  // namespace
