@@ -1,5 +1,6 @@
 #include "paging/probe.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/random.h>
 
@@ -30,7 +31,9 @@ Result<PagingSupport> try_features(const Disturbance& disturb) {
         "stores; update it to one with commit 51d3d5eb74ff, as Linux 6.1.8 and later have");
   }
   // Mapping a page that is already in the file write-protected has no feature bit, so try it.
-  const bool shared_copies = ::pwrite(file->get(), zeros.data(), page_size, page_size) == page_size &&
+  // A memory file is made to append, and could not be written as it is.
+  const bool shared_copies = ::fcntl(file->get(), F_SETFL, 0) == 0 &&
+                             ::pwrite(file->get(), zeros.data(), page_size, page_size) == page_size &&
                              userfault->map({PageId{1}}, Access::read) == 0;
   return PagingSupport{.shared_copies = shared_copies, .kernel_faults = userfault->serves_kernel_faults()};
 }

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <fstream>
@@ -46,7 +47,9 @@ int pages_taken_by_one_write() {
     return static_cast<int>(status.st_blocks * 512 / static_cast<blkcnt_t>(page_size));
   };
   const PageBytes page{};
-  if (::pwrite(file.get(), page.data(), page.size(), 0) < 0 || pages_taken() == 1) return cannot_try;
+  if (::fcntl(file.get(), F_SETFL, 0) != 0 || ::pwrite(file.get(), page.data(), page.size(), 0) < 0 ||
+      pages_taken() == 1)
+    return cannot_try;
   const int before = pages_taken();
   Region region = Region::map(file.get(), bytes, PROT_READ | PROT_WRITE).value();
   return region.write(bytes / 2, page) ? std::min(pages_taken() - before, 2) : 0;
@@ -60,6 +63,16 @@ TEST(Kernel, APageTakesOnePageWhereSharedMemoryIsHugeByDefault) {
   ASSERT_TRUE(WIFEXITED(status));
   if (WEXITSTATUS(status) == cannot_try) GTEST_SKIP() << "cannot mount a tmpfs with huge pages";
   EXPECT_EQ(WEXITSTATUS(status), 1);
+}
+
+// Otherwise half of the tests of paging would be skipped, and pass.
+TEST(Kernel, TheProbeFindsWhatLinuxHasHadSince6Point4) {
+  utsname name{};
+  ::uname(&name);
+  const PagingSupport support = probe_paging();
+  if (!support.problem.empty() || ::strverscmp(static_cast<const char*>(name.release), "6.4") < 0)
+    GTEST_SKIP();
+  EXPECT_TRUE(support.shared_copies);
 }
 
 }  // namespace
