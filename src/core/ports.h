@@ -80,7 +80,7 @@ class Memory {
   /// A process that takes longer over that has been stopped, and its copies are taken from it.
   static constexpr Duration longest_unmapping = std::chrono::milliseconds{10};
   static constexpr Duration unmapping_look = std::chrono::microseconds{100};
-  /// Changes a held page that is not writable. Loads may race with this, so aligned words change whole.
+  /// Changes a held page that is not writable. Loads that race with this see all of the change or none.
   virtual void update(PageId page, const SharedBytes& bytes) = 0;
   /// A held page's bytes. Stores may race with the reader if the page is writable.
   [[nodiscard]] virtual const PageBytes& bytes(PageId page) = 0;
