@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "system/clock.h"
+#include "system/mercy.h"
 #include "system/scheduling.h"
 
 namespace fdsm::net {
@@ -102,6 +103,7 @@ Deputy::Deputy(Fd answering, Fd asking, const ClusterConfig& config, const Clust
     : answering_(std::move(answering)),
       asking_(std::move(asking)),
       node_status_(::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)),
+      at_programs_mercy_(AtProgramsMercy::of_this_thread()),
       self_(self),
       lease_(config.lease),
       answering_signet_(std::make_unique<Signet>(key, config.id)),
@@ -138,6 +140,7 @@ void Deputy::serve() {
 
 bool Deputy::node_is_held_up(Time now) {
   if (now - last_turn_.load(std::memory_order_relaxed) < lease_ / 15) return false;
+  if (at_programs_mercy_.load(std::memory_order_relaxed)) return true;
   if (now - looked_at_ > lease_ / 100) {
     looked_at_ = now;
     std::array<char, 64> text{};

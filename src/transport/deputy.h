@@ -16,7 +16,7 @@ class Signet;
 
 class Deputy {
  public:
-  /// Speaks for the calling thread.
+  /// Speaks for the calling thread, which must outlive it.
   [[nodiscard]] static Result<std::unique_ptr<Deputy>> start(const Address& address,
                                                              const ClusterConfig& config,
                                                              const ClusterKey& key, NodeId self);
@@ -40,12 +40,14 @@ class Deputy {
   Deputy(Fd answering, Fd asking, const ClusterConfig& config, const ClusterKey& key, NodeId self);
 
   void serve();
-  /// The node is late, and for want of a processor: one that is blocked has failed.
+  /// The node is late, and for want of a processor or of a program's address space. One that is blocked
+  /// otherwise has failed.
   [[nodiscard]] bool node_is_held_up(Time now);
 
   Fd answering_;
   Fd asking_;
   Fd node_status_;
+  const std::atomic<bool>& at_programs_mercy_;
   NodeId self_;
   Duration lease_;
   std::unique_ptr<Signet> answering_signet_;

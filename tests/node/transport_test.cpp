@@ -1,5 +1,6 @@
 // Real transports on loopback, all driven by the test's one thread.
 #include "transport/transport.h"
+#include "system/mercy.h"
 
 #include <netinet/in.h>
 
@@ -224,25 +225,36 @@ TEST_P(Transports, DeputyIsSilentUntilItsNodesFirstTurn) {
   }));
 }
 
-TEST_P(Transports, DeputyDoesNotVouchForANodeThatIsBlocked) {
+TEST_P(Transports, DeputyVouchesForABlockedNodeOnlyIfAProgramHoldsItUp) {
   Endpoint& asker = start(0);
   std::promise<void> started;
+  std::promise<void> freed;
   std::promise<void> released;
   const std::jthread blocked{[&] {
     Poller poller = Poller::create().value();
     const auto transport = Transport::start(poller, config, key, NodeId{1}, "", {}).value();
     transport->tend(boot_time());
-    started.set_value();
+    {
+      const AtProgramsMercy waiting;
+      started.set_value();
+      freed.get_future().wait();
+    }
     released.get_future().wait();
   }};
+  const auto comes_to_say = [&](bool held_up) {
+    const Time late = boot_time() + config.lease / 10;
+    return eventually([&] {
+      if (!asker.answers.empty() && asker.answers.back().asked_at > late &&
+          asker.answers.back().held_up == held_up)
+        return true;
+      asker.transport->ask_deputy(NodeId{1}, boot_time());
+      return false;
+    });
+  };
   started.get_future().wait();
-  const Time late = boot_time() + config.lease / 10;
-  EXPECT_TRUE(eventually([&] {
-    if (!asker.answers.empty() && asker.answers.back().asked_at > late && !asker.answers.back().held_up)
-      return true;
-    asker.transport->ask_deputy(NodeId{1}, boot_time());
-    return false;
-  }));
+  EXPECT_TRUE(comes_to_say(true));
+  freed.set_value();
+  EXPECT_TRUE(comes_to_say(false));
   released.set_value();
 }
 
