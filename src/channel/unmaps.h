@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 
+#include "channel/reach.h"
 #include "core/types.h"
 
 namespace fdsm {
@@ -26,6 +27,8 @@ struct Unmaps {
   std::atomic<bool> under_way;
   /// Its next unlock is such a moment too. The process clears this.
   std::atomic<bool> at_unlock;
+  /// For when it unmaps the whole block.
+  Reach reach;
   std::atomic<std::uint64_t> asked;
   /// The process has unmapped the runs before this one, each at some time after it was asked.
   std::atomic<std::uint64_t> done;

@@ -1,5 +1,6 @@
 #include "client/mapping.h"
 
+#include <poll.h>
 #include <sys/mman.h>
 
 #include <cstdlib>
@@ -68,6 +69,7 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
       region_, link_.channel().unmaps.wanted ? Userfault::Mode::unmapping : Userfault::Mode::plain);
   FDSM_TRY(userfault);
   userfault_ = std::move(*userfault);
+  link_.channel().unmaps.reach.grant(userfault_.fd());
 
   const std::array token{std::byte{}};
   if (auto sent = send_with_files(link_.socket(), token, std::array{userfault_.fd()}); !sent) {
@@ -97,6 +99,10 @@ Mapping::~Mapping() {
   (void)region_.set_protection(PROT_NONE);
   if (userfault_.fd() < 0) return;
   link_.channel().mapped = false;
+  link_.channel().unmaps.reach.revoke([&] {
+    pollfd node_ended{.fd = link_.socket(), .events = POLLIN};
+    return ::poll(&node_ended, 1, 1) <= 0;
+  });
   userfault_.stop_watching(region_);
 }
 

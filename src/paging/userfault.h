@@ -32,8 +32,8 @@ enum class Tampering : std::uint8_t {
 [[nodiscard]] tl::unexpected<Error> cannot_map(const std::string& why);
 
 /// Most changes return zero or an errno. All wake the threads that wait in what they mapped or made writable.
-/// ESRCH means that the process has exited or called exec, and EAGAIN that read_faults has tampering to
-/// report.
+/// ESRCH means that the process has exited, called exec or given up the mapping, and EAGAIN that read_faults
+/// has tampering to report.
 class Userfault {
  public:
   enum class Mode : std::uint8_t {
@@ -57,6 +57,9 @@ class Userfault {
   /// Call it before unmapping the region, which would otherwise wait for the node.
   void stop_watching(const Region& region) const;
 
+  /// For the node. It then changes nothing once the process has revoked `reach`, which must outlast it.
+  void confine_to(Reach& reach);
+
   [[nodiscard]] int fd() const { return fd_.get(); }
   [[nodiscard]] bool serves_kernel_faults() const { return kernel_faults_; }
 
@@ -77,8 +80,11 @@ class Userfault {
 
  private:
   [[nodiscard]] static Result<Userfault> watch_holes(const Region& region, std::uint64_t features);
+  int change(unsigned long request, void* argument) const;
 
   Fd fd_;
+  Reach* reach_ = nullptr;
+  std::uint64_t name_ = 0;
   std::uintptr_t base_ = 0;
   bool kernel_faults_ = false;
 };

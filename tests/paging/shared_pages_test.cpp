@@ -92,6 +92,7 @@ class Paging : public testing::TestWithParam<bool> {
         Userfault::watch(process.region,
                          pages->unmapping_allowed() ? Userfault::Mode::unmapping : Userfault::Mode::plain)
             .value();
+    process.unmaps.reach.grant(process.userfault.fd());
     pages->add_mapper(
         id, ::getpid(),
         {Fd{::dup(process.userfault.fd())}, reinterpret_cast<std::uintptr_t>(process.region.data())},
@@ -361,6 +362,46 @@ TEST_P(Paging, OneCallForScatteredPagesSparesThoseBetweenThem) {
   pages->discard(listed);
   EXPECT_EQ(first.word(PageId{12}).load(), 1);
   EXPECT_EQ(pages_in_file(), 1);
+}
+
+TEST_P(Paging, LoadsNeverSeePartOfAnUpdate) {
+  install(0, Access::read);
+  constexpr std::uint64_t updates = 2000;
+  std::atomic<std::uint64_t> seen{0};
+  auto torn = std::async(std::launch::async, [&] {
+    const std::atomic_ref last{
+        reinterpret_cast<std::uint64_t*>(first.region.data() + raw(page) * page_size)[511]};
+    std::uint64_t count = 0;
+    while (seen < updates) {
+      const std::uint64_t start = first.word();
+      if (last < start) ++count;
+      seen = start;
+    }
+    return count;
+  });
+  for (std::uint64_t version = 1; version <= updates; ++version) {
+    pages->update(page, holding(version));
+    if (version % 8 == 0) serve_until([&] { return seen == version; });
+  }
+  EXPECT_EQ(finish(std::move(torn)), 0);
+  EXPECT_TRUE(asked.empty());
+}
+
+TEST_P(Paging, AProcessThatHasGivenUpItsMappingGetsNoPageInTheNextOne) {
+  first.unmaps.reach.revoke([] { return true; });
+  first.userfault.stop_watching(first.region);
+  void* const place = first.region.data();
+  const std::uint64_t bytes = first.region.size();
+  const Fd other_block = create_memory_file("other", bytes).value();
+  ASSERT_EQ(::mmap(place, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, other_block.get(), 0),
+            place);
+  const Userfault next = Userfault::watch(first.region).value();
+
+  install(5, Access::read);
+  next.stop_watching(first.region);
+  EXPECT_EQ(first.word(), 0);
+  EXPECT_EQ(finish(second.load()), 5);
+  first.userfault = {};
 }
 
 TEST_P(Paging, ExplicitReadsUseOnlySavedBytes) {
