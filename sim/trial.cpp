@@ -73,7 +73,8 @@ Task write_and_read(Process& process, Address address) {
 class Trial {
  public:
   Trial(std::uint64_t seed, const Options& options)
-      : world_(seed, options.trace),
+      : seed_(seed),
+        world_(seed, options.trace),
         random_(world_.random),
         load_(options.load.value_or(options.weather == Weather::spares_fail ? Load::lifetime
                                                                             : choose_load(random_))),
@@ -114,6 +115,7 @@ class Trial {
                  settings.resident_limit, settings.dirty_limit, tuning.ship_operations, tuning.prefetch);
     cluster_.random_advice = random_.percent(25);
     world_.trace("random advice {}", cluster_.random_advice);
+    cluster_.looks_at_unmapping = seed_ % 4;
     cluster_.turn_delay = random_.one_of<Duration>({2us, 20us, 200us});
     Conditions& conditions = cluster_.fabric().conditions;
     conditions.latency = random_.one_of<Duration>({20us, 100us, 500us});
@@ -288,6 +290,7 @@ class Trial {
     return process.exited();
   }
 
+  std::uint64_t seed_;
   World world_;
   Random& random_;
   Load load_;

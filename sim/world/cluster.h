@@ -47,6 +47,8 @@ class Cluster {
   /// The longest that an input waits for its node's next turn.
   Duration turn_delay = 20us;
   bool random_advice = false;  ///< For the nodes that start from now on.
+  /// As in FakeMemory, for nodes that start from now on.
+  std::uint64_t looks_at_unmapping = 0;
   /// When each ended that such advice had asked for, and how long it was.
   std::vector<std::pair<Time, Duration>> longest_stays;
   bool lock_abandoned = false;  ///< A process has ended or been fenced while it held or awaited a lock.

@@ -24,6 +24,7 @@ void Machine::start() {
   drift_ppm_ = world_.random.one_of<std::int64_t>({-most_drift_ppm, 0, most_drift_ppm});
   trace("starts as incarnation {} with drift {} ppm", raw(peer_.incarnation), drift_ppm_);
   memory_ = std::make_unique<FakeMemory>(world_, *this);
+  memory_->looks_at_unmapping = cluster_.looks_at_unmapping;
   const AdvisorMaker at_random = [this](Advice& advice) {
     return std::make_unique<RandomAdvisor>(advice, world_.random.next(), [this](Duration stay) {
       cluster_.longest_stays.emplace_back(world_.now(), stay);

@@ -103,6 +103,9 @@ void FakeMemory::free_aside(std::span<const PageId> pages) {
   for (const PageId id : pages) aside_.erase(id);
 }
 
+// A real process says so itself, and may finish at any point of the node's turn.
+bool FakeMemory::letting_go(ProcessId /*process*/) { return ++looks_ % (looks_at_unmapping + 1) != 0; }
+
 void FakeMemory::update(PageId id, const SharedBytes& bytes) {
   machine_.trace("memory update p{}", raw(id));
   Page& page = held(id, "update");

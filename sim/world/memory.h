@@ -33,6 +33,7 @@ class FakeMemory final : public Memory {
   const PageBytes* aside(PageId page) override;
   void take_up(std::span<const PageId> pages) override;
   void free_aside(std::span<const PageId> pages) override;
+  bool letting_go(ProcessId process) override;
   void update(PageId page, const SharedBytes& bytes) override;
   const PageBytes& bytes(PageId page) override;
   void mark_saved(PageId page) override;
@@ -48,6 +49,9 @@ class FakeMemory final : public Memory {
   void when_usable(Process& process, PageId page, Access access, World::Action then);
   void store(Address address, std::uint64_t value);
   void forget(const Process& process);
+
+  /// Processes are still unmapping at so many looks in a row, and have finished at the next.
+  std::uint64_t looks_at_unmapping = 0;
 
  private:
   struct Waiter {
@@ -74,6 +78,7 @@ class FakeMemory final : public Memory {
   std::map<PageId, SharedBytes> aside_;
   std::list<Waiter> waiters_;
   std::map<PageId, Time> seen_running_until_;
+  std::uint64_t looks_ = 0;
   Time deadline_{};
   std::vector<LockLimit> limits_;
 };

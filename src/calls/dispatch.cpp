@@ -249,8 +249,13 @@ Outcome Processes::withdraw(CallId id, Pending& pending) {
 }
 
 void Processes::cancel(CallId id) {
-  if (const auto pending = calls_.find(id); pending != calls_.end())
-    finish(id, {withdraw(id, *pending->second)});
+  const auto pending = calls_.find(id);
+  if (pending == calls_.end()) return;
+  Pending& made = *pending->second;
+  // Its answer is there. A caller whose timeout is shorter than the exchange's patience would never get it.
+  if (made.withheld) exchange_.release(made.process);
+  if (made.withheld && !withholds(made)) return finish(id, *std::exchange(made.withheld, std::nullopt));
+  finish(id, {withdraw(id, made)});
 }
 
 }  // namespace fdsm

@@ -63,20 +63,19 @@ bool Exchange::wait(ProcessId process, const call::Wait& wait) {
   if (!context_.settings.tuning.prefetch || !context_.layout.in_block(wait.page)) return false;
   Member& member = this->member(process);
   std::vector<call::Wait>& round = member.round;
-  const bool same_round = !round.empty() && round.size() < longest_round &&
-                          round.back().value == wait.value &&
-                          std::ranges::none_of(
-                              round,
-                              [&](const call::Wait& earlier) {
-                                return earlier.page == wait.page && earlier.offset == wait.offset;
-                              });
+  // After a timeout, a round is made again from its first wait.
+  const bool repeated = std::ranges::any_of(round, [&](const call::Wait& earlier) {
+    return earlier.page == wait.page && earlier.offset == wait.offset;
+  });
+  const bool same_round =
+      !round.empty() && round.back().value == wait.value && (repeated || round.size() < longest_round);
   if (!same_round) {
     foresee_round(member, wait);
     round.clear();
     member.beats.round();
     beat(process, member);
   }
-  round.push_back(wait);
+  if (!same_round || !repeated) round.push_back(wait);
   habits_.waits_on(process, wait.page);
   const Page* page = coherence_.find(wait.page);
   if (page != nullptr && page->role == Role::owner) awaited_here_.insert(wait.page);
@@ -116,7 +115,7 @@ bool Exchange::holds(ProcessId process) {
   if (found == members_.end() || found->second.released) return false;
   Member& member = found->second;
   context_.saves_gather = false;
-  habits_.advance();
+  // This runs amid page steps too, so copies are given up only by advance().
   // The process may share this node's core, and would keep it for a whole time slice.
   if (habits_.has_more() || offers_.sending(process)) return true;
   const bool waits = !member.round.empty();
@@ -136,11 +135,15 @@ bool Exchange::holds(ProcessId process) {
     if (context_.now < until) return context_.wake_at(until), true;
     offers_.stop_expecting(process);
   }
-  member.released = true;
-  offers_.released(process);
+  release(process);
   context_.saves_gather =
       !context_.lending() && !waits && member.held_since != never && quick_beats_ >= beats_in_step;
   return false;
+}
+
+void Exchange::release(ProcessId process) {
+  const auto found = members_.find(process);
+  if (found != members_.end() && !std::exchange(found->second.released, true)) offers_.released(process);
 }
 
 Time Exchange::due_by(const Page& page) {

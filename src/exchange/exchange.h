@@ -31,12 +31,14 @@ class Exchange final : public PageWatcher {
   void waited(ProcessId process, PageId page);
   /// The process could leave its meeting, but would only fault on pages that are about to be ready.
   [[nodiscard]] bool holds(ProcessId process);
+  /// It is held no more until its next beat.
+  void release(ProcessId process);
   /// Dirty pages have been saved for a call, which may have been a checkpoint.
   void saved(bool checkpoint);
 
   void on(Peer from, const msg::Subscribe& subscribe) { offers_.on(from, subscribe); }
   void on(Peer from, const msg::Hurry& hurry) { offers_.on(from, hurry); }
-  /// True if it did anything.
+  /// True if it did anything. Not amid page steps, whose changes of access have yet to be made.
   bool advance() { return habits_.advance(); }
   void end_turn() { habits_.end_turn(); }
 

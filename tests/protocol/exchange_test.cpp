@@ -68,6 +68,34 @@ Task pass_wide_strip(Process& process, std::uint32_t rank, Progress& progress) {
   }
 }
 
+/// Rank 1 loads rank 0's strip for a few steps. Later, other threads load it just as rank 1 begins a wait
+/// that is over at once.
+Task pass_strip_by_flags(Process& process, std::uint32_t rank, Progress& progress) {
+  const auto flag = [](std::uint32_t of) { return Address{PageId{wide_pages - 1 - of}, 0}; };
+  constexpr std::uint64_t pages = 12;
+  constexpr PageId idle{pages};
+  co_await process.touch(idle, Access::read);
+  for (std::uint64_t step = 1; step <= learning; progress.round = step++) {
+    for (std::uint64_t page = 0; rank == 0 && page < pages; ++page) {
+      co_await process.touch(PageId{page}, Access::write);
+      process.store({PageId{page}, 0}, step);
+    }
+    co_await process.write(flag(rank), 2 * step - 1);
+    co_await process.call(call::Wait{flag(1 - rank).page, 0, 2 * step - 1});
+    co_await process.sleep(5ms);
+    for (std::uint64_t page = 0; rank == 1 && step <= 2 && page < pages; ++page) {
+      const Mapped halo = co_await process.touch(PageId{page}, Access::read);
+      if (word_of(halo.bytes, 0) != step) ++progress.wrong_loads;
+    }
+    co_await process.write(flag(rank), 2 * step);
+    co_await process.call(call::Wait{flag(1 - rank).page, 0, 2 * step});
+    for (std::uint64_t page = 0; rank == 1 && page < pages; ++page)
+      process.machine().input().fault(process.id(), PageId{page}, Access::read);
+    co_await process.call(call::Wait{idle, 0, 0});
+    co_await process.sleep(5ms);
+  }
+}
+
 class Exchanges : public testing::Test {
  protected:
   explicit Exchanges(std::uint64_t shards = 1) : story(9, 1, shards) {}
@@ -82,13 +110,13 @@ class Exchanges : public testing::Test {
       ranks[rank]->start_thread(go_round(story, *ranks[rank], ring, rank, progress[rank]));
   }
 
-  void start_wide() {
+  void start_wide(Task (*program)(Process&, std::uint32_t, Progress&) = pass_wide_strip) {
     nodes = {story.bystanders()[0], story.bystanders()[1]};
     ranks = story.start_job(nodes);
     ASSERT_TRUE(story.all_call(ranks, restore()));
     progress.resize(2);
     for (const std::uint32_t rank : {0, 1})
-      ranks[rank]->start_thread(pass_wide_strip(*ranks[rank], rank, progress[rank]));
+      ranks[rank]->start_thread(program(*ranks[rank], rank, progress[rank]));
   }
 
   void run_to(std::uint64_t round) {
@@ -177,6 +205,29 @@ TEST_F(WideExchanges, AStripIsSavedOnceAheadOfItsReaderAndInvalidatedOnce) {
   EXPECT_EQ(reader.demand_faults, waits);
   EXPECT_LE(reader.local_faults, wide_pages / 2);
   EXPECT_EQ(progress[1].wrong_loads, 0);
+}
+
+class SlowUnmapping : public WideExchanges, public testing::WithParamInterface<std::uint64_t> {};
+
+TEST_P(SlowUnmapping, ACopyIsNotGivenUpBetweenItsStepAndItsInstall) {
+  start_wide(pass_strip_by_flags);
+  story.host(nodes[1]).memory().looks_at_unmapping = GetParam();
+  run_to(learning);
+  EXPECT_EQ(progress[1].wrong_loads, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Looks, SlowUnmapping, testing::Range<std::uint64_t>(1, 6));
+
+TEST_F(Exchanges, AWaitWhoseWordIsThereSucceedsHoweverShortItsTimeout) {
+  start({.ranks = 2, .waits = true});
+  run_to(learning);
+  // The neighbour's next strips are due, and will not come.
+  ranks[1]->pause();
+  story.wait(50ms);
+  for (std::uint64_t value = 1; value <= 8; ++value) {
+    const call::Wait wait{strip(0, 0).page, 0, value};
+    EXPECT_EQ(story.outcome(ranks[0]->call(wait, 100us)), Outcome::ok) << value;
+  }
 }
 
 TEST_F(Exchanges, PagesStopMovingWhenTheLoopIsOver) {
