@@ -1,5 +1,6 @@
 // A userfaultfd acts on whatever its process has at an address, even on a later mapping that another one
-// watches. Every mapping of a block is at the same address, so a node must be shut out before one is given up.
+// watches. Every mapping of a block is at the same address, so a node must be shut out before one is given
+// up.
 #pragma once
 
 #include <sys/stat.h>
