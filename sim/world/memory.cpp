@@ -104,7 +104,12 @@ void FakeMemory::free_aside(std::span<const PageId> pages) {
 }
 
 // A real process says so itself, and may finish at any point of the node's turn.
-bool FakeMemory::letting_go(ProcessId /*process*/) { return ++looks_ % (looks_at_unmapping + 1) != 0; }
+bool FakeMemory::letting_go(ProcessId process) {
+  std::uint64_t& left = looks_left_[process];
+  if (left == 0) return false;
+  --left;
+  return true;
+}
 
 void FakeMemory::update(PageId id, const SharedBytes& bytes) {
   machine_.trace("memory update p{}", raw(id));

@@ -50,7 +50,8 @@ class FakeMemory final : public Memory {
   void store(Address address, std::uint64_t value);
   void forget(const Process& process);
 
-  /// Processes are still unmapping at so many looks in a row, and have finished at the next.
+  void begin_unmapping(ProcessId process) { looks_left_[process] = looks_at_unmapping; }
+  /// A process that has made a call is still unmapping at so many looks, and has finished at the next.
   std::uint64_t looks_at_unmapping = 0;
 
  private:
@@ -78,7 +79,7 @@ class FakeMemory final : public Memory {
   std::map<PageId, SharedBytes> aside_;
   std::list<Waiter> waiters_;
   std::map<PageId, Time> seen_running_until_;
-  std::uint64_t looks_ = 0;
+  std::map<ProcessId, std::uint64_t> looks_left_;
   Time deadline_{};
   std::vector<LockLimit> limits_;
 };

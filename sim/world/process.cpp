@@ -108,6 +108,7 @@ Eventual<Answer> Process::call(Call call, Duration timeout) {
       if (!waits) report_wait(since, locks);
       deliver(answer);
     };
+    machine_.memory().begin_unmapping(id_);
     machine_.input().call(id_, id, call);
     if (timeout == 0ns) return;
     later(timeout, [this, id] {
