@@ -31,7 +31,7 @@ void Processes::call(ProcessId id, CallId call_id, Call call) {
 
 void Processes::start(CallId id, Pending& pending, Process& process) {
   const auto after_stores = [&] {
-    pending.mark = mark_stores(process);
+    pending.mark = mark_stores(pending.process);
     blocked_.push_back(id);
   };
   if (synchronises(pending.call)) advisor_.pause(pending.process, meets(pending.call));
@@ -59,7 +59,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
                    locks_.acquire(pending.process, id, lock.name);
                  },
                  [&](const call::Unlock& unlock) {
-                   if (!locks_.holds(pending.process, unlock.name)) return finish(id, {Outcome::invalid});
+                   if (!holder_of(pending.process, unlock.name)) return finish(id, {Outcome::invalid});
                    if (process.maps) sections_.note_stores(pending.process);
                    // The death of a holder ends a lending attempt anyway.
                    if (context_.lending() && process.attempt == context_.attempt)
@@ -105,11 +105,14 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
   if (const auto* unlock = std::get_if<call::Unlock>(&pending.call)) {
     // A write that timed out could otherwise land in the next holder's section. Later ones are other
     // threads', and may never cease.
-    if (!process.operations.empty() && *process.operations.begin() < id) return false;
+    for (const ProcessId handle : kinship_.of(pending.process)) {
+      const auto& operations = processes_.at(handle).operations;
+      if (!operations.empty() && *operations.begin() < id) return false;
+    }
     // Success would tell it that the whole section was its own.
-    if (locks_.in_doubt(pending.process, unlock->name.space)) return false;
-    if (!locks_.release(pending.process, id, *unlock, sections_.end(pending.process)))
-      finish(id, {Outcome::invalid});
+    if (in_doubt(pending.process, unlock->name.space)) return false;
+    const ProcessId holder = holder_of(pending.process, unlock->name).value_or(pending.process);
+    if (!locks_.release(holder, id, *unlock, sections_.end(holder))) finish(id, {Outcome::invalid});
     return true;
   }
   if (const auto* sync = std::get_if<call::Sync>(&pending.call)) {
@@ -150,7 +153,10 @@ bool Processes::advance() {
     if (!process.operations.empty() || !coherence_.frames().saved(process.saved_mark)) return false;
     locks_.abandon(id);
     static_cast<void>(sections_.end(id));
-    if (process.gone) processes_.erase(id);
+    if (process.gone) {
+      kinship_.forget(id);
+      processes_.erase(id);
+    }
     return worked = true;
   });
   return worked || answered_own_;
@@ -160,7 +166,7 @@ bool Processes::withholds(const Pending& pending) {
   const bool waits = std::holds_alternative<call::Wait>(pending.call);
   if (!waits && !std::holds_alternative<call::Read>(pending.call)) return false;
   // Bytes read under a lock that has passed on may be from the middle of the next holder's section.
-  if (locks_.in_doubt(pending.process, LockSpace::program)) return true;
+  if (in_doubt(pending.process, LockSpace::program)) return true;
   // The rest of the round then finds its words ready, and the process is woken once.
   return waits && exchange_.holds(pending.process);
 }

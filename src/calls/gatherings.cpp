@@ -22,7 +22,8 @@ void Processes::reach_barrier(CallId id, const Process& process, call::Barrier b
 void Processes::reach_checkpoint(CallId id, ProcessId caller, const Purpose& purpose) {
   if (!Checkpoints::concerns(purpose))
     return finish(id, refusal("that is neither a checkpoint nor a restore"));
-  if (purpose.kind != Purpose::Kind::restore && locks_.holds_any(caller, LockSpace::program))
+  const auto holds = [&](ProcessId handle) { return locks_.holds_any(handle, LockSpace::program); };
+  if (purpose.kind != Purpose::Kind::restore && std::ranges::any_of(handles_of(caller), holds))
     return finish(id, refusal("this process holds a lock"));
   const Process& process = processes_.at(caller);
   if (process.attempt != 0) return reach_barrier(id, process, {purpose});

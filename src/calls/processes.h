@@ -6,6 +6,7 @@
 #include <map>
 
 #include "calls/inquiries.h"
+#include "calls/kinship.h"
 #include "calls/leftovers.h"
 #include "calls/locks.h"
 #include "calls/section_pages.h"
@@ -37,6 +38,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
         recollection_(recollection) {}
 
   void attach(ProcessId id);
+  void relate(ProcessId id, std::uint64_t name) { kinship_.relate(id, name); }
   void join(ProcessId id, const Membership& membership);
   void map(ProcessId id);
   void detach(ProcessId id);
@@ -110,7 +112,13 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool may_write(const Process& process, PageId page) const;
   [[nodiscard]] bool may_lock(const Process& process, LockName name) const;
   [[nodiscard]] bool waits_for_lost_page(const Process& process);
-  [[nodiscard]] std::uint64_t mark_stores(const Process& process);
+  [[nodiscard]] std::uint64_t mark_stores(ProcessId id);
+  /// Through any of its process's handles, even one that has gone and left stores to be saved.
+  [[nodiscard]] bool maps(ProcessId id) const;
+  /// It, and those of its process's other handles that are neither gone nor fenced.
+  [[nodiscard]] Kinship::Handles handles_of(ProcessId id) const;
+  [[nodiscard]] bool in_doubt(ProcessId id, LockSpace space);
+  [[nodiscard]] std::optional<ProcessId> holder_of(ProcessId id, LockName name) const;
 
   Context& context_;
   Coherence& coherence_;
@@ -123,6 +131,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Checkpoints& checkpoints_;
   Recollection& recollection_;
   std::map<ProcessId, Process> processes_{{the_node, {}}};
+  Kinship kinship_;
   Attendance attendance_;
   Leftovers leftovers_{context_, coherence_};
   SectionPages sections_{context_, coherence_};

@@ -5,6 +5,7 @@
 #include "client/call_site.h"
 #include "client/caller.h"
 #include "client/interposed.h"
+#include "client/mapped_range.h"
 
 namespace fdsm {
 namespace {
@@ -45,7 +46,7 @@ int fdsm_detach(fdsm_t* dsm) {
     if (self.link->inherited())
       return fail(Outcome::invalid, "a child of fork cannot use its parent's handle");
     int code = self.place->in_job ? fdsm_checkpoint_wait(dsm) : FDSM_OK;
-    if (code == FDSM_OK && self.mapping) code = fdsm_sync(dsm);
+    if (code == FDSM_OK && mapped_bytes != 0) code = fdsm_sync(dsm);
     delete &self;
     return code;
   });
@@ -105,12 +106,30 @@ int fdsm_map(fdsm_t* dsm, void** base) {
   });
 }
 
-int fdsm_sync(fdsm_t* dsm) { return make(dsm, call::Sync{}); }
+int fdsm_sync(fdsm_t* dsm) {
+  return with_attachment(dsm, [&](Attachment& self) -> int {
+    Caller caller{*self.link, self.timeout()};
+    const Outcome elsewhere = self.sibling.save_stores(self.timeout());
+    return raw(elsewhere != Outcome::ok ? elsewhere : caller.make(call::Sync{}));
+  });
+}
+
 int fdsm_barrier(fdsm_t* dsm) { return make(dsm, call::Barrier{.site = call_site()}); }
 
-int fdsm_lock(fdsm_t* dsm, uint32_t id) { return make(dsm, call::Lock{{LockSpace::program, id}}); }
+int fdsm_lock(fdsm_t* dsm, uint32_t id) {
+  return with_attachment(dsm, [&](Attachment& self) -> int {
+    Caller caller{*self.link, self.timeout()};
+    return raw(self.sibling.lock(caller, {LockSpace::program, id}));
+  });
+}
 
-int fdsm_unlock(fdsm_t* dsm, uint32_t id) { return make(dsm, call::Unlock{{LockSpace::program, id}}); }
+int fdsm_unlock(fdsm_t* dsm, uint32_t id) {
+  return with_attachment(dsm, [&](Attachment& self) -> int {
+    Caller caller{*self.link, self.timeout()};
+    const Outcome elsewhere = self.sibling.save_stores(self.timeout());
+    return raw(elsewhere != Outcome::ok ? elsewhere : self.sibling.unlock(caller, {LockSpace::program, id}));
+  });
+}
 
 int fdsm_counter(fdsm_t* dsm, const char* name, uint64_t* value) {
   return with_attachment(dsm, [&](Attachment& self) -> int {

@@ -5,6 +5,7 @@
 
 #include "client/handle.h"
 #include "client/mapping.h"
+#include "client/sibling.h"
 #include "client/tiles.h"
 
 namespace fdsm {
@@ -19,6 +20,7 @@ struct Attachment : fdsm_handle {
   }
 
   std::unique_ptr<NodeLink> link;
+  Sibling sibling{*link};
   std::mutex mapping_mutex;
   std::unique_ptr<Mapping> mapping;
   OpenTiles tiles;

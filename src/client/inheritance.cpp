@@ -9,21 +9,32 @@
 #include "client/attachment.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
+#include "client/thread_timers.h"
 
 namespace fdsm {
 namespace {
 
-constinit Nameplate estate;
+struct Estate {
+  Nameplate plate;
+  Time stores_safe_since{};
+};
+
+constinit Estate own;        ///< Of this process's last mapping.
+constinit Estate inherited;  ///< Its block has no bytes if there is none.
+constinit bool told_of_loss = false;
+constinit std::atomic<unsigned> resumptions{0};
 constinit struct sigaction earlier_action{};
 constinit std::mutex claim_mutex;
 constinit Attachment* claimed = nullptr;
 thread_local bool claiming = false;
-thread_local void* retried = nullptr;
+thread_local std::pair<void*, unsigned> retried{};
 
 void on_fault(int signal, siginfo_t* info, void* context) {
   // A second fault at one address is a jump into the block.
-  if (info->si_code > 0 && in_block(info->si_addr) && std::exchange(retried, info->si_addr) != info->si_addr)
-    return;
+  if (info->si_code > 0 && in_block(info->si_addr)) {
+    const std::pair fault{info->si_addr, resumptions.load()};
+    if (std::exchange(retried, fault) != fault) return;
+  }
   if ((earlier_action.sa_flags & SA_SIGINFO) != 0) return earlier_action.sa_sigaction(signal, info, context);
   if (earlier_action.sa_handler != SIG_DFL && earlier_action.sa_handler != SIG_IGN)
     return earlier_action.sa_handler(signal);
@@ -35,18 +46,22 @@ void become_heir() {
   // After MADV_DOFORK it would have the pages, and no userfaultfd to protect them.
   if (const std::uint64_t bytes = mapped_bytes.exchange(0)) {
     unchecked_syscall(SYS_munmap, {block_address, bytes});
-    inherited_bytes = bytes;
+    inherited = own;
+    told_of_loss = false;
   }
+  inherited_bytes = inherited.plate.block_bytes;
   if (inherited_bytes == 0) return;
   new (&claim_mutex) std::mutex;
   claimed = nullptr;
-  retried = nullptr;
+  retried = {};
   struct sigaction ours{};
   ours.sa_sigaction = on_fault;
   ours.sa_flags = SA_SIGINFO;
   struct sigaction before{};
   ::sigaction(SIGSEGV, &ours, &before);
   if (before.sa_sigaction != on_fault) earlier_action = before;
+  const thread_timers::SignalMask faults = thread_timers::bit(SIGSEGV);
+  unchecked_syscall(SYS_rt_sigprocmask, {SIG_UNBLOCK, word(&faults), 0, sizeof faults});
 }
 
 [[maybe_unused]] const bool leaves_child_a_claim = run_in_children(become_heir);
@@ -55,36 +70,68 @@ void become_heir() {
 
 bool claim_inheritance() {
   if (claiming) return false;
-  const Uncancellable whole;
-  const std::lock_guard lock{claim_mutex};
+  const inheritance::Transition transition;
   if (inherited_bytes == 0) return block_is_mapped();
   const int before = errno;
-  claiming = true;
   const auto give_up = [](std::string_view why) {
     end_process("it is a child of fork that uses its parent's block, and cannot map it: ", why);
   };
   Outcome outcome{};
-  auto link = NodeLink::open(estate.socket.data(), outcome, Timeout{});
+  auto link = NodeLink::open(inherited.plate.socket.data(), outcome, Timeout{});
   if (!link) give_up(last_error());
-  if (Nameplate::of(*link).cluster != estate.cluster) give_up("the socket leads to another cluster now");
-  claimed = new Attachment{std::move(link)};
+  if (Nameplate::of(*link).cluster != inherited.plate.cluster)
+    give_up("the socket leads to another cluster now");
+  auto attachment = std::make_unique<Attachment>(std::move(link));
   // The child of a rank is a part of that rank, so it may store, and it ends with the attempt.
-  if (join_job(*claimed->link, false, claimed->place) != FDSM_OK) give_up(last_error());
-  claimed->mapping = Mapping::create(*claimed->link, {}, outcome);
-  if (!claimed->mapping) give_up(last_error());
-  inherited_bytes = 0;
-  claiming = false;
+  if (join_job(*attachment->link, false, attachment->place) != FDSM_OK) give_up(last_error());
+  told_of_loss = false;
+  attachment->mapping = Mapping::create(*attachment->link, {}, outcome);
+  if (!attachment->mapping) give_up(last_error());
+  claimed = attachment.release();
   errno = before;
   return true;
 }
 
-void inheritance::bequeath(const Nameplate& plate) { estate = plate; }
+namespace inheritance {
 
-void inheritance::renounce() {
-  if (claiming) return;
-  const std::lock_guard lock{claim_mutex};
-  inherited_bytes = 0;
+Transition::Transition() : outermost_(is_heir() && !std::exchange(claiming, true)) {
+  if (outermost_) claim_mutex.lock();
+}
+
+Transition::~Transition() {
+  if (!outermost_) return;
+  claiming = false;
+  claim_mutex.unlock();
+}
+
+bool is_heir() { return inherited.plate.block_bytes != 0; }
+
+void make_room() {
   if (claimed != nullptr) fdsm_detach(std::exchange(claimed, nullptr));
 }
+
+Result<> check(const NodeLink& link) {
+  if (!is_heir() || link.socket_path() != inherited.plate.socket.data()) return {};
+  const Time now_since = link.channel().stores_safe_since;
+  if (now_since != inherited.stores_safe_since && !std::exchange(told_of_loss, true))
+    return fail("its node has restarted or lost stores since its parent mapped the block");
+  inherited.stores_safe_since = now_since;
+  told_of_loss = false;
+  return {};
+}
+
+void bequeath(const NodeLink& link) {
+  own = {Nameplate::of(link), link.channel().stores_safe_since};
+  mapped_bytes = own.plate.block_bytes;
+  inherited_bytes = 0;
+}
+
+void resume() {
+  ++resumptions;
+  inherited_bytes = inherited.plate.block_bytes;
+  mapped_bytes = 0;
+}
+
+}  // namespace inheritance
 
 }  // namespace fdsm

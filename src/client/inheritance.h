@@ -6,10 +6,32 @@
 
 namespace fdsm::inheritance {
 
-/// This process has mapped that block, and will leave it to its children.
-void bequeath(const Nameplate& plate);
+/// While a child maps or unmaps the block, its other threads that use a pointer wait. It may be nested.
+class Transition {
+ public:
+  Transition();
+  Transition(const Transition&) = delete;
+  Transition& operator=(const Transition&) = delete;
+  ~Transition();
 
-/// Makes room for a mapping that the program asks for. Does nothing within claim_inheritance().
-void renounce();
+ private:
+  Uncancellable whole_;
+  bool outermost_;
+};
+
+/// Whether this process has pointers of its parent's, and so needs to take SIGSEGV.
+[[nodiscard]] bool is_heir();
+
+// The rest need a Transition.
+
+/// Makes room for a mapping that the program asks for.
+void make_room();
+/// Before the new mapping is opened. Fails, once, if stores from before the fork may have been lost.
+[[nodiscard]] Result<> check(const NodeLink& link);
+/// This process has mapped that block. Its addresses count as the block's from now on, and it will leave it
+/// to its children.
+void bequeath(const NodeLink& link);
+/// Before a mapping goes. The parent's pointers work again afterwards.
+void resume();
 
 }  // namespace fdsm::inheritance

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <cstdlib>
 #include <cstring>
 
 #include "client/attachment.h"
@@ -27,6 +28,15 @@ class TheirBlock {
   explicit TheirBlock(const Nameplate& plate) : mapping_(Mapping::current()) {
     if (mapping_ != nullptr && mapping_->nameplate().cluster == plate.cluster) return;
     Outcome outcome{};
+    // A rank may write where others may not, but only through its own node.
+    if (std::getenv("FDSM_ATTEMPT") != nullptr) {
+      if (auto own = NodeLink::open(nullptr, outcome, Timeout{});
+          own && Nameplate::of(*own).cluster == plate.cluster) {
+        visit_.emplace(std::move(own));
+        if (join_job(*visit_->link, false, visit_->place) != FDSM_OK) give_up(last_error());
+        return;
+      }
+    }
     auto link = NodeLink::open(plate.socket.data(), outcome, Timeout{});
     if (!link) give_up(last_error());
     if (Nameplate::of(*link).cluster != plate.cluster) give_up("its socket leads to another cluster here");

@@ -10,6 +10,7 @@
 
 #include "client/interposed.h"
 #include "client/mapped_range.h"
+#include "client/process.h"
 #include "client/thread_timers.h"
 
 namespace fdsm {
@@ -48,6 +49,13 @@ long change_mask_but_for_parking(Arguments arguments) {
   return unchecked_syscall(SYS_rt_sigprocmask, arguments);
 }
 
+bool forks(long number, const Arguments& arguments) {
+  constexpr std::uint64_t sharing = CLONE_VM | CLONE_FILES;
+  if (number == SYS_clone3 && arguments[0] != 0)
+    return (at<const clone_args>(arguments[0])->flags & sharing) == 0;
+  return number == SYS_fork || (number == SYS_clone && (arguments[0] & sharing) == 0);
+}
+
 long checked(long number, const Arguments& arguments) {
   const auto call = [&] { return unchecked_syscall(number, arguments); };
   // Also before the block is mapped, since a mask lasts. With a bad first argument, the call is a test of an
@@ -56,6 +64,11 @@ long checked(long number, const Arguments& arguments) {
     return change_mask_but_for_parking(arguments);
   if (number == SYS_process_vm_readv || number == SYS_process_vm_writev)
     return copy_between_processes(number, arguments);
+  if (forks(number, arguments)) {
+    const long child = call();
+    if (child == 0) begin_child();
+    return child;
+  }
   if (!block_is_mapped()) return call();
   if (number == SYS_futex) return futex_call(arguments);
   if (const std::optional<long> result = file_call_on_block(number, arguments)) return *result;

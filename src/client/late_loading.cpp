@@ -21,6 +21,9 @@ using Address = ElfW(Addr);
 // The 64-bit twins share their addresses.
 // The calls that change mappings are left out, since dlsym would then find them: see interposed_memory.cpp.
 constexpr std::array interposed{"pthread_create",
+                                "sigprocmask",
+                                "pthread_sigmask",
+                                "_Fork",
                                 "thrd_create",
                                 "clone",
                                 "timer_create",

@@ -6,9 +6,9 @@
 #include <cstdlib>
 
 #include "client/caller.h"
-#include "client/inheritance.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
+#include "client/sibling.h"
 
 namespace fdsm {
 namespace {
@@ -36,6 +36,7 @@ Result<> check_for_tools() {
 const Mapping* Mapping::current() { return in_block(block_address) ? latest.load() : nullptr; }
 
 std::unique_ptr<Mapping> Mapping::create(NodeLink& link, Timeout timeout, Outcome& outcome) {
+  const inheritance::Transition transition;
   std::unique_ptr<Mapping> mapping{new Mapping(link)};
   outcome = Outcome::ok;
   const auto established = mapping->establish(timeout, outcome);
@@ -50,7 +51,7 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   const auto in_time = [&] { return (outcome = caller.standing()) == Outcome::ok; };
   if (!in_time()) return fail("no node");
   FDSM_TRY(check_for_tools());
-  inheritance::renounce();
+  inheritance::make_room();
 
   // Closed to all access until it is watched and guarded.
   const std::uint64_t bytes = link_.layout().block_pages() * page_size;
@@ -81,21 +82,27 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
 
   link_.channel().mapped = true;
   if (!in_time()) return fail("no node");
+  Sibling::set_mapper(&link_);
   auto guard = Guard::start(link_, userfault_.fd(), sees_new_threads(), in_time);
   FDSM_TRY(guard);
   guard_ = std::move(*guard);
+  if (auto whole = inheritance::check(link_); !whole) {
+    fail(outcome = Outcome::fenced, whole.error().message);
+    return whole;
+  }
   step_in_front_of_pinners();
   step_in_front_of_openmp();
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
-  inheritance::bequeath(this->nameplate());
   latest = this;
-  mapped_bytes = bytes;
+  inheritance::bequeath(link_);
   return {};
 }
 
 Mapping::~Mapping() {
   if (base() == nullptr) return;
-  mapped_bytes = 0;
+  transition_.emplace();
+  inheritance::resume();
+  Sibling::set_mapper(nullptr);
   (void)region_.set_protection(PROT_NONE);
   if (userfault_.fd() < 0) return;
   link_.channel().mapped = false;

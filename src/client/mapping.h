@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/guard.h"
-#include "client/nameplate.h"
+#include "client/inheritance.h"
 #include "paging/userfault.h"
 
 namespace fdsm {
@@ -31,6 +31,7 @@ class Mapping {
   [[nodiscard]] Result<> establish(Timeout timeout, Outcome& outcome);
 
   NodeLink& link_;
+  std::optional<inheritance::Transition> transition_;  ///< For the whole of its destruction.
   // In this order, so that the block is unmapped before it loses either protection.
   /// Kept open, because once the last copy is closed, as by the node's death, absent pages read as zeros.
   Userfault userfault_;

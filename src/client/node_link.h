@@ -20,7 +20,7 @@ namespace fdsm {
 class NodeLink final : public Connection {
  public:
   /// As Connection::attach. Only read_cached() needs the view, which takes as much address space as the
-  /// block.
+  /// block. Without it the link is the command's, which the node takes for a process of its own.
   [[nodiscard]] static std::unique_ptr<NodeLink> open(const char* socket, Outcome& outcome, Timeout patience,
                                                       bool with_view = true);
   NodeLink(const NodeLink&) = delete;

@@ -26,6 +26,7 @@ using namespace std::chrono_literals;
 std::atomic<unsigned> forks{0};
 std::atomic<unsigned> library_threads{0};
 std::atomic<bool> exiting{false};
+std::atomic<std::uint64_t> own_name{0};
 constinit std::array<void (*)(), 8> child_handlers{};
 
 [[maybe_unused]] const int sees_forks = ::pthread_atfork(nullptr, nullptr, begin_child);
@@ -120,11 +121,21 @@ bool run_in_children(void (*handler)()) {
 
 void begin_child() {
   ++forks;
+  own_name = 0;
   library_threads = 0;
   exiting = false;
   for (const auto handler : child_handlers) {
     if (handler != nullptr) handler();
   }
+}
+
+std::uint64_t process_name() {
+  if (std::uint64_t fresh = 0; own_name == 0) {
+    if (::getentropy(&fresh, sizeof fresh) != 0) end_process("the kernel gives no random numbers");
+    std::uint64_t none = 0;
+    own_name.compare_exchange_strong(none, fresh | 1);
+  }
+  return own_name;
 }
 
 unsigned fork_depth() { return forks.load(std::memory_order_relaxed); }

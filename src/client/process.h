@@ -59,6 +59,9 @@ bool run_in_children(void (*handler)());
 /// For the child of a fork that libc runs no handlers for.
 void begin_child();
 
+/// Random, and not zero. A child of fork has another.
+[[nodiscard]] std::uint64_t process_name();
+
 /// How many forks lie between this process and the one that loaded the library.
 [[nodiscard]] unsigned fork_depth();
 

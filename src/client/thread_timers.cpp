@@ -210,6 +210,11 @@ void close() {
   publish(never);
 }
 
+void exclusively(const std::function<void()>& body) {
+  const Locked locked;
+  body();
+}
+
 void cover_this_thread() {
   if (!state.is_open) return;
   const int self = ::gettid();

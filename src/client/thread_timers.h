@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "core/types.h"
@@ -20,6 +21,9 @@ constexpr SignalMask bit(int signal) { return SignalMask{1} << (signal - 1); }
 bool open();
 /// Deletes all timers and lets parked threads go.
 void close();
+
+/// Runs `body` alone, and so that the caller is not parked meanwhile. For what the guard shares with others.
+void exclusively(const std::function<void()>& body);
 
 /// Does nothing unless open. May park the caller.
 void cover_this_thread();

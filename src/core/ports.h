@@ -170,6 +170,8 @@ class Programs {
   /// The process must not run on: end it if it maps the block or is a rank. The deadline may rise as soon as
   /// this returns. The core refuses its calls from now on; Engine::detach must still follow.
   virtual void fence(ProcessId process, std::string_view reason) = 0;
+  /// Stores made on this node are lost. It comes before the fences.
+  virtual void stores_lost() {}
   /// A line for the node's log.
   virtual void note(Severity severity, std::string text) = 0;
 };

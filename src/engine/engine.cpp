@@ -264,6 +264,10 @@ void Engine::attach(ProcessId process) {
   parts_->inputs.emplace_back([this, process] { parts_->processes.attach(process); });
 }
 
+void Engine::relate(ProcessId process, std::uint64_t name) {
+  parts_->inputs.emplace_back([this, process, name] { parts_->processes.relate(process, name); });
+}
+
 void Engine::join(ProcessId process, Membership membership) {
   parts_->inputs.emplace_back(
       [this, process, membership = std::move(membership)] { parts_->processes.join(process, membership); });

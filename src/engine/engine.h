@@ -55,6 +55,9 @@ class Engine {
   void disk_spoilt(Spoilt spoilt);
 
   void attach(ProcessId process);
+  /// Those with one name are handles of one process: they share its stores and locks, and are fenced
+  /// together.
+  void relate(ProcessId process, std::uint64_t name);
   /// Makes an attached process a rank.
   void join(ProcessId process, Membership membership);
   /// The process is about to map the block.

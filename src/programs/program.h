@@ -30,6 +30,9 @@ struct Program {
   bool timed = false;      ///< It is on the timesheet, under its rank.
   bool stands_in = false;  ///< For a rank that has exited. It is meant to end with the attempt.
   bool ending = false;
+  bool hung_up = false;               ///< With the block still mapped.
+  std::uint64_t name_of_process = 0;  ///< As the engine was told.
+  std::vector<std::size_t> put_off;   ///< Slots that wait until its locks are as it was told.
   /// A collective call ended after its caller had given up, so the next one must be that same call.
   std::optional<std::pair<Purpose, Answer>> unclaimed;
   std::unordered_map<std::size_t, CallId> calls;  ///< By slot.

@@ -42,6 +42,16 @@ void Requests::look_at(Program& program, std::size_t index) {
     if (state == State::cancelling || state == State::abandoned) engine_->cancel(open->second);
     return;
   }
+  if (slot.state != State::posted) return;
+  if (const std::uint64_t name = program.channel().process_name; name != 0 && program.name_of_process == 0) {
+    engine_->relate(program.id, program.name_of_process = name);
+    hooks_.named(program);
+  }
+  const Kind kind = slot.request.kind;
+  if ((kind == Kind::collective || kind == Kind::unlock) && has_unwanted_lock(program)) {
+    if (std::ranges::count(program.put_off, index) == 0) program.put_off.push_back(index);
+    return;
+  }
   if (!slot.change(State::posted, State::taken)) return;
   // Copied before it is checked, because the process could still change it.
   const Request request = slot.request;
@@ -58,6 +68,22 @@ void Requests::look_at(Program& program, std::size_t index) {
   } else if (*served) {
     reply(program, index, **served);
   }
+}
+
+bool Requests::has_unwanted_lock(const Program& program) const {
+  const auto given_up = [&](const auto& open) {
+    const Slot& slot = program.channel().slots[open.first];
+    return slot.state == State::abandoned &&
+           (slot.request.kind == Kind::lock || slot.request.kind == Kind::unlock);
+  };
+  return std::ranges::any_of(program.calls, given_up) ||
+         std::ranges::any_of(unwanted_locks_, [&](const auto& entry) { return entry.first == program.id; }) ||
+         std::ranges::any_of(freeing_, [&](const auto& entry) { return entry.second == program.id; });
+}
+
+void Requests::take_up(Program& program) const {
+  if (program.put_off.empty() || has_unwanted_lock(program)) return;
+  for (const std::size_t slot : std::exchange(program.put_off, {})) program.channel().posted.raise(slot);
 }
 
 Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot, const Request& request,
@@ -175,7 +201,7 @@ void Requests::answer(CallId id, const Answer& answer) {
 
 void Requests::deliver(CallId id, const Answer& answer) {
   const auto found = calls_.find(id);
-  if (found == calls_.end()) return;
+  if (found == calls_.end()) return void(freeing_.erase(id));
   const auto [program, slot, request, lock, purpose, delay] = found->second;
   if (found->second.meets()) program->stints.begin(boot_time());
   calls_.erase(found);
@@ -202,7 +228,11 @@ void Requests::expect_answer(CallId id) {
 
 bool Requests::free_unwanted_locks() {
   const auto unwanted = std::exchange(unwanted_locks_, {});
-  for (const auto& [id, unlock] : unwanted) engine_->call(id, CallId{++last_call_}, unlock);
+  for (const auto& [id, unlock] : unwanted) {
+    const CallId call{++last_call_};
+    freeing_.emplace(call, id);
+    engine_->call(id, call, unlock);
+  }
   return !unwanted.empty();
 }
 
@@ -222,6 +252,7 @@ void Requests::forget(const Program& program) {
   if (program.timed) timesheet_.leave(*program.rank, program.process.pid(), now);
   std::erase_if(to_wake_, [&](const auto& entry) { return entry.first == &program; });
   std::erase_if(unwanted_locks_, [&](const auto& entry) { return entry.first == program.id; });
+  std::erase_if(freeing_, [&](const auto& entry) { return entry.second == program.id; });
 }
 
 }  // namespace fdsm

@@ -12,6 +12,8 @@ class Requests {
   /// For the requests that concern the mapping.
   struct Hooks {
     std::function<Result<>(Program&)> map;
+    /// It has said which process it is.
+    std::function<void(const Program&)> named;
     /// It has called a barrier or a wait.
     std::function<void(const Program&)> meeting;
   };
@@ -30,6 +32,8 @@ class Requests {
   void expect_answer(CallId id);
   /// At the end of a turn.
   void wake_callers();
+  /// At the end of a turn, for requests that were put off.
+  void take_up(Program& program) const;
   [[nodiscard]] std::optional<RankWait> wait_of(const Program& program) const;
   /// Call it before the program is destroyed.
   void forget(const Program& program);
@@ -47,6 +51,8 @@ class Requests {
   };
 
   void look_at(Program& program, std::size_t index);
+  /// It was told that it does not hold a lock which the engine may still count as its own.
+  [[nodiscard]] bool has_unwanted_lock(const Program& program) const;
   /// Empty if the engine will answer.
   Result<std::optional<Reply>> serve(Program& program, std::size_t slot, const Request& request,
                                      Channel::Payload& payload);
@@ -66,6 +72,7 @@ class Requests {
   std::vector<std::pair<CallId, Answer>> ended_meetings_;
   std::vector<std::pair<Program*, std::size_t>> to_wake_;
   std::vector<std::pair<ProcessId, call::Unlock>> unwanted_locks_;
+  std::unordered_map<CallId, ProcessId> freeing_;
   std::uint64_t last_call_ = 0;
 };
 

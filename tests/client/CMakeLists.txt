@@ -16,6 +16,7 @@ add_executable(
   escapes_test.cpp
   file_calls_test.cpp
   guard_test.cpp
+  handles_test.cpp
   mapping_test.cpp
   odd_threads_test.cpp
   ordering_test.cpp
@@ -31,7 +32,7 @@ target_compile_definitions(
                        FDSM_COMMAND="$<TARGET_FILE:fdsm_cli>")
 add_dependencies(client_tests linked_reader loading_reader secretive_reader)
 
-foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes Locks Descriptors FileCalls)
+foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes Locks Descriptors FileCalls Handles Children)
   string(TOLOWER client_${suite} name)
   add_test(NAME ${name} COMMAND client_tests --gtest_filter=${suite}*)
   set_tests_properties(${name} PROPERTIES PROCESSORS 4 TIMEOUT 300)
@@ -43,3 +44,4 @@ add_test(NAME client_call_site COMMAND call_site_tests)
 
 fdsm_user_test(client_tools test_tools.py)
 fdsm_user_test(client_plugins test_plugins.py)
+fdsm_user_test(client_ranks test_ranks.py)

@@ -1,9 +1,15 @@
 // A system call that passes through no library, as the runtimes of some languages make them.
 #pragma once
 
+#include <dlfcn.h>
+#include <sched.h>
+
 #include <array>
 
 namespace fdsm::test {
+
+/// glibc's other name for clone, looked up before the library has stepped in front of it.
+inline const auto hidden_clone = reinterpret_cast<decltype(&::clone)>(::dlsym(RTLD_DEFAULT, "__clone"));
 
 /// Returns the kernel's own result, which is minus the errno on failure.
 template <class... Argument>

@@ -1,6 +1,5 @@
 // Threads that pthread_create did not start, or that block the guard's signal, never load a stale value.
 #include <aio.h>
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <mqueue.h>
@@ -86,9 +85,6 @@ void start_clone() {
   REQUIRE(::clone([](void*) { return 0; }, stack.end(), CLONE_VM | SIGCHLD, nullptr) == -1 && errno == EPERM);
   REQUIRE(::clone(thread_body, stack.end(), as_thread, nullptr) > 0);
 }
-
-// glibc's other name for the call, looked up before the library has stepped in front of it.
-const auto hidden_clone = reinterpret_cast<decltype(&::clone)>(::dlsym(RTLD_DEFAULT, "__clone"));
 
 void start_hidden() { REQUIRE(hidden_clone(thread_body, stack.end(), as_thread, nullptr) > 0); }
 

@@ -1,0 +1,270 @@
+// Stores, locks and fencing are a process's, whichever of its handles it uses, and its children's too.
+#include <sys/syscall.h>
+
+#include "bare_syscall.h"
+#include "program.h"
+
+namespace fdsm::test {
+namespace {
+
+void run_in_child(const std::function<void()>& body) {
+  Child child{body};
+  const int status = child.wait();
+  std::fputs(child.errors().c_str(), stderr);
+  if (status != 0) ::_exit(status);
+}
+
+/// The process maps the block through node 0, and makes its calls on another handle.
+struct Other {
+  const char* name;
+  int node;
+  bool in_child;
+};
+
+class OtherHandle : public testing::TestWithParam<Other> {
+ protected:
+  Child start(const std::function<void(Program& mapping, Program& other)>& body) {
+    return Child{[&] {
+      Program mapping{cluster, 0};
+      std::ignore = mapping.word(0);
+      const auto work = [&] {
+        Program other{cluster, GetParam().node};
+        body(mapping, other);
+      };
+      GetParam().in_child ? run_in_child(work) : work();
+    }};
+  }
+
+  void await(const Child& program, int wanted) {
+    wait_until([&] { return *stage == wanted || !program.running(); });
+    ASSERT_EQ(*stage, wanted) << program.errors();
+  }
+
+  LocalCluster cluster{5, "1M", {"--lease", "1s"}};
+  Shared<std::atomic<int>> stage;
+};
+
+TEST_P(OtherHandle, SavesTheProcesssStores) {
+  using Call = void (*)(Program&);
+  int round = 0;
+  for (const Call call : {+[](Program& other) { Program::check(fdsm_sync(other)); },
+                          +[](Program& other) { Program::check(fdsm_unlock(other, 7)); },
+                          +[](Program& other) { other.write(100 * page, 1); }}) {
+    const std::uint64_t offset = ++round * page;
+    Child program = start([&](Program& mapping, Program& other) {
+      const int locked = fdsm_lock(other, 7);
+      REQUIRE(locked == FDSM_OK || locked == FDSM_HOLDER_DIED);
+      mapping.word(offset) = 42;
+      call(other);
+      for (*stage = round;;) ::pause();
+    });
+    await(program, round);
+    cluster.kill(0);
+    program.wait();
+    cluster.up();
+    ASSERT_EQ(Program(cluster, 2).read(offset), 42) << "in round " << round;
+  }
+}
+
+TEST_P(OtherHandle, ThatLosesALockEndsTheProcessBeforeItRunsOn) {
+  Child program = start([&](Program& mapping, Program& other) {
+    Program::check(fdsm_lock(other, 7));
+    std::ignore = mapping.word(0).load();
+    *stage = 1;
+    wait_until([&] { return *stage == 2; });
+    *stage = 3;
+  });
+  await(program, 1);
+  cluster.pause(GetParam().node);
+  const Program next{cluster, 2};
+  EXPECT_EQ(fdsm_lock(next, 7), FDSM_HOLDER_DIED);
+  *stage = 2;
+  cluster.resume(GetParam().node);
+  EXPECT_EQ(program.wait(), Child::killed);
+  EXPECT_EQ(*stage, 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Handles, OtherHandle,
+                         testing::Values(Other{"second", 0, false}, Other{"of_a_child", 0, true},
+                                         Other{"on_another_node", 1, false}),
+                         [](const auto& info) { return info.param.name; });
+
+TEST(Handles, ALockIsHeldByTheProcess) {
+  const LocalCluster cluster;
+  const Program first{cluster, 0};
+  const Program second{cluster, 0};
+  ASSERT_EQ(fdsm_lock(first, 7), FDSM_OK);
+  EXPECT_EQ(fdsm_checkpoint(second, 1), FDSM_INVALID);
+  Child stranger{[&] { REQUIRE(fdsm_unlock(Program{cluster, 0}, 7) == FDSM_INVALID); }};
+  EXPECT_SUCCEEDS(stranger);
+  EXPECT_EQ(fdsm_unlock(second, 7), FDSM_OK);
+  EXPECT_EQ(fdsm_unlock(first, 7), FDSM_INVALID);
+}
+
+TEST(Handles, ALockThatWasGivenUpOnAStalledNodeDoesNotSpoilTheNextCheckpoint) {
+  const LocalCluster cluster{5, "1M", {"--lease", "30s"}};
+  const Program holder{cluster, 1};
+  const Program waiter{cluster, 0};
+  ASSERT_EQ(fdsm_checkpoint(waiter, 1), FDSM_OK);
+  ASSERT_EQ(fdsm_lock(holder, 7), FDSM_OK);
+  std::atomic<bool> given_up{false};
+  std::jthread thread{[&] {
+    fdsm_set_timeout(waiter, 2000);
+    EXPECT_NE(fdsm_lock(waiter, 7), FDSM_OK);
+    fdsm_set_timeout(waiter, 0);
+    given_up = true;
+    EXPECT_EQ(fdsm_checkpoint(waiter, 2), FDSM_OK) << fdsm_last_error();
+  }};
+  std::this_thread::sleep_for(500ms);
+  cluster.pause(0);
+  fdsm_set_timeout(holder, 1000);  // The paused node may be one that it needs.
+  fdsm_unlock(holder, 7);
+  wait_until([&] { return given_up.load(); });
+  std::this_thread::sleep_for(100ms);
+  cluster.resume(0);
+}
+
+TEST(Handles, AProgramIsNotEndedAfterExecWhileItsOldMemoryLingers) {
+  const LocalCluster cluster;
+  Child program{[&] {
+    Program dsm{cluster, 0};
+    dsm.word(0) = 4;
+    Program::check(fdsm_lock(dsm, 7));
+    // It keeps the memory and no descriptor, as a reader of /proc does.
+    alignas(16) static std::array<char, 1 << 16> stack;
+    const auto linger = [](void*) {
+      const timespec moment{.tv_nsec = 500'000'000};
+      bare_syscall(SYS_close_range, 0, ~0U, 0);
+      return static_cast<int>(bare_syscall(SYS_nanosleep, &moment, nullptr));
+    };
+    REQUIRE(hidden_clone(linger, stack.end(), CLONE_VM, nullptr) > 0);
+    ::execlp("sleep", "sleep", "1", nullptr);
+  }};
+  EXPECT_SUCCEEDS(program);
+  const Program next{cluster, 1};
+  EXPECT_EQ(fdsm_lock(next, 7), FDSM_HOLDER_DIED);
+  EXPECT_EQ(next.read(0), 4);
+}
+
+class Children : public testing::Test {
+ protected:
+  /// In a child whose parent has stored 42.
+  void expect_to_work(const std::function<void(Program& parents)>& body) {
+    Child parent{[&] {
+      Program dsm{cluster, 0};
+      dsm.word(0) = 42;
+      run_in_child([&] { body(dsm); });
+    }};
+    EXPECT_SUCCEEDS(parent);
+  }
+
+  /// `body` runs in a child that has not used the block, after its parent has died with a store unsaved.
+  std::string outlive(const std::function<void()>& fault, const std::function<void(Program&)>& body) {
+    Shared<std::atomic<int>> stage;
+    // The middle process has no thread of the library, so it lives on, and tells the end of the last.
+    Shared<std::atomic<int>> status;
+    Child parent{[&] {
+      Program dsm{cluster, 0};
+      dsm.word(0) = 42;
+      if (::fork() == 0) {
+        Child worker{[&] {
+          *stage = 1;
+          wait_until([&] { return *stage == 2; });
+          body(dsm);
+        }};
+        *status = worker.wait() + 1;
+        ::_exit(0);
+      }
+      for (;;) ::pause();
+    }};
+    wait_until([&] { return *stage == 1; });
+    fault();
+    EXPECT_EQ(parent.wait(), Child::killed);
+    *stage = 2;
+    wait_until([&] { return *status != 0; });
+    return *status == Child::killed + 1 ? "killed" : "status " + std::to_string(*status - 1);
+  }
+
+  void lose_lease() {
+    cluster.pause(0);
+    EXPECT_EQ(Program(cluster, 1).read(0), 0);
+    cluster.resume(0);
+  }
+
+  LocalCluster cluster{5, "1M", {"--lease", "1s"}};
+};
+
+void block_all_signals() {
+  sigset_t all;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+}
+
+TEST_F(Children, EndIfTheirParentsStoresWereLost) {
+  EXPECT_EQ(outlive([&] { lose_lease(); }, [](Program& dsm) { REQUIRE(dsm.word(0) == 42); }), "killed");
+}
+
+TEST_F(Children, EndIfTheirNodeHasRestarted) {
+  EXPECT_EQ(outlive(
+                [&] {
+                  cluster.kill(0);
+                  cluster.up();
+                },
+                [](Program& dsm) { REQUIRE(dsm.word(0) == 42); }),
+            "killed");
+}
+
+TEST_F(Children, ThatMapForThemselvesAfterALossAreToldOnce) {
+  const auto map_twice = [&](Program&) {
+    Program own{cluster, 0};
+    void* base = nullptr;
+    REQUIRE(fdsm_map(own, &base) == FDSM_FENCED && own.word(0) == 0);
+  };
+  EXPECT_EQ(outlive([&] { lose_lease(); }, map_twice), "status 0");
+}
+
+TEST_F(Children, KeepTheirParentsPointersAfterAHandleOfTheirOwn) {
+  expect_to_work([&](Program& parents) {
+    for (std::uint64_t value = 42; value < 48; value += 2) {
+      REQUIRE(Program{cluster, 0}.word(0)++ == value);
+      REQUIRE(parents.word(0)++ == value + 1);
+    }
+  });
+}
+
+TEST_F(Children, MayBlockAllSignalsBeforeOrAfterTheFork) {
+  expect_to_work([](Program& parents) {
+    block_all_signals();
+    std::jthread{[&] { REQUIRE(parents.word(0) == 42); }};
+  });
+  Child parent{[&] {
+    block_all_signals();
+    Program dsm{cluster, 0};
+    dsm.word(0) = 43;
+    run_in_child([&] { REQUIRE(dsm.word(0) == 43); });
+  }};
+  EXPECT_SUCCEEDS(parent);
+}
+
+TEST_F(Children, OfAForkWithNoHandlersAreHeirsToo) {
+  Child parent{[&] {
+    Program dsm{cluster, 0};
+    dsm.word(0) = 42;
+    for (const bool by_number : {false, true}) {
+      const auto child = by_number ? static_cast<pid_t>(::syscall(SYS_fork)) : ::_Fork();
+      struct sigaction action{};
+      // Mapping would allocate, which such a child of a process with threads may not.
+      if (child == 0)
+        ::_exit(::sigaction(SIGSEGV, nullptr, &action) == 0 && (action.sa_flags & SA_SIGINFO) != 0 &&
+                        fdsm_sync(dsm) == FDSM_INVALID
+                    ? 0
+                    : 1);
+      int status = -1;
+      REQUIRE(::waitpid(child, &status, 0) == child && status == 0);
+    }
+  }};
+  EXPECT_SUCCEEDS(parent);
+}
+
+}  // namespace
+}  // namespace fdsm::test
