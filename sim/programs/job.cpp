@@ -83,7 +83,7 @@ Task Job::launch(Process& launcher) {
     record.state = job::State::starting;
     co_await write_record(launcher, record);
   }
-  const Answer serving = co_await launcher.call(call::Restore{});
+  const Answer serving = co_await launcher.call(call::Restore{record.rewind_due()});
   if (serving.outcome != Outcome::ok) co_return;
   record.strict = strict_;
   co_await begin_attempt(launcher, record);

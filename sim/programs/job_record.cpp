@@ -27,6 +27,7 @@ Task write_record(Process& process, JobRecord& record) {
 }
 
 Task begin_attempt(Process& launcher, JobRecord& record) {
+  record.hand_block_to_attempt();
   record.attempt = std::max(record.attempt, launcher.machine().engine().era().ended) + 1;
   record.state = job::State::running;
   co_await write_record(launcher, record);

@@ -125,7 +125,7 @@ Task Lifetime::attend_to_job(Process& process, JobRecord& record) {
 }
 
 Task Lifetime::launch(Process& process, JobRecord& record) {
-  const Answer serving = co_await process.call(call::Restore{});
+  const Answer serving = co_await process.call(call::Restore{record.rewind_due()});
   if (serving.outcome != Outcome::ok) co_return;
   record.strict = kind_ == Kind::strict;
   co_await begin_attempt(process, record);
@@ -136,7 +136,8 @@ Task Lifetime::launch(Process& process, JobRecord& record) {
   // It is ended if it meets a lost page.
   const bool starts_early = kind_ == Kind::never_restores || random_.percent(record.has_checkpoint ? 15 : 50);
   attempt.doomed = starts_early && !ledger_.settlement();
-  attempt.needs_first_checkpoint = !record.has_checkpoint;
+  attempt.needs_first_checkpoint = attempt.membership.announces_changes = !record.has_checkpoint;
+  attempt.finds_block_held = record.block.now == Block::held;
   if (starts_early) attempt.meetings = {{}, {.kind = Meant::barrier, .then_race = false}};
   if (kind_ != Kind::never_restores) attempt.meetings.push_back({Meant::restore});
   for (std::uint64_t rounds = random_.one_of({2, 4, 8, 16}); rounds > 0; --rounds) {
@@ -189,15 +190,15 @@ Task Lifetime::checkpoint_alone(Process& process, Racer& racer, const JobRecord&
   co_await racer.make(call, answer);
   world_.count(answer.outcome == Outcome::ok ? "lone checkpoints" : "lone checkpoints refused");
   if (answer.outcome == Outcome::ok) ledger_.saved(step);
-  if (answer.outcome == Outcome::ok || !ledger_.settlement()) co_return;
+  if (answer.outcome == Outcome::ok || !ledger_.settlement() || record.block.now == Block::held) co_return;
   co_await require_later_job(process, record, answer.outcome,
                              "checkpoint: one was refused, although no job has lost anything");
 }
 
 Task Lifetime::accept_loss(Process& process, JobRecord& record) {
-  if (ledger_.settlement()) co_return;
+  if (ledger_.settlement() && record.block.now != Block::held) co_return;
   ledger_.accept_loss(record.attempt);
-  record.settle();
+  record.accept_loss();
   co_await change(process, record);
   ledger_.settled();
   world_.count("losses accepted");
@@ -256,8 +257,9 @@ Task Lifetime::meet(Attempt& attempt, Meeting& meeting, Racer& racer, std::optio
   Answer answer;
   co_await racer.make(call, answer);
   if (answer.outcome != Outcome::ok) {
-    world_.require(cuts && attempt.kind == Kind::never_restores && attempt.doomed,
-                   "job: a meeting of attempt {} was refused", number);
+    world_.require(
+        cuts && attempt.kind == Kind::never_restores && (attempt.doomed || attempt.finds_block_held),
+        "job: a meeting of attempt {} was refused", number);
     co_return world_.count("checkpoints refused to a job that had not restored");
   }
   if (!cuts && !restores) co_return;

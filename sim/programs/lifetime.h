@@ -33,6 +33,7 @@ class Lifetime final : public Workload {
     std::vector<Process*> ranks;
     std::size_t done = 0;
     bool needs_first_checkpoint = false;
+    bool finds_block_held = false;
     bool doomed = false;  ///< It may end although no host fails.
   };
 

@@ -67,6 +67,10 @@ void Racer::check_loss(const Ledger::Glance& glance) {
 Task Racer::check_refusal(const Ledger::Glance& glance, const Answer& answer) {
   const auto* refusal = std::get_if<Refusal>(&answer.report);
   if (answer.outcome == Outcome::ok || refusal == nullptr) co_return;
+  if (answer.outcome == Outcome::invalid) {
+    world_.require(actor_.attempt == 0, "job: a rank's write was refused");
+    co_return world_.count("writes refused to outsiders");
+  }
   check_loss(glance);
   if (refusal->effect == Refusal::Effect::ends_job) co_await exit_now(process_);
 }

@@ -44,7 +44,11 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
                  },
                  [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
                  [&](const call::Modify& modify) {
-                   if (!may_write(process, modify.page)) return finish(id, {Outcome::invalid});
+                   if (!may_write(pending.process, modify.page))
+                     return finish(
+                         id, refusal(std::string{why_not(BlockUse::write, context_.era.exclusive % 2 == 1
+                                                                              ? Block::held
+                                                                              : context_.era.block.now)}));
                    if (locks_.holds_any(pending.process, LockSpace::program))
                      sections_.note_write(pending.process, modify.page);
                    after_stores();
@@ -76,6 +80,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
                  [&](const call::Restore& restore) { inquiries_.start(id, restore); },
                  [&](const call::Survey& survey) { inquiries_.start(id, survey); },
                  [&](const call::Spread& spread) { inquiries_.start(id, spread); },
+                 [&](const call::Flush&) { flushes_.start(id); },
                  [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
              },
              pending.call);
@@ -147,6 +152,7 @@ bool Processes::advance() {
   for (auto& [call, answer] : inquiries_.take_finished()) finish(call, std::move(answer));
   for (auto& [call, answer] : stocktaking_.take_finished()) finish(call, std::move(answer));
   for (auto& [call, answer] : recollection_.take_finished()) finish(call, std::move(answer));
+  for (const CallId call : flushes_.take_finished()) finish(call, {});
 
   std::erase_if(retiring_, [&](ProcessId id) {
     const Process& process = processes_.at(id);
@@ -246,6 +252,7 @@ Outcome Processes::withdraw(CallId id, Pending& pending) {
           [&](const call::ReadPinned&) { return recollection_.cancel(id), false; },
           [&](const call::Restore&) { return inquiries_.cancel(id), true; },
           [&](const call::Spread&) { return inquiries_.cancel(id), true; },
+          [&](const call::Flush&) { return flushes_.cancel(id), false; },
           [&](const call::Survey&) { return inquiries_.cancel(id), false; },
           [&](const call::Stocktake&) { return stocktaking_.cancel(id), false; },
           [&](const auto&) { return true; },

@@ -12,6 +12,7 @@
 #include "calls/section_pages.h"
 #include "calls/stocktaking.h"
 #include "checkpoint/checkpoints.h"
+#include "checkpoint/flushes.h"
 #include "checkpoint/recollection.h"
 #include "coherence/coherence.h"
 #include "collective/attendance.h"
@@ -25,7 +26,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   /// The parts are only remembered here, so they may be built later.
   Processes(Context& context, Coherence& coherence, Exchange& exchange, Advisor& advisor, Locks& locks,
             Meetings& meetings, Inquiries& inquiries, Stocktaking& stocktaking, Checkpoints& checkpoints,
-            Recollection& recollection)
+            Recollection& recollection, Flushes& flushes)
       : context_(context),
         coherence_(coherence),
         exchange_(exchange),
@@ -35,7 +36,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
         inquiries_(inquiries),
         stocktaking_(stocktaking),
         checkpoints_(checkpoints),
-        recollection_(recollection) {}
+        recollection_(recollection),
+        flushes_(flushes) {}
 
   void attach(ProcessId id);
   void relate(ProcessId id, std::uint64_t name) { kinship_.relate(id, name); }
@@ -64,6 +66,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void lock_reclaimed() override;
   [[nodiscard]] CallId make(Call call, std::optional<Answer>& answer) override;
   void forget_locks(std::optional<ProcessId> alone) override;
+  [[nodiscard]] bool loads(ProcessId process) const override;
   void met_for_checkpoint() override;
   void thawed() override;
 
@@ -109,7 +112,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   // processes.cpp
   void fence(ProcessId id, Process& process, std::string_view reason);
   void retire(ProcessId id, Process& process);
-  [[nodiscard]] bool may_write(const Process& process, PageId page) const;
+  [[nodiscard]] bool may_write(ProcessId id, PageId page) const;
   [[nodiscard]] bool may_lock(const Process& process, LockName name) const;
   [[nodiscard]] bool waits_for_lost_page(const Process& process);
   [[nodiscard]] std::uint64_t mark_stores(ProcessId id);
@@ -130,6 +133,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Stocktaking& stocktaking_;
   Checkpoints& checkpoints_;
   Recollection& recollection_;
+  Flushes& flushes_;
   std::map<ProcessId, Process> processes_{{the_node, {}}};
   Kinship kinship_;
   Attendance attendance_;

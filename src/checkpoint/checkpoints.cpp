@@ -11,9 +11,17 @@ namespace {
 
 using job::JobRecord;
 
-Answer refusal_for_job(const JobRecord& record) {
-  return refusal("a job is running (" + record.command.get() +
-                 "), and only its ranks may checkpoint or restore");
+/// A restore from outside any job is left to the node that began it for this long.
+constexpr int leases_for_a_restore = 2;
+
+// Versions of the next interval may be left from a lending attempt that never committed its last checkpoint.
+constexpr std::uint32_t numbers_unless_lent = 2;
+
+/// Unless a shard may have heard of it.
+bool call_off_restore(JobRecord& record, BlockState closed) {
+  if (record.block != closed || closed.now != Block::restoring || record.rewinding) return false;
+  record.release_block();
+  return true;
 }
 
 }  // namespace
@@ -38,7 +46,7 @@ void Checkpoints::start(Tally ours) {
 std::optional<Answer> Checkpoints::start_alone(ProcessId process, const Purpose& purpose) {
   const auto [entry, fresh] = alone_.try_emplace(process, *this, process);
   if (fresh) launch(entry->second, purpose);
-  if (entry->second.purpose == purpose) return std::nullopt;
+  if (entry->second.purpose == purpose) return entry->second.awaited = true, std::nullopt;
   return refusal(call_again(entry->second.purpose));
 }
 
@@ -57,13 +65,20 @@ std::optional<Answer> Checkpoints::take_answer(ProcessId process) {
 
 bool Checkpoints::cancel(ProcessId process) {
   const auto entry = alone_.find(process);
-  if (entry != alone_.end() && entry->second.binding) return false;
+  if (entry != alone_.end() && entry->second.binding) return entry->second.awaited = false;
   forget(process);
   return true;
 }
 
 void Checkpoints::forget(ProcessId process) {
-  if (auto entry = alone_.extract(process)) stop(entry.mapped());
+  const auto entry = alone_.find(process);
+  if (entry == alone_.end()) return;
+  Party& party = entry->second;
+  party.awaited = false;
+  party.orphaned = true;
+  if (party.binding) return;
+  stop(party);
+  alone_.erase(entry);
 }
 
 void Checkpoints::stop(Party& party) {
@@ -92,20 +107,37 @@ void Checkpoints::advance() {
     party->agent.advance();
   }
   for (auto& [process, party] : alone_) party.agent.advance();
+  std::erase_if(alone_,
+                [](const auto& entry) { return entry.second.orphaned && !entry.second.agent.busy(); });
+  if (coherence_.local().waits_for_record() && !opening_.agent.busy()) opening_.agent.start(open_block());
+  opening_.agent.advance();
 }
 
 Task Checkpoints::carry_out(Party& party) {
   if (party.alone) {
     co_await party.agent.read_record();
-    if (record_.active()) party.answer = refusal_for_job(record_);
+    if (auto refused = refusal_by(record_, party)) party.answer = std::move(*refused);
   }
   // A commit that came after a restore would name a checkpoint whose versions are gone.
   while (!party.alone && !await_commit()) co_await party.agent.pause();
   if (!party.going()) co_return;
-  if (party.purpose.kind == Purpose::Kind::restore) co_return co_await restore(party);
+  const bool restores = party.purpose.kind == Purpose::Kind::restore;
+  if (restores && party.alone) co_return co_await restore_alone(party);
+  if (restores) co_return co_await restore(party);
   const bool overlap =
       party.purpose.kind == Purpose::Kind::checkpoint_start && !party.alone && context_.lending();
   co_await take(party, party.purpose.argument, overlap);
+}
+
+std::optional<Answer> Checkpoints::refusal_by(const JobRecord& record, const Party& party) const {
+  if (record.active())
+    return refusal("a job is running (" + record.command.get() +
+                   "), and only its ranks may checkpoint or restore");
+  if (record.block.now == Block::loading && users_.loads(*party.alone)) return std::nullopt;
+  const BlockUse use =
+      party.purpose.kind == Purpose::Kind::restore ? BlockUse::restore : BlockUse::checkpoint;
+  const std::string_view why = why_not(use, record.block.now);
+  return why.empty() ? std::nullopt : std::optional{refusal(std::string{why})};
 }
 
 std::optional<Answer> Checkpoints::refusal_of_checkpoint(const Party& party) const {
@@ -114,6 +146,9 @@ std::optional<Answer> Checkpoints::refusal_of_checkpoint(const Party& party) con
   // It would take in a lost page's older bytes, and a restore would then serve them.
   if (context_.era.settled < context_.era.lender && (party.alone || !context_.lending()))
     return refusal("the last job did not finish, and some of its pages may be lost; restore first");
+  const bool restored = restored_in_ == context_.attempt || party.purpose.kind == Purpose::Kind::restore;
+  if (!party.alone && !restored && context_.era.block.now == Block::held)
+    return refusal("the last job did not finish, and may have left a step half done; restore first");
   return std::nullopt;
 }
 
@@ -155,19 +190,27 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
   while (!coherence_.debts().interval_paid()) co_await party.agent.pause();
   co_await meet(party, Lane::background);
   if (leads(party)) {
-    // Versions of the next interval may be left from an attempt that never committed its last checkpoint.
-    const std::function<void(JobRecord&)> edit = [step, lent](JobRecord& record) {
-      record.checkpoint += lent ? 1 : 2;
-      record.step = step;
-      record.has_checkpoint = true;
-      record.wiping = false;
-      record.stalls = 0;
+    // The meetings reach only the ranks' nodes. Any other may have stores that belong in the checkpoint, and
+    // would take its next writes for part of it.
+    const bool restores = party.purpose.kind == Purpose::Kind::restore;
+    const bool others_write = party.alone || restored_in_ != context_.attempt;
+    const Call flush = call::Flush{};
+    if (others_write) co_await party.agent.make(flush);
+    bool committed = false;
+    const std::function<void(JobRecord&)> edit = [&](JobRecord& record) {
+      // A shard that ran the restore later would drop this checkpoint's versions.
+      committed = !party.alone || !record.rewinding;
+      if (!committed) return;
+      record.commit(step, lent ? 1 : numbers_unless_lent);
+      record.rewinding = restores;
+      if (party.alone && record.block.now != Block::restoring) record.release_block();
     };
-    co_await change(party, edit);
-    // The meeting tells only the ranks' nodes. Any other would take its next writes for part of the
-    // checkpoint.
+    while (party.going() && !committed) {
+      co_await change(party, edit);
+      if (party.going() && !committed) co_await finish_restore(party);
+    }
     const Call spread = call::Spread{};
-    if (party.going() && record_.exclusive % 2 == 0) co_await party.agent.make(spread);
+    if (party.going() && others_write && !restores) co_await party.agent.make(spread);
   }
   co_await meet(party, Lane::background);
 }
@@ -176,42 +219,118 @@ Task Checkpoints::restore(Party& party) {
   bool opened_to_others = false;
   if (leads(party)) {
     const std::function<void(JobRecord&)> announce = [&](JobRecord& record) {
-      opened_to_others = record.exclusive % 2 == 0;
+      opened_to_others = record.exclusive % 2 == 0 && record.has_checkpoint;
       ++record.restore;
-      record.restores = record.restores || !party.alone;
-      record.set_exclusive(!party.alone);
+      record.rewinding = record.has_checkpoint;
+      record.restores = record.mid_step = true;
+      record.set_exclusive(true);
+      record.set_block(Block::held);
     };
     co_await change(party, announce);
+    // A first restore tells them with its flush.
     const Call spread = call::Spread{};
-    if (party.going() && !party.alone && opened_to_others) co_await party.agent.make(spread);
+    if (opened_to_others) co_await party.agent.make(spread);
   }
-  if (party.going()) co_await meet(party, Lane::calls);
+  co_await meet(party, Lane::calls);
   if (!party.going()) co_return;
   if (!leads(party)) co_await party.agent.read_record();
-  users_.forget_locks(party.alone);
+  users_.forget_locks(std::nullopt);
 
   const std::uint32_t number = record_.restore;
-  const std::uint32_t lender = party.alone || record_.strict ? 0 : context_.attempt;
+  const std::uint32_t lender = record_.strict ? 0 : context_.attempt;
   const bool first = !record_.has_checkpoint;
   const std::uint64_t step = first ? 0 : record_.step;
   if (first) co_await take(party, 0, false);
   if (!party.going()) co_return;
-  // Even a first restore must tell every shard whose marks its pages will bear.
-  if (!first || lender != 0) {
-    const Call rewind = call::Restore{
-        {number, context_.era.checkpoint, lender}, party.alone ? 0 : part_, party.alone ? 1 : parts_};
-    co_await party.agent.make(rewind);
-    co_await meet(party, Lane::calls);
-  }
+  // Even a first restore must free the locks, and void the writes that are still on their way.
+  const Call rewind = call::Restore{{number, context_.era.checkpoint, lender}, part_, parts_};
+  co_await party.agent.make(rewind);
+  co_await meet(party, Lane::calls);
   if (leads(party)) {
     const std::function<void(JobRecord&)> conclude = [lender](JobRecord& record) {
+      record.rewinding = false;
       lender != 0 ? void(record.lender = lender) : record.settle();
     };
     co_await change(party, conclude);
   }
   co_await meet(party, Lane::calls);
-  if (!party.alone) restore_ = number;
+  restore_ = number;
+  restored_in_ = context_.attempt;
+  if (std::exchange(context_.unannounced, 0) != 0) coherence_.local().retry_stalled();
   party.answer.value = step;
+}
+
+// Every node hears that the block is closed before any shard hears of the restore. So whoever finds it
+// unfinished can call it off, or finish it, and undoes no write that was acknowledged since.
+Task Checkpoints::restore_alone(Party& party) {
+  BlockState closed;
+  const std::function<void(JobRecord&)> close = [&](JobRecord& record) {
+    if (why_not(BlockUse::write, record.block.now).empty()) record.set_block(Block::restoring);
+    closed = record.block;
+  };
+  bool ordered = false;
+  const std::function<void(JobRecord&)> order = [&](JobRecord& record) {
+    ordered = record.block == closed && !party.orphaned;
+    if (!ordered) return;
+    if (!record.has_checkpoint) record.commit(0, numbers_unless_lent);
+    party.answer.value = record.step;
+    ++record.restore;
+    record.rewinding = true;
+    if (record.block.now == Block::held) record.set_block(Block::restoring);
+  };
+  const Call flush = call::Flush{};
+  do {
+    co_await change(party, close);
+    if (party.going() && closed.now != Block::held) co_await party.agent.make(flush);
+    if (party.going()) co_await change(party, order);
+  } while (party.going() && !ordered && party.awaited);
+
+  if (party.going() && ordered) {
+    users_.forget_locks(party.alone);
+    co_return co_await finish_restore(party);
+  }
+  bool changed = false;
+  const std::function<bool(JobRecord&)> call_off = [&](JobRecord& record) {
+    return call_off_restore(record, closed);
+  };
+  co_await party.agent.change_record(call_off, changed);
+  // Nothing has come of it, so a call that is made again starts afresh.
+  if (party.going() && party.awaited) co_return co_await restore_alone(party);
+  party.orphaned = party.orphaned || party.going();
+}
+
+Task Checkpoints::finish_restore(Party& party) {
+  if (!record_.rewinding) co_return;
+  const Rewind due = record_.rewind_due();
+  const Call rewind = call::Restore{due};
+  co_await party.agent.make(rewind);
+  bool changed = false;
+  const std::function<bool(JobRecord&)> conclude = [&](JobRecord& record) {
+    return record.rewound(due.number);
+  };
+  co_await party.agent.change_record(conclude, changed);
+}
+
+Task Checkpoints::open_block() {
+  const BlockState found = context_.era.block;
+  const std::uint32_t attempt = context_.unannounced;
+  const Time patience = context_.now + leases_for_a_restore * context_.settings.lease;
+  while (found.now == Block::restoring && context_.era.block == found && context_.now < patience)
+    co_await opening_.agent.pause();
+  bool changed = false;
+  const std::function<bool(JobRecord&)> edit = [&](JobRecord& record) {
+    if (record.runs(attempt)) return !record.has_checkpoint && !std::exchange(record.beyond_recall, true);
+    if (record.block.now != Block::resumable) return call_off_restore(record, found);
+    record.overwritten = true;
+    record.set_block(Block::settled);
+    return true;
+  };
+  if (context_.era.block == found) {
+    co_await opening_.agent.change_record(edit, changed);
+    if (context_.unannounced == attempt && record_.runs(attempt)) context_.unannounced = 0;
+    if (record_.block == found && found.now == Block::restoring) co_await finish_restore(opening_);
+  }
+  coherence_.local().retry_stalled();
 }
 
 Task Checkpoints::meet(Party& party, Lane lane) {
@@ -225,14 +344,16 @@ Task Checkpoints::meet(Party& party, Lane lane) {
 
 Task Checkpoints::change(Party& party, std::function<void(JobRecord&)> edit) {
   party.binding = true;
+  std::optional<Answer> refused;
   const std::function<bool(JobRecord&)> if_entitled = [&](JobRecord& record) {
-    const bool entitled = party.alone ? !record.active() : record.runs(context_.attempt);
+    if (party.alone) refused = refusal_by(record, party);
+    const bool entitled = party.alone ? !refused : record.runs(context_.attempt);
     if (entitled) edit(record);
     return entitled;
   };
   bool changed = false;
   co_await party.agent.change_record(if_entitled, changed);
-  if (party.alone && !changed) party.answer = refusal_for_job(record_);
+  if (party.alone && !changed) party.answer = std::move(*refused);
   // The record has told this node that its attempt is over, and so it will be stopped.
   while (!party.alone && !changed) co_await party.agent.pause();
 }

@@ -14,6 +14,8 @@ class CheckpointUsers : public OwnCalls {
  public:
   /// The ranks' program locks, or that process's, are about to be freed.
   virtual void forget_locks(std::optional<ProcessId> alone) = 0;
+  /// The block is being loaded, by that process.
+  [[nodiscard]] virtual bool loads(ProcessId process) const = 0;
   /// The node has gone to a meeting on its ranks' behalf, and lets them store again.
   virtual void met_for_checkpoint() = 0;
   virtual void thawed() = 0;
@@ -49,6 +51,7 @@ class Checkpoints {
   [[nodiscard]] std::optional<Answer> take_answer(ProcessId process);
   /// True if that has called it off, with nothing changed.
   bool cancel(ProcessId process);
+  /// The process has gone. What it has begun in the job record is brought to an end all the same.
   void forget(ProcessId process);
 
   void advance();
@@ -66,7 +69,9 @@ class Checkpoints {
     std::optional<Tally> tally;  ///< For its first meeting.
     Answer answer;
     bool frozen = false;
-    bool binding = false;  ///< It may have changed the record.
+    bool binding = false;   ///< It may have changed the record.
+    bool awaited = true;    ///< A call is waiting for it.
+    bool orphaned = false;  ///< None ever will.
 
     [[nodiscard]] bool going() const { return answer.outcome == Outcome::ok; }
   };
@@ -76,9 +81,16 @@ class Checkpoints {
   Task take(Party& party, std::uint64_t step, bool overlap);
   Task commit(Party& party, std::uint64_t step, bool lent);
   Task restore(Party& party);
+  Task restore_alone(Party& party);
+  /// Runs the record's restore on every shard, and records that.
+  Task finish_restore(Party& party);
+  /// Does what a store or write of this node is waiting for. See LocalWork::waits_for_record().
+  Task open_block();
   Task meet(Party& party, Lane lane);
   /// Changes the record, if the party has the right to.
   Task change(Party& party, std::function<void(job::JobRecord&)> edit);
+  /// For a process outside the job.
+  [[nodiscard]] std::optional<Answer> refusal_by(const job::JobRecord& record, const Party& party) const;
   [[nodiscard]] std::optional<Answer> refusal_of_checkpoint(const Party& party) const;
   [[nodiscard]] bool leads(const Party& party) const { return party.alone || rank_ == 0; }
   void freeze(Party& party, bool frozen);
@@ -92,12 +104,14 @@ class Checkpoints {
   std::uint32_t rank_ = 0;  ///< The lowest on this node.
   std::uint32_t part_ = 0;  ///< This node's place among the job's.
   std::uint32_t parts_ = 1;
-  std::uint32_t restore_ = 0;  ///< The number of the ranks' last.
+  std::uint32_t restore_ = 0;      ///< The number of the ranks' last.
+  std::uint32_t restored_in_ = 0;  ///< The attempt that made it.
   std::size_t freezes_ = 0;
   bool hastened_ = false;
   Party ranks_{*this};
   Party overlapped_{*this};
   Party noting_{*this};
+  Party opening_{*this};
   std::map<ProcessId, Party> alone_;
 };
 

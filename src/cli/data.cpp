@@ -80,6 +80,8 @@ Result<job::JobRecord> DataSession::job() const {
 Result<job::JobRecord> DataSession::settle(const DataOptions& options) const {
   auto record = job();
   FDSM_TRY(record);
+  if (const std::string_view why = why_not(BlockUse::copy, record->block.now); !why.empty() && !options.as_is)
+    return fail(std::string{why});
   if (options.restore) {
     if (!record->has_checkpoint) return fail("there is no checkpoint to go back to");
     FDSM_TRY(in_words(job::Participant{*connection_}.restore(timeout_)));
@@ -89,14 +91,16 @@ Result<job::JobRecord> DataSession::settle(const DataOptions& options) const {
     FDSM_TRY(record = in_words(job::change_record(
                  *connection_, *record,
                  [](job::JobRecord& now) {
-                   if (!now.active()) now.settle();
+                   if (!now.active()) now.accept_loss();
                    return !now.active();
                  },
                  timeout_)));
     if (record->active()) return fail("a job is running, and may yet restore what was lost");
     fmt::print(stderr, "{}\n", job::loss_accepted);
   }
-  if (!options.as_is && record->restores && record->has_checkpoint && !record->last_job.finished) {
+  if (record->block.now == Block::restoring)
+    FDSM_TRY(record = in_words(job::finish_restore(*connection_, *record, timeout_)));
+  if (!options.as_is && record->mid_step && record->has_checkpoint) {
     return fail(
         fmt::format("the last job did not finish, so the block may hold a half-done step. Pass --restore to "
                     "go back to its checkpoint at step {}, as the job itself would, or --as-is",

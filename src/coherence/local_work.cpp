@@ -56,9 +56,15 @@ void LocalWork::serve_in_passing(Page& page, const std::vector<CallId>& calls, c
   }
 }
 
+bool LocalWork::record_comes_first() const {
+  const Era& era = context_.era;
+  return era.block.now == Block::restoring || era.block.now == Block::resumable ||
+         context_.unannounced > era.ended;
+}
+
 // A version made before the node knows the last checkpoint would be taken for part of that checkpoint.
 bool LocalWork::block_is_closed(const Page& page) const {
-  return context_.layout.in_block(page.id) && (frozen_ || !context_.era.informed);
+  return context_.layout.in_block(page.id) && (frozen_ || !context_.era.informed || record_comes_first());
 }
 
 bool LocalWork::leased_as_writer(const Page& page) {
@@ -226,10 +232,12 @@ void LocalWork::freeze(bool frozen) {
 }
 
 void LocalWork::stall(Page& page) {
+  waits_for_record_ = waits_for_record_ || (context_.layout.in_block(page.id) && record_comes_first());
   if (!std::exchange(page.traffic().stalled, true)) stalled_.push_back(page.id);
 }
 
 void LocalWork::retry_stalled() {
+  waits_for_record_ = false;
   for (const PageId id : std::exchange(stalled_, {})) {
     if (Page* page = table_.find(id)) {
       page->traffic().stalled = false;

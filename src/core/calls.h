@@ -16,6 +16,8 @@ struct Membership {
   std::uint32_t attempt = 0;  ///< From one.
   std::uint32_t rank = 0;
   std::vector<NodeId> nodes;  ///< Each rank's node. The same list in every rank of the attempt.
+  /// No checkpoint could undo the attempt's first change to the block, so the job record must hear of it.
+  bool announces_changes = false;
 };
 
 /// A call reaches the node field by field, so a new one needs only its struct and a place in `Call`. One that
@@ -98,6 +100,9 @@ struct Survey {
 /// Answers once every node knows this one's era, or three keepers of every shard have known it for a lease. A
 /// node that still holds a lease by then has heard it from them.
 struct Spread {};
+/// Answers once every store and write that any node had at the call is saved, or lost for good. A node that
+/// may write then knows this one's era.
+struct Flush {};
 /// Answers with a bit for each of the shard's pages of the block, lowest first, or with no bytes if none is
 /// set. A page whose bit is clear held zeros at some moment of the call, as if it had been read.
 struct Stocktake {
@@ -109,7 +114,7 @@ struct Stocktake {
 
 using Call = std::variant<call::Read, call::Modify, call::Wait, call::Sync, call::Lock, call::Unlock,
                           call::Barrier, call::Checkpoint, call::AwaitCommit, call::ReadPinned, call::Restore,
-                          call::Where, call::Survey, call::Spread, call::Stocktake>;
+                          call::Where, call::Survey, call::Spread, call::Stocktake, call::Flush>;
 
 /// In the order of the C API's codes.
 enum class Outcome : std::uint8_t { ok, invalid, unavailable, unknown, fenced, holder_died };

@@ -5,6 +5,7 @@
 #include <bitset>
 #include <cstring>
 #include <span>
+#include <utility>
 
 #include "core/calls.h"
 
@@ -67,7 +68,8 @@ using HostRuns = std::array<HostRun, 16>;
 /// all its hosts. It has one *attempt* for each time that it starts the ranks.
 struct JobRecord {
   static constexpr std::uint64_t first_format = 0x3162'6f6a'6d73'6466;    // "fdsmjob1"
-  static constexpr std::uint64_t current_format = 0x3262'6f6a'6d73'6466;  // "fdsmjob2"
+  static constexpr std::uint64_t second_format = 0x3262'6f6a'6d73'6466;   // "fdsmjob2"
+  static constexpr std::uint64_t current_format = 0x3362'6f6a'6d73'6466;  // "fdsmjob3"
 
   std::uint64_t revision = 0;  ///< The word that every change compares.
   std::uint64_t format = 0;
@@ -93,7 +95,7 @@ struct JobRecord {
   State previous_state = State::none;
   bool restores = false;  ///< The job has called fdsm_restore, so it can be started again.
   bool has_checkpoint = false;
-  bool wiping = false;  ///< The block must go back to zeros before the first attempt.
+  bool erasing_until_format_2 = false;
   std::uint8_t unused_since_format_1 = 0;
   bool after_loss = false;  ///< The last attempt was ended by a failure, and not to spread the ranks.
   bool fresh = false;       ///< This run erases the block when its job starts.
@@ -115,10 +117,20 @@ struct JobRecord {
   std::uint32_t settled = 0;
   Pin pinned;
   bool strict = false;            ///< This run's job saves each store before another node sees it.
-  bool rewinding = false;         ///< The block must go back to the checkpoint before the next attempt.
+  bool rewinding = false;         ///< Shards may have heard of `restore`. All must run it before a write.
   bool uses_block_early = false;  ///< A rank of this job has needed a lost page before its restore.
   std::uint8_t unused = 0;
-  std::array<std::uint32_t, 5> spare{};  ///< Zeros, for fields whose zero means what older records did.
+
+  // Format 2 ends here.
+  BlockState block;
+  bool mid_step =
+      false;  ///< A job has restored and not finished, and nothing has made the block whole since.
+  bool beyond_recall = false;  ///< An unfinished job has changed the block, and there is no checkpoint.
+  bool overwritten = false;    ///< The block was `resumable`, and has been written since.
+  /// The job differs only in its arguments from one that restores, so it may be put back if it needs a lost
+  /// page.
+  bool follows_restorer = false;
+  std::array<std::uint32_t, 2> spare{};  ///< Zeros, for fields whose zero means what older records did.
 
   // Digests that launchers compare. Zero is unknown.
   std::uint32_t terms = 0;         ///< What all launchers of this run must share, beside the job.
@@ -128,6 +140,11 @@ struct JobRecord {
 
   [[nodiscard]] bool active() const { return state == State::starting || state == State::running; }
   [[nodiscard]] bool runs(std::uint32_t which) const { return state == State::running && attempt == which; }
+  [[nodiscard]] bool erasing() const { return block.now == Block::erasing; }
+  /// The job calls fdsm_restore, and that would undo all that its attempts have done.
+  [[nodiscard]] bool can_restart() const { return restores && !beyond_recall; }
+  /// What every shard must have run before the next attempt. Its number is zero if there is nothing.
+  [[nodiscard]] Rewind rewind_due() const;
   /// Stores that other nodes have seen may be on no keeper.
   [[nodiscard]] bool unsettled() const { return settled < lender; }
   /// Says that no attempt so far has left anything out of the block.
@@ -136,7 +153,18 @@ struct JobRecord {
   void pin(std::uint32_t which) { pinned = {pinned.number + 1, which}; }
   [[nodiscard]] Era era() const;
   void set_exclusive(bool wanted);
-  /// Ends the run, and lets other processes write again.
+  void set_block(Block next);
+  /// No job or restore has the block any longer.
+  void release_block();
+  /// A checkpoint has been taken, and has the number that comes so many after the last.
+  void commit(std::uint64_t at_step, std::uint32_t numbers);
+  /// Every shard has run that restore, which was not a job's own. False if the record knows, or has a later.
+  bool rewound(std::uint32_t number);
+  /// With no job running: gives up the last one, and takes the block as it stands.
+  void accept_loss();
+  /// Every shard has run rewind_due(), and an attempt is about to begin.
+  void hand_block_to_attempt();
+  /// Ends the run. Other processes may write again, unless the job's next restore would undo that.
   void close(State final_state, int exit_status, std::string_view why);
 
   /// The record that a page holds, in this format or an earlier one. Empty if it is of a later one.
@@ -169,7 +197,56 @@ inline Era JobRecord::era() const {
           .informed = true,
           .lender = lender,
           .settled = settled,
-          .pin = pinned};
+          .pin = pinned,
+          .block = block};
+}
+
+inline Rewind JobRecord::rewind_due() const {
+  if (erasing()) return {.number = restore};
+  return rewinding ? Rewind{restore, checkpoint} : Rewind{};
+}
+
+inline void JobRecord::set_block(Block next) {
+  if (block.now == next) return;
+  block = {block.changes + 1, next};
+  // Its launchers may be alive after all, and must not take up a job whose block has gone to others.
+  if (state == State::abandoned) state = State::failed;
+}
+
+inline void JobRecord::release_block() {
+  const bool would_resume = restores && has_checkpoint && last_job.ranks != 0 && !last_job.finished;
+  set_block(would_resume && !overwritten ? Block::resumable : Block::settled);
+}
+
+inline void JobRecord::commit(std::uint64_t at_step, std::uint32_t numbers) {
+  checkpoint += numbers;
+  step = at_step;
+  has_checkpoint = true;
+  stalls = 0;
+  beyond_recall = overwritten = false;
+  mid_step = block.now == Block::held;
+}
+
+inline bool JobRecord::rewound(std::uint32_t number) {
+  if (!rewinding || restore != number) return false;
+  rewinding = false;
+  if (block.now == Block::held) return true;
+  settle();
+  mid_step = overwritten = false;
+  if (block.now == Block::restoring) release_block();
+  return true;
+}
+
+inline void JobRecord::accept_loss() {
+  settle();
+  if (block.now != Block::held) return;
+  rewinding ? set_block(Block::restoring) : release_block();
+}
+
+inline void JobRecord::hand_block_to_attempt() {
+  if (erasing()) settle();
+  rewound(restore);
+  if (block.now != Block::held) set_block(block.now == Block::resumable ? Block::held : Block::settled);
 }
 
 inline void JobRecord::set_exclusive(bool wanted) {
@@ -177,10 +254,15 @@ inline void JobRecord::set_exclusive(bool wanted) {
 }
 
 inline void JobRecord::close(State final_state, int exit_status, std::string_view why) {
-  state = final_state;
   if (final_state == State::finished) last_job.finished = true;
   // An attempt that never restored has not made good what an earlier one lost.
   if (final_state == State::finished && lender == attempt) settle();
+  const bool restored = lender == attempt || settled == attempt;
+  if (final_state == State::finished) beyond_recall = false;
+  if (!has_checkpoint || (final_state == State::finished && restored)) mid_step = false;
+  if (block.now == Block::held && !mid_step && (!has_checkpoint || final_state == State::finished))
+    set_block(Block::settled);
+  state = final_state;
   status = static_cast<std::uint8_t>(exit_status);
   reason.set(why);
   set_exclusive(false);
@@ -191,11 +273,21 @@ inline std::optional<JobRecord> JobRecord::from(std::span<const std::byte, page_
   std::memcpy(static_cast<void*>(&record), page.data(), sizeof record);
   // Format 1 is the start of today's, with zeros after it. A run then took the block over at once.
   if (record.format == first_format) {
-    record.format = current_format;
+    record.format = second_format;
     record.begun = true;
     record.last_job = {.command_digest = record.command_digest,
                        .ranks = record.ranks,
                        .finished = record.state == State::finished};
+  }
+  // Format 2 did not say what state the block was in, so it gets the most careful that fits.
+  if (record.format == second_format) {
+    record.format = current_format;
+    const bool erasing = std::exchange(record.erasing_until_format_2, false);
+    const bool unfinished = !erasing && record.last_job.ranks != 0 && !record.last_job.finished;
+    record.beyond_recall = unfinished && !record.has_checkpoint;
+    record.mid_step = record.has_checkpoint && ((unfinished && record.restores) || record.unsettled());
+    record.rewinding = record.rewinding && record.mid_step;
+    if (erasing || record.mid_step) record.block = {1, erasing ? Block::erasing : Block::held};
   }
   if (record.revision != 0 && record.format != current_format) return std::nullopt;
   return record;

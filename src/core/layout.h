@@ -18,6 +18,9 @@ struct LockName {
   auto operator<=>(const LockName&) const = default;
 };
 
+/// See Block::loading.
+inline constexpr LockName load_lock{LockSpace::control, 1};
+
 /// Pages run: the block, programs' lock tables, launchers' lock tables, control pages. Control pages hold
 /// the job record and the names of arrays; they cannot be mapped, and no restore changes them.
 class Layout {

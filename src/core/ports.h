@@ -144,7 +144,8 @@ class Disk {
 enum class Severity : std::uint8_t { detail, notice, warning };
 
 inline constexpr std::string_view outsider_stored =
-    "it stored to the block while a job that restores was running";
+    "it stored to the block while a job that restores was running or unfinished, or during a load or an "
+    "erasure; a call of fdsm_write gives the way out";
 
 /// When a process's locks may pass on.
 struct LockLimit {

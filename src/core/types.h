@@ -10,6 +10,8 @@
 #include <memory>
 #include <vector>
 
+#include "core/block_state.h"
+
 namespace fdsm {
 
 inline constexpr std::size_t page_size = 4096;
@@ -115,7 +117,12 @@ struct Era {
   std::uint32_t lender = 0;      ///< The last attempt that was allowed to lend.
   std::uint32_t settled = 0;     ///< Nothing that this attempt or an earlier one has lent is missing.
   Pin pin;
+  BlockState block;  ///< Keepers do not store it: nothing is written until the era is `informed`.
   bool operator==(const Era&) const = default;
+
+  [[nodiscard]] bool closed_to_outsiders() const {
+    return exclusive % 2 == 1 || !why_not(BlockUse::write, block.now).empty();
+  }
 };
 
 /// Restore number `number` puts the block back to `checkpoint`. Checkpoint zero is a block of zeros.

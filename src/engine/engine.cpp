@@ -40,10 +40,11 @@ struct Engine::Parts {
   Inquiries inquiries{context, links, directory, finder};
   Stocktaking stocktaking{context, links, directory, finder, tenancies, keeper, coherence};
   Recollection recollection{context, links, directory, finder, keeper};
+  Flushes flushes{context, links, directory, finder, keeper, coherence};
   Advice advice{context, coherence};
   std::unique_ptr<Advisor> advisor;
-  Processes processes{context,  coherence, exchange,    *advisor,    locks,
-                      meetings, inquiries, stocktaking, checkpoints, recollection};
+  Processes processes{context,   coherence,   exchange,    *advisor,     locks,  meetings,
+                      inquiries, stocktaking, checkpoints, recollection, flushes};
   Checkpoints checkpoints{context, coherence, meetings, processes};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
   Exchange exchange{context, links, coherence};
@@ -91,7 +92,7 @@ struct Engine::Parts {
       (hand(parts), ...);
     };
     offer(coherence, exchange, keeper, steward, tenancies, saver, locks, lock_tables, meetings, inquiries,
-          stocktaking, recollection, finder);
+          stocktaking, flushes, recollection, finder);
   }
   void dispatch(Peer from, const msg::Save& save) {
     if (!keeper.on(from, save)) return;
@@ -151,6 +152,7 @@ struct Engine::Parts {
     inquiries.tick();
     stocktaking.tick();
     recollection.tick();
+    flushes.tick();
     finder.tick();
     links.tick();
   }
@@ -181,6 +183,7 @@ struct Engine::Parts {
       busy = lock_tables.advance() || busy;
       busy = tenancies.advance() || busy;
       saver.advance();
+      flushes.answer_those_done();
       steward.advance();
       busy = deliver() || busy;
     }
@@ -303,7 +306,7 @@ void Engine::raise_era(Era era) {
   context.learn(era);
   if (context.era.ended == before.ended && context.era.exclusive == before.exclusive &&
       context.era.informed == before.informed && context.era.settled == before.settled &&
-      context.era.pin == before.pin) {
+      context.era.pin == before.pin && context.era.block == before.block) {
     return;
   }
   parts_->inputs.emplace_back([this] {

@@ -65,7 +65,8 @@ Tried<> Participant::enter(const std::optional<Ticket>& ticket) {
   }
   ticket_ = ticket;
   ranks_ = record->ranks;
-  const Outcome joined = connection_.join({ticket->attempt, ticket->rank, std::move(nodes)});
+  const Outcome joined = connection_.join(
+      {ticket->attempt, ticket->rank, std::move(nodes), !record->has_checkpoint && !record->beyond_recall});
   if (joined == Outcome::fenced || joined == Outcome::unavailable) end_rank(*ticket);
   return checked(joined);
 }
@@ -92,7 +93,7 @@ Tried<> Participant::enter_alone() {
     JOB_TRY(record);
     era = record->era();
   }
-  // A job whose launchers were killed would keep the block read-only. Others may still read if this fails.
+  // A job whose launchers were killed would keep a reader of a lost page waiting. Its block stays held.
   if (era->exclusive % 2 == 1)
     (void)current_job(connection_, std::chrono::ceil<Timeout>(connection_.lease()));
   return {};

@@ -55,6 +55,13 @@ Tried<JobRecord> change_record(Connection& connection, JobRecord known,
   }
 }
 
+Tried<JobRecord> finish_restore(Connection& connection, const JobRecord& record, Timeout timeout) {
+  if (!record.rewinding) return record;
+  JOB_TRY(ask(connection, call::Restore{record.rewind_due()}, timeout));
+  return change_record(
+      connection, record, [&](JobRecord& now) { return now.rewound(record.restore); }, timeout);
+}
+
 Tried<std::uint64_t> await_bell(Connection& connection, std::uint64_t heard, Timeout timeout) {
   const call::Wait wait{.page = connection.layout().control_page(bell_page), .value = heard + 1};
   return ask(connection, wait, timeout).map([](const Answer& answer) { return answer.value; });

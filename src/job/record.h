@@ -21,6 +21,10 @@ using Tried = tl::expected<T, Outcome>;
                                              const std::function<bool(JobRecord&)>& edit,
                                              Timeout timeout = {});
 
+/// Finishes the restore that `record` shows to be under way, if any. Returns the record as it then stands.
+[[nodiscard]] Tried<JobRecord> finish_restore(Connection& connection, const JobRecord& record,
+                                              Timeout timeout = {});
+
 /// Launchers sleep on a word of its own, so that a checkpoint wakes none of them. Returns the number of
 /// rings, once it is above `heard`.
 [[nodiscard]] Tried<std::uint64_t> await_bell(Connection& connection, std::uint64_t heard,

@@ -65,7 +65,7 @@ Tried<std::string> Enlistment::lead() {
     if (now.run != run_ || now.state != State::starting || now.begun != begun) return false;
     if (!begun) begin_job(now, order_);
     // An erasure or rewind that has only now been decided on is for the next round.
-    if (!begun && (now.wiping || now.rewinding)) return true;
+    if (!begun && (now.erasing() || now.rewinding || !now.begun)) return true;
     begin_attempt(now, era->ended);
     now.launchers = everyone();
     return true;

@@ -305,7 +305,8 @@ Tried<> Launcher::start_attempt() {
     narrator_.tell_start(describe_start(record_, order_));
     JOB_TRY(change_if([](const JobRecord& now) { return now.state == State::starting && !now.begun; },
                       [&](JobRecord& now) { begin_job(now, order_); }));
-    if (record_.wiping || record_.rewinding || !record_.begun || record_.state != State::starting) return {};
+    if (record_.erasing() || record_.rewinding || !record_.begun || record_.state != State::starting)
+      return {};
   }
   const auto latest = job::read_record(*connection_, call_timeout_);
   JOB_TRY(latest);

@@ -56,7 +56,7 @@ void note_erasures(JobRecord& record, const Order& order) {
 
 std::string describe_source(const JobRecord& record, const Order& order) {
   if (record.fresh) return "";
-  if (record.wiping)
+  if (record.erasing())
     return "an earlier --fresh had begun to erase the block, so the job starts on an empty one";
   if (record.has_checkpoint) {
     return fmt::format("resuming from the checkpoint of step {}{}", record.step,
@@ -101,7 +101,10 @@ bool erases(const JobRecord& record, const Order& order) {
 
 Result<> check_may_follow(const JobRecord& record, const Order& order) {
   const job::LastJob& last = record.last_job;
-  if (last.ranks == 0 || order.resume || erases(record, order)) return {};
+  if (erases(record, order)) return {};
+  if (const std::string_view why = why_not(BlockUse::job, record.block.now); !why.empty())
+    return fail(std::string{why});
+  if (last.ranks == 0 || order.resume) return {};
   const std::string job = fmt::format("{} of `{}`", counted(last.ranks, "rank"), record.command.get());
   const std::string choice =
       order.fresh
@@ -121,6 +124,14 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
   if (order.fresh && is_series(record))
     return fail(fmt::format("this cluster holds one of several runs of {}, and this may be another. {}", job,
                             choice));
+  if (record.beyond_recall)
+    return fail(
+        fmt::format("the block was changed by {}, which has no checkpoint to go back to. {}", job, choice));
+  if (record.overwritten) {
+    return fail(fmt::format(
+        "other programs have written to the block since {} was given up, and its restore would undo that. {}",
+        job, choice));
+  }
   return {};
 }
 
@@ -130,22 +141,35 @@ std::string describe_start(const JobRecord& record, const Order& order) {
 }
 
 void plan_rewind(JobRecord& record) {
-  record.rewinding = record.restores && record.has_checkpoint && record.unsettled() &&
-                     (record.uses_block_early || record.unlaunched);
-  if (record.rewinding) ++record.restore;
+  const bool needed =
+      (record.restores || record.follows_restorer) && (record.uses_block_early || record.unlaunched);
+  if (!needed || !record.has_checkpoint || !record.unsettled()) return;
+  record.rewinding = true;
+  ++record.restore;
 }
 
 void begin_job(JobRecord& record, const Order& order) {
+  // The block may have been loaded or written while the hosts gathered.
+  if (const Result<> allowed = check_may_follow(record, order); !allowed)
+    return record.close(job::State::failed, 1, allowed.error().message);
+  record.follows_restorer = (record.restores || record.follows_restorer) && !record.fresh &&
+                            record.last_job.ranks == order.ranks && same_program(record.last_job, order);
   if (record.fresh || !same_command(record.last_job, order))
     record.restores = record.uses_block_early = false;
   if (record.fresh && !order.blank) {
-    record.wiping = true;
-    record.has_checkpoint = false;
+    record.set_block(Block::erasing);
+    record.has_checkpoint = record.rewinding = record.mid_step = false;
     record.step = 0;
     ++record.restore;
   }
-  if (record.pinned.checkpoint != 0 && record.wiping) record.pin(0);
-  if (order.accept_loss) record.settle();
+  if (record.pinned.checkpoint != 0 && record.erasing()) record.pin(0);
+  if (order.accept_loss) {
+    record.accept_loss();
+    record.mid_step = false;
+  }
+  record.beyond_recall = record.overwritten = false;
+  if (record.block.now == Block::resumable)
+    record.set_block(record.restores && !order.accept_loss ? Block::held : Block::settled);
   plan_rewind(record);
   note_erasures(record, order);
   const bool goes_on = record.last_job.ranks != 0 && record.has_checkpoint && !order.resume;

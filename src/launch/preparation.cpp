@@ -63,12 +63,10 @@ Tried<> Preparation::prepare_block(Connection& connection, const JobRecord& reco
     usable_when_asked_ = record.usable;
     silent_ = std::async(std::launch::async, [this, usable = record.usable] { return silent_nodes(usable); });
   }
-  const Rewind rewind{.number = record.wiping || record.rewinding ? record.restore : 0,
-                      .checkpoint = record.rewinding ? record.checkpoint : 0};
-  const auto serving = job::ask(connection, call::Restore{rewind}, survey_timeout_);
+  const auto serving = job::ask(connection, call::Restore{record.rewind_due()}, survey_timeout_);
   survey_timeout_ = serving ? call_timeout_ : std::min(2 * survey_timeout_, longest_survey_);
   JOB_TRY(serving);
-  if (!record.wiping) return {};
+  if (!record.erasing()) return {};
   const auto cleared = arrays::directory_behind(connection, call_timeout_).clear();
   if (cleared) return {};
   return tl::unexpected{

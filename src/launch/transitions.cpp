@@ -30,7 +30,7 @@ void restart(JobRecord& record, const std::string& why) {
 
 void begin_run(JobRecord& record, const Order& order, const ClusterConfig& config) {
   record.fresh = erases(record, order);
-  record.begun = record.rewinding = false;
+  record.begun = false;
   record.strict = order.strict;
   record.unlaunched = false;
   record.previous_state = record.state;
@@ -60,21 +60,25 @@ bool has_same_hosts(const JobRecord& record, const ClusterConfig& config) {
 }
 
 void begin_attempt(JobRecord& record, std::uint32_t ended, const job::NodeSet& suspects) {
-  if (record.wiping) record.settle();
+  record.hand_block_to_attempt();
   record.state = State::running;
   record.attempt = std::max(record.attempt, ended) + 1;
   ++record.attempts;
   record.placed = (record.usable & ~suspects).any() ? record.usable & ~suspects : record.usable;
   record.after_loss = false;
-  record.wiping = record.rewinding = false;
 }
 
 void lose_attempt(JobRecord& record, const Order& order, int status, const std::string& why) {
   if (record.attempts == 0) {
     restart(record, why);
-  } else if (!record.restores) {
+  } else if (!record.restores && !(record.follows_restorer && record.uses_block_early)) {
     record.close(State::failed, status,
                  why + ", and the job cannot start again because it never called fdsm_restore");
+  } else if (record.beyond_recall) {
+    record.close(State::failed, status,
+                 why +
+                     ", and the job cannot start again because it had changed the block before its first "
+                     "checkpoint was saved");
   } else if (record.stalls >= order.most_stalls) {
     record.close(State::failed, status,
                  fmt::format("{}, after {} in a row that reached no new checkpoint", why,
@@ -106,7 +110,8 @@ void remove_host(JobRecord& record, const Order& order, NodeId host, const job::
 }
 
 bool could_spread(const JobRecord& record, const job::NodeSet& nodes) {
-  if (record.state != State::running || !record.restores || (nodes & ~record.placed).none()) return false;
+  if (record.state != State::running || !record.can_restart() || (nodes & ~record.placed).none())
+    return false;
   const auto better = job::place_ranks(record, record.usable | nodes);
   return job::crowding(better) < job::crowding(job::placement(record));
 }

@@ -8,3 +8,5 @@ foreach(topic alone presence)
   add_test(NAME job.${topic} COMMAND job_${topic}_tests)
   set_tests_properties(job.${topic} PROPERTIES PROCESSORS 2 TIMEOUT 300)
 endforeach()
+
+fdsm_user_test(job.unfinished test_unfinished.py)

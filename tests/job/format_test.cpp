@@ -42,7 +42,7 @@ TEST_F(FirstFormat, KeepsEveryFieldAndNamesItsJobAsTheLast) {
   EXPECT_EQ(record.state, State::finished);
   EXPECT_EQ(record.previous_state, State::failed);
   EXPECT_TRUE(record.restores && record.has_checkpoint && record.begun);
-  EXPECT_FALSE(record.wiping || record.fresh || record.unlaunched);
+  EXPECT_FALSE(record.erasing() || record.fresh || record.unlaunched);
   EXPECT_TRUE(record.launchers == 1 && record.usable == 2 && record.placed == 4);
   EXPECT_EQ(record.command.get(), "./model 40");
   EXPECT_EQ(record.reason.get(), "a reason");
@@ -54,6 +54,21 @@ TEST_F(FirstFormat, KeepsEveryFieldAndNamesItsJobAsTheLast) {
 TEST_F(FirstFormat, AJobThatWasStoppedHasNotFinished) {
   put(77, State::failed);
   EXPECT_FALSE(JobRecord::from(page).value().last_job.finished);
+}
+
+TEST_F(FirstFormat, AJobThatWasStoppedStillHoldsTheBlock) {
+  EXPECT_EQ(JobRecord::from(page).value().block.now, Block::settled);
+  put(77, State::failed);
+  const JobRecord record = JobRecord::from(page).value();
+  EXPECT_EQ(record.block.now, Block::held);
+  EXPECT_TRUE(record.mid_step && record.can_restart());
+}
+
+TEST_F(FirstFormat, AnErasureThatWasCutShortIsStillDue) {
+  put(81, std::array{false, true});
+  const JobRecord record = JobRecord::from(page).value();
+  EXPECT_TRUE(record.erasing());
+  EXPECT_EQ(record.rewind_due(), Rewind{.number = 4});
 }
 
 TEST_F(FirstFormat, ALaterOneIsRefused) {

@@ -16,7 +16,7 @@ class Orders : public testing::Test {
     ASSERT_TRUE(check_may_follow(record, order));
     gather(order);
     begin_job(record, order);
-    erased = record.wiping;
+    erased = record.erasing();
     begin_attempt(record, 0);
     record.restores = record.has_checkpoint = true;
     record.step = 20;
@@ -58,7 +58,7 @@ TEST_F(Orders, AFreshJobForgetsTheCheckpointButNotItsNumber) {
   run(plain(), State::finished);
   gather(with(&Order::fresh, true));
   begin_job(record, with(&Order::fresh, true));
-  EXPECT_TRUE(record.wiping);
+  EXPECT_TRUE(record.erasing());
   EXPECT_FALSE(record.has_checkpoint);
   EXPECT_EQ(record.checkpoint, 1U);
   EXPECT_EQ(record.restore, 1U);

@@ -68,6 +68,14 @@ class Restarts(JobTest):
         with Background(*command) as job:
             self.assertGreaterEqual(steps("begins", self.finish(job))[0], passed)
 
+    def test_a_job_with_other_arguments_is_put_back_if_it_needs_a_lost_page(self) -> None:
+        job = self.start_stepper(5)
+        job.await_line("passed 10")
+        job.process.kill()
+        eventually(lambda: not self.survivors(), "the nodes had gone")
+        with Background(*self.command(5, "--resume"), STEPPER, self.stop_file, "early") as job:
+            self.assertGreaterEqual(steps("begins", self.finish(job))[0], 10)
+
     def test_another_program_gets_lost_pages_only_by_accepting_the_loss(self) -> None:
         job = self.start_stepper(5)
         job.await_line("passed 10")

@@ -93,13 +93,14 @@ class Run(JobTest):
             job.process.kill()
         eventually(lambda: not self.survivors(), "nodes, ranks and their children were ended")
 
-    def test_a_killed_launcher_leaves_the_block_writable(self) -> None:
+    def test_a_killed_launcher_leaves_the_block_to_its_job(self) -> None:
         self.enterContext(cluster(self.dir, 5))
         job = self.start_stepper(2)
         job.process.kill()
         passed = max(steps("passed", job.finish()[1]))
-        self.assertEqual(from_outside(self.dir, "poke"), "written")
+        self.assertEqual(from_outside(self.dir, "poke"), "refused")
         self.assertGreaterEqual(steps("begins", self.finish(self.start_stepper(2)))[0], passed)
+        self.assertEqual(from_outside(self.dir, "poke"), "written")
 
     def test_a_block_in_memory_is_not_passed_off_as_resumed(self) -> None:
         self.finish(self.start_stepper(2, "--durability", "memory"))

@@ -86,7 +86,7 @@ TEST(Overlap, LoneCheckpointHasTheWritesThatFollowedOneThatWasNeverSaved) {
   ASSERT_EQ(story.outcome(story.ranks[0]->write(Story::word, 3)), Outcome::ok);
   story.end_job(State::failed);
   story.lose_nothing();
-  story.change_record([](job::JobRecord& record) { record.settle(); });
+  story.change_record([](job::JobRecord& record) { record.accept_loss(); });
   ASSERT_EQ(story.call_from_outside(checkpoint(5)).value().outcome, Outcome::ok);
   ASSERT_TRUE(story.write(story.outside(), 4));
   EXPECT_EQ(story.call_from_outside(restore()).value().value, 5U);

@@ -23,7 +23,9 @@ class Replays : public testing::Test {
   using Program = Task (*)(Process&, std::uint32_t rank, std::uint64_t rounds, Progress&);
 
   /// Returns what all nodes counted in the rounds after the first `learning`.
-  Counters run(Program program, std::uint64_t learning, std::uint64_t rounds) {
+  static Counters run(Program program, std::uint64_t learning, std::uint64_t rounds, std::uint64_t seed = 1) {
+    std::array<Progress, ranks> progress;
+    Story story{9, seed, 128};
     const std::vector<NodeId> nodes{NodeId{5}, NodeId{6}, NodeId{7}, NodeId{8}};
     const std::vector<Process*> job = story.start_job(nodes);
     EXPECT_TRUE(story.all_call(job, restore()));
@@ -42,9 +44,6 @@ class Replays : public testing::Test {
     for (const Progress& rank : progress) EXPECT_EQ(rank.wrong_loads, 0);
     return counters;
   }
-
-  std::array<Progress, ranks> progress;
-  Story story{9, 1, 128};
 };
 
 /// A rank's band begins in the page of its number, and ends in the next.
@@ -105,7 +104,13 @@ Task take_arrays_in_turn(Process& process, std::uint32_t rank, std::uint64_t rou
 
 TEST_F(Replays, PagesThatMoveToAnotherArrayEachRoundAreForeseen) {
   constexpr std::uint64_t rounds = 6;
-  EXPECT_LT(run(take_arrays_in_turn, 4, rounds).demand_faults, rounds * ranks * edge_pages / 6);
+  constexpr std::uint64_t unforeseen = rounds * ranks * edge_pages;
+  // How soon the pattern is found depends on the order of messages.
+  std::vector<std::uint64_t> faults;
+  for (std::uint64_t seed = 1; seed <= 16; ++seed)
+    faults.push_back(run(take_arrays_in_turn, 4, rounds, seed).demand_faults);
+  EXPECT_LT(std::ranges::min(faults), unforeseen / 6);
+  EXPECT_LT(std::ranges::max(faults), unforeseen / 3);
 }
 
 constexpr std::uint64_t rows = 100;

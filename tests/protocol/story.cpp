@@ -78,6 +78,8 @@ namespace {
 
 Task launch(Process& launcher, JobRecord& record, bool strict) {
   co_await read_record(launcher, record);
+  const Call rewind = call::Restore{record.rewind_due()};
+  if (record.rewinding) co_await launcher.call(rewind);
   record.strict = strict;
   co_await begin_attempt(launcher, record);
 }

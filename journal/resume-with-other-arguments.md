@@ -1,0 +1,13 @@
+# A job that used the block before its restore could not be resumed with other arguments
+
+**Found by** an independent tester of clients' histories.
+
+**How it showed.** After a power cut, each `--resume` with a larger step count met a lost page and ended with "never called fdsm_restore".
+
+**Cause.** Another command line made the launcher forget that the job restores.
+
+**Fix.** The same program on as many ranks is put back to the checkpoint if it meets a lost page. Any other may be a viewer that wants the block as it stands, so it still fails, and the message now names `fdsm dump --restore`.
+
+**Test.** `test_a_job_with_other_arguments*` of `launch.restarts`.
+
+**Cost.** None.

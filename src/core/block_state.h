@@ -1,0 +1,51 @@
+// What state the block as a whole is in, and what that lets a process outside the running job do. The job
+// record says it, and the era takes it to every node.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <string_view>
+
+namespace fdsm {
+
+enum class Block : std::uint8_t {
+  settled,
+  /// A job that restores is running or has not finished. Its next restore would undo any other write.
+  held,
+  /// Such a job has been given up, but its command would resume it. The first write has that stopped.
+  resumable,
+  /// By a process outside any job. Writes wait, and end the restore if nobody else does.
+  restoring,
+  erasing,
+  /// Only the holder of `load_lock` may change it, and its checkpoint ends this state.
+  loading,
+};
+
+struct BlockState {
+  std::uint32_t changes = 0;  ///< Rises with each.
+  Block now = Block::settled;
+  std::array<std::uint8_t, 3> unused{};
+  auto operator<=>(const BlockState&) const = default;
+};
+
+enum class BlockUse : std::uint8_t { write, checkpoint, restore, copy, job };
+
+/// The reason and the way out, or nothing if that use is allowed.
+[[nodiscard]] constexpr std::string_view why_not(BlockUse use, Block block) {
+  if (block == Block::held && (use == BlockUse::write || use == BlockUse::checkpoint)) {
+    return "a job that restores is running or did not finish, so other processes may only read. Resume it, "
+           "or give it up: restore first, with fdsm_restore or `fdsm dump --restore`, or keep the block as "
+           "it "
+           "stands with `fdsm dump --accept-loss`";
+  }
+  if (block == Block::erasing && use != BlockUse::job)
+    return "`fdsm run --fresh` has begun to erase the block; any job that starts will finish that";
+  if (block == Block::loading) {
+    return "the block is being loaded, or a load was cut short; load it again, or erase it with `fdsm run "
+           "--fresh`";
+  }
+  return {};
+}
+
+}  // namespace fdsm

@@ -1,0 +1,114 @@
+"""What each command may do with a block whose job did not finish."""
+
+import sys
+
+from user import FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run
+
+PREAMBLE = """
+import fdsm, os, signal, subprocess, sys, time
+block = fdsm.attach()
+words = block.map().view("u8")
+def once():
+    return not os.path.exists("tried") and not open("tried", "w").close()
+def die():
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
+HALF_A_STEP = """
+step = block.restore()
+words[0] = 1
+block.checkpoint(1)
+words[0] = 2
+block.sync()
+sys.exit(3 if once() else 0)
+"""
+FAR = 1 << 20
+
+
+class Unfinished(UserTest):
+    def setUp(self):
+        super().setUp()
+        self.dir = self.enterContext(cluster(self.folder / "c", 5))
+
+    def command(self, code, *options: Argument, ranks=1):
+        program = [sys.executable, "-c", PREAMBLE + code]
+        return [FDSM, "run", "-n", ranks, "--dir", self.dir, *options, "--", *program]
+
+    def job(self, code, *options: Argument, ranks=1):
+        return attempt(*self.command(code, *options, ranks=ranks), cwd=self.folder)
+
+    def dump(self, *options: Argument):
+        return attempt(FDSM, "dump", "--dir", self.dir, "--format", "raw", *options, self.folder / "out")
+
+    def outsider(self, code):
+        with python_on(self.dir, 4, code) as process:
+            return process.finish()
+
+    def assert_refused(self, result, words):
+        self.assertIn(words, result[1])
+        self.assertNotEqual(result[0], 0)
+
+    def assert_done(self, result):
+        self.assertEqual(result[0], 0, result[1])
+
+    def kill_during_first_restore(self, set_up):
+        """Rank 0 has begun the restore, which rank 1 never comes to. Outsiders may then not write."""
+        return f"""
+{set_up}
+if block.rank == 1 and once():
+    alone = {{name: value for name, value in os.environ.items() if "FDSM_RANK" not in name}}
+    alone["FDSM_SOCKET"] = "c/node-4/socket"
+    write = "import fdsm; fdsm.attach().write({FAR}, bytes(8))"
+    while subprocess.run([sys.executable, "-c", write], env=alone, capture_output=True).returncode == 0:
+        pass
+    die()
+block.restore()
+print("total", words[0])
+"""
+
+    def test_a_job_that_set_the_block_up_does_not_start_again_on_top_of_that(self):
+        code = self.kill_during_first_restore("block.fetch_add(0, 10)\nblock.barrier()")
+        self.assert_refused(self.job(code, ranks=2), "had changed the block before its first checkpoint")
+        self.assert_refused(self.job(code, ranks=2), "no checkpoint to go back to")
+        self.assertIn("total 20", self.job(code, "--fresh", ranks=2)[1])
+
+    def test_a_job_that_had_changed_nothing_starts_again(self):
+        result = self.job(self.kill_during_first_restore(""), ranks=2)
+        self.assert_done(result)
+        self.assertIn("1 restart", result[1])
+
+    def test_the_same_command_does_not_repeat_stores_that_nothing_can_undo(self):
+        code = "words[0] += 10\nblock.sync()\nif once(): die()\nblock.restore()\nprint('total', words[0])"
+        self.assert_refused(self.job(code), "never called fdsm_restore")
+        self.assert_refused(self.job(code), "no checkpoint to go back to")
+        self.assertIn("total 20", self.job(code, "--resume")[1])
+
+    def test_outsiders_cannot_write_until_the_job_has_finished(self):
+        code = "block.restore()\nif once(): print('ready', flush=True); time.sleep(600)"
+        with Background(*self.command(code), cwd=self.folder) as job:
+            job.await_line("ready")
+            job.process.kill()
+        self.assert_refused(self.outsider(f"block.write({FAR}, b'x')"), "Resume it")
+        self.assert_refused(self.outsider(f"block.map()[{FAR}] = 1; block.sync()"), "it stored to the block")
+        self.assert_done(self.job(code))
+        self.assert_done(self.outsider(f"block.write({FAR}, b'x')"))
+
+    def test_a_job_that_was_given_up_resumes_unasked_only_if_nobody_has_written(self):
+        for way_out in ("--restore", "--accept-loss"):
+            for writes in (False, True):
+                with self.subTest(way_out=way_out, writes=writes):
+                    (self.folder / "tried").unlink(missing_ok=True)
+                    self.assertEqual(self.job(HALF_A_STEP, "--fresh")[0], 3)
+                    self.assert_done(self.dump(way_out))
+                    if writes:
+                        self.assert_done(self.outsider(f"block.map()[{FAR}] = 1; block.sync()"))
+                        self.assert_refused(self.job(HALF_A_STEP), "its restore would undo that")
+                    self.assert_done(self.job(HALF_A_STEP, *(["--resume"] if writes else [])))
+
+    def test_another_command_does_not_hide_a_half_done_step(self):
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        for status in (2, 0):
+            self.assertEqual(self.job(f"sys.exit({status})", "--resume")[0], status)
+            self.assert_refused(self.dump(), "half-done step")
+        self.assert_refused(self.job("block.checkpoint(9)", "--resume"), "restore first")
+        run(FDSM, "dump", "--dir", self.dir, "--format", "raw", "--restore", self.folder / "out")
+        self.assertEqual((self.folder / "out").read_bytes()[0], 1)

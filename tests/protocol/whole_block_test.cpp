@@ -1,0 +1,227 @@
+// A checkpoint or a restore happens to the whole block or not at all, whoever else writes meanwhile.
+#include "job_story.h"
+
+namespace fdsm::sim {
+namespace {
+
+using job::JobRecord;
+
+std::optional<Outcome> ask(Story& story, NodeId node, const Call& call, Duration limit = 20s) {
+  return story.outcome(story.attach(node).call(call), limit);
+}
+
+std::optional<Outcome> try_write(Story& story, NodeId node, std::uint64_t value) {
+  return story.outcome(story.attach(node).write(Story::word, value), 20s);
+}
+
+JobRecord record_of(JobStory& story) {
+  JobRecord seen;
+  story.change_record([&seen](const JobRecord& record) { seen = record; });
+  return seen;
+}
+
+/// A process on the `outside` host that has read the job record, and stored the value.
+Process& outsider_with_store(JobStory& story, std::uint64_t value) {
+  record_of(story);
+  Process& outsider = story.map(story.outside());
+  EXPECT_TRUE(story.store(outsider, value));
+  return outsider;
+}
+
+TEST(WholeBlock, ACheckpointHasTheStoresOfANodeThatTakesNoPart) {
+  JobStory story;
+  outsider_with_store(story, 7);
+  const NodeId other = story.bystanders()[0];
+  ASSERT_EQ(ask(story, other, checkpoint(1)), Outcome::ok);
+  ASSERT_EQ(ask(story, other, restore()), Outcome::ok);
+  EXPECT_EQ(story.read(other), 7U);
+}
+
+TEST(WholeBlock, AJobsFirstRestoreKeepsThoseStoresAsStepZero) {
+  JobStory story;
+  outsider_with_store(story, 7);
+  ASSERT_EQ(story.resume(), 0U);
+  EXPECT_EQ(story.load(*story.ranks[0]), 7U);
+}
+
+TEST(WholeBlock, ACheckpointWaitsForAWriterThatItCannotReach) {
+  JobStory story;
+  const NodeId other = story.bystanders()[0];
+  const NodeId writer = story.bystanders()[1];
+  ASSERT_EQ(ask(story, other, checkpoint(0)), Outcome::ok);
+  ASSERT_TRUE(story.store(story.map(writer), 7));
+  story.lose([=](NodeId from, NodeId to, const Batch&) { return from == other && to == writer; });
+  const Pending<Answer> taken = story.begin(story.attach(other).call(checkpoint(1)));
+  story.wait(4 * Story::lease);
+  story.lose_nothing();
+  ASSERT_EQ(story.outcome(taken, 20s), Outcome::ok);
+  ASSERT_EQ(ask(story, other, restore()), Outcome::ok);
+  EXPECT_EQ(story.read(other), 7U);
+}
+
+TEST(WholeBlock, ACheckpointDoesNotWaitForAWriterThatHasDied) {
+  JobStory story;
+  story.destroy(outsider_with_store(story, 7).machine().id());
+  EXPECT_EQ(ask(story, story.bystanders()[0], checkpoint(1)), Outcome::ok);
+}
+
+TEST(WholeBlock, AFirstRestoreFreesLocksInAJobThatDoesNotLend) {
+  JobStory story;
+  record_of(story);
+  const Call lock = call::Lock{{LockSpace::program, 7}};
+  Process& holder = story.attach(story.outside());
+  holder.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+  ASSERT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
+  const auto ranks = story.start_job({story.bystanders()[0]}, true);
+  ASSERT_EQ(story.all_call(ranks, restore(), 10s), 0U);
+  EXPECT_EQ(story.outcome(ranks[0]->call(lock), 10s), Outcome::ok);
+}
+
+TEST(WholeBlock, AWriteOnItsWayAtAFirstRestoreIsInStepZeroIfItIsAcknowledged) {
+  JobStory story;
+  record_of(story);
+  const NodeId owner = story.bystanders()[1];
+  const NodeId writer = story.bystanders()[2];
+  story.wait(Story::lease);
+  ASSERT_TRUE(story.write(writer, 1));
+  Process& earlier = story.map(owner);
+  ASSERT_TRUE(story.store(earlier, 2));
+  ASSERT_EQ(story.outcome(earlier.call(call::Sync{})), Outcome::ok);
+  const auto ranks = story.start_job({story.bystanders()[0]}, true);
+  story.lose([=](NodeId from, NodeId, const Batch& batch) {
+    return from == writer && carries<msg::Request>(batch);
+  });
+  const Pending<Answer> written = story.begin(story.attach(writer).write(Story::word, 42));
+  story.wait(10ms);
+  const Pending<Answer> restored = story.begin(ranks[0]->call(restore()));
+  story.wait(100ms);
+  story.lose_nothing();
+  ASSERT_EQ(story.outcome(restored, 20s), Outcome::ok);
+  const bool acknowledged = story.outcome(written, 20s) == Outcome::ok;
+  const auto at_start = story.load(*ranks[0]);
+  ASSERT_EQ(story.all_call(ranks, restore(), 10s), 0U);
+  EXPECT_EQ(story.load(*ranks[0]), at_start);
+  EXPECT_TRUE(!acknowledged || at_start == 42U);
+}
+
+/// Has the node's `sent`th batch, and all that follow, get lost. False if the call is answered first.
+bool cut_off_in(Story& story, NodeId node, const Call& call, std::size_t sent) {
+  const auto count = std::make_shared<std::size_t>(0);
+  story.lose([=](NodeId from, NodeId, const Batch& batch) {
+    if (from == node && !(batch.numbered.empty() && batch.casual.empty())) ++*count;
+    return from == node && *count >= sent;
+  });
+  const Pending<Answer> made = story.begin(story.attach(node).call(call));
+  story.wait_until([&] { return *count >= sent || made->has_value(); }, 20s);
+  story.wait(50ms);
+  return *count >= sent;
+}
+
+/// Cuts the call off at every one of its batches. Others then write and checkpoint, and its node comes back.
+void survive_each_cut(const Call& call, bool node_dies) {
+  constexpr std::uint64_t shards = 3;
+  const auto place = [](std::uint64_t shard) { return Address{PageId{16 * shard + 3}, 0}; };
+  for (std::size_t sent = 1;; ++sent) {
+    SCOPED_TRACE(sent);
+    JobStory story{9, Settings{}.resident_limit, shards};
+    record_of(story);
+    const NodeId victim = story.bystanders()[0];
+    const NodeId other = story.outside();
+    const auto fill = [&](std::uint64_t value) {
+      for (std::uint64_t shard = 0; shard < shards; ++shard)
+        EXPECT_EQ(story.outcome(story.attach(other).write(place(shard), value), 30s), Outcome::ok);
+    };
+    const auto contents = [&] {
+      std::set<std::uint64_t> values;
+      for (std::uint64_t shard = 0; shard < shards; ++shard) {
+        const auto answer = story.call_from_outside(call::Read{place(shard).page});
+        values.insert(answer ? word_of(answer->bytes, 0) : UINT64_MAX);
+      }
+      return values;
+    };
+    fill(1);
+    ASSERT_EQ(ask(story, other, checkpoint(1)), Outcome::ok);
+    fill(2);
+    if (!cut_off_in(story, victim, call, sent)) {
+      EXPECT_GT(sent, 10U);
+      return;
+    }
+    if (node_dies) story.host(victim).crash();
+    if (!node_dies) story.pause(victim);
+    story.lose_nothing();
+
+    ASSERT_EQ(ask(story, other, checkpoint(3), 30s), Outcome::ok);
+    const std::set<std::uint64_t> kept = contents();
+    EXPECT_TRUE(kept == std::set<std::uint64_t>{1} || kept == std::set<std::uint64_t>{2});
+    fill(4);
+    ASSERT_EQ(ask(story, other, checkpoint(4), 30s), Outcome::ok);
+    node_dies ? story.host(victim).start() : story.host(victim).resume();
+    story.wait(5 * Story::lease);
+    EXPECT_EQ(contents(), std::set<std::uint64_t>{4});
+    ASSERT_EQ(ask(story, other, restore()), Outcome::ok);
+    EXPECT_EQ(contents(), std::set<std::uint64_t>{4});
+  }
+}
+
+TEST(WholeBlock, ARestoreWhoseNodeDiesAtAnyStepIsWholeOrNothing) { survive_each_cut(restore(), true); }
+TEST(WholeBlock, ARestoreWhoseNodeIsPausedAtAnyStepUndoesNoLaterCheckpoint) {
+  survive_each_cut(restore(), false);
+}
+TEST(WholeBlock, ACheckpointWhoseNodeDiesAtAnyStepHarmsNothing) { survive_each_cut(checkpoint(2), true); }
+
+TEST(WholeBlock, AWriteAfterARestoreThatWasCutOffAtAnyStepLasts) {
+  for (std::size_t sent = 1;; ++sent) {
+    SCOPED_TRACE(sent);
+    JobStory story;
+    record_of(story);
+    const NodeId victim = story.bystanders()[0];
+    const NodeId other = story.outside();
+    ASSERT_EQ(ask(story, other, checkpoint(1)), Outcome::ok);
+    if (!cut_off_in(story, victim, restore(), sent)) {
+      EXPECT_GT(sent, 10U);
+      return;
+    }
+    story.destroy(victim);
+    story.lose_nothing();
+    ASSERT_EQ(try_write(story, other, 5), Outcome::ok);
+    ASSERT_EQ(ask(story, other, checkpoint(2), 30s), Outcome::ok);
+    EXPECT_EQ(story.read(other), 5U);
+  }
+}
+
+TEST(WholeBlock, NobodyWritesWhatAnUnfinishedJobsRestoreWouldUndo) {
+  for (const job::State end : {job::State::failed, job::State::abandoned}) {
+    JobStory story;
+    const auto ranks = story.start_job({story.bystanders()[0]}, true);
+    ASSERT_EQ(story.all_call(ranks, restore(), 10s), 0U);
+    ranks[0]->kill();
+    story.end_job(end);
+    EXPECT_EQ(try_write(story, story.outside(), 5), Outcome::invalid);
+    EXPECT_EQ(ask(story, story.outside(), checkpoint(1)), Outcome::invalid);
+    story.cut_power();
+    record_of(story);
+    EXPECT_EQ(try_write(story, story.outside(), 5), Outcome::invalid);
+
+    ASSERT_EQ(ask(story, story.outside(), restore()), Outcome::ok);
+    EXPECT_EQ(try_write(story, story.outside(), 5), Outcome::ok);
+    EXPECT_EQ(record_of(story).state, job::State::failed) << "a launcher that wakes must not go on";
+  }
+}
+
+TEST(WholeBlock, OnlyTheHolderOfTheLoadLockChangesABlockThatIsBeingLoaded) {
+  JobStory story;
+  Process& loader = story.attach(story.outside());
+  story.change_record([](JobRecord& record) { record.set_block(Block::loading); });
+  ASSERT_EQ(story.outcome(loader.call(call::Lock{load_lock})), Outcome::ok);
+  ASSERT_EQ(story.outcome(loader.call(call::Flush{})), Outcome::ok);
+  const NodeId other = story.bystanders()[0];
+  EXPECT_EQ(try_write(story, other, 5), Outcome::invalid);
+  EXPECT_EQ(ask(story, other, checkpoint(1)), Outcome::invalid);
+  EXPECT_EQ(ask(story, other, restore()), Outcome::invalid);
+  EXPECT_EQ(story.outcome(loader.write(Story::word, 6)), Outcome::ok);
+  ASSERT_EQ(story.outcome(loader.call(checkpoint(2)), 20s), Outcome::ok);
+  EXPECT_EQ(try_write(story, other, 7), Outcome::ok);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
