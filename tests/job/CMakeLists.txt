@@ -10,3 +10,4 @@ foreach(topic alone presence)
 endforeach()
 
 fdsm_user_test(job.unfinished test_unfinished.py)
+fdsm_user_test(job.released test_released.py)

@@ -1,0 +1,56 @@
+"""Folders that each release left behind.
+
+In each, three ranks of the stepper were killed with their launcher and nodes, in the middle of step 13.
+"""
+
+import random
+import re
+import secrets
+import tarfile
+from pathlib import Path
+
+from user import BUILD, FDSM, UserTest, attempt, cluster, python_on, run
+
+GOLDEN = Path(__file__).parent / "golden"
+
+
+class Released(UserTest):
+    def unpack(self, release):
+        folder = self.folder / release
+        folder.mkdir(mode=0o700)
+        with tarfile.open(GOLDEN / f"{release}.tar.xz") as archive:
+            for member in filter(tarfile.TarInfo.isfile, archive):
+                (folder / member.name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                (folder / member.name).touch(mode=0o600)
+                (folder / member.name).write_bytes(archive.extractfile(member).read())
+        (folder / "key").touch(mode=0o600)
+        (folder / "key").write_text(secrets.token_hex(32) + "\n")
+        # Other runs of this test have the same ports.
+        address = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+        description = folder / "cluster.toml"
+        description.write_text(re.sub(r"127\.[0-9.]+", address, description.read_text()))
+        return folder
+
+    def resume(self, release):
+        folder = self.enterContext(cluster(self.unpack(release)))
+        # The job passes for running until its launcher's lock has run out.
+        status, output = attempt(FDSM, "dump", "--dir", folder, self.folder / "image")
+        self.assertIn("half-done step" if status else "the checkpoint at step 12", output)
+        with python_on(folder, 4, "block.write(1 << 19, b'x')") as outsider:
+            self.assertIn("Resume it", outsider.finish()[1])
+
+        # The stepper compares the block with a serial run at each step. It stops, as its own file exists.
+        stepper = BUILD / "bin" / "test-stepper"
+        output = run(FDSM, "run", "-n", 3, "--dir", folder, "--resume", "--", stepper, stepper)
+        self.assertIn("begins at step 12", output)
+        self.assertIn("ends at step 13", output)
+        self.assertIn("the checkpoint at step 13", run(FDSM, "dump", "--dir", folder, self.folder / "image"))
+
+    def test_the_first(self):
+        self.resume("release-1")
+
+    def test_the_second(self):
+        self.resume("release-2")
+
+    def test_the_third(self):
+        self.resume("release-3")
