@@ -180,7 +180,7 @@ void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& ten
 void LockTables::step(PageId page, Table& table) {
   const Tenancy* tenancy = tenancies_.in(context_.layout.shard_of(page), table.generation);
   if (table.busy || tenancy == nullptr) return;
-  if (tenancy->state != Tenancy::State::active) return table.unsaved ? save(page, table) : void();
+  if (tenancy->state != Tenancy::State::active) return;
   if (!table.loaded) {
     const auto version = keeper_.first_version(page, table.generation);
     if (!version) return;
@@ -190,7 +190,6 @@ void LockTables::step(PageId page, Table& table) {
       table.busy = true;
       return saver_.load(page, *version, [this, page, &table](const Body& body) {
         decode(body, table);
-        table.saved_empty = !encode(table).bytes;
         table.busy = false;
         ready_.insert(page);
       });
@@ -199,38 +198,19 @@ void LockTables::step(PageId page, Table& table) {
 
   for (const auto& [from, request] : std::exchange(table.inbox, {})) handle(table, from, request);
   promote_waiters(table, context_.layout.shard_of(page), *tenancy);
-  if (!std::exchange(table.changed, false)) return answer(table);
-  // Only ranks hold programs' locks then. A recall has the table saved, and losing this node ends their
-  // attempt.
-  const bool lends =
-      context_.lending() && tenancy->attempt == context_.attempt && context_.layout.holds_program_locks(page);
-  if (!lends || !table.saved_empty) return save(page, table);
-  set_unsaved(page, table, !table.holders.empty());
-  answer(table);
+  std::exchange(table.changed, false) ? save(page, table) : answer(table);
 }
 
 void LockTables::answer(Table& table) {
-  INVARIANT(!table.changed && (!table.unsaved || table.saved_empty),
+  INVARIANT(!table.changed,
             "locks were answered while the keepers had an older table");
   for (const auto& [peer, reply] : std::exchange(table.replies, {})) links_.send(peer, reply);
-}
-
-void LockTables::set_unsaved(PageId page, Table& table, bool unsaved) {
-  if (std::exchange(table.unsaved, unsaved) == unsaved) return;
-  const ShardId shard = context_.layout.shard_of(page);
-  if (unsaved) {
-    ++unsaved_[shard];
-  } else if (--unsaved_[shard] == 0) {
-    unsaved_.erase(shard);
-  }
 }
 
 void LockTables::save(PageId page, Table& table) {
   table.busy = true;
   table.version = saver_.next_version(page, table.version);
   Body body = encode(table);
-  table.saved_empty = !body.bytes;
-  set_unsaved(page, table, false);
   context_.expect_input(saver_.usual_wait());
   saver_.save(page, table.version, 0, std::move(body), [this, page, &table] {
     answer(table);
@@ -260,7 +240,6 @@ void LockTables::resume(ShardId shard) {
 }
 
 void LockTables::forfeit(ShardId shard) {
-  unsaved_.erase(shard);
   std::erase_if(tables_, [&](const auto& entry) { return context_.layout.shard_of(entry.first) == shard; });
 }
 

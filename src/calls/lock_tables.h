@@ -20,9 +20,7 @@ class LockTables final : public Occupant {
   bool advance();
   void tick();
 
-  [[nodiscard]] Holdings holdings(ShardId shard) const override {
-    return {.unsaved = unsaved_.contains(shard)};
-  }
+  [[nodiscard]] Holdings holdings(ShardId /*shard*/) const override { return {}; }
   void resume(ShardId shard) override;
   void withdraw(ShardId shard) override { resume(shard); }
   void forfeit(ShardId shard) override;
@@ -54,8 +52,6 @@ class LockTables final : public Occupant {
     bool loaded = false;
     bool busy = false;
     bool changed = false;
-    bool saved_empty = true;
-    bool unsaved = false;  ///< It has holders that its saved version lacks.
     std::vector<std::pair<Peer, msg::LockRequest>> inbox;
     std::map<std::uint32_t, Holder> holders;
     Deaths deaths;
@@ -66,7 +62,6 @@ class LockTables final : public Occupant {
 
   void step(PageId page, Table& table);
   void save(PageId page, Table& table);
-  void set_unsaved(PageId page, Table& table, bool unsaved);
   void answer(Table& table);
   void handle(Table& table, Peer from, const msg::LockRequest& request);
   /// Tells the first in line, who is getting the lock, and those behind it which pages they will need.
@@ -88,7 +83,6 @@ class LockTables final : public Occupant {
   Keeper& keeper_;
   std::map<PageId, Table> tables_;
   boost::container::flat_set<PageId> ready_;
-  std::map<ShardId, std::size_t> unsaved_;
 };
 
 }  // namespace fdsm

@@ -183,17 +183,25 @@ TEST(Lending, ColdResetByKeepersThatHaveNotHeardOfTheAttemptSinceTheirRestartEnd
   EXPECT_TRUE(story.ranks[1]->fenced());
 }
 
-TEST(Lending, LockThatTouchedNoDiskIsStillHeldAfterAKeepersRejoin) {
+TEST(Lending, LockIsStillHeldAfterAKeepersRejoin) {
   JobStory story;
   ASSERT_EQ(story.resume({story.bystanders()[0], story.bystanders()[1], story.view().steward.node}), 0U);
-  const std::uint64_t saves = story.cluster().total(&Counters::saves);
   ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Lock{lock})), Outcome::ok);
-  ASSERT_EQ(story.cluster().total(&Counters::saves), saves);
   const auto rival = story.begin(story.ranks[1]->call(call::Lock{lock}));
   story.rejoin_a_keeper();
   EXPECT_EQ(story.outcome(rival, 3 * Story::lease), std::nullopt);
   EXPECT_EQ(story.outcome(story.ranks[0]->call(call::Unlock{lock})), Outcome::ok);
   EXPECT_EQ(story.outcome(rival), Outcome::ok);
+}
+
+TEST(Lending, NextHolderAfterAnAcceptedLossIsToldOfTheRankThatDiedInside) {
+  JobStory story;
+  ASSERT_EQ(story.resume({story.bystanders()[0], story.view().steward.node}), 0U);
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Lock{lock})), Outcome::ok);
+  story.cut_power();
+  story.end_job(State::failed);
+  story.change_record([](job::JobRecord& record) { record.accept_loss(); });
+  EXPECT_EQ(story.call_from_outside(call::Lock{lock}).value().outcome, Outcome::holder_died);
 }
 
 TEST(Lending, OutsiderGetsNoLockThatALostAttemptMayHaveHeld) {
