@@ -87,7 +87,7 @@ class Cluster(Hosts):
         for its in grouped(nodes, self.network.address).values():
             if self.is_job:
                 launcher = self.launch(its[0], self.log(f"host-{its[0]}"), "-n", self.layout.ranks,
-                                       *([] if self.layout.lends else ["--no-lending"]),
+                                       *(["--lending"] if self.layout.lends else []),
                                        "--no-bind", "--", *self.recorder, self.workload, self.folder)
                 self.programs.update(dict.fromkeys(its, launcher))
             else:

@@ -26,6 +26,7 @@ class Setup:
     sync: str | None
     layout: str
     overlap: bool
+    no_lending: bool
 
     def program(self, name: str) -> Path:
         return self.prefix / "bin" / name

@@ -37,7 +37,8 @@ class Job(Cluster):
                 "FDSM_PACER_EVENTS": self._events,
                 "FDSM_PACER_TRAP": self.trap,
             }
-            job: list[Word] = ["-n", self.ranks, "--", *self.command]
+            lending = "--no-lending" if self.setup.no_lending else "--lending"
+            job: list[Word] = ["-n", self.ranks, lending, "--", *self.command]
             environment = {name: str(path) for name, path in pacer.items()}
             self.running[node] = self.launch(node, self.output, *job, env=environment)
 

@@ -202,8 +202,7 @@ void LockTables::step(PageId page, Table& table) {
 }
 
 void LockTables::answer(Table& table) {
-  INVARIANT(!table.changed,
-            "locks were answered while the keepers had an older table");
+  INVARIANT(!table.changed, "locks were answered while the keepers had an older table");
   for (const auto& [peer, reply] : std::exchange(table.replies, {})) links_.send(peer, reply);
 }
 

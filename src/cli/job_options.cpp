@@ -13,8 +13,10 @@ void add_job(CLI::App& command, launch::Order& order, std::function<Result<int>(
   command
       .add_flag("--fresh", order.fresh, "Erase DIR's block, checkpoint and array names when the job starts")
       ->excludes(resume, accept_loss);
-  command.add_flag("--no-lending", order.strict,
-                   "Save every store before another node sees it, also in a job that restores");
+  command.add_flag(
+      "--no-lending,!--lending", order.strict,
+      "With --lending, a job that restores shows stores before they are saved. It is faster, but "
+      "after a failure only its checkpoint is safe");
   const auto* program =
       command.add_option("program", order.command, "The program and its arguments, after --")
           ->required()

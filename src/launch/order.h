@@ -22,7 +22,10 @@ struct Order {
   bool resume = false;
   bool fresh = false;
   bool accept_loss = false;  ///< Implies `resume`.
-  bool strict = false;       ///< No lending.
+  /// No lending. Lending makes a job that exchanges pages 1.4 to 3.4 times as fast. It is off because a
+  /// failure can then put a confirmed store out of reach until a restore. It suits a job of which only the
+  /// checkpoints and the end matter. See journal/lending-weakens-promises.md.
+  bool strict = true;
   bool blank = false;  ///< This launcher has just formatted the whole cluster, so there is nothing to erase.
   BatchJob batch_job;
   std::uint32_t most_stalls = 10;

@@ -17,5 +17,6 @@ fdsm_fault_test(keepers host-changes full-disk --lease 0.8)
 fdsm_fault_test(ocean ocean --faults 6 --lease 0.8 --nodes 6)
 fdsm_fault_test(ocean.overlap ocean --faults 6 --lease 0.8 --nodes 6 --seed 2 --overlap)
 fdsm_fault_test(ocean.global ocean --faults 2 --lease 0.8 --nodes 6 --seed 3 --overlap --layout global)
+fdsm_fault_test(ocean.unlent ocean --faults 4 --lease 0.8 --nodes 6 --seed 4 --no-lending)
 # The pacer would be loaded ahead of the sanitizers' library.
-set_tests_properties(faults.ocean faults.ocean.overlap faults.ocean.global PROPERTIES LABELS no-sanitizer)
+set_tests_properties(faults.ocean faults.ocean.overlap faults.ocean.global faults.ocean.unlent PROPERTIES LABELS no-sanitizer)

@@ -1,5 +1,7 @@
 """What each command may do with a block whose job did not finish."""
 
+import os
+import signal
 import sys
 
 from user import FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run
@@ -103,6 +105,27 @@ print("total", words[0])
                         self.assert_done(self.outsider(f"block.map()[{FAR}] = 1; block.sync()"))
                         self.assert_refused(self.job(HALF_A_STEP), "its restore would undo that")
                     self.assert_done(self.job(HALF_A_STEP, *(["--resume"] if writes else [])))
+
+    def test_stores_that_were_confirmed_or_read_outlast_a_node(self):
+        code = """
+block.restore()
+for turn in range(1, 18):
+    if turn % 2 == block.rank:
+        words[block.rank] = turn
+    block.barrier()
+    if turn == 16 and block.rank == 0:
+        block.sync()
+    block.barrier()
+print("ready", flush=True)
+time.sleep(600)
+"""
+        read = "print(*numpy.frombuffer(block.read(0, 16), 'u8'))"
+        with Background(*self.command(code, "--max-restarts", 0, ranks=2)) as job:
+            job.await_line("ready")
+            self.assertEqual(self.outsider(read), (0, "16 17\n"))
+            os.kill(int((self.dir / "node-1" / "pid").read_text()), signal.SIGKILL)
+            self.assertNotEqual(job.finish()[0], 0)
+        self.assertEqual(self.outsider(read), (0, "16 17\n"))
 
     def test_another_command_does_not_hide_a_half_done_step(self):
         self.assertEqual(self.job(HALF_A_STEP)[0], 3)

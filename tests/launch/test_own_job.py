@@ -42,7 +42,7 @@ class Company(HostsTest):
     def test_no_lending_holds_after_a_try_without_it_was_interrupted(self) -> None:
         self.list_hosts(3)
         self.bring_up(3)
-        first = self.launch(0, 2)
+        first = self.launch(0, 2, "--lending")
         first.await_line("waiting for the same command")
         first.process.terminate()
         first.finish()

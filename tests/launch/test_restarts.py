@@ -53,7 +53,7 @@ class Restarts(JobTest):
         self.finish(job)
 
     def test_a_program_that_uses_the_block_before_it_restores_survives_too(self) -> None:
-        command = *self.command(5), STEPPER, self.stop_file, "early"
+        command = *self.command(5, "--lending"), STEPPER, self.stop_file, "early"
         with Background(*command) as job:
             for node in 1, 3:
                 for _ in range(10):
@@ -69,15 +69,15 @@ class Restarts(JobTest):
             self.assertGreaterEqual(steps("begins", self.finish(job))[0], passed)
 
     def test_a_job_with_other_arguments_is_put_back_if_it_needs_a_lost_page(self) -> None:
-        job = self.start_stepper(5)
+        job = self.start_stepper(5, "--lending")
         job.await_line("passed 10")
         job.process.kill()
         eventually(lambda: not self.survivors(), "the nodes had gone")
-        with Background(*self.command(5, "--resume"), STEPPER, self.stop_file, "early") as job:
+        with Background(*self.command(5, "--lending", "--resume"), STEPPER, self.stop_file, "early") as job:
             self.assertGreaterEqual(steps("begins", self.finish(job))[0], 10)
 
     def test_another_program_gets_lost_pages_only_by_accepting_the_loss(self) -> None:
-        job = self.start_stepper(5)
+        job = self.start_stepper(5, "--lending")
         job.await_line("passed 10")
         job.process.kill()
         eventually(lambda: not self.survivors(), "the nodes had gone")

@@ -15,10 +15,10 @@ class Cluster(OceanTest):
                 result = self.run_job(f"{ranks}-{sync}", ranks, "1G", *SHORT, "--sync", sync)
                 self.assert_serial_digest(result)
 
-    def test_overlapped_checkpoints_and_the_strict_rules_give_the_serial_digest(self) -> None:
+    def test_overlapped_checkpoints_with_and_without_lending_give_the_serial_digest(self) -> None:
         self.assert_serial_digest(self.run_job("overlapped", 5, "1G", *SHORT, "--overlap"))
-        strict = run(FDSM, "run", "-n", "5", "--no-lending", "--", OCEAN, *SHORT, "--overlap")
-        self.assert_serial_digest(strict)
+        lent = run(FDSM, "run", "-n", "5", "--lending", "--", OCEAN, *SHORT, "--overlap")
+        self.assert_serial_digest(lent)
 
     def test_global_arrays_give_the_serial_digest_and_map(self) -> None:
         serial, shared = self.folder / "serial.png", self.folder / "shared.png"

@@ -77,7 +77,8 @@ def set_sail(trial: Trial, job: Job, steps: int) -> set[str]:
     job.found()
     job.await_event(("saved",), 1)
     nodes = json.loads(job.counters())["nodes"]
-    require(any(node.get("counters", {}).get("versions_lent") for node in nodes), "the job lends no pages")
+    lends = any(node.get("counters", {}).get("versions_lent") for node in nodes)
+    require(lends != setup.no_lending, "the job lends pages" if lends else "the job lends no pages")
     trial.back_up()
     return serial
 

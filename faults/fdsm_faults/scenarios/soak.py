@@ -132,7 +132,7 @@ def ocean_soak(trial: Trial) -> None:
             "lent": rise["versions_lent"] // CALM_STEPS,
             "debts": sum(now["debts"] for now in calm.values()),
         }
-        require(figures["lent"], "the job no longer lends")
+        require(figures["lent"] or trial.setup.no_lending, "the job no longer lends")
         for step in range(first + CALM_STEPS + STEPS_AN_EPISODE, first + STEPS_A_ROUND, STEPS_AN_EPISODE):
             if time.monotonic() > end:
                 break
