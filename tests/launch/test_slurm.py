@@ -7,7 +7,7 @@ import signal
 import unittest
 from pathlib import Path
 
-from jobs import STEPPER, JobTest, steps
+from jobs import STEPPER, JobTest, eventually, steps
 from user import BUILD, FDSM, SOURCE, Background, run
 
 LINE = next(line for line in (SOURCE / "README.md").read_text().splitlines() if line.startswith("srun "))
@@ -82,6 +82,21 @@ class Slurm(JobTest):
         self.assertIn("resuming", again)
         self.assertGreaterEqual(steps("begins", again)[0], max(steps("passed", first)))
         self.assertEqual(steps("begins", self.finish(self.submit(tasks, line, SLURM_JOB_ID="8"))), [0])
+
+    def test_the_example_script_resumes_when_it_is_submitted_again_and_outlives_a_host(self) -> None:
+        line, tasks = f"bash {SOURCE}/examples/launch/survive.sbatch 4 ./model", dict.fromkeys(range(1, 6), 1)
+        slurm = {"SLURM_SUBMIT_DIR": str(self.folder), "FDSM_SIZE": "16M"}
+        first = self.submit(tasks, line, SLURM_JOB_ID="7", **slurm)
+        first.await_line("passed")
+        for task in steps("has pid", first.output):  # Where Slurm signals only the tasks themselves.
+            os.kill(task, signal.SIGTERM)
+        eventually(lambda: not self.survivors(), "the time limit had ended the job")
+        self.assertEqual(first.finish()[0], 143)
+        again = self.submit(tasks, line, SLURM_JOB_ID="8", **slurm)
+        again.await_line("passed")
+        os.kill(steps(f"{self.prefix}3 has pid", again.output)[0], signal.SIGKILL)
+        self.await_restart(again)
+        self.assertNotEqual(steps("begins", self.finish(again))[0], 0)
 
     def test_without_a_folder_to_resume_from_nothing_starts(self) -> None:
         status, output = self.submit({1: 1}, LINE.replace("--dir run1", "")).finish()
