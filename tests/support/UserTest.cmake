@@ -1,4 +1,4 @@
-# fdsm_user_test(NAME FILE [CLASS name] [PROCESSORS count] [TIMEOUT seconds] [SANITIZED])
+# fdsm_user_test(NAME FILE [CLASS name] [PROCESSORS count] [TIMEOUT seconds] [ONLY_WITH configuration] [SANITIZED])
 #
 # Registers a Python unittest file that uses the built product as a user would. See user.py. Neither Python nor
 # a user's own build can load a library with sanitizers, so only a test that just starts programs is SANITIZED.
@@ -6,10 +6,10 @@ function(fdsm_user_test name file)
   if(NOT FDSM_PYTHON)
     message(FATAL_ERROR "The tests need Python with NumPy (Debian: python3-numpy), or -DFDSM_TESTS=OFF")
   endif()
-  cmake_parse_arguments(test SANITIZED "CLASS;PROCESSORS;TIMEOUT" "" PROCESSORS 4 TIMEOUT 300 ${ARGN})
+  cmake_parse_arguments(test SANITIZED "CLASS;PROCESSORS;TIMEOUT;ONLY_WITH" "" PROCESSORS 4 TIMEOUT 300 ${ARGN})
   get_filename_component(module ${file} NAME_WE)
   string(JOIN . tests ${module} ${test_CLASS})
-  add_test(NAME ${name} COMMAND ${FDSM_PYTHON} -B -m unittest -v ${tests})
+  add_test(NAME ${name} COMMAND ${FDSM_PYTHON} -B -m unittest -v ${tests} CONFIGURATIONS ${test_ONLY_WITH})
   set(path ${CMAKE_CURRENT_SOURCE_DIR} ${CMAKE_CURRENT_FUNCTION_LIST_DIR} ${PROJECT_BINARY_DIR}/lib/python3/dist-packages)
   list(JOIN path : path)
   set_tests_properties(${name} PROPERTIES ENVIRONMENT "FDSM_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${path}"
