@@ -9,6 +9,7 @@
 #include "launch/story.h"
 #include "system/files.h"
 #include "system/parallel.h"
+#include "system/stop_signals.h"
 #include "system/text.h"
 #include "system/unix_socket.h"
 
@@ -67,6 +68,12 @@ Result<> check_running_nodes_usable(const ClusterFolder& folder, std::span<const
 }
 
 }  // namespace
+
+void NodeGroup::ask_to_stay() const {
+  for (const auto& [id, node] : nodes_) {
+    if (node.process && !node.adopted) node.process->signal(stay_signal);
+  }
+}
 
 void NodeGroup::stop() {
   std::vector<Process> leaving;

@@ -29,6 +29,8 @@ class NodeGroup {
   void start(std::span<const NodeId> ids);
   /// Keeps a node on its share of the cores, and returns that. Nodes that outlive the job are left alone.
   std::optional<cpu_set_t> bind(NodeId id, std::size_t ranks);
+  /// From now on only we stop the nodes that we started.
+  void ask_to_stay() const;
   /// Stops the nodes that were not meant to stay, and lets go of the others.
   void stop();
   /// Call it after each poll. Returns how long the next may take.

@@ -88,6 +88,7 @@ void Supervisor::on_signal() {
     ranks_.kill_all();
   } else {
     stop_signal_ = number;
+    nodes_.ask_to_stay();
     ranks_.signal_all(number);
     ranks_.signal_all(SIGCONT);
     if (on_stop_) on_stop_();

@@ -9,13 +9,15 @@ from jobs import STEPPER, HostsTest, node_pid, steps
 from user import FDSM, Background, run
 
 STORES_AND_LEAVES = """
-import fdsm, os, signal, sys
+import fdsm, numpy, os, signal, sys
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-cells = fdsm.attach().array("cells", 1_500_000)
+cells = fdsm.attach().array("cells", 6_000_000)
+values = 1 + numpy.random.rand(6_000_000)
+cells[:] = -1
 print("ready", flush=True)
 if sys.argv[1] == "0":
     signal.sigwait([signal.SIGTERM])
-cells[:] = 7
+cells[:] = values
 os._exit(int(sys.argv[1]))
 """
 
@@ -43,13 +45,14 @@ def python(code, *arguments):
 class Endings(HostsTest):
     def test_the_stores_of_a_rank_that_has_exited_outlast_a_job_that_is_stopped_or_fails(self) -> None:
         for status in 0, 3:
-            with Background(*self.command(1, "--fresh"), *python(STORES_AND_LEAVES, status)) as job:
+            command = FDSM, "run", "-n", 1, "--size", "64M", "--dir", self.folder / str(status)
+            with Background(*command, "--", *python(STORES_AND_LEAVES, status)) as job:
                 job.await_line("ready")
                 if status == 0:
                     job.process.terminate()
                 self.assertEqual(job.finish()[0], status or 143, job.output)
-            check = "import fdsm; print('stored', (fdsm.attach().array('cells', 1_500_000) == 7).sum())"
-            self.assertIn("stored 1500000", run(*self.command(1, "--resume"), *python(check)))
+            check = "import fdsm; print('stored', (fdsm.attach().array('cells', 6_000_000) > 0).sum())"
+            self.assertIn("stored 6000000", run(*command, "--resume", "--", *python(check)))
 
     def test_spares_stay_for_the_last_checkpoint(self) -> None:
         self.list_hosts(5)
@@ -61,6 +64,15 @@ class Endings(HostsTest):
             host.process.terminate()
         self.assertEqual([host.finish()[0] for host in hosts], [143] * 5)
         self.assertIn("saved\n", hosts[0].output)
+
+    def test_nodes_stay_for_it_when_every_process_is_told_to_stop(self) -> None:
+        with Background(*self.command(2), *python(CHECKPOINTS_WHEN_TOLD)) as job:
+            job.await_line("ready")
+            others = set(self.survivors()) - {job.process.pid}
+            for pid in job.process.pid, *others:
+                os.kill(pid, signal.SIGTERM)
+            status, output = job.finish()
+        self.assertEqual((status, output.count("saved")), (143, 2), output)
 
     def test_a_success_waits_for_the_record(self) -> None:
         os.mkfifo(self.stop_file)
