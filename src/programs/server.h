@@ -11,6 +11,7 @@
 #include "engine/engine.h"
 #include "programs/stints.h"
 #include "programs/timesheet.h"
+#include "system/result.h"
 
 namespace fdsm {
 
@@ -41,13 +42,13 @@ struct ProgramInfo {
 ///     if (may_sleep()) { wait for fd(), doorbell() and others, until min(next, next_timeout()); woke(); }
 class ProgramServer : public Programs {
  public:
-  [[nodiscard]] static tl::expected<std::unique_ptr<ProgramServer>, std::string> listen(
+  [[nodiscard]] static tl::expected<std::unique_ptr<ProgramServer>, std::string> create(
       ProgramOptions options);
 
   /// The port to give the engine, beside this object itself.
   [[nodiscard]] virtual Memory& memory() = 0;
-  /// Before the first poll().
-  virtual void set_engine(Engine& engine) = 0;
+  /// Before the first poll(). Programs can connect from now on.
+  [[nodiscard]] virtual Result<> listen(Engine& engine) = 0;
 
   /// Readable, level-triggered, while poll() has work other than requests.
   [[nodiscard]] virtual int fd() const = 0;

@@ -11,6 +11,7 @@
 #include "client/connection.h"
 #include "job/record.h"
 #include "node/succession.h"
+#include "programs/server.h"
 #include "scratch.h"
 #include "system/clock.h"
 #include "system/files.h"
@@ -117,6 +118,16 @@ class Command : public ScratchCluster {
 
   std::map<std::uint16_t, pid_t> nodes_;
 };
+
+// Launchers take a node for started once they can connect, and an engine for a full block takes long to
+// build.
+TEST_F(Command, NoProgramCanConnectBeforeThereIsAnEngineToServeIt) {
+  const auto server = ProgramServer::create({.socket_path = scratch / "socket",
+                                             .settings = config.core_settings(NodeId{0}),
+                                             .log = [](Severity, const std::string&) {}});
+  ASSERT_TRUE(server) << server.error();
+  EXPECT_FALSE(std::filesystem::exists(scratch / "socket"));
+}
 
 TEST_F(Command, ANodeThatWasKilledStartsAgainThoughItsPortIsFreedAMomentAfterItsLock) {
   ASSERT_TRUE(format_node(folder, config, NodeId{0}));

@@ -1,0 +1,14 @@
+# `fdsm cluster up` failed on a full block that was starting well
+
+**Found by** a developer, while restarting a full 64G block. A tester had seen it with a log full of erased versions.
+
+**How it showed.** The command ended with "the node at ... does not answer", and the cluster served a little later.
+
+**Cause.** Launchers take a node for started once its socket accepts. It was opened before the keeper had shelved its versions, which for
+millions takes longer than an attach waits.
+
+**Fix.** The socket opens once the engine is built.
+
+**Test.** `Command.NoProgramCanConnectBeforeThereIsAnEngineToServeIt`.
+
+**Cost.** None.
