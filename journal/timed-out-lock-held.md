@@ -5,5 +5,5 @@
   process holds a lock".
 - **Cause:** The node gave the unwanted lock back a turn later, after it had judged the next call.
 - **Fix:** A handle's collective calls and unlocks wait until the locks and unlocks that it has given up are settled.
-- **Test:** `Handles.ALockThatWasGivenUpOnAStalledNodeDoesNotSpoilTheNextCheckpoint`.
+- **Test:** `client_ranks`.
 - **Cost:** None.

@@ -39,6 +39,8 @@ class Machine final : private Network, private Programs {
   /// The same for want of a processor, so its deputy still answers.
   void starve();
   void pause_programs();
+  /// Its clock has missed that much time, as a suspended virtual machine's can.
+  void lose_time(Duration time) { clock_offset_ -= time; }
   /// Wakes the node and its programs.
   void resume();
 

@@ -90,7 +90,7 @@ Time Guard::follow_deadline() {
   } else if (now >= running_until_ + margin_) {
     hear_stragglers();
   }
-  const Duration longest = has_sleepers_ ? std::min(look_every, link_.lease() / 20) : link_.lease() / 20;
+  const Duration longest = std::min(has_sleepers_ ? look_every : scan_every, link_.lease() / 20);
   return std::clamp(running_until_, now + parked_poll, now + std::max(parked_poll, longest));
 }
 

@@ -13,8 +13,9 @@
 
 namespace fdsm {
 
-/// Whether every pthread_create of the program passes through the library. Tries to make it so.
-[[nodiscard]] bool sees_new_threads();
+/// Whether every pthread_create of the program passes through the library. Tries to make it so. Nothing if
+/// the program's calls go straight to libc, whose locks do not work in the block.
+[[nodiscard]] std::optional<bool> sees_new_threads();
 
 /// For a library that was loaded after libc. False if some calls may still go straight to libc.
 [[nodiscard]] bool step_in_front_of_libc();

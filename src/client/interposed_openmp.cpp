@@ -84,7 +84,7 @@ void divert_if_runtime(const std::string& path) {
     routes.push_back({original, reinterpret_cast<void*>(stand_ins[entry])});
   }
   if (!divert(routes))
-    say("OpenMP's locks will not work in the block, since /proc/self/mem cannot be written");
+    say("OpenMP's locks will not work in the block, since this system forbids rebinding them");
 }
 
 void divert_runtimes() {

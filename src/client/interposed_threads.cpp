@@ -70,11 +70,12 @@ bool a_new_thread_comes_through() {
 
 }  // namespace
 
-bool sees_new_threads() {
+std::optional<bool> sees_new_threads() {
   static const bool from_the_start = a_new_thread_comes_through();
   // Even then a plugin that is loaded with RTLD_DEEPBIND finds libc first.
   const bool in_front = step_in_front_of_libc();
-  return from_the_start || (in_front && a_new_thread_comes_through());
+  if (!from_the_start && !in_front) return std::nullopt;
+  return from_the_start || a_new_thread_comes_through();
 }
 
 }  // namespace fdsm

@@ -3,6 +3,7 @@
 // in each object's table of addresses for what is bound already.
 #include <fcntl.h>
 #include <link.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "client/interposed.h"
+#include "core/types.h"
 #include "system/fd.h"
 
 namespace fdsm {
@@ -64,6 +66,44 @@ constexpr std::array interposed{"pthread_create",
                                 "__fread_chk",
                                 "__fread_unlocked_chk"};
 
+/// What the loader has allowed in the page of `address`. Zero if no object has it.
+int protection_at(Address address) {
+  struct Search {
+    Address address;
+    int protection = 0;
+  } search{address};
+  const auto look = [](dl_phdr_info* object, std::size_t, void* state) {
+    auto& [wanted, protection] = *static_cast<Search*>(state);
+    bool sealed = false;
+    for (const auto& segment : std::span{object->dlpi_phdr, object->dlpi_phnum}) {
+      const Address start = object->dlpi_addr + segment.p_vaddr;
+      const Address end = start + segment.p_memsz;
+      if (segment.p_type == PT_GNU_RELRO)
+        sealed = wanted / page_size >= start / page_size && wanted / page_size < end / page_size;
+      if (segment.p_type != PT_LOAD || wanted < start || wanted >= end) continue;
+      protection = PROT_READ | ((segment.p_flags & PF_W) != 0 ? PROT_WRITE : 0) |
+                   ((segment.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
+    }
+    if (sealed) protection &= ~PROT_WRITE;
+    return protection;
+  };
+  ::dl_iterate_phdr(look, &search);
+  return search.protection;
+}
+
+/// For a process that may not write its own /proc/self/mem, as after setuid.
+__attribute__((no_sanitize("address"))) bool overwrite_by_store(const Address* place, Address value) {
+  const int protection = protection_at(word(place));
+  const auto protect = [&](int wanted) {
+    return (protection & PROT_WRITE) != 0 ||
+           unchecked_syscall(SYS_mprotect, {word(place) / page_size * page_size, page_size,
+                                            static_cast<unsigned>(wanted)}) == 0;
+  };
+  if (protection == 0 || !protect(protection | PROT_WRITE)) return false;
+  __atomic_store_n(const_cast<Address*>(place), value, __ATOMIC_RELEASE);
+  return protect(protection);
+}
+
 class Diversion {
  public:
   void add(void* from, void* to) {
@@ -112,7 +152,8 @@ class Diversion {
   /// Through the kernel, which writes to read-only pages without changing what other threads may do with
   /// them.
   bool overwrite(const Address* word, Address value) {
-    const bool done = ::syscall(SYS_pwrite64, memory_.get(), &value, sizeof value, word) == sizeof value;
+    const bool done = ::syscall(SYS_pwrite64, memory_.get(), &value, sizeof value, word) == sizeof value ||
+                      overwrite_by_store(word, value);
     complete_ = complete_ && done;
     return done;
   }

@@ -51,6 +51,12 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   const auto in_time = [&] { return (outcome = caller.standing()) == Outcome::ok; };
   if (!in_time()) return fail("no node");
   FDSM_TRY(check_for_tools());
+  const std::optional<bool> sees_threads = sees_new_threads();
+  if (!sees_threads) {
+    return fail(
+        "the library was loaded after libc, and this system forbids rebinding the program's calls; set "
+        "LD_PRELOAD=libfdsm.so.0");
+  }
   inheritance::make_room();
 
   // Closed to all access until it is watched and guarded.
@@ -83,7 +89,7 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   link_.channel().mapped = true;
   if (!in_time()) return fail("no node");
   Sibling::set_mapper(&link_);
-  auto guard = Guard::start(link_, userfault_.fd(), sees_new_threads(), in_time);
+  auto guard = Guard::start(link_, userfault_.fd(), *sees_threads, in_time);
   FDSM_TRY(guard);
   guard_ = std::move(*guard);
   if (auto whole = inheritance::check(link_); !whole) {

@@ -75,6 +75,8 @@ class Userfault {
   [[nodiscard]] int unprotect(PageRun run) const;
   void wake(PageId page) const;
 
+  /// Whether a call of the process waits until read_faults has reported it as tampering.
+  [[nodiscard]] bool tampering_waits() const;
   /// Fills `faults` with some of those that wait. Never blocks.
   [[nodiscard]] Tampering read_faults(std::vector<Fault>& faults) const;
 

@@ -9,6 +9,7 @@
 
 #include "bare_syscall.h"
 #include "program.h"
+#include "support/known_issue.h"
 
 namespace fdsm::test {
 namespace {
@@ -105,6 +106,41 @@ TEST_F(Escapes, AProcessThatChangesTheMappingBehindTheLibrarysBackIsEnded) {
   expect_ended([](char* at) { bare_syscall(SYS_mremap, at, 0, page, MREMAP_MAYMOVE); });
   expect_ended([](char* at) { bare_syscall(SYS_mmap, at, page, PROT_READ, fixed, -1, 0); });
   expect_ended([](char* at) { bare_syscall(SYS_munmap, at, page); });
+}
+
+TEST_F(Escapes, ACallThatReplacesTheMappingBehindTheLibrarysBackNeverReturns) {
+  Shared<std::atomic<int>> returned;
+  for (int trial = 0; trial < 10; ++trial) {
+    expect_ended([&](char* at) {
+      bare_syscall(SYS_mmap, at, page, PROT_READ, fixed, -1, 0);
+      ++*returned;
+    });
+  }
+  if (read_file(cluster.folder() / "node-0/log").value().find("will be slower") != std::string::npos)
+    GTEST_SKIP() << "the node has no inotify instance";
+  EXPECT_EQ(*returned, 0);
+}
+
+TEST(EscapesOfThreads, OthersNeverSeeWhatOneHasMappedOverTheBlock) {
+  const LocalCluster cluster{5, "1M", {"--lease", "60s"}};
+  Shared<std::atomic<int>> stage;
+  Child program{[&] {
+    Program dsm{cluster, 0};
+    char* const base = dsm.map();
+    dsm.word(0) = 5;
+    *stage = 1;
+    wait_until([&] { return *stage == 2; });
+    const std::jthread other{[&] { bare_syscall(SYS_mmap, base, page, PROT_READ, fixed, -1, 0); }};
+    wait_until([&] { return dsm.word(0) != 5; });
+    *stage = 3;
+  }};
+  wait_until([&] { return *stage == 1; });
+  cluster.pause(0);
+  *stage = 2;
+  for (int tries = 0; tries < 1000 && *stage != 3 && program.running(); ++tries)
+    std::this_thread::sleep_for(10ms);
+  cluster.resume(0);
+  KNOWN_ISSUE("remapped-under-threads", *stage != 3);
 }
 
 TEST_F(Escapes, PagesThatAreEmptiedBehindTheLibrarysBackAreNeverSaved) {
@@ -232,6 +268,33 @@ TEST_F(Escapes, ARingNeitherRegistersTheBlockNorReadsIntoIt) {
       REQUIRE(outside == 7 && sum == 8 - 2 * EFAULT);
     });
   }
+}
+
+TEST_F(Escapes, AStoreToABufferThatWasPinnedBehindTheLibrarysBackIsKeptOrRefused) {
+  enum Result : std::uint8_t { no_ring, kept_or_refused, lost };
+  Shared<std::atomic<Result>> result;
+  Child program{[&] {
+    Program dsm{cluster, 0};
+    io_uring ring{};
+    if (::io_uring_queue_init(4, &ring, 0) != 0) return;
+    ++dsm.word(page + 8);
+    const iovec whole{.iov_base = dsm.map() + page, .iov_len = page};
+    const long refused =
+        bare_syscall(SYS_io_uring_register, ring.ring_fd, IORING_REGISTER_BUFFERS, &whole, 1);
+    if (refused == -ENOMEM) return;  // The user's limit on locked memory is shared with other tests.
+    *result = kept_or_refused;
+    if (refused != 0) return;
+    Child taker{[&] { Program{cluster, 1}.word(page + 24) = 1; }};
+    REQUIRE(taker.wait() == 0);
+    ::io_uring_prep_read_fixed(::io_uring_get_sqe(&ring), file_of_sevens(), whole.iov_base, 8, 0, 0);
+    io_uring_cqe* done = nullptr;
+    REQUIRE(::io_uring_submit(&ring) == 1);
+    wait_until([&] { return ::io_uring_peek_cqe(&ring, &done) == 0; });
+    if (done->res == 8 && dsm.word(page) != 7) *result = lost;
+  }};
+  program.wait();
+  if (*result == no_ring) GTEST_SKIP() << "io_uring is turned off, or has no memory";
+  KNOWN_ISSUE("pinned-buffer", *result != lost);
 }
 
 TEST_F(Escapes, TheBlockIsNotRegisteredForRdma) {

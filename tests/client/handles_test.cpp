@@ -101,29 +101,6 @@ TEST(Handles, ALockIsHeldByTheProcess) {
   EXPECT_EQ(fdsm_unlock(first, 7), FDSM_INVALID);
 }
 
-TEST(Handles, ALockThatWasGivenUpOnAStalledNodeDoesNotSpoilTheNextCheckpoint) {
-  const LocalCluster cluster{5, "1M", {"--lease", "30s"}};
-  const Program holder{cluster, 1};
-  const Program waiter{cluster, 0};
-  ASSERT_EQ(fdsm_checkpoint(waiter, 1), FDSM_OK);
-  ASSERT_EQ(fdsm_lock(holder, 7), FDSM_OK);
-  std::atomic<bool> given_up{false};
-  std::jthread thread{[&] {
-    fdsm_set_timeout(waiter, 2000);
-    EXPECT_NE(fdsm_lock(waiter, 7), FDSM_OK);
-    fdsm_set_timeout(waiter, 0);
-    given_up = true;
-    EXPECT_EQ(fdsm_checkpoint(waiter, 2), FDSM_OK) << fdsm_last_error();
-  }};
-  std::this_thread::sleep_for(500ms);
-  cluster.pause(0);
-  fdsm_set_timeout(holder, 1000);  // The paused node may be one that it needs.
-  fdsm_unlock(holder, 7);
-  wait_until([&] { return given_up.load(); });
-  std::this_thread::sleep_for(100ms);
-  cluster.resume(0);
-}
-
 TEST(Handles, AProgramIsNotEndedAfterExecWhileItsOldMemoryLingers) {
   const LocalCluster cluster;
   Child program{[&] {

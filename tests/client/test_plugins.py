@@ -10,6 +10,8 @@ HOST = r"""
 #include <fdsm.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/prctl.h>
+#include <unistd.h>
 #ifdef LINKED
 #define FDSM(name) name
 #else
@@ -20,7 +22,9 @@ int main(int argc, char** argv) {
   long* block;
   const int mode = RTLD_NOW | (strstr(argv[2], "deep") ? RTLD_DEEPBIND : 0);
   if (strstr(argv[2], "early") && !dlopen(argv[1], mode)) return 1;
-  if (FDSM(fdsm_attach)(NULL, &dsm) || FDSM(fdsm_map)(dsm, (void**)&block)) return 1;
+  if (FDSM(fdsm_attach)(NULL, &dsm)) return 1;
+  if (strstr(argv[2], "private") && (getuid() == 0 ? setuid(65534) : prctl(PR_SET_DUMPABLE, 0))) return 1;
+  if (FDSM(fdsm_map)(dsm, (void**)&block)) return 1;
   void* plugin = dlopen(argv[1], mode);
   if (FDSM(fdsm_rank)(dsm) == 0) ((void (*)(void*))dlsym(plugin, "prepare"))(block + 8);
   FDSM(fdsm_barrier)(dsm);
@@ -105,6 +109,9 @@ class Plugins(UserTest):
 
     def test_a_mutex_in_a_plugin_that_prefers_its_own_libraries(self):
         self.counts(MUTEX, [], "early, deep")
+
+    def test_a_mutex_in_a_process_that_may_not_write_its_own_memory_file(self):
+        self.counts(MUTEX, ["-Wl,-z,now"], "early, private", linked=False)
 
     def test_llvm_openmp(self):
         self.counts(OPENMP, [LLVM], "early")

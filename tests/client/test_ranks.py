@@ -37,6 +37,47 @@ int main(void) {
 }
 """
 
+GIVE_UP_A_LOCK = r"""
+#include <fdsm.h>
+#include <libgen.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+static int node;
+static void* pause_node(void* none) {
+  usleep(150000);
+  kill(node, SIGSTOP);
+  usleep(650000);
+  kill(node, SIGCONT);
+  return none;
+}
+int main(void) {
+  fdsm_t* dsm;
+  if (fdsm_attach(NULL, &dsm) || chdir(dirname(strdup(getenv("FDSM_SOCKET"))))) return 1;
+  if (fscanf(fopen("pid", "r"), "%d", &node) != 1) return 1;
+  for (int lock = 1; lock <= 4; ++lock) {
+    pthread_t pauser;
+    if ((fdsm_rank(dsm) == 0 && fdsm_lock(dsm, lock)) || fdsm_barrier(dsm)) return 1;
+    if (fdsm_rank(dsm) == 0) {
+      usleep(550000);
+      if (fdsm_unlock(dsm, lock)) return 1;
+    } else {
+      pthread_create(&pauser, NULL, pause_node, NULL);
+      fdsm_set_timeout(dsm, 300);
+      const int code = fdsm_lock(dsm, lock);
+      fdsm_set_timeout(dsm, 0);
+      if (code == FDSM_OK) fdsm_unlock(dsm, lock);
+    }
+    if (fdsm_checkpoint(dsm, lock)) return puts(fdsm_last_error());
+    if (fdsm_rank(dsm) == 1) pthread_join(pauser, NULL);
+  }
+  puts("right");
+}
+"""
+
 
 class Ranks(UserTest):
     def output(self, text):
@@ -44,7 +85,11 @@ class Ranks(UserTest):
         source.write_text(text)
         link = [f"-I{SOURCE}/include", f"-L{library}", f"-Wl,-rpath,{library}", "-lfdsm"]
         run("cc", source, "-o", program, *link)
-        return run(FDSM, "run", "-n", 2, "--size", "4M", "--dir", self.folder / "c", "--", program)
+        cluster = ["--size", "4M", "--lease", "10s", "--dir", self.folder / "c"]
+        return run(FDSM, "run", "-n", 2, *cluster, "--", program)
+
+    def test_a_lock_that_was_given_up_on_a_stalled_node_does_not_spoil_the_next_checkpoint(self):
+        self.assertIn("right", self.output(GIVE_UP_A_LOCK))
 
     def test_one_that_exits_inside_a_lock_passes_it_on(self):
         self.assertIn("right", self.output(EXIT_INSIDE_A_LOCK))

@@ -88,7 +88,7 @@ TEST(Threads, TheProcessExitsWhenTheProgramsLastOneHas) {
 
 // Inside pthread_create every signal is blocked, and on a crowded core a thread stays there for seconds.
 TEST(Threads, OneThatGetsNoProcessorWithItsSignalsBlockedIsNotTakenForDeaf) {
-  const LocalCluster cluster{5, "1M", {"--lease", "60s"}};
+  const LocalCluster cluster{5, "1M", {"--lease", "10s"}};
   Child program{[&] {
     Program dsm{cluster, 0};
     dsm.map();
@@ -104,13 +104,17 @@ TEST(Threads, OneThatGetsNoProcessorWithItsSignalsBlockedIsNotTakenForDeaf) {
         }
       });
     }
-    for (int count = 0; count < 32; ++count) {
-      threads.emplace_back([&] {
-        const sched_param none{};
-        REQUIRE(::sched_setscheduler(0, SCHED_IDLE, &none) == 0);
-        while (in_time()) std::jthread{[] { REQUIRE(::usleep(200) == 0); }};
-      });
-    }
+    threads.emplace_back([&] {
+      const std::uint64_t all = ~std::uint64_t{0};
+      REQUIRE(bare_syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all, nullptr, 8) == 0);
+      const sched_param none{};
+      REQUIRE(::sched_setscheduler(0, SCHED_IDLE, &none) == 0);
+      while (std::chrono::steady_clock::now() < end - 500ms) ::sched_yield();
+      bare_syscall(SYS_rt_sigprocmask, SIG_UNBLOCK, &all, nullptr, 8);
+    });
+    threads.emplace_back([&] {
+      while (in_time()) std::jthread{[] { REQUIRE(::usleep(200) == 0); }};
+    });
     threads.clear();
   }};
   EXPECT_SUCCEEDS(program);

@@ -1,3 +1,4 @@
+#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -37,6 +38,20 @@ TEST(Fencing, ReaderWhoseNodeIsPausedNeverLoadsAnOldValue) {
   story.host(hosts[0]).resume();
   EXPECT_EQ(story.load(reader), water);
   EXPECT_FALSE(reader.fenced());
+}
+
+TEST(Fencing, ReaderWhoseClockStoodStillNeverLoadsAnOldValue) {
+  Story story{8};
+  const std::vector<NodeId> hosts = story.bystanders();
+  Process& reader = story.map(hosts[0]);
+  ASSERT_TRUE(story.write(hosts[1], ice));
+  ASSERT_EQ(story.load(reader), ice);
+  const Time stopped = story.now();
+  story.host(hosts[0]).pause();
+  ASSERT_TRUE(story.write(hosts[1], water));
+  story.host(hosts[0]).lose_time(story.now() - stopped);
+  KNOWN_ISSUE("clock-stands-still", story.load(reader) != ice);
+  story.host(hosts[0]).crash();
 }
 
 TEST(Fencing, EvictedReaderThatIsThenGrantedThePageDoesNotBuildOnItsOldCopy) {
