@@ -9,7 +9,7 @@ man-pages 6.03, OpenSSL 3.0.22 and Slurm 22.05.8. Tests ran on Linux 7.3.
 | the code assumes | document | result |
 | --- | --- | --- |
 | A short `UFFDIO_COPY` or `UFFDIO_CONTINUE` says how far it got; `ESRCH` means the process has gone | ioctl_userfaultfd(2) | Holds. For `UFFDIO_WRITEPROTECT` the page lists no `ESRCH`; kernel commit cb185d5f1ebf adds it |
-| `UFFDIO_WRITEPROTECT` fails only if the mapping was tampered with | ioctl_userfaultfd(2) | **Mismatch:** `EAGAIN` means "retry", and ended the process. Now retried. No test can provoke it |
+| `UFFDIO_WRITEPROTECT` fails only if the mapping was tampered with | ioctl_userfaultfd(2) | **Mismatch:** `EAGAIN` means "retry", and ended the process. Now retried, and a test provokes it |
 | `UFFDIO_CONTINUE_MODE_WP` | Not in 6.03 | Probed at start, not assumed |
 | `F_SEAL_FUTURE_WRITE` spares the node's own mapping; tmpfs has `SEEK_DATA` | fcntl(2), lseek(2) | Holds |
 | `MADV_DONTFORK`; timers pass to no child and no `exec`, and count against `ulimit -i` | madvise(2), timer_create(2) | Holds |

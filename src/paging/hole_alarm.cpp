@@ -8,7 +8,8 @@ namespace fdsm {
 Result<HoleAlarm> HoleAlarm::set(int file, const Region& own) {
   HoleAlarm alarm;
   const std::string path = "/proc/self/fd/" + std::to_string(file);
-  alarm.watched_.reset(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  // It appends for the same reason as the original.
+  alarm.watched_.reset(::open(path.c_str(), O_RDWR | O_APPEND | O_CLOEXEC));
   alarm.events_.reset(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   if (!alarm.watched_ || !alarm.events_ || ::inotify_add_watch(alarm.fd(), path.c_str(), IN_MODIFY) < 0)
     return fail_errno("cannot watch the block's file with inotify");

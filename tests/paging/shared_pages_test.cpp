@@ -462,6 +462,27 @@ TEST_P(Paging, AProcessThatReplacesPartOfItsMappingIsReported) {
   EXPECT_EQ(std::set(escaped.begin(), escaped.end()), std::set{first.id});
 }
 
+// The kernel says EAGAIN for as long as the node has not read of the change.
+TEST_P(Paging, APageIsProtectedAlthoughItsProcessIsChangingAnotherPartOfTheMapping) {
+  install(1, Access::write);
+  finish(first.store(2));
+  auto replaced = std::async(std::launch::async, [&] {
+    return ::mmap(first.region.data(), page_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+  });
+  pollfd told{.fd = first.userfault.fd(), .events = POLLIN};
+  ASSERT_EQ(::poll(&told, 1, -1), 1);
+  pages->protect(just_page);
+  EXPECT_EQ(finish(std::move(replaced)), first.region.data());
+
+  auto store = first.store(3);
+  serve_until([&] { return !asked.empty() || store.wait_for(0s) == std::future_status::ready; });
+  EXPECT_EQ(held(), 2);
+  pages->allow(just_page, Access::write);
+  finish(std::move(store));
+}
+
+TEST_P(Paging, TheFileThatProgramsGetTakesNoWrite) { EXPECT_EQ(::write(pages->block_file(), "x", 1), -1); }
+
 class Unmapping : public Paging {
  protected:
   void SetUp() override {
