@@ -162,6 +162,13 @@ TEST_F(Escapes, APageThatIsEmptiedBehindTheLibrarysBackIsNeverReadAsZeros) {
   EXPECT_EQ(Program(cluster, 1).read(page), 5);
 }
 
+TEST_F(Escapes, AProcessThatEmptiesAPageHarmsNoOtherOnItsNode) {
+  const Attached bystander = cluster.attach(0);
+  expect_ended([](char* at) { bare_syscall(SYS_madvise, at, page, MADV_REMOVE); });
+  std::uint64_t word = 0;
+  KNOWN_ISSUE("madvise-stops-node", fdsm_read(bystander.get(), 2 * page, &word, sizeof word) == FDSM_OK);
+}
+
 TEST_F(Escapes, AChildOfForkNeverInheritsTheBlock) {
   Child program = start([](char* at) {
     REQUIRE(bare_syscall(SYS_madvise, at, page, MADV_DOFORK) == 0);
