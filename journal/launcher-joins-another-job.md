@@ -8,5 +8,6 @@
 - **Fix:** The record has a digest of the run's terms: working folder, own libraries and modules, Slurm step or MPI namespace, and
   `--no-lending`. A gathering run with other terms or hosts is closed if its launchers are gone, and refused otherwise. A host
   whose list is shorter than the run's is refused.
-- **Test:** `launch.company`.
+- **Test:** `launch.company`. A next run that differs only in what its program will read looks like a host that rejoins: that is
+  the known issue `next-run-taken-for-rejoin`.
 - **Cost:** Every host needs the same working folder.

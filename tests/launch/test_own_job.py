@@ -4,7 +4,7 @@ import os
 import sys
 import unittest
 
-from jobs import SMALL, STEPPER, HostsTest, steps
+from jobs import SMALL, STEPPER, HostsTest, eventually, steps
 from known_issue import known_issue
 from user import FDSM, Background, attempt, python_on, run
 
@@ -22,6 +22,22 @@ class Company(HostsTest):
             stranger.await_line("fdsm:")
             self.assertIn("another working folder", stranger.output)
         self.finish(*hosts[:4])
+
+    def test_nor_does_one_that_differs_only_in_what_its_program_will_read(self) -> None:
+        self.list_hosts(5)
+        hosts = [self.launch(host, 5, "--fresh") for host in range(5)]
+        hosts[0].await_line("passed")
+        hosts[4].process.kill()
+        self.await_restart(hosts[0])
+        rank = self.dir_of(4) / "rank-4.pid"
+        rank.unlink()
+        command = FDSM, "run", "-n", 5, *self.where(4), "--fresh", "--", STEPPER, self.stop_file
+        with Background("env", "EXPERIMENT=2", *command) as stranger:
+            eventually(lambda: rank.exists() or stranger.process.poll(), "it was let in or refused")
+            status = stranger.process.poll()
+            self.finish(*hosts[:4])
+        with known_issue("next-run-taken-for-rejoin"):
+            self.assertEqual(status, 1)
 
     def test_a_host_whose_list_lacks_one_of_its_nodes_takes_no_part(self) -> None:
         self.list_hosts(5)
@@ -79,6 +95,20 @@ class Elsewhere(HostsTest):
             self.assertIn(f"ask for {self.prefix}1,{self.prefix}2,{self.prefix}3", output)
         self.assertIn("resuming", self.finish(*self.step([1, 2, 3], RESTART_COUNT="2")))
         self.assertIn("from the beginning", self.finish(*self.step([4, 5, 6], RESTART_COUNT="3")))
+
+    def test_nor_does_it_where_hosts_share_no_folder_at_all(self) -> None:
+        self.list_hosts(6)
+        tasks = self.step([1, 2, 3])
+        tasks[0].await_line("passed")
+        for task in tasks:
+            task.process.terminate()
+        self.assertEqual([task.finish()[0] for task in tasks], [143] * 3)
+        for note in self.folder.glob(".fdsm-*"):
+            note.unlink()
+        self.stop_file.touch()
+        ends = [task.finish() for task in self.step([4, 5, 6], RESTART_COUNT="1")]
+        with known_issue("other-hosts-start-over-without-shared-key-folder"):
+            self.assertNotIn("begins at step 0", "".join(output for _, output in ends))
 
     def miss_the_end(self):
         hosts = [self.launch(host, 2) for host in range(5)]
