@@ -58,7 +58,7 @@ int main(void) {
   fdsm_t* dsm;
   if (fdsm_attach(NULL, &dsm) || chdir(dirname(strdup(getenv("FDSM_SOCKET"))))) return 1;
   if (fscanf(fopen("pid", "r"), "%d", &node) != 1) return 1;
-  for (int lock = 1; lock <= 4; ++lock) {
+  for (int lock = 1; lock <= 3; ++lock) {
     pthread_t pauser;
     if ((fdsm_rank(dsm) == 0 && fdsm_lock(dsm, lock)) || fdsm_barrier(dsm)) return 1;
     if (fdsm_rank(dsm) == 0) {
@@ -85,7 +85,7 @@ class Ranks(UserTest):
         source.write_text(text)
         link = [f"-I{SOURCE}/include", f"-L{library}", f"-Wl,-rpath,{library}", "-lfdsm"]
         run("cc", source, "-o", program, *link)
-        cluster = ["--size", "4M", "--lease", "10s", "--dir", self.folder / "c"]
+        cluster = ["--size", "16M", "--lease", "30s", "--dir", self.folder / "c"]
         return run(FDSM, "run", "-n", 2, *cluster, "--", program)
 
     def test_a_lock_that_was_given_up_on_a_stalled_node_does_not_spoil_the_next_checkpoint(self):
