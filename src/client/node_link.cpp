@@ -89,8 +89,9 @@ std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, T
     opened->socket_path_ = std::filesystem::canonical(path, ignored);
     FDSM_TRY(opened->map_files(std::move(*files), with_view));
     opened->doorbell_mark_ = FileMark{opened->doorbell_.get()};
+    // Not the token: it lies in the cluster's folder, and the guard must never wait for a file server.
     opened->other_marks_ = {FileMark{opened->socket()}, FileMark{opened->block_file()},
-                            FileMark{opened->token_.get()}, FileMark{opened->view_.fd()}};
+                            FileMark{opened->view_.fd()}};
     FDSM_TRY(opened->watcher_.start("fdsm-watch", [self = opened.get()] { self->watch(); }));
     return opened;
   }();

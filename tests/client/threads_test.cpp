@@ -16,8 +16,8 @@ TEST(Threads, ACancelledOneFinishesItsCallFirst) {
   const LocalCluster cluster;
   Child program{[&] {
     static std::string socket = cluster.socket(0);
-    const auto work = [](void*) -> void* {
-      ::pthread_cancel(::pthread_self());
+    // Apart, since AddressSanitizer does not clear the frames that a cancellation unwinds.
+    static void (*volatile make_calls)() = [] {
       fdsm_t* dsm = nullptr;
       void* base = nullptr;
       REQUIRE(fdsm_attach(socket.c_str(), &dsm) == FDSM_OK && fdsm_map(dsm, &base) == FDSM_OK);
@@ -25,6 +25,10 @@ TEST(Threads, ACancelledOneFinishesItsCallFirst) {
       request.aio_sigevent.sigev_notify = SIGEV_NONE;
       REQUIRE(::aio_write(&request) == 0 && ::munmap(base, page) == -1);
       REQUIRE(fdsm_fetch_add(dsm, 0, 1, nullptr) == FDSM_OK && fdsm_detach(dsm) == FDSM_OK);
+    };
+    const auto work = [](void*) -> void* {
+      ::pthread_cancel(::pthread_self());
+      make_calls();
       ::pthread_testcancel();
       return nullptr;
     };
