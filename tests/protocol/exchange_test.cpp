@@ -227,6 +227,8 @@ TEST_F(Exchanges, AWaitWhoseWordIsThereSucceedsHoweverShortItsTimeout) {
   for (std::uint64_t value = 1; value <= 8; ++value) {
     const call::Wait wait{strip(0, 0).page, 0, value};
     EXPECT_EQ(story.outcome(ranks[0]->call(wait, 100us)), Outcome::ok) << value;
+    // As when a later wait of the round has timed out. To hold this one again would use up every try.
+    EXPECT_EQ(story.outcome(ranks[0]->call(wait), 500us), Outcome::ok) << value;
   }
 }
 
