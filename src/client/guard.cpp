@@ -128,7 +128,17 @@ void Guard::hear_stragglers() {
 void Guard::call_off_kill_if_parked() {
   // Counted first: parked threads start no others, so if that was all of them, the list cannot grow.
   const std::size_t parked = thread_timers::parked();
-  if (thread_timers::cover_all() == parked) thread_timers::kill_at(never);
+  const std::optional<std::size_t> threads = thread_timers::cover_all();
+  if (threads == parked) return void(thread_timers::kill_at(never));
+  // One that waits for a processor, or in the kernel, parks before its next instruction. libc starts threads
+  // with the signal blocked, so it starts none either.
+  std::size_t about_to_park = 0;
+  for_each_other_thread([&](ListedThread thread) {
+    const auto status = status_of(thread);
+    if (status && (status->pending & ~status->blocked & thread_timers::bit(thread_timers::park_signal)) != 0)
+      ++about_to_park;
+  });
+  if (thread_timers::cover_all() == parked + about_to_park) thread_timers::kill_at(never);
 }
 
 }  // namespace fdsm

@@ -103,6 +103,26 @@ INSTANTIATE_TEST_SUITE_P(Guard, PausedReader,
                                          Pause{"unseen_threads_both", SECRETIVE_READER, true, true}),
                          [](const auto& info) { return info.param.name; });
 
+TEST(Guard, ThatFailsSafeSparesAProgramWhoseThreadIsOnlyLateToPark) {
+  const LocalCluster cluster{5, "1M", {"--lease", "15s"}};
+  const Fd file{::memfd_create("board", 0)};
+  ASSERT_EQ(::ftruncate(file.get(), sizeof(ReaderBoard)), 0);
+  Program{cluster, 1}.write(0, 1);
+  Child reader{[&] {
+    ::execl(SECRETIVE_READER, SECRETIVE_READER, cluster.socket(0).c_str(), std::to_string(file.get()).c_str(),
+            LIBRARY, "stuck", nullptr);
+  }};
+  wait_until([&] {
+    std::uint64_t seen = 0;
+    return !reader.running() ||
+           (::pread(file.get(), &seen, sizeof seen, offsetof(ReaderBoard, seen)) > 0 && seen == 1);
+  });
+  cluster.pause(0);
+  std::this_thread::sleep_for(6s);
+  EXPECT_TRUE(reader.running()) << reader.errors();
+  cluster.resume(0);
+}
+
 TEST(Guard, AHealthyProgramSeesNoSignalAndLeaksNoTimers) {
   const LocalCluster cluster;
   Child program{[&] {

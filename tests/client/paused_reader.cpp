@@ -2,17 +2,21 @@
 // write that had been acknowledged before they began. It is built linked with the library, loading it
 // later, and loading it later while starting threads behind its back.
 //
-//     paused_reader SOCKET BOARD_FD [LIBRARY]
+//     paused_reader SOCKET BOARD_FD [LIBRARY [stuck]]
 #include <dlfcn.h>
 #include <fdsm.h>
 #include <omp.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <cstdio>
 #include <string>
+#include <thread>
 
 #include "reader_board.h"
 
@@ -32,6 +36,15 @@ extern "C" int pthread_create(pthread_t* thread, const pthread_attr_t* attribute
 }
 #endif
 
+/// Waits in the kernel, where only SIGKILL reaches it, as on a file server that is slow.
+static void get_stuck() {
+  alignas(16) static std::array<char, 1 << 18> stack;
+  const auto linger = [](void*) {
+    return ::prctl(PR_SET_PDEATHSIG, SIGKILL) + static_cast<int>(::sleep(120));
+  };
+  ::clone(linger, stack.end(), CLONE_VM | CLONE_VFORK, nullptr);
+}
+
 int main(int argc, char** argv) {
   using fdsm::test::ReaderBoard;
   if (argc < 3) return 2;
@@ -47,6 +60,7 @@ int main(int argc, char** argv) {
     std::fputs(FROM_LIBRARY(fdsm_last_error)(), stderr);
     return 1;
   }
+  if (argc > 4) std::thread{get_stuck}.detach();
   const auto explicit_read = FROM_LIBRARY(fdsm_read);
 #pragma omp parallel num_threads(ReaderBoard::threads)
   {
