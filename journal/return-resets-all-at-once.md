@@ -12,3 +12,7 @@ Resets that a failure or a restore needs do not wait. Choosing versions now sort
 **Test.** `Resets.KeeperThatReturnsHasOnlyAFewFullShardsResetAtOnce`.
 
 **Cost.** A full block takes some seconds longer to be healthy again.
+
+**Not done.** A death still resets at once every shard in which the node wrote. With 64G written, and five nodes on four busy cores, a write waited
+2.0 s after the death of a node that had written a fifth of the shards, and 5.3 s after one that had written all. Pacing those too would need keepers to know
+which shards someone waits for.

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <utility>
@@ -41,8 +42,10 @@ class Heap {
     std::byte* const end = top();
     if (end - advised_ < huge_page || (!busy() && end - start_ < small_heap)) return;
     ::madvise(start_, end - start_, MADV_HUGEPAGE);
-    ::madvise(advised_, end - advised_, collapse);
-    advised_ = end - (end - start_) % huge_page;
+    std::byte* const whole = end - (end - start_) % huge_page;
+    std::byte* const from = whole - std::min(whole - advised_, most_collapsed);
+    ::madvise(from, end - from, collapse);
+    advised_ = whole;
   }
 
  private:
@@ -51,6 +54,9 @@ class Heap {
   /// So little fits the TLB anyway, and a huge page can stop the node for several milliseconds.
   static constexpr std::size_t tiny_heap = 4 << 20;
   static constexpr std::ptrdiff_t small_heap = 24 << 20;
+  /// A start on a full block takes gigabytes at once, and copying those would stop the node for seconds. The
+  /// kernel gets round to the rest.
+  static constexpr std::ptrdiff_t most_collapsed = 64 << 20;
   static constexpr std::uint64_t busy_turns = 50;
   static constexpr int collapse =
       25;  ///< MADV_COLLAPSE, from Linux 6.1. Older kernels get round to it later.
