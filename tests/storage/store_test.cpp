@@ -6,6 +6,7 @@
 #include <fstream>
 #include <thread>
 
+#include "../support/known_issue.h"
 #include "samples.h"
 #include "system/files.h"
 
@@ -232,6 +233,12 @@ TEST_F(InFolder, ALogOrWitnessWithSeveralWrongBytesIsSetAsideWithTheOther) {
     EXPECT_EQ(read_file(folder / "witness.damaged").value(), witness);
     expect_lost();
   }
+}
+
+TEST_F(InFolder, ABadSectorThatAStartIsFirstToSeeCostsOnlyWhatLayInIt) {
+  write_samples();
+  for (int at = 512; at < 1024; ++at) spoil("log", at, 0xff);
+  KNOWN_ISSUE("bad-sector-costs-whole-log", !start().recovered.versions.empty());
 }
 
 TEST_F(InFolder, AnEmptyLogNeverReplacesOneThatWasSetAside) {
