@@ -10,6 +10,20 @@ namespace {
 
 std::string draft_of(const std::filesystem::path& path) { return path.string() + ".partial"; }
 
+/// Opens and locks the draft. Only the holder of that lock takes the draft's name away.
+Result<Fd> hold_draft(const std::filesystem::path& path, int flags) {
+  const std::string draft = draft_of(path);
+  Fd fd{::open(draft.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW | flags, 0600)};
+  if (!fd) return fail_errno("cannot write " + draft);
+  struct stat held{};
+  struct stat named{};
+  if ((::flock(fd.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) || ::fstat(fd.get(), &held) != 0 ||
+      ::lstat(draft.c_str(), &named) != 0 || held.st_dev != named.st_dev || held.st_ino != named.st_ino) {
+    return fail("another dump is writing " + path.string());
+  }
+  return fd;
+}
+
 }  // namespace
 
 Result<InputFile> InputFile::open(const std::filesystem::path& path) {
@@ -52,13 +66,15 @@ Result<OutputFile> OutputFile::create(const std::filesystem::path& path) {
     return fail(path.string() + " is not a regular file");
   }
   const std::string draft = draft_of(path);
-  Fd fd{::open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600)};
-  if (!fd) return fail_errno("cannot write " + draft);
-  if (::flock(fd.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-    return fail("another dump is writing " + path.string());
+  // What was left under that name may be open to others, or have other names, so it is never written to.
+  if (std::filesystem::exists(std::filesystem::symlink_status(draft, unreadable))) {
+    const auto left = hold_draft(path, O_NONBLOCK);
+    FDSM_TRY(left);
+    if (::unlink(draft.c_str()) != 0) return fail_errno("cannot remove " + draft);
   }
-  if (::ftruncate(fd.get(), 0) != 0) return fail_errno("cannot write " + draft);
-  return OutputFile{std::move(fd), path};
+  auto fd = hold_draft(path, O_CREAT | O_EXCL);
+  FDSM_TRY(fd);
+  return OutputFile{std::move(*fd), path};
 }
 
 OutputFile::~OutputFile() {

@@ -1,5 +1,6 @@
 """Dumps and loads with no job running: each format, and each way in which a file can be wrong."""
 
+import fcntl
 import io
 import os
 import sys
@@ -165,6 +166,18 @@ class Files(UserTest):
         self.refused("not a regular file", "load", "pipe")
         self.refused("No such file", "load", "missing")
         self.assertEqual(self.image(), good)
+
+    def test_a_dump_takes_nothing_over_from_a_draft_that_was_there(self) -> None:
+        draft, other = self.folder / "image.partial", self.folder / "other"
+        other.write_text("precious")
+        other.chmod(0o666)
+        os.link(other, draft)
+        with draft.open("a") as held:
+            fcntl.flock(held, fcntl.LOCK_EX)
+            self.refused("another dump is writing", "dump", "image")
+        self.image()
+        self.assertEqual((self.folder / "image").stat().st_mode & 0o777, 0o600)
+        self.assertEqual(other.read_bytes()[:9], b"precious")
 
     def test_a_dump_that_fails_leaves_the_old_file(self) -> None:
         self.put("ice", np.ones(MIB // 8))
