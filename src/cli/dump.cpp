@@ -80,6 +80,7 @@ class Dump {
     }
     auto file = dump::OutputFile::create(options_.file);
     FDSM_TRY(file);
+    if (options_.accept_loss) FDSM_TRY(accept_loss_for_good(names_are_lost(*health)));
     FDSM_TRY(file->write(0, std::as_bytes(std::span{header})));
     Progress progress{"dumping", extent.bytes, options_.quiet};
     FDSM_TRY(salvage(session_.cluster(), *file, extent, lost, std::ref(progress)));
@@ -94,6 +95,17 @@ class Dump {
   }
 
  private:
+  /// No job can restore this block again, and its record may be gone, so the nodes are told directly.
+  Result<> accept_loss_for_good(bool record_is_lost) const {
+    if (!record_is_lost) FDSM_TRY(session_.job());
+    std::optional<Era> era = session_.connection().era();
+    if (!era) return fail(last_error());
+    era->settled = std::max(era->settled, record_is_lost ? era->lender : std::min(era->lender, era->ended));
+    if (session_.connection().raise_era(*era) != Outcome::ok) return fail(last_error());
+    fmt::print(stderr, "{}\n", job::loss_accepted);
+    return {};
+  }
+
   Result<std::optional<arrays::Premises>> chosen_array() const {
     if (!options_.array) return std::nullopt;
     const auto array = session_.directory().list().and_then(

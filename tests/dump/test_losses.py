@@ -4,14 +4,27 @@ import json
 import os
 import resource
 import signal
+import sys
 import time
 import unittest
 from pathlib import Path
 
 import numpy as np
-from user import FDSM, Argument, UserTest, attempt, cluster, run
+from user import FDSM, Argument, Background, UserTest, attempt, cluster, run
 
 SIZE = 4 << 20
+LENDER = """
+import fdsm, signal
+with fdsm.attach() as block:
+    block.restore()
+    pages = block.map().view("float64").reshape(-1, 512)
+    pages[block.rank :: block.ranks] *= -1
+    block.barrier()
+    pages[(block.rank + 1) % block.ranks :: block.ranks].sum()
+    block.barrier()
+    print("lent", flush=True)
+    signal.pause()
+"""
 
 
 class Losses(UserTest):
@@ -63,6 +76,27 @@ class Losses(UserTest):
         self.assertIn("names were lost", self.fdsm("dump", "--salvage", "--array", "ice", "out.npy")[1])
         self.assertEqual(self.fdsm("dump", "--salvage", "--format", "raw", "out")[0], 0)
         self.expect_the_rest(np.fromfile(self.folder / "out"), lost)
+
+    def salvage_after_a_job_that_lends(self, *nodes: int) -> None:
+        """Ranks die with their nodes, and with stores that no keeper has."""
+        self.load()
+        job: list[Argument] = [FDSM, "run", "-n", 8, "--lending", "--no-node-restart", "--dir", self.cluster]
+        with Background(*job, "--", sys.executable, "-c", LENDER) as running:
+            running.await_line("lent")
+            running.process.send_signal(signal.SIGSTOP)
+            try:
+                lost = self.forget(*nodes)
+            finally:
+                running.process.kill()
+        output = self.fdsm("dump", "--salvage", "--accept-loss", "--format", "raw", "out")[1]
+        self.assertIn("in place of", output)
+        self.expect_the_rest(np.abs(np.fromfile(self.folder / "out")), lost)
+
+    def test_the_rest_can_be_dumped_after_a_job_that_lends(self) -> None:
+        self.salvage_after_a_job_that_lends(5, 6, 7)
+
+    def test_the_rest_can_be_dumped_after_a_job_that_lends_when_its_record_is_lost(self) -> None:
+        self.salvage_after_a_job_that_lends(0, 1, 2)
 
     # A limit on the size of files stands in for a full disk.
     def test_a_full_disk_is_named_and_its_keeper_comes_back_by_itself(self) -> None:
