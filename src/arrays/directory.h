@@ -91,15 +91,16 @@ class Directory {
     }
   }
 
-  /// Forgets every name. Nobody may be creating arrays meanwhile.
-  [[nodiscard]] Checked<void> clear() {
+  /// Forgets every name but the first `kept`. Nobody may be creating arrays meanwhile.
+  [[nodiscard]] Checked<void> clear(std::size_t kept = 0) {
     if (auto current = catch_up(); !current) return current;
     // Last page first: if this is cut short, no filled slot is left behind a free one.
-    for (std::size_t used = (known_.size() + slots_per_page - 1) / slots_per_page; used > 0; --used) {
+    while (known_.size() > kept) {
+      known_.resize(std::max(kept, (known_.size() - 1) / slots_per_page * slots_per_page));
       const auto done =
-          pages_.modify(first_directory_page + used - 1, {.data = std::vector<std::byte>(page_size)});
+          pages_.modify(next_page(), {.offset = static_cast<std::uint16_t>(next_offset()),
+                                      .data = std::vector<std::byte>(page_size - next_offset())});
       if (!done) return tl::unexpected{done.error()};
-      known_.resize((used - 1) * slots_per_page);
     }
     return {};
   }

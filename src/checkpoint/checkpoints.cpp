@@ -115,6 +115,7 @@ void Checkpoints::advance() {
 
 Task Checkpoints::carry_out(Party& party) {
   if (party.alone) {
+    if (users_.loads(*party.alone)) party.load = context_.era.block;
     co_await party.agent.read_record();
     if (auto refused = refusal_by(record_, party)) party.answer = std::move(*refused);
   }
@@ -133,6 +134,8 @@ std::optional<Answer> Checkpoints::refusal_by(const JobRecord& record, const Par
   if (record.active())
     return refusal("a job is running (" + record.command.get() +
                    "), and only its ranks may checkpoint or restore");
+  // A checkpoint outlives its caller, and would give the load's step to whatever the block holds by then.
+  if (party.load && record.block != *party.load) return refusal("the block has been taken from this load");
   if (record.block.now == Block::loading && users_.loads(*party.alone)) return std::nullopt;
   const BlockUse use =
       party.purpose.kind == Purpose::Kind::restore ? BlockUse::restore : BlockUse::checkpoint;

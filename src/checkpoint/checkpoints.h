@@ -65,6 +65,7 @@ class Checkpoints {
 
     Agent agent;
     std::optional<ProcessId> alone;
+    std::optional<BlockState> load;  ///< The one that its process was carrying out when it called.
     Purpose purpose;
     std::optional<Tally> tally;  ///< For its first meeting.
     Answer answer;

@@ -7,6 +7,7 @@
 #include "arrays/connected.h"
 #include "cli/local_node.h"
 #include "config/config.h"
+#include "job/loading.h"
 #include "job/participant.h"
 #include "job/presence.h"
 
@@ -77,16 +78,29 @@ Result<job::JobRecord> DataSession::job() const {
   return *record;
 }
 
+Result<job::JobRecord> DataSession::go_back(const job::JobRecord& record) const {
+  const auto keep_names = [this](std::size_t count) {
+    return directory().clear(count).map_error(
+        [](const arrays::Refusal& refusal) { return static_cast<Outcome>(arrays::report(refusal)); });
+  };
+  if (record.loading()) return in_words(job::undo_load(*connection_, timeout_, keep_names));
+  if (!record.has_checkpoint) return fail("there is no checkpoint to go back to");
+  FDSM_TRY(in_words(job::Participant{*connection_}.restore(timeout_)));
+  return job();
+}
+
 Result<job::JobRecord> DataSession::settle(const DataOptions& options) const {
   auto record = job();
   FDSM_TRY(record);
+  if (options.restore && record->loading()) {
+    FDSM_TRY(in_words(job::take_load_lock(*connection_, timeout_)));
+    auto back = job().and_then([&](const job::JobRecord& now) { return go_back(now); });
+    FDSM_TRY(in_words(job::release_load_lock(*connection_, timeout_)));
+    return back;
+  }
   if (const std::string_view why = why_not(BlockUse::copy, record->block.now); !why.empty() && !options.as_is)
     return fail(std::string{why});
-  if (options.restore) {
-    if (!record->has_checkpoint) return fail("there is no checkpoint to go back to");
-    FDSM_TRY(in_words(job::Participant{*connection_}.restore(timeout_)));
-    return job();
-  }
+  if (options.restore) return go_back(*record);
   if (options.accept_loss) {
     FDSM_TRY(record = in_words(job::change_record(
                  *connection_, *record,
@@ -100,13 +114,18 @@ Result<job::JobRecord> DataSession::settle(const DataOptions& options) const {
   }
   if (record->block.now == Block::restoring)
     FDSM_TRY(record = in_words(job::finish_restore(*connection_, *record, timeout_)));
-  if (!options.as_is && record->mid_step && record->has_checkpoint) {
+  FDSM_TRY(check_not_mid_step(*record, options));
+  return record;
+}
+
+Result<> check_not_mid_step(const job::JobRecord& record, const DataOptions& options) {
+  if (!options.as_is && record.mid_step && record.has_checkpoint) {
     return fail(
         fmt::format("the last job did not finish, so the block may hold a half-done step. Pass --restore to "
                     "go back to its checkpoint at step {}, as the job itself would, or --as-is",
-                    record->step));
+                    record.step));
   }
-  return record;
+  return {};
 }
 
 }  // namespace fdsm::cli

@@ -38,6 +38,9 @@ class DataSession {
   [[nodiscard]] arrays::Directory directory() const;
   [[nodiscard]] Result<job::JobRecord> job() const;
 
+  /// Restores, and returns the record as it then stands. After a load that was cut short, it needs the load
+  /// lock.
+  [[nodiscard]] Result<job::JobRecord> go_back(const job::JobRecord& record) const;
   /// With no job running: restores if the options ask for it, and refuses to go on from a half-done step
   /// unless they ask for that. Returns the record as it then stands.
   [[nodiscard]] Result<job::JobRecord> settle(const DataOptions& options) const;
@@ -47,10 +50,14 @@ class DataSession {
   Timeout timeout_{};
 };
 
-/// No job, checkpoint or restore came between these two records.
+/// Refuses a half-done step, unless the options ask for the block as it stands.
+[[nodiscard]] Result<> check_not_mid_step(const job::JobRecord& record, const DataOptions& options);
+
+/// No job, checkpoint, restore or load came between these two records.
 [[nodiscard]] inline bool nothing_ran(const job::JobRecord& before, const job::JobRecord& after) {
   return !before.active() && !after.active() && after.attempt == before.attempt &&
-         after.checkpoint == before.checkpoint && after.restore == before.restore;
+         after.checkpoint == before.checkpoint && after.restore == before.restore &&
+         after.block == before.block;
 }
 
 /// Other parts' failures, as the command line reports them.

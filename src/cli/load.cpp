@@ -1,10 +1,12 @@
-// fdsm load. Everything is checked, and a plan made, before the first change.
+// fdsm load. Everything is checked before the first change. From then until its checkpoint the job record
+// says that the block is being loaded, so that nobody else writes to it, or takes a part for the whole.
+#include <xxhash.h>
+
 #include "arrays/tiled.h"
-#include "cli/data.h"
+#include "cli/load_plan.h"
 #include "cli/progress.h"
-#include "dump/image.h"
-#include "dump/npy.h"
 #include "dump/step.h"
+#include "job/loading.h"
 #include "job/participant.h"
 #include "system/text.h"
 
@@ -12,124 +14,17 @@ namespace fdsm::cli {
 namespace {
 
 using arrays::Array;
+using job::JobRecord;
+using Names = job::Load::Names;
 
-struct LoadOptions : DataOptions {
-  std::optional<std::uint64_t> step;
-  bool replace = false;
-};
-
-struct Plan {
-  dump::Extent copy;
-  dump::Source source;  ///< Only if the file's bytes are not copied as they are.
-  dump::Extent erase;
-  bool forget_names = false;
-  std::vector<Array> names;           ///< To create, if they are missing.
-  std::optional<std::uint64_t> step;  ///< Of the checkpoint that it ends with.
-  std::string caveat;
-};
-
-/// What a plan is made from.
-struct Situation {
-  const LoadOptions& options;
-  const dump::InputFile& file;
-  std::span<const Array> arrays;
-  std::uint64_t block_bytes;
-};
-
-Result<> check_fit(const Situation& now, std::uint64_t needed) {
-  if (needed <= now.block_bytes) return {};
-  return fail(fmt::format("{} needs a block of {}, and this cluster's has {}", now.file.name(),
-                          format_size(needed), format_size(now.block_bytes)));
-}
-
-Result<Plan> plan_image(const Situation& now) {
-  const auto image = dump::inspect_image(now.file);
-  FDSM_TRY(image);
-  if (!image->step && !now.options.step) {
-    return fail(now.file.name() +
-                " was dumped after writes that followed the last checkpoint, so only you know its step. Give "
-                "--step with the number of steps that it has done, or dump again with --restore");
-  }
-  const auto stranger = std::ranges::mismatch(now.arrays, image->arrays, arrays::same).in1;
-  if (stranger != now.arrays.end() && !now.options.replace) {
-    return fail(
-        fmt::format("this cluster has {} {}, which {} does not have in that place; pass --replace to lose it",
-                    arrays::label_of(stranger->name), arrays::form_of(*stranger), now.file.name()));
-  }
-  Progress progress{"checking", image->block_bytes, now.options.quiet};
-  const auto found = dump::summarise(now.file, {.bytes = image->block_bytes}, std::ref(progress));
-  FDSM_TRY(found);
-  if (found->checksum != image->checksum)
-    return fail(now.file.name() + " is damaged: its data fails its checksum");
-  FDSM_TRY(check_fit(
-      now, std::max(found->used_bytes, image->arrays.empty() ? 0 : arrays::end_of(image->arrays.back()))));
-  return Plan{.copy = {.bytes = found->used_bytes},
-              .erase = {.in_block = found->used_bytes, .bytes = now.block_bytes - found->used_bytes},
-              .forget_names = stranger != now.arrays.end(),
-              .names = image->arrays,
-              .step = image->step,
-              .caveat = image->step_unchecked && !now.options.step
-                            ? ". fdsm 0.1.0 wrote that step: if the job went past it, load again with --step"
-                            : ""};
-}
-
-Result<Plan> plan_npy(const Situation& now) {
-  const auto contents = dump::inspect_npy(now.file, *now.options.array);
-  FDSM_TRY(contents);
-  const auto array = in_words(arrays::place(contents->array, now.arrays, now.block_bytes));
-  FDSM_TRY(array);
-  const auto source = contents->lies_as_in_block() ? dump::Source{} : dump::rearranged(now.file, *contents);
-  FDSM_TRY(source);
-  return Plan{.copy = {array->offset, now.file.size() - array->bytes, array->bytes},
-              .source = *source,
-              .names = {*array}};
-}
-
-Result<Plan> plan_raw(const Situation& now) {
-  if (now.file.size() == 0) return fail(now.file.name() + " is empty");
-  if (!now.options.array) {
-    FDSM_TRY(check_fit(now, now.file.size()));
-    return Plan{.copy = {.bytes = now.file.size()}};
-  }
-  const std::string label = arrays::label_of(*now.options.array);
-  const Array* array = arrays::array_named(now.arrays, *now.options.array);
-  if (array == nullptr)
-    return fail("there is no " + label + ", and raw bytes have no shape; a .npy file would make it");
-  if (array->bytes != now.file.size()) {
-    return fail(fmt::format("{} has {} bytes, but {} is {}, which takes {}", now.file.name(), now.file.size(),
-                            label, arrays::form_of(*array), array->bytes));
-  }
-  return Plan{.copy = {array->offset, 0, array->bytes}};
-}
-
-/// For a load that leaves the rest of the block as it is.
-Result<std::uint64_t> step_after_partial_load(const Plan& plan, const LoadOptions& options,
-                                              const DataSession& session, const job::JobRecord& record) {
-  if (!options.array && record.step != 0) {
-    return fail(fmt::format("raw bytes have no step, and the last checkpoint is at step {}; give --step",
-                            record.step));
-  }
-  // The rest of a last page that raw bytes do not fill stays too.
-  const std::uint64_t replaced = options.array ? plan.copy.bytes : plan.copy.bytes / page_size * page_size;
-  const auto step =
-      dump::step_of_block(session.cluster(), record, {.in_block = plan.copy.in_block, .bytes = replaced});
-  FDSM_TRY(step);
-  if (*step) return **step;
-  return fail(fmt::format(
-      "the block has been written since its checkpoint at step {}, and a load ends with a checkpoint. Give "
-      "--step with the number of steps that the block has done, or --restore to go back first",
-      record.step));
-}
-
-Result<> name_arrays(const Plan& plan, const DataSession& session) {
-  arrays::Directory directory = session.directory();
-  if (plan.forget_names) FDSM_TRY(in_words(directory.clear()));
-  for (const Array& planned : plan.names) {
-    const auto made = in_words(directory.create(planned, session.block_bytes()));
-    FDSM_TRY(made);
-    if (!arrays::same(*made, planned)) return fail("another program is creating arrays");
-  }
-  return {};
+/// Without those that a load or an erasure that was cut short has left.
+Result<std::vector<Array>> lasting_names(const DataSession& session, const JobRecord& record) {
+  auto all = in_words(session.directory().list());
+  FDSM_TRY(all);
+  if (record.erasing()) all->clear();
+  if (record.loading() && record.load.names != Names::kept)
+    all->resize(std::min<std::size_t>(all->size(), record.load.names_before));
+  return all;
 }
 
 /// The file's cells go in as a plain array's, and the next job cuts them into tiles.
@@ -142,30 +37,177 @@ Result<> untile(const Situation& now, const DataSession& session) {
   return in_words(premises->write_heading(session.cluster(), {arrays::Heading::State::plain}));
 }
 
-/// Returns what was done, in words.
-Result<std::string> carry_out(const Plan& plan, const Situation& now, const DataSession& session,
-                              job::JobRecord before) {
-  // With no checkpoint to go back to, a restore would take a load that was cut short for step zero.
-  if (!before.has_checkpoint) {
-    FDSM_TRY(in_words(job::Participant{session.connection()}.checkpoint(0, session.cluster().timeout)));
-    FDSM_TRY(session.job().map([&](const job::JobRecord& record) { before = record; }));
+/// For the holder of the load lock.
+class Loader {
+ public:
+  Loader(Format format, const Situation& now, Plan plan, const DataSession& session, const JobRecord& record)
+      : whole_(format == Format::image),
+        now_(now),
+        options_(now.options),
+        plan_(std::move(plan)),
+        session_(session),
+        record_(record) {}
+
+  /// Returns what was done, in words.
+  Result<std::string> run() {
+    const JobRecord planned = record_;
+    FDSM_TRY(take(job::finish_restore(session_.connection(), record_, timeout())));
+    if (!whole_) FDSM_TRY(check_the_rest());
+    FDSM_TRY(prepare());
+    if (record_.attempt != planned.attempt) return fail("a job has started meanwhile");
+    const Block found = record_.block.now;
+    FDSM_TRY(close_block());
+    // Others could write until now.
+    if (const Result<> known = find_step(); !known) {
+      FDSM_TRY(change([&](JobRecord& record) { record.set_block(found); }));
+      return tl::unexpected{known.error()};
+    }
+    return carry_out().map_error([&](const Error& error) {
+      const Result<JobRecord> after = session_.job();
+      if (after && after->attempt != record_.attempt) return Error{"`fdsm run --fresh` has erased the block"};
+      return Error{error.message + ". The block may hold part of the file; load it again"};
+    });
   }
-  Progress progress{"loading", plan.copy.bytes + plan.erase.bytes, now.options.quiet};
-  // New names claim their place first. Old ones stay as long as the old checkpoint that they describe.
-  if (!plan.forget_names) FDSM_TRY(name_arrays(plan, session));
-  FDSM_TRY(untile(now, session));
-  FDSM_TRY(plan.source ? dump::copy_in(plan.source, session.cluster(), plan.copy, std::ref(progress))
-                       : dump::copy_in(now.file, session.cluster(), plan.copy, std::ref(progress)));
-  FDSM_TRY(dump::fill_with_zeros(session.cluster(), plan.erase, std::ref(progress)));
-  const auto after = session.job();
-  FDSM_TRY(after);
-  if (!nothing_ran(before, *after)) return fail("a job, a checkpoint or a restore has started meanwhile");
-  if (plan.forget_names) FDSM_TRY(name_arrays(plan, session));
-  const std::uint64_t step = now.options.step.value_or(plan.step.value_or(0));
-  FDSM_TRY(in_words(job::Participant{session.connection()}.checkpoint(step, session.cluster().timeout)));
-  return fmt::format("loaded {}: {}, kept as the checkpoint at step {}{}", now.file.name(),
-                     progress.outcome(), step, plan.caveat);
-}
+
+ private:
+  [[nodiscard]] Timeout timeout() const { return session_.cluster().timeout; }
+
+  Result<> take(const job::Tried<JobRecord>& record) {
+    FDSM_TRY(in_words(record));
+    record_ = *record;
+    return {};
+  }
+
+  /// Unless another has taken the block since `record_`.
+  Result<> change(const std::function<void(JobRecord&)>& edit) {
+    bool undisturbed = false;
+    const auto checked = [&](JobRecord& record) {
+      undisturbed = nothing_ran(record_, record) && !record.rewinding;
+      if (undisturbed) edit(record);
+      return undisturbed;
+    };
+    const auto changed = job::change_record(session_.connection(), record_, checked, timeout());
+    if (changed && !undisturbed) return fail("a job, a checkpoint or a restore has started meanwhile");
+    return take(changed);
+  }
+
+  [[nodiscard]] std::uint32_t target() const {
+    if (whole_) return 0;
+    const std::array place{plan_.copy.in_block, plan_.copy.bytes};
+    return static_cast<std::uint32_t>(XXH3_64bits(place.data(), sizeof place)) | 1;
+  }
+
+  /// What a partial load does not replace goes into its checkpoint too.
+  Result<> check_the_rest() {
+    if (record_.erasing()) return fail(std::string{why_not(BlockUse::copy, Block::erasing)});
+    if (!options_.step && !options_.array && record_.step != 0) {
+      return fail(fmt::format("raw bytes have no step, and the last checkpoint is at step {}; give --step",
+                              record_.step));
+    }
+    if (options_.restore) return {};
+    if (record_.loading() && record_.load.target != target()) {
+      return fail(
+          "another load was cut short, and this one would keep what that left. Load that again, or an image, "
+          "or "
+          "pass --restore to go back to the last checkpoint first");
+    }
+    FDSM_TRY(check_not_mid_step(record_, options_));
+    if (record_.unsettled() && !options_.accept_loss)
+      return fail(
+          "the last job did not finish, and some of its pages may be lost; pass --restore or --accept-loss");
+    return find_step();
+  }
+
+  Result<> find_step() {
+    if (whole_ || options_.step) return {};
+    // The rest of a last page that raw bytes do not fill stays too.
+    const std::uint64_t bytes = options_.array ? plan_.copy.bytes : plan_.copy.bytes / page_size * page_size;
+    const auto step = record_.unsettled() ? std::nullopt
+                                          : dump::step_of_block(session_.cluster(), record_,
+                                                                dump::Extent{plan_.copy.in_block, 0, bytes});
+    FDSM_TRY(step);
+    plan_.step = *step;
+    if (plan_.step) return {};
+    return fail(fmt::format(
+        "the block has been written since its checkpoint at step {}, and a load ends with a checkpoint. Give "
+        "--step with the number of steps that the block has done, or --restore to go back first",
+        record_.step));
+  }
+
+  Result<> prepare() {
+    if (record_.erasing()) {
+      FDSM_TRY(in_words(job::ask(session_.connection(), call::Restore{record_.rewind_due()}, timeout())));
+    } else if (options_.restore && !whole_) {
+      FDSM_TRY(session_.go_back(record_).map([&](const JobRecord& record) { record_ = record; }));
+    } else if (!record_.has_checkpoint && !record_.loading() && !record_.beyond_recall) {
+      // Something to go back to, if this load is cut short.
+      FDSM_TRY(in_words(job::Participant{session_.connection()}.checkpoint(0, timeout())));
+      FDSM_TRY(take(job::read_record(session_.connection(), timeout())));
+    }
+    return {};
+  }
+
+  Result<> close_block() {
+    const bool accepts_loss = record_.unsettled() && !whole_;
+    FDSM_TRY(change([&](JobRecord& record) { record.begin_load(target()); }));
+    if (accepts_loss) fmt::print(stderr, "{}\n", job::loss_accepted);
+    // Every node has then heard, and has no write under way, not even an earlier load's.
+    FDSM_TRY(in_words(job::ask(session_.connection(), call::Flush{}, timeout())));
+    return {};
+  }
+
+  Result<std::string> carry_out() {
+    Progress progress{"loading", plan_.copy.bytes + plan_.erase.bytes, options_.quiet};
+    const dump::Cluster cluster = session_.cluster();
+    if (arrays::array_named(now_.arrays, options_.array.value_or("")) != nullptr)
+      FDSM_TRY(untile(now_, session_));
+    FDSM_TRY(plan_.source ? dump::copy_in(plan_.source, cluster, plan_.copy, std::ref(progress))
+                          : dump::copy_in(now_.file, cluster, plan_.copy, std::ref(progress)));
+    FDSM_TRY(dump::fill_with_zeros(cluster, plan_.erase, std::ref(progress)));
+    FDSM_TRY(name_arrays());
+    FDSM_TRY(change([](JobRecord&) {}));
+    const std::uint64_t step = options_.step.value_or(plan_.step.value_or(0));
+    FDSM_TRY(in_words(job::Participant{session_.connection()}.checkpoint(step, timeout())));
+    return fmt::format("loaded {}: {}, kept as the checkpoint at step {}", now_.file.name(),
+                       progress.outcome(), step);
+  }
+
+  /// Last of all, because no restore puts names back.
+  Result<> name_arrays() {
+    arrays::Directory directory = session_.directory();
+    if (plan_.forget_names) {
+      FDSM_TRY(change([](JobRecord& record) {
+        record.load = {.target = record.load.target, .names = Names::replaced};
+        // A dump of the last job's checkpoint would give its bytes the new names.
+        if (record.pinned.checkpoint != 0) record.pin(0);
+      }));
+    }
+    if (record_.load.names != Names::kept) FDSM_TRY(in_words(directory.clear(record_.load.names_before)));
+    const auto all = in_words(directory.list());
+    FDSM_TRY(all);
+    const auto is_new = [&](const Array& array) { return arrays::array_named(*all, array.name) == nullptr; };
+    if (record_.load.names == Names::kept && std::ranges::any_of(plan_.names, is_new)) {
+      if (all->size() != now_.arrays.size()) return fail("another program is creating arrays");
+      FDSM_TRY(change([&](JobRecord& record) {
+        record.load.names = Names::added;
+        record.load.names_before = static_cast<std::uint16_t>(all->size());
+      }));
+    }
+    for (const Array& planned : plan_.names) {
+      const auto made = in_words(directory.create(planned, session_.block_bytes()));
+      FDSM_TRY(made);
+      if (!arrays::same(*made, planned)) return fail("another program is creating arrays");
+    }
+    return {};
+  }
+
+  bool whole_;  ///< It leaves nothing of what was there.
+  const Situation& now_;
+  const LoadOptions& options_;
+  Plan plan_;
+  const DataSession& session_;
+  JobRecord record_;
+};
 
 Result<int> run_load(const LoadOptions& options) {
   // An image says what it is, whatever its name.
@@ -175,28 +217,19 @@ Result<int> run_load(const LoadOptions& options) {
   FDSM_TRY(file);
   const auto session = DataSession::open(options);
   FDSM_TRY(session);
-  auto record = session->job();
+  FDSM_TRY(in_words(job::take_load_lock(session->connection(), session->cluster().timeout)));
+  const auto record = session->job();
   FDSM_TRY(record);
   if (record->active())
     return fail("a job is running (" + printable(record->command.get()) + "); load once it has ended");
-  const auto all = in_words(session->directory().list());
+  const auto all = lasting_names(*session, *record);
   FDSM_TRY(all);
 
   const Situation now{options, *file, *all, session->block_bytes()};
-  auto plan = *format == Format::image ? plan_image(now)
-              : *format == Format::npy ? plan_npy(now)
-                                       : plan_raw(now);
+  auto plan = plan_load(*format, now);
   FDSM_TRY(plan);
-  if (*format != Format::image) {  // An image leaves nothing of what was there.
-    FDSM_TRY(record = session->settle(options));
-    if (!options.step) {
-      const auto step = step_after_partial_load(*plan, options, *session, *record);
-      FDSM_TRY(step);
-      plan->step = *step;
-    }
-  }
-  const auto done = carry_out(*plan, now, *session, *record);
-  if (!done) return fail(done.error().message + ". The block may hold part of the file; load it again");
+  const auto done = Loader{*format, now, std::move(*plan), *session, *record}.run();
+  FDSM_TRY(done);
   if (!options.quiet) fmt::print(stderr, "{}\n", *done);
   return 0;
 }

@@ -18,7 +18,7 @@ enum class Block : std::uint8_t {
   /// By a process outside any job. Writes wait, and end the restore if nobody else does.
   restoring,
   erasing,
-  /// Only the holder of `load_lock` may change it, and its checkpoint ends this state.
+  /// Only the holder of `load_lock` may change it, and ends this state with a checkpoint or by going back.
   loading,
 };
 
@@ -42,8 +42,9 @@ enum class BlockUse : std::uint8_t { write, checkpoint, restore, copy, job };
   if (block == Block::erasing && use != BlockUse::job)
     return "`fdsm run --fresh` has begun to erase the block; any job that starts will finish that";
   if (block == Block::loading) {
-    return "the block is being loaded, or a load was cut short; load it again, or erase it with `fdsm run "
-           "--fresh`";
+    return "the block is being loaded, or a load was cut short; load it again, go back to the last "
+           "checkpoint "
+           "with `fdsm dump --restore`, or erase it with `fdsm run --fresh`";
   }
   return {};
 }

@@ -57,6 +57,16 @@ struct Erasures {
   std::uint32_t count = 0;
 };
 
+/// What a load that has not finished may have changed.
+struct Load {
+  enum class Names : std::uint8_t { kept, added, replaced };
+
+  std::uint32_t target = 0;        ///< A digest of the range that it writes, or zero for the whole block.
+  std::uint16_t names_before = 0;  ///< Unless `kept`: how many of the first names are still the old ones.
+  Names names = Names::kept;
+  std::uint8_t unused = 0;
+};
+
 /// So many hosts in a row, with so many nodes each.
 struct HostRun {
   std::uint16_t hosts = 0;
@@ -130,7 +140,7 @@ struct JobRecord {
   /// The job differs only in its arguments from one that restores, so it may be put back if it needs a lost
   /// page.
   bool follows_restorer = false;
-  std::array<std::uint32_t, 2> spare{};  ///< Zeros, for fields whose zero means what older records did.
+  Load load;  ///< Only while the block is `loading`.
 
   // Digests that launchers compare. Zero is unknown.
   std::uint32_t terms = 0;         ///< What all launchers of this run must share, beside the job.
@@ -141,6 +151,7 @@ struct JobRecord {
   [[nodiscard]] bool active() const { return state == State::starting || state == State::running; }
   [[nodiscard]] bool runs(std::uint32_t which) const { return state == State::running && attempt == which; }
   [[nodiscard]] bool erasing() const { return block.now == Block::erasing; }
+  [[nodiscard]] bool loading() const { return block.now == Block::loading; }
   /// The job calls fdsm_restore, and that would undo all that its attempts have done.
   [[nodiscard]] bool can_restart() const { return restores && !beyond_recall; }
   /// What every shard must have run before the next attempt. Its number is zero if there is nothing.
@@ -162,6 +173,8 @@ struct JobRecord {
   bool rewound(std::uint32_t number);
   /// With no job running: gives up the last one, and takes the block as it stands.
   void accept_loss();
+  /// Every shard has run rewind_due(). The load replaces any lost pages, or its user accepts their loss.
+  void begin_load(std::uint32_t target);
   /// Every shard has run rewind_due(), and an attempt is about to begin.
   void hand_block_to_attempt();
   /// Ends the run. Other processes may write again, unless the job's next restore would undo that.
@@ -241,6 +254,14 @@ inline void JobRecord::accept_loss() {
   settle();
   if (block.now != Block::held) return;
   rewinding ? set_block(Block::restoring) : release_block();
+}
+
+inline void JobRecord::begin_load(std::uint32_t target) {
+  if (!loading()) load = {.names = erasing() ? Load::Names::replaced : Load::Names::kept};
+  load.target = target;
+  settle();
+  set_block(Block::loading);
+  ++block.changes;  // Also after another load, whose last change may still be on its way.
 }
 
 inline void JobRecord::hand_block_to_attempt() {

@@ -32,12 +32,12 @@ Result<bool> written_since(Cluster cluster, std::uint32_t checkpoint, Extent spa
 }  // namespace
 
 Result<std::optional<std::uint64_t>> step_of_block(Cluster cluster, const job::JobRecord& record,
-                                                   Extent replaced) {
-  if (record.active() || record.erasing()) return std::nullopt;
+                                                   std::optional<Extent> replaced) {
+  if (record.active() || record.erasing() || (record.loading() && !replaced)) return std::nullopt;
   // A first restore takes the block as it finds it for step zero. Until then, all writes are initial values.
   const bool counts_steps = record.attempt != 0 || record.restore != 0 || record.step != 0;
   if (!record.has_checkpoint || !counts_steps) return 0;
-  const auto written = written_since(cluster, record.checkpoint, replaced);
+  const auto written = written_since(cluster, record.checkpoint, replaced.value_or(Extent{}));
   FDSM_TRY(written);
   return *written ? std::nullopt : std::optional{record.step};
 }

@@ -9,9 +9,9 @@
 namespace fdsm::dump {
 
 /// The step that the block is at, or nothing if it has been written since its last checkpoint: only the
-/// program knows how far it got. `replaced` is about to be overwritten, and does not count.
+/// program knows how far it got. `replaced` is what the caller is about to load, and does not count.
 [[nodiscard]] Result<std::optional<std::uint64_t>> step_of_block(Cluster cluster,
                                                                  const job::JobRecord& record,
-                                                                 Extent replaced = {});
+                                                                 std::optional<Extent> replaced = {});
 
 }  // namespace fdsm::dump

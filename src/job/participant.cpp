@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "job/loading.h"
 #include "job/presence.h"
 
 namespace fdsm::job {
@@ -31,6 +32,15 @@ bool read_variable(const char* name, Number& number) {
 Tried<> checked(Outcome outcome) {
   if (outcome != Outcome::ok) return tl::unexpected{outcome};
   return {};
+}
+
+Tried<std::uint64_t> restore_after_load(Connection& connection, Timeout timeout) {
+  const Timeout patience = timeout == Timeout{} ? lock_patience(connection) : timeout;
+  JOB_TRY(take_load_lock(connection, patience));
+  const auto record = undo_load(connection, timeout);
+  JOB_TRY(release_load_lock(connection, timeout));
+  JOB_TRY(record);
+  return record->step;
 }
 
 }  // namespace
@@ -113,7 +123,11 @@ Tried<std::uint64_t> Participant::restore(Timeout timeout) {
 
 Tried<std::uint64_t> Participant::take_part(Purpose::Kind kind, std::uint64_t step, Timeout timeout) {
   // A job whose launchers were killed would pass for running.
-  if (!ticket_) JOB_TRY(current_job(connection_, timeout));
+  if (!ticket_) {
+    const auto record = current_job(connection_, timeout);
+    JOB_TRY(record);
+    if (kind == Purpose::Kind::restore && record->loading()) return restore_after_load(connection_, timeout);
+  }
   return ask(connection_, call::Checkpoint{{.kind = kind, .argument = step}}, timeout)
       .map([](const Answer& answer) { return answer.value; });
 }

@@ -119,8 +119,10 @@ class Steps(UserTest):
                 load.process.kill()
             self.assertIn((block.restore(), block.read(0, 1)), [(0, b"\0"), (7, b"\1")])
 
-    def test_an_image_of_format_1_loads_with_its_step(self) -> None:
-        run(FDSM, "load", "--dir", self.old, Path(__file__).parent / "golden" / "format-1.fdsm")
+    def test_an_image_of_format_1_loads_only_with_a_step_that_is_given(self) -> None:
+        image = Path(__file__).parent / "golden" / "format-1.fdsm"
+        self.refused("noted step 20 even if the job had gone past it", "load", "--dir", self.old, image)
+        run(FDSM, "load", "--dir", self.old, "--step", 20, image)
         self.assertIn("done 20.", run(*self.job(self.old, 0)))
         self.assert_goes_on_rightly(self.old)
 

@@ -1,0 +1,50 @@
+#include "job/loading.h"
+
+namespace fdsm::job {
+
+Tried<> take_load_lock(Connection& connection, Timeout patience) {
+  const auto taken = ask(connection, call::Lock{load_lock}, patience);
+  if (!taken && connection.usable())
+    return refuse("a load is running, or the cluster is out of reach; try again later, or see `fdsm status`");
+  JOB_TRY(taken);
+  // Writing the record voids any change of it that the last holder still has on its way.
+  const auto if_idle = [](const JobRecord& now) { return !now.active(); };
+  const auto record = read_record(connection, patience).and_then([&](const JobRecord& found) {
+    return change_record(connection, found, if_idle, patience);
+  });
+  if (!record) JOB_TRY(release_load_lock(connection, patience));
+  JOB_TRY(record);
+  return {};
+}
+
+Tried<> release_load_lock(Connection& connection, Timeout timeout) {
+  JOB_TRY(ask(connection, call::Unlock{load_lock}, timeout));
+  return {};
+}
+
+Tried<JobRecord> undo_load(Connection& connection, Timeout timeout, const KeepNames& keep_names) {
+  auto record = read_record(connection, timeout);
+  while (record && record->loading()) {
+    const JobRecord found = *record;
+    if (!found.has_checkpoint || found.load.names == Load::Names::replaced) {
+      return refuse(
+          "a load was cut short, and there is no checkpoint with its arrays' names to go back to; load it "
+          "again, or erase the block with `fdsm run --fresh`");
+    }
+    const bool added_names = found.load.names == Load::Names::added;
+    if (added_names && !keep_names) return refuse(why_not(BlockUse::restore, Block::loading));
+    JOB_TRY(ask(connection, call::Checkpoint{{.kind = Purpose::Kind::restore}}, timeout));
+    JOB_TRY(record = read_record(connection, timeout));
+    if (record->block == found.block && added_names) JOB_TRY(keep_names(found.load.names_before));
+    const auto open = [&](JobRecord& now) {
+      // The answer may have been that of an earlier call, which had timed out.
+      if (now.block != found.block || now.restore == found.restore || now.rewinding) return false;
+      now.release_block();
+      return true;
+    };
+    record = change_record(connection, *record, open, timeout);
+  }
+  return record;
+}
+
+}  // namespace fdsm::job

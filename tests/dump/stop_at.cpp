@@ -1,0 +1,40 @@
+// Preloaded, it stops a command with SIGSTOP at a chosen point:
+//   STOP_AT_READ  when it reads the tenth MiB of a file for the so-manyth time
+//   STOP_AT_WAIT  when it sleeps for an answer of its node for the so-manyth time
+#include <dlfcn.h>
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <cstdarg>
+#include <cstdlib>
+
+namespace {
+
+void count(std::atomic<long>& times, const char* variable) {
+  const char* chosen = std::getenv(variable);
+  if (chosen != nullptr && ++times == std::strtol(chosen, nullptr, 10)) std::raise(SIGSTOP);
+}
+
+}  // namespace
+
+extern "C" ssize_t pread(int fd, void* buf, size_t nbytes, off_t offset) {
+  static std::atomic<long> reads;
+  if (offset >> 20 == 9) count(reads, "STOP_AT_READ");
+  return reinterpret_cast<decltype(&pread)>(::dlsym(RTLD_NEXT, "pread"))(fd, buf, nbytes, offset);
+}
+
+extern "C" long syscall(long sysno, ...) {
+  static std::atomic<long> waits;
+  std::array<long, 6> words{};
+  std::va_list rest;
+  va_start(rest, sysno);
+  for (long& word : words) word = va_arg(rest, long);
+  va_end(rest);
+  if (sysno == SYS_futex && static_cast<int>(words[1]) == FUTEX_WAIT) count(waits, "STOP_AT_WAIT");
+  const auto next = reinterpret_cast<decltype(&syscall)>(::dlsym(RTLD_NEXT, "syscall"));
+  return next(sysno, words[0], words[1], words[2], words[3], words[4], words[5]);
+}

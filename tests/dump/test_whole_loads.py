@@ -1,0 +1,217 @@
+"""A load happens whole or not at all, whatever else goes on, and wherever it is cut off."""
+
+import contextlib
+import itertools
+import os
+import signal
+import sys
+import unittest
+from collections.abc import Iterator
+
+import fdsm
+import numpy as np
+from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, run, socket_of
+
+# It adds one to `done` in each step, and ends with the status that it is given.
+PROGRAM = """
+import fdsm, os, sys
+with fdsm.attach() as block:
+    step = block.restore()
+    done = block.array("done", (1,), "int64")
+    while step < int(os.environ["LAST"]):
+        done += 1
+        step += 1
+        if step % 10 == 0:
+            block.checkpoint(step)
+    block.barrier()
+    print(f"done {done[0]}.", flush=True)
+    os._exit(int(os.environ["STATUS"]))
+"""
+# More than a load has in flight, so that it has written some when it reads the tenth MiB.
+BYTES = 11 << 20
+REFUSAL = "being loaded, or a load was cut short"
+
+
+class Loads(UserTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.cluster = self.enterContext(cluster(self.folder / "cluster", nodes=5, size="16M"))
+
+    def attempt(self, *words: Argument) -> tuple[int, str]:
+        return attempt(FDSM, *words, "--dir", self.cluster, cwd=self.folder)
+
+    def fdsm(self, *words: Argument) -> str:
+        return run(FDSM, *words, "--dir", self.cluster, cwd=self.folder)
+
+    def refused(self, cause: str, *words: Argument) -> None:
+        status, output = self.attempt(*words)
+        self.assertEqual((status, cause in output), (1, True), output)
+
+    def job(self, last: int, *options: str, status: int = 0) -> str:
+        command: list[Argument] = [FDSM, "run", "-n", 1, "--dir", self.cluster, *(options or ["--resume"])]
+        env = {**os.environ, "LAST": str(last), "STATUS": str(status)}
+        return attempt(*command, "--", sys.executable, "-c", PROGRAM, env=env)[1]
+
+    def image(self, *options: str) -> bytes:
+        self.fdsm("dump", *options, "seen")
+        return (self.folder / "seen").read_bytes()
+
+    @contextlib.contextmanager
+    def stopped(self, *words: Argument, **point: int) -> Iterator[Background | None]:
+        """A command at a point of stop_at.cpp, or None if it succeeded before. It is killed afterwards."""
+        env = {f"STOP_AT_{name.upper()}": str(count) for name, count in point.items()}
+        env |= {**os.environ, "LD_PRELOAD": str(BUILD / "lib" / "libtest-stop-at.so")}
+        with Background(FDSM, *words, "--dir", self.cluster, env=env, cwd=self.folder) as command:
+            try:
+                event = os.waitid(os.P_PID, command.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+                assert event is not None
+                if event.si_code != os.CLD_STOPPED:
+                    self.assertEqual(command.finish()[0], 0, command.output)
+                yield command if event.si_code == os.CLD_STOPPED else None
+            finally:
+                command.process.kill()
+
+    def go_on(self, command: Background | None) -> tuple[int, str]:
+        assert command is not None
+        command.process.send_signal(signal.SIGCONT)
+        return command.finish()
+
+
+class WholeLoads(Loads):
+    def setUp(self) -> None:
+        super().setUp()
+        for value in 1, 2:
+            np.save(self.folder / f"{value}.npy", np.full(BYTES, value, "u1"))
+        np.save(self.folder / "wind.npy", np.ones(3))
+
+    def ice(self, *options: str) -> list[int]:
+        self.fdsm("dump", "--array", "ice", *options, "out.npy")
+        return list(np.unique(np.load(self.folder / "out.npy")))
+
+    def test_a_running_load_keeps_out_loads_jobs_dumps_and_writes(self) -> None:
+        self.fdsm("load", "--array", "ice", "1.npy")
+        with self.stopped("load", "--array", "ice", "2.npy", read=1) as load:
+            self.refused("a load is running", "load", "--timeout", "1s", "--array", "ice", "1.npy")
+            self.refused("a load is running", "dump", "--timeout", "5s", "--restore", "image")
+            self.refused(REFUSAL, "dump", "image")
+            self.assertIn(REFUSAL, self.job(10))
+            with fdsm.attach(socket_of(self.cluster, 3)) as block:
+                self.assertRaisesRegex(fdsm.Error, REFUSAL, block.write, 0, b"\7")
+                self.assertRaisesRegex(fdsm.Error, "a load is running", block.restore)
+            self.assertEqual(self.go_on(load)[0], 0)
+        self.assertEqual(self.ice("--restore"), [2])
+
+    def test_a_load_does_not_go_on_over_the_work_of_a_job_that_erased_the_block(self) -> None:
+        with self.stopped("load", "--array", "ice", "2.npy", read=1) as load:
+            self.assertIn("done 10.", self.job(10, "--fresh"))
+            work = self.image()
+            self.assertEqual(self.go_on(load)[0], 1)
+        self.assertTrue(self.image() == work)
+
+    def test_a_dump_that_a_load_overtakes_is_no_mixture(self) -> None:
+        self.fdsm("load", "--array", "ice", "1.npy")
+        for wait in itertools.count(1):
+            with self.stopped("dump", "--array", "ice", "early.npy", wait=wait) as dump:
+                assert dump is not None, "it never wrote"
+                draft = self.folder / "early.npy.partial"
+                if draft.exists() and draft.stat().st_size:
+                    with self.stopped("load", "--array", "ice", "2.npy", read=1):
+                        status, output = self.go_on(dump)
+                    break
+        self.assertEqual((status, REFUSAL in output), (1, True), output)
+
+    def test_a_part_of_one_array_is_never_taken_into_a_checkpoint(self) -> None:
+        self.fdsm("load", "--array", "ice", "1.npy")
+        with self.stopped("load", "--array", "ice", "2.npy", read=1):
+            pass
+        self.fdsm("cluster", "down")
+        self.fdsm("cluster", "up")
+        self.assertEqual(self.ice("--as-is"), [1, 2])
+        self.assertIn("has no step", self.fdsm("dump", "--as-is", "image"))
+        self.refused(REFUSAL, "dump", "image")
+        self.refused("another load was cut short", "load", "--array", "wind", "wind.npy")
+        self.fdsm("load", "--restore", "--array", "wind", "wind.npy")
+        self.assertEqual(self.ice(), [1])
+
+    def test_a_first_load_that_is_cut_short_leaves_no_name_on_zeros(self) -> None:
+        with self.stopped("load", "--array", "ice", "2.npy", read=1):
+            pass
+        with fdsm.attach(socket_of(self.cluster, 3)) as block:
+            self.assertEqual((block.restore(), block.read(0, BYTES) == bytes(BYTES)), (0, True))
+        self.assertNotIn("ice", self.fdsm("arrays"))
+
+    def test_an_image_loads_after_a_job_that_failed(self) -> None:
+        for lending in [], ["--lending"]:
+            with self.subTest(lending):
+                self.assertIn("done 10.", self.job(10, "--fresh"))
+                backup = self.image()
+                self.assertIn("done 25.", self.job(25, "--resume", *lending, status=3))
+                self.assertIn("at step 10", self.fdsm("load", "seen"))
+                self.assertTrue(self.image() == backup)
+                self.assertIn("done 15.", self.job(15))
+
+    def test_one_array_loads_into_a_failed_jobs_block_as_it_stands(self) -> None:
+        load = "load", "--array", "wind", "wind.npy"
+        self.job(25, "--lending", status=3)
+        self.refused("--accept-loss", *load, "--as-is", "--step", 25)
+        self.refused("--step", *load, "--accept-loss")
+        self.refused("--accept-loss", *load, "--as-is", "--step", 25)
+        self.assertNotIn("wind", self.fdsm("arrays"))
+        self.fdsm(*load, "--accept-loss", "--step", 25)
+        self.assertIn("done 35.", self.job(35, status=3))
+        self.assertIn("at step 35", self.fdsm(*load, "--as-is", "--step", 35))
+
+    def test_a_load_that_is_refused_has_not_restored(self) -> None:
+        self.job(12)
+        before = self.image()
+        self.refused("--step", "load", "--restore", "--format", "raw", "wind.npy")
+        self.assertTrue(self.image() == before)
+
+
+class CutAnywhere(Loads):
+    """After each cut the block is the old one or the new one, or all refuse it, with advice that works."""
+
+    def cut_everywhere(self, *words: Argument) -> None:
+        self.job(20, "--fresh")
+        old = self.image()
+        os.rename(self.folder / "seen", self.folder / "old")
+        self.fdsm(*words)
+        new = self.image()
+        refusals = 0
+        for wait, again in ((wait, again) for wait in itertools.count(1) for again in (False, True)):
+            self.fdsm("load", "--replace", "old")
+            with self.stopped(*words, wait=wait) as load:
+                if load is None:
+                    break
+            # A checkpoint that was asked for may yet be committed, so only the outcome is certain.
+            status, output = self.attempt("dump", "seen")
+            if status == 0:
+                self.assertTrue((self.folder / "seen").read_bytes() in (old, new), wait)
+            else:
+                self.assertIn(REFUSAL, output)
+                refusals += 1
+            if not again:
+                status, output = self.attempt("dump", "--restore", "seen")
+                if status == 0:
+                    self.assertTrue((self.folder / "seen").read_bytes() in (old, new), wait)
+                    continue
+                self.assertIn("--replace", words, output)
+                self.assertIn("load it again", output)
+            self.fdsm(*words)
+            self.assertTrue(self.image("--restore") == new, wait)
+        self.assertGreater(refusals, 0)
+
+    def test_a_new_array(self) -> None:
+        np.save(self.folder / "wind.npy", np.arange(9000))
+        self.cut_everywhere("load", "--array", "wind", "wind.npy")
+
+    def test_an_image_with_other_names(self) -> None:
+        with fdsm.attach(socket_of(self.cluster)) as block:
+            for name in "abc":
+                block.array(name, (600,), "int64")[:] = 7
+        self.fdsm("dump", "other")
+        self.cut_everywhere("load", "--replace", "other")
+
+
+if __name__ == "__main__":
+    unittest.main()
