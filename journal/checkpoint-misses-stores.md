@@ -12,3 +12,5 @@ Stamping old dirty pages with the old interval was weighed and dropped: the chec
 **Test.** `WholeBlock.ACheckpointHasTheStores*`, `WholeBlock.AJobsFirstRestoreKeeps*`, `WholeBlock.ACheckpointWaitsForAWriter*`.
 
 **Cost.** One more round to all nodes for each checkpoint outside a job that has restored, and four new messages.
+
+A host that the taker's list lacks is flushed by the nodes that do list it (`WholeBlock.ACheckpointHasTheStoresOfAHostThatOnly*`).

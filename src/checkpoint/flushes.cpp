@@ -4,14 +4,15 @@
 
 namespace fdsm {
 
-void Flushes::start(CallId call) {
+std::uint64_t Flushes::begin_round(std::optional<CallId> call, std::size_t first_host) {
   // A plain count would repeat after a restart, and could then match an answer from before the call.
   const std::uint64_t nonce = scramble(raw(context_.self.incarnation)) + ++started_;
   Round& round = rounds_[nonce] = {call};
-  for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
+  for (std::size_t index = first_host; index < context_.hosts.size(); ++index) {
     if (!context_.hosts[index].lost) round.unanswered.insert(static_cast<NodeId>(index));
   }
   ask_nodes(nonce, round);
+  return nonce;
 }
 
 void Flushes::cancel(CallId call) {
@@ -20,7 +21,7 @@ void Flushes::cancel(CallId call) {
 
 void Flushes::ask_nodes(std::uint64_t nonce, Round& round) {
   round.asked_at = context_.now;
-  for (const NodeId node : round.unanswered) links_.post(node, msg::Flush{nonce});
+  for (const NodeId node : round.unanswered) links_.post(node, msg::Flush{nonce, static_cast<std::uint32_t>(context_.hosts.size())});
 }
 
 void Flushes::ask_keepers(std::uint64_t nonce, const Round& round) {
@@ -70,7 +71,7 @@ std::vector<CallId> Flushes::take_finished() {
   std::erase_if(rounds_, [&](const auto& entry) {
     const Round& round = entry.second;
     const bool finished = round.unanswered.empty() || round.clear.size() == context_.layout.shards();
-    if (finished) calls.push_back(round.call);
+    if (finished && round.call) calls.push_back(*round.call);
     return finished;
   });
   return calls;
@@ -78,14 +79,16 @@ std::vector<CallId> Flushes::take_finished() {
 
 void Flushes::on(Peer from, const msg::Flush& flush) {
   const auto [duty, fresh] = duties_.try_emplace({from.node, flush.nonce});
-  if (fresh) duty->second = {coherence_.frames().save_all(), coherence_.local().next_bundle_number()};
+  if (!fresh) return;
+  duty->second = {coherence_.frames().save_all(), coherence_.local().next_bundle_number()};
+  if (flush.listed < context_.hosts.size()) duty->second.round = begin_round(std::nullopt, flush.listed);
 }
 
 void Flushes::answer_those_done() {
   std::erase_if(duties_, [&](const auto& entry) {
     const auto& [asker, duty] = entry;
     const bool done =
-        coherence_.frames().saved(duty.stores) && coherence_.local().bundles_settled() >= duty.next_bundle;
+        coherence_.frames().saved(duty.stores) && coherence_.local().bundles_settled() >= duty.next_bundle && !(duty.round && rounds_.contains(*duty.round));
     if (done) links_.post(asker.first, msg::Flushed{asker.second});
     return done;
   });

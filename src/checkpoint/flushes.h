@@ -21,7 +21,7 @@ class Flushes {
         keeper_(keeper),
         coherence_(coherence) {}
 
-  void start(CallId call);
+  void start(CallId call) { begin_round(call, 0); }
   void cancel(CallId call);
   void on(Peer from, const msg::Flushed& flushed);
   void on(Peer from, const msg::NoWriters& answer);
@@ -36,7 +36,7 @@ class Flushes {
 
  private:
   struct Round {
-    CallId call{};
+    std::optional<CallId> call;  ///< None if it is for a duty.
     Time asked_at{};
     std::set<NodeId> unanswered;
     std::set<ShardId> clear;  ///< Three keepers of one generation have none of those as a writer.
@@ -45,8 +45,11 @@ class Flushes {
   struct Duty {
     std::uint64_t stores = 0;  ///< A mark for Frames::saved().
     std::uint64_t next_bundle = 0;
+    std::optional<std::uint64_t> round;  ///< For the hosts that the asker does not list.
   };
 
+  /// Returns its nonce.
+  std::uint64_t begin_round(std::optional<CallId> call, std::size_t first_host);
   void ask_nodes(std::uint64_t nonce, Round& round);
   void ask_keepers(std::uint64_t nonce, const Round& round);
 

@@ -59,6 +59,22 @@ TEST(WholeBlock, ACheckpointWaitsForAWriterThatItCannotReach) {
   EXPECT_EQ(story.read(other), 7U);
 }
 
+TEST(WholeBlock, ACheckpointHasTheStoresOfAHostThatOnlyTheOthersHaveBeenToldOf) {
+  JobStory story{7};
+  const NodeId unaware = story.bystanders()[0];
+  const std::vector<Host> shorter = story.cluster().hosts();
+  const NodeId added = story.cluster().add_host().id();
+  story.host(unaware).crash();
+  story.host(unaware).hosts_at_start = shorter;
+  story.host(unaware).start();
+  ASSERT_EQ(ask(story, unaware, checkpoint(0)), Outcome::ok);
+  story.wait(Story::lease);
+  ASSERT_TRUE(story.store(story.map(added), 7, 10s));
+  ASSERT_EQ(ask(story, unaware, checkpoint(1)), Outcome::ok);
+  ASSERT_EQ(ask(story, story.keepers()[0], restore()), Outcome::ok);
+  EXPECT_EQ(story.read(added), 7U);
+}
+
 TEST(WholeBlock, ACheckpointDoesNotWaitForAWriterThatHasDied) {
   JobStory story;
   story.destroy(outsider_with_store(story, 7).machine().id());

@@ -9,6 +9,7 @@ namespace fdsm::msg {
 
 struct Flush {
   std::uint64_t nonce = 0;
+  std::uint32_t listed = 0;  ///< How many hosts the sender knows of. The receiver answers for any further.
 };
 
 /// The stores and writes that the sender had when it was asked are saved, or lost.
