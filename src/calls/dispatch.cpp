@@ -196,6 +196,8 @@ void Processes::finish(CallId call, Answer answer) {
     locks_.release(made.process, call, {.name = lock->name, .unused = true}, {});
     answer = refusal(std::string{locks_are_closed});
   }
+  // Pages are closed for a checkpoint one by one, and a section must not begin on the last of them.
+  if (lock != nullptr && granted && coherence_.local().frozen()) coherence_.frames().protect_all();
   if (const auto* wait = std::get_if<call::Wait>(&made.call)) exchange_.waited(made.process, wait->page);
   if (made.mark || std::holds_alternative<call::Modify>(made.call)) exchange_.saved(false);
   if (meets(made.call)) {
@@ -268,6 +270,8 @@ void Processes::cancel(CallId id) {
   // Its answer is there. A caller whose timeout is shorter than the exchange's patience would never get it.
   if (made.withheld) exchange_.release(made.process);
   if (made.withheld && !withholds(made)) return finish(id, *std::exchange(made.withheld, std::nullopt));
+  if (std::holds_alternative<call::Checkpoint>(made.call) && processes_.at(made.process).attempt != 0)
+    checkpoints_.note_absence(made.process, true);
   finish(id, {withdraw(id, made)});
 }
 

@@ -26,6 +26,7 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, const Purpose& pur
   if (purpose.kind != Purpose::Kind::restore && std::ranges::any_of(handles_of(caller), holds))
     return finish(id, refusal("this process holds a lock"));
   const Process& process = processes_.at(caller);
+  checkpoints_.note_absence(caller, false);
   if (process.attempt != 0) return reach_barrier(id, process, {purpose});
   if (auto refused = checkpoints_.start_alone(caller, purpose)) return finish(id, std::move(*refused));
   blocked_.push_back(id);

@@ -66,6 +66,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void lock_reclaimed() override;
   [[nodiscard]] CallId make(Call call, std::optional<Answer>& answer) override;
   void forget_locks(std::optional<ProcessId> alone) override;
+  [[nodiscard]] bool hold_locks(std::optional<ProcessId> alone) const override;
   [[nodiscard]] bool loads(ProcessId process) const override;
   void met_for_checkpoint() override;
   void thawed() override;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "collective/tally.h"
 
 namespace fdsm {
@@ -71,6 +69,7 @@ bool Checkpoints::cancel(ProcessId process) {
 }
 
 void Checkpoints::forget(ProcessId process) {
+  note_absence(process, false);
   const auto entry = alone_.find(process);
   if (entry == alone_.end()) return;
   Party& party = entry->second;
@@ -93,6 +92,18 @@ bool Checkpoints::await_commit() {
   return false;
 }
 
+void Checkpoints::note_absence(ProcessId rank, bool absent) {
+  absent ? void(absent_.insert(rank)) : void(absent_.erase(rank));
+  hold_back_the_absent();
+}
+
+// While another rank of this node has yet to come, the two cannot be told apart.
+void Checkpoints::hold_back_the_absent() {
+  const bool due = !absent_.empty() && ranks_.agent.busy();
+  if (due && !absence_.frozen) coherence_.frames().protect_all();
+  freeze(absence_, due);
+}
+
 bool Checkpoints::note_early_use() {
   if (record_.runs(context_.attempt) && record_.uses_block_early) return true;
   if (!noting_.agent.busy())
@@ -106,6 +117,7 @@ void Checkpoints::advance() {
     if (party->agent.busy() && context_.attempt <= context_.era.ended) stop(*party);
     party->agent.advance();
   }
+  hold_back_the_absent();
   for (auto& [process, party] : alone_) party.agent.advance();
   std::erase_if(alone_,
                 [](const auto& entry) { return entry.second.orphaned && !entry.second.agent.busy(); });
@@ -166,7 +178,12 @@ Task Checkpoints::take(Party& party, std::uint64_t step, bool overlap) {
   const bool yields = overlap && !context_.one_machine();
   const Sweep::Pays early = yields ? Sweep::Pays::none : Sweep::Pays::what_fits;
 
-  // Before the meeting, or a faster rank's write could land on a dirty page and carry its stores away.
+  // A rank that has yet to come may need a store of this node's first.
+  if (party.tally) co_await meet(party, Lane::calls);
+  if (!party.going()) co_return;
+  // Another thread has taken a lock since the call. A restore would free it, with its section half done.
+  while (users_.hold_locks(party.alone)) co_await party.agent.pause();
+  // Before the next meeting, or a faster rank's write could land on a dirty page and carry its stores away.
   freeze(party, true);
   if (lent) coherence_.sweep().begin(overlap ? early : Sweep::Pays::all);
   while (!coherence_.sweep().done()) co_await party.agent.pause();

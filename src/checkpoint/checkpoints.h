@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "checkpoint/agent.h"
 #include "coherence/coherence.h"
@@ -14,6 +15,8 @@ class CheckpointUsers : public OwnCalls {
  public:
   /// The ranks' program locks, or that process's, are about to be freed.
   virtual void forget_locks(std::optional<ProcessId> alone) = 0;
+  /// Whether they hold any now.
+  [[nodiscard]] virtual bool hold_locks(std::optional<ProcessId> alone) const = 0;
   /// The block is being loaded, by that process.
   [[nodiscard]] virtual bool loads(ProcessId process) const = 0;
   /// The node has gone to a meeting on its ranks' behalf, and lets them store again.
@@ -41,6 +44,10 @@ class Checkpoints {
   [[nodiscard]] const Answer* answer() const { return ranks_.agent.busy() ? nullptr : &ranks_.answer; }
   /// True if no checkpoint that the ranks have gone on from is still to be committed. Otherwise hastens it.
   [[nodiscard]] bool await_commit();
+
+  /// The process's call has timed out, and it has not made it again, or else it has. Until the checkpoint or
+  /// restore is over, its stores would be taken for earlier ones.
+  void note_absence(ProcessId rank, bool absent);
 
   /// A rank needs a lost page before its restore. True once the record says so, for the launchers to put the
   /// block back before they start the ranks again.
@@ -95,6 +102,7 @@ class Checkpoints {
   [[nodiscard]] std::optional<Answer> refusal_of_checkpoint(const Party& party) const;
   [[nodiscard]] bool leads(const Party& party) const { return party.alone || rank_ == 0; }
   void freeze(Party& party, bool frozen);
+  void hold_back_the_absent();
   void stop(Party& party);
 
   Context& context_;
@@ -113,6 +121,8 @@ class Checkpoints {
   Party overlapped_{*this};
   Party noting_{*this};
   Party opening_{*this};
+  Party absence_{*this};  ///< It only freezes.
+  std::set<ProcessId> absent_;
   std::map<ProcessId, Party> alone_;
 };
 

@@ -21,7 +21,8 @@ void Flushes::cancel(CallId call) {
 
 void Flushes::ask_nodes(std::uint64_t nonce, Round& round) {
   round.asked_at = context_.now;
-  for (const NodeId node : round.unanswered) links_.post(node, msg::Flush{nonce, static_cast<std::uint32_t>(context_.hosts.size())});
+  for (const NodeId node : round.unanswered)
+    links_.post(node, msg::Flush{nonce, static_cast<std::uint32_t>(context_.hosts.size())});
 }
 
 void Flushes::ask_keepers(std::uint64_t nonce, const Round& round) {
@@ -87,8 +88,9 @@ void Flushes::on(Peer from, const msg::Flush& flush) {
 void Flushes::answer_those_done() {
   std::erase_if(duties_, [&](const auto& entry) {
     const auto& [asker, duty] = entry;
-    const bool done =
-        coherence_.frames().saved(duty.stores) && coherence_.local().bundles_settled() >= duty.next_bundle && !(duty.round && rounds_.contains(*duty.round));
+    const bool done = coherence_.frames().saved(duty.stores) &&
+                      coherence_.local().bundles_settled() >= duty.next_bundle &&
+                      !(duty.round && rounds_.contains(*duty.round));
     if (done) links_.post(asker.first, msg::Flushed{asker.second});
     return done;
   });

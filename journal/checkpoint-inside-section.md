@@ -1,0 +1,13 @@
+# A checkpoint was taken inside another thread's lock section
+
+**Found by** an independent tester of the core.
+
+**How it showed.** A worker thread took a lock while its rank waited in `fdsm_checkpoint`. After a restart the section was half done, and the lock said nothing.
+
+**Cause.** Locks were looked at only as the call came in.
+
+**Fix.** A node waits until its ranks hold none before it holds their stores back. A lock that is granted after that closes all pages at once.
+
+**Test.** `Gathering.ACheckpointWaitsForASection*`.
+
+**Cost.** A section that itself waits for the checkpoint, or for a store on a node that has already stopped, now waits for ever.

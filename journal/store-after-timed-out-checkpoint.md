@@ -1,0 +1,14 @@
+# A store after a restore had timed out could be undone by it
+
+**Found by** the project's own review.
+
+**How it showed.** Only the manual said that a rank must store nothing until it has repeated the call.
+
+**Cause.** The call goes on without its rank, and a restore did not hold stores back.
+
+**Fix.** While a rank is absent from a checkpoint or a restore, its node holds all stores back until that is over.
+This cannot be done while another rank of the node has yet to come, since they share its pages. Taking the arrival back instead could keep ranks with short timeouts from ever meeting. That part is open.
+
+**Test.** `Gathering.AStoreAfterATimeout*`; `Gathering.SoItDoes*` shows the open part.
+
+**Cost.** None for a program that follows the manual.

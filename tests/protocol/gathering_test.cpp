@@ -1,0 +1,91 @@
+// What happens on a node between its ranks' call for a checkpoint and the moment that the block is kept.
+#include "../support/known_issue.h"
+#include "job_story.h"
+
+namespace fdsm::sim {
+namespace {
+
+class Gathering : public testing::Test {
+ protected:
+  void start(std::vector<std::size_t> places) {
+    std::vector<NodeId> nodes;
+    nodes.reserve(places.size());
+    for (const std::size_t place : places) nodes.push_back(story.bystanders()[place]);
+    ranks = story.start_job(nodes, true);
+    ASSERT_EQ(story.all_call(ranks, restore(), 10s), 0U);
+  }
+  /// Rank 0 times out in a checkpoint and stores. Gives the word that a restore then brings back.
+  std::optional<std::uint64_t> kept_after_a_timeout() {
+    EXPECT_TRUE(story.store(*ranks[0], 1));
+    EXPECT_EQ(story.outcome(ranks[0]->call(checkpoint(1), 10ms)), Outcome::unknown);
+    story.store_at(*ranks[0], Story::word, 2);
+    EXPECT_EQ(story.outcome(ranks[1]->call(checkpoint(1))), Outcome::ok);
+    EXPECT_EQ(story.outcome(ranks[0]->call(checkpoint(1))), Outcome::ok);
+    story.wait(100ms);
+    EXPECT_EQ(story.all_call(ranks, restore(), 10s), 1U);
+    return story.load(*ranks[1]);
+  }
+
+  JobStory story;
+  std::vector<Process*> ranks;
+};
+
+TEST_F(Gathering, AnotherThreadCanStoreUntilTheLastRankHasCome) {
+  start({0, 1});
+  const auto first = story.begin(ranks[0]->call(checkpoint(1)));
+  story.wait(100ms);
+  ASSERT_TRUE(story.store(*ranks[0], 5));
+  ASSERT_EQ(story.outcome(ranks[1]->call(checkpoint(1))), Outcome::ok);
+  ASSERT_EQ(story.outcome(first), Outcome::ok);
+  ASSERT_EQ(story.all_call(ranks, restore(), 10s), 1U);
+  EXPECT_EQ(story.load(*ranks[1]), 5U);
+}
+
+TEST_F(Gathering, ARankThatIsKilledThereLeavesItsNodeOpenToWrites) {
+  ranks = story.start_job({story.bystanders()[0], story.bystanders()[1]});
+  const NodeId node = ranks[0]->machine().id();
+  story.begin(ranks[0]->call(checkpoint(1)));
+  story.wait(100ms);
+  for (Process* rank : ranks) rank->kill();
+  EXPECT_TRUE(story.write(node, 5));
+}
+
+TEST_F(Gathering, ACheckpointWaitsForASectionThatAnotherThreadHasBegunMeanwhile) {
+  constexpr LockName lock{LockSpace::program, 7};
+  start({0, 0});
+  const auto first = story.begin(ranks[0]->call(checkpoint(1)));
+  story.wait(100ms);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{lock})), Outcome::ok);
+  ASSERT_TRUE(story.store(*ranks[0], 1));
+  const auto second = story.begin(ranks[1]->call(checkpoint(1)));
+  story.wait(100ms);
+  ASSERT_TRUE(story.store(*ranks[0], 2));
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{lock})), Outcome::ok);
+  ASSERT_EQ(story.outcome(first), Outcome::ok);
+  ASSERT_EQ(story.outcome(second), Outcome::ok);
+  ASSERT_EQ(story.all_call(ranks, restore(), 10s), 1U);
+  EXPECT_EQ(story.load(*ranks[1]), 2U);
+}
+
+TEST_F(Gathering, AStoreAfterATimeoutWaitsForTheCheckpoint) {
+  start({0, 1});
+  EXPECT_EQ(kept_after_a_timeout(), 1U);
+}
+
+TEST_F(Gathering, SoItDoesWhileAnotherRankOfTheNodeHasYetToCome) {
+  start({0, 0});
+  KNOWN_ISSUE("store-after-timed-out-checkpoint", kept_after_a_timeout() == 1U);
+}
+
+TEST_F(Gathering, AStoreAfterATimeoutIsNotUndoneByTheRestore) {
+  start({0, 1});
+  ASSERT_EQ(story.outcome(ranks[0]->call(restore(), 10ms)), Outcome::unknown);
+  story.store_at(*ranks[0], Story::word, 2);
+  ASSERT_EQ(story.outcome(ranks[1]->call(restore()), 10s), Outcome::ok);
+  ASSERT_EQ(story.outcome(ranks[0]->call(restore())), Outcome::ok);
+  story.wait(100ms);
+  EXPECT_EQ(story.load(*ranks[1]), 2U);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
