@@ -72,6 +72,29 @@ TEST(Alone, CheckpointNumbersRunOutInsteadOfWrapping) {
   EXPECT_EQ(get(dsm, 0), 1U);
 }
 
+TEST(Alone, ABlockWhoseErasureWasCutShortIsRefusedUntilAJobHasFinishedThat) {
+  const LocalCluster cluster;
+  const Attached dsm = cluster.attach(0);
+  put(dsm, far, 1);
+  const auto connection = Connection::attach(cluster.socket(0).c_str());
+  ASSERT_TRUE(
+      job::change_record(*connection, job::read_record(*connection).value(), [](job::JobRecord& record) {
+        record.set_block(Block::erasing);
+        ++record.restore;
+        return true;
+      }));
+  const std::string folder = cluster.folder();
+  const Printed dump = run_fdsm({"dump", "--dir", folder, folder + "/image"});
+  EXPECT_NE(dump.status, 0);
+  EXPECT_NE(dump.output.find("begun to erase"), std::string::npos) << dump.output;
+  EXPECT_EQ(fdsm_write(dsm.get(), 0, &far, sizeof far), FDSM_INVALID);
+  EXPECT_EQ(fdsm_checkpoint(dsm.get(), 1), FDSM_INVALID);
+
+  ASSERT_EQ(run_fdsm({"run", "-n", "1", "--dir", folder, "--", "true"}).status, 0);
+  EXPECT_EQ(get(dsm, far), 0U);
+  put(dsm, far, 2);
+}
+
 TEST(Alone, AWriteOnAnyNodeRightAfterACheckpointIsNoPartOfIt) {
   constexpr int nodes = 12;
   const LocalCluster cluster{nodes};

@@ -71,10 +71,10 @@ TEST(Overlap, WriteOfAFastRankLeavesASlowRanksStoreInTheCheckpoint) {
   std::optional<std::uint64_t> first_meeting;
   story.lose([&](NodeId, NodeId to, const Batch& batch) {
     return to == hosts[2] && std::ranges::any_of(batch.casual, [&](const Message& message) {
-      const auto* departure = std::get_if<msg::Depart>(&message);
-      if (departure != nullptr && !first_meeting) first_meeting = departure->number;
-      return departure != nullptr && departure->number != first_meeting;
-    });
+             const auto* departure = std::get_if<msg::Depart>(&message);
+             if (departure != nullptr && !first_meeting) first_meeting = departure->number;
+             return departure != nullptr && departure->number != first_meeting;
+           });
   });
   const auto slow = story.begin(story.ranks[2]->call(start_checkpoint(1)));
   ASSERT_TRUE(story.all_call({story.ranks[0], story.ranks[1]}, start_checkpoint(1)));
