@@ -7,7 +7,7 @@ namespace {
 
 class Gathering : public testing::Test {
  protected:
-  void start(std::vector<std::size_t> places) {
+  void start(const std::vector<std::size_t>& places) {
     std::vector<NodeId> nodes;
     nodes.reserve(places.size());
     for (const std::size_t place : places) nodes.push_back(story.bystanders()[place]);

@@ -86,6 +86,27 @@ TEST(Overlap, WriteOfAFastRankLeavesASlowRanksStoreInTheCheckpoint) {
   EXPECT_EQ(story.load(*story.ranks[0]), 1U);
 }
 
+TEST(Overlap, WriteFromANodeThatHasYetToStopIsInTheCheckpointWithItsLaterStore) {
+  JobStory story;
+  const std::vector<NodeId> hosts = story.bystanders();
+  ASSERT_EQ(story.resume({hosts[0], hosts[1], hosts[2]}), 0U);
+  ASSERT_TRUE(story.store(*story.ranks[1], 1));
+  story.lose([&hosts](NodeId, NodeId to, const Batch& batch) {
+    return to == hosts[2] && carries<msg::Depart>(batch);
+  });
+  std::vector<Pending<Answer>> calls;
+  calls.reserve(story.ranks.size());
+  for (Process* rank : story.ranks) calls.push_back(story.begin(rank->call(start_checkpoint(1))));
+  story.wait(30ms);
+  ASSERT_EQ(story.outcome(story.ranks[2]->write(Story::word, 2)), Outcome::ok);
+  ASSERT_TRUE(story.store_at(*story.ranks[2], JobStory::other_word, 3));
+  story.lose_nothing();
+  for (const Pending<Answer>& call : calls) ASSERT_EQ(story.outcome(call), Outcome::ok);
+  EXPECT_EQ(story.all_call(story.ranks, restore()), 1U);
+  EXPECT_EQ(word_of(story.call_from_outside(call::Read{JobStory::other_word.page}).value().bytes, 0), 3U);
+  EXPECT_EQ(story.load(*story.ranks[0]), 2U);
+}
+
 TEST(Overlap, LoneCheckpointHasTheWritesThatFollowedOneThatWasNeverSaved) {
   JobStory story;
   half_save(story);
