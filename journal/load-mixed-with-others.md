@@ -14,5 +14,5 @@ Its checkpoint is bound to that very state, or a node that woke from a pause wou
 
 **Tests.** `tests/dump/test_whole_loads.py`, which stops a load at a chosen read, and at each of its waits in turn, and `tests/protocol/late_load_test.cpp`.
 
-**Cost.** Other programs cannot write during a load, and one that stores is ended. Loads of two arrays take turns. After a load that was cut
+**Cost.** Other programs cannot write during a load, and one that stores is ended. One that attaches meanwhile cannot read. Loads of two arrays take turns. After a load that was cut
 short, a job is refused until the load is repeated or undone. A partial load without `--step` looks for later writes twice.

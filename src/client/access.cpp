@@ -154,6 +154,7 @@ int fdsm_read(fdsm_t* dsm, uint64_t offset, void* to, size_t bytes) {
   const Range range{offset, bytes};
   return with_range(dsm, range, [&](Attachment& self) -> int {
     if (to == nullptr && bytes != 0) return fail(Outcome::invalid, "the buffer is NULL");
+    if (const int code = check_loaded(dsm); code != FDSM_OK) return code;
     auto* const buffer = static_cast<std::byte*>(to);
     if (range.pages() == 1 && read_cached(*self.link, range.piece(0), buffer)) return FDSM_OK;
     return read_pages(self, range, buffer);

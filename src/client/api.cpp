@@ -98,6 +98,7 @@ int fdsm_map(fdsm_t* dsm, void** base) {
   return with_attachment(dsm, [&](Attachment& self) -> int {
     if (base == nullptr) return fail(Outcome::invalid, "there is nowhere to put the address");
     if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
+    if (const int code = check_loaded(dsm); code != FDSM_OK) return code;
     const std::lock_guard lock{self.mapping_mutex};
     Outcome outcome = Outcome::ok;
     if (!self.mapping) self.mapping = Mapping::create(*self.link, self.timeout(), outcome);

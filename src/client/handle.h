@@ -18,11 +18,15 @@ struct Place {
   int rank = 0;
   int ranks = 1;
   bool in_job = false;
+  std::atomic<bool> came_during_load = false;  ///< And has not seen that end.
 };
 
 /// Called once by fdsm_attach. Reads the job record, raises the era, and joins as a rank if the environment
 /// says so. Returns a code of the C API, and sets `place` on success.
 [[nodiscard]] int join_job(Connection& connection, bool default_socket, std::unique_ptr<Place>& place);
+
+/// Refuses a process that attached during a load, until the block is whole. Returns a code of the C API.
+[[nodiscard]] int check_loaded(fdsm_t* dsm);
 
 /// Runs the body of a C function, which no exception may leave.
 template <class Body>

@@ -44,7 +44,17 @@ int join_job(Connection& connection, bool default_socket, std::unique_ptr<Place>
   joined->rank = static_cast<int>(joined->participant.rank());
   joined->ranks = static_cast<int>(joined->participant.ranks());
   joined->in_job = joined->participant.in_job();
+  joined->came_during_load = !joined->in_job && connection.era().value_or(Era{}).block.now == Block::loading;
   place = std::move(joined);
+  return FDSM_OK;
+}
+
+int check_loaded(fdsm_t* dsm) {
+  if (!dsm->place->came_during_load) return FDSM_OK;
+  const auto record = job::read_record(dsm->connection, dsm->timeout());
+  if (!record) return code_of(record);
+  if (record->loading()) return fail(Outcome::invalid, why_not(BlockUse::copy, Block::loading));
+  dsm->place->came_during_load = false;
   return FDSM_OK;
 }
 

@@ -133,6 +133,16 @@ class WholeLoads(Loads):
         self.fdsm("load", "--restore", "--array", "wind", "wind.npy")
         self.assertEqual(self.ice(), [1])
 
+    def test_a_program_that_comes_after_a_cut_short_load_reads_no_part_of_it(self) -> None:
+        self.fdsm("load", "--array", "ice", "1.npy")
+        with self.stopped("load", "--array", "ice", "2.npy", read=1):
+            pass
+        with fdsm.attach(socket_of(self.cluster, 3)) as block:
+            self.assertRaisesRegex(fdsm.Error, REFUSAL, block.read, 0, 1)
+            self.assertRaisesRegex(fdsm.Error, REFUSAL, block.map)
+            self.fdsm("load", "--array", "ice", "2.npy")
+            self.assertEqual((block.read(0, 1), block.map()[BYTES - 1]), (b"\2", 2))
+
     def test_a_first_load_that_is_cut_short_leaves_no_name_on_zeros(self) -> None:
         with self.stopped("load", "--array", "ice", "2.npy", read=1):
             pass
