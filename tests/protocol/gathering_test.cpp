@@ -67,6 +67,17 @@ TEST_F(Gathering, ACheckpointWaitsForASectionThatAnotherThreadHasBegunMeanwhile)
   EXPECT_EQ(story.load(*ranks[1]), 2U);
 }
 
+TEST_F(Gathering, AFirstRestoreThatKeepsADeadHoldersSectionKeepsTheNewsOfItsDeath) {
+  const Call lock = call::Lock{{LockSpace::program, 7}};
+  Process& holder = story.attach(story.outside());
+  ASSERT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
+  holder.kill();
+  story.wait(Story::lease);
+  start({0});
+  KNOWN_ISSUE("restore-forgets-dead-holder",
+              story.outcome(ranks[0]->call(lock), 10s) == Outcome::holder_died);
+}
+
 TEST_F(Gathering, AStoreAfterATimeoutWaitsForTheCheckpoint) {
   start({0, 1});
   EXPECT_EQ(kept_after_a_timeout(), 1U);
