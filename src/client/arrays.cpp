@@ -18,6 +18,7 @@ arrays::Directory directory_of(fdsm_t* dsm) {
 arrays::Reach reach_of(fdsm_t* dsm) { return {dsm->connection, dsm->timeout()}; }
 
 Checked<Premises> premises_of(fdsm_t* dsm, const char* name) {
+  if (const int code = check_loaded(dsm); code != FDSM_OK) return arrays::refuse(last_error(), code);
   return directory_of(dsm).list().and_then(
       [&](const std::vector<Array>& all) { return Premises::find(name, all); });
 }

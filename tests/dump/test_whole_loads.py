@@ -140,6 +140,7 @@ class WholeLoads(Loads):
         with fdsm.attach(socket_of(self.cluster, 3)) as block:
             self.assertRaisesRegex(fdsm.Error, REFUSAL, block.read, 0, 1)
             self.assertRaisesRegex(fdsm.Error, REFUSAL, block.map)
+            self.assertRaisesRegex(fdsm.Error, REFUSAL, block.get, "ice")
             self.fdsm("load", "--array", "ice", "2.npy")
             self.assertEqual((block.read(0, 1), block.map()[BYTES - 1]), (b"\2", 2))
 
