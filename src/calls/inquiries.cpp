@@ -13,7 +13,8 @@ Inquiries::Inquiries(Context& context, Links& links, Directory& directory, Finde
 
 void Inquiries::ask(const Inquiry& inquiry, ShardId shard, bool all_keepers) {
   const View& view = directory_.view(shard);
-  const msg::Inquire question{shard, inquiry.rewind};
+  const msg::Inquire question{shard, inquiry.rewind,
+                              inquiry.kind == Inquiry::Kind::spread ? inquiry.began : Time{}};
   const NodeId first = view.generation != Generation{} ? view.steward.node : view.seats[0].node;
   for (const Seat& seat : view.seats) {
     if (all_keepers || seat.node == first) links_.post(seat.node, question);
@@ -106,7 +107,7 @@ bool Inquiries::may_be_lost(ShardId shard) const {
 // A node that is cut off from this one may go on writing. Once three keepers of a shard have heard, it cannot
 // renew its lease there without hearing too.
 void Inquiries::take_witness(Inquiry& inquiry, Peer from, const msg::Standing& standing) const {
-  if (!links_.answered_since(from.node, inquiry.began)) return;
+  if (standing.spread < inquiry.began) return;
   std::set<NodeId>& witnesses = inquiry.witnesses[{standing.shard, standing.view.generation}];
   witnesses.insert(from.node);
   if (witnesses.size() >= quorum) inquiry.unanswered.erase(standing.shard);

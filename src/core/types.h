@@ -117,7 +117,7 @@ struct Era {
   std::uint32_t lender = 0;      ///< The last attempt that was allowed to lend.
   std::uint32_t settled = 0;     ///< Nothing that this attempt or an earlier one has lent is missing.
   Pin pin;
-  BlockState block;  ///< Keepers do not store it: nothing is written until the era is `informed`.
+  BlockState block;
   bool operator==(const Era&) const = default;
 
   [[nodiscard]] bool closed_to_outsiders() const {

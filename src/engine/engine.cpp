@@ -330,6 +330,8 @@ std::vector<Contention> Engine::take_contention(std::size_t most) {
 
 std::optional<Incarnation> Engine::superseded_by() const { return parts_->links.successor(); }
 
+bool Engine::disowned() const { return parts_->links.disowned(); }
+
 std::string Engine::describe() const {
   return parts_->processes.describe() + parts_->locks.describe() + parts_->tenancies.describe() +
          parts_->steward.describe() + parts_->coherence.describe();

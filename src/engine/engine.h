@@ -86,6 +86,8 @@ class Engine {
   /// Set if peers know a higher incarnation of this node, as after a clock was set back. The node can do
   /// nothing until it starts again with a higher one still.
   [[nodiscard]] std::optional<Incarnation> superseded_by() const;
+  /// A peer's host list says that this node is lost.
+  [[nodiscard]] bool disowned() const;
   /// Pending work, in words, for a failing test or a stuck node.
   [[nodiscard]] std::string describe() const;
 

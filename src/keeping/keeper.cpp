@@ -191,6 +191,11 @@ void Keeper::store_era(ShardId id, const KeptShard& kept) {
     store_seal(id, kept);
 }
 
+void Keeper::witness_era(ShardId id, NodeId to, Message answer) {
+  if (context_.era != stored_era_) store_seal(id, shard(id));
+  reply_when_durable(to, std::move(answer));
+}
+
 void Keeper::on(Peer from, const msg::Release& release) {
   KeptShard* kept = find(release.shard);
   const View& view = directory_.view(release.shard);

@@ -116,6 +116,9 @@ class Keeper {
   [[nodiscard]] std::optional<Version> first_version(PageId page, Generation generation) const;
   /// That writer's lease had run out before this generation opened, so it is using none of its old locks.
   [[nodiscard]] bool lapsed_before(ShardId shard, Generation generation, Peer writer) const;
+  /// Sends the answer once the era is on the disk. A node that has not heard of it may outlive all who have,
+  /// and would pass its own off as the newest.
+  void witness_era(ShardId id, NodeId to, Message answer);
   /// Tells the sender if it is behind. True if so.
   bool correct(NodeId node, ShardId shard, const View& view);
 

@@ -406,7 +406,7 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
     return;
   }
 
-  msg::Standing standing{.shard = shard, .view = view};
+  msg::Standing standing{.shard = shard, .view = view, .spread = inquiry.spread};
   const Reset* reset = reset_of(shard);
   if (reset != nullptr && reset->generation() == view.generation) {
     standing.mended =
@@ -417,6 +417,7 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
   }
   std::erase_if(standing.present,
                 [&](Peer peer) { return !links_.can_keep(peer.node) || links_.superseded(peer); });
+  if (inquiry.spread != Time{}) return keeper_.witness_era(shard, from.node, std::move(standing));
   links_.post(from.node, std::move(standing));
 }
 

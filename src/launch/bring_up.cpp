@@ -1,7 +1,10 @@
 #include "launch/bring_up.h"
 
+#include <thread>
+
 #include "job/presence.h"
 #include "launch/nodes.h"
+#include "launch/spreading.h"
 #include "launch/story.h"
 
 namespace fdsm::launch {
@@ -49,7 +52,12 @@ Result<> await_service(const Site& site, Duration patience) {
   const call::Restore share{.part = static_cast<std::uint32_t>(position % hosts.size()),
                             .parts = static_cast<std::uint32_t>(hosts.size())};
   // Reading the job record spares the first program that.
-  if (job::ask(*connection, share, time_left()) && job::read_record(*connection, time_left())) return {};
+  if (job::ask(*connection, share, time_left()) && job::read_record(*connection, time_left())) {
+    const Time limit = std::min(deadline, spreading_deadline(patience));
+    while (boot_time() < limit && keepers_are_spreading(*connection, {share.part, share.parts}, time_left()))
+      std::this_thread::sleep_for(site.config.lease / 10);
+    return {};
+  }
   if (!connection->usable())
     return fail(fmt::format("{}; see {}", last_error(), site.folder.log(*node).string()));
   return fail(fmt::format(

@@ -3,6 +3,7 @@
 #include "arrays/connected.h"
 #include "job/placement.h"
 #include "job/presence.h"
+#include "launch/spreading.h"
 #include "transport/observer.h"
 
 namespace fdsm::launch {
@@ -18,6 +19,7 @@ constexpr int longest_survey = 16;  // In call timeouts.
 Preparation::Preparation(const Site& site, Timeout call_timeout, Duration patience)
     : site_(site),
       call_timeout_(call_timeout),
+      patience_(patience),
       longest_survey_(std::clamp(std::chrono::ceil<Timeout>(patience / 8), call_timeout,
                                  longest_survey * call_timeout)) {}
 
@@ -66,6 +68,11 @@ Tried<> Preparation::prepare_block(Connection& connection, const JobRecord& reco
   const auto serving = job::ask(connection, call::Restore{record.rewind_due()}, survey_timeout_);
   survey_timeout_ = serving ? call_timeout_ : std::min(2 * survey_timeout_, longest_survey_);
   JOB_TRY(serving);
+  if (record.attempts == 0 && !record.begun) {
+    spread_by_ = std::min(spread_by_, spreading_deadline(patience_));
+    if (boot_time() < spread_by_ && keepers_are_spreading(connection, {}, call_timeout_))
+      return tl::unexpected{Outcome::unavailable};
+  }
   if (!record.erasing()) return {};
   const auto cleared = arrays::directory_behind(connection, call_timeout_).clear();
   if (cleared) return {};

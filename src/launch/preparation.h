@@ -27,6 +27,8 @@ class Preparation {
 
   const Site& site_;
   Timeout call_timeout_;
+  Duration patience_;
+  Time spread_by_ = never;
   Timeout longest_survey_;
   Timeout survey_timeout_ = call_timeout_;  ///< For hearing from every shard. It grows until that is enough.
   std::future<job::NodeSet> silent_;

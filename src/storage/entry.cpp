@@ -61,7 +61,7 @@ void fields(auto& archive, Is<View> auto& value) {
 }
 void fields(auto& archive, Is<Era> auto& value) {
   [[maybe_unused]] auto& [ended, checkpoint, exclusive, informed, started_is_in_seals, lender_is_in_the_tail,
-                          settled_too, pin_too, block_is_not_stored] = value;
+                          settled_too, pin_too, block_ends_a_seal] = value;
   archive(ended, checkpoint, exclusive, informed);
 }
 void fields(auto& archive, Is<Record> auto& value) {
@@ -80,6 +80,9 @@ void tail(auto& archive, Is<Seal> auto& seal) {
   auto& era = seal.era;
   archive(era, era.started, era.lender, era.settled, era.pin.number, era.pin.checkpoint);
 }
+
+/// Format 3 ends a seal before this.
+void fields(auto& archive, Is<BlockState> auto& block) { archive(block.changes, block.now); }
 
 template <class Value>
 concept List = requires(Value list) { list.emplace_back(); };
@@ -156,6 +159,7 @@ void encode_seal(const Seal& seal, std::vector<std::byte>& entry) {
   Writer writer(entry);
   writer(Kind::seal, seal.shard, seal.sealed);
   tail(writer, seal);
+  writer(seal.era.block);
 }
 
 void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& entry) {
@@ -198,6 +202,7 @@ Seal decode_seal(std::span<const std::byte> entry) {
   Seal seal;
   reader(seal.shard, seal.sealed);
   if (!reader.rest().empty()) tail(reader, seal);
+  if (!reader.rest().empty()) reader(seal.era.block);
   return seal;
 }
 

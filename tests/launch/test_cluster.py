@@ -9,7 +9,7 @@ import socket
 import tomllib
 import unittest
 
-from jobs import JobTest, from_outside, node_pid, steps
+from jobs import HostsTest, JobTest, from_outside, node_pid, steps
 from user import FDSM, SOURCE, Argument, cluster, run
 
 
@@ -87,6 +87,16 @@ class Cluster(JobTest):
         self.assert_fails(1, "must not come back", *self.verb("up", "--node", 5))
         run(*self.verb("up"))
         self.assertEqual(steps("begins", self.finish(self.start_stepper(6, "--resume"))), last)
+
+
+class Racks(HostsTest):
+    def test_up_returns_once_no_shard_has_two_keepers_on_one_host(self) -> None:
+        self.list_hosts(5, slots=3)
+        self.host_file.write_text(f"{self.prefix}[1-5] slots=3 domain=rack\n")
+        self.bring_up(5)
+        for offset in range(0, 16 << 20, 1 << 20):
+            keepers = json.loads(run(FDSM, "where", offset, "--json", "--dir", self.dir_of(0)))["keepers"]
+            self.assertEqual(len({keeper // 3 for keeper in keepers}), 5)
 
 
 if __name__ == "__main__":

@@ -52,6 +52,20 @@ TEST(Spread, AForgottenHostThatComesBackWithItsOldListWritesNothing) {
   EXPECT_FALSE(story.write(forgotten, 1, 10s));
 }
 
+TEST(Spread, OutlivesAllWhoHeardItWhenANodeThatDidNotGoesOn) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  const NodeId deaf = story.bystanders()[0];
+  story.fabric().isolate({deaf});
+  ASSERT_EQ(story.outcome(spread_from(story, keepers[0]), 2 * Story::bound), Outcome::ok);
+  story.cluster().on_start = nullptr;
+  for (const NodeId keeper : keepers) story.host(keeper).crash();
+  for (const NodeId keeper : keepers) story.host(keeper).start();
+  story.fabric().heal();
+  ASSERT_TRUE(story.write(deaf, 1, 10s));
+  EXPECT_EQ(story.host(deaf).input().era().checkpoint, checkpointed.checkpoint);
+}
+
 TEST(Spread, CostsOneBoundWhenTwoKeepersAndAnotherHostAreGone) {
   Story story{8};
   std::vector<NodeId> keepers = story.keepers();

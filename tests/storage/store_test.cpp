@@ -172,13 +172,24 @@ TEST_F(InFolder, EverythingCommittedIsThereAfterEachRestart) {
 }
 
 TEST_F(InFolder, AFolderOfEachFormatOpensWholeAndIsThenOfTheNewest) {
-  for (const char* name : {"format-1", "format-2"}) {
+  for (const char* name : {"format-1", "format-2", "format-3"}) {
+    const std::uint32_t started = std::string_view{name} == "format-3" ? 2 : 0;
     fs::remove_all(folder);
     fs::copy(fs::path{GOLDEN_FOLDERS} / name, folder);
-    expect_samples(0);
-    EXPECT_TRUE(read_file(folder / "identity").value().starts_with("fdsm store format 3\n"));
-    expect_samples(0);
+    expect_samples(started);
+    EXPECT_TRUE(read_file(folder / "identity").value().starts_with("fdsm store format 4\n"));
+    expect_samples(started);
   }
+}
+
+TEST_F(InFolder, ASealKeepsTheStateOfTheBlock) {
+  const Era era{.checkpoint = 4, .block = {7, Block::loading}};
+  {
+    const auto store = start().store;
+    store->put_seal(ShardId{1}, Generation{3}, era);
+    commit(*store);
+  }
+  EXPECT_EQ(start().recovered.shards.at(0).era, era);
 }
 
 TEST_F(InFolder, ARefusedStartLeavesTheFolderToTheOlderVersion) {
@@ -189,10 +200,10 @@ TEST_F(InFolder, ARefusedStartLeavesTheFolderToTheOlderVersion) {
 }
 
 TEST_F(InFolder, ANewerFormatIsRefused) {
-  const std::string text = "fdsm store format 4\nwhatever it needs\n";
+  const std::string text = "fdsm store format 5\nwhatever it needs\n";
   std::ofstream(folder / "identity") << fmt::format("{}checksum {:016x}\n", text,
                                                     XXH3_64bits(text.data(), text.size()));
-  EXPECT_NE(refusal(me).find("holds 'fdsm store format 4'"), std::string::npos);
+  EXPECT_NE(refusal(me).find("holds 'fdsm store format 5'"), std::string::npos);
 }
 
 TEST_F(InFolder, AChangeOfDurabilityCannotHideSavesThatTheLogLacks) {

@@ -11,6 +11,8 @@ namespace fdsm::msg {
 struct Inquire {
   ShardId shard{};
   Rewind rewind;
+  Time spread{};  ///< When the call::Spread began that asks, if one does. The keeper then stores the era
+                  ///< first.
 };
 
 /// From a keeper that is serving.
@@ -19,6 +21,7 @@ struct Standing {
   View view;
   bool mended = false;        ///< Only the steward says so.
   std::vector<Peer> present;  ///< The keepers that it believes healthy.
+  Time spread{};              ///< As in the question.
 };
 
 /// From a steward whose reset cannot go on until those hosts say whether the shard has moved.
