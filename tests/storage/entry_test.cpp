@@ -24,20 +24,14 @@ TEST(Entries, VersionsAndSealsKeepTheirBytes) {
                  {.receipts = {receipt}}, entry);
   EXPECT_EQ(entry,
             stored({{1, 1}, {2, 8}, {3, 8}, {4, 8}, {5, 4}, {1, 4}, {6, 2}, {7, 8}, {8, 8}, {1, 4}, {9, 8}}));
-  const Era era{5, 6, 7, true, 8, 9, 10, {11, 12}};
+  Era era{5, 6, 7, true, 8, 9, 10, {11, 12}};
+  std::vector<std::byte> bytes = stored(
+      {{2, 1}, {3, 4}, {4, 8}, {5, 4}, {6, 4}, {7, 4}, {1, 1}, {8, 4}, {9, 4}, {10, 4}, {11, 4}, {12, 4}});
+  EXPECT_EQ(decode_seal(bytes).era, era) << "format 3";
+  era.block = {13, Block::held};
+  std::ranges::copy(stored({{13, 4}, {1, 1}}), std::back_inserter(bytes));
   encode_seal({ShardId{3}, Generation{4}, era}, entry);
-  EXPECT_EQ(entry, stored({{2, 1},
-                           {3, 4},
-                           {4, 8},
-                           {5, 4},
-                           {6, 4},
-                           {7, 4},
-                           {1, 1},
-                           {8, 4},
-                           {9, 4},
-                           {10, 4},
-                           {11, 4},
-                           {12, 4}}));
+  EXPECT_EQ(entry, bytes);
   EXPECT_EQ(decode_seal(entry).era, era);
   const Seal of_format_2 = decode_seal(stored({{2, 1}, {3, 4}, {4, 8}}));
   EXPECT_EQ(of_format_2.sealed, Generation{4});
