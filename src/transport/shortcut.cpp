@@ -65,19 +65,22 @@ std::size_t ring_size(std::size_t neighbours) {
                     largest_ring);
 }
 
-Result<std::unique_ptr<Shortcut>> Shortcut::offer(int socket, std::size_t ring_bytes, Bell& bell,
+Result<std::unique_ptr<Shortcut>> Shortcut::create(std::size_t ring_bytes, Bell& bell,
                                                   Bell::Listener& listener) {
-  FDSM_TRY(check_user(socket));
-  const auto file = create_memory_file("fdsm-ring", ring_bytes);
+  auto file = create_memory_file("fdsm-ring", ring_bytes);
   FDSM_TRY(file);
   auto ring = Ring::map(file->get(), ring_bytes);
   FDSM_TRY(ring);
   const auto rope = bell.add(listener);
   FDSM_TRY(rope);
-  std::unique_ptr<Shortcut> shortcut{new Shortcut{std::move(*ring), bell, *rope}};
-  FDSM_TRY(send_with_files(socket, std::as_bytes(std::span{&*rope, 1}),
-                           std::array{file->get(), bell.file(), bell.event()}));
-  return shortcut;
+  return std::unique_ptr<Shortcut>{new Shortcut{std::move(*file), std::move(*ring), bell, *rope}};
+}
+
+Result<> Shortcut::offer(int socket) {
+  FDSM_TRY(check_user(socket));
+  const Fd file = std::move(file_);
+  return send_with_files(socket, std::as_bytes(std::span{&own_rope_, 1}),
+                         std::array{file.get(), bell_.file(), bell_.event()});
 }
 
 Result<> Shortcut::join(int socket) {

@@ -19,13 +19,16 @@ namespace fdsm::net {
 
 class Shortcut {
  public:
-  /// Sends the other end the ring that it is to write, and a rope of the bell, which must outlive this.
-  [[nodiscard]] static Result<std::unique_ptr<Shortcut>> offer(int socket, std::size_t ring_bytes, Bell& bell,
-                                                               Bell::Listener& listener);
+  /// The bell must outlive it.
+  [[nodiscard]] static Result<std::unique_ptr<Shortcut>> create(std::size_t ring_bytes, Bell& bell,
+                                                                Bell::Listener& listener);
   ~Shortcut() { bell_.remove(own_rope_); }
   Shortcut(const Shortcut&) = delete;
   Shortcut& operator=(const Shortcut&) = delete;
 
+  /// Sends the other end the ring that it is to write, and a rope of the bell. Until it takes them, the
+  /// kernel counts these files against every process of this user that passes files.
+  [[nodiscard]] Result<> offer(int socket);
   /// Takes the other end's offer, which is the first thing to come on the socket.
   [[nodiscard]] Result<> join(int socket);
   [[nodiscard]] bool joined() const { return rope_.has_value(); }
@@ -36,8 +39,9 @@ class Shortcut {
   void release(std::size_t count);
 
  private:
-  Shortcut(Ring in, Bell& bell, std::uint32_t rope) : in_(std::move(in)), bell_(bell), own_rope_(rope) {}
+  Shortcut(Fd file, Ring in, Bell& bell, std::uint32_t rope) : file_(std::move(file)), in_(std::move(in)), bell_(bell), own_rope_(rope) {}
 
+  Fd file_;  ///< Of the incoming ring, until it has been offered.
   Ring in_;
   std::optional<Ring> out_;
   std::optional<Rope> rope_;

@@ -69,17 +69,20 @@ Result<std::unique_ptr<Stream>> Stream::start(StreamContext& context, Fd socket,
   const int fd = socket.get();
   std::unique_ptr<Stream> stream{new Stream{context, std::move(socket), dialled}};
   if (way == Way::shortcut && context.bell) {
-    auto shortcut = Shortcut::offer(fd, context.ring_bytes, *context.bell, *stream);
+    auto shortcut = Shortcut::create(context.ring_bytes, *context.bell, *stream);
     FDSM_TRY(shortcut);
     stream->shortcut_ = std::move(*shortcut);
+    stream->state_ = State::greeting;
+    if (!dialled) FDSM_TRY(stream->shortcut_->offer(fd));
   } else {
     const int on = 1;
     ::setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
     widen_window(fd);
     stream->limit_silence();
   }
+  const std::uint32_t awaited = stream->state_ == State::connecting ? EPOLLOUT : EPOLLIN;
   FDSM_TRY(
-      context.poller.watch(fd, dialled ? EPOLLOUT : EPOLLIN, [self = stream.get()](std::uint32_t events) {
+      context.poller.watch(fd, awaited, [self = stream.get()](std::uint32_t events) {
         if (auto done = self->on_events(events); !done) self->abort(done.error());
       }));
   return stream;
@@ -121,6 +124,7 @@ void Stream::abort(const Error& cause) {
 
 void Stream::close() {
   if (state_ == State::closed) return;
+  if (state_ != State::open) tls_.reset();
   state_ = State::closed;
   context_.poller.forget(socket_.get());
   socket_.reset();
@@ -130,7 +134,7 @@ void Stream::close() {
 
 Result<> Stream::on_events(std::uint32_t events) {
   if (state_ == State::connecting) return on_connected();
-  if (shortcut_ && !shortcut_->joined()) return shortcut_->join(socket_.get());
+  if (shortcut_ && !shortcut_->joined()) return join_shortcut();
   if (on_rings()) {
     // Nothing more comes on the socket but its end.
     FDSM_TRY(use_rings());
@@ -139,6 +143,14 @@ Result<> Stream::on_events(std::uint32_t events) {
   if ((events & EPOLLOUT) != 0) FDSM_TRY(drain_backlog());
   if ((events & ~EPOLLOUT) != 0) return on_readable();
   return {};
+}
+
+// The dialler's files go second. In the queue of a paused node they would pile up with every dial.
+Result<> Stream::join_shortcut() {
+  FDSM_TRY(shortcut_->join(socket_.get()));
+  if (!dialled_ || !shortcut_->joined()) return {};
+  FDSM_TRY(shortcut_->offer(socket_.get()));
+  return greet();
 }
 
 void Stream::on_bell() {
@@ -167,6 +179,10 @@ Result<> Stream::on_connected() {
   if (cause != 0) return fail_errno("cannot connect", cause);
   state_ = State::greeting;
   context_.poller.change(socket_.get(), EPOLLIN);
+  return greet();
+}
+
+Result<> Stream::greet() {
   const wire::Greeting greeting = own_greeting();
   context_.to_send.append(wire::bytes_of(greeting));
   tls_.emplace(context_.tls, greeting, true);
@@ -185,7 +201,8 @@ Result<> Stream::on_readable() {
   context_.traffic.bytes_received += input.size();
   active_ = true;
   if (state_ == State::greeting) FDSM_TRY(read_greeting(input));
-  return state_ == State::greeting ? Result<>{} : read_records(input);
+  if (state_ == State::greeting) return {};
+  return tls_ ? read_records(input) : read_hello(input);
 }
 
 Result<> Stream::read_greeting(wire::Bytes& input) {
@@ -202,9 +219,20 @@ Result<> Stream::read_greeting(wire::Bytes& input) {
     std::ignore = transmit();
     return matching;
   }
-  if (!dialled_) tls_.emplace(context_.tls, theirs, false);
+  their_greeting_ = theirs;
   state_ = State::securing;
   return {};
+}
+
+// A session takes tens of kilobytes, so none is kept for a stranger until it has shown the key.
+Result<> Stream::read_hello(wire::Bytes input) {
+  const auto hello = partial_.next(input, TlsSession::hello_size);
+  FDSM_TRY(hello);
+  if (!*hello) return transmit();
+  tls_.emplace(context_.tls, their_greeting_, false);
+  FDSM_TRY(read_records(**hello));
+  FDSM_TRY(tls_->check_key_shown());
+  return read_records(input);
 }
 
 Result<> Stream::read_records(wire::Bytes input) {

@@ -101,8 +101,11 @@ class Stream final : private Bell::Listener {
   [[nodiscard]] Result<> use_rings();
   [[nodiscard]] bool on_rings() const { return shortcut_ && state_ == State::open; }
   [[nodiscard]] Result<> on_connected();
+  [[nodiscard]] Result<> join_shortcut();
+  [[nodiscard]] Result<> greet();
   [[nodiscard]] Result<> on_readable();
   [[nodiscard]] Result<> read_greeting(wire::Bytes& input);
+  [[nodiscard]] Result<> read_hello(wire::Bytes input);
   [[nodiscard]] Result<> read_records(wire::Bytes input);
   [[nodiscard]] Result<> deliver_frames(wire::Bytes plain);
   [[nodiscard]] wire::Greeting own_greeting() const;
@@ -124,8 +127,9 @@ class Stream final : private Bell::Listener {
   std::uint64_t acknowledged_ = 0;
   bool awaits_acknowledgement_ = false;
   std::unique_ptr<Shortcut> shortcut_;  ///< Outlasts close(), which may come while its bytes are being read.
+  wire::Greeting their_greeting_;
   std::optional<TlsSession> tls_;
-  wire::Splitter partial_;  ///< For the greeting, and then frames.
+  wire::Splitter partial_;  ///< For the greeting, the hello, and then frames.
   std::list<std::vector<std::byte>> backlog_;
   std::size_t backlog_sent_ = 0;  ///< Of its first piece.
   std::size_t backlog_bytes_ = 0;

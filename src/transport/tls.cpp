@@ -153,9 +153,23 @@ Result<> TlsSession::encrypt(wire::Bytes plain, wire::Buffer& to_send) {
 Result<> TlsSession::shake_hands() {
   const int status = SSL_do_handshake(ssl_);
   if (status != 1) return check(status);
-  if (SSL_session_reused(ssl_) != 1) return fail("it did not prove that it has the cluster key");
+  FDSM_TRY(check_key_shown());
   established_ = true;
   return {};
+}
+
+Result<> TlsSession::check_key_shown() const {
+  if (SSL_session_reused(ssl_) != 1) return fail("it did not prove that it has the cluster key");
+  return {};
+}
+
+Result<std::size_t> TlsSession::hello_size(wire::Bytes start) {
+  constexpr std::size_t header = SSL3_RT_HEADER_LENGTH;
+  constexpr std::size_t longest_hello = 2048;
+  if (start.size() < header) return header;
+  const std::size_t length = std::to_integer<std::size_t>(start[3]) << 8U | std::to_integer<std::size_t>(start[4]);
+  if (length > longest_hello) return fail("TLS failed: its hello is too long");
+  return header + length;
 }
 
 Result<> TlsSession::check(int status) const {

@@ -33,6 +33,10 @@ class TlsSession {
 
   /// The other end has proved that it has the key.
   [[nodiscard]] bool established() const { return established_; }
+  /// For an acceptor this holds once it has had the dialler's hello.
+  [[nodiscard]] Result<> check_key_shown() const;
+  /// The size of the record that holds a dialler's hello, for a Splitter.
+  [[nodiscard]] static Result<std::size_t> hello_size(wire::Bytes start);
   /// Consumes all of `received`, which may be empty or end inside a record. Appends what it decrypts to
   /// `plain`, and what must be sent in reply, after a failure too, to `to_send`.
   [[nodiscard]] Result<> receive(wire::Bytes received, wire::Buffer& plain, wire::Buffer& to_send);

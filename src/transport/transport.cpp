@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "system/limits.h"
 #include "wire/frame.h"
 #include "wire/packing.h"
 
@@ -14,6 +15,8 @@ using State = Stream::State;
 /// A handshake costs about 0.3 ms, so a turn starts only a few, and heartbeats go on during a storm of them.
 constexpr int handshakes_a_turn = 8;
 constexpr std::size_t most_strangers = 2048;
+/// The other descriptors stay for peers, programs and the log.
+constexpr std::size_t descriptors_a_stranger = 4;
 constexpr Duration first_backoff = 2ms;
 constexpr Duration longest_backoff = 150ms;
 /// In a large cluster, so that all nodes together dial a dead one about a thousand times a second.
@@ -41,6 +44,7 @@ Transport::Transport(Poller& poller, TlsContext tls, const ClusterConfig& config
     : config_(config),
       self_(self),
       hooks_(std::move(hooks)),
+      most_strangers_(std::min<std::size_t>(most_strangers, raise_descriptor_limit() / descriptors_a_stranger)),
       context_(poller, *this, std::move(tls), config, self) {
   const Layout layout{config.size / page_size, config.founders};
   bounds_ = {.pages = layout.pages(), .shards = layout.shards()};
@@ -239,7 +243,7 @@ void Transport::accept(int listener, Stream::Way way) {
       listener_paused_ = true;
     }
     if (!socket) return;
-    if (strangers_ >= most_strangers) {
+    if (strangers_ >= most_strangers_) {
       const auto oldest = std::ranges::find_if(streams_, [](const Entry& entry) {
         return !entry.stream->dialled() && entry.stream->state() < State::open;
       });

@@ -126,6 +126,7 @@ class Transport final : public Network, private StreamListener {
   ClusterConfig config_;
   NodeId self_;
   TransportHooks hooks_;
+  std::size_t most_strangers_;
   wire::Bounds bounds_;
   StreamContext context_;
   Fd listener_;

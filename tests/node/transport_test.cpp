@@ -2,12 +2,15 @@
 #include "transport/transport.h"
 #include "system/mercy.h"
 
+#include <malloc.h>
 #include <netinet/in.h>
+#include <sys/resource.h>
 
 #include <fstream>
 #include <future>
 
 #include "../wire/samples.h"
+#include "channel/handshake.h"
 #include "scratch.h"
 #include "wire/frame.h"
 
@@ -86,6 +89,12 @@ class Transports : public ScratchCluster,
 
   Fd dial_node_zero() {
     return dial(*Address::numeric(config.hosts[0].address, config.hosts[0].port), {}).value();
+  }
+
+  wire::Greeting greeting_for_node_zero() {
+    wire::Greeting greeting = StreamContext{poller_, *this, {}, config, NodeId{2}}.greeting;
+    greeting.to = NodeId{0};
+    return greeting;
   }
 
   /// A faulty node 1, which has the key and sends whatever the test likes.
@@ -403,6 +412,67 @@ TEST_P(Transports, SilentAndForeignClientsHoldNothingUp) {
       eventually([&] { return ::send(foreign.get(), request.data(), request.size(), MSG_NOSIGNAL) > 0; }));
   EXPECT_TRUE(eventually([&] { return a.logged("does not speak fdsm's protocol"); }));
   expect_delivery(start(1), 1, a, 0);
+}
+
+// The kernel lets a user have only so many files in flight, and programs need to pass one to map the block.
+TEST_P(Transports, NoFilesWaitForANodeThatHasNotAccepted) {
+  config.tuning.shared_memory = true;
+  const Fd paused = listen_for_shortcuts(config.hosts[1]).value();
+  start(0).transport->send(NodeId{1}, batch_from(0, 1));
+  Fd queued;
+  ASSERT_TRUE(eventually([&] {
+    if (!queued) queued = Fd{::accept(paused.get(), nullptr, nullptr)};
+    return static_cast<bool>(queued);
+  }));
+  std::array<std::byte, 4> bytes{};
+  const auto received = receive_with_files(queued.get(), bytes);
+  EXPECT_EQ(received ? received->files.size() : 0, 0);
+}
+
+bool hung_up(const Fd& socket) {
+  std::array<char, 4096> bytes{};
+  const ssize_t count = ::recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+  return count == 0 || (count < 0 && errno != EAGAIN);
+}
+
+TEST_P(Transports, StrangersWhoStopInTheirHandshakeHoldLittleMemory) {
+  constexpr std::size_t count = 100;
+  Endpoint& a = start(0);
+  expect_delivery(start(1), 1, a, 0);
+  const wire::Greeting greeting = greeting_for_node_zero();
+  // The start of a long hello: in a record that is cut short, and in a whole one.
+  for (const std::string_view hello : {std::string_view{"\x16\3\1\1\0\1\0\xff\xff", 9}, std::string_view{"\x16\3\1\0\4\1\0\xff\xff", 9}}) {
+    const std::string start = std::string{reinterpret_cast<const char*>(&greeting), sizeof greeting}.append(hello);
+    const std::size_t before = ::mallinfo2().uordblks;
+    const std::uint64_t expected = a.transport->traffic().bytes_received + count * start.size();
+    std::vector<Fd> strangers;
+    while (strangers.size() < count) {
+      const Fd& stranger = strangers.emplace_back(dial_node_zero());
+      ssize_t sent = 0;
+      ASSERT_TRUE(eventually([&] { return sent > 0 || (sent = ::send(stranger.get(), start.data(), start.size(), MSG_NOSIGNAL)) > 0; }));
+    }
+    ASSERT_TRUE(eventually([&] { return a.transport->traffic().bytes_received >= expected; }));
+    EXPECT_LT(::mallinfo2().uordblks, before + count * 2 * page_size);
+  }
+}
+
+TEST_P(Transports, StrangersGetOnlyAShareOfTheDescriptors) {
+  const auto check = [&] {
+    constexpr rlimit limit{400, 400};
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+    start(0);
+    std::vector<Fd> strangers;
+    while (strangers.size() < limit.rlim_max * 3 / 8) strangers.push_back(dial_node_zero());
+    // The last is refused, which shows that the node has accepted them all.
+    const std::string nonsense(sizeof(wire::Greeting), 'x');
+    const bool accepted = eventually([&] {
+      ::send(strangers.back().get(), nonsense.data(), nonsense.size(), MSG_NOSIGNAL);
+      return hung_up(strangers.back());
+    });
+    const auto held = strangers.size() - static_cast<std::size_t>(std::ranges::count_if(strangers, hung_up));
+    return accepted && held <= limit.rlim_max / 3;
+  };
+  EXPECT_EXIT(std::_Exit(check() ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
