@@ -9,11 +9,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t most_nodes_asked = 32;
+constexpr int surveys_a_disk_question = 3;
 // Shards of one node share their keepers, so a smaller share would often miss what is wrong.
 constexpr std::size_t nodes_in_share = 16;
 // Between two surveys that find nothing wrong. A node that gets pages may still wait for others.
 constexpr Duration pause_when_still = 3s;
 constexpr Duration pause_when_busy = 15s;
+// Between two that do. The trouble may be load, to which all askers together must add little.
+constexpr Duration pause_an_asker = 250ms;
 
 bool rose(Connection& connection, std::string_view counter, std::uint64_t& last) {
   const std::uint64_t now = connection.counter(counter).value_or(last);
@@ -24,7 +27,7 @@ bool rose(Connection& connection, std::string_view counter, std::uint64_t& last)
 
 ClusterCheck::ClusterCheck(const Site& site, std::uint32_t ranks, std::size_t position, std::size_t askers,
                            Timeout call_timeout)
-    : site_(site), call_timeout_(call_timeout), deadlock_(site, ranks) {
+    : site_(site), call_timeout_(call_timeout), askers_(askers), deadlock_(site, ranks) {
   share_.parts = static_cast<std::uint32_t>(std::min(askers, site.config.founders / nodes_in_share + 1));
   share_.part = static_cast<std::uint32_t>(position % share_.parts);
 }
@@ -32,45 +35,53 @@ ClusterCheck::ClusterCheck(const Site& site, std::uint32_t ranks, std::size_t po
 Obstacle ClusterCheck::look(Connection& connection, bool leads) {
   const bool busy = rose(connection, "demand_faults", faults_);
   moves_ = rose(connection, "barriers", barriers_);
+  const Duration usual_pause = busy ? pause_when_busy : pause_when_still;
+  const Duration pause_in_trouble = std::min(pause_an_asker * static_cast<int>(askers_), leads ? pause_when_still : pause_when_busy);
   if (moves_) {
     deadlock_.reset();
     found_ = {};
-  } else if (troubled_ || boot_time() - surveyed_at_ >= (busy ? pause_when_busy : pause_when_still)) {
+  } else if (boot_time() - surveyed_at_ >= (troubled_surveys_ > 0 ? pause_in_trouble : usual_pause)) {
     surveyed_at_ = boot_time();
-    found_ = survey(connection);
-    troubled_ = !found_.what.empty();
-    if (!troubled_ && !busy && leads) found_ = deadlock_.look();
+    found_ = survey(connection, leads);
+    troubled_surveys_ = found_.what.empty() ? 0 : troubled_surveys_ + 1;
+    if (troubled_surveys_ == 0 && !busy && leads) found_ = deadlock_.look();
   }
   return found_;
 }
 
-Obstacle ClusterCheck::survey(Connection& connection) {
+Obstacle ClusterCheck::survey(Connection& connection, bool leads) {
   const Answer answer = connection.call(share_, call_timeout_);
   const auto* health = std::get_if<Health>(&answer.report);
   if (health == nullptr) return {site_.config.name(connection.node()) + " to answer"};
   if (!health->lost.empty())
     return {"pages that are lost for good; `fdsm status` names them", Obstacle::Kind::hopeless};
-  if (health->serving < health->shards) return {describe(*health)};
+  if (health->serving < health->shards) return {describe(*health, leads)};
   // The next share comes next, since its asker may be gone.
   share_.part = (share_.part + 1) % share_.parts;
   return {};
 }
 
-std::string ClusterCheck::describe(const Health& health) const {
+std::string ClusterCheck::describe(const Health& health, bool leads) {
   std::string text = "the cluster to serve";
   std::vector<std::string> names;
   for (const NodeId node : health.missing) names.push_back(site_.config.name(node));
   if (!names.empty()) text += ": some pages lack three keepers without " + some_of(names);
+  if (troubled_surveys_ < surveys_a_disk_question || troubled_surveys_ % surveys_a_disk_question == 0) disk_trouble_ = disk_trouble(health, leads);
+  return text + disk_trouble_;
+}
 
+// Each question costs its node a handshake, and keepers that are only slow count as missing too.
+std::string ClusterCheck::disk_trouble(const Health& health, bool leads) const {
+  const std::size_t most = leads ? most_nodes_asked : most_nodes_asked / askers_;
   // A keeper whose disk is full is not always counted as missing, so each host also asks its own.
   std::vector<NodeId> asked;
-  for (const std::span nodes : {std::span{health.missing}, std::span{site_.nodes}})
-    std::copy_n(nodes.begin(), std::min(nodes.size(), most_nodes_asked), std::back_inserter(asked));
+  std::copy_n(health.missing.begin(), std::min(health.missing.size(), most), std::back_inserter(asked));
+  std::copy_n(site_.nodes.begin(), std::min(site_.nodes.size(), most_nodes_asked), std::back_inserter(asked));
   for (const auto& [node, report] : reports_from(site_, asked)) {
     if (!report.disk_trouble.empty())
-      return fmt::format("{}; node {}: {}", text, raw(node), report.disk_trouble);
+      return fmt::format("; node {}: {}", raw(node), report.disk_trouble);
   }
-  return text;
+  return {};
 }
 
 }  // namespace fdsm::launch

@@ -20,17 +20,21 @@ class ClusterCheck {
   [[nodiscard]] Obstacle look(Connection& connection, bool leads);
 
  private:
-  [[nodiscard]] Obstacle survey(Connection& connection);
-  [[nodiscard]] std::string describe(const Health& health) const;
+  [[nodiscard]] Obstacle survey(Connection& connection, bool leads);
+  [[nodiscard]] std::string describe(const Health& health, bool leads);
+  /// What the first of some nodes says about its disk, or nothing.
+  [[nodiscard]] std::string disk_trouble(const Health& health, bool leads) const;
 
   const Site& site_;
   Timeout call_timeout_;
+  std::size_t askers_;
   call::Survey share_;
   DeadlockCheck deadlock_;
   std::uint64_t barriers_ = 0;
   std::uint64_t faults_ = 0;
   Time surveyed_at_{};
-  bool troubled_ = false;
+  int troubled_surveys_ = 0;  ///< In a row.
+  std::string disk_trouble_;
   bool moves_ = false;
   Obstacle found_;
 };

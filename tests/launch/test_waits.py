@@ -1,12 +1,16 @@
 """A job never waits in silence."""
 
+import contextlib
 import os
+import select
 import signal
+import socket
 import sys
+import time
 import tomllib
 import unittest
 
-from jobs import STEPPER, HostsTest, node_pid, rank_pid, steps
+from jobs import STEPPER, HostsTest, eventually, node_pid, rank_pid, steps
 from user import FDSM, Background, attempt, cluster, python_on, run
 
 
@@ -37,6 +41,35 @@ class Waits(HostsTest):
             self.assertEqual(status, 1, output)
             self.assertIn("gave up", output)
         self.assertRegex(hosts[0].output, f"waiting for the cluster to serve: .*{self.prefix}[6-9]")
+
+    def test_hosts_do_not_bury_missing_keepers_in_questions(self) -> None:
+        # Keepers that are only slow count as missing too, and each question costs them a handshake.
+        self.list_hosts(9)
+        hosts = [self.launch(host, 9, "--give-up-after", "8s") for host in range(9)]
+        hosts[0].await_line("passed")
+        listed = tomllib.loads((self.dir_of(0) / "cluster.toml").read_text())["host"]
+        began = time.monotonic()
+        for host in hosts[5:]:
+            host.process.kill()
+        stand_ins = []
+
+        def stand_in_for(place) -> bool:
+            with contextlib.suppress(OSError):
+                server = socket.create_server((place["address"], place["port"]), backlog=1024)
+                stand_ins.append(self.enterContext(server))
+                return True
+            return False
+
+        for place in listed[5:]:
+            eventually(lambda place=place: stand_in_for(place), "the port was free")
+        questions = 0
+        while any(host.process.poll() is None for host in hosts[:5]):
+            for server in select.select(stand_ins, [], [], 0.1)[0]:
+                with server.accept()[0] as caller, contextlib.suppress(OSError):
+                    caller.settimeout(1)
+                    questions += caller.recv(8)[6:] == b"\xff\xff"  # The greeting of one who is no node.
+        self.assertGreater(questions, 0)
+        self.assertLess(questions, 60 + 5 * (time.monotonic() - began))
 
     def test_a_suspended_launcher_is_named_and_may_go_on(self) -> None:
         self.list_hosts(3)
