@@ -174,6 +174,7 @@ void Links::take_answer(const Batch& batch, Link& link) {
       batch.echo >= link.lease.mended_at()) {
     congestion_.note(batch.echo, batch.held);
   }
+  if (news) link.queue_delay.note(std::max(context_.now - batch.echo - batch.held, Duration{}));
   if (news) bulk_window_.take_echo(link.node, batch.echo);
   routes_.take_echoes(batch);
   link.unconfirmed.take_echoes(batch.echoes);

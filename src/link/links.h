@@ -11,6 +11,7 @@
 #include "link/lease.h"
 #include "link/numbered_channel.h"
 #include "link/patience.h"
+#include "link/queue_delay.h"
 #include "link/unconfirmed.h"
 #include "routes/routes.h"
 
@@ -82,6 +83,8 @@ class Links {
   [[nodiscard]] bool slow_disk(NodeId node) const;
   /// Its round trips take far longer than this node's.
   [[nodiscard]] bool congested(NodeId node);
+  /// How long the last batch that it echoed stood in queues, on the way there and back.
+  [[nodiscard]] Duration queue_delay(NodeId node) const;
   /// How long the node has been unable to keep.
   [[nodiscard]] Duration away_for(NodeId node) const;
   /// How much more patience is due, because that node or this one is overloaded.
@@ -125,6 +128,7 @@ class Links {
 
     Lease lease;
     Patience patience;
+    QueueDelay queue_delay;
     bool tenant = false;  ///< It has registered here, and its session may still be running.
 
     NumberedChannel numbered;

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "core/messages.h"
+#include "link/weight.h"
 
 namespace fdsm {
 
@@ -13,6 +13,7 @@ class Unconfirmed {
   void add(const Batch& batch) {
     for (const Message& message : batch.casual) {
       if (entries_.size() == most_entries) return;
+      if (std::holds_alternative<msg::Save>(message) && weight(message) > heaviest) continue;
       entries_.push_back({batch.way, batch.number, batch.sent_at, message});
     }
   }
@@ -33,6 +34,8 @@ class Unconfirmed {
 
  private:
   static constexpr std::size_t most_entries = 16;
+  /// A full link makes each way seem broken in turn, and must not get bulky saves again for that.
+  static constexpr std::size_t heaviest = 2 * page_size;
 
   struct Entry {
     Way way{};

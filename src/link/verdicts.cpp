@@ -76,6 +76,11 @@ bool Links::congested(NodeId node) {
   return routes_.reported_round_trip(node) > 2 * context_.round_trip + context_.timing.hold / 4;
 }
 
+Duration Links::queue_delay(NodeId node) const {
+  const Link* link = find(node);
+  return link != nullptr ? link->queue_delay.latest() : Duration{};
+}
+
 Duration Links::away_for(NodeId node) const {
   const Link* link = find(node);
   return link == nullptr || can_keep(node) ? Duration{} : context_.now - link->able_at;
