@@ -22,8 +22,8 @@ class SavePace {
     if (context_.now - measured_at_ > context_.timing.heartbeat) bytes_ = std::min(bytes_, first_bytes);
   }
 
-  /// A parcel that brought the bytes on their way to `load` has been saved after that wait. Other batches to its
-  /// keepers have lately been `queued` for so long.
+  /// A parcel that brought the bytes on their way to `load` has been saved after that wait. Other batches to
+  /// its keepers have lately been `queued` for so long.
   void measure(std::size_t load, Duration wait, Duration queued) {
     measured_at_ = context_.now;
     quickest_ = std::min(quickest_, wait);

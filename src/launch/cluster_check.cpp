@@ -36,7 +36,8 @@ Obstacle ClusterCheck::look(Connection& connection, bool leads) {
   const bool busy = rose(connection, "demand_faults", faults_);
   moves_ = rose(connection, "barriers", barriers_);
   const Duration usual_pause = busy ? pause_when_busy : pause_when_still;
-  const Duration pause_in_trouble = std::min(pause_an_asker * static_cast<int>(askers_), leads ? pause_when_still : pause_when_busy);
+  const Duration pause_in_trouble =
+      std::min(pause_an_asker * static_cast<int>(askers_), leads ? pause_when_still : pause_when_busy);
   if (moves_) {
     deadlock_.reset();
     found_ = {};
@@ -66,7 +67,8 @@ std::string ClusterCheck::describe(const Health& health, bool leads) {
   std::vector<std::string> names;
   for (const NodeId node : health.missing) names.push_back(site_.config.name(node));
   if (!names.empty()) text += ": some pages lack three keepers without " + some_of(names);
-  if (troubled_surveys_ < surveys_a_disk_question || troubled_surveys_ % surveys_a_disk_question == 0) disk_trouble_ = disk_trouble(health, leads);
+  if (troubled_surveys_ < surveys_a_disk_question || troubled_surveys_ % surveys_a_disk_question == 0)
+    disk_trouble_ = disk_trouble(health, leads);
   return text + disk_trouble_;
 }
 
@@ -78,8 +80,7 @@ std::string ClusterCheck::disk_trouble(const Health& health, bool leads) const {
   std::copy_n(health.missing.begin(), std::min(health.missing.size(), most), std::back_inserter(asked));
   std::copy_n(site_.nodes.begin(), std::min(site_.nodes.size(), most_nodes_asked), std::back_inserter(asked));
   for (const auto& [node, report] : reports_from(site_, asked)) {
-    if (!report.disk_trouble.empty())
-      return fmt::format("; node {}: {}", raw(node), report.disk_trouble);
+    if (!report.disk_trouble.empty()) return fmt::format("; node {}: {}", raw(node), report.disk_trouble);
   }
   return {};
 }

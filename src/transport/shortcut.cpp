@@ -66,7 +66,7 @@ std::size_t ring_size(std::size_t neighbours) {
 }
 
 Result<std::unique_ptr<Shortcut>> Shortcut::create(std::size_t ring_bytes, Bell& bell,
-                                                  Bell::Listener& listener) {
+                                                   Bell::Listener& listener) {
   auto file = create_memory_file("fdsm-ring", ring_bytes);
   FDSM_TRY(file);
   auto ring = Ring::map(file->get(), ring_bytes);

@@ -39,7 +39,8 @@ class Shortcut {
   void release(std::size_t count);
 
  private:
-  Shortcut(Fd file, Ring in, Bell& bell, std::uint32_t rope) : file_(std::move(file)), in_(std::move(in)), bell_(bell), own_rope_(rope) {}
+  Shortcut(Fd file, Ring in, Bell& bell, std::uint32_t rope)
+      : file_(std::move(file)), in_(std::move(in)), bell_(bell), own_rope_(rope) {}
 
   Fd file_;  ///< Of the incoming ring, until it has been offered.
   Ring in_;

@@ -81,10 +81,9 @@ Result<std::unique_ptr<Stream>> Stream::start(StreamContext& context, Fd socket,
     stream->limit_silence();
   }
   const std::uint32_t awaited = stream->state_ == State::connecting ? EPOLLOUT : EPOLLIN;
-  FDSM_TRY(
-      context.poller.watch(fd, awaited, [self = stream.get()](std::uint32_t events) {
-        if (auto done = self->on_events(events); !done) self->abort(done.error());
-      }));
+  FDSM_TRY(context.poller.watch(fd, awaited, [self = stream.get()](std::uint32_t events) {
+    if (auto done = self->on_events(events); !done) self->abort(done.error());
+  }));
   return stream;
 }
 

@@ -167,7 +167,8 @@ Result<std::size_t> TlsSession::hello_size(wire::Bytes start) {
   constexpr std::size_t header = SSL3_RT_HEADER_LENGTH;
   constexpr std::size_t longest_hello = 2048;
   if (start.size() < header) return header;
-  const std::size_t length = std::to_integer<std::size_t>(start[3]) << 8U | std::to_integer<std::size_t>(start[4]);
+  const std::size_t length =
+      std::to_integer<std::size_t>(start[3]) << 8U | std::to_integer<std::size_t>(start[4]);
   if (length > longest_hello) return fail("TLS failed: its hello is too long");
   return header + length;
 }

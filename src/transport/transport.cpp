@@ -44,7 +44,8 @@ Transport::Transport(Poller& poller, TlsContext tls, const ClusterConfig& config
     : config_(config),
       self_(self),
       hooks_(std::move(hooks)),
-      most_strangers_(std::min<std::size_t>(most_strangers, raise_descriptor_limit() / descriptors_a_stranger)),
+      most_strangers_(
+          std::min<std::size_t>(most_strangers, raise_descriptor_limit() / descriptors_a_stranger)),
       context_(poller, *this, std::move(tls), config, self) {
   const Layout layout{config.size / page_size, config.founders};
   bounds_ = {.pages = layout.pages(), .shards = layout.shards()};

@@ -1,6 +1,7 @@
 // Checkpoints of a process that is no rank.
 #include <gtest/gtest.h>
 
+#include "../support/known_issue.h"
 #include "job/record.h"
 #include "support/cluster.h"
 
@@ -54,15 +55,19 @@ TEST(Alone, ARestoreUndoesLaterWritesOnEveryNodeAgainAndAgain) {
   }
 }
 
-TEST(Alone, CheckpointNumbersRunOutInsteadOfWrapping) {
-  const LocalCluster cluster;
+Attached near_the_last_checkpoint(const LocalCluster& cluster) {
   const auto connection = Connection::attach(cluster.socket(0).c_str());
-  ASSERT_TRUE(
+  EXPECT_TRUE(
       job::change_record(*connection, job::read_record(*connection).value(), [](job::JobRecord& record) {
         record.checkpoint = job::most_checkpoints - 1;
         return true;
       }));
-  const Attached dsm = cluster.attach(0);
+  return cluster.attach(0);
+}
+
+TEST(Alone, CheckpointNumbersRunOutInsteadOfWrapping) {
+  const LocalCluster cluster;
+  const Attached dsm = near_the_last_checkpoint(cluster);
   put(dsm, 0, 1);
   ASSERT_EQ(fdsm_checkpoint(dsm.get(), 10), FDSM_OK);
   put(dsm, 0, 2);
@@ -70,6 +75,13 @@ TEST(Alone, CheckpointNumbersRunOutInsteadOfWrapping) {
   put(dsm, 0, 3);
   EXPECT_EQ(restore(dsm), 10U);
   EXPECT_EQ(get(dsm, 0), 1U);
+}
+
+TEST(Alone, CheckpointsGoOnAfterBillions) {
+  const LocalCluster cluster;
+  const Attached dsm = near_the_last_checkpoint(cluster);
+  ASSERT_EQ(fdsm_checkpoint(dsm.get(), 10), FDSM_OK);
+  KNOWN_ISSUE("checkpoints-run-out", fdsm_checkpoint(dsm.get(), 11) == FDSM_OK);
 }
 
 TEST(Alone, ABlockWhoseErasureWasCutShortIsRefusedUntilAJobHasFinishedThat) {

@@ -441,15 +441,19 @@ TEST_P(Transports, StrangersWhoStopInTheirHandshakeHoldLittleMemory) {
   expect_delivery(start(1), 1, a, 0);
   const wire::Greeting greeting = greeting_for_node_zero();
   // The start of a long hello: in a record that is cut short, and in a whole one.
-  for (const std::string_view hello : {std::string_view{"\x16\3\1\1\0\1\0\xff\xff", 9}, std::string_view{"\x16\3\1\0\4\1\0\xff\xff", 9}}) {
-    const std::string start = std::string{reinterpret_cast<const char*>(&greeting), sizeof greeting}.append(hello);
+  for (const std::string_view hello :
+       {std::string_view{"\x16\3\1\1\0\1\0\xff\xff", 9}, std::string_view{"\x16\3\1\0\4\1\0\xff\xff", 9}}) {
+    const std::string start =
+        std::string{reinterpret_cast<const char*>(&greeting), sizeof greeting}.append(hello);
     const std::size_t before = ::mallinfo2().uordblks;
     const std::uint64_t expected = a.transport->traffic().bytes_received + count * start.size();
     std::vector<Fd> strangers;
     while (strangers.size() < count) {
       const Fd& stranger = strangers.emplace_back(dial_node_zero());
       ssize_t sent = 0;
-      ASSERT_TRUE(eventually([&] { return sent > 0 || (sent = ::send(stranger.get(), start.data(), start.size(), MSG_NOSIGNAL)) > 0; }));
+      ASSERT_TRUE(eventually([&] {
+        return sent > 0 || (sent = ::send(stranger.get(), start.data(), start.size(), MSG_NOSIGNAL)) > 0;
+      }));
     }
     ASSERT_TRUE(eventually([&] { return a.transport->traffic().bytes_received >= expected; }));
     EXPECT_LT(::mallinfo2().uordblks, before + count * 2 * page_size);
