@@ -142,6 +142,7 @@ Health Inquiries::health(const Inquiry& inquiry) const {
                 .host_list = links_.host_list(context_.self.node)};
   const auto heard = [&](NodeId node) { return links_.answered_since(node, inquiry.began); };
   std::set<NodeId> missing = inquiry.awaited;
+  std::set<NodeId> behind;
   for (const ShardId shard : inquiry.surveyed) {
     const auto standing = inquiry.standings.find(shard);
     const bool answered = standing != inquiry.standings.end();
@@ -153,8 +154,8 @@ Health Inquiries::health(const Inquiry& inquiry) const {
       const bool caught_up =
           answered && std::ranges::count(standing->second.present, links_.peer(seat.node)) != 0;
       present += heard(seat.node) && caught_up ? 1 : 0;
-      if (!heard(seat.node) || !links_.can_keep(seat.node) || (answered && !caught_up))
-        missing.insert(seat.node);
+      if (!heard(seat.node) || !links_.can_keep(seat.node)) missing.insert(seat.node);
+      if (answered && !caught_up) behind.insert(seat.node);
       settled = settled && !host.retired;
       health.lists_differ = health.lists_differ || (heard(seat.node) && !same_list(seat.node));
       const Crowding beside = crowding(host, directory_.keepers(shard));
@@ -176,6 +177,7 @@ Health Inquiries::health(const Inquiry& inquiry) const {
     health.whole += present == keeper_count && settled && !crowded ? 1 : 0;
   }
   health.missing.assign(missing.begin(), missing.end());
+  std::ranges::set_difference(behind, missing, std::back_inserter(health.missing));
   return health;
 }
 

@@ -43,7 +43,7 @@ struct Disks {
 Disks ask_about_troubles(const ClusterFolder& folder, const ClusterConfig& config, const Health& health) {
   const auto reports = load_key(folder.key()).and_then([&](const ClusterKey& key) {
     return observe(config, key, {}, std::chrono::seconds{1},
-                   [&](NodeId node) { return std::ranges::binary_search(health.missing, node); });
+                   [&](NodeId node) { return std::ranges::count(health.missing, node) != 0; });
   });
   Disks disks;
   for (std::size_t node = 0; reports && node < reports->size(); ++node) {

@@ -138,7 +138,7 @@ struct Health {
   std::uint32_t most_in_one_domain = 0;
   std::uint32_t host_list = 0;  ///< The digest of this node's.
   bool lists_differ = false;    ///< Some keeper goes by another.
-  /// Keepers that are away or not caught up, and hosts that a shard may have moved to unseen.
+  /// Keepers that are away and hosts that a shard may have moved to unseen, then keepers not caught up.
   std::vector<NodeId> missing;
   /// Shards that will never serve again, because three of their keepers were declared lost. In order.
   std::vector<ShardId> lost;
