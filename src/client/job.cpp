@@ -50,7 +50,8 @@ int join_job(Connection& connection, bool default_socket, std::unique_ptr<Place>
 }
 
 int check_loaded(fdsm_t* dsm) {
-  if (!dsm->place->came_during_load) return FDSM_OK;
+  // A visit to another process's node has no place.
+  if (!dsm->place || !dsm->place->came_during_load) return FDSM_OK;
   const auto record = job::read_record(dsm->connection, dsm->timeout());
   if (!record) return code_of(record);
   if (record->loading()) return fail(Outcome::invalid, why_not(BlockUse::copy, Block::loading));
