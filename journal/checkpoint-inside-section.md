@@ -6,7 +6,8 @@
 
 **Cause.** Locks were looked at only as the call came in.
 
-**Fix.** A node waits until its ranks hold none before it holds their stores back. A lock that is granted after that closes all pages at once.
+**Fix.** A node waits until its ranks hold none before it holds their stores back. After that it hands back a lock that would begin a section
+([checkpoint-nested-locks.md](checkpoint-nested-locks.md)).
 
 **Test.** `Gathering.ACheckpointWaitsForASection*`.
 

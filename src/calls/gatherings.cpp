@@ -34,7 +34,12 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, const Purpose& pur
 
 void Processes::met_for_checkpoint() { exchange_.reach_barrier(meetings_.reached(), true); }
 
-void Processes::thawed() { exchange_.saved(true); }
+void Processes::thawed() {
+  exchange_.saved(true);
+  locks_.ask_again();
+}
+
+bool Processes::puts_sections_off() const { return coherence_.local().frozen(); }
 
 bool Processes::advised_to_stay(ProcessId id, Process& process) {
   process.free_since = std::min(process.free_since, context_.now);

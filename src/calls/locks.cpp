@@ -35,6 +35,13 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
   if (ticket.ask != Ask::acquire || !ticket.confirmed || !tenancies_.leased(shard_of(ticket))) return;
   INVARIANT(ticket.call && tenancy->writer,
             "a lock was taken for nobody, or by a node whose death would not free it");
+  // Its stores would wait for a checkpoint, and that for a section elsewhere which may need this lock.
+  if (ticket.name.space == LockSpace::program && users_.puts_sections_off() &&
+      !holds_any(ticket.process, LockSpace::program)) {
+    put_off_.push_back(ticket);
+    ticket.call.reset();
+    return ask(number, ticket, Ask::cancel);
+  }
   ticket.ask = Ask::reclaim;
   ticket.good_until = tenancy->expiry;
   ticket.rewind = tenancy->view.rewind.number;
@@ -53,7 +60,14 @@ bool Locks::release(ProcessId process, CallId call, const call::Unlock& unlock, 
   return false;
 }
 
+void Locks::ask_again() {
+  for (const Ticket& ticket : std::exchange(put_off_, {})) {
+    if (ticket.call) acquire(ticket.process, *ticket.call, ticket.name);
+  }
+}
+
 bool Locks::cancel(CallId call) {
+  std::erase_if(put_off_, [&](const Ticket& ticket) { return ticket.call == call; });
   for (auto& [number, ticket] : tickets_) {
     if (ticket.call != call) continue;
     const bool sent = ticket.sent;
@@ -65,6 +79,7 @@ bool Locks::cancel(CallId call) {
 }
 
 void Locks::abandon(ProcessId process) {
+  std::erase_if(put_off_, [&](const Ticket& ticket) { return ticket.process == process; });
   for (auto& [number, ticket] : tickets_) {
     if (ticket.process != process) continue;
     ticket.call.reset();

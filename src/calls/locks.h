@@ -16,6 +16,8 @@ class LockUsers {
   virtual void lock_lost(ProcessId process, LockName name, bool by_restore) = 0;
   /// The process is about to get a lock under which these pages are usually written.
   virtual void lock_coming(ProcessId process, const msg::Upcoming& upcoming) = 0;
+  /// No section may begin on this node now. See Locks::ask_again().
+  [[nodiscard]] virtual bool puts_sections_off() const = 0;
   /// A lock that was in doubt is good again.
   virtual void lock_reclaimed() = 0;
 };
@@ -30,6 +32,8 @@ class Locks final : public Occupant {
   bool release(ProcessId process, CallId call, const call::Unlock& unlock, SectionReport section);
   /// Takes a waiter out of its line. True if it had been sent there.
   bool cancel(CallId call);
+  /// For the programs' locks that were handed back while sections were put off.
+  void ask_again();
   /// The process is dead or fenced.
   void abandon(ProcessId process);
   /// A restore is about to free the process's program locks.
@@ -79,6 +83,7 @@ class Locks final : public Occupant {
   Tenancies& tenancies_;
   LockUsers& users_;
   std::map<std::uint64_t, Ticket> tickets_;
+  std::vector<Ticket> put_off_;
   std::uint64_t last_ticket_ = 0;
 };
 

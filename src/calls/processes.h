@@ -63,6 +63,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void stores_lost(ShardId shard) override;
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
   void lock_coming(ProcessId process, const msg::Upcoming& upcoming) override;
+  [[nodiscard]] bool puts_sections_off() const override;
   void lock_reclaimed() override;
   [[nodiscard]] CallId make(Call call, std::optional<Answer>& answer) override;
   void forget_locks(std::optional<ProcessId> alone) override;

@@ -215,6 +215,8 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
     const bool restores = party.purpose.kind == Purpose::Kind::restore;
     const bool others_write = party.alone || restored_in_ != context_.attempt;
     const Call flush = call::Flush{};
+    // With a node away, the flush outlasts a short timeout, and each repeat of the call would begin it anew.
+    party.binding = true;
     if (others_write) co_await party.agent.make(flush);
     bool committed = false;
     const std::function<void(JobRecord&)> edit = [&](JobRecord& record) {

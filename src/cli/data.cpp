@@ -86,7 +86,12 @@ Result<job::JobRecord> DataSession::go_back(const job::JobRecord& record) const 
   if (record.loading()) return in_words(job::undo_load(*connection_, timeout_, keep_names));
   if (!record.has_checkpoint) return fail("there is no checkpoint to go back to");
   FDSM_TRY(in_words(job::Participant{*connection_}.restore(timeout_)));
-  return job();
+  auto after = job();
+  if (after && (after->attempt != record.attempt || after->checkpoint != record.checkpoint ||
+                !why_not(BlockUse::copy, after->block.now).empty())) {
+    return fail("another command began to change the block as soon as it was restored; try again");
+  }
+  return after;
 }
 
 Result<job::JobRecord> DataSession::settle(const DataOptions& options) const {

@@ -212,6 +212,19 @@ class CutAnywhere(Loads):
             self.assertTrue(self.image("--restore") == new, wait)
         self.assertGreater(refusals, 0)
 
+    def test_a_dump_that_restores_never_copies_a_load_that_began_meanwhile(self) -> None:
+        for name in "ab":
+            (self.folder / name).write_bytes(name.encode() * BYTES)
+        for wait in range(1, 10):
+            self.fdsm("load", "--format", "raw", "--step", 1, "a")
+            with self.stopped("dump", "--restore", "--format", "raw", "seen", wait=wait) as dump:
+                if dump is None:
+                    break
+                with self.stopped("load", "--format", "raw", "--step", 2, "b", read=1):
+                    pass
+                if self.go_on(dump)[0] == 0:
+                    self.assertFalse(b"b" in (self.folder / "seen").read_bytes(), wait)
+
     def test_a_new_array(self) -> None:
         np.save(self.folder / "wind.npy", np.arange(9000))
         self.cut_everywhere("load", "--array", "wind", "wind.npy")

@@ -67,6 +67,33 @@ TEST_F(Gathering, ACheckpointWaitsForASectionThatAnotherThreadHasBegunMeanwhile)
   EXPECT_EQ(story.load(*ranks[1]), 2U);
 }
 
+TEST_F(Gathering, ASectionThatACheckpointWaitsForGetsASecondLock) {
+  constexpr LockName outer{LockSpace::program, 1};
+  constexpr LockName inner{LockSpace::program, 2};
+  start({0, 1});
+  const auto first = story.begin(ranks[0]->call(checkpoint(1)));
+  story.wait(100ms);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{outer})), Outcome::ok);
+  const auto second = story.begin(ranks[1]->call(checkpoint(1)));
+  story.wait(100ms);
+  // Its node has stopped all stores, so it could not finish a section.
+  const auto other = story.begin(ranks[1]->call(call::Lock{inner}));
+  story.wait(100ms);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{inner})), Outcome::ok);
+  for (const LockName lock : {inner, outer})
+    ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{lock})), Outcome::ok);
+  for (const auto& call : {first, second, other}) EXPECT_EQ(story.outcome(call), Outcome::ok);
+}
+
+TEST_F(Gathering, ACheckpointOutsideAJobThatIsRepeatedAfterShortTimeoutsEndsWhileANodeIsDown) {
+  story.host(story.bystanders()[1]).crash();
+  story.wait(4s);
+  Process& process = story.attach(story.bystanders()[0]);
+  int calls = 1;
+  while (calls < 100 && story.outcome(process.call(checkpoint(1), 100ms)) != Outcome::ok) ++calls;
+  EXPECT_LT(calls, 100);
+}
+
 TEST_F(Gathering, AFirstRestoreThatKeepsADeadHoldersSectionKeepsTheNewsOfItsDeath) {
   const Call lock = call::Lock{{LockSpace::program, 7}};
   Process& holder = story.attach(story.outside());
