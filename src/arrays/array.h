@@ -124,3 +124,9 @@ inline constexpr auto element_types = std::to_array<ElementType>({
 }
 
 }  // namespace fdsm::arrays
+
+/// Returns the refusal of a failed Checked from the enclosing function.
+#define ARRAYS_TRY(...)                                                                   \
+  do {                                                                                    \
+    if (auto&& checked = (__VA_ARGS__); !checked) return tl::unexpected{checked.error()}; \
+  } while (false)

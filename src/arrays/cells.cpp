@@ -1,5 +1,7 @@
 #include "arrays/cells.h"
 
+#include "arrays/connected.h"
+
 namespace fdsm::arrays {
 namespace {
 
@@ -10,14 +12,16 @@ constexpr std::size_t pieces_a_batch = 2048;
 Cells::Cells(const Reach& reach, const Premises& premises, const Heading& heading)
     : reach_(reach), cell_bytes_(element_type(premises.array().type)->bytes) {
   const Array& array = premises.array();
-  if (heading.state != Heading::State::tiled) {
+  if (heading.state <= Heading::State::plain) {
     holders_.push_back({array.offset, {box_of(array), box_of(array)}});
     return;
   }
   const Tiles tiles{array, heading.cut};
-  for (const std::uint64_t offset : premises.berths(tiles.count(), heading.berth_bytes)) {
-    const auto tile = static_cast<std::uint32_t>(holders_.size());
-    holders_.push_back({offset, {tiles.owned(tile), tiles.frame(tile)}});
+  if (heading.state == Heading::State::staged) staged_ = premises;
+  const std::vector<std::uint64_t> berths = premises.berths(tiles.count(), heading.berth_bytes);
+  for (std::uint32_t tile = 0; tile < tiles.count(); ++tile) {
+    holders_.push_back({staged_ ? heading.staged_at + tile * heading.berth_bytes : berths.at(tile),
+                        {tiles.owned(tile), tiles.frame(tile)}});
   }
 }
 
@@ -31,25 +35,19 @@ Checked<void> Cells::in_batches(const Box& box,
     const Runs runs{{shared, holder.patch.frame}, {shared, box}, cell_bytes_};
     runs.for_each([&](std::int64_t in_frame, std::int64_t in_memory) {
       for (std::size_t done = 0; result && done < runs.bytes();) {
-        const std::uint64_t at = holder.offset + static_cast<std::uint64_t>(in_frame) + done;
+        std::uint64_t at = holder.offset + static_cast<std::uint64_t>(in_frame) + done;
+        if (staged_) at = staged_->in_spare(at);
+        if (pieces.size() >= pieces_a_batch && pieces.back().in_block / page_size != at / page_size) {
+          result = take(pieces);
+          pieces.clear();
+        }
         const std::size_t bytes = std::min(runs.bytes() - done, page_size - at % page_size);
         pieces.push_back({at, static_cast<std::uint64_t>(in_memory) + done, bytes});
         done += bytes;
-        if (pieces.size() < pieces_a_batch) continue;
-        result = take(pieces);
-        pieces.clear();
       }
     });
   }
   return result ? take(pieces) : result;
-}
-
-Checked<std::vector<Answer>> Cells::ask_all(std::span<const Call> calls) const {
-  std::vector<Answer> answers = reach_.connection.call_all(calls, reach_.timeout);
-  for (const Answer& answer : answers) {
-    if (answer.outcome != Outcome::ok) return refuse(last_error(), raw(answer.outcome));
-  }
-  return answers;
 }
 
 Checked<void> Cells::get(const Box& box, std::byte* to) const {
@@ -62,7 +60,7 @@ Checked<void> Cells::get(const Box& box, std::byte* to) const {
       if (std::exchange(last, page) != page) reads.push_back(reach_.read(page));
       read_of.push_back(reads.size() - 1);
     }
-    return ask_all(reads).map([&](const std::vector<Answer>& answers) {
+    return ask_all(reach_.connection, reads, reach_.timeout).map([&](const std::vector<Answer>& answers) {
       static constexpr PageBytes zeros{};
       for (std::size_t index = 0; index < pieces.size(); ++index) {
         const Piece& piece = pieces[index];
@@ -74,24 +72,44 @@ Checked<void> Cells::get(const Box& box, std::byte* to) const {
   });
 }
 
+call::Modify Cells::write_of(std::span<const Piece> pieces, const std::byte* from) {
+  const std::uint64_t start = pieces.front().in_block;
+  const std::size_t length = pieces.back().in_block + pieces.back().bytes - start;
+  const bool masked = pieces.size() > 1;
+  Operation write{.kind = masked ? Operation::Kind::masked_write : Operation::Kind::write,
+                  .offset = static_cast<std::uint16_t>(start % page_size),
+                  .operand = masked ? length : 0,
+                  .data = std::vector<std::byte>(length + (masked ? (length + 7) / 8 : 0))};
+  for (const Piece& piece : pieces) {
+    const std::size_t first = piece.in_block - start;
+    std::memcpy(&write.data[first], from + piece.in_memory, piece.bytes);
+    for (std::size_t at = first; masked && at < first + piece.bytes; ++at)
+      write.data[length + at / 8] |= std::byte{1} << at % 8;
+  }
+  return {PageId{start / page_size}, std::move(write)};
+}
+
 Checked<void> Cells::put(const Box& box, const std::byte* from) const {
-  return in_batches(box,
-                    [&](std::span<const Piece> pieces) {
-                      std::vector<Call> writes;
-                      for (const Piece& piece : pieces) {
-                        const std::byte* first = from + piece.in_memory;
-                        writes.emplace_back(
-                            call::Modify{PageId{piece.in_block / page_size},
-                                         {.offset = static_cast<std::uint16_t>(piece.in_block % page_size),
-                                          .data = {first, first + piece.bytes}}});
-                      }
-                      return ask_all(writes).map([](const auto&) {});
-                    })
-      .map_error([](Refusal refusal) {
-        // Other pieces may have been written.
-        if (refusal.code == FDSM_UNAVAILABLE) refusal.code = FDSM_UNKNOWN;
-        return refusal;
+  bool some_effect = false;
+  auto result = in_batches(box, [&](std::span<const Piece> pieces) {
+    std::vector<Call> writes;
+    for (auto first = pieces.begin(); first != pieces.end();) {
+      const auto end = std::find_if(first, pieces.end(), [&](const Piece& piece) {
+        return piece.in_block / page_size != first->in_block / page_size;
       });
+      writes.emplace_back(write_of({first, end}, from));
+      first = end;
+    }
+    Checked<void> batch;
+    for (const Answer& answer : reach_.connection.call_all(writes, reach_.timeout)) {
+      some_effect = some_effect || answer.outcome == Outcome::ok || answer.outcome == Outcome::unknown;
+      if (batch && answer.outcome != Outcome::ok) batch = refuse(last_error(), raw(answer.outcome));
+    }
+    return batch;
+  });
+  // The other codes all promise that nothing happened.
+  if (result || !some_effect) return result;
+  return refuse(result.error().cause + "; some pages may have been written", FDSM_UNKNOWN);
 }
 
 }  // namespace fdsm::arrays

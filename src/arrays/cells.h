@@ -5,13 +5,14 @@
 
 namespace fdsm::arrays {
 
-/// An array as it lies at one moment. The timeout is for each few megabytes.
+/// An array as it lies at one moment. The timeout is for each few megabytes, unless the call has one.
 class Cells {
  public:
   Cells(const Reach& reach, const Premises& premises, const Heading& heading);
 
   /// The memory holds exactly the box. Cells of it that lie beyond the array and its outer halos are skipped.
   [[nodiscard]] Checked<void> get(const Box& box, std::byte* to) const;
+  /// Each page changes at once. After any effect, a failure is FDSM_UNKNOWN.
   [[nodiscard]] Checked<void> put(const Box& box, const std::byte* from) const;
 
  private:
@@ -26,14 +27,16 @@ class Cells {
     std::size_t bytes = 0;
   };
 
-  /// Hands over the box's pieces, a bounded number at a time, until that fails.
+  /// Hands over the box's pieces, a bounded number at a time, until that fails. A page's come together.
   Checked<void> in_batches(const Box& box,
                            const std::function<Checked<void>(std::span<const Piece>)>& take) const;
-  [[nodiscard]] Checked<std::vector<Answer>> ask_all(std::span<const Call> calls) const;
+  /// Of pieces that lie in one page, in rising order.
+  [[nodiscard]] static call::Modify write_of(std::span<const Piece> pieces, const std::byte* from);
 
   Reach reach_;
   std::size_t cell_bytes_;
   std::vector<Holder> holders_;
+  std::optional<Premises> staged_;  ///< If so, the holders' offsets are in its spare.
 };
 
 }  // namespace fdsm::arrays

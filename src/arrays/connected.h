@@ -18,6 +18,16 @@ inline int report(const Refusal& refusal) {
   return answer;
 }
 
+/// Fails if any of them does.
+[[nodiscard]] inline Checked<std::vector<Answer>> ask_all(Connection& connection, std::span<const Call> calls,
+                                                          Timeout timeout) {
+  std::vector<Answer> answers = connection.call_all(calls, timeout);
+  for (const Answer& answer : answers) {
+    if (answer.outcome != Outcome::ok) return refuse(last_error(), raw(answer.outcome));
+  }
+  return answers;
+}
+
 /// `connection` must outlive the result. The timeout is for each page.
 [[nodiscard]] inline Directory directory_behind(Connection& connection, Timeout timeout = {}) {
   const auto ask = [&connection, timeout](const Call& call) {

@@ -13,6 +13,9 @@
 
 namespace fdsm::arrays {
 
+/// Indices for Layout::control_page.
+inline constexpr std::uint64_t viewers_page = 62;
+inline constexpr std::uint64_t stamp_page = 63;
 inline constexpr std::uint64_t first_directory_page = 64;
 inline constexpr std::uint64_t directory_pages = Layout::control_pages - first_directory_page;
 

@@ -1,6 +1,7 @@
 #include "arrays/tiled.h"
 
 #include "arrays/connected.h"
+#include "arrays/stamp.h"
 
 namespace fdsm::arrays {
 namespace {
@@ -15,16 +16,22 @@ std::string annex_name(std::string_view name, std::size_t number) {
   return std::string{name} + "#tiles" + std::to_string(number);
 }
 
-Checked<void> add_annex(Directory& directory, std::string_view name, std::size_t number, std::uint64_t bytes,
+std::string spare_name(std::size_t number) { return "#spare" + std::to_string(number); }
+
+Checked<void> add(std::vector<Array>& all, const Array& wanted, std::uint64_t block_bytes) {
+  return place(wanted, all, block_bytes).map([&](const Array& placed) { all.push_back(placed); });
+}
+
+Checked<void> add_bytes(std::vector<Array>& all, std::string_view name, std::uint64_t bytes,
                         std::uint64_t block_bytes) {
-  return specify(annex_name(name, number), FDSM_UINT8, std::array{bytes})
-      .and_then([&](const Array& annex) { return directory.create(annex, block_bytes); })
-      .map([](const Array&) {});
+  return specify(name, FDSM_UINT8, std::array{bytes}).and_then([&](const Array& array) {
+    return add(all, array, block_bytes);
+  });
 }
 
 /// The annex comes first, so that the two form one stretch with the heading at its start.
-Checked<void> make_tiled(Directory& directory, std::vector<Array> all, const Array& wanted,
-                         std::uint64_t berths_bytes, std::uint64_t block_bytes) {
+Checked<void> make_tiled(std::vector<Array>& all, const Array& wanted, std::uint64_t berths_bytes,
+                         std::uint64_t block_bytes) {
   if (array_named(all, annex_name(wanted.name, 0)) == nullptr) {
     const std::uint64_t own = round_up(wanted.bytes, page_size);
     const std::uint64_t annex = page_size + berths_bytes - std::min(berths_bytes, own);
@@ -34,9 +41,9 @@ Checked<void> make_tiled(Directory& directory, std::vector<Array> all, const Arr
                     std::to_string(own + annex) + " bytes with its halos, and " + std::to_string(free) +
                     " are free; use a cluster with a larger --size");
     }
-    if (auto added = add_annex(directory, wanted.name, 0, annex, block_bytes); !added) return added;
+    if (auto added = add_bytes(all, annex_name(wanted.name, 0), annex, block_bytes); !added) return added;
   }
-  return directory.create(wanted, block_bytes).map([](const Array&) {});
+  return add(all, wanted, block_bytes);
 }
 
 }  // namespace
@@ -66,34 +73,85 @@ Checked<Premises> Premises::find(std::string_view name, std::span<const Array> a
   premises.number_ = static_cast<std::size_t>(array - all.data());
   while (const Array* annex = array_named(all, annex_name(name, premises.annexes_.size())))
     premises.annexes_.push_back(*annex);
+  while (const Array* spare = array_named(all, spare_name(premises.spares_.size())))
+    premises.spares_.push_back(*spare);
   return premises;
 }
 
-Checked<Premises> Premises::reserve(Directory& directory, const Array& wanted, std::uint32_t tiles,
-                                    std::uint64_t berth_bytes, std::uint64_t block_bytes) {
+Checked<void> Premises::plan(std::vector<Array>& all, const Array& wanted, Needs needs,
+                             std::uint64_t block_bytes) {
+  for (;;) {
+    const auto premises = find(wanted.name, all);
+    Checked<void> grown;
+    if (!premises) {
+      grown = make_tiled(all, wanted, needs.tiles * needs.berth_bytes, block_bytes);
+    } else if (const std::uint64_t missing =
+                   needs.tiles - premises->berths(needs.tiles, needs.berth_bytes).size();
+               missing != 0 || !premises->tiled()) {
+      grown = add_bytes(all, annex_name(wanted.name, premises->annexes_.size()),
+                        missing * needs.berth_bytes + (premises->tiled() ? 0 : page_size), block_bytes);
+    } else if (needs.spare_bytes <= premises->spare_bytes()) {
+      return {};
+    } else {
+      grown =
+          add_bytes(all, spare_name(premises->spares_.size()), needs.spare_bytes - premises->spare_bytes(),
+                    block_bytes)
+              .map_error([&](const Refusal& refusal) {
+                return Refusal{.cause = label_of(wanted.name) +
+                                        " needs a second copy while it is rearranged, unless it is opened "
+                                        "after fdsm_restore; there is " +
+                                        refusal.cause};
+              });
+    }
+    if (!grown) return grown;
+  }
+}
+
+Checked<Premises> Premises::reserve(Directory& directory, const Array& wanted, Needs needs,
+                                    std::uint64_t block_bytes) {
   if (name_of(wanted).size() > FDSM_TILED_NAME_MAX)
     return refuse("a tiled array's name takes at most " + std::to_string(FDSM_TILED_NAME_MAX) + " bytes");
-  if (berth_bytes > block_bytes / tiles)
+  if (needs.berth_bytes > block_bytes / needs.tiles)
     return refuse("no room for " + label_of(wanted.name) +
                   ": with its halos it is larger than the block; use a "
                   "cluster with a larger --size");
+  // One at a time, since others may be creating arrays.
   for (;;) {
-    const auto all = directory.list();
-    if (!all) return tl::unexpected{all.error()};
-    auto premises = find(wanted.name, *all);
-    Checked<void> grown;
-    if (!premises) {
-      grown = make_tiled(directory, *all, wanted, tiles * berth_bytes, block_bytes);
-    } else if (const auto same = place(wanted, *all, block_bytes); !same) {
-      return tl::unexpected{same.error()};
-    } else {
-      const std::uint64_t missing = tiles - premises->berths(tiles, berth_bytes).size();
-      if (missing == 0 && premises->tiled()) return premises;
-      grown = add_annex(directory, wanted.name, premises->annexes_.size(),
-                        missing * berth_bytes + (premises->tiled() ? 0 : page_size), block_bytes);
-    }
-    if (!grown) return tl::unexpected{grown.error()};
+    auto all = directory.list();
+    ARRAYS_TRY(all);
+    if (array_named(*all, wanted.name) != nullptr) ARRAYS_TRY(place(wanted, *all, block_bytes));
+    const std::size_t existing = all->size();
+    ARRAYS_TRY(plan(*all, wanted, needs, block_bytes));
+    if (all->size() == existing) return find(wanted.name, *all);
+    ARRAYS_TRY(directory.create((*all)[existing], block_bytes));
   }
+}
+
+Checked<std::uint64_t> Premises::spare_in_use(const Reach& reach, std::span<const Array> all) {
+  std::uint64_t end = 0;
+  if (array_named(all, spare_name(0)) == nullptr) return end;
+  for (const Array& array : all) {
+    const auto heading = find(array.name, all).and_then([&](const Premises& premises) {
+      return premises.read_heading(reach);
+    });
+    if (!heading && heading.error().code == FDSM_INVALID) continue;
+    ARRAYS_TRY(heading);
+    if (heading->state == Heading::State::staged)
+      end = std::max(end, heading->staged_at + Tiles{array, heading->cut}.count() * heading->berth_bytes);
+  }
+  return end;
+}
+
+std::uint64_t Premises::spare_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const Array& spare : spares_) bytes += end_of(spare) - spare.offset;
+  return bytes;
+}
+
+std::uint64_t Premises::in_spare(std::uint64_t offset) const {
+  auto spare = spares_.begin();
+  for (; spare->offset + offset >= end_of(*spare); ++spare) offset -= end_of(*spare) - spare->offset;
+  return spare->offset + offset;
 }
 
 std::pair<std::uint64_t, std::uint64_t> Premises::bounds() const {
@@ -117,37 +175,58 @@ std::vector<std::uint64_t> Premises::berths(std::uint32_t tiles, std::uint64_t b
   return offsets;
 }
 
-Checked<Heading> Premises::read_heading(const Reach& reach) const {
+Checked<Heading> Premises::read_any_heading(const Reach& reach) const {
   Heading heading;
   if (!tiled()) return heading;
   const auto page = ask(reach.connection, reach.read(PageId{annexes_[0].offset / page_size}), reach.timeout);
   if (!page) return tl::unexpected{page.error()};
   if (page->bytes) std::memcpy(&heading, page->bytes->data(), sizeof heading);
+  return heading;
+}
+
+Checked<Heading> Premises::read_heading(const Reach& reach) const {
+  const auto read = read_any_heading(reach);
+  ARRAYS_TRY(read);
+  const Heading& heading = *read;
   if (heading.state <= Heading::State::plain) return heading;
   if (heading.state == Heading::State::moving) {
-    return refuse(label_of(array_.name) + " is being cut for other ranks, or a job ended while doing that. " +
-                  "Then go back to the last checkpoint, or load the array again");
+    return refuse(label_of(array_.name) +
+                  " is being cut for other ranks by a job that restores, or the job " +
+                  "ended while doing that. Then go back to the last checkpoint");
   }
   std::uint64_t count = 1;
-  bool sound = heading.state == Heading::State::tiled && heading.berth_bytes != 0;
+  const bool staged = heading.state == Heading::State::staged;
+  bool sound = (staged || heading.state == Heading::State::tiled) && heading.berth_bytes != 0;
   for (std::size_t axis = 0; axis < shape_of(array_).size(); ++axis) {
     count *= heading.cut.parts[axis];
     sound = sound && count != 0 && count <= UINT32_MAX && heading.cut.halo[axis] <= array_.shape[axis];
   }
   const Tiles tiles{array_, heading.cut};
   if (sound && tiles.most_cells() * element_type(array_.type)->bytes <= heading.berth_bytes &&
-      berths(tiles.count(), heading.berth_bytes).size() == count) {
+      (staged ? heading.staged_at % page_size == 0 && heading.staged_at <= spare_bytes() &&
+                    heading.berth_bytes <= (spare_bytes() - heading.staged_at) / count
+              : berths(tiles.count(), heading.berth_bytes).size() == count)) {
     return heading;
   }
   return refuse(label_of(annexes_[0].name) + " has been overwritten, so the tiles cannot be found");
 }
 
+Checked<void> Premises::check_plain(const Reach& reach) const {
+  const auto heading = read_any_heading(reach);
+  ARRAYS_TRY(heading);
+  if (heading->state == Heading::State::plain || (heading->state == Heading::State::unused && !made_tiled()))
+    return {};
+  return refuse(label_of(array_.name) + " is tiled; open a tile of it, or copy its cells with get and put");
+}
+
 Checked<void> Premises::write_heading(const Reach& reach, const Heading& heading) const {
   const auto bytes = std::as_bytes(std::span{&heading, 1});
-  return ask(reach.connection,
-             call::Modify{PageId{annexes_.at(0).offset / page_size}, {.data = {bytes.begin(), bytes.end()}}},
-             reach.timeout)
-      .map([](const Answer&) {});
+  const call::Modify write{PageId{annexes_.at(0).offset / page_size}, {.data = {bytes.begin(), bytes.end()}}};
+  // Before, for a reader that may see the new heading with older cells. After, for one that has just seen
+  // the old heading.
+  ARRAYS_TRY(Stamp::change(reach));
+  ARRAYS_TRY(ask(reach.connection, write, reach.timeout));
+  return Stamp::change(reach);
 }
 
 }  // namespace fdsm::arrays

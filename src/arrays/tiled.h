@@ -4,6 +4,9 @@
 // mailboxes. The berths fill the array's own place, and go on in arrays named NAME#tiles0, NAME#tiles1 and so
 // on. The first page of NAME#tiles0 says how the array is cut, so that a restore puts that back with the
 // cells.
+//
+// On their way to another cut, the cells rest in the spare: arrays named #spare0, #spare1 and so on, which
+// all tiled arrays share as one row of pages.
 #pragma once
 
 #include "arrays/cut.h"
@@ -19,13 +22,15 @@ struct Heading {
     plain,
     tiled,
     moving,  ///< From one cut to another, and its cells are in no order.
+    staged,  ///< The tiles lie in the spare, and have no mailboxes.
   };
   State state = State::unused;
   std::uint64_t berth_bytes = 0;
   Cut cut;
+  std::uint64_t staged_at = 0;  ///< Where in the spare the first tile is.
   bool operator==(const Heading&) const = default;
 };
-static_assert(sizeof(Heading) == 80 && std::has_unique_object_representations_v<Heading>);
+static_assert(sizeof(Heading) == 88 && std::has_unique_object_representations_v<Heading>);
 
 /// What lies in a berth, by offsets from its start. Exchanges use two sets of mailboxes in turn.
 class Berth {
@@ -39,6 +44,7 @@ class Berth {
   Berth(const Array& array, const Cut& cut);
 
   [[nodiscard]] const Mailbox& mailbox(Direction direction) const;
+  [[nodiscard]] std::uint64_t frame_bytes() const { return frame_bytes_; }
   [[nodiscard]] std::uint64_t set_bytes() const { return set_bytes_; }
   [[nodiscard]] std::uint64_t bytes() const { return frame_bytes_ + 2 * set_bytes_; }
 
@@ -64,10 +70,16 @@ class Premises {
  public:
   /// `all` is the directory.
   [[nodiscard]] static Checked<Premises> find(std::string_view name, std::span<const Array> all);
-  /// Finds or makes the array, with room for that many berths. Any number of processes may call at once.
-  [[nodiscard]] static Checked<Premises> reserve(Directory& directory, const Array& wanted,
-                                                 std::uint32_t tiles, std::uint64_t berth_bytes,
+  struct Needs {
+    std::uint32_t tiles = 0;
+    std::uint64_t berth_bytes = 0;
+    std::uint64_t spare_bytes = 0;
+  };
+  /// Finds or makes the array, with that much room. Adds no name unless all of it can be had.
+  [[nodiscard]] static Checked<Premises> reserve(Directory& directory, const Array& wanted, Needs needs,
                                                  std::uint64_t block_bytes);
+  /// From there on, the spare holds no array's cells.
+  [[nodiscard]] static Checked<std::uint64_t> spare_in_use(const Reach& reach, std::span<const Array> all);
 
   [[nodiscard]] const Array& array() const { return array_; }
   /// Its position in the directory.
@@ -79,15 +91,28 @@ class Premises {
   /// Their offsets; fewer if the room runs out. A further annex moves none.
   [[nodiscard]] std::vector<std::uint64_t> berths(std::uint32_t tiles, std::uint64_t berth_bytes) const;
 
+  [[nodiscard]] std::uint64_t spare_bytes() const;
+  /// The offset in the block of that byte of the spare.
+  [[nodiscard]] std::uint64_t in_spare(std::uint64_t offset) const;
+
   /// Refuses a heading by which the cells cannot be found.
   [[nodiscard]] Checked<Heading> read_heading(const Reach& reach) const;
-  /// Only if it is tiled.
+  /// Refuses an array whose bytes are not in the order that its shape promises.
+  [[nodiscard]] Checked<void> check_plain(const Reach& reach) const;
+  /// As it stands.
+  [[nodiscard]] Checked<Heading> read_any_heading(const Reach& reach) const;
+  /// Only if it is tiled. It changes the Stamp.
   [[nodiscard]] Checked<void> write_heading(const Reach& reach, const Heading& heading) const;
 
  private:
+  /// Adds to `all` what reserve() would make.
+  [[nodiscard]] static Checked<void> plan(std::vector<Array>& all, const Array& wanted, Needs needs,
+                                          std::uint64_t block_bytes);
+
   Array array_{};
   std::size_t number_ = 0;
   std::vector<Array> annexes_;
+  std::vector<Array> spares_;
 };
 
 }  // namespace fdsm::arrays

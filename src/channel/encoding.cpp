@@ -78,7 +78,9 @@ Result<> check_bytes(const Request& request, const Layout& layout) {
   if (!layout.in_block(request.page) && !control) {
     return fail("page " + std::to_string(raw(request.page)) + " is neither in the block nor a control page");
   }
-  if (std::uint64_t{request.offset} + request.length > page_size) {
+  // Its mask lies in no page.
+  const bool masked = request.kind == Kind::modify && request.variety == raw(Operation::Kind::masked_write);
+  if (std::uint64_t{request.offset} + request.length > page_size + (masked ? page_size / 8 : 0)) {
     return fail("the bytes run past the end of their page");
   }
   return {};
@@ -92,12 +94,13 @@ Result<> check_word(const Request& request) {
 }
 
 Result<Call> decode_modify(const Request& request, const Channel::Payload& payload) {
-  if (request.variety > raw(Operation::Kind::compare_write)) return fail("there is no such operation");
+  if (request.variety > raw(Operation::Kind::masked_write)) return fail("there is no such operation");
   Operation operation{
       .kind = Operation::Kind{request.variety}, .offset = request.offset, .operand = request.value};
-  if (operation.kind != Operation::Kind::write) FDSM_TRY(check_word(request));
+  if (operation.on_word()) FDSM_TRY(check_word(request));
   if (operation.kind != Operation::Kind::fetch_add)
     operation.data.assign(payload.begin(), payload.begin() + request.length);
+  if (!operation.fits()) return fail("the bytes run past the end of their page");
   return call::Modify{request.page, std::move(operation)};
 }
 

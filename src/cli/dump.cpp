@@ -1,4 +1,5 @@
 // fdsm dump
+#include "arrays/stamp.h"
 #include "cli/data.h"
 #include "cli/health.h"
 #include "cli/lost_shards.h"
@@ -12,7 +13,7 @@
 namespace fdsm::cli {
 namespace {
 
-/// A try is void if a job starts while it reads.
+/// A try is void if a job starts, or tiles are rearranged, while it reads.
 constexpr int most_tries = 5;
 
 class Dump {
@@ -33,8 +34,11 @@ class Dump {
     step_ = *pin               ? std::optional{(*pin)->step}
             : options_.restore ? std::optional{before->step}
                                : std::nullopt;
+    const auto stamp = in_words(arrays::Stamp::read(session_.cluster()));
+    FDSM_TRY(stamp);
     const auto size = write(*file, *pin ? (*pin)->pin : Pin{}, *before);
     auto stood_still = *pin ? in_words(job::unpin(session_.connection(), **pin)) : no_job_since(*before);
+    if (!*pin && stood_still && *stood_still) stood_still = same_cuts_since(*stamp);
     if (stood_still && !*stood_still) return false;
     FDSM_TRY(size);
     FDSM_TRY(stood_still);
@@ -139,6 +143,16 @@ class Dump {
     return session_.job().map([&](const job::JobRecord& now) { return nothing_ran(before, now); });
   }
 
+  /// A process outside any job may rearrange tiles too.
+  Result<bool> same_cuts_since(const arrays::Stamp& before) const {
+    const auto array = chosen_array();
+    FDSM_TRY(array);
+    if (*array ? !(*array)->tiled() : options_.as_is) return true;
+    return in_words(arrays::Stamp::read(session_.cluster())).map([&](const arrays::Stamp& now) {
+      return now.same_cuts(before);
+    });
+  }
+
   [[nodiscard]] std::string describe_step(const job::JobRecord& record) const {
     if (step_) return record.has_checkpoint ? fmt::format(", the checkpoint at step {}", *step_) : "";
     if (format_ != Format::image) return "";
@@ -200,7 +214,7 @@ Result<int> run_dump(const DataOptions& options) {
     const auto done = dump.try_once();
     FDSM_TRY(done);
     if (*done) return 0;
-    dump.say("a job started meanwhile, so what was read is no checkpoint");
+    dump.say("a job started meanwhile, or tiles were rearranged, so it is read again");
   }
   return fail(fmt::format("gave up after {} tries: jobs keep starting", most_tries));
 }

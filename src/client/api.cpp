@@ -45,8 +45,11 @@ int fdsm_detach(fdsm_t* dsm) {
   return with_attachment(dsm, [&](Attachment& self) {
     if (self.link->inherited())
       return fail(Outcome::invalid, "a child of fork cannot use its parent's handle");
-    int code = self.place->in_job ? fdsm_checkpoint_wait(dsm) : FDSM_OK;
-    if (code == FDSM_OK && mapped_bytes != 0) code = fdsm_sync(dsm);
+    const int code = as_one_call(dsm, [&](Attachment&) {
+      const int committed = self.place->in_job ? fdsm_checkpoint_wait(dsm) : FDSM_OK;
+      const bool has_stores = self.mapping || (mapped_bytes != 0 && self.link->usable());
+      return committed == FDSM_OK && has_stores ? fdsm_sync(dsm) : committed;
+    });
     delete &self;
     return code;
   });

@@ -1,7 +1,11 @@
 // The C API's named arrays.
+#include <thread>
+
 #include "arrays/cells.h"
 #include "arrays/connected.h"
-#include "client/handle.h"
+#include "arrays/stamp.h"
+#include "client/array_locks.h"
+#include "client/attachment.h"
 
 namespace {
 
@@ -10,12 +14,11 @@ using arrays::Array;
 using arrays::Checked;
 using arrays::Heading;
 using arrays::Premises;
+using arrays::Stamp;
 
-arrays::Directory directory_of(fdsm_t* dsm) {
-  return arrays::directory_behind(dsm->connection, dsm->timeout());
-}
+constexpr std::chrono::milliseconds restore_poll{10};
 
-arrays::Reach reach_of(fdsm_t* dsm) { return {dsm->connection, dsm->timeout()}; }
+arrays::Directory directory_of(fdsm_t* dsm) { return arrays::directory_behind(dsm->connection); }
 
 Checked<Premises> premises_of(fdsm_t* dsm, const char* name) {
   if (const int code = check_loaded(dsm); code != FDSM_OK) return arrays::refuse(last_error(), code);
@@ -23,11 +26,17 @@ Checked<Premises> premises_of(fdsm_t* dsm, const char* name) {
       [&](const std::vector<Array>& all) { return Premises::find(name, all); });
 }
 
-/// A tiled array's bytes are not in the order that its shape promises.
-Checked<Array> plain(const Premises& premises) {
-  if (!premises.tiled()) return premises.array();
-  return arrays::refuse(arrays::label_of(premises.array().name) +
-                        " is tiled; open a tile of it, or copy its cells with get and put");
+Checked<Array> plain(Attachment& self, const Premises& premises) {
+  if (self.place->in_job && premises.tiled() && !premises.made_tiled()) {
+    // The cut is that of an attempt which failed, and the checkpoint may be from before it.
+    const auto stamp = Stamp::read({self.connection});
+    ARRAYS_TRY(stamp);
+    if (stamp->job == Stamp::Job::yet_to_restore) {
+      self.tiles.expect_plain(premises);
+      return premises.array();
+    }
+  }
+  return premises.check_plain({self.connection}).map([&] { return premises.array(); });
 }
 
 Checked<Premises> expect(Premises premises, int type, int dimensions) {
@@ -39,8 +48,8 @@ Checked<Premises> expect(Premises premises, int type, int dimensions) {
                         std::to_string(dimensions) + " dimensions");
 }
 
-int deliver(const Checked<Premises>& premises, fdsm_array_t* out) {
-  const Checked<Array> array = premises.and_then(plain);
+int deliver(Attachment& self, const Checked<Premises>& premises, fdsm_array_t* out) {
+  const Checked<Array> array = premises.and_then([&](const Premises& found) { return plain(self, found); });
   if (!array) return report(array.error());
   *out = *array;
   return FDSM_OK;
@@ -60,39 +69,129 @@ Checked<arrays::Box> box_within(const Array& array, const std::int64_t* first, c
   return box;
 }
 
-/// Runs `copy(premises, heading, box)` if the array has such a box.
-int with_box(fdsm_t* dsm, const char* name, int type, int dimensions, const std::int64_t* first,
-             const std::int64_t* count, const void* memory, auto copy) {
-  return without_exceptions([&]() -> int {
-    if (dsm == nullptr || name == nullptr || (dimensions > 0 && (first == nullptr || count == nullptr)))
-      return fail(Outcome::invalid, "a box of an array was named with a null pointer");
-    const auto premises = premises_of(dsm, name).and_then(
-        [&](Premises found) { return expect(std::move(found), type, dimensions); });
-    const auto box =
-        premises.and_then([&](const Premises& found) { return box_within(found.array(), first, count); });
-    if (!box) return report(box.error());
-    if (box->cells() == 0) return FDSM_OK;
-    if (memory == nullptr) return fail(Outcome::invalid, "the buffer is NULL");
-    const Checked<void> copied = premises->read_heading(reach_of(dsm)).and_then([&](const Heading& heading) {
-      return copy(*premises, heading, *box);
-    });
-    return copied ? FDSM_OK : report(copied.error());
+/// A box as the program names it.
+struct Wish {
+  const char* name;
+  int type;
+  int dimensions;
+  const std::int64_t* first;
+  const std::int64_t* count;
+  const void* memory;
+};
+
+struct Found {
+  Premises premises;
+  arrays::Box box;
+};
+
+Checked<Found> look_up(Attachment& self, const Wish& wish) {
+  if (wish.name == nullptr || (wish.dimensions > 0 && (wish.first == nullptr || wish.count == nullptr)))
+    return arrays::refuse("a box of an array was named with a null pointer");
+  const auto premises = premises_of(&self, wish.name).and_then([&](Premises found) {
+    return expect(std::move(found), wish.type, wish.dimensions);
   });
+  ARRAYS_TRY(premises);
+  const auto box = box_within(premises->array(), wish.first, wish.count);
+  ARRAYS_TRY(box);
+  if (box->cells() != 0 && wish.memory == nullptr) return arrays::refuse("the buffer is NULL");
+  return Found{*premises, *box};
 }
+
+/// A restore goes shard by shard, so meanwhile the heading may be of one cut and the cells of another. It
+/// cannot begin before every rank has called it.
+Checked<bool> waited_for_restore(const Attachment& self, const Premises& premises, const Stamp& stamp) {
+  if (self.place->in_job || !premises.tiled() || !stamp.restoring) return false;
+  if (stamp.job == Stamp::Job::none) {
+    return arrays::refuse("a restore is under way or was cut short, so the tiles of " +
+                              arrays::label_of(premises.array().name) +
+                              " cannot be found until one has ended",
+                          FDSM_UNAVAILABLE);
+  }
+  std::this_thread::sleep_for(restore_poll);
+  return true;
+}
+
+/// It takes no lock unless the cells are on the move, so a reader that is paused holds up nobody.
+Checked<void> get(Attachment& self, const Wish& wish, std::byte* to) {
+  const arrays::Reach reach{self.connection};
+  for (;;) {
+    const auto before = Stamp::read(reach);
+    ARRAYS_TRY(before);
+    const auto found = look_up(self, wish);
+    ARRAYS_TRY(found);
+    if (found->box.cells() == 0) return {};
+    const auto waited = waited_for_restore(self, found->premises, *before);
+    ARRAYS_TRY(waited);
+    if (*waited) continue;
+
+    const auto heading = found->premises.read_heading(reach);
+    if (heading) {
+      ARRAYS_TRY(arrays::Cells{reach, found->premises, *heading}.get(found->box, to));
+    } else {
+      if (heading.error().code != FDSM_INVALID) return tl::unexpected{heading.error()};
+      ARRAYS_TRY(ArrayLocks{*self.link}.keep_cuts());
+    }
+    const auto after = Stamp::read(reach);
+    ARRAYS_TRY(after);
+    if (after->same_cuts(*before)) return heading.map([](const Heading&) {});
+    // Most restores bring back the same cut.
+    if (heading && after->headings == before->headings && !(after->restoring && found->premises.tiled())) {
+      const auto now = found->premises.read_any_heading(reach);
+      ARRAYS_TRY(now);
+      if (*now == *heading) return {};
+    }
+  }
+}
+
+Checked<void> put_by_heading(const arrays::Reach& reach, const Found& found, const std::byte* from) {
+  const auto heading = found.premises.read_heading(reach);
+  ARRAYS_TRY(heading);
+  // Its first opening must not take it for zeros.
+  if (found.premises.made_tiled() && heading->state == Heading::State::unused)
+    ARRAYS_TRY(found.premises.write_heading(reach, {Heading::State::plain}));
+  return arrays::Cells{reach, found.premises, *heading}.put(found.box, from);
+}
+
+Checked<void> put(Attachment& self, const Wish& wish, const std::byte* from) {
+  const arrays::Reach reach{self.connection};
+  if (const Outcome saved = self.sibling.save_stores({}); saved != Outcome::ok)
+    return arrays::refuse(last_error(), raw(saved));
+  for (;;) {
+    ArrayLocks locks{*self.link};
+    ARRAYS_TRY(locks.keep_cuts());
+    const auto found = look_up(self, wish);
+    ARRAYS_TRY(found);
+    if (found->box.cells() == 0) return {};
+    if (self.place->in_job || !found->premises.tiled()) return put_by_heading(reach, *found, from);
+
+    const auto before = Stamp::read(reach);
+    ARRAYS_TRY(before);
+    const auto waited = waited_for_restore(self, found->premises, *before);
+    ARRAYS_TRY(waited);
+    if (*waited) continue;
+    ARRAYS_TRY(put_by_heading(reach, *found, from));
+    const auto after = Stamp::read(reach);
+    if (after && after->restores == before->restores) return {};
+    return arrays::refuse(after ? "a restore began while the cells were written" : after.error().cause,
+                          FDSM_UNKNOWN);
+  }
+}
+
+int code_of(const Checked<void>& done) { return done ? FDSM_OK : report(done.error()); }
 
 }  // namespace
 
 int fdsm_array_create(fdsm_t* dsm, const char* name, int type, int dimensions, const uint64_t* shape,
                       fdsm_array_t* out) {
-  return without_exceptions([&] {
-    if (dsm == nullptr || name == nullptr || out == nullptr || (shape == nullptr && dimensions > 0)) {
+  return as_one_call(dsm, [&](Attachment& self) {
+    if (name == nullptr || out == nullptr || (shape == nullptr && dimensions > 0)) {
       return fail(Outcome::invalid, "fdsm_array_create was given a null pointer");
     }
     if (dimensions < 0) return fail(Outcome::invalid, "an array cannot have fewer than 0 dimensions");
     const auto wanted = arrays::specify(name, type, {shape, static_cast<std::size_t>(dimensions)});
     if (!wanted) return report(wanted.error());
     arrays::Directory directory = directory_of(dsm);
-    return deliver(directory.create(*wanted, fdsm_size(dsm)).and_then([&](const Array&) {
+    return deliver(self, directory.create(*wanted, fdsm_size(dsm)).and_then([&](const Array&) {
       return directory.list().and_then(
           [&](const std::vector<Array>& all) { return Premises::find(name, all); });
     }),
@@ -101,28 +200,29 @@ int fdsm_array_create(fdsm_t* dsm, const char* name, int type, int dimensions, c
 }
 
 int fdsm_array_find(fdsm_t* dsm, const char* name, fdsm_array_t* out) {
-  return without_exceptions([&] {
-    if (dsm == nullptr || name == nullptr || out == nullptr) {
+  return as_one_call(dsm, [&](Attachment& self) {
+    if (name == nullptr || out == nullptr) {
       return fail(Outcome::invalid, "fdsm_array_find was given a null pointer");
     }
-    return deliver(premises_of(dsm, name), out);
+    return deliver(self, premises_of(dsm, name), out);
   });
 }
 
 int fdsm_array_expect(fdsm_t* dsm, const char* name, int type, int dimensions, fdsm_array_t* out) {
-  return without_exceptions([&] {
-    if (dsm == nullptr || name == nullptr || out == nullptr) {
+  return as_one_call(dsm, [&](Attachment& self) {
+    if (name == nullptr || out == nullptr) {
       return fail(Outcome::invalid, "fdsm_array_expect was given a null pointer");
     }
-    return deliver(premises_of(dsm, name).and_then(
-                       [&](Premises found) { return expect(std::move(found), type, dimensions); }),
+    return deliver(self, premises_of(dsm, name).and_then([&](Premises found) {
+      return expect(std::move(found), type, dimensions);
+    }),
                    out);
   });
 }
 
 int fdsm_array_list(fdsm_t* dsm, fdsm_array_t* to, size_t capacity, size_t* count) {
-  return without_exceptions([&]() -> int {
-    if (dsm == nullptr || count == nullptr || (to == nullptr && capacity > 0)) {
+  return as_one_call(dsm, [&](Attachment&) -> int {
+    if (count == nullptr || (to == nullptr && capacity > 0)) {
       return fail(Outcome::invalid, "fdsm_array_list was given a null pointer");
     }
     const auto all = directory_of(dsm).list();
@@ -135,27 +235,17 @@ int fdsm_array_list(fdsm_t* dsm, fdsm_array_t* to, size_t capacity, size_t* coun
 
 int fdsm_array_get(fdsm_t* dsm, const char* name, int type, int dimensions, const int64_t* first,
                    const int64_t* count, void* to) {
-  return with_box(dsm, name, type, dimensions, first, count, to,
-                  [&](const Premises& premises, const Heading& heading, const arrays::Box& box) {
-                    return arrays::Cells{reach_of(dsm), premises, heading}.get(box,
-                                                                               static_cast<std::byte*>(to));
-                  });
+  return as_one_call(dsm, [&](Attachment& self) {
+    return code_of(get(self, {name, type, dimensions, first, count, to}, static_cast<std::byte*>(to)));
+  });
 }
 
 int fdsm_array_put(fdsm_t* dsm, const char* name, int type, int dimensions, const int64_t* first,
                    const int64_t* count, const void* from) {
-  return with_box(dsm, name, type, dimensions, first, count, from,
-                  [&](const Premises& premises, const Heading& heading, const arrays::Box& box) {
-                    // Its first opening must not take it for zeros.
-                    const bool blank = premises.made_tiled() && heading.state == Heading::State::unused;
-                    const Checked<void> marked =
-                        blank ? premises.write_heading(reach_of(dsm), {Heading::State::plain})
-                              : Checked<void>{};
-                    return marked.and_then([&] {
-                      return arrays::Cells{reach_of(dsm), premises, heading}.put(
-                          box, static_cast<const std::byte*>(from));
-                    });
-                  });
+  return as_one_call(dsm, [&](Attachment& self) {
+    return code_of(
+        put(self, {name, type, dimensions, first, count, from}, static_cast<const std::byte*>(from)));
+  });
 }
 
 const char* fdsm_type_name(int type) {

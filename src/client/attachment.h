@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "client/caller.h"
 #include "client/handle.h"
 #include "client/mapping.h"
 #include "client/sibling.h"
@@ -34,6 +35,15 @@ template <class Body>
 int with_attachment(fdsm_t* dsm, Body&& body) noexcept {
   if (dsm == nullptr) return fail(Outcome::invalid, "the handle is NULL");
   return without_exceptions([&] { return body(*static_cast<Attachment*>(dsm)); });
+}
+
+/// The same, for a call that makes several requests.
+template <class Body>
+int as_one_call(fdsm_t* dsm, Body&& body) noexcept {
+  return with_attachment(dsm, [&](Attachment& self) -> int {
+    const Caller::Whole whole{*self.link, self.timeout()};
+    return body(self);
+  });
 }
 
 }  // namespace fdsm

@@ -35,6 +35,7 @@ thread_local Spin spin;
 thread_local Spin lock_spin;
 // Only a guess, since any thread may unlock.
 thread_local std::size_t locks_held = 0;
+thread_local const Caller::Whole* whole_call = nullptr;
 
 constexpr std::size_t slots_of(Caller::Pool pool) {
   return Channel::slot_count - (raw(Caller::Pool::all) - raw(pool)) * slots_a_pool;
@@ -68,11 +69,30 @@ const char* why_invalid(Kind kind) {
 
 }  // namespace
 
+Caller::Whole::Whole(const NodeLink& link, Timeout timeout)
+    : link_(link), limits_(limits_for(link, timeout)), outer_(std::exchange(whole_call, this)) {}
+
+Caller::Whole::Whole(const NodeLink& link) : link_(link), outer_(std::exchange(whole_call, this)) {}
+
+Caller::Whole::~Whole() { whole_call = outer_; }
+
+Caller::Whole::Limits Caller::Whole::limits_for(const NodeLink& link, Timeout timeout) {
+  Limits limits{.interrupts_before = link.interrupts_.load()};
+  if (whole_call != nullptr) {
+    limits.deadline = whole_call->limits_.deadline;
+    if (&whole_call->link_ == &link) limits.interrupts_before = whole_call->limits_.interrupts_before;
+  }
+  if (timeout != Timeout{}) limits.deadline = std::min<Time>(limits.deadline, boot_time() + timeout);
+  return limits;
+}
+
+Caller::Caller(NodeLink& link, Timeout timeout) : Caller(Whole::limits_for(link, timeout), link) {}
+
 // NOLINTNEXTLINE(*-member-init): a flight is written before it is read.
-Caller::Caller(NodeLink& link, Timeout timeout)
+Caller::Caller(const Whole::Limits& limits, NodeLink& link)
     : link_(link),
-      deadline_(timeout == Timeout{} ? never : boot_time() + timeout),
-      interrupts_before_(link.interrupts_),
+      deadline_(limits.deadline),
+      interrupts_before_(limits.interrupts_before),
       next_slot_(usual_slot) {}
 
 Caller::~Caller() {
@@ -149,6 +169,20 @@ void Caller::hint(const Request& request) {
   }
 }
 
+void Caller::let_go(LockName name) {
+  if (locks_held > 0) --locks_held;
+  for (; link_.usable(); std::this_thread::sleep_for(first_in_line_poll)) {
+    const auto slot = try_claim(Pool::all);
+    if (!slot) continue;
+    post(*slot, 0, encode_call(call::Unlock{name}, link_.channel().payloads[*slot]));
+    link_.channel().slots[*slot].unheeded = true;
+    ++collected_;
+    return ring();
+  }
+}
+
+void NodeLink::let_go(LockName name) { Caller{*this, Timeout{}}.let_go(name); }
+
 Outcome Caller::standing() {
   if (link_.inherited()) {
     return explain(Outcome::invalid, Kind::command,
@@ -166,6 +200,10 @@ std::optional<std::size_t> Caller::try_claim(Pool pool) {
   for (std::size_t step = 0; step < limit; ++step) {
     const std::size_t index = (next_slot_ + step) % limit;
     Slot& slot = link_.channel().slots[index];
+    if (slot.unheeded.load(std::memory_order_relaxed) && slot.unheeded.exchange(false) &&
+        !slot.change(State::answered, State::free)) {
+      slot.unheeded = true;
+    }
     if (slot.state.load(std::memory_order_relaxed) != State::free ||
         !slot.change(State::free, State::filling)) {
       continue;

@@ -11,6 +11,33 @@ class Caller {
   /// crowd out those that they wait for.
   enum class Pool : std::uint8_t { waits, first_locks, nested_locks, common, all };
 
+  /// While it lives, this thread's requests are parts of one call of the API. They share its
+  /// timeout, and an interrupt of that link ends the later ones too.
+  class Whole {
+   public:
+    /// Inside another, it changes nothing.
+    Whole(const NodeLink& link, Timeout timeout);
+    /// For steps that must not be left half done. No interrupt ends them, and no timeout but their own.
+    [[nodiscard]] static Whole to_the_end(const NodeLink& link) { return Whole{link}; }
+    Whole(const Whole&) = delete;
+    Whole& operator=(const Whole&) = delete;
+    ~Whole();
+
+   private:
+    friend class Caller;
+    struct Limits {
+      Time deadline = never;
+      std::optional<std::uint32_t> interrupts_before;
+    };
+
+    explicit Whole(const NodeLink& link);
+    [[nodiscard]] static Limits limits_for(const NodeLink& link, Timeout timeout);
+
+    const NodeLink& link_;
+    Limits limits_;
+    const Whole* outer_;
+  };
+
   Caller(NodeLink& link, Timeout timeout);
   Caller(const Caller&) = delete;
   Caller& operator=(const Caller&) = delete;
@@ -69,6 +96,8 @@ class Caller {
   Outcome make(const Call& call);
   /// Sends a request that has no reply. Drops it if no slot is free.
   void hint(const Request& request);
+  /// As Connection::let_go.
+  void let_go(LockName name);
 
   /// How many of many()'s requests it has got to.
   [[nodiscard]] std::size_t started() const { return started_; }
@@ -84,6 +113,7 @@ class Caller {
     Request::Kind kind;
   };
 
+  Caller(const Whole::Limits& limits, NodeLink& link);
   [[nodiscard]] Reply wait_for_word(const Request& request);
   [[nodiscard]] Outcome take_nested_lock(const Call& call);
   [[nodiscard]] std::optional<std::size_t> try_claim(Pool pool);
@@ -95,7 +125,9 @@ class Caller {
   [[nodiscard]] Reply await();
   void release();
 
-  [[nodiscard]] bool interrupted() const { return link_.interrupts_.load() != interrupts_before_; }
+  [[nodiscard]] bool interrupted() const {
+    return interrupts_before_ && link_.interrupts_.load() != *interrupts_before_;
+  }
   void wait_for_answer(Slot& slot, Request::Kind kind);
   /// True once the slot is answered; false when the time is up or the node is lost.
   [[nodiscard]] bool sleep(Slot& slot, Time until, bool interruptible) const;
@@ -105,7 +137,7 @@ class Caller {
   NodeLink& link_;
   Time deadline_;
   Time abandon_at_ = never;
-  std::uint32_t interrupts_before_;
+  std::optional<std::uint32_t> interrupts_before_;
   std::size_t started_ = 0;
   std::size_t posted_ = 0;
   std::size_t collected_ = 0;

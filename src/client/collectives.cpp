@@ -3,9 +3,8 @@
 #include <utility>
 
 #include "arrays/array.h"
+#include "client/attachment.h"
 #include "client/call_site.h"
-#include "client/handle.h"
-#include "client/time_budget.h"
 #include "collective/elements.h"
 
 namespace fdsm {
@@ -34,19 +33,16 @@ int carry(fdsm_t* dsm, const Purpose& whole, std::span<std::byte> data) {
   const bool broadcasts = whole.kind == Purpose::Kind::broadcast;
   const bool is_root = broadcasts && std::cmp_equal(whole.root, dsm->place->rank);
   const std::size_t step = piece_bytes(whole, static_cast<std::size_t>(dsm->place->ranks));
-  const TimeBudget budget{dsm->timeout()};
-  const std::size_t resumed_at = dsm->pieces_done;
   do {
-    if (dsm->pieces_done > resumed_at && budget.passed())
-      return fail(Outcome::unknown, "timed out; call it again to finish it");
     const std::span rest = data.subspan(dsm->pieces_done * step);
     const std::span piece = rest.first(std::min(step, rest.size()));
     call::Barrier meeting{.purpose = whole, .site = call_site()};
     meeting.purpose.part = static_cast<std::uint32_t>(dsm->pieces_done);
     meeting.purpose.bytes = static_cast<std::uint32_t>(piece.size());
     if (!broadcasts || is_root) meeting.values.assign(piece.begin(), piece.end());
-    const Answer answer = dsm->connection.call(std::move(meeting), budget.left());
-    if (answer.outcome == Outcome::unavailable && dsm->pieces_done != 0) return FDSM_UNKNOWN;
+    const Answer answer = dsm->connection.call(std::move(meeting));
+    if (answer.outcome == Outcome::unavailable && dsm->pieces_done != 0)
+      return fail(Outcome::unknown, std::string{last_error()} + "; call it again to finish it");
     if (answer.outcome != Outcome::ok) return raw(answer.outcome);
     if (!piece.empty() && !is_root) {
       const std::vector<std::byte>& values = std::get<Combined>(answer.report).values;
@@ -63,8 +59,8 @@ int carry(fdsm_t* dsm, const Purpose& whole, std::span<std::byte> data) {
 using namespace fdsm;
 
 int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
-  return without_exceptions([&] {
-    if (dsm == nullptr || (values == nullptr && count != 0))
+  return as_one_call(dsm, [&](Attachment&) {
+    if (values == nullptr && count != 0)
       return fail(Outcome::invalid, "fdsm_allreduce was given a null pointer");
     const arrays::ElementType* element = arrays::element_type(type);
     if (element == nullptr) return fail(Outcome::invalid, std::to_string(type) + " is no element type");
@@ -84,8 +80,8 @@ int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
 }
 
 int fdsm_broadcast(fdsm_t* dsm, void* data, size_t bytes, int root) {
-  return without_exceptions([&] {
-    if (dsm == nullptr || (data == nullptr && bytes != 0))
+  return as_one_call(dsm, [&](Attachment&) {
+    if (data == nullptr && bytes != 0)
       return fail(Outcome::invalid, "fdsm_broadcast was given a null pointer");
     if (root < 0 || root >= dsm->place->ranks) {
       return fail(Outcome::invalid, "the root must be a rank from 0 to " +

@@ -21,8 +21,7 @@ int code_of(const job::Tried<T>& tried) {
 
 template <class Body>
 int as_participant(fdsm_t* dsm, Body body) {
-  return without_exceptions([&] {
-    if (dsm == nullptr) return fail(Outcome::invalid, "the handle is null");
+  return as_one_call(dsm, [&](Attachment&) {
     auto& place = static_cast<JobPlace&>(*dsm->place);
     const std::lock_guard guard{place.one_thread};
     return code_of(body(place.participant));
@@ -86,5 +85,5 @@ int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
     });
   });
   if (code != FDSM_OK) return code;
-  return fdsm::with_attachment(dsm, [](fdsm::Attachment& self) { return self.tiles.after_restore(); });
+  return fdsm::with_attachment(dsm, [](fdsm::Attachment& self) { return self.tiles.after_restore(self); });
 }

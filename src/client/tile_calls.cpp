@@ -1,6 +1,7 @@
 // The C API's tiled arrays.
 #include "arrays/connected.h"
 #include "client/attachment.h"
+#include "client/opening.h"
 
 namespace fdsm {
 namespace {
@@ -17,26 +18,19 @@ fdsm_tiling_t in_c_order(fdsm_tiling_t tiling) {
   return tiling;
 }
 
-Checked<std::shared_ptr<Tile>> open_tile(fdsm_t* dsm, const char* name, const fdsm_tiling_t& tiling) {
-  const auto ranks = static_cast<std::uint32_t>(dsm->place->ranks);
+Checked<std::shared_ptr<Tile>> open_tile(Attachment& self, const char* name, const fdsm_tiling_t& tiling) {
+  const auto ranks = static_cast<std::uint32_t>(self.place->ranks);
   const auto wanted =
       arrays::specify(name, tiling.type, {tiling.shape, static_cast<std::size_t>(tiling.dimensions)});
   const auto cut =
       wanted.and_then([&](const auto& array) { return arrays::choose_cut(array, tiling, ranks); });
   if (!cut) return tl::unexpected{cut.error()};
   void* block = nullptr;
-  if (const int code = fdsm_map(dsm, &block); code != FDSM_OK) return arrays::refuse(last_error(), code);
+  if (const int code = fdsm_map(&self, &block); code != FDSM_OK) return arrays::refuse(last_error(), code);
 
-  return Tile::agree(dsm, *wanted, *cut)
-      .and_then([&] {
-        arrays::Directory directory = arrays::directory_behind(dsm->connection);
-        return arrays::Premises::reserve(directory, *wanted, ranks, arrays::Berth{*wanted, *cut}.bytes(),
-                                         fdsm_size(dsm));
-      })
-      .and_then([&](arrays::Premises premises) {
-        auto tile = std::make_shared<Tile>(dsm, static_cast<std::byte*>(block), std::move(premises), *cut);
-        return tile->move_in().map([&] { return tile; });
-      });
+  return Opening{self, *wanted, *cut}.run().map([&](arrays::Premises premises) {
+    return std::make_shared<Tile>(&self, static_cast<std::byte*>(block), std::move(premises), *cut);
+  });
 }
 
 fdsm_tile_t describe(const Tile& tile, bool fortran_order) {
@@ -58,7 +52,7 @@ fdsm_tile_t describe(const Tile& tile, bool fortran_order) {
 using namespace fdsm;
 
 int fdsm_tile_open(fdsm_t* dsm, const char* name, const fdsm_tiling_t* tiling, fdsm_tile_t* out) {
-  return with_attachment(dsm, [&](Attachment& self) -> int {
+  return as_one_call(dsm, [&](Attachment& self) -> int {
     if (name == nullptr || tiling == nullptr || out == nullptr)
       return fail(Outcome::invalid, "fdsm_tile_open was given a null pointer");
     if (tiling->dimensions < 1 || tiling->dimensions > FDSM_DIMENSIONS_MAX)
@@ -66,7 +60,7 @@ int fdsm_tile_open(fdsm_t* dsm, const char* name, const fdsm_tiling_t* tiling, f
                   "a tiled array has 1 to " + std::to_string(FDSM_DIMENSIONS_MAX) + " dimensions");
     if ((tiling->flags & ~(FDSM_FORTRAN_ORDER | FDSM_NO_CORNERS)) != 0)
       return fail(Outcome::invalid, "a tiling's flags are FDSM_FORTRAN_ORDER and FDSM_NO_CORNERS");
-    const auto tile = open_tile(dsm, name, in_c_order(*tiling));
+    const auto tile = open_tile(self, name, in_c_order(*tiling));
     if (!tile) return arrays::report(tile.error());
     *out = describe(**tile, (tiling->flags & FDSM_FORTRAN_ORDER) != 0);
     out->id = self.tiles.add(*tile);
@@ -75,8 +69,10 @@ int fdsm_tile_open(fdsm_t* dsm, const char* name, const fdsm_tiling_t* tiling, f
 }
 
 int fdsm_tile_refresh(fdsm_t* dsm, const fdsm_tile_t* tile) {
-  return with_attachment(dsm, [&](Attachment& self) {
+  return as_one_call(dsm, [&](Attachment& self) {
     if (tile == nullptr) return fail(Outcome::invalid, "fdsm_tile_refresh was given a null pointer");
+    // A child of fork must not fill its parent's mailboxes.
+    if (self.link->inherited()) return int{raw(Caller{*self.link, Timeout{}}.standing())};
     const std::shared_ptr<Tile> open = self.tiles.find(tile->id);
     if (!open || open->memory() != tile->data)
       return fail(Outcome::invalid,

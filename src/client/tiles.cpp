@@ -2,10 +2,9 @@
 
 #include <atomic>
 
-#include "arrays/cells.h"
 #include "arrays/connected.h"
-#include "client/handle.h"
-#include "job/presence.h"
+#include "client/attachment.h"
+#include "client/opening.h"
 
 namespace fdsm {
 namespace {
@@ -13,28 +12,12 @@ namespace {
 using arrays::Checked;
 using arrays::Heading;
 
-/// The meetings of a tiled array, as parts of its purpose.
-enum Part : std::uint8_t { opening, looked, marked_moving, moved, marked_tiled, words_cleared };
-
 /// An exchange's word has the array's number below its own, so that a node can tell one exchange of a
 /// process from the next by the value that it waits for.
 constexpr int number_bits = 16;
 static_assert(arrays::most_arrays < 1U << number_bits);
 
-Purpose purpose_of(const arrays::Array& array, const arrays::Cut& cut, std::uint32_t part) {
-  std::string text = array.name + arrays::form_of(array);
-  text.append(reinterpret_cast<const char*>(&cut), sizeof cut);
-  return {.kind = part == words_cleared ? Purpose::Kind::tile_refresh : Purpose::Kind::tile_open,
-          .argument = std::hash<std::string>{}(text),
-          .part = part};
-}
-
 }  // namespace
-
-Checked<void> Tile::agree(fdsm_t* dsm, const arrays::Array& array, const arrays::Cut& cut) {
-  return arrays::ask(dsm->connection, call::Barrier{purpose_of(array, cut, opening)}, dsm->timeout())
-      .map([](const Answer&) {});
-}
 
 Tile::Tile(fdsm_t* dsm, std::byte* block, arrays::Premises premises, const arrays::Cut& cut)
     : dsm_(dsm),
@@ -69,52 +52,18 @@ Tile::Tile(fdsm_t* dsm, std::byte* block, arrays::Premises premises, const array
   }
 }
 
-Checked<void> Tile::meet(std::uint32_t part) const {
-  return arrays::ask(dsm_->connection, call::Barrier{purpose_of(array(), cut(), part)}, {})
-      .map([](const Answer&) {});
+Checked<bool> Tile::in_place() const {
+  return premises_.read_any_heading({dsm_->connection}).map([&](const Heading& now) {
+    return now == heading_;
+  });
 }
 
-Checked<void> Tile::announce(const Heading& heading, std::uint32_t part) const {
-  const auto written = rank_ == 0 ? premises_.write_heading({dsm_->connection}, heading) : Checked<void>{};
-  return written.and_then([&] { return meet(part); });
-}
-
-Checked<void> Tile::move_in() {
+Checked<void> Tile::after_restore(Attachment& self) {
   words_cleared_ = sent_ = false;
-  const auto before = premises_.read_heading({dsm_->connection});
-  if (!before) return tl::unexpected{before.error()};
-  if (*before == heading_) return {};
-  // A process that only wants to look would take the array from under a job's ranks.
-  if (!dsm_->place->in_job) {
-    const auto job = job::current_job(dsm_->connection, {});
-    if (!job) return arrays::refuse(last_error(), raw(job.error()));
-    if (job->active()) {
-      return arrays::refuse("a job is running, and " + arrays::label_of(array().name) +
-                            " cannot be cut anew under it; use fdsm_array_get");
-    }
-  }
-  if (before->state == Heading::State::unused && premises_.made_tiled())
-    return meet(looked).and_then([&] { return announce(heading_, marked_tiled); }).map([&] {
-      fetch_ahead();
-    });
-  return recut(*before);
-}
-
-// The old berths and the new ones overlap, so every rank has all its cells in hand before any is stored.
-Checked<void> Tile::recut(const Heading& before) {
-  const arrays::Box frame = tiles_.frame(rank_);
-  std::vector<std::byte> cells(frame.cells() * arrays::element_type(array().type)->bytes);
-  return arrays::Cells{{dsm_->connection}, premises_, before}
-      .get(frame, cells.data())
-      .and_then([&] { return meet(looked); })
-      .and_then([&] { return announce({Heading::State::moving}, marked_moving); })
-      .and_then([&] {
-        fetch_ahead();
-        std::ranges::copy(cells, memory());
-        return arrays::ask(dsm_->connection, call::Sync{}, {});
-      })
-      .and_then([&](const Answer&) { return meet(moved); })
-      .and_then([&] { return announce(heading_, marked_tiled); });
+  const auto stayed = in_place();
+  ARRAYS_TRY(stayed);
+  if (!*stayed) ARRAYS_TRY(Opening{self, array(), cut()}.repeat());
+  return {};
 }
 
 // A stencil loads each page before it stores to it, and would fault twice on each.
@@ -129,6 +78,12 @@ void Tile::store_word(std::uint64_t offset, std::uint64_t value) const {
 
 // A neighbour whose word shows exchange n has read our n - 1, so that set of mailboxes is free for n + 1.
 int Tile::refresh() {
+  // A restore or a load by another process takes no notice of a viewer.
+  if (!dsm_->place->in_job) {
+    const auto stayed = in_place();
+    if (!stayed) return arrays::report(stayed.error());
+    if (!*stayed) return fail(Outcome::invalid, "the tile's array has been cut anew; open it again");
+  }
   // They may hold an earlier run's numbers, or another cut's cells.
   if (!words_cleared_) {
     fetch_ahead();
@@ -136,7 +91,7 @@ int Tile::refresh() {
       store_word(passage.word, 0);
       store_word(passage.word + set_bytes_, 0);
     }
-    const Call meeting = call::Barrier{purpose_of(array(), cut(), words_cleared)};
+    const Call meeting = call::Barrier{purpose_of(Purpose::Kind::tile_refresh, array(), cut())};
     if (const Outcome met = dsm_->connection.call(meeting, dsm_->timeout()).outcome; met != Outcome::ok)
       return raw(met);
     words_cleared_ = true;
@@ -178,12 +133,23 @@ std::shared_ptr<Tile> OpenTiles::find(std::uint64_t id) {
   return found == tiles_.end() ? nullptr : found->second;
 }
 
-int OpenTiles::after_restore() {
+void OpenTiles::expect_plain(const arrays::Premises& premises) {
   const std::lock_guard guard{mutex_};
-  for (const auto& [id, tile] : tiles_) {
-    if (const auto moved_in = tile->move_in(); !moved_in) return arrays::report(moved_in.error());
+  expected_plain_.insert_or_assign(premises.number(), premises);
+}
+
+int OpenTiles::after_restore(Attachment& self) {
+  // The restore is done, and a call that was made again would be another.
+  const auto whole = Caller::Whole::to_the_end(*self.link);
+  const std::lock_guard guard{mutex_};
+  Checked<void> as_expected;
+  for (const auto& [number, premises] : std::exchange(expected_plain_, {})) {
+    if (as_expected) as_expected = premises.check_plain({self.connection});
   }
-  return FDSM_OK;
+  for (const auto& [id, tile] : tiles_) {
+    if (const auto moved = tile->after_restore(self); !moved) return arrays::report(moved.error());
+  }
+  return as_expected ? FDSM_OK : arrays::report(as_expected.error());
 }
 
 }  // namespace fdsm

@@ -5,21 +5,20 @@
 #include <mutex>
 
 #include "arrays/tiled.h"
+#include "client/viewers.h"
 
 namespace fdsm {
+
+struct Attachment;
 
 /// This rank's tile of one array. Every rank makes the same calls on its own, from one thread.
 class Tile {
  public:
-  /// Waits for all ranks, and ends the job unless they name the same array and cut.
-  [[nodiscard]] static arrays::Checked<void> agree(fdsm_t* dsm, const arrays::Array& array,
-                                                   const arrays::Cut& cut);
-
   /// `block` is the mapping. The premises must have room for the cut.
   Tile(fdsm_t* dsm, std::byte* block, arrays::Premises premises, const arrays::Cut& cut);
 
-  /// Moves the cells into this cut's berths, unless they lie there already. It ignores the handle's timeout.
-  [[nodiscard]] arrays::Checked<void> move_in();
+  /// Moves the cells back into this cut's berths, unless they lie there still.
+  [[nodiscard]] arrays::Checked<void> after_restore(Attachment& self);
   /// Returns a code of the C API.
   [[nodiscard]] int refresh();
 
@@ -36,9 +35,7 @@ class Tile {
     std::uint64_t word = 0;
   };
 
-  [[nodiscard]] arrays::Checked<void> recut(const arrays::Heading& before);
-  [[nodiscard]] arrays::Checked<void> meet(std::uint32_t part) const;
-  [[nodiscard]] arrays::Checked<void> announce(const arrays::Heading& heading, std::uint32_t part) const;
+  [[nodiscard]] arrays::Checked<bool> in_place() const;
   void fetch_ahead() const;
   void store_word(std::uint64_t offset, std::uint64_t value) const;
 
@@ -66,12 +63,17 @@ class OpenTiles {
   /// Null if it has been closed.
   [[nodiscard]] std::shared_ptr<Tile> find(std::uint64_t id);
   /// A restore may have brought back another cut. Returns a code of the C API.
-  [[nodiscard]] int after_restore();
+  [[nodiscard]] int after_restore(Attachment& self);
+  /// The program was given this array as a plain one, on trust that the coming restore makes it so.
+  void expect_plain(const arrays::Premises& premises);
+  [[nodiscard]] Viewers& viewers() { return viewers_; }
 
  private:
   std::mutex mutex_;
   std::map<std::uint64_t, std::shared_ptr<Tile>> tiles_;
   std::uint64_t last_id_ = 0;
+  std::map<std::size_t, arrays::Premises> expected_plain_;
+  Viewers viewers_;
 };
 
 }  // namespace fdsm

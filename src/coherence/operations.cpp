@@ -6,12 +6,11 @@
 namespace fdsm {
 
 std::uint64_t Draft::apply(const Operation& operation) {
-  const bool on_word = operation.kind != Operation::Kind::write;
-  INVARIANT(
-      operation.offset + std::max(operation.data.size(), on_word ? sizeof(std::uint64_t) : 0) <= page_size,
-      "an operation reaches past its page");
+  const bool on_word = operation.on_word();
+  INVARIANT(operation.fits() && (!on_word || operation.offset + sizeof(std::uint64_t) <= page_size),
+            "an operation reaches past its page");
   if (!changed_) {
-    if (!on_word && operation.data.size() == page_size) {
+    if (operation.kind == Operation::Kind::write && operation.data.size() == page_size) {
       changed_ = std::make_shared_for_overwrite<PageBytes>();
     } else {
       changed_ = body_.bytes ? std::make_shared<PageBytes>(*body_.bytes) : std::make_shared<PageBytes>();
@@ -23,6 +22,11 @@ std::uint64_t Draft::apply(const Operation& operation) {
   if (operation.kind == Operation::Kind::fetch_add) {
     const std::uint64_t sum = before + operation.operand;
     std::memcpy(target, &sum, sizeof sum);
+  } else if (operation.kind == Operation::Kind::masked_write) {
+    for (std::size_t at = 0; at < operation.operand; ++at) {
+      if ((operation.data[operation.operand + at / 8] >> at % 8 & std::byte{1}) != std::byte{})
+        target[at] = operation.data[at];
+    }
   } else if (!on_word || before == operation.operand) {
     std::copy_n(operation.data.data(), operation.data.size(), target);
   }

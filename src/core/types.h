@@ -92,11 +92,21 @@ struct Operation {
     write,          ///< Stores `data` at `offset`.
     fetch_add,      ///< Adds `operand` to the word at `offset`.
     compare_write,  ///< Stores `data` at `offset` if the word there equals `operand`.
+    /// `data` is `operand` bytes for `offset` on, and then a bit for each, lowest first: whether to store it.
+    masked_write,
   };
   Kind kind = Kind::write;
   std::uint16_t offset = 0;
   std::uint64_t operand = 0;
   std::vector<std::byte> data;
+
+  [[nodiscard]] bool on_word() const { return kind == Kind::fetch_add || kind == Kind::compare_write; }
+  /// Its data stay within the page.
+  [[nodiscard]] bool fits() const {
+    if (kind != Kind::masked_write) return offset + data.size() <= page_size;
+    return operand <= page_size && offset + operand <= page_size &&
+           data.size() == operand + (operand + 7) / 8;
+  }
 };
 
 /// A checkpoint whose versions keepers go on holding, because it is being dumped.

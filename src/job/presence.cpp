@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t word_size = sizeof(std::uint64_t);
 constexpr std::size_t pages_per_roll = most_nodes * word_size / page_size;
-static_assert(first_roll_page + 3 * pages_per_roll + pages_per_roll / 2 <= 64);
+static_assert(first_roll_page + 3 * pages_per_roll + pages_per_roll / 2 <= 62, "the arrays have the rest");
 
 std::size_t word_size_of(Roll roll) { return roll == Roll::pulse ? word_size / 2 : word_size; }
 
@@ -76,7 +76,7 @@ Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& rec
     const auto taken = ask(connection, call::Lock{lock}, patience);
     if (!taken && connection.usable()) return record;
     JOB_TRY(taken);
-    JOB_TRY(ask(connection, call::Unlock{lock}));
+    connection.let_go(lock);
   }
   return close_abandoned(connection, record, patience);
 }

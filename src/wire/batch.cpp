@@ -29,9 +29,8 @@ struct BatchRules {
     return unless(gate.kind != Gate::Kind::word || is_word(gate.offset), "waits for a misplaced word");
   }
   [[nodiscard]] static const char* fault(const Operation& operation) {
-    const bool uses_word = operation.kind != Operation::Kind::write;
-    if (uses_word && !is_word(operation.offset)) return "has an atomic on a misplaced word";
-    return unless(operation.offset + operation.data.size() <= page_size, "has a write that leaves its page");
+    if (operation.on_word() && !is_word(operation.offset)) return "has an atomic on a misplaced word";
+    return unless(operation.fits(), "has a write that leaves its page");
   }
 };
 

@@ -26,6 +26,13 @@ class Filler {
     fill(run.version);
   }
 
+  void fill(Operation& operation) {
+    detail::for_each_part(operation, [this](auto& part) { this->fill(part); });
+    if (operation.kind != Operation::Kind::masked_write) return;
+    operation.operand = operation.data.empty() ? 0 : operation.data.size() - 1;
+    if (operation.operand == 0) operation.data.clear();
+  }
+
   void fill(SharedBytes& bytes) {
     if (below(4) != 0) return;
     auto page = std::make_shared<PageBytes>();

@@ -161,6 +161,12 @@ TEST(Wire, OperationsMustLieInsideTheirPage) {
   };
   EXPECT_EQ(of({.offset = 1, .data = std::vector<std::byte>(page_size - 1)}), "accepted");
   EXPECT_THAT(of({.offset = 1, .data = std::vector<std::byte>(page_size)}), HasSubstr("leaves its page"));
+  const auto masked = [&](std::uint16_t offset, std::uint64_t length, std::size_t bytes) {
+    return of({Operation::Kind::masked_write, offset, length, std::vector<std::byte>(bytes)});
+  };
+  EXPECT_EQ(masked(0, page_size, page_size + page_size / 8), "accepted");
+  EXPECT_THAT(masked(1, page_size, page_size + page_size / 8), HasSubstr("leaves its page"));
+  EXPECT_THAT(masked(0, 9, 10), HasSubstr("leaves its page"));
   EXPECT_THAT(of({.kind = Operation::Kind::fetch_add, .offset = 4}), HasSubstr("misplaced word"));
   EXPECT_THAT(of({.kind = Operation::Kind::fetch_add, .offset = page_size}), HasSubstr("misplaced word"));
 }

@@ -1,0 +1,77 @@
+#include "client/viewers.h"
+
+#include <numeric>
+
+#include "arrays/connected.h"
+#include "client/array_locks.h"
+#include "job/presence.h"
+
+namespace fdsm {
+namespace {
+
+using arrays::Checked;
+
+/// Each is one more than an array's number, or zero.
+using Seats = std::array<std::uint16_t, page_size / sizeof(std::uint16_t)>;
+
+constexpr std::uint32_t first_seat_lock = 4096;
+static_assert(first_seat_lock + Seats{}.size() <= job::most_nodes, "launchers' locks start there");
+
+PageId page_of(const NodeLink& link) { return link.layout().control_page(arrays::viewers_page); }
+
+Checked<Seats> read_seats(NodeLink& link) {
+  return arrays::ask(link, call::Read{page_of(link)}, {}).map([](const Answer& page) {
+    return std::bit_cast<Seats>(*page.bytes);
+  });
+}
+
+Checked<void> write_seats(NodeLink& link, const Seats& seats) {
+  return arrays::ask(link, call::Modify{page_of(link), {.data = job::bytes_of(seats)}}, {})
+      .map([](const Answer&) {});
+}
+
+/// Empties those of the seats whose viewers have gone. Returns how many of them are still taken.
+Checked<std::size_t> sweep(NodeLink& link, Seats& seats, std::span<const std::uint32_t> locks) {
+  if (locks.empty()) return 0;
+  ArrayLocks held{link};
+  const std::vector<std::uint32_t> gone = held.try_each(locks, job::lock_patience(link));
+  for (const std::uint32_t lock : gone) seats[lock - first_seat_lock] = 0;
+  return write_seats(link, seats).map([&] { return locks.size() - gone.size(); });
+}
+
+}  // namespace
+
+Checked<void> Viewers::join(NodeLink& link, const arrays::Premises& premises) {
+  if (seats_.contains(premises.number())) return {};
+  auto seats = read_seats(link);
+  ARRAYS_TRY(seats);
+  if (std::ranges::count(*seats, 0) == 0) {
+    std::vector<std::uint32_t> all(seats->size());
+    std::iota(all.begin(), all.end(), first_seat_lock);
+    ARRAYS_TRY(sweep(link, *seats, all));
+  }
+  const auto seat = static_cast<std::uint32_t>(std::ranges::find(*seats, 0) - seats->begin());
+  if (seat == seats->size())
+    return arrays::refuse("processes outside a job have " + std::to_string(seat) + " tiles open already");
+  (*seats)[seat] = static_cast<std::uint16_t>(premises.number() + 1);
+  ARRAYS_TRY(write_seats(link, *seats));
+  return ArrayLocks::take(link, first_seat_lock + seat).map([&] { seats_[premises.number()] = seat; });
+}
+
+Checked<void> Viewers::check_alone(NodeLink& link, const arrays::Premises& premises) const {
+  auto seats = read_seats(link);
+  ARRAYS_TRY(seats);
+  const auto own = seats_.find(premises.number());
+  std::vector<std::uint32_t> others;
+  for (std::uint32_t seat = 0; seat < seats->size(); ++seat) {
+    if ((*seats)[seat] == premises.number() + 1 && (own == seats_.end() || own->second != seat))
+      others.push_back(first_seat_lock + seat);
+  }
+  const auto left = sweep(link, *seats, others);
+  ARRAYS_TRY(left);
+  if (*left == 0) return {};
+  return arrays::refuse("a process outside any job has a tile of " + arrays::label_of(premises.array().name) +
+                        " open, so it cannot be cut anew until that detaches; it could use fdsm_array_get");
+}
+
+}  // namespace fdsm

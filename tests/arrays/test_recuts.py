@@ -1,0 +1,237 @@
+"""A tiled array's cells stay whole while it is rearranged, whoever else uses it and whatever fails."""
+
+import sys
+import textwrap
+import unittest
+
+import numpy as np
+from test_tiles import PREAMBLE, TileTest
+from user import FDSM, Background, attempt, cluster, run, socket_of
+
+SHAPE = (600, 700)
+HELPERS = f"""
+import signal, threading
+shape = {SHAPE}
+whole = np.arange(1.0, np.prod(shape) + 1).reshape(shape)
+
+def heading(name="a"):
+    return block.arrays()[name + "#tiles0"].offset
+
+def await_file(name):
+    while not os.path.exists(name):
+        time.sleep(0.01)
+
+def die():
+    os.kill(os.getpid(), signal.SIGKILL)
+
+def die_while_cells_move():
+    at = heading()
+    threading.Thread(target=lambda: (block.wait_at_least(at, 3), die()), daemon=True).start()
+"""
+FILL = "tile = block.tile('a', shape, halo=1); tile.inner[...] = whole[tile.where]\n"
+CHECK = "tile = block.tile('a', shape, halo=1); assert (tile.inner == whole[tile.where]).all()\n"
+
+
+class RecutTest(TileTest):
+    def setUp(self):
+        super().setUp()
+        self.command(1)
+        self.enterContext(cluster(self.dir, 5, "32M"))
+
+    def command(self, ranks, *options):
+        self.dir = self.folder / "job"
+        return [FDSM, "run", "-n", ranks, "--dir", self.dir, "--resume", "--"]
+
+    def attempt(self, ranks, code, *options):
+        return super().attempt(ranks, HELPERS + textwrap.dedent(code))
+
+    def outsider(self, code, node=4):
+        program = PREAMBLE.replace("attach()", f"attach({str(socket_of(self.dir, node))!r})")
+        program += HELPERS + textwrap.dedent(code)
+        return self.enterContext(Background(sys.executable, "-uc", program, cwd=self.folder))
+
+    def succeeds(self, process):
+        status, output = process.finish()
+        self.assertEqual(status, 0, output)
+        return output
+
+
+class OtherProcesses(RecutTest):
+    def recut_beside(self, code):
+        self.job(4, FILL)
+        other = self.outsider(code)
+        other.await_line("ready")
+        self.job(2, "for halo in 2, 9, 1, 30: block.tile('a', shape, halo=halo)")
+        (self.folder / "stop").touch()
+        self.succeeds(other)
+
+    def test_a_confirmed_put_stays(self):
+        self.recut_beside("""
+            print("ready")
+            at = 0
+            while not os.path.exists("stop"):
+                at = (at + 100003) % whole.size
+                whole.flat[at] *= -1
+                block.put("a", whole.flat[at], divmod(at, shape[1]))
+            assert (block.get("a") == whole).all()
+        """)
+
+    def test_a_get_sees_one_cut(self):
+        self.recut_beside("""
+            print("ready")
+            while not os.path.exists("stop"):
+                assert (block.get("a") == whole).all()
+        """)
+
+    def test_a_dump_sees_one_cut(self):
+        self.job(4, FILL)
+        expected = np.arange(1.0, np.prod(SHAPE) + 1).reshape(SHAPE)
+        out = self.folder / "out.npy"
+        other = self.outsider("print('ready')\nfor halo in range(2, 14): block.tile('a', shape, halo=halo)")
+        other.await_line("ready")
+        while other.process.poll() is None:
+            status, output = attempt(FDSM, "dump", "--dir", self.dir, "--array", "a", out)
+            if status == 0:
+                np.testing.assert_array_equal(np.load(out), expected)
+            else:
+                self.assertIn("gave up after", output)
+        self.succeeds(other)
+        run(FDSM, "dump", "--dir", self.dir, "--array", "a", out)
+        np.testing.assert_array_equal(np.load(out), expected)
+
+    def test_a_refused_outsider_takes_no_name(self):
+        code = PREAMBLE + "block.array('a', 9); block.restore(); print('ready'); time.sleep(600)"
+        with Background(*self.command(2), sys.executable, "-uc", code) as job:
+            job.await_line("ready")
+            other = self.outsider("""
+                assert "a job is running" in refused(block.tile, "a", 9)
+                assert "a job is running" in refused(block.tile, "b", 9)
+                assert list(block.arrays()) == ["a"]
+            """)
+            self.succeeds(other)
+
+
+class Viewers(RecutTest):
+    def test_those_that_open_at_once_take_turns(self):
+        self.job(4, FILL)
+        code = """
+            block.map()
+            turn = block.fetch_add(32 * 2**20 - 8, 1)
+            block.wait_at_least(32 * 2**20 - 8, 5)
+            time.sleep(0.02 * turn * turn)
+        """
+        viewers = [self.outsider(textwrap.dedent(code) + CHECK, node) for node in range(5)]
+        for viewer in viewers:
+            self.succeeds(viewer)
+        self.job(4, CHECK)
+
+    def test_an_open_tile_keeps_its_cells_until_the_detach(self):
+        viewer = self.outsider(
+            FILL
+            + textwrap.dedent("""
+                print("ready")
+                await_file("tried")
+                tile.refresh()
+                assert (tile.inner == whole).all()
+            """)
+        )
+        viewer.await_line("ready")
+        self.job(4, "assert 'has a tile of' in refused(block.tile, 'a', shape, halo=1)")
+        (self.folder / "tried").touch()
+        self.succeeds(viewer)
+        self.job(4, CHECK)
+
+    def test_a_refresh_notices_a_load(self):
+        np.save(self.folder / "in.npy", np.ones(SHAPE))
+        viewer = self.outsider(
+            "tile = block.tile('a', shape, halo=1); print('ready'); await_file('loaded')\n"
+            "assert 'cut anew' in refused(tile.refresh) and (block['a'] == 1).all()"
+        )
+        viewer.await_line("ready")
+        run(FDSM, "load", "--dir", self.dir, "--array", "a", "--step", 0, self.folder / "in.npy")
+        (self.folder / "loaded").touch()
+        self.succeeds(viewer)
+
+
+class Failures(RecutTest):
+    def test_a_kill_leaves_the_cells_whole(self):
+        self.job(4, FILL)
+        status, output = self.attempt(
+            3, "die_while_cells_move(); block.barrier(); block.tile('a', shape, halo=2); die()"
+        )
+        self.assertNotEqual(status, 0, output)
+        self.job(2, "assert (block.get('a') == whole).all()\n" + CHECK)
+
+    def test_cells_that_were_left_in_the_spare_outlast_another_arrays_move(self):
+        self.job(
+            1,
+            """
+            for name, sign in ("a", 1), ("b", -1):
+                block.array(name, shape)[...] = sign * whole
+            tile = block.tile("a", shape, halo=1)
+            # As a kill leaves it just after the second copy has been saved.
+            block.write(heading(), np.array([4, -(-tile.data.nbytes // 4096) * 4096], "u8"))
+            tile.data[...] = 0
+            assert (block.tile("b", shape).inner == -whole).all()
+            block.put("a", 0.5, (3, 4))
+            """,
+        )
+        self.job(3, "whole[3, 4] = 0.5\n" + CHECK)
+
+    def test_without_room_for_a_second_copy_it_needs_a_checkpoint(self):
+        self.job(
+            2,
+            """
+            block.array("filler", 24 * 2**20, "u1")
+            block.array("a", shape)[rank::2] = whole[rank::2]
+            assert "second copy" in refused(block.tile, "a", shape, halo=1)
+            assert list(block.arrays()) == ["filler", "a"] and (block["a"] == whole).all()
+            block.restore()
+            tile = block.tile("a", shape, halo=1)
+            assert (tile.inner == whole[tile.where]).all()
+            """,
+        )
+
+
+class Restarts(RecutTest):
+    def test_a_plain_array_that_was_tiled_is_plain_again(self):
+        for name, early in ("early", True), ("late", False):
+            output = self.job(
+                2,
+                f"""
+                cells = block.array({name!r}, 4000) if {early} else None
+                block.restore()
+                cells = cells if {early} else block.array({name!r}, 4000)
+                cells[rank::2] += 1
+                tile = block.tile({name!r}, 4000, halo=1)
+                assert (tile.inner == 1).all() and "is tiled" in refused(block.array, {name!r}, 4000)
+                block.barrier()
+                if rank == 1 and not os.path.exists({name!r}):
+                    open({name!r}, "w").close()
+                    die()
+                block.checkpoint(1)
+                """,
+            )
+            self.assertIn("1 restart", output)
+
+    def test_a_tile_may_be_opened_before_the_restore_that_mends_it(self):
+        self.job(4, FILL + "block.checkpoint(1)")
+        self.job(
+            2,
+            """
+            tile = block.tile("a", shape, halo=1)
+            block.restore()
+            assert (tile.inner == whole[tile.where]).all()
+            block.barrier()
+            if rank == 0 and not os.path.exists("killed"):
+                open("killed", "w").close()
+                # As a kill leaves it while the restore moves the cells.
+                block.write(heading(), np.array([3], "u8"))
+                die()
+            block.barrier()
+            """,
+        )
+
+
+if __name__ == "__main__":
+    unittest.main()
