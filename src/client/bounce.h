@@ -7,6 +7,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <optional>
+
 #include "client/mapped_range.h"
 
 namespace fdsm {
@@ -33,6 +35,13 @@ struct Use {
     if (at_offset) return way == Way::in || (::fcntl(fd, F_GETFL) & O_APPEND) == 0;
     struct stat status{};
     return way == Way::out && ::fstat(fd, &status) == 0 && !S_ISREG(status.st_mode);
+  }
+
+  /// Pieces would differ only for another user of the same position.
+  [[nodiscard]] bool tolerates_pieces() const {
+    struct stat status{};
+    return ::fstat(fd, &status) == 0 && S_ISREG(status.st_mode) &&
+           (way == Way::in || (::fcntl(fd, F_GETFL) & O_APPEND) == 0);
   }
 };
 
@@ -77,8 +86,14 @@ ssize_t bounce(Use use, Buffers buffers, Transfer&& transfer) {
   for (const iovec& buffer : buffers) total += buffer.iov_len;
   const bool in_pieces = total > small_piece && use.allows_pieces();
   if (!in_pieces) total = std::min(total, largest_transfer);
-  const std::size_t longest_piece = in_pieces ? small_piece : total;
-  const Scratch scratch{longest_piece};
+  std::size_t longest_piece = in_pieces ? small_piece : total;
+  std::optional<Scratch> room{std::in_place, longest_piece};
+  // As under a limit on address space. What cannot go in pieces falls short, and so says what it has done.
+  if (room->data() == nullptr && !use.whole && longest_piece > small_piece) {
+    room.emplace(longest_piece = small_piece);
+    if (!use.tolerates_pieces()) total = small_piece;
+  }
+  const Scratch& scratch = *room;
   if (scratch.data() == nullptr) return -1;
   std::size_t done = 0;
   do {

@@ -1,5 +1,6 @@
 """The Python package, on one cluster."""
 
+import contextlib
 import gc
 import signal
 import tempfile
@@ -130,6 +131,27 @@ except TypeError as error:
     print(view[0], error)
 """
         self.assertIn("3.0 an attachment to fdsm belongs to one process", self.elsewhere(code))
+
+    def test_a_lock_that_a_wrapper_has_entered_outlives_its_object(self) -> None:
+        self.block.lock(8).__enter__()
+        gc.collect()
+        fdsm.Lock(self.block, 8).release()
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(self.block.lock(8))
+        self.assertRaises(fdsm.Invalid, self.block.lock(8).release)
+
+    def test_file_calls_on_a_view_need_no_room_for_a_copy_of_it(self) -> None:
+        code = """
+import resource, tempfile
+view = block.map()[4 << 20:]
+reader, writer = os.pipe()
+with tempfile.TemporaryFile() as file:
+    used = int(open('/proc/self/statm').read().split()[0]) * 4096
+    resource.setrlimit(resource.RLIMIT_AS, (used + (10 << 20), resource.RLIM_INFINITY))
+    print(os.write(file.fileno(), view) >> 20, file.seek(0), os.readv(file.fileno(), [view]) >> 20)
+    print(os.write(writer, bytes(5)), os.readv(reader, [view]))
+"""
+        self.assertEqual(self.elsewhere(code).split(), ["12", "0", "12", "5", "5"])
 
     def test_a_mask_is_refused_unless_it_hides_nothing(self) -> None:
         masked = np.ma.array([1.0, -999.0], mask=[False, True])

@@ -238,7 +238,7 @@ class Block:
 
     def lock(self, number: int, repair: Callable[[], object] | None = None) -> Lock:
         """One of the block's locks, not yet held: `with block.lock(7): ...`."""
-        return Lock(lambda: self._open, number, repair)
+        return Lock(self, number, repair)
 
     def barrier(self) -> None:
         """Waits for all ranks. Saves nothing."""

@@ -7,11 +7,28 @@ import threading
 import weakref
 from collections.abc import Callable
 from itertools import starmap
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from ._arguments import unsigned
-from ._attachment import Attachment
 from ._errors import HolderDied, Unavailable
 from ._library import c
+
+if TYPE_CHECKING:
+    from ._block import Block
+
+_Method = TypeVar("_Method", bound=Callable[..., None])
+
+
+def _noting_with(exit_method: _Method) -> _Method:
+    """A `with` looks __exit__ up before it calls __enter__, and a caller of __enter__ alone does not."""
+
+    class Noting:
+        def __get__(self, lock: Lock | None, owner: type) -> Any:
+            if lock is not None:
+                lock._in_with = True
+            return exit_method.__get__(lock, owner)
+
+    return cast(_Method, Noting())
 
 
 class Lock:
@@ -21,10 +38,9 @@ class Lock:
     An exception leaves the lock held, so that nobody takes the half-changed data for whole.
     """
 
-    def __init__(
-        self, attachment: Callable[[], Attachment], number: int, repair: Callable[[], object] | None = None
-    ) -> None:
-        self._attachment = attachment
+    def __init__(self, block: Block, number: int, repair: Callable[[], object] | None = None) -> None:
+        self._block = block
+        self._in_with = False
         self._number = unsigned("a lock's number", number, 32)
         self._repair = repair
         self._last_resort: weakref.ref[Lock] | None = None
@@ -36,7 +52,7 @@ class Lock:
             codes.extend(starmap(function, [arguments]))
             return codes[-1]
 
-        self._attachment().call(noting, self._number)
+        self._block._open.call(noting, self._number)
 
     def acquire(self) -> None:
         codes: list[int] = []
@@ -55,7 +71,7 @@ class Lock:
         """Saves this process's stores first."""
         codes: list[int] = []
         try:
-            self._last_resort = None
+            self._last_resort, self._in_with = None, False
             self._call(c.fdsm_unlock, codes)
         except KeyboardInterrupt:
             # It may have come before the call, or ended it before it left this process.
@@ -66,13 +82,15 @@ class Lock:
     def __enter__(self) -> Lock:
         # Python can raise KeyboardInterrupt on entering __exit__, before its first line. The lock is then
         # released when this object goes. A __del__ would run every time, and now and then swallow a Ctrl-C.
-        twin = Lock(self._attachment, self._number)
-        process = os.getpid() if threading.current_thread() is threading.main_thread() else None
+        twin = Lock(self._block, self._number)
+        in_with, self._in_with = self._in_with, False
+        process = os.getpid() if in_with and threading.current_thread() is threading.main_thread() else None
         held_by = None
         last_resort = weakref.ref(self, lambda _: twin.release() if held_by == os.getpid() else None)
         self.acquire()
         held_by, self._last_resort = process, last_resort
         return self
 
+    @_noting_with
     def __exit__(self, *_: object) -> None:
         self.release()
