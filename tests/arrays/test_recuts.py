@@ -5,6 +5,7 @@ import textwrap
 import unittest
 
 import numpy as np
+from known_issue import known_issue
 from test_tiles import PREAMBLE, TileTest
 from user import FDSM, Background, attempt, cluster, run, socket_of
 
@@ -140,6 +141,22 @@ class Viewers(RecutTest):
         (self.folder / "tried").touch()
         self.succeeds(viewer)
         self.job(4, CHECK)
+
+    def test_a_plain_view_keeps_its_cells_when_a_job_wants_tiles(self):
+        viewer = self.outsider("""
+            view = block.array("a", shape)
+            view[...] = whole
+            block.sync()
+            print("ready")
+            await_file("tried")
+            print("kept:", (view == whole).all())
+        """)
+        viewer.await_line("ready")
+        self.attempt(4, "block.tile('a', shape, halo=1)")
+        (self.folder / "tried").touch()
+        output = self.succeeds(viewer)
+        with known_issue("plain-view-after-tiling"):
+            self.assertIn("kept: True", output)
 
     def test_a_refresh_notices_a_load(self):
         np.save(self.folder / "in.npy", np.ones(SHAPE))

@@ -10,7 +10,8 @@ from collections.abc import Iterator
 
 import fdsm
 import numpy as np
-from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, run, socket_of
+from known_issue import known_issue
+from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run, socket_of
 
 # It adds one to `done` in each step, and ends with the status that it is given.
 PROGRAM = """
@@ -100,6 +101,27 @@ class WholeLoads(Loads):
                 self.assertRaisesRegex(fdsm.Error, "a load is running", block.restore)
             self.assertEqual(self.go_on(load)[0], 0)
         self.assertEqual(self.ice("--restore"), [2])
+
+    def test_a_program_that_attached_earlier_reads_no_part_of_a_load(self) -> None:
+        self.fdsm("load", "--array", "ice", "1.npy")
+        with fdsm.attach(socket_of(self.cluster, 3)) as block:
+            with self.stopped("load", "--array", "ice", "2.npy", read=1):
+                seen = set()
+                with contextlib.suppress(fdsm.Error):
+                    seen = set(np.unique(block.get("ice")))
+        with known_issue("reader-sees-half-load"):
+            self.assertLess(len(seen), 2)
+
+    def test_a_sync_does_not_confirm_stores_that_a_restore_has_undone(self) -> None:
+        self.fdsm("load", "--array", "wind", "wind.npy")
+        code = "wind = block['wind']; wind[0] = 5; print('stored'); os.kill(os.getpid(), signal.SIGSTOP)\n"
+        with python_on(self.cluster, 3, code + "block.sync(); print('confirmed', wind[0])") as program:
+            program.await_line("stored")
+            os.waitid(os.P_PID, program.process.pid, os.WSTOPPED | os.WNOWAIT)
+            self.image("--restore")
+            output = self.go_on(program)[1]
+        with known_issue("sync-after-restore"):
+            self.assertNotIn("confirmed 1.0", output)
 
     def test_a_load_does_not_go_on_over_the_work_of_a_job_that_erased_the_block(self) -> None:
         with self.stopped("load", "--array", "ice", "2.npy", read=1) as load:
