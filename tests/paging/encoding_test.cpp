@@ -21,7 +21,9 @@ TEST(Encoding, TheNodeRefusesCallsThatTheCoreMustNotSee) {
            Request{.kind = Kind::modify, .offset = 8, .length = UINT32_MAX},
            Request{.kind = Kind::modify, .variety = add, .offset = 4},
            Request{.kind = Kind::modify, .variety = add, .offset = page_size},
-           Request{.kind = Kind::modify, .variety = 3},
+           Request{.kind = Kind::modify, .variety = raw(Operation::Kind::masked_write) + 1},
+           Request{
+               .kind = Kind::modify, .variety = raw(Operation::Kind::masked_write), .value = 8},  // No mask.
            Request{.kind = Kind::wait, .offset = 7},
            Request{.kind = Kind::lock},
            Request{.kind = Kind{200}},
