@@ -341,7 +341,7 @@ Task Checkpoints::open_block() {
     co_await opening_.agent.pause();
   bool changed = false;
   const std::function<bool(JobRecord&)> edit = [&](JobRecord& record) {
-    if (record.runs(attempt)) return !record.has_checkpoint && !std::exchange(record.beyond_recall, true);
+    if (record.runs(attempt)) return record.note_change();
     if (record.block.now != Block::resumable) return call_off_restore(record, found);
     record.overwritten = true;
     record.set_block(Block::settled);

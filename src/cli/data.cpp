@@ -94,6 +94,16 @@ Result<job::JobRecord> DataSession::go_back(const job::JobRecord& record) const 
   return after;
 }
 
+namespace {
+
+Result<> check_may_copy(const job::JobRecord& record, const DataOptions& options) {
+  if (const std::string_view why = why_not(BlockUse::copy, record.block.now); !why.empty() && !options.as_is)
+    return fail(std::string{why});
+  return {};
+}
+
+}  // namespace
+
 Result<job::JobRecord> DataSession::settle(const DataOptions& options) const {
   auto record = job();
   FDSM_TRY(record);
@@ -103,8 +113,7 @@ Result<job::JobRecord> DataSession::settle(const DataOptions& options) const {
     FDSM_TRY(in_words(job::release_load_lock(*connection_, timeout_)));
     return back;
   }
-  if (const std::string_view why = why_not(BlockUse::copy, record->block.now); !why.empty() && !options.as_is)
-    return fail(std::string{why});
+  FDSM_TRY(check_may_copy(*record, options));
   if (options.restore) return go_back(*record);
   if (options.accept_loss) {
     FDSM_TRY(record = in_words(job::change_record(
@@ -119,6 +128,8 @@ Result<job::JobRecord> DataSession::settle(const DataOptions& options) const {
   }
   if (record->block.now == Block::restoring)
     FDSM_TRY(record = in_words(job::finish_restore(*connection_, *record, timeout_)));
+  // A load may have begun as soon as the restore ended.
+  FDSM_TRY(check_may_copy(*record, options));
   FDSM_TRY(check_not_mid_step(*record, options));
   return record;
 }

@@ -129,9 +129,9 @@ struct JobRecord {
   bool strict = false;            ///< This run's job saves each store before another node sees it.
   bool rewinding = false;         ///< Shards may have heard of `restore`. All must run it before a write.
   bool uses_block_early = false;  ///< A rank of this job has needed a lost page before its restore.
-  std::uint8_t unused = 0;
 
-  // Format 2 ends here.
+  // Format 2 ends here, but for one unused byte.
+  bool wrote_unrestored = false;  ///< The last job changed the block before it had called fdsm_restore.
   BlockState block;
   bool mid_step =
       false;  ///< A job has restored and not finished, and nothing has made the block whole since.
@@ -154,6 +154,12 @@ struct JobRecord {
   [[nodiscard]] bool loading() const { return block.now == Block::loading; }
   /// The job calls fdsm_restore, and that would undo all that its attempts have done.
   [[nodiscard]] bool can_restart() const { return restores && !beyond_recall; }
+  /// The job's first change to the block would alter this record.
+  [[nodiscard]] bool awaits_change() const {
+    return (!has_checkpoint && !beyond_recall) || (!restores && !wrote_unrestored);
+  }
+  /// The running job is about to change the block. False if the record says so already.
+  bool note_change();
   /// What every shard must have run before the next attempt. Its number is zero if there is nothing.
   [[nodiscard]] Rewind rewind_due() const;
   /// Stores that other nodes have seen may be on no keeper.
@@ -237,6 +243,7 @@ inline void JobRecord::commit(std::uint64_t at_step, std::uint32_t numbers) {
   has_checkpoint = true;
   stalls = 0;
   beyond_recall = overwritten = false;
+  if (!active()) wrote_unrestored = false;
   mid_step = block.now == Block::held;
 }
 
@@ -245,8 +252,15 @@ inline bool JobRecord::rewound(std::uint32_t number) {
   rewinding = false;
   if (block.now == Block::held) return true;
   settle();
-  mid_step = overwritten = false;
+  mid_step = overwritten = wrote_unrestored = false;
   if (block.now == Block::restoring) release_block();
+  return true;
+}
+
+inline bool JobRecord::note_change() {
+  if (!awaits_change()) return false;
+  if (!has_checkpoint) beyond_recall = true;
+  if (!restores) wrote_unrestored = true;
   return true;
 }
 
@@ -280,7 +294,8 @@ inline void JobRecord::close(State final_state, int exit_status, std::string_vie
   if (final_state == State::finished && lender == attempt) settle();
   const bool restored = lender == attempt || settled == attempt;
   if (final_state == State::finished) beyond_recall = false;
-  if (!has_checkpoint || (final_state == State::finished && restored)) mid_step = false;
+  const bool owes_restore = !restored && block.now == Block::held;
+  if (!has_checkpoint || (final_state == State::finished && !owes_restore)) mid_step = false;
   if (block.now == Block::held && !mid_step && (!has_checkpoint || final_state == State::finished))
     set_block(Block::settled);
   state = final_state;

@@ -75,8 +75,8 @@ Tried<> Participant::enter(const std::optional<Ticket>& ticket) {
   }
   ticket_ = ticket;
   ranks_ = record->ranks;
-  const Outcome joined = connection_.join(
-      {ticket->attempt, ticket->rank, std::move(nodes), !record->has_checkpoint && !record->beyond_recall});
+  const Outcome joined =
+      connection_.join({ticket->attempt, ticket->rank, std::move(nodes), record->awaits_change()});
   if (joined == Outcome::fenced || joined == Outcome::unavailable) end_rank(*ticket);
   return checked(joined);
 }

@@ -127,6 +127,11 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
   if (record.beyond_recall)
     return fail(
         fmt::format("the block was changed by {}, which has no checkpoint to go back to. {}", job, choice));
+  if (record.wrote_unrestored && !record.restores) {
+    return fail(fmt::format(
+        "the block was changed by {}, which never called fdsm_restore, so nothing would undo that. {}", job,
+        choice));
+  }
   if (record.overwritten) {
     return fail(fmt::format(
         "other programs have written to the block since {} was given up, and its restore would undo that. {}",
@@ -167,7 +172,7 @@ void begin_job(JobRecord& record, const Order& order) {
     record.accept_loss();
     record.mid_step = false;
   }
-  record.beyond_recall = record.overwritten = false;
+  record.beyond_recall = record.overwritten = record.wrote_unrestored = false;
   if (record.block.now == Block::resumable)
     record.set_block(record.restores && !order.accept_loss ? Block::held : Block::settled);
   plan_rewind(record);

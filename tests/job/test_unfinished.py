@@ -135,3 +135,23 @@ time.sleep(600)
         self.assert_refused(self.job("block.checkpoint(9)", "--resume"), "restore first")
         run(FDSM, "dump", "--dir", self.dir, "--format", "raw", "--restore", self.folder / "out")
         self.assertEqual((self.folder / "out").read_bytes()[0], 1)
+
+    def test_a_checkpoint_does_not_let_a_job_that_never_restores_repeat_its_stores(self):
+        (self.folder / "in").write_bytes((100).to_bytes(4096, "little"))
+        load = [FDSM, "load", "--dir", self.dir, "--format", "raw", "--step", 0, self.folder / "in"]
+        for then in ("block.sync()", "block.checkpoint(5)"):
+            with self.subTest(then=then):
+                (self.folder / "tried").unlink(missing_ok=True)
+                code = f"words[0] += 1\n{then}\nif once(): die()\nprint('total', words[0])"
+                run(*load)
+                self.assert_refused(self.job(code, "--resume"), "cannot start again")
+                self.assert_refused(self.job(code), "nothing would undo that")
+                run(*load)
+                self.assertIn("total 101", self.job(code)[1])
+
+    def test_a_job_that_was_given_up_does_not_stop_the_dump_of_a_later_one(self):
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        self.assert_done(self.dump("--accept-loss"))
+        self.assert_done(self.job("words[0] = 42", "--resume"))
+        self.assert_done(self.dump())
+        self.assertEqual((self.folder / "out").read_bytes()[0], 42)

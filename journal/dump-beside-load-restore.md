@@ -1,0 +1,9 @@
+# A dump beside `load --restore` copied a half-loaded block
+
+Found by an independent tester, who started the two together. The dump ended with status 0, and had pages of two files.
+
+Cause: the dump found a restore under way and finished it. It went on with the record that this returned, in which the load had begun.
+
+Fix: it checks that record too, and is refused. Cost: none.
+
+Test: none that is deterministic. The load must begin between two of the dump's calls, and the tests have no way to hold it there.
