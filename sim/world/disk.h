@@ -36,6 +36,8 @@ class FakeDisk final : public Disk {
   /// Commits and loads wait until there is room again, and the keeper is told both times.
   void fill() { full_ = true; }
   void make_room();
+  /// Rotten ones too.
+  [[nodiscard]] std::size_t live_versions() const { return live_.size(); }
   [[nodiscard]] bool failed() const { return failed_; }
   [[nodiscard]] bool healthy() const {
     return !failed_ && !full_ && latency <= 1ms && busy_until_ <= world_.now() + 10ms;

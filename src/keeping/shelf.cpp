@@ -1,5 +1,7 @@
 #include "keeping/shelf.h"
 
+#include <utility>
+
 #include <algorithm>
 #include <optional>
 #include <tuple>
@@ -92,12 +94,12 @@ void Shelf::confirm(PageId page, Version version, const Era& era) {
 }
 
 void Shelf::lose_bytes(PageId page, Version version) {
-  Kept& kept = entry(page, version);
-  free_bytes(kept);
-  kept.handle = {};
+  if (const Handle handle = std::exchange(entry(page, version).handle, {}); handle != Handle{})
+    damaged_.push_back(handle);
 }
 
 void Shelf::apply(const Record& record) {
+  for (const Handle handle : std::exchange(damaged_, {})) disk_.erase(handle);
   pages_.for_each(
       [&](PageId /*page*/, Kept& kept) { kept.listed = kept.generation >= record.view.generation; });
   recover(record);

@@ -59,6 +59,8 @@ class Shelf {
 
   Disk& disk_;
   View recorded_;
+  /// They stay on the disk until the next record, or a restart would find a sound log without their versions.
+  std::vector<Handle> damaged_;
   PageRuns<Kept> pages_;  ///< Each page's newest first.
 };
 

@@ -101,8 +101,12 @@ void Catalogue::finish_round() {
 }
 
 void Catalogue::scrub_one() {
-  log_.scrub_one();
-  witness_.scrub();
+  try {
+    log_.scrub_one();
+    witness_.scrub();
+  } catch (const Unreadable&) {
+    return;  // Nobody needs those bytes yet, and their turn comes again.
+  }
 }
 
 std::optional<Spoilt> Catalogue::mend() {

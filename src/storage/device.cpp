@@ -99,7 +99,8 @@ void Device::read_patiently(std::uint64_t offset, std::span<std::byte> bytes) {
     try {
       return read(offset, bytes);
     } catch (const std::system_error& error) {
-      if (error.code() != std::errc::io_error || tries == most_tries) throw;
+      if (error.code() != std::errc::io_error) throw;
+      if (tries == most_tries) throw Unreadable{error};
     }
     std::this_thread::sleep_for(tries * std::chrono::milliseconds{50});
   }

@@ -48,6 +48,11 @@ class Device {
   void write_patiently(std::uint64_t offset, std::span<const std::byte> bytes, const AwaitRoom& await_room);
 };
 
+/// From read_patiently(). Unlike a failed write or sync, it has spoilt nothing.
+struct Unreadable : std::system_error {
+  explicit Unreadable(const std::system_error& cause) : std::system_error(cause) {}
+};
+
 enum class Caching : std::uint8_t {
   buffered,
   direct,  ///< Where the file system has it. Offsets, lengths and buffers must be aligned to blocks.

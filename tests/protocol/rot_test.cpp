@@ -46,6 +46,20 @@ TEST(Rot, PageWhoseCopiesAllRotAtOnceWaitsAndNeverReadsAsOlder) {
   EXPECT_EQ(story.outcome(story.attach(reader).write({PageId{4}, 0}, 1)), Outcome::ok);
 }
 
+TEST(Rot, ADamagedVersionStaysOnTheDiskUntilARecordListsIt) {
+  Story story{6};
+  ASSERT_TRUE(story.write(story.bystanders()[0], 7));
+  story.wait(1s);
+  const NodeId holder = holders(story)[0];
+  for (const NodeId node : story.keepers()) {
+    if (node != holder) story.host(node).crash();
+  }
+  const std::size_t held = story.host(holder).disk().live_versions();
+  rot(story, holder);
+  story.wait(1s);
+  EXPECT_EQ(story.host(holder).disk().live_versions(), held);
+}
+
 TEST(Rot, DamagedRecordIsReplaced) {
   Story story{6};
   ASSERT_TRUE(story.write(story.bystanders()[0], 7));

@@ -54,6 +54,17 @@ class Rot : public testing::Test {
   std::uint64_t last_serial = 0;
 };
 
+TEST_F(Rot, ReadErrorsThatOnlyTheScrubMeetsCostNothing) {
+  put_all();
+  folder.log.before = [](Call call) {
+    if (call == Call::read) throw std::system_error(std::make_error_code(std::errc::io_error));
+  };
+  EXPECT_NO_THROW(catalogue.scrub_one());
+  folder.log.before = [](Call) {};
+  EXPECT_FALSE(scrub());
+  EXPECT_TRUE(unreadable(catalogue).empty());
+}
+
 class LostWrite : public Rot, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(ThenCompacted, LostWrite, testing::Bool());
 
