@@ -197,7 +197,7 @@ Task Lifetime::checkpoint_alone(Process& process, Racer& racer, const JobRecord&
 
 Task Lifetime::accept_loss(Process& process, JobRecord& record) {
   if (ledger_.settlement() && record.block.now != Block::held) co_return;
-  ledger_.accept_loss(record.attempt);
+  if (!ledger_.settlement()) ledger_.accept_loss(record.attempt);
   record.accept_loss();
   co_await change(process, record);
   ledger_.settled();

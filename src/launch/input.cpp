@@ -147,6 +147,11 @@ void Input::watch_trap() {
 
 void Input::relay() {
   while (await(inlet_.get(), POLLOUT)) {
+    // A rank that has enlarged its pipe has room before it has read all.
+    if (unread() != 0) {
+      std::this_thread::sleep_for(std::chrono::microseconds{100});
+      continue;
+    }
     catch_up();
     const bool again = fed_ < taken_count_;
     if (!again && !await(STDIN_FILENO, POLLIN)) break;

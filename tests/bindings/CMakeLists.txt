@@ -3,7 +3,10 @@ target_link_libraries(cxx_binding_test PRIVATE fdsm GTest::gtest_main)
 add_test(NAME bindings.cxx COMMAND fdsm_cli run -n 1 --size 16M -- $<TARGET_FILE:cxx_binding_test>)
 add_test(NAME bindings.cxx_ranks COMMAND fdsm_cli run -n 3 --size 16M -- $<TARGET_FILE:cxx_binding_test>
                                          --gtest_filter=*Collective*)
-set_tests_properties(bindings.cxx bindings.cxx_ranks PROPERTIES PROCESSORS 2 TIMEOUT 120)
+# Checkpoints overlap only in a job that lends.
+add_test(NAME bindings.cxx_lending COMMAND fdsm_cli run -n 3 --size 16M --lending -- $<TARGET_FILE:cxx_binding_test>
+                                           --gtest_filter=*Collective*)
+set_tests_properties(bindings.cxx bindings.cxx_ranks bindings.cxx_lending PROPERTIES PROCESSORS 2 TIMEOUT 120)
 
 fdsm_user_test(bindings.python test_python.py)
 fdsm_user_test(bindings.examples test_examples.py CLASS CxxAndPython)
@@ -17,7 +20,9 @@ if(TARGET fdsm::fortran)
   add_executable(fortran_ranks_test fortran_ranks_test.f90)
   target_link_libraries(fortran_ranks_test PRIVATE fdsm::fortran)
   add_test(NAME bindings.fortran_ranks COMMAND fdsm_cli run -n 4 --size 16M -- $<TARGET_FILE:fortran_ranks_test>)
-  set_tests_properties(bindings.fortran bindings.fortran_ranks PROPERTIES PROCESSORS 2 TIMEOUT 120)
+  add_test(NAME bindings.fortran_lending COMMAND fdsm_cli run -n 4 --size 16M --lending --
+                                                 $<TARGET_FILE:fortran_ranks_test>)
+  set_tests_properties(bindings.fortran bindings.fortran_ranks bindings.fortran_lending PROPERTIES PROCESSORS 2 TIMEOUT 120)
   fdsm_user_test(bindings.fortran_example test_examples.py CLASS Fortran)
   fdsm_user_test(bindings.fortran_installed test_installed.py CLASS Fortran)
 endif()

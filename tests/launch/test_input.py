@@ -3,6 +3,7 @@
 import os
 import shlex
 import signal
+import sys
 import unittest
 
 from jobs import STEPPER, HostsTest, eventually, rank_pid
@@ -29,6 +30,12 @@ class Streams(HostsTest):
             os.kill(rank_pid(self.dir, 1), signal.SIGKILL)
             self.await_restart(job)
             self.assertEqual(self.finish(job).count(self.sum_of(50000)), 2)
+
+    def test_a_rank_that_enlarges_its_pipe_gets_each_byte_once(self) -> None:
+        code = "import fcntl, os, time; fcntl.fcntl(0, fcntl.F_SETPIPE_SZ, 1 << 20); time.sleep(0.5)\n"
+        program = sys.executable, "-c", code + "os.execlp('cksum', 'cksum')"
+        job = self.fed("seq 50000 | @", *self.command(1, "-q"), *program)
+        self.assertEqual(job.finish(), (0, run("sh", "-c", "seq 50000 | cksum")))
 
     def test_what_no_rank_reads_is_left_for_the_next_command(self) -> None:
         job = self.fed("seq 3 | { @; cat; }", *self.command(1, "-q"), "sh", "-c", "read -r one; sleep 0.2")

@@ -99,7 +99,7 @@ void restart_partner_whose_last_word_is_lost(bool after_a_meeting) {
   }
   // It waits long enough to have asked after its partner.
   story.begin(ranks[1]->call(call::Barrier{}));
-  story.wait(Story::lease);
+  if (!after_a_meeting) story.wait(Story::lease);
   lose_words_of(story, nodes[0]);
   ASSERT_EQ(story.outcome(ranks[0]->call(call::Barrier{})), Outcome::ok);
   ranks[0]->kill();

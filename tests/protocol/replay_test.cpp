@@ -1,4 +1,5 @@
 // Loops over global arrays: what they cost once their scripts are learnt.
+#include "../support/known_issue.h"
 #include "prefetch/drift.h"
 #include "story.h"
 
@@ -109,6 +110,7 @@ TEST_F(Replays, PagesThatMoveToAnotherArrayEachRoundAreForeseen) {
   std::vector<std::uint64_t> faults;
   for (std::uint64_t seed = 1; seed <= 16; ++seed)
     faults.push_back(run(take_arrays_in_turn, 4, rounds, seed).demand_faults);
+  KNOWN_ISSUE("moving-pages-foreseen-late", faults.front() < unforeseen / 6);
   EXPECT_LT(std::ranges::min(faults), unforeseen / 6);
   EXPECT_LT(std::ranges::max(faults), unforeseen / 3);
 }

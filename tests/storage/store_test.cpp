@@ -236,6 +236,8 @@ INSTANTIATE_TEST_SUITE_P(Store, EachFile, testing::Values("identity", "witness",
 
 TEST_F(InFolder, ALogOrWitnessWithSeveralWrongBytesIsSetAsideWithTheOther) {
   for (const char* name : {"log", "witness"}) {
+    fs::remove_all(folder);
+    ASSERT_TRUE(format(folder, me));
     write_samples();
     for (const int at : {10, 20}) spoil(name, at, 0xff);
     const std::string witness = read_file(folder / "witness").value();
