@@ -1,7 +1,5 @@
 #include "keeping/shelf.h"
 
-#include <utility>
-
 #include <algorithm>
 #include <optional>
 #include <tuple>
