@@ -73,7 +73,10 @@ class Aftermath:
     def fail(self, kind: str, victims: list[int]) -> None:
         self.end_job(kind, victims)
         self.look("meddle")
-        if any(op.code != h.OK for op in self.look("inspect")):
+        refused = [op for op in self.look("inspect") if op.code != h.OK]
+        if not self.cluster.layout.lends:
+            self.report.expect(Promise.SERVED, not refused, "nothing was lent", *refused[:1])
+        elif refused:
             status, output = self.dump("--as-is")
             self.report.expect(Promise.LOST, status != 0 and "--accept-loss" in output,
                                f"dump --as-is ended with {status}", output)
@@ -86,7 +89,7 @@ class Aftermath:
         start = time.time()
         status, output = self.dump("--accept-loss")
         self.report.expect(Promise.SERVED, status == 0, f"dump --accept-loss ended with {status}", output)
-        if not self.hides_acceptance:
+        if self.cluster.layout.lends and not self.hides_acceptance:  # Otherwise no cell may go back.
             self.note(h.ACCEPT_LOSS, start)
 
     def restore(self) -> None:

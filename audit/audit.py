@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Runs the whole audit and prints its table. Exits with 1 if safety was violated, or 2 if it broke off."""
+"""Runs the whole audit and prints its table.
+
+Exits with 1 if safety was violated, 2 if it broke off, or 3 if only a time bound was missed.
+"""
 
 import argparse
 import os
@@ -19,7 +22,8 @@ from scenario import VICTIMS, Scenario  # noqa: E402
 SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk", "stencil-memory",
              "load-disk-local", "stencil-disk-local", "race-disk", "race-memory", "race-disk-local",
              "race-disk-tight", "tiles-disk-six",
-             "rewind-disk", "rewind-memory", "rewind-disk-local", "rewind-disk-snug", "rewind-memory-unlent")
+             "rewind-disk", "rewind-memory", "rewind-disk-local", "rewind-disk-snug", "rewind-memory-unlent",
+             "job-disk-unlent", "stencil-disk-unlent", "race-disk-unlent", "tiles-disk-six-unlent")
 # These run only when named.
 LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks", "race-memory-watched")
 SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap", "start", "write", "lock", "cache",
@@ -72,7 +76,7 @@ def audit(options: argparse.Namespace) -> int:
         print(f"\nHistories and logs are in {folder}")
     else:
         shutil.rmtree(folder)
-    return 1 if not total.is_safe() else 2 if failed else 0
+    return 1 if not total.is_safe() else 2 if failed else 3 if any(total.violations.values()) else 0
 
 
 def main() -> int:

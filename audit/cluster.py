@@ -34,6 +34,8 @@ class Cluster(Hosts):
                          len(layout.nodes), ["--size", size, "--durability", durability, *limit])
         self.recorder, self.layout = recorder_in(binaries), layout
         self.workload, self.is_job = workload, workload != "load"
+        if not layout.lends:
+            self.environment["FDSM_AUDIT_UNLENT"] = "1"
         self.programs: dict[int, Process] = {}
         self.onlookers: dict[int, Process] = {}
         self.disks = [Disk(folder / f"disk-{node}", self.dir / f"node-{node}") for node in layout.nodes
@@ -45,6 +47,12 @@ class Cluster(Hosts):
         self.fdsm, self.environment["LD_LIBRARY_PATH"] = binaries / "fdsm", str(library.parent)
         if not self.is_job:  # A job must keep its command. A load may ask only what its build promised.
             self.recorder = recorder_in(binaries)
+
+    def lending_options(self) -> list[Word]:
+        """None for what the build does by default. Those that lend by default have no --lending."""
+        if "--lending" in attempt(self.fdsm, "run", "--help")[1]:
+            return ["--lending"] if self.layout.lends else []
+        return [] if self.layout.lends else ["--no-lending"]
 
     def log(self, name: str) -> Path:
         return self.folder / f"{name}.log"
@@ -87,8 +95,8 @@ class Cluster(Hosts):
         for its in grouped(nodes, self.network.address).values():
             if self.is_job:
                 launcher = self.launch(its[0], self.log(f"host-{its[0]}"), "-n", self.layout.ranks,
-                                       *(["--lending"] if self.layout.lends else []),
-                                       "--no-bind", "--", *self.recorder, self.workload, self.folder)
+                                       *self.lending_options(), "--no-bind",
+                                       "--", *self.recorder, self.workload, self.folder)
                 self.programs.update(dict.fromkeys(its, launcher))
             else:
                 self.bring_up(its[0], self.log("commands"), "--no-wait")

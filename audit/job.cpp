@@ -1,4 +1,7 @@
 // A job that updates its state in place. Every round adds to each cell once, so each cell tells its round.
+#include <sys/wait.h>
+
+#include <csignal>
 #include <filesystem>
 #include <thread>
 
@@ -19,6 +22,23 @@ std::uint64_t round_of(const std::uint64_t* words, std::uint64_t ranks) {
     if (words[i] != round * (2 * i + 1)) return garbage;
   }
   return words[added] == round * ranks && words[locked] == round * ranks ? round : garbage;
+}
+
+// From a process of its own, since one that may not store is killed. That counts as a refusal.
+int store_and_sync(const char* socket, std::uint64_t word) {
+  const pid_t child = fork();
+  if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
+  if (child == 0) {
+    alarm(2);
+    fdsm_t* dsm = nullptr;
+    void* base = nullptr;
+    if (fdsm_attach(socket, &dsm) != FDSM_OK || fdsm_map(dsm, &base) != FDSM_OK) _exit(1);
+    static_cast<volatile std::uint64_t*>(base)[word] = garbage;
+    _exit(fdsm_sync(dsm) == FDSM_OK ? 0 : 1);
+  }
+  int status = 0;
+  waitpid(child, &status, 0);
+  return status == 0 ? FDSM_OK : status == SIGKILL ? FDSM_INVALID : FDSM_UNKNOWN;
 }
 
 }  // namespace
@@ -77,6 +97,7 @@ int intrude(History& history, const char* socket, const std::string& stop) {
       if (code != FDSM_OK && code != FDSM_INVALID) break;
     }
     fdsm_detach(dsm);
+    history.call(Kind::intrusion, 0, 0, [&](Record&) { return store_and_sync(socket, now_us() % cells); });
   }
   return 0;
 }

@@ -10,8 +10,9 @@ from safety import highest_before
 from stamps import Stamps
 
 FAILING = ("fail-abandoned", "fail-by-exit", "fail-in-the-dark", "fail-by-restarts")  # See aftermath.py.
-# They end every launcher, and so the job. Another then starts.
-ENDING = ("stop-all", "upgrade", "abandon", *FAILING)
+# After these a job may have been given up, or closed by the last release.
+OPENING = ("upgrade", *FAILING)
+ENDING = ("stop-all", "abandon", *OPENING)  # They end every launcher. The job is then resumed.
 SPARING = ("kill-spares", "wipe-spares", "cut-spares")  # They strike only hosts that have no rank.
 SETTLING = 2 * h.SECOND  # No fault follows another this soon.
 COMPARED = {h.SURVEY: Promise.RESTORE, h.COLLECTIVE: Promise.COLLECTIVES, h.HALO: Promise.TILES}
@@ -23,11 +24,11 @@ def is_of_rank(op: Op) -> bool:
 
 
 def lifetimes(ops: list[Op], faults: list[Fault]) -> list[tuple[float, float]]:
-    """The times in which a job that restores surely ran, with all its restarts: from the return of its first
-    restore until its launchers were killed or it last restored, or else until a rank was last at work."""
+    """The times in which a job that restores was surely unfinished: from the return of its first restore
+    until it failed for good or last restored, or else until a rank was last at work."""
     restores = [op for op in ops if op.kind == h.RESTORE and op.code == h.OK]
     last_seen = max(op.start for op in ops if is_of_rank(op))
-    kills = [fault.start for fault in faults if fault.kind in ENDING]
+    kills = [fault.start for fault in faults if fault.kind in OPENING]
     meddlings = [op.start for op in ops if op.kind == h.MEDDLING]
     times = []
     for killed, ended in zip([-math.inf, *kills], [*kills, last_seen]):
@@ -39,7 +40,7 @@ def lifetimes(ops: list[Op], faults: list[Fault]) -> list[tuple[float, float]]:
 
 
 def check_intrusions(ops: list[Op], faults: list[Fault], report: Report) -> None:
-    """One between two jobs is lawful. The next restore must undo it, which the state then shows."""
+    """One after a job was given up is lawful."""
     running = lifetimes(ops, faults)
     for op in ops:
         if op.kind == h.INTRUSION and any(begun < op.start and op.end < ended for begun, ended in running):

@@ -16,6 +16,9 @@ namespace {
 
 constexpr unsigned patience_seconds = 30;
 
+// Only a job that lends keeps its locks from outsiders.
+bool job_lends() { return std::getenv("FDSM_AUDIT_UNLENT") == nullptr; }
+
 struct Outsider {
   Outsider(const char* socket, bool maps) {
     while (fdsm_attach(socket, &dsm) != FDSM_OK) std::this_thread::sleep_for(std::chrono::milliseconds(20));
@@ -49,7 +52,7 @@ void look_on(History& history, const char* socket, bool maps) {
   if (!maps) fdsm_set_timeout(self.dsm, 10U << random() % 6);
   for (unsigned failures = 0; failures < 30;) {
     if (race::read_cell(history, self.dsm, self.words, random() % race::cells) != FDSM_OK) failures++;
-    if (!maps && random() % 20 == 0) {
+    if (!maps && job_lends() && random() % 20 == 0) {
       const int code =
           history.call(Kind::intrusion, 0, 0, [&](Record&) { return fdsm_lock(self.dsm, race::lock); });
       if (code == FDSM_OK || code == FDSM_HOLDER_DIED) fdsm_unlock(self.dsm, race::lock);
@@ -118,7 +121,8 @@ int meddle(History& history, const char* socket) {
   const Outsider self(socket, false);
   fdsm_set_timeout(self.dsm, patience_seconds * 1000);
   history.call(Kind::meddling, 1, 0, [&](Record&) { return fdsm_checkpoint(self.dsm, 0); });
-  history.call(Kind::meddling, 0, 0, [&](Record&) { return fdsm_lock(self.dsm, race::lock); });
+  if (job_lends())
+    history.call(Kind::meddling, 0, 0, [&](Record&) { return fdsm_lock(self.dsm, race::lock); });
   return fdsm_detach(self.dsm);
 }
 

@@ -4,7 +4,7 @@ import json
 import random
 import signal
 import time
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from functools import partial
 from itertools import product
 from pathlib import Path
@@ -22,7 +22,7 @@ from report import Promise, Report
 LAYOUTS = {"apart": Layout(7, 1), "local": Layout(1, 7), "crowd": Layout(72, 1, thinning=8),
            "packed": Layout(1, 72, thinning=8), "racks": Layout(7, 10, ranks=50),
            "six": Layout(7, 1, ranks=6), "tight": Layout(7, 1, memory="1M"), "watched": Layout(40, 1),
-           "snug": Layout(7, 1, memory="4M"), "unlent": Layout(7, 1, lends=False)}
+           "snug": Layout(7, 1, memory="4M")}
 # How many hosts each fault takes. No more than two lose anything, and the next waits for a healthy cluster.
 VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back": 2, "pause-host": 2,
            "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
@@ -47,8 +47,9 @@ EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, whic
 class Scenario:
     def __init__(self, binaries: Path, folder: Path, name: str, seed: int, seconds: int,
                  hides_acceptance: bool) -> None:
-        workload, self.durability, layout, *_ = *name.split("-"), "apart"
-        self.layout, self.nodes = LAYOUTS[layout], LAYOUTS[layout].nodes
+        workload, self.durability, layout, *_ = *name.removesuffix("-unlent").split("-"), "apart"
+        self.layout = replace(LAYOUTS[layout], lends=not name.endswith("-unlent"))
+        self.nodes = self.layout.nodes
         self.cluster = Cluster(binaries, folder, self.durability, workload, self.layout)
         self.binaries = binaries
         self.seed, self.chance = seed, random.Random(f"{name} {seed}")

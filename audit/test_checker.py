@@ -164,15 +164,15 @@ class Planted(unittest.TestCase):
         before = [*STARTED, rank(0, 2, h.STATE, 2)]
         self.plant(Promise.OUTSIDERS, before, op(0, 1, h.INTRUSION, code=h.INVALID), op(0, 1, h.INTRUSION))
 
-    def test_outsider_writes_between_attempts_and_not_between_jobs(self) -> None:
+    def test_outsider_writes_until_the_job_is_given_up(self) -> None:
         before = [*STARTED, rank(0, 5, h.RESTORE), rank(1, 5, h.RESTORE), rank(0, 8, h.STATE, 2)]
         between = op(0, 4, h.INTRUSION)
-        for kind in ("kill", "kill-client", "split"):
+        for kind in ("kill", "kill-client", "split", "stop-all", "abandon"):
             self.plant(Promise.OUTSIDERS, before, replace(between, code=h.INVALID), between,
                        [fault(kind, 2, 7)])
         for time in (1, 6):  # No rank is at work from 0.1 to 5, and the fault lasts until 7.
             self.plant(Promise.OUTSIDERS, before, between, op(0, time, h.INTRUSION),
-                       [fault("stop-all", 2, 7)])
+                       [fault("upgrade", 2, 7)])
 
     def test_outsider_locks_after_a_job_has_used_up_its_restarts_and_in_no_job(self) -> None:
         before = [*STARTED, rank(0, 3, h.RESTORE), replace(outsider(1, 4, h.MEDDLING), code=h.INVALID),
