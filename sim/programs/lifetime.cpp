@@ -60,11 +60,19 @@ void Lifetime::supervise() {
   world_.after(random_.up_to(beat_ / 2), [this] { supervise(); });
 }
 
+std::optional<std::uint64_t> Lifetime::freedom() const {
+  return may_be_held_ ? std::nullopt : std::optional(holds_);
+}
+
 // Each operator does one thing, and the next begins from the job record.
 Task Lifetime::operate(Process& process) {
   const auto settlement = ledger_.settlement();
+  const auto free = freedom();
+  const auto may_have_been_held = [&] { return !free || free != freedom(); };
   JobRecord record;
   co_await read_record(process, record);
+  world_.require(record.block.now != Block::held || may_have_been_held(),
+                 "job: the record holds the block, although no job is unfinished");
   ended_ = std::max(ended_, record.era().ended);
   if (record.active()) co_return co_await attend_to_job(process, record);
   idle_ = winding_down_;
@@ -83,6 +91,8 @@ Task Lifetime::operate(Process& process) {
     co_await restore_alone(process, record);
   } else if (choice == 5) {
     co_await racer.write(random_.pick(arena_.pages));
+    world_.require(!racer.was_refused() || may_have_been_held(),
+                   "job: an outsider's write was refused, although no job is unfinished");
   } else {
     if (choice < 8) co_await accept_loss(process, record);
     if (choice > 6) co_await checkpoint_alone(process, racer, record);
@@ -103,6 +113,7 @@ Task Lifetime::attend_to_job(Process& process, JobRecord& record) {
     co_await change(process, record);
     world_.count("jobs finished");
     if (attempt->kind == Kind::lends) ledger_.settled();
+    if (attempt->kind != Kind::never_restores) may_be_held_ = false;
     co_return;
   }
   if (attempt != nullptr &&
@@ -179,6 +190,7 @@ Task Lifetime::restore_alone(Process& process, const JobRecord& record) {
   }
   ledger_.restored(number, answer.value, record.attempt);
   ledger_.settled();
+  may_be_held_ = false;
   world_.count("lone restores");
 }
 
@@ -201,6 +213,7 @@ Task Lifetime::accept_loss(Process& process, JobRecord& record) {
   record.accept_loss();
   co_await change(process, record);
   ledger_.settled();
+  may_be_held_ = false;
   world_.count("losses accepted");
 }
 
@@ -246,7 +259,11 @@ Task Lifetime::meet(Attempt& attempt, Meeting& meeting, Racer& racer, std::optio
     // A restore with no checkpoint to go back to takes one, of step zero.
     if (restores && number > ended_ && std::exchange(attempt.needs_first_checkpoint, false))
       ledger_.cut(racer.actor(), 0);
-    if (restores && number > ended_) meeting.number = ledger_.begin_restore(attempt.kind == Kind::lends);
+    if (restores && number > ended_) {
+      meeting.number = ledger_.begin_restore(attempt.kind == Kind::lends);
+      may_be_held_ = true;
+      ++holds_;
+    }
   }
   if (cuts && meeting.arrived == attempt.ranks.size()) ledger_.cut(racer.actor(), meeting.number);
 

@@ -39,6 +39,8 @@ class Lifetime final : public Workload {
 
   void supervise();
   Task operate(Process& process);
+  /// Empty while a job that restores may be unfinished. Otherwise the same for as long as none can be.
+  [[nodiscard]] std::optional<std::uint64_t> freedom() const;
   Task attend_to_job(Process& process, JobRecord& record);
   Task change(Process& process, JobRecord& record);
   Task launch(Process& process, JobRecord& record);
@@ -67,6 +69,8 @@ class Lifetime final : public Workload {
   std::deque<Attempt> attempts_;
   Kind kind_ = Kind::lends;
   std::uint32_t ended_ = 0;  ///< As far as the operator has seen.
+  std::uint64_t holds_ = 0;  ///< Restores that jobs have begun.
+  bool may_be_held_ = false;
   Process* operator_ = nullptr;
   Process* dumper_ = nullptr;
   std::vector<Process*> outsiders_;

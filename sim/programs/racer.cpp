@@ -69,6 +69,7 @@ Task Racer::check_refusal(const Ledger::Glance& glance, const Answer& answer) {
   if (answer.outcome == Outcome::ok || refusal == nullptr) co_return;
   if (answer.outcome == Outcome::invalid) {
     world_.require(actor_.attempt == 0, "job: a rank's write was refused");
+    was_refused_ = true;
     co_return world_.count("writes refused to outsiders");
   }
   check_loss(glance);
@@ -80,6 +81,7 @@ Task Racer::fetch(PageId page, Answer& answer) {
   answer = co_await process_.read(page);
   if (process_.fenced()) co_await exit_now(process_);
   if (answer.outcome == Outcome::ok) ledger_.saw(actor_, glance, answer.bytes, true);
+  world_.require(answer.outcome != Outcome::invalid, "job: a read was refused as invalid");
   co_await check_refusal(glance, answer);
 }
 

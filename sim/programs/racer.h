@@ -29,6 +29,8 @@ class Racer {
   Racer(Arena& arena, Process& process, std::uint32_t attempt, std::optional<std::uint64_t> settlement);
 
   [[nodiscard]] const Ledger::Actor& actor() const { return actor_; }
+  /// Whether a write was refused because it is an outsider's.
+  [[nodiscard]] bool was_refused() const { return was_refused_; }
   void restored(bool lends);
   /// Ends the process if it is fenced.
   Task make(Call call, Answer& answer);
@@ -62,6 +64,7 @@ class Racer {
   std::optional<std::uint64_t> settlement_;
   std::vector<std::uint64_t> unacknowledged_;
   bool lends_ = false;
+  bool was_refused_ = false;
 };
 
 }  // namespace fdsm::sim
