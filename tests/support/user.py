@@ -15,6 +15,14 @@ FDSM = BUILD / "bin" / "fdsm"
 Argument = str | int | Path
 
 
+def words_of(command: tuple[Argument, ...]) -> list[str]:
+    words = [str(word) for word in command]
+    starts_job = words[:2] in ([str(FDSM), "run"], [str(FDSM), "join"])
+    if starts_job and "FDSM_TEST_LENDING" in os.environ and not {"--lending", "--no-lending"} & set(words):
+        words.insert(2, "--lending")
+    return words
+
+
 def run(*command: Argument, env: dict[str, str] | None = None, cwd: Path | None = None) -> str:
     """Returns all that the command printed. It must succeed."""
     status, output = attempt(*command, env=env, cwd=cwd)
@@ -37,7 +45,7 @@ class Background:
     ) -> None:
         self.output = ""
         self.process = subprocess.Popen(
-            [str(word) for word in command],
+            words_of(command),
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             text=True,
