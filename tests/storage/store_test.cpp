@@ -50,8 +50,12 @@ class InFolder : public testing::Test {
     commit(*store);
   }
   void expect_samples(std::uint32_t started = 2) {
-    const auto [store, recovered, warning] = start();
-    EXPECT_TRUE(recovered.intact) << warning;
+    const Opened opened = start();
+    EXPECT_TRUE(opened.recovered.intact) << opened.warning;
+    expect_samples_in(opened, started);
+  }
+  static void expect_samples_in(const Opened& opened, std::uint32_t started = 2) {
+    const auto& [store, recovered, warning] = opened;
     EXPECT_FALSE(recovered.first_start);
     ASSERT_EQ(recovered.shards.size(), 2);
     EXPECT_EQ(recovered.shards[0].sealed, Generation{9});
@@ -282,10 +286,10 @@ TEST_F(InFolder, OneWrongByteAnywhereInAFrameOrTheWitnessIsCorrectedAtTheStart) 
 TEST_F(InFolder, ADamagedIdentityCostsNoVersionAndNoRecord) {
   write_samples();
   spoil("identity", 20, 0xff);
-  const Recovered recovered = start().recovered;
-  EXPECT_FALSE(recovered.intact);
-  EXPECT_EQ(recovered.versions.size(), 12);
-  EXPECT_TRUE(same(recovered.shards.at(1).record, record_of(8, 2500)));
+  const Opened opened = start();
+  EXPECT_FALSE(opened.recovered.intact);
+  EXPECT_NE(opened.warning, "");
+  expect_samples_in(opened);
 }
 
 // The start of a process's memory is not mapped, so reading it is an I/O error.
