@@ -41,6 +41,8 @@ class Locks final : public Occupant {
 
   [[nodiscard]] bool holds(ProcessId process, LockName name) const;
   [[nodiscard]] bool holds_any(ProcessId process, LockSpace space) const;
+  /// The attempt that the last restore of the lock's shard lets lend, which the era tells only later.
+  [[nodiscard]] std::uint32_t lender_at(LockName name) const;
   /// Until when all of the process's locks are sure to be its own. `never` if it has none.
   [[nodiscard]] Time held_until(ProcessId process);
   /// The process holds a lock of that space which may have been given to another.

@@ -1,4 +1,5 @@
 // A value that anyone has read is never taken back, except by a restore.
+#include "../support/known_issue.h"
 #include "job_story.h"
 
 namespace fdsm::sim {
@@ -215,6 +216,31 @@ TEST(Lending, OutsiderGetsNoLockThatALostAttemptMayHaveHeld) {
   EXPECT_EQ(story.call_from_outside(call::Lock{lock}).value().outcome, Outcome::invalid);
   ASSERT_EQ(story.call_from_outside(restore()).value().outcome, Outcome::ok);
   EXPECT_EQ(story.call_from_outside(call::Lock{lock}).value().outcome, Outcome::ok);
+}
+
+TEST(Lending, OutsiderThatWaitsForALockAtTheFirstRestoreIsRefused) {
+  JobStory story;
+  story.end_job(State::finished);
+  Process& holder = story.attach(story.outside());
+  holder.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+  ASSERT_EQ(story.outcome(holder.call(call::Lock{lock})), Outcome::ok);
+  const auto waiting = story.begin(story.attach(story.outside()).call(call::Lock{lock}));
+  story.wait(Story::lease);
+  ASSERT_EQ(story.resume(), 0U);
+  ASSERT_TRUE(waiting->has_value());
+  EXPECT_EQ((*waiting)->outcome, Outcome::invalid);
+  EXPECT_EQ(story.outcome(story.ranks[0]->call(call::Lock{lock})), Outcome::ok);
+}
+
+TEST(Lending, SyncedStoreOnAPageThatHasMovedOnOutlastsACrash) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(5);
+  ASSERT_TRUE(story.store_at(*story.ranks[1], {Story::word.page, 1}, 6));
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Sync{})), Outcome::ok);
+  story.destroy(story.node_of(1));
+  story.end_job(State::failed);
+  KNOWN_ISSUE("lending-hides-synced-store", !story.is_lost());
 }
 
 }  // namespace
