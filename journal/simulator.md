@@ -188,7 +188,7 @@ Seeds 5000001 to 6000000 gave no wrong answer and lost nothing, and none stalled
 | seed | failure | cause | now |
 | --- | --- | --- | --- |
 | 5512705 | **An outsider was ended for a lost page that it was not waiting for** | Its load had been served, but it stayed among the page's faulters while a guess at write access was outstanding. The check of fences for lost pages, which is new, found it | A served load leaves the list. `Lending.ProcessWhoseLoadWasServed*` |
-| 5176993 | A survey called a healthy keeper missing, for good | The surveyor had never spoken to that new host, and its courier for it was dead. A survey only pings, and only a wanted link searches for another way. The shards were whole | A survey keeps in touch with those that it has not heard, and the seed passes. It has no scenario: that seed uses couriers among 11 hosts, and in four stories with 81 the surveyor got through without the fix |
+| 5176993 | A survey called a healthy keeper missing, for good | The surveyor had never spoken to that new host, and its courier for it was dead. A survey only pings, and only a wanted link searches for another way. The shards were whole | A survey keeps in touch with those that it has not heard, and the seed passes. `Finding.ASurveyLooksForAnotherWay*` shows it with a cut link, and `protocol.planted.survey-only-pings` that it fails without the fix |
 | 5690104 | A restore outside a job was refused | The workload was wrong. A dead launcher's change of the job record took effect after the last operator had read it, so a job was running | The last audit ends such an attempt first |
 
 Of seeds 1 to 3,000 with `--hosts 48 --weather one-failure --load clients`, five missed the simulator's bound, which is 4/3 of a lease and twice that for a lock. None is fixed.

@@ -70,8 +70,6 @@ class Job(Cluster):
         ranks = [process for node in self.members for process in self.programs(node)]
         self.kill(self.members)
         kill(ranks)
-        for disk in self.disks:
-            disk.unmount()
 
     def allow(self, step: int) -> None:
         draft = self._gate.with_suffix(".new")

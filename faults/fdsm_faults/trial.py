@@ -52,3 +52,5 @@ class Trial:
     def close(self) -> None:
         self.recorders.close()
         self.cluster.close()
+        for disk in self.cluster.disks:
+            disk.unmount()

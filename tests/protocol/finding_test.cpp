@@ -136,6 +136,18 @@ TEST(Finding, AKeeperThatWasReplacedWhileAwayStoresThatAndDropsItsPages) {
   EXPECT_TRUE(disk.shards[0].record.versions.empty());
 }
 
+TEST(Finding, ASurveyLooksForAnotherWayToAKeeperThatItsNodeHasNoOtherUseFor) {
+  Story story{9};
+  story.wait(Story::lease);
+  const NodeId asking = story.bystanders().back();
+  const NodeId keeper = story.keepers().back();
+  ASSERT_NE(keeper, story.view().steward.node);
+  story.fabric().cut(asking, keeper);
+  // The first may end before the way is found.
+  ASSERT_TRUE(story.survey(asking));
+  EXPECT_EQ(story.survey(asking).value().missing, std::vector<NodeId>{});
+}
+
 TEST(Finding, ASurveySaysThatHostListsOfOneLengthDiffer) {
   Story story{5};
   std::vector<Host> mine = story.cluster().hosts();

@@ -30,6 +30,7 @@ def power_cut(trial: Trial) -> None:
     """Every node and client is killed at once, three times."""
     if trial.setup.durability != "disk":
         raise Skipped("only disks survive the loss of every node")
+    trial.cluster.use_own_disks()
     trial.begin()
     with Crowd(trial.recorders, REST_US):
         for _ in range(3):
