@@ -19,6 +19,7 @@ using NodeSet = std::bitset<most_nodes>;
 inline constexpr std::uint64_t record_page = 0;
 inline constexpr std::uint64_t bell_page = 1;
 inline constexpr std::uint64_t first_roll_page = 2;
+inline constexpr std::uint64_t erasures_page = 58;
 
 enum class State : std::uint8_t {
   none,       ///< No job has run on this cluster.
@@ -146,7 +147,7 @@ struct JobRecord {
   std::uint32_t terms = 0;         ///< What all launchers of this run must share, beside the job.
   std::uint32_t surroundings = 0;  ///< Of `last_job`: its working folder, libraries and modules.
   std::uint32_t input = 0;         ///< What rank 0 has been offered as its standard input.
-  std::uint32_t erased_for = 0;    ///< Goes with `erasures`: a bit for each job, and one if a bit came twice.
+  std::uint32_t erased_for = 0;  ///< Goes with `erasures`: the last one's job, and whether that came before.
 
   [[nodiscard]] bool active() const { return state == State::starting || state == State::running; }
   [[nodiscard]] bool runs(std::uint32_t which) const { return state == State::running && attempt == which; }

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t word_size = sizeof(std::uint64_t);
 constexpr std::size_t pages_per_roll = most_nodes * word_size / page_size;
-static_assert(first_roll_page + 3 * pages_per_roll + pages_per_roll / 2 <= 62, "the arrays have the rest");
+static_assert(first_roll_page + 3 * pages_per_roll + pages_per_roll / 2 <= erasures_page);
 
 std::size_t word_size_of(Roll roll) { return roll == Roll::pulse ? word_size / 2 : word_size; }
 
@@ -149,10 +149,10 @@ Tried<> enlist(Connection& connection, std::uint32_t run, std::uint32_t rank, Ti
                      arrival(run) + raw(connection.node()), timeout);
 }
 
-Tried<std::vector<NodeId>> nodes_of_ranks(Connection& connection, const JobRecord& record) {
+Tried<std::vector<NodeId>> nodes_of_ranks(Connection& connection, const JobRecord& record, Timeout timeout) {
   if (!record.unlaunched) return placement(record);
   std::vector<NodeId> nodes;
-  JOB_TRY(read_roll(connection, Roll::arrived, record.launchers, {}, [&](NodeId, std::uint64_t answer) {
+  JOB_TRY(read_roll(connection, Roll::arrived, record.launchers, timeout, [&](NodeId, std::uint64_t answer) {
     nodes.push_back(static_cast<NodeId>(answer - arrival(record.run)));
   }));
   return nodes;

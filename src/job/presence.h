@@ -56,6 +56,7 @@ enum class Roll : std::uint8_t {
 /// In a run that is `unlaunched`, each rank stands for a host, and its arrival names its node.
 [[nodiscard]] Tried<> enlist(Connection& connection, std::uint32_t run, std::uint32_t rank, Timeout timeout);
 /// Each rank's node in the record's attempt, in a run of either kind.
-[[nodiscard]] Tried<std::vector<NodeId>> nodes_of_ranks(Connection& connection, const JobRecord& record);
+[[nodiscard]] Tried<std::vector<NodeId>> nodes_of_ranks(Connection& connection, const JobRecord& record,
+                                                        Timeout timeout = {});
 
 }  // namespace fdsm::job

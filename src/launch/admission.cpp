@@ -49,7 +49,8 @@ Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, Job
   const bool agreed = record.fresh == (record.begun ? order_.fresh : erases(record, order_));
   if (same && agreed && has_same_hosts(record, site_.config) && record.attempts == 0 && hosts.size() != 1) {
     const Result<> allowed = record.begun ? Result<>{} : check_may_follow(record, order_);
-    return allowed ? Verdict{Join{}} : allowed.error();
+    if (!allowed) return allowed.error();
+    return record.begun ? Join{} : join_gathering(connection, record);
   }
 
   const auto position = std::ranges::lower_bound(hosts, site_.host()) - hosts.begin();
@@ -65,6 +66,24 @@ Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, Job
   }
   if (same && (record.begun || (agreed && check_may_follow(record, order_)))) return Join{};
   return describe_rival(record, order_, site_.config);
+}
+
+// A run that has lost this host may have lost them all. It would not wait for those that have left, and would
+// count on those that were killed. So all must arrive again: launchers that live follow to the next run.
+Tried<Admission::Verdict> Admission::join_gathering(Connection& connection, JobRecord& record) const {
+  const auto answer = job::await_answer(connection, job::Roll::arrived, site_.host(), 0, call_timeout_);
+  JOB_TRY(answer);
+  if (*answer < job::arrival(record.run) && record.launchers[raw(site_.host())]) return Join{};
+  const auto gather_again = [&, run = record.run](JobRecord& now) {
+    if (now.run != run || !now.active() || now.begun) return false;
+    now.close(job::State::abandoned, 1, "its hosts gathered again");
+    begin_run(now, order_, site_.config);
+    return true;
+  };
+  const auto latest = job::change_record(connection, record, gather_again, call_timeout_);
+  JOB_TRY(latest);
+  record = *latest;
+  return AskAgain{};
 }
 
 Tried<JobRecord> Admission::inquire(Connection& connection, const JobRecord& record) const {

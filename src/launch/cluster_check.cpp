@@ -34,11 +34,11 @@ ClusterCheck::ClusterCheck(const Site& site, std::uint32_t ranks, std::size_t po
 
 Obstacle ClusterCheck::look(Connection& connection, bool leads) {
   const bool busy = rose(connection, "demand_faults", faults_);
-  moves_ = rose(connection, "barriers", barriers_);
+  const bool moves = rose(connection, "barriers", barriers_);
   const Duration usual_pause = busy ? pause_when_busy : pause_when_still;
   const Duration pause_in_trouble =
       std::min(pause_an_asker * static_cast<int>(askers_), leads ? pause_when_still : pause_when_busy);
-  if (moves_) {
+  if (moves) {
     deadlock_.reset();
     found_ = {};
   } else if (boot_time() - surveyed_at_ >= (troubled_surveys_ > 0 ? pause_in_trouble : usual_pause)) {

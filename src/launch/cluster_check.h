@@ -13,8 +13,6 @@ class ClusterCheck {
   ClusterCheck(const Site& site, std::uint32_t ranks, std::size_t position, std::size_t askers,
                Timeout call_timeout);
 
-  /// Whether the ranks had passed a barrier at the last look.
-  [[nodiscard]] bool job_moves() const { return moves_; }
   /// Call it about once a second. It may take a few thirds of a lease. The one asker that `leads` also looks
   /// whether all ranks wait for each other.
   [[nodiscard]] Obstacle look(Connection& connection, bool leads);
@@ -35,7 +33,6 @@ class ClusterCheck {
   Time surveyed_at_{};
   int troubled_surveys_ = 0;  ///< In a row.
   std::string disk_trouble_;
-  bool moves_ = false;
   Obstacle found_;
 };
 

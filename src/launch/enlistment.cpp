@@ -60,10 +60,12 @@ Tried<std::string> Enlistment::lead() {
   JOB_TRY(preparation_.prepare_block(connection_, record_));
   const std::optional<Era> era = connection_.era();
   if (!era) return tl::unexpected{Outcome::unavailable};
+  const auto repeats = record_.begun ? false : repeats_erasure(connection_, record_, order_, call_timeout_);
+  JOB_TRY(repeats);
   if (const std::string how = describe_start(record_, order_); !record_.begun && !how.empty()) say("{}", how);
   JOB_TRY(change([&, begun = record_.begun](JobRecord& now) {
     if (now.run != run_ || now.state != State::starting || now.begun != begun) return false;
-    if (!begun) begin_job(now, order_);
+    if (!begun) begin_job(now, order_, *repeats);
     // An erasure or rewind that has only now been decided on is for the next round.
     if (!begun && (now.erasing() || now.rewinding || !now.begun)) return true;
     begin_attempt(now, era->ended);

@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include <bit>
 #include <random>
 
 #include "launch/process.h"
@@ -16,9 +17,11 @@
 namespace fdsm::launch {
 namespace {
 
-// The rank's pipe holds one chunk, so it has room exactly when the rank has read all that it was given.
-constexpr std::size_t chunk_size = 4096;
+constexpr std::size_t least_pipe_size = 4096;
 constexpr std::size_t most_peeked = std::size_t{1} << 16;
+// Between looks at a pipe that the rank has begun to read, since nothing tells when it is empty.
+constexpr Duration shortest_pause = std::chrono::microseconds{10};
+constexpr Duration longest_pause = std::chrono::milliseconds{10};
 // Of a stream, for the next attempt. Of a file, so much is compared, and its size.
 constexpr std::size_t most_kept = std::size_t{64} << 20;
 
@@ -122,8 +125,8 @@ Result<int> Input::start_relay(void (Input::*work)()) {
   inlet_.reset(ends[1]);
   dismissal_.reset(::eventfd(0, EFD_CLOEXEC));
   fed_ = 0;
-  if (!dismissal_ || ::fcntl(inlet_.get(), F_SETPIPE_SZ, chunk_size) < 0 ||
-      (trapped_ && ::write(inlet_.get(), "", 1) != 1))
+  if (!dismissal_ || ::fcntl(inlet_.get(), F_SETPIPE_SZ, least_pipe_size) < 0 ||
+      ::fcntl(inlet_.get(), F_SETFL, O_NONBLOCK) < 0 || (trapped_ && ::write(inlet_.get(), "", 1) != 1))
     return fail_errno("cannot prepare the input of rank 0");
   thread_ = std::thread{work, this};
   return outlet_.get();
@@ -146,16 +149,18 @@ void Input::watch_trap() {
 }
 
 void Input::relay() {
-  while (await(inlet_.get(), POLLOUT)) {
-    // A rank that has enlarged its pipe has room before it has read all.
+  for (Duration pause = shortest_pause; await(inlet_.get(), POLLOUT);) {
     if (unread() != 0) {
-      std::this_thread::sleep_for(std::chrono::microseconds{100});
+      std::this_thread::sleep_for(std::exchange(pause, std::min(2 * pause, longest_pause)));
       continue;
     }
+    pause = shortest_pause;
     catch_up();
     const bool again = fed_ < taken_count_;
     if (!again && !await(STDIN_FILENO, POLLIN)) break;
-    const std::string bytes = again ? taken_.substr(fed_, chunk_size) : peek(chunk_size);
+    const std::string bytes = again ? taken_.substr(fed_, most_peeked) : peek(most_peeked);
+    // They fill the pipe, so we sleep until the rank reads.
+    ::fcntl(inlet_.get(), F_SETPIPE_SZ, std::max(std::bit_floor(bytes.size()), least_pipe_size));
     const ssize_t count = ::write(inlet_.get(), bytes.data(), bytes.size());
     if (count <= 0) return inlet_.reset();
     fed_ += static_cast<std::size_t>(count);
@@ -172,7 +177,7 @@ bool Input::await(int fd, short events) const {
 std::size_t Input::unread() const { return bytes_waiting(outlet_.get()); }
 
 void Input::catch_up() {
-  std::array<char, chunk_size> chunk{};
+  std::array<char, most_peeked> chunk{};
   for (const std::size_t read = fed_ - unread(); taken_count_ < read && is_ready(POLLIN, {});) {
     const ssize_t count = ::read(STDIN_FILENO, chunk.data(), std::min(read - taken_count_, chunk.size()));
     if (count <= 0) return;

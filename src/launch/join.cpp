@@ -149,10 +149,10 @@ class Member {
     const std::optional<std::uint32_t> lost = connection_.usable() ? neighbours_->lost() : rank_;
     if (lost) return fail(fmt::format("rank {} was lost, or its node", *lost));
     std::vector<std::string> still;
-    for (const NodeId rank : pulse_.beat(connection_, enlistment_.record()))
+    for (const NodeId rank : pulse_.beat(connection_, enlistment_.record(), {rank_}))
       still.push_back(fmt::format("rank {}", raw(rank)));
     Obstacle obstacle = stopped.empty() ? cluster_.look(connection_, rank_ == 0) : Obstacle{stopped};
-    if (obstacle.what.empty() && !still.empty() && !cluster_.job_moves())
+    if (obstacle.what.empty() && !still.empty())
       obstacle.what = fmt::format("the `fdsm join` of {}, which is suspended", some_of(still));
     if (obstacle.kind == Obstacle::Kind::perhaps_meant && gives_up_on_ranks_)
       obstacle.kind = Obstacle::Kind::given_up_in_time;
@@ -197,7 +197,7 @@ class Member {
   Enlistment enlistment_{connection_, site_, order_, rank_, call_timeout_, patience_};
   ClusterCheck cluster_{site_, order_.ranks, rank_, order_.ranks, call_timeout_};
   Narrator narrator_{site_.config, true};
-  Pulse pulse_{static_cast<NodeId>(rank_), call_timeout_};
+  Pulse pulse_{site_, static_cast<NodeId>(rank_), {connection_.node()}, call_timeout_};
 
   // Once the attempt has begun.
   std::uint32_t run_ = 0;

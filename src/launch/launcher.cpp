@@ -170,12 +170,14 @@ void Launcher::note_wait() {
 }
 
 void Launcher::look_for_missed_finish() {
-  // With these options the command may as well mean the next run, whose other hosts are late.
-  const bool may_be_next = run_ == 0 && (order_.fresh || order_.resume);
-  if (boot_time() - served_at_ < (may_be_next ? limits_.wait_for_hosts : time_to_serve)) return;
+  if (boot_time() - served_at_ < time_to_serve || told_of_finish_) return;
   served_at_ = boot_time();
   const std::optional<std::uint32_t> run = whereabouts_.finished_run(site_);
   if (!run || (run_ != 0 && run != run_) || 2 * reports_from(site_, hosts_).size() > hosts_.size()) return;
+  // With these options the command may as well mean the next run, whose other hosts are late.
+  told_of_finish_ = run_ == 0 && (order_.fresh || order_.resume);
+  if (told_of_finish_)
+    return say("this cluster's last job has finished, so this host waits for the others to start the next");
   const std::string story =
       "this cluster's job has finished while this host was away, and the others have gone";
   if (run_ != 0) say("{}", story);
@@ -302,9 +304,11 @@ Tried<> Launcher::start_attempt() {
   }
   JOB_TRY(preparation_.prepare_block(*connection_, record_));
   if (!record_.begun) {
+    const auto repeats = repeats_erasure(*connection_, record_, order_, call_timeout_);
+    JOB_TRY(repeats);
     narrator_.tell_start(describe_start(record_, order_));
     JOB_TRY(change_if([](const JobRecord& now) { return now.state == State::starting && !now.begun; },
-                      [&](JobRecord& now) { begin_job(now, order_); }));
+                      [&](JobRecord& now) { begin_job(now, order_, *repeats); }));
     if (record_.erasing() || record_.rewinding || !record_.begun || record_.state != State::starting)
       return {};
   }

@@ -110,7 +110,8 @@ class Launcher {
   Time own_ending_deadline_{};
   std::optional<Result<Ending>> result_;
   std::optional<bool> all_departed_;  ///< Set once this host has departed.
-  Time served_at_ = boot_time();      ///< When the cluster last did, or we last asked why not.
+  bool told_of_finish_ = false;
+  Time served_at_ = boot_time();  ///< When the cluster last did, or we last asked why not.
 };
 
 }  // namespace fdsm::launch

@@ -29,7 +29,7 @@ Lookout::Lookout(Supervisor& supervisor, Timeout call_timeout)
       next_look_(boot_time() + interval),
       link_(supervisor, Link::Through::first_node),
       cluster_(check_for_host(supervisor.site(), supervisor.program().ranks, call_timeout)),
-      pulse_(supervisor.site().host(), call_timeout) {}
+      pulse_(supervisor.site(), supervisor.site().host(), supervisor.site().nodes, call_timeout) {}
 
 Lookout::~Lookout() {
   while (looking_.valid() && looking_.wait_for(2ms) == std::future_status::timeout) link_.interrupt();
@@ -47,12 +47,14 @@ const Obstacle& Lookout::obstacle(bool leads) {
 
 Obstacle Lookout::look(bool leads, const job::JobRecord& record) {
   Connection* const connection = link_.get();
+  const std::map<std::uint32_t, int> pids = supervisor_.situation().rank_pids;
+  std::vector<std::uint32_t> ranks;
+  for (const auto& [rank, pid] : pids) ranks.push_back(rank);
   const std::vector<NodeId> still =
-      connection != nullptr ? pulse_.beat(*connection, record) : std::vector<NodeId>{};
-  if (std::string stopped = describe_stopped(supervisor_.situation().rank_pids); !stopped.empty())
-    return {std::move(stopped)};
+      connection != nullptr ? pulse_.beat(*connection, record, ranks) : std::vector<NodeId>{};
+  if (std::string stopped = describe_stopped(pids); !stopped.empty()) return {std::move(stopped)};
   Obstacle found = connection != nullptr ? cluster_.look(*connection, leads) : Obstacle{};
-  if (!found.what.empty() || still.empty() || cluster_.job_moves()) return found;
+  if (!found.what.empty() || still.empty()) return found;
   const ClusterConfig& config = supervisor_.site().config;
   std::vector<std::string> names;
   for (const NodeId host : still)

@@ -26,8 +26,8 @@ bool same_surroundings(const JobRecord& record, const Order& order) {
 
 constexpr std::uint32_t erased_twice = 1U << 31;
 
-std::uint32_t erasure_bit(const Order& order) {
-  return 1U << (digest_of(order.command) ^ order.surroundings) % 31;
+std::uint32_t erasure_mark(const Order& order) {
+  return (static_cast<std::uint32_t>(digest_of(order.command) ^ order.surroundings) | 1) & ~erased_twice;
 }
 
 /// A script has given one command for several runs, so the command does not say which of them this is.
@@ -43,13 +43,17 @@ bool first_since_requeue(const JobRecord& record, const Order& order) {
   return in_same_batch_job(record, order) && record.erasures.requeues < order.batch_job.requeues;
 }
 
-void note_erasures(JobRecord& record, const Order& order) {
+bool follows_erasure(const JobRecord& record, const Order& order) {
+  return record.fresh && in_same_batch_job(record, order) && !first_since_requeue(record, order);
+}
+
+void note_erasures(JobRecord& record, const Order& order, bool repeats) {
   job::Erasures& erasures = record.erasures;
   if (record.fresh) {
-    const bool another = in_same_batch_job(record, order) && !first_since_requeue(record, order);
+    const bool another = follows_erasure(record, order);
     erasures = {.batch_job = order.batch_job.id, .count = another ? erasures.count + 1 : 1};
-    const std::uint32_t before = another ? record.erased_for & ~erased_twice : 0;
-    record.erased_for = before | erasure_bit(order) | ((before & erasure_bit(order)) != 0 ? erased_twice : 0);
+    const bool twice = another && (repeats || (record.erased_for & ~erased_twice) == erasure_mark(order));
+    record.erased_for = erasure_mark(order) | (twice ? erased_twice : 0);
   }
   if (in_same_batch_job(record, order)) erasures.requeues = order.batch_job.requeues;
 }
@@ -153,7 +157,24 @@ void plan_rewind(JobRecord& record) {
   ++record.restore;
 }
 
-void begin_job(JobRecord& record, const Order& order) {
+// The page lists the marks of the batch job's erasures in order, but for the last, which the record has.
+job::Tried<bool> repeats_erasure(Connection& connection, const JobRecord& record, const Order& order,
+                                 Timeout timeout) {
+  if (!follows_erasure(record, order) || record.erasures.count == 0) return false;
+  std::array<std::uint32_t, page_size / sizeof(std::uint32_t)> marks{};
+  const std::size_t last = record.erasures.count - 1;
+  if (last >= marks.size()) return true;
+  const PageId page = connection.layout().control_page(job::erasures_page);
+  const Operation note{.offset = static_cast<std::uint16_t>(last * sizeof(std::uint32_t)),
+                       .data = job::bytes_of(record.erased_for & ~erased_twice)};
+  JOB_TRY(job::ask(connection, call::Modify{page, note}, timeout));
+  const auto list = job::ask(connection, call::Read{page}, timeout);
+  JOB_TRY(list);
+  if (list->bytes) std::memcpy(marks.data(), list->bytes->data(), page_size);
+  return std::ranges::count(std::span{marks}.first(last), erasure_mark(order)) != 0;
+}
+
+void begin_job(JobRecord& record, const Order& order, bool repeats) {
   // The block may have been loaded or written while the hosts gathered.
   if (const Result<> allowed = check_may_follow(record, order); !allowed)
     return record.close(job::State::failed, 1, allowed.error().message);
@@ -176,7 +197,7 @@ void begin_job(JobRecord& record, const Order& order) {
   if (record.block.now == Block::resumable)
     record.set_block(record.restores && !order.accept_loss ? Block::held : Block::settled);
   plan_rewind(record);
-  note_erasures(record, order);
+  note_erasures(record, order, repeats);
   const bool goes_on = record.last_job.ranks != 0 && record.has_checkpoint && !order.resume;
   if (!goes_on || !Input::outlasts_run(record.input)) record.input = 0;
   record.surroundings = order.surroundings;

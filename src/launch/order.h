@@ -50,8 +50,12 @@ struct Order {
 /// A program may use the block before it restores, and must not find pages that are lost. If it has done so,
 /// or no second attempt could follow, the launcher puts the block back first.
 void plan_rewind(job::JobRecord& record);
+/// For a run whose job is about to begin: whether its batch job may have erased the block for the same
+/// command before.
+[[nodiscard]] job::Tried<bool> repeats_erasure(Connection& connection, const job::JobRecord& record,
+                                               const Order& order, Timeout timeout);
 /// The block passes to the run's job, and an erasure can no longer be called off. For when the hosts have
-/// gathered and the cluster serves.
-void begin_job(job::JobRecord& record, const Order& order);
+/// gathered and the cluster serves. `repeats` is from repeats_erasure().
+void begin_job(job::JobRecord& record, const Order& order, bool repeats = false);
 
 }  // namespace fdsm::launch

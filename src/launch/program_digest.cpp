@@ -65,10 +65,13 @@ std::uint32_t digest_of_surroundings(const std::string& path, const std::vector<
 }
 
 std::string working_folder() {
-  std::error_code ignored;
-  const char* entered = std::getenv("PWD");
-  return entered != nullptr && fs::equivalent(entered, ".", ignored) ? entered
-                                                                     : fs::current_path(ignored).string();
+  static const std::string name = [] {
+    std::error_code ignored;
+    const char* entered = std::getenv("PWD");
+    return entered != nullptr && fs::equivalent(entered, ".", ignored) ? entered
+                                                                       : fs::current_path(ignored).string();
+  }();
+  return name;
 }
 
 }  // namespace fdsm::launch

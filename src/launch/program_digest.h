@@ -17,7 +17,8 @@ namespace fdsm::launch {
 /// the Python modules that those scripts import from beside them or from $PYTHONPATH. Never zero.
 [[nodiscard]] std::uint32_t digest_of_surroundings(const std::string& path,
                                                    const std::vector<std::string>& command);
-/// By the name under which the user entered it, since hosts may resolve links differently.
+/// By the name under which the user entered it, since hosts may resolve links differently. It stays
+/// as it was at the first call: ranks start in the same folder, whatever becomes of its name.
 [[nodiscard]] std::string working_folder();
 
 }  // namespace fdsm::launch

@@ -37,6 +37,11 @@ class Streams(HostsTest):
         job = self.fed("seq 50000 | @", *self.command(1, "-q"), *program)
         self.assertEqual(job.finish(), (0, run("sh", "-c", "seq 50000 | cksum")))
 
+    def test_a_long_input_comes_in_large_pieces(self) -> None:
+        code = "import os; print(max(map(len, iter(lambda: os.read(0, 1 << 20), b''))))"
+        job = self.fed("head -c 10M /dev/zero | @", *self.command(1, "-q"), sys.executable, "-c", code)
+        self.assertEqual(job.finish(), (0, "65536\n"))
+
     def test_what_no_rank_reads_is_left_for_the_next_command(self) -> None:
         job = self.fed("seq 3 | { @; cat; }", *self.command(1, "-q"), "sh", "-c", "read -r one; sleep 0.2")
         self.assertEqual(job.finish(), (0, "2\n3\n"))

@@ -1,12 +1,13 @@
 """A launcher works only with those of its own job, and a job goes on only from its own work."""
 
 import os
+import signal
 import sys
 import unittest
 
-from jobs import SMALL, STEPPER, HostsTest, eventually, steps
+from jobs import SMALL, STEPPER, HostsTest, eventually, rank_pid, steps
 from known_issue import known_issue
-from user import FDSM, Background, attempt, python_on, run
+from user import FDSM, Background, attempt, cluster, python_on, run
 
 
 class Company(HostsTest):
@@ -68,6 +69,20 @@ class Company(HostsTest):
             self.assertEqual(outsider.finish(), (0, ""))
         self.finish(*hosts)
 
+    def test_a_run_waits_for_all_hosts_after_one_was_stopped_while_it_gathered_them(self) -> None:
+        self.list_hosts(5)
+        self.bring_up(5)
+        options = "--wait-for-hosts", "5m"
+        first = [self.launch(host, 5, *options) for host in range(4)]
+        first[0].await_line(f"waiting for the same command on {self.prefix}5")
+        for host in first:
+            host.process.terminate()
+        self.assertEqual([host.finish()[0] for host in first], [143] * 4)
+        hosts = [self.launch(host, 5, *options) for host in (0, 1, 2, 4)]
+        hosts[0].await_line(" ")
+        self.assertNotIn("begins", hosts[0].output)
+        self.assertIn("0 restarts", self.finish(*hosts, self.launch(3, 5, *options)))
+
 
 class Elsewhere(HostsTest):
     def step(self, hosts, *options, **slurm):
@@ -122,6 +137,13 @@ class Elsewhere(HostsTest):
         self.miss_the_end()
         self.assertIn("job has finished", self.launch(4, 2, "--give-up-after", "20s").finish()[1])
 
+    def test_the_next_job_waits_for_its_hosts_although_the_last_had_lost_one(self) -> None:
+        self.list_hosts(5)
+        self.miss_the_end()
+        first = self.launch(0, 2, "--fresh", "--wait-for-hosts", "5s")
+        first.await_line("job has finished")
+        self.finish(first, *[self.launch(host, 2, "--fresh") for host in range(1, 5)])
+
     def test_it_is_told_so_where_hosts_share_no_folder_at_all(self) -> None:
         self.list_hosts(5)
         self.miss_the_end()
@@ -143,6 +165,30 @@ class Changes(HostsTest):
         self.stop_after_a_checkpoint(STEPPER, self.stop_file, cwd=self.folder)
         self.assert_fails(1, "the working folder", *self.command(1), STEPPER, self.stop_file)
         self.assertIn("resuming", run(*self.command(1, "--resume"), STEPPER, self.stop_file))
+
+    def test_a_job_restarts_in_a_folder_that_has_been_renamed(self) -> None:
+        (self.folder / "work").mkdir()
+        with Background(*self.command(2), STEPPER, self.stop_file, cwd=self.folder / "work") as job:
+            job.await_line("passed")
+            (self.folder / "work").rename(self.folder / "renamed")
+            os.kill(rank_pid(self.dir, 1), signal.SIGKILL)
+            self.await_restart(job)
+            self.finish(job)
+
+    def test_a_requeued_script_resumes_any_command_that_it_gave_only_once(self) -> None:
+        def attempt_run(name, requeues, status):
+            slurm = "SLURM_JOB_ID=7", f"SLURM_RESTART_COUNT={requeues}"
+            program = "sh", "-c", '"$0" "$1"; exit $STATUS', STEPPER, self.stop_file, name
+            return attempt("env", *slurm, f"STATUS={status}", *self.command(1, "--fresh"), *program)
+
+        self.stop_file.touch()
+        self.enterContext(cluster(self.dir, 5))
+        for run_number in range(32):
+            self.assertEqual(attempt_run(run_number, run_number, 3)[0], 3)
+            status, output = attempt_run(run_number, run_number + 1, 0)
+            self.assertEqual((status, steps("begins", output)), (0, [1]), output)
+        self.assertEqual(attempt_run(5, 32, 3)[0], 3)
+        self.assertIn("one of several runs", attempt_run(5, 33, 0)[1])
 
     def test_a_changed_python_module_is_noticed(self) -> None:
         (self.folder / "physics").mkdir()

@@ -103,6 +103,43 @@ class Waits(HostsTest):
         self.assertNotIn("ending rank", (self.dir / "node-1" / "log").read_text())
 
 
+class Suspension(HostsTest):
+    def suspend_a_launcher(self, host: int, ranks: int, *program) -> None:
+        """The ranks work for longer than it would take to notice the launcher and give up on it."""
+        self.list_hosts(5)
+        options = "--give-up-after", "8s", "--", *program
+        self.bring_up(5)
+        commands = [(FDSM, "run", "-n", ranks, *self.where(i), *options) for i in range(5)]
+        hosts = [self.enterContext(Background(*command)) for command in commands]
+        hosts[0].await_line("passed")
+        hosts[host].process.send_signal(signal.SIGSTOP)
+        self.addCleanup(hosts[host].process.send_signal, signal.SIGCONT)
+        until = time.monotonic() + 18
+        while time.monotonic() < until:
+            hosts[0].await_line("passed")
+        hosts[host].process.send_signal(signal.SIGCONT)
+        self.finish(*hosts)
+
+    def test_spares_stay_with_a_job_that_goes_on_under_a_suspended_launcher(self) -> None:
+        self.suspend_a_launcher(0, 1, STEPPER, self.stop_file)
+
+    def test_so_do_hosts_whose_ranks_work_without_barriers(self) -> None:
+        script = 'until test -e "$0"; do test $FDSM_RANK = 1 || echo passed 0; sleep 0.1; done'
+        self.suspend_a_launcher(1, 2, "sh", "-c", script + "; echo ends at step 0", self.stop_file)
+
+    def test_ranks_that_wait_for_those_of_a_suspended_launcher_are_given_up_on(self) -> None:
+        self.list_hosts(5)
+        hosts = [self.launch(host, 3, "--give-up-after", "8s") for host in range(5)]
+        hosts[0].await_line("passed")
+        hosts[2].process.send_signal(signal.SIGTSTP)
+        self.addCleanup(hosts[2].process.kill)
+        hosts[0].await_line(f"waiting for the launcher on {self.prefix}3")
+        self.assertEqual(hosts[0].finish()[0], 1)
+        for host in hosts:
+            host.process.kill()
+        eventually(lambda: not self.survivors(), "all hosts had stopped")
+
+
 class Limits(HostsTest):
     """These cannot run with sanitizers."""
 
