@@ -11,6 +11,7 @@ using job::JobRecord;
 
 /// A restore from outside any job is left to the node that began it for this long.
 constexpr int leases_for_a_restore = 2;
+constexpr int most_leases_for_a_checkpoint = 256;
 
 // Versions of the next interval may be left from a lending attempt that never committed its last checkpoint.
 constexpr std::uint32_t numbers_unless_lent = 2;
@@ -121,8 +122,17 @@ void Checkpoints::advance() {
   for (auto& [process, party] : alone_) party.agent.advance();
   std::erase_if(alone_,
                 [](const auto& entry) { return entry.second.orphaned && !entry.second.agent.busy(); });
+  count_tries();
   if (coherence_.local().waits_for_record() && !opening_.agent.busy()) opening_.agent.start(open_block());
   opening_.agent.advance();
+}
+
+// A checkpoint that is only slow must get through, however often writers have called it off.
+void Checkpoints::count_tries() {
+  const Era& era = context_.era;
+  if (era.block.now != Block::keeping || era.block == tries_.last) return;
+  const bool again = tries_.last.now == Block::keeping && era.checkpoint == tries_.after;
+  tries_ = {era.block, era.checkpoint, again ? std::min(2 * tries_.leases, most_leases_for_a_checkpoint) : 1};
 }
 
 Task Checkpoints::carry_out(Party& party) {
@@ -217,22 +227,31 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
     const Call flush = call::Flush{};
     // With a node away, the flush outlasts a short timeout, and each repeat of the call would begin it anew.
     party.binding = true;
-    if (others_write) co_await party.agent.make(flush);
+    // Their stores wait meanwhile, or one could be in it without an earlier one. A restore has stopped them.
+    const bool closes = others_write && !restores;
+    BlockState closed;
+    const std::function<void(JobRecord&)> close = [&](JobRecord& record) {
+      if (record.block.now == Block::settled) record.set_block(Block::keeping);
+      closed = record.block;
+    };
     bool committed = false;
     const std::function<void(JobRecord&)> edit = [&](JobRecord& record) {
       // A shard that ran the restore later would drop this checkpoint's versions.
-      committed = !party.alone || !record.rewinding;
+      committed = (!party.alone || !record.rewinding) && (!closes || record.block == closed);
       if (!committed) return;
       record.commit(step, lent ? 1 : numbers_unless_lent);
       record.rewinding = restores;
       if (party.alone && record.block.now != Block::restoring) record.release_block();
+      if (record.block.now == Block::keeping) record.set_block(Block::settled);
     };
     while (party.going() && !committed) {
-      co_await change(party, edit);
-      if (party.going() && !committed) co_await finish_restore(party);
+      if (closes) co_await change(party, close);
+      if (party.going() && others_write) co_await party.agent.make(flush);
+      if (party.going()) co_await change(party, edit);
+      if (party.going() && !committed && party.alone) co_await finish_restore(party);
     }
     const Call spread = call::Spread{};
-    if (party.going() && others_write && !restores) co_await party.agent.make(spread);
+    if (party.going() && closes) co_await party.agent.make(spread);
   }
   co_await meet(party, Lane::background);
 }
@@ -336,12 +355,18 @@ Task Checkpoints::finish_restore(Party& party) {
 Task Checkpoints::open_block() {
   const BlockState found = context_.era.block;
   const std::uint32_t attempt = context_.unannounced;
-  const Time patience = context_.now + leases_for_a_restore * context_.settings.lease;
-  while (found.now == Block::restoring && context_.era.block == found && context_.now < patience)
+  const int leases = found.now == Block::restoring ? leases_for_a_restore
+                     : found.now == Block::keeping ? tries_.leases
+                                                   : 0;
+  const Time patience = context_.now + leases * context_.settings.lease;
+  while (context_.era.block == found && context_.now < patience)
     co_await opening_.agent.pause();
   bool changed = false;
   const std::function<bool(JobRecord&)> edit = [&](JobRecord& record) {
-    if (record.runs(attempt)) return record.note_change();
+    const bool overdue = record.block == found && found.now == Block::keeping;
+    if (overdue) record.set_block(Block::settled);
+    if (record.runs(attempt)) return record.note_change() || overdue;
+    if (overdue) return true;
     if (record.block.now != Block::resumable) return call_off_restore(record, found);
     record.overwritten = true;
     record.set_block(Block::settled);

@@ -84,6 +84,14 @@ class Checkpoints {
     [[nodiscard]] bool going() const { return answer.outcome == Outcome::ok; }
   };
 
+  /// To take the next checkpoint while others may write.
+  struct Tries {
+    BlockState last;
+    std::uint32_t after = 0;  ///< The checkpoint before.
+    int leases = 1;           ///< For which this node's writes wait before they call the last one off.
+  };
+
+  void count_tries();
   void launch(Party& party, const Purpose& purpose);
   Task carry_out(Party& party);
   Task take(Party& party, std::uint64_t step, bool overlap);
@@ -116,6 +124,7 @@ class Checkpoints {
   std::uint32_t restore_ = 0;      ///< The number of the ranks' last.
   std::uint32_t restored_in_ = 0;  ///< The attempt that made it.
   std::size_t freezes_ = 0;
+  Tries tries_;
   bool hastened_ = false;
   Party ranks_{*this};
   Party overlapped_{*this};

@@ -58,7 +58,7 @@ void LocalWork::serve_in_passing(Page& page, const std::vector<CallId>& calls, c
 
 bool LocalWork::record_comes_first() const {
   const Era& era = context_.era;
-  return era.block.now == Block::restoring || era.block.now == Block::resumable ||
+  return era.block.now == Block::restoring || era.block.now == Block::resumable || era.block.now == Block::keeping ||
          context_.unannounced > era.ended;
 }
 

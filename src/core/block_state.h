@@ -20,6 +20,8 @@ enum class Block : std::uint8_t {
   erasing,
   /// Only the holder of `load_lock` may change it, and ends this state with a checkpoint or by going back.
   loading,
+  /// A checkpoint is being taken of a settled block. Writes wait, and call it off if it takes too long.
+  keeping,
 };
 
 struct BlockState {

@@ -81,6 +81,80 @@ TEST(WholeBlock, ACheckpointDoesNotWaitForAWriterThatHasDied) {
   EXPECT_EQ(ask(story, story.bystanders()[0], checkpoint(1)), Outcome::ok);
 }
 
+constexpr Address later_word{PageId{12}, 0};
+
+// Each value goes to one page and then to another, and only that one is saved at once, for its reader.
+Task count_on_two_pages(Process& writer, Process& reader, const bool& stop) {
+  for (std::uint64_t value = 1; !stop; ++value) {
+    for (const Address address : {Story::word, later_word}) {
+      co_await writer.touch(address.page, Access::write);
+      writer.store(address, value);
+    }
+    co_await reader.read(later_word.page);
+  }
+  const Call sync = call::Sync{};
+  co_await writer.call(sync);
+}
+
+void expect_one_moment(bool in_job) {
+  JobStory story;
+  record_of(story);
+  const std::vector<NodeId> nodes = story.bystanders();
+  const auto takers = in_job ? story.start_job({nodes[0]}, true) : std::vector{&story.attach(nodes[0])};
+  for (std::uint64_t step = 1; step <= (in_job ? 1 : 5); ++step) {
+    bool stop = false;
+    Process& writer = story.map(nodes[1]);
+    writer.start_thread(count_on_two_pages(writer, story.attach(nodes[2]), stop));
+    story.wait(50ms + step * 300us);
+    ASSERT_TRUE(story.all_call(takers, checkpoint(step), 10s));
+    stop = true;
+    ASSERT_TRUE(story.wait_until([&writer] { return writer.exited(); }, 10s));
+    ASSERT_EQ(story.all_call(takers, restore(), 10s), step);
+    const std::uint64_t first = story.read(nodes[2]).value();
+    const auto later = story.finish(story.begin(story.attach(nodes[2]).read(later_word.page)));
+    EXPECT_GT(first, 0U);
+    EXPECT_LE(first - word_of(later.value().bytes, 0), 1U) << "step " << step;
+  }
+}
+
+TEST(WholeBlock, ALoneCheckpointIsOneMomentOfAnotherNodesStores) { expect_one_moment(false); }
+TEST(WholeBlock, SoIsThatOfAJobThatHasNotRestored) { expect_one_moment(true); }
+
+TEST(WholeBlock, AWriteWaitsWithinTheBoundForACheckpointWhoseNodeHasDied) {
+  JobStory story;
+  record_of(story);
+  const NodeId taker = story.bystanders()[0];
+  const NodeId writer = story.bystanders()[1];
+  ASSERT_EQ(try_write(story, writer, 1), Outcome::ok);
+  story.lose([=](NodeId from, NodeId to, const Batch&) { return from == writer && to == taker; });
+  story.begin(story.attach(taker).call(checkpoint(1)));
+  story.wait(20ms);
+  story.destroy(taker);
+  ASSERT_EQ(record_of(story).block.now, Block::keeping);
+  EXPECT_EQ(story.outcome(story.attach(writer).write(Story::word, 2), Story::bound), Outcome::ok);
+}
+
+// The writer's node is slow to say that it has saved, and would call each try off after a lease.
+TEST(WholeBlock, ACheckpointThatTakesManyLeasesEndsAlthoughWritesWaitForIt) {
+  JobStory story;
+  record_of(story);
+  const NodeId taker = story.bystanders()[0];
+  const NodeId writer = story.bystanders()[1];
+  bool stop = false;
+  Process& process = story.map(writer);
+  process.start_thread(count_on_two_pages(process, story.attach(story.bystanders()[2]), stop));
+  std::optional<Time> since;
+  story.lose([&](NodeId from, NodeId, const Batch& batch) {
+    if (from != writer || !carries<msg::Flushed>(batch)) return false;
+    since = since.value_or(story.now());
+    if (story.now() > *since + 3 * Story::lease) since.reset();
+    return since.has_value();
+  });
+  EXPECT_EQ(ask(story, taker, checkpoint(1), 60s), Outcome::ok);
+  stop = true;
+  EXPECT_TRUE(story.wait_until([&process] { return process.exited(); }, 10s));
+}
+
 TEST(WholeBlock, AFirstRestoreFreesLocksInAJobThatDoesNotLend) {
   JobStory story;
   record_of(story);
