@@ -80,7 +80,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
                  [&](const call::Restore& restore) { inquiries_.start(id, restore); },
                  [&](const call::Survey& survey) { inquiries_.start(id, survey); },
                  [&](const call::Spread& spread) { inquiries_.start(id, spread); },
-                 [&](const call::Flush&) { flushes_.start(id); },
+                 [&](const call::Flush& flush) { flushes_.start(id, flush); },
                  [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
              },
              pending.call);

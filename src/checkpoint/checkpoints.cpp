@@ -359,8 +359,7 @@ Task Checkpoints::open_block() {
                      : found.now == Block::keeping ? tries_.leases
                                                    : 0;
   const Time patience = context_.now + leases * context_.settings.lease;
-  while (context_.era.block == found && context_.now < patience)
-    co_await opening_.agent.pause();
+  while (context_.era.block == found && context_.now < patience) co_await opening_.agent.pause();
   bool changed = false;
   const std::function<bool(JobRecord&)> edit = [&](JobRecord& record) {
     const bool overdue = record.block == found && found.now == Block::keeping;

@@ -15,6 +15,11 @@ std::uint64_t Flushes::begin_round(std::optional<CallId> call, std::size_t first
   return nonce;
 }
 
+void Flushes::start(CallId call, const call::Flush& flush) {
+  Round& round = rounds_.at(begin_round(call, 0));
+  if (flush.of_those_running) round.gives_up_at = context_.now + context_.lease_over(2);
+}
+
 void Flushes::cancel(CallId call) {
   std::erase_if(rounds_, [call](const auto& entry) { return entry.second.call == call; });
 }
@@ -43,6 +48,8 @@ void Flushes::tick() {
     const bool hopeless = std::ranges::none_of(
         round.unanswered, [&](NodeId node) { return links_.answered_since(node, round.asked_at); });
     if (hopeless) ask_keepers(nonce, round);
+    if (round.gives_up_at && !hopeless) round.gives_up_at = context_.now + context_.lease_over(2);
+    if (round.gives_up_at && context_.now >= *round.gives_up_at) round.unanswered.clear();
     ask_nodes(nonce, round);
     for (const NodeId node : round.unanswered) {
       links_.keep_in_touch(node);

@@ -21,7 +21,7 @@ class Flushes {
         keeper_(keeper),
         coherence_(coherence) {}
 
-  void start(CallId call) { begin_round(call, 0); }
+  void start(CallId call, const call::Flush& flush);
   void cancel(CallId call);
   void on(Peer from, const msg::Flushed& flushed);
   void on(Peer from, const msg::NoWriters& answer);
@@ -38,6 +38,7 @@ class Flushes {
   struct Round {
     std::optional<CallId> call;  ///< None if it is for a duty.
     Time asked_at{};
+    std::optional<Time> gives_up_at;  ///< Unless one of those below is heard by then.
     std::set<NodeId> unanswered;
     std::set<ShardId> clear;  ///< Three keepers of one generation have none of those as a writer.
     std::map<std::pair<ShardId, Generation>, std::set<NodeId>> witnesses;

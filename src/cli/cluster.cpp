@@ -80,7 +80,9 @@ Result<int> down(const Options& options) {
   }
   const auto nodes = choose(options, *config, eligible);
   FDSM_TRY(nodes);
-  launch::stop_nodes(folder, *nodes);
+  if (!launch::stop_nodes(folder, *nodes))
+    return fail(
+        "the nodes have stopped, but some stores that no program had synced could not be saved first");
   return 0;
 }
 

@@ -22,6 +22,7 @@ void add_run(CLI::App& app) {
       .add_option("--dir", options->site.dir,
                   "The cluster's folder; a job resumes from it [temporary, removed after a success]")
       ->type_name("DIR")
+      ->envname("FDSM_DIR")
       ->check([](const std::string& path) { return path.empty() ? "the folder's name is empty" : ""; });
   add_job(command, order, [options] { return launch::run_job(*options); });
   command.add_flag("--label", options->label, "Start each line of output with its rank");

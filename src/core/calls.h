@@ -102,7 +102,10 @@ struct Survey {
 struct Spread {};
 /// Answers once every store and write that any node had at the call is saved, or lost for good. A node that
 /// may write then knows this one's era.
-struct Flush {};
+struct Flush {
+  /// Promises nothing about a node that is silent for half a lease, and so waits for no shard on its account.
+  bool of_those_running = false;
+};
 /// Answers with a bit for each of the shard's pages of the block, lowest first, or with no bytes if none is
 /// set. A page whose bit is clear held zeros at some moment of the call, as if it had been read.
 struct Stocktake {

@@ -64,6 +64,7 @@ struct Engine::Parts {
   std::vector<Batch> batches;
   std::vector<std::variant<Invocation, Fault, std::function<void()>>> inputs;
   Time next_tick{};
+  std::optional<std::uint64_t> last_stores;  ///< A mark for Frames::saved().
 
   std::unique_ptr<Advisor> make_prefetcher() {
     return std::make_unique<Prefetcher>(advice,
@@ -261,6 +262,14 @@ void Engine::disk_spoilt(Spoilt spoilt) {
 
 void Engine::disk_resumed() {
   parts_->inputs.emplace_back([this] { parts_->keeper.disk_resumed(); });
+}
+
+void Engine::save_stores() {
+  parts_->inputs.emplace_back([this] { parts_->last_stores = parts_->coherence.frames().save_all(); });
+}
+
+bool Engine::stores_saved() const {
+  return parts_->last_stores && parts_->coherence.frames().saved(*parts_->last_stores);
 }
 
 void Engine::attach(ProcessId process) {

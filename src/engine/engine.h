@@ -75,6 +75,10 @@ class Engine {
   /// Tells the core what the job record says. Changes other than a checkpoint are announced to all nodes.
   void raise_era(Era era);
 
+  /// For a node that is about to stop: has the stores that it holds now saved.
+  void save_stores();
+  [[nodiscard]] bool stores_saved() const;
+
   [[nodiscard]] Era era() const;
   /// Until then an input is due at any moment, and someone waits for it.
   [[nodiscard]] Time input_due_by() const;

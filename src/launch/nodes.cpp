@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 constexpr Duration readiness_interval = 2ms;
 constexpr Duration first_retry = 100ms;
 constexpr Duration time_to_save = 5s;
+constexpr Duration longest_wait_for_others = 60s;
 constexpr unsigned most_doublings = 7;
 constexpr std::size_t most_started_at_once = 64;
 
@@ -65,6 +66,24 @@ Result<> check_running_nodes_usable(const ClusterFolder& folder, std::span<const
                             raw(node), last_error()));
   }
   return {};
+}
+
+/// Other hosts may be stopping too, and need these nodes as keepers until they have saved their stores.
+void await_other_hosts_stores(const ClusterFolder& folder, std::span<const NodeId> nodes) {
+  const Time limit = boot_time() + longest_wait_for_others;
+  for (const NodeId node : nodes) {
+    const std::optional<Process> process = Process::find(running_pid(folder, node));
+    if (!process || process->stopped()) continue;
+    const Timeout timeout = std::chrono::ceil<Timeout>(time_to_save);
+    const auto connection = Connection::attach(folder.socket(node).c_str(), nullptr, timeout);
+    if (!connection) continue;
+    for (auto kept = connection->counter("saves_kept");
+         connection->call(call::Flush{.of_those_running = true}, timeout).outcome != Outcome::ok;) {
+      const auto before = std::exchange(kept, connection->counter("saves_kept"));
+      if (kept <= before || boot_time() > limit) break;
+    }
+    return;
+  }
 }
 
 }  // namespace
@@ -262,8 +281,10 @@ bool save_all_stores(const ClusterFolder& folder, std::span<const NodeId> nodes)
   return complete;
 }
 
-std::size_t stop_nodes(const ClusterFolder& folder, std::span<const NodeId> nodes) {
-  save_all_stores(folder, nodes);  // All before any stops, since each is a keeper for the others.
+bool stop_nodes(const ClusterFolder& folder, std::span<const NodeId> nodes) {
+  const bool saved =
+      save_all_stores(folder, nodes);  // All before any stops: each is a keeper for the others.
+  await_other_hosts_stores(folder, nodes);
   std::vector<Process> running;
   for (const NodeId id : nodes) {
     std::optional<Process> process = Process::find(running_pid(folder, id));
@@ -271,7 +292,7 @@ std::size_t stop_nodes(const ClusterFolder& folder, std::span<const NodeId> node
     if (process && running_pid(folder, id) == process->pid()) running.push_back(std::move(*process));
   }
   terminate(running);
-  return running.size();
+  return saved;
 }
 
 }  // namespace fdsm::launch

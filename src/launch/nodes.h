@@ -80,8 +80,8 @@ class NodeGroup {
 /// False if some are left unsaved.
 bool save_all_stores(const ClusterFolder& folder, std::span<const NodeId> nodes);
 
-/// Stops those of the nodes that run on this machine, after a chance to save their stores, and returns how
-/// many did.
-std::size_t stop_nodes(const ClusterFolder& folder, std::span<const NodeId> nodes);
+/// Stops those of the nodes that run on this machine, once they and all others have had a chance to save
+/// their stores. False if some of their own are lost.
+[[nodiscard]] bool stop_nodes(const ClusterFolder& folder, std::span<const NodeId> nodes);
 
 }  // namespace fdsm::launch

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <chrono>
 #include <csignal>
+#include <utility>
 
 namespace fdsm {
 
@@ -23,12 +24,14 @@ class StopSignals {
     if (number == stay_signal) {
       stays_ = stays_ || from_parent;
     } else if (from_parent || !dies_with_parent()) {
-      at_once_ = true;
+      hurried_ = std::exchange(at_once_, true) || (from_parent && dies_with_parent());
     } else {
       due_ = std::min(due_, now + time_for_launcher);
     }
   }
   [[nodiscard]] bool due(Time now) const { return at_once_ || (!stays_ && now >= due_); }
+  /// It has been told twice, or by its launcher, which has had the stores saved.
+  [[nodiscard]] bool hurried() const { return hurried_; }
 
  private:
   static constexpr Time time_for_launcher = std::chrono::seconds{1};
@@ -40,6 +43,7 @@ class StopSignals {
   }
 
   bool at_once_ = false;
+  bool hurried_ = false;
   bool stays_ = false;
   Time due_ = Time::max();
 };

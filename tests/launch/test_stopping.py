@@ -1,0 +1,68 @@
+"""Nodes that are stopped in good order first save the stores of programs that have gone."""
+
+import os
+import signal
+import sys
+
+from jobs import HostsTest, eventually, node_pid
+from user import FDSM, Background, attempt, cluster, python_on, run
+
+CELLS = 1_900_000
+STORES_AND_LEAVES = f"""
+values = 1 + numpy.random.rand({CELLS})
+cells = block.array("cells", {CELLS})
+cells[:] = -1
+block.sync()
+cells[:] = values
+print("stored", flush=True)
+signal.pause()
+"""
+COUNTS = f"print('whole', (block.array('cells', {CELLS}) > 0).all())"
+
+
+class Stopping(HostsTest):
+    def store(self, folder):
+        """The program stays, so that nothing has begun to save its stores."""
+        program = self.enterContext(python_on(folder, 0, STORES_AND_LEAVES))
+        program.await_line("stored")
+
+    def assert_whole(self, folder, node=0):
+        with python_on(folder, node, COUNTS) as check:
+            self.assertEqual(check.finish(), (0, "whole True\n"))
+
+    def test_hosts_that_go_down_first_stay_as_keepers_for_the_last(self):
+        self.list_hosts(5)
+        self.bring_up(5)
+        self.store(self.dir_of(0))
+        for host in reversed(range(5)):
+            attempt(FDSM, "cluster", "down", "--dir", self.dir_of(host))
+        self.bring_up(5)
+        self.assert_whole(self.dir_of(0))
+
+    def test_a_node_that_is_terminated_saves_first(self):
+        self.enterContext(cluster(self.dir, 5))
+        self.store(self.dir)
+        node = node_pid(self.dir, 0)
+        os.kill(node, signal.SIGTERM)
+        eventually(lambda: node not in self.survivors(), "the node stopped")
+        self.assert_whole(self.dir, 1)
+
+    def test_down_says_so_if_it_loses_stores(self):
+        self.enterContext(cluster(self.dir, 5))
+        self.store(self.dir)
+        for node in 2, 3, 4:
+            os.kill(node_pid(self.dir, node), signal.SIGSTOP)
+        status, output = attempt(FDSM, "cluster", "down", "--dir", self.dir)
+        self.assertEqual((status, "could not be saved" in output), (1, True), output)
+
+
+class Folder(HostsTest):
+    def test_run_uses_the_folder_that_the_environment_names_and_a_benchmark_does_not(self):
+        self.enterContext(cluster(self.dir, 5))
+        environment = {**os.environ, "FDSM_DIR": str(self.dir)}
+        run(FDSM, "bench", "idle", "--size", "16M", "--seconds", 1, env=environment)
+        code = "import fdsm; fdsm.attach().write(0, b'kept')"
+        with Background(FDSM, "run", "-n", 1, "--", sys.executable, "-c", code, env=environment) as job:
+            self.assertEqual(job.finish()[0], 0, job.output)
+        with python_on(self.dir, 0, "print(bytes(block.read(0, 4)))") as reader:
+            self.assertEqual(reader.finish(), (0, "b'kept'\n"))
