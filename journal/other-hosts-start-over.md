@@ -4,7 +4,9 @@
 - **How it showed:** Under Slurm with node-local folders, a requeue on other hosts began at step 0.
 - **Cause:** Blank hosts have nobody to ask.
 - **Fix:** The first host leaves a note beside the key file until the job has finished. Blank hosts that find one for their job,
-  with other hosts in it, refuse and name those. A new cluster under Slurm always says that it starts from the beginning, which is
-  all that hosts without a shared key folder get. Slurm was imitated by its environment.
+  with other hosts in it, refuse and name those. A requeued job that finds no work is also refused where the lack of a note proves nothing: the key's folder is
+  on no network file system, no other host has written there, and this host has missed one of the job's tries. A job that is submitted
+  anew on hosts that share nothing with the old ones has the same command, environment and disks as a first run, so no rule can refuse one and not the other. It
+  says that it starts from the beginning. Slurm was imitated by its environment.
 - **Test:** `launch.elsewhere`; the rest is the known issue `other-hosts-start-over-without-shared-key-folder`.
-- **Cost:** A small file for each unfinished job.
+- **Cost:** A small file for each unfinished job. Without a shared key folder, a job that is requeued before it has begun needs `--resume`.

@@ -138,8 +138,8 @@ struct JobRecord {
       false;  ///< A job has restored and not finished, and nothing has made the block whole since.
   bool beyond_recall = false;  ///< An unfinished job has changed the block, and there is no checkpoint.
   bool overwritten = false;    ///< The block was `resumable`, and has been written since.
-  /// The job differs only in its arguments from one that restores, so it may be put back if it needs a lost
-  /// page.
+  /// The job has the command, or else the program and rank count, of one that restores, so it may be put back
+  /// if it needs a lost page.
   bool follows_restorer = false;
   Load load;  ///< Only while the block is `loading`.
 

@@ -1,5 +1,6 @@
 #include "launch/dependencies.h"
 
+#include <glob.h>
 #include <link.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
@@ -65,12 +66,25 @@ void add_libraries(const fs::path& program, Files& files) {
   }
 }
 
+/// Compiled modules are called NAME.so or NAME.TAG.so.
+void add_extensions(const fs::path& folder, const std::string& name, Files& files) {
+  if (name.find_first_of("*?[\\") != std::string::npos) return;
+  const std::string start = boost::replace_all_copy((folder / name).string(), "[", "[[]");
+  for (const char* ending : {".so", ".*.so"}) {
+    glob_t found{};
+    if (::glob((start + ending).c_str(), 0, nullptr, &found) != 0) continue;
+    for (const char* file : std::span{found.gl_pathv, found.gl_pathc}) add_if_own(file, files);
+    ::globfree(&found);
+  }
+}
+
 /// With the packages that hold it.
 void add_module(const std::string& name, const Files& roots, Files& files) {
   const std::vector<std::string> parts = split(name, ".");
   if (!parts.empty() && parts.front() == "fdsm") return;
   for (fs::path place : roots) {
     for (const std::string& part : parts) {
+      add_extensions(place, part, files);
       place /= part;
       add_if_own(place.string() + ".py", files);
       add_if_own(place / "__init__.py", files);
@@ -78,11 +92,24 @@ void add_module(const std::string& name, const Files& roots, Files& files) {
   }
 }
 
+/// Without its comment. An import comes with the lines that continue it.
+bool read_statement(std::istream& in, std::string& text) {
+  text.clear();
+  for (std::string line; std::getline(in, line);) {
+    text += boost::trim_copy(line.substr(0, line.find('#')));
+    const bool imports = text.starts_with("from ") || text.starts_with("import ");
+    const bool open = text.find('(') != std::string::npos && text.find(')') == std::string::npos;
+    if (!imports || !(open || text.ends_with('\\'))) return true;
+    text += ' ';
+  }
+  return !text.empty();
+}
+
 void add_imports(const fs::path& script, const Files& roots, Files& files) {
   std::ifstream in{script};
-  for (std::string line; std::getline(in, line);) {
-    for (const std::string& statement : split(line.substr(0, line.find('#')), ";")) {
-      const std::vector<std::string> words = split(statement, " \t\r,()");
+  for (std::string line; read_statement(in, line);) {
+    for (const std::string& statement : split(line, ";:")) {
+      const std::vector<std::string> words = split(statement, " \t\r,()\\");
       if (words.size() < 2 || (words[0] != "import" && words[0] != "from")) continue;
       const std::string package = words[0] == "from" ? words[1] + '.' : "";
       const Files near{script.parent_path() / (words[1].starts_with("..") ? ".." : ".")};
@@ -98,6 +125,26 @@ bool is_python(const fs::path& file) {
   return file.extension() == ".py" || (start.starts_with("#!") && start.find("python") != std::string::npos);
 }
 
+/// As in `python3 -u -m model` or `python3 -um model`. Empty if there is none.
+std::string main_module(const std::vector<std::string>& command) {
+  const auto word = std::ranges::find_if(command, [](const std::string& one) {
+    return fs::path{one}.filename().string().starts_with("python");
+  });
+  for (auto rest = std::span{word, command.end()}; rest.size() > 1 && rest[1].starts_with('-');) {
+    rest = rest.subspan(1);
+    const std::size_t at = rest[0].starts_with("--") ? std::string::npos : rest[0].find_first_of("cmWX");
+    if (at == std::string::npos) continue;
+    const char option = rest[0][at];
+    std::string value = rest[0].substr(at + 1);
+    if (value.empty() && rest.size() > 1) {
+      rest = rest.subspan(1);
+      value = rest[0];
+    }
+    if (option == 'm' || option == 'c') return option == 'm' ? value : "";
+  }
+  return "";
+}
+
 }  // namespace
 
 Files own_dependencies(const Files& programs, const std::vector<std::string>& command) {
@@ -107,20 +154,20 @@ Files own_dependencies(const Files& programs, const std::vector<std::string>& co
   Files files;
   for (const fs::path& program : programs) {
     if (is_python(program)) {
-      roots.push_back(fs::absolute(program).parent_path());
+      std::error_code ignored;
+      roots.push_back(fs::canonical(program, ignored).parent_path());
       add_imports(program, roots, files);
     } else {
       add_libraries(program, files);
     }
   }
-  for (std::size_t i = 2; i < command.size(); ++i) {
-    if (command[i - 1] != "-m" || !fs::path{command[i - 2]}.filename().string().starts_with("python"))
-      continue;
+  if (const std::string module = main_module(command); !module.empty()) {
     roots.emplace_back(".");
-    add_module(command[i] + ".__main__", roots, files);
+    add_module(module + ".__main__", roots, files);
   }
   for (std::size_t next = 0; next < files.size(); ++next) {
     if (files[next].extension() == ".py") add_imports(fs::path{files[next]}, roots, files);
+    if (files[next].extension() == ".so") add_libraries(fs::path{files[next]}, files);
   }
   return files;
 }

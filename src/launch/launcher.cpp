@@ -354,6 +354,7 @@ Tried<> Launcher::take_up_attempt() {
   if (!record_.runs(attempt)) return {};
   attempt_.emplace(supervisor_, attempt, call_timeout_);
   whereabouts_.forget_finish(site_);
+  if (record_.attempts == 1) whereabouts_.note_visit(site_);
   if (const job::NodeSet missing = needed & ~situation_.up; missing.any()) {
     attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
   } else if (const std::string& path = supervisor_.program().path;

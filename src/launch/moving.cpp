@@ -2,8 +2,10 @@
 
 #include <map>
 
+#include "config/disks.h"
 #include "launch/site.h"
 #include "launch/story.h"
+#include "storage/store.h"
 #include "system/files.h"
 #include "transport/observer.h"
 
@@ -67,6 +69,21 @@ bool may_be_running(const ClusterFolder& folder, const ClusterConfig& config, co
   return !reports || std::ranges::any_of(*reports, [](const auto& report) { return report.has_value(); });
 }
 
+// On a host's own disk, a node would find nothing, or what it had left there at an earlier stay.
+bool data_can_follow(const ClusterFolder& folder, NodeId node) {
+  struct stat root{};
+  ::stat(folder.root.c_str(), &root);
+  const auto leads_away = [&](const std::filesystem::path& path) {
+    struct stat status{};
+    return ::lstat(path.c_str(), &status) == 0 && (S_ISLNK(status.st_mode) || status.st_dev != root.st_dev);
+  };
+  if (!leads_away(folder.node(node)) && !leads_away(folder.data(node))) return true;
+  return backing_of(folder.data(node)).kind == Backing::Kind::network &&
+         !storage::is_blank(folder.data(node));
+}
+
+std::filesystem::path move_note(const ClusterFolder& folder) { return folder.root / "moved"; }
+
 }  // namespace
 
 ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed) {
@@ -122,7 +139,18 @@ Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& confi
   }
   // They may be the nodes of quicker hosts, which have moved the cluster already.
   if (may_be_running(folder, config, key)) return {};
-  return save_cluster(folder, moved_to(config, listed));
+  const ClusterConfig moved = moved_to(config, listed);
+  for (std::size_t node = 0; node < config.hosts.size() && config.durability == Durability::disk; ++node) {
+    const bool moves = !config.hosts[node].lost && moved.hosts[node].address != config.hosts[node].address;
+    if (moves && !data_can_follow(folder, static_cast<NodeId>(node))) return {};
+  }
+  FDSM_TRY(write_private_file(move_note(folder), fmt::format("{}\n", moved.hosts.size())));
+  return save_cluster(folder, moved);
+}
+
+std::size_t nodes_from_lists(const ClusterFolder& folder, const ClusterConfig& config) {
+  const std::size_t moved = std::strtoul(read_file(move_note(folder)).value_or("").c_str(), nullptr, 10);
+  return std::clamp(moved, config.founders, config.hosts.size());
 }
 
 }  // namespace fdsm::launch

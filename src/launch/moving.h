@@ -9,9 +9,13 @@ namespace fdsm::launch {
 /// others' go to the hosts that have fewest, and hosts that are left over get new nodes.
 [[nodiscard]] ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed);
 
-/// Does so to the folder's description, if the folder holds the files of every founder and no node runs.
-/// Hosts that share the folder race to write the same text.
+/// Does so to the folder's description, if the folder holds the files of every founder, the data of
+/// each node that moves can follow it, and no node runs. Hosts that share the folder race to write the same
+/// text.
 [[nodiscard]] Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& config,
                                        const std::vector<HostConfig>& listed, const ClusterKey& key);
+/// How many of the first nodes a host list has brought in, at formatting or by a move. `cluster add` gave the
+/// rest.
+[[nodiscard]] std::size_t nodes_from_lists(const ClusterFolder& folder, const ClusterConfig& config);
 
 }  // namespace fdsm::launch

@@ -108,6 +108,13 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
   if (erases(record, order)) return {};
   if (const std::string_view why = why_not(BlockUse::job, record.block.now); !why.empty())
     return fail(std::string{why});
+  if (last.ranks == 0 && order.may_be_elsewhere && !record.has_checkpoint) {
+    return fail(
+        "this batch job was requeued, and these hosts have none of its work, nor a folder in common with its "
+        "earlier hosts to ask. To resume it, ask for those hosts, or carry its checkpoint over. To begin "
+        "here, "
+        "add --resume, which resumes if it can, or --fresh");
+  }
   if (last.ranks == 0 || order.resume) return {};
   const std::string job = fmt::format("{} of `{}`", counted(last.ranks, "rank"), record.command.get());
   const std::string choice =
@@ -178,9 +185,12 @@ void begin_job(JobRecord& record, const Order& order, bool repeats) {
   // The block may have been loaded or written while the hosts gathered.
   if (const Result<> allowed = check_may_follow(record, order); !allowed)
     return record.close(job::State::failed, 1, allowed.error().message);
-  record.follows_restorer = (record.restores || record.follows_restorer) && !record.fresh &&
-                            record.last_job.ranks == order.ranks && same_program(record.last_job, order);
-  if (record.fresh || !same_command(record.last_job, order))
+  const job::LastJob& last = record.last_job;
+  const bool alike = last.command_digest == digest_of(order.command) ||
+                     (last.ranks == order.ranks && same_program(last, order));
+  record.follows_restorer = (record.restores || record.follows_restorer) && !record.fresh && alike;
+  if (record.fresh || !same_command(last, order) || !same_program(last, order) ||
+      !same_surroundings(record, order))
     record.restores = record.uses_block_early = false;
   if (record.fresh && !order.blank) {
     record.set_block(Block::erasing);

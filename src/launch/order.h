@@ -28,6 +28,7 @@ struct Order {
   bool strict = true;
   bool blank = false;  ///< This launcher has just formatted the whole cluster, so there is nothing to erase.
   BatchJob batch_job;
+  bool may_be_elsewhere = false;  ///< See Whereabouts. Hosts may differ in this.
   std::uint32_t most_stalls = 10;
 };
 

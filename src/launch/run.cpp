@@ -71,10 +71,11 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   const bool alone = working_hosts(site.config).size() == 1;
   Order order = options.order;
   order.blank = alone && site.just_formatted;
-  if (options.site.slurm && site.just_formatted && site.host() == NodeId{} &&
+  order.may_be_elsewhere = !order.fresh && !order.resume && whereabouts.may_be_elsewhere(site);
+  if (options.site.slurm && site.just_formatted && site.host() == NodeId{} && !order.may_be_elsewhere &&
       (!options.quiet || order.batch_job.requeues != 0))
     say("these hosts had no cluster in {}, so the job starts from the beginning", site.folder.root.string());
-  whereabouts.note_hosts(site);
+  if (!order.may_be_elsewhere) whereabouts.note_hosts(site);
   Launcher launcher{**supervisor, order, whereabouts, options.limits, options.quiet};
   const auto ending = launcher.run();
   if (!ending) launcher.take_leave();

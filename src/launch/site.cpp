@@ -194,6 +194,11 @@ Result<> format_again_if_due(Site& site, const SiteOptions& options) {
     return {};
   }
   if (!cut_short && !options.fresh) return {};
+  // The founders are a new block's first keepers, so those that were lost come back to hand it over.
+  for (HostConfig& founder : std::span{site.config.hosts}.first(site.config.founders))
+    founder.retired = std::exchange(founder.lost, false) || founder.retired;
+  site.nodes.clear();
+  FDSM_TRY(find_own_nodes(site, options));
   FDSM_TRY(begin_formatting(site, redrawn(site.config.id)));
   return format_whole_cluster(site);
 }
@@ -239,7 +244,7 @@ Result<> settle_on_listed_hosts(const ClusterFolder& folder, const std::vector<H
   // A host file need not have the hosts that were added later, but an allocation is all there is.
   std::vector<HostConfig> expected = config->hosts;
   if (!slurm) {
-    expected.resize(config->founders);
+    expected.resize(nodes_from_lists(folder, *config));
     std::erase_if(expected, [](const HostConfig& node) { return node.retired; });
   }
   if (!first_missing(listed, config->hosts) && !first_missing(expected, listed)) return {};
@@ -249,7 +254,7 @@ Result<> settle_on_listed_hosts(const ClusterFolder& folder, const std::vector<H
   if (stranger == nullptr) return {};
   return fail(fmt::format(
       "{} is not a host of the cluster in {}. `fdsm cluster add` adds it; a cluster moves to other hosts by "
-      "itself only when it has stopped and they share its folder",
+      "itself only when it has stopped and they share its folder, with the nodes' data in it",
       stranger->address, folder.root.string()));
 }
 

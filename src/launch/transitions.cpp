@@ -71,7 +71,8 @@ void begin_attempt(JobRecord& record, std::uint32_t ended, const job::NodeSet& s
 void lose_attempt(JobRecord& record, const Order& order, int status, const std::string& why) {
   if (record.attempts == 0) {
     restart(record, why);
-  } else if (!record.restores && !(record.follows_restorer && record.uses_block_early)) {
+  } else if (!record.restores &&
+             !(record.follows_restorer && record.uses_block_early && record.unsettled())) {
     record.close(State::failed, status,
                  why + ", and the job cannot start again because it never called fdsm_restore");
   } else if (record.beyond_recall) {

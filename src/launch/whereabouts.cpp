@@ -27,6 +27,24 @@ bool is_shared(const Site& site) {
          });
 }
 
+/// Who has written beside the key file: a line with a batch job and how many of its tries, from the first on,
+/// have all been there, and then up to two hosts.
+struct Visitors {
+  std::uint64_t batch_job = 0;
+  std::uint32_t tries = 0;
+  std::set<std::string> hosts;
+  bool operator==(const Visitors&) const = default;
+
+  static Visitors from(const fs::path& file) {
+    Visitors found;
+    std::istringstream note{read_file(file).value_or("")};
+    note >> found.batch_job >> found.tries;
+    for (std::string host; note >> host;) found.hosts.insert(host);
+    return found;
+  }
+  [[nodiscard]] std::uint32_t tries_of(const BatchJob& job) const { return batch_job == job.id ? tries : 0; }
+};
+
 }  // namespace
 
 Whereabouts::Whereabouts(const SiteOptions& options, const Order& order) : order_(order) {
@@ -62,6 +80,31 @@ Result<> Whereabouts::check_may_begin(const Site& site) const {
                   "it, ask for {}, or carry its checkpoint over. "
                   "To start over, add --fresh, or remove {}",
                   folder, hosts, hosts_note().string()));
+}
+
+bool Whereabouts::may_be_elsewhere(const Site& site) const {
+  const BatchJob& job = order_.batch_job;
+  if (place_.empty() || job.requeues == 0 || site.config.durability == Durability::memory || is_shared(site))
+    return false;
+  const Visitors visitors = Visitors::from(visitors_note());
+  const bool others_came =
+      visitors.hosts.size() > visitors.hosts.count(site.config.hosts[raw(site.host())].address);
+  return backing_of(place_).kind != Backing::Kind::network && !others_came &&
+         visitors.tries_of(job) < job.requeues;
+}
+
+void Whereabouts::note_visit(const Site& site) const {
+  const BatchJob& job = order_.batch_job;
+  if (place_.empty() || job.id == 0 || backing_of(place_).kind == Backing::Kind::network) return;
+  const Visitors before = Visitors::from(visitors_note());
+  if (before.hosts.size() >= 2) return;
+  Visitors now = before;
+  now.hosts.insert(site.config.hosts[raw(site.host())].address);
+  if (before.tries_of(job) == job.requeues) now = {job.id, job.requeues + 1, now.hosts};
+  if (now != before) {
+    (void)write_private_file(
+        visitors_note(), fmt::format("{} {}\n{}\n", now.batch_job, now.tries, fmt::join(now.hosts, "\n")));
+  }
 }
 
 void Whereabouts::note_finish(const Site& site, std::uint32_t run) const {

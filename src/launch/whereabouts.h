@@ -18,6 +18,10 @@ class Whereabouts {
   void forget_hosts() const;
   /// For a blank folder: refuses to begin anew a job that was left unfinished on other hosts.
   [[nodiscard]] Result<> check_may_begin(const Site& site) const;
+  /// Whether a requeued job may have left work on other hosts whose notes this one cannot see.
+  [[nodiscard]] bool may_be_elsewhere(const Site& site) const;
+  /// The job runs. Such notes show later whether hosts share their folder, and which tries have been here.
+  void note_visit(const Site& site) const;
 
   /// Some host has not seen that run finish.
   void note_finish(const Site& site, std::uint32_t run) const;
@@ -27,6 +31,7 @@ class Whereabouts {
 
  private:
   [[nodiscard]] std::filesystem::path hosts_note() const;
+  [[nodiscard]] std::filesystem::path visitors_note() const { return place_ / ".fdsm-visitors"; }
   [[nodiscard]] std::filesystem::path finish_note(const Site& site) const;
 
   const Order& order_;

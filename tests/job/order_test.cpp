@@ -54,6 +54,18 @@ TEST_F(Orders, OnlyTheSameUnfinishedJobResumesUnasked) {
   EXPECT_TRUE(refusal(plain()).starts_with("this cluster's job has finished"));
 }
 
+TEST_F(Orders, AChangedProgramIsNotTakenToRestore) {
+  for (const Order& changed : {with(&Order::program_digest, 3), with(&Order::surroundings, 5)}) {
+    run(with(&Order::fresh, true, with(&Order::surroundings, 1)), State::finished);
+    const Order order = with(&Order::resume, true, changed);
+    gather(order);
+    begin_job(record, order);
+    begin_attempt(record, 0);
+    lose_attempt(record, order, 137, "killed");
+    EXPECT_EQ(record.state, State::failed);
+  }
+}
+
 TEST_F(Orders, AFreshJobForgetsTheCheckpointButNotItsNumber) {
   run(plain(), State::finished);
   gather(with(&Order::fresh, true));

@@ -38,6 +38,17 @@ class Cluster(JobTest):
         self.await_healthy()
         os.kill(before[0], signal.SIGSTOP)
 
+    def test_a_block_in_memory_starts_afresh_although_its_founders_were_replaced(self) -> None:
+        self.addCleanup(run, *self.verb("down"))
+        run(*self.verb("up", "-n", 5, "--size", "16M", "--durability", "memory"))
+        run(*self.verb("add", "-n", 3))
+        run(*self.verb("retire", 0, 1, 2))
+        self.await_healthy()
+        run(*self.verb("down", "--node", 0, 1, 2))
+        run(*self.verb("forget", 0, 1, 2, "--yes"))
+        run(*self.verb("down"))
+        run(*self.command(2, "--fresh"), "true")
+
     def test_mistakes_are_named(self) -> None:
         self.assert_fails(1, "holds no cluster", *self.verb("up"))
         self.assert_fails(1, "holds no cluster", *self.verb("down"))

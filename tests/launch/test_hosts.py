@@ -121,5 +121,31 @@ class Hosts(HostsTest):
         self.assertNotIn("missing", run(*status, "--wait", 60))
 
 
+class Moves(HostsTest):
+    shared = True
+
+    def run_on(self, hosts):
+        self.host_file.write_text("".join(f"{self.prefix}{host + 1}\n" for host in hosts))
+        self.stop_file.touch()
+        return [self.launch(host, 3, "--resume", "--give-up-after", "60s") for host in hosts]
+
+    def test_a_cluster_that_moved_to_more_hosts_moves_back(self) -> None:
+        self.list_hosts(7)
+        begun = [steps("begins", self.finish(*self.run_on(range(count)))) for count in (3, 7, 3)]
+        self.assertEqual(begun, [[0], [1], [2]])
+
+    def test_nodes_do_not_move_away_from_their_disks(self) -> None:
+        self.list_hosts(6)
+        for node in range(5):
+            (self.dir / f"node-{node}").mkdir(0o700, parents=True)
+            (self.folder / f"disk-{node}").mkdir(0o700)
+            (self.dir / f"node-{node}/data").symlink_to(self.folder / f"disk-{node}")
+        self.finish(*self.run_on(range(5)))
+        for status, output in [host.finish() for host in self.run_on([0, 1, 2, 3, 5])]:
+            self.assertEqual(status, 1, output)
+            self.assertIn("is not a host of the cluster", output)
+        self.assertEqual(steps("begins", self.finish(*self.run_on(range(5)))), [1])
+
+
 if __name__ == "__main__":
     unittest.main()

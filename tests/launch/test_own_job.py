@@ -1,6 +1,7 @@
 """A launcher works only with those of its own job, and a job goes on only from its own work."""
 
 import os
+import shutil
 import signal
 import sys
 import unittest
@@ -85,13 +86,14 @@ class Company(HostsTest):
 
 
 class Elsewhere(HostsTest):
-    def step(self, hosts, *options, **slurm):
+    def step(self, hosts, *options, key="key", **slurm):
         """Each host's folder is on its own disk."""
         tasks = []
         for host in hosts:
             names = {"STEP_NODELIST": ",".join(f"{self.prefix}{i}" for i in hosts), "JOB_ID": "7", **slurm}
             place = "--host", f"{self.prefix}{host}", "--dir", self.dir_of(host) / "run"
-            command = FDSM, "run", "-n", 2, "--slurm", *SMALL, "--key", self.folder / "key", *place, *options
+            own_key = self.folder / key.format(host)
+            command = FDSM, "run", "-n", 2, "--slurm", *SMALL, "--key", own_key, *place, *options
             environment = os.environ | {f"SLURM_{name}": value for name, value in names.items()}
             task = Background(*command, "--", STEPPER, self.stop_file, env=environment)
             tasks.append(self.enterContext(task))
@@ -111,8 +113,7 @@ class Elsewhere(HostsTest):
         self.assertIn("resuming", self.finish(*self.step([1, 2, 3], RESTART_COUNT="2")))
         self.assertIn("from the beginning", self.finish(*self.step([4, 5, 6], RESTART_COUNT="3")))
 
-    def test_nor_does_it_where_hosts_share_no_folder_at_all(self) -> None:
-        self.list_hosts(6)
+    def leave_unfinished_without_notes(self) -> None:
         tasks = self.step([1, 2, 3])
         tasks[0].await_line("passed")
         for task in tasks:
@@ -121,7 +122,33 @@ class Elsewhere(HostsTest):
         for note in self.folder.glob(".fdsm-*"):
             note.unlink()
         self.stop_file.touch()
+
+    def test_nor_does_it_where_hosts_share_no_folder_at_all(self) -> None:
+        self.list_hosts(6)
+        self.leave_unfinished_without_notes()
         ends = [task.finish() for task in self.step([4, 5, 6], RESTART_COUNT="1")]
+        for status, output in ends:
+            self.assertEqual(status, 1, output)
+            self.assertIn("ask for those hosts", output)
+        self.assertIn("resuming", self.finish(*self.step([1, 2, 3], RESTART_COUNT="2")))
+        self.assertIn("begins at step 0", self.finish(*self.step([4, 5, 6], "--resume", RESTART_COUNT="3")))
+
+    def test_a_requeued_script_begins_its_next_job_on_the_hosts_that_it_has_always_had(self) -> None:
+        self.list_hosts(3)
+        (self.folder / "key").touch(0o600)
+        (self.folder / "key").write_text(os.urandom(32).hex())
+        for host in 1, 2, 3:
+            (self.folder / f"home-{host}").mkdir(0o700)
+            shutil.copy(self.folder / "key", self.folder / f"home-{host}")
+        for requeues in "01":
+            self.finish(*self.step([1, 2, 3], key="home-{}/key", RESTART_COUNT=requeues))
+            for host in 1, 2, 3:
+                shutil.rmtree(self.dir_of(host))
+
+    def test_a_job_that_is_submitted_again_does_not_start_over_where_hosts_share_no_folder(self) -> None:
+        self.list_hosts(6)
+        self.leave_unfinished_without_notes()
+        ends = [task.finish() for task in self.step([4, 5, 6], JOB_ID="8")]
         with known_issue("other-hosts-start-over-without-shared-key-folder"):
             self.assertNotIn("begins at step 0", "".join(output for _, output in ends))
 
@@ -200,6 +227,28 @@ class Changes(HostsTest):
         self.stop_after_a_checkpoint(*program)
         (self.folder / "physics/constants.py").write_text("g = 1.6\n")
         self.assert_fails(1, "library or module", *self.command(1), *program)
+
+    def test_so_is_one_however_python_finds_it(self) -> None:
+        (self.folder / "src/ocean").mkdir(parents=True)
+        (self.folder / "model.py").symlink_to("src/model.py")
+        (self.folder / "src/model.py").write_text(
+            "import os, sys\nif len(sys.argv) > 9:\n"
+            "    from ocean import (  # Not run.\n        physics,\n    )\n    import solver\n"
+            "os.execv(sys.argv[1], sys.argv[1:])\n"
+        )
+        for words, changed in [
+            (["-u", "-X", "utf8", "-m", "src.model"], "src/model.py"),
+            (["src/model.py"], "src/ocean/physics.py"),
+            (["model.py"], "src/ocean/physics.py"),
+            (["src/model.py"], "src/solver.cpython-311-x86_64-linux-gnu.so"),
+        ]:
+            with self.subTest(words=words, changed=changed), open(self.folder / changed, "a") as file:
+                program = sys.executable, *words, STEPPER, self.stop_file
+                shutil.rmtree(self.dir, ignore_errors=True)
+                self.stop_file.unlink(missing_ok=True)
+                self.stop_after_a_checkpoint(*program, cwd=self.folder)
+                print("# changed", file=file, flush=True)
+                self.assertIn("library or module", attempt(*self.command(1), *program, cwd=self.folder)[1])
 
     def test_a_changed_library_is_noticed(self) -> None:
         library, model = self.folder / "libphysics.so", self.folder / "model"

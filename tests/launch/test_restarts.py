@@ -3,10 +3,29 @@
 import os
 import shutil
 import signal
+import sys
 import unittest
 
 from jobs import STEPPER, JobTest, eventually, node_of_rank, node_pid, rank_pid, steps
-from user import Background, run
+from known_issue import known_issue
+from user import Background, attempt, run
+
+# It reads a page before its restore. In its first run, its ranks then pass that page round for ever.
+EARLY_READER = """
+import fdsm
+block = fdsm.attach()
+cells = block.array("cells", (5,))
+cells.sum()
+if step := block.restore():
+    print("begins at step", step)
+else:
+    block.checkpoint(10)
+while not step:
+    cells[block.rank] += 1
+    block.barrier()
+    if cells[block.rank] == 20:
+        print("passed 10", flush=True)
+"""
 
 
 class Restarts(JobTest):
@@ -75,6 +94,26 @@ class Restarts(JobTest):
         eventually(lambda: not self.survivors(), "the nodes had gone")
         with Background(*self.command(5, "--lending", "--resume"), STEPPER, self.stop_file, "early") as job:
             self.assertGreaterEqual(steps("begins", self.finish(job))[0], 10)
+
+    def lose_pages(self, *program) -> None:
+        with Background(*self.command(5, "--lending"), *program) as job:
+            job.await_line("passed 10")
+            job.process.kill()
+        eventually(lambda: not self.survivors(), "the nodes had gone")
+
+    def test_so_is_the_same_command_on_fewer_ranks(self) -> None:
+        program = sys.executable, "-c", EARLY_READER
+        self.lose_pages(*program)
+        self.assertGreaterEqual(steps("begins", run(*self.command(2, "--resume"), *program))[0], 10)
+
+    def test_so_is_another_program_that_restores(self) -> None:
+        self.lose_pages(sys.executable, "-c", EARLY_READER)
+        model = self.folder / "model.py"
+        model.write_text(EARLY_READER)
+        status, output = attempt(*self.command(2, "--resume"), sys.executable, model)
+        self.assertTrue(status == 0 or "fdsm dump --restore" in output, output)
+        with known_issue("other-program-needs-restore-first"):
+            self.assertEqual(status, 0, output)
 
     def test_another_program_gets_lost_pages_only_by_accepting_the_loss(self) -> None:
         job = self.start_stepper(5, "--lending")
