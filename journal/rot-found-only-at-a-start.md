@@ -21,5 +21,4 @@ when no copy can be made. One I/O error or a damaged `identity` at a start cost 
 **Cost.** Each node reads up to 1.6 MiB a second, idle or not. A log with a sector that can never be read is no longer replaced by itself:
 `fdsm status` names the node, and its data folder has to be emptied.
 
-**Not done.** Worse damage that a start is the first to see still costs the whole log. Keeping its sound pieces would not help: nothing says
-which versions the others were, so three such logs could together have forgotten a write, and the shard would have to wait all the same.
+Worse damage has [its own entry](bad-sector-costs-whole-log.md).

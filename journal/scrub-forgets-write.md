@@ -6,8 +6,8 @@
 
 **Cause.** The damaged version was erased at once, and stayed listed only in memory. The restart found a sound log, and the keeper passed for intact.
 
-**Fix.** It is erased only after a record that lists it. A restart before that finds the damage. Still open: that record can come before any new copy, so a
-passing fault on all three copies loses the page.
+**Fix.** It is erased only after a record that lists it. A restart before that finds the damage. That record could come before any new copy, so the rule has
+since [changed again](passing-fault-erases-page.md).
 
 **Test.** `Rot.ADamagedVersionStaysOnTheDiskUntilARecordListsIt`.
 

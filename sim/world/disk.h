@@ -32,6 +32,8 @@ class FakeDisk final : public Disk {
   void fail() { failed_ = true; }
   /// The bytes of that page's versions change. Returns their handles.
   std::vector<Handle> rot(PageId page);
+  /// What has rotted reads right again.
+  void heal() { rotten_.clear(); }
   [[nodiscard]] std::size_t versions_of(PageId page) const { return sound_versions(page).size(); }
   /// Commits and loads wait until there is room again, and the keeper is told both times.
   void fill() { full_ = true; }

@@ -1,6 +1,11 @@
 #include "calls/inquiries.h"
 
 namespace fdsm {
+namespace {
+
+constexpr std::size_t most_copyless = 256;
+
+}  // namespace
 
 Inquiries::Inquiries(Context& context, Links& links, Directory& directory, Finder& finder)
     : context_(context), links_(links), directory_(directory), finder_(finder) {
@@ -167,6 +172,8 @@ Health Inquiries::health(const Inquiry& inquiry) const {
       if (certain) health.lost.emplace_back(shard);
       if (!certain) std::ranges::copy(finder_.unanswered(shard), std::inserter(missing, missing.end()));
     }
+    if (answered) std::ranges::copy(standing->second.copyless, std::back_inserter(health.copyless));
+    health.copyless.resize(std::min(health.copyless.size(), most_copyless));
     const auto spreadings = inquiry.spreadings.find(shard);
     const bool crowded = spreadings != inquiry.spreadings.end() &&
                          std::ranges::any_of(spreadings->second, [&](const Replacement& change) {

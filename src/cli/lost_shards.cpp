@@ -3,6 +3,15 @@
 #include <fmt/format.h>
 
 namespace fdsm::cli {
+namespace {
+
+void append(std::vector<ByteRange>& ranges, ByteRange part) {
+  if (part.begin >= part.end) return;
+  if (ranges.empty() || ranges.back().end != part.begin) ranges.push_back(part);
+  ranges.back().end = part.end;
+}
+
+}  // namespace
 
 std::vector<ByteRange> lost_ranges(const Health& health, const ClusterConfig& config, ByteRange within) {
   const Layout layout{config.size / page_size, config.founders};
@@ -10,12 +19,16 @@ std::vector<ByteRange> lost_ranges(const Health& health, const ClusterConfig& co
   const std::uint64_t shard_bytes = layout.shard_pages() * page_size;
   std::vector<ByteRange> ranges;
   for (const ShardId shard : health.lost) {
-    const ByteRange part{std::max(within.begin, raw(shard) * shard_bytes),
-                         std::min(within.end, (raw(shard) + 1) * shard_bytes)};
-    if (part.begin >= part.end) continue;
-    if (ranges.empty() || ranges.back().end != part.begin) ranges.push_back(part);
-    ranges.back().end = part.end;
+    append(ranges, {std::max(within.begin, raw(shard) * shard_bytes),
+                    std::min(within.end, (raw(shard) + 1) * shard_bytes)});
   }
+  return ranges;
+}
+
+std::vector<ByteRange> copyless_ranges(const Health& health, const ClusterConfig& config) {
+  std::vector<ByteRange> ranges;
+  for (const PageId page : health.copyless)
+    append(ranges, {raw(page) * page_size, std::min(config.size, (raw(page) + 1) * page_size)});
   return ranges;
 }
 

@@ -16,6 +16,8 @@ struct ByteRange {
 /// In order, with neighbours joined, and cut to `within`.
 [[nodiscard]] std::vector<ByteRange> lost_ranges(const Health& health, const ClusterConfig& config,
                                                  ByteRange within = {0, Layout::max_block_bytes});
+/// The same, for the block's pages that have no good copy.
+[[nodiscard]] std::vector<ByteRange> copyless_ranges(const Health& health, const ClusterConfig& config);
 /// The control pages are among what is lost.
 [[nodiscard]] inline bool names_are_lost(const Health& health) {
   return !health.lost.empty() && health.lost.front() == ShardId{0};

@@ -115,7 +115,8 @@ std::string describe_survival(const Health& health, const Disks& disks) {
 const char* describe_state(const Health& health) {
   if (is_healthy(health)) return "healthy";
   if (!health.lost.empty()) return "lost in part: some pages will never be served again";
-  if (health.serving != health.shards) return "unavailable in part: operations on some pages wait";
+  if (health.serving != health.shards || !health.copyless.empty())
+    return "unavailable in part: operations on some pages wait";
   if (health.crowded != 0 && health.missing.empty())
     return "changing: every page is served, but some keepers are still being spread over the machines";
   if (health.whole == health.shards)
@@ -145,6 +146,11 @@ void print_text(const Health& health, const Disks& disks, const ClusterConfig& c
     fmt::print("missing   {}{}\n", config.name(node),
                trouble == disks.troubles.end() ? "" : ": " + printable(trouble->second));
   }
+  if (!health.copyless.empty()) {
+    const std::vector<ByteRange> ranges = copyless_ranges(health, config);
+    fmt::print("damaged   no keeper can read its copy of {}; they are tried again and again\n",
+               ranges.empty() ? "some of the cluster's own pages" : describe(ranges));
+  }
   if (health.lost.empty()) return;
   fmt::print("lost      for good, with three forgotten keepers: {}{}\n",
              describe(lost_ranges(health, config)),
@@ -152,10 +158,14 @@ void print_text(const Health& health, const Disks& disks, const ClusterConfig& c
   fmt::print("          `fdsm dump --salvage` copies the rest, for a new cluster to load\n");
 }
 
+nlohmann::ordered_json list_of(const std::vector<ByteRange>& ranges) {
+  auto list = nlohmann::ordered_json::array();
+  for (const ByteRange& range : ranges)
+    list.push_back({{"offset", range.begin}, {"bytes", range.end - range.begin}});
+  return list;
+}
+
 nlohmann::ordered_json to_json(const Health& health, const Disks& disks, const ClusterConfig& config) {
-  auto lost = nlohmann::ordered_json::array();
-  for (const ByteRange& range : lost_ranges(health, config))
-    lost.push_back({{"offset", range.begin}, {"bytes", range.end - range.begin}});
   auto troubles = nlohmann::ordered_json::object();
   for (const auto& [node, trouble] : disks.troubles) troubles[std::to_string(raw(node))] = trouble;
   return {{"healthy", is_healthy(health)},
@@ -170,7 +180,8 @@ nlohmann::ordered_json to_json(const Health& health, const Disks& disks, const C
           {"whole", health.whole},
           {"missing", numbers_of(health.missing)},
           {"disk_troubles", troubles},
-          {"lost", lost},
+          {"lost", list_of(lost_ranges(health, config))},
+          {"damaged", list_of(copyless_ranges(health, config))},
           {"survives_nodes", is_healthy(health) ? keeper_count - quorum : 0},
           {"survives_machines", machines_survived(health, disks)},
           {"survives_power_cut", disks.known && disks.outlast_reboot}};

@@ -145,6 +145,8 @@ struct Health {
   std::vector<NodeId> missing;
   /// Shards that will never serve again, because three of their keepers were declared lost. In order.
   std::vector<ShardId> lost;
+  /// Pages with a version of which no keeper has a good copy. In order, and only the first of very many.
+  std::vector<PageId> copyless;
 };
 
 /// The values of all ranks.

@@ -132,6 +132,8 @@ class Disk {
   virtual Handle put(PageId page, Version version, const PackedBody& body) = 0;
   /// The space may be reused only once all earlier writes are durable.
   virtual void erase(Handle handle) = 0;
+  /// That version could not be loaded. A start must find it all the same, and its bytes may yet read right.
+  virtual void set_aside(Handle /*handle*/, const PageVersion& /*subject*/) {}
   /// Each replaces the shard's last one. A seal also notes the era.
   virtual void put_seal(ShardId shard, Generation sealed, const Era& era) = 0;
   virtual void put_record(ShardId shard, const Record& record) = 0;

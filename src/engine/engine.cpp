@@ -102,6 +102,7 @@ struct Engine::Parts {
   }
   void dispatch(Peer from, msg::Fetched fetched) {
     if (fetched.to_mend) return steward.on(from, fetched);
+    keeper.take(fetched);
     recollection.take(from, fetched);
     saver.on(from, std::move(fetched));
   }

@@ -38,6 +38,7 @@ std::vector<Sighting> gather(std::span<const msg::Sealed* const> reports, Genera
         run.for_each([&](PageId page) {
           Sighting& seen = sighting(page, run.version);
           seen.candidate = true;
+          seen.entry.listers |= bit;
           seen.entry.confirmed = seen.entry.confirmed || listed == &report->confirmed;
         });
       }
@@ -51,11 +52,22 @@ std::vector<Sighting> gather(std::span<const msg::Sealed* const> reports, Genera
   return all;
 }
 
+/// Its only copies are damaged, and too many keepers know that they never had it.
+bool never_saved(const Chosen& entry, const Memories& memories) {
+  if (entry.confirmed || entry.holders != 0) return false;
+  std::size_t possible = 0;
+  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
+    const std::optional<Generation>& since = memories[seat];
+    possible += (entry.listers >> seat & 1U) != 0 || !since || *since > entry.version.generation ? 1 : 0;
+  }
+  return possible < quorum;
+}
+
 }  // namespace
 
 std::vector<Chosen> choose_versions(const Layout& layout, const Era& era,
                                     std::span<const msg::Sealed* const> reports, Rewind wanted,
-                                    Rewind& rewind) {
+                                    Rewind& rewind, const Memories& memories) {
   View highest;
   for (const msg::Sealed* report : reports) {
     if (report != nullptr && report->recorded.generation > highest.generation) highest = report->recorded;
@@ -67,6 +79,7 @@ std::vector<Chosen> choose_versions(const Layout& layout, const Era& era,
   const Retention retention{era};
   for (const auto& [entry, candidate] : gather(reports, highest.generation)) {
     if (!candidate || (rewinding && layout.holds_program_locks(entry.page))) continue;
+    if (never_saved(entry, memories)) continue;
     if (rewinding && layout.in_block(entry.page) && entry.version.interval >= wanted.checkpoint) continue;
     if (!chosen.empty() && chosen.back().page == entry.page &&
         retention.span_of(entry.version) == retention.span_of(chosen.back().version)) {

@@ -355,7 +355,7 @@ void Keeper::loaded(std::uint64_t token, std::optional<Body> body) {
   const auto load = loads_.extract(token);
   if (!load) return;
   const auto& [node, fetch] = load.mapped();
-  if (!body) lose_bytes(fetch);
+  note_load({fetch.page, fetch.version}, body.has_value());
   const auto kind = body ? msg::Fetched::Kind::found : msg::Fetched::Kind::absent;
   links_.post(node,
               msg::Fetched{fetch.page, fetch.version, fetch.to_mend, kind, std::move(body).value_or(Body{})});
@@ -411,6 +411,7 @@ void Keeper::tick() {
     entry = done ? unconfirmed_.erase(entry) : std::next(entry);
   }
   if (!keeping_) return;
+  tend_damage();
   for (auto& [id, kept] : shards_) {
     if (kept.recalling()) drain(id, kept);
   }

@@ -55,6 +55,7 @@ struct KeptShard {
   Bars bars;
   bool reset_demanded = false;
   bool lost_bytes = false;  ///< Since its last report.
+  Time repair_due = never;  ///< If a copy is still damaged by then, it has lost them.
   bool steward_unreachable = false;
   Rewind wanted;
 };
@@ -78,6 +79,9 @@ class Keeper {
   void on(Peer from, const msg::Mend& mend);
   void on(Peer from, const msg::Accept& accept);
   void on(Peer from, const msg::Open& open);
+
+  /// Stores it if this keeper's own copy is damaged.
+  void take(const msg::Fetched& fetched);
 
   /// Told when a rank that seeks a seat registers to write a shard that holds nothing yet.
   void on_first_writer(std::function<void(ShardId)> follower) { first_writer_ = std::move(follower); }
@@ -143,7 +147,10 @@ class Keeper {
   void store_era(ShardId id, const KeptShard& kept);
   void confirm_saves(Peer saver, std::deque<Unconfirmed>& saves);
   void confirm(const Unconfirmed& save);
-  void lose_bytes(const msg::Fetch& fetch);
+  void note_load(const PageVersion& subject, bool sound);
+  /// Asks all the shard's keepers for it, this one too.
+  void seek_good_copy(const PageVersion& subject);
+  void tend_damage();
   /// Ends a registration for good if its lease has run out.
   bool over(Peer tenant, Registration& registration);
   void take_seat(ShardId id, KeptShard& kept);
@@ -162,6 +169,7 @@ class Keeper {
   std::map<Peer, std::deque<Unconfirmed>> unconfirmed_;
   std::deque<Reply> replies_;
   Time sync_due_ = never;
+  Time sought_at_{};  ///< Good copies for the damaged.
   std::function<void(ShardId)> first_writer_;
   Packer packer_;  ///< For copies that a reset sends.
   std::uint64_t ticket_ = 1;

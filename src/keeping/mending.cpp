@@ -1,6 +1,7 @@
 #include "keeping/mending.h"
 
 #include <bit>
+#include <set>
 
 #include "keeping/directory.h"
 
@@ -31,6 +32,16 @@ void Mending::add(const Chosen& chosen) {
   if (chosen.holders == 0) return waiting_.push_back(chosen);
   waiting_.push_front(chosen);
   ++held_;
+}
+
+std::vector<PageId> Mending::copyless() const {
+  std::set<PageId> pages;
+  for (const auto& [subject, active] : active_) {
+    if (active.holders == 0) pages.insert(subject.page);
+  }
+  for (auto chosen = waiting_.rbegin(); chosen != waiting_.rend() && chosen->holders == 0; ++chosen)
+    pages.insert(chosen->page);
+  return {pages.begin(), pages.end()};
 }
 
 void Mending::finish(std::map<PageVersion, Active>::iterator entry) {
@@ -90,6 +101,7 @@ void Mending::on(Peer from, const msg::Fetched& fetched) {
       finish(entry);
     } else {
       active.holders &= static_cast<std::uint8_t>(~source_bit);
+      lost_a_source_ = lost_a_source_ || (active.held && active.holders == 0);
     }
     return;
   }

@@ -28,6 +28,10 @@ class Mending {
   [[nodiscard]] bool done() const { return waiting_.empty() && active_.empty(); }
   /// All that is left are versions that no keeper had, and which may never be found.
   [[nodiscard]] bool only_seeks() const { return held_ == 0; }
+  /// Every keeper that had some version has since been unable to read it.
+  [[nodiscard]] bool lost_a_source() const { return lost_a_source_; }
+  /// The pages of versions that no keeper is known to have, in order.
+  [[nodiscard]] std::vector<PageId> copyless() const;
 
  private:
   struct Active {
@@ -54,6 +58,7 @@ class Mending {
   std::deque<Chosen> waiting_;
   std::map<PageVersion, Active> active_;
   std::size_t held_ = 0;
+  bool lost_a_source_ = false;
   Time checked_at_{};
   std::optional<NodeId> former_keeper_;  ///< The last node without a seat that had a version.
 };

@@ -235,6 +235,18 @@ bool Reset::complete(std::span<const msg::Sealed* const> reports, const std::vec
          });
 }
 
+// Choosing a damaged version that was never acknowledged would cost the page its last good one.
+bool Reset::awaits_absent_copies(const std::vector<Chosen>& versions) const {
+  const auto doubtful = [](const Chosen& chosen) {
+    return chosen.holders == 0 && !chosen.confirmed &&
+           static_cast<std::size_t>(std::popcount(chosen.listers)) < quorum;
+  };
+  const auto absent = [&](const Member& member) {
+    return !member.reported && !context_.host(member.peer.node).lost;
+  };
+  return std::ranges::any_of(members_, absent) && std::ranges::any_of(versions, doubtful);
+}
+
 // A view spreads before its record is chosen. If no survivor has that record, it never was, and the
 // newcomer's empty shelf must not stand in for the keeper that it was to replace.
 bool Reset::return_to_recorded_seats() {
@@ -266,12 +278,16 @@ void Reset::try_choosing() {
   if (cold_ && return_to_recorded_seats()) return;
 
   std::array<const msg::Sealed*, keeper_count> reports{};
+  Memories memories;
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
-    members_[seat].reported = members_[seat].sealed.has_value();
-    if (members_[seat].reported) reports[seat] = &*members_[seat].sealed;
+    Member& member = members_[seat];
+    member.reported = member.sealed.has_value();
+    if (!member.sealed) continue;
+    reports[seat] = &*member.sealed;
+    if (member.counts || member.recalled.intact) memories[seat] = view_.seats[seat].since;
   }
   const std::vector<Chosen> versions =
-      choose_versions(context_.layout, context_.era, reports, wanted_, view_.rewind);
+      choose_versions(context_.layout, context_.era, reports, wanted_, view_.rewind, memories);
   if (joint_ && !cold_ && !complete(reports, versions)) {
     phase_ = Phase::abandoned;
     return;
@@ -282,6 +298,10 @@ void Reset::try_choosing() {
   if (outgoing_ && !context_.host(*outgoing_).lost &&
       std::ranges::count(versions, 0, &Chosen::holders) != 0) {
     call_off_replacement();
+    return;
+  }
+  if (awaits_absent_copies(versions)) {
+    phase_ = Phase::abandoned;
     return;
   }
   const bool leaver_works = outgoing_ && (left_.answered() || links_.can_keep(*outgoing_));
@@ -295,7 +315,7 @@ void Reset::try_choosing() {
               "a reset chose a version that is not older than itself");
     append(record_.versions, chosen.page, chosen.version);
     if (static_cast<std::size_t>(std::popcount(chosen.holders)) >= quorum) continue;
-    if (chosen.confirmed && (!(leaver_works || cold_ || joint_) || chosen.holders == 0)) {
+    if (chosen.holders == 0 || (chosen.confirmed && !(leaver_works || cold_ || joint_))) {
       thin_.push_back(chosen);
     } else {
       mending_->add(chosen);
@@ -405,7 +425,9 @@ bool Reset::hopeless() const {
     return able(member) && !links_.superseded(member.peer);
   };
   const auto took_bytes_away = [&](const Member& member) { return member.reported && !still_here(member); };
-  return !enough(still_here) || (phase_ == Phase::mending && std::ranges::any_of(members_, took_bytes_away));
+  return !enough(still_here) ||
+         (phase_ == Phase::mending &&
+          (std::ranges::any_of(members_, took_bytes_away) || mending_->lost_a_source()));
 }
 
 void Reset::advance(const Shelf& shelf, std::size_t shares) {
@@ -436,6 +458,10 @@ void Reset::advance(const Shelf& shelf, std::size_t shares) {
     // A keeper that is back with an empty disk may not know of its seat, and so calls nobody.
     for (const Member& member : members_) links_.keep_in_touch(member.peer.node);
   }
+}
+
+std::vector<PageId> Reset::copyless() const {
+  return phase_ == Phase::open && mending_ ? mending_->copyless() : std::vector<PageId>{};
 }
 
 std::vector<Peer> Reset::caught_up() const {

@@ -37,6 +37,8 @@ class Reset {
   [[nodiscard]] bool canvasses() const { return phase_ == Phase::recalling && canvassing_; }
   /// Keepers that have confirmed that they count in this generation.
   [[nodiscard]] std::vector<Peer> caught_up() const;
+  /// As in Health.
+  [[nodiscard]] std::vector<PageId> copyless() const;
   /// That seat's keeper was there when the versions were counted.
   [[nodiscard]] bool relies_on(std::size_t seat) const { return members_[seat].reported; }
 
@@ -72,6 +74,7 @@ class Reset {
   void end_lost_attempts();
   [[nodiscard]] bool complete(std::span<const msg::Sealed* const> reports,
                               const std::vector<Chosen>& versions) const;
+  [[nodiscard]] bool awaits_absent_copies(const std::vector<Chosen>& versions) const;
   /// In a cold start. True if it has changed its members, and recalls them again.
   [[nodiscard]] bool return_to_recorded_seats();
   void try_choosing();

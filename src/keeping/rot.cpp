@@ -1,5 +1,5 @@
 // A keeper whose disk has damaged some of what it holds. It still knows which versions there are, so it goes
-// on counting, and a reset gives it back the bytes or puts them on another keeper.
+// on counting. It asks the others for good copies, and failing that for a reset.
 #include <fmt/format.h>
 
 #include "keeping/keeper.h"
@@ -7,12 +7,17 @@
 namespace fdsm {
 
 void Keeper::disk_spoilt(const Spoilt& spoilt) {
-  context_.ports.programs.note(
-      Severity::warning,
-      fmt::format(
-          "the disk has damaged part of the log, with {} page versions and {} shards' records; they are "
-          "being made again, but check the disk",
-          spoilt.versions.size(), spoilt.shards.size()));
+  std::size_t known = 0;
+  for (const auto& [id, kept] : shards_) known += kept.shelf.damaged().size();
+  // The disk repeats itself for as long as no good copy is found.
+  if (known == 0 || spoilt.versions.size() > known || !spoilt.shards.empty()) {
+    context_.ports.programs.note(
+        Severity::warning,
+        fmt::format(
+            "the disk has damaged part of the log, with {} page versions and {} shards' records; they are "
+            "being made again, but check the disk",
+            spoilt.versions.size(), spoilt.shards.size()));
+  }
   if (!keeping_) return;
   for (const ShardId id : spoilt.shards) {
     KeptShard& kept = shard(id);
@@ -32,20 +37,43 @@ void Keeper::disk_spoilt(const Spoilt& spoilt) {
   }
 }
 
-void Keeper::lose_bytes(const msg::Fetch& fetch) {
-  KeptShard& kept = shard(context_.layout.shard_of(fetch.page));
-  const Shelf::Kept* version = kept.shelf.find(fetch.page, fetch.version);
-  if (version == nullptr) return;
-  kept.reset_demanded = kept.lost_bytes = true;
-  if (version->confirmed) return kept.shelf.lose_bytes(fetch.page, fetch.version);
-  // This may be its only copy. The reset either confirms or drops it, and one that needs it from here would
-  // wait for ever.
-  if (!fetch.to_mend || !keeping_) return;
-  context_.ports.programs.note(
-      Severity::warning,
-      "this node keeps no pages: a reset needs one that its disk cannot read; mend the "
-      "disk, and restart the node");
-  disk_failed();
+void Keeper::note_load(const PageVersion& subject, bool sound) {
+  KeptShard& kept = shard(context_.layout.shard_of(subject.page));
+  if (!kept.shelf.note_load(subject, sound)) return;
+  kept.repair_due = std::min(kept.repair_due, context_.now + context_.timing.reply);
+  if (!keeping_) return;
+  sync_due_ = context_.now;
+  seek_good_copy(subject);
+}
+
+void Keeper::seek_good_copy(const PageVersion& subject) {
+  for (const Seat& seat : directory_.view(context_.layout.shard_of(subject.page)).seats)
+    links_.post(seat.node, msg::Fetch{subject.page, subject.version});
+}
+
+void Keeper::tend_damage() {
+  const bool again = context_.now - sought_at_ >= context_.settings.lease;
+  if (again) sought_at_ = context_.now;
+  for (auto& [id, kept] : shards_) {
+    const std::set<PageVersion>& damaged = kept.shelf.damaged();
+    if (context_.now >= kept.repair_due) {
+      kept.repair_due = never;
+      if (!damaged.empty()) kept.reset_demanded = kept.lost_bytes = true;
+    }
+    if (!again) continue;
+    for (const PageVersion& subject : damaged) seek_good_copy(subject);
+  }
+}
+
+void Keeper::take(const msg::Fetched& fetched) {
+  const ShardId id = context_.layout.shard_of(fetched.page);
+  KeptShard* kept = find(id);
+  if (!keeping_ || kept == nullptr || fetched.kind != msg::Fetched::Kind::found ||
+      !kept->shelf.damaged().contains({fetched.page, fetched.version})) {
+    return;
+  }
+  kept->shelf.store(fetched.page, fetched.version, packer_.pack(fetched.body));
+  sync_due_ = context_.now;
 }
 
 }  // namespace fdsm

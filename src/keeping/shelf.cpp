@@ -69,7 +69,11 @@ void Shelf::recover(const StoredVersion& stored) {
 bool Shelf::store(PageId page, Version version, const PackedBody& body) {
   const std::size_t known = pages_.size();
   Kept& kept = entry(page, version);
-  if (kept.handle == Handle{}) kept.handle = disk_.put(page, version, body);
+  if (kept.handle == Handle{} || damaged_.erase({page, version}) != 0) {
+    const Kept before = kept;
+    kept.handle = disk_.put(page, version, body);
+    free_bytes(before);
+  }
   return pages_.size() != known;
 }
 
@@ -89,15 +93,22 @@ void Shelf::confirm(PageId page, Version version, const Era& era) {
     if (comparable && kept.confirmed) covered = span;
     return false;
   });
+  forget_erased_damage();
 }
 
-void Shelf::lose_bytes(PageId page, Version version) {
-  if (const Handle handle = std::exchange(entry(page, version).handle, {}); handle != Handle{})
-    damaged_.push_back(handle);
+bool Shelf::note_load(const PageVersion& subject, bool sound) {
+  const Kept* kept = find(subject.page, subject.version);
+  if (sound || kept == nullptr || kept->handle == Handle{}) return damaged_.erase(subject), false;
+  if (!damaged_.insert(subject).second) return false;
+  disk_.set_aside(kept->handle, subject);
+  return true;
+}
+
+void Shelf::forget_erased_damage() {
+  std::erase_if(damaged_, [&](const PageVersion& one) { return find(one.page, one.version) == nullptr; });
 }
 
 void Shelf::apply(const Record& record) {
-  for (const Handle handle : std::exchange(damaged_, {})) disk_.erase(handle);
   pages_.for_each(
       [&](PageId /*page*/, Kept& kept) { kept.listed = kept.generation >= record.view.generation; });
   recover(record);
@@ -105,6 +116,7 @@ void Shelf::apply(const Record& record) {
     if (!kept.listed) free_bytes(kept);
     return !kept.listed;
   });
+  forget_erased_damage();
 }
 
 // A start brings back versions that were erased, by the million. A reset that has this report never chooses
@@ -116,10 +128,11 @@ void Shelf::report(msg::Sealed& sealed, const Era& era) const {
   std::size_t place = 0;
   pages_.for_each([&](PageId page, const Kept& kept) {
     const decltype(group) own{page, kept.generation, retention.span_of(kept.version()), kept.listed};
-    place = std::exchange(group, own) == own ? place + 1 : 1;
-    if (place > most_reported && !kept.confirmed) return;
+    if (std::exchange(group, own) != own) place = 0;
+    const bool damaged = damaged_.contains({page, kept.version()});
+    if (!damaged && ++place > most_reported && !kept.confirmed) return;
     if (kept.listed) append(kept.confirmed ? sealed.confirmed : sealed.unconfirmed, page, kept.version());
-    if (kept.handle != Handle{}) append(sealed.held, page, kept.version());
+    if (kept.handle != Handle{} && !damaged) append(sealed.held, page, kept.version());
   });
 }
 

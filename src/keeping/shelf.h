@@ -1,6 +1,8 @@
 // The versions of one shard's pages that a keeper knows of or holds.
 #pragma once
 
+#include <set>
+
 #include "core/messages.h"
 #include "core/page_runs.h"
 #include "core/ports.h"
@@ -44,8 +46,10 @@ class Shelf {
   void list(PageId page, Version version) { entry(page, version); }
   /// The version is on three keepers, so those that it makes needless can go.
   void confirm(PageId page, Version version, const Era& era);
-  /// The version stays listed, and can be stored again.
-  void lose_bytes(PageId page, Version version);
+  /// Notes how a load went. A damaged copy counts as none, but the fault may pass, so it is erased only as a
+  /// sound one would be, or once the version is stored again. True if it is newly damaged.
+  bool note_load(const PageVersion& subject, bool sound);
+  [[nodiscard]] const std::set<PageVersion>& damaged() const { return damaged_; }
   /// Calls `visit(page, kept)`.
   void for_each(auto visit) const { pages_.for_each(visit); }
   /// Keeps what the record lists and what was saved after it, and deletes the rest.
@@ -56,11 +60,11 @@ class Shelf {
  private:
   Kept& entry(PageId page, Version version);
   void free_bytes(const Kept& kept);
+  void forget_erased_damage();
 
   Disk& disk_;
   View recorded_;
-  /// They stay on the disk until the next record, or a restart would find a sound log without their versions.
-  std::vector<Handle> damaged_;
+  std::set<PageVersion> damaged_;
   PageRuns<Kept> pages_;  ///< Each page's newest first.
 };
 

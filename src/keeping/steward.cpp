@@ -412,6 +412,7 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
     standing.mended =
         reset->mended() && watches_[shard].due_since == never && !keeper_.misses_a_writer(*kept);
     standing.present = reset->caught_up();
+    standing.copyless = reset->copyless();
   } else {
     for (const Seat& seat : view.seats) standing.present.push_back(links_.peer(seat.node));
   }

@@ -1,15 +1,18 @@
 #include "storage/catalogue.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace fdsm::storage {
 
-Catalogue::Catalogue(std::unique_ptr<Device> log, Witness witness, std::uint32_t segment_size)
-    : witness_(std::move(witness)), log_(std::move(log), {witness_.salt(), segment_size}) {}
+Catalogue::Catalogue(std::unique_ptr<Device> log, Witness witness, std::uint32_t segment_size, Parity parity)
+    : witness_(std::move(witness)),
+      log_(std::move(log), {witness_.salt(), segment_size}, std::move(parity)) {}
 
 Recovered Catalogue::recover() {
-  std::vector<std::pair<PageVersion, EntryId>> versions;
+  Versions versions;
+  std::vector<EntryId> notes;
   std::map<ShardId, StoredShard> shards;
   for (const Log::Found& found : log_.recover(witness_.sequence())) {
     const EntryKey key = decode_key(found.head);
@@ -17,6 +20,8 @@ Recovered Catalogue::recover() {
       versions.emplace_back(*version, found.id);
     } else if (const auto* seal = std::get_if<SealKey>(&key)) {
       replace(seals_[seal->shard], found.id);
+    } else if (std::holds_alternative<AsideKey>(key)) {
+      notes.push_back(found.id);
     } else {
       replace(records_[std::get<RecordKey>(key).shard], found.id);
     }
@@ -33,15 +38,34 @@ Recovered Catalogue::recover() {
     recovered.shards.push_back(std::move(stored));
   }
   std::ranges::stable_sort(versions, {}, &std::pair<PageVersion, EntryId>::first);
+  const std::map<PageVersion, EntryId> aside = take_up(notes, versions);
   for (const auto& [key, id] : versions) {
     std::vector<StoredVersion>& list = recovered.versions;
     if (list.empty() || list.back().page != key.page || list.back().version != key.version) {
       list.push_back({key.page, key.version, static_cast<Handle>(list.size() + 1)});
     }
     replace(at_slot(versions_, list.size()), id);
+    if (const auto note = aside.find(key); note != aside.end())
+      suspects_[list.back().handle] = {key, note->second};
   }
   finish_round();
   return recovered;
+}
+
+std::map<PageVersion, EntryId> Catalogue::take_up(std::span<const EntryId> notes, Versions& versions) {
+  std::map<PageVersion, EntryId> taken;
+  for (const EntryId note : notes | std::views::reverse) {
+    const Aside aside = decode_aside(log_.read({&note, 1}).front());
+    const auto place = std::ranges::lower_bound(versions, aside.key, {}, &Versions::value_type::first);
+    const bool known = place != versions.end() && place->first == aside.key;
+    if (const EntryId id = known ? EntryId{} : log_.take_up(aside.spot); id != EntryId{}) {
+      versions.emplace(place, aside.key, id);
+      taken[aside.key] = note;
+    } else {
+      obsolete_.push_back(note);
+    }
+  }
+  return taken;
 }
 
 void Catalogue::apply(const Request& request) {
@@ -53,7 +77,25 @@ void Catalogue::handle(const request::Put& put) {
   replace(at_slot(versions_, raw(put.handle)), log_.append(entry_));
 }
 
-void Catalogue::handle(const request::Erase& erase) { replace(versions_.at(raw(erase.handle)), EntryId{}); }
+void Catalogue::handle(const request::Erase& erase) {
+  replace(versions_.at(raw(erase.handle)), EntryId{});
+  if (auto suspect = suspects_.extract(erase.handle)) replace(suspect.mapped().note, EntryId{});
+}
+
+void Catalogue::handle(const request::SetAside& aside) {
+  write_note(aside.handle, suspects_.try_emplace(aside.handle, Suspect{aside.key}).first->second);
+}
+
+void Catalogue::write_note(Handle handle, Suspect& suspect) {
+  const EntryId id = versions_.at(raw(handle));
+  if (log_.lies_aside(id) && !log_.spoilt(suspect.note)) return;
+  const std::optional<Log::Spot> spot = log_.spot_of(id);
+  if (!spot || !(log_.spoilt(id) || log_.lies_aside(id))) return;
+  encode_aside({suspect.key, *spot}, entry_);
+  replace(suspect.note, log_.append(entry_));
+  log_.set_aside(id);
+  unsettled_ = true;
+}
 
 void Catalogue::handle(const Seal& seal) {
   encode_seal(seal, entry_);
@@ -97,6 +139,8 @@ std::vector<Completions::Load> Catalogue::load(std::size_t most) {
 void Catalogue::finish_round() {
   for (const EntryId id : obsolete_) log_.erase(id);
   obsolete_.clear();
+  if (std::exchange(unsettled_, false)) log_.settle();
+  log_.store_parity();
   witness_.advance(log_.durable_sequence());
 }
 
@@ -111,6 +155,11 @@ void Catalogue::scrub_one() {
 
 std::optional<Spoilt> Catalogue::mend() {
   if (log_.damaged()) log_.rescue();
+  for (auto& [handle, suspect] : suspects_) {
+    if (!log_.lies_aside(versions_[raw(handle)])) replace(suspect.note, EntryId{});
+    write_note(handle, suspect);
+  }
+  finish_round();
   if (!log_.take_news_of_damage() && !log_.any_spoilt()) return std::nullopt;
   Spoilt spoilt;
   for (std::uint32_t handle = 1; log_.any_spoilt() && handle < versions_.size(); ++handle) {
@@ -126,6 +175,7 @@ std::optional<Spoilt> Catalogue::mend() {
 
 void Catalogue::sync() {
   log_.sync();
+  log_.store_parity();
   witness_.advance(log_.durable_sequence());
   witness_.sync();
 }

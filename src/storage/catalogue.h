@@ -21,6 +21,10 @@ struct Put {
 struct Erase {
   Handle handle{};
 };
+struct SetAside {
+  Handle handle{};
+  PageVersion key;
+};
 struct PutRecord {
   ShardId shard{};
   std::unique_ptr<Record> record;
@@ -33,15 +37,15 @@ struct Load {
   Handle handle{};
 };
 }  // namespace request
-using Request =
-    std::variant<request::Put, request::Erase, Seal, request::PutRecord, request::Commit, request::Load>;
+using Request = std::variant<request::Put, request::Erase, request::SetAside, Seal, request::PutRecord,
+                             request::Commit, request::Load>;
 
 /// For one thread. Calls block, and throw as the log's do. A round of work is apply() for each request,
 /// then commit(), load() until none is left, and finish_round().
 class Catalogue {
  public:
   Catalogue(std::unique_ptr<Device> log, Witness witness,
-            std::uint32_t segment_size = Geometry{}.segment_size);
+            std::uint32_t segment_size = Geometry{}.segment_size, Parity parity = {});
 
   /// The first call. Handles count up from one.
   [[nodiscard]] Recovered recover();
@@ -69,8 +73,20 @@ class Catalogue {
   [[nodiscard]] Log& log() { return log_; }
 
  private:
+  using Versions = std::vector<std::pair<PageVersion, EntryId>>;
+  /// A version that the keeper could not load, and the entry that names it to a start.
+  struct Suspect {
+    PageVersion key;
+    EntryId note{};
+  };
+
+  /// Adds those that the notes name to the sorted `versions`, unless a sound copy is there. Gives their
+  /// notes.
+  [[nodiscard]] std::map<PageVersion, EntryId> take_up(std::span<const EntryId> notes, Versions& versions);
+  void write_note(Handle handle, Suspect& suspect);
   void handle(const request::Put& put);
   void handle(const request::Erase& erase);
+  void handle(const request::SetAside& aside);
   void handle(const Seal& seal);
   void handle(const request::PutRecord& put);
   void handle(const request::Commit& commit);
@@ -83,6 +99,8 @@ class Catalogue {
   std::deque<EntryId> versions_;  ///< By handle.
   std::map<ShardId, EntryId> seals_;
   std::map<ShardId, EntryId> records_;
+  std::map<Handle, Suspect> suspects_;
+  bool unsettled_ = false;  ///< The map may still have a segment that only holds what was set aside.
 
   std::vector<std::byte> entry_;
   std::vector<std::uint64_t> tickets_;

@@ -316,6 +316,9 @@ class DiskStore final : public Store {
     add(request::Erase{handle});
     handles_.give_back(raw(handle));
   }
+  void set_aside(Handle handle, const PageVersion& subject) override {
+    add(request::SetAside{handle, subject});
+  }
   void put_seal(ShardId shard, Generation sealed, const Era& era) override { add(Seal{shard, sealed, era}); }
   void put_record(ShardId shard, const Record& record) override {
     add(request::PutRecord{shard, std::make_unique<Record>(record)});

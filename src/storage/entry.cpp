@@ -9,7 +9,14 @@
 namespace fdsm::storage {
 namespace {
 
-enum class Kind : std::uint8_t { version = 1, seal = 2, record = 3, lz4_version = 4, residue_version = 5 };
+enum class Kind : std::uint8_t {
+  version = 1,
+  seal = 2,
+  record = 3,
+  lz4_version = 4,
+  residue_version = 5,
+  aside = 6
+};
 
 /// By Packing.
 constexpr std::array version_kinds{Kind::version, Kind::lz4_version, Kind::residue_version};
@@ -67,6 +74,10 @@ void fields(auto& archive, Is<Era> auto& value) {
 void fields(auto& archive, Is<Record> auto& value) {
   auto& [view, era, versions] = value;
   archive(view, era, versions);
+}
+void fields(auto& archive, Is<Aside> auto& value) {
+  auto& [key, spot] = value;
+  archive(key, spot.position, spot.length, spot.stamp);
 }
 
 /// What follows a record's versions. Formats 1 and 2 have none, which reads as zeros.
@@ -168,6 +179,8 @@ void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& 
   tail(writer, record);
 }
 
+void encode_aside(const Aside& aside, std::vector<std::byte>& entry) { Writer{entry}(Kind::aside, aside); }
+
 EntryKey decode_key(std::span<const std::byte> entry) {
   Reader reader(entry);
   switch (reader.next<Kind>()) {
@@ -179,6 +192,8 @@ EntryKey decode_key(std::span<const std::byte> entry) {
       return SealKey{reader.next<ShardId>()};
     case Kind::record:
       return RecordKey{reader.next<ShardId>()};
+    case Kind::aside:
+      return AsideKey{};
   }
   throw Damage("an entry of the log is of an unknown kind");
 }
@@ -214,6 +229,12 @@ Record decode_record(std::span<const std::byte> entry) {
   reader(shard, record);
   if (!reader.rest().empty()) tail(reader, record);
   return record;
+}
+
+Aside decode_aside(std::span<const std::byte> entry) {
+  Reader reader(entry);
+  reader.expect(Kind::aside);
+  return reader.next<Aside>();
 }
 
 }  // namespace fdsm::storage

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/packed.h"
+#include "storage/log.h"
 
 namespace fdsm::storage {
 
@@ -15,6 +16,13 @@ struct Seal {
   Era era;
 };
 
+/// Stands for a version that reads wrong, and may read right again.
+struct Aside {
+  PageVersion key;
+  Log::Spot spot;
+};
+
+struct AsideKey {};
 struct SealKey {
   ShardId shard{};
 };
@@ -22,17 +30,19 @@ struct RecordKey {
   ShardId shard{};
 };
 /// What an entry's first bytes say.
-using EntryKey = std::variant<PageVersion, SealKey, RecordKey>;
+using EntryKey = std::variant<PageVersion, SealKey, RecordKey, AsideKey>;
 
 /// Each replaces the contents of `entry`.
 void encode_version(const PageVersion& key, const PackedBody& body, std::vector<std::byte>& entry);
 void encode_seal(const Seal& seal, std::vector<std::byte>& entry);
 void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& entry);
+void encode_aside(const Aside& aside, std::vector<std::byte>& entry);
 
 /// These throw Damage.
 [[nodiscard]] EntryKey decode_key(std::span<const std::byte> entry);
 [[nodiscard]] Body decode_body(std::span<const std::byte> entry);
 [[nodiscard]] Seal decode_seal(std::span<const std::byte> entry);
 [[nodiscard]] Record decode_record(std::span<const std::byte> entry);
+[[nodiscard]] Aside decode_aside(std::span<const std::byte> entry);
 
 }  // namespace fdsm::storage

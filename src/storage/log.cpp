@@ -29,13 +29,17 @@ void copy_bytes(std::span<const std::byte> from, std::byte* to) { std::copy_n(fr
 
 }  // namespace
 
-Log::Log(std::unique_ptr<Device> device, Geometry geometry)
-    : device_(std::move(device)), geometry_(geometry), buffer_(geometry.segment_size) {}
+Log::Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity)
+    : device_(std::move(device)),
+      geometry_(geometry),
+      parity_(std::move(parity)),
+      buffer_(geometry.segment_size) {}
 
 std::vector<Log::Found> Log::recover(std::uint64_t witnessed) {
   // A process that was killed may have left frames that can be read and are not durable.
   if (device_->size() != 0) device_->sync();
   Scan scan = scan_log(*device_, geometry_, witnessed);
+  parity_.follow(*device_, geometry_, scan);
 
   // New frames will take the orphans' sequence numbers, and must not lead on to them.
   const auto zeros = buffer_.bytes().first(block_size);
@@ -201,7 +205,7 @@ void Log::scrub_one() {
     AlignedBuffer buffer(geometry_.segment_size);
     const std::uint64_t start = geometry_.start_of(scrubbed_);
     device_->read_patiently(start, buffer.bytes());
-    if (last_checksum_in(buffer.bytes(), start, geometry_.salt) != segments_[scrubbed_].last_checksum)
+    if (end_of_frames(buffer.bytes(), start, geometry_.salt).checksum != segments_[scrubbed_].last_checksum)
       news_of_damage_ = damaged_.insert(scrubbed_).second || news_of_damage_;
     return;
   }
@@ -210,9 +214,45 @@ void Log::scrub_one() {
 void Log::rescue() {
   if (damaged_.contains(head_)) start_segment();
   for (const std::uint32_t segment : std::vector(damaged_.begin(), damaged_.end())) {
-    if (damaged_.contains(segment)) move_pieces_from(segment);
+    if (!damaged_.contains(segment)) continue;
+    try {
+      if (segments_[segment].in_use) parity_.repair(*device_, geometry_, segment);
+    } catch (const Unreadable&) {  // NOLINT(bugprone-empty-catch): the pieces that matter may still be sound.
+    }
+    move_pieces_from(segment);
   }
   settle();
+}
+
+std::optional<Log::Spot> Log::spot_of(EntryId id) const {
+  const Place& place = places_[static_cast<std::uint32_t>(id)];
+  if (place.next != 0) return std::nullopt;
+  return Spot{place.position, static_cast<std::uint32_t>(place.length), place.stamp};
+}
+
+void Log::set_aside(EntryId id) {
+  const auto slot = static_cast<std::uint32_t>(id);
+  if (aside_.insert(slot).second) ++segment_at(places_[slot].position).pieces_aside;
+}
+
+EntryId Log::take_up(const Spot& spot) {
+  const std::uint64_t segment = spot.position / geometry_.segment_size;
+  if (segment >= segments_.size() || segments_[segment].in_use) return {};
+  if (spot.length < sizeof(PieceHeader) ||
+      spot.position % geometry_.segment_size + spot.length > geometry_.segment_size) {
+    throw Damage("an entry of the log names an impossible place");
+  }
+  std::erase(spare_, segment);
+  std::erase(holes_, segment);
+  const std::uint32_t slot = slots_.take();
+  occupy(slot, spot.position, spot.length);
+  places_[slot].next = 0;
+  places_[slot].stamp = spot.stamp;
+  damaged_.insert(segment);
+  spoilt_.insert(slot);
+  news_of_damage_ = true;
+  set_aside(EntryId{slot});
+  return EntryId{slot};
 }
 
 void Log::sync() {
@@ -286,6 +326,7 @@ std::size_t Log::trim(std::size_t most) {
     const std::uint32_t segment = spare_.back();
     if (!device_->punch(geometry_.start_of(segment), geometry_.segment_size)) break;
     spare_.pop_back();
+    parity_.discard(segment);
     disk_bytes_ -= std::exchange(segments_[segment].allocated, 0);
     holes_.push_back(segment);
   }
@@ -322,6 +363,8 @@ void Log::vacate(std::uint32_t slot) {
     --occupied_segments_;
     pieces_ -= segment.slots.size();
   }
+  segment.pieces_aside -= aside_.erase(slot);
+  if (!segment.in_use && segment.live_pieces == 0) release(place.position / geometry_.segment_size);
   live_bytes_ -= place.length;
   place.length = 0;
 }
@@ -337,6 +380,7 @@ std::span<std::byte> Log::make_room(std::uint32_t slot, std::size_t length) {
 
 void Log::start_segment() {
   write_frame();
+  store_parity();
   if (std::vector<std::uint32_t>& pool = spare_.empty() ? holes_ : spare_; !pool.empty()) {
     head_ = pool.back();
     pool.pop_back();
@@ -347,6 +391,7 @@ void Log::start_segment() {
     segments_.emplace_back();
   }
   segments_[head_].in_use = true;
+  parity_.begin(head_);
   frame_.position = geometry_.start_of(head_);
   head_end_ = frame_.position + geometry_.segment_size;
   start_frame_with_map();
@@ -360,9 +405,7 @@ void Log::start_frame_with_map() {
     Segment& segment = segments_[index];
     if (can_release(index)) {
       segment.in_use = false;
-      segment.slots = std::vector<std::uint32_t>{};
-      released_.push_back(index);
-      damaged_.erase(index);
+      if (segment.live_pieces == 0) release(index);
     }
     if (!segment.in_use) continue;
     map[index / 8] |= std::byte{1} << (index % 8);
@@ -373,7 +416,14 @@ void Log::start_frame_with_map() {
 // Recovery starts from the last frame that is known to be durable, so its segment and all later ones stay.
 bool Log::can_release(std::uint32_t segment) const {
   const Segment& state = segments_[segment];
-  return state.in_use && segment != head_ && state.live_bytes == 0 && state.last_sequence < durable_;
+  return state.in_use && segment != head_ && state.live_pieces == state.pieces_aside &&
+         state.last_sequence < durable_;
+}
+
+void Log::release(std::uint32_t segment) {
+  segments_[segment].slots = std::vector<std::uint32_t>{};
+  released_.push_back(segment);
+  damaged_.erase(segment);
 }
 
 void Log::make_free(std::uint32_t segment) {
@@ -398,6 +448,7 @@ void Log::write_frame() {
   segment.last_checksum = stamp_checksum(bytes.first(frame_.length()), geometry_.salt);
   segment.last_sequence = frame_.sequence;
   device_->write_patiently(frame_.position, bytes, await_room_);
+  parity_.add(bytes.first(length), segment.last_checksum);
 
   if (end > segment.allocated) disk_bytes_ += end - std::exchange(segment.allocated, end);
   frame_ = {.position = frame_.position + length, .sequence = frame_.sequence + 1};

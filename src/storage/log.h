@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "storage/log_reader.h"
+#include "storage/parity.h"
 #include "storage/slots.h"
 
 namespace fdsm::storage {
@@ -23,7 +23,14 @@ class Log {
     EntryHead head{};
   };
 
-  Log(std::unique_ptr<Device> device, Geometry geometry);
+  /// Where an entry of one piece lies.
+  struct Spot {
+    std::uint64_t position = 0;
+    std::uint32_t length = 0;
+    std::uint32_t stamp = 0;
+  };
+
+  Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity = {});
 
   /// The first call. Returns every whole entry, oldest first; some of them may have been erased.
   [[nodiscard]] std::vector<Found> recover(std::uint64_t witnessed);
@@ -38,6 +45,7 @@ class Log {
   /// Hands what has been appended to the device, so that the next sync has less to wait for.
   void write_frame();
   void sync();
+  void store_parity() { parity_.store({geometry_.salt, durable_}); }
 
   /// Empties the segment with the least live data, if too much space is wasted. Returns whether it did.
   /// Up to `leeway` bytes more may be wasted, where emptying would cost much.
@@ -49,13 +57,22 @@ class Log {
 
   /// Checks the next segment in turn, as a start would.
   void scrub_one();
-  /// Some segment would make a start refuse the log. It is freed once no entry is left in it.
+  /// Some segment has read wrong. It is freed once no entry is left in it.
   [[nodiscard]] bool damaged() const { return !damaged_.empty(); }
   /// Damage has been found since the news was last taken.
   [[nodiscard]] bool news_of_damage() const { return news_of_damage_; }
   [[nodiscard]] bool take_news_of_damage() { return std::exchange(news_of_damage_, false); }
-  /// Moves all that is sound out of the damaged segments.
+  /// Repairs what it can, and moves all that is sound out of the damaged segments.
   void rescue();
+  /// Empty if it has several pieces.
+  [[nodiscard]] std::optional<Spot> spot_of(EntryId id) const;
+  /// A spoilt entry stays where it is, but no longer keeps its segment in the map, so a start will not find
+  /// it. The caller must have appended a note of its spot.
+  void set_aside(EntryId id);
+  /// Before anything is appended: takes up such an entry. Zero if its segment is in the map, since the entry
+  /// has then been found there, or has left.
+  [[nodiscard]] EntryId take_up(const Spot& spot);
+  [[nodiscard]] bool lies_aside(EntryId id) const { return aside_.contains(static_cast<std::uint32_t>(id)); }
   /// Its bytes were found to have changed.
   [[nodiscard]] bool spoilt(EntryId id) const;
   [[nodiscard]] bool any_spoilt() const { return !spoilt_.empty(); }
@@ -78,6 +95,7 @@ class Log {
   struct Segment : ScannedSegment {
     std::uint32_t live_bytes = 0;
     std::uint32_t live_pieces = 0;
+    std::uint32_t pieces_aside = 0;
     std::vector<std::uint32_t> slots;  ///< Of every piece written here. Many have moved on.
   };
 
@@ -99,10 +117,12 @@ class Log {
   void start_frame_with_map();
 
   [[nodiscard]] bool can_release(std::uint32_t segment) const;
+  void release(std::uint32_t segment);
   void make_free(std::uint32_t segment);
 
   std::unique_ptr<Device> device_;
   Geometry geometry_;
+  Parity parity_;
   AwaitRoom await_room_;
 
   std::deque<Place> places_;
@@ -128,6 +148,7 @@ class Log {
   std::uint32_t scrubbed_ = 0;  ///< The last segment that was.
   std::set<std::uint32_t> damaged_;
   std::set<std::uint32_t> spoilt_;  ///< Slots.
+  std::set<std::uint32_t> aside_;   ///< Slots too.
   bool news_of_damage_ = false;
 };
 

@@ -123,14 +123,15 @@ class Scanner {
 
 }  // namespace
 
-std::uint64_t last_checksum_in(std::span<const std::byte> segment, std::uint64_t start, std::uint64_t salt) {
+FramesEnd end_of_frames(std::span<const std::byte> segment, std::uint64_t start, std::uint64_t salt) {
   FrameHeader last;
-  for (std::size_t offset = 0; offset < segment.size(); offset += round_up(last.length(), block_size)) {
+  std::size_t offset = 0;
+  for (; offset < segment.size(); offset += round_up(last.length(), block_size)) {
     const auto frame = parse_frame(segment.subspan(offset), start + offset, salt);
     if (!frame || (offset != 0 && frame->header.sequence != last.sequence + 1)) break;
     last = frame->header;
   }
-  return last.checksum;
+  return {offset, last.checksum};
 }
 
 Scan scan_log(Device& device, const Geometry& geometry, std::uint64_t witnessed) {

@@ -33,9 +33,14 @@ struct Scan {
   std::vector<std::uint64_t> orphans;
 };
 
-/// The checksum of the last frame that a start would reach in that segment.
-[[nodiscard]] std::uint64_t last_checksum_in(std::span<const std::byte> segment, std::uint64_t start,
-                                             std::uint64_t salt);
+struct FramesEnd {
+  std::size_t offset = 0;
+  std::uint64_t checksum = 0;  ///< The last frame's.
+};
+
+/// How far a start would get in those bytes, which were read at `start`.
+[[nodiscard]] FramesEnd end_of_frames(std::span<const std::byte> segment, std::uint64_t start,
+                                      std::uint64_t salt);
 
 /// Reads and checks the whole log. Throws Damage if anything is missing that was ever synced, as far as the
 /// log's own frames and `witnessed`, a sequence number known to have been durable, can tell.

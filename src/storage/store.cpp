@@ -17,26 +17,62 @@ Witness read_witness(const Folder& folder) {
   return {open_file(folder.witness(), Caching::buffered), folder.identity_hash()};
 }
 
-Opened start_log(const Folder& folder) {
-  Witness witness = read_witness(folder);
-  return start_disk_store(Catalogue(open_file(folder.log(), Caching::direct), std::move(witness)));
+// A disk that is full may have no room even for the file's name.
+Parity open_parity(const Folder& folder) try {
+  return {open_file(folder.parity(), Caching::buffered), folder.identity_hash()};
+} catch (const std::system_error&) {
+  return {};
 }
 
-Opened start_or_repair_log(const Folder& folder) try {
-  return start_log(folder);
-} catch (const Damage& damage) {
-  const bool witness =
-      Witness::repair(*open_file(folder.witness(), Caching::buffered), folder.identity_hash());
-  const Geometry geometry{read_witness(folder).salt()};
-  if (repair_log(*open_file(folder.log(), Caching::direct), geometry) == 0 && !witness) throw;
-  Opened opened = start_log(folder);
-  opened.warning = std::string{damage.what()} + "; the wrong bytes have been corrected, but check the disk";
-  return opened;
+Opened start_log(const Folder& folder) {
+  Witness witness = read_witness(folder);
+  return start_disk_store(Catalogue(open_file(folder.log(), Caching::direct), std::move(witness),
+                                    Geometry{}.segment_size, open_parity(folder)));
 }
 
 bool holds_bytes(const fs::path& file) { return fs::exists(file) && fs::file_size(file) != 0; }
 
+bool repair_witness(const Folder& folder, Parity& parity) try {
+  if (Witness::repair(*open_file(folder.witness(), Caching::buffered), folder.identity_hash())) return true;
+  std::ignore = read_witness(folder);
+  return false;
+} catch (const Damage&) {
+  const std::optional<Parity::Note> note = parity.newest_note();
+  if (!note || !holds_bytes(folder.witness())) throw;
+  Witness::restore(*open_file(folder.witness(), Caching::buffered), folder.identity_hash(), note->salt,
+                   note->durable);
+  return true;
+}
+
+/// True if it has corrected anything.
+bool repair(const Folder& folder) {
+  Parity parity = open_parity(folder);
+  bool repaired = repair_witness(folder, parity);
+  const Geometry geometry{read_witness(folder).salt()};
+  const std::unique_ptr<Device> log = open_file(folder.log(), Caching::direct);
+  for (std::uint32_t segment = 0; geometry.start_of(segment) < log->size(); ++segment)
+    repaired = parity.repair(*log, geometry, segment) || repaired;
+  return repair_log(*log, geometry) != 0 || repaired;
+}
+
+Opened start_or_repair_log(const Folder& folder) {
+  std::string trouble;
+  try {
+    return start_log(folder);
+  } catch (const Damage& damage) {
+    trouble = damage.what();
+    repair(folder);  // If it finds nothing, it may have been the reading that went wrong.
+  } catch (const Unreadable& error) {
+    if (!repair(folder)) throw;
+    trouble = error.what();
+  }
+  Opened opened = start_log(folder);
+  opened.warning = trouble + "; the log is whole again, but check the disk";
+  return opened;
+}
+
 void create_witness(const Folder& folder) {
+  fs::remove(folder.parity());
   Witness::create(*open_file(folder.witness(), Caching::buffered), folder.identity_hash());
 }
 

@@ -9,7 +9,11 @@ namespace fdsm::storage {
 
 void Witness::create(Device& device, std::uint64_t owner) {
   std::random_device random;
-  write(device, {.salt = std::uniform_int_distribution<std::uint64_t>()(random)}, owner);
+  restore(device, owner, std::uniform_int_distribution<std::uint64_t>()(random), 0);
+}
+
+void Witness::restore(Device& device, std::uint64_t owner, std::uint64_t salt, std::uint64_t sequence) {
+  write(device, {.salt = salt, .sequence = sequence}, owner);
   device.sync();
 }
 

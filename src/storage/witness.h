@@ -12,6 +12,8 @@ class Witness {
   static void create(Device& device, std::uint64_t owner);
   /// Corrects a note that has one wrong byte. True if it did.
   static bool repair(Device& device, std::uint64_t owner);
+  /// Puts back a note that is beyond that.
+  static void restore(Device& device, std::uint64_t owner, std::uint64_t salt, std::uint64_t sequence);
   /// `owner` is a hash of the node's identity. Throws Damage if the note is spoilt or another node's.
   Witness(std::unique_ptr<Device> device, std::uint64_t owner);
 

@@ -46,6 +46,65 @@ TEST(Rot, PageWhoseCopiesAllRotAtOnceWaitsAndNeverReadsAsOlder) {
   EXPECT_EQ(story.outcome(story.attach(reader).write({PageId{4}, 0}, 1)), Outcome::ok);
 }
 
+TEST(Rot, PageWhoseCopiesAllReadWrongIsNamedAndComesBackWithAnyOfThem) {
+  for (const bool restarts : {false, true}) {
+    Story story{6};
+    const NodeId writer = story.bystanders()[0];
+    ASSERT_TRUE(story.write(writer, 7));
+    story.wait(1s);
+    const std::vector<NodeId> first = holders(story);
+    for (const NodeId node : first) rot(story, node);
+    story.destroy(writer);
+    story.wait(5s);
+    for (const NodeId node : restarts ? story.keepers() : std::vector<NodeId>{}) {
+      story.host(node).crash();
+      story.host(node).start();
+    }
+    const NodeId reader = story.keepers()[0];
+    ASSERT_EQ(story.read(reader, 10s), std::nullopt);
+    const Generation settled = story.view().generation;
+    story.wait(10s);
+    EXPECT_EQ(story.view().generation, settled);
+    EXPECT_EQ(story.survey(reader).value_or(Health{}).copyless, std::vector{Story::word.page});
+
+    story.host(first[1]).disk().heal();
+    EXPECT_EQ(story.read(reader, 5s), 7U);
+    EXPECT_TRUE(story.becomes_whole(reader));
+    story.wait(2 * Story::lease);
+    for (const NodeId node : first) EXPECT_EQ(story.host(node).disk().versions_of(Story::word.page), 1U);
+  }
+}
+
+// After a restart no keeper knows which of its saves were acknowledged.
+TEST(Rot, AfterAPowerCutOneDamagedCopyAndOneLostDiskCostNothing) {
+  for (const std::size_t damaged : {0, 1}) {
+    Story story{6};
+    const std::vector<NodeId> keepers = story.keepers();
+    ASSERT_TRUE(story.write(keepers[0], 7));
+    const std::vector<NodeId> first = holders(story);
+    for (const NodeId keeper : keepers) story.host(keeper).crash();
+    story.destroy(first[2]);
+    std::ignore = story.host(first[damaged]).disk().rot(Story::word.page);
+    for (const NodeId keeper : keepers) story.host(keeper).start();
+    EXPECT_EQ(story.read(keepers[0], 10s), 7U);
+    EXPECT_TRUE(story.becomes_whole(keepers[0]));
+  }
+}
+
+TEST(Rot, OnlyCopyOfAnUnacknowledgedSaveIsDroppedIfItIsDamaged) {
+  Story story{7};
+  const NodeId holder = story.keepers()[1];
+  const std::vector<NodeId> hosts = story.bystanders();
+  Process& owner = story.map(hosts[0]);
+  ASSERT_TRUE(story.store(owner, 8));
+  story.lose(
+      [&](NodeId, NodeId to, const Batch& batch) { return carries<msg::Save>(batch) && to != holder; });
+  ASSERT_EQ(story.outcome(owner.call(call::Sync{}), 400ms), std::nullopt);
+  ASSERT_EQ(story.host(holder).disk().rot(Story::word.page).size(), 1U);
+  story.destroy(hosts[0]);
+  EXPECT_EQ(story.read(hosts[1], 2 * Story::bound), 0U);
+}
+
 TEST(Rot, ADamagedVersionStaysOnTheDiskUntilARecordListsIt) {
   Story story{6};
   ASSERT_TRUE(story.write(story.bystanders()[0], 7));

@@ -131,6 +131,92 @@ TEST_F(Rot, DamageToAVersionOrARecordCostsOnlyThat) {
   EXPECT_TRUE(same(recovered.shards.at(0).record, record_of(1, 100)));
 }
 
+/// With segments of the usual size, in which a page is one piece.
+class WholePieces : public Rot {
+ protected:
+  WholePieces() { restart(); }
+
+  Recovered restart(bool with_parity = false) {
+    catalogue =
+        folder.catalogue(Geometry{}.segment_size,
+                         with_parity ? Parity{std::make_unique<SimulatedDevice>(parity), 0} : Parity{});
+    return catalogue.recover();
+  }
+  void flip(std::size_t at) {
+    for (std::byte& byte : std::span(folder.log.image).subspan(at, 512)) byte = ~byte;
+  }
+
+  SimulatedDisk parity;
+};
+
+TEST_F(WholePieces, AVersionThatReadsWrongOutlastsRestartsAndOtherWritesUntilItReadsRight) {
+  folder.log.remember = false;
+  put_all();
+  const std::size_t at = place_of(serial_of[20]);
+  flip(at);
+  ASSERT_TRUE(scrub());
+  catalogue.apply(request::SetAside{Handle{20}, {PageId{20}, version_of(serial_of[20])}});
+  catalogue.finish_round();
+  for (int round = 0; round < 2; ++round) {
+    const Recovered recovered = restart();
+    for (const StoredVersion& stored : recovered.versions) {
+      if (raw(stored.page) > pages) catalogue.apply(request::Erase{stored.handle});
+    }
+    EXPECT_EQ(recovered.versions.at(19).page, PageId{20});
+    EXPECT_EQ(catalogue.mend().value_or(Spoilt{}).versions, std::vector{Handle{20}});
+    for (int count = 0; count < 500; ++count) put(pages + 1, ++last_serial);
+    serial_of.erase(pages + 1);
+    EXPECT_EQ(unreadable(catalogue), std::vector{Handle{20}});
+  }
+  flip(at);
+  EXPECT_FALSE(catalogue.mend());
+  EXPECT_FALSE(catalogue.log().damaged());
+  for (int count = 0; count < 500; ++count) put(pages + 1, ++last_serial);
+  serial_of.erase(pages + 1);
+  restart();
+  EXPECT_TRUE(unreadable(catalogue).empty());
+}
+
+TEST_F(WholePieces, ARunningStoreWorksOutABadSector) {
+  restart(true);
+  put_all();
+  flip(place_of(serial_of[20]));
+  EXPECT_EQ(scrub().value_or(Spoilt{.versions = {Handle{1}}}).versions, std::vector<Handle>{});
+  EXPECT_TRUE(unreadable(catalogue).empty());
+}
+
+TEST_F(WholePieces, ASectorThatCannotBeReadIsWrittenAgain) {
+  class BadSector final : public Device {
+   public:
+    BadSector(SimulatedDisk& disk, std::uint64_t at) : device_(disk), at_(at) {}
+    std::uint64_t size() override { return device_.size(); }
+    std::uint64_t next_hole(std::uint64_t offset) override { return device_.next_hole(offset); }
+    void read(std::uint64_t offset, std::span<std::byte> bytes) override {
+      if (at_ - offset < bytes.size()) throw std::system_error(std::make_error_code(std::errc::io_error));
+      device_.read(offset, bytes);
+    }
+    void write(std::uint64_t offset, std::span<const std::byte> bytes) override {
+      if (at_ - offset < bytes.size()) at_ = UINT64_MAX;
+      device_.write(offset, bytes);
+    }
+    void sync() override {}
+    bool punch(std::uint64_t /*offset*/, std::uint64_t /*bytes*/) override { return false; }
+
+   private:
+    SimulatedDevice device_;
+    std::uint64_t at_;
+  };
+  restart(true);
+  put_all();
+  const std::size_t at = place_of(serial_of[20]);
+  flip(at);
+  BadSector log{folder.log, at};
+  Parity sums{std::make_unique<SimulatedDevice>(parity), 0};
+  EXPECT_TRUE(sums.repair(log, {sums.newest_note().value_or(Parity::Note{}).salt}, 0));
+  restart();
+  EXPECT_TRUE(unreadable(catalogue).empty());
+}
+
 TEST_F(Rot, ADamagedWitnessIsWrittenAgain) {
   put_all();
   std::ranges::fill(folder.witness.image, std::byte{0});

@@ -102,9 +102,9 @@ struct SimulatedFolder {
       witness.initial = witness.image;
     }
   }
-  [[nodiscard]] Catalogue catalogue() {
+  [[nodiscard]] Catalogue catalogue(std::uint32_t segment_size = test_segment_size, Parity parity = {}) {
     return {std::make_unique<SimulatedDevice>(log), Witness(std::make_unique<SimulatedDevice>(witness), 0),
-            test_segment_size};
+            segment_size, std::move(parity)};
   }
 
   SimulatedDisk log;

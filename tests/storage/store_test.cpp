@@ -78,10 +78,13 @@ class InFolder : public testing::Test {
     EXPECT_NE(opened.warning, "");
   }
 
-  void spoil(const char* name, std::streamoff at, int bits) {
+  void spoil(const char* name, std::streamoff at, int bits, std::size_t length = 1) {
     std::fstream file(folder / name, std::ios::in | std::ios::out | std::ios::binary);
-    const int byte = file.seekg(at).get();
-    file.seekp(at).put(static_cast<char>(byte ^ bits));
+    std::string bytes(length, 0);
+    file.seekg(at).read(bytes.data(), std::ssize(bytes));
+    for (char& byte : bytes) byte = static_cast<char>(byte ^ bits);
+    file.clear();
+    file.seekp(at).write(bytes.data(), std::ssize(bytes));
   }
 
   const Identity me{"5eaf100d", NodeId{3}};
@@ -238,12 +241,13 @@ TEST_F(InFolder, AnotherNodesLogDoesNotPassUnderThisNodesLabel) {
 class EachFile : public InFolder, public testing::WithParamInterface<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Store, EachFile, testing::Values("identity", "witness", "log"));
 
-TEST_F(InFolder, ALogOrWitnessWithSeveralWrongBytesIsSetAsideWithTheOther) {
+TEST_F(InFolder, ALogOrWitnessThatIsBeyondRepairIsSetAsideWithTheOther) {
   for (const char* name : {"log", "witness"}) {
     fs::remove_all(folder);
     ASSERT_TRUE(format(folder, me));
     write_samples();
     for (const int at : {10, 20}) spoil(name, at, 0xff);
+    fs::remove(folder / "parity");
     const std::string witness = read_file(folder / "witness").value();
     expect_lost();
     EXPECT_TRUE(fs::exists(folder / "log.damaged"));
@@ -252,10 +256,59 @@ TEST_F(InFolder, ALogOrWitnessWithSeveralWrongBytesIsSetAsideWithTheOther) {
   }
 }
 
-TEST_F(InFolder, ABadSectorThatAStartIsFirstToSeeCostsOnlyWhatLayInIt) {
+TEST_F(InFolder, BadSectorsThatAStartIsFirstToSeeCostNothing) {
   write_samples();
-  for (int at = 512; at < 1024; ++at) spoil("log", at, 0xff);
-  KNOWN_ISSUE("bad-sector-costs-whole-log", !start().recovered.versions.empty());
+  fs::copy(folder / "log", root / "log");
+  for (int first = 0; first < 128 << 10; first += 3584) {
+    SCOPED_TRACE(first);
+    fs::copy(root / "log", folder / "log", fs::copy_options::overwrite_existing);
+    spoil("log", first, 0xff, first % 3 == 0 ? 512 : 12 << 10);
+    expect_samples();
+  }
+  spoil("witness", 0, 0x5a, 24);
+  expect_samples();
+  EXPECT_FALSE(fs::exists(folder / "log.damaged"));
+  EXPECT_EQ(start().warning, "");
+}
+
+TEST_F(InFolder, WideDamageThatAStartIsFirstToSeeCostsOnlyWhatLayInIt) {
+  write_samples();
+  spoil("log", 0, 0xff, 20 << 10);
+  KNOWN_ISSUE("wide-damage-costs-whole-log", !start().recovered.versions.empty());
+}
+
+TEST_F(InFolder, ALogOfAnOlderFormatGetsItsParityAtTheFirstStart) {
+  fs::remove_all(folder);
+  fs::copy(fs::path{GOLDEN_FOLDERS} / "format-3", folder);
+  expect_samples();
+  spoil("log", 0, 0xff, 4096);
+  expect_samples();
+}
+
+TEST_F(InFolder, ABadSectorInEachSegmentOfARecycledLogCostsNothing) {
+  constexpr std::uint64_t pages = 600;
+  constexpr std::uint64_t writes = 10 * pages;
+  {
+    const auto store = start().store;
+    std::vector<Handle> handles(pages);
+    for (std::uint64_t serial = 0; serial < writes; ++serial) {
+      const Handle fresh = put(*store, PageId{serial % pages}, version_of(serial + 1), full_page(serial));
+      if (const Handle old = std::exchange(handles[serial % pages], fresh); old != Handle{})
+        store->erase(old);
+      if (serial % 97 == 0) commit(*store);
+    }
+    commit(*store);
+  }
+  for (std::uint64_t at = 0; at < fs::file_size(folder / "log"); at += 1 << 20)
+    spoil("log", static_cast<std::streamoff>(at + (at >> 20) * 8192), 0xff, 4096);
+  const auto [store, recovered, warning] = start();
+  EXPECT_TRUE(recovered.intact) << warning;
+  std::uint64_t found = 0;
+  for (const StoredVersion& stored : recovered.versions) {
+    if (stored.version.serial > writes - pages)
+      found += holds(*store, stored.handle, full_page(stored.version.serial - 1)) ? 1 : 0;
+  }
+  EXPECT_EQ(found, pages);
 }
 
 TEST_F(InFolder, AnEmptyLogNeverReplacesOneThatWasSetAside) {
@@ -270,6 +323,8 @@ TEST_F(InFolder, AnEmptyLogNeverReplacesOneThatWasSetAside) {
 
 TEST_F(InFolder, OneWrongByteAnywhereInAFrameOrTheWitnessIsCorrectedAtTheStart) {
   write_samples();
+  fs::remove(folder / "parity");
+  fs::create_directory(folder / "parity");
   // Each field of the first frame's header, its map, and each of its first piece's.
   for (const int at : {3, 8, 16, 24, 33, 40, 44, 46, 48, 50, 58, 65, 67, 69, 71, 80}) {
     SCOPED_TRACE(at);

@@ -19,9 +19,10 @@ struct Inquire {
 struct Standing {
   ShardId shard{};
   View view;
-  bool mended = false;        ///< Only the steward says so.
-  std::vector<Peer> present;  ///< The keepers that it believes healthy.
-  Time spread{};              ///< As in the question.
+  bool mended = false;           ///< Only the steward says so.
+  std::vector<Peer> present;     ///< The keepers that it believes healthy.
+  Time spread{};                 ///< As in the question.
+  std::vector<PageId> copyless;  ///< From the steward, as in Health.
 };
 
 /// From a steward whose reset cannot go on until those hosts say whether the shard has moved.

@@ -1,0 +1,74 @@
+"""Bytes of the keepers' logs change, under running nodes and under stopped ones."""
+
+import json
+import random
+import time
+import unittest
+
+from user import FDSM, UserTest, attempt, cluster, python_on, run
+
+PAGE = 4096
+OFFSET = 40 * PAGE
+DATA = f"__import__('random').Random(1).randbytes({PAGE})"
+
+
+class Damage(UserTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.dir = self.folder / "cluster"
+        self.logs = [self.dir / f"node-{node}" / "data" / "log" for node in range(5)]
+
+    def use(self, code: str) -> None:
+        with python_on(self.dir, 0, code) as program:
+            status, output = program.finish()
+        self.assertEqual(status, 0, output)
+
+    def copies(self) -> list:
+        start = random.Random(1).randbytes(PAGE)[:64]
+        return [(log, at) for log in self.logs if (at := log.read_bytes().find(start)) >= 0]
+
+    def flip(self, places: list, length: int = 512) -> None:
+        for log, at in places:
+            with log.open("r+b") as file:
+                file.seek(at)
+                wrong = bytes(byte ^ 0xFF for byte in file.read(length))
+                file.seek(at)
+                file.write(wrong)
+
+    def await_damaged(self, ranges: list) -> None:
+        deadline = time.monotonic() + 120
+        while True:
+            output = attempt(FDSM, "status", "--dir", self.dir, "--json")[1]
+            if json.JSONDecoder().raw_decode(output)[0].get("damaged") == ranges:
+                return
+            self.assertLess(time.monotonic(), deadline, output)
+
+    def test_bad_sectors_in_all_five_stopped_nodes_cost_nothing(self) -> None:
+        with cluster(self.dir, 5, "4M"):
+            self.use(f"block.write({OFFSET}, {DATA})")
+        places = dict.fromkeys(self.logs, 0) | dict(self.copies())
+        self.flip(list(places.items()), PAGE)
+        with cluster(self.dir):
+            self.use(f"assert block.read({OFFSET}, {PAGE}) == {DATA}")
+
+    def test_a_page_whose_copies_all_read_wrong_is_named_and_comes_back_after_a_restart(self) -> None:
+        with cluster(self.dir, 5, "4M"):
+            self.use(f"block.write({OFFSET}, {DATA})")
+        for log in self.logs:
+            (log.parent / "parity").unlink(missing_ok=True)
+            (log.parent / "parity").mkdir()
+        with cluster(self.dir):
+            places = self.copies()
+            self.flip(places)
+            self.await_damaged([{"offset": OFFSET, "bytes": PAGE}])
+            self.assertIn(f"bytes {OFFSET} to {OFFSET + PAGE}", attempt(FDSM, "status", "--dir", self.dir)[1])
+        with cluster(self.dir):
+            self.use(f"block.write(0, {DATA})")
+            self.await_damaged([{"offset": OFFSET, "bytes": PAGE}])
+            self.flip(places[:1])
+            self.use(f"assert block.read({OFFSET}, {PAGE}) == {DATA}")
+            run(FDSM, "status", "--dir", self.dir, "--wait", 60)
+
+
+if __name__ == "__main__":
+    unittest.main()
