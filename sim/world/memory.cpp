@@ -75,6 +75,15 @@ void FakeMemory::discard(std::span<const PageId> pages) {
 
 bool FakeMemory::mapped(PageId id) { return !held(id, "mapped").users.empty(); }
 
+std::vector<ProcessId> FakeMemory::strangers_to(std::span<const PageId> pages) {
+  std::vector<ProcessId> strangers;
+  for (const Process* process : machine_.processes()) {
+    const auto used = [&](PageId id) { return held(id, "strangers_to").users.contains(process); };
+    if (process->alive() && std::ranges::none_of(pages, used)) strangers.push_back(process->id());
+  }
+  return strangers;
+}
+
 void FakeMemory::lay_aside(std::span<const PageId> pages) {
   for (const PageId id : pages) {
     world_.require(!mapped(id), "contract: page {} was laid aside while mapped", raw(id));
@@ -215,7 +224,8 @@ void FakeMemory::wake(std::list<Waiter>::iterator waiter) {
   });
 }
 
-void FakeMemory::store(Address address, std::uint64_t value) {
+void FakeMemory::store(const Process& process, Address address, std::uint64_t value) {
+  pages_.at(address.page).users.insert(&process);
   auto changed = std::make_shared<PageBytes>(bytes(address.page));
   std::memcpy(changed->data() + address.offset(), &value, word_size);
   pages_.at(address.page).bytes = std::move(changed);

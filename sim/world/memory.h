@@ -29,6 +29,7 @@ class FakeMemory final : public Memory {
   void protect(std::span<const PageId> pages) override;
   void discard(std::span<const PageId> pages) override;
   bool mapped(PageId page) override;
+  std::vector<ProcessId> strangers_to(std::span<const PageId> pages) override;
   void lay_aside(std::span<const PageId> pages) override;
   const PageBytes* aside(PageId page) override;
   void take_up(std::span<const PageId> pages) override;
@@ -47,7 +48,7 @@ class FakeMemory final : public Memory {
   [[nodiscard]] const Page* usable(const Process& process, PageId page, Access access) const;
   /// Runs `then` in the process at an instant when the page is usable, faulting as often as it takes.
   void when_usable(Process& process, PageId page, Access access, World::Action then);
-  void store(Address address, std::uint64_t value);
+  void store(const Process& process, Address address, std::uint64_t value);
   void forget(const Process& process);
 
   void begin_unmapping(ProcessId process) { looks_left_[process] = looks_at_unmapping; }

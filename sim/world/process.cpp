@@ -164,7 +164,7 @@ Eventual<Mapped> Process::touch(PageId page, Access access) {
 
 void Process::store(Address address, std::uint64_t value) {
   machine_.trace("process {} stores p{} {}={:x}", raw(id_), raw(address.page), address.word, value);
-  machine_.memory().store(address, value);
+  machine_.memory().store(*this, address, value);
 }
 
 Eventual<bool> Process::sleep(Duration time) {

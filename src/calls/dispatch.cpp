@@ -35,55 +35,53 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
     blocked_.push_back(id);
   };
   if (synchronises(pending.call)) advisor_.pause(pending.process, meets(pending.call));
-  std::visit(Overloaded{
-                 [&](const call::Read& read) { coherence_.demand(read.page).reads.push_back(id); },
-                 [&](const call::Wait& wait) {
-                   exchange_.wait(pending.process, wait);
-                   coherence_.demand(wait.page).waiters.push_back(
-                       {id, wait.offset, wait.value, process.maps && process.attempt != 0});
-                 },
-                 [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
-                 [&](const call::Modify& modify) {
-                   if (!may_write(pending.process, modify.page))
-                     return finish(
-                         id, refusal(std::string{why_not(BlockUse::write, context_.era.exclusive % 2 == 1
-                                                                              ? Block::held
-                                                                              : context_.era.block.now)}));
-                   if (locks_.holds_any(pending.process, LockSpace::program))
-                     sections_.note_write(pending.process, modify.page);
-                   after_stores();
-                 },
-                 [&](const call::Sync& sync) {
-                   after_stores();
-                   if (sync.whole_node) pending.mark = coherence_.frames().save_all();
-                 },
-                 [&](const call::Lock& lock) {
-                   if (!may_lock(process, lock.name))
-                     return finish(id, refusal(std::string{locks_are_closed}));
-                   locks_.acquire(pending.process, id, lock.name);
-                 },
-                 [&](const call::Unlock& unlock) {
-                   if (!holder_of(pending.process, unlock.name)) return finish(id, {Outcome::invalid});
-                   if (process.maps) sections_.note_stores(pending.process);
-                   // The death of a holder ends a lending attempt anyway.
-                   if (context_.lending() && process.attempt == context_.attempt)
-                     return blocked_.push_back(id);
-                   after_stores();
-                 },
-                 [&](call::Barrier& barrier) {
-                   advisor_.reach_barrier(pending.process, barrier.site);
-                   reach_barrier(id, process, std::move(barrier));
-                 },
-                 [&](const call::Checkpoint& made) { reach_checkpoint(id, pending.process, made.purpose); },
-                 [&](const call::AwaitCommit&) { blocked_.push_back(id); },
-                 [&](const call::ReadPinned& read) { recollection_.start(id, read); },
-                 [&](const call::Restore& restore) { inquiries_.start(id, restore); },
-                 [&](const call::Survey& survey) { inquiries_.start(id, survey); },
-                 [&](const call::Spread& spread) { inquiries_.start(id, spread); },
-                 [&](const call::Flush& flush) { flushes_.start(id, flush); },
-                 [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
-             },
-             pending.call);
+  std::visit(
+      Overloaded{
+          [&](const call::Read& read) { coherence_.demand(read.page).reads.push_back(id); },
+          [&](const call::Wait& wait) {
+            exchange_.wait(pending.process, wait);
+            process.peeks = process.maps && process.attempt != 0;
+            coherence_.demand(wait.page).waiters.push_back({id, wait.offset, wait.value, process.peeks});
+          },
+          [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
+          [&](const call::Modify& modify) {
+            if (!may_write(pending.process, modify.page))
+              return finish(id, refusal(std::string{why_not(BlockUse::write, context_.era.exclusive % 2 == 1
+                                                                                 ? Block::held
+                                                                                 : context_.era.block.now)}));
+            if (locks_.holds_any(pending.process, LockSpace::program))
+              sections_.note_write(pending.process, modify.page);
+            after_stores();
+          },
+          [&](const call::Sync& sync) {
+            after_stores();
+            if (sync.whole_node) pending.mark = coherence_.frames().save_all();
+          },
+          [&](const call::Lock& lock) {
+            if (!may_lock(process, lock.name)) return finish(id, refusal(std::string{locks_are_closed}));
+            locks_.acquire(pending.process, id, lock.name);
+          },
+          [&](const call::Unlock& unlock) {
+            if (!holder_of(pending.process, unlock.name)) return finish(id, {Outcome::invalid});
+            if (process.maps) sections_.note_stores(pending.process);
+            // The death of a holder ends a lending attempt anyway.
+            if (context_.lending() && process.attempt == context_.attempt) return blocked_.push_back(id);
+            after_stores();
+          },
+          [&](call::Barrier& barrier) {
+            advisor_.reach_barrier(pending.process, barrier.site);
+            reach_barrier(id, process, std::move(barrier));
+          },
+          [&](const call::Checkpoint& made) { reach_checkpoint(id, pending.process, made.purpose); },
+          [&](const call::AwaitCommit&) { blocked_.push_back(id); },
+          [&](const call::ReadPinned& read) { recollection_.start(id, read); },
+          [&](const call::Restore& restore) { inquiries_.start(id, restore); },
+          [&](const call::Survey& survey) { inquiries_.start(id, survey); },
+          [&](const call::Spread& spread) { inquiries_.start(id, spread); },
+          [&](const call::Flush& flush) { flushes_.start(id, flush); },
+          [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
+      },
+      pending.call);
 }
 
 CallId Processes::make(Call call, std::optional<Answer>& answer) {
@@ -100,7 +98,7 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
     finish(id, *std::exchange(pending.withheld, std::nullopt));
     return true;
   }
-  if (pending.mark && !coherence_.frames().saved(*pending.mark)) return false;
+  if (pending.mark && !stores_saved(pending.process, *pending.mark)) return false;
   if (auto* modify = std::get_if<call::Modify>(&pending.call)) {
     process.operations.insert(id);
     pending.mark.reset();
@@ -121,7 +119,9 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
     return true;
   }
   if (const auto* sync = std::get_if<call::Sync>(&pending.call)) {
-    if (sync->whole_node && !checkpoints_.await_commit()) return false;
+    if (sync->whole_node &&
+        !(coherence_.frames().saved(pending.mark.value_or(0)) && checkpoints_.await_commit()))
+      return false;
     finish(id, {.value = lost_stores_of_});
     return true;
   }
@@ -156,7 +156,7 @@ bool Processes::advance() {
 
   std::erase_if(retiring_, [&](ProcessId id) {
     const Process& process = processes_.at(id);
-    if (!process.operations.empty() || !coherence_.frames().saved(process.saved_mark)) return false;
+    if (!process.operations.empty() || !stores_saved(id, process.saved_mark)) return false;
     locks_.abandon(id);
     static_cast<void>(sections_.end(id));
     if (process.gone) {

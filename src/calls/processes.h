@@ -60,6 +60,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void operation_ended(const PendingOperation& operation, Outcome outcome, std::uint64_t result) override;
   void page_lost(PageId page) override;
   bool fault_refused(ProcessId process, PageId page) override;
+  [[nodiscard]] std::vector<ProcessId> witnesses(std::span<const PageId> pages) override;
   void stores_lost(ShardId shard) override;
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
   void lock_coming(ProcessId process, const msg::Upcoming& upcoming) override;
@@ -80,6 +81,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
     std::uint32_t attempt = 0;  ///< Zero outside a job.
     std::uint32_t rank = 0;
     bool maps = false;
+    bool peeks = false;  ///< Its waits may have been answered with words that were not saved.
     bool fenced = false;
     bool gone = false;
     Time free_since = never;  ///< Only advice has kept it at its barrier since then.
@@ -118,6 +120,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool may_lock(const Process& process, LockName name) const;
   [[nodiscard]] bool waits_for_lost_page(const Process& process);
   [[nodiscard]] std::uint64_t mark_stores(ProcessId id);
+  /// All that its process may have made or seen, up to that mark.
+  [[nodiscard]] bool stores_saved(ProcessId id, std::uint64_t mark) const;
   /// Through any of its process's handles, even one that has gone and left stores to be saved.
   [[nodiscard]] bool maps(ProcessId id) const;
   /// It, and those of its process's other handles that are neither gone nor fenced.

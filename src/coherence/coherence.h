@@ -2,6 +2,7 @@
 // and wake it; advance() then takes each woken page as far as it can go.
 #pragma once
 
+#include "coherence/exposure.h"
 #include "coherence/gates.h"
 #include "coherence/owner.h"
 #include "coherence/reclaimer.h"
@@ -38,6 +39,7 @@ class Coherence final : public Occupant {
   [[nodiscard]] bool knows(PageId page) const { return table_.knows(page); }
   [[nodiscard]] Frames& frames() { return frames_; }
   [[nodiscard]] Debts& debts() { return debts_; }
+  [[nodiscard]] Exposure& exposure() { return exposure_; }
   [[nodiscard]] Sweep& sweep() { return sweep_; }
   [[nodiscard]] LocalWork& local() { return local_; }
   [[nodiscard]] Duration push_patience() const { return requester_.push_patience(); }
@@ -93,6 +95,8 @@ class Coherence final : public Occupant {
   void refuse(Page& page, const msg::Request& request);
   void step(Page& page);
   void locate(Page& page, const Tenancy& tenancy);
+  /// Takes all the shard's pages from programs, so that its lease stops only those who have to wait for it.
+  void conceal(ShardId shard);
   void count_transfer(const Page& page, Peer from);
 
   Context& context_;
@@ -102,6 +106,7 @@ class Coherence final : public Occupant {
   PageTable table_;
   Debts debts_;
   Snapshots snapshots_{context_, tenancies_};
+  Exposure exposure_{tenancies_, table_};
   Frames frames_;
   Router router_;
   Invalidation invalidation_;

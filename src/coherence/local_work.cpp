@@ -18,6 +18,8 @@ bool LocalWork::serve_readers(Page& page) {
     table_.await_tenancy(page);
     return false;
   }
+  // Installed for reading, it would count as saved.
+  if (!page.resident() && page.withheld()) return true;
   // Programs read a resident page without asking, so a second explicit read leaves it in memory too.
   const bool first_read = !demand.read && !demand.reads.empty() && page.role == Role::reader &&
                           !page.resident() && !std::exchange(page.read_once, true);

@@ -61,6 +61,8 @@ class Memory {
   virtual void discard(std::span<const PageId> pages) = 0;
   /// False if no process can reach the held page without a fault.
   [[nodiscard]] virtual bool mapped(PageId page) = 0;
+  /// The mapping processes that cannot have used any of these held pages since it was installed.
+  [[nodiscard]] virtual std::vector<ProcessId> strangers_to(std::span<const PageId> pages) = 0;
   /// As discard, for pages that are not mapped. Their bytes stay where they are until the page is installed.
   virtual void lay_aside(std::span<const PageId> pages) = 0;
   /// Null unless the page's bytes lie aside.
@@ -149,7 +151,7 @@ inline constexpr std::string_view outsider_stored =
     "it stored to the block while a job that restores was running or unfinished, or during a load or an "
     "erasure; a call of fdsm_write gives the way out";
 
-/// When a process's locks may pass on.
+/// When a process's locks may pass on, or its unsaved stores be lost.
 struct LockLimit {
   ProcessId process{};
   Time until{};

@@ -192,7 +192,9 @@ struct Engine::Parts {
 
     exchange.end_turn();
     if (ticking) {
-      context.ports.programs.hold_back(locks.limits());
+      std::vector<LockLimit> limits = locks.limits();
+      coherence.exposure().add_limits(limits);
+      context.ports.programs.hold_back(std::move(limits));
       tenancies.extend_deadline();
     }
     keeper.commit();

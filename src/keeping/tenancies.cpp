@@ -319,11 +319,7 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   if (now - tenancy.asked_at >=
       (hurry ? context_.timing.reply : context_.timing.interest) + context_.grace / 2)
     ask(shard, tenancy, false);
-  if (tenancy.state != State::active) return;
-
-  if (!tenancy.awaited) {
-    calm_until_[raw(shard)] = std::min(tenancy.expiry - context_.lease_over(2), now + context_.lease_over(3));
-  }
+  if (tenancy.active_since == Time{}) return;
 
   // A short lapse only stops programs. After that the shard's pages are hidden, so that they can go on.
   const bool lapsed = tenancy.expiry + context_.lease_over(6) + context_.grace < now;
@@ -331,6 +327,11 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   tenancy.lapsed = lapsed;
   if (lapsed && holdings(shard).visible) {
     for (Occupant* occupant : occupants_) occupant->withdraw(shard);
+  }
+  if (tenancy.state != State::active) return;
+
+  if (!tenancy.awaited) {
+    calm_until_[raw(shard)] = std::min(tenancy.expiry - context_.lease_over(2), now + context_.lease_over(3));
   }
   // A node that still roams would soon be back, and pay fifteen packets for having left.
   const Time needed_at = std::max(tenancy.used_at, roams() ? roamed_at_ : Time{});

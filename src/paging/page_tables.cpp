@@ -22,7 +22,8 @@ void PageTables::remove(Processes process) {
   std::erase_if(asked_, [&](const Asked& asked) { return asked.process == process; });
   erase_if(pages_, [&](auto& page) {
     page.second.users &= ~process;
-    return (page.second.mapped &= ~process) == 0 && page.second.users == 0;
+    page.second.former &= ~process;
+    return (page.second.mapped &= ~process) == 0 && page.second.users == 0 && page.second.former == 0;
   });
 }
 
@@ -38,7 +39,7 @@ void PageTables::punched(PageRun run) {
   for (std::uint64_t i = 0; i < run.count; ++i) {
     const auto page = pages_.find(PageId{raw(run.first) + i});
     if (page == pages_.end()) continue;
-    page->second.mapped = 0;
+    page->second.mapped = page->second.former = 0;
     // Among several processes, the wrong one would get the page next, and it would need a hole again.
     if (page->second.users == 0 || std::popcount(taken_) < 2) pages_.erase(page);
   }
@@ -69,7 +70,9 @@ void PageTables::catch_up() {
       for (std::uint64_t i = 0; i < run.count; ++i) {
         const auto page = pages_.find(PageId{raw(run.first) + i});
         // If it was mapped after the asking, that may have been after the unmapping too.
-        if (page != pages_.end() && page->second.mapped_at < asked_at) page->second.mapped &= ~asked.process;
+        if (page == pages_.end() || page->second.mapped_at >= asked_at) continue;
+        page->second.former |= page->second.mapped & asked.process;
+        page->second.mapped &= ~asked.process;
       }
     }
   }
@@ -83,6 +86,11 @@ bool PageTables::unmapping(Processes process) const {
 PageTables::Processes PageTables::mapped(PageId page) const {
   const auto found = pages_.find(page);
   return found != pages_.end() ? found->second.mapped : 0;
+}
+
+PageTables::Processes PageTables::seen_by(PageId page) const {
+  const auto found = pages_.find(page);
+  return found != pages_.end() ? found->second.mapped | found->second.former : 0;
 }
 
 PageTables::Processes PageTables::users(PageId page) const {

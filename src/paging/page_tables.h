@@ -26,6 +26,8 @@ class PageTables {
   void mapping(Processes process, PageRun run);
   /// The pages are out of the file, and so of every page table.
   void punched(PageRun run);
+  /// The page is back in the file, and those processes had seen it before.
+  void put_back(PageId page, Processes seen_by) { pages_[page].former = seen_by; }
   /// The pages are sorted. From now on the process counts among their users.
   void ask_to_unmap(Processes process, std::span<const PageId> pages, bool at_unlock = false);
   /// Takes note of what processes have unmapped.
@@ -33,12 +35,15 @@ class PageTables {
 
   [[nodiscard]] bool unmapping(Processes process) const;
   [[nodiscard]] Processes mapped(PageId page) const;
+  /// Also those that have had it mapped, since it came into the file.
+  [[nodiscard]] Processes seen_by(PageId page) const;
   /// Those that will want the page mapped whenever it arrives. None unless it comes and goes in step.
   [[nodiscard]] Processes users(PageId page) const;
 
  private:
   struct Entry {
     Processes mapped = 0;
+    Processes former = 0;
     Processes users = 0;
     std::uint64_t mapped_at = 0;
   };

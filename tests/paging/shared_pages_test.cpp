@@ -169,6 +169,22 @@ TEST_P(Paging, RoomThatIsMadeForAComingPageShowsNothing) {
   EXPECT_EQ(held(), 2);
 }
 
+TEST_P(Paging, AProcessThatHasUsedAPageIsNoStrangerToItAfterUnmappingIt) {
+  auto store = first.store(2);
+  next_fault();
+  install(1, Access::write);
+  finish(std::move(store));
+  EXPECT_EQ(pages->strangers_to(just_page), std::vector{second.id});
+  pages->expect_handoff(first.id, just_page);
+  first.meet();
+  pages->protect(just_page);
+  pages->discard({});
+  EXPECT_EQ(pages->strangers_to(just_page), std::vector{second.id});
+  EXPECT_EQ(finish(second.load()), 2);
+  pages->update(page, holding(3));
+  EXPECT_TRUE(pages->strangers_to(just_page).empty());
+}
+
 class PagesAside : public Paging {
  protected:
   /// As if the process that had used it were gone.

@@ -6,31 +6,6 @@
 namespace fdsm::sim {
 namespace {
 
-TEST(KnownWaits, UnsavedStoreOnAnUnreachableShardStopsLoadsOfOthers) {
-  Story story{12, 1, 12};
-  const std::vector<NodeId> keepers = story.keepers();
-  const NodeId node = keepers.back();
-  const auto paused = std::span{keepers}.first(quorum);
-  const Layout& layout = story.cluster().layout();
-  std::optional<PageId> healthy;
-  for (std::uint32_t shard = 0; layout.in_block(PageId{shard * layout.shard_pages()}); ++shard) {
-    const View view = story.cluster().witness().view(ShardId{shard});
-    if (std::ranges::none_of(
-            paused, [&](NodeId keeper) { return std::ranges::count(view.seats, keeper, &Seat::node) != 0; }))
-      healthy = PageId{shard * layout.shard_pages()};
-  }
-  ASSERT_TRUE(healthy);
-  Process& reader = story.map(node);
-  const auto loads = [&] {
-    return story.finish(story.begin(reader.touch(healthy.value_or(PageId{}), Access::read)), 15s).has_value();
-  };
-  ASSERT_TRUE(loads());
-  ASSERT_TRUE(story.store(story.map(node), 1));
-  for (const NodeId keeper : paused) story.pause(keeper);
-  story.wait(2s);
-  KNOWN_ISSUE("unsaved-store-stops-node", loads());
-}
-
 // Its transport cannot find out that packets must be smaller.
 TEST(KnownWaits, OwnerWhoseLargePacketsVanishWithNoUdpKeepsItsPage) {
   Story story{7};

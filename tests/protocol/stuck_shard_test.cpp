@@ -65,5 +65,79 @@ TEST(StuckShard, ItsSavesDoNotFillTheWindowOfOtherShards) {
   EXPECT_EQ(story.outcome(process.call(call::Sync{})), Outcome::ok);
 }
 
+/// One process has stored to `Story::word`, another has loaded that, and a third uses a sound shard. Then
+/// three keepers stop.
+struct StrandedStore {
+  StrandedStore() {
+    const Layout& layout = story.cluster().layout();
+    for (std::uint32_t shard = 0; layout.in_block(PageId{shard * layout.shard_pages()}); ++shard) {
+      const Seats seats = story.cluster().witness().view(ShardId{shard}).seats;
+      if (std::ranges::none_of(paused, [&](NodeId keeper) { return seat_of(seats, keeper).has_value(); }))
+        sound = {PageId{shard * layout.shard_pages()}, 0};
+    }
+    for (Process* process : {&writer, &witness, &stranger}) EXPECT_TRUE(reaches_sound_page(*process));
+    EXPECT_TRUE(story.store(writer, 1));
+    EXPECT_EQ(story.load(witness), 1U);
+    for (const NodeId keeper : paused) story.pause(keeper);
+    story.wait(2s);
+  }
+  bool reaches_sound_page(Process& process, Access access = Access::read) {
+    return story.finish(story.begin(process.touch(sound.page, access))).has_value();
+  }
+  void resume_keepers() {
+    for (const NodeId keeper : paused) story.host(keeper).resume();
+  }
+
+  Story story{12, 1, 12};
+  const std::vector<NodeId> keepers = story.keepers();
+  const std::span<const NodeId> paused = std::span{keepers}.first(quorum);
+  const NodeId node = keepers.back();
+  Address sound = Story::word;
+  Process& writer = story.map(node);
+  Process& witness = story.map(node);
+  Process& stranger = story.map(node);
+};
+
+TEST(StrandedStore, OtherProcessesOfItsNodeLoadStoreAndSync) {
+  StrandedStore stranded;
+  Story& story = stranded.story;
+  for (Process* process : {&stranded.stranger, &story.map(stranded.node)}) {
+    ASSERT_TRUE(stranded.reaches_sound_page(*process));
+    ASSERT_TRUE(stranded.reaches_sound_page(*process, Access::write));
+    process->store(stranded.sound, raw(process->id()));
+    EXPECT_EQ(story.outcome(process->call(call::Sync{})), Outcome::ok);
+    EXPECT_EQ(story.outcome(process->write(stranded.sound, 7)), Outcome::ok);
+  }
+  EXPECT_EQ(story.load(stranded.stranger), std::nullopt);
+}
+
+TEST(StrandedStore, ThoseThatMadeOrSawItStandStillUntilItIsSaved) {
+  StrandedStore stranded;
+  Story& story = stranded.story;
+  std::vector<Pending<Answer>> syncs;
+  for (Process* process : {&stranded.writer, &stranded.witness}) {
+    syncs.push_back(story.begin(process->call(call::Sync{})));
+    EXPECT_FALSE(stranded.reaches_sound_page(*process));
+    EXPECT_EQ(story.outcome(syncs.back()), std::nullopt);
+  }
+  EXPECT_EQ(story.outcome(story.attach(stranded.node).call(call::Sync{.whole_node = true})), std::nullopt);
+  stranded.resume_keepers();
+  for (const Pending<Answer>& sync : syncs) EXPECT_EQ(story.outcome(sync), Outcome::ok);
+  EXPECT_EQ(story.load(stranded.writer), 1U);
+  EXPECT_EQ(story.read(stranded.keepers[3]), 1U);
+}
+
+TEST(StrandedStore, NoReadSeesItBeforeItIsSaved) {
+  StrandedStore stranded;
+  Story& story = stranded.story;
+  story.lose([](NodeId, NodeId, const Batch& batch) {
+    return carries<msg::Saved>(batch) || carries<msg::Recall>(batch);
+  });
+  story.begin(stranded.stranger.touch(Story::word.page, Access::read));
+  stranded.resume_keepers();
+  story.wait(500ms);
+  EXPECT_EQ(story.read(stranded.node, 100ms), std::nullopt);
+}
+
 }  // namespace
 }  // namespace fdsm::sim

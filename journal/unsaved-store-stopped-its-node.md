@@ -1,0 +1,21 @@
+# An unsaved store on an unreachable shard stopped every mapping process of its node
+
+**Found by** a review of the promises, and shown on real processes by an independent tester of load and the network.
+
+**How it showed.** One program stored to a page, and three of that shard's keepers were paused. Another program of the node then waited
+without end for a page whose five keepers were healthy. Its syncs and writes waited too.
+
+**Cause.** A node publishes one deadline, the earliest lease of any shard with pages that programs can see. When a lease ran out, clean pages were hidden and
+dirty ones were not, because a process must not run on once its stores may be lost. A sync waited for every dirty page of the node.
+
+**Fix.** Dirty pages are hidden too. The node already knew which processes have a page in their page tables, and now also remembers those that had it there earlier.
+Only they, their other handles, and ranks whose waits may have seen unsaved words keep that shard's deadline. The syncs of the others pass over those pages,
+and so does the count that limits dirty pages. A hidden page is not shown again before it is saved. A lease that runs out during a recall is treated in the same way.
+
+The process that made the store still waits, even for healthy pages: its node cannot know whether the store is lost already, and fencing forbids it to run on if so.
+If it is lost, all mapping processes of the node are fenced, as before.
+
+**Test.** `StrandedStore.*`, of which the first failed without the fix; the planted bugs `witness-runs-on` and `stranded-store-read` fail the other two.
+`Paging.AProcessThatHasUsedAPage*` checks the record of page tables. The simulator's racing store now counts as a use of its page, as a real one must.
+
+**Cost.** Eight bytes for each mapped page.
