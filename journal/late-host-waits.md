@@ -4,6 +4,6 @@
 - **How it showed:** It waited ten minutes for a cluster that had stopped.
 - **Cause:** Its own disk does not know that the job finished, and hosts that are gone look like hosts that are still booting.
 - **Fix:** Launchers that finish without some host leave a note beside the key file. A host whose cluster does not serve reads it.
-  Hosts that share no folder still wait: giving up early would break a start after a power cut.
+  Hosts that share no folder still wait: giving up early would break a start after a power cut, where this host has the same disk and hears the same silence. No rule can tell the two apart.
 - **Test:** `launch.elsewhere`; the rest is the known issue `late-host-without-shared-key-folder`.
 - **Cost:** A small file.

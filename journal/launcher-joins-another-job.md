@@ -7,7 +7,9 @@
 - **Cause:** Launchers compared only the command, rank count and executable.
 - **Fix:** The record has a digest of the run's terms: working folder, own libraries and modules, Slurm step or MPI namespace, and
   `--no-lending`. A gathering run with other terms or hosts is closed if its launchers are gone, and refused otherwise. A host
-  whose list is shorter than the run's is refused.
-- **Test:** `launch.company`. A next run that differs only in what its program will read looks like a host that rejoins: that is
-  the known issue `next-run-taken-for-rejoin`.
+  whose list is shorter than the run's is refused. So is one with `--fresh` or `--resume` whose input files differ from the job's, or whose
+  environment differs from that of the host's last launcher in the same session. Environments of different logins always differ, and are not compared.
+  Refusing every such launcher was set aside: 0.2.0 lets a host rejoin with `--fresh`.
+- **Test:** `launch.company`. A script that replaces a shared input while the job runs gives a launcher that nothing tells from one that rejoins (see
+  [changed-input-resumes.md](changed-input-resumes.md)): that is the known issue `next-run-taken-for-rejoin`.
 - **Cost:** Every host needs the same working folder.

@@ -20,6 +20,7 @@ inline constexpr std::uint64_t record_page = 0;
 inline constexpr std::uint64_t bell_page = 1;
 inline constexpr std::uint64_t first_roll_page = 2;
 inline constexpr std::uint64_t erasures_page = 58;
+inline constexpr std::uint64_t inputs_page = 59;
 
 enum class State : std::uint8_t {
   none,       ///< No job has run on this cluster.

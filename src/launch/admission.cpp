@@ -2,6 +2,7 @@
 
 #include "job/placement.h"
 #include "job/presence.h"
+#include "launch/predecessor.h"
 #include "launch/story.h"
 #include "system/clock.h"
 
@@ -50,7 +51,7 @@ Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, Job
   if (same && agreed && has_same_hosts(record, site_.config) && record.attempts == 0 && hosts.size() != 1) {
     const Result<> allowed = record.begun ? Result<>{} : check_may_follow(record, order_);
     if (!allowed) return allowed.error();
-    return record.begun ? Join{} : join_gathering(connection, record);
+    return record.begun ? join_job(connection, record) : join_gathering(connection, record);
   }
 
   const auto position = std::ranges::lower_bound(hosts, site_.host()) - hosts.begin();
@@ -61,11 +62,25 @@ Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, Job
   if (std::exchange(record, *after).run != after->run) return AskAgain{};
   if (!record.active()) {
     // It ended while this host was coming back. Starting it again would find the other hosts gone.
-    if (same && record.begun && record.state != job::State::abandoned) return Ended{};
-    return AskAgain{};
+    if (!same || !record.begun || record.state == job::State::abandoned) return AskAgain{};
+    return sign_of_next_run(connection, record, site_, order_, call_timeout_)
+        .map([](const std::string& sign) { return sign.empty() ? Verdict{Ended{}} : AskAgain{}; });
   }
-  if (same && (record.begun || (agreed && check_may_follow(record, order_)))) return Join{};
+  if (same && record.begun) return join_job(connection, record);
+  if (same && agreed && check_may_follow(record, order_)) return Join{};
   return describe_rival(record, order_, site_.config);
+}
+
+Tried<Admission::Verdict> Admission::join_job(Connection& connection, const JobRecord& record) const {
+  const auto sign = sign_of_next_run(connection, record, site_, order_, call_timeout_);
+  JOB_TRY(sign);
+  if (sign->empty()) return Join{};
+  return Error{fmt::format(
+      "a job with this command still runs on this cluster, but {}. To join it all the same, leave out {}",
+      *sign,
+      order_.fresh         ? "--fresh"
+      : order_.accept_loss ? "--accept-loss"
+                           : "--resume")};
 }
 
 // A run that has lost this host may have lost them all. It would not wait for those that have left, and would

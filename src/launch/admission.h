@@ -27,6 +27,7 @@ class Admission {
 
  private:
   job::Tried<Verdict> join_active_run(Connection& connection, job::JobRecord& record);
+  job::Tried<Verdict> join_job(Connection& connection, const job::JobRecord& record) const;
   job::Tried<Verdict> join_gathering(Connection& connection, job::JobRecord& record) const;
   job::Tried<Verdict> begin_next_run(Connection& connection, job::JobRecord& record) const;
   /// The record, closed as abandoned if no other launcher of its run lives.

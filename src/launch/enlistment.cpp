@@ -18,6 +18,7 @@ Tried<std::string> Enlistment::advance() {
   record_ = *record;
   const bool ours = run_ != 0 && record_.run == run_ && record_.unlaunched;
   if (ours && record_.attempts != 0) return "";
+  if (ours && record_.state == State::failed) return job::refuse(record_.reason.get());
   if (ours && enlisted_in_ != run_) {
     JOB_TRY(job::enlist(connection_, run_, raw(self_), call_timeout_));
     enlisted_in_ = run_;
@@ -60,12 +61,14 @@ Tried<std::string> Enlistment::lead() {
   JOB_TRY(preparation_.prepare_block(connection_, record_));
   const std::optional<Era> era = connection_.era();
   if (!era) return tl::unexpected{Outcome::unavailable};
-  const auto repeats = record_.begun ? false : repeats_erasure(connection_, record_, order_, call_timeout_);
-  JOB_TRY(repeats);
-  if (const std::string how = describe_start(record_, order_); !record_.begun && !how.empty()) say("{}", how);
+  const auto history = record_.begun ? History{} : look_back(connection_, record_, order_, call_timeout_);
+  JOB_TRY(history);
+  if (const std::string how = describe_start(record_, order_);
+      !record_.begun && !how.empty() && history->changed_input.empty())
+    say("{}", how);
   JOB_TRY(change([&, begun = record_.begun](JobRecord& now) {
     if (now.run != run_ || now.state != State::starting || now.begun != begun) return false;
-    if (!begun) begin_job(now, order_, *repeats);
+    if (!begun) begin_job(now, order_, *history);
     // An erasure or rewind that has only now been decided on is for the next round.
     if (!begun && (now.erasing() || now.rewinding || !now.begun)) return true;
     begin_attempt(now, era->ended);

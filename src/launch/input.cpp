@@ -94,11 +94,18 @@ std::optional<std::uint32_t> Input::mark(Duration patience) {
   return stream_mark_ = whole ? mark_of(bytes, bytes.size()) : (std::random_device{}() | 4) & ~1U;
 }
 
+void Input::expect(InputStart start) {
+  stop();
+  expected_ = start;
+}
+
 Result<int> Input::open(std::uint32_t agreed) {
   stop();
   held_ = trapped_ = false;
-  if (agreed == empty) return null_device();
-  if (agreed != 0 && (mark({}) != agreed || taken_.size() < taken_count_)) {
+  const bool streams = kind_ == Kind::stream && agreed != empty;
+  const bool differs = expected_.length != 0 && !streams && (agreed == empty || !file_starts_as_expected());
+  if (agreed == empty && !differs) return null_device();
+  if (differs || (agreed != 0 && (mark({}) != agreed || taken_.size() < taken_count_))) {
     trapped_ = true;
     return start_relay(&Input::watch_trap);
   }
@@ -117,6 +124,29 @@ void Input::release() {
 }
 
 bool Input::misread() const { return trapped_ && unread() == 0; }
+
+InputStart Input::start_read() {
+  if (const off_t reached = ::lseek(STDIN_FILENO, 0, SEEK_CUR); kind_ == Kind::file && reached > start_)
+    digest_.extend(STDIN_FILENO, start_, static_cast<std::uint64_t>(reached - start_));
+  return trapped_ ? InputStart{} : digest_.so_far();
+}
+
+bool Input::file_starts_as_expected() const {
+  InputDigest found;
+  found.extend(STDIN_FILENO, start_, kind_ == Kind::file ? expected_.length : 0);
+  return found.so_far() == expected_;
+}
+
+std::optional<bool> Input::stream_starts_as_expected() {
+  if (expected_.length > most_kept) return false;
+  while (taken_count_ < expected_.length) {
+    if (!await(STDIN_FILENO, POLLIN)) return std::nullopt;
+    if (!take(expected_.length - taken_count_)) return false;
+  }
+  InputDigest found;
+  found.add(std::string_view{taken_}.substr(0, expected_.length));
+  return expected_.length == 0 || found.so_far() == expected_;
+}
 
 Result<int> Input::start_relay(void (Input::*work)()) {
   std::array<int, 2> ends{};
@@ -149,8 +179,15 @@ void Input::watch_trap() {
 }
 
 void Input::relay() {
+  const std::optional<bool> same = stream_starts_as_expected();
+  if (!same) return;
+  if (!*same) {
+    trapped_ = ::write(inlet_.get(), "", 1) == 1;
+    return watch_trap();
+  }
   for (Duration pause = shortest_pause; await(inlet_.get(), POLLOUT);) {
     if (unread() != 0) {
+      catch_up();
       std::this_thread::sleep_for(std::exchange(pause, std::min(2 * pause, longest_pause)));
       continue;
     }
@@ -177,13 +214,20 @@ bool Input::await(int fd, short events) const {
 std::size_t Input::unread() const { return bytes_waiting(outlet_.get()); }
 
 void Input::catch_up() {
-  std::array<char, most_peeked> chunk{};
-  for (const std::size_t read = fed_ - unread(); taken_count_ < read && is_ready(POLLIN, {});) {
-    const ssize_t count = ::read(STDIN_FILENO, chunk.data(), std::min(read - taken_count_, chunk.size()));
-    if (count <= 0) return;
-    taken_count_ += static_cast<std::size_t>(count);
-    if (taken_count_ <= most_kept) taken_.append(chunk.data(), static_cast<std::size_t>(count));
-  }
+  const std::size_t read = fed_ - unread();
+  while (taken_count_ < read && is_ready(POLLIN, {}) && take(read - taken_count_)) continue;
+}
+
+bool Input::take(std::size_t most) {
+  std::string bytes(std::min(most, most_peeked), '\0');
+  const ssize_t count = ::read(STDIN_FILENO, bytes.data(), bytes.size());
+  if (count <= 0) return false;
+  bytes.resize(static_cast<std::size_t>(count));
+  taken_count_ += bytes.size();
+  if (taken_count_ > most_kept) return true;
+  taken_ += bytes;
+  digest_.add(bytes);
+  return true;
 }
 
 }  // namespace fdsm::launch

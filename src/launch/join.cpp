@@ -8,6 +8,7 @@
 #include "launch/address_space.h"
 #include "launch/departure.h"
 #include "launch/enlistment.h"
+#include "launch/input_watch.h"
 #include "launch/lookout.h"
 #include "launch/mpi_place.h"
 #include "launch/narrator.h"
@@ -64,6 +65,7 @@ class Member {
                                     site_.folder.socket(connection_.node()));
     narrator_.join(record);
     const Result<Exit> exit = attend(path);
+    input_watch_.reset();
     const Result<> done = exit.and_then([&](const Exit& how) {
       return how.status() == 0 && stop_signal_ == 0 ? finish().and_then([&] { return await_end(); })
                                                     : fail(fmt::format("rank {} {}", rank_, how.describe()));
@@ -90,8 +92,13 @@ class Member {
     auto spare_connection = Connection::attach(connection_.socket_path().c_str());
     if (!spare_connection) return fail(last_error());
     neighbours_.emplace(std::move(spare_connection), enlistment_.record(), rank_);
-    const auto process = Process::start(
-        {.program = path, .arguments = order_.command, .environment = environment_, .rank = true});
+    const Result<int> input = rank_ == 0 ? watch_inputs() : STDIN_FILENO;
+    FDSM_TRY(input);
+    const auto process = Process::start({.program = path,
+                                         .arguments = order_.command,
+                                         .environment = environment_,
+                                         .input = *input,
+                                         .rank = true});
     FDSM_TRY(process);
     std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals_.get(), POLLIN}}};
     Result<> patient;
@@ -104,13 +111,31 @@ class Member {
                              enlistment_.record().launchers, call_timeout_);
         }
       }
-      if (ready != 0) continue;
+      if (input_ && input_->misread()) patient = fail(Input::misread_story);
+      if (ready != 0 || !patient) continue;
       patient = enlistment_.still_runs() == false ? fail("its other ranks have ended it")
                                                   : look_around(describe_stopped({{rank_, process->pid()}}));
     }
     process->signal_group(SIGKILL);
     const Exit exit = process->reap().value_or(Exit{.signal = SIGKILL});
     return patient.map([&] { return exit; });
+  }
+
+  /// Gives what rank zero reads.
+  Result<int> watch_inputs() {
+    InputsRead inputs;
+    FDSM_TRY(keep_trying([&] {
+      return InputsRead::load(connection_, call_timeout_).map([&](InputsRead stored) {
+        inputs = std::move(stored);
+        return std::string{};
+      });
+    }));
+    Input& input = input_.emplace(wakeup_);
+    input_watch_.emplace(enlistment_.record(), order_, inputs, input, connection_.socket_path(),
+                         call_timeout_);
+    const Result<int> opened = input.open(0);
+    if (opened && input.held()) input.release();
+    return opened;
   }
 
   /// The job's status is this rank's, so it stays for that if it may.
@@ -203,6 +228,9 @@ class Member {
   std::uint32_t run_ = 0;
   std::vector<std::string> environment_;
   std::optional<NeighbourWatch> neighbours_;
+  Wakeup wakeup_;
+  std::optional<Input> input_;
+  std::optional<InputWatch> input_watch_;
   Fd signals_;
   int stop_signal_ = 0;
   std::optional<Departure> departure_;

@@ -7,6 +7,7 @@
 #include "job/placement.h"
 #include "job/presence.h"
 #include "launch/departure.h"
+#include "launch/predecessor.h"
 #include "launch/program_digest.h"
 #include "launch/story.h"
 
@@ -106,9 +107,7 @@ void Launcher::look_at_ranks() {
   }
   if (input_.misread() && !own_ending_) {
     supervisor_.kill_ranks();
-    end_run({1,
-             "rank 0 reads its standard input, but this host cannot give it the one that the job began with. "
-             "Give every host the same file to go on with that, or add --resume to go on with another"});
+    end_run({1, Input::misread_story});
   }
   if (!attempt_ || attempt_->casualty() || own_ending_) return;
   if (!situation_.casualties.empty()) return stop_ranks();
@@ -197,6 +196,7 @@ Tried<> Launcher::advance() {
   if (attempt_ && !record_.runs(attempt_->number())) {
     if (!attempt_->casualty() && situation_.ranks_running) stop_ranks();
     attempt_.reset();
+    input_watch_.reset();
   }
   if (own_ending_) {
     const Ending& ending = *own_ending_;
@@ -246,6 +246,7 @@ void Launcher::join_run() {
   } else {
     result_ = fail(presence.error());
   }
+  if (hosts_.size() > 1) note_launcher(site_, run_);
   ring_.emplace(supervisor_, order_, run_, limits_.wait_for_hosts);
   pause_ = {};
   narrator_.join(record_);
@@ -263,6 +264,7 @@ Tried<> Launcher::follow_newer_run() {
                      record_.previous_status == 0 ? "" : "see the other hosts for the cause"};
   } else if (next && is_same_run(record_, order_) && !record_.unlaunched) {
     attempt_.reset();
+    input_watch_.reset();
     join_run();
   } else {
     result_ = fail("another run has taken over the cluster while this host was out of touch");
@@ -304,11 +306,11 @@ Tried<> Launcher::start_attempt() {
   }
   JOB_TRY(preparation_.prepare_block(*connection_, record_));
   if (!record_.begun) {
-    const auto repeats = repeats_erasure(*connection_, record_, order_, call_timeout_);
-    JOB_TRY(repeats);
-    narrator_.tell_start(describe_start(record_, order_));
+    const auto history = look_back(*connection_, record_, order_, call_timeout_);
+    JOB_TRY(history);
+    if (history->changed_input.empty()) narrator_.tell_start(describe_start(record_, order_));
     JOB_TRY(change_if([](const JobRecord& now) { return now.state == State::starting && !now.begun; },
-                      [&](JobRecord& now) { begin_job(now, order_, *repeats); }));
+                      [&](JobRecord& now) { begin_job(now, order_, *history); }));
     if (record_.erasing() || record_.rewinding || !record_.begun || record_.state != State::starting)
       return {};
   }
@@ -352,6 +354,13 @@ Tried<> Launcher::take_up_attempt() {
   const bool has_rank_zero = own_nodes_[raw(placement.front())];
   if (has_rank_zero) JOB_TRY(agree_on_input());
   if (!record_.runs(attempt)) return {};
+  const auto inputs = has_rank_zero ? InputsRead::load(*connection_, call_timeout_) : InputsRead{};
+  JOB_TRY(inputs);
+  const auto open_input = [&] {
+    input_watch_.emplace(record_, order_, *inputs, input_, site_.folder.socket(placement.front()),
+                         call_timeout_);
+    return input_.open(record_.input);
+  };
   attempt_.emplace(supervisor_, attempt, call_timeout_);
   whereabouts_.forget_finish(site_);
   if (record_.attempts == 1) whereabouts_.note_visit(site_);
@@ -361,10 +370,9 @@ Tried<> Launcher::take_up_attempt() {
              digest_of_program(path, order_.command) != order_.program_digest ||
              (record_.attempts > 1 && digest_of_surroundings(path, order_.command) != order_.surroundings)) {
     end_run({1, "the program has changed since the job started; --resume carries on with the new one"});
-  } else if (const Result<> started =
-                 (has_rank_zero ? input_.open(record_.input) : null_device()).and_then([&](int input) {
-                   return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
-                 });
+  } else if (const Result<> started = (has_rank_zero ? open_input() : null_device()).and_then([&](int input) {
+               return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
+             });
              !started) {
     supervisor_.kill_ranks();
     end_run({started.error().code == ENOENT ? 127 : 126, started.error().message});
@@ -434,6 +442,7 @@ void Launcher::depart(Duration time_for_ranks, Duration time_for_hosts) {
   Departure departure{[this] { return link_.get(); }, run_, self_, hosts, call_timeout_};
   supervisor_.await_no_ranks(ranks_due - boot_time());
   supervisor_.kill_ranks();
+  input_watch_.reset();
 
   // Nodes that stay go on saving by themselves, but their keepers on other hosts may not stay.
   const Situation now = supervisor_.situation();

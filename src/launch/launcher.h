@@ -4,7 +4,7 @@
 
 #include "launch/admission.h"
 #include "launch/attempt.h"
-#include "launch/input.h"
+#include "launch/input_watch.h"
 #include "launch/lookout.h"
 #include "launch/narrator.h"
 #include "launch/preparation.h"
@@ -88,6 +88,7 @@ class Launcher {
   Narrator narrator_;
   Lookout lookout_{supervisor_, call_timeout_};
   Input input_{supervisor_.wakeup()};
+  std::optional<InputWatch> input_watch_;
   Link link_;
   Errand bell_;
   std::optional<Ring> ring_;

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "launch/input.h"
+#include "launch/inputs_read.h"
 #include "launch/story.h"
 
 namespace fdsm::launch {
@@ -56,6 +57,23 @@ void note_erasures(JobRecord& record, const Order& order, bool repeats) {
     record.erased_for = erasure_mark(order) | (twice ? erased_twice : 0);
   }
   if (in_same_batch_job(record, order)) erasures.requeues = order.batch_job.requeues;
+}
+
+// The page lists the marks of the batch job's erasures in order, but for the last, which the record has.
+job::Tried<bool> repeats_erasure(Connection& connection, const JobRecord& record, const Order& order,
+                                 Timeout timeout) {
+  if (!follows_erasure(record, order) || record.erasures.count == 0) return false;
+  std::array<std::uint32_t, page_size / sizeof(std::uint32_t)> marks{};
+  const std::size_t last = record.erasures.count - 1;
+  if (last >= marks.size()) return true;
+  const PageId page = connection.layout().control_page(job::erasures_page);
+  const Operation note{.offset = static_cast<std::uint16_t>(last * sizeof(std::uint32_t)),
+                       .data = job::bytes_of(record.erased_for & ~erased_twice)};
+  JOB_TRY(job::ask(connection, call::Modify{page, note}, timeout));
+  const auto list = job::ask(connection, call::Read{page}, timeout);
+  JOB_TRY(list);
+  if (list->bytes) std::memcpy(marks.data(), list->bytes->data(), page_size);
+  return std::ranges::count(std::span{marks}.first(last), erasure_mark(order)) != 0;
 }
 
 std::string describe_source(const JobRecord& record, const Order& order) {
@@ -164,27 +182,27 @@ void plan_rewind(JobRecord& record) {
   ++record.restore;
 }
 
-// The page lists the marks of the batch job's erasures in order, but for the last, which the record has.
-job::Tried<bool> repeats_erasure(Connection& connection, const JobRecord& record, const Order& order,
-                                 Timeout timeout) {
-  if (!follows_erasure(record, order) || record.erasures.count == 0) return false;
-  std::array<std::uint32_t, page_size / sizeof(std::uint32_t)> marks{};
-  const std::size_t last = record.erasures.count - 1;
-  if (last >= marks.size()) return true;
-  const PageId page = connection.layout().control_page(job::erasures_page);
-  const Operation note{.offset = static_cast<std::uint16_t>(last * sizeof(std::uint32_t)),
-                       .data = job::bytes_of(record.erased_for & ~erased_twice)};
-  JOB_TRY(job::ask(connection, call::Modify{page, note}, timeout));
-  const auto list = job::ask(connection, call::Read{page}, timeout);
-  JOB_TRY(list);
-  if (list->bytes) std::memcpy(marks.data(), list->bytes->data(), page_size);
-  return std::ranges::count(std::span{marks}.first(last), erasure_mark(order)) != 0;
+job::Tried<History> look_back(Connection& connection, const JobRecord& record, const Order& order,
+                              Timeout timeout) {
+  const auto repeats = repeats_erasure(connection, record, order, timeout);
+  JOB_TRY(repeats);
+  if (record.fresh || order.resume || !record.has_checkpoint) return History{*repeats};
+  return InputsRead::load(connection, timeout).map([&](const InputsRead& inputs) {
+    return History{*repeats, inputs.attempt == record.attempt ? inputs.changed_file() : ""};
+  });
 }
 
-void begin_job(JobRecord& record, const Order& order, bool repeats) {
+void begin_job(JobRecord& record, const Order& order, const History& history) {
   // The block may have been loaded or written while the hosts gathered.
   if (const Result<> allowed = check_may_follow(record, order); !allowed)
     return record.close(job::State::failed, 1, allowed.error().message);
+  if (!history.changed_input.empty()) {
+    return record.close(job::State::failed, 1,
+                        fmt::format("an input has changed since the checkpoint at step {} was made. Give "
+                                    "--resume to carry on with it, or "
+                                    "--fresh to start over. It is {}",
+                                    record.step, history.changed_input));
+  }
   const job::LastJob& last = record.last_job;
   const bool alike = last.command_digest == digest_of(order.command) ||
                      (last.ranks == order.ranks && same_program(last, order));
@@ -207,7 +225,7 @@ void begin_job(JobRecord& record, const Order& order, bool repeats) {
   if (record.block.now == Block::resumable)
     record.set_block(record.restores && !order.accept_loss ? Block::held : Block::settled);
   plan_rewind(record);
-  note_erasures(record, order, repeats);
+  note_erasures(record, order, history.repeats_erasure);
   const bool goes_on = record.last_job.ranks != 0 && record.has_checkpoint && !order.resume;
   if (!goes_on || !Input::outlasts_run(record.input)) record.input = 0;
   record.surroundings = order.surroundings;

@@ -18,6 +18,7 @@ struct Order {
   std::uint64_t program_digest = 0;
   std::uint32_t surroundings = 0;  ///< See digest_of_surroundings().
   std::string step;                ///< What srun or mpirun calls this start of the job. Empty if unknown.
+  std::string host_file;           ///< No input of the job's, whoever reads it.
   std::uint32_t ranks = 0;
   bool resume = false;
   bool fresh = false;
@@ -51,12 +52,16 @@ struct Order {
 /// A program may use the block before it restores, and must not find pages that are lost. If it has done so,
 /// or no second attempt could follow, the launcher puts the block back first.
 void plan_rewind(job::JobRecord& record);
-/// For a run whose job is about to begin: whether its batch job may have erased the block for the same
-/// command before.
-[[nodiscard]] job::Tried<bool> repeats_erasure(Connection& connection, const job::JobRecord& record,
-                                               const Order& order, Timeout timeout);
+/// What begin_job() needs beside the record.
+struct History {
+  bool repeats_erasure = false;  ///< The batch job may have erased the block for the same command before.
+  std::string changed_input;     ///< A file from which the checkpoint was made, if the job goes on from that.
+};
+/// For a run whose job is about to begin.
+[[nodiscard]] job::Tried<History> look_back(Connection& connection, const job::JobRecord& record,
+                                            const Order& order, Timeout timeout);
 /// The block passes to the run's job, and an erasure can no longer be called off. For when the hosts have
-/// gathered and the cluster serves. `repeats` is from repeats_erasure().
-void begin_job(job::JobRecord& record, const Order& order, bool repeats = false);
+/// gathered and the cluster serves.
+void begin_job(job::JobRecord& record, const Order& order, const History& history = {});
 
 }  // namespace fdsm::launch

@@ -7,7 +7,7 @@ import sys
 import unittest
 
 from jobs import STEPPER, HostsTest, eventually, rank_pid
-from user import FDSM, Background, run
+from user import FDSM, Background, cluster, run
 
 # Rank 0 reads its input, and then all ranks step.
 READER = 'test $FDSM_RANK != 0 || echo "input $(cksum)"; exec "$0" "$1"'
@@ -85,6 +85,32 @@ class Streams(HostsTest):
         self.assertIn("standard input", output)
         resumed = self.finish(self.fed("seq 9 | @", *self.command(1, "--resume"), *program))
         self.assertIn(self.sum_of(9), resumed)
+
+    def test_so_it_does_with_a_large_file_a_slow_pipe_or_join(self) -> None:
+        self.enterContext(cluster(self.dir, 5))
+        join = "env", "SLURM_PROCID=0", "SLURM_STEP_NUM_TASKS=1", FDSM, "join", "--dir", self.dir
+        for feed, command in [
+            ("truncate -s 0 in; truncate -s 65M in; echo # >>in; exec @ <in", self.command(1)[:-1]),
+            ("exec @ < <(echo #; sleep 1)", self.command(1)[:-1]),
+            ("echo # >in; exec @ <in", join),
+            ("exec @ < <(echo #)", join),
+        ]:
+
+            def start(value, *options, feed=feed, command=command):
+                program = "--", "sh", "-c", READER, STEPPER, self.stop_file
+                return self.fed(feed.replace("#", value), *command, *options, *program)
+
+            with self.subTest(feed=feed, command=command):
+                self.stop_file.unlink(missing_ok=True)
+                job = start("1", "--fresh")
+                job.await_line("passed")
+                job.process.terminate()
+                job.finish()
+                self.stop_file.touch()
+                status, output = start("2").finish()
+                self.assertEqual(status, 1, output)
+                self.assertIn("standard input", output)
+                self.assertIn("resuming", self.finish(start("1")))
 
     def test_labelled_output_that_cannot_be_written_fails_the_job(self) -> None:
         status, output = self.fed("@ >/dev/full", *self.command(1, "--label"), "echo", "x").finish()

@@ -25,21 +25,46 @@ class Company(HostsTest):
             self.assertIn("another working folder", stranger.output)
         self.finish(*hosts[:4])
 
-    def test_nor_does_one_that_differs_only_in_what_its_program_will_read(self) -> None:
+    def come_back(self, *words, meanwhile=lambda: None):
+        """Returns what a host's second launcher says, if it is refused."""
         self.list_hosts(5)
-        hosts = [self.launch(host, 5, "--fresh") for host in range(5)]
+        (self.folder / "input").write_text("1\n")
+        program = "--", "sh", "-c", 'cat input; exec "$0" "$1"', STEPPER, self.stop_file
+
+        def launch(host, *words):
+            command = *words, FDSM, "run", "-n", 5, *self.where(host), "--fresh", *program
+            return self.enterContext(Background(*command, cwd=self.folder))
+
+        hosts = [launch(host) for host in range(5)]
         hosts[0].await_line("passed")
         hosts[4].process.kill()
         self.await_restart(hosts[0])
         rank = self.dir_of(4) / "rank-4.pid"
         rank.unlink()
-        command = FDSM, "run", "-n", 5, *self.where(4), "--fresh", "--", STEPPER, self.stop_file
-        with Background("env", "EXPERIMENT=2", *command) as stranger:
-            eventually(lambda: rank.exists() or stranger.process.poll(), "it was let in or refused")
-            status = stranger.process.poll()
-            self.finish(*hosts[:4])
+        meanwhile()
+        second = launch(4, *words)
+        eventually(lambda: rank.exists() or second.process.poll(), "it was let in or refused")
+        self.finish(*hosts[:4])
+        status, output = second.finish()
+        return output if status == 1 else ""
+
+    def test_nor_does_one_that_differs_only_in_its_environment(self) -> None:
+        self.assertIn("$EXPERIMENT has changed", self.come_back("env", "EXPERIMENT=2"))
+
+    def test_a_host_rejoins_with_fresh_from_the_same_shell(self) -> None:
+        self.assertEqual(self.come_back(), "")
+
+    def test_a_host_rejoins_with_fresh_from_another_login(self) -> None:
+        self.assertEqual(self.come_back("setsid", "env", "SSH_CLIENT=another"), "")
+
+    def test_the_next_run_is_refused_after_its_script_has_replaced_a_shared_input(self) -> None:
+        def replace_input():
+            (self.folder / "input").write_text("2\n")
+            os.kill(rank_pid(self.dir_of(1), 1), signal.SIGKILL)
+
+        said = self.come_back(meanwhile=replace_input)
         with known_issue("next-run-taken-for-rejoin"):
-            self.assertEqual(status, 1)
+            self.assertNotEqual(said, "")
 
     def test_a_host_whose_list_lacks_one_of_its_nodes_takes_no_part(self) -> None:
         self.list_hosts(5)
@@ -267,12 +292,67 @@ class Changes(HostsTest):
         self.assert_fails(1, "library or module", *self.command(1), model, STEPPER, self.stop_file)
 
     def test_a_changed_input_file_is_noticed(self) -> None:
-        forcing = self.folder / "forcing"
-        forcing.write_text("1\n")
-        program = "sh", "-c", 'cat "$2"; exec "$0" "$1"', STEPPER, self.stop_file, forcing
-        self.stop_after_a_checkpoint(*program)
-        forcing.write_text("2\n")
-        status, output = attempt(*self.command(1), *program)
+        work = self.folder / "work"
+        (work / "data").mkdir(parents=True)
+        (work / "linked").symlink_to(self.folder / "target")
+        inputs = [self.folder / "forcing", work / "namelist", work / "data/grid", work / "linked"]
+        script = 'cat "$2" namelist data/grid linked; exec "$0" "$1"'
+        program = "sh", "-c", script, STEPPER, self.stop_file, inputs[0]
+        for file in inputs:
+            file.write_text("1\n")
+        self.stop_after_a_checkpoint(*program, cwd=work)
+        for file in inputs:
+            file.write_text("2\n")
+            status, output = attempt(*self.command(1), *program, cwd=work)
+            self.assertEqual(status, 1, output)
+            self.assertRegex(output, f"an input has changed.*{file.name}")
+            file.write_text("1\n")
+        self.stop_file.unlink()
+        self.stop_after_a_checkpoint(*program, cwd=work)
+        inputs[1].write_text("2\n")
+        self.assertIn("an input has changed", attempt(*self.command(1), *program, cwd=work)[1])
+        self.assertIn("resuming", run(*self.command(1, "--resume"), *program, cwd=work))
+
+    def test_so_it_is_under_join(self) -> None:
+        self.enterContext(cluster(self.dir, 5))
+
+        def start(value):
+            (self.folder / "forcing").write_text(value)
+            program = "sh", "-c", 'cat forcing; exec "$0" "$1"', STEPPER, self.stop_file
+            command = "SLURM_STEP_NUM_TASKS=2", FDSM, "join", "--dir", self.dir, "--", *program
+            tasks = [Background("env", f"SLURM_PROCID={rank}", *command, cwd=self.folder) for rank in (0, 1)]
+            return [self.enterContext(task) for task in tasks]
+
+        tasks = start("1\n")
+        tasks[0].await_line("passed")
+        for task in tasks:
+            task.process.terminate()
+        self.assertNotIn(0, [task.finish()[0] for task in tasks])
+        for status, output in [task.finish() for task in start("2\n")]:
+            self.assertEqual(status, 1, output)
+            self.assertIn("an input has changed", output)
+        self.assertIn("resuming", self.finish(*start("1\n")))
+
+    def test_a_job_resumes_whatever_becomes_of_its_outputs_and_of_files_that_it_does_not_read(self) -> None:
+        files = [self.folder / name for name in ("log", "state", "late", "notes", "initial")]
+        for file in files:
+            file.write_text("1\n")
+        script = 'cat log state late initial; echo >>log; date +%N >new; mv new state; "$0" "$1"; echo >>late'
+        program = "sh", "-c", "trap : TERM; " + script, STEPPER, self.stop_file
+        self.stop_after_a_checkpoint(*program, cwd=self.folder)
+        for file in files:
+            file.write_text("2\n")
+        files[-1].unlink()
+        self.assertIn("resuming", run(*self.command(1), *program, cwd=self.folder))
+
+    def test_an_input_that_is_edited_while_the_job_runs_is_noticed(self) -> None:
+        (self.folder / "forcing").write_text("1\n")
+        program = "sh", "-c", 'cat forcing; exec "$0" "$1"', STEPPER, self.stop_file
+        with Background(*self.command(1), *program, cwd=self.folder) as job:
+            job.await_line("passed")
+            (self.folder / "forcing").write_text("22\n")
+        self.stop_file.touch()
+        status, output = attempt(*self.command(1), *program, cwd=self.folder)
         with known_issue("changed-input-file-resumes"):
             self.assertNotEqual(status, 0, output)
 

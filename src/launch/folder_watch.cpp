@@ -1,0 +1,79 @@
+#include "launch/folder_watch.h"
+
+#include <sys/inotify.h>
+
+#include <cstring>
+
+#include "config/config.h"
+
+namespace fdsm::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The ranks wait while the folders are listed, and a user has only so many watches.
+constexpr unsigned most_depth = 2;
+constexpr std::size_t most_entries = 2000;
+constexpr std::size_t most_places = 256;
+
+constexpr std::uint32_t writes = IN_MODIFY | IN_CREATE | IN_MOVED_TO;
+// A file that is only mapped gives no IN_ACCESS.
+constexpr std::uint32_t reads = IN_ACCESS | IN_CLOSE_NOWRITE;
+
+/// Upgrading fdsm changes no job.
+bool is_ours(const std::string& name) { return name == "fdsm" || name.starts_with("libfdsm"); }
+
+}  // namespace
+
+FolderWatch::FolderWatch(const std::vector<std::string>& command)
+    : notices_(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK)) {
+  std::deque<Place> places{{"."}};
+  std::error_code ignored;
+  for (const std::string& word : std::span{command}.subspan(1)) {
+    const std::string name = fs::exists(word, ignored) ? word : word.substr(word.find('=') + 1);
+    if (fs::exists(name, ignored)) places.push_back({name});
+  }
+  for (std::size_t count = 0; notices_ && !places.empty() && count < most_places; ++count, places.pop_front())
+    add(places.front(), places);
+}
+
+void FolderWatch::add(const Place& place, std::deque<Place>& more) {
+  std::error_code error;
+  if (place.path != "." && ClusterFolder{place.path}.holds_cluster()) return;
+  const int watch = ::inotify_add_watch(notices_.get(), place.path.c_str(), reads | writes);
+  if (watch < 0 || !watched_.try_emplace(watch, place.path).second) return;
+  for (fs::directory_iterator entry{place.path, error}; !error && entry != fs::directory_iterator{};
+       entry.increment(error)) {
+    if (++entries_seen_ > most_entries) return;
+    const std::string name = entry->path().filename();
+    if (name.starts_with('.') || name == "__pycache__" || is_ours(name)) continue;
+    // What is read through a link is reported in its target's folder.
+    std::error_code ignored;
+    if (entry->is_directory(ignored) ? place.depth < most_depth : entry->is_symlink(ignored))
+      more.push_back({entry->path(), place.depth + 1});
+  }
+}
+
+std::vector<FolderWatch::Event> FolderWatch::take_events() const {
+  std::vector<Event> events;
+  std::array<char, 1 << 16> buffer{};
+  // A program that writes all the time must not keep us here.
+  for (int round = 0; round < 16; ++round) {
+    const ssize_t count = ::read(notices_.get(), buffer.data(), buffer.size());
+    if (count <= 0) break;
+    inotify_event notice{};
+    for (std::size_t at = 0; std::cmp_less(at, count); at += sizeof notice + notice.len) {
+      std::memcpy(&notice, &buffer[at], sizeof notice);
+      const auto place = watched_.find(notice.wd);
+      if (place == watched_.end() || (notice.mask & IN_ISDIR) != 0 || (notice.mask & (reads | writes)) == 0)
+        continue;
+      const fs::path path = notice.len == 0 ? place->second : place->second / &buffer[at + sizeof notice];
+      std::string name = path;
+      if (name.starts_with("./")) name.erase(0, 2);
+      if (!is_ours(path.filename())) events.push_back({std::move(name), (notice.mask & writes) != 0});
+    }
+  }
+  return events;
+}
+
+}  // namespace fdsm::launch

@@ -1,0 +1,40 @@
+// Which files near a job are read or written on this machine. The kernel does not say by whom.
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <map>
+#include <vector>
+
+#include "system/fd.h"
+
+namespace fdsm::launch {
+
+class FolderWatch {
+ public:
+  struct Event {
+    std::string path;
+    bool written = false;
+  };
+
+  /// Watches the working folder, the files and folders that the command's arguments name, and two levels
+  /// below.
+  explicit FolderWatch(const std::vector<std::string>& command);
+
+  /// Since the last call.
+  [[nodiscard]] std::vector<Event> take_events() const;
+
+ private:
+  struct Place {
+    std::filesystem::path path;
+    unsigned depth = 0;
+  };
+
+  void add(const Place& place, std::deque<Place>& more);
+
+  Fd notices_;
+  std::map<int, std::filesystem::path> watched_;
+  std::size_t entries_seen_ = 0;
+};
+
+}  // namespace fdsm::launch

@@ -1,0 +1,115 @@
+#include "launch/input_watch.h"
+
+#include <sys/stat.h>
+
+#include "system/clock.h"
+
+namespace fdsm::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The longer it is, the more likely that somebody else reads a file.
+constexpr Duration longest_start = 60s;
+constexpr Duration pause_at_start = 20ms;
+constexpr Duration pause_later = 500ms;
+
+}  // namespace
+
+InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored, Input& input,
+                       std::filesystem::path socket, Timeout call_timeout)
+    : order_(order),
+      input_(input),
+      socket_(std::move(socket)),
+      call_timeout_(call_timeout),
+      checkpoint_(record.checkpoint),
+      start_ends_(boot_time() + longest_start),
+      stored_(std::move(stored)),
+      folders_(order.command) {
+  // The cluster's list is void if the job is new, or was told to go on with whatever there is.
+  if (record.attempts > 1 ? stored_.attempt + record.attempts > record.attempt
+                          : record.has_checkpoint && !order.resume && stored_.attempt + 1 == record.attempt) {
+    now_ = stored_;
+  }
+  now_.attempt = record.attempt;
+  input.expect(now_.standard);
+  work_ =
+      std::async(std::launch::async, [this, dismissed = dismissal_.get_future()] { keep_watch(dismissed); });
+}
+
+InputWatch::~InputWatch() {
+  dismissal_.set_value();
+  work_.wait();
+}
+
+void InputWatch::keep_watch(const std::future<void>& dismissed) {
+  for (const auto& [path, digest] : std::exchange(now_.files, {})) {
+    take_in(path);
+    if (now_.files.contains(path) && now_.files[path] != digest) now_.files.erase(path);
+  }
+  for (bool last = false; !last;) {
+    store();
+    last = dismissed.wait_for(folders_ ? pause_at_start : pause_later) == std::future_status::ready;
+    if (folders_) {
+      const bool starts = still_starts();
+      for (const auto& [path, written] : folders_->take_events()) {
+        written ? void(judged_.insert(path)) : take_in(path);
+        if (written) now_.files.erase(path);
+      }
+      if (!starts) folders_.reset();
+    }
+    drop_changed();
+    if (const InputStart read = input_.start_read(); read.length > now_.standard.length) now_.standard = read;
+  }
+  store();
+}
+
+bool InputWatch::still_starts() {
+  Connection* const node = connection();
+  return boot_time() < start_ends_ &&
+         (node == nullptr || node->era().value_or(Era{}).checkpoint <= checkpoint_);
+}
+
+void InputWatch::take_in(const std::string& path) {
+  if (!judged_.insert(path).second || !now_.has_room_for(path)) return;
+  // Others may read the launcher's output or its host file, and both change between runs. Its input has
+  // rules of its own.
+  std::error_code ignored;
+  for (const char* own :
+       {"/proc/self/fd/0", "/proc/self/fd/1", "/proc/self/fd/2", order_.host_file.c_str()}) {
+    if (std::filesystem::equivalent(path, own, ignored)) return;
+  }
+  const Stamp stamp = stamp_of(path);
+  if (const auto digest = digest_of_input(path); digest && std::get<1>(stamp) != 0) {
+    now_.files[path] = *digest;
+    stamps_[path] = stamp;
+  }
+}
+
+void InputWatch::drop_changed() {
+  std::erase_if(now_.files, [&](const auto& file) { return stamp_of(file.first) != stamps_[file.first]; });
+}
+
+void InputWatch::store() {
+  const auto is_empty = [](const InputsRead& inputs) {
+    return inputs.files.empty() && inputs.standard.length == 0;
+  };
+  if (!in_doubt_ && (now_ == stored_ || (is_empty(now_) && is_empty(stored_)))) return;
+  Connection* const node = connection();
+  in_doubt_ = node == nullptr || !now_.store(*node, call_timeout_);
+  if (!in_doubt_) stored_ = now_;
+}
+
+Connection* InputWatch::connection() {
+  if (!connection_ || !connection_->usable())
+    connection_ = Connection::attach(socket_.c_str(), nullptr, call_timeout_);
+  return connection_.get();
+}
+
+InputWatch::Stamp InputWatch::stamp_of(const std::string& path) {
+  struct stat status{};
+  ::stat(path.c_str(), &status);
+  return {status.st_ino, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
+}
+
+}  // namespace fdsm::launch

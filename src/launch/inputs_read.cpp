@@ -1,0 +1,76 @@
+#include "launch/inputs_read.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <sstream>
+
+#include "system/files.h"
+
+namespace fdsm::launch {
+namespace {
+
+constexpr std::size_t piece_size = std::size_t{64} << 10;
+constexpr std::size_t most_pieces = 256;
+constexpr std::size_t longest_heading = 64;
+
+std::string lines_of(const std::map<std::string, std::uint64_t>& files) {
+  std::string text;
+  for (const auto& [path, digest] : files) text += fmt::format("{:016x} {}\n", digest, path);
+  return text;
+}
+
+}  // namespace
+
+job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout) {
+  const auto page =
+      job::ask(connection, call::Read{connection.layout().control_page(job::inputs_page)}, timeout);
+  JOB_TRY(page);
+  job::Text<page_size> text;
+  if (page->bytes) std::memcpy(text.letters.data(), page->bytes->data(), page_size);
+  std::istringstream in{text.get()};
+  InputsRead found;
+  in >> std::hex >> found.attempt >> found.standard.length >> found.standard.digest;
+  std::uint64_t digest = 0;
+  for (std::string path; std::getline((in >> digest).ignore(), path);) found.files[path] = digest;
+  return found;
+}
+
+job::Tried<> InputsRead::store(Connection& connection, Timeout timeout) const {
+  job::Text<page_size> text;
+  text.set(fmt::format("{:x} {:x} {:x}\n{}", attempt, standard.length, standard.digest, lines_of(files)));
+  const call::Modify write{connection.layout().control_page(job::inputs_page), {.data = job::bytes_of(text)}};
+  JOB_TRY(job::ask(connection, write, timeout));
+  return {};
+}
+
+bool InputsRead::has_room_for(const std::string& path) const {
+  return path.find('\n') == std::string::npos &&
+         longest_heading + lines_of(files).size() + lines_of({{path, 0}}).size() < page_size;
+}
+
+std::string InputsRead::changed_file() const {
+  for (const auto& [path, digest] : files) {
+    if (digest_of_input(path).value_or(digest) != digest) return path;
+  }
+  return "";
+}
+
+std::optional<std::uint64_t> digest_of_input(const std::string& path) {
+  // Opening a named pipe would wake its writer.
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  const auto size = static_cast<std::size_t>(status.st_size);
+  const std::size_t stride = std::max(piece_size, size / most_pieces);
+  std::string piece(piece_size, '\0');
+  std::uint64_t digest = size;
+  for (std::size_t at = 0; at < size; at += stride) {
+    const ssize_t count = ::pread(file.get(), piece.data(), piece.size(), static_cast<off_t>(at));
+    if (count < 0) return std::nullopt;
+    digest = XXH3_64bits_withSeed(piece.data(), static_cast<std::size_t>(count), digest);
+  }
+  return digest;
+}
+
+}  // namespace fdsm::launch

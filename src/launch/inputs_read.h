@@ -1,0 +1,30 @@
+// What a job has read on the host of rank zero, and not changed. A control page keeps it beside the
+// checkpoint.
+#pragma once
+
+#include <map>
+
+#include "job/record.h"
+#include "launch/input_start.h"
+
+namespace fdsm::launch {
+
+struct InputsRead {
+  std::uint32_t attempt = 0;  ///< The last that was watched. A later one may have changed the files itself.
+  InputStart standard;
+  std::map<std::string, std::uint64_t> files;  ///< With their digest_of_input().
+  bool operator==(const InputsRead&) const = default;
+
+  [[nodiscard]] static job::Tried<InputsRead> load(Connection& connection, Timeout timeout);
+  [[nodiscard]] job::Tried<> store(Connection& connection, Timeout timeout) const;
+  /// Whether the page could hold that file too.
+  [[nodiscard]] bool has_room_for(const std::string& path) const;
+  /// One that is now different, or nothing. One that is gone does not count: the program will see that
+  /// itself.
+  [[nodiscard]] std::string changed_file() const;
+};
+
+/// Of all of a small file, and of pieces throughout a large one. Empty if it is no regular file.
+[[nodiscard]] std::optional<std::uint64_t> digest_of_input(const std::string& path);
+
+}  // namespace fdsm::launch
