@@ -112,6 +112,15 @@ void FakeMemory::free_aside(std::span<const PageId> pages) {
   for (const PageId id : pages) aside_.erase(id);
 }
 
+void FakeMemory::hold_stores(ProcessId process, bool held) {
+  if (held) return void(stores_held_.insert(process));
+  if (stores_held_.erase(process) == 0) return;
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end(); ++waiter) {
+    if (waiter->process->id() == process && usable(waiter->page, Access::write) != nullptr && !waiter->parked)
+      wake(waiter);
+  }
+}
+
 // A real process says so itself, and may finish at any point of the node's turn.
 bool FakeMemory::letting_go(ProcessId process) {
   std::uint64_t& left = looks_left_[process];
@@ -185,7 +194,8 @@ void FakeMemory::unpark() {
 }
 
 const FakeMemory::Page* FakeMemory::usable(const Process& process, PageId id, Access access) const {
-  return stopped(process) ? nullptr : usable(id, access);
+  const bool held_back = access == Access::write && stores_held_.contains(process.id());
+  return stopped(process) || held_back ? nullptr : usable(id, access);
 }
 
 const FakeMemory::Page* FakeMemory::usable(PageId id, Access access) const {

@@ -34,6 +34,7 @@ class FakeMemory final : public Memory {
   const PageBytes* aside(PageId page) override;
   void take_up(std::span<const PageId> pages) override;
   void free_aside(std::span<const PageId> pages) override;
+  void hold_stores(ProcessId process, bool held) override;
   bool letting_go(ProcessId process) override;
   void update(PageId page, const SharedBytes& bytes) override;
   const PageBytes& bytes(PageId page) override;
@@ -81,6 +82,7 @@ class FakeMemory final : public Memory {
   std::list<Waiter> waiters_;
   std::map<PageId, Time> seen_running_until_;
   std::map<ProcessId, std::uint64_t> looks_left_;
+  std::set<ProcessId> stores_held_;
   Time deadline_{};
   std::vector<LockLimit> limits_;
 };

@@ -7,11 +7,18 @@
 namespace fdsm {
 namespace {
 
+using Fate = UnconfirmedStores::Fate;
+
 constexpr std::string_view locks_are_closed =
     "only its ranks may take locks from a job's fdsm_restore until it has finished, or the block is restored";
 
 bool meets(const Call& call) {
   return std::holds_alternative<call::Barrier>(call) || std::holds_alternative<call::Checkpoint>(call);
+}
+
+bool restores(const Call& call) {
+  const auto* made = std::get_if<call::Checkpoint>(&call);
+  return made != nullptr && made->purpose.kind == Purpose::Kind::restore;
 }
 
 bool synchronises(const Call& call) {
@@ -25,13 +32,18 @@ void Processes::call(ProcessId id, CallId call_id, Call call) {
   const auto entry = processes_.find(id);
   if (entry == processes_.end() || entry->second.fenced)
     return context_.ports.programs.answer(call_id, {Outcome::fenced});
-  auto& pending = calls_[call_id] = std::make_unique<Pending>(Pending{id, std::move(call)});
+  auto& pending = calls_[call_id] =
+      std::make_unique<Pending>(Pending{.process = id, .call = std::move(call), .made_at = context_.now});
   start(call_id, *pending, entry->second);
 }
 
 void Processes::start(CallId id, Pending& pending, Process& process) {
   const auto after_stores = [&] {
     pending.mark = mark_stores(pending.process);
+    const auto maps = [](const auto& entry) { return entry.second.maps; };
+    if (process.attempt == 0 && *pending.mark != 0 && std::ranges::count_if(processes_, maps) > 1) {
+      for (const ProcessId handle : kinship_.of(pending.process)) unconfirmed_.tell_apart(handle);
+    }
     blocked_.push_back(id);
   };
   if (synchronises(pending.call)) advisor_.pause(pending.process, meets(pending.call));
@@ -99,6 +111,9 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
     return true;
   }
   if (pending.mark && !stores_saved(pending.process, *pending.mark)) return false;
+  if (process.attempt == 0 && confirms_stores(pending.call)) {
+    if (const Fate fate = check_stores(pending, process); fate != Fate::kept) return fate == Fate::undone;
+  }
   if (auto* modify = std::get_if<call::Modify>(&pending.call)) {
     process.operations.insert(id);
     pending.mark.reset();
@@ -136,10 +151,41 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
   return answer.has_value();
 }
 
+bool Processes::confirms_stores(const Call& call) const {
+  return std::visit(Overloaded{
+                        [&](const call::Modify& modify) { return context_.layout.in_block(modify.page); },
+                        [](const call::Unlock& unlock) {
+                          return unlock.name.space == LockSpace::program && !unlock.unused;
+                        },
+                        [](const call::Sync&) { return true; },
+                        [&](const call::Checkpoint&) { return !restores(call); },
+                        [](const auto&) { return false; },
+                    },
+                    call);
+}
+
+Fate Processes::check_stores(Pending& pending, Process& process) {
+  Fate fate = Fate::kept;
+  for (const ProcessId handle : kinship_.of(pending.process))
+    fate = std::max(fate, unconfirmed_.fate(handle, pending.made_at));
+  if (fate == Fate::kept) pending.confirms = context_.now;
+  if (fate == Fate::undone)
+    fence(pending.process, process, "stores that it had not synced were undone by a restore");
+  return fate;
+}
+
+void Processes::note_success(const Pending& made) {
+  if (!made.confirms && !restores(made.call)) return;
+  for (const ProcessId handle : kinship_.of(made.process))
+    made.confirms ? unconfirmed_.confirmed(handle, *made.confirms) : unconfirmed_.given_up(handle);
+}
+
 bool Processes::advance() {
   answered_own_ = false;
   checkpoints_.advance();
   follow_era();
+  hold_back_the_absent();
+  unconfirmed_.advance();
   bool worked = false;
   std::erase_if(blocked_, [&](CallId id) {
     const auto call = calls_.find(id);
@@ -161,6 +207,7 @@ bool Processes::advance() {
     static_cast<void>(sections_.end(id));
     if (process.gone) {
       kinship_.forget(id);
+      unconfirmed_.remove(id);
       processes_.erase(id);
     }
     return worked = true;
@@ -186,6 +233,11 @@ void Processes::finish(CallId call, Answer answer) {
     answered_own_ = true;
     return void(calls_.erase(pending));
   }
+  const auto* read = std::get_if<call::Read>(&made.call);
+  if (read != nullptr && answer.outcome == Outcome::ok && context_.era.block.now == Block::loading &&
+      context_.layout.in_block(read->page) && kinship_.is_programs(made.process))
+    answer = refusal(std::string{why_not(BlockUse::copy, Block::loading)});
+  if (answer.outcome == Outcome::ok) note_success(made);
   if (answer.outcome == Outcome::ok && withholds(made)) {
     made.withheld = std::move(answer);
     return blocked_.push_back(call);
@@ -270,8 +322,7 @@ void Processes::cancel(CallId id) {
   // Its answer is there. A caller whose timeout is shorter than the exchange's patience would never get it.
   if (made.withheld) exchange_.release(made.process);
   if (made.withheld && !withholds(made)) return finish(id, *std::exchange(made.withheld, std::nullopt));
-  if (std::holds_alternative<call::Checkpoint>(made.call) && processes_.at(made.process).attempt != 0)
-    checkpoints_.note_absence(made.process, true);
+  if (std::holds_alternative<call::Checkpoint>(made.call)) note_absence(made.process, true);
   finish(id, {withdraw(id, made)});
 }
 

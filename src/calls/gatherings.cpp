@@ -26,10 +26,31 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, const Purpose& pur
   if (purpose.kind != Purpose::Kind::restore && std::ranges::any_of(handles_of(caller), holds))
     return finish(id, refusal("this process holds a lock"));
   const Process& process = processes_.at(caller);
-  checkpoints_.note_absence(caller, false);
+  note_absence(caller, false);
   if (process.attempt != 0) return reach_barrier(id, process, {purpose});
   if (auto refused = checkpoints_.start_alone(caller, purpose)) return finish(id, std::move(*refused));
   blocked_.push_back(id);
+}
+
+void Processes::note_absence(ProcessId id, bool absent) {
+  const Process& process = processes_.at(id);
+  if (process.attempt == 0 || process.attempt != context_.attempt) return;
+  checkpoints_.note_absence(id, absent);
+  absent ? void(absent_.insert(process.rank)) : void(absent_.erase(process.rank));
+  hold_back_the_absent();
+}
+
+// Once all have come, the checkpoint itself holds back the stores of the whole node.
+void Processes::hold_back_the_absent() {
+  std::erase_if(absent_, [&](std::uint32_t rank) { return !attendance_.early(rank); });
+  if (!std::exchange(holds_some_back_, !absent_.empty()) && absent_.empty()) return;
+  for (auto& [id, process] : processes_) {
+    const bool held = process.attempt == context_.attempt && absent_.contains(process.rank);
+    if (process.gone || process.fenced || std::exchange(process.held, held) == held) continue;
+    context_.ports.memory.hold_stores(id, held);
+    held ? coherence_.frames().protect_all() : coherence_.local().retry_stalled();
+    for (const PageId page : std::exchange(process.held_faults, {})) fault(id, page, Access::write);
+  }
 }
 
 void Processes::met_for_checkpoint() { exchange_.reach_barrier(meetings_.reached(), true); }

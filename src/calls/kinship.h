@@ -26,6 +26,9 @@ class Kinship {
     if (handles.empty()) handles_.erase(named.mapped());
   }
 
+  /// The handles of fdsm's own commands are not.
+  [[nodiscard]] bool is_programs(ProcessId handle) const { return names_.contains(handle); }
+
   /// Itself among them.
   [[nodiscard]] Handles of(ProcessId handle) const {
     const auto named = names_.find(handle);

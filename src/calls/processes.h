@@ -11,6 +11,7 @@
 #include "calls/locks.h"
 #include "calls/section_pages.h"
 #include "calls/stocktaking.h"
+#include "calls/unconfirmed.h"
 #include "checkpoint/checkpoints.h"
 #include "checkpoint/flushes.h"
 #include "checkpoint/recollection.h"
@@ -26,7 +27,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   /// The parts are only remembered here, so they may be built later.
   Processes(Context& context, Coherence& coherence, Exchange& exchange, Advisor& advisor, Locks& locks,
             Meetings& meetings, Inquiries& inquiries, Stocktaking& stocktaking, Checkpoints& checkpoints,
-            Recollection& recollection, Flushes& flushes)
+            Recollection& recollection, Flushes& flushes, Tenancies& tenancies)
       : context_(context),
         coherence_(coherence),
         exchange_(exchange),
@@ -37,7 +38,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
         stocktaking_(stocktaking),
         checkpoints_(checkpoints),
         recollection_(recollection),
-        flushes_(flushes) {}
+        flushes_(flushes),
+        unconfirmed_(context, tenancies, coherence) {}
 
   void attach(ProcessId id);
   void relate(ProcessId id, std::uint64_t name) { kinship_.relate(id, name); }
@@ -58,6 +60,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] Verdict judge(ProcessId process, PageId page) override;
   void finish(CallId call, Answer answer) override;
   void operation_ended(const PendingOperation& operation, Outcome outcome, std::uint64_t result) override;
+  void saving_stores(const Page& page, Version version) override { unconfirmed_.saving(page, version); }
   void page_lost(PageId page) override;
   bool fault_refused(ProcessId process, PageId page) override;
   [[nodiscard]] std::vector<ProcessId> witnesses(std::span<const PageId> pages) override;
@@ -84,6 +87,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
     bool peeks = false;  ///< Its waits may have been answered with words that were not saved.
     bool fenced = false;
     bool gone = false;
+    bool held = false;  ///< Its rank is one of `absent_`.
+    std::vector<PageId> held_faults;
     Time free_since = never;  ///< Only advice has kept it at its barrier since then.
 
     boost::container::flat_set<CallId> operations;  ///< Handed to their pages and not ended.
@@ -95,12 +100,19 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
     std::optional<std::uint64_t> mark;  ///< It goes on once these stores are saved.
     std::optional<Answer> withheld;  ///< Until its locks are known to be its own, and its exchange is over.
     std::optional<Answer>* own = nullptr;  ///< Where the answer goes, if the node made the call itself.
+    Time made_at{};
+    std::optional<Time> confirms;  ///< Its success confirms the stores that were saved by then.
   };
 
   // dispatch.cpp
   void start(CallId id, Pending& pending, Process& process);
   /// For a call in `blocked_`. True once it has been answered or handed on.
   bool proceed(CallId id, Pending& pending, Process& process);
+  [[nodiscard]] bool confirms_stores(const Call& call) const;
+  /// For such a call. Fences the process if they were undone.
+  [[nodiscard]] UnconfirmedStores::Fate check_stores(Pending& pending, Process& process);
+  /// Tells `unconfirmed_` of a call that has succeeded.
+  void note_success(const Pending& made);
   /// The call has an answer, which its process may not have yet.
   [[nodiscard]] bool withholds(const Pending& pending);
   /// Takes the call out of whatever it waits in, and says what may have become of it.
@@ -111,6 +123,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void reach_checkpoint(CallId id, ProcessId caller, const Purpose& purpose);
   /// For a rank that has entered a collective call, once it may go on.
   [[nodiscard]] std::optional<Answer> leave(ProcessId id, Process& process);
+  void note_absence(ProcessId id, bool absent);
+  void hold_back_the_absent();
   [[nodiscard]] bool advised_to_stay(ProcessId id, Process& process);
 
   // processes.cpp
@@ -140,6 +154,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Checkpoints& checkpoints_;
   Recollection& recollection_;
   Flushes& flushes_;
+  UnconfirmedStores unconfirmed_;
   std::map<ProcessId, Process> processes_{{the_node, {}}};
   Kinship kinship_;
   Attendance attendance_;
@@ -148,6 +163,9 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   boost::unordered_flat_map<CallId, std::unique_ptr<Pending>> calls_;
   std::vector<CallId> blocked_;
   std::vector<ProcessId> retiring_;
+  /// Ranks that have timed out in a checkpoint or a restore to which another of this node has yet to come.
+  std::set<std::uint32_t> absent_;
+  bool holds_some_back_ = false;
   Era era_;
   std::uint32_t lost_stores_of_ = 0;  ///< The highest such attempt.
 

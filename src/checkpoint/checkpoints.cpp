@@ -98,7 +98,6 @@ void Checkpoints::note_absence(ProcessId rank, bool absent) {
   hold_back_the_absent();
 }
 
-// While another rank of this node has yet to come, the two cannot be told apart.
 void Checkpoints::hold_back_the_absent() {
   const bool due = !absent_.empty() && ranks_.agent.busy();
   if (due && !absence_.frozen) coherence_.frames().protect_all();

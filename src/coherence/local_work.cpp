@@ -20,6 +20,11 @@ bool LocalWork::serve_readers(Page& page) {
   }
   // Installed for reading, it would count as saved.
   if (!page.resident() && page.withheld()) return true;
+  if (frames_.under_load(page) && !page.resident()) {
+    if (demand.read || !demand.waiters.empty()) stall(page);
+    answer_reads(page);
+    return false;
+  }
   // Programs read a resident page without asking, so a second explicit read leaves it in memory too.
   const bool first_read = !demand.read && !demand.reads.empty() && page.role == Role::reader &&
                           !page.resident() && !std::exchange(page.read_once, true);
@@ -45,9 +50,13 @@ bool LocalWork::serve_readers(Page& page) {
     if (!demand.waiters.empty()) table_.wake_at(page, context_.now + waiter_poll);
     return false;
   }
-  for (const CallId call : std::exchange(demand.reads, {}))
-    users_.finish(call, {.bytes = frames_.snapshot(page)});
+  answer_reads(page);
   return false;
+}
+
+void LocalWork::answer_reads(Page& page) {
+  for (const CallId call : std::exchange(page.demand().reads, {}))
+    users_.finish(call, {.bytes = frames_.snapshot(page)});
 }
 
 void LocalWork::serve_in_passing(Page& page, const std::vector<CallId>& calls, const SharedBytes& bytes) {
@@ -69,13 +78,17 @@ bool LocalWork::block_is_closed(const Page& page) const {
   return context_.layout.in_block(page.id) && (frozen_ || !context_.era.informed || record_comes_first());
 }
 
+bool LocalWork::closed_to_stores(const Page& page) const {
+  return frames_.abandoned() || block_is_closed(page) || frames_.under_load(page);
+}
+
 bool LocalWork::leased_as_writer(const Page& page) {
   const ShardId shard = context_.layout.shard_of(page.id);
   return tenancies_.obtain(shard, true) != nullptr && tenancies_.leased(shard);
 }
 
 bool LocalWork::may_open(const Page& page) {
-  return leased_as_writer(page) && !frames_.crowded() && !frames_.abandoned() && !block_is_closed(page);
+  return leased_as_writer(page) && !frames_.crowded() && !closed_to_stores(page);
 }
 
 bool LocalWork::may_store(Page& page) {
@@ -85,7 +98,7 @@ bool LocalWork::may_store(Page& page) {
     return false;
   }
   const bool crowded = page.dirty == 0 && frames_.crowded();
-  if (!crowded && !frames_.abandoned() && !block_is_closed(page)) return true;
+  if (!crowded && !closed_to_stores(page)) return true;
   was_crowded_ = was_crowded_ || crowded;
   stall(page);
   return false;

@@ -78,6 +78,7 @@ bool Release::save_changes(Page& page, bool to_share, bool urgent) {
                    (page.version.marked || (to_share && worth_marking(page)) || has_two_writers(page));
   if (version.marked && !page.version.marked && !frames_.synced_lately() && continues_read_run(page))
     read_runs_.push_back(page.id);
+  if (fingerprint != page.fingerprint) users_.saving_stores(page, version);
   save(page, version, {bytes, page.receipts}, fingerprint, worth_reopening(page) ? reopen : [](Page&) {});
   return false;
 }

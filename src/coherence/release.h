@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "coherence/frames.h"
+#include "coherence/local_work.h"
 
 namespace fdsm {
 
@@ -12,8 +12,8 @@ namespace fdsm {
 /// urgent waits for room.
 class Release {
  public:
-  Release(Context& context, Saver& saver, PageTable& table, Frames& frames, Debts& debts)
-      : context_(context), saver_(saver), table_(table), frames_(frames), debts_(debts) {}
+  Release(Context& context, Saver& saver, PageTable& table, Frames& frames, Debts& debts, PageUsers& users)
+      : context_(context), saver_(saver), table_(table), frames_(frames), debts_(debts), users_(users) {}
 
   /// For a copy, a grant or an explicit read. Afterwards the page is not `withheld`.
   bool share(Page& page, bool urgent = true);
@@ -52,6 +52,7 @@ class Release {
   PageTable& table_;
   Frames& frames_;
   Debts& debts_;
+  PageUsers& users_;
   std::deque<PageId> backlog_;
   std::vector<PageId> read_runs_;
 };

@@ -71,6 +71,10 @@ class Memory {
   virtual void take_up(std::span<const PageId> pages) = 0;
   /// Passes over those that do not lie aside.
   virtual void free_aside(std::span<const PageId> pages) = 0;
+  /// While this is set, the process gets no more pages to store to, and each store that it cannot make comes
+  /// to Engine::fault. It keeps those that it has until they are protected. Clearing it wakes those that are
+  /// satisfied.
+  virtual void hold_stores(ProcessId process, bool held) = 0;
   /// Advice: the process reads these pages, and they will be discarded when it next meets other ranks.
   virtual void expect_discard(ProcessId /*process*/, std::span<const PageId> /*pages*/) {}
   /// Advice: these pages will be discarded when the process next unlocks.

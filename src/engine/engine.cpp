@@ -43,8 +43,8 @@ struct Engine::Parts {
   Flushes flushes{context, links, directory, finder, keeper, coherence};
   Advice advice{context, coherence};
   std::unique_ptr<Advisor> advisor;
-  Processes processes{context,   coherence,   exchange,    *advisor,     locks,  meetings,
-                      inquiries, stocktaking, checkpoints, recollection, flushes};
+  Processes processes{context,   coherence,   exchange,    *advisor,     locks,   meetings,
+                      inquiries, stocktaking, checkpoints, recollection, flushes, tenancies};
   Checkpoints checkpoints{context, coherence, meetings, processes};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
   Exchange exchange{context, links, coherence};

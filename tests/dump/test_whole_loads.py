@@ -10,7 +10,6 @@ from collections.abc import Iterator
 
 import fdsm
 import numpy as np
-from known_issue import known_issue
 from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run, socket_of
 
 # It adds one to `done` in each step, and ends with the status that it is given.
@@ -109,8 +108,30 @@ class WholeLoads(Loads):
                 seen = set()
                 with contextlib.suppress(fdsm.Error):
                     seen = set(np.unique(block.get("ice")))
-        with known_issue("reader-sees-half-load"):
-            self.assertLess(len(seen), 2)
+        self.assertLess(len(seen), 2)
+
+    def test_nor_does_one_that_had_mapped_the_block(self) -> None:
+        self.fdsm("load", "--array", "ice", "1.npy")
+        code = """
+ice = block['ice']
+assert ice.sum() == ice.size
+print('read'); os.kill(os.getpid(), signal.SIGSTOP)
+print('again'); print('values', *numpy.unique(ice[::4096].copy()), 'seen')
+"""
+        with contextlib.ExitStack() as stack:
+            readers = [stack.enter_context(python_on(self.cluster, node, code)) for node in range(5)]
+            for reader in readers:
+                reader.await_line("read")
+                os.waitid(os.P_PID, reader.process.pid, os.WSTOPPED | os.WNOWAIT)
+            with self.stopped("load", "--array", "ice", "2.npy", read=1):
+                pass
+            for reader in readers:
+                reader.process.send_signal(signal.SIGCONT)
+                reader.await_line("again")
+            self.assertEqual(self.ice("--as-is"), [1, 2])
+            self.assertEqual(self.ice("--restore"), [1])
+            for reader in readers:
+                self.assertIn("values 1 seen", reader.finish()[1])
 
     def test_a_sync_does_not_confirm_stores_that_a_restore_has_undone(self) -> None:
         self.fdsm("load", "--array", "wind", "wind.npy")
@@ -120,8 +141,22 @@ class WholeLoads(Loads):
             os.waitid(os.P_PID, program.process.pid, os.WSTOPPED | os.WNOWAIT)
             self.image("--restore")
             output = self.go_on(program)[1]
-        with known_issue("sync-after-restore"):
-            self.assertNotIn("confirmed 1.0", output)
+        self.assertNotIn("confirmed 1.0", output)
+        self.assertIn("undone by a restore", output)
+
+    def test_a_restore_fences_neither_a_reader_nor_one_that_has_synced_on_the_same_node(self) -> None:
+        self.fdsm("load", "--array", "wind", "wind.npy")
+        stop = "print('ready'); os.kill(os.getpid(), signal.SIGSTOP); block.sync()"
+        parts = ["wind[0] = 5; block.sync()", "wind[1] = 6", "wind.sum()", "wind[2] = 7"]
+        with contextlib.ExitStack() as stack:
+            programs = []
+            for part in parts:
+                code = f"wind = block['wind']; {part}; {stop}"
+                programs.append(stack.enter_context(python_on(self.cluster, 3, code)))
+                programs[-1].await_line("ready")
+                os.waitid(os.P_PID, programs[-1].process.pid, os.WSTOPPED | os.WNOWAIT)
+            self.image("--restore")
+            self.assertEqual([self.go_on(one)[0] == 0 for one in programs], [True, False, True, False])
 
     def test_a_load_does_not_go_on_over_the_work_of_a_job_that_erased_the_block(self) -> None:
         with self.stopped("load", "--array", "ice", "2.npy", read=1) as load:

@@ -112,7 +112,20 @@ TEST_F(Gathering, AStoreAfterATimeoutWaitsForTheCheckpoint) {
 
 TEST_F(Gathering, SoItDoesWhileAnotherRankOfTheNodeHasYetToCome) {
   start({0, 0});
-  KNOWN_ISSUE("store-after-timed-out-checkpoint", kept_after_a_timeout() == 1U);
+  EXPECT_EQ(kept_after_a_timeout(), 1U);
+}
+
+TEST_F(Gathering, SoDoesAWriteWhileTheOtherRankGoesOnStoring) {
+  start({0, 0});
+  ASSERT_EQ(story.outcome(ranks[0]->call(checkpoint(1), 10ms)), Outcome::unknown);
+  const auto written = story.begin(ranks[0]->write(Story::word, 2));
+  story.wait(100ms);
+  ASSERT_TRUE(story.store_at(*ranks[1], JobStory::other_word, 5));
+  ASSERT_EQ(story.outcome(ranks[1]->call(checkpoint(1))), Outcome::ok);
+  ASSERT_EQ(story.outcome(written), Outcome::ok);
+  ASSERT_EQ(story.outcome(ranks[0]->call(checkpoint(1))), Outcome::ok);
+  ASSERT_EQ(story.all_call(ranks, restore(), 10s), 1U);
+  EXPECT_EQ(story.load(*ranks[1]), 0U);
 }
 
 TEST_F(Gathering, AStoreAfterATimeoutIsNotUndoneByTheRestore) {

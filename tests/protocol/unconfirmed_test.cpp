@@ -1,0 +1,84 @@
+// A store that another process's restore has undone is never confirmed, and no other is refused.
+#include "job_story.h"
+
+namespace fdsm::sim {
+namespace {
+
+class Unconfirmed : public testing::Test {
+ protected:
+  void SetUp() override {
+    by_another(checkpoint(1));
+    storer = &story.map(story.bystanders()[2]);
+    ASSERT_TRUE(story.store(*storer, 7));
+  }
+  void by_another(const Call& call) {
+    ASSERT_EQ(story.outcome(story.attach(story.outside()).call(call), 20s), Outcome::ok);
+  }
+  bool confirms(const Call& call = call::Sync{}) {
+    storer->deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+    return story.outcome(storer->call(call), 20s) == Outcome::ok;
+  }
+
+  JobStory story;
+  Process* storer = nullptr;
+};
+
+TEST_F(Unconfirmed, NotByASync) {
+  by_another(restore());
+  EXPECT_FALSE(confirms());
+  EXPECT_TRUE(storer->fenced());
+}
+
+TEST_F(Unconfirmed, NotByAWrite) {
+  by_another(restore());
+  EXPECT_FALSE(confirms(call::Modify{JobStory::other_word.page, {Operation::Kind::fetch_add, 0, 1}}));
+}
+
+TEST_F(Unconfirmed, NotByItsCheckpoint) {
+  by_another(restore());
+  EXPECT_FALSE(confirms(checkpoint(2)));
+}
+
+TEST_F(Unconfirmed, NotAfterLaterStoresAndCheckpoints) {
+  by_another(restore());
+  ASSERT_TRUE(story.store(*storer, 8, 10s));
+  by_another(checkpoint(2));
+  by_another(restore());
+  EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, NotAfterAJobsRestore) {
+  ASSERT_EQ(story.resume(), 1U);
+  EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, NotByANodeThatHasNotHeardOfTheRestore) {
+  ASSERT_EQ(story.read(story.outside()), 7U);
+  const NodeId node = storer->machine().id();
+  story.lose([node](NodeId from, NodeId to, const Batch&) { return from == node || to == node; });
+  by_another(restore());
+  EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, OneThatACheckpointHasKeptIs) {
+  by_another(checkpoint(2));
+  for (int times = 0; times < 3; ++times) by_another(restore());
+  EXPECT_TRUE(confirms());
+  EXPECT_EQ(story.read(story.outside()), 7U);
+}
+
+TEST_F(Unconfirmed, AProcessThatHadSyncedGoesOn) {
+  ASSERT_TRUE(confirms());
+  Process& neighbour = story.map(storer->machine().id());
+  ASSERT_TRUE(story.store(neighbour, 8));
+  by_another(restore());
+  EXPECT_TRUE(confirms());
+}
+
+TEST_F(Unconfirmed, SoDoesOneThatHasRestoredByItself) {
+  ASSERT_TRUE(confirms(restore()));
+  EXPECT_TRUE(confirms());
+}
+
+}  // namespace
+}  // namespace fdsm::sim
