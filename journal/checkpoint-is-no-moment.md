@@ -8,7 +8,7 @@ ahead of the first, in 9 of 10 tries, with no fault.
 **Cause.** Only the takers' nodes held back their stores. The others saved theirs once and went on, and whatever they saved before they heard of the commit was in the checkpoint too.
 
 **Fix.** The taker first puts the block in the state `keeping`, in which every node's writes wait. It flushes, and commits only if that state has lasted.
-A waiting node calls it off after a lease, so a dead taker costs no more than any failure. It waits twice as long at each further try, so a slow one gets through.
+A waiting node calls it off after a lease, so a dead taker costs no more than any failure. The record counts the tries, and each is waited for twice as long, so a slow one gets through.
 
 **Test.** `WholeBlock.ALoneCheckpointIsOneMoment*`, `WholeBlock.SoIsThatOfAJob*`, `WholeBlock.AWriteWaitsWithinTheBound*`, `WholeBlock.ACheckpointThatTakesManyLeases*`.
 

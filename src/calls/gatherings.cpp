@@ -60,7 +60,9 @@ void Processes::thawed() {
   locks_.ask_again();
 }
 
-bool Processes::puts_sections_off() const { return coherence_.local().frozen(); }
+bool Processes::puts_sections_off() const { return coherence_.local().frozen() || context_.restoring(); }
+
+bool Processes::sections_wait() const { return locks_.any_put_off(); }
 
 bool Processes::advised_to_stay(ProcessId id, Process& process) {
   process.free_since = std::min(process.free_since, context_.now);

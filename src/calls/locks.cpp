@@ -177,7 +177,24 @@ void Locks::on(Peer /*from*/, const msg::Upcoming& upcoming) {
   if (entry->second.call && upcoming.early) context_.ports.programs.expect_answer(*entry->second.call);
 }
 
+// Their own shard may be slow to say so, and gives the locks to others without waiting for a lease.
+void Locks::take_back_restored() {
+  // Nobody else writes to a job's block, and its restore may have been left half done.
+  if (context_.era.block.now == Block::held) return;
+  std::vector<std::pair<ProcessId, LockName>> freed;
+  for (const auto& [number, ticket] : tickets_) {
+    if (ticket.name.space == LockSpace::program && ticket.ask == Ask::reclaim && ticket.rewind < last_rewind_)
+      freed.emplace_back(ticket.process, ticket.name);
+  }
+  for (const auto& [process, name] : freed) users_.lock_lost(process, name, true);
+}
+
 void Locks::resume(ShardId shard) {
+  if (const Tenancy* tenancy = tenancies_.find(shard);
+      tenancy && tenancy->view.rewind.number > last_rewind_) {
+    last_rewind_ = tenancy->view.rewind.number;
+    take_back_restored();
+  }
   for (auto& [number, ticket] : tickets_) {
     if (shard_of(ticket) == shard) advance(number, ticket);
   }

@@ -34,6 +34,9 @@ class Locks final : public Occupant {
   bool cancel(CallId call);
   /// For the programs' locks that were handed back while sections were put off.
   void ask_again();
+  [[nodiscard]] bool any_put_off() const { return !put_off_.empty(); }
+  /// Tells the holders whose locks a restore frees, as soon as any shard shows that one has been run.
+  void take_back_restored();
   /// The process is dead or fenced.
   void abandon(ProcessId process);
   /// A restore is about to free the process's program locks.
@@ -87,6 +90,7 @@ class Locks final : public Occupant {
   std::map<std::uint64_t, Ticket> tickets_;
   std::vector<Ticket> put_off_;
   std::uint64_t last_ticket_ = 0;
+  std::uint32_t last_rewind_ = 0;  ///< Of any shard that this node has used.
 };
 
 }  // namespace fdsm

@@ -75,6 +75,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool loads(ProcessId process) const override;
   void met_for_checkpoint() override;
   void thawed() override;
+  [[nodiscard]] bool sections_wait() const override;
 
  private:
   /// Stands for the node in the calls that it makes itself.

@@ -9,9 +9,7 @@ namespace {
 
 using job::JobRecord;
 
-/// A restore from outside any job is left to the node that began it for this long.
-constexpr int leases_for_a_restore = 2;
-constexpr int most_leases_for_a_checkpoint = 256;
+constexpr std::uint8_t most_doublings = 8;
 
 // Versions of the next interval may be left from a lending attempt that never committed its last checkpoint.
 constexpr std::uint32_t numbers_unless_lent = 2;
@@ -52,6 +50,7 @@ std::optional<Answer> Checkpoints::start_alone(ProcessId process, const Purpose&
 void Checkpoints::launch(Party& party, const Purpose& purpose) {
   party.purpose = purpose;
   party.answer = {};
+  party.tries = 0;
   party.agent.start(carry_out(party));
 }
 
@@ -76,7 +75,8 @@ void Checkpoints::forget(ProcessId process) {
   Party& party = entry->second;
   party.awaited = false;
   party.orphaned = true;
-  if (party.binding) return;
+  // Whoever writes next calls a checkpoint off, or learns that it was committed.
+  if (party.binding && party.purpose.kind == Purpose::Kind::restore) return;
   stop(party);
   alone_.erase(entry);
 }
@@ -121,17 +121,10 @@ void Checkpoints::advance() {
   for (auto& [process, party] : alone_) party.agent.advance();
   std::erase_if(alone_,
                 [](const auto& entry) { return entry.second.orphaned && !entry.second.agent.busy(); });
-  count_tries();
-  if (coherence_.local().waits_for_record() && !opening_.agent.busy()) opening_.agent.start(open_block());
+  const bool awaited =
+      coherence_.local().waits_for_record() || (context_.restoring() && users_.sections_wait());
+  if (awaited && !opening_.agent.busy()) opening_.agent.start(open_block());
   opening_.agent.advance();
-}
-
-// A checkpoint that is only slow must get through, however often writers have called it off.
-void Checkpoints::count_tries() {
-  const Era& era = context_.era;
-  if (era.block.now != Block::keeping || era.block == tries_.last) return;
-  const bool again = tries_.last.now == Block::keeping && era.checkpoint == tries_.after;
-  tries_ = {era.block, era.checkpoint, again ? std::min(2 * tries_.leases, most_leases_for_a_checkpoint) : 1};
 }
 
 Task Checkpoints::carry_out(Party& party) {
@@ -230,7 +223,7 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
     const bool closes = others_write && !restores;
     BlockState closed;
     const std::function<void(JobRecord&)> close = [&](JobRecord& record) {
-      if (record.block.now == Block::settled) record.set_block(Block::keeping);
+      if (record.block.now == Block::settled) party.close(record, Block::keeping);
       closed = record.block;
     };
     bool committed = false;
@@ -247,6 +240,7 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
       if (closes) co_await change(party, close);
       if (party.going() && others_write) co_await party.agent.make(flush);
       if (party.going()) co_await change(party, edit);
+      if (!committed && party.tries < most_doublings) ++party.tries;
       if (party.going() && !committed && party.alone) co_await finish_restore(party);
     }
     const Call spread = call::Spread{};
@@ -305,7 +299,7 @@ Task Checkpoints::restore(Party& party) {
 Task Checkpoints::restore_alone(Party& party) {
   BlockState closed;
   const std::function<void(JobRecord&)> close = [&](JobRecord& record) {
-    if (why_not(BlockUse::write, record.block.now).empty()) record.set_block(Block::restoring);
+    if (why_not(BlockUse::write, record.block.now).empty()) party.close(record, Block::restoring);
     closed = record.block;
   };
   bool ordered = false;
@@ -323,6 +317,7 @@ Task Checkpoints::restore_alone(Party& party) {
     co_await change(party, close);
     if (party.going() && closed.now != Block::held) co_await party.agent.make(flush);
     if (party.going()) co_await change(party, order);
+    if (!ordered && party.tries < most_doublings) ++party.tries;
   } while (party.going() && !ordered && party.awaited);
 
   if (party.going() && ordered) {
@@ -354,10 +349,10 @@ Task Checkpoints::finish_restore(Party& party) {
 Task Checkpoints::open_block() {
   const BlockState found = context_.era.block;
   const std::uint32_t attempt = context_.unannounced;
-  const int leases = found.now == Block::restoring ? leases_for_a_restore
-                     : found.now == Block::keeping ? tries_.leases
-                                                   : 0;
-  const Time patience = context_.now + leases * context_.settings.lease;
+  // The node that began it may have died, or only be slow.
+  const bool under_way = found.now == Block::restoring || found.now == Block::keeping;
+  const Time patience =
+      context_.now + (under_way ? 1 << std::min(found.tries, most_doublings) : 0) * context_.settings.lease;
   while (context_.era.block == found && context_.now < patience) co_await opening_.agent.pause();
   bool changed = false;
   const std::function<bool(JobRecord&)> edit = [&](JobRecord& record) {

@@ -22,6 +22,8 @@ class CheckpointUsers : public OwnCalls {
   /// The node has gone to a meeting on its ranks' behalf, and lets them store again.
   virtual void met_for_checkpoint() = 0;
   virtual void thawed() = 0;
+  /// Some lock has been put off.
+  [[nodiscard]] virtual bool sections_wait() const = 0;
 };
 
 class Checkpoints {
@@ -58,7 +60,7 @@ class Checkpoints {
   [[nodiscard]] std::optional<Answer> take_answer(ProcessId process);
   /// True if that has called it off, with nothing changed.
   bool cancel(ProcessId process);
-  /// The process has gone. What it has begun in the job record is brought to an end all the same.
+  /// The process has gone. A restore that it has begun in the job record is brought to an end all the same.
   void forget(ProcessId process);
 
   void advance();
@@ -76,22 +78,21 @@ class Checkpoints {
     Purpose purpose;
     std::optional<Tally> tally;  ///< For its first meeting.
     Answer answer;
+    std::uint8_t tries = 0;
     bool frozen = false;
     bool binding = false;   ///< It may have changed the record.
     bool awaited = true;    ///< A call is waiting for it.
     bool orphaned = false;  ///< None ever will.
 
+    /// Has others wait in that state.
+    void close(job::JobRecord& record, Block state) const {
+      if (record.block.now == state) return;
+      record.set_block(state);
+      record.block.tries = tries;
+    }
     [[nodiscard]] bool going() const { return answer.outcome == Outcome::ok; }
   };
 
-  /// To take the next checkpoint while others may write.
-  struct Tries {
-    BlockState last;
-    std::uint32_t after = 0;  ///< The checkpoint before.
-    int leases = 1;           ///< For which this node's writes wait before they call the last one off.
-  };
-
-  void count_tries();
   void launch(Party& party, const Purpose& purpose);
   Task carry_out(Party& party);
   Task take(Party& party, std::uint64_t step, bool overlap);
@@ -124,7 +125,6 @@ class Checkpoints {
   std::uint32_t restore_ = 0;      ///< The number of the ranks' last.
   std::uint32_t restored_in_ = 0;  ///< The attempt that made it.
   std::size_t freezes_ = 0;
-  Tries tries_;
   bool hastened_ = false;
   Party ranks_{*this};
   Party overlapped_{*this};

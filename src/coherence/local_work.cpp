@@ -25,6 +25,7 @@ bool LocalWork::serve_readers(Page& page) {
     answer_reads(page);
     return false;
   }
+  if (half_restored(page)) return stall(page), false;
   // Programs read a resident page without asking, so a second explicit read leaves it in memory too.
   const bool first_read = !demand.read && !demand.reads.empty() && page.role == Role::reader &&
                           !page.resident() && !std::exchange(page.read_once, true);
@@ -61,10 +62,14 @@ void LocalWork::answer_reads(Page& page) {
 
 void LocalWork::serve_in_passing(Page& page, const std::vector<CallId>& calls, const SharedBytes& bytes) {
   // The lease shows that the sender's generation had not been replaced.
-  if (!tenancies_.leased(context_.layout.shard_of(page.id))) return;
+  if (!tenancies_.leased(context_.layout.shard_of(page.id)) || half_restored(page)) return;
   for (const CallId call : calls) {
     if (std::erase(page.demand().reads, call) > 0) users_.finish(call, {.bytes = bytes});
   }
+}
+
+bool LocalWork::half_restored(const Page& page) const {
+  return context_.restoring() && context_.layout.in_block(page.id);
 }
 
 bool LocalWork::record_comes_first() const {

@@ -15,7 +15,7 @@ enum class Block : std::uint8_t {
   held,
   /// Such a job has been given up, but its command would resume it. The first write has that stopped.
   resumable,
-  /// By a process outside any job. Writes wait, and end the restore if nobody else does.
+  /// By a process outside any job. Other uses wait, and end the restore if nobody else does.
   restoring,
   erasing,
   /// Only the holder of `load_lock` may change it, and ends this state with a checkpoint or by going back.
@@ -27,7 +27,9 @@ enum class Block : std::uint8_t {
 struct BlockState {
   std::uint32_t changes = 0;  ///< Rises with each.
   Block now = Block::settled;
-  std::array<std::uint8_t, 3> unused{};
+  /// How often this checkpoint or restore has been called off. Each time it is waited for twice as long.
+  std::uint8_t tries = 0;
+  std::array<std::uint8_t, 2> unused{};
   auto operator<=>(const BlockState&) const = default;
 };
 

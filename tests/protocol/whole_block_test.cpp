@@ -155,6 +155,22 @@ TEST(WholeBlock, ACheckpointThatTakesManyLeasesEndsAlthoughWritesWaitForIt) {
   EXPECT_TRUE(story.wait_until([&process] { return process.exited(); }, 10s));
 }
 
+TEST(WholeBlock, ACheckpointWhoseCallerHasGoneHoldsUpNobody) {
+  JobStory story;
+  record_of(story);
+  const NodeId taker = story.bystanders()[0];
+  const NodeId writer = story.bystanders()[1];
+  ASSERT_EQ(try_write(story, writer, 1), Outcome::ok);
+  story.lose([=](NodeId from, NodeId, const Batch& batch) { return from == writer && carries<msg::Flushed>(batch); });
+  Process& caller = story.attach(taker);
+  ASSERT_EQ(story.outcome(caller.call(checkpoint(1)), 100ms), std::nullopt);
+  caller.kill();
+  EXPECT_TRUE(story.write(taker, 2));
+  story.lose_nothing();
+  story.wait(2 * Story::lease);
+  EXPECT_FALSE(record_of(story).has_checkpoint);
+}
+
 TEST(WholeBlock, AFirstRestoreFreesLocksInAJobThatDoesNotLend) {
   JobStory story;
   record_of(story);
@@ -258,6 +274,87 @@ TEST(WholeBlock, ARestoreWhoseNodeIsPausedAtAnyStepUndoesNoLaterCheckpoint) {
   survive_each_cut(restore(), false);
 }
 TEST(WholeBlock, ACheckpointWhoseNodeDiesAtAnyStepHarmsNothing) { survive_each_cut(checkpoint(2), true); }
+
+constexpr std::uint64_t three_shards = 3;
+
+Address word_in(std::uint64_t shard) { return {PageId{16 * shard + 3}, 0}; }
+
+void fill(Story& story, NodeId node, std::uint64_t value) {
+  for (std::uint64_t shard = 0; shard < three_shards; ++shard)
+    EXPECT_EQ(story.outcome(story.attach(node).write(word_in(shard), value), 30s), Outcome::ok);
+}
+
+// Only the first shard hears of the restore before its node dies.
+void cut_restore_short(JobStory& story) {
+  const NodeId victim = story.bystanders()[0];
+  record_of(story);
+  fill(story, story.outside(), 1);
+  ASSERT_EQ(ask(story, story.outside(), checkpoint(1)), Outcome::ok);
+  fill(story, story.outside(), 2);
+  story.lose([=](NodeId from, NodeId, const Batch& batch) {
+    return from == victim && carries<msg::Inquire>(batch);
+  });
+  story.begin(story.attach(victim).call(restore()));
+  story.wait(50ms);
+  const JobRecord record = record_of(story);
+  ASSERT_TRUE(record.rewinding);
+  story.destroy(victim);
+  story.lose_nothing();
+  ASSERT_EQ(ask(story, story.outside(), call::Restore{record.rewind_due(), 0, three_shards}), Outcome::ok);
+}
+
+TEST(WholeBlock, AReadAfterARestoreThatWasCutShortFinishesIt) {
+  JobStory story{9, Settings{}.resident_limit, three_shards};
+  cut_restore_short(story);
+  for (std::uint64_t shard = 0; shard < three_shards; ++shard)
+    EXPECT_EQ(word_of(story.call_from_outside(call::Read{word_in(shard).page}).value().bytes, 0), 1U);
+}
+
+TEST(WholeBlock, NoSectionBeginsOnAHalfRestoredBlock) {
+  JobStory story{9, Settings{}.resident_limit, three_shards};
+  cut_restore_short(story);
+  EXPECT_EQ(ask(story, story.outside(), call::Lock{{LockSpace::program, 7}}), Outcome::ok);
+  EXPECT_FALSE(record_of(story).rewinding);
+}
+
+TEST(WholeBlock, AHolderThatHasNotHeardOfItsLocksEndWritesNothingToTheRestoredBlock) {
+  JobStory story{9, Settings{}.resident_limit, three_shards};
+  record_of(story);
+  const NodeId restorer = story.bystanders()[0];
+  const NodeId node = story.outside();
+  ASSERT_EQ(ask(story, restorer, checkpoint(1)), Outcome::ok);
+  Process& holder = story.attach(node);
+  holder.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+  ASSERT_EQ(story.outcome(holder.call(call::Lock{{LockSpace::program, 7}})), Outcome::ok);
+  story.lose([=](NodeId from, NodeId, const Batch& batch) {
+    return from == node && carries<msg::LockRequest>(batch);
+  });
+  ASSERT_EQ(ask(story, restorer, restore()), Outcome::ok);
+  EXPECT_NE(story.outcome(holder.write(Story::word, 5)), Outcome::ok);
+  EXPECT_TRUE(holder.fenced());
+}
+
+TEST(WholeBlock, ACheckpointWhoseNodeDiesAtAnyStepTakesInNoLaterWrite) {
+  for (std::size_t sent = 1;; ++sent) {
+    SCOPED_TRACE(sent);
+    JobStory story;
+    record_of(story);
+    const NodeId victim = story.bystanders()[0];
+    const NodeId other = story.bystanders()[1];
+    ASSERT_EQ(ask(story, other, checkpoint(1)), Outcome::ok);
+    ASSERT_EQ(try_write(story, story.outside(), 1), Outcome::ok);
+    if (!cut_off_in(story, victim, checkpoint(2), sent)) {
+      EXPECT_GT(sent, 10U);
+      return;
+    }
+    story.destroy(victim);
+    story.lose_nothing();
+    story.wait(4 * Story::lease);
+    ASSERT_EQ(try_write(story, other, 5), Outcome::ok);
+    ASSERT_EQ(ask(story, other, restore()), Outcome::ok);
+    EXPECT_NE(story.read(other), 5U);
+  }
+}
 
 TEST(WholeBlock, AWriteAfterARestoreThatWasCutOffAtAnyStepLasts) {
   for (std::size_t sent = 1;; ++sent) {
