@@ -13,3 +13,5 @@ A waiting node calls it off after a lease, so a dead taker costs no more than an
 **Test.** `WholeBlock.ALoneCheckpointIsOneMoment*`, `WholeBlock.SoIsThatOfAJob*`, `WholeBlock.AWriteWaitsWithinTheBound*`, `WholeBlock.ACheckpointThatTakesManyLeases*`.
 
 **Cost.** One more change of the job record, and other processes' writes wait for the flush. A job that has restored pays nothing.
+
+The same gap let a store made during a checkpoint go unnoted, so that a job that had been given up resumed and undid it.

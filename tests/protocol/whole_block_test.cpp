@@ -161,7 +161,9 @@ TEST(WholeBlock, ACheckpointWhoseCallerHasGoneHoldsUpNobody) {
   const NodeId taker = story.bystanders()[0];
   const NodeId writer = story.bystanders()[1];
   ASSERT_EQ(try_write(story, writer, 1), Outcome::ok);
-  story.lose([=](NodeId from, NodeId, const Batch& batch) { return from == writer && carries<msg::Flushed>(batch); });
+  story.lose([=](NodeId from, NodeId, const Batch& batch) {
+    return from == writer && carries<msg::Flushed>(batch);
+  });
   Process& caller = story.attach(taker);
   ASSERT_EQ(story.outcome(caller.call(checkpoint(1)), 100ms), std::nullopt);
   caller.kill();
