@@ -72,7 +72,7 @@ Checked<void> Cells::get(const Box& box, std::byte* to) const {
   });
 }
 
-call::Modify Cells::write_of(std::span<const Piece> pieces, const std::byte* from) {
+call::Modify Cells::write_of(std::span<const Piece> pieces, const std::byte* from) const {
   const std::uint64_t start = pieces.front().in_block;
   const std::size_t length = pieces.back().in_block + pieces.back().bytes - start;
   const bool masked = pieces.size() > 1;
@@ -86,30 +86,56 @@ call::Modify Cells::write_of(std::span<const Piece> pieces, const std::byte* fro
     for (std::size_t at = first; masked && at < first + piece.bytes; ++at)
       write.data[length + at / 8] |= std::byte{1} << at % 8;
   }
-  return {PageId{start / page_size}, std::move(write)};
+  return {PageId{start / page_size}, std::move(write), reach_.arrangement};
 }
 
-Checked<void> Cells::put(const Box& box, const std::byte* from) const {
-  bool some_effect = false;
-  auto result = in_batches(box, [&](std::span<const Piece> pieces) {
+std::vector<Cells::Piece> Cells::unwritten(std::span<const Piece> pieces, const Progress& progress) const {
+  std::vector<Piece> left;
+  for (const Piece& piece : pieces) {
+    const auto cells = progress.written.begin() + static_cast<std::ptrdiff_t>(piece.in_memory / cell_bytes_);
+    const auto last = cells + static_cast<std::ptrdiff_t>(piece.bytes / cell_bytes_);
+    for (auto first = cells, end = cells; (first = std::find(end, last, false)) != last;) {
+      end = std::find(first, last, true);
+      const std::uint64_t skipped = static_cast<std::uint64_t>(first - cells) * cell_bytes_;
+      left.push_back({piece.in_block + skipped, piece.in_memory + skipped,
+                      static_cast<std::size_t>(end - first) * cell_bytes_});
+    }
+  }
+  return left;
+}
+
+Checked<void> Cells::put(const Box& box, const std::byte* from, Progress& progress) const {
+  const bool resumed = progress.begun;
+  progress.written.resize(box.cells());
+  return in_batches(box, [&](std::span<const Piece> pieces) {
+    const std::vector<Piece> left = resumed ? unwritten(pieces, progress) : std::vector<Piece>{};
+    if (resumed) pieces = left;
+    std::vector<std::span<const Piece>> pages;
     std::vector<Call> writes;
     for (auto first = pieces.begin(); first != pieces.end();) {
       const auto end = std::find_if(first, pieces.end(), [&](const Piece& piece) {
         return piece.in_block / page_size != first->in_block / page_size;
       });
-      writes.emplace_back(write_of({first, end}, from));
+      writes.emplace_back(write_of(pages.emplace_back(first, end), from));
       first = end;
     }
     Checked<void> batch;
-    for (const Answer& answer : reach_.connection.call_all(writes, reach_.timeout)) {
-      some_effect = some_effect || answer.outcome == Outcome::ok || answer.outcome == Outcome::unknown;
-      if (batch && answer.outcome != Outcome::ok) batch = refuse(last_error(), raw(answer.outcome));
+    const std::vector<Answer> answers = reach_.connection.call_all(writes, reach_.timeout);
+    for (std::size_t index = 0; index < answers.size(); ++index) {
+      const Outcome outcome = answers[index].outcome;
+      progress.begun = progress.begun || outcome == Outcome::ok || outcome == Outcome::unknown;
+      if (outcome != Outcome::ok) {
+        if (batch || outcome != Outcome::invalid) batch = refuse(last_error(), raw(outcome));
+        continue;
+      }
+      for (const Piece& piece : pages[index]) {
+        const auto cells =
+            progress.written.begin() + static_cast<std::ptrdiff_t>(piece.in_memory / cell_bytes_);
+        std::fill(cells, cells + static_cast<std::ptrdiff_t>(piece.bytes / cell_bytes_), true);
+      }
     }
     return batch;
   });
-  // The other codes all promise that nothing happened.
-  if (result || !some_effect) return result;
-  return refuse(result.error().cause + "; some pages may have been written", FDSM_UNKNOWN);
 }
 
 }  // namespace fdsm::arrays

@@ -12,8 +12,13 @@ class Cells {
 
   /// The memory holds exactly the box. Cells of it that lie beyond the array and its outer halos are skipped.
   [[nodiscard]] Checked<void> get(const Box& box, std::byte* to) const;
-  /// Each page changes at once. After any effect, a failure is FDSM_UNKNOWN.
-  [[nodiscard]] Checked<void> put(const Box& box, const std::byte* from) const;
+  /// How far a put has come, so that it can go on in another cut and write no cell twice.
+  struct Progress {
+    std::vector<bool> written;
+    bool begun = false;  ///< Some page may have been written.
+  };
+  /// Each page changes at once. After FDSM_INVALID, no write is in doubt.
+  [[nodiscard]] Checked<void> put(const Box& box, const std::byte* from, Progress& progress) const;
 
  private:
   struct Holder {
@@ -31,7 +36,8 @@ class Cells {
   Checked<void> in_batches(const Box& box,
                            const std::function<Checked<void>(std::span<const Piece>)>& take) const;
   /// Of pieces that lie in one page, in rising order.
-  [[nodiscard]] static call::Modify write_of(std::span<const Piece> pieces, const std::byte* from);
+  [[nodiscard]] call::Modify write_of(std::span<const Piece> pieces, const std::byte* from) const;
+  [[nodiscard]] std::vector<Piece> unwritten(std::span<const Piece> pieces, const Progress& progress) const;
 
   Reach reach_;
   std::size_t cell_bytes_;

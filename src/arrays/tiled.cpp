@@ -1,5 +1,7 @@
 #include "arrays/tiled.h"
 
+#include <set>
+
 #include "arrays/connected.h"
 #include "arrays/stamp.h"
 
@@ -142,6 +144,19 @@ Checked<std::uint64_t> Premises::spare_in_use(const Reach& reach, std::span<cons
   return end;
 }
 
+std::vector<ShardId> Premises::shards(const Layout& layout, bool with_spare) const {
+  std::set<ShardId> shards;
+  const auto add = [&](const Array& array) {
+    const std::uint64_t shard_bytes = layout.shard_pages() * page_size;
+    for (std::uint64_t shard = array.offset / shard_bytes; shard * shard_bytes < end_of(array); ++shard)
+      shards.insert(static_cast<ShardId>(shard));
+  };
+  add(array_);
+  std::ranges::for_each(annexes_, add);
+  if (with_spare) std::ranges::for_each(spares_, add);
+  return {shards.begin(), shards.end()};
+}
+
 std::uint64_t Premises::spare_bytes() const {
   std::uint64_t bytes = 0;
   for (const Array& spare : spares_) bytes += end_of(spare) - spare.offset;
@@ -214,14 +229,14 @@ Checked<Heading> Premises::read_heading(const Reach& reach) const {
 Checked<void> Premises::check_plain(const Reach& reach) const {
   const auto heading = read_any_heading(reach);
   ARRAYS_TRY(heading);
-  if (heading->state == Heading::State::plain || (heading->state == Heading::State::unused && !made_tiled()))
-    return {};
+  if (is_plain(*heading)) return {};
   return refuse(label_of(array_.name) + " is tiled; open a tile of it, or copy its cells with get and put");
 }
 
 Checked<void> Premises::write_heading(const Reach& reach, const Heading& heading) const {
   const auto bytes = std::as_bytes(std::span{&heading, 1});
-  const call::Modify write{PageId{annexes_.at(0).offset / page_size}, {.data = {bytes.begin(), bytes.end()}}};
+  const call::Modify write{
+      PageId{annexes_.at(0).offset / page_size}, {.data = {bytes.begin(), bytes.end()}}, reach.arrangement};
   // Before, for a reader that may see the new heading with older cells. After, for one that has just seen
   // the old heading.
   ARRAYS_TRY(Stamp::change(reach));

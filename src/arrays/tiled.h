@@ -58,7 +58,8 @@ class Berth {
 struct Reach {
   Connection& connection;
   Timeout timeout{};
-  Pin pin{};  ///< If there is one, pages are read as its checkpoint has them.
+  Pin pin{};                  ///< If there is one, pages are read as its checkpoint has them.
+  Arrangement arrangement{};  ///< That its writes depend on.
 
   [[nodiscard]] Call read(PageId page) const {
     return pin.checkpoint != 0 ? Call{call::ReadPinned{page, pin}} : call::Read{page};
@@ -91,13 +92,21 @@ class Premises {
   /// Their offsets; fewer if the room runs out. A further annex moves none.
   [[nodiscard]] std::vector<std::uint64_t> berths(std::uint32_t tiles, std::uint64_t berth_bytes) const;
 
+  /// Those of its own place and its annexes, and if asked of the spare. In order.
+  [[nodiscard]] std::vector<ShardId> shards(const Layout& layout, bool with_spare) const;
+
   [[nodiscard]] std::uint64_t spare_bytes() const;
   /// The offset in the block of that byte of the spare.
   [[nodiscard]] std::uint64_t in_spare(std::uint64_t offset) const;
 
   /// Refuses a heading by which the cells cannot be found.
   [[nodiscard]] Checked<Heading> read_heading(const Reach& reach) const;
-  /// Refuses an array whose bytes are not in the order that its shape promises.
+  /// Its bytes are in the order that its shape promises.
+  [[nodiscard]] bool is_plain(const Heading& heading) const {
+    return heading.state == Heading::State::plain ||
+           (heading.state == Heading::State::unused && !made_tiled());
+  }
+  /// Refuses an array that is not.
   [[nodiscard]] Checked<void> check_plain(const Reach& reach) const;
   /// As it stands.
   [[nodiscard]] Checked<Heading> read_any_heading(const Reach& reach) const;

@@ -75,6 +75,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
           },
           [&](const call::Unlock& unlock) {
             if (!holder_of(pending.process, unlock.name)) return finish(id, {Outcome::invalid});
+            if (unlock.unused) return blocked_.push_back(id);
             if (process.maps) sections_.note_stores(pending.process);
             // The death of a holder ends a lending attempt anyway.
             if (context_.lending() && process.attempt == context_.attempt) return blocked_.push_back(id);
@@ -117,7 +118,11 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
   if (auto* modify = std::get_if<call::Modify>(&pending.call)) {
     process.operations.insert(id);
     pending.mark.reset();
-    coherence_.demand(modify->page).operations.push_back({id, pending.process, std::move(modify->operation)});
+    coherence_.demand(modify->page)
+        .operations.push_back({.call = id,
+                               .process = pending.process,
+                               .operation = std::move(modify->operation),
+                               .arrangement = modify->arrangement});
     return true;
   }
   if (const auto* unlock = std::get_if<call::Unlock>(&pending.call)) {
@@ -125,7 +130,7 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
     // threads', and may never cease.
     for (const ProcessId handle : kinship_.of(pending.process)) {
       const auto& operations = processes_.at(handle).operations;
-      if (!operations.empty() && *operations.begin() < id) return false;
+      if (!unlock->unused && !operations.empty() && *operations.begin() < id) return false;
     }
     // Success would tell it that the whole section was its own.
     if (in_doubt(pending.process, unlock->name.space)) return false;

@@ -49,8 +49,9 @@ void Inquiries::start(CallId call, const call::Survey& survey) {
   for (const NodeId node : inquiry.unheard) links_.ping(node);
 }
 
-void Inquiries::start(CallId call, const call::Spread& /*spread*/) {
+void Inquiries::start(CallId call, const call::Spread& spread) {
   Inquiry& inquiry = inquiries_[call] = {{}, Inquiry::Kind::spread, context_.now, context_.now};
+  inquiry.concerned = spread.shards;
   for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
     if (context_.hosts[index].lost) continue;
     links_.ping(*inquiry.unheard.insert(static_cast<NodeId>(index)).first);
@@ -129,7 +130,8 @@ void Inquiries::tick() {
       continue;
     // A spread troubles the shards only if some node has not answered at once.
     if (inquiry.kind == Inquiry::Kind::spread && inquiry.asked_at == inquiry.began) {
-      for (std::uint32_t shard = 0; shard < context_.layout.shards(); ++shard)
+      inquiry.unanswered.insert(inquiry.concerned.begin(), inquiry.concerned.end());
+      for (std::uint32_t shard = 0; inquiry.concerned.empty() && shard < context_.layout.shards(); ++shard)
         inquiry.unanswered.insert(ShardId{shard});
     }
     inquiry.asked_at = context_.now;

@@ -41,6 +41,7 @@ class Inquiries {
     std::map<ShardId, std::vector<Replacement>> spreadings;
     /// For a spread: the keepers of each view that have heard.
     std::map<std::pair<ShardId, Generation>, std::set<NodeId>> witnesses;
+    std::vector<ShardId> concerned;  ///< As in call::Spread.
   };
 
   void ask(const Inquiry& inquiry, ShardId shard, bool all_keepers);

@@ -57,7 +57,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   bool advance();
   [[nodiscard]] std::string describe() const;
 
-  [[nodiscard]] Verdict judge(ProcessId process, PageId page) override;
+  [[nodiscard]] Verdict judge(const PendingOperation& operation, PageId page) override;
   void finish(CallId call, Answer answer) override;
   void operation_ended(const PendingOperation& operation, Outcome outcome, std::uint64_t result) override;
   void saving_stores(const Page& page, Version version) override { unconfirmed_.saving(page, version); }

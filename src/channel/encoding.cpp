@@ -101,7 +101,7 @@ Result<Call> decode_modify(const Request& request, const Channel::Payload& paylo
   if (operation.kind != Operation::Kind::fetch_add)
     operation.data.assign(payload.begin(), payload.begin() + request.length);
   if (!operation.fits()) return fail("the bytes run past the end of their page");
-  return call::Modify{request.page, std::move(operation)};
+  return call::Modify{request.page, std::move(operation), request.arrangement};
 }
 
 }  // namespace
@@ -118,7 +118,8 @@ Request encode_call(const Call& call, Channel::Payload& payload) {
                            .offset = modify.operation.offset,
                            .length = put_bytes(modify.operation.data, payload),
                            .page = modify.page,
-                           .value = modify.operation.operand};
+                           .value = modify.operation.operand,
+                           .arrangement = modify.arrangement};
           },
           [&](const call::Wait& wait) {
             return Request{.kind = Kind::wait, .offset = wait.offset, .page = wait.page, .value = wait.value};

@@ -47,12 +47,15 @@ class Holdings {
     if (was_saved) advance(page, 2);
   }
 
-  /// Changes a page's bytes so that no read_saved() sees part of the change.
+  /// Changes the bytes of a short run so that no read_saved() sees part of the change.
   template <class Change>
-  void rewrite(PageId page, Change&& change) {
-    advance(page, 1);
+  void rewrite(PageRun run, Change&& change) {
+    const auto step = [&] {
+      for (std::uint64_t i = 0; i < run.count; ++i) advance(PageId{raw(run.first) + i}, 1);
+    };
+    step();
     change();
-    advance(page, 1);
+    step();
   }
 
   /// Runs `copy`, which loads from the page, if that is saved. True if it stayed so, and unchanged,

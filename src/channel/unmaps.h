@@ -13,6 +13,11 @@ namespace fdsm {
 struct PageRun {
   PageId first{};
   std::uint64_t count = 1;
+  bool operator==(const PageRun&) const = default;
+
+  [[nodiscard]] bool overlaps(PageRun other) const {
+    return raw(first) < raw(other.first) + other.count && raw(other.first) < raw(first) + count;
+  }
 };
 
 /// A ring that the node fills. Unmapping too much is harmless: it only costs a fault.

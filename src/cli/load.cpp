@@ -2,6 +2,7 @@
 // says that the block is being loaded, so that nobody else writes to it, or takes a part for the whole.
 #include <xxhash.h>
 
+#include "arrays/stamp.h"
 #include "arrays/tiled.h"
 #include "cli/load_plan.h"
 #include "cli/progress.h"
@@ -151,6 +152,7 @@ class Loader {
     const bool accepts_loss = record_.unsettled() && !whole_;
     FDSM_TRY(change([&](JobRecord& record) { record.begin_load(target()); }));
     if (accepts_loss) fmt::print(stderr, "{}\n", job::loss_accepted);
+    FDSM_TRY(in_words(arrays::Stamp::note_load(session_.cluster())));
     // Every node has then heard, and has no write under way, not even an earlier load's.
     FDSM_TRY(in_words(job::ask(session_.connection(), call::Flush{}, timeout())));
     return {};
@@ -165,6 +167,7 @@ class Loader {
                           : dump::copy_in(now_.file, cluster, plan_.copy, std::ref(progress)));
     FDSM_TRY(dump::fill_with_zeros(cluster, plan_.erase, std::ref(progress)));
     FDSM_TRY(name_arrays());
+    FDSM_TRY(in_words(arrays::Stamp::note_load(cluster)));
     FDSM_TRY(change([](JobRecord&) {}));
     const std::uint64_t step = options_.step.value_or(plan_.step.value_or(0));
     FDSM_TRY(in_words(job::Participant{session_.connection()}.checkpoint(step, timeout())));

@@ -1,6 +1,7 @@
 // The C API: attaching, mapping, and the calls that name no bytes.
 #include <cstdlib>
 
+#include "arrays/connected.h"
 #include "client/attachment.h"
 #include "client/call_site.h"
 #include "client/caller.h"
@@ -105,8 +106,11 @@ int fdsm_map(fdsm_t* dsm, void** base) {
     const std::lock_guard lock{self.mapping_mutex};
     Outcome outcome = Outcome::ok;
     if (!self.mapping) self.mapping = Mapping::create(*self.link, self.timeout(), outcome);
-    *base = self.mapping ? self.mapping->base() : nullptr;
-    return raw(outcome);
+    *base = nullptr;
+    if (!self.mapping) return raw(outcome);
+    if (const auto watched = self.views.start(); !watched) return arrays::report(watched.error());
+    *base = self.mapping->base();
+    return FDSM_OK;
   });
 }
 

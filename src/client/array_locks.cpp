@@ -1,19 +1,11 @@
 #include "client/array_locks.h"
 
-#include <unistd.h>
-
-#include "client/caller.h"
-
 namespace fdsm {
 namespace {
 
 using arrays::Checked;
 
-// All lie in one page, so that one save grants them all.
-constexpr std::uint32_t id_step = Layout::control_lock_pages;
-constexpr std::uint32_t opening_lock = id_step;
-constexpr std::uint32_t put_locks = 32;
-constexpr std::uint32_t put_lock(std::uint32_t number) { return (2 + number % put_locks) * id_step; }
+constexpr std::uint32_t opening_lock = Layout::control_lock_pages;
 
 // Whoever dies with one of these leaves nothing that the next holder must mend.
 bool granted(Outcome outcome) { return outcome == Outcome::ok || outcome == Outcome::holder_died; }
@@ -33,21 +25,8 @@ Checked<void> ArrayLocks::take(NodeLink& link, std::uint32_t id) {
   return arrays::refuse(std::string{cause.substr(0, cause.find(';'))}, FDSM_UNAVAILABLE);
 }
 
-Checked<void> ArrayLocks::hold(std::uint32_t id) {
-  return take(link_, id).map([&] { held_.push_back(id); });
-}
-
-Checked<void> ArrayLocks::keep_cuts() {
-  return hold(put_lock(static_cast<std::uint32_t>(::gettid()) + raw(link_.node())));
-}
-
-Checked<void> ArrayLocks::keep_out_openings() { return hold(opening_lock); }
-
-Checked<void> ArrayLocks::keep_out_puts() {
-  std::array<std::uint32_t, put_locks> all{};
-  for (std::uint32_t number = 0; number < put_locks; ++number) all[number] = put_lock(number);
-  if (try_each(all, {}).size() == all.size()) return {};
-  return arrays::refuse(last_error(), FDSM_UNAVAILABLE);
+Checked<void> ArrayLocks::keep_out_openings() {
+  return take(link_, opening_lock).map([&] { held_.push_back(opening_lock); });
 }
 
 std::vector<std::uint32_t> ArrayLocks::try_each(std::span<const std::uint32_t> ids, Timeout patience) {

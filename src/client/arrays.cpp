@@ -1,11 +1,8 @@
 // The C API's named arrays.
-#include <thread>
-
 #include "arrays/cells.h"
 #include "arrays/connected.h"
-#include "arrays/stamp.h"
-#include "client/array_locks.h"
 #include "client/attachment.h"
+#include "client/location.h"
 
 namespace {
 
@@ -16,8 +13,6 @@ using arrays::Heading;
 using arrays::Premises;
 using arrays::Stamp;
 
-constexpr std::chrono::milliseconds restore_poll{10};
-
 arrays::Directory directory_of(fdsm_t* dsm) { return arrays::directory_behind(dsm->connection); }
 
 Checked<Premises> premises_of(fdsm_t* dsm, const char* name) {
@@ -26,8 +21,16 @@ Checked<Premises> premises_of(fdsm_t* dsm, const char* name) {
       [&](const std::vector<Array>& all) { return Premises::find(name, all); });
 }
 
+Checked<Array> plain_outside_job(Attachment& self, const Array& array) {
+  const auto location = locate(*self.link, arrays::name_of(array), false);
+  ARRAYS_TRY(location);
+  ARRAYS_TRY(location->premises.check_plain({self.connection}));
+  return self.views.add(Views::View::plain(*location)).map([&] { return array; });
+}
+
 Checked<Array> plain(Attachment& self, const Premises& premises) {
-  if (self.place->in_job && premises.tiled() && !premises.made_tiled()) {
+  if (!self.place->in_job) return plain_outside_job(self, premises.array());
+  if (premises.tiled() && !premises.made_tiled()) {
     // The cut is that of an attempt which failed, and the checkpoint may be from before it.
     const auto stamp = Stamp::read({self.connection});
     ARRAYS_TRY(stamp);
@@ -79,101 +82,86 @@ struct Wish {
   const void* memory;
 };
 
-struct Found {
-  Premises premises;
-  arrays::Box box;
-};
-
-Checked<Found> look_up(Attachment& self, const Wish& wish) {
+Checked<void> check_pointers(const Wish& wish) {
   if (wish.name == nullptr || (wish.dimensions > 0 && (wish.first == nullptr || wish.count == nullptr)))
     return arrays::refuse("a box of an array was named with a null pointer");
-  const auto premises = premises_of(&self, wish.name).and_then([&](Premises found) {
-    return expect(std::move(found), wish.type, wish.dimensions);
-  });
-  ARRAYS_TRY(premises);
-  const auto box = box_within(premises->array(), wish.first, wish.count);
-  ARRAYS_TRY(box);
-  if (box->cells() != 0 && wish.memory == nullptr) return arrays::refuse("the buffer is NULL");
-  return Found{*premises, *box};
+  return {};
 }
 
-/// A restore goes shard by shard, so meanwhile the heading may be of one cut and the cells of another. It
-/// cannot begin before every rank has called it.
-Checked<bool> waited_for_restore(const Attachment& self, const Premises& premises, const Stamp& stamp) {
-  if (self.place->in_job || !premises.tiled() || !stamp.restoring) return false;
-  if (stamp.job == Stamp::Job::none) {
-    return arrays::refuse("a restore is under way or was cut short, so the tiles of " +
-                              arrays::label_of(premises.array().name) +
-                              " cannot be found until one has ended",
-                          FDSM_UNAVAILABLE);
-  }
-  std::this_thread::sleep_for(restore_poll);
-  return true;
+Checked<arrays::Box> box_of(const Wish& wish, const Premises& premises) {
+  ARRAYS_TRY(expect(premises, wish.type, wish.dimensions));
+  auto box = box_within(premises.array(), wish.first, wish.count);
+  if (box && box->cells() != 0 && wish.memory == nullptr) return arrays::refuse("the buffer is NULL");
+  return box;
 }
 
 /// It takes no lock unless the cells are on the move, so a reader that is paused holds up nobody.
 Checked<void> get(Attachment& self, const Wish& wish, std::byte* to) {
+  ARRAYS_TRY(check_pointers(wish));
   const arrays::Reach reach{self.connection};
   for (;;) {
     const auto before = Stamp::read(reach);
     ARRAYS_TRY(before);
-    const auto found = look_up(self, wish);
-    ARRAYS_TRY(found);
-    if (found->box.cells() == 0) return {};
-    const auto waited = waited_for_restore(self, found->premises, *before);
+    const auto premises = premises_of(&self, wish.name);
+    ARRAYS_TRY(premises);
+    const auto box = box_of(wish, *premises);
+    ARRAYS_TRY(box);
+    if (box->cells() == 0) return {};
+    const auto waited = self.place->in_job ? false : waited_for_restore(*premises, *before);
     ARRAYS_TRY(waited);
     if (*waited) continue;
 
-    const auto heading = found->premises.read_heading(reach);
+    const auto heading = premises->read_heading(reach);
     if (heading) {
-      ARRAYS_TRY(arrays::Cells{reach, found->premises, *heading}.get(found->box, to));
+      ARRAYS_TRY(arrays::Cells{reach, *premises, *heading}.get(*box, to));
     } else {
       if (heading.error().code != FDSM_INVALID) return tl::unexpected{heading.error()};
-      ARRAYS_TRY(ArrayLocks{*self.link}.keep_cuts());
+      ARRAYS_TRY(waited_for_opening(*self.link, *premises, *before));
     }
     const auto after = Stamp::read(reach);
     ARRAYS_TRY(after);
     if (after->same_cuts(*before)) return heading.map([](const Heading&) {});
     // Most restores bring back the same cut.
-    if (heading && after->headings == before->headings && !(after->restoring && found->premises.tiled())) {
-      const auto now = found->premises.read_any_heading(reach);
+    if (heading && after->headings == before->headings && !(after->restoring && premises->tiled())) {
+      const auto now = premises->read_any_heading(reach);
       ARRAYS_TRY(now);
       if (*now == *heading) return {};
     }
   }
 }
 
-Checked<void> put_by_heading(const arrays::Reach& reach, const Found& found, const std::byte* from) {
-  const auto heading = found.premises.read_heading(reach);
+Checked<void> put_at(NodeLink& link, const Location& location, const Wish& wish,
+                     arrays::Cells::Progress& progress) {
+  const auto& [premises, heading, stamp] = location;
+  const auto box = box_of(wish, premises);
+  ARRAYS_TRY(box);
+  if (box->cells() == 0) return {};
+  // Its writes might wait until the block is open again.
+  if (stamp.replacing()) return arrays::refuse(std::string{why_not(BlockUse::write, stamp.block)});
   ARRAYS_TRY(heading);
+  const arrays::Reach reach{.connection = link, .arrangement = stamp.arrangement};
   // Its first opening must not take it for zeros.
-  if (found.premises.made_tiled() && heading->state == Heading::State::unused)
-    ARRAYS_TRY(found.premises.write_heading(reach, {Heading::State::plain}));
-  return arrays::Cells{reach, found.premises, *heading}.put(found.box, from);
+  if (premises.made_tiled() && heading->state == Heading::State::unused)
+    ARRAYS_TRY(premises.write_heading(reach, {Heading::State::plain}));
+  return arrays::Cells{reach, premises, *heading}.put(*box, static_cast<const std::byte*>(wish.memory),
+                                                      progress);
 }
 
-Checked<void> put(Attachment& self, const Wish& wish, const std::byte* from) {
-  const arrays::Reach reach{self.connection};
+/// It takes no lock. The node refuses the writes that come after the cells may have moved, and they are made
+/// again where the cells lie then.
+Checked<void> put(Attachment& self, const Wish& wish, arrays::Cells::Progress& progress) {
+  ARRAYS_TRY(check_pointers(wish));
+  if (const int code = check_loaded(&self); code != FDSM_OK) return arrays::refuse(last_error(), code);
   if (const Outcome saved = self.sibling.save_stores({}); saved != Outcome::ok)
     return arrays::refuse(last_error(), raw(saved));
   for (;;) {
-    ArrayLocks locks{*self.link};
-    ARRAYS_TRY(locks.keep_cuts());
-    const auto found = look_up(self, wish);
-    ARRAYS_TRY(found);
-    if (found->box.cells() == 0) return {};
-    if (self.place->in_job || !found->premises.tiled()) return put_by_heading(reach, *found, from);
-
-    const auto before = Stamp::read(reach);
-    ARRAYS_TRY(before);
-    const auto waited = waited_for_restore(self, found->premises, *before);
-    ARRAYS_TRY(waited);
-    if (*waited) continue;
-    ARRAYS_TRY(put_by_heading(reach, *found, from));
-    const auto after = Stamp::read(reach);
-    if (after && after->restores == before->restores) return {};
-    return arrays::refuse(after ? "a restore began while the cells were written" : after.error().cause,
-                          FDSM_UNKNOWN);
+    const auto location = locate(*self.link, wish.name, self.place->in_job);
+    ARRAYS_TRY(location);
+    auto done = put_at(*self.link, *location, wish, progress);
+    if (done || done.error().code != FDSM_INVALID) return done;
+    const auto now = Stamp::read({self.connection});
+    ARRAYS_TRY(now);
+    if (now->arrangement == location->stamp.arrangement) return done;
   }
 }
 
@@ -243,8 +231,11 @@ int fdsm_array_get(fdsm_t* dsm, const char* name, int type, int dimensions, cons
 int fdsm_array_put(fdsm_t* dsm, const char* name, int type, int dimensions, const int64_t* first,
                    const int64_t* count, const void* from) {
   return as_one_call(dsm, [&](Attachment& self) {
-    return code_of(
-        put(self, {name, type, dimensions, first, count, from}, static_cast<const std::byte*>(from)));
+    arrays::Cells::Progress progress;
+    const auto done = put(self, {name, type, dimensions, first, count, from}, progress);
+    if (done || !progress.begun) return code_of(done);
+    // The other codes all promise that nothing happened.
+    return code_of(arrays::refuse(done.error().cause + "; some pages may have been written", FDSM_UNKNOWN));
   });
 }
 

@@ -8,6 +8,7 @@
 #include "client/mapping.h"
 #include "client/sibling.h"
 #include "client/tiles.h"
+#include "client/views.h"
 
 namespace fdsm {
 
@@ -16,6 +17,7 @@ struct Attachment : fdsm_handle {
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
   ~Attachment() {
+    views.stop();
     place.reset();
     if (!link->has_its_files()) std::ignore = link.release();
   }
@@ -25,6 +27,7 @@ struct Attachment : fdsm_handle {
   std::mutex mapping_mutex;
   std::unique_ptr<Mapping> mapping;
   OpenTiles tiles;
+  Views views{*link};
   std::atomic<std::uint64_t> last_awaited = 0;  ///< The value of the last wait that went to the node.
 
   [[nodiscard]] std::uint64_t size() const { return link->layout().block_pages() * page_size; }

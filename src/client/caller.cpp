@@ -69,10 +69,12 @@ const char* why_invalid(Kind kind) {
 
 }  // namespace
 
-Caller::Whole::Whole(const NodeLink& link, Timeout timeout)
-    : link_(link), limits_(limits_for(link, timeout)), outer_(std::exchange(whole_call, this)) {}
+Caller::Whole::Whole(const NodeLink& link, Timeout timeout) : Whole(link, limits_for(link, timeout)) {}
 
-Caller::Whole::Whole(const NodeLink& link) : link_(link), outer_(std::exchange(whole_call, this)) {}
+Caller::Whole::Whole(const NodeLink& link) : Whole(link, Limits{}) {}
+
+Caller::Whole::Whole(const NodeLink& link, const Limits& limits)
+    : link_(link), limits_(limits), outer_(std::exchange(whole_call, this)) {}
 
 Caller::Whole::~Whole() { whole_call = outer_; }
 
@@ -174,7 +176,7 @@ void Caller::let_go(LockName name) {
   for (; link_.usable(); std::this_thread::sleep_for(first_in_line_poll)) {
     const auto slot = try_claim(Pool::all);
     if (!slot) continue;
-    post(*slot, 0, encode_call(call::Unlock{name}, link_.channel().payloads[*slot]));
+    post(*slot, 0, encode_call(call::Unlock{.name = name, .unused = true}, link_.channel().payloads[*slot]));
     link_.channel().slots[*slot].unheeded = true;
     ++collected_;
     return ring();

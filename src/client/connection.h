@@ -45,7 +45,8 @@ class Connection {
   [[nodiscard]] virtual Answer call(const Call& call, Timeout timeout = {}) = 0;
   /// Several at once, under one timeout, in no particular order.
   [[nodiscard]] virtual std::vector<Answer> call_all(std::span<const Call> calls, Timeout timeout = {}) = 0;
-  /// Unlocks without waiting for that, whatever timeout has passed or interrupt has come.
+  /// Unlocks without waiting for that, whatever timeout has passed or interrupt has come. Nothing that was
+  /// done under the lock may still be on its way.
   virtual void let_go(LockName name) = 0;
   /// Ends the calls now in progress, on any thread, as their timeouts would. Safe in a signal handler.
   virtual void interrupt() = 0;

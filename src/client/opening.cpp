@@ -2,7 +2,6 @@
 
 #include "arrays/cells.h"
 #include "arrays/connected.h"
-#include "arrays/stamp.h"
 #include "client/attachment.h"
 #include "job/presence.h"
 
@@ -28,7 +27,8 @@ Opening::Opening(Attachment& self, const arrays::Array& wanted, const arrays::Cu
       reach_{self.connection},
       rank_(static_cast<std::uint32_t>(self.place->rank)),
       next_meeting_(purpose_of(Purpose::Kind::tile_open, wanted, cut)),
-      locks_(*self.link) {}
+      locks_(*self.link),
+      call_(*self.link, Timeout{}) {}
 
 Checked<Premises> Opening::run() {
   ARRAYS_TRY(meet());
@@ -43,6 +43,20 @@ Checked<Premises> Opening::repeat() {
 
 Checked<Premises> Opening::move_in(bool repeated) {
   const auto whole = Caller::Whole::to_the_end(*self_.link);
+  const auto earlier = self_.views.remove(wanted_);
+  auto premises = follow_plan(repeated);
+  if (notice_) ARRAYS_TRY(notice_->end_opening(reach_));
+  if (!premises && earlier) ARRAYS_TRY(self_.views.add(*earlier));
+  if (premises && !self_.place->in_job) ARRAYS_TRY(watch_tile(*premises));
+  return premises;
+}
+
+Checked<void> Opening::watch_tile(const Premises& premises) const {
+  const PageId berth{premises.berths(1, berth_.bytes()).at(0) / page_size};
+  return self_.views.add({premises.array(), heading_, {berth, berth_.bytes() / page_size}, arrangement_});
+}
+
+Checked<Premises> Opening::follow_plan(bool repeated) {
   const auto plan = share(rank_ == 0 ? make_plan(repeated) : Plan{});
   ARRAYS_TRY(plan);
   auto premises = look_up();
@@ -60,18 +74,21 @@ Checked<Premises> Opening::look_up() const {
 }
 
 Checked<Opening::Plan> Opening::make_plan(bool repeated) {
-  ARRAYS_TRY(locks_.keep_out_openings());
+  ARRAYS_TRY(wait_for_others([&] { return locks_.keep_out_openings(); }));
+  if (!self_.place->in_job)
+    ARRAYS_TRY(Stamp::read(reach_).map([&](const Stamp& now) { arrangement_ = now.arrangement; }));
   auto premises = look_up();
   if (!premises && premises.error().code != FDSM_NOT_FOUND) ARRAYS_TRY(premises);
   const auto before = premises ? premises->read_any_heading(reach_) : Heading{};
   ARRAYS_TRY(before);
 
+  const auto outlast = [&](std::span<const std::uint32_t> seats) { return await_viewers(seats); };
   Checked<Plan> plan;
   if (*before != heading_) {
     if (!self_.place->in_job) ARRAYS_TRY(check_no_job());
-    if (premises && !repeated) ARRAYS_TRY(self_.tiles.viewers().check_alone(*self_.link, *premises));
-    ARRAYS_TRY(locks_.keep_out_puts());
-    if (premises) plan = plan_move(*premises);
+    if (premises && !repeated) ARRAYS_TRY(self_.tiles.viewers().check_alone(*self_.link, *premises, outlast));
+    ARRAYS_TRY(give_notice(premises, *before));
+    if (premises) plan = plan_move(*premises, repeated);
     ARRAYS_TRY(plan);
     const std::uint64_t spare =
         plan->way == Way::by_spare ? plan->staged_at + tiles_.count() * berth_.frame_bytes() : 0;
@@ -84,8 +101,42 @@ Checked<Opening::Plan> Opening::make_plan(bool repeated) {
       return arrays::refuse(arrays::label_of(wanted_.name) + " was created meanwhile; open it again");
     if (is_new) plan->way = Way::blank;
   }
-  if (!self_.place->in_job) ARRAYS_TRY(self_.tiles.viewers().join(*self_.link, *premises));
+  if (!self_.place->in_job) ARRAYS_TRY(self_.tiles.viewers().join(*self_.link, *premises, outlast));
   return plan;
+}
+
+// A lock that is free must be had even if the call's time is up, or a short timeout would never open a tile.
+Checked<void> Opening::wait_for_others(const std::function<Checked<void>()>& wait) const {
+  {
+    const Caller::Whole moment{*self_.link, std::chrono::ceil<Timeout>(self_.link->lease() / 3)};
+    if (wait()) return {};
+  }
+  const auto rest = Caller::Whole::as_part_of(call_);
+  return wait();
+}
+
+Checked<std::vector<std::uint32_t>> Opening::await_viewers(std::span<const std::uint32_t> seats) const {
+  std::vector<std::uint32_t> gone;
+  const auto wait = [&]() -> Checked<void> {
+    gone = ArrayLocks{*self_.link}.try_each(seats, job::lock_patience(*self_.link));
+    if (gone.size() == seats.size() || Caller{*self_.link, Timeout{}}.standing() == Outcome::ok) return {};
+    return arrays::refuse(last_error() + std::string{" while another process had a tile of the array open"},
+                          FDSM_UNAVAILABLE);
+  };
+  return wait_for_others(wait).map([&] { return gone; });
+}
+
+Checked<void> Opening::give_notice(const Checked<Premises>& premises, const Heading& before) {
+  const auto stamp = Stamp::begin_opening(reach_, arrays::name_of(wanted_));
+  ARRAYS_TRY(stamp);
+  notice_ = *stamp;
+  arrangement_ = stamp->arrangement;
+  if (!premises) return {};
+  ARRAYS_TRY(stamp->tell_node(self_.connection));
+  // Only its ranks can write then, and their nodes hear of it with the plan.
+  if (stamp->job == Stamp::Job::restored) return {};
+  const call::Spread spread{premises->shards(self_.link->layout(), before.state == Heading::State::staged)};
+  return arrays::ask(self_.connection, spread, {}).map([](const Answer&) {});
 }
 
 // A process that only wants to look would take the array from under a job's ranks, or the job's room.
@@ -101,7 +152,7 @@ Checked<void> Opening::check_no_job() const {
                         " cannot be cut anew under it; use fdsm_array_get");
 }
 
-Checked<Opening::Plan> Opening::plan_move(const Premises& premises) {
+Checked<Opening::Plan> Opening::plan_move(const Premises& premises, bool repeated) {
   const auto stamp = Stamp::read(reach_);
   ARRAYS_TRY(stamp);
   const Stamp::Job job = self_.place->in_job ? stamp->job : Stamp::Job::none;
@@ -111,13 +162,17 @@ Checked<Opening::Plan> Opening::plan_move(const Premises& premises) {
   ARRAYS_TRY(before);
   if (before->state == Heading::State::unused && premises.made_tiled()) return Plan{.way = Way::blank};
   if (before->state == Heading::State::staged) return Plan{.way = Way::from_spare, .before = *before};
-  if (job == Stamp::Job::restored) return Plan{.way = Way::in_place, .before = *before};
-  return arrays::directory_behind(self_.connection)
-      .list()
-      .and_then([&](const auto& all) { return Premises::spare_in_use(reach_, all); })
-      .map([&](std::uint64_t used) {
-        return Plan{.way = Way::by_spare, .staged_at = used, .before = *before};
-      });
+  const Plan in_place{.way = Way::in_place, .before = *before};
+  if (job == Stamp::Job::restored && !repeated) return in_place;
+  const auto used = arrays::directory_behind(self_.connection).list().and_then([&](const auto& all) {
+    return Premises::spare_in_use(reach_, all);
+  });
+  ARRAYS_TRY(used);
+  // A program that opens its tile before the restore may read it then, in its next attempt too. Its first
+  // opening has usually left a spare that is large enough.
+  const bool fits = *used + tiles_.count() * berth_.frame_bytes() <= premises.spare_bytes();
+  if (job == Stamp::Job::restored && !fits) return in_place;
+  return Plan{.way = Way::by_spare, .staged_at = *used, .before = *before};
 }
 
 Checked<Opening::Plan> Opening::share(const Checked<Plan>& plan) const {

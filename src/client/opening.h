@@ -1,7 +1,7 @@
 // Brings an array's cells into the berths of a cut. All ranks do it together, and rank 0 decides how.
 #pragma once
 
-#include "arrays/tiled.h"
+#include "arrays/stamp.h"
 #include "client/array_locks.h"
 
 namespace fdsm {
@@ -16,7 +16,7 @@ class Opening {
  public:
   Opening(Attachment& self, const arrays::Array& wanted, const arrays::Cut& cut);
 
-  /// A timeout or an interrupt ends only the wait for the other ranks to call.
+  /// A timeout or an interrupt ends only the waits for the other ranks to call, and for other processes.
   [[nodiscard]] arrays::Checked<arrays::Premises> run();
   /// For an open tile, when a restore has brought back another cut.
   [[nodiscard]] arrays::Checked<arrays::Premises> repeat();
@@ -39,8 +39,19 @@ class Opening {
   };
 
   [[nodiscard]] arrays::Checked<arrays::Premises> move_in(bool repeated);
+  [[nodiscard]] arrays::Checked<arrays::Premises> follow_plan(bool repeated);
   [[nodiscard]] arrays::Checked<Plan> make_plan(bool repeated);
-  [[nodiscard]] arrays::Checked<Plan> plan_move(const arrays::Premises& premises);
+  /// Runs `wait` again within the call's limits, if it has not ended after a moment.
+  [[nodiscard]] arrays::Checked<void> wait_for_others(
+      const std::function<arrays::Checked<void>()>& wait) const;
+  /// Returns those of the seats' locks whose holders have gone.
+  [[nodiscard]] arrays::Checked<std::vector<std::uint32_t>> await_viewers(
+      std::span<const std::uint32_t> seats) const;
+  /// From now on no put lands in the array, and no view reaches it, without asking where its cells lie.
+  [[nodiscard]] arrays::Checked<void> give_notice(const arrays::Checked<arrays::Premises>& premises,
+                                                  const arrays::Heading& before);
+  [[nodiscard]] arrays::Checked<Plan> plan_move(const arrays::Premises& premises, bool repeated);
+  [[nodiscard]] arrays::Checked<void> watch_tile(const arrays::Premises& premises) const;
   [[nodiscard]] arrays::Checked<void> check_no_job() const;
   [[nodiscard]] arrays::Checked<Plan> share(const arrays::Checked<Plan>& plan) const;
   [[nodiscard]] arrays::Checked<void> carry_out(const Plan& plan, const arrays::Premises& premises);
@@ -62,6 +73,9 @@ class Opening {
   std::uint32_t rank_;
   Purpose next_meeting_;
   ArrayLocks locks_;
+  Caller::Whole call_;
+  std::optional<arrays::Stamp> notice_;  ///< Only in rank 0.
+  Arrangement arrangement_;              ///< Outside a job: one from before the heading was last read.
 };
 
 }  // namespace fdsm

@@ -31,24 +31,25 @@ Checked<void> write_seats(NodeLink& link, const Seats& seats) {
 }
 
 /// Empties those of the seats whose viewers have gone. Returns how many of them are still taken.
-Checked<std::size_t> sweep(NodeLink& link, Seats& seats, std::span<const std::uint32_t> locks) {
+Checked<std::size_t> sweep(NodeLink& link, Seats& seats, std::span<const std::uint32_t> locks,
+                           const Viewers::Outlast& outlast) {
   if (locks.empty()) return 0;
-  ArrayLocks held{link};
-  const std::vector<std::uint32_t> gone = held.try_each(locks, job::lock_patience(link));
-  for (const std::uint32_t lock : gone) seats[lock - first_seat_lock] = 0;
-  return write_seats(link, seats).map([&] { return locks.size() - gone.size(); });
+  const auto gone = outlast(locks);
+  ARRAYS_TRY(gone);
+  for (const std::uint32_t lock : *gone) seats[lock - first_seat_lock] = 0;
+  return write_seats(link, seats).map([&] { return locks.size() - gone->size(); });
 }
 
 }  // namespace
 
-Checked<void> Viewers::join(NodeLink& link, const arrays::Premises& premises) {
+Checked<void> Viewers::join(NodeLink& link, const arrays::Premises& premises, const Outlast& outlast) {
   if (seats_.contains(premises.number())) return {};
   auto seats = read_seats(link);
   ARRAYS_TRY(seats);
   if (std::ranges::count(*seats, 0) == 0) {
     std::vector<std::uint32_t> all(seats->size());
     std::iota(all.begin(), all.end(), first_seat_lock);
-    ARRAYS_TRY(sweep(link, *seats, all));
+    ARRAYS_TRY(sweep(link, *seats, all, outlast));
   }
   const auto seat = static_cast<std::uint32_t>(std::ranges::find(*seats, 0) - seats->begin());
   if (seat == seats->size())
@@ -58,7 +59,8 @@ Checked<void> Viewers::join(NodeLink& link, const arrays::Premises& premises) {
   return ArrayLocks::take(link, first_seat_lock + seat).map([&] { seats_[premises.number()] = seat; });
 }
 
-Checked<void> Viewers::check_alone(NodeLink& link, const arrays::Premises& premises) const {
+Checked<void> Viewers::check_alone(NodeLink& link, const arrays::Premises& premises,
+                                   const Outlast& outlast) const {
   auto seats = read_seats(link);
   ARRAYS_TRY(seats);
   const auto own = seats_.find(premises.number());
@@ -67,7 +69,7 @@ Checked<void> Viewers::check_alone(NodeLink& link, const arrays::Premises& premi
     if ((*seats)[seat] == premises.number() + 1 && (own == seats_.end() || own->second != seat))
       others.push_back(first_seat_lock + seat);
   }
-  const auto left = sweep(link, *seats, others);
+  const auto left = sweep(link, *seats, others, outlast);
   ARRAYS_TRY(left);
   if (*left == 0) return {};
   return arrays::refuse("a process outside any job has a tile of " + arrays::label_of(premises.array().name) +

@@ -14,10 +14,15 @@ namespace fdsm {
 /// One handle's seats. Use it only under ArrayLocks::keep_out_openings().
 class Viewers {
  public:
+  /// Waits for those locks as long as a dead viewer's might take. Returns those that it could have.
+  using Outlast = std::function<arrays::Checked<std::vector<std::uint32_t>>(std::span<const std::uint32_t>)>;
+
   /// Does nothing if this handle has a seat for the array.
-  [[nodiscard]] arrays::Checked<void> join(NodeLink& link, const arrays::Premises& premises);
-  /// Refuses if another handle has one. That takes as long as a dead viewer's lock might.
-  [[nodiscard]] arrays::Checked<void> check_alone(NodeLink& link, const arrays::Premises& premises) const;
+  [[nodiscard]] arrays::Checked<void> join(NodeLink& link, const arrays::Premises& premises,
+                                           const Outlast& outlast);
+  /// Refuses if another handle has one.
+  [[nodiscard]] arrays::Checked<void> check_alone(NodeLink& link, const arrays::Premises& premises,
+                                                  const Outlast& outlast) const;
 
  private:
   std::map<std::size_t, std::uint32_t> seats_;  ///< By the array's number.

@@ -120,7 +120,7 @@ Verdict LocalWork::next_bundle(Page& page) {
   if (!demand.bundle) {
     Bundle bundle{next_bundle_};
     std::erase_if(demand.operations, [&](PendingOperation& pending) {
-      const Verdict verdict = users_.judge(pending.process, page.id);
+      const Verdict verdict = users_.judge(pending, page.id);
       if (verdict == Verdict::never) users_.operation_ended(pending, Outcome::invalid, 0);
       if (verdict == Verdict::never) return true;
       if (verdict == Verdict::later || block_is_closed(page) ||
@@ -142,10 +142,10 @@ Verdict LocalWork::next_bundle(Page& page) {
   Verdict overall = context_.settings.tuning.ship_operations ? Verdict::anywhere : Verdict::here;
   for (PendingOperation& pending : demand.bundle->operations) {
     if (pending.process == ProcessId{}) continue;
-    const Verdict verdict = users_.judge(pending.process, page.id);
+    const Verdict verdict = users_.judge(pending, page.id);
     if (verdict == Verdict::never) {
       // It may have been applied before a reset. An empty write keeps its place among the results.
-      users_.operation_ended(pending, Outcome::unknown, 0);
+      users_.operation_ended(pending, demand.bundle->sends == 0 ? Outcome::invalid : Outcome::unknown, 0);
       pending = {.last_form = pending.last_form};
     } else if (pending.last_form == 0) {
       overall = std::max(overall, verdict);
@@ -196,7 +196,7 @@ void LocalWork::leave_out_doubtful(Page& page) {
       static_cast<std::size_t>(std::ranges::count(operations, 0U, &PendingOperation::last_form));
   for (PendingOperation& pending : operations) {
     if (pending.last_form == 0 && pending.process != ProcessId{} &&
-        users_.judge(pending.process, page.id) == Verdict::later) {
+        users_.judge(pending, page.id) == Verdict::later) {
       pending.last_form = size;
     }
   }

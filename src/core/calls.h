@@ -33,6 +33,8 @@ struct Read {
 struct Modify {
   PageId page{};
   Operation operation;
+  /// Once the era has a later one, the call is invalid and never takes effect.
+  Arrangement arrangement{};
 };
 /// Answers with the word once it is at least `value`.
 struct Wait {
@@ -52,7 +54,8 @@ struct Lock {
 /// Finishes the process's operations first, and saves its stores unless its job lends.
 struct Unlock {
   LockName name;
-  /// The process never learnt that it had the lock, so news of a dead holder is for the next one.
+  /// Nothing that the process did under the lock is still on its way, or has mended what a dead holder left.
+  /// So it waits for nothing, and news of such a holder is for the next one.
   bool unused = false;
 };
 /// Meets the other ranks, and answers with a Combined if the meeting carries values. Answered at once outside
@@ -99,7 +102,9 @@ struct Survey {
 };
 /// Answers once every node knows this one's era, or three keepers of every shard have known it for a lease. A
 /// node that still holds a lease by then has heard it from them.
-struct Spread {};
+struct Spread {
+  std::vector<ShardId> shards{};  ///< If there are any, only their tenants need to know.
+};
 /// Answers once every store and write that any node had at the call is saved, or lost for good. A node that
 /// may write then knows this one's era.
 struct Flush {

@@ -219,7 +219,8 @@ inline Era JobRecord::era() const {
           .lender = lender,
           .settled = settled,
           .pin = pinned,
-          .block = block};
+          .block = block,
+          .arrangement = {.recuts = 0, .restores = restore}};
 }
 
 inline Rewind JobRecord::rewind_due() const {

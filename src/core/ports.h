@@ -181,6 +181,8 @@ class Programs {
   virtual void fence(ProcessId process, std::string_view reason) = 0;
   /// Stores made on this node are lost. It comes before the fences.
   virtual void stores_lost() {}
+  /// The era has a later Arrangement. Nothing that came with that news has been acted on.
+  virtual void rearranged() {}
   /// A line for the node's log.
   virtual void note(Severity severity, std::string text) = 0;
 };

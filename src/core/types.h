@@ -116,6 +116,20 @@ struct Pin {
   auto operator<=>(const Pin&) const = default;
 };
 
+/// Counts the events after which an array's cells may lie elsewhere. One that is left as it is made never
+/// goes out of date.
+struct Arrangement {
+  static constexpr std::uint32_t any = UINT32_MAX;
+
+  std::uint32_t recuts = any;    ///< Rises before an array is rearranged, and around a load.
+  std::uint32_t restores = any;  ///< As in the job record, so erasures count too.
+  bool operator==(const Arrangement&) const = default;
+
+  [[nodiscard]] bool outdated_by(const Arrangement& now) const {
+    return now.recuts > recuts || now.restores > restores;
+  }
+};
+
 /// What every node must learn about the job before it acts on anything that came after. Each field only
 /// rises, and every batch carries all of them.
 struct Era {
@@ -128,6 +142,7 @@ struct Era {
   std::uint32_t settled = 0;     ///< Nothing that this attempt or an earlier one has lent is missing.
   Pin pin;
   BlockState block;
+  Arrangement arrangement{0, 0};  ///< Not stored, since it concerns only running programs.
   bool operator==(const Era&) const = default;
 
   [[nodiscard]] bool closed_to_outsiders() const {

@@ -318,7 +318,8 @@ void Engine::raise_era(Era era) {
   context.learn(era);
   if (context.era.ended == before.ended && context.era.exclusive == before.exclusive &&
       context.era.informed == before.informed && context.era.settled == before.settled &&
-      context.era.pin == before.pin && context.era.block == before.block) {
+      context.era.pin == before.pin && context.era.block == before.block &&
+      context.era.arrangement == before.arrangement) {
     return;
   }
   parts_->inputs.emplace_back([this] {

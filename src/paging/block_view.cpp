@@ -24,7 +24,7 @@ void BlockView::serve() {
       if (holes_.copy({fault.page}, zeros.data(), Access::write) == 1) {
         stand_ins_.push_back(fault.page);
       } else {
-        holes_.wake(fault.page);
+        holes_.wake({fault.page});
       }
     }
   }

@@ -73,7 +73,7 @@ class Userfault {
   [[nodiscard]] bool map_all(PageRun run, Access access) const;
   [[nodiscard]] int protect(PageRun run) const;
   [[nodiscard]] int unprotect(PageRun run) const;
-  void wake(PageId page) const;
+  void wake(PageRun run) const;
 
   /// Whether a call of the process waits until read_faults has reported it as tampering.
   [[nodiscard]] bool tampering_waits() const;

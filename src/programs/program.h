@@ -1,6 +1,7 @@
 // A process that is attached to this node.
 #pragma once
 
+#include <map>
 #include <unordered_map>
 
 #include "channel/channel.h"
@@ -15,6 +16,13 @@ struct OpenFault {
   PageId page{};
   Access access{};
   Time since{};
+};
+
+/// Pages that a process takes for an array's cells. It is shut out of them while that may have ceased to be
+/// so.
+struct ArrayView {
+  PageRun pages;
+  Arrangement arrangement;
 };
 
 struct Program {
@@ -39,6 +47,7 @@ struct Program {
   /// Only while it is timed.
   std::vector<OpenFault> faults;
   Stints stints;
+  std::map<std::uint32_t, ArrayView> views;  ///< By the process's own numbers.
 
   [[nodiscard]] Channel& channel() const { return *reinterpret_cast<Channel*>(region.data()); }
   [[nodiscard]] bool maps() const { return userfault >= 0 && channel().mapped; }

@@ -102,6 +102,8 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
       return Reply{.length = encode_era(engine_->era(), payload)};
     case Kind::counter:
       return counter(decode_text(request.length, payload));
+    case Kind::view:
+      return view(program, request);
     default:
       break;
   }
@@ -164,6 +166,18 @@ void Requests::prefetch(const Program& program, const Request& request) {
   engine_->prefetch(program.id, request.page,
                     std::min(request.value, layout_.block_pages() - raw(request.page)),
                     request.variety == raw(Access::write) ? Access::write : Access::read);
+}
+
+Result<Reply> Requests::view(Program& program, const Request& request) const {
+  if (request.value == 0) {
+    program.views.erase(request.length);
+  } else if (layout_.in_block(request.page) && request.value <= layout_.block_pages() - raw(request.page)) {
+    program.views[request.length] = {{request.page, request.value}, request.arrangement};
+  } else {
+    return fail("the view is not inside the block");
+  }
+  hooks_.viewed(program);
+  return Reply{};
 }
 
 Result<Reply> Requests::join(Program& program, Result<Membership> membership) {

@@ -16,6 +16,8 @@ class Requests {
     std::function<void(const Program&)> named;
     /// It has called a barrier or a wait.
     std::function<void(const Program&)> meeting;
+    /// Its views have changed.
+    std::function<void(const Program&)> viewed;
   };
 
   Requests(const ProgramOptions& options, const Layout& layout, Timesheet& timesheet, Hooks hooks)
@@ -60,6 +62,7 @@ class Requests {
   /// False if the caller has given up on it.
   bool reply(Program& program, std::size_t index, const Reply& reply);
   void prefetch(const Program& program, const Request& request);
+  Result<Reply> view(Program& program, const Request& request) const;
   Result<Reply> join(Program& program, Result<Membership> membership);
   [[nodiscard]] Result<Reply> counter(const std::string& wanted) const;
 

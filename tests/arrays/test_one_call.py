@@ -19,10 +19,10 @@ def interrupt():
 TRAP = """
 import ctypes, mmap
 libc = ctypes.CDLL(None)
-def trapped(count, action):
+def trapped(count, action, at=None):
     memory = np.frombuffer(mmap.mmap(-1, count), "u1")
     memory[...] = 1
-    page = ctypes.c_void_p(memory.ctypes.data + count // 8192 * 4096)
+    page = ctypes.c_void_p(memory.ctypes.data + (at or count // 8192 * 4096))
     @ctypes.CFUNCTYPE(None, ctypes.c_int)
     def handler(_):
         libc.mprotect(page, 4096, 3)

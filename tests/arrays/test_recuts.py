@@ -1,11 +1,11 @@
 """A tiled array's cells stay whole while it is rearranged, whoever else uses it and whatever fails."""
 
+import signal
 import sys
 import textwrap
 import unittest
 
 import numpy as np
-from known_issue import known_issue
 from test_tiles import PREAMBLE, TileTest
 from user import FDSM, Background, attempt, cluster, run, socket_of
 
@@ -142,21 +142,23 @@ class Viewers(RecutTest):
         self.succeeds(viewer)
         self.job(4, CHECK)
 
-    def test_a_plain_view_keeps_its_cells_when_a_job_wants_tiles(self):
-        viewer = self.outsider("""
-            view = block.array("a", shape)
-            view[...] = whole
-            block.sync()
-            print("ready")
-            await_file("tried")
-            print("kept:", (view == whole).all())
-        """)
+    def test_an_opening_waits_for_a_viewer_only_until_its_timeout(self):
+        viewer = self.outsider(FILL + "print('ready'); time.sleep(600)")
         viewer.await_line("ready")
-        self.attempt(4, "block.tile('a', shape, halo=1)")
-        (self.folder / "tried").touch()
-        output = self.succeeds(viewer)
-        with known_issue("plain-view-after-tiling"):
-            self.assertIn("kept: True", output)
+        code = """
+            block.map()
+            block.barrier()
+            block.set_timeout(0.5)
+            while True:
+                try:
+                    block.tile("a", shape, halo=2)
+                except fdsm.Unknown:  # The other rank has not called yet.
+                    continue
+                except fdsm.Unavailable as error:
+                    assert "tile of the array open" in str(error), error
+                    break
+        """
+        self.job(2, code)
 
     def test_a_refresh_notices_a_load(self):
         np.save(self.folder / "in.npy", np.ones(SHAPE))
@@ -168,6 +170,82 @@ class Viewers(RecutTest):
         run(FDSM, "load", "--dir", self.dir, "--array", "a", "--step", 0, self.folder / "in.npy")
         (self.folder / "loaded").touch()
         self.succeeds(viewer)
+
+
+class StaleViews(RecutTest):
+    """Node 0 has a rank too, so a view there shares its pages with the process that moves the cells."""
+
+    PLAIN = "view = block.array('a', shape); view[...] = whole\n"
+    USES = "print('loaded', view[300, 300])", "view[300, 300] = -1; block.sync(); print('stored')"
+
+    def viewer(self, prepare, use, node=4):
+        (self.folder / "moved").unlink(missing_ok=True)
+        viewer = self.outsider(f"{prepare}block.sync(); print('ready'); await_file('moved')\n{use}", node)
+        viewer.await_line("ready")
+        return viewer
+
+    def go_on(self, viewer):
+        (self.folder / "moved").touch()
+        return viewer
+
+    def assert_ended(self, viewer):
+        status, output = self.go_on(viewer).finish()
+        self.assertRegex(output, "^ready\n.*whose cells have moved.*\n$")
+        self.assertNotEqual(status, 0)
+
+    def test_a_plain_view_is_out_of_use_once_a_job_has_tiled_the_array(self):
+        viewers = [self.viewer(self.PLAIN, use, node) for use in self.USES for node in (0, 4)]
+        self.job(4, CHECK)
+        for viewer in viewers:
+            self.assert_ended(viewer)
+        self.job(4, CHECK)
+
+    def test_a_viewer_that_is_paused_holds_up_no_opening(self):
+        viewer = self.viewer(self.PLAIN + "view.sum()\n", self.USES[0], 0)
+        viewer.process.send_signal(signal.SIGSTOP)
+        try:
+            self.job(4, CHECK)
+        finally:
+            viewer.process.send_signal(signal.SIGCONT)
+        self.assert_ended(viewer)
+
+    def test_a_process_that_leaves_such_a_view_alone_goes_on_with_its_others(self):
+        viewer = self.viewer(
+            self.PLAIN + "other = block.array('b', shape); other[...] = -whole\n",
+            "assert (block.get('a') == whole).all() and (other == -whole).all()\nother += 1\n"
+            "assert (block.get('b') == 1 - whole).all()\n" + CHECK,
+            node=0,
+        )
+        self.job(4, CHECK)
+        self.succeeds(self.go_on(viewer))
+
+    def test_a_plain_view_works_again_once_a_restore_has_made_the_array_plain(self):
+        viewer = self.viewer(self.PLAIN + "block.checkpoint(1)\n", "assert (view == whole).all()")
+        self.job(4, CHECK)
+        self.succeeds(self.outsider("block.restore()"))
+        self.succeeds(self.go_on(viewer))
+
+    def test_a_tile_is_out_of_use_once_a_restore_or_a_load_has_changed_the_cut(self):
+        self.job(4, FILL + "block.checkpoint(1)")
+        np.save(self.folder / "in.npy", np.arange(1.0, np.prod(SHAPE) + 1).reshape(SHAPE))
+        changes = (
+            lambda: self.succeeds(self.outsider("block.restore()", 2)),
+            lambda: self.job(4, "block.restore()"),
+            lambda: run(FDSM, "load", "--dir", self.dir, "--array", "a", "--step", 0, self.folder / "in.npy"),
+        )
+        for change in changes:
+            viewers = [self.viewer(CHECK + "view = tile.inner\n", use) for use in self.USES]
+            change()
+            for viewer in viewers:
+                self.assert_ended(viewer)
+            self.succeeds(self.outsider("assert (block.get('a') == whole).all()"))
+
+    def test_a_tile_outlasts_a_restore_that_keeps_its_cut(self):
+        viewer = self.viewer(
+            FILL + "block.checkpoint(1); tile.inner[...] = 0\n", "assert (tile.inner == whole).all()"
+        )
+        self.succeeds(self.outsider("block.restore()", 2))
+        self.succeeds(self.go_on(viewer))
 
 
 class Failures(RecutTest):
@@ -248,6 +326,18 @@ class Restarts(RecutTest):
             block.barrier()
             """,
         )
+
+    def test_a_tile_that_is_read_before_the_restore_is_whole_after_a_kill_in_that_restore(self):
+        self.job(4, FILL + "block.checkpoint(1)")
+        code = """
+            if rank == 0 and not os.path.exists("killed"):
+                open("killed", "w").close()
+                die_while_cells_move()
+                block.restore()
+                die()
+            block.restore()
+        """
+        self.assertIn("1 restart", self.job(2, CHECK + textwrap.dedent(code)))
 
 
 if __name__ == "__main__":

@@ -276,7 +276,7 @@ TEST_P(Paging, AProcessThatMayOnlyReadCannotStoreToAPageThatOthersWrite) {
     EXPECT_EQ(std::exchange(trespassers, {}), std::vector{second.id});
     EXPECT_EQ(held(at), before);
     pages->set_read_only(second.id, false);
-    second.userfault.wake(at);
+    second.userfault.wake({at});
     finish(std::move(store));
     EXPECT_EQ(held(at), 99);
     pages->set_read_only(second.id, true);

@@ -1,0 +1,145 @@
+#include "client/views.h"
+
+#include <set>
+
+#include "client/caller.h"
+
+namespace fdsm {
+namespace {
+
+using arrays::Checked;
+
+constexpr std::chrono::milliseconds look_again_after{10};
+
+bool same_name(const arrays::Array& one, const arrays::Array& other) {
+  return arrays::name_of(one) == arrays::name_of(other);
+}
+
+// Without an annex, no checkpoint has the cells in another order.
+Arrangement arrangement_of(const Location& location) {
+  Arrangement arrangement = location.stamp.arrangement;
+  if (!location.premises.tiled()) arrangement.restores = Arrangement::any;
+  return arrangement;
+}
+
+}  // namespace
+
+Views::View Views::View::plain(const Location& location) {
+  const arrays::Array& array = location.premises.array();
+  return {.array = array,
+          .pages = {PageId{array.offset / page_size}, (arrays::end_of(array) - array.offset) / page_size},
+          .arrangement = arrangement_of(location)};
+}
+
+Checked<void> Views::tell_node(std::uint32_t number, const View* view) {
+  if (!mapped_) return {};
+  Request request{.kind = Request::Kind::view, .length = number};
+  if (view != nullptr) {
+    if (!thread_.joinable()) {
+      const auto started = thread_.start("fdsm-views", [this] { serve(); });
+      if (!started) return arrays::refuse(started.error().message);
+    }
+    request.page = view->pages.first;
+    request.value = view->pages.count;
+    request.arrangement = view->arrangement;
+  }
+  const Outcome outcome = Caller{link_, Timeout{}}.ask(request).outcome;
+  if (outcome == Outcome::ok) return {};
+  // A view that only the node knows of is dropped when a thread waits in it.
+  return arrays::refuse(last_error(), raw(outcome == Outcome::unknown ? Outcome::unavailable : outcome));
+}
+
+Checked<void> Views::add(const View& view) {
+  const std::lock_guard guard{mutex_};
+  const auto known = [&](const auto& entry) {
+    const View& old = entry.second;
+    return arrays::same(old.array, view.array) && old.tile == view.tile &&
+           old.arrangement == view.arrangement;
+  };
+  if (std::ranges::any_of(views_, known)) return {};
+  // The new one first, so that their common pages are never unwatched.
+  ARRAYS_TRY(tell_node(++last_number_, &view));
+  forget_if(
+      [&](const View& old) { return same_name(old.array, view.array) || old.pages.overlaps(view.pages); });
+  views_.emplace(last_number_, view);
+  return {};
+}
+
+std::optional<Views::View> Views::remove(const arrays::Array& array) {
+  const std::lock_guard guard{mutex_};
+  std::optional<View> own;
+  forget_if([&](const View& old) { return same_name(old.array, array) && (own = old); });
+  return own;
+}
+
+void Views::forget_if(const std::function<bool(const View&)>& unwanted) {
+  std::erase_if(views_, [&](const auto& entry) {
+    if (!unwanted(entry.second)) return false;
+    (void)tell_node(entry.first, nullptr);
+    return true;
+  });
+}
+
+Checked<void> Views::start() {
+  const std::lock_guard guard{mutex_};
+  if (std::exchange(mapped_, true)) return {};
+  for (const auto& [number, view] : views_) {
+    const auto told = tell_node(number, &view);
+    mapped_ = told.has_value();
+    ARRAYS_TRY(told);
+  }
+  return {};
+}
+
+void Views::stop() {
+  if (!thread_.joinable()) return;
+  stopping_ = true;
+  link_.channel().doubted_view = UINT32_MAX;
+  futex_wake(link_.channel().doubted_view);
+  link_.interrupt();
+  thread_.join();
+}
+
+void Views::serve() {
+  std::atomic<std::uint32_t>& doubted = link_.channel().doubted_view;
+  // Several views may be waited for, and the word names only the last.
+  for (std::set<std::uint32_t> unsettled;;) {
+    const Caller::Whole interruptible{link_, Timeout{}};
+    if (const std::uint32_t word = doubted.exchange(0); word != 0) unsettled.insert(word - 1);
+    if (stopping_) return;
+    std::erase_if(unsettled, [&](std::uint32_t number) { return settle(number); });
+    futex_wait(doubted, 0, unsettled.empty() ? never : look_again_after);
+  }
+}
+
+bool Views::settle(std::uint32_t number) {
+  std::unique_lock lock{mutex_};
+  if (!views_.contains(number)) return tell_node(number, nullptr).has_value();
+  View view = views_.at(number);
+  lock.unlock();
+
+  const auto location = locate(link_, arrays::name_of(view.array), false);
+  if (!location && location.error().code != FDSM_NOT_FOUND) return false;
+  if (location && location->premises.tiled() && location->stamp.replacing()) return false;
+  const bool exists = location && arrays::same(location->premises.array(), view.array);
+  const bool lies_there =
+      exists && location->heading &&
+      (view.tile ? *location->heading == *view.tile : location->premises.is_plain(*location->heading));
+
+  lock.lock();
+  // An offset in a block whose names have been replaced is an offset like any other.
+  if (!views_.contains(number) || (!exists && !view.tile)) {
+    views_.erase(number);
+    return tell_node(number, nullptr).has_value();
+  }
+  if (!lies_there) {
+    end_process(
+        "it has used its memory of " + arrays::label_of(view.array.name) + ", whose cells have moved since",
+        view.tile ? "; open the tile again after a restore or a load"
+                  : "; the array is tiled now, so copy its cells with get and put");
+  }
+  view.arrangement = arrangement_of(*location);
+  return tell_node(number, &(views_[number] = view)).has_value();
+}
+
+}  // namespace fdsm
