@@ -81,6 +81,8 @@ Checked<Stamp> Stamp::begin_opening(const Reach& reach, std::string_view name) {
   return read(reach);
 }
 
-Checked<void> Stamp::end_opening(const Reach& reach) const { return name_opening(reach, openings, openings, {}); }
+Checked<void> Stamp::end_opening(const Reach& reach) const {
+  return name_opening(reach, openings, openings, {});
+}
 
 }  // namespace fdsm::arrays

@@ -21,7 +21,7 @@ struct Stamp {
   /// Nodes' eras come to have it, and never a later one that this does not know of.
   Arrangement arrangement{};
   std::uint64_t openings = 0;  ///< Those that have changed a cut.
-  std::string opening{};  ///< The array that an opening is changing, or was when it died.
+  std::string opening{};       ///< The array that an opening is changing, or was when it died.
 
   [[nodiscard]] static Checked<Stamp> read(const Reach& reach);
   [[nodiscard]] static Checked<void> change(const Reach& reach);

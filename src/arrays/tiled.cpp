@@ -9,16 +9,18 @@ namespace fdsm::arrays {
 namespace {
 
 constexpr std::size_t word_size = sizeof(std::uint64_t);
+constexpr std::string_view annex_stem = "#tiles";
+constexpr std::string_view spare_stem = "#spare";
 
 constexpr std::uint64_t round_up(std::uint64_t bytes, std::uint64_t unit) {
   return (bytes + unit - 1) / unit * unit;
 }
 
 std::string annex_name(std::string_view name, std::size_t number) {
-  return std::string{name} + "#tiles" + std::to_string(number);
+  return std::string{name}.append(annex_stem) + std::to_string(number);
 }
 
-std::string spare_name(std::size_t number) { return "#spare" + std::to_string(number); }
+std::string spare_name(std::size_t number) { return std::string{spare_stem} + std::to_string(number); }
 
 Checked<void> add(std::vector<Array>& all, const Array& wanted, std::uint64_t block_bytes) {
   return place(wanted, all, block_bytes).map([&](const Array& placed) { all.push_back(placed); });
@@ -49,6 +51,12 @@ Checked<void> make_tiled(std::vector<Array>& all, const Array& wanted, std::uint
 }
 
 }  // namespace
+
+Checked<void> check_unreserved(std::string_view name) {
+  const std::string_view stem = name.substr(0, name.find_last_not_of("0123456789") + 1);
+  if (stem == name || (stem != spare_stem && !stem.ends_with(annex_stem))) return {};
+  return refuse(label_of(name) + " has a name that fdsm keeps for the tiles of other arrays");
+}
 
 Berth::Berth(const Array& array, const Cut& cut) {
   const Tiles tiles{array, cut};

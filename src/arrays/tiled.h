@@ -66,6 +66,9 @@ struct Reach {
   }
 };
 
+/// Refuses the names of annexes and spares, whose bytes an opening would overwrite.
+[[nodiscard]] Checked<void> check_unreserved(std::string_view name);
+
 /// A named array with its annexes, of which a plain one has none.
 class Premises {
  public:

@@ -52,6 +52,7 @@ Result<Plan> plan_image(const Situation& now) {
 Result<Plan> plan_npy(const Situation& now) {
   const auto contents = dump::inspect_npy(now.file, *now.options.array);
   FDSM_TRY(contents);
+  FDSM_TRY(in_words(arrays::check_unreserved(*now.options.array)));
   const auto array = in_words(arrays::place(contents->array, now.arrays, now.block_bytes));
   FDSM_TRY(array);
   const auto source = contents->lies_as_in_block() ? dump::Source{} : dump::rearranged(now.file, *contents);

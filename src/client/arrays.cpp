@@ -30,7 +30,7 @@ Checked<Array> plain_outside_job(Attachment& self, const Array& array) {
 
 Checked<Array> plain(Attachment& self, const Premises& premises) {
   if (!self.place->in_job) return plain_outside_job(self, premises.array());
-  if (premises.tiled() && !premises.made_tiled()) {
+  if (premises.tiled()) {
     // The cut is that of an attempt which failed, and the checkpoint may be from before it.
     const auto stamp = Stamp::read({self.connection});
     ARRAYS_TRY(stamp);
@@ -178,6 +178,7 @@ int fdsm_array_create(fdsm_t* dsm, const char* name, int type, int dimensions, c
     if (dimensions < 0) return fail(Outcome::invalid, "an array cannot have fewer than 0 dimensions");
     const auto wanted = arrays::specify(name, type, {shape, static_cast<std::size_t>(dimensions)});
     if (!wanted) return report(wanted.error());
+    if (const auto free = arrays::check_unreserved(name); !free) return report(free.error());
     arrays::Directory directory = directory_of(dsm);
     return deliver(self, directory.create(*wanted, fdsm_size(dsm)).and_then([&](const Array&) {
       return directory.list().and_then(

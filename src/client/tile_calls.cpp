@@ -25,6 +25,7 @@ Checked<std::shared_ptr<Tile>> open_tile(Attachment& self, const char* name, con
   const auto cut =
       wanted.and_then([&](const auto& array) { return arrays::choose_cut(array, tiling, ranks); });
   if (!cut) return tl::unexpected{cut.error()};
+  ARRAYS_TRY(arrays::check_unreserved(name));
   void* block = nullptr;
   if (const int code = fdsm_map(&self, &block); code != FDSM_OK) return arrays::refuse(last_error(), code);
 

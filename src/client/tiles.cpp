@@ -60,6 +60,7 @@ Checked<bool> Tile::in_place() const {
 
 Checked<void> Tile::after_restore(Attachment& self) {
   words_cleared_ = sent_ = false;
+  exchanges_ = 0;  // Some ranks may have begun one more than others.
   const auto stayed = in_place();
   ARRAYS_TRY(stayed);
   if (!*stayed) ARRAYS_TRY(Opening{self, array(), cut()}.repeat());

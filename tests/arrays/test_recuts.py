@@ -100,6 +100,21 @@ class OtherProcesses(RecutTest):
         run(FDSM, "dump", "--dir", self.dir, "--array", "a", out)
         np.testing.assert_array_equal(np.load(out), expected)
 
+    def test_nobody_can_take_the_names_that_tiles_use(self):
+        self.job(
+            1,
+            """
+            for name in "#spare0", "#spare12", "a#tiles0", "a#tiles1":
+                assert "keeps for the tiles" in refused(block.array, name, 9)
+                assert "keeps for the tiles" in refused(block.tile, name, 9)
+            for name in "#spare", "a#spare0", "a#tiles", "12":
+                block.array(name, 9)
+            """,
+        )
+        np.save(self.folder / "in.npy", np.ones(9))
+        _, output = attempt(FDSM, "load", "--dir", self.dir, "--array", "#spare0", self.folder / "in.npy")
+        self.assertIn("keeps for the tiles", output)
+
     def test_a_refused_outsider_takes_no_name(self):
         code = PREAMBLE + "block.array('a', 9); block.restore(); print('ready'); time.sleep(600)"
         with Background(*self.command(2), sys.executable, "-uc", code) as job:
@@ -308,6 +323,44 @@ class Restarts(RecutTest):
                 """,
             )
             self.assertIn("1 restart", output)
+
+    def test_an_array_that_was_made_as_tiles_and_then_loaded_is_plain_again(self):
+        self.job(2, FILL)
+        np.save(self.folder / "in.npy", np.arange(1.0, np.prod(SHAPE) + 1).reshape(SHAPE))
+        run(FDSM, "load", "--dir", self.dir, "--array", "a", "--step", 0, self.folder / "in.npy")
+        code = """
+            block.barrier()
+            if rank == 1 and not os.path.exists("killed"):
+                open("killed", "w").close()
+                die()
+            block.barrier()
+        """
+        early = "assert block['a'].shape == shape; block.restore()\n"
+        self.assertIn("1 restart", self.job(2, early + CHECK + textwrap.dedent(code)))
+
+    def test_refreshes_are_in_step_again_after_a_restore(self):
+        self.job(
+            2,
+            """
+            block.restore()
+            tile = block.tile("a", 8, halo=1, periodic=True)
+            tile.refresh()
+            block.checkpoint(1)
+            if rank == 0:
+                block.set_timeout(0.2)
+                try:
+                    tile.refresh()
+                    raise AssertionError("the neighbour has not called")
+                except fdsm.Unknown:
+                    pass
+            block.set_timeout(30)
+            block.restore()
+            for turn in 1, 2, 3:
+                tile.inner[...] = turn
+                tile.refresh()
+                assert (tile.data == turn).all()
+            """,
+        )
 
     def test_a_tile_may_be_opened_before_the_restore_that_mends_it(self):
         self.job(4, FILL + "block.checkpoint(1)")
