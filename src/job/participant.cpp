@@ -122,14 +122,23 @@ Tried<std::uint64_t> Participant::restore(Timeout timeout) {
 }
 
 Tried<std::uint64_t> Participant::take_part(Purpose::Kind kind, std::uint64_t step, Timeout timeout) {
+  const auto call = [&] {
+    return ask(connection_, call::Checkpoint{{.kind = kind, .argument = step}}, timeout)
+        .map([](const Answer& answer) { return answer.value; });
+  };
+  if (ticket_) return call();
   // A job whose launchers were killed would pass for running.
-  if (!ticket_) {
-    const auto record = current_job(connection_, timeout);
+  for (auto record = current_job(connection_, timeout);;) {
     JOB_TRY(record);
     if (kind == Purpose::Kind::restore && record->loading()) return restore_after_load(connection_, timeout);
+    const auto result = call();
+    if (result || result.error() != Outcome::invalid || record->active()) return result;
+    // So would a run whose beginning was still on its way when its launcher died.
+    const std::string cause = last_error();
+    const std::uint32_t last_run = record->run;
+    record = current_job(connection_, timeout);
+    if (!record || record->run == last_run || record->active()) return refuse(cause);
   }
-  return ask(connection_, call::Checkpoint{{.kind = kind, .argument = step}}, timeout)
-      .map([](const Answer& answer) { return answer.value; });
 }
 
 }  // namespace fdsm::job

@@ -161,10 +161,11 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
         "the block was changed by {}, which never called fdsm_restore, so nothing would undo that. {}", job,
         choice));
   }
-  if (record.overwritten) {
-    return fail(fmt::format(
-        "other programs have written to the block since {} was given up, and its restore would undo that. {}",
-        job, choice));
+  if (record.overwritten && record.block.now != Block::held) {
+    return fail(
+        fmt::format("other programs may have written to the block since {} was given up, and its restore "
+                    "would undo that. {}",
+                    job, choice));
   }
   return {};
 }
@@ -224,6 +225,8 @@ void begin_job(JobRecord& record, const Order& order, const History& history) {
   record.beyond_recall = record.overwritten = record.wrote_unrestored = false;
   if (record.block.now == Block::resumable)
     record.set_block(record.restores && !order.accept_loss ? Block::held : Block::settled);
+  // Until it restores, others' writes go unnoticed, so its leave to undo them must not pass to the next run.
+  record.overwritten = order.resume && record.has_checkpoint && record.block.now == Block::settled;
   plan_rewind(record);
   note_erasures(record, order, history.repeats_erasure);
   const bool goes_on = record.last_job.ranks != 0 && record.has_checkpoint && !order.resume;

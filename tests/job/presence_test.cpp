@@ -3,10 +3,40 @@
 
 #include <gtest/gtest.h>
 
+#include "job/participant.h"
 #include "support/cluster.h"
 
 namespace fdsm::test {
 namespace {
+
+/// Lets something happen just before the first checkpoint or restore reaches the node.
+class Overtaken final : public Connection {
+ public:
+  Overtaken(Connection& real, std::function<void()> event) : real_(real), event_(std::move(event)) {}
+
+  Answer call(const Call& call, Timeout timeout) override {
+    if (event_ && std::holds_alternative<call::Checkpoint>(call)) std::exchange(event_, {})();
+    return real_.call(call, timeout);
+  }
+  [[nodiscard]] NodeId node() const override { return real_.node(); }
+  [[nodiscard]] const std::filesystem::path& socket_path() const override { return real_.socket_path(); }
+  [[nodiscard]] const Layout& layout() const override { return real_.layout(); }
+  [[nodiscard]] Duration lease() const override { return real_.lease(); }
+  [[nodiscard]] bool usable() const override { return real_.usable(); }
+  std::vector<Answer> call_all(std::span<const Call> calls, Timeout timeout) override {
+    return real_.call_all(calls, timeout);
+  }
+  void let_go(LockName name) override { real_.let_go(name); }
+  void interrupt() override { real_.interrupt(); }
+  Outcome raise_era(Era era) override { return real_.raise_era(era); }
+  std::optional<Era> era() override { return real_.era(); }
+  Outcome join(const Membership& membership) override { return real_.join(membership); }
+  std::optional<std::uint64_t> counter(std::string_view name) override { return real_.counter(name); }
+
+ private:
+  Connection& real_;
+  std::function<void()> event_;
+};
 
 class Presence : public testing::Test {
  protected:
@@ -60,6 +90,30 @@ TEST_F(Presence, AJobThatWentOnWhileItsLocksWereTriedIsNotClosed) {
   EXPECT_TRUE(stays_active(first));
   change([](job::JobRecord& record) { record.launchers.reset(0); });
   EXPECT_TRUE(stays_active(newer));
+}
+
+TEST_F(Presence, ARunThatBeginsAfterItsLauncherHasDiedRefusesNoCheckpoint) {
+  const auto begin_run = [](job::JobRecord& record) {
+    record.state = job::State::starting;
+    ++record.run;
+    record.launchers.set(0);
+  };
+  Overtaken by_the_dead{*outsider, [&] { change(begin_run); }};
+  EXPECT_TRUE(job::Participant{by_the_dead}.checkpoint(7)) << last_error();
+  EXPECT_EQ(job::read_record(*outsider).value().step, 7U);
+
+  const Fd presence = job::show_presence_here(outsider->folder(), 2).value();
+  Overtaken by_the_living{*outsider, [&] { change(begin_run); }};
+  EXPECT_EQ(job::Participant{by_the_living}.checkpoint(8), tl::unexpected{Outcome::invalid});
+}
+
+// A launcher begins its job with a second change, which must find the record as the first has left it.
+TEST_F(Presence, NoJobBeginsOnceItsRunWasFoundAbandoned) {
+  job::JobRecord gathering = change([](job::JobRecord& record) { record.state = job::State::starting; });
+  EXPECT_FALSE(job::current_job(*outsider).value().active());
+  gathering.state = job::State::running;
+  ASSERT_TRUE(job::ask(*launcher, gathering.swap_in(launcher->layout())));
+  EXPECT_FALSE(job::read_record(*outsider).value().active());
 }
 
 }  // namespace

@@ -19,6 +19,17 @@ class Resuming(HostsTest):
         self.assertNotIn("resuming", fresh)
         self.assertEqual(steps("begins", fresh), [0])
 
+    def test_a_run_that_failed_before_its_restore_leaves_later_writes_safe(self) -> None:
+        program = "sh", "-c", 'test -e "$1" && exec "$0" "$1"', STEPPER, self.stop_file
+        self.stop_file.touch()
+        run(*self.command(2), *program)
+        self.stop_file.unlink()
+        self.assert_fails(1, "exited with status 1", *self.command(2, "--resume"), *program)
+        with cluster(self.dir):
+            self.assertEqual(from_outside(self.dir, "poke"), "written")
+        self.stop_file.touch()
+        self.assert_fails(1, "its restore would undo that", *self.command(2), *program)
+
     def test_a_rebuilt_program_neither_restarts_nor_resumes_unasked(self) -> None:
         model = self.folder / "model"
         model.write_text(f'#!/bin/sh\nexec {STEPPER} "$1"\n')
