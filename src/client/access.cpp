@@ -101,9 +101,10 @@ bool read_cached(const NodeLink& link, const Piece& piece, std::byte* to) {
 int write_pages(Attachment& self, Range range, const std::byte* from) {
   Outcome failed = Outcome::ok;
   bool some_effect = false;
-  if (const Outcome elsewhere = self.sibling.save_stores(self.timeout()); elsewhere != Outcome::ok)
-    return raw(elsewhere);
-  const Outcome stopped = Caller{*self.link, self.timeout()}.many(
+  const Caller::Whole whole{*self.link, self.timeout()};
+  const auto link = self.sibling.prepare_change();
+  if (!link) return raw(link.error());
+  const Outcome stopped = Caller{**link, {}}.many(
       range.pages(), range.pages() == 1 ? Caller::Pool::all : Caller::Pool::common,
       [](std::size_t) { return true; },
       [&](std::size_t index, Channel::Payload& payload) {
@@ -129,9 +130,10 @@ int write_pages(Attachment& self, Range range, const std::byte* from) {
 int apply_atomic(fdsm_t* dsm, std::uint64_t offset, Operation::Kind kind, std::uint64_t operand,
                  std::uint64_t desired, std::uint64_t* before) {
   return with_word(dsm, offset, [&](Attachment& self, const Piece& word) {
-    if (const Outcome elsewhere = self.sibling.save_stores(self.timeout()); elsewhere != Outcome::ok)
-      return raw(elsewhere);
-    const Reply reply = Caller{*self.link, self.timeout()}.one([&](Channel::Payload& payload) {
+    const Caller::Whole whole{*self.link, self.timeout()};
+    const auto link = self.sibling.prepare_change();
+    if (!link) return raw(link.error());
+    const Reply reply = Caller{**link, {}}.one([&](Channel::Payload& payload) {
       std::memcpy(payload.data(), &desired, word_size);
       return Request{.kind = Kind::modify,
                      .variety = raw(kind),

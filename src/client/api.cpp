@@ -115,28 +115,21 @@ int fdsm_map(fdsm_t* dsm, void** base) {
 }
 
 int fdsm_sync(fdsm_t* dsm) {
-  return with_attachment(dsm, [&](Attachment& self) -> int {
-    Caller caller{*self.link, self.timeout()};
-    const Outcome elsewhere = self.sibling.save_stores(self.timeout());
-    return raw(elsewhere != Outcome::ok ? elsewhere : caller.make(call::Sync{}));
+  return as_one_call(dsm, [&](Attachment& self) -> int {
+    const Outcome elsewhere = self.sibling.save_stores();
+    return raw(elsewhere != Outcome::ok ? elsewhere : Caller{*self.link, {}}.make(call::Sync{}));
   });
 }
 
 int fdsm_barrier(fdsm_t* dsm) { return make(dsm, call::Barrier{.site = call_site()}); }
 
 int fdsm_lock(fdsm_t* dsm, uint32_t id) {
-  return with_attachment(dsm, [&](Attachment& self) -> int {
-    Caller caller{*self.link, self.timeout()};
-    return raw(self.sibling.lock(caller, {LockSpace::program, id}));
-  });
+  return as_one_call(dsm, [&](Attachment& self) { return raw(self.sibling.lock({LockSpace::program, id})); });
 }
 
 int fdsm_unlock(fdsm_t* dsm, uint32_t id) {
-  return with_attachment(dsm, [&](Attachment& self) -> int {
-    Caller caller{*self.link, self.timeout()};
-    const Outcome elsewhere = self.sibling.save_stores(self.timeout());
-    return raw(elsewhere != Outcome::ok ? elsewhere : self.sibling.unlock(caller, {LockSpace::program, id}));
-  });
+  return as_one_call(dsm,
+                     [&](Attachment& self) { return raw(self.sibling.unlock({LockSpace::program, id})); });
 }
 
 int fdsm_counter(fdsm_t* dsm, const char* name, uint64_t* value) {

@@ -37,7 +37,10 @@ struct Attachment : fdsm_handle {
 template <class Body>
 int with_attachment(fdsm_t* dsm, Body&& body) noexcept {
   if (dsm == nullptr) return fail(Outcome::invalid, "the handle is NULL");
-  return without_exceptions([&] { return body(*static_cast<Attachment*>(dsm)); });
+  return without_exceptions([&] {
+    Sibling::share_fencing();
+    return body(*static_cast<Attachment*>(dsm));
+  });
 }
 
 /// The same, for a call that makes several requests.

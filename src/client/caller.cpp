@@ -79,11 +79,9 @@ Caller::Whole::Whole(const NodeLink& link, const Limits& limits)
 Caller::Whole::~Whole() { whole_call = outer_; }
 
 Caller::Whole::Limits Caller::Whole::limits_for(const NodeLink& link, Timeout timeout) {
-  Limits limits{.interrupts_before = link.interrupts_.load()};
-  if (whole_call != nullptr) {
-    limits.deadline = whole_call->limits_.deadline;
-    if (&whole_call->link_ == &link) limits.interrupts_before = whole_call->limits_.interrupts_before;
-  }
+  Limits limits = whole_call != nullptr
+                      ? whole_call->limits_
+                      : Limits{.interrupter = &link, .interrupts_before = link.interrupts_.load()};
   if (timeout != Timeout{}) limits.deadline = std::min<Time>(limits.deadline, boot_time() + timeout);
   return limits;
 }
@@ -94,6 +92,7 @@ Caller::Caller(NodeLink& link, Timeout timeout) : Caller(Whole::limits_for(link,
 Caller::Caller(const Whole::Limits& limits, NodeLink& link)
     : link_(link),
       deadline_(limits.deadline),
+      interrupter_(limits.interrupter),
       interrupts_before_(limits.interrupts_before),
       next_slot_(usual_slot) {}
 
@@ -291,7 +290,10 @@ bool Caller::sleep(Slot& slot, Time until, bool interruptible) const {
     slot.asleep = 1;
     const Duration left = until == never ? never : until - boot_time();
     const bool done = left <= Duration{} || link_.lost_ || (interruptible && interrupted());
-    if (!done && slot.state.load() != State::answered) futex_wait(slot.asleep, 1, left);
+    // An interrupt wakes only the threads that wait on its own link.
+    const bool polls = interrupter_ != nullptr && interrupter_ != &link_;
+    if (!done && slot.state.load() != State::answered)
+      futex_wait(slot.asleep, 1, polls ? std::min(left, slotless_poll) : left);
     slot.asleep = 0;
     if (done) return slot.state.load() == State::answered;
     if (!slot.answer_is_near.exchange(false)) continue;

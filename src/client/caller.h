@@ -12,7 +12,7 @@ class Caller {
   enum class Pool : std::uint8_t { waits, first_locks, nested_locks, common, all };
 
   /// While it lives, this thread's requests are parts of one call of the API. They share its
-  /// timeout, and an interrupt of that link ends the later ones too.
+  /// timeout, and an interrupt of that link ends the later ones too, on any link.
   class Whole {
    public:
     /// Inside another, it changes nothing.
@@ -29,7 +29,8 @@ class Caller {
     friend class Caller;
     struct Limits {
       Time deadline = never;
-      std::optional<std::uint32_t> interrupts_before;
+      const NodeLink* interrupter = nullptr;
+      std::uint32_t interrupts_before = 0;
     };
 
     explicit Whole(const NodeLink& link);
@@ -129,7 +130,7 @@ class Caller {
   void release();
 
   [[nodiscard]] bool interrupted() const {
-    return interrupts_before_ && link_.interrupts_.load() != *interrupts_before_;
+    return interrupter_ != nullptr && interrupter_->interrupts_.load() != interrupts_before_;
   }
   void wait_for_answer(Slot& slot, Request::Kind kind);
   /// True once the slot is answered; false when the time is up or the node is lost.
@@ -140,7 +141,8 @@ class Caller {
   NodeLink& link_;
   Time deadline_;
   Time abandon_at_ = never;
-  std::optional<std::uint32_t> interrupts_before_;
+  const NodeLink* interrupter_;
+  std::uint32_t interrupts_before_;
   std::size_t started_ = 0;
   std::size_t posted_ = 0;
   std::size_t collected_ = 0;

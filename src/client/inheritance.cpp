@@ -106,8 +106,15 @@ Transition::~Transition() {
 
 bool is_heir() { return inherited.plate.block_bytes != 0; }
 
-void make_room() {
+Result<> make_room(const NodeLink& link) {
+  if (is_heir() && Nameplate::of(link).cluster != inherited.plate.cluster) {
+    return fail(
+        "this is a child of fork, whose parent's pointers lead to another cluster's block at the same "
+        "address; "
+        "use explicit calls, or fork while no block is mapped");
+  }
   if (claimed != nullptr) fdsm_detach(std::exchange(claimed, nullptr));
+  return {};
 }
 
 Result<> check(const NodeLink& link) {

@@ -24,8 +24,9 @@ class Transition {
 
 // The rest need a Transition.
 
-/// Makes room for a mapping that the program asks for.
-void make_room();
+/// Makes room for a mapping that the program asks for, unless that would turn the parent's pointers to
+/// another block.
+[[nodiscard]] Result<> make_room(const NodeLink& link);
 /// Before the new mapping is opened. Fails, once, if stores from before the fork may have been lost.
 [[nodiscard]] Result<> check(const NodeLink& link);
 /// This process has mapped that block. Its addresses count as the block's from now on, and it will leave it

@@ -82,6 +82,7 @@ int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
   const int code = fdsm::as_participant(dsm, [&](fdsm::job::Participant& participant) {
     return participant.restore(dsm->timeout()).map([&](std::uint64_t restored) {
       if (step != nullptr) *step = restored;
+      static_cast<fdsm::Attachment*>(dsm)->sibling.forget_locks();
     });
   });
   if (code != FDSM_OK) return code;

@@ -57,7 +57,7 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
         "the library was loaded after libc, and this system forbids rebinding the program's calls; set "
         "LD_PRELOAD=libfdsm.so.0");
   }
-  inheritance::make_room();
+  FDSM_TRY(inheritance::make_room(link_));
 
   // Closed to all access until it is watched and guarded.
   const std::uint64_t bytes = link_.layout().block_pages() * page_size;

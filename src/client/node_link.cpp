@@ -177,6 +177,15 @@ void NodeLink::watch() {
   wake_all();
 }
 
+void NodeLink::fence(std::string_view reason) const {
+  if (!usable()) return;
+  reason.copy(channel().reason.data(), channel().reason.size() - 1);
+  channel().fenced = true;
+  channel().deadline = Time{};
+  if (must_end_on_loss()) end();
+  if (has_its_files()) ::shutdown(socket(), SHUT_RDWR);
+}
+
 void NodeLink::end() const {
   if (!has_its_files()) end_process(closed_files);
   if (channel().fenced) end_process("it was fenced: ", channel().reason.data());

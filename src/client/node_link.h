@@ -79,6 +79,8 @@ class NodeLink final : public Connection {
   /// False once the program has closed one of its descriptors. Then it must not be destroyed.
   [[nodiscard]] bool has_its_files() const;
 
+  /// Does what the node does to fence a process, for a cause that it cannot know, and hangs up.
+  void fence(std::string_view reason) const;
   /// Says why the node is lost or has fenced the process, and dies. Takes no lock and allocates nothing.
   [[noreturn]] void end() const;
 

@@ -2,6 +2,7 @@
 
 #include <shared_mutex>
 
+#include "client/attachment.h"
 #include "client/thread_timers.h"
 
 namespace fdsm {
@@ -9,10 +10,16 @@ namespace {
 
 using thread_timers::exclusively;
 
+// How often a handle that waits for a stalled node's welcome looks at its timeout.
+constexpr Timeout detour_patience{200};
+constexpr Timeout detour_poll{10};
+
 struct Family {
-  // Under exclusively().
-  Sibling* first = nullptr;
-  Time horizon{};  ///< The latest deadline that the guard has been given.
+  std::mutex mutex;          ///< For each sibling's locks and detours. The guard never takes it.
+  Sibling* first = nullptr;  ///< Changing the list takes both that and exclusively().
+  Time horizon{};            ///< The latest deadline that the guard has been given. Under exclusively().
+  std::uint64_t grants = 0;
+  std::atomic<bool> spread{false};  ///< The process has had handles on two nodes of a cluster.
 
   std::shared_mutex mapper_mutex;
   NodeLink* mapper = nullptr;
@@ -30,10 +37,18 @@ std::size_t name_of(const std::filesystem::path& path) { return std::filesystem:
 
 Sibling::Sibling(NodeLink& link)
     : link_(link), node_(name_of(link.socket_path())), cluster_(name_of(link.folder())) {
+  const std::lock_guard lock{family.mutex};
+  // What was lost before is not this handle's loss.
+  fence_losers();
+  for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
+    if (other->cluster_ == cluster_ && other->node_ != node_) family.spread = true;
+  }
   exclusively([this] { next_ = std::exchange(family.first, this); });
 }
 
 Sibling::~Sibling() {
+  const std::lock_guard lock{family.mutex};
+  fence_losers();
   exclusively([this] {
     Sibling** place = &family.first;
     while (*place != this) place = &(*place)->next_;
@@ -46,19 +61,103 @@ bool Sibling::apart() const {
   return node != 0 && node != node_ && family.mapper_cluster == cluster_;
 }
 
-Outcome Sibling::save_stores(Timeout timeout) const {
+void Sibling::fence_losers() {
+  for (Sibling* loser = family.first; loser != nullptr; loser = loser->next_) {
+    if (loser->held_.empty() || loser->link_.usable()) continue;
+    if (loser->apart()) loser->link_.end();
+    loser->locks_ -= std::exchange(loser->held_, {}).size();
+    for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
+      if (other->cluster_ == loser->cluster_ && other->node_ != loser->node_)
+        other->link_.fence("it lost a lock that it held through another node");
+    }
+  }
+}
+
+void Sibling::share_fencing() {
+  if (!family.spread.load(std::memory_order_relaxed)) return;
+  const std::lock_guard lock{family.mutex};
+  fence_losers();
+}
+
+const Sibling* Sibling::lock_holder(Need need) const {
+  for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
+    if (other->cluster_ != cluster_) continue;
+    if (!other->held_.empty() || (need == Need::lock && other->locks_ != 0 && other->link_.usable()))
+      return other;
+  }
+  return nullptr;
+}
+
+Sibling* Sibling::own_way_to(std::size_t node) {
+  if (node == node_) return this;
+  for (const auto& detour : detours_) {
+    if (detour->sibling.node_ == node && detour->link->usable()) return &detour->sibling;
+  }
+  return nullptr;
+}
+
+tl::expected<Sibling*, Outcome> Sibling::way(Need need) {
+  if (need == Need::change && !family.spread.load()) return this;
+  for (;;) {
+    std::unique_lock lock{family.mutex};
+    fence_losers();
+    const Sibling* const holder = link_.usable() ? lock_holder(need) : nullptr;
+    if (Sibling* const way = holder == nullptr ? this : own_way_to(holder->node_)) {
+      if (need == Need::lock) ++way->locks_;
+      return way;
+    }
+    const std::filesystem::path socket = holder->link_.socket_path();
+    lock.unlock();
+    if (const Outcome outcome = open_detour(socket); outcome != Outcome::ok) return tl::unexpected{outcome};
+  }
+}
+
+// Also `ok` if it is worth another try.
+Outcome Sibling::open_detour(const std::filesystem::path& socket) {
+  Outcome outcome{};
+  auto link = NodeLink::open(socket.c_str(), outcome, detour_patience);
+  if (outcome == Outcome::invalid) return outcome;
+  // The node learns from the first request whose link it is, and only then fences it with the others.
+  if (link && link->era()) {
+    auto detour = std::make_unique<Attachment>(std::move(link));
+    const std::lock_guard lock{family.mutex};
+    detours_.push_back(std::move(detour));
+  } else {
+    std::this_thread::sleep_for(detour_poll);
+  }
+  return Caller{link_, {}}.standing();
+}
+
+Outcome Sibling::save_stores() const {
   if (!apart() || link_.inherited()) return Outcome::ok;
   const std::shared_lock lock{family.mapper_mutex};
   const Outcome outcome =
-      family.mapper == nullptr ? Outcome::ok : Caller{*family.mapper, timeout}.make(call::Sync{});
+      family.mapper == nullptr ? Outcome::ok : Caller{*family.mapper, {}}.make(call::Sync{});
   return outcome == Outcome::unknown ? Outcome::unavailable : outcome;
 }
 
-Outcome Sibling::lock(Caller& caller, LockName name) {
+tl::expected<NodeLink*, Outcome> Sibling::prepare_change() {
+  return way(Need::change).and_then([](Sibling* way) -> tl::expected<NodeLink*, Outcome> {
+    if (const Outcome saved = way->save_stores(); saved != Outcome::ok) return tl::unexpected{saved};
+    return &way->link_;
+  });
+}
+
+Outcome Sibling::lock(LockName name) {
+  for (;;) {
+    const auto through = way(Need::lock);
+    if (!through) return through.error();
+    const Outcome outcome = (*through)->take(name);
+    const bool granted = outcome == Outcome::ok || outcome == Outcome::holder_died;
+    // The loss of another node is no answer for this handle, unless it fences it.
+    if (granted || *through == this || (*through)->link_.usable()) return outcome;
+  }
+}
+
+Outcome Sibling::take(LockName name) {
+  Caller caller{link_, {}};
   Outcome outcome = caller.standing();
-  if (outcome != Outcome::ok) return outcome;
-  ++locks_;
-  if (apart()) {
+  if (outcome == Outcome::ok && apart()) {
     // The guard's timers cannot be put back, so this node's deadline must first catch up with them.
     Time horizon{};
     exclusively([&] { horizon = family.horizon; });
@@ -66,27 +165,48 @@ Outcome Sibling::lock(Caller& caller, LockName name) {
       std::this_thread::sleep_for(std::chrono::milliseconds{1});
   }
   if (outcome == Outcome::ok) outcome = caller.make(call::Lock{name});
-  if (outcome != Outcome::ok && outcome != Outcome::holder_died) --locks_;
-  return outcome;
-}
-
-Outcome Sibling::unlock(Caller& caller, LockName name) {
-  const Outcome outcome = caller.make(call::Unlock{name});
-  if (outcome != Outcome::ok && outcome != Outcome::unknown) return outcome;
-  // Another handle may have taken it.
-  for (int locks = locks_; locks > 0 && !locks_.compare_exchange_weak(locks, locks - 1);) {
+  const std::lock_guard lock{family.mutex};
+  if (outcome == Outcome::ok || outcome == Outcome::holder_died) {
+    held_.emplace(name.id, ++family.grants);
+  } else {
+    --locks_;
   }
   return outcome;
 }
 
+Outcome Sibling::unlock(LockName name) {
+  const auto link = prepare_change();
+  if (!link) return link.error();
+  const Outcome outcome = Caller{**link, {}}.make(call::Unlock{name});
+  if (outcome != Outcome::ok && outcome != Outcome::unknown) return outcome;
+  const std::lock_guard lock{family.mutex};
+  // Another handle may have taken it. Of two grants, this ends the earlier.
+  Sibling* taker = nullptr;
+  decltype(held_)::iterator earliest;
+  for (Sibling* other = family.first; other != nullptr; other = other->next_) {
+    const auto [grant, end] = other->held_.equal_range(name.id);
+    if (other->cluster_ != cluster_ || grant == end || (taker != nullptr && earliest->second < grant->second))
+      continue;
+    taker = other;
+    earliest = grant;
+  }
+  if (taker == nullptr) return outcome;
+  taker->held_.erase(earliest);
+  --taker->locks_;
+  return outcome;
+}
+
+void Sibling::forget_locks() const {
+  const std::lock_guard lock{family.mutex};
+  for (Sibling* other = family.first; other != nullptr; other = other->next_) {
+    if (other->cluster_ == cluster_) other->locks_ -= std::exchange(other->held_, {}).size();
+  }
+}
+
 void Sibling::set_mapper(NodeLink* link) {
   const std::lock_guard lock{family.mapper_mutex};
-  exclusively([] {
-    // Their locks were lost before there was a mapping to stop.
-    for (Sibling* sibling = family.first; sibling != nullptr; sibling = sibling->next_) {
-      if (!sibling->link_.usable()) sibling->locks_ = 0;
-    }
-  });
+  // Locks that were lost before there was a mapping do not stop it.
+  share_fencing();
   family.mapper = link;
   family.mapper_cluster = link == nullptr ? 0 : name_of(link->folder());
   family.mapper_node = link == nullptr ? 0 : name_of(link->socket_path());

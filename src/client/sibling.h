@@ -1,12 +1,20 @@
-// A node treats the handles of one process as one. But a process may map the block through one node, and sync
-// or lock through another of the same machine. The library ties those together.
+// A node treats the handles of one process as one. But a process may have handles on several nodes of its
+// machine. The library ties those together.
+//
+// Only a lock's own node can stop a change in time. So while a process has locks through one node, its other
+// locks and its changes go through that node too, on a link that the handle opens for this.
 #pragma once
+
+#include <map>
 
 #include "client/caller.h"
 
 namespace fdsm {
 
-/// Each handle has one. Failures are in last_error().
+struct Attachment;
+
+/// Each handle has one. Failures are in last_error(). Calls that wait are limited by the Caller::Whole around
+/// them.
 class Sibling {
  public:
   explicit Sibling(NodeLink& link);
@@ -15,24 +23,44 @@ class Sibling {
   ~Sibling();
 
   /// Before a call that saves the process's stores, in case another node has them.
-  [[nodiscard]] Outcome save_stores(Timeout timeout) const;
-  /// The guard follows this handle's deadline too, for as long as it has a lock.
-  [[nodiscard]] Outcome lock(Caller& caller, LockName name);
-  [[nodiscard]] Outcome unlock(Caller& caller, LockName name);
+  [[nodiscard]] Outcome save_stores() const;
+  /// Before a write or an atomic. Does the same, and gives the link that it must go through.
+  [[nodiscard]] tl::expected<NodeLink*, Outcome> prepare_change();
+  /// The guard follows the deadline of the lock's node too, for as long as it has a lock.
+  [[nodiscard]] Outcome lock(LockName name);
+  [[nodiscard]] Outcome unlock(LockName name);
+  /// A restore has freed the process's locks.
+  void forget_locks() const;
 
+  /// Before each call. Fences the handles of a cluster if a lock was lost on one of them.
+  static void share_fencing();
   /// The process maps the block through this link from now on, or with null no longer.
   static void set_mapper(NodeLink* link);
   /// For the guard's thread. Ends the process if it has lost a lock.
   [[nodiscard]] static Time deadline_of_mapping(const NodeLink& link);
 
  private:
+  enum class Need : std::uint8_t { change, lock };
+
   /// It leads to the mapping's cluster, by another node.
   [[nodiscard]] bool apart() const;
+  /// This one, or its detour to the node that has the process's locks. For a lock, counts the request there.
+  [[nodiscard]] tl::expected<Sibling*, Outcome> way(Need need);
+  [[nodiscard]] Outcome open_detour(const std::filesystem::path& socket);
+  [[nodiscard]] Outcome take(LockName name);
+
+  // These need the family's mutex.
+  [[nodiscard]] const Sibling* lock_holder(Need need) const;
+  [[nodiscard]] Sibling* own_way_to(std::size_t node);
+  static void fence_losers();
 
   NodeLink& link_;
   std::size_t node_;
   std::size_t cluster_;
-  std::atomic<int> locks_{0};  ///< Held or asked for. A restore can leave it too high.
+  std::atomic<std::size_t> locks_{0};  ///< Held or asked for.
+  /// By id, with the number of the grant: a lock can be granted again before its unlock has returned.
+  std::multimap<std::uint32_t, std::uint64_t> held_;
+  std::vector<std::unique_ptr<Attachment>> detours_;
   Sibling* next_ = nullptr;
 };
 

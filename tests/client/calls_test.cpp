@@ -213,10 +213,11 @@ TEST(Calls, AProgramWithNoMappingOutlivesItsNode) {
 TEST(Calls, ARestartedNodesLeaseIsCutShortOnlyOnceItsProgramsAreGone) {
   LocalCluster cluster{5, "16M", {"--lease", "30s"}};
   Attached former = cluster.attach(4);
-  const Program next{cluster, 1};
   ASSERT_EQ(fdsm_lock(former.get(), 1), FDSM_OK);
   cluster.kill(4);
   cluster.restart(4);
+  // A handle from before the loss would be fenced by it.
+  const Program next{cluster, 1};
   fdsm_set_timeout(next, 1500);
   EXPECT_EQ(fdsm_lock(next, 1), FDSM_UNKNOWN);
   former.reset();
@@ -227,14 +228,22 @@ TEST(Calls, ARestartedNodesLeaseIsCutShortOnlyOnceItsProgramsAreGone) {
 TEST(Calls, ALockHolderWhoseNodeWasPausedIsFenced) {
   LocalCluster cluster;
   const Program former{cluster, 0};
-  const Program next{cluster, 1};
   ASSERT_EQ(fdsm_lock(former, 1), FDSM_OK);
   cluster.pause(0);
-  EXPECT_EQ(fdsm_lock(next, 1), FDSM_HOLDER_DIED);
+  Shared<std::atomic<int>> stage;
+  Child next{[&] {
+    const Program dsm{cluster, 1};
+    REQUIRE(fdsm_lock(dsm, 1) == FDSM_HOLDER_DIED);
+    *stage = 1;
+    wait_until([&] { return *stage == 2; });
+    REQUIRE(dsm.read(0) == 0);
+  }};
+  wait_until([&] { return *stage == 1 || !next.running(); });
   cluster.resume(0);
   EXPECT_EQ(fdsm_fetch_add(former, 0, 1, nullptr), FDSM_FENCED);
   EXPECT_EQ(fdsm_unlock(former, 1), FDSM_FENCED);
-  EXPECT_EQ(next.read(0), 0);
+  *stage = 2;
+  EXPECT_SUCCEEDS(next);
 }
 
 }  // namespace

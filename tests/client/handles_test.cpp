@@ -101,6 +101,111 @@ TEST(Handles, ALockIsHeldByTheProcess) {
   EXPECT_EQ(fdsm_unlock(first, 7), FDSM_INVALID);
 }
 
+/// A process with no mapping holds a lock through node 0, and has a handle on node 1 too.
+class HandlesOnTwoNodes : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_EQ(fdsm_lock(locker, 7), FDSM_OK); }
+
+  /// Another process gets the lock, and writes 2.
+  void pass_lock_on(int wanted = FDSM_HOLDER_DIED) {
+    Child next{[&] {
+      const Program dsm{cluster, 2};
+      REQUIRE(fdsm_lock(dsm, 7) == wanted);
+      dsm.write(0, 2);
+      Program::check(fdsm_unlock(dsm, 7));
+    }};
+    EXPECT_SUCCEEDS(next);
+  }
+
+  LocalCluster cluster{5, "1M", {"--lease", "1s"}};
+  const Program locker{cluster, 0};
+  const Program other{cluster, 1};
+  const std::uint64_t late = 100;
+};
+
+TEST_F(HandlesOnTwoNodes, ChangeNothingWhileTheLocksNodeIsPausedAndAreFencedAfterwards) {
+  other.write(0, 1);
+  cluster.pause(0);
+  pass_lock_on();
+  fdsm_set_timeout(other, 100);
+  EXPECT_NE(fdsm_write(other, 0, &late, sizeof late), FDSM_OK);
+  EXPECT_NE(fdsm_fetch_add(other, 0, 1, nullptr), FDSM_OK);
+  fdsm_set_timeout(other, 0);
+  cluster.resume(0);
+  EXPECT_EQ(fdsm_write(other, 0, &late, sizeof late), FDSM_FENCED);
+  std::uint64_t value = 0;
+  EXPECT_EQ(fdsm_read(other, 0, &value, sizeof value), FDSM_FENCED);
+  EXPECT_EQ(Program(cluster, 1).read(0), 2);
+}
+
+TEST_F(HandlesOnTwoNodes, AreFencedByTheDeathOfTheLocksNodeButANewHandleIsNot) {
+  cluster.kill(0);
+  pass_lock_on();
+  EXPECT_EQ(fdsm_write(other, 0, &late, sizeof late), FDSM_FENCED);
+  EXPECT_EQ(Program(cluster, 1).add(0, 1), 2);
+}
+
+TEST_F(HandlesOnTwoNodes, NeedOnlyTheirOwnNodeOnceEitherHasUnlocked) {
+  ASSERT_EQ(fdsm_unlock(other, 7), FDSM_OK);
+  pass_lock_on(FDSM_OK);
+  cluster.kill(0);
+  EXPECT_EQ(other.add(0, 1), 2);
+}
+
+TEST_F(HandlesOnTwoNodes, PassOnOnlyTheLocksOfOneThatIsDetached) {
+  ASSERT_EQ(fdsm_lock(Program(cluster, 1), 8), FDSM_OK);
+  EXPECT_EQ(fdsm_lock(other, 8), FDSM_HOLDER_DIED);
+  EXPECT_EQ(fdsm_unlock(locker, 7), FDSM_OK);
+  EXPECT_EQ(fdsm_unlock(locker, 8), FDSM_OK);
+}
+
+TEST(Handles, ALockThatAnotherHandleReleasedEndsNobody) {
+  LocalCluster cluster{5, "1M", {"--lease", "1s"}};
+  Shared<std::atomic<int>> stage;
+  Child program{[&] {
+    Program mapping{cluster, 0};
+    const Program taker{cluster, 1};
+    mapping.word(0) = 1;
+    Program::check(fdsm_lock(taker, 7));
+    Program::check(fdsm_unlock(Program{cluster, 1}, 7));
+    *stage = 1;
+    wait_until([&] { return *stage == 2; });
+    mapping.word(0) = 2;
+    Program::check(fdsm_sync(mapping));
+    ::_exit(0);
+  }};
+  wait_until([&] { return *stage == 1 || !program.running(); });
+  cluster.kill(1);
+  cluster.up();
+  *stage = 2;
+  EXPECT_SUCCEEDS(program);
+}
+
+TEST(Handles, AnInterruptEndsASyncThatWaitsForTheMappingsNode) {
+  LocalCluster cluster{5, "1M", {"--lease", "30s"}};
+  Shared<std::atomic<int>> stage;
+  Child program{[&] {
+    Program mapping{cluster, 0};
+    const Program other{cluster, 1};
+    mapping.word(0) = 1;
+    *stage = 1;
+    wait_until([&] { return *stage == 2; });
+    const std::jthread interrupter{[&](const std::stop_token& stop) {
+      wait_until([&] { return fdsm_interrupt(other) != FDSM_OK || stop.stop_requested(); });
+    }};
+    REQUIRE(fdsm_sync(other) == FDSM_UNAVAILABLE);
+    *stage = 3;
+    ::_exit(0);
+  }};
+  wait_until([&] { return *stage == 1 || !program.running(); });
+  cluster.pause(0);
+  *stage = 2;
+  const auto limit = std::chrono::steady_clock::now() + 20s;
+  wait_until([&] { return !program.running() || std::chrono::steady_clock::now() > limit; });
+  EXPECT_EQ(*stage, 3) << program.errors();
+  cluster.resume(0);
+}
+
 TEST(Handles, AProgramIsNotEndedAfterExecWhileItsOldMemoryLingers) {
   const LocalCluster cluster;
   Child program{[&] {
@@ -206,6 +311,19 @@ TEST_F(Children, KeepTheirParentsPointersAfterAHandleOfTheirOwn) {
       REQUIRE(Program{cluster, 0}.word(0)++ == value);
       REQUIRE(parents.word(0)++ == value + 1);
     }
+  });
+}
+
+TEST_F(Children, CannotMapAnotherClusterOverTheirParentsPointers) {
+  const LocalCluster second{5, "1M"};
+  expect_to_work([&](Program& parents) {
+    const Program own{second, 0};
+    for (std::uint64_t value = 42; value < 44; ++value) {
+      void* base = nullptr;
+      REQUIRE(fdsm_map(own, &base) == FDSM_INVALID);
+      REQUIRE(parents.word(0)++ == value && own.read(0) == 0);
+    }
+    REQUIRE(Program{cluster, 1}.word(0) == 44);
   });
 }
 
