@@ -27,7 +27,7 @@ Faults::Faults(Cluster& cluster) : cluster_(cluster), world_(cluster.world()), r
 }
 
 void Faults::plan_storm(Duration beat, std::uint64_t beats) {
-  static constexpr std::array<Kind, 27> all{{
+  static constexpr std::array<Kind, 28> all{{
       {"power cut that costs disks", &Faults::cut_power_and_disks},
       {"instant restart", &Faults::bounce},
       {"flapping links", &Faults::flap_links},
@@ -48,6 +48,7 @@ void Faults::plan_storm(Duration beat, std::uint64_t beats) {
       {"partition", &Faults::partition},
       {"one-way cut", &Faults::cut_one_way},
       {"partial cut", &Faults::cut_some_links},
+      {"lossy host", &Faults::lose_packets},
       {"broken connections", &Faults::break_connections},
       {"slow disk", &Faults::slow_disk},
       {"failing disk", &Faults::fail_disk},
@@ -199,6 +200,7 @@ void Faults::freeze() {
   ++freezes_;
   traps_.clear();
   censors_.clear();
+  cluster_.fabric().conditions.lossy_hosts.clear();
   ambush_.reset();
 }
 
@@ -391,6 +393,12 @@ void Faults::break_connections(Machine& victim) {
   for (const Machine& other : cluster_.machines()) {
     if (&other != &victim && random_.percent(60)) cluster_.fabric().break_connection(victim.id(), other.id());
   }
+}
+
+void Faults::lose_packets(Machine& victim) {
+  cluster_.fabric().conditions.lossy_hosts[victim.id()] = random_.one_of({30, 60, 60, 80});
+  after(random_.up_to(6 * cluster_.settings().lease),
+        [this, &victim] { cluster_.fabric().conditions.lossy_hosts.erase(victim.id()); });
 }
 
 void Faults::slow_disk(Machine& victim) {

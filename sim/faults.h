@@ -96,6 +96,7 @@ class Faults {
   void split_keepers(Machine& victim);
   void censor(Machine& victim);
   void break_connections(Machine& victim);
+  void lose_packets(Machine& victim);
   void slow_disk(Machine& victim);
   void fail_disk(Machine& victim);
   void fill_disks(Machine& victim);

@@ -7,7 +7,8 @@
 namespace fdsm::sim {
 namespace {
 constexpr std::size_t most_buffered = 32;
-}
+constexpr Duration first_retry = 200ms;
+}  // namespace
 
 Uplinks& Fabric::limit(Capacity capacity) {
   return uplinks_.emplace(world_, cluster_.hosts(), capacity, conditions.latency);
@@ -69,7 +70,8 @@ void Fabric::send(NodeId from, NodeId to, std::vector<Batch> batches) {
 
 void Fabric::ask_deputy(NodeId from, NodeId to, Time asked_at) {
   if (conditions.blocks_deputies || raw(to) >= cluster_.size() || links_[{from, to}].cut ||
-      links_[{to, from}].cut || world_.random.percent(conditions.loss_percent)) {
+      links_[{to, from}].cut || world_.random.percent(conditions.loss_percent) || loses_packet(to) ||
+      loses_packet(from)) {
     return;
   }
   if (!uplinks_) return consult_deputy(from, to, asked_at);
@@ -86,9 +88,20 @@ void Fabric::consult_deputy(NodeId from, NodeId to, Time asked_at) {
   uplinks_ ? uplinks_->packet(to, from, 0, tell) : asker.later(2 * conditions.latency, tell);
 }
 
+bool Fabric::loses_packet(NodeId to) {
+  const auto lossy = conditions.lossy_hosts.find(to);
+  return lossy != conditions.lossy_hosts.end() && world_.random.percent(lossy->second);
+}
+
 void Fabric::carry(Ends ends, Batch batch, Duration extra) {
   Link& link = links_[ends];
-  Time arrival = world_.now() + conditions.latency / 2 + world_.random.scaled(4 * conditions.latency);
+  if (link.stalled_until <= world_.now()) {
+    for (Duration retry = first_retry; retry < cluster_.settings().lease && loses_packet(ends.second);
+         retry *= 2)
+      link.stalled_until = std::max(link.stalled_until, world_.now()) + retry;
+  }
+  Time arrival = std::max(world_.now(), link.stalled_until) + conditions.latency / 2 +
+                 world_.random.scaled(4 * conditions.latency);
   if (!conditions.reorders) arrival = link.last_arrival = std::max(arrival, link.last_arrival);
   world_.after(arrival + extra - world_.now(),
                [this, ends, &link, connection = link.connection, batch = std::move(batch)]() mutable {

@@ -30,6 +30,8 @@ struct Conditions {
   /// A cut delivers what it swallowed once it heals, as a TCP connection that survives it does.
   bool cuts_buffer = false;
   bool blocks_deputies = false;
+  /// So many per cent of the packets to these hosts are lost. Batches still arrive, late, as TCP backs off.
+  std::map<NodeId, std::uint64_t> lossy_hosts;
 };
 
 class Fabric {
@@ -63,12 +65,14 @@ class Fabric {
     bool cut = false;
     std::uint64_t connection = 0;
     Time last_arrival{};
+    Time stalled_until{};
     std::vector<Batch> buffered;
   };
   using Ends = std::pair<NodeId, NodeId>;
 
   /// False if the batch goes no further for now.
   bool leaves(Ends ends, Batch& batch);
+  [[nodiscard]] bool loses_packet(NodeId to);
   void carry(Ends ends, Batch batch, Duration extra);
   void deliver(Ends ends, Batch batch);
   void consult_deputy(NodeId from, NodeId to, Time asked_at);

@@ -338,7 +338,7 @@ void Steward::drive(ShardId shard, Watch& watch) {
 }
 
 void Steward::advance() {
-  if (!keeper_.keeping()) return;
+  if (!keeper_.keeping() || links_.stands_aside()) return;
   for (const ShardId shard : std::exchange(noticed_, {})) {
     KeptShard* kept = keeper_.find(shard);
     if (kept == nullptr) continue;

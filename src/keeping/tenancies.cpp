@@ -158,7 +158,7 @@ void Tenancies::ask(ShardId shard, Tenancy& tenancy, bool everyone) {
     const bool silent = links_.silent(links_.peer(keeper));
     const bool done = supported(tenancy, seat) && support.writer == tenancy.wants_to_write &&
                       support.attempt == tenancy.wanted_attempt;
-    if (!done && (everyone || !silent)) links_.post(keeper, request);
+    if (!done && (everyone || !silent) && !links_.stands_aside()) links_.post(keeper, request);
   }
   finder_.seek(shard);
 }
@@ -245,7 +245,7 @@ void Tenancies::vacate(ShardId shard) {
 void Tenancies::ask_again(ShardId shard, NodeId keeper) {
   const Tenancy* tenancy = find(shard);
   if (tenancy != nullptr && !tenancy->bound() && tenancy->asked_at != context_.now &&
-      seat_of(tenancy->view.seats, keeper))
+      !links_.stands_aside() && seat_of(tenancy->view.seats, keeper))
     links_.post(keeper, request_of(shard, *tenancy));
 }
 
@@ -343,6 +343,10 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
 
 void Tenancies::tick() {
   for (const ShardId shard : std::vector(shards_.begin(), shards_.end())) {
+    // Its leases are about to run out, and nobody need wait for that.
+    if (const Tenancy* tenancy = find(shard);
+        links_.stands_aside() && tenancy != nullptr && tenancy->state == State::active)
+      vacate(shard);
     if (context_.now < calm_until_[raw(shard)]) continue;
     if (Tenancy* tenancy = tenancies_[raw(shard)].get()) watch(shard, *tenancy);
   }

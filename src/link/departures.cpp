@@ -43,7 +43,7 @@ class Room {
 
 void Links::flush(Settled settled, bool keeping) {
   self_.settled = settled;
-  self_.keeping = keeping;
+  self_.keeping = keeping && !stands_aside();
   if (rounds_.begins()) begin_round();
   release_enclosures();
   // A turn that sent every copy that it owes would keep the node from its heartbeats for seconds.
@@ -85,6 +85,8 @@ Batch Links::header(Link& link, Path path, bool prompt, bool wants_answer, bool 
               .era = context_.era,
               .keeping = self_.keeping,
               .slow_disk = slow_disk(context_.self.node),
+              .loses_packets = packet_loss_.loses_packets(),
+              .stands_aside = stands_aside(),
               .saves_settled = self_.settled.saves,
               .bundles_settled = self_.settled.bundles};
   link.lease.stamp(batch, leeway(link));

@@ -6,7 +6,7 @@ void Lease::meet(Incarnation incarnation) {
   if (promise_.incarnation != Incarnation{}) wait_out();
   echo_ = answered_ = Time{};
   waiting_since_ = unechoed_since_ = never;
-  deaf_ = false;
+  deaf_ = stands_aside_ = false;
   promise_ = {.incarnation = incarnation};
   met_at_ = renewed_at_ = context_.now;
 }
@@ -24,6 +24,7 @@ void Lease::take_heartbeat(const Batch& batch, Leeway leeway) {
   }
   echo_ = std::max(echo_, batch.sent_at);
   if (newest) heard_at_ = now;
+  if (newest) stands_aside_ = batch.stands_aside;
 
   // An echo of something older does not answer for the last batch. Nor is one that has come late, from a
   // node in search of a way, any sign that it hears now.
@@ -35,7 +36,7 @@ void Lease::take_heartbeat(const Batch& batch, Leeway leeway) {
   const bool ignores_us =
       unechoed_since_ != never && now - unechoed_since_ > timing.reply + leeway.grace + leeway.slack;
   const bool misses_us = batch.searching && now - batch.echo > timing.suspect + leeway.grace;
-  deaf_ = !hears && (ignores_us || misses_us);
+  deaf_ = stands_aside_ || (!hears && (ignores_us || misses_us));
   if (!deaf_) {
     renewed_at_ = std::max(sent_by, renewed_at_);
   } else if (newest && batch.unanswered && batch.to.incarnation == context_.self.incarnation) {
@@ -58,7 +59,7 @@ bool Lease::take_answer(const Batch& batch, Leeway leeway) {
 
 void Lease::stamp(Batch& batch, Leeway leeway) {
   const Time now = context_.now;
-  batch.unanswered = overdue(waiting_since_, leeway);
+  batch.unanswered = batch.stands_aside || overdue(waiting_since_, leeway);
   if (batch.unanswered) forgone_before_ = now;
   batch.sent_at = sent_at_ = now;
   batch.echo = echo_;

@@ -55,6 +55,8 @@ class Lease {
   [[nodiscard]] Time mended_at() const { return mended_at_; }
   /// It is heard, but does not hear this node.
   [[nodiscard]] bool deaf() const { return deaf_; }
+  /// It has asked for its leases to run out.
+  [[nodiscard]] bool stands_aside() const { return stands_aside_; }
 
   /// As a tenant.
   [[nodiscard]] Promise promise() const { return promise_; }
@@ -79,6 +81,7 @@ class Lease {
   Time met_at_{};
   Time mended_at_{};
   bool deaf_ = false;
+  bool stands_aside_ = false;
 
   Promise promise_;
   Time forgone_before_{};  ///< Older echoes renew nothing.

@@ -147,6 +147,7 @@ void Links::take_heartbeat(const Batch& batch, Link& link) {
   any_outlived_ = any_outlived_ || link.outlived != Incarnation{};
   if (batch.sent_at >= link.lease.echo()) {
     link.keeping = batch.keeping;
+    link.loses_packets = batch.loses_packets;
     link.host_list = batch.host_list;
   }
   if (batch.sent_at > link.lease.echo()) {

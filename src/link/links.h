@@ -10,6 +10,7 @@
 #include "link/congestion.h"
 #include "link/lease.h"
 #include "link/numbered_channel.h"
+#include "link/packet_loss.h"
 #include "link/patience.h"
 #include "link/queue_delay.h"
 #include "link/unconfirmed.h"
@@ -102,6 +103,9 @@ class Links {
   /// Some peer's host list says that this node is lost.
   [[nodiscard]] bool disowned() const { return disowned_; }
 
+  /// This node loses too many packets to hold any rights, or to run a reset.
+  [[nodiscard]] bool stands_aside() const { return packet_loss_.stands_aside(); }
+
   /// As a tenant.
   [[nodiscard]] Promise promise(NodeId keeper) const;
 
@@ -122,6 +126,7 @@ class Links {
     Incarnation outlived{};
     bool keeping = true;
     bool slow_disk = false;
+    bool loses_packets = false;
     std::uint32_t host_list = 0;
     Time able_at;  ///< When it was last able to keep.
     Settled settled;
@@ -152,7 +157,9 @@ class Links {
 
   Link& link(NodeId node) { return links_.obtain(node, context_, node); }
   [[nodiscard]] const Link* find(NodeId node) const { return links_.find(node); }
-  [[nodiscard]] Duration grace(const Link& link) const { return link.patience.grace(context_.grace); }
+  [[nodiscard]] Duration grace(const Link& link) const {
+    return link.lease.stands_aside() ? Duration{} : link.patience.grace(context_.grace);
+  }
   [[nodiscard]] Leeway leeway(const Link& link) const { return {grace(link), routes_.slack(link.node)}; }
   [[nodiscard]] bool overdue(const Link& link, Time since) const {
     return link.lease.overdue(since, leeway(link));
@@ -189,6 +196,7 @@ class Links {
   /// For how long this node has had reason to expect a sign of life.
   [[nodiscard]] Duration missed_for(const Link& link) const;
   void consult_deputies();
+  void look_for_loss();
   void send_heartbeats();
   /// The other nodes' links that are `due`; during rounds at most so many, those with the earliest `last`
   /// first.
@@ -198,6 +206,7 @@ class Links {
   Rounds rounds_{context_};
   Routes routes_{context_, rounds_};
   Congestion congestion_{context_};
+  PacketLoss packet_loss_{context_};
   BulkWindow bulk_window_{context_};
   PerNode<Link> links_;
   Link& self_ = link(context_.self.node);

@@ -44,8 +44,8 @@ bool Links::responsive(NodeId node) const {
 
 bool Links::silent(Peer peer) const {
   const Link* link = find(peer.node);
-  return link != nullptr &&
-         (peer.incarnation < link->incarnation || overdue(*link, link->lease.waiting_since()));
+  return link != nullptr && (peer.incarnation < link->incarnation || link->lease.stands_aside() ||
+                             overdue(*link, link->lease.waiting_since()));
 }
 
 bool Links::answered_since(NodeId node, Time time) const {

@@ -57,6 +57,7 @@ void Links::tick() {
   for (const NodeId hop : routes_.hops()) keep_in_touch(hop);
   send_heartbeats();
   consult_deputies();
+  look_for_loss();
 
   std::size_t peers = 0;
   context_.counters.deputies_unheard = 0;
@@ -135,7 +136,20 @@ void Links::consult_deputies() {
   }
 }
 
+void Links::look_for_loss() {
+  std::vector<PacketLoss::Contact> contacts;
+  for (const Link& link : links_.all()) {
+    const Time heard_at = link.lease.heard_at();
+    if (heard_at == Time{} || context_.now - heard_at > 4 * context_.timing.lease ||
+        context_.same_machine(link.node))
+      continue;
+    contacts.push_back({link.node, routes_.late(link.node), link.loses_packets});
+  }
+  packet_loss_.review(contacts);
+}
+
 void Links::deputy_answered(DeputyAnswer answer) {
+  packet_loss_.take_answer(answer);
   Link* link = links_.find(answer.node);
   if (link == nullptr ||
       !link->patience.take_answer(context_, answer.asked_at, answer.held_up, missed_for(*link)))

@@ -66,6 +66,7 @@ struct Route {
   std::optional<Path> way_back;  ///< By which a batch came that wants an answer at once.
   Time heard_at{};
   bool keeps_rounds = false;
+  bool stands_aside = false;
   Time relayed_at{};  ///< When one last came through a relay.
 
   Duration grace{};

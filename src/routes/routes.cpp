@@ -60,6 +60,11 @@ bool Routes::suspect(const Route& route, Way way) const {
 
 bool Routes::doubtful(NodeId hop) const {
   const Route* route = routes_.find(hop);
+  return route != nullptr && (route->stands_aside || late(hop));
+}
+
+bool Routes::late(NodeId peer) const {
+  const Route* route = routes_.find(peer);
   return route != nullptr && (*route)[Way::direct].asked != 0 && context_.now > due(*route, Way::direct);
 }
 
@@ -226,6 +231,7 @@ void Routes::take_arrival(const Batch& batch) {
     if (batch.way == Way::relay) route.arrivals.relay = batch.via;
     route.heard_at = now;
     route.keeps_rounds = batch.keeps_rounds;
+    route.stands_aside = batch.stands_aside;
     route.round_trip = std::clamp<Duration>(batch.round_trip, {}, 2 * context_.timing.lease);
   }
   if (batch.way == Way::direct) route.connected_until = now + connection_life;

@@ -61,6 +61,8 @@ class Routes {
 
   /// Another way is in better shape, so what went by this one should go again.
   [[nodiscard]] bool abandoned(NodeId peer, Way way);
+  /// An echo on the direct way is overdue.
+  [[nodiscard]] bool late(NodeId peer) const;
   /// An echo has come so lately that the next batch is very likely to arrive.
   [[nodiscard]] bool fresh(NodeId peer, Way way) {
     return context_.now - route(peer)[way].echoed_at < context_.timing.ordinary_delay;

@@ -23,19 +23,37 @@ class PacketLimit {
   /// Call it regularly, with whether the stream is stuck. True if questions should go now.
   [[nodiscard]] bool review(Time now, bool stuck, Duration lease) {
     stuck_ = stuck;
+    if (!stuck) unanswered_ = 0;
+    if (now >= guessed_until_) forget();
     if ((!stuck && bytes_ == 0) || now < next_question_) return false;
+    unanswered_ += stuck ? 1 : 0;
     next_question_ = now + (bytes_ == 0 ? lease / 5 : lease);
     rounds_ = 0;
     passed_ = 0;
     return true;
   }
 
+  /// The stream is stuck and no size is answered: the peer is out of reach, or UDP is blocked too. Only in
+  /// the second case can a new stream be opened.
+  [[nodiscard]] bool in_doubt() const { return bytes_ == 0 && unanswered_ > 1; }
+
+  /// A new stream has opened while it was in doubt. With no answers to go by, large packets get another try
+  /// later.
+  void guess(Time now, Duration lease) {
+    bytes_ = fallbacks.back();
+    guessed_until_ = now + leases_a_guess * lease;
+    next_question_ = now;
+  }
+
   /// A question of that size has been answered. The smallest goes last, so its answer ends a round.
   [[nodiscard]] Step take_answer(std::size_t size, Time now, Duration lease) {
+    unanswered_ = 0;
     if (size > fallbacks.front()) {
       stuck_ = false;
       next_question_ = now + lease;
-      return std::exchange(bytes_, 0) != 0 ? Step::lift : Step::none;
+      const bool proved = bytes_ != 0 && guessed_until_ == never;
+      forget();
+      return proved ? Step::lift : Step::none;
     }
     passed_ = std::max(passed_, size);
     if (size != fallbacks.back() || !stuck_ || bytes_ != 0) return Step::none;
@@ -48,11 +66,19 @@ class PacketLimit {
  private:
   /// A full queue also drops large packets first, but not every time.
   static constexpr int convincing_rounds = 4;
+  static constexpr int leases_a_guess = 24;
+
+  void forget() {
+    bytes_ = 0;
+    guessed_until_ = never;
+  }
 
   std::size_t bytes_ = 0;
   std::size_t passed_ = 0;
   int rounds_ = 0;
+  int unanswered_ = 0;  ///< Rounds in a row, the last included.
   bool stuck_ = false;
+  Time guessed_until_ = never;
   Time next_question_{};
 };
 

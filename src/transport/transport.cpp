@@ -262,7 +262,11 @@ void Transport::dial(NodeId node, Time now) {
   Remote& remote = remotes_[raw(node)];
   remote.dial_planned = false;
   if (remote.current != nullptr || remote.dialling != nullptr || remote.waiting.empty()) return;
-  if (take_shortcut(node, remote)) return;
+  if (!take_shortcut(node, remote)) dial_by_tcp(node, now);
+}
+
+void Transport::dial_by_tcp(NodeId node, Time now) {
+  Remote& remote = remotes_[raw(node)];
   const auto address = remote.route.address(now);
   if (!address) return dial_failed(node, address.error());
   if (!*address) return plan_dial(node, now + lookup_pause);
@@ -324,6 +328,7 @@ void Transport::on_open(Stream& stream) {
   if (remote->dialling != nullptr && remote->dialling->state() == State::connecting) {
     std::exchange(remote->dialling, nullptr)->close();
   }
+  if (remote->current != nullptr && remote->packet_limit.in_doubt()) guess_packet_limit(stream.peer());
   stream.limit_packets(remote->packet_limit.bytes());
   choose_current(*remote, stream);
   remote->was_open = true;
@@ -380,7 +385,7 @@ bool Transport::tend(Time now) {
   if (deputy_) deputy_->note_turn(now);
   context_.busy_before = std::exchange(context_.busy, 0);
   if (now >= next_sweep_) sweep(now);
-  if (now >= next_look_ && deputy_ && !all_here_) look_for_lost_packets(now);
+  if (now >= next_look_ && !all_here_) look_for_lost_packets(now);
   for (int i = 0; i < handshakes_a_turn && !planned_dials_.empty() && planned_dials_.begin()->first <= now;
        ++i) {
     dial(planned_dials_.extract(planned_dials_.begin()).value().second, now);
@@ -454,9 +459,13 @@ void Transport::look_for_lost_packets(Time now) {
   for (std::size_t step = 0; step < remotes_.size() && asked < sized_questions_a_look; ++step) {
     const std::size_t index = (first + step) % remotes_.size();
     Remote& remote = remotes_[index];
-    if (remote.current == nullptr || !remote.packet_limit.review(now, remote.current->stuck(), config_.lease))
-      continue;
-    ask_in_sizes(static_cast<NodeId>(last_asked_ = index), now);
+    if (remote.current == nullptr) continue;
+    const bool asks = remote.packet_limit.review(now, remote.current->stuck(), config_.lease);
+    remote.current->limit_packets(remote.packet_limit.bytes());
+    if (!asks) continue;
+    const auto node = static_cast<NodeId>(last_asked_ = index);
+    ask_in_sizes(node, now);
+    if (remote.packet_limit.in_doubt() && remote.dialling == nullptr) dial_by_tcp(node, now);
     ++asked;
   }
 }
@@ -465,9 +474,22 @@ void Transport::ask_in_sizes(NodeId node, Time now) {
   Remote& remote = remotes_[raw(node)];
   const auto address = remote.route.address(now);
   const std::size_t usual = remote.current->segment_size();
-  if (!address || !*address || usual <= PacketLimit::fallbacks.front()) return;
+  if (!deputy_ || !address || !*address || usual <= PacketLimit::fallbacks.front()) return;
   deputy_->ask(**address, node, now, usual);
   for (const std::size_t size : PacketLimit::fallbacks) deputy_->ask(**address, node, now, size);
+}
+
+void Transport::guess_packet_limit(NodeId node) {
+  Remote& remote = remotes_[raw(node)];
+  remote.packet_limit.guess(boot_time(), config_.lease);
+  hooks_.log(
+      Severity::notice,
+      fmt::format("a new connection to {} has overtaken a stuck one, so it gets small packets for a while; "
+                  "if this repeats, check the MTU of both hosts and of the switches between",
+                  config_.name(node)));
+  if (remote.spare != nullptr) std::exchange(remote.spare, nullptr)->close();
+  std::exchange(remote.current, nullptr)->close();
+  lost_.push_back(node);
 }
 
 void Transport::take_sized_answer(NodeId node, std::size_t size) {

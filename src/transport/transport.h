@@ -109,12 +109,14 @@ class Transport final : public Network, private StreamListener {
   [[nodiscard]] bool take_shortcut(NodeId node, Remote& remote);
   void plan_dial(NodeId node, Time when);
   void dial(NodeId node, Time now);
+  void dial_by_tcp(NodeId node, Time now);
   void dial_failed(NodeId node, const Error& cause);
   void choose_current(Remote& remote, Stream& fresh);
   void sweep(Time now);
   void follow_grace();
   void look_for_lost_packets(Time now);
   void ask_in_sizes(NodeId node, Time now);
+  void guess_packet_limit(NodeId node);
   void take_sized_answer(NodeId node, std::size_t size);
   [[nodiscard]] std::optional<Error> overdue(Entry& entry, Time now);
   [[nodiscard]] Remote* remote_of(const Stream& stream);

@@ -55,6 +55,24 @@ TEST(PacketLimits, StuckStreamGetsTheLargestSizeThatPassesUntilAllDo) {
   EXPECT_EQ(limit.bytes(), 0);
 }
 
+TEST(PacketLimits, GuessLastsUntilALargePacketIsAnsweredOrItsTimeIsUp) {
+  for (const bool answered : {true, false}) {
+    net::PacketLimit limit;
+    ASSERT_TRUE(limit.review(lease, true, lease));
+    EXPECT_FALSE(limit.in_doubt());
+    ASSERT_TRUE(limit.review(2 * lease, true, lease));
+    ASSERT_TRUE(limit.in_doubt());
+    limit.guess(2 * lease, lease);
+    ASSERT_TRUE(limit.review(2 * lease, false, lease));
+    EXPECT_EQ(limit.bytes(), 500);
+    if (answered) {
+      EXPECT_EQ(limit.take_answer(8948, 2 * lease, lease), Step::none);
+    }
+    std::ignore = limit.review((answered ? 3 : 30) * lease, false, lease);
+    EXPECT_EQ(limit.bytes(), 0);
+  }
+}
+
 TEST(PacketLimits, FullQueueThatLetsOneLargePacketThroughIsNoWrongMtu) {
   net::PacketLimit limit;
   ASSERT_TRUE(limit.review(1s, true, lease));

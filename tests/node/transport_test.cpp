@@ -2,10 +2,12 @@
 #include "transport/transport.h"
 #include "system/mercy.h"
 
+#include <linux/filter.h>
 #include <malloc.h>
 #include <netinet/in.h>
 #include <sys/resource.h>
 
+#include <filesystem>
 #include <fstream>
 #include <future>
 
@@ -34,6 +36,27 @@ std::uint16_t unused_port() {
   socklen_t size = sizeof address;
   ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
   return ntohs(address.sin_port);
+}
+
+/// This process's sockets on that port, and those that they accept, drop all UDP and larger packets of TCP.
+void narrow_port(std::uint16_t port, std::uint32_t largest) {
+  for (const auto& entry : std::filesystem::directory_iterator{"/proc/self/fd"}) {
+    const int socket = std::stoi(entry.path().filename());
+    sockaddr_in address{};
+    socklen_t size = sizeof address;
+    if (::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size) != 0 ||
+        address.sin_family != AF_INET || ntohs(address.sin_port) != port)
+      continue;
+    int type = 0;
+    size = sizeof type;
+    ASSERT_EQ(::getsockopt(socket, SOL_SOCKET, SO_TYPE, &type, &size), 0);
+    std::array<sock_filter, 4> code{{{BPF_LD | BPF_W | BPF_LEN, 0, 0, 0},
+                                     {BPF_JMP | BPF_JGT | BPF_K, 0, 1, type == SOCK_DGRAM ? 0 : largest},
+                                     {BPF_RET | BPF_K, 0, 0, 0},
+                                     {BPF_RET | BPF_K, 0, 0, UINT32_MAX}}};
+    const sock_fprog filter{code.size(), code.data()};
+    ASSERT_EQ(::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  }
 }
 
 struct Endpoint {
@@ -139,6 +162,20 @@ class Transports : public ScratchCluster,
 
 INSTANTIATE_TEST_SUITE_P(, Transports, testing::Values(Stream::Way::tcp, Stream::Way::shortcut),
                          [](const auto& way) { return way.param == Stream::Way::tcp ? "Tcp" : "Shortcut"; });
+
+TEST_P(Transports, PagesArriveAlthoughLargePacketsAndUdpVanish) {
+  config.hosts[1].address = "127.0.0.2";
+  config.tuning.compress = false;
+  Endpoint& sender = start(0);
+  Endpoint& receiver = start(1);
+  narrow_port(config.hosts[1].port, 1000);
+  sender.transport->send(NodeId{1}, batch_from(0, 1, 2));
+  EXPECT_TRUE(eventually([&] {
+    if (!std::exchange(sender.lost, {}).empty()) sender.transport->send(NodeId{1}, batch_from(0, 1, 2));
+    return !receiver.received.empty();
+  }));
+  EXPECT_THAT(sender.log, HasSubstr("check the MTU"));
+}
 
 TEST_P(Transports, OnlyNodesOfOneAddressShareMemory) {
   config.hosts[2].address = "127.0.0.1";

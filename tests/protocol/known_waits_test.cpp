@@ -1,49 +1,9 @@
 // Waits that outlast their bound although the page's keepers are healthy.
 #include "../support/known_issue.h"
-#include "link/weight.h"
 #include "story.h"
 
 namespace fdsm::sim {
 namespace {
-
-// Its transport cannot find out that packets must be smaller.
-TEST(KnownWaits, OwnerWhoseLargePacketsVanishWithNoUdpKeepsItsPage) {
-  Story story{7};
-  const std::vector<NodeId> hosts = story.bystanders();
-  story.fabric().conditions.blocks_deputies = true;
-  ASSERT_TRUE(story.store(story.map(hosts[0]), 1));
-  story.lose([&](NodeId from, NodeId, const Batch& batch) {
-    const auto large = [](const Message& message) { return weight(message) > 1500; };
-    return from == hosts[0] && (carries<msg::Save>(batch) || std::ranges::any_of(batch.numbered, large));
-  });
-  KNOWN_ISSUE("wrong-mtu-without-udp", story.read(hosts[1], 30s).has_value());
-}
-
-// As with TCP that backs off: all arrives in order, in a burst now and then, and each renews its lease.
-TEST(KnownWaits, HostThatHearsOnlyNowAndThenHoldsUpHealthyOnes) {
-  Story story{7};
-  const std::vector<NodeId> hosts = story.bystanders();
-  const NodeId lossy = story.view().steward.node;
-  Process& process = story.map(lossy);
-  ASSERT_TRUE(story.store(process, 1));
-  story.fabric().tap = [&](NodeId /*from*/, NodeId to, const Batch& batch) {
-    if (to != lossy) return true;
-    constexpr Duration period = 1100ms;
-    Machine& receiver = story.host(to);
-    receiver.later(period - (story.now() - Time{}) % period,
-                   [&receiver, batch] { receiver.input().receive(batch); });
-    return false;
-  };
-  Duration longest{};
-  for (std::uint64_t round = 0; round < 20; ++round) {
-    story.begin(process.touch(Story::word.page, Access::write));
-    story.wait(round * 130ms);
-    const Time began = story.now();
-    ASSERT_TRUE(story.write(hosts[round % 2], round, 60s));
-    longest = std::max(longest, story.now() - began);
-  }
-  KNOWN_ISSUE("lossy-host-stalls-others", longest <= Story::bound);
-}
 
 TEST(KnownWaits, OnlyRelayOutsideThePeersRowAndColumnIsSoughtLate) {
   Story story{144};

@@ -1,0 +1,76 @@
+// Hosts that lose a part of their packets.
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+/// The steward keeps asking for the page, while two healthy hosts write it in turn. Gives their longest wait.
+Duration longest_write_beside(Story& story, Process& rival) {
+  const std::vector<NodeId> hosts = story.bystanders();
+  Duration longest{};
+  for (std::uint64_t round = 0; round < 20; ++round) {
+    story.begin(rival.touch(Story::word.page, Access::write));
+    story.wait(round * 130ms);
+    const Time began = story.now();
+    EXPECT_TRUE(story.write(hosts[round % 2], round, 60s));
+    longest = std::max(longest, story.now() - began);
+  }
+  return longest;
+}
+
+TEST(PacketLoss, HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Story story{7, seed};
+    const NodeId lossy = story.view().steward.node;
+    Process& process = story.map(lossy);
+    ASSERT_TRUE(story.store(process, 1));
+    story.fabric().conditions.lossy_hosts[lossy] = 50 + seed % 4 * 10;
+    EXPECT_LE(longest_write_beside(story, process) / 1ms, Story::bound / 1ms) << seed;
+
+    story.fabric().conditions.lossy_hosts.clear();
+    story.wait(2 * Story::lease);
+    EXPECT_EQ(story.read(lossy), 19U);
+    EXPECT_TRUE(story.becomes_whole(lossy));
+  }
+}
+
+// As with TCP that backs off: all arrives in order, in a burst now and then, and each renews its lease.
+TEST(PacketLoss, HostThatHearsOnlyNowAndThenDoesNotHoldUpHealthyOnes) {
+  Story story{7};
+  const NodeId lossy = story.view().steward.node;
+  Process& process = story.map(lossy);
+  ASSERT_TRUE(story.store(process, 1));
+  story.fabric().conditions.lossy_hosts[lossy] = 60;
+  story.fabric().tap = [&](NodeId /*from*/, NodeId to, const Batch& batch) {
+    if (to != lossy) return true;
+    constexpr Duration period = 1100ms;
+    Machine& receiver = story.host(to);
+    receiver.later(period - (story.now() - Time{}) % period,
+                   [&receiver, batch] { receiver.input().receive(batch); });
+    return false;
+  };
+  EXPECT_LE(longest_write_beside(story, process) / 1ms, Story::bound / 1ms);
+}
+
+TEST(PacketLoss, NobodyStandsAsideForALittleLossOrForLossThatAllHave) {
+  for (const std::size_t hosts : {1, 7}) {
+    Story story{7};
+    for (std::size_t node = 0; node < hosts; ++node)
+      story.fabric().conditions.lossy_hosts[static_cast<NodeId>(node)] = hosts == 1 ? 15 : 25;
+    std::size_t aside = 0;
+    story.fabric().tap = [&](NodeId, NodeId, const Batch& batch) {
+      aside += batch.stands_aside ? 1 : 0;
+      return true;
+    };
+    story.wait(5s);
+    if (hosts > 1) aside = 0;
+    for (std::uint64_t round = 0; round < 70; ++round) {
+      EXPECT_TRUE(story.write(static_cast<NodeId>(round % 7), round, 60s));
+      story.wait(500ms);
+    }
+    EXPECT_EQ(aside, 0U) << hosts;
+  }
+}
+
+}  // namespace
+}  // namespace fdsm::sim
