@@ -45,3 +45,16 @@ With 400 nodes at peak load, clients beside the keepers that made copies waited 
 asked again after a tenth of a lease, and then sent to every keeper that lacked the page, so a queue of 150 ms multiplied
 its traffic. In the background it now waits a lease, or three times what copies lately take, and keeps 48 in flight in
 place of 128 while they are slow. Only the first of these is checked, and only in the simulator.
+
+## Two waits that no protocol can avoid
+
+**A power cut needs all five** (`power-cut-needs-all-five`). Take four keepers that are back, A to D, with E away. In one history the last save went to A, B and E, and A
+and B were then put back from copies made just before it. In another there was no such save. The four disks are the same byte for byte, so whatever serves in the
+second history gives a stale value in the first, which has only the two losses that are allowed.
+Only something that cannot go back with the disk could tell the two apart. A restarted keeper is therefore not healthy until it has caught up, and
+`fdsm cluster forget` is how an operator says that E counts as one of the two losses.
+
+**A replacement with three of its six hosts dead** (`replacement-cut-short-waits`). Say N replaces L beside A, B, C and D. Before, {C, D, L} must be able to serve without the others; afterwards
+{A, B, N} must. The two have no host in common, so they must never both be able, and neither can tell dead hosts from a partition. Every step of a protocol changes one host's state, and so what
+only one of the two can do. So some moment lies between the first losing that ability and the second gaining it, and three deaths at that moment stop the shard. More phases only move it. It serves
+again when any of the three returns.

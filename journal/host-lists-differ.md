@@ -11,3 +11,20 @@
 **Test.** `Finding.ASurveySaysThatHostListsOfOneLengthDiffer`.
 
 **Cost.** None.
+
+## The node was still not refused
+
+Two machines under one number could each fill that node's seats, so two sets of three keepers might have no machine in common.
+
+| option | verdict |
+| --- | --- |
+| Each host refuses the machine that it does not list | Each camp then has its own, which is the danger itself |
+| Hosts with conflicting lists refuse each other | A mere change of address would split the cluster while the list spreads |
+| Everybody who hears of the conflict refuses that number | Chosen. It costs one node |
+
+**Fix.** Peers whose digests have differed for two leases, and 2 s at least, send each other a digest of each entry (`link/disputes`). Nothing is taken from a node whose entries differ
+until three leases after the last such message. Before that, as the two machines' starts supersede each other, neither counts for long.
+
+**Tests.** `Finding.ANodeThatHostsListDifferently*`, `Finding.AnAddressThatChanges*`.
+
+**Cost.** A node whose address has changed is out of use until every running host has the new list.

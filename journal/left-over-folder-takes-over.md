@@ -7,7 +7,7 @@
 **Cause.** Their records had higher generations, and a node is known only by its number and the cluster's id.
 
 **Fix.** `cluster add` refuses a number whose folder holds data. That does not help where a node of a diverged copy runs on another host: to the protocol, four
-folders from before the copy and one from after it are four disks that went back in time. That stays a known issue.
+folders from before the copy and one from after it are four disks that went back in time. That has [its own entry](diverged-copy-takes-over.md).
 
 **Test.** `test_a_node_is_not_added_on_a_folder_that_a_backup_has_left_over`.
 

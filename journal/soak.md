@@ -78,3 +78,4 @@ time, and the old cluster's 385 and 449.
 
 Every table of the core is emptied as its work ends, or has a bound, except three that gain an entry for each dead reader until the shard's next reset: the keeper's
 tenants, an owner's evictions, and the copy set of a page that is never written. That is about 200 bytes a shard and 32 a page, for each restart of a node that read them.
+They [now have a bound too](dead-readers-pile-up.md).

@@ -96,18 +96,12 @@ void Inquiries::await_word(Inquiry& inquiry, NodeId node) {
 void Inquiries::on(Peer /*from*/, const msg::Awaiting& awaiting) {
   for (auto& [call, inquiry] : inquiries_) {
     if (inquiry.unanswered.contains(awaiting.shard))
-      inquiry.awaited.insert(awaiting.hosts.begin(), awaiting.hosts.end());
+      inquiry.awaited[awaiting.kind].insert(awaiting.hosts.begin(), awaiting.hosts.end());
   }
 }
 
 bool Inquiries::same_list(NodeId node) const {
   return links_.host_list(node) == links_.host_list(context_.self.node);
-}
-
-bool Inquiries::may_be_lost(ShardId shard) const {
-  const auto gone = std::ranges::count(directory_.view(shard).seats, true,
-                                       [&](const Seat& seat) { return context_.host(seat.node).lost; });
-  return static_cast<std::size_t>(gone) > keeper_count - quorum;
 }
 
 // A node that is cut off from this one may go on writing. Once three keepers of a shard have heard, it cannot
@@ -123,7 +117,7 @@ void Inquiries::take_witness(Inquiry& inquiry, Peer from, const msg::Standing& s
 void Inquiries::tick() {
   for (auto& [call, inquiry] : inquiries_) {
     for (const ShardId shard : inquiry.surveyed) {
-      if (may_be_lost(shard) && !finder_.canvass(shard))
+      if (finder_.may_be_lost(shard) && !finder_.canvass(shard))
         inquiry.limit = inquiry.began + 2 * context_.lease_over(3);
     }
     if (context_.now - inquiry.asked_at < repeat_after(context_.lease_over(6), inquiry.unanswered.size()))
@@ -135,6 +129,13 @@ void Inquiries::tick() {
         inquiry.unanswered.insert(ShardId{shard});
     }
     inquiry.asked_at = context_.now;
+    // Nobody can read such a shard again, or hold a lease on it.
+    if (inquiry.kind == Inquiry::Kind::spread || inquiry.rewind.number != 0) {
+      const bool passed =
+          std::erase_if(inquiry.unanswered, [&](ShardId shard) { return finder_.lost(shard); }) != 0;
+      if (passed && inquiry.unanswered.empty() && inquiry.kind == Inquiry::Kind::spread)
+        inquiry.limit = context_.now + context_.lease_with_drift();
+    }
     for (const ShardId shard : inquiry.unanswered) ask(inquiry, shard, true);
     for (const NodeId node : inquiry.unheard) {
       links_.ping(node);
@@ -148,7 +149,12 @@ Health Inquiries::health(const Inquiry& inquiry) const {
   Health health{.shards = static_cast<std::uint32_t>(inquiry.surveyed.size()),
                 .host_list = links_.host_list(context_.self.node)};
   const auto heard = [&](NodeId node) { return links_.answered_since(node, inquiry.began); };
-  std::set<NodeId> missing = inquiry.awaited;
+  std::set<NodeId> missing;
+  for (const auto& [kind, nodes] : inquiry.awaited) {
+    if (kind == msg::Awaiting::Kind::silent) missing = nodes;
+    if (kind == msg::Awaiting::Kind::diskless) health.diskless.assign(nodes.begin(), nodes.end());
+    if (kind == msg::Awaiting::Kind::diverged) health.diverged.assign(nodes.begin(), nodes.end());
+  }
   std::set<NodeId> behind;
   for (const ShardId shard : inquiry.surveyed) {
     const auto standing = inquiry.standings.find(shard);
@@ -169,7 +175,7 @@ Health Inquiries::health(const Inquiry& inquiry) const {
       health.most_on_one_machine = std::max<std::uint32_t>(health.most_on_one_machine, beside.on_machines);
       health.most_in_one_domain = std::max<std::uint32_t>(health.most_in_one_domain, beside.in_domains);
     }
-    if (present < quorum && may_be_lost(shard)) {
+    if (present < quorum && finder_.may_be_lost(shard)) {
       const bool certain = finder_.canvass(shard);
       if (certain) health.lost.emplace_back(shard);
       if (!certain) std::ranges::copy(finder_.unanswered(shard), std::inserter(missing, missing.end()));

@@ -36,7 +36,7 @@ class Inquiries {
     std::set<ShardId> unanswered;
     std::map<ShardId, msg::Standing> standings;
     std::set<NodeId> unheard;  ///< Nodes that have not answered since it began.
-    std::set<NodeId> awaited;  ///< By stewards.
+    std::map<msg::Awaiting::Kind, std::set<NodeId>> awaited;  ///< By stewards.
     /// For a survey: the hosts that would put a shard's keepers further apart.
     std::map<ShardId, std::vector<Replacement>> spreadings;
     /// For a spread: the keepers of each view that have heard.
@@ -49,8 +49,6 @@ class Inquiries {
   void take_witness(Inquiry& inquiry, Peer from, const msg::Standing& standing) const;
   void await_word(Inquiry& inquiry, NodeId node);
   [[nodiscard]] bool same_list(NodeId node) const;
-  /// Three of the keepers that it had, as far as this node knows, were declared lost.
-  [[nodiscard]] bool may_be_lost(ShardId shard) const;
   [[nodiscard]] bool finished(Inquiry& inquiry) const;
   [[nodiscard]] Health health(const Inquiry& inquiry) const;
 

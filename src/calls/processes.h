@@ -51,6 +51,10 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void call(ProcessId id, CallId call_id, Call call);
   void cancel(CallId id) override;
 
+  /// Ends what waits for a shard that has lost three keepers' disks. A restore passes over one whose keepers
+  /// were `forgotten`, because those cannot come back.
+  void shard_ended(ShardId shard, bool forgotten);
+
   /// Acts on what has been learnt about the job. Must come before the messages that brought the news.
   void follow_era();
   /// True if it did anything.
@@ -118,6 +122,10 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool withholds(const Pending& pending);
   /// Takes the call out of whatever it waits in, and says what may have become of it.
   Outcome withdraw(CallId id, Pending& pending);
+
+  // ended_shards.cpp
+  /// For a call that can never be answered.
+  void fail(CallId id, const std::string& cause);
 
   // gatherings.cpp
   void reach_barrier(CallId id, const Process& process, call::Barrier barrier);

@@ -30,10 +30,11 @@ void Flushes::ask_nodes(std::uint64_t nonce, Round& round) {
     links_.post(node, msg::Flush{nonce, static_cast<std::uint32_t>(context_.hosts.size())});
 }
 
-void Flushes::ask_keepers(std::uint64_t nonce, const Round& round) {
+void Flushes::ask_keepers(std::uint64_t nonce, Round& round) {
   msg::AnyWriters question{.nonce = nonce, .among = {round.unanswered.begin(), round.unanswered.end()}};
   for (std::uint32_t index = 0; index < context_.layout.shards(); ++index) {
     question.shard = ShardId{index};
+    if (finder_.lost(question.shard)) round.clear.insert(question.shard);
     if (round.clear.contains(question.shard)) continue;
     for (const Seat& seat : directory_.view(question.shard).seats) links_.post(seat.node, question);
     finder_.seek(question.shard);

@@ -52,7 +52,7 @@ class Flushes {
   /// Returns its nonce.
   std::uint64_t begin_round(std::optional<CallId> call, std::size_t first_host);
   void ask_nodes(std::uint64_t nonce, Round& round);
-  void ask_keepers(std::uint64_t nonce, const Round& round);
+  void ask_keepers(std::uint64_t nonce, Round& round);
 
   Context& context_;
   Links& links_;

@@ -61,8 +61,8 @@ class Dump {
       return fail(
           "the arrays' names were lost with three keepers; --salvage without --array copies the bytes that "
           "are left");
-    if (options_.restore)
-      return fail("the block cannot be restored, as parts of it are lost; see `fdsm status`");
+    if (names_are_lost(*health) && options_.restore)
+      return fail("the block cannot be restored, as the job record was lost with three keepers");
 
     const auto array = chosen_array();
     FDSM_TRY(array);
@@ -84,6 +84,7 @@ class Dump {
     }
     auto file = dump::OutputFile::create(options_.file);
     FDSM_TRY(file);
+    if (options_.restore) FDSM_TRY(session_.settle(options_));
     if (options_.accept_loss) FDSM_TRY(accept_loss_for_good(names_are_lost(*health)));
     FDSM_TRY(file->write(0, std::as_bytes(std::span{header})));
     Progress progress{"dumping", extent.bytes, options_.quiet};
@@ -99,7 +100,7 @@ class Dump {
   }
 
  private:
-  /// No job can restore this block again, and its record may be gone, so the nodes are told directly.
+  /// No job can start on this block again, and its record may be gone, so the nodes are told directly.
   Result<> accept_loss_for_good(bool record_is_lost) const {
     if (!record_is_lost) FDSM_TRY(session_.job());
     std::optional<Era> era = session_.connection().era();
@@ -201,7 +202,8 @@ class Dump {
   std::optional<std::uint64_t> step_;
 };
 
-Result<int> run_dump(const DataOptions& options) {
+Result<int> run_dump(DataOptions options) {
+  options.as_is = options.as_is || (options.salvage && !options.restore);
   const auto format = options.format(/*name_must_fit=*/true);
   FDSM_TRY(format);
   const auto session = DataSession::open(options);
@@ -225,11 +227,9 @@ void add_dump(CLI::App& app) {
   auto options = std::make_shared<DataOptions>();
   CLI::App& command = *app.add_subcommand("dump", "Copy the block, or one array, to a file");
   options->add_to(command, "The file to write. It is replaced only once the dump is whole");
-  command
-      .add_flag_callback(
-          "--salvage", [options] { options->salvage = options->as_is = true; },
-          "As --as-is, with bytes of 0xff in place of ranges that are lost for good")
-      ->excludes("--restore");
+  command.add_flag(
+      "--salvage", options->salvage,
+      "Put bytes of 0xff in place of ranges that are lost for good. Without --restore, as --as-is");
   command.footer(
       "A running job goes on, and the dump is exactly its last checkpoint.\n"
       "  fdsm dump --dir cluster block.fdsm\n"

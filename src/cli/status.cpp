@@ -124,6 +124,12 @@ const char* describe_state(const Health& health) {
   return "degraded: every page is served, but some keepers are behind or away";
 }
 
+std::string names_of(const std::vector<NodeId>& nodes, const ClusterConfig& config) {
+  std::string names;
+  for (const NodeId node : nodes) names += (names.empty() ? "" : ", ") + config.name(node);
+  return names;
+}
+
 void print_text(const Health& health, const Disks& disks, const ClusterConfig& config) {
   const std::size_t machines = count_machines(config);
   fmt::print("cluster   {:016x}: {} nodes on {} machine{}, a block of {}, {} durability, lease {}\n",
@@ -145,6 +151,21 @@ void print_text(const Health& health, const Disks& disks, const ClusterConfig& c
     const auto trouble = disks.troubles.find(node);
     fmt::print("missing   {}{}\n", config.name(node),
                trouble == disks.troubles.end() ? "" : ": " + printable(trouble->second));
+  }
+  if (!health.diverged.empty()) {
+    fmt::print(
+        "diverged  {}: the data folder is from a copy of the cluster that has been used since, or else three "
+        "others\n"
+        "          have gone back in time. Stop every node, put back the right folders or empty the wrong "
+        "ones, and start again\n",
+        names_of(health.diverged, config));
+  }
+  if (!health.diskless.empty()) {
+    fmt::print(
+        "no data   {}: three of a shard's keepers have lost theirs, so calls there fail.\n"
+        "          Put their folders back, or `fdsm cluster forget` them and `fdsm dump --salvage` the "
+        "rest\n",
+        names_of(health.diskless, config));
   }
   if (!health.copyless.empty()) {
     const std::vector<ByteRange> ranges = copyless_ranges(health, config);
@@ -180,6 +201,8 @@ nlohmann::ordered_json to_json(const Health& health, const Disks& disks, const C
           {"whole", health.whole},
           {"missing", numbers_of(health.missing)},
           {"disk_troubles", troubles},
+          {"without_data", numbers_of(health.diskless)},
+          {"diverged", numbers_of(health.diverged)},
           {"lost", list_of(lost_ranges(health, config))},
           {"damaged", list_of(copyless_ranges(health, config))},
           {"survives_nodes", is_healthy(health) ? keeper_count - quorum : 0},

@@ -37,6 +37,8 @@ class Coherence final : public Occupant {
   [[nodiscard]] Page* find(PageId page) { return table_.find(page); }
   void warm(PageId page) const { table_.warm(page); }
   [[nodiscard]] bool knows(PageId page) const { return table_.knows(page); }
+  /// Takes back the faults that wait for that shard, and gives their processes.
+  [[nodiscard]] std::vector<ProcessId> take_faulters(ShardId shard);
   [[nodiscard]] Frames& frames() { return frames_; }
   [[nodiscard]] Debts& debts() { return debts_; }
   [[nodiscard]] Exposure& exposure() { return exposure_; }

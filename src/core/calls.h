@@ -152,6 +152,8 @@ struct Health {
   std::vector<ShardId> lost;
   /// Pages with a version of which no keeper has a good copy. In order, and only the first of very many.
   std::vector<PageId> copyless;
+  std::vector<NodeId> diskless;  ///< Three or more of some shard's keepers, which have lost their disks.
+  std::vector<NodeId> diverged;  ///< Keepers whose folders seem to be from another copy of the cluster.
 };
 
 /// The values of all ranks.

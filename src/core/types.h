@@ -173,6 +173,8 @@ struct View {
   Seats seats{};
   Rewind rewind;
   bool opened = false;  ///< Three keepers are known to have accepted it. Not stored.
+  /// The last reset that all five keepers sealed for, of this one and those whose records it follows from.
+  Generation unanimous{};
 };
 
 struct PageVersion {

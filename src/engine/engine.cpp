@@ -115,6 +115,8 @@ struct Engine::Parts {
     if (standing.mended && !seat_of(standing.view.seats, context.self.node))
       keeper.on(from, msg::Open{.shard = standing.shard, .view = standing.view, .mended = true});
   }
+  /// The links have seen it already.
+  void dispatch(Peer /*from*/, const msg::HostNames& /*names*/) {}
   void dispatch(Peer from, msg::Opened opened) {
     directory.learn(opened.shard, opened.view);
     tenancies.ask_again(opened.shard, from.node);
@@ -156,6 +158,10 @@ struct Engine::Parts {
     recollection.tick();
     flushes.tick();
     finder.tick();
+    for (const ShardId shard : finder.take_ended()) {
+      processes.shard_ended(shard, finder.may_be_lost(shard));
+      tenancies.abandon(shard);
+    }
     links.tick();
   }
 

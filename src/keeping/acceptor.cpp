@@ -103,7 +103,10 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
                        .drained = kept.drained,
                        .wanted = kept.wanted,
                        .seated_by = kept.seated_by,
-                       .seats_before = kept.seats_before};
+                       .seats_before = kept.seats_before,
+                       .sealed = kept.sealed,
+                       .recorded = kept.shelf.recorded().generation,
+                       .unanimous = kept.shelf.recorded().unanimous};
   // A writer that has lapsed in a young generation may still hold locks under its lease on the one before.
   if (context_.now > kept.served_since + context_.lease_with_drift()) answer.served = kept.served.generation;
   for (const auto& [tenant, registration] : kept.tenants) {

@@ -57,6 +57,12 @@ bool Finder::canvass(ShardId shard) {
   return unanswered(shard).size() <= spare_keepers;
 }
 
+bool Finder::may_be_lost(ShardId shard) const {
+  const auto gone = std::ranges::count(directory_.view(shard).seats, true,
+                                       [&](const Seat& seat) { return context_.host(seat.node).lost; });
+  return static_cast<std::size_t>(gone) > spare_keepers;
+}
+
 bool Finder::answered_since(NodeId node, Time time) const {
   const auto answer = answered_.find(node);
   return node == context_.self.node || (answer != answered_.end() && answer->second >= time);
@@ -98,6 +104,11 @@ void Finder::tick() {
     if (search.reach != Reach::all) continue;
     search.canvassed_since = std::min(search.canvassed_since, now);
     newest_canvass = std::max(newest_canvass, search.canvassed_since);
+    if (search.wanted_at > search.ended_at + context_.timing.resend && may_be_lost(shard) &&
+        unanswered(shard).size() <= spare_keepers) {
+      search.ended_at = now;
+      ended_.insert(shard);
+    }
   }
   if (question.shards.empty()) return;
 
@@ -113,6 +124,10 @@ void Finder::tick() {
   sampled_at_ = now;
   for (std::size_t count = 0; count < (hurry ? few_hosts : 1); ++count)
     links_.post(static_cast<NodeId>(context_.random() % context_.hosts.size()), question);
+}
+
+void Finder::on(Peer /*from*/, const msg::Ended& ended) {
+  if (directory_.view(ended.shard).generation <= ended.generation) ended_.insert(ended.shard);
 }
 
 void Finder::on(Peer from, const msg::Seek& seek) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "keeping/directory.h"
 #include "link/links.h"
@@ -21,7 +22,14 @@ class Finder {
   [[nodiscard]] bool canvass(ShardId shard);
   /// The hosts whose answers that canvass lacks.
   [[nodiscard]] std::vector<NodeId> unanswered(ShardId shard) const;
+  /// Three of the keepers that it had, as far as this node knows, were declared lost.
+  [[nodiscard]] bool may_be_lost(ShardId shard) const;
+  /// And it has not moved, so it will never serve again. Canvasses.
+  [[nodiscard]] bool lost(ShardId shard) { return may_be_lost(shard) && canvass(shard); }
+  /// Shards that this node has just been waiting for, and that have lost three keepers' disks.
+  [[nodiscard]] std::set<ShardId> take_ended() { return std::exchange(ended_, {}); }
 
+  void on(Peer from, const msg::Ended& ended);
   void on(Peer from, const msg::Seek& seek);
   void on(Peer from, const msg::Found& found);
   void tick();
@@ -35,6 +43,7 @@ class Finder {
     Generation seating{};
     Reach reach = Reach::one;
     Time canvassed_since = never;
+    Time ended_at{};
   };
 
   Search& search(ShardId shard, Reach reach);
@@ -46,6 +55,7 @@ class Finder {
   Directory& directory_;
   std::map<ShardId, Search> searches_;
   std::map<NodeId, Time> answered_;  ///< When the last question that each has answered was asked.
+  std::set<ShardId> ended_;
   bool seek_deserted_ = false;
   Time sampled_at_{};
   Time canvassed_at_{};

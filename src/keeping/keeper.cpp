@@ -9,6 +9,8 @@ using State = Registration::State;
 
 namespace {
 
+constexpr std::size_t most_dead_tenants = 32;
+
 // Every message reaches its shard through here, so what one breaks is found before the next can use it.
 KeptShard& checked(KeptShard& kept) {
   INVARIANT(kept.sealed <= kept.promised, "a keeper sealed a generation that it had not promised");
@@ -151,6 +153,10 @@ void Keeper::on(Peer from, const msg::Register& request) {
     ++context_.counters.writers_barred;
     return;
   }
+
+  // Each restart of a reader leaves entries here, at owners and in copy sets, which only a reset clears.
+  if (shard(request.shard).tenants.size() > context_.hosts.size() + most_dead_tenants)
+    shard(request.shard).reset_demanded = true;
 
   Registration& registration = shard(request.shard).tenants[from];
   if (request.number < registration.number) return;

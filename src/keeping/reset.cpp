@@ -164,13 +164,51 @@ std::optional<std::size_t> Reset::newcomer() const {
 // disk can hide, but a keeper that has left may lose its disk at any time, and is not one of the shard's two
 // losses.
 bool Reset::still_its_keepers() {
-  canvassing_ = !std::ranges::all_of(std::span(members_).first(keeper_count), [](const Member& member) {
-    return member.recalled.intact;
-  }) && !finder_.canvass(shard_);
-  return !canvassing_;
+  const auto has_its_disk = [](const Member& member) { return member.recalled.intact; };
+  if (std::ranges::all_of(std::span(members_).first(keeper_count), has_its_disk) || finder_.canvass(shard_))
+    return true;
+  obstacle_ = {shard_, finder_.unanswered(shard_)};
+  return false;
+}
+
+void Reset::look_for_lost_disks() {
+  msg::Awaiting lost{.shard = shard_, .kind = msg::Awaiting::Kind::diskless};
+  for (const Member& member : std::span(members_).first(keeper_count)) {
+    if (!member.answered() && !context_.host(member.peer.node).lost) return;
+    if (!member.recalled.intact) lost.hosts.push_back(member.peer.node);
+  }
+  if (lost.hosts.size() > keeper_count - quorum && still_its_keepers()) obstacle_ = std::move(lost);
+}
+
+// Every start of a cluster, or of a copy of it, is a reset that all five seal for. Three keepers that know
+// nothing of that one, or that share a record which the view has passed by, are more than can have gone back
+// in time.
+bool Reset::diverges() const {
+  std::size_t unaware = 0;
+  std::map<Generation, std::size_t> passed_by;
+  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
+    const msg::Recalled& has = members_[seat].recalled;
+    if (!has.intact || members_[seat].peer.node != base_.seats[seat].node) continue;
+    if (base_.seats[seat].since <= base_.unanimous && has.sealed < base_.unanimous) ++unaware;
+    if (has.unanimous != base_.unanimous && base_.unanimous <= has.recorded &&
+        has.recorded < base_.generation && has.recorded != Generation{} &&
+        ++passed_by[has.recorded] == quorum) {
+      return true;
+    }
+  }
+  return unaware >= quorum;
+}
+
+void Reset::refuse_divergence() {
+  obstacle_ = {.shard = shard_, .kind = msg::Awaiting::Kind::diverged};
+  for (const Member& member : members_) {
+    if (member.recalled.recorded == base_.generation) obstacle_->hosts.push_back(member.peer.node);
+  }
 }
 
 void Reset::try_sealing() {
+  obstacle_.reset();
+  if (diverges()) return refuse_divergence();
   const auto drained = [](const Member& member) { return member.recalled.drained; };
   // One that answered and then went away will never be drained.
   const auto usable = [&](const Member& member) {
@@ -179,6 +217,7 @@ void Reset::try_sealing() {
   if (const auto seat = newcomer(); seat && members_[*seat].peer == vouched_)
     members_[*seat].counts = joint_ = true;
   cold_ = static_cast<std::size_t>(std::ranges::count_if(members_, usable)) < quorum;
+  if (cold_) look_for_lost_disks();
   if (!enough(drained)) return;
   if (cold_ && !still_its_keepers()) return;
   const bool all_heard = std::ranges::all_of(members_, [&](const Member& member) {
@@ -279,13 +318,16 @@ void Reset::try_choosing() {
 
   std::array<const msg::Sealed*, keeper_count> reports{};
   Memories memories;
+  View highest;
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     Member& member = members_[seat];
     member.reported = member.sealed.has_value();
     if (!member.sealed) continue;
     reports[seat] = &*member.sealed;
     if (member.counts || member.recalled.intact) memories[seat] = view_.seats[seat].since;
+    if (member.sealed->recorded.generation > highest.generation) highest = member.sealed->recorded;
   }
+  view_.unanimous = cold_ ? view_.generation : highest.unanimous;
   const std::vector<Chosen> versions =
       choose_versions(context_.layout, context_.era, reports, wanted_, view_.rewind, memories);
   if (joint_ && !cold_ && !complete(reports, versions)) {

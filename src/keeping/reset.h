@@ -33,8 +33,10 @@ class Reset {
   [[nodiscard]] bool moved_a_seat() const { return outgoing_.has_value(); }
   /// Open, and every version is on three keepers.
   [[nodiscard]] bool mended() const { return phase_ == Phase::open && (!mending_ || mending_->done()); }
-  /// It cannot go on until more hosts have said that the shard has not moved.
-  [[nodiscard]] bool canvasses() const { return phase_ == Phase::recalling && canvassing_; }
+  /// Why it cannot go on, if that is not just for want of keepers.
+  [[nodiscard]] std::optional<msg::Awaiting> obstacle() const {
+    return phase_ == Phase::recalling ? obstacle_ : std::nullopt;
+  }
   /// Keepers that have confirmed that they count in this generation.
   [[nodiscard]] std::vector<Peer> caught_up() const;
   /// As in Health.
@@ -70,6 +72,11 @@ class Reset {
   [[nodiscard]] std::optional<std::size_t> newcomer() const;
   /// In a cold start: these are the shard's keepers, and not a set that was replaced long ago.
   [[nodiscard]] bool still_its_keepers();
+  /// In a cold start: all have answered, and too few have their disks.
+  void look_for_lost_disks();
+  /// The view that it would build on cannot have followed from what three keepers have.
+  [[nodiscard]] bool diverges() const;
+  void refuse_divergence();
   void try_sealing();
   void end_lost_attempts();
   [[nodiscard]] bool complete(std::span<const msg::Sealed* const> reports,
@@ -103,7 +110,7 @@ class Reset {
   std::vector<Member> members_;  ///< By seat, and until sealing the replacement after them.
   Phase phase_ = Phase::recalling;
   bool cold_ = false;
-  bool canvassing_ = false;
+  std::optional<msg::Awaiting> obstacle_;
   Peer vouched_;           ///< The newcomer, once the keeper whose seat it took has promised too.
   bool joint_ = false;     ///< The quorum rests on that.
   bool refilled_ = false;  ///< Every version that any keeper had is on three.

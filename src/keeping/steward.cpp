@@ -332,9 +332,29 @@ void Steward::drive(ShardId shard, Watch& watch) {
     announce_at_ =
         std::min(announce_at_, context_.now + (watch.seating ? 2 * context_.settings.lease : Duration{}));
   }
+  if (const auto obstacle = watch.reset->obstacle()) make_known(*obstacle, watch);
   if (watch.reset->phase() == Reset::Phase::abandoned) watch.reset.reset();
   if (!watch.reset || watch.reset->phase() == Reset::Phase::open) running_.erase(shard);
   if (!watch.reset || watch.reset->mended()) mending_.erase(shard);
+}
+
+void Steward::make_known(const msg::Awaiting& obstacle, Watch& watch) {
+  if (obstacle.kind == msg::Awaiting::Kind::diverged && !std::exchange(warned_of_divergence_, true)) {
+    context_.ports.programs.note(
+        Severity::warning,
+        fmt::format(
+            "shard {} stays closed, because a keeper's folder is from another copy of the cluster, or "
+            "three have gone back in time; see `fdsm status`",
+            raw(obstacle.shard)));
+  }
+  if (obstacle.kind != msg::Awaiting::Kind::diskless || context_.now - watch.told_at < context_.timing.resend)
+    return;
+  watch.told_at = context_.now;
+  // Those that still wait will ask again.
+  KeptShard& kept = *keeper_.find(obstacle.shard);
+  for (const auto& [peer, request] : std::exchange(kept.applicants, {})) kept.waiting.insert(peer.node);
+  for (const NodeId node : std::exchange(kept.waiting, {}))
+    links_.post(node, msg::Ended{obstacle.shard, directory_.view(obstacle.shard).generation});
 }
 
 void Steward::advance() {
@@ -401,8 +421,9 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
     kept->waiting.insert(from.node);
     // Going by seats that have long been replaced, the sender could take the shard for lost.
     if (std::ranges::any_of(context_.hosts, &Host::lost)) links_.post(from.node, msg::Opened{shard, view});
-    if (const Reset* reset = reset_of(shard); reset != nullptr && reset->canvasses())
-      links_.post(from.node, msg::Awaiting{shard, finder_.unanswered(shard)});
+    if (const Reset* reset = reset_of(shard);
+        auto obstacle = reset != nullptr ? reset->obstacle() : std::nullopt)
+      links_.post(from.node, std::move(*obstacle));
     return;
   }
 

@@ -33,6 +33,7 @@ class Steward {
     Time seconded_at{};  ///< When another keeper last shared a suspicion.
     Time due_since = never;
     Time complained_at{};
+    Time told_at{};                ///< That the shard has ended.
     Time seating_until{};          ///< A first writer has come, and may be seated until then.
     std::uint32_t seated_for = 0;  ///< The last attempt for which that was tried.
     bool seating = false;          ///< `reset` only moves a seat to a better place.
@@ -60,6 +61,7 @@ class Steward {
   [[nodiscard]] std::size_t versions_in(ShardId shard, const KeptShard& kept) const;
   [[nodiscard]] bool my_turn(ShardId shard, const KeptShard& kept, const Watch& watch) const;
   void drive(ShardId shard, Watch& watch);
+  void make_known(const msg::Awaiting& obstacle, Watch& watch);
   /// Tells every host of the seats that have moved.
   void announce();
   Reset* reset_of(ShardId shard);
@@ -77,6 +79,7 @@ class Steward {
   boost::container::flat_set<ShardId> unannounced_;
   Time announce_at_ = never;
   Time probed_at_{};
+  bool warned_of_divergence_ = false;
 };
 
 }  // namespace fdsm

@@ -82,6 +82,10 @@ class Tenancies {
   [[nodiscard]] bool about_to_steward(ShardId shard, Generation generation) const;
   /// Gives up the shard. For a writer that brings about a reset.
   void vacate(ShardId shard);
+  /// The same for a shard that can never serve again. What is unsaved there is lost.
+  void abandon(ShardId shard) {
+    if (find(shard) != nullptr) end(shard);
+  }
 
   void on(Peer from, const msg::Registered& registered);
   void on(Peer from, const msg::Vacate& vacate);

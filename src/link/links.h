@@ -8,6 +8,7 @@
 #include "core/messages.h"
 #include "link/bulk_window.h"
 #include "link/congestion.h"
+#include "link/disputes.h"
 #include "link/lease.h"
 #include "link/numbered_channel.h"
 #include "link/packet_loss.h"
@@ -203,6 +204,7 @@ class Links {
   [[nodiscard]] std::vector<Link*> ration(std::size_t most, auto due, auto last);
 
   Context& context_;
+  Disputes disputes_{context_};
   Rounds rounds_{context_};
   Routes routes_{context_, rounds_};
   Congestion congestion_{context_};

@@ -63,7 +63,8 @@ void fields(auto& archive, Is<Rewind> auto& value) {
   archive(number, checkpoint);
 }
 void fields(auto& archive, Is<View> auto& value) {
-  [[maybe_unused]] auto& [generation, steward, seats, rewind, opened_is_not_stored] = value;
+  [[maybe_unused]] auto& [generation, steward, seats, rewind, opened_is_not_stored, unanimous_ends_a_record] =
+      value;
   archive(generation, steward, seats, rewind);
 }
 void fields(auto& archive, Is<Era> auto& value) {
@@ -177,6 +178,7 @@ void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& 
   Writer writer(entry);
   writer(Kind::record, shard, record);
   tail(writer, record);
+  writer(record.view.unanimous);
 }
 
 void encode_aside(const Aside& aside, std::vector<std::byte>& entry) { Writer{entry}(Kind::aside, aside); }
@@ -228,6 +230,7 @@ Record decode_record(std::span<const std::byte> entry) {
   Record record;
   reader(shard, record);
   if (!reader.rest().empty()) tail(reader, record);
+  if (!reader.rest().empty()) reader(record.view.unanimous);
   return record;
 }
 

@@ -10,7 +10,7 @@ import unittest
 from pathlib import Path
 
 import numpy as np
-from user import FDSM, Argument, Background, UserTest, attempt, cluster, run
+from user import FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run
 
 SIZE = 4 << 20
 LENDER = """
@@ -69,6 +69,17 @@ class Losses(UserTest):
             self.assertIn("went with three forgotten keepers", output)
         self.assertEqual(self.fdsm("dump", "--salvage", "--array", "ice", "out.npy")[0], 0)
         self.expect_the_rest(np.load(self.folder / "out.npy"), lost)
+
+    def test_what_they_leave_of_the_last_checkpoint_can_be_dumped(self) -> None:
+        self.load()
+        with python_on(self.cluster, 0, "block.write(0, bytes(block.size))") as writer:
+            self.assertEqual(writer.finish()[0], 0, writer.output)
+        lost = self.forget(5, 6, 7)
+        status, output = self.fdsm("dump", "--salvage", "--restore", "--array", "ice", "out.npy")
+        self.assertEqual(status, 0, output)
+        self.expect_the_rest(np.load(self.folder / "out.npy"), lost)
+        with python_on(self.cluster, 0, f"block.read({lost.argmax() * 8}, 8)") as reader:
+            self.assertIn("have lost their data", reader.finish()[1])
 
     def test_the_bytes_can_be_dumped_when_the_names_and_the_job_record_are_lost(self) -> None:
         self.load()

@@ -1,34 +1,93 @@
 """Copies of a stopped cluster, which have its id and its key."""
 
+import json
 import shutil
+import time
 import unittest
 
 from known_issue import known_issue
-from user import FDSM, UserTest, attempt, cluster, python_on
+from user import FDSM, Background, UserTest, attempt, cluster, python_on
 
 
 class Copies(UserTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.original, self.branch = self.folder / "original", self.folder / "branch"
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.original)
+        with cluster(self.original, 5, "4M"):
+            self.fill(self.original, "a")
+        shutil.copytree(self.original, self.branch, ignore=shutil.ignore_patterns("socket"))
+
     def use(self, folder, code: str) -> str:
         with python_on(folder, 0, code) as program:
             status, output = program.finish()
         self.assertEqual(status, 0, output)
         return output
 
-    def test_one_node_of_a_copy_that_has_gone_on_does_not_change_the_original(self) -> None:
-        original, branch = self.folder / "original", self.folder / "branch"
-        with cluster(original, 5, "4M"):
-            self.use(original, "block.write(0, b'a' * block.size)")
-        shutil.copytree(original, branch, ignore=shutil.ignore_patterns("socket"))
-        with cluster(branch):
-            self.use(branch, "block.write(0, b'b' * block.size)")
-        shutil.rmtree(original / "node-4")
-        shutil.copytree(branch / "node-4", original / "node-4", ignore=shutil.ignore_patterns("socket"))
+    def fill(self, folder, letter: str) -> None:
+        self.use(folder, f"block.write(0, b'{letter}' * block.size)")
 
-        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", original)
-        served = attempt(FDSM, "cluster", "up", "--dir", original)[0] == 0
-        foreign = served and self.use(original, "print(b'b' in block.read(0, block.size))") == "True\n"
-        with known_issue("diverged-copy-takes-over"):
-            self.assertFalse(foreign)
+    def letters(self) -> str:
+        return self.use(self.original, "print(bytes(set(block.read(0, block.size))).decode())").strip()
+
+    def swap_in_a_node_of_the_branch(self) -> None:
+        shutil.rmtree(self.original / "node-4")
+        shutil.copytree(
+            self.branch / "node-4", self.original / "node-4", ignore=shutil.ignore_patterns("socket")
+        )
+
+    def refused(self) -> bool:
+        """Starts the original. False if it becomes healthy."""
+        with Background(FDSM, "cluster", "up", "--dir", self.original) as up:
+            deadline = time.monotonic() + 120
+            while True:
+                output = attempt(FDSM, "status", "--dir", self.original, "--json")[1]
+                status = json.JSONDecoder().raw_decode(output[max(output.find("{"), 0):] or "{}")[0]
+                if status.get("diverged") == [4]:
+                    return True
+                if status.get("healthy"):
+                    up.finish()
+                    return False
+                self.assertLess(time.monotonic(), deadline, output)
+
+    def expect_the_original_once_that_node_is_emptied(self, letter: str) -> None:
+        self.swap_in_a_node_of_the_branch()
+        self.assertTrue(self.refused())
+        attempt(FDSM, "cluster", "down", "--dir", self.original)
+        shutil.rmtree(self.original / "node-4" / "data")
+        with cluster(self.original):
+            self.assertEqual(self.letters(), letter)
+
+    def test_one_node_of_a_copy_that_has_gone_on_does_not_change_the_original(self) -> None:
+        with cluster(self.branch):
+            self.fill(self.branch, "b")
+        self.expect_the_original_once_that_node_is_emptied("a")
+
+    def test_nor_does_it_if_the_original_has_gone_on_too(self) -> None:
+        with cluster(self.original):
+            self.fill(self.original, "c")
+        for _ in range(8):
+            with cluster(self.branch):
+                self.fill(self.branch, "b")
+        self.expect_the_original_once_that_node_is_emptied("c")
+
+    def test_one_node_of_a_copy_that_is_behind_does_not_move_the_checkpoint(self) -> None:
+        with cluster(self.branch):
+            self.use(self.branch, "for step in range(9): block.checkpoint(step)")
+            self.fill(self.branch, "b")
+        for _ in range(8):
+            with cluster(self.original):
+                pass
+        with cluster(self.original):
+            self.use(self.original, "block.checkpoint(1)")
+            self.fill(self.original, "c")
+        self.swap_in_a_node_of_the_branch()
+        letters = "a"
+        if not self.refused():
+            self.use(self.original, "block.restore()")
+            letters = self.letters()
+        with known_issue("diverged-copy-moves-checkpoint"):
+            self.assertEqual(letters, "a")
 
 
 if __name__ == "__main__":

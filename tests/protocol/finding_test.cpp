@@ -148,6 +148,37 @@ TEST(Finding, ASurveyLooksForAnotherWayToAKeeperThatItsNodeHasNoOtherUseFor) {
   EXPECT_EQ(story.survey(asking).value().missing, std::vector<NodeId>{});
 }
 
+TEST(Finding, ANodeThatHostsListDifferentlyIsRefusedUntilTheyAgree) {
+  Story story{5};
+  const std::vector<NodeId> keepers = story.keepers();
+  const NodeId disputed = keepers[3];
+  std::vector<Host> other = story.cluster().hosts();
+  other[raw(disputed)].name = 1;
+  story.host(keepers[1]).input().set_hosts(other);
+  story.wait(4 * Story::lease);
+  EXPECT_TRUE(story.write(keepers[1], 7, 2 * Story::bound));
+  EXPECT_EQ(story.read(keepers[0]), 7U);
+  EXPECT_EQ(story.read(disputed, 20s), std::nullopt);
+  EXPECT_EQ(story.survey(keepers[0]).value_or(Health{}).missing, std::vector{disputed});
+
+  story.host(keepers[1]).input().set_hosts(story.cluster().hosts());
+  EXPECT_TRUE(story.becomes_whole(keepers[0]));
+  EXPECT_EQ(story.read(disputed), 7U);
+}
+
+TEST(Finding, AnAddressThatChangesEverywhereWithinASecondCostsNoReset) {
+  Story story{5};
+  std::vector<Host> other = story.cluster().hosts();
+  other[3].name = 1;
+  const Generation before = story.view().generation;
+  for (const NodeId node : story.keepers()) {
+    story.host(node).input().set_hosts(other);
+    story.wait(250ms);
+  }
+  story.wait(20s);
+  EXPECT_EQ(story.view().generation, before);
+}
+
 TEST(Finding, ASurveySaysThatHostListsOfOneLengthDiffer) {
   Story story{5};
   std::vector<Host> mine = story.cluster().hosts();

@@ -308,6 +308,44 @@ TEST(Keepers, ThreeOfTheNewSetServeWhenTheKeeperThatWasBeingReplacedDiesToo) {
   KNOWN_ISSUE("replacement-cut-short-waits", value.has_value());
 }
 
+TEST(Keepers, EntriesOfAReaderThatKeepsRestartingDoNotPileUp) {
+  Story story{6};
+  const NodeId reader = story.bystanders()[0];
+  ASSERT_TRUE(story.write(story.keepers()[0], 7));
+  std::map<Generation, int> restarts_in;
+  for (int restart = 0; restart < 120; ++restart) {
+    ASSERT_EQ(story.read(reader), 7U);
+    ++restarts_in[story.view().generation];
+    story.host(reader).crash();
+    story.host(reader).start();
+    story.wait(100ms);
+  }
+  for (const auto& [generation, restarts] : restarts_in) EXPECT_LT(restarts, 48);
+  EXPECT_LE(restarts_in.size(), 5U);
+}
+
+// One of the two is needed for the quorum, and goes on hearing from it and taking its saves.
+TEST(Keepers, WriterThatReachesOnlyTwoHoldsUpAResetForThreeLeasesAtMost) {
+  for (const std::size_t first : {0, 1, 2, 3}) {
+    SCOPED_TRACE(first);
+    Story story{7};
+    const std::vector<NodeId> keepers = story.keepers();
+    const std::vector<NodeId> hosts = story.bystanders();
+    Process& writer = story.map(hosts[0]);
+    for (std::uint64_t page = 0; page < story.cluster().layout().shard_pages(); ++page)
+      story.finish(story.begin(writer.touch(PageId{page}, Access::write)));
+    ASSERT_TRUE(story.store(writer, 7));
+    const std::set<NodeId> reached{keepers[first], keepers[first + 1]};
+    story.host(keepers[(first + 2) % keeper_count]).crash();
+    story.lose([&](NodeId from, NodeId to, const Batch&) {
+      return (from == hosts[0] && !reached.contains(to)) || (to == hosts[0] && !reached.contains(from));
+    });
+    const Time began = story.now();
+    EXPECT_TRUE(story.write(hosts[1], 8, 60s));
+    EXPECT_LE((story.now() - began) / 1ms, (3 * Story::lease + Story::lease / 2) / 1ms);
+  }
+}
+
 // Only the steward stored the new set, but told everyone of it. The leaver has the last copy.
 TEST(Keepers, ReplacementThatNoSurvivorRecordedIsUndoneWhenTwoDisksAreLost) {
   for (const std::size_t variant : {0, 1, 2, 3}) {

@@ -17,19 +17,6 @@ TEST(KnownIssues, AfterAPowerCutAMajorityOfKeepersServes) {
   EXPECT_EQ(story.read(keepers[0], 10s), 7U);
 }
 
-TEST(KnownIssues, ACallOnAShardThatCanNeverServeFails) {
-  Story story{6};
-  const std::vector<NodeId> keepers = story.keepers();
-  const NodeId client = story.bystanders()[0];
-  ASSERT_TRUE(story.write(keepers[4], 7));
-  for (const NodeId keeper : std::span{keepers}.first(3)) story.destroy(keeper);
-  for (const NodeId keeper : std::span{keepers}.first(3)) story.host(keeper).start();
-  story.wait(10s);
-  const std::optional<Outcome> outcome = story.outcome(story.attach(client).read(Story::word.page), 120s);
-  ASSERT_NE(outcome, Outcome::ok);
-  KNOWN_ISSUE("lost-shard-waits", outcome.has_value());
-}
-
 TEST(KnownIssues, ACheckpointDoesNotWaitForAnUnusedShard) {
   Story story{20, 1, 2};
   const std::vector<NodeId> unused = [&] {
@@ -45,20 +32,6 @@ TEST(KnownIssues, ACheckpointDoesNotWaitForAnUnusedShard) {
   KNOWN_ISSUE("unused-shard-holds-checkpoint", story.outcome(second, 60s).has_value());
   for (const NodeId keeper : std::span{unused}.first(3)) story.host(keeper).resume();
   EXPECT_EQ(story.outcome(second, 20s), Outcome::ok);
-}
-
-TEST(KnownIssues, TheOtherShardsCanBeRestoredAfterOneHasLostThreeKeepers) {
-  Story story{20, 1, 2};
-  Process& process = story.attach(story.keepers()[0]);
-  ASSERT_EQ(story.outcome(process.call(checkpoint(1))), Outcome::ok);
-  const Seats seats = story.cluster().witness().view(ShardId{1}).seats;
-  for (const Seat& seat : std::span{seats}.first(3)) {
-    story.destroy(seat.node);
-    story.cluster().declare_lost(seat.node);
-  }
-  story.wait(Story::lease);
-  ASSERT_TRUE(story.write(story.keepers()[0], 7));
-  KNOWN_ISSUE("third-loss-ends-restores", story.outcome(process.call(restore()), 60s) == Outcome::ok);
 }
 
 }  // namespace

@@ -74,20 +74,23 @@ TEST(Entries, ARecordKeepsItsBytesAndLeavesOutWhatARestartMustForget) {
                 .lender = 32,
                 .settled = 33,
                 .pin = {34, 35}};
+  record.view.unanimous = Generation{36};
   std::vector<std::byte> entry;
   encode_record(ShardId{4}, record, entry);
   // clang-format off
   EXPECT_EQ(entry, stored({{3, 1}, {4, 4}, {50, 8}, {2, 2}, {77, 8},
                            {10, 2}, {20, 8}, {11, 2}, {21, 8}, {12, 2}, {22, 8}, {13, 2}, {23, 8}, {14, 2}, {24, 8},
                            {5, 4}, {6, 4}, {7, 4}, {8, 4}, {9, 4}, {1, 1}, {0, 4},
-                           {31, 4}, {32, 4}, {33, 4}, {34, 4}, {35, 4}}));
+                           {31, 4}, {32, 4}, {33, 4}, {34, 4}, {35, 4}, {36, 8}}));
   // clang-format on
   const Record read = decode_record(entry);
   EXPECT_FALSE(read.view.opened);
   EXPECT_EQ(read.era.started, 0);
   EXPECT_EQ(read.view.rewind, record.view.rewind);
   EXPECT_EQ(read.era.pin, record.era.pin);
-  const Record of_format_2 = decode_record(std::span{entry}.first(entry.size() - 20));
+  EXPECT_EQ(read.view.unanimous, Generation{36});
+  EXPECT_EQ(decode_record(std::span{entry}.first(entry.size() - 8)).era.pin, record.era.pin) << "format 3";
+  const Record of_format_2 = decode_record(std::span{entry}.first(entry.size() - 28));
   EXPECT_EQ(of_format_2.view.rewind, (Rewind{5, 6, 0}));
   EXPECT_EQ(of_format_2.era, (Era{7, 8, 9, true}));
 }

@@ -25,10 +25,27 @@ struct Standing {
   std::vector<PageId> copyless;  ///< From the steward, as in Health.
 };
 
-/// From a steward whose reset cannot go on until those hosts say whether the shard has moved.
+/// From a steward whose reset cannot go on, because of those hosts.
 struct Awaiting {
+  enum class Kind : std::uint8_t {
+    silent,    ///< They have yet to say whether the shard has moved.
+    diskless,  ///< These and the forgotten are three of its keepers.
+    diverged,  ///< Their records cannot have followed from the others'.
+  };
   ShardId shard{};
   std::vector<NodeId> hosts;
+  Kind kind = Kind::silent;
+};
+
+/// From a steward, to those who wait: three keepers have lost their disks, so no later generation can open.
+struct Ended {
+  ShardId shard{};
+  Generation generation{};
+};
+
+/// To a peer whose host list has long differed: the sender's `Host::name`s.
+struct HostNames {
+  std::vector<std::uint32_t> names;
 };
 
 /// Do you know of keepers of these shards that took their seats after those generations?
@@ -77,7 +94,7 @@ struct Recollected {
   std::vector<VersionRun> versions;
 };
 
-using Inquiries =
-    boost::mp11::mp_list<Inquire, Standing, Awaiting, Seek, Found, Stocktake, Stock, Recollect, Recollected>;
+using Inquiries = boost::mp11::mp_list<Inquire, Standing, Awaiting, Ended, HostNames, Seek, Found, Stocktake,
+                                       Stock, Recollect, Recollected>;
 
 }  // namespace fdsm::msg

@@ -53,6 +53,10 @@ struct Recalled {
   /// The reset that this incarnation sealed for as a newcomer, if any, and the open view's seats before it.
   Generation seated_by{};
   Seats seats_before{};
+  /// What its disk has: the last seal, and the generation and `unanimous` of the record.
+  Generation sealed{};
+  Generation recorded{};
+  Generation unanimous{};
 };
 
 struct Seal {

@@ -1,0 +1,51 @@
+// What becomes of the calls and faults that wait for a shard which can never answer.
+#include <fmt/format.h>
+
+#include "calls/processes.h"
+#include "core/job_record.h"
+
+namespace fdsm {
+namespace {
+
+bool needs(const Layout& layout, const Call& call, ShardId shard, bool forgotten) {
+  return std::visit(
+      [&]<class Kind>(const Kind& made) {
+        if constexpr (requires { made.page; }) return layout.shard_of(made.page) == shard;
+        if constexpr (requires { made.name; }) return layout.shard_of(layout.lock_page(made.name)) == shard;
+        if constexpr (requires { made.shard; }) return made.shard == shard;
+        if constexpr (std::is_same_v<Kind, call::Checkpoint>) {
+          return layout.shard_of(layout.control_page(job::record_page)) == shard ||
+                 (!forgotten && made.purpose.kind == Purpose::Kind::restore);
+        }
+        return false;
+      },
+      call);
+}
+
+}  // namespace
+
+void Processes::shard_ended(ShardId shard, bool forgotten) {
+  const std::string cause = fmt::format(
+      "it needs shard {}, three of whose five keepers have lost their data; see `fdsm status`", raw(shard));
+  std::vector<CallId> doomed;
+  for (const auto& [id, pending] : calls_) {
+    if (pending->own == nullptr && needs(context_.layout, pending->call, shard, forgotten))
+      doomed.push_back(id);
+  }
+  for (const CallId id : doomed) fail(id, cause);
+  for (const ProcessId id : coherence_.take_faulters(shard)) {
+    if (const auto process = processes_.find(id); process != processes_.end())
+      fence(id, process->second, cause);
+  }
+}
+
+void Processes::fail(CallId id, const std::string& cause) {
+  const auto pending = calls_.find(id);
+  if (pending == calls_.end()) return;
+  const ProcessId caller = pending->second->process;
+  // A rank gets no error that it has not asked for.
+  if (Process& process = processes_.at(caller); process.attempt != 0) return fence(caller, process, cause);
+  finish(id, {.outcome = withdraw(id, *pending->second), .report = Refusal{.cause = cause}});
+}
+
+}  // namespace fdsm
