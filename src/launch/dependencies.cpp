@@ -47,15 +47,26 @@ std::string own_loader() {
   return name;
 }
 
-void add_libraries(const fs::path& program, Files& files) {
+/// As the program will have it, also behind `env NAME=value`.
+std::string variable(const std::string& name, const std::vector<std::string>& command) {
+  const char* inherited = std::getenv(name.c_str());
+  std::string value = inherited != nullptr ? inherited : "";
+  for (const std::string& word : command) {
+    if (word.starts_with(name + '=')) value = word.substr(name.size() + 1);
+  }
+  return value;
+}
+
+void add_libraries(const fs::path& program, const std::string& search_path, Files& files) {
   const std::string loader = own_loader();
   const Fd list{::memfd_create("libraries", MFD_CLOEXEC)};
   std::error_code ignored;
-  const auto process = Process::start({.program = loader,
-                                       .arguments = {loader, "--list", fs::canonical(program, ignored)},
-                                       .input = null_device(),
-                                       .output = list.get(),
-                                       .errors = null_device()});
+  const auto process = Process::start(
+      {.program = loader,
+       .arguments = {loader, "--library-path", search_path, "--list", fs::canonical(program, ignored)},
+       .input = null_device(),
+       .output = list.get(),
+       .errors = null_device()});
   if (!process) return;
   process->reap();
   ::lseek(list.get(), 0, SEEK_SET);
@@ -148,9 +159,9 @@ std::string main_module(const std::vector<std::string>& command) {
 }  // namespace
 
 Files own_dependencies(const Files& programs, const std::vector<std::string>& command) {
-  const char* python_path = std::getenv("PYTHONPATH");
+  const std::string search_path = variable("LD_LIBRARY_PATH", command);
   Files roots;
-  std::ranges::copy(split(python_path != nullptr ? python_path : "", ":"), std::back_inserter(roots));
+  std::ranges::copy(split(variable("PYTHONPATH", command), ":"), std::back_inserter(roots));
   Files files;
   for (const fs::path& program : programs) {
     if (is_python(program)) {
@@ -158,7 +169,7 @@ Files own_dependencies(const Files& programs, const std::vector<std::string>& co
       roots.push_back(fs::canonical(program, ignored).parent_path());
       add_imports(program, roots, files);
     } else {
-      add_libraries(program, files);
+      add_libraries(program, search_path, files);
     }
   }
   if (const std::string module = main_module(command); !module.empty()) {
@@ -167,7 +178,7 @@ Files own_dependencies(const Files& programs, const std::vector<std::string>& co
   }
   for (std::size_t next = 0; next < files.size(); ++next) {
     if (files[next].extension() == ".py") add_imports(fs::path{files[next]}, roots, files);
-    if (files[next].extension() == ".so") add_libraries(fs::path{files[next]}, files);
+    if (files[next].extension() == ".so") add_libraries(fs::path{files[next]}, search_path, files);
   }
   return files;
 }

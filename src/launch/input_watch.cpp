@@ -51,7 +51,7 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
     store();
     last = dismissed.wait_for(folders_ ? pause_at_start : pause_later) == std::future_status::ready;
     if (folders_) {
-      const bool starts = still_starts();
+      const bool starts = !last && still_starts();
       for (const auto& [path, written] : folders_->take_events()) {
         written ? void(judged_.insert(path)) : take_in(path);
         if (written) now_.files.erase(path);

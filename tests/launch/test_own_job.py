@@ -262,13 +262,14 @@ class Changes(HostsTest):
             "os.execv(sys.argv[1], sys.argv[1:])\n"
         )
         for words, changed in [
-            (["-u", "-X", "utf8", "-m", "src.model"], "src/model.py"),
-            (["src/model.py"], "src/ocean/physics.py"),
-            (["model.py"], "src/ocean/physics.py"),
-            (["src/model.py"], "src/solver.cpython-311-x86_64-linux-gnu.so"),
+            ([sys.executable, "-u", "-X", "utf8", "-m", "src.model"], "src/model.py"),
+            ([sys.executable, "src/model.py"], "src/ocean/physics.py"),
+            ([sys.executable, "model.py"], "src/ocean/physics.py"),
+            ([sys.executable, "src/model.py"], "src/solver.cpython-311-x86_64-linux-gnu.so"),
+            (["env", "PYTHONPATH=src/ocean", sys.executable, "src/model.py"], "src/ocean/solver.py"),
         ]:
             with self.subTest(words=words, changed=changed), open(self.folder / changed, "a") as file:
-                program = sys.executable, *words, STEPPER, self.stop_file
+                program = *words, STEPPER, self.stop_file
                 shutil.rmtree(self.dir, ignore_errors=True)
                 self.stop_file.unlink(missing_ok=True)
                 self.stop_after_a_checkpoint(*program, cwd=self.folder)
@@ -290,6 +291,14 @@ class Changes(HostsTest):
         self.stop_after_a_checkpoint(model, STEPPER, self.stop_file)
         build_library(2)
         self.assert_fails(1, "library or module", *self.command(1), model, STEPPER, self.stop_file)
+
+        shutil.rmtree(self.dir)
+        self.stop_file.unlink()
+        run("cc", self.folder / "model.c", f"-L{self.folder}", "-lphysics", "-o", model)
+        program = "env", f"LD_LIBRARY_PATH={self.folder}", model, STEPPER, self.stop_file
+        self.stop_after_a_checkpoint(*program)
+        build_library(3)
+        self.assert_fails(1, "library or module", *self.command(1), *program)
 
     def test_a_changed_input_file_is_noticed(self) -> None:
         work = self.folder / "work"
