@@ -9,3 +9,6 @@
   does not hold, or take up one that was counted as spare.
 - **Test.** `PagesAside.KeepTheirBytesWhenRoomIsMadeForAComingPage`.
 - **Cost.** A look-up for each discarded page.
+
+A node also stops at a grant that is older than a version that it has seen. The same check on copies was tried, and failed 10 of 2,875 seeds that are right:
+a reader relays the same bytes under their earlier number, and a copy in passing may be overtaken by the node's own later write.
