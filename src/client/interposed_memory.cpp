@@ -11,6 +11,7 @@
 
 #include "client/interposed.h"
 #include "client/mapped_range.h"
+#include "client/populating.h"
 
 namespace fdsm {
 namespace {
@@ -20,13 +21,31 @@ constinit Next<int(void*, std::size_t)> next_munmap{"munmap"};
 constinit Next<void*(void*, std::size_t, std::size_t, int, ...)> next_mremap{"mremap"};
 constinit Next<int(void*, std::size_t, int)> next_madvise{"madvise"}, next_mprotect{"mprotect"};
 constinit Next<int(void*, std::size_t, int, int)> next_pkey_mprotect{"pkey_mprotect"};
+constinit Next<int(const void*, std::size_t)> next_mlock{"mlock"};
 
-[[maybe_unused]] const bool looked_up_early =
-    look_up_early(next_mmap, next_munmap, next_mremap, next_madvise, next_mprotect, next_pkey_mprotect);
+[[maybe_unused]] const bool looked_up_early = look_up_early(next_mmap, next_munmap, next_mremap, next_madvise,
+                                                            next_mprotect, next_pkey_mprotect, next_mlock);
 
 constexpr std::array hints{MADV_NORMAL,   MADV_RANDOM,   MADV_SEQUENTIAL, MADV_WILLNEED,
                            MADV_DONTNEED, MADV_HUGEPAGE, MADV_NOHUGEPAGE, MADV_DONTFORK,
                            MADV_DONTDUMP, MADV_COLD,     MADV_PAGEOUT};
+
+void* map_and_populate(void* start, size_t bytes, int protection, int flags, int fd, off_t offset) {
+  const bool locks = (flags & MAP_LOCKED) != 0;
+  void* const memory = next_mmap(start, bytes, protection, flags & ~(MAP_POPULATE | MAP_LOCKED), fd, offset);
+  if (memory == MAP_FAILED) return memory;
+  const int before = errno;
+  // Only the limit on locked memory makes such an mmap fail.
+  if (locks && ::mlock2(memory, bytes, MLOCK_ONFAULT) != 0) {
+    next_munmap(memory, bytes);
+    errno = errno == EPERM ? EPERM : EAGAIN;
+    return MAP_FAILED;
+  }
+  const bool copies = (protection & PROT_WRITE) != 0 && (flags & MAP_TYPE) == MAP_PRIVATE;
+  (void)(locks ? lock_in_pieces(memory, bytes) : populate_in_pieces(memory, bytes, copies));
+  errno = before;
+  return memory;
+}
 
 }  // namespace
 
@@ -64,6 +83,9 @@ extern "C" {
 void* checked_mmap(void* start, size_t bytes, int protection, int flags, int fd, off_t offset) {
   if (!admits_change_of_mapping(SYS_mmap, {word(start), bytes, 0, static_cast<unsigned>(flags)}))
     return MAP_FAILED;
+  const bool populates = (flags & MAP_LOCKED) != 0 || (flags & (MAP_POPULATE | MAP_NONBLOCK)) == MAP_POPULATE;
+  if (populates && populates_for_long(nullptr, bytes))
+    return map_and_populate(start, bytes, protection, flags, fd, offset);
   return next_mmap(start, bytes, protection, flags, fd, offset);
 }
 [[gnu::alias("checked_mmap")]] void* checked_mmap64(void*, size_t, int, int, int, off_t);
@@ -85,8 +107,14 @@ void* checked_mremap(void* start, size_t bytes, size_t new_bytes, int flags, ...
 
 int checked_madvise(void* start, size_t bytes, int advice) {
   if (is_idle_advice(word(start), advice)) return 0;
+  if ((advice == advice_populate_read || advice == advice_populate_write) && populates_for_long(start, bytes))
+    return populate_in_pieces(start, bytes, advice == advice_populate_write);
   return admits_change_of_mapping(SYS_madvise, {word(start), bytes}) ? next_madvise(start, bytes, advice)
                                                                      : -1;
+}
+
+int mlock(const void* start, size_t bytes) noexcept {
+  return populates_for_long(start, bytes) ? lock_in_pieces(start, bytes) : next_mlock(start, bytes);
 }
 
 int mprotect(void* start, size_t bytes, int protection) noexcept {

@@ -6,6 +6,7 @@ import textwrap
 import unittest
 
 import numpy as np
+from known_issue import known_issue
 from test_tiles import PREAMBLE, TileTest
 from user import FDSM, Background, attempt, cluster, run, socket_of
 
@@ -254,6 +255,21 @@ class StaleViews(RecutTest):
             for viewer in viewers:
                 self.assert_ended(viewer)
             self.succeeds(self.outsider("assert (block.get('a') == whole).all()"))
+
+    def test_a_process_own_earlier_tile_shows_no_other_cells(self):
+        code = """
+            kept = tile.inner
+            again = block.tile("a", shape, halo=1)
+            assert (tile.inner == again.inner).all()
+            block.tile("a", shape, halo=2)
+            for earlier in tile, again:
+                assert "cut anew" in refused(getattr, earlier, "inner")
+                assert "cut anew" in refused(earlier.refresh)
+            print("kept:", (kept == whole).all())
+        """
+        output = self.job(1, FILL + textwrap.dedent(code))
+        with known_issue("own-view-after-recut"):
+            self.assertIn("kept: True", output)
 
     def test_a_tile_outlasts_a_restore_that_keeps_its_cut(self):
         viewer = self.viewer(

@@ -169,6 +169,56 @@ TEST_F(Escapes, AProcessThatEmptiesAPageHarmsNoOtherOnItsNode) {
   KNOWN_ISSUE("madvise-stops-node", fdsm_read(bystander.get(), 2 * page, &word, sizeof word) == FDSM_OK);
 }
 
+/// Whether another thread gets the address space's lock in the middle of `populate`, as the node must.
+bool leaves_gaps(const std::function<void*(std::size_t)>& populate) {
+  constexpr std::size_t bytes = std::size_t{256} << 20;
+  // The kernel takes no lock for this.
+  const auto resident = [] {
+    const std::string sizes = read_file("/proc/self/statm").value();
+    return std::stoul(sizes.substr(sizes.find(' '))) * page;
+  };
+  void* const lone = spare_page();
+  std::atomic<bool> gap{false};
+  for (int tries = 0; tries < 20 && !gap; ++tries) {
+    const std::size_t before = resident();
+    std::jthread rival{[&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        const bool begun = resident() > before + bytes / 4;
+        REQUIRE(bare_syscall(SYS_mprotect, lone, page, PROT_NONE) == 0);
+        if (begun && resident() < before + bytes * 3 / 4) gap = true;
+      }
+    }};
+    void* const memory = populate(bytes);
+    rival = {};
+    REQUIRE(memory != MAP_FAILED && resident() > before + bytes * 3 / 4 && ::munmap(memory, bytes) == 0);
+  }
+  return gap;
+}
+
+TEST_F(Escapes, PopulatingMuchMemoryDoesNotShutTheNodeOutOfTheAddressSpace) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer takes mmap and mlock past the library";
+#endif
+  Child program = start([](char*) {
+    const auto map = [](std::size_t bytes, int flags = 0) {
+      return ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0);
+    };
+    REQUIRE(leaves_gaps([&](std::size_t bytes) { return map(bytes, MAP_POPULATE); }));
+    REQUIRE(leaves_gaps([&](std::size_t bytes) {
+      constexpr int populate_write = 23;
+      void* const memory = map(bytes);
+      return ::madvise(memory, bytes, populate_write) == 0 ? memory : MAP_FAILED;
+    }));
+    if (::geteuid() != 0) return;
+    REQUIRE(leaves_gaps([&](std::size_t bytes) { return map(bytes, MAP_LOCKED); }));
+    REQUIRE(leaves_gaps([&](std::size_t bytes) {
+      void* const memory = map(bytes);
+      return ::mlock(memory, bytes) == 0 ? memory : MAP_FAILED;
+    }));
+  });
+  EXPECT_SUCCEEDS(program);
+}
+
 TEST_F(Escapes, AChildOfForkNeverInheritsTheBlock) {
   Child program = start([](char* at) {
     REQUIRE(bare_syscall(SYS_madvise, at, page, MADV_DOFORK) == 0);

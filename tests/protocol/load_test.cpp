@@ -1,4 +1,5 @@
 // Load alone fences nobody, and bulk work gets out of the checkpoint's way.
+#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -98,6 +99,21 @@ TEST(Overload, NodeThatIsStarvedWithNoWarningIsWaitedFor) {
   EXPECT_EQ(story.outcome(reading), Outcome::ok);
   EXPECT_EQ(story.read(story.bystanders()[1]), 7);
   EXPECT_FALSE(process.fenced());
+}
+
+// A deputy answers for a node that a program holds up as it does for a starved one.
+TEST(Overload, NodeThatAProgramHoldsUpForLongKeepsItsStores) {
+  Story story{7};
+  const NodeId node = story.bystanders()[0];
+  Process& process = story.map(node);
+  ASSERT_TRUE(story.store(process, 7));
+  story.host(node).starve();
+  const auto reading = story.begin(story.attach(story.bystanders()[1]).read(Story::word.page));
+  story.wait(12 * story.cluster().settings().lease);
+  story.host(node).resume();
+  EXPECT_EQ(story.outcome(reading), Outcome::ok);
+  story.wait(2s);
+  KNOWN_ISSUE("address-space-held-fences-node", !process.fenced());
 }
 
 TEST(Overload, NodeThatStaysStarvedIsGivenUpInTheEnd) {

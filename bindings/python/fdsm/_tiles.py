@@ -3,7 +3,8 @@
 import operator
 from collections.abc import Callable, Sequence
 from ctypes import c_int64
-from typing import Any, Union
+from typing import TYPE_CHECKING, Any, Union
+from weakref import WeakSet
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -71,10 +72,26 @@ class Tile:
         self.inner: NDArray[Any] = self.data[_slices(tiling.halo[:axes], entry.count)]
         self.where: tuple[slice, ...] = _slices(entry.first[:axes], entry.count)
         self.parts: tuple[int, ...] = tuple(entry.parts[:axes])
+        self._name = name
+        for earlier in list(_usable):
+            if earlier._attachment is attachment and earlier._name == name and earlier._entry.id != entry.id:
+                _usable.discard(earlier)
+                del earlier.data, earlier.inner
+        _usable.add(self)
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, attribute: str) -> Any:
+            if attribute in ("data", "inner"):
+                raise Invalid(f"array '{self._name}' has been cut anew; use the tile that was opened last")
+            raise AttributeError(f"'Tile' object has no attribute {attribute!r}")
 
     def refresh(self) -> None:
         """Copies the neighbours' cells into the halos. Every rank must call it."""
         self._attachment.call(c.fdsm_tile_refresh, self._entry)
+
+
+_usable: WeakSet[Tile] = WeakSet()
 
 
 def _slices(firsts: Sequence[int], counts: Sequence[int]) -> tuple[slice, ...]:

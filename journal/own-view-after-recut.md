@@ -1,0 +1,14 @@
+# A process's own second opening turned its first tile into other cells (narrowed)
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** A program opened an array again with a wider halo. All cells of its first tile were then wrong.
+
+**Cause.** The cells move within the array's place, so the old pointer and the new one reach the same pages.
+
+**Fix.** Python's earlier `Tile` gives up its `data` and `inner`. A pointer or a NumPy view that the program has kept is still wrong. Page protection cannot tell it from the new
+one, since the block has one address. Refusing the opening would break programs that fill a plain array and then tile it, which the manual allows.
+
+**Test.** `test_a_process_own_earlier_tile_shows_no_other_cells`, whose last check is expected to fail.
+
+**Cost.** None.
