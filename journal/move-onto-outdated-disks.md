@@ -8,3 +8,6 @@
   Letting two such nodes move was set aside: a second move before they have caught up can leave a page with no copy.
 - **Test:** `launch.hosts`, `test_nodes_do_not_move_away_from_their_disks`.
 - **Cost:** With such links, hosts are replaced by `cluster add` and `cluster retire`.
+
+The refusal at first also stopped `run --fresh` on hosts that are all new, which needs no data: blank founders draw another id, so the disks left behind are
+another cluster's. That is allowed again, where the founders are the whole cluster (`launch.moves`, `test_with_fresh_*`).

@@ -132,7 +132,7 @@ ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& list
 }
 
 Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& config,
-                         const std::vector<HostConfig>& listed, const ClusterKey& key) {
+                         const std::vector<HostConfig>& listed, const ClusterKey& key, bool fresh) {
   for (std::size_t node = 0; node < config.founders; ++node) {
     if (takes_ranks(config.hosts[node]) && !std::filesystem::exists(folder.node(static_cast<NodeId>(node))))
       return {};
@@ -140,7 +140,12 @@ Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& confi
   // They may be the nodes of quicker hosts, which have moved the cluster already.
   if (may_be_running(folder, config, key)) return {};
   const ClusterConfig moved = moved_to(config, listed);
-  for (std::size_t node = 0; node < config.hosts.size() && config.durability == Durability::disk; ++node) {
+  const bool all_new = std::ranges::none_of(listed, [&](const HostConfig& node) {
+    return std::ranges::count(config.hosts, node.address, &HostConfig::address) != 0;
+  });
+  const bool founds_again = fresh && all_new && moved.edition() == moved.founders;
+  const bool needs_data = config.durability == Durability::disk && !founds_again;
+  for (std::size_t node = 0; node < config.hosts.size() && needs_data; ++node) {
     const bool moves = !config.hosts[node].lost && moved.hosts[node].address != config.hosts[node].address;
     if (moves && !data_can_follow(folder, static_cast<NodeId>(node))) return {};
   }

@@ -11,9 +11,10 @@ namespace fdsm::launch {
 
 /// Does so to the folder's description, if the folder holds the files of every founder, the data of
 /// each node that moves can follow it, and no node runs. Hosts that share the folder race to write the same
-/// text.
+/// text. With `fresh`, hosts that are all new need no data, if they can found the cluster again.
 [[nodiscard]] Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& config,
-                                       const std::vector<HostConfig>& listed, const ClusterKey& key);
+                                       const std::vector<HostConfig>& listed, const ClusterKey& key,
+                                       bool fresh);
 /// How many of the first nodes a host list has brought in, at formatting or by a move. `cluster add` gave the
 /// rest.
 [[nodiscard]] std::size_t nodes_from_lists(const ClusterFolder& folder, const ClusterConfig& config);

@@ -238,17 +238,17 @@ const HostConfig* first_missing(const std::vector<HostConfig>& nodes, const std:
 }
 
 Result<> settle_on_listed_hosts(const ClusterFolder& folder, const std::vector<HostConfig>& listed,
-                                const ClusterKey& key, bool slurm) {
+                                const ClusterKey& key, const SiteOptions& options) {
   auto config = load_cluster(folder);
   FDSM_TRY(config);
   // A host file need not have the hosts that were added later, but an allocation is all there is.
   std::vector<HostConfig> expected = config->hosts;
-  if (!slurm) {
+  if (!options.slurm) {
     expected.resize(nodes_from_lists(folder, *config));
     std::erase_if(expected, [](const HostConfig& node) { return node.retired; });
   }
   if (!first_missing(listed, config->hosts) && !first_missing(expected, listed)) return {};
-  FDSM_TRY(move_if_stopped(folder, *config, listed, key));
+  FDSM_TRY(move_if_stopped(folder, *config, listed, key, options.fresh));
   FDSM_TRY(config = load_cluster(folder));
   const HostConfig* stranger = first_missing(listed, config->hosts);
   if (stranger == nullptr) return {};
@@ -256,6 +256,27 @@ Result<> settle_on_listed_hosts(const ClusterFolder& folder, const std::vector<H
       "{} is not a host of the cluster in {}. `fdsm cluster add` adds it; a cluster moves to other hosts by "
       "itself only when it has stopped and they share its folder, with the nodes' data in it",
       stranger->address, folder.root.string()));
+}
+
+/// If the block is given up and every host that is left is listed, they all become founders: a host that
+/// started its nodes at once would pass for the old cluster. Nothing is written until all have reported.
+Result<> plan_anew(Site& site, const std::vector<HostConfig>& listed, const SiteOptions& options,
+                   const ClusterKey& key) {
+  ClusterConfig anew = site.config;
+  if (!gives_up_block(site, options) || anew.edition() == anew.founders) return {};
+  std::erase_if(anew.hosts, [&](const HostConfig& node) {
+    return node.lost || (node.retired && first_missing({node}, listed));
+  });
+  if (first_missing(anew.hosts, listed)) return {};
+  for (HostConfig& node : anew.hosts) node.retired = false;
+  const auto seen = running_cluster(site, key);
+  FDSM_TRY(seen);
+  if (seen->cluster) return {};
+  anew.founders = anew.hosts.size();
+  anew.id = plan_of(anew, key);
+  site.config = std::move(anew);
+  site.nodes.clear();
+  return find_own_nodes(site, options);
 }
 
 Result<bool> may_found(const Site& site, const SiteOptions& options, const ClusterKey& key) {
@@ -297,8 +318,9 @@ Result<> open_among_hosts(Site& site, const SiteOptions& options,
 
   const bool described = site.folder.holds_cluster();
   if (described) {
-    FDSM_TRY(settle_on_listed_hosts(site.folder, *listed, *key, options.slurm));
+    FDSM_TRY(settle_on_listed_hosts(site.folder, *listed, *key, options));
     FDSM_TRY(reopen(site, options));
+    FDSM_TRY(plan_anew(site, *listed, options, *key));
   } else {
     const auto config = with_options({.founders = listed->size(), .hosts = *listed}, options);
     FDSM_TRY(config);

@@ -1,0 +1,100 @@
+"""One shared folder, and other hosts each time."""
+
+import unittest
+
+from jobs import HostsTest, eventually
+from user import FDSM, Background, attempt, run
+
+IN_MEMORY = "--durability", "memory", "--fresh"
+
+
+class Moves(HostsTest):
+    shared = True
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.list_hosts(5)
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.dir)
+
+    def allocate(self, hosts):
+        self.host_file.write_text("".join(f"{self.prefix}{host + 1}\n" for host in hosts))
+
+    def home(self, host):
+        home = self.folder / f"host-{host}"
+        for node in range(6):
+            (home / str(node)).mkdir(mode=0o700, parents=True, exist_ok=True)
+        return home
+
+    def start(self, host, *options):
+        command = FDSM, "cluster", "up", *self.where(host), "--give-up-after", "60s", *options
+        return self.enterContext(Background(*command, cwd=self.home(host)))
+
+    def serve(self, hosts, *options):
+        self.allocate(hosts)
+        self.await_health([self.start(host, *options) for host in hosts])
+
+    def await_health(self, commands):
+        ends = [command.finish() for command in commands]
+        self.assertEqual([status for status, _ in ends], [0] * len(ends), ends)
+        run(FDSM, "status", "--dir", self.dir, "--wait", 60)
+
+    def stop(self):
+        nodes = [pid.parent.name.removeprefix("node-") for pid in self.dir.glob("node-*/pid")]
+        run(FDSM, "cluster", "down", "--dir", self.dir, "--node", *nodes)
+
+    def description(self):
+        return (self.dir / "cluster.toml").read_text()
+
+    def link_data(self, target):
+        self.dir.mkdir(mode=0o700)
+        for node in range(5):
+            (self.dir / f"node-{node}").mkdir(mode=0o700)
+            (self.dir / f"node-{node}" / "data").symlink_to(f"{target}/{node}")
+
+    def test_with_fresh_nodes_on_local_disks_start_over_on_new_hosts(self) -> None:
+        self.link_data("/proc/self/cwd")  # Each host has a working folder of its own.
+        self.serve(range(5))
+        self.stop()
+        self.allocate(range(6, 11))
+        rest = "-n", 2, "--fresh", "--give-up-after", "60s", "--", "true"
+        commands = [(FDSM, "run", *self.where(host), *rest) for host in range(6, 11)]
+        jobs = [self.enterContext(Background(*command, cwd=self.home(6))) for command in commands]
+        ends = [job.finish() for job in jobs]
+        self.assertEqual([status for status, _ in ends], [0] * 5, ends)
+
+    def test_a_host_that_was_added_need_not_be_listed(self) -> None:
+        for hosts in range(5), range(1, 6):
+            self.serve(hosts)
+            self.stop()
+        run(FDSM, "cluster", "add", "--dir", self.dir, f"{self.prefix}7")
+        before = self.description()
+        self.await_health([self.start(host) for host in range(1, 7)])
+        self.assertEqual(self.description(), before)
+
+    def test_a_fresh_memory_cluster_takes_in_a_host_that_comes_first(self) -> None:
+        self.serve(range(5), *IN_MEMORY)
+        self.stop()
+        self.allocate(range(6))
+        first = self.start(5, *IN_MEMORY)
+        eventually(lambda: f'"{self.prefix}6"' in self.description(), "the cluster moved")
+        first.await_line("waiting")
+        self.await_health([first, *(self.start(host, *IN_MEMORY) for host in range(5))])
+
+    def test_a_fresh_memory_cluster_does_without_forgotten_hosts(self) -> None:
+        self.serve(range(5), *IN_MEMORY)
+        self.stop()
+        run(FDSM, "cluster", "add", "--dir", self.dir, f"{self.prefix}[6-8]")
+        run(FDSM, "cluster", "forget", "--dir", self.dir, 0, 1, 2, "--yes")
+        self.serve(range(3, 8), *IN_MEMORY)
+
+    def test_a_fresh_memory_cluster_has_retired_hosts_only_if_they_are_listed(self) -> None:
+        self.serve(range(5), *IN_MEMORY)
+        self.stop()
+        run(FDSM, "cluster", "add", "--dir", self.dir, f"{self.prefix}[6-7]")
+        run(FDSM, "cluster", "retire", "--dir", self.dir, 0, 1)
+        self.serve(range(1, 7), *IN_MEMORY)
+        self.assertNotIn(f'"{self.prefix}1"', self.description())
+
+
+if __name__ == "__main__":
+    unittest.main()
