@@ -25,6 +25,9 @@ struct Place {
 /// says so. Returns a code of the C API, and sets `place` on success.
 [[nodiscard]] int join_job(Connection& connection, bool default_socket, std::unique_ptr<Place>& place);
 
+/// The same for a child of fork, which is a part of its parent's rank whatever its environment says by now.
+[[nodiscard]] int join_parents_job(Connection& connection, std::unique_ptr<Place>& place);
+
 /// Refuses a process that attached during a load, until the block is whole. Returns a code of the C API.
 [[nodiscard]] int check_loaded(fdsm_t* dsm);
 

@@ -60,22 +60,33 @@ void become_heir() {
   struct sigaction before{};
   ::sigaction(SIGSEGV, &ours, &before);
   if (before.sa_sigaction != on_fault) earlier_action = before;
-  const thread_timers::SignalMask faults = thread_timers::bit(SIGSEGV);
-  unchecked_syscall(SYS_rt_sigprocmask, {SIG_UNBLOCK, word(&faults), 0, sizeof faults});
+  inheritance::admit_faults();
+  // The library's sigaction takes SIGSEGV out of the masks of its parent's handlers.
+  for (int signal = 1; signal < NSIG; ++signal) {
+    struct sigaction action{};
+    if (::sigaction(signal, nullptr, &action) == 0 && ::sigismember(&action.sa_mask, SIGSEGV) == 1)
+      ::sigaction(signal, &action, nullptr);
+  }
 }
 
 [[maybe_unused]] const bool leaves_child_a_claim = run_in_children(become_heir);
 
-}  // namespace
+[[noreturn]] void give_up(std::string_view why) {
+  end_process("it is a child of fork that uses its parent's block, and cannot map it: ", why);
+}
 
-bool claim_inheritance() {
-  if (claiming) return false;
+/// Zero if the parent's node does not answer while its lease lasts.
+Time parents_stores_safe_since(const NodeLink& link) {
+  if (link.socket_path() == inherited.plate.socket.data()) return link.channel().stores_safe_since;
+  Outcome ignored{};
+  const auto visit =
+      NodeLink::open(inherited.plate.socket.data(), ignored, std::chrono::ceil<Timeout>(link.lease()), false);
+  return visit ? visit->channel().stores_safe_since.load() : Time{};
+}
+
+void claim() {
   const inheritance::Transition transition;
-  if (inherited_bytes == 0) return block_is_mapped();
-  const int before = errno;
-  const auto give_up = [](std::string_view why) {
-    end_process("it is a child of fork that uses its parent's block, and cannot map it: ", why);
-  };
+  if (inherited_bytes == 0) return;
   Outcome outcome{};
   auto link = NodeLink::open(inherited.plate.socket.data(), outcome, Timeout{});
   if (!link) give_up(last_error());
@@ -83,11 +94,25 @@ bool claim_inheritance() {
     give_up("the socket leads to another cluster now");
   auto attachment = std::make_unique<Attachment>(std::move(link));
   // The child of a rank is a part of that rank, so it may store, and it ends with the attempt.
-  if (join_job(*attachment->link, false, attachment->place) != FDSM_OK) give_up(last_error());
+  if (join_parents_job(*attachment->link, attachment->place) != FDSM_OK) give_up(last_error());
   told_of_loss = false;
   attachment->mapping = Mapping::create(*attachment->link, {}, outcome);
   if (!attachment->mapping) give_up(last_error());
   claimed = attachment.release();
+}
+
+}  // namespace
+
+bool claim_inheritance() {
+  if (claiming) return false;
+  const Uncancellable whole;
+  const int before = errno;
+  // A handler of the program's may run while this thread waits, and use the block too.
+  inheritance::admit_faults();
+  // This thread's stack may be small, and it may be inside a call that has a timeout.
+  LibraryThread claimant;
+  if (const auto started = claimant.start("fdsm-claim", claim); !started) give_up(started.error().message);
+  claimant.join();
   errno = before;
   return true;
 }
@@ -106,6 +131,12 @@ Transition::~Transition() {
 
 bool is_heir() { return inherited.plate.block_bytes != 0; }
 
+void admit_faults() {
+  if (!is_heir()) return;
+  const thread_timers::SignalMask faults = thread_timers::bit(SIGSEGV);
+  unchecked_syscall(SYS_rt_sigprocmask, {SIG_UNBLOCK, word(&faults), 0, sizeof faults});
+}
+
 Result<> make_room(const NodeLink& link) {
   if (is_heir() && Nameplate::of(link).cluster != inherited.plate.cluster) {
     return fail(
@@ -118,8 +149,8 @@ Result<> make_room(const NodeLink& link) {
 }
 
 Result<> check(const NodeLink& link) {
-  if (!is_heir() || link.socket_path() != inherited.plate.socket.data()) return {};
-  const Time now_since = link.channel().stores_safe_since;
+  if (!is_heir()) return {};
+  const Time now_since = parents_stores_safe_since(link);
   if (now_since != inherited.stores_safe_since && !std::exchange(told_of_loss, true))
     return fail("its node has restarted or lost stores since its parent mapped the block");
   inherited.stores_safe_since = now_since;

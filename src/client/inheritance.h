@@ -21,6 +21,8 @@ class Transition {
 
 /// Whether this process has pointers of its parent's, and so needs to take SIGSEGV.
 [[nodiscard]] bool is_heir();
+/// Unblocks that signal in the calling thread of such a process.
+void admit_faults();
 
 // The rest need a Transition.
 

@@ -12,15 +12,21 @@ namespace {
 
 using MaskCall = int(int, const sigset_t*, sigset_t*);
 constinit Next<MaskCall> next_sigprocmask{"sigprocmask"}, next_pthread_sigmask{"pthread_sigmask"};
+constinit Next<int(int, const struct sigaction*, struct sigaction*)> next_sigaction{"sigaction"};
+constinit Next<int(const sigset_t*)> next_sigsuspend{"sigsuspend"};
 constinit Next<pid_t()> next_fork{"_Fork"};
 
 [[maybe_unused]] const bool looked_up_early =
-    look_up_early(next_sigprocmask, next_pthread_sigmask, next_fork);
+    look_up_early(next_sigprocmask, next_pthread_sigmask, next_sigaction, next_sigsuspend, next_fork);
+
+sigset_t sparing_faults(sigset_t mask) {
+  ::sigdelset(&mask, SIGSEGV);
+  return mask;
+}
 
 int change_mask(Next<MaskCall>& next, int how, const sigset_t* mask, sigset_t* before) {
   if (mask == nullptr || how == SIG_UNBLOCK || !inheritance::is_heir()) return next(how, mask, before);
-  sigset_t spared = *mask;
-  ::sigdelset(&spared, SIGSEGV);
+  const sigset_t spared = sparing_faults(*mask);
   return next(how, &spared, before);
 }
 
@@ -35,6 +41,19 @@ int sigprocmask(int how, const sigset_t* mask, sigset_t* before) noexcept {
 
 int pthread_sigmask(int how, const sigset_t* mask, sigset_t* before) noexcept {
   return change_mask(next_pthread_sigmask, how, mask, before);
+}
+
+int sigaction(int signal, const struct sigaction* action, struct sigaction* before) noexcept {
+  if (action == nullptr || !inheritance::is_heir()) return next_sigaction(signal, action, before);
+  struct sigaction spared = *action;
+  spared.sa_mask = sparing_faults(action->sa_mask);
+  return next_sigaction(signal, &spared, before);
+}
+
+int sigsuspend(const sigset_t* mask) {
+  if (!inheritance::is_heir()) return next_sigsuspend(mask);
+  const sigset_t spared = sparing_faults(*mask);
+  return next_sigsuspend(&spared);
 }
 
 pid_t _Fork() noexcept {  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*)

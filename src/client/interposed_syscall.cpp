@@ -49,12 +49,25 @@ long change_mask_but_for_parking(Arguments arguments) {
   return unchecked_syscall(SYS_rt_sigprocmask, arguments);
 }
 
+bool shares_nothing(std::uint64_t flags) { return (flags & (CLONE_VM | CLONE_FILES)) == 0; }
+
 bool forks(long number, const Arguments& arguments) {
-  constexpr std::uint64_t sharing = CLONE_VM | CLONE_FILES;
   if (number == SYS_clone3 && arguments[0] != 0)
-    return (at<const clone_args>(arguments[0])->flags & sharing) == 0;
-  return number == SYS_fork || (number == SYS_clone && (arguments[0] & sharing) == 0);
+    return shares_nothing(at<const clone_args>(arguments[0])->flags);
+  return number == SYS_fork || (number == SYS_clone && shares_nothing(arguments[0]));
 }
+
+/// The child of such a clone finds it in its copy of the parent's stack.
+struct ForkedStart {
+  int (*body)(void*);
+  void* argument;
+
+  static int run(void* self) {
+    const ForkedStart start = *static_cast<ForkedStart*>(self);
+    begin_child();
+    return start.body(start.argument);
+  }
+};
 
 long checked(long number, const Arguments& arguments) {
   const auto call = [&] { return unchecked_syscall(number, arguments); };
@@ -106,6 +119,8 @@ __attribute__((no_sanitize("address"))) int clone(int (*body)(void*), void* stac
   std::array<void*, 3> more{};
   for (void*& pointer : more) pointer = va_arg(rest, void*);
   va_end(rest);
+  if (ForkedStart start{body, argument}; body != nullptr && shares_nothing(static_cast<unsigned>(flags)))
+    return next_clone(ForkedStart::run, stack, flags, &start, more[0], more[1], more[2]);
   return static_cast<int>(clone_guarded(static_cast<unsigned>(flags), [&] {
     return next_clone(body, stack, flags, argument, more[0], more[1], more[2]);
   }));

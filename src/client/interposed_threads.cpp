@@ -6,6 +6,7 @@
 #include <new>
 
 #include "client/hearing.h"
+#include "client/inheritance.h"
 #include "client/interposed.h"
 #include "client/process.h"
 #include "client/thread_timers.h"
@@ -38,6 +39,7 @@ struct Start {
     const Start start = *static_cast<Start*>(self);
     delete static_cast<Start*>(self);
     thread_timers::cover_this_thread();
+    inheritance::admit_faults();  // Its attributes may have a mask.
     return start.body(start.argument);
   }
 

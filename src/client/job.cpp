@@ -2,6 +2,7 @@
 #include <mutex>
 
 #include "client/attachment.h"
+#include "client/thread_timers.h"
 #include "job/participant.h"
 
 namespace fdsm {
@@ -28,24 +29,38 @@ int as_participant(fdsm_t* dsm, Body body) {
   });
 }
 
-}  // namespace
+/// With which this process, or one that it was forked from, last became a rank. Under exclusively().
+constinit std::optional<job::Ticket> used_ticket;
 
-int join_job(Connection& connection, bool default_socket, std::unique_ptr<Place>& place) {
+int join_with(const std::optional<job::Ticket>& ticket, bool checks_environment, Connection& connection,
+              std::unique_ptr<Place>& place) {
   auto joined = std::make_unique<JobPlace>(connection);
-  if (const auto entered = joined->participant.enter(job::Ticket::from_environment()); !entered) {
-    return code_of(entered);
-  }
-  // A rank may well attach to another cluster by its socket. One that has no ticket at all has no such
-  // excuse.
-  const bool checks = default_socket || !job::Ticket::from_environment();
-  if (const int code = checks ? code_of(joined->participant.check_environment()) : FDSM_OK; code != FDSM_OK)
+  if (const auto entered = joined->participant.enter(ticket); !entered) return code_of(entered);
+  if (const int code = checks_environment ? code_of(joined->participant.check_environment()) : FDSM_OK;
+      code != FDSM_OK)
     return code;
+  if (joined->participant.in_job()) thread_timers::exclusively([&] { used_ticket = ticket; });
   joined->rank = static_cast<int>(joined->participant.rank());
   joined->ranks = static_cast<int>(joined->participant.ranks());
   joined->in_job = joined->participant.in_job();
   joined->came_during_load = !joined->in_job && connection.era().value_or(Era{}).block.now == Block::loading;
   place = std::move(joined);
   return FDSM_OK;
+}
+
+}  // namespace
+
+int join_job(Connection& connection, bool default_socket, std::unique_ptr<Place>& place) {
+  const auto ticket = job::Ticket::from_environment();
+  // A rank may well attach to another cluster by its socket. One that has no ticket at all has no such
+  // excuse.
+  return join_with(ticket, default_socket || !ticket, connection, place);
+}
+
+int join_parents_job(Connection& connection, std::unique_ptr<Place>& place) {
+  std::optional<job::Ticket> ticket;
+  thread_timers::exclusively([&] { ticket = used_ticket; });
+  return join_with(ticket, false, connection, place);
 }
 
 int check_loaded(fdsm_t* dsm) {

@@ -25,6 +25,8 @@ using Address = ElfW(Addr);
 constexpr std::array interposed{"pthread_create",
                                 "sigprocmask",
                                 "pthread_sigmask",
+                                "sigaction",
+                                "sigsuspend",
                                 "_Fork",
                                 "thrd_create",
                                 "clone",

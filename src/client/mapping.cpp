@@ -14,6 +14,7 @@ namespace fdsm {
 namespace {
 
 constinit std::atomic<const Mapping*> latest{nullptr};
+constinit std::atomic<bool> sees_threads{false};
 
 /// Under these tools the kernel seems to lack what it has.
 Result<> check_for_tools() {
@@ -28,6 +29,18 @@ Result<> check_for_tools() {
         "a program cannot map the block under ThreadSanitizer, which keeps the block's address for itself; "
         "explicit calls work, and so does -fsanitize=address");
   }
+  return {};
+}
+
+Result<> look_at_program() {
+  FDSM_TRY(check_for_tools());
+  const std::optional<bool> sees = sees_new_threads();
+  if (!sees) {
+    return fail(
+        "the library was loaded after libc, and this system forbids rebinding the program's calls; set "
+        "LD_PRELOAD=libfdsm.so.0");
+  }
+  sees_threads = *sees;
   return {};
 }
 
@@ -50,13 +63,10 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   Caller caller{link_, timeout};
   const auto in_time = [&] { return (outcome = caller.standing()) == Outcome::ok; };
   if (!in_time()) return fail("no node");
-  FDSM_TRY(check_for_tools());
-  const std::optional<bool> sees_threads = sees_new_threads();
-  if (!sees_threads) {
-    return fail(
-        "the library was loaded after libc, and this system forbids rebinding the program's calls; set "
-        "LD_PRELOAD=libfdsm.so.0");
-  }
+  // A child of fork has what its parent did with the loader, and must keep out of it: another thread of the
+  // parent may have left it locked, or half way through a change.
+  const bool uses_loader = !inheritance::is_heir();
+  if (uses_loader) FDSM_TRY(look_at_program());
   FDSM_TRY(inheritance::make_room(link_));
 
   // Closed to all access until it is watched and guarded.
@@ -89,15 +99,17 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   link_.channel().mapped = true;
   if (!in_time()) return fail("no node");
   Sibling::set_mapper(&link_);
-  auto guard = Guard::start(link_, userfault_.fd(), *sees_threads, in_time);
+  auto guard = Guard::start(link_, userfault_.fd(), sees_threads, in_time);
   FDSM_TRY(guard);
   guard_ = std::move(*guard);
   if (auto whole = inheritance::check(link_); !whole) {
     fail(outcome = Outcome::fenced, whole.error().message);
     return whole;
   }
-  step_in_front_of_pinners();
-  step_in_front_of_openmp();
+  if (uses_loader) {
+    step_in_front_of_pinners();
+    step_in_front_of_openmp();
+  }
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
   latest = this;
   inheritance::bequeath(link_);

@@ -23,8 +23,9 @@ bool read_variable(const char* name, Number& number) {
 }
 
 [[noreturn]] void end_rank(const Ticket& ticket) {
-  std::fprintf(stderr, "fdsm: rank %u is ended: attempt %u of its job is over\n", ticket.rank,
-               ticket.attempt);
+  // A thread that waits for this one may have stderr locked.
+  ::dprintf(STDERR_FILENO, "fdsm: rank %u is ended: attempt %u of its job is over\n", ticket.rank,
+            ticket.attempt);
   ::kill(::getpid(), SIGKILL);
   ::_exit(128 + SIGKILL);
 }

@@ -1,8 +1,11 @@
 // Stores, locks and fencing are a process's, whichever of its handles it uses, and its children's too.
+#include <link.h>
+#include <sys/random.h>
 #include <sys/syscall.h>
 
 #include "bare_syscall.h"
 #include "program.h"
+#include "support/known_issue.h"
 
 namespace fdsm::test {
 namespace {
@@ -305,6 +308,16 @@ TEST_F(Children, ThatMapForThemselvesAfterALossAreToldOnce) {
   EXPECT_EQ(outlive([&] { lose_lease(); }, map_twice), "status 0");
 }
 
+TEST_F(Children, ThatMapThroughAnotherNodeAfterALossAreToldOnce) {
+  const auto map_twice = [&](Program&) {
+    Program own{cluster, 1};
+    void* base = nullptr;
+    REQUIRE(fdsm_map(own, &base) == FDSM_FENCED && own.word(0) == 0);
+  };
+  EXPECT_EQ(outlive([&] { lose_lease(); }, map_twice), "status 0");
+  EXPECT_EQ(outlive([&] { cluster.kill(0); }, map_twice), "status 0");
+}
+
 TEST_F(Children, KeepTheirParentsPointersAfterAHandleOfTheirOwn) {
   expect_to_work([&](Program& parents) {
     for (std::uint64_t value = 42; value < 48; value += 2) {
@@ -339,6 +352,157 @@ TEST_F(Children, MayBlockAllSignalsBeforeOrAfterTheFork) {
     run_in_child([&] { REQUIRE(dsm.word(0) == 43); });
   }};
   EXPECT_SUCCEEDS(parent);
+}
+
+std::atomic<Program*> toucher{nullptr};
+
+void touch(int /*signal*/) { ++toucher.load()->word(0); }
+
+void handle_with_all_blocked() {
+  struct sigaction action{};
+  action.sa_handler = touch;
+  ::sigfillset(&action.sa_mask);
+  REQUIRE(::sigaction(SIGUSR1, &action, nullptr) == 0);
+}
+
+void touch_in_thread(Program& parents, const std::function<void(pthread_attr_t&)>& prepare) {
+  toucher = &parents;
+  pthread_attr_t attributes{};
+  ::pthread_attr_init(&attributes);
+  prepare(attributes);
+  pthread_t thread{};
+  REQUIRE(::pthread_create(&thread, &attributes, [](void* same) { return touch(0), same; }, nullptr) == 0);
+  ::pthread_join(thread, nullptr);
+  REQUIRE(parents.word(0) == 43);
+}
+
+TEST_F(Children, MayFirstUseTheBlockInAHandlerThatBlocksAllSignals) {
+  for (const bool from_parent : {false, true}) {
+    Child parent{[&] {
+      Program dsm{cluster, 0};
+      dsm.word(0) = 42;
+      toucher = &dsm;
+      if (from_parent) handle_with_all_blocked();
+      run_in_child([&] {
+        if (!from_parent) handle_with_all_blocked();
+        REQUIRE(::raise(SIGUSR1) == 0 && dsm.word(0) == 43);
+      });
+    }};
+    EXPECT_SUCCEEDS(parent);
+  }
+}
+
+TEST_F(Children, MayFirstUseTheBlockWhileSuspendedForOneSignal) {
+  expect_to_work([](Program& parents) {
+    toucher = &parents;
+    block_all_signals();
+    REQUIRE(::signal(SIGUSR1, touch) != SIG_ERR && ::raise(SIGUSR1) == 0);
+    sigset_t others;
+    ::sigfillset(&others);
+    ::sigdelset(&others, SIGUSR1);
+    ::sigsuspend(&others);
+    REQUIRE(parents.word(0) == 43);
+  });
+}
+
+TEST_F(Children, MayFirstUseTheBlockInATimersThread) {
+  expect_to_work([](Program& parents) {
+    toucher = &parents;
+    sigevent event{};
+    event.sigev_notify = SIGEV_THREAD;
+    event.sigev_notify_function = [](sigval) {
+      touch(0);
+      toucher = nullptr;
+    };
+    // A new stack, since AddressSanitizer does not clear an old one for such a thread.
+    pthread_attr_t large{};
+    REQUIRE(::pthread_attr_init(&large) == 0 && ::pthread_attr_setstacksize(&large, 64 << 20) == 0);
+    event.sigev_notify_attributes = &large;
+    timer_t timer{};
+    const itimerspec soon{.it_value = {.tv_nsec = 1}};
+    REQUIRE(::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0 &&
+            ::timer_settime(timer, 0, &soon, nullptr) == 0);
+    wait_until([] { return toucher == nullptr; });
+    REQUIRE(parents.word(0) == 43);
+  });
+}
+
+TEST_F(Children, MayFirstUseTheBlockInAThreadThatStartsWithAllSignalsBlocked) {
+  expect_to_work([](Program& parents) {
+    touch_in_thread(parents, [](pthread_attr_t& attributes) {
+      sigset_t all;
+      ::sigfillset(&all);
+      REQUIRE(::pthread_attr_setsigmask_np(&attributes, &all) == 0);
+    });
+  });
+}
+
+TEST_F(Children, MayFirstUseTheBlockOnTheSmallestStack) {
+  expect_to_work([](Program& parents) {
+    touch_in_thread(parents, [](pthread_attr_t& attributes) {
+#ifdef __SANITIZE_ADDRESS__
+      constexpr int room_for_sanitizer = 64 << 10;
+#else
+      constexpr int room_for_sanitizer = 0;
+#endif
+      REQUIRE(::pthread_attr_setstacksize(&attributes, PTHREAD_STACK_MIN + room_for_sanitizer) == 0);
+    });
+  });
+}
+
+TEST_F(Children, NeedNotTheLoaderWhichAnotherThreadOfTheirParentHeld) {
+  Child parent{[&] {
+    Program dsm{cluster, 0};
+    dsm.word(0) = 42;
+    static std::atomic<int> stage{0};
+    const std::jthread holder{[] {
+      const auto hold = [](dl_phdr_info*, std::size_t, void*) {
+        stage = 1;
+        wait_until([] { return stage == 2; });
+        return 1;
+      };
+      ::dl_iterate_phdr(hold, nullptr);
+    }};
+    wait_until([] { return stage == 1; });
+    run_in_child([&] {
+      ::alarm(30);
+      REQUIRE(dsm.word(0)++ == 42);
+      REQUIRE(Program{cluster, 0}.word(0) == 43);
+    });
+    stage = 2;
+  }};
+  EXPECT_SUCCEEDS(parent);
+}
+
+TEST_F(Children, OfCloneWithNothingSharedAreHeirsToo) {
+  Child parent{[&] {
+    Program dsm{cluster, 0};
+    dsm.word(0) = 42;
+    alignas(16) static std::array<char, 1 << 20> stack;
+    const auto body = [](void* parents) {
+      struct sigaction action{};
+      // Mapping would allocate, which such a child of a process with threads may not.
+      return static_cast<int>(::sigaction(SIGSEGV, nullptr, &action) != 0 ||
+                              (action.sa_flags & SA_SIGINFO) == 0 ||
+                              fdsm_sync(*static_cast<Program*>(parents)) != FDSM_INVALID);
+    };
+    const pid_t child = ::clone(body, stack.end(), SIGCHLD, &dsm);
+    int status = -1;
+    REQUIRE(::waitpid(child, &status, 0) == child && status == 0);
+  }};
+  EXPECT_SUCCEEDS(parent);
+}
+
+TEST_F(Children, MayFirstUseTheBlockInAnySystemCall) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root's userfaultfd is sure to serve the kernel";
+  Shared<std::atomic<bool>> worked;
+  expect_to_work([&](Program& parents) {
+    auto* const base = reinterpret_cast<void*>(0x300000000000);  // NOLINT(performance-no-int-to-ptr)
+    *worked = ::getrandom(base, 8, 0) == 8;
+    std::ignore = parents.word(page).load();
+    REQUIRE(::getrandom(base, 8, 0) == 8);
+  });
+  KNOWN_ISSUE("child-first-use-in-kernel", *worked);
 }
 
 TEST_F(Children, OfAForkWithNoHandlersAreHeirsToo) {

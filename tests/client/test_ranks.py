@@ -37,6 +37,28 @@ int main(void) {
 }
 """
 
+CHILD_WITHOUT_ENVIRONMENT = r"""
+#include <fdsm.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(void) {
+  fdsm_t* dsm;
+  long* words;
+  int status;
+  if (fdsm_attach(NULL, &dsm) || fdsm_map(dsm, (void**)&words) || fdsm_restore(dsm, NULL)) return 1;
+  if (fork() == 0) {
+    clearenv();
+    words[fdsm_rank(dsm)] = 21;
+    _exit(0);
+  }
+  if (wait(&status) < 0 || status != 0 || fdsm_barrier(dsm)) return 1;
+  if (words[0] + words[1] == 42) puts("right");
+  return fdsm_detach(dsm);
+}
+"""
+
 GIVE_UP_A_LOCK = r"""
 #include <fdsm.h>
 #include <libgen.h>
@@ -90,6 +112,9 @@ class Ranks(UserTest):
 
     def test_a_lock_that_was_given_up_on_a_stalled_node_does_not_spoil_the_next_checkpoint(self):
         self.assertIn("right", self.output(GIVE_UP_A_LOCK))
+
+    def test_its_child_is_a_part_of_it_whatever_the_childs_environment_says(self):
+        self.assertIn("right", self.output(CHILD_WITHOUT_ENVIRONMENT))
 
     def test_one_that_exits_inside_a_lock_passes_it_on(self):
         self.assertIn("right", self.output(EXIT_INSIDE_A_LOCK))
