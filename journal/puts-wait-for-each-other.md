@@ -12,8 +12,8 @@ carry the counts that it read, and are applied only on its own node, which refus
 cells that are left. Before an opening reads a cell, it waits until every tenant of the array's shards has heard, or lost its lease.
 The opening's own lock is let go without waiting for other writes, and the waits for it obey the call's timeout.
 
-A run of puts beside openings, pauses and checkpoints then lost a confirmed put about once in ten seconds: an owner serves its own node's reads while it saves a write,
-so a rank on the putter's node moved the old bytes. Such reads now wait for a write whose arrangement has ended.
+A run of puts beside openings, pauses and checkpoints then lost a confirmed put about once in ten seconds: an owner serves its own node's reads, and reads in passing, while it saves a write,
+so a rank moved the old bytes. Such reads now wait for a write whose arrangement has ended.
 
 Shared locks were considered. A paused put would still have held up openings, and a restore cannot wait for outsiders.
 

@@ -11,15 +11,17 @@ constexpr Duration waiter_poll = std::chrono::microseconds{200};
 
 using Verdict = PageUsers::Verdict;
 
+bool LocalWork::saves_outdated_write(Page& page) const {
+  const std::optional<Bundle>& bundle = page.demand().bundle;
+  return bundle && bundle->sent &&
+         std::ranges::any_of(bundle->operations, [&](const PendingOperation& pending) {
+           return pending.arrangement.outdated_by(context_.era.arrangement);
+         });
+}
+
 bool LocalWork::serve_readers(Page& page) {
   Demand& demand = page.demand();
-  if (!demand.needs_bytes() || !page.loaded()) return false;
-  // Whoever moves the page's cells must not miss a write that is being saved.
-  const auto outdated = [&](const PendingOperation& pending) {
-    return pending.arrangement.outdated_by(context_.era.arrangement);
-  };
-  if (demand.bundle && demand.bundle->sent && std::ranges::any_of(demand.bundle->operations, outdated))
-    return false;
+  if (!demand.needs_bytes() || !page.loaded() || saves_outdated_write(page)) return false;
   if (!tenancies_.leased(context_.layout.shard_of(page.id))) {
     table_.await_tenancy(page);
     return false;

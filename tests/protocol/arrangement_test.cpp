@@ -22,11 +22,17 @@ std::optional<std::byte> first_byte(Story& story, const Pending<Answer>& read) {
 }
 
 TEST(Arrangement, AWriteThatIsBeingSavedIsSeenByTheReadsThatFollowTheNews) {
-  for (const std::size_t reader : {0, 1}) {
+  for (const auto& [reader, rounds] : {std::pair{0U, 1}, {1U, 1}, {1U, 100}}) {
     Story story{8};
     const std::vector<NodeId> nodes = story.bystanders();
     Process& putter = story.attach(nodes[0]);
-    ASSERT_EQ(story.outcome(putter.call(aimed_write(story, std::byte{1}))), Outcome::ok);
+    // A node whose copies keep being wasted comes to read in passing.
+    for (int round = 0; round < rounds; ++round) {
+      ASSERT_EQ(story.outcome(begin_read(story, nodes[reader])), Outcome::ok);
+      ASSERT_EQ(story.outcome(putter.call(aimed_write(story, static_cast<std::byte>(3 + round)))),
+                Outcome::ok);
+    }
+    ASSERT_EQ(story.host(nodes[0]).engine().counters().reads_in_passing > 0, rounds > 1);
     story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Save>(batch); });
     const Pending<Answer> write = story.begin(putter.call(aimed_write(story, std::byte{2})));
     story.wait(50ms);
@@ -36,7 +42,7 @@ TEST(Arrangement, AWriteThatIsBeingSavedIsSeenByTheReadsThatFollowTheNews) {
     ASSERT_FALSE(write->has_value());
     story.lose_nothing();
     EXPECT_EQ(story.outcome(write), Outcome::ok);
-    EXPECT_EQ(first_byte(story, read), std::byte{2}) << reader;
+    EXPECT_EQ(first_byte(story, read), std::byte{2}) << reader << " after " << rounds;
   }
 }
 
