@@ -11,6 +11,10 @@
 - **Cost:** A thread and a listing of up to 2,000 names at each start of rank 0. A file that another process reads during that start, and that
   changes before the job resumes, makes `--resume` necessary.
 
+A second tester found that the first version ended the watch at the checkpoint that a first restore takes, kept one name for a folder with two,
+let a removed input pass, and took an output that is written through a mapping for an input. Under load, a refused standard input became the one to match.
+Each is mended and has a test. A launcher that is killed within 0.1 s of the job's first write to a file that it has read still leaves that file listed, and `--resume` is then needed.
+
 ## What is left
 
 inotify names no process. So an edit while the job runs looks like the job appending to a file whose header it has read, and

@@ -41,7 +41,7 @@ void FolderWatch::add(const Place& place, std::deque<Place>& more) {
   std::error_code error;
   if (place.path != "." && ClusterFolder{place.path}.holds_cluster()) return;
   const int watch = ::inotify_add_watch(notices_.get(), place.path.c_str(), reads | writes);
-  if (watch < 0 || !watched_.try_emplace(watch, place.path).second) return;
+  if (watch < 0 || !watched_[watch].insert(place.path).second) return;
   for (fs::directory_iterator entry{place.path, error}; !error && entry != fs::directory_iterator{};
        entry.increment(error)) {
     if (++entries_seen_ > most_entries) return;
@@ -67,10 +67,12 @@ std::vector<FolderWatch::Event> FolderWatch::take_events() const {
       const auto place = watched_.find(notice.wd);
       if (place == watched_.end() || (notice.mask & IN_ISDIR) != 0 || (notice.mask & (reads | writes)) == 0)
         continue;
-      const fs::path path = notice.len == 0 ? place->second : place->second / &buffer[at + sizeof notice];
-      std::string name = path;
-      if (name.starts_with("./")) name.erase(0, 2);
-      if (!is_ours(path.filename())) events.push_back({std::move(name), (notice.mask & writes) != 0});
+      for (const fs::path& known_as : place->second) {
+        const fs::path path = notice.len == 0 ? known_as : known_as / &buffer[at + sizeof notice];
+        std::string name = path;
+        if (name.starts_with("./")) name.erase(0, 2);
+        if (!is_ours(path.filename())) events.push_back({std::move(name), (notice.mask & writes) != 0});
+      }
     }
   }
   return events;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <filesystem>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "system/fd.h"
@@ -33,7 +34,7 @@ class FolderWatch {
   void add(const Place& place, std::deque<Place>& more);
 
   Fd notices_;
-  std::map<int, std::filesystem::path> watched_;
+  std::map<int, std::set<std::filesystem::path>> watched_;  ///< Links give a place several names.
   std::size_t entries_seen_ = 0;
 };
 

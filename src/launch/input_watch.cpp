@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 // The longer it is, the more likely that somebody else reads a file.
 constexpr Duration longest_start = 60s;
 constexpr Duration pause_at_start = 20ms;
-constexpr Duration pause_later = 500ms;
+constexpr Duration pause_later = 100ms;
 
 }  // namespace
 
@@ -23,6 +23,7 @@ InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsR
       socket_(std::move(socket)),
       call_timeout_(call_timeout),
       checkpoint_(record.checkpoint),
+      step_(record.step),
       start_ends_(boot_time() + longest_start),
       stored_(std::move(stored)),
       folders_(order.command) {
@@ -65,9 +66,13 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
 }
 
 bool InputWatch::still_starts() {
+  if (boot_time() >= start_ends_) return false;
   Connection* const node = connection();
-  return boot_time() < start_ends_ &&
-         (node == nullptr || node->era().value_or(Era{}).checkpoint <= checkpoint_);
+  if (node == nullptr || node->era().value_or(Era{}).checkpoint <= checkpoint_) return true;
+  // A first restore takes a checkpoint too, which holds no step.
+  const auto record = job::read_record(*node, call_timeout_);
+  if (record) checkpoint_ = record->checkpoint;
+  return !record || record->step == step_;
 }
 
 void InputWatch::take_in(const std::string& path) {
@@ -80,6 +85,9 @@ void InputWatch::take_in(const std::string& path) {
     if (std::filesystem::equivalent(path, own, ignored)) return;
   }
   const Stamp stamp = stamp_of(path);
+  // A store through a mapping gives no event, and only the first gives the file a new time.
+  const auto written = std::filesystem::last_write_time(path, ignored);
+  if (written > began_ && written <= std::filesystem::file_time_type::clock::now()) return;
   if (const auto digest = digest_of_input(path); digest && std::get<1>(stamp) != 0) {
     now_.files[path] = *digest;
     stamps_[path] = stamp;

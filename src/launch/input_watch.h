@@ -1,5 +1,6 @@
 // Keeps the cluster's InputsRead up to date during one attempt, on the host of rank zero. A file is an input
-// if it is read before the attempt's first checkpoint, and for as long as it does not change while ranks run.
+// if it is read before the attempt's first checkpoint of a new step, and for as long as it does not change
+// while ranks run.
 #pragma once
 
 #include <future>
@@ -40,7 +41,9 @@ class InputWatch {
   std::filesystem::path socket_;
   Timeout call_timeout_;
   std::uint32_t checkpoint_;
+  std::uint64_t step_;
   Time start_ends_;
+  std::filesystem::file_time_type began_ = std::filesystem::file_time_type::clock::now();
   InputsRead stored_;
   bool in_doubt_ = false;  ///< The cluster may have something later than `stored_`.
   InputsRead now_;

@@ -49,9 +49,9 @@ bool InputsRead::has_room_for(const std::string& path) const {
          longest_heading + lines_of(files).size() + lines_of({{path, 0}}).size() < page_size;
 }
 
-std::string InputsRead::changed_file() const {
+std::string InputsRead::changed_file(bool all) const {
   for (const auto& [path, digest] : files) {
-    if (digest_of_input(path).value_or(digest) != digest) return path;
+    if (const auto now = digest_of_input(path); now != digest && (now || all)) return path;
   }
   return "";
 }

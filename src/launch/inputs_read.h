@@ -19,9 +19,8 @@ struct InputsRead {
   [[nodiscard]] job::Tried<> store(Connection& connection, Timeout timeout) const;
   /// Whether the page could hold that file too.
   [[nodiscard]] bool has_room_for(const std::string& path) const;
-  /// One that is now different, or nothing. One that is gone does not count: the program will see that
-  /// itself.
-  [[nodiscard]] std::string changed_file() const;
+  /// One that is now different, or nothing. A host that does not start rank zero need not have them `all`.
+  [[nodiscard]] std::string changed_file(bool all = true) const;
 };
 
 /// Of all of a small file, and of pieces throughout a large one. Empty if it is no regular file.

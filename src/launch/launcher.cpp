@@ -202,6 +202,8 @@ Tried<> Launcher::advance() {
     const Ending& ending = *own_ending_;
     JOB_TRY(change_if([](const JobRecord&) { return true; },
                       [&](JobRecord& now) {
+                        // The input that was refused must not become the one that the next run has to match.
+                        if (named_input_ && now.attempts == 1 && input_.misread()) now.input = 0;
                         now.close(ending.status == 0 ? State::finished : State::failed, ending.status,
                                   ending.reason);
                       }));
@@ -338,6 +340,7 @@ Tried<> Launcher::agree_on_input() {
          boot_time() < due)
     std::this_thread::sleep_for(retry_pause);
   if (!mark) return {};
+  named_input_ = named_input_ || record_.input == 0;
   return change_if([&](const JobRecord& now) { return now.input == 0 && now.runs(record_.attempt); },
                    [&](JobRecord& now) { now.input = *mark; });
 }

@@ -104,7 +104,8 @@ class Launcher {
   Fd presence_;
   /// The attempt whose ranks we started, or should have but for an earlier launcher on this host.
   std::optional<Attempt> attempt_;
-  bool owes_ring_ = false;  ///< A change timed out, so it may have been made and not announced.
+  bool named_input_ = false;  ///< The record had no mark of the input, and has ours.
+  bool owes_ring_ = false;    ///< A change timed out, so it may have been made and not announced.
 
   /// Known here, but perhaps not yet in the record. We try to put it there until the deadline.
   std::optional<Ending> own_ending_;

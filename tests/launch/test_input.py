@@ -112,6 +112,15 @@ class Streams(HostsTest):
                 self.assertIn("standard input", output)
                 self.assertIn("resuming", self.finish(start("1")))
 
+    def test_an_input_that_was_refused_does_not_replace_the_right_one(self) -> None:
+        command = *self.command(1), "sh", "-c", READER, STEPPER, self.stop_file
+        job = self.fed("exec @ < <(seq 50000)", *command)
+        job.await_line("passed")
+        job.process.terminate()
+        job.finish()
+        self.assertIn("standard input", self.fed("seq 9 >in; exec @ <in", *command).finish()[1])
+        self.assertIn("resuming", self.finish(self.fed("exec @ < <(seq 50000)", *command)))
+
     def test_labelled_output_that_cannot_be_written_fails_the_job(self) -> None:
         status, output = self.fed("@ >/dev/full", *self.command(1, "--label"), "echo", "x").finish()
         self.assertEqual(status, 1, output)

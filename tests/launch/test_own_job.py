@@ -25,7 +25,7 @@ class Company(HostsTest):
             self.assertIn("another working folder", stranger.output)
         self.finish(*hosts[:4])
 
-    def come_back(self, *words, meanwhile=lambda: None):
+    def come_back(self, *words, meanwhile=lambda first_host: None):
         """Returns what a host's second launcher says, if it is refused."""
         self.list_hosts(5)
         (self.folder / "input").write_text("1\n")
@@ -41,7 +41,7 @@ class Company(HostsTest):
         self.await_restart(hosts[0])
         rank = self.dir_of(4) / "rank-4.pid"
         rank.unlink()
-        meanwhile()
+        meanwhile(hosts[0])
         second = launch(4, *words)
         eventually(lambda: rank.exists() or second.process.poll(), "it was let in or refused")
         self.finish(*hosts[:4])
@@ -58,9 +58,10 @@ class Company(HostsTest):
         self.assertEqual(self.come_back("setsid", "env", "SSH_CLIENT=another"), "")
 
     def test_the_next_run_is_refused_after_its_script_has_replaced_a_shared_input(self) -> None:
-        def replace_input():
+        def replace_input(first_host):
             (self.folder / "input").write_text("2\n")
             os.kill(rank_pid(self.dir_of(1), 1), signal.SIGKILL)
+            self.await_restart(first_host)
 
         said = self.come_back(meanwhile=replace_input)
         with known_issue("next-run-taken-for-rejoin"):
@@ -322,6 +323,30 @@ class Changes(HostsTest):
         self.assertIn("an input has changed", attempt(*self.command(1), *program, cwd=work)[1])
         self.assertIn("resuming", run(*self.command(1, "--resume"), *program, cwd=work))
 
+    def run_model(self, start: str):
+        """It does that after its restore, and fails after its next checkpoint."""
+        code = f"import fdsm, numpy, time\nb = fdsm.attach(); step = b.restore(); time.sleep(0.5)\n{start}\n"
+        program = sys.executable, "-c", code + "b.checkpoint(step + 1); exit(3)"
+        return attempt(*self.command(1), *program, cwd=self.folder)[1]
+
+    def test_so_is_one_that_is_read_after_the_restore_or_through_a_link_or_is_gone(self) -> None:
+        for version in "v1", "v2", "v3":
+            (self.folder / version).mkdir()
+            (self.folder / version / "rate").write_text(version)
+        (self.folder / "v2/case").symlink_to("../v1")
+        start = "open('v2/case/rate').read()"
+        self.assertIn("status 3", self.run_model(start))
+        (self.folder / "v2/case").unlink()
+        self.assertIn("an input has changed", self.run_model(start))
+        (self.folder / "v2/case").symlink_to("../v3")
+        self.assertIn("an input has changed", self.run_model(start))
+
+    def test_an_output_that_is_written_through_a_mapping_is_no_input(self) -> None:
+        (self.folder / "history").write_bytes(bytes(64))
+        start = "h = numpy.memmap('history'); h[0] += 1; open('history').read(); time.sleep(0.5); h[0] += 1"
+        self.run_model(start)
+        self.assertIn("resuming", self.run_model(start))
+
     def test_so_it_is_under_join(self) -> None:
         self.enterContext(cluster(self.dir, 5))
 
@@ -343,15 +368,14 @@ class Changes(HostsTest):
         self.assertIn("resuming", self.finish(*start("1\n")))
 
     def test_a_job_resumes_whatever_becomes_of_its_outputs_and_of_files_that_it_does_not_read(self) -> None:
-        files = [self.folder / name for name in ("log", "state", "late", "notes", "initial")]
+        files = [self.folder / name for name in ("log", "state", "late", "notes")]
         for file in files:
             file.write_text("1\n")
-        script = 'cat log state late initial; echo >>log; date +%N >new; mv new state; "$0" "$1"; echo >>late'
+        script = 'cat log state late; echo >>log; date +%N >new; mv new state; "$0" "$1"; echo >>late'
         program = "sh", "-c", "trap : TERM; " + script, STEPPER, self.stop_file
         self.stop_after_a_checkpoint(*program, cwd=self.folder)
         for file in files:
             file.write_text("2\n")
-        files[-1].unlink()
         self.assertIn("resuming", run(*self.command(1), *program, cwd=self.folder))
 
     def test_an_input_that_is_edited_while_the_job_runs_is_noticed(self) -> None:

@@ -17,7 +17,7 @@ block = fdsm.attach()
 cells = block.array("cells", (5,))
 cells.sum()
 if step := block.restore():
-    print("begins at step", step)
+    block.rank == 0 and print("begins at step", step)
 else:
     block.checkpoint(10)
 while not step:
