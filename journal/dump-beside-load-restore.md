@@ -6,4 +6,4 @@ Cause: the dump found a restore under way and finished it. It went on with the r
 
 Fix: it checks that record too, and is refused. Cost: none.
 
-Test: none that is deterministic. The load must begin between two of the dump's calls, and the tests have no way to hold it there.
+Test: `Alone.ADumpThatFinishesARestore*`, which begins the load once the dump has put the first shard back.

@@ -108,7 +108,49 @@ class Directory {
     return {};
   }
 
+  /// Whether so many names can lie aside while the list grows to that length.
+  [[nodiscard]] static bool can_set_aside(std::size_t count, std::size_t longest) {
+    return pages_for(count) + pages_for(std::max(count, longest)) <= directory_pages;
+  }
+
+  /// Copies the list to free slots of the last pages, where it stays until the list itself reaches them.
+  [[nodiscard]] Checked<void> set_aside() {
+    if (auto current = catch_up(); !current) return current;
+    for (std::size_t first = 0; first < known_.size(); first += slots_per_page) {
+      std::vector<std::byte> page(page_size);
+      for (std::size_t index = first; index < std::min(first + slots_per_page, known_.size()); ++index) {
+        const Slot slot{.array = known_[index]};
+        std::memcpy(page.data() + (index - first) * sizeof slot, &slot, sizeof slot);
+      }
+      if (const auto done = pages_.modify(aside_page(first), {.data = std::move(page)}); !done)
+        return tl::unexpected{done.error()};
+    }
+    return {};
+  }
+
+  /// Makes the list what it was at set_aside(), when it had that many names.
+  [[nodiscard]] Checked<void> take_back(std::size_t count) {
+    if (auto cleared = clear(); !cleared) return cleared;
+    while (known_.size() < count) {
+      const auto page = pages_.read(aside_page(known_.size()));
+      if (!page) return tl::unexpected{page.error()};
+      Slot slot;
+      std::memcpy(&slot, page->data() + next_offset(), sizeof slot);
+      const auto before = pages_.modify(next_page(), claim(slot.array));
+      if (!before) return tl::unexpected{before.error()};
+      if (*before != 0) return refuse("another program is creating arrays");
+      known_.push_back(slot.array);
+    }
+    return {};
+  }
+
  private:
+  [[nodiscard]] static std::size_t pages_for(std::size_t count) {
+    return (count + slots_per_page - 1) / slots_per_page;
+  }
+  [[nodiscard]] static std::uint64_t aside_page(std::size_t index) {
+    return first_directory_page + directory_pages - 1 - index / slots_per_page;
+  }
   [[nodiscard]] std::uint64_t next_page() const {
     return first_directory_page + known_.size() / slots_per_page;
   }

@@ -111,6 +111,8 @@ class Premises {
   }
   /// Refuses an array that is not.
   [[nodiscard]] Checked<void> check_plain(const Reach& reach) const;
+  /// Only if it is tiled.
+  [[nodiscard]] std::uint64_t heading_offset() const { return annexes_.at(0).offset; }
   /// As it stands.
   [[nodiscard]] Checked<Heading> read_any_heading(const Reach& reach) const;
   /// Only if it is tiled. It changes the Stamp.

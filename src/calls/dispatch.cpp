@@ -85,7 +85,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
             advisor_.reach_barrier(pending.process, barrier.site);
             reach_barrier(id, process, std::move(barrier));
           },
-          [&](const call::Checkpoint& made) { reach_checkpoint(id, pending.process, made.purpose); },
+          [&](const call::Checkpoint& made) { reach_checkpoint(id, pending.process, made); },
           [&](const call::AwaitCommit&) { blocked_.push_back(id); },
           [&](const call::ReadPinned& read) { recollection_.start(id, read); },
           [&](const call::Restore& restore) { inquiries_.start(id, restore); },

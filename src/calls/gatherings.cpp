@@ -19,7 +19,8 @@ void Processes::reach_barrier(CallId id, const Process& process, call::Barrier b
   exchange_.reach_barrier(meetings_.reached(), false);
 }
 
-void Processes::reach_checkpoint(CallId id, ProcessId caller, const Purpose& purpose) {
+void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint made) {
+  const Purpose& purpose = made.purpose;
   if (!Checkpoints::concerns(purpose))
     return finish(id, refusal("that is neither a checkpoint nor a restore"));
   const auto holds = [&](ProcessId handle) { return locks_.holds_any(handle, LockSpace::program); };
@@ -28,7 +29,7 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, const Purpose& pur
   const Process& process = processes_.at(caller);
   note_absence(caller, false);
   if (process.attempt != 0) return reach_barrier(id, process, {purpose});
-  if (auto refused = checkpoints_.start_alone(caller, purpose)) return finish(id, std::move(*refused));
+  if (auto refused = checkpoints_.start_alone(caller, made)) return finish(id, std::move(*refused));
   blocked_.push_back(id);
 }
 

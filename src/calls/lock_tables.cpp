@@ -15,11 +15,13 @@ struct Entry {
   std::uint32_t id;
   std::uint16_t node;
   std::uint8_t used;
-  std::uint8_t after_death;
+  std::uint8_t flags;
   std::uint64_t incarnation;
   std::uint64_t ticket;
 };
 static_assert(sizeof(Entry) == 24 && std::endian::native == std::endian::little);
+constexpr std::uint8_t after_death_flag = 1;
+constexpr std::uint8_t cuttable_flag = 2;
 /// Further ones go in the version's receipts, which a lock page has no other use for.
 constexpr std::size_t entries_per_page = page_size / sizeof(Entry);
 constexpr std::size_t deaths_offset = entries_per_page * sizeof(Entry);
@@ -32,14 +34,16 @@ Body LockTables::encode(const Table& table) {
   static_assert(deaths_offset + sizeof table.deaths == page_size);
   std::memcpy(bytes->data() + deaths_offset, &table.deaths, sizeof table.deaths);
   Body body{bytes};
+  if (table.restore != 0) body.receipts.push_back({.bundle = table.restore});
   std::size_t offset = 0;
   for (const auto& [id, holder] : table.holders) {
+    const auto flags = static_cast<std::uint8_t>((holder.after_death ? after_death_flag : 0) |
+                                                 (holder.cuttable ? cuttable_flag : 0));
     if (offset == deaths_offset) {
-      body.receipts.push_back({holder.peer, holder.ticket, {id, holder.after_death ? 1U : 0U}});
+      body.receipts.push_back({holder.peer, holder.ticket, {id, flags}});
       continue;
     }
-    const Entry entry{
-        id, raw(holder.peer.node), 1, holder.after_death, raw(holder.peer.incarnation), holder.ticket};
+    const Entry entry{id, raw(holder.peer.node), 1, flags, raw(holder.peer.incarnation), holder.ticket};
     std::memcpy(bytes->data() + offset, &entry, sizeof entry);
     offset += sizeof entry;
   }
@@ -48,18 +52,34 @@ Body LockTables::encode(const Table& table) {
 
 void LockTables::decode(const Body& body, Table& table) {
   const SharedBytes& bytes = body.bytes;
+  const auto holder = [](Peer peer, std::uint64_t ticket, std::uint64_t flags) {
+    return Holder{.peer = peer,
+                  .ticket = ticket,
+                  .after_death = (flags & after_death_flag) != 0,
+                  .cuttable = (flags & cuttable_flag) != 0};
+  };
   if (bytes) std::memcpy(&table.deaths, bytes->data() + deaths_offset, sizeof table.deaths);
   for (std::size_t index = 0; bytes && index < entries_per_page; ++index) {
     Entry entry{};
     std::memcpy(&entry, bytes->data() + index * sizeof entry, sizeof entry);
     if (entry.used == 0) break;
-    table.holders[entry.id] = {
-        {NodeId{entry.node}, Incarnation{entry.incarnation}}, entry.ticket, entry.after_death != 0};
+    table.holders[entry.id] =
+        holder({NodeId{entry.node}, Incarnation{entry.incarnation}}, entry.ticket, entry.flags);
   }
   for (const auto& [peer, ticket, words] : body.receipts) {
+    if (words.empty()) {
+      table.restore = static_cast<std::uint32_t>(ticket);
+      continue;
+    }
     INVARIANT(words.size() == 2, "a lock page has a receipt that is no holder");
-    table.holders[static_cast<std::uint32_t>(words[0])] = {peer, ticket, words[1] != 0};
+    table.holders[static_cast<std::uint32_t>(words[0])] = holder(peer, ticket, words[1]);
   }
+}
+
+void LockTables::free_all(Table& table) {
+  std::erase_if(table.holders, [](const auto& entry) { return !entry.second.cuttable; });
+  for (auto& [id, holder] : table.holders) holder = {.after_death = true, .cuttable = true};
+  table.deaths = {};
 }
 
 void LockTables::on(Peer from, const msg::LockRequest& request) {
@@ -106,7 +126,7 @@ void LockTables::handle(Table& table, Peer from, const msg::LockRequest& request
     table.sections.ended(request.name, request.section);
     // A waiter that gave up never learnt of a death, so the next one must.
     if (request.kind == Ask::abandon || (request.kind == Ask::cancel && holder->second.after_death)) {
-      holder->second = {.after_death = true};
+      holder->second = {.after_death = true, .cuttable = holder->second.cuttable};
     } else {
       table.holders.erase(holder);
     }
@@ -168,7 +188,9 @@ void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& ten
     if (!line.empty() && (dead || !known)) {
       if (!known) make_room(table, shard, tenancy, name.space);
       if (dead) ++context_.counters.locks_broken;
-      tell_holder(table, name, table.holders[name.id] = {line.front().peer, line.front().ticket, dead, true});
+      const bool cuttable = context_.era.exclusive % 2 == 0 || (known && holder->second.cuttable);
+      tell_holder(table, name,
+                  table.holders[name.id] = {line.front().peer, line.front().ticket, dead, true, cuttable});
       announce(table, name, line);
       line.erase(line.begin());
       table.changed = true;
@@ -188,11 +210,15 @@ void LockTables::step(PageId page, Table& table) {
     table.loaded = true;
     if (version->serial != 0) {
       table.busy = true;
-      return saver_.load(page, *version, [this, page, &table](const Body& body) {
-        decode(body, table);
-        table.busy = false;
-        ready_.insert(page);
-      });
+      return saver_.load(page, *version,
+                         [this, page, &table, last = tenancy->view.rewind.number](const Body& body) {
+                           decode(body, table);
+                           if (context_.layout.holds_program_locks(page) && table.version.interval != 0 &&
+                               table.restore != last)
+                             free_all(table);
+                           table.busy = false;
+                           ready_.insert(page);
+                         });
     }
   }
 
@@ -209,6 +235,12 @@ void LockTables::answer(Table& table) {
 void LockTables::save(PageId page, Table& table) {
   table.busy = true;
   table.version = saver_.next_version(page, table.version);
+  if (context_.layout.holds_program_locks(page)) {
+    const Rewind& last = tenancies_.find(context_.layout.shard_of(page))->view.rewind;
+    table.restore = last.number;
+    // Zero stands for a table of an earlier format. The first checkpoint's number is two.
+    table.version.interval = std::max({table.version.interval, context_.era.checkpoint, last.checkpoint, 1U});
+  }
   Body body = encode(table);
   context_.expect_input(saver_.usual_wait());
   saver_.save(page, table.version, 0, std::move(body), [this, page, &table] {

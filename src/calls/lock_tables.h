@@ -31,6 +31,9 @@ class LockTables final : public Occupant {
     std::uint64_t ticket = 0;  ///< Zero: nobody, and the entry only remembers a death.
     bool after_death = false;
     bool reclaimed = false;  ///< Heard from in this generation.
+    /// A checkpoint may cut its section, or that of a dead holder before it. A job that restores has none
+    /// such.
+    bool cuttable = false;
   };
   struct Waiter {
     Peer peer;
@@ -55,6 +58,7 @@ class LockTables final : public Occupant {
     std::vector<std::pair<Peer, msg::LockRequest>> inbox;
     std::map<std::uint32_t, Holder> holders;
     Deaths deaths;
+    std::uint32_t restore = 0;  ///< The shard's last when the table was stored.
     std::map<LockName, std::vector<Waiter>> lines;
     Replies replies;
     Sections sections;
@@ -72,6 +76,8 @@ class LockTables final : public Occupant {
   /// How much longer than a lease that holder has to reclaim, because nodes are overloaded.
   [[nodiscard]] Duration grace(const Tenancy& tenancy, const Holder& holder) const;
   void make_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const;
+  /// A restore has brought the table back as it was at the checkpoint.
+  static void free_all(Table& table);
   static void tell_holder(Table& table, LockName name, const Holder& holder);
   [[nodiscard]] static Body encode(const Table& table);
   static void decode(const Body& body, Table& table);

@@ -101,6 +101,11 @@ void Locks::forget_program_locks(ProcessId process) {
   }
 }
 
+bool Locks::forgetting() const {
+  return std::ranges::any_of(
+      tickets_, [](const auto& entry) { return entry.second.ask == Ask::release && !entry.second.call; });
+}
+
 bool Locks::holds(ProcessId process, LockName name) const {
   return std::ranges::any_of(tickets_, [&](const auto& entry) {
     return entry.second.process == process && entry.second.name == name && entry.second.ask == Ask::reclaim;

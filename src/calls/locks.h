@@ -42,6 +42,9 @@ class Locks final : public Occupant {
   /// A restore is about to free the process's program locks.
   void forget_program_locks(ProcessId process);
 
+  /// Some release that nobody waits for has yet to be saved.
+  [[nodiscard]] bool forgetting() const;
+
   [[nodiscard]] bool holds(ProcessId process, LockName name) const;
   [[nodiscard]] bool holds_any(ProcessId process, LockSpace space) const;
   /// The attempt that the last restore of the lock's shard lets lend, which the era tells only later.

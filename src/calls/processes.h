@@ -75,6 +75,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void lock_reclaimed() override;
   [[nodiscard]] CallId make(Call call, std::optional<Answer>& answer) override;
   void forget_locks(std::optional<ProcessId> alone) override;
+  [[nodiscard]] bool forgetting_locks() const override { return locks_.forgetting(); }
   [[nodiscard]] bool hold_locks(std::optional<ProcessId> alone) const override;
   [[nodiscard]] bool loads(ProcessId process) const override;
   void met_for_checkpoint() override;
@@ -129,7 +130,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
 
   // gatherings.cpp
   void reach_barrier(CallId id, const Process& process, call::Barrier barrier);
-  void reach_checkpoint(CallId id, ProcessId caller, const Purpose& purpose);
+  void reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint made);
   /// For a rank that has entered a collective call, once it may go on.
   [[nodiscard]] std::optional<Answer> leave(ProcessId id, Process& process);
   void note_absence(ProcessId id, bool absent);

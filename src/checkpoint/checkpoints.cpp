@@ -40,9 +40,14 @@ void Checkpoints::start(Tally ours) {
   launch(ranks_, purpose);
 }
 
-std::optional<Answer> Checkpoints::start_alone(ProcessId process, const Purpose& purpose) {
+std::optional<Answer> Checkpoints::start_alone(ProcessId process, const call::Checkpoint& call) {
+  const Purpose& purpose = call.purpose;
   const auto [entry, fresh] = alone_.try_emplace(process, *this, process);
-  if (fresh) launch(entry->second, purpose);
+  if (fresh) {
+    entry->second.follows = call.follows;
+    entry->second.only_then = call.only_then;
+    launch(entry->second, purpose);
+  }
   if (entry->second.purpose == purpose) return entry->second.awaited = true, std::nullopt;
   return refusal(call_again(entry->second.purpose));
 }
@@ -131,6 +136,7 @@ Task Checkpoints::carry_out(Party& party) {
   if (party.alone) {
     if (users_.loads(*party.alone)) party.load = context_.era.block;
     co_await party.agent.read_record();
+    if (!party.only_then) party.follows = record_.milestones();
     if (auto refused = refusal_by(record_, party)) party.answer = std::move(*refused);
   }
   // A commit that came after a restore would name a checkpoint whose versions are gone.
@@ -142,6 +148,8 @@ Task Checkpoints::carry_out(Party& party) {
   const bool overlap =
       party.purpose.kind == Purpose::Kind::checkpoint_start && !party.alone && context_.lending();
   co_await take(party, party.purpose.argument, overlap);
+  // Nothing has come of it, so a call that is made again starts afresh.
+  party.orphaned = party.orphaned || (!party.awaited && !party.going());
 }
 
 std::optional<Answer> Checkpoints::refusal_by(const JobRecord& record, const Party& party) const {
@@ -150,6 +158,9 @@ std::optional<Answer> Checkpoints::refusal_by(const JobRecord& record, const Par
                    "), and only its ranks may checkpoint or restore");
   // A checkpoint outlives its caller, and would give the load's step to whatever the block holds by then.
   if (party.load && record.block != *party.load) return refusal("the block has been taken from this load");
+  const bool late = party.purpose.kind != Purpose::Kind::restore && record.milestones() != party.follows;
+  if (late && (party.only_then || !party.awaited))
+    return refusal("a job, a checkpoint or a restore has come first");
   if (record.block.now == Block::loading && users_.loads(*party.alone)) return std::nullopt;
   const BlockUse use =
       party.purpose.kind == Purpose::Kind::restore ? BlockUse::restore : BlockUse::checkpoint;
@@ -257,6 +268,7 @@ Task Checkpoints::restore(Party& party) {
       ++record.restore;
       record.rewinding = record.has_checkpoint;
       record.restores = record.mid_step = true;
+      record.overwritten = false;
       record.set_exclusive(true);
       record.set_block(Block::held);
     };
@@ -274,6 +286,8 @@ Task Checkpoints::restore(Party& party) {
   const std::uint32_t lender = record_.strict ? 0 : context_.attempt;
   const bool first = !record_.has_checkpoint;
   const std::uint64_t step = first ? 0 : record_.step;
+  // Or step zero would pass for the middle of their sections.
+  while (first && users_.forgetting_locks()) co_await party.agent.pause();
   if (first) co_await take(party, 0, false);
   if (!party.going()) co_return;
   // Even a first restore must free the locks, and void the writes that are still on their way.
@@ -316,6 +330,10 @@ Task Checkpoints::restore_alone(Party& party) {
   do {
     co_await change(party, close);
     if (party.going() && closed.now != Block::held) co_await party.agent.make(flush);
+    if (party.going() && !record_.has_checkpoint) {
+      users_.forget_locks(party.alone);
+      while (users_.forgetting_locks()) co_await party.agent.pause();
+    }
     if (party.going()) co_await change(party, order);
     if (!ordered && party.tries < most_doublings) ++party.tries;
   } while (party.going() && !ordered && party.awaited);

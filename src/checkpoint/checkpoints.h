@@ -15,6 +15,8 @@ class CheckpointUsers : public OwnCalls {
  public:
   /// The ranks' program locks, or that process's, are about to be freed.
   virtual void forget_locks(std::optional<ProcessId> alone) = 0;
+  /// Their tables do not show that yet.
+  [[nodiscard]] virtual bool forgetting_locks() const = 0;
   /// Whether they hold any now.
   [[nodiscard]] virtual bool hold_locks(std::optional<ProcessId> alone) const = 0;
   /// The block is being loaded, by that process.
@@ -56,7 +58,7 @@ class Checkpoints {
   [[nodiscard]] bool note_early_use();
 
   /// For a process outside the job. A second call takes up one that was cancelled. Otherwise, the refusal.
-  [[nodiscard]] std::optional<Answer> start_alone(ProcessId process, const Purpose& purpose);
+  [[nodiscard]] std::optional<Answer> start_alone(ProcessId process, const call::Checkpoint& call);
   [[nodiscard]] std::optional<Answer> take_answer(ProcessId process);
   /// True if that has called it off, with nothing changed.
   bool cancel(ProcessId process);
@@ -75,6 +77,8 @@ class Checkpoints {
     Agent agent;
     std::optional<ProcessId> alone;
     std::optional<BlockState> load;  ///< The one that its process was carrying out when it called.
+    Milestones follows;              ///< As in its call, or else as it first found them.
+    bool only_then = false;
     Purpose purpose;
     std::optional<Tally> tally;  ///< For its first meeting.
     Answer answer;

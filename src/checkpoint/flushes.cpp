@@ -65,7 +65,8 @@ void Flushes::on(Peer from, const msg::Flushed& flushed) {
 }
 
 // A writer has registered with three keepers, and stays with them until it has released, or a reset has
-// dealt with its stores. One that registers later hears the era from one of these three.
+// dealt with its stores. One that registers later hears the era from one of these three, even if they
+// restart.
 void Flushes::on(Peer from, const msg::NoWriters& answer) {
   const auto round = rounds_.find(answer.nonce);
   if (round == rounds_.end()) return;
@@ -112,7 +113,8 @@ void Flushes::on(Peer from, const msg::AnyWriters& question) {
     return registration.writer && registration.state != Registration::State::released &&
            std::ranges::count(question.among, tenant.node) != 0;
   });
-  if (!any) links_.post(from.node, msg::NoWriters{question.shard, question.nonce, view});
+  if (!any)
+    keeper_.witness_era(question.shard, from.node, msg::NoWriters{question.shard, question.nonce, view});
 }
 
 }  // namespace fdsm

@@ -79,11 +79,13 @@ Result<job::JobRecord> DataSession::job() const {
 }
 
 Result<job::JobRecord> DataSession::go_back(const job::JobRecord& record) const {
-  const auto keep_names = [this](std::size_t count) {
-    return directory().clear(count).map_error(
-        [](const arrays::Refusal& refusal) { return static_cast<Outcome>(arrays::report(refusal)); });
+  const auto mend_names = [this](const job::Load& load) {
+    const bool aside = load.names == job::Load::Names::set_aside;
+    return (aside ? directory().take_back(load.names_before) : directory().clear(load.names_before))
+        .map_error(
+            [](const arrays::Refusal& refusal) { return static_cast<Outcome>(arrays::report(refusal)); });
   };
-  if (record.loading()) return in_words(job::undo_load(*connection_, timeout_, keep_names));
+  if (record.loading()) return in_words(job::undo_load(*connection_, timeout_, mend_names));
   if (!record.has_checkpoint) return fail("there is no checkpoint to go back to");
   FDSM_TRY(in_words(job::Participant{*connection_}.restore(timeout_)));
   auto after = job();

@@ -2,13 +2,14 @@
 // says that the block is being loaded, so that nobody else writes to it, or takes a part for the whole.
 #include <xxhash.h>
 
+#include <charconv>
+
 #include "arrays/stamp.h"
 #include "arrays/tiled.h"
 #include "cli/load_plan.h"
 #include "cli/progress.h"
 #include "dump/step.h"
 #include "job/loading.h"
-#include "job/participant.h"
 #include "system/text.h"
 
 namespace fdsm::cli {
@@ -24,7 +25,7 @@ Result<std::vector<Array>> lasting_names(const DataSession& session, const JobRe
   FDSM_TRY(all);
   if (record.erasing()) all->clear();
   if (record.loading() && record.load.names != Names::kept)
-    all->resize(std::min<std::size_t>(all->size(), record.load.names_before));
+    all->resize(std::min<std::size_t>(all->size(), record.load.names_left()));
   return all;
 }
 
@@ -92,6 +93,14 @@ class Loader {
     return take(changed);
   }
 
+  /// The same holds for this, however long the process or its node is paused.
+  Result<> checkpoint(std::uint64_t step) {
+    const call::Checkpoint take{
+        {.kind = Purpose::Kind::checkpoint, .argument = step}, record_.milestones(), true};
+    FDSM_TRY(in_words(job::ask(session_.connection(), take, timeout())));
+    return {};
+  }
+
   [[nodiscard]] std::uint32_t target() const {
     if (whole_) return 0;
     const std::array place{plan_.copy.in_block, plan_.copy.bytes};
@@ -113,6 +122,12 @@ class Loader {
           "pass --restore to go back to the last checkpoint first");
     }
     FDSM_TRY(check_not_mid_step(record_, options_));
+    if (record_.left_unrestorable() && !options_.as_is) {
+      return fail(
+          "the last job changed the block and did not finish, and this load would keep what it left. Pass "
+          "--as-is "
+          "for that, or load an image, or erase the block with `fdsm run --fresh`");
+    }
     if (record_.unsettled() && !options_.accept_loss)
       return fail(
           "the last job did not finish, and some of its pages may be lost; pass --restore or --accept-loss");
@@ -123,9 +138,13 @@ class Loader {
     if (whole_ || options_.step) return {};
     // The rest of a last page that raw bytes do not fill stays too.
     const std::uint64_t bytes = options_.array ? plan_.copy.bytes : plan_.copy.bytes / page_size * page_size;
-    const auto step = record_.unsettled() ? std::nullopt
-                                          : dump::step_of_block(session_.cluster(), record_,
-                                                                dump::Extent{plan_.copy.in_block, 0, bytes});
+    std::vector<dump::Extent> replaced{{plan_.copy.in_block, 0, bytes}};
+    // An earlier try has said there that the cells are no longer cut.
+    if (const auto premises = arrays::Premises::find(options_.array.value_or(""), now_.arrays);
+        premises && premises->tiled())
+      replaced.push_back({premises->heading_offset(), 0, page_size});
+    const auto step =
+        record_.unsettled() ? std::nullopt : dump::step_of_block(session_.cluster(), record_, replaced);
     FDSM_TRY(step);
     plan_.step = *step;
     if (plan_.step) return {};
@@ -142,7 +161,7 @@ class Loader {
       FDSM_TRY(session_.go_back(record_).map([&](const JobRecord& record) { record_ = record; }));
     } else if (!record_.has_checkpoint && !record_.loading() && !record_.beyond_recall) {
       // Something to go back to, if this load is cut short.
-      FDSM_TRY(in_words(job::Participant{session_.connection()}.checkpoint(0, timeout())));
+      FDSM_TRY(checkpoint(0));
       FDSM_TRY(take(job::read_record(session_.connection(), timeout())));
     }
     return {};
@@ -168,24 +187,38 @@ class Loader {
     FDSM_TRY(dump::fill_with_zeros(cluster, plan_.erase, std::ref(progress)));
     FDSM_TRY(name_arrays());
     FDSM_TRY(in_words(arrays::Stamp::note_load(cluster)));
-    FDSM_TRY(change([](JobRecord&) {}));
+    FDSM_TRY(change([&](JobRecord& record) { record.load.disowns = whole_ || options_.as_is; }));
     const std::uint64_t step = options_.step.value_or(plan_.step.value_or(0));
-    FDSM_TRY(in_words(job::Participant{session_.connection()}.checkpoint(step, timeout())));
+    FDSM_TRY(checkpoint(step));
     return fmt::format("loaded {}: {}, kept as the checkpoint at step {}", now_.file.name(),
                        progress.outcome(), step);
+  }
+
+  /// Keeps a copy for the way back, if the directory has room for one.
+  Result<> give_up_names(arrays::Directory& directory) {
+    const job::Load before = record_.load;
+    const std::size_t count = before.names == Names::kept ? now_.arrays.size() : before.names_before;
+    const bool keeps =
+        before.names != Names::replaced && arrays::Directory::can_set_aside(count, plan_.names.size());
+    if (keeps && before.names == Names::added) FDSM_TRY(in_words(directory.clear(count)));
+    if (keeps && before.names != Names::set_aside) {
+      FDSM_TRY(in_words(directory.set_aside()));
+      if (directory.list().map([&](const auto& all) { return all.size() != count; }).value_or(false))
+        return fail("another program is creating arrays");
+    }
+    return change([&](JobRecord& record) {
+      record.load.names = keeps ? Names::set_aside : Names::replaced;
+      record.load.names_before = static_cast<std::uint16_t>(keeps ? count : 0);
+      // A dump of the last job's checkpoint would give its bytes the new names.
+      if (record.pinned.checkpoint != 0) record.pin(0);
+    });
   }
 
   /// Last of all, because no restore puts names back.
   Result<> name_arrays() {
     arrays::Directory directory = session_.directory();
-    if (plan_.forget_names) {
-      FDSM_TRY(change([](JobRecord& record) {
-        record.load = {.target = record.load.target, .names = Names::replaced};
-        // A dump of the last job's checkpoint would give its bytes the new names.
-        if (record.pinned.checkpoint != 0) record.pin(0);
-      }));
-    }
-    if (record_.load.names != Names::kept) FDSM_TRY(in_words(directory.clear(record_.load.names_before)));
+    if (plan_.forget_names || record_.load.names == Names::set_aside) FDSM_TRY(give_up_names(directory));
+    if (record_.load.names != Names::kept) FDSM_TRY(in_words(directory.clear(record_.load.names_left())));
     const auto all = in_words(directory.list());
     FDSM_TRY(all);
     const auto is_new = [&](const Array& array) { return arrays::array_named(*all, array.name) == nullptr; };
@@ -211,6 +244,16 @@ class Loader {
   const DataSession& session_;
   JobRecord record_;
 };
+
+/// The parser would take a leading zero for octal. An image has the highest number for no step.
+std::string in_decimal(const std::string& text) {
+  std::uint64_t step = 0;
+  const char* const end = text.data() + text.size();
+  const auto [stop, error] = std::from_chars(text.data(), end, step);
+  if (error != std::errc{} || stop != end || step == UINT64_MAX)
+    throw CLI::ValidationError{"a step is a decimal number from 0 to 2^64 - 2"};
+  return std::to_string(step);
+}
 
 Result<int> run_load(const LoadOptions& options) {
   // An image says what it is, whatever its name.
@@ -248,7 +291,7 @@ void add_load(CLI::App& app) {
       .add_option("--step", options->step,
                   "The checkpoint's step. By default an image's own, or the last checkpoint's if nothing was "
                   "written since")
-      ->check(CLI::NonNegativeNumber.description(""));
+      ->transform(in_decimal);
   command.add_flag("--replace", options->replace,
                    "Load an image even though the cluster has other arrays, and lose those");
   command.footer(

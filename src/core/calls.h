@@ -20,6 +20,14 @@ struct Membership {
   bool announces_changes = false;
 };
 
+/// The numbers of the job record's last attempt, checkpoint and restore.
+struct Milestones {
+  std::uint32_t attempt = 0;
+  std::uint32_t checkpoint = 0;
+  std::uint32_t restore = 0;
+  bool operator==(const Milestones&) const = default;
+};
+
 /// A call reaches the node field by field, so a new one needs only its struct and a place in `Call`. One that
 /// changes nothing says `only_asks`. If some of its values are wrong, channel/encoding.cpp must refuse them.
 namespace call {
@@ -70,6 +78,8 @@ struct Barrier {
 /// cancelled with `unknown` it goes on, and only the same again is valid.
 struct Checkpoint {
   Purpose purpose;
+  Milestones follows{};
+  bool only_then = false;  ///< A checkpoint outside a job is invalid once the record has gone past `follows`.
 };
 /// Answers once the checkpoint that this node's ranks started last is committed.
 struct AwaitCommit {

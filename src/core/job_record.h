@@ -61,12 +61,20 @@ struct Erasures {
 
 /// What a load that has not finished may have changed.
 struct Load {
-  enum class Names : std::uint8_t { kept, added, replaced };
+  enum class Names : std::uint8_t {
+    kept,
+    added,
+    replaced,
+    set_aside,  ///< Replaced, and the directory has a copy of the old ones.
+  };
 
   std::uint32_t target = 0;        ///< A digest of the range that it writes, or zero for the whole block.
-  std::uint16_t names_before = 0;  ///< Unless `kept`: how many of the first names are still the old ones.
+  std::uint16_t names_before = 0;  ///< Unless `kept`: how many old names still come first, or lie aside.
   Names names = Names::kept;
-  std::uint8_t unused = 0;
+  bool disowns = false;  ///< Its user takes the result for no job's half-done work.
+
+  /// Unless `kept`: how many of the directory's first names are the old ones.
+  [[nodiscard]] std::size_t names_left() const { return names == Names::set_aside ? 0 : names_before; }
 };
 
 /// So many hosts in a row, with so many nodes each.
@@ -108,9 +116,9 @@ struct JobRecord {
   bool restores = false;  ///< The job has called fdsm_restore, so it can be started again.
   bool has_checkpoint = false;
   bool erasing_until_format_2 = false;
-  std::uint8_t unused_since_format_1 = 0;
-  bool after_loss = false;  ///< The last attempt was ended by a failure, and not to spread the ranks.
-  bool fresh = false;       ///< This run erases the block when its job starts.
+  bool kept_unrestored = false;  ///< The checkpoint has what `wrote_unrestored` tells of. From format 3.
+  bool after_loss = false;       ///< The last attempt was ended by a failure, and not to spread the ranks.
+  bool fresh = false;            ///< This run erases the block when its job starts.
   bool begun = false;  ///< This run's job has started. Until then the run has changed nothing that lasts.
   bool unlaunched = false;  ///< The ranks were started by another program, such as mpirun.
 
@@ -138,7 +146,7 @@ struct JobRecord {
   bool mid_step =
       false;  ///< A job has restored and not finished, and nothing has made the block whole since.
   bool beyond_recall = false;  ///< An unfinished job has changed the block, and there is no checkpoint.
-  bool overwritten = false;    ///< The block was `resumable`, and has been written since.
+  bool overwritten = false;    ///< Others have written what the unfinished job's restore would undo.
   /// The job has the command, or else the program and rank count, of one that restores, so it may be put back
   /// if it needs a lost page.
   bool follows_restorer = false;
@@ -171,6 +179,11 @@ struct JobRecord {
   /// Has keepers hold that checkpoint's versions, or with zero no longer any.
   void pin(std::uint32_t which) { pinned = {pinned.number + 1, which}; }
   [[nodiscard]] Era era() const;
+  [[nodiscard]] Milestones milestones() const { return {attempt, checkpoint, restore}; }
+  /// The last job did not finish, and no restore of its own would undo what it has changed.
+  [[nodiscard]] bool left_unrestorable() const {
+    return !last_job.finished && (beyond_recall || (wrote_unrestored && !restores));
+  }
   void set_exclusive(bool wanted);
   void set_block(Block next);
   /// No job or restore has the block any longer.
@@ -246,7 +259,8 @@ inline void JobRecord::commit(std::uint64_t at_step, std::uint32_t numbers) {
   has_checkpoint = true;
   stalls = 0;
   beyond_recall = overwritten = false;
-  if (!active()) wrote_unrestored = false;
+  if (loading() && load.disowns) wrote_unrestored = false;
+  kept_unrestored = wrote_unrestored;
   mid_step = block.now == Block::held;
 }
 
@@ -255,7 +269,8 @@ inline bool JobRecord::rewound(std::uint32_t number) {
   rewinding = false;
   if (block.now == Block::held) return true;
   settle();
-  mid_step = overwritten = wrote_unrestored = false;
+  mid_step = overwritten = false;
+  wrote_unrestored = wrote_unrestored && kept_unrestored;
   if (block.now == Block::restoring) release_block();
   return true;
 }
@@ -264,6 +279,7 @@ inline bool JobRecord::note_change() {
   if (!awaits_change()) return false;
   if (!has_checkpoint) beyond_recall = true;
   if (!restores) wrote_unrestored = true;
+  if (!restores && has_checkpoint && block.now == Block::held) overwritten = true;
   return true;
 }
 
@@ -324,6 +340,7 @@ inline std::optional<JobRecord> JobRecord::from(std::span<const std::byte, page_
     const bool erasing = std::exchange(record.erasing_until_format_2, false);
     const bool unfinished = !erasing && record.last_job.ranks != 0 && !record.last_job.finished;
     record.beyond_recall = unfinished && !record.has_checkpoint;
+    record.wrote_unrestored = record.kept_unrestored = unfinished && !record.restores;
     record.mid_step = record.has_checkpoint && ((unfinished && record.restores) || record.unsettled());
     record.rewinding = record.rewinding && record.mid_step;
     if (erasing || record.mid_step) record.block = {1, erasing ? Block::erasing : Block::held};

@@ -12,6 +12,6 @@ namespace fdsm::dump {
 /// program knows how far it got. `replaced` is what the caller is about to load, and does not count.
 [[nodiscard]] Result<std::optional<std::uint64_t>> step_of_block(Cluster cluster,
                                                                  const job::JobRecord& record,
-                                                                 std::optional<Extent> replaced = {});
+                                                                 std::span<const Extent> replaced = {});
 
 }  // namespace fdsm::dump

@@ -22,7 +22,7 @@ Tried<> release_load_lock(Connection& connection, Timeout timeout) {
   return {};
 }
 
-Tried<JobRecord> undo_load(Connection& connection, Timeout timeout, const KeepNames& keep_names) {
+Tried<JobRecord> undo_load(Connection& connection, Timeout timeout, const MendNames& mend_names) {
   auto record = read_record(connection, timeout);
   while (record && record->loading()) {
     const JobRecord found = *record;
@@ -31,11 +31,11 @@ Tried<JobRecord> undo_load(Connection& connection, Timeout timeout, const KeepNa
           "a load was cut short, and there is no checkpoint with its arrays' names to go back to; load it "
           "again, or erase the block with `fdsm run --fresh`");
     }
-    const bool added_names = found.load.names == Load::Names::added;
-    if (added_names && !keep_names) return refuse(why_not(BlockUse::restore, Block::loading));
+    const bool renamed = found.load.names != Load::Names::kept;
+    if (renamed && !mend_names) return refuse(why_not(BlockUse::restore, Block::loading));
     JOB_TRY(ask(connection, call::Checkpoint{{.kind = Purpose::Kind::restore}}, timeout));
     JOB_TRY(record = read_record(connection, timeout));
-    if (record->block == found.block && added_names) JOB_TRY(keep_names(found.load.names_before));
+    if (record->block == found.block && renamed) JOB_TRY(mend_names(found.load));
     const auto open = [&](JobRecord& now) {
       // The answer may have been that of an earlier call, which had timed out.
       if (now.block != found.block || now.restore == found.restore || now.rewinding) return false;

@@ -9,12 +9,12 @@ namespace fdsm::job {
 [[nodiscard]] Tried<> take_load_lock(Connection& connection, Timeout patience);
 [[nodiscard]] Tried<> release_load_lock(Connection& connection, Timeout timeout);
 
-/// Forgets all arrays' names but so many of the first.
-using KeepNames = std::function<Tried<>(std::size_t)>;
+/// Makes the arrays' names what they were before that load.
+using MendNames = std::function<Tried<>(const Load&)>;
 
-/// For the lock's holder. If a load was cut short, puts the checkpoint from before it back, drops the names
-/// that it added, and opens the block. Returns the record as it then stands.
+/// For the lock's holder. If a load was cut short, puts the checkpoint from before it back with its
+/// names, and opens the block. Returns the record as it then stands.
 [[nodiscard]] Tried<JobRecord> undo_load(Connection& connection, Timeout timeout,
-                                         const KeepNames& keep_names = {});
+                                         const MendNames& mend_names = {});
 
 }  // namespace fdsm::job

@@ -78,7 +78,10 @@ std::vector<Chosen> choose_versions(const Layout& layout, const Era& era,
   std::vector<Chosen> chosen;
   const Retention retention{era};
   for (const auto& [entry, candidate] : gather(reports, highest.generation)) {
-    if (!candidate || (rewinding && layout.holds_program_locks(entry.page))) continue;
+    const bool locks = layout.holds_program_locks(entry.page);
+    // Formats 1 to 3 gave lock pages no interval.
+    const bool kept_locks = entry.version.interval != 0 && entry.version.interval < wanted.checkpoint;
+    if (!candidate || (rewinding && locks && !kept_locks)) continue;
     if (never_saved(entry, memories)) continue;
     if (rewinding && layout.in_block(entry.page) && entry.version.interval >= wanted.checkpoint) continue;
     if (!chosen.empty() && chosen.back().page == entry.page &&

@@ -133,6 +133,15 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
         "here, "
         "add --resume, which resumes if it can, or --fresh");
   }
+  if (record.block.now == Block::held && record.overwritten && !order.accept_loss &&
+      !(same_command(last, order) && same_program(last, order))) {
+    return fail(
+        fmt::format("`{}` has written to the block of an unfinished job without calling fdsm_restore, and a "
+                    "restore would undo "
+                    "that. Keep the block as it stands with `fdsm dump --accept-loss`, or go back with `fdsm "
+                    "dump --restore`",
+                    record.command.get()));
+  }
   if (last.ranks == 0 || order.resume) return {};
   const std::string job = fmt::format("{} of `{}`", counted(last.ranks, "rank"), record.command.get());
   const std::string choice =
@@ -222,11 +231,16 @@ void begin_job(JobRecord& record, const Order& order, const History& history) {
     record.accept_loss();
     record.mid_step = false;
   }
-  record.beyond_recall = record.overwritten = record.wrote_unrestored = false;
+  record.beyond_recall = record.wrote_unrestored = false;
+  record.kept_unrestored = record.kept_unrestored && same_command(record.last_job, order) &&
+                           !record.last_job.finished && !record.fresh;
+  const bool still_held = record.block.now == Block::held;
   if (record.block.now == Block::resumable)
     record.set_block(record.restores && !order.accept_loss ? Block::held : Block::settled);
   // Until it restores, others' writes go unnoticed, so its leave to undo them must not pass to the next run.
-  record.overwritten = order.resume && record.has_checkpoint && record.block.now == Block::settled;
+  record.overwritten = still_held
+                           ? record.overwritten
+                           : order.resume && record.has_checkpoint && record.block.now == Block::settled;
   plan_rewind(record);
   note_erasures(record, order, history.repeats_erasure);
   const bool goes_on = record.last_job.ranks != 0 && record.has_checkpoint && !order.resume;

@@ -1,13 +1,13 @@
 """No image or checkpoint carries a step that its bytes do not have. The job's one number counts its steps."""
 
+import os
 import sys
-import time
 import unittest
 from pathlib import Path
 
 import fdsm
 import numpy as np
-from user import FDSM, Argument, Background, UserTest, attempt, cluster, run, socket_of
+from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, run, socket_of
 
 PROGRAM = """
 import fdsm, sys
@@ -113,11 +113,13 @@ class Steps(UserTest):
         new = self.enterContext(cluster(self.folder / "new", nodes=5, size="128M"))
         self.image.write_bytes(b"\1" * (128 << 20))
         with fdsm.attach(socket_of(new, 3)) as block:
-            with Background(FDSM, "load", "--dir", new, "--format", "raw", "--step", 7, self.image) as load:
-                while load.process.poll() is None and block.read(0, 1) == b"\0":
-                    time.sleep(0.001)
+            env = {**os.environ, "LD_PRELOAD": str(BUILD / "lib" / "libtest-stop-at.so"), "STOP_AT_READ": "1"}
+            words: list[Argument] = ["load", "--dir", new, "--format", "raw", "--step", 7, self.image]
+            with Background(FDSM, *words, env=env) as load:
+                os.waitid(os.P_PID, load.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+                self.assertIsNone(load.process.poll())
                 load.process.kill()
-            self.assertIn((block.restore(), block.read(0, 1)), [(0, b"\0"), (7, b"\1")])
+            self.assertEqual((block.restore(), block.read(0, 1)), (0, b"\0"))
 
     def test_an_image_of_format_1_loads_only_with_a_step_that_is_given(self) -> None:
         image = Path(__file__).parent / "golden" / "format-1.fdsm"

@@ -229,6 +229,21 @@ print('again'); print('values', *numpy.unique(ice[::4096].copy()), 'seen')
         self.assertIn("done 35.", self.job(35, status=3))
         self.assertIn("at step 35", self.fdsm(*load, "--as-is", "--step", 35))
 
+    def test_a_tiled_array_can_be_loaded_again_after_a_cut(self) -> None:
+        code = "import fdsm; b = fdsm.attach(); b.restore(); b.tile('t', (8, 8), halo=1); b.checkpoint(7)"
+        run(FDSM, "run", "-n", 1, "--dir", self.cluster, "--", sys.executable, "-c", code)
+        np.save(self.folder / "t.npy", np.ones((8, 8)))
+        for wait in itertools.count(1):
+            with self.stopped("load", "--array", "t", "t.npy", wait=wait) as load:
+                if load is None:
+                    break
+        self.assertIn("at step 7", self.fdsm("dump", "image"))
+
+    def test_a_step_is_decimal(self) -> None:
+        self.assertIn("at step 100", self.fdsm("load", "--step", "0100", "--array", "wind", "wind.npy"))
+        for step in "-1", str(2**64):
+            self.assertIn("decimal", self.attempt("load", f"--step={step}", "--array", "wind", "wind.npy")[1])
+
     def test_a_load_that_is_refused_has_not_restored(self) -> None:
         self.job(12)
         before = self.image()
@@ -259,12 +274,8 @@ class CutAnywhere(Loads):
                 self.assertIn(REFUSAL, output)
                 refusals += 1
             if not again:
-                status, output = self.attempt("dump", "--restore", "seen")
-                if status == 0:
-                    self.assertTrue((self.folder / "seen").read_bytes() in (old, new), wait)
-                    continue
-                self.assertIn("--replace", words, output)
-                self.assertIn("load it again", output)
+                self.assertTrue(self.image("--restore") in (old, new), wait)
+                continue
             self.fdsm(*words)
             self.assertTrue(self.image("--restore") == new, wait)
         self.assertGreater(refusals, 0)

@@ -1,6 +1,8 @@
 // Checkpoints of a process that is no rank.
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "../support/known_issue.h"
 #include "job/record.h"
 #include "support/cluster.h"
@@ -105,6 +107,43 @@ TEST(Alone, ABlockWhoseErasureWasCutShortIsRefusedUntilAJobHasFinishedThat) {
   ASSERT_EQ(run_fdsm({"run", "-n", "1", "--dir", folder, "--", "true"}).status, 0);
   EXPECT_EQ(get(dsm, far), 0U);
   put(dsm, far, 2);
+}
+
+TEST(Alone, ADumpThatFinishesARestoreIsRefusedIfALoadHasBegunMeanwhile) {
+  const LocalCluster cluster;
+  const Attached dsm = cluster.attach(0);
+  const auto connection = Connection::attach(cluster.socket(0).c_str());
+  const auto change = [&](const std::function<bool(job::JobRecord&)>& edit) {
+    ASSERT_TRUE(job::change_record(*connection, job::read_record(*connection).value(), edit));
+  };
+  const std::string folder = cluster.folder();
+  ASSERT_EQ(fdsm_checkpoint(dsm.get(), 1), FDSM_OK);
+  const auto restores_of_first_shard = [&] {
+    return std::get<Whereabouts>(connection->call(call::Where{}).report).view.rewind.number;
+  };
+  bool overtaken = false;
+  for (int round = 0; round < 50 && !overtaken; ++round) {
+    const std::uint32_t before = restores_of_first_shard();
+    change([](job::JobRecord& record) {
+      record.set_block(Block::restoring);
+      ++record.restore;
+      return record.rewinding = true;
+    });
+    auto dump = std::async(std::launch::async,
+                           [&] { return run_fdsm({"dump", "--dir", folder, folder + "/image"}); });
+    while (restores_of_first_shard() == before &&
+           dump.wait_for(std::chrono::milliseconds{1}) != std::future_status::ready) {
+    }
+    change([&](job::JobRecord& record) {
+      overtaken = record.rewound(record.restore);
+      if (overtaken) record.begin_load(0);
+      return overtaken;
+    });
+    const Printed printed = dump.get();
+    EXPECT_EQ(printed.output.find("being loaded") != std::string::npos, overtaken) << printed.output;
+    EXPECT_EQ(printed.status != 0, overtaken);
+  }
+  EXPECT_TRUE(overtaken);
 }
 
 TEST(Alone, AWriteOnAnyNodeRightAfterACheckpointIsNoPartOfIt) {

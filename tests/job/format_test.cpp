@@ -64,6 +64,13 @@ TEST_F(FirstFormat, AJobThatWasStoppedStillHoldsTheBlock) {
   EXPECT_TRUE(record.mid_step && record.can_restart());
 }
 
+TEST_F(FirstFormat, AJobThatWasStoppedAndNeverRestoredMayHaveChangedTheBlock) {
+  put(80, false);
+  EXPECT_FALSE(JobRecord::from(page).value().left_unrestorable());
+  put(77, State::failed);
+  EXPECT_TRUE(JobRecord::from(page).value().left_unrestorable());
+}
+
 TEST_F(FirstFormat, AnErasureThatWasCutShortIsStillDue) {
   put(81, std::array{false, true});
   const JobRecord record = JobRecord::from(page).value();

@@ -146,8 +146,28 @@ time.sleep(600)
                 run(*load)
                 self.assert_refused(self.job(code, "--resume"), "cannot start again")
                 self.assert_refused(self.job(code), "nothing would undo that")
-                run(*load)
+                self.assert_refused(attempt(*load), "would keep what it left")
+                run(*load, "--as-is")
                 self.assertIn("total 101", self.job(code)[1])
+
+    def test_a_restore_lets_such_a_job_start_again_only_if_it_undoes_all_its_stores(self):
+        for then in ("block.sync()", "block.checkpoint(5)"):
+            with self.subTest(then=then):
+                (self.folder / "tried").unlink(missing_ok=True)
+                self.assert_done(self.job("block.checkpoint(0)", "--fresh"))
+                code = f"words[0] += 1\n{then}\nif once(): die()\nprint('total', words[0])"
+                self.assert_refused(self.job(code, "--resume"), "cannot start again")
+                self.assert_done(self.dump("--restore"))
+                self.assertIn("total 1" if "sync" in then else "nothing would undo that", self.job(code)[1])
+
+    def test_a_resumed_job_does_not_undo_the_writes_of_one_that_never_restored(self):
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        self.assert_done(self.job("print(words[0])", "--resume"))
+        for code in f"block.write({FAR}, b'x')", "pass":
+            self.job(code, "--resume")
+            self.assert_refused(self.job(HALF_A_STEP, "--resume"), "a restore would undo that")
+        self.assert_done(self.dump("--restore"))
+        self.assert_done(self.job(HALF_A_STEP, "--resume"))
 
     def test_a_job_that_was_given_up_does_not_stop_the_dump_of_a_later_one(self):
         self.assertEqual(self.job(HALF_A_STEP)[0], 3)

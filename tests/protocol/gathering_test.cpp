@@ -101,8 +101,53 @@ TEST_F(Gathering, AFirstRestoreThatKeepsADeadHoldersSectionKeepsTheNewsOfItsDeat
   holder.kill();
   story.wait(Story::lease);
   start({0});
-  KNOWN_ISSUE("restore-forgets-dead-holder",
-              story.outcome(ranks[0]->call(lock), 10s) == Outcome::holder_died);
+  for (int restores = 0; restores < 2; ++restores) {
+    EXPECT_EQ(story.outcome(ranks[0]->call(lock), 10s), Outcome::holder_died);
+    ASSERT_EQ(story.all_call(ranks, restore(), 10s), 0U);
+  }
+}
+
+TEST_F(Gathering, ARestoreReportsTheSectionsThatItsCheckpointCutAndNoOthers) {
+  const auto name = [](std::uint32_t id) { return LockName{LockSpace::program, id}; };
+  Process& worker = story.attach(story.bystanders()[0]);
+  Process& other = story.attach(story.outside());
+  const auto done = [&](Process& process, const Call& call) {
+    return story.outcome(process.call(call), 10s) == Outcome::ok;
+  };
+  ASSERT_TRUE(done(worker, call::Lock{name(1)}) && done(worker, call::Unlock{name(1)}));
+  ASSERT_TRUE(done(worker, call::Lock{name(2)}) && done(other, checkpoint(1)));
+  ASSERT_TRUE(done(worker, call::Unlock{name(2)}) && done(worker, call::Lock{name(3)}));
+  worker.kill();
+  story.rejoin_a_keeper();
+  ASSERT_TRUE(done(other, restore()));
+  EXPECT_TRUE(done(other, call::Lock{name(1)}) && done(other, call::Lock{name(3)}));
+  EXPECT_EQ(story.outcome(other.call(call::Lock{name(2)})), Outcome::holder_died);
+  story.rejoin_a_keeper();
+  for (const std::uint32_t id : {1, 2, 3}) ASSERT_TRUE(done(other, call::Unlock{name(id)}));
+  ASSERT_TRUE(done(other, checkpoint(2)) && done(other, restore()));
+  EXPECT_TRUE(done(other, call::Lock{name(2)}));
+}
+
+TEST_F(Gathering, AFirstRestoreReportsNoDeathForItsCallersOwnLock) {
+  const Call lock = call::Lock{{LockSpace::program, 7}};
+  for (const bool in_job : {false, true}) {
+    JobStory fresh;
+    Process& caller = in_job ? *fresh.start_job({fresh.outside()}, true)[0] : fresh.attach(fresh.outside());
+    for (const Call& call : {lock, restore(), lock})
+      EXPECT_EQ(fresh.outcome(caller.call(call), 10s), Outcome::ok);
+  }
+}
+
+TEST_F(Gathering, ACheckpointEndsAlthoughASectionWaitsForIt) {
+  constexpr LockName lock{LockSpace::program, 7};
+  start({0, 1});
+  const auto first = story.begin(ranks[0]->call(checkpoint(1)));
+  story.wait(100ms);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{lock})), Outcome::ok);
+  story.begin(ranks[1]->call(checkpoint(1)));
+  KNOWN_ISSUE("section-waits-for-checkpoint", story.outcome(first, 120s).has_value());
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{lock})), Outcome::ok);
+  EXPECT_EQ(story.outcome(first), Outcome::ok);
 }
 
 TEST_F(Gathering, AStoreAfterATimeoutWaitsForTheCheckpoint) {

@@ -35,5 +35,58 @@ TEST(LateLoad, ItsCheckpointIsNotCommittedOnceTheLoadHasBeenUndone) {
   EXPECT_GT(undone, 0);
 }
 
+std::uint64_t step_of(JobStory& story) {
+  std::uint64_t step = 0;
+  story.change_record([&step](const JobRecord& record) { step = record.step; });
+  return step;
+}
+
+TEST(LateLoad, ACheckpointThatHasTimedOutIsNotCommittedAfterALaterOne) {
+  for (Duration delay = 100us; delay < 30ms; delay += delay / 2) {
+    JobStory story;
+    const NodeId slow = story.bystanders()[0];
+    const auto taken = story.begin(story.attach(slow).call(checkpoint(7), Story::lease));
+    story.wait(delay);
+    story.host(slow).pause();
+    ASSERT_EQ(story.outcome(story.attach(story.outside()).call(checkpoint(8)), 30s), Outcome::ok);
+    story.wait(2 * Story::lease);
+    story.host(slow).resume();
+    story.wait(10 * Story::lease);
+    EXPECT_EQ(step_of(story), 8U) << "paused after " << delay.count();
+  }
+}
+
+TEST(LateLoad, ItsCheckpointIsRefusedOnceAJobHasComeFirst) {
+  JobStory story;
+  Milestones before;
+  story.change_record([&before](const JobRecord& record) { before = record.milestones(); });
+  story.start_job({story.bystanders()[0]})[0]->kill();
+  story.end_job(job::State::finished);
+  const Call late = call::Checkpoint{{.kind = Purpose::Kind::checkpoint, .argument = 7}, before, true};
+  EXPECT_EQ(story.call_from_outside(late).value().outcome, Outcome::invalid);
+  EXPECT_EQ(step_of(story), 0U);
+}
+
+TEST(LateLoad, AHostThatMissedItsBeginningIsKeptOutAfterAllOthersHaveRestarted) {
+  JobStory story;
+  const NodeId away = story.bystanders()[0];
+  ASSERT_EQ(story.outcome(story.attach(away).call(call::Read{story.cluster().layout().control_page(0)})),
+            Outcome::ok);
+  step_of(story);
+  story.wait(Story::lease);
+  story.host(away).input().raise_era(story.host(story.outside()).engine().era());
+  story.wait(Story::lease);
+  story.pause(away);
+  story.change_record([](JobRecord& record) { record.begin_load(0); });
+  ASSERT_EQ(story.call_from_outside(call::Flush{}).value().outcome, Outcome::ok);
+  for (const bool up : {false, true}) {
+    for (Machine& machine : story.cluster().machines()) {
+      if (machine.id() != away) up ? machine.start() : machine.crash();
+    }
+  }
+  story.host(away).resume();
+  EXPECT_EQ(story.outcome(story.attach(away).write(Story::word, 5), 30s), Outcome::invalid);
+}
+
 }  // namespace
 }  // namespace fdsm::sim

@@ -229,7 +229,7 @@ TEST(Lending, OutsiderThatWaitsForALockAtTheFirstRestoreIsRefused) {
   ASSERT_EQ(story.resume(), 0U);
   ASSERT_TRUE(waiting->has_value());
   EXPECT_EQ((*waiting)->outcome, Outcome::invalid);
-  EXPECT_EQ(story.outcome(story.ranks[0]->call(call::Lock{lock})), Outcome::ok);
+  EXPECT_EQ(story.outcome(story.ranks[0]->call(call::Lock{lock})), Outcome::holder_died);
 }
 
 TEST(Lending, SyncedStoreOnAPageThatHasMovedOnOutlastsACrash) {

@@ -182,7 +182,7 @@ TEST(WholeBlock, AFirstRestoreFreesLocksInAJobThatDoesNotLend) {
   ASSERT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
   const auto ranks = story.start_job({story.bystanders()[0]}, true);
   ASSERT_EQ(story.all_call(ranks, restore(), 10s), 0U);
-  EXPECT_EQ(story.outcome(ranks[0]->call(lock), 10s), Outcome::ok);
+  EXPECT_EQ(story.outcome(ranks[0]->call(lock), 10s), Outcome::holder_died);
 }
 
 TEST(WholeBlock, AWriteOnItsWayAtAFirstRestoreIsInStepZeroIfItIsAcknowledged) {
