@@ -9,6 +9,8 @@
   returns. That leaves other threads: the kernel replaces the pages before it tells anyone. `mseal` would refuse the
   call, but cannot be undone, so a process could never detach. A node without inotify keeps the old order, because the
   kill can withdraw its only news of a hole.
+- **Why no more is possible:** Once the call has run, other threads' loads are of ordinary memory, with no fault. So it would have to be refused beforehand, and only
+  `mseal` and a seccomp filter can do that. The filter cannot be removed either, outlives `exec`, and forbids set-user-id programs to the process and all its children.
 - **Test:** `Escapes.ACallThatReplacesTheMappingBehindTheLibrarysBackNeverReturns`, and
   `EscapesOfThreads.OthersNeverSeeWhatOneHasMappedOverTheBlock`, which is expected to fail.
 - **Cost:** One more `ioctl` for each batch of faults.

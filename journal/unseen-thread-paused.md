@@ -8,5 +8,8 @@
 - **Fix:** None was found. Only `SIGKILL` and `SIGSTOP` act on every thread. A timer with the first would kill every
   program that is paused, and `SIGCONT` discards the second, just when it is needed. A seccomp filter would see the
   call, but outlives `exec` and forbids set-user-id programs.
+- **Why none is possible:** While both are paused no code of fdsm runs, so only what the kernel was told beforehand can stop the thread, and its first instruction
+  afterwards may be the load. Page tables have no expiry. A `perf` event that new threads inherit counts running time, so it comes after that load. Scanning more often only shortens the window.
+  This is argued, and was not tried.
 - **Test:** `Threads.OneThatNoCallAnnouncedIsParkedEvenIfItsProcessIsPausedAtOnce`, which is expected to fail.
 - **Cost:** None.
