@@ -19,7 +19,9 @@ std::uint32_t Locks::lender_at(LockName name) const {
 
 void Locks::acquire(ProcessId process, CallId call, LockName name) {
   const std::uint64_t number = ++last_ticket_;
-  advance(number, tickets_[number] = {process, name, Ask::acquire, call, context_.now});
+  Ticket& ticket = tickets_[number] = {process, name, Ask::acquire, call, context_.now};
+  in_shard_[shard_of(ticket)].emplace(number, &ticket);
+  advance(number, ticket);
 }
 
 void Locks::ask(std::uint64_t number, Ticket& ticket, Ask ask) {
@@ -165,6 +167,7 @@ void Locks::on(Peer /*from*/, const msg::LockReply& reply) {
   }
   if (reply.kind == Reply::lost && ticket.ask != Ask::reclaim) return;
   const Ticket ended = ticket;
+  in_shard_[shard_of(ended)].erase(reply.ticket);
   tickets_.erase(entry);
   if (reply.kind == Reply::lost) {
     const bool restored =
@@ -200,15 +203,11 @@ void Locks::resume(ShardId shard) {
     last_rewind_ = tenancy->view.rewind.number;
     take_back_restored();
   }
-  for (auto& [number, ticket] : tickets_) {
-    if (shard_of(ticket) == shard) advance(number, ticket);
-  }
+  for (const auto& [number, ticket] : in_shard_[shard]) advance(number, *ticket);
 }
 
 void Locks::forfeit(ShardId shard) {
-  for (auto& [number, ticket] : tickets_) {
-    if (shard_of(ticket) == shard) ticket.sent = ticket.confirmed = false;
-  }
+  for (const auto& [number, ticket] : in_shard_[shard]) ticket->sent = ticket->confirmed = false;
 }
 
 std::string Locks::describe() const {

@@ -91,6 +91,9 @@ class Locks final : public Occupant {
   Tenancies& tenancies_;
   LockUsers& users_;
   std::map<std::uint64_t, Ticket> tickets_;
+  /// The same by shard. A failure resets hundreds of shards, which must not each cost a walk through all
+  /// locks.
+  std::map<ShardId, std::map<std::uint64_t, Ticket*>> in_shard_;
   std::vector<Ticket> put_off_;
   std::uint64_t last_ticket_ = 0;
   std::uint32_t last_rewind_ = 0;  ///< Of any shard that this node has used.

@@ -150,6 +150,7 @@ void Links::look_for_loss() {
 
 void Links::deputy_answered(DeputyAnswer answer) {
   packet_loss_.take_answer(answer);
+  routes_.take_answer(answer);
   Link* link = links_.find(answer.node);
   if (link == nullptr ||
       !link->patience.take_answer(context_, answer.asked_at, answer.held_up, missed_for(*link)))

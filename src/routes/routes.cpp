@@ -63,6 +63,13 @@ bool Routes::doubtful(NodeId hop) const {
   return route != nullptr && (route->stands_aside || late(hop));
 }
 
+bool Routes::unwatched(const Route& route, Path path) const {
+  if (path.way == Way::direct) return false;
+  const Route* hop = routes_.find(path.hop);
+  const Time known_at = std::max(route[path.way].echoed_at, hop != nullptr ? hop->heard_at : Time{});
+  return context_.now - known_at > context_.timing.silence;
+}
+
 bool Routes::late(NodeId peer) const {
   const Route* route = routes_.find(peer);
   return route != nullptr && (*route)[Way::direct].asked != 0 && context_.now > due(*route, Way::direct);
@@ -132,7 +139,8 @@ Plan Routes::plan(NodeId peer, const Cargo& cargo) {
 
   if (way_back && way_back != plan.path) plan.trials.push_back(*way_back);
   plan.searching = std::exchange(route.search.due, false);
-  const bool untried = route[plan.path.way].echoed < route.doubted && !suspect(route, plan.path.way);
+  const bool untried = (route[plan.path.way].echoed < route.doubted || unwatched(route, plan.path)) &&
+                       !suspect(route, plan.path.way);
   const bool awaited = cargo.bytes > 0 || (way_back && way_back->way != Way::direct);
   plan.race = plan.searching || (untried && awaited && !strained(route) && route.grace == Duration{});
   plan.race ? add_race(route, offers, plan) : add_retest(route, offers, plan);
@@ -235,6 +243,7 @@ void Routes::take_arrival(const Batch& batch) {
     route.round_trip = std::clamp<Duration>(batch.round_trip, {}, 2 * context_.timing.lease);
   }
   if (batch.way == Way::direct) route.connected_until = now + connection_life;
+  if (!context_.same_machine(route.peer)) heard_afar_at_ = now;
 
   // The peer has trouble with its ways. Unless ours is known to work, don't spend as long finding out.
   const bool relayed = batch.way == Way::relay && !batch.trial && !batch.searching;

@@ -51,6 +51,7 @@ class Routes {
   void take_arrival(const Batch& batch);
   /// One that was meant for this start of this node.
   void take_echoes(const Batch& batch);
+  void take_answer(const DeputyAnswer& answer);
   /// The peer has started again.
   void restart(NodeId peer);
   void set_grace(NodeId peer, Duration grace) { route(peer).grace = grace; }
@@ -105,6 +106,8 @@ class Routes {
   [[nodiscard]] bool suspect(const Route& route, Way way) const;
   /// Going round a hop costs next to nothing, so this needs far less than the verdict on a node.
   [[nodiscard]] bool doubtful(NodeId hop) const;
+  /// Its hop may have died long ago, and this node would not know.
+  [[nodiscard]] bool unwatched(const Route& route, Path path) const;
   [[nodiscard]] std::optional<NodeId> hop(const Route& route, Way way) const;
   [[nodiscard]] Offers offers(const Route& route) const;
   [[nodiscard]] static const Offer& best(std::span<const Offer> offers);
@@ -126,6 +129,8 @@ class Routes {
   [[nodiscard]] boost::container::small_vector<NodeId, 8> next_relays(Route& route, Duration waited);
   /// True if a batch may be sent through it now.
   [[nodiscard]] bool take_as_relay(NodeId node, const Route& route, Duration waited);
+  /// Asks all deputies in turn while no other machine is heard. That takes no dial.
+  void scout();
   void review_neighbours();
   void review_detours();
 
@@ -140,6 +145,10 @@ class Routes {
   std::optional<NodeId> good_relay_;  ///< The last that was needed and worked, to or from any node.
   Time recommend_until_{};
   Time next_tip_at_{};
+  Time heard_afar_at_{};  ///< From another machine.
+  Time scouted_at_{};
+  Time scouts_rest_until_{};
+  std::size_t next_to_scout_ = 0;
 };
 
 }  // namespace fdsm

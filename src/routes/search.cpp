@@ -12,6 +12,7 @@ constexpr std::size_t most_relays_a_step = 4;
 constexpr std::size_t stride = 65537;
 constexpr std::size_t peers_a_broken_way = 64;
 constexpr int remembered_leases = 4;
+constexpr std::size_t scouts_a_tick = 64;
 
 }  // namespace
 
@@ -62,6 +63,7 @@ std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
     std::ranges::stable_sort(due, {}, [](const Route* route) { return route->search.stepped_at; });
     due.resize(steps_a_tick);
   }
+  if (!due.empty()) scout();
   std::vector<NodeId> peers;
   for (Route* route : due) {
     route->search.due = true;
@@ -147,6 +149,30 @@ bool Routes::take_as_relay(NodeId node, const Route& route, Duration waited) {
   const Duration worth_a_dial = route.heard_at == Time{} ? timing.lease : timing.suspect;
   if (!guessed && (waited < worth_a_dial + route.grace || strained(route))) return false;
   return (hop != nullptr && connected(*hop)) || rounds_.adjacent(node) || take_spare_dial();
+}
+
+// Among so many hosts, the search could not try each as the relay in time.
+void Routes::scout() {
+  const Time now = context_.now;
+  const std::size_t hosts = context_.hosts.size();
+  if (hosts < 2 * peers_a_share || heard_afar_at_ == Time{} || now < scouts_rest_until_ ||
+      now - heard_afar_at_ < context_.timing.suspect + context_.grace) {
+    return;
+  }
+  scouted_at_ = now;
+  for (std::size_t count = 0; count < scouts_a_tick; ++count) {
+    const auto node = static_cast<NodeId>(++next_to_scout_ % hosts);
+    if (!context_.same_machine(node) && !context_.host(node).lost)
+      context_.ports.network.ask_deputy(node, now);
+  }
+}
+
+void Routes::take_answer(const DeputyAnswer& answer) {
+  if (answer.asked_at != scouted_at_ || context_.now < scouts_rest_until_ ||
+      context_.same_machine(answer.node))
+    return;
+  good_relay_ = answer.node;
+  scouts_rest_until_ = context_.now + context_.timing.suspect;
 }
 
 void Routes::review_neighbours() {

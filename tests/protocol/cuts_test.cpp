@@ -99,6 +99,48 @@ TEST(Cuts, TheOnlyRelayInACrowdIsFoundWithinTheBound) {
   }
 }
 
+TEST(Cuts, OnlyRelayOutsideThePeersRowAndColumnIsFoundWithinTheBound) {
+  Story story{144};
+  const std::vector<NodeId> keepers = story.keepers();
+  const std::vector<NodeId> hosts = story.bystanders();
+  const auto in_line = [](NodeId one, NodeId other) {
+    return raw(one) / 12 == raw(other) / 12 || raw(one) % 12 == raw(other) % 12;
+  };
+  const NodeId bridge = *std::ranges::find_if(hosts, [&](NodeId node) {
+    return std::ranges::none_of(keepers, [&](NodeId keeper) { return in_line(node, keeper); });
+  });
+  const NodeId reader = hosts.back();
+  ASSERT_TRUE(story.write(keepers[0], 1));
+  story.fabric().isolate({reader});
+  story.fabric().heal_within({reader, bridge});
+  const Time began = story.now();
+  ASSERT_EQ(story.read(reader, 120s), 1U);
+  EXPECT_LE((story.now() - began) / 1ms, Story::bound / 1ms);
+}
+
+// After the reset, nodes that had not missed the dead one must not each find out in turn that it was their
+// courier.
+TEST(Cuts, DeadWriterThatWasAlsoACourierCostsOneFailure) {
+  constexpr NodeId victim{19};
+  Duration longest{};
+  for (int phase = 0; phase < 12; ++phase) {
+    Story story{Settings{.block_pages = 16, .founders = 49, .direct_peers = 2}};
+    ASSERT_TRUE(story.store(story.map(victim), 1));
+    story.wait(1s + phase * 25ms);
+    story.destroy(victim);
+    const Time began = story.now();
+    std::vector<Pending<Mapped>> stores;
+    // Its row and its column take turns.
+    for (const std::uint16_t host : {14, 26, 15, 33, 16, 40, 17, 47}) {
+      stores.push_back(story.begin(story.map(NodeId{host}).touch(Story::word.page, Access::write)));
+      story.wait(1ms);
+    }
+    for (const Pending<Mapped>& store : stores) ASSERT_TRUE(story.finish(store, 20s));
+    longest = std::max(longest, story.now() - began);
+  }
+  EXPECT_LE(longest / 1ms, Story::bound / 1ms);
+}
+
 Task add_now_and_then(Process& process, std::uint64_t shards) {
   Cluster& cluster = process.machine().cluster();
   for (;;) {
