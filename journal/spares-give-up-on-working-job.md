@@ -6,4 +6,4 @@
 - **Fix:** A launcher's pulse says whether any of its ranks is at work, that is, not in the same call as at the last look. If none of
   the living has such a rank, the suspended launcher's nodes are asked whether barriers or faults have risen. `join` shares the rule.
 - **Test:** `launch.suspension`.
-- **Cost:** While a launcher is suspended, each other one asks up to eight of its nodes once a pulse.
+- **Cost:** While a launcher is suspended, each other one asks up to eight of its nodes once a pulse. The first version also asked while the cluster did not serve, and so pestered dead hosts.

@@ -173,11 +173,14 @@ class Member {
   Result<> look_around(const std::string& stopped) {
     const std::optional<std::uint32_t> lost = connection_.usable() ? neighbours_->lost() : rank_;
     if (lost) return fail(fmt::format("rank {} was lost, or its node", *lost));
-    std::vector<std::string> still;
-    for (const NodeId rank : pulse_.beat(connection_, enlistment_.record(), {rank_}))
-      still.push_back(fmt::format("rank {}", raw(rank)));
+    pulse_.beat(connection_, enlistment_.record(), {rank_});
     Obstacle obstacle = stopped.empty() ? cluster_.look(connection_, rank_ == 0) : Obstacle{stopped};
-    if (obstacle.what.empty() && !still.empty())
+    std::vector<std::string> still;
+    if (obstacle.what.empty()) {
+      for (const NodeId rank : pulse_.awaited(connection_, enlistment_.record()))
+        still.push_back(fmt::format("rank {}", raw(rank)));
+    }
+    if (!still.empty())
       obstacle.what = fmt::format("the `fdsm join` of {}, which is suspended", some_of(still));
     if (obstacle.kind == Obstacle::Kind::perhaps_meant && gives_up_on_ranks_)
       obstacle.kind = Obstacle::Kind::given_up_in_time;

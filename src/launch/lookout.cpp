@@ -50,11 +50,12 @@ Obstacle Lookout::look(bool leads, const job::JobRecord& record) {
   const std::map<std::uint32_t, int> pids = supervisor_.situation().rank_pids;
   std::vector<std::uint32_t> ranks;
   for (const auto& [rank, pid] : pids) ranks.push_back(rank);
-  const std::vector<NodeId> still =
-      connection != nullptr ? pulse_.beat(*connection, record, ranks) : std::vector<NodeId>{};
+  if (connection != nullptr) pulse_.beat(*connection, record, ranks);
   if (std::string stopped = describe_stopped(pids); !stopped.empty()) return {std::move(stopped)};
   Obstacle found = connection != nullptr ? cluster_.look(*connection, leads) : Obstacle{};
-  if (!found.what.empty() || still.empty()) return found;
+  if (!found.what.empty() || connection == nullptr) return found;
+  const std::vector<NodeId> still = pulse_.awaited(*connection, record);
+  if (still.empty()) return found;
   const ClusterConfig& config = supervisor_.site().config;
   std::vector<std::string> names;
   for (const NodeId host : still)

@@ -15,29 +15,34 @@ constexpr Duration shortest_interval = 900ms;
 constexpr Duration interval_per_launcher = 50ms;
 constexpr unsigned most_misses = 2;
 constexpr std::size_t most_nodes_asked = 8;
+// Nodes that do not answer may be overloaded, and each question costs them a handshake.
+constexpr Duration pause_after_silence = 15s;
 constexpr std::uint64_t at_work_bit = 1;
 
 }  // namespace
 
-std::vector<NodeId> Pulse::beat(Connection& connection, const job::JobRecord& record,
-                                const std::vector<std::uint32_t>& ranks) {
-  if (record.state != job::State::running || record.launchers.count() < 2) return {};
-  if (std::exchange(attempt_, record.attempt) != record.attempt) {
-    heard_.clear();
-    awaited_.clear();
+void Pulse::beat(Connection& connection, const job::JobRecord& record,
+                 const std::vector<std::uint32_t>& ranks) {
+  const bool beats = record.state == job::State::running && record.launchers.count() >= 2;
+  if (std::exchange(attempt_, record.attempt) != record.attempt || !beats) heard_.clear();
+  if (!beats || boot_time() < next_beat_) return;
+  next_beat_ =
+      boot_time() + std::max<Duration>(shortest_interval, record.launchers.count() * interval_per_launcher);
+  // Nodes are asked only once somebody is missed.
+  const bool missed =
+      std::ranges::any_of(heard_, [](const auto& entry) { return entry.second.misses >= most_misses; });
+  if (!exchange(connection, record, missed ? own_ranks_work(ranks) : !ranks.empty())) heard_.clear();
+}
+
+std::vector<NodeId> Pulse::awaited(Connection& connection, const job::JobRecord& record) {
+  std::vector<NodeId> still = standing_still(record);
+  if (still.empty() || any_at_work()) return {};
+  if (boot_time() >= next_question_) {
+    next_question_ = next_beat_;
+    orphans_work_ = orphans_work(connection, record, still);
   }
-  if (boot_time() >= next_beat_) {
-    next_beat_ =
-        boot_time() + std::max<Duration>(shortest_interval, record.launchers.count() * interval_per_launcher);
-    // Nodes are asked only once somebody is missed.
-    const bool missed =
-        std::ranges::any_of(heard_, [](const auto& entry) { return entry.second.misses >= most_misses; });
-    if (!exchange(connection, record, missed ? own_ranks_work(ranks) : !ranks.empty())) heard_.clear();
-    awaited_ = standing_still();
-    if (!awaited_.empty() && (any_at_work() || orphans_work(connection, record, awaited_))) awaited_.clear();
-  }
-  std::erase_if(awaited_, [&](NodeId host) { return !record.launchers[raw(host)]; });
-  return awaited_;
+  if (orphans_work_) still.clear();
+  return still;
 }
 
 job::Tried<> Pulse::exchange(Connection& connection, const job::JobRecord& record, bool at_work) {
@@ -54,10 +59,10 @@ job::Tried<> Pulse::exchange(Connection& connection, const job::JobRecord& recor
                         });
 }
 
-std::vector<NodeId> Pulse::standing_still() const {
+std::vector<NodeId> Pulse::standing_still(const job::JobRecord& record) const {
   std::vector<NodeId> still;
   for (const auto& [host, heard] : heard_) {
-    if (heard.misses > most_misses) still.push_back(host);
+    if (heard.misses > most_misses && record.launchers[raw(host)]) still.push_back(host);
   }
   return still;
 }
@@ -92,8 +97,9 @@ bool Pulse::orphans_work(Connection& connection, const job::JobRecord& record,
   std::vector<NodeId> asked = job::members(theirs & job::set_of(placement));
   asked.resize(std::min(asked.size(), most_nodes_asked));
   std::uint64_t progress = 0;
-  for (const auto& [node, report] : reports_from(site_, asked))
-    progress += report["barriers"] + report["demand_faults"];
+  const auto reports = reports_from(site_, asked);
+  if (reports.empty()) next_question_ = std::max(next_question_, boot_time() + pause_after_silence);
+  for (const auto& [node, report] : reports) progress += report["barriers"] + report["demand_faults"];
   return std::exchange(orphans_progress_, progress) != progress;
 }
 

@@ -17,10 +17,11 @@ class Pulse {
   Pulse(const Site& site, NodeId self, std::vector<NodeId> nodes, Timeout call_timeout)
       : site_(site), self_(self), nodes_(std::move(nodes)), call_timeout_(call_timeout) {}
 
-  /// Call it about once a second, with our `ranks` that run. It returns those of the record's launchers that
-  /// have stood still, unless the job goes on without them.
-  [[nodiscard]] std::vector<NodeId> beat(Connection& connection, const job::JobRecord& record,
-                                         const std::vector<std::uint32_t>& ranks);
+  /// Call it about once a second, with our `ranks` that run.
+  void beat(Connection& connection, const job::JobRecord& record, const std::vector<std::uint32_t>& ranks);
+  /// Those of the record's launchers that have stood still, unless the job goes on without them. It asks
+  /// their nodes, so call it only while the cluster serves.
+  [[nodiscard]] std::vector<NodeId> awaited(Connection& connection, const job::JobRecord& record);
 
  private:
   struct Heard {
@@ -29,7 +30,7 @@ class Pulse {
   };
 
   job::Tried<> exchange(Connection& connection, const job::JobRecord& record, bool at_work);
-  [[nodiscard]] std::vector<NodeId> standing_still() const;
+  [[nodiscard]] std::vector<NodeId> standing_still(const job::JobRecord& record) const;
   [[nodiscard]] bool any_at_work() const;
   /// False if all are in the same calls as at the last look.
   [[nodiscard]] bool own_ranks_work(const std::vector<std::uint32_t>& ranks);
@@ -46,7 +47,8 @@ class Pulse {
   std::map<NodeId, Heard> heard_;
   std::vector<RankWait> own_waits_;
   std::uint64_t orphans_progress_ = 0;
-  std::vector<NodeId> awaited_;
+  bool orphans_work_ = false;
+  Time next_question_{};
 };
 
 }  // namespace fdsm::launch
