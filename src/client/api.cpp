@@ -1,7 +1,6 @@
 // The C API: attaching, mapping, and the calls that name no bytes.
 #include <cstdlib>
 
-#include "arrays/connected.h"
 #include "client/attachment.h"
 #include "client/call_site.h"
 #include "client/caller.h"
@@ -105,12 +104,9 @@ int fdsm_map(fdsm_t* dsm, void** base) {
     if (const int code = check_loaded(dsm); code != FDSM_OK) return code;
     const std::lock_guard lock{self.mapping_mutex};
     Outcome outcome = Outcome::ok;
-    if (!self.mapping) self.mapping = Mapping::create(*self.link, self.timeout(), outcome);
-    *base = nullptr;
-    if (!self.mapping) return raw(outcome);
-    if (const auto watched = self.views.start(); !watched) return arrays::report(watched.error());
-    *base = self.mapping->base();
-    return FDSM_OK;
+    if (!self.mapping) self.mapping = Mapping::create(*self.link, self.views, self.timeout(), outcome);
+    *base = self.mapping ? self.mapping->base() : nullptr;
+    return raw(outcome);
   });
 }
 

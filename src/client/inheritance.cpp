@@ -96,7 +96,7 @@ void claim() {
   // The child of a rank is a part of that rank, so it may store, and it ends with the attempt.
   if (join_parents_job(*attachment->link, attachment->place) != FDSM_OK) give_up(last_error());
   told_of_loss = false;
-  attachment->mapping = Mapping::create(*attachment->link, {}, outcome);
+  attachment->mapping = Mapping::create(*attachment->link, attachment->views, {}, outcome);
   if (!attachment->mapping) give_up(last_error());
   claimed = attachment.release();
 }

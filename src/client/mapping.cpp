@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 
+#include "arrays/connected.h"
 #include "client/caller.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
@@ -48,18 +49,18 @@ Result<> look_at_program() {
 
 const Mapping* Mapping::current() { return in_block(block_address) ? latest.load() : nullptr; }
 
-std::unique_ptr<Mapping> Mapping::create(NodeLink& link, Timeout timeout, Outcome& outcome) {
+std::unique_ptr<Mapping> Mapping::create(NodeLink& link, Views& views, Timeout timeout, Outcome& outcome) {
   const inheritance::Transition transition;
   std::unique_ptr<Mapping> mapping{new Mapping(link)};
   outcome = Outcome::ok;
-  const auto established = mapping->establish(timeout, outcome);
+  const auto established = mapping->establish(views, timeout, outcome);
   if (established) return mapping;
   // If the call to the node failed, it has set both already.
   if (outcome == Outcome::ok) fail(outcome = Outcome::invalid, established.error().message);
   return nullptr;
 }
 
-Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
+Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
   Caller caller{link_, timeout};
   const auto in_time = [&] { return (outcome = caller.standing()) == Outcome::ok; };
   if (!in_time()) return fail("no node");
@@ -109,6 +110,10 @@ Result<> Mapping::establish(Timeout timeout, Outcome& outcome) {
   if (uses_loader) {
     step_in_front_of_pinners();
     step_in_front_of_openmp();
+  }
+  if (const auto watched = views.start(); !watched) {
+    outcome = static_cast<Outcome>(arrays::report(watched.error()));
+    return fail("no views");
   }
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
   latest = this;

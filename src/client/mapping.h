@@ -3,6 +3,7 @@
 
 #include "client/guard.h"
 #include "client/inheritance.h"
+#include "client/views.h"
 #include "paging/userfault.h"
 
 namespace fdsm {
@@ -11,7 +12,8 @@ namespace fdsm {
 class Mapping {
  public:
   /// Null on failure, and then `outcome` says which kind, and last_error() why.
-  [[nodiscard]] static std::unique_ptr<Mapping> create(NodeLink& link, Timeout timeout, Outcome& outcome);
+  [[nodiscard]] static std::unique_ptr<Mapping> create(NodeLink& link, Views& views, Timeout timeout,
+                                                       Outcome& outcome);
   Mapping(const Mapping&) = delete;
   Mapping& operator=(const Mapping&) = delete;
   ~Mapping();
@@ -28,7 +30,7 @@ class Mapping {
 
  private:
   explicit Mapping(NodeLink& link) : link_(link) {}
-  [[nodiscard]] Result<> establish(Timeout timeout, Outcome& outcome);
+  [[nodiscard]] Result<> establish(Views& views, Timeout timeout, Outcome& outcome);
 
   NodeLink& link_;
   std::optional<inheritance::Transition> transition_;  ///< For the whole of its destruction.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/caller.h"
+#include "client/inheritance.h"
 
 namespace fdsm {
 namespace {
@@ -14,6 +15,20 @@ constexpr std::chrono::milliseconds look_again_after{10};
 bool same_name(const arrays::Array& one, const arrays::Array& other) {
   return arrays::name_of(one) == arrays::name_of(other);
 }
+
+bool replaces(const Views::View& view, const Views::View& old) {
+  return same_name(old.array, view.array) || old.pages.overlaps(view.pages);
+}
+
+using List = std::vector<Views::View>;
+
+/// Of this process's mapping. It is replaced whole, since a fork may come at any moment.
+constinit std::atomic<const List*> bequest{nullptr};
+constinit const List* inherited = nullptr;
+
+[[maybe_unused]] const bool passes_to_child = run_in_children([] {
+  if (const List* const parents = bequest.exchange(nullptr)) inherited = parents;
+});
 
 // Without an annex, no checkpoint has the cells in another order.
 Arrangement arrangement_of(const Location& location) {
@@ -59,9 +74,9 @@ Checked<void> Views::add(const View& view) {
   if (std::ranges::any_of(views_, known)) return {};
   // The new one first, so that their common pages are never unwatched.
   ARRAYS_TRY(tell_node(++last_number_, &view));
-  forget_if(
-      [&](const View& old) { return same_name(old.array, view.array) || old.pages.overlaps(view.pages); });
+  forget_if([&](const View& old) { return replaces(view, old); });
   views_.emplace(last_number_, view);
+  bequeath();
   return {};
 }
 
@@ -69,6 +84,7 @@ std::optional<Views::View> Views::remove(const arrays::Array& array) {
   const std::lock_guard guard{mutex_};
   std::optional<View> own;
   forget_if([&](const View& old) { return same_name(old.array, array) && (own = old); });
+  bequeath();
   return own;
 }
 
@@ -82,22 +98,36 @@ void Views::forget_if(const std::function<bool(const View&)>& unwanted) {
 
 Checked<void> Views::start() {
   const std::lock_guard guard{mutex_};
-  if (std::exchange(mapped_, true)) return {};
+  mapped_ = true;
+  for (const View& old : inheritance::is_heir() && inherited != nullptr ? *inherited : List{}) {
+    if (std::ranges::none_of(views_, [&](const auto& own) { return replaces(own.second, old); }))
+      views_.emplace(++last_number_, old);
+  }
   for (const auto& [number, view] : views_) {
     const auto told = tell_node(number, &view);
     mapped_ = told.has_value();
     ARRAYS_TRY(told);
   }
+  bequeath();
   return {};
 }
 
+void Views::bequeath() const {
+  if (!mapped_) return;
+  auto list = std::make_unique<List>();
+  for (const auto& [number, view] : views_) list->push_back(view);
+  delete bequest.exchange(list.release());
+}
+
 void Views::stop() {
-  if (!thread_.joinable()) return;
-  stopping_ = true;
-  link_.channel().doubted_view = UINT32_MAX;
-  futex_wake(link_.channel().doubted_view);
-  link_.interrupt();
-  thread_.join();
+  if (thread_.joinable()) {
+    stopping_ = true;
+    link_.channel().doubted_view = UINT32_MAX;
+    futex_wake(link_.channel().doubted_view);
+    link_.interrupt();
+    thread_.join();
+  }
+  if (std::exchange(mapped_, false)) delete bequest.exchange(nullptr);
 }
 
 void Views::serve() {

@@ -31,7 +31,8 @@ class Views {
   [[nodiscard]] arrays::Checked<void> add(const View& view);
   /// For while this process moves the array's cells itself. Returns its view, if it had one.
   [[nodiscard]] std::optional<View> remove(const arrays::Array& array);
-  /// Call it when the block has been mapped.
+  /// Call it when the node knows of the mapping, before that is opened. A child of fork adds its parent's
+  /// views.
   [[nodiscard]] arrays::Checked<void> start();
   /// Call it before the block is unmapped.
   void stop();
@@ -39,6 +40,8 @@ class Views {
  private:
   [[nodiscard]] arrays::Checked<void> tell_node(std::uint32_t number, const View* view);
   void forget_if(const std::function<bool(const View&)>& unwanted);
+  /// Leaves the views to children of fork.
+  void bequeath() const;
   void serve();
   /// False if that cannot be known yet.
   [[nodiscard]] bool settle(std::uint32_t number);

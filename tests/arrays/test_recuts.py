@@ -216,6 +216,23 @@ class StaleViews(RecutTest):
             self.assert_ended(viewer)
         self.job(4, CHECK)
 
+    def test_a_forked_child_keeps_only_those_of_its_parents_views_that_are_still_good(self):
+        prepare = (
+            self.PLAIN + "other = block.array('b', shape); other[...] = -whole; block.sync()\n"
+            "if child := os.fork(): os._exit(os.waitpid(child, 0)[1] != 0)\n"
+            f"block = fdsm.attach({str(socket_of(self.dir, 4))!r})\n"
+        )
+        stale = [
+            self.viewer(prepare + first, use)
+            for first in ("", "other.sum()\n", "block['b']\n")
+            for use in self.USES
+        ]
+        good = self.viewer(prepare, "assert (other == -whole).all()\n" + CHECK)
+        self.job(4, CHECK)
+        for viewer in stale:
+            self.assert_ended(viewer)
+        self.succeeds(self.go_on(good))
+
     def test_a_viewer_that_is_paused_holds_up_no_opening(self):
         viewer = self.viewer(self.PLAIN + "view.sum()\n", self.USES[0], 0)
         viewer.process.send_signal(signal.SIGSTOP)
