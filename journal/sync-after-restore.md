@@ -11,6 +11,9 @@ A call that would confirm them first needs a lease on those shards, whose view s
 The era was weighed as the source and dropped: it does not tell a first restore, which keeps the stores, and a node that is cut off has an old one.
 To spare a reader or an idle writer on the same node, a process's first store comes to the node as a fault, and so does its first after a sync if others map the block there.
 
+An independent tester of this fix found two gaps: stores that were saved along with another's write to their page went unnoted, and a process whose stores a checkpoint had taken in was still charged with its neighbour's. Both are closed.
+A process that has stored since its last sync or the last checkpoint can still be charged with a neighbour's stores to a page that it has used. A forked child's stores are its own to sync.
+
 **Test.** `Unconfirmed.*`; `test_a_sync_does_not_confirm_*` and `test_a_restore_fences_neither_*` in `tests/dump/test_whole_loads.py`.
 
 **Cost.** Outside a job, where several processes of a node map the block, pages are not kept writable across a sync. A sync waits for a shard that is being reset even if the stores there were saved earlier. Ranks are not affected.

@@ -88,6 +88,7 @@ void UnconfirmedStores::advance() {
   if (std::exchange(reviewed_checkpoint_, checkpoint) == checkpoint) return;
   for (auto& entry : storers_) {
     Storer& storer = entry.second;
+    if (storers_.size() > 1) tell_apart(entry.first);
     std::erase_if(storer.saved, [&](const auto& last) {
       if (last.second.interval >= checkpoint) return false;
       if (check(storer, last.first, last.second)) return true;

@@ -86,6 +86,7 @@ bool Release::save_changes(Page& page, bool to_share, bool urgent) {
 void Release::save_applied(Page& page, Body body, std::uint32_t interval, std::function<void(Page&)> done) {
   Version version = saver_.next_version(page.id, page.version);
   version.interval = std::max(version.interval, interval);
+  if (page.dirty != 0 && frames_.looks_changed(page)) users_.saving_stores(page, version);
   const Fingerprint fingerprint = frames_.fingerprint(body.bytes);
   save(page, version, std::move(body), fingerprint, std::move(done));
 }

@@ -47,6 +47,12 @@ TEST_F(Unconfirmed, NotAfterLaterStoresAndCheckpoints) {
   EXPECT_FALSE(confirms());
 }
 
+TEST_F(Unconfirmed, NotIfAnothersWriteToThePageHasSavedIt) {
+  by_another(call::Modify{Story::word.page, {Operation::Kind::fetch_add, 64, 1}});
+  by_another(restore());
+  EXPECT_FALSE(confirms());
+}
+
 TEST_F(Unconfirmed, NotAfterAJobsRestore) {
   ASSERT_EQ(story.resume(), 1U);
   EXPECT_FALSE(confirms());
@@ -71,6 +77,17 @@ TEST_F(Unconfirmed, AProcessThatHadSyncedGoesOn) {
   ASSERT_TRUE(confirms());
   Process& neighbour = story.map(storer->machine().id());
   ASSERT_TRUE(story.store(neighbour, 8));
+  by_another(restore());
+  EXPECT_TRUE(confirms());
+}
+
+TEST_F(Unconfirmed, SoDoesOneThatHasOnlyLoadedSinceACheckpoint) {
+  Process& neighbour = story.map(storer->machine().id());
+  story.wait(100ms);
+  ASSERT_TRUE(story.store(*storer, 8));
+  by_another(checkpoint(2));
+  ASSERT_TRUE(story.store_at(neighbour, JobStory::other_word, 9));
+  ASSERT_TRUE(story.finish(story.begin(storer->touch(JobStory::other_word.page, Access::read))));
   by_another(restore());
   EXPECT_TRUE(confirms());
 }
