@@ -2,9 +2,9 @@
 
 **Found by** the project's own review.
 
-**How it showed.** In the simulator: one host was paused while a load began. All others restarted, it woke, and its write was acknowledged.
+**How it showed.** In the simulator: one host was cut off while a load began. All others restarted, it came back, and its write was acknowledged.
 
-**Cause.** A flush passes over a silent host once three keepers of each shard know the era. They had not stored it, and the host that woke counted as informed.
+**Cause.** A flush passes over a silent host once three keepers of each shard know the era. They had not stored it, and the host that came back counted as informed.
 
 **Fix.** They store the era before they answer.
 

@@ -76,7 +76,7 @@ TEST(LateLoad, AHostThatMissedItsBeginningIsKeptOutAfterAllOthersHaveRestarted) 
   story.wait(Story::lease);
   story.host(away).input().raise_era(story.host(story.outside()).engine().era());
   story.wait(Story::lease);
-  story.pause(away);
+  story.lose([away](NodeId from, NodeId to, const Batch&) { return from == away || to == away; });
   story.change_record([](JobRecord& record) { record.begin_load(0); });
   ASSERT_EQ(story.call_from_outside(call::Flush{}).value().outcome, Outcome::ok);
   for (const bool up : {false, true}) {
@@ -84,7 +84,7 @@ TEST(LateLoad, AHostThatMissedItsBeginningIsKeptOutAfterAllOthersHaveRestarted) 
       if (machine.id() != away) up ? machine.start() : machine.crash();
     }
   }
-  story.host(away).resume();
+  story.lose_nothing();
   EXPECT_EQ(story.outcome(story.attach(away).write(Story::word, 5), 30s), Outcome::invalid);
 }
 
