@@ -11,3 +11,7 @@
 **Test.** `root_is_only_read` in `tests/bindings/fortran_ranks_test.f90`; `test_the_root_of_a_broadcast_is_only_read`.
 
 **Cost.** None.
+
+**Still open,** from a later tester: for a component of an array of a derived type, as `p%x`, gfortran 12 makes the copy in the caller, and puts it back after the library has returned.
+The library sees only an ordinary array, and cannot hold the other ranks until then. `intent(in)` would stop the copy back, also for the receivers. A pointer argument would refuse
+every array that is no target. This is `fortran-component-copied-back`.

@@ -15,3 +15,6 @@ A waiting node calls it off after a lease, so a dead taker costs no more than an
 **Cost.** One more change of the job record, and other processes' writes wait for the flush. A job that has restored pays nothing.
 
 The same gap let a store made during a checkpoint go unnoted, so that a job that had been given up resumed and undid it.
+
+A second tester found writes waiting up to 10 s after competing checkpoints were interrupted. A try now counts only if no other was committed meanwhile, and the wait counts from when the node
+heard of the state (`WholeBlock.NorDoCheckpoints*`, `WholeBlock.AWriteLongAfter*`).

@@ -6,7 +6,8 @@
 
 **Cause.** Each `down` saved only its own host's stores. Idle hosts stopped at once, although they were the busy one's keepers, and the failure to save was ignored. A node that got a signal saved nothing.
 
-**Fix.** `down` also waits until every running node has saved its stores, and exits with 1 if its own are lost. A node that is told to stop saves first, unless it is told twice or its launcher has seen to that.
+**Fix.** `down` also waits until every running node has saved its stores, and exits with 1 if its own are lost. A node that is told to stop does the same, unless it is told twice or its launcher has seen to that.
+A second tester found that it must wait for the others too, and that `down` must first continue a paused node.
 
 **Test.** `launch.stopping`.
 

@@ -9,8 +9,6 @@ namespace {
 
 using job::JobRecord;
 
-constexpr std::uint8_t most_doublings = 8;
-
 // Versions of the next interval may be left from a lending attempt that never committed its last checkpoint.
 constexpr std::uint32_t numbers_unless_lent = 2;
 
@@ -117,6 +115,7 @@ bool Checkpoints::note_early_use() {
 }
 
 void Checkpoints::advance() {
+  if (std::exchange(block_, context_.era.block) != context_.era.block) block_since_ = context_.now;
   // A debt that was lost has ended the attempt, and must not pass for one that was paid.
   for (Party* party : {&overlapped_, &ranks_, &overlapped_, &noting_}) {
     if (party->agent.busy() && context_.attempt <= context_.era.ended) stop(*party);
@@ -233,9 +232,11 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
     // Their stores wait meanwhile, or one could be in it without an earlier one. A restore has stopped them.
     const bool closes = others_write && !restores;
     BlockState closed;
+    std::uint32_t last = 0;
     const std::function<void(JobRecord&)> close = [&](JobRecord& record) {
       if (record.block.now == Block::settled) party.close(record, Block::keeping);
       closed = record.block;
+      last = record.checkpoint;
     };
     bool committed = false;
     const std::function<void(JobRecord&)> edit = [&](JobRecord& record) {
@@ -251,7 +252,7 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
       if (closes) co_await change(party, close);
       if (party.going() && others_write) co_await party.agent.make(flush);
       if (party.going()) co_await change(party, edit);
-      if (!committed && party.tries < most_doublings) ++party.tries;
+      if (!committed) party.tried(record_.checkpoint == last);
       if (party.going() && !committed && party.alone) co_await finish_restore(party);
     }
     const Call spread = call::Spread{};
@@ -312,8 +313,10 @@ Task Checkpoints::restore(Party& party) {
 // unfinished can call it off, or finish it, and undoes no write that was acknowledged since.
 Task Checkpoints::restore_alone(Party& party) {
   BlockState closed;
+  std::uint32_t last = 0;
   const std::function<void(JobRecord&)> close = [&](JobRecord& record) {
     if (why_not(BlockUse::write, record.block.now).empty()) party.close(record, Block::restoring);
+    last = record.restore;
     closed = record.block;
   };
   bool ordered = false;
@@ -335,7 +338,7 @@ Task Checkpoints::restore_alone(Party& party) {
       while (users_.forgetting_locks()) co_await party.agent.pause();
     }
     if (party.going()) co_await change(party, order);
-    if (!ordered && party.tries < most_doublings) ++party.tries;
+    if (!ordered) party.tried(record_.restore == last);
   } while (party.going() && !ordered && party.awaited);
 
   if (party.going() && ordered) {
@@ -370,7 +373,8 @@ Task Checkpoints::open_block() {
   // The node that began it may have died, or only be slow.
   const bool under_way = found.now == Block::restoring || found.now == Block::keeping;
   const Time patience =
-      context_.now + (under_way ? 1 << std::min(found.tries, most_doublings) : 0) * context_.settings.lease;
+      (found == block_ ? block_since_ : context_.now) +
+      (under_way ? 1 << std::min(found.tries, most_doublings) : 0) * context_.settings.lease;
   while (context_.era.block == found && context_.now < patience) co_await opening_.agent.pause();
   bool changed = false;
   const std::function<bool(JobRecord&)> edit = [&](JobRecord& record) {

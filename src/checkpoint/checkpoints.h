@@ -69,6 +69,8 @@ class Checkpoints {
   [[nodiscard]] std::string describe() const;
 
  private:
+  static constexpr std::uint8_t most_doublings = 8;
+
   /// One checkpoint or restore, as far as this node has a part in it.
   struct Party {
     explicit Party(Checkpoints& all, std::optional<ProcessId> process = {})
@@ -88,6 +90,8 @@ class Checkpoints {
     bool awaited = true;    ///< A call is waiting for it.
     bool orphaned = false;  ///< None ever will.
 
+    /// It has failed. Unless it was `too_slow`, another of its kind came first.
+    void tried(bool too_slow) { tries += too_slow && tries < most_doublings ? 1 : 0; }
     /// Has others wait in that state.
     void close(job::JobRecord& record, Block state) const {
       if (record.block.now == state) return;
@@ -129,6 +133,8 @@ class Checkpoints {
   std::uint32_t restore_ = 0;      ///< The number of the ranks' last.
   std::uint32_t restored_in_ = 0;  ///< The attempt that made it.
   std::size_t freezes_ = 0;
+  BlockState block_;  ///< As last heard, and since when.
+  Time block_since_{};
   bool hastened_ = false;
   Party ranks_{*this};
   Party overlapped_{*this};

@@ -65,6 +65,7 @@ struct Engine::Parts {
   std::vector<std::variant<Invocation, Fault, std::function<void()>>> inputs;
   Time next_tick{};
   std::optional<std::uint64_t> last_stores;  ///< A mark for Frames::saved().
+  std::optional<Answer> others_saved;
 
   std::unique_ptr<Advisor> make_prefetcher() {
     return std::make_unique<Prefetcher>(advice,
@@ -274,8 +275,13 @@ void Engine::disk_resumed() {
 }
 
 void Engine::save_stores() {
-  parts_->inputs.emplace_back([this] { parts_->last_stores = parts_->coherence.frames().save_all(); });
+  parts_->inputs.emplace_back([this] {
+    parts_->last_stores = parts_->coherence.frames().save_all();
+    static_cast<void>(parts_->processes.make(call::Flush{.of_those_running = true}, parts_->others_saved));
+  });
 }
+
+bool Engine::others_saved() const { return parts_->others_saved.has_value(); }
 
 bool Engine::stores_saved() const {
   return parts_->last_stores && parts_->coherence.frames().saved(*parts_->last_stores);

@@ -75,8 +75,10 @@ class Engine {
   /// Tells the core what the job record says. Changes other than a checkpoint are announced to all nodes.
   void raise_era(Era era);
 
-  /// For a node that is about to stop: has the stores that it holds now saved.
+  /// For a node that is about to stop: has the stores that it holds now saved, and those of the running nodes
+  /// that may need it as a keeper.
   void save_stores();
+  [[nodiscard]] bool others_saved() const;
   [[nodiscard]] bool stores_saved() const;
 
   [[nodiscard]] Era era() const;

@@ -282,14 +282,22 @@ bool save_all_stores(const ClusterFolder& folder, std::span<const NodeId> nodes)
 }
 
 bool stop_nodes(const ClusterFolder& folder, std::span<const NodeId> nodes) {
-  const bool saved =
-      save_all_stores(folder, nodes);  // All before any stops: each is a keeper for the others.
-  await_other_hosts_stores(folder, nodes);
   std::vector<Process> running;
   for (const NodeId id : nodes) {
     std::optional<Process> process = Process::find(running_pid(folder, id));
     // The lock shows that the pid was not given to another process in between.
     if (process && running_pid(folder, id) == process->pid()) running.push_back(std::move(*process));
+  }
+  for (const Process& process : running) {
+    if (process.stopped()) process.signal(SIGCONT);
+  }
+  // All before any stops, since each is a keeper for the others.
+  const bool saved = save_all_stores(folder, nodes);
+  await_other_hosts_stores(folder, nodes);
+  // A node that is told twice does not ask all others again.
+  for (const Process& process : running) {
+    process.signal(SIGINT);
+    process.signal(SIGTERM);
   }
   terminate(running);
   return saved;

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import fdsm
 import numpy as np
+from known_issue import known_issue
 from user import cluster, python_on, socket_of
 
 
@@ -195,6 +196,62 @@ for delay in range(2000, 5000, 30):
 print('done')
 """
         self.assertEqual(self.elsewhere(code), "done")
+
+    def test_a_signal_handler_may_make_calls_at_any_point_of_another(self) -> None:
+        code = """
+import faulthandler
+faulthandler.dump_traceback_later(120, exit=True)
+signal.signal(signal.SIGUSR1, lambda *_: block.sync())
+def at_each_line(frame, event, _):
+    signal.raise_signal(signal.SIGUSR1)
+    return at_each_line
+block.sync()
+sys.settrace(at_each_line)
+block.read(0, 8)
+sys.settrace(None)
+print('done')
+"""
+        self.assertEqual(self.elsewhere(code), "done")
+
+    def test_a_handlers_exception_as_a_lock_is_granted_does_not_leave_it_held(self) -> None:
+        code = """
+def once_granted(frame, event, _):
+    if event == 'return' and frame.f_code.co_name == 'noting':
+        raise TimeoutError
+    return once_granted
+try:
+    sys.settrace(once_granted)
+    with block.lock(9):
+        print('inside')
+except TimeoutError:
+    try:
+        block.lock(9).release()
+        print('held')
+    except fdsm.Invalid:
+        print('free')
+"""
+        self.assertEqual(self.elsewhere(code), "free")
+
+    def test_a_ctrl_c_as_a_with_is_left_releases_the_lock(self) -> None:
+        code = """
+def on_leaving(frame, event, _):
+    if frame.f_code.co_name == '__exit__':
+        raise KeyboardInterrupt
+lock = block.lock(10)
+try:
+    with lock:
+        sys.settrace(on_leaving)
+except KeyboardInterrupt:
+    try:
+        lock.release()
+        print('held')
+    except fdsm.Invalid:
+        print('free')
+"""
+        said = self.elsewhere(code)
+        self.assertIn(said, ("held", "free"))
+        with known_issue("ctrl-c-keeps-lock"):
+            self.assertEqual(said, "free")
 
     def test_a_forked_child_leaves_the_attachment_alone(self) -> None:
         code = """

@@ -26,6 +26,11 @@ class Stopping(HostsTest):
         program = self.enterContext(python_on(folder, 0, STORES_AND_LEAVES))
         program.await_line("stored")
 
+    def terminate(self, node):
+        pid = node_pid(self.dir, node)
+        os.kill(pid, signal.SIGTERM)
+        eventually(lambda: pid not in self.survivors(), "the node stopped")
+
     def assert_whole(self, folder, node=0):
         with python_on(folder, node, COUNTS) as check:
             self.assertEqual(check.finish(), (0, "whole True\n"))
@@ -42,16 +47,31 @@ class Stopping(HostsTest):
     def test_a_node_that_is_terminated_saves_first(self):
         self.enterContext(cluster(self.dir, 5))
         self.store(self.dir)
-        node = node_pid(self.dir, 0)
-        os.kill(node, signal.SIGTERM)
-        eventually(lambda: node not in self.survivors(), "the node stopped")
+        self.terminate(0)
+        self.assert_whole(self.dir, 1)
+
+    def test_so_does_it_if_its_keepers_are_terminated_before_it(self):
+        self.enterContext(cluster(self.dir, 5))
+        self.store(self.dir)
+        for node in reversed(range(5)):
+            self.terminate(node)
+        run(FDSM, "cluster", "up", "--dir", self.dir)
+        self.assert_whole(self.dir, 1)
+
+    def test_down_lets_a_paused_node_save(self):
+        run(FDSM, "cluster", "up", "-n", 5, "--size", "16M", "--lease", "10s", "--dir", self.dir)
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.dir)
+        self.store(self.dir)
+        os.kill(node_pid(self.dir, 0), signal.SIGSTOP)
+        run(FDSM, "cluster", "down", "--dir", self.dir)
+        run(FDSM, "cluster", "up", "--dir", self.dir)
         self.assert_whole(self.dir, 1)
 
     def test_down_says_so_if_it_loses_stores(self):
         self.enterContext(cluster(self.dir, 5))
         self.store(self.dir)
         for node in 2, 3, 4:
-            os.kill(node_pid(self.dir, node), signal.SIGSTOP)
+            os.kill(node_pid(self.dir, node), signal.SIGKILL)
         status, output = attempt(FDSM, "cluster", "down", "--dir", self.dir)
         self.assertEqual((status, "could not be saved" in output), (1, True), output)
 

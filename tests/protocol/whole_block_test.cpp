@@ -173,6 +173,49 @@ TEST(WholeBlock, ACheckpointWhoseCallerHasGoneHoldsUpNobody) {
   EXPECT_FALSE(record_of(story).has_checkpoint);
 }
 
+TEST(WholeBlock, NorDoCheckpointsThatWereInEachOthersWay) {
+  JobStory story;
+  record_of(story);
+  const NodeId slow = story.bystanders()[0];
+  const NodeId quick = story.bystanders()[1];
+  ASSERT_EQ(try_write(story, story.outside(), 1), Outcome::ok);
+  const auto withhold = [&] {
+    story.lose(
+        [=](NodeId, NodeId to, const Batch& batch) { return to == slow && carries<msg::Flushed>(batch); });
+  };
+  withhold();
+  Process& caller = story.attach(slow);
+  story.begin(caller.call(checkpoint(1)));
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(
+        story.wait_until([&] { return story.host(quick).engine().era().block.now == Block::keeping; }, 10s));
+    ASSERT_EQ(ask(story, quick, checkpoint(2)), Outcome::ok);
+    story.lose_nothing();
+    ASSERT_TRUE(
+        story.wait_until([&] { return story.host(slow).engine().era().block.now == Block::settled; }, 10s));
+    ASSERT_TRUE(
+        story.wait_until([&] { return story.host(slow).engine().era().block.now == Block::keeping; }, 10s));
+    withhold();
+  }
+  story.wait(10ms);
+  caller.kill();
+  EXPECT_TRUE(story.write(story.outside(), 2));
+}
+
+TEST(WholeBlock, AWriteLongAfterACheckpointWasLeftDoesNotWait) {
+  JobStory story;
+  record_of(story);
+  const NodeId taker = story.bystanders()[0];
+  ASSERT_EQ(try_write(story, story.outside(), 1), Outcome::ok);
+  story.lose(
+      [=](NodeId, NodeId to, const Batch& batch) { return to == taker && carries<msg::Flushed>(batch); });
+  Process& caller = story.attach(taker);
+  ASSERT_EQ(story.outcome(caller.call(checkpoint(1)), 100ms), std::nullopt);
+  caller.kill();
+  story.wait(2 * Story::lease);
+  EXPECT_TRUE(story.write(story.outside(), 2, 100ms));
+}
+
 TEST(WholeBlock, AFirstRestoreFreesLocksInAJobThatDoesNotLend) {
   JobStory story;
   record_of(story);

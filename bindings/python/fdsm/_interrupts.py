@@ -22,7 +22,8 @@ class _Watcher:
         self._signals, self._wakeup = os.pipe()
         os.set_blocking(self._wakeup, False)
         os.set_blocking(self._signals, False)
-        self._mutex = threading.Lock()  # Keeps the handle alive, and the call the same, during an interrupt.
+        # Keeps the handle alive, and the call the same, during an interrupt. A handler may call within a call.
+        self._mutex = threading.RLock()
         self._waiting: Optional[list[int]] = None  # The main thread's handle, in a new list for each call.
         self._outer_wakeup = -1  # An event loop's descriptor, which must still hear of every signal.
         threading.Thread(target=self._watch, name="fdsm-ctrl-c", daemon=True).start()
@@ -30,12 +31,15 @@ class _Watcher:
     def call(self, function: Callable[..., int], handle: int, arguments: tuple[object, ...]) -> int:
         with self._mutex:
             self._take_signals()  # Python has dealt with those that came during an earlier call.
-        outer = self._outer_wakeup = signal.set_wakeup_fd(self._wakeup)
+        around = self._waiting
+        outer = signal.set_wakeup_fd(self._wakeup)
         try:
+            if outer != self._wakeup:
+                self._outer_wakeup = outer
             self._waiting = [handle]
             return function(handle, *arguments)
         finally:
-            self._waiting = None
+            self._waiting = around
             signal.set_wakeup_fd(outer)
             with self._mutex:
                 pass  # An interrupt may be under way.
@@ -45,7 +49,7 @@ class _Watcher:
             numbers = os.read(self._signals, 1 << 16)
         except BlockingIOError:
             return b""
-        if self._outer_wakeup not in (-1, self._wakeup):
+        if self._outer_wakeup != -1:
             try:
                 os.write(self._outer_wakeup, numbers)
             except OSError:

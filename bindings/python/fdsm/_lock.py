@@ -1,4 +1,4 @@
-"""The block's locks. Ctrl-C can strike between any two lines here, and must not leave one held."""
+"""The block's locks. A signal handler can raise between any two lines here, and must not leave one held."""
 
 from __future__ import annotations
 
@@ -10,7 +10,7 @@ from itertools import starmap
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from ._arguments import unsigned
-from ._errors import HolderDied, Unavailable
+from ._errors import Error, HolderDied, Unavailable
 from ._library import c
 
 if TYPE_CHECKING:
@@ -46,7 +46,7 @@ class Lock:
         self._last_resort: weakref.ref[Lock] | None = None
 
     def _call(self, function: Callable[..., int], codes: list[int]) -> None:
-        """Leaves the function's code in `codes`, even if KeyboardInterrupt is raised as it returns."""
+        """Leaves the function's code in `codes`, even if a handler raises as it returns."""
 
         def noting(*arguments: object) -> int:
             codes.extend(starmap(function, [arguments]))
@@ -62,7 +62,7 @@ class Lock:
             if self._repair is None:
                 raise
             self._repair()
-        except KeyboardInterrupt:
+        except BaseException:
             if codes == [0]:
                 self.release()
             raise
@@ -73,7 +73,9 @@ class Lock:
         try:
             self._last_resort, self._in_with = None, False
             self._call(c.fdsm_unlock, codes)
-        except KeyboardInterrupt:
+        except Error:
+            raise
+        except BaseException:
             # It may have come before the call, or ended it before it left this process.
             if codes in ([], [Unavailable.code]):
                 self._call(c.fdsm_unlock, codes)

@@ -1,0 +1,34 @@
+! Prints 1 once the root of a broadcast of a component has undone another rank's later store.
+program fortran_component_test
+  use, intrinsic :: iso_c_binding
+  use fdsm
+  implicit none
+  type point
+    real(c_double) :: x, y
+  end type
+  integer, parameter :: n = 2000, most_rounds = 20000
+  type(fdsm_block) :: dsm
+  type(point), pointer :: points(:)
+  real(c_double), pointer :: cells(:, :)
+  real(c_double) :: own(n)
+  integer :: round, undone
+
+  call dsm%attach()
+  call dsm%array('points', cells, [2, n])
+  call c_f_pointer(c_loc(cells), points, [n])
+  undone = 0
+  do round = 1, most_rounds
+    if (dsm%rank == 0) then
+      call dsm%broadcast(points%x)
+    else
+      call dsm%broadcast(own)
+      points(n)%x = round
+    end if
+    call dsm%barrier()
+    if (nint(points(n)%x) /= round) undone = 1
+    call dsm%barrier()
+    if (undone /= 0) exit
+  end do
+  if (dsm%rank == 0) print '(i0)', undone
+  call dsm%detach()
+end program
