@@ -8,28 +8,29 @@ from jobs import HostsTest, eventually, node_pid
 from user import FDSM, Background, attempt, cluster, python_on, run
 
 CELLS = 1_900_000
-STORES_AND_LEAVES = f"""
-values = 1 + numpy.random.rand({CELLS})
-cells = block.array("cells", {CELLS})
+STORES_AND_STAYS = """
+values = 1 + numpy.random.rand({cells})
+cells = block.array("cells", {cells})
 cells[:] = -1
 block.sync()
 cells[:] = values
 print("stored", flush=True)
 signal.pause()
 """
-COUNTS = f"print('whole', (block.array('cells', {CELLS}) > 0).all())"
+COUNTS = "print('whole', (block['cells'] > 0).all())"
 
 
 class Stopping(HostsTest):
-    def store(self, folder):
+    def store(self, folder, cells=CELLS):
         """The program stays, so that nothing has begun to save its stores."""
-        program = self.enterContext(python_on(folder, 0, STORES_AND_LEAVES))
+        program = self.enterContext(python_on(folder, 0, STORES_AND_STAYS.format(cells=cells)))
         program.await_line("stored")
 
-    def terminate(self, node):
-        pid = node_pid(self.dir, node)
-        os.kill(pid, signal.SIGTERM)
-        eventually(lambda: pid not in self.survivors(), "the node stopped")
+    def terminate(self, *nodes):
+        pids = [node_pid(self.dir, node) for node in nodes]
+        for pid in pids:
+            os.kill(pid, signal.SIGTERM)
+        eventually(lambda: not set(pids) & set(self.survivors()), "the nodes stopped")
 
     def assert_whole(self, folder, node=0):
         with python_on(folder, node, COUNTS) as check:
@@ -50,11 +51,10 @@ class Stopping(HostsTest):
         self.terminate(0)
         self.assert_whole(self.dir, 1)
 
-    def test_so_does_it_if_its_keepers_are_terminated_before_it(self):
-        self.enterContext(cluster(self.dir, 5))
-        self.store(self.dir)
-        for node in reversed(range(5)):
-            self.terminate(node)
+    def test_so_does_it_if_its_keepers_are_terminated_with_it(self):
+        self.enterContext(cluster(self.dir, 5, "128M"))
+        self.store(self.dir, 4 * CELLS)
+        self.terminate(4, 3, 2, 1, 0)
         run(FDSM, "cluster", "up", "--dir", self.dir)
         self.assert_whole(self.dir, 1)
 

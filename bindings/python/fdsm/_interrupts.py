@@ -22,7 +22,7 @@ class _Watcher:
         self._signals, self._wakeup = os.pipe()
         os.set_blocking(self._wakeup, False)
         os.set_blocking(self._signals, False)
-        # Keeps the handle alive, and the call the same, during an interrupt. A handler may call within a call.
+        # Keeps the handle alive, and the call the same, during an interrupt. A handler may take it again.
         self._mutex = threading.RLock()
         self._waiting: Optional[list[int]] = None  # The main thread's handle, in a new list for each call.
         self._outer_wakeup = -1  # An event loop's descriptor, which must still hear of every signal.
