@@ -245,7 +245,8 @@ inline void JobRecord::set_block(Block next) {
   if (block.now == next) return;
   block = {block.changes + 1, next};
   // Its launchers may be alive after all, and must not take up a job whose block has gone to others.
-  if (state == State::abandoned) state = State::failed;
+  // A run that still gathers has no job yet, and looks at the block before it begins one.
+  if (state == State::abandoned && (begun || attempts != 0)) state = State::failed;
 }
 
 inline void JobRecord::release_block() {

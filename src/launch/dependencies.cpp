@@ -158,10 +158,11 @@ std::string main_module(const std::vector<std::string>& command) {
 
 }  // namespace
 
-Files own_dependencies(const Files& programs, const std::vector<std::string>& command) {
+Dependencies own_dependencies(const Files& programs, const std::vector<std::string>& command) {
   const std::string search_path = variable("LD_LIBRARY_PATH", command);
   Files roots;
   std::ranges::copy(split(variable("PYTHONPATH", command), ":"), std::back_inserter(roots));
+  Dependencies found;
   Files files;
   for (const fs::path& program : programs) {
     if (is_python(program)) {
@@ -169,7 +170,7 @@ Files own_dependencies(const Files& programs, const std::vector<std::string>& co
       roots.push_back(fs::canonical(program, ignored).parent_path());
       add_imports(program, roots, files);
     } else {
-      add_libraries(program, search_path, files);
+      add_libraries(program, search_path, found.fixed);
     }
   }
   if (const std::string module = main_module(command); !module.empty()) {
@@ -177,10 +178,16 @@ Files own_dependencies(const Files& programs, const std::vector<std::string>& co
     add_module(module + ".__main__", roots, files);
   }
   for (std::size_t next = 0; next < files.size(); ++next) {
-    if (files[next].extension() == ".py") add_imports(fs::path{files[next]}, roots, files);
-    if (files[next].extension() == ".so") add_libraries(fs::path{files[next]}, search_path, files);
+    const fs::path file = files[next];
+    if (file.extension() == ".py") {
+      found.fixed.push_back(file);
+      add_imports(file, roots, files);
+    } else {
+      found.compiled.push_back(file);
+      add_libraries(file, search_path, found.compiled);
+    }
   }
-  return files;
+  return found;
 }
 
 }  // namespace fdsm::launch

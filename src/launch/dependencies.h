@@ -7,10 +7,16 @@
 
 namespace fdsm::launch {
 
+struct Dependencies {
+  std::vector<std::filesystem::path> fixed;
+  /// Python's compiled modules and their libraries, which a job may build by itself.
+  std::vector<std::filesystem::path> compiled;
+};
+
 /// The shared libraries and Python modules that can be told from the `programs` and their `command` without
 /// running them. It leaves out fdsm's, and those of the system and the site, which hosts may have in
 /// different versions.
-[[nodiscard]] std::vector<std::filesystem::path> own_dependencies(
-    const std::vector<std::filesystem::path>& programs, const std::vector<std::string>& command);
+[[nodiscard]] Dependencies own_dependencies(const std::vector<std::filesystem::path>& programs,
+                                            const std::vector<std::string>& command);
 
 }  // namespace fdsm::launch

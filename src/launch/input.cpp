@@ -9,6 +9,7 @@
 #include <xxhash.h>
 
 #include <bit>
+#include <csignal>
 #include <random>
 
 #include "launch/process.h"
@@ -102,19 +103,24 @@ void Input::expect(InputStart start) {
 Result<int> Input::open(std::uint32_t agreed) {
   stop();
   held_ = trapped_ = false;
+  work_ = nullptr;
   const bool streams = kind_ == Kind::stream && agreed != empty;
   const bool differs = expected_.length != 0 && !streams && (agreed == empty || !file_starts_as_expected());
   if (agreed == empty && !differs) return null_device();
-  if (differs || (agreed != 0 && (mark({}) != agreed || taken_.size() < taken_count_))) {
-    trapped_ = true;
-    return start_relay(&Input::watch_trap);
-  }
+  if (differs || (agreed != 0 && (mark({}) != agreed || taken_.size() < taken_count_)))
+    return make_pipe(&Input::set_trap);
   if (kind_ != Kind::stream) {
     ::lseek(STDIN_FILENO, start_, SEEK_SET);
     return kind_ == Kind::none ? null_device() : STDIN_FILENO;
   }
   held_ = agreed == 0;
-  return start_relay(held_ ? &Input::await_first_byte : &Input::relay);
+  return make_pipe(held_ ? &Input::await_first_byte : &Input::relay);
+}
+
+void Input::begin(int group) {
+  if (work_ == nullptr) return;
+  ::fcntl(inlet_.get(), F_SETOWN, -group);
+  thread_ = std::thread{work_, this};
 }
 
 void Input::release() {
@@ -123,7 +129,10 @@ void Input::release() {
   thread_ = std::thread{&Input::relay, this};
 }
 
-bool Input::misread() const { return trapped_ && unread() == 0; }
+bool Input::misread() const {
+  const std::lock_guard guard{trap_mutex_};
+  return trapped_ && unread() == 0;
+}
 
 InputStart Input::start_read() {
   if (const off_t reached = ::lseek(STDIN_FILENO, 0, SEEK_CUR); kind_ == Kind::file && reached > start_)
@@ -148,7 +157,7 @@ std::optional<bool> Input::stream_starts_as_expected() {
   return expected_.length == 0 || found.so_far() == expected_;
 }
 
-Result<int> Input::start_relay(void (Input::*work)()) {
+Result<int> Input::make_pipe(void (Input::*work)()) {
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("cannot make a pipe");
   outlet_.reset(ends[0]);
@@ -156,9 +165,9 @@ Result<int> Input::start_relay(void (Input::*work)()) {
   dismissal_.reset(::eventfd(0, EFD_CLOEXEC));
   fed_ = 0;
   if (!dismissal_ || ::fcntl(inlet_.get(), F_SETPIPE_SZ, least_pipe_size) < 0 ||
-      ::fcntl(inlet_.get(), F_SETFL, O_NONBLOCK) < 0 || (trapped_ && ::write(inlet_.get(), "", 1) != 1))
+      ::fcntl(inlet_.get(), F_SETFL, O_NONBLOCK) < 0)
     return fail_errno("cannot prepare the input of rank 0");
-  thread_ = std::thread{work, this};
+  work_ = work;
   return outlet_.get();
 }
 
@@ -174,17 +183,20 @@ void Input::await_first_byte() {
   if (await(STDIN_FILENO, POLLIN)) wakeup_.notify();
 }
 
-void Input::watch_trap() {
+// The kernel sends the signal from within the read that takes this byte, so the program never sees it.
+void Input::set_trap() {
+  ::fcntl(inlet_.get(), F_SETSIG, SIGKILL);
+  ::fcntl(inlet_.get(), F_SETFL, O_NONBLOCK | O_ASYNC);
+  std::unique_lock guard{trap_mutex_};
+  trapped_ = ::write(inlet_.get(), "", 1) == 1;
+  guard.unlock();
   if (await(inlet_.get(), POLLOUT)) wakeup_.notify();
 }
 
 void Input::relay() {
   const std::optional<bool> same = stream_starts_as_expected();
   if (!same) return;
-  if (!*same) {
-    trapped_ = ::write(inlet_.get(), "", 1) == 1;
-    return watch_trap();
-  }
+  if (!*same) return set_trap();
   for (Duration pause = shortest_pause; await(inlet_.get(), POLLOUT);) {
     if (unread() != 0) {
       catch_up();

@@ -38,9 +38,11 @@ class Input {
   /// For an attempt, when no rank runs. `agreed` is the job's mark, or zero while it has none: a pipe's bytes
   /// are then held back until release(). The descriptor is valid until the next call.
   [[nodiscard]] Result<int> open(std::uint32_t agreed);
+  /// Rank zero has started with that descriptor, and leads that process group. It gets nothing until then.
+  void begin(int group);
   [[nodiscard]] bool held() const { return held_; }
   void release();
-  /// The rank has tried to read an input that this host does not have. It has got no more than one NUL.
+  /// The rank has tried to read an input that this host does not have. That has killed its process group.
   [[nodiscard]] bool misread() const;
   /// What has been read: of a pipe, as much as is kept. For one other thread, once expect() has been called.
   [[nodiscard]] InputStart start_read();
@@ -48,10 +50,10 @@ class Input {
  private:
   enum class Kind : std::uint8_t { none, file, device, stream };
 
-  [[nodiscard]] Result<int> start_relay(void (Input::*work)());
+  [[nodiscard]] Result<int> make_pipe(void (Input::*work)());
   void stop();
   void await_first_byte();
-  void watch_trap();
+  void set_trap();
   void relay();
   [[nodiscard]] bool file_starts_as_expected() const;
   /// Takes that much of a stream before the rank gets any. Empty if the relay is to stop.
@@ -75,6 +77,8 @@ class Input {
   // Of this attempt.
   bool held_ = false;
   InputStart expected_;
+  void (Input::*work_)() = nullptr;
+  mutable std::mutex trap_mutex_;
   std::atomic<bool> trapped_ = false;
   std::size_t fed_ = 0;
   Fd outlet_;

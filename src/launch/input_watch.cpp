@@ -48,6 +48,7 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
     take_in(path);
     if (now_.files.contains(path) && now_.files[path] != digest) now_.files.erase(path);
   }
+  for (const std::filesystem::path& module : order_.compiled_modules) take_in(module);
   for (bool last = false; !last;) {
     store();
     last = dismissed.wait_for(folders_ ? pause_at_start : pause_later) == std::future_status::ready;

@@ -65,7 +65,6 @@ class Member {
                                     site_.folder.socket(connection_.node()));
     narrator_.join(record);
     const Result<Exit> exit = attend(path);
-    input_watch_.reset();
     const Result<> done = exit.and_then([&](const Exit& how) {
       return how.status() == 0 && stop_signal_ == 0 ? finish().and_then([&] { return await_end(); })
                                                     : fail(fmt::format("rank {} {}", rank_, how.describe()));
@@ -100,6 +99,8 @@ class Member {
                                          .input = *input,
                                          .rank = true});
     FDSM_TRY(process);
+    if (input_) input_->begin(process->pid());
+    if (input_ && input_->held()) input_->release();
     std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals_.get(), POLLIN}}};
     Result<> patient;
     while (patient && events[0].revents == 0) {
@@ -133,9 +134,7 @@ class Member {
     Input& input = input_.emplace(wakeup_);
     input_watch_.emplace(enlistment_.record(), order_, inputs, input, connection_.socket_path(),
                          call_timeout_);
-    const Result<int> opened = input.open(0);
-    if (opened && input.held()) input.release();
-    return opened;
+    return input.open(0);
   }
 
   /// The job's status is this rank's, so it stays for that if it may.
@@ -251,6 +250,7 @@ Result<int> join_job(JoinOptions options) {
   FDSM_TRY(path);
   options.order.ranks = place->ranks;
   options.order.program_digest = digest_of_program(*path, options.order.command);
+  options.order.compiled_modules = compiled_modules(*path, options.order.command);
   options.order.surroundings = digest_of_surroundings(*path, options.order.command);
   options.order.step = place->step;
   options.order.batch_job = slurm::batch_job();

@@ -379,6 +379,8 @@ Tried<> Launcher::take_up_attempt() {
              !started) {
     supervisor_.kill_ranks();
     end_run({started.error().code == ENOENT ? 127 : 126, started.error().message});
+  } else if (const auto pids = supervisor_.situation().rank_pids; pids.contains(0)) {
+    input_.begin(pids.at(0));
   }
   return {};
 }

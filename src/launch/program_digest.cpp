@@ -59,9 +59,13 @@ std::uint64_t digest_of_program(const std::string& path, const std::vector<std::
 std::uint32_t digest_of_surroundings(const std::string& path, const std::vector<std::string>& command) {
   const std::string folder = working_folder();
   std::uint64_t digest = XXH3_64bits(folder.data(), folder.size());
-  for (const fs::path& file : own_dependencies(code_in(path, command), command))
+  for (const fs::path& file : own_dependencies(code_in(path, command), command).fixed)
     digest = digest_of_file(file, digest);
   return static_cast<std::uint32_t>(digest) | 1;
+}
+
+std::vector<fs::path> compiled_modules(const std::string& path, const std::vector<std::string>& command) {
+  return own_dependencies(code_in(path, command), command).compiled;
 }
 
 std::string working_folder() {

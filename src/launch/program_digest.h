@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,9 @@ namespace fdsm::launch {
 /// the Python modules that those scripts import from beside them or from $PYTHONPATH. Never zero.
 [[nodiscard]] std::uint32_t digest_of_surroundings(const std::string& path,
                                                    const std::vector<std::string>& command);
+/// Those are left to InputWatch, since the job may build them by itself.
+[[nodiscard]] std::vector<std::filesystem::path> compiled_modules(const std::string& path,
+                                                                  const std::vector<std::string>& command);
 /// By the name under which the user entered it, since hosts may resolve links differently. It stays
 /// as it was at the first call: ranks start in the same folder, whatever becomes of its name.
 [[nodiscard]] std::string working_folder();

@@ -66,6 +66,13 @@ TEST_F(Orders, AChangedProgramIsNotTakenToRestore) {
   }
 }
 
+TEST_F(Orders, ARunThatWasTakenForAbandonedBeforeItsJobOutlastsAnotherProcessesCheckpoint) {
+  gather(plain());
+  record.close(State::abandoned, 1, "");
+  record.set_block(Block::keeping);
+  EXPECT_EQ(record.state, State::abandoned);
+}
+
 TEST_F(Orders, AFreshJobForgetsTheCheckpointButNotItsNumber) {
   run(plain(), State::finished);
   gather(with(&Order::fresh, true));

@@ -121,6 +121,21 @@ class Streams(HostsTest):
         self.assertIn("standard input", self.fed("seq 9 >in; exec @ <in", *command).finish()[1])
         self.assertIn("resuming", self.finish(self.fed("exec @ < <(seq 50000)", *command)))
 
+    def test_the_read_of_an_input_that_is_refused_never_returns(self) -> None:
+        self.enterContext(cluster(self.dir, 5))
+        script = 'dd bs=1 count=1 status=none >/dev/null; echo went on; exec "$0" "$1"'
+        join = "env", "SLURM_PROCID=0", "SLURM_STEP_NUM_TASKS=1", FDSM, "join", "--dir", self.dir
+        for command in self.command(1)[:-1], join:
+            program = "--", "sh", "-c", script, STEPPER, self.stop_file
+            job = self.fed("echo 1 >in; exec @ <in", *command, "--fresh", *program)
+            job.await_line("passed")
+            job.process.terminate()
+            job.finish()
+            job = self.fed("exec @ < <(echo 2)", *command, *program)
+            job.await_line("standard input")
+            self.assertEqual(job.finish()[0], 1)
+            self.assertNotIn("went on", job.output)
+
     def test_labelled_output_that_cannot_be_written_fails_the_job(self) -> None:
         status, output = self.fed("@ >/dev/full", *self.command(1, "--label"), "echo", "x").finish()
         self.assertEqual(status, 1, output)

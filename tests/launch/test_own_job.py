@@ -270,12 +270,26 @@ class Changes(HostsTest):
             (["env", "PYTHONPATH=src/ocean", sys.executable, "src/model.py"], "src/ocean/solver.py"),
         ]:
             with self.subTest(words=words, changed=changed), open(self.folder / changed, "a") as file:
+                print("# first", file=file, flush=True)
                 program = *words, STEPPER, self.stop_file
                 shutil.rmtree(self.dir, ignore_errors=True)
                 self.stop_file.unlink(missing_ok=True)
                 self.stop_after_a_checkpoint(*program, cwd=self.folder)
                 print("# changed", file=file, flush=True)
-                self.assertIn("library or module", attempt(*self.command(1), *program, cwd=self.folder)[1])
+                self.assertIn("has changed", attempt(*self.command(1), *program, cwd=self.folder)[1])
+
+    def test_a_job_that_builds_its_own_module_restarts_and_resumes(self) -> None:
+        (self.folder / "model.py").write_text(
+            "import os, sys\nif not os.path.exists('solver.so'):\n    open('solver.so', 'w').write('built')\n"
+            "if len(sys.argv) > 9:\n    import solver\nos.execv(sys.argv[1], sys.argv[1:])\n"
+        )
+        command = *self.command(2), sys.executable, "model.py", STEPPER, self.stop_file
+        with Background(*command, cwd=self.folder) as job:
+            job.await_line("passed")
+            os.kill(rank_pid(self.dir, 1), signal.SIGKILL)
+            self.await_restart(job)
+        self.stop_file.touch()
+        self.assertIn("resuming", run(*command, cwd=self.folder))
 
     def test_a_changed_library_is_noticed(self) -> None:
         library, model = self.folder / "libphysics.so", self.folder / "model"
@@ -342,7 +356,9 @@ class Changes(HostsTest):
         self.assertIn("an input has changed", self.run_model(start))
 
     def test_an_output_that_is_written_through_a_mapping_is_no_input(self) -> None:
-        (self.folder / "history").write_bytes(bytes(64))
+        with open(self.folder / "history", "wb", buffering=0) as file:
+            file.write(bytes(64))
+            os.fsync(file.fileno())  # Or the kernel soon cleans the page, and notes the next store.
         start = "h = numpy.memmap('history'); h[0] += 1; open('history').read(); time.sleep(0.5); h[0] += 1"
         self.run_model(start)
         self.assertIn("resuming", self.run_model(start))
@@ -366,6 +382,29 @@ class Changes(HostsTest):
             self.assertEqual(status, 1, output)
             self.assertIn("an input has changed", output)
         self.assertIn("resuming", self.finish(*start("1\n")))
+
+    def test_a_slow_rank_of_join_may_write_to_a_file_that_it_has_read(self) -> None:
+        self.enterContext(cluster(self.dir, 5))
+        (self.folder / "note").write_text("1\n")
+        self.stop_file.touch()
+        script = """cat note; "$0" "$1"; test -z "$STAY" && exit
+            trap 'test $FDSM_RANK = 0 || { echo told; sleep 1; echo >>note; }; exit 1' TERM
+            echo ready; while sleep 0.1; do :; done"""
+
+        def start(stay):
+            program = "sh", "-c", script, STEPPER, self.stop_file
+            command = stay, "SLURM_STEP_NUM_TASKS=2", FDSM, "join", "--dir", self.dir, "--", *program
+            tasks = [Background("env", f"SLURM_PROCID={rank}", *command, cwd=self.folder) for rank in (0, 1)]
+            return [self.enterContext(task) for task in tasks]
+
+        tasks = start("STAY=1")
+        for task in tasks:
+            task.await_line("ready")
+        tasks[1].process.terminate()
+        tasks[1].await_line("told")
+        tasks[0].process.terminate()
+        self.assertNotIn(0, [task.finish()[0] for task in tasks])
+        self.assertIn("resuming", self.finish(*start("STAY=")))
 
     def test_a_job_resumes_whatever_becomes_of_its_outputs_and_of_files_that_it_does_not_read(self) -> None:
         files = [self.folder / name for name in ("log", "state", "late", "notes")]
