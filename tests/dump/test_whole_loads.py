@@ -10,6 +10,7 @@ from collections.abc import Iterator
 
 import fdsm
 import numpy as np
+from known_issue import known_issue
 from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run, socket_of
 
 # It adds one to `done` in each step, and ends with the status that it is given.
@@ -143,6 +144,28 @@ print('again'); print('values', *numpy.unique(ice[::4096].copy()), 'seen')
             output = self.go_on(program)[1]
         self.assertNotIn("confirmed 1.0", output)
         self.assertIn("undone by a restore", output)
+
+    def test_nor_those_of_a_child_that_has_gone(self) -> None:
+        self.fdsm("load", "--array", "wind", "wind.npy")
+        code = """
+wind = block['wind']
+if os.fork() == 0:
+    wind[0] = 5
+    os._exit(0)
+os.wait()
+print('stored', numpy.frombuffer(block.read(block.offset_of(wind), wind.itemsize), wind.dtype)[0])
+os.kill(os.getpid(), signal.SIGSTOP)
+block.sync()
+print('confirmed', wind[0])
+"""
+        with python_on(self.cluster, 3, code) as program:
+            program.await_line("stored 5")
+            os.waitid(os.P_PID, program.process.pid, os.WSTOPPED | os.WNOWAIT)
+            self.image("--restore")
+            output = self.go_on(program)[1]
+        self.assertTrue("confirmed 1.0" in output or "undone by a restore" in output, output)
+        with known_issue("parent-confirms-undone-store"):
+            self.assertNotIn("confirmed", output)
 
     def test_a_restore_fences_neither_a_reader_nor_one_that_has_synced_on_the_same_node(self) -> None:
         self.fdsm("load", "--array", "wind", "wind.npy")
