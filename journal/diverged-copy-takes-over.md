@@ -14,6 +14,12 @@ in time look the same, and then the odd one out has the newest data. So the shar
 
 **Cost.** Eight bytes in each view and record.
 
-**Still open** (`diverged-copy-moves-checkpoint`). A copy whose records are older than the original's is taken for one disk that has gone back in time, which costs no page. But its node's era spreads with its first
-batch, and with it the number of the copy's last checkpoint. In a cluster of more than five, that also reaches the shards that the node does not keep. Telling an old record of this line from one of another would need
-the whole line of starts in each record, and the era would have to wait for that check.
+## A copy that is behind the original
+
+Its node passes for one disk that has gone back in time, which costs no page. But the era on its disk spread with its first batch. If the copy had taken more checkpoints, the keepers then
+dropped the original's last one, and a restore gave zeros.
+
+**Fix.** A keeper keeps the era that it finds to itself until a steward has it seal. If three others have recorded a later start of the cluster than it has, the steward says so, and that era is left out: their
+record of that start has all that counted. The keeper overwrites its seals before it stores a current record, and a record's own era counts only for its shard. A reset of all five now ends the attempts that were under way after the reports, which bring the era.
+
+**Test.** `test_one_node_of_a_copy_that_is_behind_does_not_move_the_checkpoint`.

@@ -126,6 +126,7 @@ void Keeper::on(Peer from, const msg::Seal& seal) {
     return;
   }
   kept->recall_heard_at = context_.now;
+  if (!seal.outdated) adopt_found_eras(*kept);
   if (kept->sealed < seal.generation) {
     if (!seat_of(kept->recalled_from.seats, context_.self.node)) take_seat(seal.shard, *kept);
     kept->sealed = seal.generation;
@@ -178,6 +179,8 @@ void Keeper::on(Peer from, const msg::Accept& accept) {
     Record record{view, accept.era};
     for (const VersionRun& run : accept.versions)
       run.for_each([&](PageId page) { record.versions.push_back({page, run.version}); });
+    overwrite_found_eras();
+    kept.found_era.reset();
     context_.ports.disk.put_record(accept.shard, record);
     kept.shelf.apply(record);
     directory_.learn(accept.shard, view);
@@ -211,6 +214,7 @@ void Keeper::on(Peer from, const msg::Open& open) {
     Record farewell{open.view, context_.era, {}};
     farewell.view.opened = false;
     context_.ports.disk.put_record(open.shard, farewell);
+    kept->found_era.reset();
     kept->shelf.apply(farewell);
     kept->admitted = Generation{};
     reply_when_durable(from.node, msg::Accepted{open.shard, generation});

@@ -42,10 +42,8 @@ Keeper::Keeper(Context& context, Links& links, Directory& directory, const Recov
     kept.shelf.recover(stored.record);
     kept.promised = kept.sealed = std::max(stored.sealed, stored.record.view.generation);
     directory.learn(stored.shard, kept.shelf.recorded());
-    for (Era era : {stored.record.era, stored.era}) {
-      era.informed = false;  // Checkpoints have been taken since.
-      context.learn(era);
-    }
+    kept.found_era = stored.record.era;
+    if (std::ranges::count(found_eras_, stored.era) == 0) found_eras_.push_back(stored.era);
   }
   for (auto first = recovered.versions.begin(); first != recovered.versions.end();) {
     const auto end = std::find_if(first, recovered.versions.end(),
@@ -195,6 +193,20 @@ void Keeper::store_seal(ShardId id, const KeptShard& kept) {
 void Keeper::store_era(ShardId id, const KeptShard& kept) {
   if (context_.era.checkpoint != stored_era_.checkpoint || context_.era.pin != stored_era_.pin)
     store_seal(id, kept);
+}
+
+void Keeper::adopt_found_eras(KeptShard& kept) {
+  if (!kept.found_era) return;
+  found_eras_.push_back(*kept.found_era);
+  for (Era era : std::exchange(found_eras_, {})) {
+    era.informed = false;  // Checkpoints have been taken since.
+    context_.learn(era);
+  }
+}
+
+void Keeper::overwrite_found_eras() {
+  if (found_eras_.empty() || std::exchange(overwritten_, true)) return;
+  for (const auto& [id, kept] : shards_) store_seal(id, kept);
 }
 
 void Keeper::witness_era(ShardId id, NodeId to, Message answer) {

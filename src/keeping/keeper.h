@@ -29,9 +29,10 @@ struct KeptShard {
   [[nodiscard]] bool recalling() const { return promised > served.generation && steward != Peer{}; }
 
   Shelf shelf;
-  Generation admitted{};  ///< The last reset that this incarnation caught up in.
-  Generation joined{};    ///< The last that it took part in. That one admits it once the copies are made,
-  Time reminded_at{};     ///< and says so meanwhile.
+  std::optional<Era> found_era;  ///< Of the record that this start found, until another takes its place.
+  Generation admitted{};         ///< The last reset that this incarnation caught up in.
+  Generation joined{};  ///< The last that it took part in. That one admits it once the copies are made,
+  Time reminded_at{};   ///< and says so meanwhile.
   std::vector<Incarnation> lapsed;  ///< The writers that it found gone.
   Generation promised{};
   Generation sealed{};
@@ -143,6 +144,10 @@ class Keeper {
   void follow_view(ShardId id);
   void reply_when_durable(NodeId to, Message message);
   void store_seal(ShardId id, const KeptShard& kept);
+  /// For a keeper whose record of that shard is current.
+  void adopt_found_eras(KeptShard& kept);
+  /// Call it before storing a record, which would make those eras pass for current at the next start.
+  void overwrite_found_eras();
   /// Call it before storing a version.
   void store_era(ShardId id, const KeptShard& kept);
   void confirm_saves(Peer saver, std::deque<Unconfirmed>& saves);
@@ -175,6 +180,10 @@ class Keeper {
   std::uint64_t ticket_ = 1;
   /// The era's `started` as it is on the disk, and as it will be once that ticket is committed.
   std::uint32_t stored_attempt_ = 0;
+  /// What the seals on the disk had. They may be from another copy of the cluster, so nobody hears of them
+  /// until some steward has found one of that disk's records to be current.
+  std::vector<Era> found_eras_;
+  bool overwritten_ = false;
   Era stored_era_;  ///< Versions are dropped only by this one.
   std::uint32_t storing_attempt_ = 0;
   std::uint64_t attempt_ticket_ = 0;

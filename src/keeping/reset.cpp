@@ -40,6 +40,13 @@ void Reset::enter(Phase phase) {
   remind();
 }
 
+// The record of that start has the era of every keeper that was current then.
+msg::Seal Reset::seal_for(const Member& member) const {
+  const auto ahead = std::ranges::count_if(
+      members_, [&](const Member& other) { return other.recalled.unanimous > member.recalled.unanimous; });
+  return {shard_, view_.generation, member.peer.incarnation, static_cast<std::size_t>(ahead) >= quorum};
+}
+
 void Reset::remind() {
   const bool first = phase_began_ == context_.now;
   // Large messages are repeated less often; the recall shows the others that this steward is at work.
@@ -61,7 +68,7 @@ void Reset::remind() {
     if (phase_ == Phase::recalling || !first) links_.post(node, recall());
     if (!first && !long_wait) continue;
     if (phase_ == Phase::sealing && member.answered() && !member.sealed) {
-      links_.post(node, msg::Seal{shard_, view_.generation, member.peer.incarnation});
+      links_.post(node, seal_for(member));
     }
     if (phase_ == Phase::accepting && !member.accepted) links_.post(node, record_);
   }
@@ -95,8 +102,7 @@ void Reset::on(Peer from, const msg::Recalled& recalled) {
   member->counts = counts;
   if (late) {
     member->joined = member->late = true;
-    if (phase_ == Phase::sealing)
-      links_.post(from.node, msg::Seal{shard_, view_.generation, from.incarnation});
+    if (phase_ == Phase::sealing) links_.post(from.node, seal_for(*member));
     return;
   }
   if (recalled.wanted.number > wanted_.number) wanted_ = recalled.wanted;
@@ -260,7 +266,12 @@ void Reset::end_lost_attempts() {
         lapsed_.push_back(loss.tenant.peer.incarnation);
     }
   }
-  // Too few keepers remember who was writing, but three have stored its attempt.
+  context_.learn(era);
+}
+
+// Too few keepers remember who was writing, but three have stored its attempt, and their reports bring it.
+void Reset::end_forgotten_attempts() {
+  Era era;
   if (cold_ && base_.generation != Generation{}) era.ended = std::max(era.ended, context_.era.started);
   context_.learn(era);
 }
@@ -315,6 +326,7 @@ void Reset::try_choosing() {
   if (!all_heard && !waited_for_stragglers()) return;
 
   if (cold_ && return_to_recorded_seats()) return;
+  end_forgotten_attempts();
 
   std::array<const msg::Sealed*, keeper_count> reports{};
   Memories memories;
@@ -376,8 +388,7 @@ void Reset::call_off_replacement() {
   Member& back = members_[replacement_->seat] = std::exchange(left_, {});
   back.joined = back.answered();
   outgoing_.reset();
-  if (back.answered())
-    links_.post(back.peer.node, msg::Seal{shard_, view_.generation, back.peer.incarnation});
+  if (back.answered()) links_.post(back.peer.node, seal_for(back));
   quorum_at_ = never;
   try_choosing();
 }

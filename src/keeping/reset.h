@@ -62,6 +62,7 @@ class Reset {
   Member* member(NodeId node);
   void enter(Phase phase);
   [[nodiscard]] msg::Recall recall() const { return {shard_, view_.generation, base_, gathers_}; }
+  [[nodiscard]] msg::Seal seal_for(const Member& member) const;
   void remind();
   /// Whether enough members have `done`: three that count, or all in a cold start.
   template <class Done>
@@ -79,6 +80,7 @@ class Reset {
   void refuse_divergence();
   void try_sealing();
   void end_lost_attempts();
+  void end_forgotten_attempts();
   [[nodiscard]] bool complete(std::span<const msg::Sealed* const> reports,
                               const std::vector<Chosen>& versions) const;
   [[nodiscard]] bool awaits_absent_copies(const std::vector<Chosen>& versions) const;

@@ -5,7 +5,6 @@ import shutil
 import time
 import unittest
 
-from known_issue import known_issue
 from user import FDSM, Background, UserTest, attempt, cluster, python_on
 
 
@@ -82,12 +81,12 @@ class Copies(UserTest):
             self.use(self.original, "block.checkpoint(1)")
             self.fill(self.original, "c")
         self.swap_in_a_node_of_the_branch()
-        letters = "a"
-        if not self.refused():
+        for _ in range(2):
+            with cluster(self.original):
+                self.assertEqual(self.letters(), "c")
+        with cluster(self.original):
             self.use(self.original, "block.restore()")
-            letters = self.letters()
-        with known_issue("diverged-copy-moves-checkpoint"):
-            self.assertEqual(letters, "a")
+            self.assertEqual(self.letters(), "a")
 
 
 if __name__ == "__main__":

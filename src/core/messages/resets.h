@@ -63,6 +63,8 @@ struct Seal {
   ShardId shard{};
   Generation generation{};
   Incarnation keeper{};
+  /// Its record is from before a start of the cluster that three others have recorded.
+  bool outdated = false;
 };
 
 struct Sealed {
