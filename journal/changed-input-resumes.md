@@ -13,7 +13,7 @@
 
 A second tester found that the first version ended the watch at the checkpoint that a first restore takes, kept one name for a folder with two,
 let a removed input pass, and took an output that is written through a mapping for an input. Under load, a refused standard input became the one to match.
-Each is mended and has a test. A launcher that is killed within 0.1 s of the job's first write to a file that it has read still leaves that file listed, and `--resume` is then needed.
+Each is mended and has a test. A launcher that is killed within 0.1 s of the job's first write to a file that it has read still leaves that file listed, and `--resume` is then needed: the known issue `own-output-taken-for-input`.
 
 That tester also found that a rank whose input was refused read a NUL, and could checkpoint before it was killed. The pipe now has the kernel kill
 the rank's process group from within that read (`F_SETSIG`). Under `join` the watch ended while other ranks still wrote, and now lasts until they have gone.

@@ -417,6 +417,25 @@ class Changes(HostsTest):
             file.write_text("2\n")
         self.assertIn("resuming", run(*self.command(1), *program, cwd=self.folder))
 
+    def test_a_job_resumes_if_its_launcher_died_just_as_it_first_wrote_to_a_file(self) -> None:
+        (self.folder / "log").write_text("1\n")
+        os.mkfifo(self.folder / "go")
+        script = 'cat log; test -e "$1" || { read -r _ <go; echo >>log; echo written; } & exec "$0" "$1"'
+        command = *self.command(1), "sh", "-c", script, STEPPER, self.stop_file
+        with Background(*command, cwd=self.folder) as job:
+            job.await_line("passed 200")
+            job.process.send_signal(signal.SIGSTOP)
+            os.waitpid(job.process.pid, os.WUNTRACED)
+            (self.folder / "go").write_text("\n")
+            job.await_line("written")
+            job.process.kill()
+        eventually(lambda: not self.survivors(), "the nodes had gone")
+        self.stop_file.touch()
+        status, output = attempt(*command, cwd=self.folder)
+        self.assertTrue(status == 0 or "It is log" in output, output)
+        with known_issue("own-output-taken-for-input"):
+            self.assertEqual(status, 0, output)
+
     def test_an_input_that_is_edited_while_the_job_runs_is_noticed(self) -> None:
         (self.folder / "forcing").write_text("1\n")
         program = "sh", "-c", 'cat forcing; exec "$0" "$1"', STEPPER, self.stop_file
