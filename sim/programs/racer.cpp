@@ -48,7 +48,10 @@ void Racer::restored(bool lends) {
 }
 
 Task Racer::make(Call call, Answer& answer) {
+  const bool open = std::holds_alternative<call::Checkpoint>(call) && !actor_.restored;
+  arena_.open_checkpoints_begun += open ? 1 : 0;
   answer = co_await process_.call(call);
+  arena_.open_checkpoints_ended += open ? 1 : 0;
   if (answer.outcome == Outcome::fenced || process_.fenced()) co_await exit_now(process_);
 }
 
@@ -170,6 +173,7 @@ Task Racer::prefetch(PageId page) {
 Task Racer::use_lock(PageId page) {
   const LockName name{LockSpace::program, 7};
   const std::uint64_t earlier = arena_.sections;
+  const std::uint64_t checkpoints = arena_.open_checkpoints_ended;
   Answer answer;
   co_await make(call::Lock{name}, answer);
   if (answer.outcome == Outcome::invalid) {
@@ -198,6 +202,9 @@ Task Racer::use_lock(PageId page) {
     arena_.section_open.reset();
   }
   co_await make(call::Unlock{name}, answer);
+  // A checkpoint may have cut the section, and its restore then reports that as a death.
+  if (actor_.attempt == 0 && arena_.open_checkpoints_begun > checkpoints)
+    arena_.cluster.lock_abandoned = true;
   if (answer.outcome == Outcome::ok && actor_.restored && !lends_) acknowledge_stores();
 }
 

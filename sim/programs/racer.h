@@ -19,6 +19,9 @@ struct Arena {
   /// Sections of the one lock so far, and the ledger's upheavals when the last began, unless it has ended.
   std::uint64_t sections = 0;
   std::optional<std::uint64_t> section_open;
+  /// Calls for a checkpoint or a restore while outsiders may be in sections.
+  std::uint64_t open_checkpoints_begun = 0;
+  std::uint64_t open_checkpoints_ended = 0;
 };
 
 class Racer {
