@@ -243,10 +243,11 @@ inline Rewind JobRecord::rewind_due() const {
 
 inline void JobRecord::set_block(Block next) {
   if (block.now == next) return;
+  const bool has_job = begun || attempts != 0 || block.now == Block::held;
   block = {block.changes + 1, next};
   // Its launchers may be alive after all, and must not take up a job whose block has gone to others.
   // A run that still gathers has no job yet, and looks at the block before it begins one.
-  if (state == State::abandoned && (begun || attempts != 0)) state = State::failed;
+  if (state == State::abandoned && has_job) state = State::failed;
 }
 
 inline void JobRecord::release_block() {
