@@ -132,3 +132,13 @@ Bugs planted in a copy of the source were caught, each in a run of a minute:
 | A copy that comes by courier loses its bytes | `load-memory-crowd` | Linearizable |
 | A save that may ask a fourth keeper asks only one | `stencil-memory --fault kill --fault wipe` | Restore |
 | A bit changes in a ring of shared memory | `stencil-disk-local` | A stencil loads |
+
+## The audit of 0.2.0
+
+For commit 8a65a51, every scenario, 559 faults: no safety violation.
+The five long waits are stores and a write on a page that 72 nodes write, with no fault in force. They took 1.05 to 1.71 s,
+where 1 s is allowed. It is a [known limit](../docs/guarantees.md#known-limits). The two fenced processes had unsaved stores on a node that was starved and
+cut off, so the fence was due. But it came 2.24 and 2.26 s after the cluster was healthy again, where 2 s are allowed.
+
+In those runs, survivors regained 340,654 pages, restores wrote off 27,568 versions, 59 writers were seated, and 20 attempts went back
+past a checkpoint that had been started.
