@@ -95,26 +95,6 @@ class Restarts(JobTest):
         with Background(*self.command(5, "--lending", "--resume"), STEPPER, self.stop_file, "early") as job:
             self.assertGreaterEqual(steps("begins", self.finish(job))[0], 10)
 
-    def lose_pages(self, *program) -> None:
-        with Background(*self.command(5, "--lending"), *program) as job:
-            job.await_line("passed 10")
-            job.process.kill()
-        eventually(lambda: not self.survivors(), "the nodes had gone")
-
-    def test_so_is_the_same_command_on_fewer_ranks(self) -> None:
-        program = sys.executable, "-c", EARLY_READER
-        self.lose_pages(*program)
-        self.assertGreaterEqual(steps("begins", run(*self.command(2, "--resume"), *program))[0], 10)
-
-    def test_so_is_another_program_that_restores(self) -> None:
-        self.lose_pages(sys.executable, "-c", EARLY_READER)
-        model = self.folder / "model.py"
-        model.write_text(EARLY_READER)
-        status, output = attempt(*self.command(2, "--resume"), sys.executable, model)
-        self.assertTrue(status == 0 or "fdsm dump --restore" in output, output)
-        with known_issue("other-program-needs-restore-first"):
-            self.assertEqual(status, 0, output)
-
     def test_another_program_gets_lost_pages_only_by_accepting_the_loss(self) -> None:
         job = self.start_stepper(5, "--lending")
         job.await_line("passed 10")
@@ -154,3 +134,25 @@ class Restarts(JobTest):
 
 if __name__ == "__main__":
     unittest.main()
+
+
+class EarlyReaders(JobTest):
+    def lose_pages(self, *program) -> None:
+        with Background(*self.command(5, "--lending"), *program) as job:
+            job.await_line("passed 10")
+            job.process.kill()
+        eventually(lambda: not self.survivors(), "the nodes had gone")
+
+    def test_the_same_command_on_fewer_ranks_is_put_back(self) -> None:
+        program = sys.executable, "-c", EARLY_READER
+        self.lose_pages(*program)
+        self.assertGreaterEqual(steps("begins", run(*self.command(2, "--resume"), *program))[0], 10)
+
+    def test_so_is_another_program_that_restores(self) -> None:
+        self.lose_pages(sys.executable, "-c", EARLY_READER)
+        model = self.folder / "model.py"
+        model.write_text(EARLY_READER)
+        status, output = attempt(*self.command(2, "--resume"), sys.executable, model)
+        self.assertTrue(status == 0 or "fdsm dump --restore" in output, output)
+        with known_issue("other-program-needs-restore-first"):
+            self.assertEqual(status, 0, output)
