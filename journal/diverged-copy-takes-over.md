@@ -23,3 +23,5 @@ dropped the original's last one, and a restore gave zeros.
 record of that start has all that counted. The keeper overwrites its seals before it stores a current record, and a record's own era counts only for its shard. A reset of all five now ends the attempts that were under way after the reports, which bring the era.
 
 **Test.** `test_one_node_of_a_copy_that_is_behind_does_not_move_the_checkpoint`.
+
+**Still open** (`diverged-copy-moves-checkpoint`), from a later tester: an original that is ahead only by resets of a running cluster has no later start on record, so the copy's era is still adopted.

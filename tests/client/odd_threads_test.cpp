@@ -180,7 +180,7 @@ class OddThreads : public testing::TestWithParam<Kind> {};
 TEST_P(OddThreads, AreParkedFromTheirFirstInstruction) {
   OddThread thread{GetParam().start};
   thread.rewrite(true);
-  EXPECT_TRUE(thread.reader().running()) << thread.reader().errors();
+  EXPECT_TRUE(thread.reader().running()) << thread.reader().wait() << ": " << thread.reader().errors();
 }
 
 INSTANTIATE_TEST_SUITE_P(Threads, OddThreads,

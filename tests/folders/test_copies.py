@@ -5,7 +5,8 @@ import shutil
 import time
 import unittest
 
-from user import FDSM, Background, UserTest, attempt, cluster, python_on
+from known_issue import known_issue
+from user import FDSM, Background, UserTest, attempt, cluster, python_on, run
 
 
 class Copies(UserTest):
@@ -87,6 +88,28 @@ class Copies(UserTest):
         with cluster(self.original):
             self.use(self.original, "block.restore()")
             self.assertEqual(self.letters(), "a")
+
+    def test_nor_does_it_if_the_original_is_ahead_only_by_resets(self) -> None:
+        with cluster(self.branch):
+            self.use(self.branch, "for step in range(9): block.checkpoint(step)")
+            self.fill(self.branch, "b")
+        with cluster(self.original):
+            self.use(self.original, "block.checkpoint(1)")
+            for node in 1, 2, 3, 1, 2, 3:
+                run(FDSM, "cluster", "down", "--dir", self.original, "--node", node)
+                run(FDSM, "cluster", "up", "--dir", self.original)
+                run(FDSM, "status", "--dir", self.original, "--wait", 120)
+            self.fill(self.original, "c")
+        self.swap_in_a_node_of_the_branch()
+        if self.refused():
+            attempt(FDSM, "cluster", "down", "--dir", self.original)
+            shutil.rmtree(self.original / "node-4" / "data")
+        with cluster(self.original):
+            self.assertEqual(self.letters(), "c")
+            self.use(self.original, "block.restore()")
+            restored = self.letters()
+        with known_issue("diverged-copy-moves-checkpoint"):
+            self.assertEqual(restored, "a")
 
 
 if __name__ == "__main__":

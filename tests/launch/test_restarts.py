@@ -132,10 +132,6 @@ class Restarts(JobTest):
         self.assertNotIn("second", output)
 
 
-if __name__ == "__main__":
-    unittest.main()
-
-
 class EarlyReaders(JobTest):
     def lose_pages(self, *program) -> None:
         with Background(*self.command(5, "--lending"), *program) as job:
@@ -156,3 +152,7 @@ class EarlyReaders(JobTest):
         self.assertTrue(status == 0 or "fdsm dump --restore" in output, output)
         with known_issue("other-program-needs-restore-first"):
             self.assertEqual(status, 0, output)
+
+
+if __name__ == "__main__":
+    unittest.main()

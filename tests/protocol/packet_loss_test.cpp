@@ -1,4 +1,5 @@
 // Hosts that lose a part of their packets.
+#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -35,12 +36,12 @@ TEST(PacketLoss, HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure) {
 }
 
 // As with TCP that backs off: all arrives in order, in a burst now and then, and each renews its lease.
-TEST(PacketLoss, HostThatHearsOnlyNowAndThenDoesNotHoldUpHealthyOnes) {
+Duration longest_write_beside_bursts(bool loses_datagrams) {
   Story story{7};
   const NodeId lossy = story.view().steward.node;
   Process& process = story.map(lossy);
-  ASSERT_TRUE(story.store(process, 1));
-  story.fabric().conditions.lossy_hosts[lossy] = 60;
+  EXPECT_TRUE(story.store(process, 1));
+  if (loses_datagrams) story.fabric().conditions.lossy_hosts[lossy] = 60;
   story.fabric().tap = [&](NodeId /*from*/, NodeId to, const Batch& batch) {
     if (to != lossy) return true;
     constexpr Duration period = 1100ms;
@@ -49,7 +50,15 @@ TEST(PacketLoss, HostThatHearsOnlyNowAndThenDoesNotHoldUpHealthyOnes) {
                    [&receiver, batch] { receiver.input().receive(batch); });
     return false;
   };
-  EXPECT_LE(longest_write_beside(story, process) / 1ms, Story::bound / 1ms);
+  return longest_write_beside(story, process);
+}
+
+TEST(PacketLoss, HostThatHearsOnlyNowAndThenDoesNotHoldUpHealthyOnes) {
+  EXPECT_LE(longest_write_beside_bursts(true) / 1ms, Story::bound / 1ms);
+}
+
+TEST(PacketLoss, NorDoesItIfItsDatagramsPass) {
+  KNOWN_ISSUE("bursty-host-stalls-others", longest_write_beside_bursts(false) <= Story::bound);
 }
 
 TEST(PacketLoss, NobodyStandsAsideForALittleLossOrForLossThatAllHave) {
