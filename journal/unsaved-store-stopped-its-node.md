@@ -9,8 +9,8 @@ without end for a page whose five keepers were healthy. Its syncs and writes wai
 dirty ones were not, because a process must not run on once its stores may be lost. A sync waited for every dirty page of the node.
 
 **Fix.** Dirty pages are hidden too. The node already knew which processes have a page in their page tables, and now also remembers those that had it there earlier.
-Only they, their other handles, and ranks whose waits may have seen unsaved words keep that shard's deadline. The syncs of the others pass over those pages,
-and so does the count that limits dirty pages. A hidden page is not shown again before it is saved. A lease that runs out during a recall is treated in the same way.
+Only they, their other handles, and ranks whose waits may have seen unsaved words keep that shard's deadline. The count that limits dirty pages
+passes over those pages. A hidden page is not shown again before it is saved. A lease that runs out during a recall is treated in the same way.
 
 The process that made the store still waits, even for healthy pages: its node cannot know whether the store is lost already, and fencing forbids it to run on if so.
 If it is lost, all mapping processes of the node are fenced, as before.
@@ -19,3 +19,6 @@ If it is lost, all mapping processes of the node are fenced, as before.
 `Paging.AProcessThatHasUsedAPage*` checks the record of page tables. The simulator's racing store now counts as a use of its page, as a real one must.
 
 **Cost.** Eight bytes for each mapped page.
+
+**Taken back.** At first the others' syncs passed over those pages too. An independent tester then had a parent's sync and detach succeed while its forked worker's stores were being lost.
+The node does not know who is whose child, so all syncs wait again (`StrandedStore.NoSyncPassesOver*`). What is left is `unsaved-store-holds-syncs`.
