@@ -116,8 +116,10 @@ void FakeMemory::hold_stores(ProcessId process, bool held) {
   if (held) return void(stores_held_.insert(process));
   if (stores_held_.erase(process) == 0) return;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end(); ++waiter) {
-    if (waiter->process->id() == process && usable(waiter->page, Access::write) != nullptr && !waiter->parked)
-      wake(waiter);
+    // Whatever the deadline, as the real one does. The thread parks if that has passed.
+    const auto page = pages_.find(waiter->page);
+    const bool writable = page != pages_.end() && page->second.access == Access::write;
+    if (waiter->process->id() == process && writable && !waiter->parked) wake(waiter);
   }
 }
 
