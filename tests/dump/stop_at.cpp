@@ -1,8 +1,9 @@
 // Preloaded, it stops a command with SIGSTOP at a chosen point:
 //   STOP_AT_READ  when it reads the tenth MiB of a file for the so-manyth time
-//   STOP_AT_WAIT  when it sleeps for an answer of its node for the so-manyth time
+//   STOP_AT_WAIT  when it sleeps or polls for an answer of its node for the so-manyth time
 #include <dlfcn.h>
 #include <linux/futex.h>
+#include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -13,6 +14,8 @@
 #include <cstdlib>
 
 namespace {
+
+std::atomic<long> waits;
 
 void count(std::atomic<long>& times, const char* variable) {
   const char* chosen = std::getenv(variable);
@@ -27,8 +30,13 @@ extern "C" ssize_t pread(int fd, void* buf, size_t nbytes, off_t offset) {
   return reinterpret_cast<decltype(&pread)>(::dlsym(RTLD_NEXT, "pread"))(fd, buf, nbytes, offset);
 }
 
+// On an idle machine a command polls. Outlasting its patience makes that one wait, and not hundreds.
+extern "C" int sched_yield() noexcept {
+  count(waits, "STOP_AT_WAIT");
+  return ::usleep(1000);
+}
+
 extern "C" long syscall(long sysno, ...) {
-  static std::atomic<long> waits;
   std::array<long, 6> words{};
   std::va_list rest;
   va_start(rest, sysno);
