@@ -28,6 +28,7 @@ int attach(const char* socket, fdsm_t** out) {
   auto attachment = std::make_unique<Attachment>(std::move(link));
   if (const int code = join_job(*attachment->link, socket == nullptr, attachment->place); code != FDSM_OK)
     return code;
+  attachment->listing.emplace(*attachment);
   *out = attachment.release();
   return FDSM_OK;
 }
@@ -47,8 +48,9 @@ int fdsm_detach(fdsm_t* dsm) {
       return fail(Outcome::invalid, "a child of fork cannot use its parent's handle");
     const int code = as_one_call(dsm, [&](Attachment&) {
       const int committed = self.place->in_job ? fdsm_checkpoint_wait(dsm) : FDSM_OK;
-      const bool has_stores = self.mapping || (mapped_bytes != 0 && self.link->usable());
-      return committed == FDSM_OK && has_stores ? fdsm_sync(dsm) : committed;
+      if (committed != FDSM_OK) return committed;
+      if (self.mapping || (mapped_bytes != 0 && self.link->usable())) return fdsm_sync(dsm);
+      return int{raw(self.sibling.save_through_mapping())};
     });
     delete &self;
     return code;

@@ -5,6 +5,7 @@
 
 #include "client/caller.h"
 #include "client/handle.h"
+#include "client/listing.h"
 #include "client/mapping.h"
 #include "client/sibling.h"
 #include "client/tiles.h"
@@ -17,6 +18,7 @@ struct Attachment : fdsm_handle {
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
   ~Attachment() {
+    listing.reset();
     views.stop();
     place.reset();
     if (!link->has_its_files()) std::ignore = link.release();
@@ -28,6 +30,7 @@ struct Attachment : fdsm_handle {
   std::unique_ptr<Mapping> mapping;
   OpenTiles tiles;
   Views views{*link};
+  std::optional<Listing> listing;               ///< If the program has this handle.
   std::atomic<std::uint64_t> last_awaited = 0;  ///< The value of the last wait that went to the node.
 
   [[nodiscard]] std::uint64_t size() const { return link->layout().block_pages() * page_size; }

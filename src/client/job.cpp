@@ -22,10 +22,15 @@ int code_of(const job::Tried<T>& tried) {
 
 template <class Body>
 int as_participant(fdsm_t* dsm, Body body) {
-  return as_one_call(dsm, [&](Attachment&) {
+  return as_one_call(dsm, [&](Attachment& self) -> int {
     auto& place = static_cast<JobPlace&>(*dsm->place);
     const std::lock_guard guard{place.one_thread};
-    return code_of(body(place.participant));
+    // All handles of a rank are on one node.
+    if (place.in_job) return code_of(body(place.participant));
+    const auto link = self.sibling.prepare_checkpoint();
+    if (!link) return raw(link.error());
+    job::Participant alone{**link};
+    return code_of(body(alone));
   });
 }
 
@@ -101,5 +106,11 @@ int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
     });
   });
   if (code != FDSM_OK) return code;
-  return fdsm::with_attachment(dsm, [](fdsm::Attachment& self) { return self.tiles.after_restore(self); });
+  return fdsm::with_attachment(dsm, [](fdsm::Attachment& self) {
+    int last_failure = FDSM_OK;
+    self.listing->visit_all([&](fdsm::Attachment& handle) {
+      if (const int result = handle.tiles.after_restore(handle); result != FDSM_OK) last_failure = result;
+    });
+    return last_failure;
+  });
 }

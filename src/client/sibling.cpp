@@ -79,13 +79,16 @@ void Sibling::share_fencing() {
   fence_losers();
 }
 
-const Sibling* Sibling::lock_holder(Need need) const {
+const Sibling* Sibling::leader(Need need) const {
+  const Sibling* mapper = nullptr;
   for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
     if (other->cluster_ != cluster_) continue;
     if (!other->held_.empty() || (need == Need::lock && other->locks_ != 0 && other->link_.usable()))
       return other;
+    if (need == Need::checkpoint && other->node_ == family.mapper_node && other->link_.usable())
+      mapper = other;
   }
-  return nullptr;
+  return mapper;
 }
 
 Sibling* Sibling::own_way_to(std::size_t node) {
@@ -97,11 +100,11 @@ Sibling* Sibling::own_way_to(std::size_t node) {
 }
 
 tl::expected<Sibling*, Outcome> Sibling::way(Need need) {
-  if (need == Need::change && !family.spread.load()) return this;
+  if (need != Need::lock && !family.spread.load()) return this;
   for (;;) {
     std::unique_lock lock{family.mutex};
     fence_losers();
-    const Sibling* const holder = link_.usable() ? lock_holder(need) : nullptr;
+    const Sibling* const holder = link_.usable() ? leader(need) : nullptr;
     if (Sibling* const way = holder == nullptr ? this : own_way_to(holder->node_)) {
       if (need == Need::lock) ++way->locks_;
       return way;
@@ -128,16 +131,17 @@ Outcome Sibling::open_detour(const std::filesystem::path& socket) {
   return Caller{link_, {}}.standing();
 }
 
-Outcome Sibling::save_stores() const {
-  if (!apart() || link_.inherited()) return Outcome::ok;
+Outcome Sibling::save_stores() const { return apart() ? save_through_mapping() : Outcome::ok; }
+
+Outcome Sibling::save_through_mapping() const {
   const std::shared_lock lock{family.mapper_mutex};
-  const Outcome outcome =
-      family.mapper == nullptr ? Outcome::ok : Caller{*family.mapper, {}}.make(call::Sync{});
+  if (family.mapper_cluster != cluster_ || link_.inherited()) return Outcome::ok;
+  const Outcome outcome = Caller{*family.mapper, {}}.make(call::Sync{});
   return outcome == Outcome::unknown ? Outcome::unavailable : outcome;
 }
 
-tl::expected<NodeLink*, Outcome> Sibling::prepare_change() {
-  return way(Need::change).and_then([](Sibling* way) -> tl::expected<NodeLink*, Outcome> {
+tl::expected<NodeLink*, Outcome> Sibling::prepare(Need need) {
+  return way(need).and_then([](Sibling* way) -> tl::expected<NodeLink*, Outcome> {
     if (const Outcome saved = way->save_stores(); saved != Outcome::ok) return tl::unexpected{saved};
     return &way->link_;
   });

@@ -24,8 +24,12 @@ class Sibling {
 
   /// Before a call that saves the process's stores, in case another node has them.
   [[nodiscard]] Outcome save_stores() const;
-  /// Before a write or an atomic. Does the same, and gives the link that it must go through.
-  [[nodiscard]] tl::expected<NodeLink*, Outcome> prepare_change();
+  /// Saves them with no need of this handle's node.
+  [[nodiscard]] Outcome save_through_mapping() const;
+  /// Before a write or an atomic. Does as save_stores(), and gives the link that it must go through.
+  [[nodiscard]] tl::expected<NodeLink*, Outcome> prepare_change() { return prepare(Need::change); }
+  /// The same before a checkpoint or a restore, whose node must know the process's locks and stores.
+  [[nodiscard]] tl::expected<NodeLink*, Outcome> prepare_checkpoint() { return prepare(Need::checkpoint); }
   /// The guard follows the deadline of the lock's node too, for as long as it has a lock.
   [[nodiscard]] Outcome lock(LockName name);
   [[nodiscard]] Outcome unlock(LockName name);
@@ -40,17 +44,19 @@ class Sibling {
   [[nodiscard]] static Time deadline_of_mapping(const NodeLink& link);
 
  private:
-  enum class Need : std::uint8_t { change, lock };
+  enum class Need : std::uint8_t { change, lock, checkpoint };
 
   /// It leads to the mapping's cluster, by another node.
   [[nodiscard]] bool apart() const;
-  /// This one, or its detour to the node that has the process's locks. For a lock, counts the request there.
+  /// This one, or its detour to the node of leader(). For a lock, counts the request there.
   [[nodiscard]] tl::expected<Sibling*, Outcome> way(Need need);
+  [[nodiscard]] tl::expected<NodeLink*, Outcome> prepare(Need need);
   [[nodiscard]] Outcome open_detour(const std::filesystem::path& socket);
   [[nodiscard]] Outcome take(LockName name);
 
   // These need the family's mutex.
-  [[nodiscard]] const Sibling* lock_holder(Need need) const;
+  /// One that has the process's locks, or else for a checkpoint one on its mapping's node, or null.
+  [[nodiscard]] const Sibling* leader(Need need) const;
   [[nodiscard]] Sibling* own_way_to(std::size_t node);
   static void fence_losers();
 

@@ -192,6 +192,22 @@ class WholeArrays(TileTest):
             """,
         )
 
+    def test_a_restore_on_another_handle_brings_them_back_too(self):
+        self.job(
+            6,
+            """
+            whole = numbered((30, 40))
+            other = fdsm.attach()
+            other.restore()
+            rows = block.tile("a", whole.shape, parts=(6, 1))
+            rows.inner[...] = whole[rows.where]
+            other.checkpoint(1)
+            tile = block.tile("a", whole.shape, parts=(2, 3))
+            assert other.restore() == 1
+            assert (tile.inner == whole[tile.where]).all()
+            """,
+        )
+
     def test_what_was_put_survives_going_back_to_before_the_first_opening(self):
         self.job(
             4,

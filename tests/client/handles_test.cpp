@@ -87,6 +87,38 @@ TEST_P(OtherHandle, ThatLosesALockEndsTheProcessBeforeItRunsOn) {
   EXPECT_EQ(*stage, 2);
 }
 
+TEST_P(OtherHandle, ConfirmsNoUndoneStoreByACheckpoint) {
+  Child program = start([&](Program& mapping, Program& other) {
+    Program::check(fdsm_checkpoint(other, 1));
+    mapping.word(0) = 42;
+    *stage = 1;
+    wait_until([&] { return *stage == 2; });
+    if (fdsm_checkpoint(other, 2) == FDSM_OK) *stage = 3;
+    ::_exit(0);
+  });
+  await(program, 1);
+  const Program restorer{cluster, 2};
+  ASSERT_EQ(fdsm_restore(restorer, nullptr), FDSM_OK);
+  *stage = 2;
+  program.wait();
+  EXPECT_EQ(*stage, 2);
+  std::uint64_t step = 0;
+  ASSERT_EQ(fdsm_restore(restorer, &step), FDSM_OK);
+  EXPECT_EQ(step, 1);
+}
+
+TEST_P(OtherHandle, GivesUpTheProcesssStoresByARestore) {
+  Child program = start([&](Program& mapping, Program& other) {
+    Program::check(fdsm_checkpoint(other, 1));
+    mapping.word(0) = 42;
+    Program::check(fdsm_restore(other, nullptr));
+    mapping.word(0) += 1;
+    Program::check(fdsm_sync(other));
+  });
+  EXPECT_SUCCEEDS(program);
+  EXPECT_EQ(Program(cluster, 2).read(0), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Handles, OtherHandle,
                          testing::Values(Other{"second", 0, false}, Other{"of_a_child", 0, true},
                                          Other{"on_another_node", 1, false}),
@@ -160,6 +192,45 @@ TEST_F(HandlesOnTwoNodes, PassOnOnlyTheLocksOfOneThatIsDetached) {
   EXPECT_EQ(fdsm_lock(other, 8), FDSM_HOLDER_DIED);
   EXPECT_EQ(fdsm_unlock(locker, 7), FDSM_OK);
   EXPECT_EQ(fdsm_unlock(locker, 8), FDSM_OK);
+}
+
+TEST_F(HandlesOnTwoNodes, TakeNoCheckpointInsideTheSection) {
+  EXPECT_EQ(fdsm_checkpoint(other, 1), FDSM_INVALID);
+  ASSERT_EQ(fdsm_unlock(locker, 7), FDSM_OK);
+  EXPECT_EQ(fdsm_checkpoint(other, 1), FDSM_OK);
+}
+
+TEST_F(HandlesOnTwoNodes, AreNotFencedByTheirOwnRestore) {
+  ASSERT_EQ(fdsm_unlock(locker, 7), FDSM_OK);
+  ASSERT_EQ(fdsm_checkpoint(other, 1), FDSM_OK);
+  ASSERT_EQ(fdsm_lock(locker, 7), FDSM_OK);
+  ASSERT_EQ(fdsm_restore(other, nullptr), FDSM_OK);
+  pass_lock_on(FDSM_OK);
+  EXPECT_EQ(locker.add(0, 1), 2);
+  EXPECT_EQ(other.add(0, 1), 3);
+}
+
+TEST(Handles, OneWhoseNodeHasDiedStillSavesTheStoresWhenItIsDetached) {
+  LocalCluster cluster{5, "1M", {"--lease", "1s"}};
+  Shared<std::atomic<int>> stage;
+  Child program{[&] {
+    Program mapping{cluster, 0};
+    {
+      const Program other{cluster, 1};
+      *stage = 1;
+      wait_until([&] { return *stage == 2; });
+      wait_until([&] { return fdsm_sync(other) != FDSM_OK; });
+      mapping.word(0) = 42;
+    }
+    for (*stage = 3;;) ::pause();
+  }};
+  wait_until([&] { return *stage == 1 || !program.running(); });
+  cluster.kill(1);
+  *stage = 2;
+  wait_until([&] { return *stage == 3 || !program.running(); });
+  ASSERT_EQ(*stage, 3) << program.errors();
+  cluster.kill(0);
+  EXPECT_EQ(Program(cluster, 2).read(0), 42);
 }
 
 TEST(Handles, ALockThatAnotherHandleReleasedEndsNobody) {

@@ -1,0 +1,12 @@
+# A checkpoint or restore through another node knew nothing of the process's stores and locks
+
+- **Found by:** an independent tester of the library and the bindings.
+- **How it showed:** A process outside any job mapped the block through one node, and had a handle on a second. A checkpoint
+  on that handle succeeded without a store that another's restore had undone, and was accepted inside a lock section. The
+  process's own restore there got it fenced.
+- **Cause:** Writes and syncs were sent by way of the node with the process's locks or stores, but these two calls were not.
+- **Fix:** They go through the node that has its locks, or else through the mapping's. If locks and mapping are on different
+  nodes, the stores are synced first.
+- **Test:** `OtherHandle.ConfirmsNoUndoneStoreByACheckpoint`, `OtherHandle.GivesUpTheProcesssStoresByARestore`,
+  `HandlesOnTwoNodes.TakeNoCheckpointInsideTheSection`, `HandlesOnTwoNodes.AreNotFencedByTheirOwnRestore`.
+- **Cost:** Such a handle opens a second link at its first checkpoint or restore.
