@@ -21,25 +21,19 @@ Checked<Premises> premises_of(fdsm_t* dsm, const char* name) {
       [&](const std::vector<Array>& all) { return Premises::find(name, all); });
 }
 
-Checked<Array> plain_outside_job(Attachment& self, const Array& array) {
-  const auto location = locate(*self.link, arrays::name_of(array), false);
+Checked<Array> plain(Attachment& self, const Array& array) {
+  const auto location = locate(*self.link, arrays::name_of(array), self.place->in_job);
   ARRAYS_TRY(location);
-  ARRAYS_TRY(location->premises.check_plain({self.connection}));
-  return self.views.add(Views::View::plain(*location)).map([&] { return array; });
-}
-
-Checked<Array> plain(Attachment& self, const Premises& premises) {
-  if (!self.place->in_job) return plain_outside_job(self, premises.array());
-  if (premises.tiled()) {
-    // The cut is that of an attempt which failed, and the checkpoint may be from before it.
-    const auto stamp = Stamp::read({self.connection});
-    ARRAYS_TRY(stamp);
-    if (stamp->job == Stamp::Job::yet_to_restore) {
-      self.tiles.expect_plain(premises);
-      return premises.array();
-    }
+  const auto& [premises, heading, stamp] = *location;
+  // The cut is that of an attempt which failed, and the checkpoint may be from before it.
+  if (self.place->in_job && premises.tiled() && stamp.job == Stamp::Job::yet_to_restore &&
+      stamp.block == Block::held) {
+    self.tiles.expect_plain(premises);
+    return array;
   }
-  return premises.check_plain({self.connection}).map([&] { return premises.array(); });
+  ARRAYS_TRY(premises.check_plain({self.connection}));
+  if (!self.place->in_job) ARRAYS_TRY(self.views.add(Views::View::plain(*location)));
+  return array;
 }
 
 Checked<Premises> expect(Premises premises, int type, int dimensions) {
@@ -52,7 +46,8 @@ Checked<Premises> expect(Premises premises, int type, int dimensions) {
 }
 
 int deliver(Attachment& self, const Checked<Premises>& premises, fdsm_array_t* out) {
-  const Checked<Array> array = premises.and_then([&](const Premises& found) { return plain(self, found); });
+  const Checked<Array> array =
+      premises.and_then([&](const Premises& found) { return plain(self, found.array()); });
   if (!array) return report(array.error());
   *out = *array;
   return FDSM_OK;

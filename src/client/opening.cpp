@@ -12,6 +12,8 @@ using arrays::Heading;
 using arrays::Premises;
 using arrays::Stamp;
 
+constexpr std::size_t pages_at_once = 1024;
+
 Purpose purpose_of(Purpose::Kind kind, const arrays::Array& array, const arrays::Cut& cut) {
   std::string text = array.name + arrays::form_of(array);
   text.append(reinterpret_cast<const char*>(&cut), sizeof cut);
@@ -45,10 +47,18 @@ Checked<Premises> Opening::move_in(bool repeated) {
   const auto whole = Caller::Whole::to_the_end(*self_.link);
   const auto earlier = self_.views.remove(wanted_);
   auto premises = follow_plan(repeated);
+  while (!premises && premises.error().code == FDSM_INVALID && overtaken()) premises = follow_plan(repeated);
   if (notice_) ARRAYS_TRY(notice_->end_opening(reach_));
   if (!premises && earlier) ARRAYS_TRY(self_.views.add(*earlier));
   if (premises && !self_.place->in_job) ARRAYS_TRY(watch_tile(*premises));
   return premises;
+}
+
+bool Opening::overtaken() {
+  const Arrangement planned = std::exchange(reach_.arrangement, {});
+  if (planned == Arrangement{}) return false;
+  const auto now = Stamp::read(reach_);
+  return now && now->arrangement != planned;
 }
 
 Checked<void> Opening::watch_tile(const Premises& premises) const {
@@ -74,7 +84,8 @@ Checked<Premises> Opening::look_up() const {
 }
 
 Checked<Opening::Plan> Opening::make_plan(bool repeated) {
-  ARRAYS_TRY(wait_for_others([&] { return locks_.keep_out_openings(); }));
+  // One that has given notice has the lock already.
+  if (!notice_) ARRAYS_TRY(wait_for_others([&] { return locks_.keep_out_openings(); }));
   if (!self_.place->in_job)
     ARRAYS_TRY(Stamp::read(reach_).map([&](const Stamp& now) { arrangement_ = now.arrangement; }));
   auto premises = look_up();
@@ -131,6 +142,14 @@ Checked<void> Opening::give_notice(const Checked<Premises>& premises, const Head
   ARRAYS_TRY(stamp);
   notice_ = *stamp;
   arrangement_ = stamp->arrangement;
+  if (!self_.place->in_job) {
+    // A job that began just now has missed the notice. The ranks of a later one wait for this opening.
+    if (stamp->job != Stamp::Job::none) ARRAYS_TRY(check_no_job());
+    if (stamp->restoring)
+      return arrays::refuse("a restore is under way or was cut short; open the tile after one has ended",
+                            FDSM_UNAVAILABLE);
+    reach_.arrangement = stamp->arrangement;
+  }
   if (!premises) return {};
   ARRAYS_TRY(stamp->tell_node(self_.connection));
   // Only its ranks can write then, and their nodes hear of it with the plan.
@@ -223,6 +242,7 @@ Checked<void> Opening::carry_out(const Plan& plan, const Premises& premises) {
 
 Checked<void> Opening::store(std::span<const std::byte> cells,
                              const std::function<std::uint64_t(std::uint64_t)>& offset_of) const {
+  if (!self_.place->in_job) return write(cells, offset_of);
   for (std::size_t done = 0, end = 0; done < cells.size(); done = end) {
     const std::uint64_t first = offset_of(done);
     while (end < cells.size() && offset_of(end) == first + (end - done))
@@ -231,6 +251,20 @@ Checked<void> Opening::store(std::span<const std::byte> cells,
     std::memcpy(static_cast<std::byte*>(self_.mapping->base()) + first, &cells[done], end - done);
   }
   return arrays::ask(self_.connection, call::Sync{}, {}).map([](const Answer&) {});
+}
+
+Checked<void> Opening::write(std::span<const std::byte> cells,
+                             const std::function<std::uint64_t(std::uint64_t)>& offset_of) const {
+  std::vector<Call> writes;
+  for (std::size_t done = 0; done < cells.size();) {
+    const auto page = cells.subspan(done, std::min(page_size, cells.size() - done));
+    writes.emplace_back(call::Modify{
+        PageId{offset_of(done) / page_size}, {.data = {page.begin(), page.end()}}, reach_.arrangement});
+    done += page.size();
+    if (writes.size() == pages_at_once || done == cells.size())
+      ARRAYS_TRY(arrays::ask_all(self_.connection, std::exchange(writes, {}), {}));
+  }
+  return {};
 }
 
 Checked<void> Opening::meet() {

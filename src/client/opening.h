@@ -40,6 +40,8 @@ class Opening {
 
   [[nodiscard]] arrays::Checked<arrays::Premises> move_in(bool repeated);
   [[nodiscard]] arrays::Checked<arrays::Premises> follow_plan(bool repeated);
+  /// A restore or a load has come since the plan was made, and has stopped its writes.
+  [[nodiscard]] bool overtaken();
   [[nodiscard]] arrays::Checked<Plan> make_plan(bool repeated);
   /// Runs `wait` again within the call's limits, if it has not ended after a moment.
   [[nodiscard]] arrays::Checked<void> wait_for_others(
@@ -58,6 +60,9 @@ class Opening {
   [[nodiscard]] arrays::Checked<arrays::Premises> look_up() const;
   /// `offset_of` gives the place in the block of each page of the cells.
   [[nodiscard]] arrays::Checked<void> store(
+      std::span<const std::byte> cells, const std::function<std::uint64_t(std::uint64_t)>& offset_of) const;
+  /// The same outside a job, where a store could land after another process's restore or load.
+  [[nodiscard]] arrays::Checked<void> write(
       std::span<const std::byte> cells, const std::function<std::uint64_t(std::uint64_t)>& offset_of) const;
   [[nodiscard]] arrays::Checked<void> meet();
   /// Once every rank has come so far, and before any goes on.

@@ -1,6 +1,9 @@
 """A tiled array's cells stay whole while it is rearranged, whoever else uses it and whatever fails."""
 
+import contextlib
+import os
 import signal
+import subprocess
 import sys
 import textwrap
 import unittest
@@ -186,6 +189,69 @@ class Viewers(RecutTest):
         run(FDSM, "load", "--dir", self.dir, "--array", "a", "--step", 0, self.folder / "in.npy")
         (self.folder / "loaded").touch()
         self.succeeds(viewer)
+
+
+class SlowViewers(RecutTest):
+    """A process outside any job is stopped while it moves the cells of a plain array."""
+
+    WHOLE = np.arange(1.0, np.prod(SHAPE) + 1).reshape(SHAPE)
+
+    def load(self, cells):
+        np.save(self.folder / "in.npy", cells)
+        run(FDSM, "load", "--dir", self.dir, "--array", "a", "--step", 0, self.folder / "in.npy")
+
+    def stopped_viewer(self, when):
+        viewer = self.outsider(f"""
+            def stop():
+                while not ({when}):
+                    pass
+                os.kill(os.getpid(), signal.SIGSTOP)
+
+            block.map()
+            watcher = threading.Thread(target=stop)
+            watcher.start()
+            block.tile("a", shape, halo=1)
+            watcher.join()
+        """)
+        os.waitid(os.P_PID, viewer.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        self.addCleanup(viewer.process.send_signal, signal.SIGCONT)
+        return viewer
+
+    def finish(self, viewer):
+        viewer.process.send_signal(signal.SIGCONT)
+        self.succeeds(viewer)
+
+    def staging_viewer(self):
+        self.load(self.WHOLE)
+        self.succeeds(self.outsider("block.put('a', -whole)"))
+        return self.stopped_viewer("'a#tiles0' in block and block.read(heading(), 1)[0] != 0")
+
+    def test_it_does_not_undo_a_restore(self):
+        viewer = self.staging_viewer()
+        self.succeeds(self.outsider("block.restore()", node=1))
+        self.finish(viewer)
+        self.succeeds(self.outsider("assert (block.get('a') == whole).all()"))
+
+    def test_it_does_not_undo_a_load(self):
+        viewer = self.staging_viewer()
+        self.load(2 * self.WHOLE)
+        self.finish(viewer)
+        self.succeeds(self.outsider("assert (block.get('a') == 2 * whole).all()"))
+
+    def test_it_does_not_undo_the_stores_of_a_job_that_starts(self):
+        self.load(self.WHOLE)
+        viewer = self.stopped_viewer(
+            "'#spare0' in block and any(block.read(block.arrays()['#spare0'].offset + 8192, 4096))"
+        )
+        code = PREAMBLE + "print('started'); block['a'][...] *= -1; block.sync(); print('stored')"
+        with Background(*self.command(1), sys.executable, "-uc", code) as job:
+            job.await_line("started")
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                job.process.wait(2)
+            self.finish(viewer)
+            status, output = job.finish()
+        self.assertTrue(status == 0 or "is tiled" in output, output)
+        self.succeeds(self.outsider(f"assert (block.get('a') == {-1 if status == 0 else 1} * whole).all()"))
 
 
 class StaleViews(RecutTest):
@@ -412,6 +478,31 @@ class Restarts(RecutTest):
             block.barrier()
             """,
         )
+
+    def test_other_ranks_may_open_it_before_that_restore_too(self):
+        code = """
+            tile = block.tile("a", shape, halo=1)
+            if block.restore() == 0:
+                tile.inner[...] = whole[tile.where]
+                block.checkpoint(1)
+                block.write(heading(), np.array([3], "u8"))
+                os._exit(3)
+            assert (tile.inner == whole[tile.where]).all()
+        """
+        self.assertEqual(self.attempt(2, code)[0], 3)
+        self.job(4, code)
+
+    def test_a_finished_job_that_runs_again_gets_no_tiles_for_a_plain_array(self):
+        code = """
+            if "a" in block:
+                assert "is tiled" in refused(block.array, "a", shape)
+            else:
+                block.restore()
+                block.tile("a", shape, halo=1)
+                block.checkpoint(1)
+        """
+        self.job(2, code)
+        self.job(2, code)
 
     def test_a_tile_that_is_read_before_the_restore_is_whole_after_a_kill_in_that_restore(self):
         self.job(4, FILL + "block.checkpoint(1)")
