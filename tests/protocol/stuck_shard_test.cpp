@@ -113,9 +113,13 @@ TEST(StrandedStore, OtherProcessesOfItsNodeLoadAndStore) {
 TEST(StrandedStore, TheySyncAndWriteToo) {
   StrandedStore stranded;
   Story& story = stranded.story;
-  KNOWN_ISSUE("unsaved-store-holds-syncs",
-              story.outcome(stranded.stranger.call(call::Sync{})) == Outcome::ok &&
-                  story.outcome(stranded.stranger.write(stranded.sound, 7)) == Outcome::ok);
+  for (Process* process : {&stranded.stranger, &story.map(stranded.node)}) {
+    for (const auto outcome :
+         {story.outcome(process->call(call::Sync{})), story.outcome(process->write(stranded.sound, 7))}) {
+      ASSERT_EQ(outcome.value_or(Outcome::ok), Outcome::ok);
+      KNOWN_ISSUE("unsaved-store-holds-syncs", outcome.has_value());
+    }
+  }
 }
 
 // As a parent's does, once its worker has ended.
