@@ -58,3 +58,7 @@ Only something that cannot go back with the disk could tell the two apart. A res
 {A, B, N} must. The two have no host in common, so they must never both be able, and neither can tell dead hosts from a partition. Every step of a protocol changes one host's state, and so what
 only one of the two can do. So some moment lies between the first losing that ability and the second gaining it, and three deaths at that moment stop the shard. More phases only move it. It serves
 again when any of the three returns.
+
+L need not be among the dead: with A, B and N out of reach, {C, D, L} wait too, once one of them has recorded the replacement. A review of the simulator's checks found that
+in 3 seeds of 22,000, which a check had excused (`Keepers.ThreeOfTheOldSetServe*`). It excused any run in which one of the three healed keepers ended up unseated or not caught up.
+Now the replacement must have been sealed before they were healed.

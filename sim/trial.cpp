@@ -230,15 +230,18 @@ class Trial {
       cluster_.machine(node).resume();
     }
     const Duration bound = failures * failure_bound();
+    const Generation in_force = cluster_.witness().view(shard).generation;
+    const Generation under_way = cluster_.witness().newest_seal(shard);
     const bool served = finishes(
         *requester, [page](Process& process) { return write_and_read(process, {page, page_words - 1}); },
         bound);
-    // A replacement that was already under way may have unseated one of the three.
-    const bool seated = std::all_of(keepers.begin(), keepers.begin() + 3, [&](NodeId node) {
-      return cluster_.witness().caught_up(shard, cluster_.machine(node).peer());
+    // The known issue replacement-cut-short-waits. A replacement that is sealed later has no excuse.
+    const bool unseated = std::any_of(keepers.begin(), keepers.begin() + 3, [&](NodeId node) {
+      return cluster_.witness().unseated(shard, node, in_force, under_way);
     });
-    world_.require(served || !seated, "liveness: three healthy keepers did not serve page {} within {:.1f} s",
-                   raw(page), seconds(bound));
+    world_.require(served || unseated,
+                   "liveness: three healthy keepers did not serve page {} within {:.1f} s", raw(page),
+                   seconds(bound));
   }
 
   void recover() {
@@ -275,12 +278,15 @@ class Trial {
       if (weather_ != Weather::calm) continue;
       const Counters& counters = machine.engine().counters();
       const std::uint64_t replacements = counters.replacements - counters.writers_seated;
-      world_.require(counters.lapses + counters.evictions + replacements == 0 &&
-                         (counters.locks_broken == 0 || cluster_.lock_abandoned),
-                     "calm: node {} saw {} lapses, {} evictions, {} broken locks and {} replacements",
-                     raw(machine.id()), counters.lapses, counters.evictions, counters.locks_broken,
-                     replacements);
+      world_.require(counters.lapses + counters.evictions + replacements == 0,
+                     "calm: node {} saw {} lapses, {} evictions and {} replacements", raw(machine.id()),
+                     counters.lapses, counters.evictions, replacements);
     }
+    if (weather_ != Weather::calm || cluster_.lock_abandoned) return;
+    const std::uint64_t broken = cluster_.total(&Counters::locks_broken);
+    world_.require(broken <= cluster_.sections_restored,
+                   "calm: {} locks were broken, and restores explain only {}", broken,
+                   cluster_.sections_restored);
   }
 
   bool finishes(Machine& machine, const std::function<Task(Process&)>& program, Duration limit) {

@@ -68,6 +68,8 @@ class Ledger {
 
   /// Changes when older values become possible.
   [[nodiscard]] std::uint64_t upheavals() const { return upheavals_; }
+  /// How many have begun.
+  [[nodiscard]] std::uint64_t restores() const { return restores_; }
   [[nodiscard]] bool rewinding() const { return rewinding_; }
   /// Empty while pages may be lost. Otherwise the same for as long as none can be.
   [[nodiscard]] std::optional<std::uint64_t> settlement() const;

@@ -39,6 +39,11 @@ void Witness::learn(Peer sender, const Message& message) {
   }
 }
 
+void Witness::sealed(ShardId shard, Generation generation) {
+  Generation& newest = shards_[shard].sealed;
+  newest = std::max(newest, generation);
+}
+
 void Witness::recorded(ShardId shard, const View& view) {
   shards_[shard].proposed[view.generation] = view.seats;
 }
@@ -64,6 +69,15 @@ bool Witness::caught_up(ShardId id, Peer keeper) const {
                          return seat.node == keeper.node && seat.since <= admitted->second;
                        });
                      });
+}
+
+Generation Witness::newest_seal(ShardId shard) const { return shards_.at(shard).sealed; }
+
+bool Witness::unseated(ShardId shard, NodeId node, Generation after, Generation through) const {
+  return std::ranges::any_of(shards_.at(shard).proposed, [&](const auto& entry) {
+    const auto& [generation, seats] = entry;
+    return generation > after && generation <= through && std::ranges::count(seats, node, &Seat::node) == 0;
+  });
 }
 
 std::size_t Witness::disks_with(Address address,

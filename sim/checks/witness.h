@@ -15,6 +15,7 @@ class Witness {
 
   void sent(const Batch& batch);
 
+  void sealed(ShardId shard, Generation generation);
   void recorded(ShardId shard, const View& view);
   void made_durable(NodeId node, PageId page, const SharedBytes& bytes);
 
@@ -22,6 +23,10 @@ class Witness {
   [[nodiscard]] View view(ShardId shard) const;
   /// The incarnation has caught up, and holds a seat in that view and in any that may yet replace it.
   [[nodiscard]] bool caught_up(ShardId shard, Peer keeper) const;
+  /// The newest generation that a keeper has sealed for.
+  [[nodiscard]] Generation newest_seal(ShardId shard) const;
+  /// A view after `after`, and up to `through`, has been recorded without the node.
+  [[nodiscard]] bool unseated(ShardId shard, NodeId node, Generation after, Generation through) const;
   /// How many disks have ever durably held a version in which the word satisfies `shows_write`.
   [[nodiscard]] std::size_t disks_with(Address address,
                                        const std::function<bool(std::uint64_t)>& shows_write) const;
@@ -29,6 +34,7 @@ class Witness {
  private:
   struct Shard {
     View opened;
+    Generation sealed{};
     std::map<Generation, Seats> proposed;
     std::map<Incarnation, Generation> admitted;
   };

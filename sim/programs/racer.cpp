@@ -174,8 +174,15 @@ Task Racer::use_lock(PageId page) {
   const LockName name{LockSpace::program, 7};
   const std::uint64_t earlier = arena_.sections;
   const std::uint64_t checkpoints = arena_.open_checkpoints_ended;
+  const std::uint64_t restores = ledger_.restores() - (ledger_.rewinding() ? 1 : 0);
   Answer answer;
   co_await make(call::Lock{name}, answer);
+  // A checkpoint may have cut an outsider's section. Each restore then reports that as one death.
+  if (answer.outcome == Outcome::holder_died && arena_.restores_spent &&
+      *arena_.restores_spent < ledger_.restores()) {
+    arena_.restores_spent = ledger_.restores();
+    ++arena_.cluster.sections_restored;
+  }
   if (answer.outcome == Outcome::invalid) {
     world_.count("locks refused to outsiders");
     world_.require(actor_.attempt == 0 && (!settlement_ || settlement_ != ledger_.settlement()),
@@ -202,9 +209,8 @@ Task Racer::use_lock(PageId page) {
     arena_.section_open.reset();
   }
   co_await make(call::Unlock{name}, answer);
-  // A checkpoint may have cut the section, and its restore then reports that as a death.
-  if (actor_.attempt == 0 && arena_.open_checkpoints_begun > checkpoints)
-    arena_.cluster.lock_abandoned = true;
+  if (actor_.attempt == 0 && arena_.open_checkpoints_begun > checkpoints && !arena_.restores_spent)
+    arena_.restores_spent = restores;
   if (answer.outcome == Outcome::ok && actor_.restored && !lends_) acknowledge_stores();
 }
 

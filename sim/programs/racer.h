@@ -22,6 +22,8 @@ struct Arena {
   /// Calls for a checkpoint or a restore while outsiders may be in sections.
   std::uint64_t open_checkpoints_begun = 0;
   std::uint64_t open_checkpoints_ended = 0;
+  /// Once such a call has met a section: the ledger's restores that cannot explain another broken lock.
+  std::optional<std::uint64_t> restores_spent;
 };
 
 class Racer {

@@ -51,8 +51,9 @@ class Cluster {
   std::uint64_t looks_at_unmapping = 0;
   /// When each ended that such advice had asked for, and how long it was.
   std::vector<std::pair<Time, Duration>> longest_stays;
-  bool lock_abandoned =
-      false;  ///< A process has gone, or a checkpoint come, while it held or awaited a lock.
+  bool lock_abandoned = false;  ///< A process has ended or been fenced while it held or awaited a lock.
+  /// Locks that were found broken after a restore, which may have brought back a part of a section.
+  std::uint64_t sections_restored = 0;
   std::function<void(Machine&)> on_start;
   std::function<void(Machine&, PageId)> before_protect;
 

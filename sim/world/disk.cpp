@@ -28,6 +28,7 @@ void FakeDisk::erase(Handle handle) {
 void FakeDisk::put_seal(ShardId shard, Generation sealed, const Era& era) {
   machine_.trace("disk seal s{} g{:x}", raw(shard), raw(sealed));
   append(Seal{shard, sealed, era});
+  machine_.cluster().witness().sealed(shard, sealed);
 }
 
 void FakeDisk::put_record(ShardId shard, const Record& record) {

@@ -308,6 +308,29 @@ TEST(Keepers, ThreeOfTheNewSetServeWhenTheKeeperThatWasBeingReplacedDiesToo) {
   KNOWN_ISSUE("replacement-cut-short-waits", value.has_value());
 }
 
+TEST(Keepers, ThreeOfTheOldSetServeWhenAReplacementOfOneOfThemIsCutShort) {
+  Story story{10};
+  const std::vector<NodeId> keepers = story.keepers();
+  const std::set<NodeId> healthy{keepers[0], keepers[2], keepers[4]};
+  ASSERT_TRUE(story.write(keepers[0], 7));
+  story.wait(100ms);
+  bool proposed = false;
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    proposed = proposed || carries<msg::Accept>(batch);
+    return carries<msg::Accept>(batch) && !healthy.contains(to);
+  });
+  story.fabric().isolate({keepers[4]});
+  ASSERT_TRUE(story.wait_until([&] { return proposed; }, 2 * story.cluster().settings().replace_after));
+  story.fabric().heal_within(healthy);
+  story.fabric().isolate(healthy);
+  story.lose_nothing();
+  const std::optional<std::uint64_t> value = story.read(keepers[2], 60s);
+  ASSERT_EQ(value.value_or(7), 7U);
+  KNOWN_ISSUE("replacement-cut-short-waits", value.has_value());
+  story.fabric().heal();
+  EXPECT_EQ(story.read(keepers[2], 2 * Story::bound), 7U);
+}
+
 TEST(Keepers, EntriesOfAReaderThatKeepsRestartingDoNotPileUp) {
   Story story{6};
   const NodeId reader = story.bystanders()[0];
