@@ -23,6 +23,7 @@
   and fail with it, so this was not done. A load from the block beforehand avoids it.
 - **Test:** `Children.MayFirstUseTheBlock*`, `Children.NeedNotTheLoaderWhichAnotherThreadOfTheirParentHeld`,
   `Children.OfCloneWithNothingSharedAreHeirsToo`, `Children.ThatMapThroughAnotherNodeAfterALossAreToldOnce`, and
-  `client_ranks`. The open part is `child-first-use-in-kernel`.
+  `client_ranks`. The open parts are `child-first-use-in-kernel` and `child-first-use-while-polling`: unlike `sigsuspend`, the calls
+  `ppoll`, `pselect` and `epoll_pwait` are not interposed.
 - **Cost:** The child of a process that maps the block makes some 60 calls of `sigaction` at the fork, and starts one
   more thread at its first use.

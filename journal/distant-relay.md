@@ -10,6 +10,7 @@
 In the simulator the read now takes 0.5 to 1.1 s, among 144 hosts or 400. A group of hosts that hear each other, and have only a distant bridge to the rest, still
 depends on the search and on its members' tips.
 
-**Test.** `Cuts.OnlyRelayOutsideThePeersRowAndColumnIsFoundWithinTheBound`, which failed before.
+**Test.** `Cuts.OnlyRelayOutsideThePeersRowAndColumnIsFoundWithinTheBound`, which failed before. What is left is `distant-bridge-found-late`:
+a reader that is cut off together with one keeper needs 0.5 to 2.4 s, depending on which host is the bridge.
 
 **Cost.** A node that is cut off sends up to 1,500 datagrams a second.

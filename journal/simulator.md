@@ -208,6 +208,10 @@ and 9 ms later its host was cut off, and then restarted. No rank was lost, so th
 A node now ends the attempt when a partner whose word it lacks has restarted since it last spoke in that attempt (`Barrier.PartnerThatFinishes*`), and the seed passes.
 That leaves a job whose only meeting loses its only word in this way. It was not tried with real launchers.
 
+Seed 82287 at f8aa209 stalls for 0.181 s in calm weather, where 0.179 s are allowed. The time is a whole subcycle of a job on 60 hosts, whose cells share one page.
+The page changes hands 140 times in it, with at most 4.4 ms between two, and more than 50 of those wait for a save. No pause is as long as a timer for failures.
+The bound does not grow with the ranks. It was left as it is.
+
 ## Wrong guesses
 
 - Many seeds do not make up for aimed ones. Of 30 planted bugs, 20 fell within 400 seeds and 7 within 3,100, but three

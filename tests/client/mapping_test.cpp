@@ -1,5 +1,8 @@
 // The block as memory, and the traps around it.
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/select.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -7,6 +10,7 @@
 #include <numeric>
 
 #include "program.h"
+#include "support/known_issue.h"
 
 namespace fdsm::test {
 namespace {
@@ -51,6 +55,44 @@ TEST(Mapping, AChildOfForkHasNeitherTheBlockNorTheHandleButCanAttach) {
     REQUIRE(dsm.word(0) == 2 && dsm.word(page) == 0);
   }};
   EXPECT_SUCCEEDS(parent);
+}
+
+/// The status of a child that first uses the block in a handler, which runs while `wait` blocks all other
+/// signals.
+int first_use_during(const LocalCluster& cluster, void (*wait)(const sigset_t*), bool spares_faults) {
+  Child parent{[&] {
+    static Program dsm{cluster, 0};
+    dsm.word(0) = 42;
+    Child child{[&] {
+      sigset_t mask;
+      ::sigfillset(&mask);
+      ::pthread_sigmask(SIG_BLOCK, &mask, nullptr);
+      REQUIRE(::signal(SIGUSR1, [](int) { ++dsm.word(0); }) != SIG_ERR && ::raise(SIGUSR1) == 0);
+      ::sigdelset(&mask, SIGUSR1);
+      if (spares_faults) ::sigdelset(&mask, SIGSEGV);
+      wait(&mask);
+      REQUIRE(dsm.word(0) == 43);
+    }};
+    ::_exit(child.wait());
+  }};
+  return parent.wait();
+}
+
+TEST(Mapping, AChildOfForkMayFirstUseTheBlockWhileItPollsForOneSignal) {
+  const LocalCluster cluster;
+  const std::array<void (*)(const sigset_t*), 3> waits{
+      [](const sigset_t* mask) { ::ppoll(nullptr, 0, nullptr, mask); },
+      [](const sigset_t* mask) { ::pselect(0, nullptr, nullptr, nullptr, nullptr, mask); },
+      [](const sigset_t* mask) {
+        epoll_event event{};
+        ::epoll_pwait(::epoll_create1(0), &event, 1, -1, mask);
+      }};
+  for (const auto wait : waits) {
+    ASSERT_EQ(first_use_during(cluster, wait, true), 0);
+    const int status = first_use_during(cluster, wait, false);
+    ASSERT_TRUE(status == 0 || status == 128 + SIGSEGV) << status;
+    KNOWN_ISSUE("child-first-use-while-polling", status == 0);
+  }
 }
 
 TEST(Mapping, AChildOfForkMapsTheBlockWhenItFirstUsesAPointer) {

@@ -1,4 +1,5 @@
 // Networks that are broken in part.
+#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -99,23 +100,41 @@ TEST(Cuts, TheOnlyRelayInACrowdIsFoundWithinTheBound) {
   }
 }
 
-TEST(Cuts, OnlyRelayOutsideThePeersRowAndColumnIsFoundWithinTheBound) {
+/// The reader, and perhaps one keeper with it, reaches the rest only through a host in no keeper's row or
+/// column: the first such, from that bystander on.
+Duration read_over_a_distant_bridge(std::ptrdiff_t bystander, bool with_a_keeper) {
   Story story{144};
   const std::vector<NodeId> keepers = story.keepers();
   const std::vector<NodeId> hosts = story.bystanders();
   const auto in_line = [](NodeId one, NodeId other) {
     return raw(one) / 12 == raw(other) / 12 || raw(one) % 12 == raw(other) % 12;
   };
-  const NodeId bridge = *std::ranges::find_if(hosts, [&](NodeId node) {
+  const NodeId bridge = *std::find_if(hosts.begin() + bystander, hosts.end(), [&](NodeId node) {
     return std::ranges::none_of(keepers, [&](NodeId keeper) { return in_line(node, keeper); });
   });
   const NodeId reader = hosts.back();
-  ASSERT_TRUE(story.write(keepers[0], 1));
-  story.fabric().isolate({reader});
-  story.fabric().heal_within({reader, bridge});
+  std::set<NodeId> group{reader};
+  if (with_a_keeper) group.insert(keepers[4]);
+  EXPECT_TRUE(story.write(keepers[0], 1));
+  story.fabric().isolate(group);
+  group.insert(bridge);
+  story.fabric().heal_within(group);
   const Time began = story.now();
-  ASSERT_EQ(story.read(reader, 120s), 1U);
-  EXPECT_LE((story.now() - began) / 1ms, Story::bound / 1ms);
+  EXPECT_EQ(story.read(reader, 120s), 1U);
+  return story.now() - began;
+}
+
+TEST(Cuts, OnlyRelayOutsideThePeersRowAndColumnIsFoundWithinTheBound) {
+  EXPECT_LE(read_over_a_distant_bridge(0, false) / 1ms, Story::bound / 1ms);
+}
+
+// It depends on when the search comes to that bridge, so several are tried.
+TEST(Cuts, SoItIsByHostsThatStillHearEachOther) {
+  const auto in_time = [](int bystander) {
+    return read_over_a_distant_bridge(bystander, true) <= Story::bound;
+  };
+  KNOWN_ISSUE("distant-bridge-found-late",
+              std::ranges::all_of(std::array{60, 70, 80, 50, 40, 100, 110, 20, 10}, in_time));
 }
 
 // After the reset, nodes that had not missed the dead one must not each find out in turn that it was their
