@@ -8,9 +8,9 @@
 `fdsm_lock` and the `with`, or before `fdsm_unlock`.
 
 **Fix.** Each call first discards earlier signals. Locking notes the C call's code before Python can raise, and releases or repeats accordingly. If Python
-raises on entering `__exit__`, the lock is released when its object goes, which for `with block.lock(7)` is the end of the `except` clause.
-A `__del__` was tried for that, and swallowed Ctrl-Cs that struck inside it.
+raises on entering `__exit__`, the lock is released when the `with` drops the callable that it had looked up, which is before any `except` runs.
+A `__del__` was tried for that, and swallowed Ctrl-Cs that struck inside it. Watching the lock's own object kept the lock for as long as the program kept that.
 
-**Test.** `test_a_ctrl_c_that_was_caught_spares_the_next_call_and_leaves_no_lock_held`.
+**Test.** `test_a_ctrl_c_that_was_caught_spares_the_next_call_and_leaves_no_lock_held`, `test_a_ctrl_c_as_a_with_is_left_releases_the_lock`.
 
 **Cost.** One more system call in each call from the main thread.

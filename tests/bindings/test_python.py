@@ -10,7 +10,6 @@ from pathlib import Path
 
 import fdsm
 import numpy as np
-from known_issue import known_issue
 from user import cluster, python_on, socket_of
 
 
@@ -248,10 +247,22 @@ except KeyboardInterrupt:
     except fdsm.Invalid:
         print('free')
 """
-        said = self.elsewhere(code)
-        self.assertIn(said, ("held", "free"))
-        with known_issue("ctrl-c-keeps-lock"):
-            self.assertEqual(said, "free")
+        self.assertEqual(self.elsewhere(code), "free")
+
+    def test_a_lock_that_was_entered_by_hand_stays_held(self) -> None:
+        code = """
+import contextlib
+lock = block.lock(11)
+assert hasattr(lock, '__exit__')
+lock.__enter__()
+lock.release()
+with contextlib.ExitStack() as stack:
+    stack.enter_context(lock)
+with lock:
+    assert hasattr(lock, '__exit__')
+print('done')
+"""
+        self.assertEqual(self.elsewhere(code), "done")
 
     def test_a_forked_child_leaves_the_attachment_alone(self) -> None:
         code = """

@@ -6,6 +6,7 @@ import os
 import threading
 import weakref
 from collections.abc import Callable
+from functools import partial
 from itertools import starmap
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
@@ -20,13 +21,17 @@ _Method = TypeVar("_Method", bound=Callable[..., None])
 
 
 def _noting_with(exit_method: _Method) -> _Method:
-    """A `with` looks __exit__ up before it calls __enter__, and a caller of __enter__ alone does not."""
+    """A `with` looks __exit__ up before it calls __enter__, and drops what it got however it is left."""
 
     class Noting:
         def __get__(self, lock: Lock | None, owner: type) -> Any:
-            if lock is not None:
-                lock._in_with = True
-            return exit_method.__get__(lock, owner)
+            if lock is None:
+                return exit_method
+            # A bound method would be dropped before its call.
+            leave = partial(exit_method.__get__(lock, owner))
+            if threading.current_thread() is threading.main_thread():
+                lock._coming_with = weakref.ref(leave)
+            return leave
 
     return cast(_Method, Noting())
 
@@ -40,10 +45,10 @@ class Lock:
 
     def __init__(self, block: Block, number: int, repair: Callable[[], object] | None = None) -> None:
         self._block = block
-        self._in_with = False
+        self._coming_with: weakref.ref[Any] | None = None
         self._number = unsigned("a lock's number", number, 32)
         self._repair = repair
-        self._last_resort: weakref.ref[Lock] | None = None
+        self._last_resort: weakref.ref[Any] | None = None
 
     def _call(self, function: Callable[..., int], codes: list[int]) -> None:
         """Leaves the function's code in `codes`, even if a handler raises as it returns."""
@@ -71,7 +76,7 @@ class Lock:
         """Saves this process's stores first."""
         codes: list[int] = []
         try:
-            self._last_resort, self._in_with = None, False
+            self._last_resort = None
             self._call(c.fdsm_unlock, codes)
         except Error:
             raise
@@ -83,12 +88,17 @@ class Lock:
 
     def __enter__(self) -> Lock:
         # Python can raise KeyboardInterrupt on entering __exit__, before its first line. The lock is then
-        # released when this object goes. A __del__ would run every time, and now and then swallow a Ctrl-C.
-        twin = Lock(self._block, self._number)
-        in_with, self._in_with = self._in_with, False
-        process = os.getpid() if in_with and threading.current_thread() is threading.main_thread() else None
-        held_by = None
-        last_resort = weakref.ref(self, lambda _: twin.release() if held_by == os.getpid() else None)
+        # released as the `with` ends. A __del__ would run every time, and now and then swallow a Ctrl-C.
+        leave = None
+        if self._coming_with is not None and threading.current_thread() is threading.main_thread():
+            leave, self._coming_with = self._coming_with(), None
+        twin, process, held_by = Lock(self._block, self._number), os.getpid(), None
+
+        def release_if_held(_: object) -> None:
+            if held_by == os.getpid():
+                twin.release()
+
+        last_resort = None if leave is None else weakref.ref(leave, release_if_held)
         self.acquire()
         held_by, self._last_resort = process, last_resort
         return self
