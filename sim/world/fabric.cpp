@@ -82,7 +82,7 @@ void Fabric::consult_deputy(NodeId from, NodeId to, Time asked_at) {
   const Machine& subject = cluster_.machine(to);
   if (!subject.up() || (subject.paused() && !subject.starved())) return;
   Machine& asker = cluster_.machine(from);
-  const auto tell = [&asker, answer = DeputyAnswer{to, asked_at, subject.starved()}] {
+  const auto tell = [&asker, answer = DeputyAnswer{to, asked_at, subject.starved(), subject.held_up()}] {
     if (asker.up()) asker.input().deputy_answered(answer);
   };
   uplinks_ ? uplinks_->packet(to, from, 0, tell) : asker.later(2 * conditions.latency, tell);

@@ -60,12 +60,17 @@ void Machine::crash() {
 void Machine::pause() {
   trace("PAUSES");
   paused_ = up();
-  starved_ = false;
+  starved_ = held_up_ = false;
 }
 
 void Machine::starve() {
   pause();
   starved_ = true;
+}
+
+void Machine::hold_up() {
+  starve();
+  held_up_ = true;
 }
 
 void Machine::pause_programs() {

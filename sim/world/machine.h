@@ -21,6 +21,7 @@ class Machine final : private Network, private Programs {
   [[nodiscard]] bool up() const { return engine_ && !dying_; }
   [[nodiscard]] bool paused() const { return paused_; }
   [[nodiscard]] bool starved() const { return paused_ && starved_; }
+  [[nodiscard]] bool held_up() const { return starved() && held_up_; }
   [[nodiscard]] Time clock() const;
   [[nodiscard]] Cluster& cluster() { return cluster_; }
   [[nodiscard]] FakeDisk& disk() { return disk_; }
@@ -38,6 +39,8 @@ class Machine final : private Network, private Programs {
   void pause();
   /// The same for want of a processor, so its deputy still answers.
   void starve();
+  /// The same for a program's call that keeps its address space locked, and is getting on.
+  void hold_up();
   void pause_programs();
   /// Its clock has missed that much time, as a suspended virtual machine's can.
   void lose_time(Duration time) { clock_offset_ -= time; }
@@ -101,6 +104,7 @@ class Machine final : private Network, private Programs {
   bool dying_ = false;
   bool paused_ = false;
   bool starved_ = false;
+  bool held_up_ = false;
 };
 
 }  // namespace fdsm::sim

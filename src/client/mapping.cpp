@@ -1,5 +1,6 @@
 #include "client/mapping.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/mman.h>
 
@@ -90,7 +91,10 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
   link_.channel().unmaps.reach.grant(userfault_.fd());
 
   const std::array token{std::byte{}};
-  if (auto sent = send_with_files(link_.socket(), token, std::array{userfault_.fd()}); !sent) {
+  // A node in another PID namespace could not open it.
+  const Fd statm{::open("/proc/self/statm", O_RDONLY | O_CLOEXEC)};
+  const std::array files{userfault_.fd(), statm.get()};
+  if (auto sent = send_with_files(link_.socket(), token, std::span{files}.first(statm ? 2 : 1)); !sent) {
     fail(outcome = Outcome::unavailable, "the node is gone: " + sent.error().message);
     return sent;
   }

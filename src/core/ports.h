@@ -16,7 +16,8 @@ struct Batch;
 struct DeputyAnswer {
   NodeId node{};
   Time asked_at{};
-  bool held_up = false;  ///< The node is alive, and waiting for a processor.
+  bool held_up = false;  ///< The node is alive, and waiting for a processor or for a program.
+  bool headway = false;  ///< That program is getting on with the call that holds the node up.
 };
 
 class Network {

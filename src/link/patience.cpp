@@ -15,7 +15,8 @@ void Patience::take_request(const Context& context, Duration wanted, bool known)
   reachable_ = reachable_ || known;
   // A batch from the end of a long turn was made before the node knew that it was late.
   const Duration least = context.now < vouched_until_ ? grace_ : Duration{};
-  grace_ = std::clamp(wanted, least, most_leases * context.settings.lease);
+  grace_ = std::max(least, std::min(wanted, most_leases * context.settings.lease));
+  excused_ = {};
   unanswered_since_ = never;
   gone_ = false;
 }
@@ -52,7 +53,8 @@ void Patience::note_question(Time now) {
   unanswered_since_ = std::min(unanswered_since_, now);
 }
 
-bool Patience::take_answer(const Context& context, Time asked_at, bool held_up, Duration missed) {
+bool Patience::take_answer(const Context& context, const DeputyAnswer& answer, Duration missed) {
+  const Time asked_at = answer.asked_at;
   const Duration lease = context.settings.lease;
   // Each question is answered once. A copy of the answer says nothing about the node now.
   if (asked_at > asked_at_ || asked_at <= answered_question_ || context.now - asked_at > most_leases * lease)
@@ -65,9 +67,10 @@ bool Patience::take_answer(const Context& context, Time asked_at, bool held_up, 
   unanswered_since_ = never;
   gone_ = false;
   // An answer that was slow shows a node that is there, behind a full network.
-  if (!held_up && context.now - asked_at < context.timing.ordinary_delay) return true;
+  if (!answer.held_up && context.now - asked_at < context.timing.ordinary_delay) return true;
   vouched_until_ = context.now + lease;
-  grace_ = std::clamp(missed + lease, grace_, most_leases * lease);
+  if (answer.headway) excused_ = missed;
+  grace_ = std::max(grace_, std::min(missed + lease, excused_ + most_leases * lease));
   return true;
 }
 

@@ -31,7 +31,7 @@ class Patience {
   [[nodiscard]] Time asked_at() const { return asked_at_; }
   void note_question(Time now);
   /// False if it is out of date.
-  bool take_answer(const Context& context, Time asked_at, bool held_up, Duration missed);
+  bool take_answer(const Context& context, const DeputyAnswer& answer, Duration missed);
   /// This node stood still for so long.
   void forgive(Duration gap);
 
@@ -41,6 +41,7 @@ class Patience {
   }
 
   Duration grace_{};
+  Duration excused_{};  ///< The part of this absence in which a program's call was seen to get on.
   Time first_asked_at_ = never;
   Time asked_at_{};
   Time unanswered_since_ = never;

@@ -152,9 +152,7 @@ void Links::deputy_answered(DeputyAnswer answer) {
   packet_loss_.take_answer(answer);
   routes_.take_answer(answer);
   Link* link = links_.find(answer.node);
-  if (link == nullptr ||
-      !link->patience.take_answer(context_, answer.asked_at, answer.held_up, missed_for(*link)))
-    return;
+  if (link == nullptr || !link->patience.take_answer(context_, answer, missed_for(*link))) return;
   slowest_deputy_ = std::clamp(context_.now - answer.asked_at, slowest_deputy_, 2 * context_.timing.lease);
   context_.counters.nodes_vouched_for += answer.held_up ? 1 : 0;
 }

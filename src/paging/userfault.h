@@ -59,6 +59,8 @@ class Userfault {
 
   /// For the node. It then changes nothing once the process has revoked `reach`, which must outlast it.
   void confine_to(Reach& reach);
+  /// For the node, whose deputy then sees whether a process that holds up a change is getting on.
+  void observe_through(Fd statm) { statm_ = std::move(statm); }
 
   [[nodiscard]] int fd() const { return fd_.get(); }
   [[nodiscard]] bool serves_kernel_faults() const { return kernel_faults_; }
@@ -85,6 +87,7 @@ class Userfault {
   int change(unsigned long request, void* argument) const;
 
   Fd fd_;
+  Fd statm_;
   Reach* reach_ = nullptr;
   std::uint64_t name_ = 0;
   std::uintptr_t base_ = 0;

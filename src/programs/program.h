@@ -32,6 +32,7 @@ struct Program {
   Region region;
   /// Sent ahead of a request to map, until that arrives.
   Fd offered_userfault;
+  Fd offered_statm;
   int userfault = -1;  ///< Owned by SharedPages.
   bool ever_mapped = false;
   std::optional<std::uint32_t> rank;
@@ -73,6 +74,7 @@ struct Program {
       if (!received) return received.error().code == EAGAIN;
       if (received->length == 0) return false;
       if (!received->files.empty()) offered_userfault = std::move(received->files.front());
+      if (received->files.size() > 1) offered_statm = std::move(received->files[1]);
     }
   }
 };

@@ -8,15 +8,18 @@ namespace fdsm {
 /// seconds, as while it populates its own memory, and the thread has then not failed although it is blocked.
 class AtProgramsMercy {
  public:
-  AtProgramsMercy() { of_this_thread().store(true, std::memory_order_relaxed); }
+  static constexpr int nobody = -2;
+
+  /// `statm` is the program's open /proc/self/statm, if that is at hand.
+  explicit AtProgramsMercy(int statm = -1) { of_this_thread().store(statm, std::memory_order_relaxed); }
   AtProgramsMercy(const AtProgramsMercy&) = delete;
   AtProgramsMercy& operator=(const AtProgramsMercy&) = delete;
-  ~AtProgramsMercy() { of_this_thread().store(false, std::memory_order_relaxed); }
+  ~AtProgramsMercy() { of_this_thread().store(nobody, std::memory_order_relaxed); }
 
-  /// Other threads may read it for as long as this one lives.
-  [[nodiscard]] static std::atomic<bool>& of_this_thread() {
-    static thread_local std::atomic<bool> flag{false};
-    return flag;
+  /// That descriptor, or `nobody`. Other threads may read it for as long as this one lives.
+  [[nodiscard]] static std::atomic<int>& of_this_thread() {
+    static thread_local std::atomic<int> statm{nobody};
+    return statm;
   }
 };
 

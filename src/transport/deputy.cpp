@@ -5,6 +5,7 @@
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 
+#include <charconv>
 #include <cstring>
 #include <utility>
 
@@ -18,7 +19,7 @@ namespace {
 using Tag = std::array<unsigned char, 32>;
 
 struct Datagram {
-  enum class Kind : std::uint16_t { question = 1, running, held_up };
+  enum class Kind : std::uint16_t { question = 1, running, held_up, headway };
 
   std::uint64_t cluster = 0;
   Time asked_at{};
@@ -38,6 +39,16 @@ constexpr std::size_t largest_datagram = 65507;
 std::size_t length_of(const Datagram& datagram) {
   const std::size_t padded = datagram.kind == Datagram::Kind::question ? datagram.size + longer_header : 0;
   return std::clamp(padded, sizeof datagram, largest_datagram);
+}
+
+/// Unlike most of a process's files, this one is read without the lock on its address space.
+std::optional<std::uint64_t> resident_pages(int statm) {
+  std::array<char, 64> text{};
+  const char* const end = text.data() + std::max<ssize_t>(::pread(statm, text.data(), text.size(), 0), 0);
+  const char* const gap = std::find(text.cbegin(), end, ' ');
+  std::uint64_t pages = 0;
+  if (gap == end || std::from_chars(gap + 1, end, pages).ec != std::errc{}) return std::nullopt;
+  return pages;
 }
 
 }  // namespace
@@ -133,14 +144,17 @@ void Deputy::serve() {
     }
     // The node is still reading its log, and the asker would go on waiting for its last start.
     if (last_turn_.load(std::memory_order_relaxed) == never) continue;
-    datagram.kind = node_is_held_up(boot_time()) ? Datagram::Kind::held_up : Datagram::Kind::running;
+    const Time now = boot_time();
+    datagram.kind = Datagram::Kind::running;
+    if (node_is_held_up(now))
+      datagram.kind = program_makes_headway(now) ? Datagram::Kind::headway : Datagram::Kind::held_up;
     answering_signet_->send(answering_.get(), datagram, sender, size);
   }
 }
 
 bool Deputy::node_is_held_up(Time now) {
   if (now - last_turn_.load(std::memory_order_relaxed) < lease_ / 15) return false;
-  if (at_programs_mercy_.load(std::memory_order_relaxed)) return true;
+  if (at_programs_mercy_.load(std::memory_order_relaxed) != AtProgramsMercy::nobody) return true;
   if (now - looked_at_ > lease_ / 100) {
     looked_at_ = now;
     std::array<char, 64> text{};
@@ -150,6 +164,19 @@ bool Deputy::node_is_held_up(Time now) {
     runnable_ = name_end == std::string_view::npos || status.substr(name_end).starts_with(") R");
   }
   return runnable_;
+}
+
+bool Deputy::program_makes_headway(Time now) {
+  const int statm = at_programs_mercy_.load(std::memory_order_relaxed);
+  if (statm < 0) return false;
+  const Time turn = last_turn_.load(std::memory_order_relaxed);
+  if (holdup_.statm != statm || holdup_.turn != turn) holdup_ = {.statm = statm, .turn = turn};
+  if (now - holdup_.looked_at > lease_ / 10) {
+    holdup_.looked_at = now;
+    const std::optional<std::uint64_t> before = std::exchange(holdup_.resident, resident_pages(statm));
+    if (before && before != holdup_.resident) holdup_.headway_until = now + lease_;
+  }
+  return now < holdup_.headway_until;
 }
 
 void Deputy::ask(const Address& address, NodeId node, Time now, std::size_t size) {
@@ -169,8 +196,11 @@ std::vector<Deputy::Reply> Deputy::take_answers() {
     if (count < 0) break;
     if (asking_signet_->genuine(datagram, count) && datagram.kind != Datagram::Kind::question &&
         datagram.asker == self_) {
-      answers.push_back(
-          {{datagram.subject, datagram.asked_at, datagram.kind == Datagram::Kind::held_up}, datagram.size});
+      answers.push_back({{.node = datagram.subject,
+                          .asked_at = datagram.asked_at,
+                          .held_up = datagram.kind != Datagram::Kind::running,
+                          .headway = datagram.kind == Datagram::Kind::headway},
+                         datagram.size});
     }
   }
   return answers;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <thread>
 
 #include "config/config.h"
@@ -43,11 +44,13 @@ class Deputy {
   /// The node is late, and for want of a processor or of a program's address space. One that is blocked
   /// otherwise has failed.
   [[nodiscard]] bool node_is_held_up(Time now);
+  /// The program that holds the node up has gained or shed memory within a lease.
+  [[nodiscard]] bool program_makes_headway(Time now);
 
   Fd answering_;
   Fd asking_;
   Fd node_status_;
-  const std::atomic<bool>& at_programs_mercy_;
+  const std::atomic<int>& at_programs_mercy_;
   NodeId self_;
   Duration lease_;
   std::unique_ptr<Signet> answering_signet_;
@@ -55,6 +58,13 @@ class Deputy {
   std::atomic<Time> last_turn_ = never;
   Time looked_at_{};
   bool runnable_ = false;
+  struct Holdup {
+    int statm = -1;
+    Time turn{};  ///< The node's last.
+    Time looked_at{};
+    Time headway_until{};
+    std::optional<std::uint64_t> resident;
+  } holdup_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

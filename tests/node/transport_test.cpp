@@ -2,10 +2,13 @@
 #include "transport/transport.h"
 #include "system/mercy.h"
 
+#include <fcntl.h>
 #include <linux/filter.h>
 #include <malloc.h>
 #include <netinet/in.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #include <filesystem>
 #include <fstream>
@@ -302,6 +305,46 @@ TEST_P(Transports, DeputyVouchesForABlockedNodeOnlyIfAProgramHoldsItUp) {
   freed.set_value();
   EXPECT_TRUE(comes_to_say(false));
   released.set_value();
+}
+
+TEST_P(Transports, DeputyReportsHeadwayOnlyWhileTheProgramsMemoryChanges) {
+  constexpr std::size_t step = 1 << 20;
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+  const pid_t program = ::fork();
+  for (char order = 0; program == 0;) {
+    ::close(std::exchange(ends[0], -1));
+    if (::read(ends[1], &order, 1) != 1) ::_exit(0);
+    std::ignore = ::mmap(nullptr, step, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+  }
+  ::close(ends[1]);
+  Endpoint& asker = start(0);
+  std::promise<void> freed;
+  const std::jthread blocked{[&] {
+    Poller poller = Poller::create().value();
+    const auto transport = Transport::start(poller, config, key, NodeId{1}, "", {}).value();
+    transport->tend(boot_time());
+    const Fd statm{::open(("/proc/" + std::to_string(program) + "/statm").c_str(), O_RDONLY | O_CLOEXEC)};
+    const AtProgramsMercy waiting{statm.get()};
+    freed.get_future().wait();
+  }};
+  const auto comes_to_say = [&](bool headway) {
+    Time next = boot_time();
+    return eventually([&] {
+      const auto& answers = asker.answers;
+      if (!answers.empty() && answers.back().held_up && answers.back().headway == headway) return true;
+      if (boot_time() < next) return false;
+      next = boot_time() + 50ms;
+      if (headway) std::ignore = ::write(ends[0], "", 1);
+      asker.transport->ask_deputy(NodeId{1}, boot_time());
+      return false;
+    });
+  };
+  EXPECT_TRUE(comes_to_say(true));
+  EXPECT_TRUE(comes_to_say(false));
+  freed.set_value();
+  ::close(ends[0]);
+  ::waitpid(program, nullptr, 0);
 }
 
 TEST_P(Transports, DeputyIgnoresQuestionsWithAnotherKey) {

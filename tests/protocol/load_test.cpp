@@ -1,5 +1,4 @@
 // Load alone fences nobody, and bulk work gets out of the checkpoint's way.
-#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -101,19 +100,38 @@ TEST(Overload, NodeThatIsStarvedWithNoWarningIsWaitedFor) {
   EXPECT_FALSE(process.fenced());
 }
 
-// A deputy answers for a node that a program holds up as it does for a starved one.
 TEST(Overload, NodeThatAProgramHoldsUpForLongKeepsItsStores) {
-  Story story{7};
-  const NodeId node = story.bystanders()[0];
-  Process& process = story.map(node);
-  ASSERT_TRUE(story.store(process, 7));
-  story.host(node).starve();
-  const auto reading = story.begin(story.attach(story.bystanders()[1]).read(Story::word.page));
-  story.wait(12 * story.cluster().settings().lease);
-  story.host(node).resume();
-  EXPECT_EQ(story.outcome(reading), Outcome::ok);
-  story.wait(2s);
-  KNOWN_ISSUE("address-space-held-fences-node", !process.fenced());
+  for (const int leases : {12, 100}) {
+    Story story{7};
+    const NodeId node = story.bystanders()[0];
+    Process& process = story.map(node);
+    ASSERT_TRUE(story.store(process, 7));
+    story.host(node).hold_up();
+    const auto reading = story.begin(story.attach(story.bystanders()[1]).read(Story::word.page));
+    story.wait(leases * story.cluster().settings().lease);
+    story.host(node).resume();
+    EXPECT_EQ(story.outcome(reading), Outcome::ok);
+    EXPECT_EQ(story.read(story.bystanders()[1]), 7);
+    story.wait(2s);
+    EXPECT_FALSE(process.fenced());
+
+    story.destroy(node);
+    EXPECT_TRUE(story.write(story.bystanders()[1], 8));
+  }
+}
+
+TEST(Overload, NodeThatWasHeldUpForLongIsGivenUpOnceItDiesOrItsProgramHangs) {
+  for (const bool dies : {false, true}) {
+    Story story{7};
+    const NodeId node = story.bystanders()[0];
+    const Duration lease = story.cluster().settings().lease;
+    ASSERT_TRUE(story.write(node, 7));
+    ASSERT_TRUE(story.store(story.map(node), 7));
+    story.host(node).hold_up();
+    story.wait(50 * lease);
+    dies ? story.destroy(node) : story.host(node).starve();
+    EXPECT_EQ(story.read(story.bystanders()[1], dies ? 2s : 10 * lease), 7);
+  }
 }
 
 TEST(Overload, NodeThatStaysStarvedIsGivenUpInTheEnd) {
