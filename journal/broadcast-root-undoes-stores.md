@@ -15,3 +15,14 @@
 **Still open,** from a later tester: for a component of an array of a derived type, as `p%x`, gfortran 12 makes the copy in the caller, and puts it back after the library has returned.
 The library sees only an ordinary array, and cannot hold the other ranks until then. `intent(in)` would stop the copy back, also for the receivers. A pointer argument would refuse
 every array that is no target. This is `fortran-component-copied-back`.
+
+**Tried** with gfortran 12.2, to be given the component itself:
+
+| the dummy argument is | result |
+| --- | --- |
+| `asynchronous`, `type(*)`, or `volatile` with a fixed rank | Still a copy. `volatile` with any rank refuses sections |
+| `class(*)`, or an `intent(in)` pointer | No copy, but the address is that of the whole element, and not of its component |
+| In a `bind(c)` procedure | A type-bound one is refused for its polymorphic argument. With an implicit type that passes, but a `complex` component of 24-byte elements then comes with a stride of 16 |
+
+`put` and `write` copy nothing back. `allreduce` and `get` copy back only what they define, if they succeed. `read` into a section with strides has the compiler put the whole section back,
+also beyond `bytes`, which can undo others' stores there in the same way. Its argument has any type, and Fortran cannot ask for the strides of such.
