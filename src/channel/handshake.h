@@ -2,6 +2,7 @@
 // userfaultfd. After that, the socket only tells each side when the other has gone.
 #pragma once
 
+#include <filesystem>
 #include <span>
 #include <vector>
 
@@ -10,6 +11,15 @@
 #include "system/result.h"
 
 namespace fdsm {
+
+/// Tells the clusters of one machine apart, by whatever path a program reaches their sockets.
+struct ClusterName {
+  std::uint64_t device = 0;  ///< Of the cluster's folder.
+  std::uint64_t inode = 0;
+  bool operator==(const ClusterName&) const = default;
+
+  [[nodiscard]] static Result<ClusterName> of(const std::filesystem::path& folder);
+};
 
 struct Welcome {
   static constexpr std::uint64_t expected_magic = 0x6664736d'70726f67;
@@ -25,6 +35,7 @@ struct Welcome {
   std::uint64_t founders = 0;
   Duration lease{};
   Time sent_at{};
+  ClusterName cluster{};
 };
 
 /// Never blocks.

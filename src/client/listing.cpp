@@ -5,7 +5,7 @@
 namespace fdsm {
 
 struct Listing::Entry {
-  std::filesystem::path cluster;
+  ClusterName cluster;
   std::mutex mutex;  ///< Held during a visit.
   Attachment* handle = nullptr;
 };
@@ -25,7 +25,7 @@ List* list = new List;
 }  // namespace
 
 Listing::Listing(Attachment& handle) : entry_(std::make_shared<Entry>()) {
-  entry_->cluster = handle.link->folder();
+  entry_->cluster = handle.link->cluster();
   entry_->handle = &handle;
   const std::lock_guard lock{list->mutex};
   list->entries.push_back(entry_);

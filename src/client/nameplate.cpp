@@ -1,7 +1,6 @@
 #include "client/nameplate.h"
 
 #include <sys/mman.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -26,10 +25,8 @@ std::optional<T> read_from(pid_t process, std::uintptr_t address) {
 }  // namespace
 
 Nameplate Nameplate::of(const NodeLink& link) {
-  struct stat folder{};
-  ::stat(link.folder().c_str(), &folder);
   Nameplate plate{.block_bytes = link.layout().block_pages() * page_size,
-                  .cluster = {folder.st_dev, folder.st_ino},
+                  .cluster = link.cluster(),
                   .deadline_address = word(&link.channel().deadline)};
   link.socket_path().native().copy(plate.socket.data(), plate.socket.size() - 1);
   return plate;

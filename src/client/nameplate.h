@@ -15,16 +15,9 @@ namespace fdsm {
 struct Nameplate {
   static constexpr std::uint64_t expected_magic = 0x6664736d'706c6174;
 
-  /// A cluster's folder, which holds the sockets of its nodes.
-  struct Cluster {
-    dev_t device = 0;
-    ino_t inode = 0;
-    bool operator==(const Cluster&) const = default;
-  };
-
   std::uint64_t magic = expected_magic;
   std::uint64_t block_bytes = 0;
-  Cluster cluster;
+  ClusterName cluster;
   std::uintptr_t deadline_address = 0;  ///< Of its node's deadline, in that process.
   std::array<char, PATH_MAX> socket{};
 

@@ -29,6 +29,7 @@ class NodeLink final : public Connection {
 
   [[nodiscard]] NodeId node() const override { return NodeId{static_cast<std::uint16_t>(welcome_.node)}; }
   [[nodiscard]] const Layout& layout() const override { return layout_; }
+  [[nodiscard]] ClusterName cluster() const { return welcome_.cluster; }
   [[nodiscard]] Duration lease() const override { return welcome_.lease; }
   [[nodiscard]] bool usable() const override { return !inherited() && !lost_ && !channel().fenced; }
 

@@ -31,12 +31,16 @@ Family family;
 
 [[maybe_unused]] const bool resets_in_child = run_in_children([] { new (&family) Family; });
 
-std::size_t name_of(const std::filesystem::path& path) { return std::filesystem::hash_value(path) | 1; }
+/// Neither is ever zero.
+std::size_t node_of(const NodeLink& link) { return std::size_t{raw(link.node())} + 1; }
+std::size_t cluster_of(const NodeLink& link) {
+  const ClusterName name = link.cluster();
+  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(&name), sizeof name}) | 1;
+}
 
 }  // namespace
 
-Sibling::Sibling(NodeLink& link)
-    : link_(link), node_(name_of(link.socket_path())), cluster_(name_of(link.folder())) {
+Sibling::Sibling(NodeLink& link) : link_(link), node_(node_of(link)), cluster_(cluster_of(link)) {
   const std::lock_guard lock{family.mutex};
   // What was lost before is not this handle's loss.
   fence_losers();
@@ -212,8 +216,8 @@ void Sibling::set_mapper(NodeLink* link) {
   // Locks that were lost before there was a mapping do not stop it.
   share_fencing();
   family.mapper = link;
-  family.mapper_cluster = link == nullptr ? 0 : name_of(link->folder());
-  family.mapper_node = link == nullptr ? 0 : name_of(link->socket_path());
+  family.mapper_cluster = link == nullptr ? 0 : cluster_of(*link);
+  family.mapper_node = link == nullptr ? 0 : node_of(*link);
 }
 
 Time Sibling::deadline_of_mapping(const NodeLink& link) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include "channel/handshake.h"
 #include "core/rank_wait.h"
 #include "engine/engine.h"
 #include "programs/stints.h"
@@ -26,6 +27,7 @@ struct ProgramOptions {
   std::function<std::optional<std::uint64_t>(std::string_view)> counter;
   /// Each program holds a duplicate until it detaches (Succession::token). May be negative.
   int token = -1;
+  ClusterName cluster{};
 };
 
 /// What `fdsm status` and `fdsm top` may show of an attached process.

@@ -233,6 +233,26 @@ TEST(Handles, OneWhoseNodeHasDiedStillSavesTheStoresWhenItIsDetached) {
   EXPECT_EQ(Program(cluster, 2).read(0), 42);
 }
 
+// As in a container that is given one socket of each.
+TEST(Handles, OfTwoClustersStayApartAlthoughTheirSocketsLieSideBySide) {
+  const LocalCluster first;
+  const LocalCluster second;
+  const auto attach = [&](const LocalCluster& cluster, int node, const char* place) {
+    const std::filesystem::path socket = first.folder() / "mounts" / place / "socket";
+    std::filesystem::create_directories(socket.parent_path());
+    std::filesystem::create_hard_link(cluster.socket(node), socket);
+    fdsm_t* dsm = nullptr;
+    Program::check(fdsm_attach(socket.c_str(), &dsm));
+    return std::unique_ptr<fdsm_t, decltype(&fdsm_detach)>{dsm, fdsm_detach};
+  };
+  const auto locker = attach(first, 0, "a");
+  const auto writer = attach(second, 1, "b");
+  ASSERT_EQ(fdsm_lock(locker.get(), 7), FDSM_OK);
+  ASSERT_EQ(fdsm_fetch_add(writer.get(), 0, 42, nullptr), FDSM_OK);
+  EXPECT_EQ(Program(first, 2).read(0), 0);
+  EXPECT_EQ(Program(second, 2).read(0), 42);
+}
+
 TEST(Handles, ALockThatAnotherHandleReleasedEndsNobody) {
   LocalCluster cluster{5, "1M", {"--lease", "1s"}};
   Shared<std::atomic<int>> stage;
