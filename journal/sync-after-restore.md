@@ -12,7 +12,8 @@ The era was weighed as the source and dropped: it does not tell a first restore,
 To spare a reader or an idle writer on the same node, a process's first store comes to the node as a fault, and so does its first after a sync if others map the block there.
 
 An independent tester of this fix found two gaps: stores that were saved along with another's write to their page went unnoted, and a process whose stores a checkpoint had taken in was still charged with its neighbour's. Both are closed.
-A process that has stored since its last sync or the last checkpoint can still be charged with a neighbour's stores to a page that it has used. A forked child's stores are its own to sync.
+A process that has stored since its last sync or the last checkpoint can still be charged with a neighbour's stores to a page that it has used ([fenced-for-neighbours-store.md](fenced-for-neighbours-store.md)).
+For a forked child's stores, see [parent-confirms-undone-store.md](parent-confirms-undone-store.md).
 
 **Test.** `Unconfirmed.*`; `test_a_sync_does_not_confirm_*` and `test_a_restore_fences_neither_*` in `tests/dump/test_whole_loads.py`.
 

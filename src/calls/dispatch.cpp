@@ -42,7 +42,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
     pending.mark = mark_stores(pending.process);
     const auto maps = [](const auto& entry) { return entry.second.maps; };
     if (process.attempt == 0 && *pending.mark != 0 && std::ranges::count_if(processes_, maps) > 1) {
-      for (const ProcessId handle : kinship_.of(pending.process)) unconfirmed_.tell_apart(handle);
+      for (const ProcessId handle : kinship_.of(pending.process)) unconfirmed_.tell_family_apart(handle);
     }
     blocked_.push_back(id);
   };
@@ -212,8 +212,8 @@ bool Processes::advance() {
     locks_.abandon(id);
     static_cast<void>(sections_.end(id));
     if (process.gone) {
-      kinship_.forget(id);
       unconfirmed_.remove(id);
+      kinship_.forget(id);
       processes_.erase(id);
     }
     return worked = true;

@@ -1,11 +1,12 @@
 // Which handles belong to one process of the machine. The core knows each handle as a process of its own, but
-// stores, locks and fencing are promised to them together.
+// stores, locks and fencing are promised to them together. Also which processes descend from which.
 #pragma once
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <map>
 
+#include "core/forebears.h"
 #include "core/types.h"
 
 namespace fdsm {
@@ -14,11 +15,14 @@ class Kinship {
  public:
   using Handles = boost::container::small_vector<ProcessId, 4>;
 
-  void relate(ProcessId handle, std::uint64_t name) {
-    if (names_.emplace(handle, name).second) handles_[name].push_back(handle);
+  void relate(ProcessId handle, std::uint64_t name, const Forebears& forebears) {
+    if (!names_.emplace(handle, name).second) return;
+    handles_[name].push_back(handle);
+    if (forebears.count != 0) forebears_.emplace(handle, forebears);
   }
 
   void forget(ProcessId handle) {
+    forebears_.erase(handle);
     const auto named = names_.extract(handle);
     if (named.empty()) return;
     Handles& handles = handles_.at(named.mapped());
@@ -35,9 +39,17 @@ class Kinship {
     return named == names_.end() ? Handles{handle} : handles_.at(named->second);
   }
 
+  [[nodiscard]] bool descends(ProcessId handle, ProcessId from) const {
+    const auto forebears = forebears_.find(handle);
+    const auto named = names_.find(from);
+    return handle != from && forebears != forebears_.end() && named != names_.end() &&
+           forebears->second.include(named->second);
+  }
+
  private:
   std::map<ProcessId, std::uint64_t> names_;
   std::map<std::uint64_t, Handles> handles_;
+  std::map<ProcessId, Forebears> forebears_;
 };
 
 }  // namespace fdsm

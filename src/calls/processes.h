@@ -39,10 +39,12 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
         checkpoints_(checkpoints),
         recollection_(recollection),
         flushes_(flushes),
-        unconfirmed_(context, tenancies, coherence) {}
+        unconfirmed_(context, tenancies, coherence, kinship_) {}
 
   void attach(ProcessId id);
-  void relate(ProcessId id, std::uint64_t name) { kinship_.relate(id, name); }
+  void relate(ProcessId id, std::uint64_t name, const Forebears& forebears) {
+    kinship_.relate(id, name, forebears);
+  }
   void join(ProcessId id, const Membership& membership);
   void map(ProcessId id);
   void detach(ProcessId id);
@@ -164,9 +166,9 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Checkpoints& checkpoints_;
   Recollection& recollection_;
   Flushes& flushes_;
+  Kinship kinship_;
   UnconfirmedStores unconfirmed_;
   std::map<ProcessId, Process> processes_{{the_node, {}}};
-  Kinship kinship_;
   Attendance attendance_;
   Leftovers leftovers_{context_, coherence_};
   SectionPages sections_{context_, coherence_};

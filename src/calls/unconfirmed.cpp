@@ -7,7 +7,15 @@ void UnconfirmedStores::add(ProcessId process) {
 }
 
 void UnconfirmedStores::remove(ProcessId process) {
-  if (storers_.erase(process) != 0) context_.ports.memory.hold_stores(process, false);
+  if (storers_.erase(process) == 0) return;
+  context_.ports.memory.hold_stores(process, false);
+  for (auto& [forebear, storer] : storers_) {
+    const auto left = storer.accounts.extract(process);
+    if (left.empty()) continue;
+    Account& own = storer.accounts[forebear];
+    own.undone = own.undone || left.mapped().undone;
+    for (const auto& [shard, saved] : left.mapped().saved) own.add(shard, saved);
+  }
 }
 
 void UnconfirmedStores::will_store(ProcessId process) {
@@ -24,6 +32,12 @@ void UnconfirmedStores::tell_apart(ProcessId process) {
   context_.ports.memory.hold_stores(process, true);
 }
 
+void UnconfirmedStores::tell_family_apart(ProcessId process) {
+  for (const auto& [other, storer] : storers_) {
+    if (other == process || kinship_.descends(other, process)) tell_apart(other);
+  }
+}
+
 void UnconfirmedStores::tell_all_apart() {
   for (const auto& [process, storer] : storers_) {
     if (storer.through == Storer::any) coherence_.frames().flush();
@@ -36,65 +50,83 @@ bool UnconfirmedStores::may_have_used(ProcessId process, const Page& page) const
   return std::ranges::count(context_.ports.memory.strangers_to({&page.id, 1}), process) == 0;
 }
 
+void UnconfirmedStores::Account::add(ShardId shard, Saved next) {
+  Saved& last = saved.try_emplace(shard, next).first->second;
+  if (next.at >= last.at) std::swap(last, next);
+  undone = undone || undoes(last.restore, next);
+}
+
 void UnconfirmedStores::saving(const Page& page, Version version) {
   const ShardId shard = context_.layout.shard_of(page.id);
-  for (auto& [process, storer] : storers_) {
+  for (const auto& [process, storer] : storers_) {
     if (page.dirty > storer.through || !may_have_used(process, page)) continue;
-    const Rewind& last = tenancies_.find(shard)->view.rewind;
-    const Saved next{last.number, version.interval, context_.now};
-    Saved& saved = storer.saved.try_emplace(shard, next).first->second;
-    storer.undone = storer.undone || undoes(last, saved);
-    saved = next;
+    const Saved next{tenancies_.find(shard)->view.rewind, version.interval, context_.now};
+    for (auto& [other, answerable] : storers_) {
+      if (other == process || kinship_.descends(process, other))
+        answerable.accounts[process].add(shard, next);
+    }
   }
 }
 
 // Of a restore in between, nobody knows any longer how far it went back.
 bool UnconfirmedStores::undoes(const Rewind& last, const Saved& saved) {
-  return last.number > saved.restore &&
-         (last.checkpoint <= saved.interval || last.number > saved.restore + 1);
+  return last.number > saved.restore.number &&
+         (last.checkpoint <= saved.interval || last.number > saved.restore.number + 1);
 }
 
-bool UnconfirmedStores::check(Storer& storer, ShardId shard, const Saved& saved) {
+bool UnconfirmedStores::check(Account& account, ShardId shard, const Saved& saved) {
   const Tenancy* tenancy = tenancies_.obtain(shard, false);
   if (tenancy == nullptr || !tenancies_.leased(shard)) return false;
-  storer.undone = storer.undone || undoes(tenancy->view.rewind, saved);
+  account.undone = account.undone || undoes(tenancy->view.rewind, saved);
   return true;
 }
 
 UnconfirmedStores::Fate UnconfirmedStores::fate(ProcessId process, Time called_at) {
   const auto found = storers_.find(process);
   if (found == storers_.end()) return Fate::kept;
-  Storer& storer = found->second;
   bool known = true;
-  // Keepers have taken a later save only if no restore had ended before the call.
-  for (const auto& [shard, saved] : storer.saved)
-    known = (saved.at >= called_at || check(storer, shard, saved)) && known;
-  return storer.undone ? Fate::undone : known ? Fate::kept : Fate::not_known_yet;
+  for (auto& [maker, account] : found->second.accounts) {
+    // Keepers have taken a later save only if no restore had ended before the call.
+    for (const auto& [shard, saved] : account.saved)
+      known = (saved.at >= called_at || check(account, shard, saved)) && known;
+    if (account.undone) return Fate::undone;
+  }
+  return known ? Fate::kept : Fate::not_known_yet;
+}
+
+std::vector<UnconfirmedStores::Account*> UnconfirmedStores::accounts_of(ProcessId process) {
+  std::vector<Account*> accounts;
+  for (auto& [holder, storer] : storers_) {
+    for (auto& [maker, account] : storer.accounts) {
+      if (holder == process || maker == process) accounts.push_back(&account);
+    }
+  }
+  return accounts;
 }
 
 void UnconfirmedStores::confirmed(ProcessId process, Time by) {
-  if (const auto found = storers_.find(process); found != storers_.end())
-    std::erase_if(found->second.saved, [by](const auto& entry) { return entry.second.at <= by; });
+  for (Account* account : accounts_of(process))
+    std::erase_if(account->saved, [by](const auto& entry) { return entry.second.at <= by; });
 }
 
 void UnconfirmedStores::given_up(ProcessId process) {
-  confirmed(process, never);
-  if (const auto found = storers_.find(process); found != storers_.end()) found->second.undone = false;
+  for (Account* account : accounts_of(process)) *account = {};
 }
 
 // No checkpoint is committed before every shard has run the last restore.
 void UnconfirmedStores::advance() {
   const std::uint32_t checkpoint = context_.era.checkpoint;
   if (std::exchange(reviewed_checkpoint_, checkpoint) == checkpoint) return;
-  for (auto& entry : storers_) {
-    Storer& storer = entry.second;
-    if (storers_.size() > 1) tell_apart(entry.first);
-    std::erase_if(storer.saved, [&](const auto& last) {
-      if (last.second.interval >= checkpoint) return false;
-      if (check(storer, last.first, last.second)) return true;
-      reviewed_checkpoint_ = 0;
-      return false;
-    });
+  for (auto& [process, storer] : storers_) {
+    if (storers_.size() > 1) tell_apart(process);
+    for (auto& entry : storer.accounts) {
+      std::erase_if(entry.second.saved, [&](const auto& last) {
+        if (last.second.interval >= checkpoint) return false;
+        if (check(entry.second, last.first, last.second)) return true;
+        reviewed_checkpoint_ = 0;
+        return false;
+      });
+    }
   }
 }
 

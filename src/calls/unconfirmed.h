@@ -1,9 +1,11 @@
 // The stores of processes outside the job that have been saved, but not yet confirmed to them. Another
-// process's restore may undo those, and they must then never be confirmed.
+// process's restore may undo those, and they must then never be confirmed. Nor may they be to the
+// processes that it was forked from, whose calls answer for its stores too.
 #pragma once
 
 #include <map>
 
+#include "calls/kinship.h"
 #include "coherence/coherence.h"
 
 namespace fdsm {
@@ -12,22 +14,22 @@ class UnconfirmedStores {
  public:
   enum class Fate : std::uint8_t { kept, not_known_yet, undone };
 
-  UnconfirmedStores(Context& context, Tenancies& tenancies, Coherence& coherence)
-      : context_(context), tenancies_(tenancies), coherence_(coherence) {}
+  UnconfirmedStores(Context& context, Tenancies& tenancies, Coherence& coherence, const Kinship& kinship)
+      : context_(context), tenancies_(tenancies), coherence_(coherence), kinship_(kinship) {}
 
   /// The process maps the block, and has stored nothing yet.
   void add(ProcessId process);
   void remove(ProcessId process);
   /// From now on it may have made any store of this node.
   void will_store(ProcessId process);
-  /// Others may store here too, so it must say when it stores again.
-  void tell_apart(ProcessId process);
+  /// Others may store here too, so it and its descendants must say when they store again.
+  void tell_family_apart(ProcessId process);
   /// The same for all, because a newcomer is about to store.
   void tell_all_apart();
   /// The stores of that dirty page are being saved as this version.
   void saving(const Page& page, Version version);
 
-  /// Of its stores, for a call that it made at that time.
+  /// Of its stores and its descendants', for a call that it made at that time.
   [[nodiscard]] Fate fate(ProcessId process, Time called_at);
   /// A call has confirmed those that were saved by then.
   void confirmed(ProcessId process, Time by);
@@ -40,26 +42,36 @@ class UnconfirmedStores {
  private:
   /// The last of one shard. No restore undoes an earlier one and leaves this.
   struct Saved {
-    std::uint32_t restore = 0;  ///< The shard's last before it.
+    Rewind restore;  ///< The shard's last before it.
     std::uint32_t interval = 0;
     Time at{};
+  };
+  struct Account {
+    bool undone = false;
+    std::map<ShardId, Saved> saved;
+
+    void add(ShardId shard, Saved next);
   };
   struct Storer {
     static constexpr std::uint64_t any = UINT64_MAX;
 
     std::uint64_t through = 0;  ///< Pages that became dirty later have none of its stores.
-    bool undone = false;
-    std::map<ShardId, Saved> saved;
+    /// By the process that stored. Its own has also the stores of descendants that have gone.
+    std::map<ProcessId, Account> accounts;
   };
 
+  void tell_apart(ProcessId process);
   [[nodiscard]] bool may_have_used(ProcessId process, const Page& page) const;
+  /// Those that it answers for, and those that others hold of its stores.
+  [[nodiscard]] std::vector<Account*> accounts_of(ProcessId process);
   [[nodiscard]] static bool undoes(const Rewind& last, const Saved& saved);
   /// False until a lease shows what the shard's last restore is.
-  bool check(Storer& storer, ShardId shard, const Saved& saved);
+  bool check(Account& account, ShardId shard, const Saved& saved);
 
   Context& context_;
   Tenancies& tenancies_;
   Coherence& coherence_;
+  const Kinship& kinship_;
   std::map<ProcessId, Storer> storers_;
   std::uint32_t reviewed_checkpoint_ = 0;
 };

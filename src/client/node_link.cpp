@@ -121,6 +121,7 @@ Result<> NodeLink::map_files(std::vector<Fd> files, bool with_view) {
   doorbell_ = std::move(files[Welcome::doorbell]);
   token_ = std::move(files[Welcome::token]);
   if (!with_view) return {};
+  this->channel().forebears = forebears();
   this->channel().process_name = process_name();
   // A node that lets processes unmap pages hears of their holes only afterwards.
   return view_.open(block_file(), layout_.block_pages() * page_size, this->channel().unmaps.wanted);

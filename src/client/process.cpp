@@ -27,9 +27,13 @@ std::atomic<unsigned> forks{0};
 std::atomic<unsigned> library_threads{0};
 std::atomic<bool> exiting{false};
 std::atomic<std::uint64_t> own_name{0};
+constinit Forebears own_forebears;
 constinit std::array<void (*)(), 8> child_handlers{};
 
-[[maybe_unused]] const int sees_forks = ::pthread_atfork(nullptr, nullptr, begin_child);
+// A parent may attach only after the fork.
+void name_parent() { static_cast<void>(process_name()); }
+
+[[maybe_unused]] const int sees_forks = ::pthread_atfork(name_parent, nullptr, begin_child);
 
 void* exit_as_last_thread(void* /*nothing*/) {
   sigset_t none;
@@ -121,7 +125,7 @@ bool run_in_children(void (*handler)()) {
 
 void begin_child() {
   ++forks;
-  own_name = 0;
+  if (const std::uint64_t parent = own_name.exchange(0)) own_forebears.add(parent);
   library_threads = 0;
   exiting = false;
   for (const auto handler : child_handlers) {
@@ -137,6 +141,8 @@ std::uint64_t process_name() {
   }
   return own_name;
 }
+
+const Forebears& forebears() { return own_forebears; }
 
 unsigned fork_depth() { return forks.load(std::memory_order_relaxed); }
 

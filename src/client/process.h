@@ -7,6 +7,7 @@
 #include <string_view>
 #include <thread>
 
+#include "core/forebears.h"
 #include "system/result.h"
 
 namespace fdsm {
@@ -61,6 +62,7 @@ void begin_child();
 
 /// Random, and not zero. A child of fork has another.
 [[nodiscard]] std::uint64_t process_name();
+[[nodiscard]] const Forebears& forebears();
 
 /// How many forks lie between this process and the one that loaded the library.
 [[nodiscard]] unsigned fork_depth();

@@ -291,8 +291,9 @@ void Engine::attach(ProcessId process) {
   parts_->inputs.emplace_back([this, process] { parts_->processes.attach(process); });
 }
 
-void Engine::relate(ProcessId process, std::uint64_t name) {
-  parts_->inputs.emplace_back([this, process, name] { parts_->processes.relate(process, name); });
+void Engine::relate(ProcessId process, std::uint64_t name, const Forebears& forebears) {
+  parts_->inputs.emplace_back(
+      [this, process, name, forebears] { parts_->processes.relate(process, name, forebears); });
 }
 
 void Engine::join(ProcessId process, Membership membership) {

@@ -8,6 +8,7 @@
 #include "core/calls.h"
 #include "core/contention.h"
 #include "core/counters.h"
+#include "core/forebears.h"
 #include "core/ports.h"
 #include "core/settings.h"
 
@@ -57,7 +58,7 @@ class Engine {
   void attach(ProcessId process);
   /// Those with one name are handles of one process: they share its stores and locks, and are fenced
   /// together.
-  void relate(ProcessId process, std::uint64_t name);
+  void relate(ProcessId process, std::uint64_t name, const Forebears& forebears);
   /// Makes an attached process a rank.
   void join(ProcessId process, Membership membership);
   /// The process is about to map the block.

@@ -44,7 +44,7 @@ void Requests::look_at(Program& program, std::size_t index) {
   }
   if (slot.state != State::posted) return;
   if (const std::uint64_t name = program.channel().process_name; name != 0 && program.name_of_process == 0) {
-    engine_->relate(program.id, program.name_of_process = name);
+    engine_->relate(program.id, program.name_of_process = name, program.channel().forebears);
     hooks_.named(program);
   }
   const Kind kind = slot.request.kind;

@@ -10,7 +10,6 @@ from collections.abc import Iterator
 
 import fdsm
 import numpy as np
-from known_issue import known_issue
 from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run, socket_of
 
 # It adds one to `done` in each step, and ends with the status that it is given.
@@ -163,9 +162,8 @@ print('confirmed', wind[0])
             os.waitid(os.P_PID, program.process.pid, os.WSTOPPED | os.WNOWAIT)
             self.image("--restore")
             output = self.go_on(program)[1]
-        self.assertTrue("confirmed 1.0" in output or "undone by a restore" in output, output)
-        with known_issue("parent-confirms-undone-store"):
-            self.assertNotIn("confirmed", output)
+        self.assertNotIn("confirmed", output)
+        self.assertIn("undone by a restore", output)
 
     def test_a_restore_fences_neither_a_reader_nor_one_that_has_synced_on_the_same_node(self) -> None:
         self.fdsm("load", "--array", "wind", "wind.npy")

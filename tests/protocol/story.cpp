@@ -112,6 +112,17 @@ std::optional<std::uint64_t> Story::all_call(const std::vector<Process*>& ranks,
   return calls.front()->value().value;
 }
 
+Process& Story::fork(Process& parent) {
+  Machine& machine = parent.machine();
+  Process& child = attach(machine.id());
+  Forebears forebears;
+  machine.input().relate(parent.id(), raw(parent.id()), forebears);
+  forebears.add(raw(parent.id()));
+  machine.input().relate(child.id(), raw(child.id()), forebears);
+  child.map();
+  return child;
+}
+
 Process& Story::map(NodeId node) {
   Process& process = attach(node);
   process.map();

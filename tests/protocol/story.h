@@ -52,6 +52,8 @@ class Story {
 
   Process& attach(NodeId node);
   Process& map(NodeId node);
+  /// A child that maps the block too. The parent must be nobody's child.
+  Process& fork(Process& parent);
   /// Begins the job's next attempt, and gives its ranks, which map the block.
   std::vector<Process*> start_job(const std::vector<NodeId>& nodes, bool strict = false);
   /// Has them all make the call. Gives the first one's answer, if all succeed in time.

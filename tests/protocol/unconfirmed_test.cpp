@@ -1,4 +1,5 @@
 // A store that another process's restore has undone is never confirmed, and no other is refused.
+#include "../support/known_issue.h"
 #include "job_story.h"
 
 namespace fdsm::sim {
@@ -17,6 +18,14 @@ class Unconfirmed : public testing::Test {
   bool confirms(const Call& call = call::Sync{}) {
     storer->deserves = [](Fence fence) { return fence == Fence::lock_restored; };
     return story.outcome(storer->call(call), 20s) == Outcome::ok;
+  }
+
+  /// Of `storer`, which has synced before.
+  Process& child_that_has_stored() {
+    EXPECT_TRUE(confirms());
+    Process& child = story.fork(*storer);
+    EXPECT_TRUE(story.store(child, 8));
+    return child;
   }
 
   JobStory story;
@@ -64,6 +73,51 @@ TEST_F(Unconfirmed, NotByANodeThatHasNotHeardOfTheRestore) {
   story.lose([node](NodeId from, NodeId to, const Batch&) { return from == node || to == node; });
   by_another(restore());
   EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, NotByTheParentOfTheProcessThatStored) {
+  child_that_has_stored();
+  by_another(restore());
+  EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, NotByTheParentOfOneThatHasGone) {
+  child_that_has_stored().kill();
+  story.wait(1s);
+  by_another(restore());
+  EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, AParentGoesOnIfItsChildHadSynced) {
+  ASSERT_EQ(story.outcome(child_that_has_stored().call(call::Sync{})), Outcome::ok);
+  by_another(restore());
+  EXPECT_TRUE(confirms());
+}
+
+TEST_F(Unconfirmed, AParentGoesOnIfItHadSyncedForItsChild) {
+  child_that_has_stored();
+  ASSERT_TRUE(confirms());
+  ASSERT_TRUE(story.store(story.map(storer->machine().id()), 9));
+  by_another(restore());
+  EXPECT_TRUE(confirms());
+}
+
+TEST_F(Unconfirmed, AParentGoesOnIfACheckpointHasKeptItsChildsStores) {
+  child_that_has_stored().kill();
+  story.wait(1s);
+  by_another(checkpoint(2));
+  by_another(restore());
+  EXPECT_TRUE(confirms());
+}
+
+TEST_F(Unconfirmed, AProcessThatHasLostNothingIsNotFencedForANeighboursStore) {
+  Process& neighbour = story.map(storer->machine().id());
+  by_another(checkpoint(2));
+  ASSERT_TRUE(story.finish(story.begin(storer->touch(Story::word.page, Access::write))));
+  ASSERT_TRUE(story.store_at(neighbour, JobStory::other_word, 9));
+  ASSERT_TRUE(story.finish(story.begin(storer->touch(JobStory::other_word.page, Access::read))));
+  by_another(restore());
+  KNOWN_ISSUE("fenced-for-neighbours-store", confirms());
 }
 
 TEST_F(Unconfirmed, OneThatACheckpointHasKeptIs) {
