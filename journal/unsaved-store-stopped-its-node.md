@@ -20,5 +20,6 @@ If it is lost, all mapping processes of the node are fenced, as before.
 
 **Cost.** Eight bytes for each mapped page.
 
-**Taken back.** At first the others' syncs passed over those pages too. An independent tester then had a parent's sync and detach succeed while its forked worker's stores were being lost.
-The node does not know who is whose child, so all syncs wait again (`StrandedStore.NoSyncPassesOver*`). What is left is `unsaved-store-holds-syncs`.
+**Syncs.** At first every other process's sync passed over those pages. An independent tester then had a parent's sync and detach succeed while its forked worker's stores were being lost, and all syncs were made to wait again.
+The node now knows who is whose child ([parent-confirms-undone-store.md](parent-confirms-undone-store.md)). A sync waits if one that may have made the stores, alive or gone, is its own process, was forked from it, or is a part of its rank.
+Ranks that lend always wait, since their node forgets a part of a rank before its stores are saved. `StrandedStore.TheySyncAndWriteToo` failed before; the two tests after it are the parent's.

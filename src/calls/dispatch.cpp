@@ -111,8 +111,7 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
     finish(id, *std::exchange(pending.withheld, std::nullopt));
     return true;
   }
-  // Also stores that the process has never seen, which may be those of its forked children.
-  if (pending.mark && !coherence_.frames().saved(*pending.mark)) return false;
+  if (pending.mark && !stores_saved(pending.process, *pending.mark)) return false;
   if (process.attempt == 0 && confirms_stores(pending.call)) {
     if (const Fate fate = check_stores(pending, process); fate != Fate::kept) return fate == Fate::undone;
   }

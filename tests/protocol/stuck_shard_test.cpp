@@ -1,5 +1,4 @@
 // A shard that cannot save must cost the others nothing.
-#include "../support/known_issue.h"
 #include "keeping/directory.h"
 #include "story.h"
 
@@ -76,7 +75,8 @@ struct StrandedStore {
       if (std::ranges::none_of(paused, [&](NodeId keeper) { return seat_of(seats, keeper).has_value(); }))
         sound = {PageId{shard * layout.shard_pages()}, 0};
     }
-    for (Process* process : {&writer, &witness, &stranger}) EXPECT_TRUE(reaches_sound_page(*process));
+    for (Process* process : {&parent, &writer, &witness, &stranger})
+      EXPECT_TRUE(reaches_sound_page(*process));
     EXPECT_TRUE(story.store(writer, 1));
     EXPECT_EQ(story.load(witness), 1U);
     for (const NodeId keeper : paused) story.pause(keeper);
@@ -94,7 +94,8 @@ struct StrandedStore {
   const std::span<const NodeId> paused = std::span{keepers}.first(quorum);
   const NodeId node = keepers.back();
   Address sound = Story::word;
-  Process& writer = story.map(node);
+  Process& parent = story.map(node);
+  Process& writer = story.fork(parent);
   Process& witness = story.map(node);
   Process& stranger = story.map(node);
 };
@@ -114,21 +115,24 @@ TEST(StrandedStore, TheySyncAndWriteToo) {
   StrandedStore stranded;
   Story& story = stranded.story;
   for (Process* process : {&stranded.stranger, &story.map(stranded.node)}) {
-    for (const auto outcome :
-         {story.outcome(process->call(call::Sync{})), story.outcome(process->write(stranded.sound, 7))}) {
-      ASSERT_EQ(outcome.value_or(Outcome::ok), Outcome::ok);
-      KNOWN_ISSUE("unsaved-store-holds-syncs", outcome.has_value());
-    }
+    EXPECT_EQ(story.outcome(process->call(call::Sync{})), Outcome::ok);
+    EXPECT_EQ(story.outcome(process->write(stranded.sound, 7)), Outcome::ok);
   }
+  stranded.writer.kill();
+  EXPECT_EQ(story.outcome(stranded.stranger.call(call::Sync{})), Outcome::ok);
 }
 
-// As a parent's does, once its worker has ended.
-TEST(StrandedStore, NoSyncPassesOverItWhenThoseThatMadeOrSawItHaveGone) {
+TEST(StrandedStore, TheSyncOfItsMakersParentWaitsForIt) {
+  StrandedStore stranded;
+  EXPECT_EQ(stranded.story.outcome(stranded.parent.call(call::Sync{})), std::nullopt);
+}
+
+TEST(StrandedStore, SoItDoesWhenThoseThatMadeOrSawItHaveGone) {
   StrandedStore stranded;
   Story& story = stranded.story;
   stranded.writer.kill();
   stranded.witness.kill();
-  const Pending<Answer> sync = story.begin(stranded.stranger.call(call::Sync{}));
+  const Pending<Answer> sync = story.begin(stranded.parent.call(call::Sync{}));
   EXPECT_EQ(story.outcome(sync), std::nullopt);
   stranded.resume_keepers();
   EXPECT_EQ(story.outcome(sync), Outcome::ok);
