@@ -7,7 +7,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, run
+from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, own_subnet, run
 
 NEW: list[Argument] = ["-n", 5, "--size", "4M"]
 OTHER_VERSION = """
@@ -68,7 +68,8 @@ class Folders(UserTest):
             run(FDSM, "cluster", "down", "--dir", self.dir)
 
     def five_hosts(self, env: dict[str, str] | None) -> str:
-        addresses = [f"127.{os.getpid() % 250 + 1}.{os.getpid() // 250 % 250}.{i}" for i in range(1, 6)]
+        prefix = own_subnet()
+        addresses = [f"{prefix}{i}" for i in range(1, 6)]
         (self.folder / "hosts").write_text("\n".join(addresses))
         up: list[Argument] = [FDSM, "cluster", "up", "--dir", self.dir, "--size", "4M"]
         up += ["--hosts", self.folder / "hosts", "--key", self.folder / "key"]

@@ -3,13 +3,12 @@
 In each, three ranks of the stepper were killed with their launcher and nodes, in the middle of step 13.
 """
 
-import random
 import re
 import secrets
 import tarfile
 from pathlib import Path
 
-from user import BUILD, FDSM, UserTest, attempt, cluster, python_on, run
+from user import BUILD, FDSM, UserTest, attempt, cluster, own_subnet, python_on, run
 
 GOLDEN = Path(__file__).parent / "golden"
 
@@ -26,7 +25,7 @@ class Released(UserTest):
         (folder / "key").touch(mode=0o600)
         (folder / "key").write_text(secrets.token_hex(32) + "\n")
         # Other runs of this test have the same ports.
-        address = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+        address = own_subnet() + "1"
         description = folder / "cluster.toml"
         description.write_text(re.sub(r"127\.[0-9.]+", address, description.read_text()))
         return folder

@@ -2,14 +2,13 @@
 
 import contextlib
 import os
-import random
 import re
 import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-from user import BUILD, FDSM, Argument, Background, UserTest, attempt, run, socket_of
+from user import BUILD, FDSM, Argument, Background, UserTest, attempt, own_subnet, run, socket_of
 
 STEPPER = BUILD / "bin" / "test-stepper"
 SMALL: list[Argument] = ["--size", "16M"]
@@ -115,7 +114,7 @@ class HostsTest(JobTest):
     shared = False
 
     def list_hosts(self, count: int, slots: int = 1) -> None:
-        self.prefix = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}."
+        self.prefix = own_subnet()
         self.host_file = self.folder / "hosts"
         self.host_file.write_text(f"{self.prefix}[1-{count}] slots={slots}\r\n")
 

@@ -1,14 +1,13 @@
 """The README's line for Slurm, as printed, with a stand-in for srun and loopback addresses for hosts."""
 
 import os
-import random
 import re
 import signal
 import unittest
 from pathlib import Path
 
 from jobs import STEPPER, JobTest, eventually, steps
-from user import BUILD, FDSM, SOURCE, Background, run
+from user import BUILD, FDSM, SOURCE, Background, own_subnet, run
 
 LINE = next(line for line in (SOURCE / "README.md").read_text().splitlines() if line.startswith("srun "))
 OCEAN = [str(BUILD / "bin" / "fdsm-ocean"), "--grid", "96x48x6", "--fields", "7", "--steps", "40"]
@@ -17,7 +16,7 @@ OCEAN = [str(BUILD / "bin" / "fdsm-ocean"), "--grid", "96x48x6", "--fields", "7"
 class Slurm(JobTest):
     def setUp(self) -> None:
         super().setUp()
-        self.prefix = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}."
+        self.prefix = own_subnet()
         self.use_model(f"{STEPPER} {self.stop_file}")
 
     def use_model(self, command: str) -> None:

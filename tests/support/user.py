@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import random
+import socket
 import subprocess
 import sys
 import tempfile
@@ -13,6 +15,19 @@ SOURCE = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ["FDSM_BUILD"])
 FDSM = BUILD / "bin" / "fdsm"
 Argument = str | int | Path
+
+
+_claims: list[socket.socket] = []
+
+
+def own_subnet() -> str:
+    """The start of loopback addresses that no other test on this machine gets while this process lives."""
+    _claims.append(socket.socket(socket.AF_UNIX))
+    while True:
+        prefix = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}."
+        with contextlib.suppress(OSError):
+            _claims[-1].bind(f"\0fdsm-test-{prefix}")
+            return prefix
 
 
 def words_of(command: tuple[Argument, ...]) -> list[str]:
