@@ -27,6 +27,12 @@ bool is_shared(const Site& site) {
          });
 }
 
+bool suits_notes(const fs::path& folder) {
+  // The key's folder may be yet to be made.
+  return backing_of(folder).kind == Backing::Kind::network &&
+         (::access(folder.c_str(), W_OK) == 0 || errno == ENOENT);
+}
+
 /// Who has written beside the key file: a line with a batch job and how many of its tries, from the first on,
 /// have all been there, and then up to two hosts.
 struct Visitors {
@@ -50,6 +56,10 @@ struct Visitors {
 Whereabouts::Whereabouts(const SiteOptions& options, const Order& order) : order_(order) {
   if (!options.many_hosts() || options.dir.empty()) return;
   if (const auto key = key_source(options)) place_ = fs::absolute(*key).parent_path();
+  std::error_code unknown;
+  if (const fs::path here = fs::current_path(unknown);
+      !unknown && !place_.empty() && !suits_notes(place_) && suits_notes(here))
+    place_ = here;
   job_ = fmt::format("{:016x}", digest_of({std::to_string(digest_of(order.command)), working_folder()}));
   name_ = (fs::absolute(options.dir) / "").lexically_normal().parent_path().filename();
 }

@@ -1,6 +1,6 @@
 // What hosts with folders of their own cannot learn from the cluster, because it is elsewhere or has stopped.
-// Launchers leave notes of it beside the key file, which hosts usually share. Where they do not, or cannot
-// write there, the notes go unread.
+// Launchers leave notes of it beside the key file, which hosts usually share, or else in the working folder
+// if that is on a network file system. Where hosts share neither, the notes go unread.
 #pragma once
 
 #include "launch/order.h"

@@ -1,5 +1,6 @@
 // Preloaded, it makes every file system answer as another kind would:
 //   ODD_TYPE      statfs gives that number
+//   ODD_FOLDER    but only for paths that begin so
 //   ODD_HOLDER    F_GETLK gives that pid, as Lustre does for a holder on another host
 //   ODD_NO_LOCKS  fcntl locks fail, as on Lustre without `flock`
 //   ODD_ALIGNMENT direct writes must be aligned to so many bytes
@@ -11,9 +12,12 @@
 #include <cerrno>
 #include <cstdarg>
 #include <cstdlib>
+#include <string_view>
 
 extern "C" int statfs(const char* file, struct statfs* buf) {
   const int result = reinterpret_cast<decltype(&statfs)>(::dlsym(RTLD_NEXT, "statfs"))(file, buf);
+  const char* folder = std::getenv("ODD_FOLDER");
+  if (folder != nullptr && !std::string_view{file}.starts_with(folder)) return result;
   if (const char* type = std::getenv("ODD_TYPE")) buf->f_type = std::strtol(type, nullptr, 10);
   return result;
 }
