@@ -17,7 +17,7 @@ constexpr Duration pause_later = 100ms;
 }  // namespace
 
 InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored, Input& input,
-                       std::filesystem::path socket, Timeout call_timeout)
+                       std::filesystem::path socket, JobWrites::Ranks ranks, Timeout call_timeout)
     : order_(order),
       input_(input),
       socket_(std::move(socket)),
@@ -26,12 +26,14 @@ InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsR
       step_(record.step),
       start_ends_(boot_time() + longest_start),
       stored_(std::move(stored)),
+      writes_(std::move(ranks)),
       folders_(order.command) {
   // The cluster's list is void if the job is new, or was told to go on with whatever there is.
   if (record.attempts > 1 ? stored_.attempt + record.attempts > record.attempt
                           : record.has_checkpoint && !order.resume && stored_.attempt + 1 == record.attempt) {
     now_ = stored_;
   }
+  if (!record.has_checkpoint) now_.files.clear();
   now_.attempt = record.attempt;
   input.expect(now_.standard);
   work_ =
@@ -44,23 +46,23 @@ InputWatch::~InputWatch() {
 }
 
 void InputWatch::keep_watch(const std::future<void>& dismissed) {
-  for (const auto& [path, digest] : std::exchange(now_.files, {})) {
-    take_in(path);
-    if (now_.files.contains(path) && now_.files[path] != digest) now_.files.erase(path);
-  }
+  for (const auto& [path, read] : std::exchange(now_.files, {})) carry_over(path, read);
   for (const std::filesystem::path& module : order_.compiled_modules) take_in(module);
   for (bool last = false; !last;) {
     store();
     last = dismissed.wait_for(folders_ ? pause_at_start : pause_later) == std::future_status::ready;
+    const bool starts = folders_ && !last && still_starts();
     if (folders_) {
-      const bool starts = !last && still_starts();
       for (const auto& [path, written] : folders_->take_events()) {
         written ? void(judged_.insert(path)) : take_in(path);
-        if (written) now_.files.erase(path);
+        if (const auto file = watched_.find(path); written && file != watched_.end() && !file->second.carried)
+          watched_.erase(file);
       }
-      if (!starts) folders_.reset();
+      // What the ranks wrote at their start must not be dated later.
+      if (!starts) writes_.look();
     }
-    drop_changed();
+    judge_changes(last);
+    if (!starts) folders_.reset();
     if (const InputStart read = input_.start_read(); read.length > now_.standard.length) now_.standard = read;
   }
   store();
@@ -77,7 +79,7 @@ bool InputWatch::still_starts() {
 }
 
 void InputWatch::take_in(const std::string& path) {
-  if (!judged_.insert(path).second || !now_.has_room_for(path)) return;
+  if (!judged_.insert(path).second || !has_room_for(path)) return;
   // Others may read the launcher's output or its host file, and both change between runs. Its input has
   // rules of its own.
   std::error_code ignored;
@@ -85,18 +87,75 @@ void InputWatch::take_in(const std::string& path) {
        {"/proc/self/fd/0", "/proc/self/fd/1", "/proc/self/fd/2", order_.host_file.c_str()}) {
     if (std::filesystem::equivalent(path, own, ignored)) return;
   }
-  const Stamp stamp = stamp_of(path);
+  Watched file = begin_watching(path);
   // A store through a mapping gives no event, and only the first gives the file a new time.
   const auto written = std::filesystem::last_write_time(path, ignored);
   if (written > began_ && written <= std::filesystem::file_time_type::clock::now()) return;
-  if (const auto digest = digest_of_input(path); digest && std::get<1>(stamp) != 0) {
-    now_.files[path] = *digest;
-    stamps_[path] = stamp;
+  if (const auto read = InputFile::at(path); read && read->size != 0) {
+    now_.files[path] = file.read = *read;
+    watched_[path] = file;
   }
 }
 
-void InputWatch::drop_changed() {
-  std::erase_if(now_.files, [&](const auto& file) { return stamp_of(file.first) != stamps_[file.first]; });
+bool InputWatch::has_room_for(const std::string& path) const {
+  InputsRead all;
+  for (const auto& [name, file] : watched_) all.files[name] = file.read;
+  return all.has_room_for(path);
+}
+
+void InputWatch::carry_over(const std::string& path, const InputFile& read) {
+  judged_.insert(path);
+  Watched file = begin_watching(path);
+  const auto now = InputFile::at(path);
+  const bool same = now && now->digest == read.digest;
+  if (!same && (!now || read.has_grown(path))) return;
+  // It was compared before this attempt began, so the change is a new one.
+  if (!same) file.stamp = {};
+  file.carried = true;
+  now_.files[path] = file.read = same ? *now : read;
+  watched_[path] = file;
+}
+
+InputWatch::Watched InputWatch::begin_watching(const std::string& path) {
+  const bool counted = JobWrites::prepare(path);
+  const auto now = JobWrites::FileTime::clock::now();
+  return {.stamp = stamp_of(path), .stamped = now, .counted = counted};
+}
+
+void InputWatch::judge_changes(bool last) {
+  if (!watched_.empty()) writes_.look_if_due();
+  now_.files.clear();
+  for (auto entry = watched_.begin(); entry != watched_.end();) {
+    auto& [path, file] = *entry;
+    if (is_output(path, file, last)) {
+      entry = watched_.erase(entry);
+      continue;
+    }
+    // Removing or emptying a file dirties no page, so the job may have done that.
+    if (std::get<1>(file.stamp) != 0 || file.suspect) now_.files[path] = file.read;
+    ++entry;
+  }
+}
+
+bool InputWatch::is_output(const std::string& path, Watched& file, bool last) {
+  const auto now = JobWrites::FileTime::clock::now();
+  const Stamp stamp = stamp_of(path);
+  if (stamp == file.stamp && !file.suspect) {
+    file.stamped = now;
+    return false;
+  }
+  // A file that is renamed into place was written earlier.
+  std::error_code missing;
+  const auto written = std::filesystem::last_write_time(path, missing);
+  if (!file.counted || writes_.possible_since(missing ? file.stamped : std::min(written, file.stamped)))
+    return true;
+  file.suspect = !file.suspect && !last;
+  if (file.suspect) return false;
+  file.stamp = stamp;
+  file.stamped = now;
+  file.read.size = 0;
+  file.counted = missing || JobWrites::prepare(path);
+  return false;
 }
 
 void InputWatch::store() {

@@ -1,6 +1,6 @@
 // Keeps the cluster's InputsRead up to date during one attempt, on the host of rank zero. A file is an input
-// if it is read before the attempt's first checkpoint of a new step, and for as long as it does not change
-// while ranks run.
+// if it is read before the attempt's first checkpoint of a new step, and for as long as the job cannot have
+// changed it.
 #pragma once
 
 #include <future>
@@ -9,6 +9,7 @@
 #include "launch/folder_watch.h"
 #include "launch/input.h"
 #include "launch/inputs_read.h"
+#include "launch/job_writes.h"
 #include "launch/order.h"
 
 namespace fdsm::launch {
@@ -18,7 +19,7 @@ class InputWatch {
   /// For just before rank zero starts on the node of that `socket`. `stored` is what the cluster has. It
   /// tells `input` what to expect, so open that afterwards.
   InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored, Input& input,
-             std::filesystem::path socket, Timeout call_timeout);
+             std::filesystem::path socket, JobWrites::Ranks ranks, Timeout call_timeout);
   /// For when the ranks have gone. It takes a last look.
   ~InputWatch();
   InputWatch(const InputWatch&) = delete;
@@ -28,10 +29,23 @@ class InputWatch {
   /// Any write changes it.
   using Stamp = std::tuple<std::uint64_t, std::int64_t, std::int64_t, std::int64_t>;
 
+  struct Watched {
+    InputFile read;
+    Stamp stamp;
+    JobWrites::FileTime stamped;  ///< When it was last seen to have that stamp.
+    bool counted = false;         ///< JobWrites would know of a write to it.
+    bool carried = false;         ///< From an earlier attempt.
+    bool suspect = false;         ///< It had changed at the last look, and its writer may not have been done.
+  };
+
   void keep_watch(const std::future<void>& dismissed);
   [[nodiscard]] bool still_starts();
   void take_in(const std::string& path);
-  void drop_changed();
+  [[nodiscard]] bool has_room_for(const std::string& path) const;
+  void carry_over(const std::string& path, const InputFile& read);
+  [[nodiscard]] static Watched begin_watching(const std::string& path);
+  void judge_changes(bool last);
+  [[nodiscard]] bool is_output(const std::string& path, Watched& file, bool last);
   void store();
   [[nodiscard]] Connection* connection();
   [[nodiscard]] static Stamp stamp_of(const std::string& path);
@@ -47,7 +61,8 @@ class InputWatch {
   InputsRead stored_;
   bool in_doubt_ = false;  ///< The cluster may have something later than `stored_`.
   InputsRead now_;
-  std::map<std::string, Stamp> stamps_;  ///< Of `now_.files`.
+  std::map<std::string, Watched> watched_;
+  JobWrites writes_;
   std::set<std::string> judged_;
   std::optional<FolderWatch> folders_;  ///< Until the start is over.
   std::unique_ptr<Connection> connection_;

@@ -133,7 +133,7 @@ class Member {
     }));
     Input& input = input_.emplace(wakeup_);
     input_watch_.emplace(enlistment_.record(), order_, inputs, input, connection_.socket_path(),
-                         call_timeout_);
+                         JobWrites::Ranks{}, call_timeout_);
     return input.open(0);
   }
 

@@ -1,14 +1,33 @@
 """A launcher works only with those of its own job, and a job goes on only from its own work."""
 
+import contextlib
 import os
 import shutil
 import signal
 import sys
+import time
 import unittest
+from pathlib import Path
+from unittest import mock
 
 from jobs import SMALL, STEPPER, HostsTest, eventually, rank_pid, steps
 from known_issue import known_issue
-from user import FDSM, Background, attempt, cluster, python_on, run
+from user import BUILD, FDSM, Background, attempt, cluster, python_on, run
+
+
+def await_end_of_start(launcher: Background) -> None:
+    """Until it has listed the files that were read."""
+
+    def watches() -> bool:
+        for link in Path(f"/proc/{launcher.process.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if "inotify" in os.readlink(link):
+                    return True
+        return False
+
+    launcher.await_line("passed")
+    eventually(lambda: not watches(), "the launcher had stopped watching folders")
+    time.sleep(0.05)  # Files are dated by a clock that lags by a tick.
 
 
 class Company(HostsTest):
@@ -36,7 +55,7 @@ class Company(HostsTest):
             return self.enterContext(Background(*command, cwd=self.folder))
 
         hosts = [launch(host) for host in range(5)]
-        hosts[0].await_line("passed")
+        await_end_of_start(hosts[0])
         hosts[4].process.kill()
         self.await_restart(hosts[0])
         rank = self.dir_of(4) / "rank-4.pid"
@@ -59,13 +78,38 @@ class Company(HostsTest):
 
     def test_the_next_run_is_refused_after_its_script_has_replaced_a_shared_input(self) -> None:
         def replace_input(first_host):
+            await_end_of_start(first_host)
             (self.folder / "input").write_text("2\n")
-            os.kill(rank_pid(self.dir_of(1), 1), signal.SIGKILL)
-            self.await_restart(first_host)
+            for _ in range(100):
+                first_host.await_line("passed")
 
-        said = self.come_back(meanwhile=replace_input)
-        with known_issue("next-run-taken-for-rejoin"):
-            self.assertNotEqual(said, "")
+        self.assertIn("another input than it has read", self.come_back(meanwhile=replace_input))
+
+    def test_nor_does_the_job_restart_on_that_input(self) -> None:
+        self.list_hosts(5)
+        (self.folder / "input").write_text("read 1\n")
+        program = "--", "sh", "-c", 'cat input; exec "$0" "$1"', STEPPER, self.stop_file
+
+        def launch():
+            commands = [(FDSM, "run", "-n", 5, *self.where(host), *program) for host in range(5)]
+            return [self.enterContext(Background(*command, cwd=self.folder)) for command in commands]
+
+        for lost in 4, 0:
+            hosts = launch()
+            await_end_of_start(hosts[0])
+            hosts[0].await_line("00")
+            (self.folder / "input").write_text("read 2\n")
+            hosts.pop(lost).process.kill()
+            for host in hosts:
+                host.await_line("an input has changed")
+            for status, output in [host.finish() for host in hosts]:
+                self.assertEqual(status, 1, output)
+                self.assertNotIn("read 2", output)
+            for status, output in [host.finish() for host in launch()]:
+                self.assertEqual(status, 1, output)
+                self.assertIn("an input has changed", output)
+            (self.folder / "input").write_text("read 1\n")
+        self.assertIn("resuming", self.finish(*launch()))
 
     def test_a_host_whose_list_lacks_one_of_its_nodes_takes_no_part(self) -> None:
         self.list_hosts(5)
@@ -177,6 +221,21 @@ class Elsewhere(HostsTest):
         ends = [task.finish() for task in self.step([4, 5, 6], JOB_ID="8")]
         with known_issue("other-hosts-start-over-without-shared-key-folder"):
             self.assertNotIn("begins at step 0", "".join(output for _, output in ends))
+
+    def test_nor_where_they_share_the_working_folder_but_not_the_keys(self) -> None:
+        self.list_hosts(6)
+        work = self.folder / "work"
+        work.mkdir()
+        library = str(BUILD / "lib" / "libtest-odd-file-system.so")
+        nfs = {"LD_PRELOAD": library, "ODD_TYPE": str(0x6969), "ODD_FOLDER": str(work)}
+        self.enterContext(mock.patch.dict(os.environ, nfs))
+        self.enterContext(contextlib.chdir(work))
+        self.leave_unfinished_without_notes()
+        for status, output in [task.finish() for task in self.step([4, 5, 6], JOB_ID="8")]:
+            self.assertEqual(status, 1, output)
+            self.assertIn(f"ask for {self.prefix}1,{self.prefix}2,{self.prefix}3", output)
+        self.assertIn("resuming", self.finish(*self.step([1, 2, 3], JOB_ID="9")))
+        self.assertEqual(list(work.glob(".fdsm-unfinished-*")), [])
 
     def miss_the_end(self):
         hosts = [self.launch(host, 2) for host in range(5)]
@@ -417,11 +476,12 @@ class Changes(HostsTest):
             file.write_text("2\n")
         self.assertIn("resuming", run(*self.command(1), *program, cwd=self.folder))
 
-    def test_a_job_resumes_if_its_launcher_died_just_as_it_first_wrote_to_a_file(self) -> None:
+    def die_just_after(self, write: str, meanwhile=lambda: None) -> tuple[int, str]:
+        """Returns how the same command then ends."""
         (self.folder / "log").write_text("1\n")
         os.mkfifo(self.folder / "go")
-        script = 'cat log; test -e "$1" || { read -r _ <go; echo >>log; echo written; } & exec "$0" "$1"'
-        command = *self.command(1), "sh", "-c", script, STEPPER, self.stop_file
+        script = 'cat log; test -e "$1" || { read -r _ <go; eval "$2"; echo written; } & exec "$0" "$1"'
+        command = *self.command(1), "sh", "-c", script, STEPPER, self.stop_file, write
         with Background(*command, cwd=self.folder) as job:
             job.await_line("passed 200")
             job.process.send_signal(signal.SIGSTOP)
@@ -431,19 +491,59 @@ class Changes(HostsTest):
             job.process.kill()
         eventually(lambda: not self.survivors(), "the nodes had gone")
         self.stop_file.touch()
-        status, output = attempt(*command, cwd=self.folder)
+        meanwhile()
+        return attempt(*command, cwd=self.folder)
+
+    def test_a_job_resumes_if_its_launcher_died_just_as_it_first_added_to_a_file(self) -> None:
+        status, output = self.die_just_after("echo >>log")
+        self.assertEqual(status, 0, output)
+
+    def test_but_not_if_the_file_has_grown_since(self) -> None:
+        def add_a_line():
+            while (self.folder / "log").stat().st_mtime_ns <= (self.dir / "ranks-killed").stat().st_mtime_ns:
+                run("sh", "-c", "echo >>log", cwd=self.folder)
+
+        self.assertIn("It is log", self.die_just_after(":", meanwhile=add_a_line)[1])
+
+    def test_a_job_resumes_if_its_launcher_died_just_as_it_first_rewrote_a_file(self) -> None:
+        status, output = self.die_just_after("echo 2 >log")
         self.assertTrue(status == 0 or "It is log" in output, output)
         with known_issue("own-output-taken-for-input"):
             self.assertEqual(status, 0, output)
 
-    def test_an_input_that_is_edited_while_the_job_runs_is_noticed(self) -> None:
-        (self.folder / "forcing").write_text("1\n")
-        program = "sh", "-c", 'cat forcing; exec "$0" "$1"', STEPPER, self.stop_file
-        with Background(*self.command(1), *program, cwd=self.folder) as job:
-            job.await_line("passed")
-            (self.folder / "forcing").write_text("22\n")
+    def change_while_it_runs(self, edit: str, own_edit: str = "", later_edit: str = ":") -> tuple[int, str]:
+        """Returns how the same command ends after that."""
+        shutil.rmtree(self.dir, ignore_errors=True)
+        run("sh", "-c", "rm -f go stop; mkfifo go; echo 1 >forcing", cwd=self.folder)
+        script = """cat forcing; test -e "$1" && exec "$0" "$1"
+            "$0" "$1" & read -r _ <go; eval "$2"; echo written; wait"""
+        command = *self.command(1), "sh", "-c", script, STEPPER, self.stop_file, own_edit
+        with Background(*command, cwd=self.folder) as job:
+            await_end_of_start(job)
+            run("sh", "-c", edit, cwd=self.folder)
+            if own_edit:
+                (self.folder / "go").write_text("\n")
+                job.await_line("written")
+            run("sh", "-c", later_edit, cwd=self.folder)
         self.stop_file.touch()
-        status, output = attempt(*self.command(1), *program, cwd=self.folder)
+        return attempt(*command, cwd=self.folder)
+
+    def test_an_input_that_is_edited_while_the_job_runs_is_noticed(self) -> None:
+        for edit in "echo 22 >forcing", "echo 2 >>forcing", "sed -i s/1/2/ forcing":
+            with self.subTest(edit):
+                status, output = self.change_while_it_runs(edit)
+                self.assertEqual(status, 1, output)
+                self.assertIn("It is forcing", output)
+
+    def test_what_the_job_itself_does_to_it_is_no_edit(self) -> None:
+        renames = "echo 2 >new; sleep 0.5; mv new forcing"
+        for edit in "echo 2 1<>forcing", "echo 2 >>forcing", "sed -i s/1/2/ forcing", renames, "rm forcing":
+            with self.subTest(edit):
+                status, output = self.change_while_it_runs(":", edit)
+                self.assertEqual(status, 0, output)
+
+    def test_an_input_that_is_replaced_while_the_job_writes_other_files_is_noticed(self) -> None:
+        status, output = self.change_while_it_runs("echo 22 >new", "echo 1 >result", "mv new forcing")
         with known_issue("changed-input-file-resumes"):
             self.assertNotEqual(status, 0, output)
 
