@@ -24,7 +24,7 @@ A compiled Python module that the job builds by itself counted as a changed prog
 inotify names no process, so every file that changed while ranks ran was dropped. The kernel does count the pages that each process makes
 dirty (`/proc/PID/io`, and `getrusage` for those that were reaped). The launcher now writes out each input once, so that any later write counts,
 and follows the sum over its ranks and their descendants. If that has not moved since the file was written, the job did not write it, and it
-stays listed. A restart compares the list too, which it never did.
+stays listed, unless it keeps growing like a log. A restart compares the list too, which it never did.
 
 - **Test:** `test_an_input_that_is_edited_while_the_job_runs_is_noticed`, `test_what_the_job_itself_does_to_it_is_no_edit` and
   `test_nor_does_the_job_restart_on_that_input`.

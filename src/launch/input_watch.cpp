@@ -132,7 +132,8 @@ void InputWatch::judge_changes(bool last) {
       continue;
     }
     // Removing or emptying a file dirties no page, so the job may have done that.
-    if (std::get<1>(file.stamp) != 0 || file.suspect) now_.files[path] = file.read;
+    if (std::get<1>(file.stamp) != 0 || file.suspect)
+      now_.files[path] = {file.read.digest, file.edited ? 0 : file.read.size};
     ++entry;
   }
 }
@@ -151,9 +152,10 @@ bool InputWatch::is_output(const std::string& path, Watched& file, bool last) {
     return true;
   file.suspect = !file.suspect && !last;
   if (file.suspect) return false;
+  // What grows again and again is a log, such as the one in which tee or Slurm keeps the job's output.
+  if (std::exchange(file.edited, true) && file.read.has_grown(path)) return true;
   file.stamp = stamp;
   file.stamped = now;
-  file.read.size = 0;
   file.counted = missing || JobWrites::prepare(path);
   return false;
 }

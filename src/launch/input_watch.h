@@ -35,6 +35,7 @@ class InputWatch {
     JobWrites::FileTime stamped;  ///< When it was last seen to have that stamp.
     bool counted = false;         ///< JobWrites would know of a write to it.
     bool carried = false;         ///< From an earlier attempt.
+    bool edited = false;          ///< By somebody else.
     bool suspect = false;         ///< It had changed at the last look, and its writer may not have been done.
   };
 

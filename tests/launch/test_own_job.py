@@ -215,10 +215,20 @@ class Elsewhere(HostsTest):
             for host in 1, 2, 3:
                 shutil.rmtree(self.dir_of(host))
 
+    def submit_again(self, patience: str = "10m") -> list[tuple[int, str]]:
+        """On other hosts, of which the first has a blank folder with the same path as the old first."""
+        self.dir_of(1).rename(self.folder / "away")
+        with mock.patch.object(self, "dir_of", lambda host: self.folder / f"host-{1 if host == 4 else host}"):
+            tasks = self.step([4, 5, 6], "--give-up-after", patience, JOB_ID="8")
+        ends = [task.finish() for task in tasks]
+        shutil.rmtree(self.dir_of(1), ignore_errors=True)
+        (self.folder / "away").rename(self.dir_of(1))
+        return ends
+
     def test_a_job_that_is_submitted_again_does_not_start_over_where_hosts_share_no_folder(self) -> None:
         self.list_hosts(6)
         self.leave_unfinished_without_notes()
-        ends = [task.finish() for task in self.step([4, 5, 6], JOB_ID="8")]
+        ends = self.submit_again()
         with known_issue("other-hosts-start-over-without-shared-key-folder"):
             self.assertNotIn("begins at step 0", "".join(output for _, output in ends))
 
@@ -231,9 +241,9 @@ class Elsewhere(HostsTest):
         self.enterContext(mock.patch.dict(os.environ, nfs))
         self.enterContext(contextlib.chdir(work))
         self.leave_unfinished_without_notes()
-        for status, output in [task.finish() for task in self.step([4, 5, 6], JOB_ID="8")]:
-            self.assertEqual(status, 1, output)
-            self.assertIn(f"ask for {self.prefix}1,{self.prefix}2,{self.prefix}3", output)
+        ends = self.submit_again("5s")
+        self.assertEqual([status for status, _ in ends], [1] * 3, ends)
+        self.assertIn(f"ask for {self.prefix}1,{self.prefix}2,{self.prefix}3", ends[0][1])
         self.assertIn("resuming", self.finish(*self.step([1, 2, 3], JOB_ID="9")))
         self.assertEqual(list(work.glob(".fdsm-unfinished-*")), [])
 
@@ -534,6 +544,18 @@ class Changes(HostsTest):
                 status, output = self.change_while_it_runs(edit)
                 self.assertEqual(status, 1, output)
                 self.assertIn("It is forcing", output)
+
+    def test_a_log_that_another_process_keeps_is_no_input(self) -> None:
+        (self.folder / "log").write_text("1\n")
+        program = "sh", "-c", 'cat log; exec "$0" "$1"', STEPPER, self.stop_file
+        with Background(*self.command(1), *program, cwd=self.folder) as job:
+            await_end_of_start(job)
+            for _ in range(1000):
+                job.await_line("passed")
+                with open(self.folder / "log", "a") as log:
+                    log.write("more\n")
+        self.stop_file.touch()
+        self.assertIn("resuming", run(*self.command(1), *program, cwd=self.folder))
 
     def test_what_the_job_itself_does_to_it_is_no_edit(self) -> None:
         renames = "echo 2 >new; sleep 0.5; mv new forcing"
