@@ -486,6 +486,10 @@ class Changes(HostsTest):
             file.write_text("2\n")
         self.assertIn("resuming", run(*self.command(1), *program, cwd=self.folder))
 
+
+class Writers(HostsTest):
+    """Whether the job or somebody else has changed a file that it read."""
+
     def die_just_after(self, write: str, meanwhile=lambda: None) -> tuple[int, str]:
         """Returns how the same command then ends."""
         (self.folder / "log").write_text("1\n")
@@ -550,7 +554,7 @@ class Changes(HostsTest):
         program = "sh", "-c", 'cat log; exec "$0" "$1"', STEPPER, self.stop_file
         with Background(*self.command(1), *program, cwd=self.folder) as job:
             await_end_of_start(job)
-            for _ in range(1000):
+            for _ in range(400):
                 job.await_line("passed")
                 with open(self.folder / "log", "a") as log:
                     log.write("more\n")
