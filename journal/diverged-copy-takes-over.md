@@ -24,4 +24,17 @@ record of that start has all that counted. The keeper overwrites its seals befor
 
 **Test.** `test_one_node_of_a_copy_that_is_behind_does_not_move_the_checkpoint`.
 
-**Still open** (`diverged-copy-moves-checkpoint`), from a later tester: an original that is ahead only by resets of a running cluster has no later start on record, so the copy's era is still adopted.
+## Copies with as many starts
+
+**Found by** a later tester, and the second case by reading the code.
+
+**How it showed.** The original was ahead only by resets of a running cluster: the copy's era was adopted, and a restore gave zeros. And if the copy was ahead, but the original's nodes had stopped
+at different times, some shards became the copy's although `status` said `diverged`.
+
+**Cause.** Two copies give their starts the same count, so chance decided which was the "later". And the refusal wanted three keepers that were unaware of the start, or three with the very same record; two of each were not enough.
+
+**Fix.** One test, `Reset::out_of_line`, says whether a keeper's disk contradicts the start that the view names, in either way. Three such keepers close the shard. The era of any one of them is left out.
+
+**Tests.** `test_nor_does_it_if_the_original_is_ahead_only_by_resets` and `test_a_copy_that_is_ahead_is_refused_although_the_others_stopped_at_different_times`.
+
+**Cost.** None.

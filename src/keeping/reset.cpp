@@ -44,7 +44,8 @@ void Reset::enter(Phase phase) {
 msg::Seal Reset::seal_for(const Member& member) const {
   const auto ahead = std::ranges::count_if(
       members_, [&](const Member& other) { return other.recalled.unanimous > member.recalled.unanimous; });
-  return {shard_, view_.generation, member.peer.incarnation, static_cast<std::size_t>(ahead) >= quorum};
+  return {shard_, view_.generation, member.peer.incarnation,
+          static_cast<std::size_t>(ahead) >= quorum || out_of_line(member)};
 }
 
 void Reset::remind() {
@@ -186,23 +187,23 @@ void Reset::look_for_lost_disks() {
   if (lost.hosts.size() > keeper_count - quorum && still_its_keepers()) obstacle_ = std::move(lost);
 }
 
-// Every start of a cluster, or of a copy of it, is a reset that all five seal for. Three keepers that know
-// nothing of that one, or that share a record which the view has passed by, are more than can have gone back
-// in time.
+// Every start of a cluster, or of a copy of it, is a reset that all five seal for, and each later record
+// names it. Two copies number their resets alike, so which start has the higher generation says nothing.
+bool Reset::out_of_line(const Member& member) const {
+  const msg::Recalled& has = member.recalled;
+  const auto seat = seat_of(base_.seats, member.peer.node);
+  if (!has.intact || !seat) return false;
+  const bool unaware = base_.seats[*seat].since <= base_.unanimous && has.sealed < base_.unanimous;
+  const bool passed_by = has.unanimous != base_.unanimous && base_.unanimous <= has.recorded &&
+                         has.recorded < base_.generation && has.recorded != Generation{};
+  return unaware || passed_by;
+}
+
+// Three are more than can have gone back in time.
 bool Reset::diverges() const {
-  std::size_t unaware = 0;
-  std::map<Generation, std::size_t> passed_by;
-  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
-    const msg::Recalled& has = members_[seat].recalled;
-    if (!has.intact || members_[seat].peer.node != base_.seats[seat].node) continue;
-    if (base_.seats[seat].since <= base_.unanimous && has.sealed < base_.unanimous) ++unaware;
-    if (has.unanimous != base_.unanimous && base_.unanimous <= has.recorded &&
-        has.recorded < base_.generation && has.recorded != Generation{} &&
-        ++passed_by[has.recorded] == quorum) {
-      return true;
-    }
-  }
-  return unaware >= quorum;
+  const auto others = std::ranges::count_if(std::span(members_).first(keeper_count),
+                                            [&](const Member& member) { return out_of_line(member); });
+  return static_cast<std::size_t>(others) >= quorum;
 }
 
 void Reset::refuse_divergence() {

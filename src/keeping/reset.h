@@ -75,7 +75,10 @@ class Reset {
   [[nodiscard]] bool still_its_keepers();
   /// In a cold start: all have answered, and too few have their disks.
   void look_for_lost_disks();
-  /// The view that it would build on cannot have followed from what three keepers have.
+  /// Its disk knows nothing of the start that the view names, or has a record that the view cannot have
+  /// followed from.
+  [[nodiscard]] bool out_of_line(const Member& member) const;
+  /// Three keepers are out of line.
   [[nodiscard]] bool diverges() const;
   void refuse_divergence();
   void try_sealing();

@@ -5,7 +5,6 @@ import shutil
 import time
 import unittest
 
-from known_issue import known_issue
 from user import FDSM, Background, UserTest, attempt, cluster, python_on, run
 
 
@@ -29,6 +28,12 @@ class Copies(UserTest):
 
     def letters(self) -> str:
         return self.use(self.original, "print(bytes(set(block.read(0, block.size))).decode())").strip()
+
+    def restart_one_by_one(self, folder, *nodes: int) -> None:
+        for node in nodes:
+            run(FDSM, "cluster", "down", "--dir", folder, "--node", node)
+            run(FDSM, "cluster", "up", "--dir", folder)
+            run(FDSM, "status", "--dir", folder, "--wait", 120)
 
     def swap_in_a_node_of_the_branch(self) -> None:
         shutil.rmtree(self.original / "node-4")
@@ -71,6 +76,17 @@ class Copies(UserTest):
                 self.fill(self.branch, "b")
         self.expect_the_original_once_that_node_is_emptied("c")
 
+    def test_a_copy_that_is_ahead_is_refused_although_the_others_stopped_at_different_times(self) -> None:
+        with cluster(self.original):
+            for node in 0, 1:
+                run(FDSM, "cluster", "down", "--dir", self.original, "--node", node)
+            with python_on(self.original, 2, "block.write(0, b'c' * block.size)") as program:
+                self.assertEqual(program.finish()[0], 0)
+        with cluster(self.branch):
+            self.restart_one_by_one(self.branch, 1, 2, 3, 1, 2, 3)
+            self.fill(self.branch, "b")
+        self.expect_the_original_once_that_node_is_emptied("c")
+
     def test_one_node_of_a_copy_that_is_behind_does_not_move_the_checkpoint(self) -> None:
         with cluster(self.branch):
             self.use(self.branch, "for step in range(9): block.checkpoint(step)")
@@ -95,10 +111,7 @@ class Copies(UserTest):
             self.fill(self.branch, "b")
         with cluster(self.original):
             self.use(self.original, "block.checkpoint(1)")
-            for node in 1, 2, 3, 1, 2, 3:
-                run(FDSM, "cluster", "down", "--dir", self.original, "--node", node)
-                run(FDSM, "cluster", "up", "--dir", self.original)
-                run(FDSM, "status", "--dir", self.original, "--wait", 120)
+            self.restart_one_by_one(self.original, 1, 2, 3, 1, 2, 3)
             self.fill(self.original, "c")
         self.swap_in_a_node_of_the_branch()
         if self.refused():
@@ -107,9 +120,7 @@ class Copies(UserTest):
         with cluster(self.original):
             self.assertEqual(self.letters(), "c")
             self.use(self.original, "block.restore()")
-            restored = self.letters()
-        with known_issue("diverged-copy-moves-checkpoint"):
-            self.assertEqual(restored, "a")
+            self.assertEqual(self.letters(), "a")
 
 
 if __name__ == "__main__":

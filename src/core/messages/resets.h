@@ -63,7 +63,7 @@ struct Seal {
   ShardId shard{};
   Generation generation{};
   Incarnation keeper{};
-  /// Its record is from before a start of the cluster that three others have recorded.
+  /// Its record is from before the cluster's last start, or from another copy of the cluster.
   bool outdated = false;
 };
 
