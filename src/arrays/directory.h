@@ -17,7 +17,10 @@ namespace fdsm::arrays {
 inline constexpr std::uint64_t viewers_page = 62;
 inline constexpr std::uint64_t stamp_page = 63;
 inline constexpr std::uint64_t first_directory_page = 64;
-inline constexpr std::uint64_t directory_pages = Layout::control_pages - first_directory_page;
+inline constexpr std::uint64_t directory_pages = 192;
+/// As many pages again hold the old names while a load replaces them.
+inline constexpr std::uint64_t first_aside_page = first_directory_page + directory_pages;
+static_assert(first_aside_page + directory_pages == Layout::control_pages);
 
 /// The stored form. A slot whose mark is zero is free, and so are all after it.
 struct Slot {
@@ -108,12 +111,7 @@ class Directory {
     return {};
   }
 
-  /// Whether so many names can lie aside while the list grows to that length.
-  [[nodiscard]] static bool can_set_aside(std::size_t count, std::size_t longest) {
-    return pages_for(count) + pages_for(std::max(count, longest)) <= directory_pages;
-  }
-
-  /// Copies the list to free slots of the last pages, where it stays until the list itself reaches them.
+  /// Keeps a copy of the list, in place of any earlier one.
   [[nodiscard]] Checked<void> set_aside() {
     if (auto current = catch_up(); !current) return current;
     for (std::size_t first = 0; first < known_.size(); first += slots_per_page) {
@@ -145,11 +143,8 @@ class Directory {
   }
 
  private:
-  [[nodiscard]] static std::size_t pages_for(std::size_t count) {
-    return (count + slots_per_page - 1) / slots_per_page;
-  }
   [[nodiscard]] static std::uint64_t aside_page(std::size_t index) {
-    return first_directory_page + directory_pages - 1 - index / slots_per_page;
+    return first_aside_page + index / slots_per_page;
   }
   [[nodiscard]] std::uint64_t next_page() const {
     return first_directory_page + known_.size() / slots_per_page;

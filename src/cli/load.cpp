@@ -194,12 +194,11 @@ class Loader {
                        progress.outcome(), step);
   }
 
-  /// Keeps a copy for the way back, if the directory has room for one.
+  /// Keeps a copy for the way back, unless an erasure has left none.
   Result<> give_up_names(arrays::Directory& directory) {
     const job::Load before = record_.load;
     const std::size_t count = before.names == Names::kept ? now_.arrays.size() : before.names_before;
-    const bool keeps =
-        before.names != Names::replaced && arrays::Directory::can_set_aside(count, plan_.names.size());
+    const bool keeps = before.names != Names::replaced;
     if (keeps && before.names == Names::added) FDSM_TRY(in_words(directory.clear(count)));
     if (keeps && before.names != Names::set_aside) {
       FDSM_TRY(in_words(directory.set_aside()));

@@ -325,6 +325,21 @@ class CutAnywhere(Loads):
         self.fdsm("dump", "other")
         self.cut_everywhere("load", "--replace", "other")
 
+    def test_an_image_with_thousands_of_other_names(self) -> None:
+        self.fdsm("dump", "empty")
+        for image in "other", "old":
+            self.fdsm("load", "--replace", "empty")
+            with fdsm.attach(socket_of(self.cluster)) as block:
+                for number in range(2600):
+                    block.array(f"{image}-{number}", (1,), "int64")
+                block.write(0, image.encode())
+                block.checkpoint(1)
+            self.fdsm("dump", image)
+        # Each name that it makes is one wait.
+        with self.stopped("load", "--replace", "other", wait=2000) as load:
+            self.assertIsNotNone(load)
+        self.assertTrue(self.image("--restore") == (self.folder / "old").read_bytes())
+
 
 if __name__ == "__main__":
     unittest.main()
