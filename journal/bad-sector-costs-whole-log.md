@@ -20,4 +20,4 @@ in reading, so the log is left alone.
 
 **Cost.** 1.6% more disk, and one buffered write of 16 KiB after each sync. The first start on an older log reads it twice.
 
-**Still open.** Wider damage in one segment costs the log, for the reason in the table's first row: `wide-damage-costs-whole-log`.
+Wider damage has [its own entry](wide-damage-costs-whole-log.md).

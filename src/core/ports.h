@@ -107,6 +107,7 @@ struct StoredVersion {
   PageId page{};
   Version version;
   Handle handle{};
+  bool lost = false;  ///< The disk has damaged its bytes for good, and knows only that it had them.
 };
 
 struct StoredShard {

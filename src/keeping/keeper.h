@@ -175,6 +175,7 @@ class Keeper {
   std::deque<Reply> replies_;
   Time sync_due_ = never;
   Time sought_at_{};  ///< Good copies for the damaged.
+  std::size_t seeking_turn_ = 0;
   std::function<void(ShardId)> first_writer_;
   Packer packer_;  ///< For copies that a reset sends.
   std::uint64_t ticket_ = 1;

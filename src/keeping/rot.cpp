@@ -5,6 +5,13 @@
 #include "keeping/keeper.h"
 
 namespace fdsm {
+namespace {
+
+/// In one lease. A start may find millions lost; they take turns, and resets make their third copies
+/// meanwhile.
+constexpr std::size_t most_sought = 1024;
+
+}  // namespace
 
 void Keeper::disk_spoilt(const Spoilt& spoilt) {
   std::size_t known = 0;
@@ -54,6 +61,7 @@ void Keeper::seek_good_copy(const PageVersion& subject) {
 void Keeper::tend_damage() {
   const bool again = context_.now - sought_at_ >= context_.settings.lease;
   if (again) sought_at_ = context_.now;
+  std::size_t place = 0;
   for (auto& [id, kept] : shards_) {
     const std::set<PageVersion>& damaged = kept.shelf.damaged();
     if (context_.now >= kept.repair_due) {
@@ -61,8 +69,11 @@ void Keeper::tend_damage() {
       if (!damaged.empty()) kept.reset_demanded = kept.lost_bytes = true;
     }
     if (!again) continue;
-    for (const PageVersion& subject : damaged) seek_good_copy(subject);
+    for (const PageVersion& subject : damaged) {
+      if (place++ / most_sought == seeking_turn_) seek_good_copy(subject);
+    }
   }
+  if (again && ++seeking_turn_ * most_sought >= place) seeking_turn_ = 0;
 }
 
 void Keeper::take(const msg::Fetched& fetched) {

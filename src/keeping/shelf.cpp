@@ -53,6 +53,11 @@ void Shelf::free_bytes(const Kept& kept) {
   if (kept.handle != Handle{}) disk_.erase(kept.handle);
 }
 
+void Shelf::forget(PageId page, const Kept& kept) {
+  free_bytes(kept);
+  damaged_.erase({page, kept.version()});
+}
+
 void Shelf::recover(const Record& record) {
   recorded_ = record.view;
   recorded_.opened = false;
@@ -64,6 +69,7 @@ void Shelf::recover(const Record& record) {
 
 void Shelf::recover(const StoredVersion& stored) {
   entry(stored.page, stored.version).handle = stored.handle;
+  if (stored.lost) damaged_.insert({stored.page, stored.version});
 }
 
 bool Shelf::store(PageId page, Version version, const PackedBody& body) {
@@ -89,11 +95,10 @@ void Shelf::confirm(PageId page, Version version, const Era& era) {
     const bool comparable =
         kept.listed && (recorded_.generation == version.generation || kept.generation == version.generation);
     const std::uint32_t span = retention.span_of(kept.version());
-    if (comparable && covered == span) return free_bytes(kept), true;
+    if (comparable && covered == span) return forget(page, kept), true;
     if (comparable && kept.confirmed) covered = span;
     return false;
   });
-  forget_erased_damage();
 }
 
 bool Shelf::note_load(const PageVersion& subject, bool sound) {

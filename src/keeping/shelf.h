@@ -60,6 +60,7 @@ class Shelf {
  private:
   Kept& entry(PageId page, Version version);
   void free_bytes(const Kept& kept);
+  void forget(PageId page, const Kept& kept);
   void forget_erased_damage();
 
   Disk& disk_;

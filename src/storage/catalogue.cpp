@@ -6,18 +6,21 @@
 
 namespace fdsm::storage {
 
-Catalogue::Catalogue(std::unique_ptr<Device> log, Witness witness, std::uint32_t segment_size, Parity parity)
+Catalogue::Catalogue(std::unique_ptr<Device> log, Witness witness, std::uint32_t segment_size, Parity parity,
+                     Outline outline)
     : witness_(std::move(witness)),
-      log_(std::move(log), {witness_.salt(), segment_size}, std::move(parity)) {}
+      log_(std::move(log), {witness_.salt(), segment_size}, std::move(parity), std::move(outline)) {}
 
-Recovered Catalogue::recover() {
+Recovered Catalogue::recover(Broken broken) {
   Versions versions;
+  std::set<EntryId> lost;
   std::vector<EntryId> notes;
   std::map<ShardId, StoredShard> shards;
-  for (const Log::Found& found : log_.recover(witness_.sequence())) {
+  for (const Log::Found& found : log_.recover(witness_.sequence(), broken)) {
     const EntryKey key = decode_key(found.head);
     if (const auto* version = std::get_if<PageVersion>(&key)) {
       versions.emplace_back(*version, found.id);
+      if (is_lost(found.head.front())) lost.insert(found.id);
     } else if (const auto* seal = std::get_if<SealKey>(&key)) {
       replace(seals_[seal->shard], found.id);
     } else if (std::holds_alternative<AsideKey>(key)) {
@@ -43,7 +46,11 @@ Recovered Catalogue::recover() {
     std::vector<StoredVersion>& list = recovered.versions;
     if (list.empty() || list.back().page != key.page || list.back().version != key.version) {
       list.push_back({key.page, key.version, static_cast<Handle>(list.size() + 1)});
+    } else if (lost.contains(id)) {
+      obsolete_.push_back(id);
+      continue;
     }
+    list.back().lost = lost.contains(id);
     replace(at_slot(versions_, list.size()), id);
     if (const auto note = aside.find(key); note != aside.end())
       suspects_[list.back().handle] = {key, note->second};
@@ -130,7 +137,8 @@ std::vector<Completions::Load> Catalogue::load(std::size_t most) {
   std::vector<Completions::Load> loaded(ids.size());
   for (std::size_t index = 0; index < ids.size(); ++index) {
     loaded[index].token = loads_[index].first;
-    if (!entries[index].empty()) loaded[index].body = decode_body(entries[index]);
+    if (!entries[index].empty() && !is_lost(entries[index].front()))
+      loaded[index].body = decode_body(entries[index]);
   }
   loads_.erase(loads_.begin(), loads_.begin() + std::ssize(ids));
   return loaded;
@@ -140,7 +148,7 @@ void Catalogue::finish_round() {
   for (const EntryId id : obsolete_) log_.erase(id);
   obsolete_.clear();
   if (std::exchange(unsettled_, false)) log_.settle();
-  log_.store_parity();
+  log_.store_side_files();
   witness_.advance(log_.durable_sequence());
 }
 
@@ -175,7 +183,7 @@ std::optional<Spoilt> Catalogue::mend() {
 
 void Catalogue::sync() {
   log_.sync();
-  log_.store_parity();
+  log_.store_side_files();
   witness_.advance(log_.durable_sequence());
   witness_.sync();
 }

@@ -45,10 +45,10 @@ using Request = std::variant<request::Put, request::Erase, request::SetAside, Se
 class Catalogue {
  public:
   Catalogue(std::unique_ptr<Device> log, Witness witness,
-            std::uint32_t segment_size = Geometry{}.segment_size, Parity parity = {});
+            std::uint32_t segment_size = Geometry{}.segment_size, Parity parity = {}, Outline outline = {});
 
   /// The first call. Handles count up from one.
-  [[nodiscard]] Recovered recover();
+  [[nodiscard]] Recovered recover(Broken broken = Broken::refuse);
 
   void when_full(const AwaitRoom& await_room) {
     log_.when_full(await_room);

@@ -53,6 +53,14 @@ struct Unreadable : std::system_error {
   explicit Unreadable(const std::system_error& cause) : std::system_error(cause) {}
 };
 
+/// False if the file failed.
+bool attempt(auto action) try {
+  action();
+  return true;
+} catch (const std::system_error&) {
+  return false;
+}
+
 enum class Caching : std::uint8_t {
   buffered,
   direct,  ///< Where the file system has it. Offsets, lengths and buffers must be aligned to blocks.

@@ -359,8 +359,8 @@ class DiskStore final : public Store {
 
 }  // namespace
 
-Opened start_disk_store(Catalogue catalogue, DiskLimits limits) {
-  Recovered recovered = catalogue.recover();
+Opened start_disk_store(Catalogue catalogue, DiskLimits limits, Broken broken) {
+  Recovered recovered = catalogue.recover(broken);
   auto store = std::make_unique<DiskStore>(std::move(catalogue), recovered.versions.size(), limits);
   return {std::move(store), std::move(recovered)};
 }

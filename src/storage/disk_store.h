@@ -15,6 +15,7 @@ struct DiskLimits {
 };
 
 /// Recovers the catalogue, which may throw, and gives it a thread of its own.
-[[nodiscard]] Opened start_disk_store(Catalogue catalogue, DiskLimits limits = {});
+[[nodiscard]] Opened start_disk_store(Catalogue catalogue, DiskLimits limits = {},
+                                      Broken broken = Broken::refuse);
 
 }  // namespace fdsm::storage

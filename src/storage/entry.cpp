@@ -15,7 +15,8 @@ enum class Kind : std::uint8_t {
   record = 3,
   lz4_version = 4,
   residue_version = 5,
-  aside = 6
+  aside = 6,
+  lost_version = 7
 };
 
 /// By Packing.
@@ -183,12 +184,24 @@ void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& 
 
 void encode_aside(const Aside& aside, std::vector<std::byte>& entry) { Writer{entry}(Kind::aside, aside); }
 
+bool is_version(std::byte first) {
+  return std::ranges::count(version_kinds, static_cast<Kind>(first)) != 0 || is_lost(first);
+}
+
+bool is_lost(std::byte first) { return static_cast<Kind>(first) == Kind::lost_version; }
+
+void mark_lost(std::span<std::byte> version) {
+  version.front() = static_cast<std::byte>(Kind::lost_version);
+  std::ranges::fill(version.subspan(version_key_size), std::byte{0});
+}
+
 EntryKey decode_key(std::span<const std::byte> entry) {
   Reader reader(entry);
   switch (reader.next<Kind>()) {
     case Kind::version:
     case Kind::lz4_version:
     case Kind::residue_version:
+    case Kind::lost_version:
       return reader.next<PageVersion>();
     case Kind::seal:
       return SealKey{reader.next<ShardId>()};

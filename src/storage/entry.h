@@ -38,6 +38,14 @@ void encode_seal(const Seal& seal, std::vector<std::byte>& entry);
 void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& entry);
 void encode_aside(const Aside& aside, std::vector<std::byte>& entry);
 
+/// A version's kind, page and version.
+inline constexpr std::size_t version_key_size = 29;
+/// By an entry's first byte. A lost version is one too.
+[[nodiscard]] bool is_version(std::byte first);
+[[nodiscard]] bool is_lost(std::byte first);
+/// Makes it a stand-in of the same length, which names the version and has no page.
+void mark_lost(std::span<std::byte> version);
+
 /// These throw Damage.
 [[nodiscard]] EntryKey decode_key(std::span<const std::byte> entry);
 [[nodiscard]] Body decode_body(std::span<const std::byte> entry);

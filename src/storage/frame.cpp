@@ -32,8 +32,13 @@ std::optional<ParsedFrame> parse_frame(std::span<const std::byte> bytes, std::ui
       !checksum_holds(bytes.first(header.length()), salt)) {
     return std::nullopt;
   }
-  return ParsedFrame{header, bytes.subspan(sizeof header, header.map_bytes),
-                     bytes.subspan(sizeof header + header.map_bytes, header.piece_bytes)};
+  return split_frame(bytes);
+}
+
+ParsedFrame split_frame(std::span<const std::byte> bytes) {
+  const auto header = header_of<FrameHeader>(bytes);
+  return {header, bytes.subspan(sizeof header, header.map_bytes),
+          bytes.subspan(sizeof header + header.map_bytes, header.piece_bytes)};
 }
 
 Piece parse_piece(std::span<const std::byte> bytes) {

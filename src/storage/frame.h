@@ -58,6 +58,14 @@ struct Piece {
   std::span<const std::byte> payload;
 };
 
+/// Unchecked.
+template <class Header>
+[[nodiscard]] Header header_of(std::span<const std::byte> bytes) {
+  Header header;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  return header;
+}
+
 /// Checksums cover all of `bytes` but the first word, where they are kept.
 std::uint64_t stamp_checksum(std::span<std::byte> bytes, std::uint64_t seed);
 [[nodiscard]] bool checksum_holds(std::span<const std::byte> bytes, std::uint64_t seed);
@@ -65,6 +73,8 @@ std::uint64_t stamp_checksum(std::span<std::byte> bytes, std::uint64_t seed);
 /// The frame at the start of `bytes`, which were read at `position`, if there is a whole one.
 [[nodiscard]] std::optional<ParsedFrame> parse_frame(std::span<const std::byte> bytes, std::uint64_t position,
                                                      std::uint64_t salt);
+/// The same, unchecked.
+[[nodiscard]] ParsedFrame split_frame(std::span<const std::byte> bytes);
 /// The piece at the start of `bytes`, with its checksum unchecked. Throws Damage.
 [[nodiscard]] Piece parse_piece(std::span<const std::byte> bytes);
 

@@ -29,17 +29,22 @@ void copy_bytes(std::span<const std::byte> from, std::byte* to) { std::copy_n(fr
 
 }  // namespace
 
-Log::Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity)
+Log::Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity, Outline outline)
     : device_(std::move(device)),
       geometry_(geometry),
       parity_(std::move(parity)),
+      outline_(std::move(outline)),
       buffer_(geometry.segment_size) {}
 
-std::vector<Log::Found> Log::recover(std::uint64_t witnessed) {
+std::vector<Log::Found> Log::recover(std::uint64_t witnessed, Broken broken) {
   // A process that was killed may have left frames that can be read and are not durable.
   if (device_->size() != 0) device_->sync();
-  Scan scan = scan_log(*device_, geometry_, witnessed);
+  Scan scan = scan_log(*device_, geometry_, witnessed, broken == Broken::rebuild ? &outline_ : nullptr);
   parity_.follow(*device_, geometry_, scan);
+  outline_.follow(*device_, scan);
+  for (std::uint32_t segment = 0; segment < scan.segments.size(); ++segment) {
+    if (scan.segments[segment].rebuilt) write_rebuilt(segment, scan.segments[segment]);
+  }
 
   // New frames will take the orphans' sequence numbers, and must not lead on to them.
   const auto zeros = buffer_.bytes().first(block_size);
@@ -57,12 +62,30 @@ std::vector<Log::Found> Log::recover(std::uint64_t witnessed) {
   return assemble(std::move(scan.pieces));
 }
 
+// The pieces are then sound, and the frames are not. Until rescue() has moved them, each start does this
+// again.
+void Log::write_rebuilt(std::uint32_t segment, ScannedSegment& scanned) {
+  parity_.discard(segment);
+  const std::uint64_t start = geometry_.start_of(segment);
+  device_->read_patiently(start, buffer_.bytes());
+  for (const FrameHeader& frame : outline_.rebuild(segment, buffer_.bytes())) {
+    const std::uint64_t offset = frame.position - start;
+    const std::uint64_t length = round_up(frame.length(), block_size);
+    device_->write(frame.position, buffer_.bytes().subspan(offset, length));
+    scanned.allocated = std::max<std::uint32_t>(scanned.allocated, offset + length);
+  }
+  device_->sync();
+  damaged_.insert(segment);
+}
+
 // An entry that lacks a piece was erased, or cut short by a crash.
 std::vector<Log::Found> Log::assemble(std::vector<ScannedPiece> pieces) {
   const auto name = [](const ScannedPiece& piece) {
     return std::pair(piece.header.entry, piece.header.index);
   };
-  std::ranges::sort(pieces, {}, name);
+  // Of a piece that was moved, a sound copy sorts before a stand-in.
+  std::ranges::sort(pieces, {},
+                    [&](const ScannedPiece& piece) { return std::pair(name(piece), piece.head.front()); });
   pieces.erase(std::ranges::unique(pieces, {}, name).begin(), pieces.end());
 
   std::vector<Found> found;
@@ -263,6 +286,11 @@ void Log::sync() {
   for (const std::uint32_t segment : std::exchange(released_, {})) make_free(segment);
 }
 
+void Log::store_side_files() {
+  parity_.store({geometry_.salt, durable_});
+  outline_.store();
+}
+
 std::optional<std::uint32_t> Log::cheapest(auto cost) const {
   std::optional<std::uint32_t> best;
   for (std::uint32_t index = 0; index < segments_.size(); ++index) {
@@ -327,6 +355,7 @@ std::size_t Log::trim(std::size_t most) {
     if (!device_->punch(geometry_.start_of(segment), geometry_.segment_size)) break;
     spare_.pop_back();
     parity_.discard(segment);
+    outline_.discard(segment);
     disk_bytes_ -= std::exchange(segments_[segment].allocated, 0);
     holes_.push_back(segment);
   }
@@ -380,7 +409,7 @@ std::span<std::byte> Log::make_room(std::uint32_t slot, std::size_t length) {
 
 void Log::start_segment() {
   write_frame();
-  store_parity();
+  store_side_files();
   if (std::vector<std::uint32_t>& pool = spare_.empty() ? holes_ : spare_; !pool.empty()) {
     head_ = pool.back();
     pool.pop_back();
@@ -392,6 +421,7 @@ void Log::start_segment() {
   }
   segments_[head_].in_use = true;
   parity_.begin(head_);
+  outline_.begin(head_);
   frame_.position = geometry_.start_of(head_);
   head_end_ = frame_.position + geometry_.segment_size;
   start_frame_with_map();
@@ -449,6 +479,7 @@ void Log::write_frame() {
   segment.last_sequence = frame_.sequence;
   device_->write_patiently(frame_.position, bytes, await_room_);
   parity_.add(bytes.first(length), segment.last_checksum);
+  outline_.add(bytes);
 
   if (end > segment.allocated) disk_bytes_ += end - std::exchange(segment.allocated, end);
   frame_ = {.position = frame_.position + length, .sequence = frame_.sequence + 1};

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "storage/outline.h"
 #include "storage/parity.h"
 #include "storage/slots.h"
 
@@ -14,6 +15,12 @@ namespace fdsm::storage {
 
 /// Names an entry until it is erased. Never zero.
 enum class EntryId : std::uint32_t {};
+
+/// What a start does about frames that were synced and are broken.
+enum class Broken : std::uint8_t {
+  refuse,
+  rebuild,  ///< From the outline. That gives up the versions that read wrong, for good.
+};
 
 /// For one thread. Calls block, and throw Damage or std::system_error; the log must not be used after that.
 class Log {
@@ -30,10 +37,10 @@ class Log {
     std::uint32_t stamp = 0;
   };
 
-  Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity = {});
+  Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity = {}, Outline outline = {});
 
   /// The first call. Returns every whole entry, oldest first; some of them may have been erased.
-  [[nodiscard]] std::vector<Found> recover(std::uint64_t witnessed);
+  [[nodiscard]] std::vector<Found> recover(std::uint64_t witnessed, Broken broken = Broken::refuse);
 
   void when_full(AwaitRoom await_room) { await_room_ = std::move(await_room); }
 
@@ -45,7 +52,8 @@ class Log {
   /// Hands what has been appended to the device, so that the next sync has less to wait for.
   void write_frame();
   void sync();
-  void store_parity() { parity_.store({geometry_.salt, durable_}); }
+  /// The parity and the outline.
+  void store_side_files();
 
   /// Empties the segment with the least live data, if too much space is wasted. Returns whether it did.
   /// Up to `leeway` bytes more may be wasted, where emptying would cost much.
@@ -99,6 +107,7 @@ class Log {
     std::vector<std::uint32_t> slots;  ///< Of every piece written here. Many have moved on.
   };
 
+  void write_rebuilt(std::uint32_t segment, ScannedSegment& scanned);
   [[nodiscard]] std::vector<Found> assemble(std::vector<ScannedPiece> pieces);
   [[nodiscard]] Segment& segment_at(std::uint64_t position);
   void occupy(std::uint32_t slot, std::uint64_t position, std::size_t length);
@@ -123,6 +132,7 @@ class Log {
   std::unique_ptr<Device> device_;
   Geometry geometry_;
   Parity parity_;
+  Outline outline_;
   AwaitRoom await_room_;
 
   std::deque<Place> places_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "storage/outline.h"
+
 namespace fdsm::storage {
 namespace {
 
@@ -16,6 +18,7 @@ struct Run {
   std::vector<std::byte> map;
   std::uint64_t digest = 0;
   std::vector<ScannedPiece> pieces;
+  bool rebuilt = false;
 
   [[nodiscard]] bool maps(std::size_t segment) const {
     return segment / 8 < map.size() && (map[segment / 8] >> (segment % 8) & std::byte{1}) != std::byte{0};
@@ -44,7 +47,7 @@ class Scanner {
  public:
   Scanner(const Geometry& geometry, std::uint64_t witnessed) : geometry_(geometry), durable_(witnessed) {}
 
-  Scan scan(Device& device) {
+  Scan scan(Device& device, Outline* outline) {
     const std::uint64_t size = device.size();
     AlignedBuffer buffer(geometry_.segment_size);
     for (std::uint64_t start = 0, hole = 0; start < size; start += geometry_.segment_size) {
@@ -52,10 +55,11 @@ class Scanner {
       const auto bytes =
           buffer.bytes().first(std::min(buffer.bytes().size(), round_up(size - start, block_size)));
       device.read_patiently(start, bytes);
-      scan_segment(start, bytes);
+      runs_.push_back(scan_segment(start, bytes));
       scan_.segments.push_back(
           {.allocated = static_cast<std::uint32_t>(std::min(bytes.size(), hole - start))});
     }
+    if (outline != nullptr) rebuild(device, *outline, buffer.bytes());
     if (const Run* head = find_head()) keep_mapped_segments(*head);
     for (const auto& [sequence, position] : frames_) {
       if (sequence > scan_.last_sequence) scan_.orphans.push_back(position);
@@ -64,12 +68,26 @@ class Scanner {
   }
 
  private:
+  // What the log's own frames have shown to be synced stands, whatever the outline makes of them.
+  void rebuild(Device& device, Outline& outline, std::span<std::byte> bytes) {
+    runs_.resize(std::max<std::size_t>(runs_.size(), outline.segments()));
+    scan_.segments.resize(runs_.size());
+    for (std::uint32_t segment = 0; segment < runs_.size(); ++segment) {
+      device.read_patiently(geometry_.start_of(segment), bytes);
+      const std::vector<FrameHeader> rebuilt = outline.rebuild(segment, bytes);
+      if (!rebuilt.empty()) runs_[segment] = scan_segment(geometry_.start_of(segment), bytes, rebuilt);
+    }
+  }
+
   // Looks beyond a bad frame too: a later one may prove that the bad one had been synced.
-  void scan_segment(std::uint64_t start, std::span<const std::byte> bytes) {
-    Run& run = runs_.emplace_back();
+  Run scan_segment(std::uint64_t start, std::span<const std::byte> bytes,
+                   std::span<const FrameHeader> rebuilt = {}) {
+    Run run{.rebuilt = !rebuilt.empty()};
     bool unbroken = true;
     for (std::size_t offset = 0; offset < bytes.size();) {
-      const auto frame = parse_frame(bytes.subspan(offset), start + offset, geometry_.salt);
+      const bool vouched = std::ranges::binary_search(rebuilt, start + offset, {}, &FrameHeader::position);
+      const auto frame = vouched ? split_frame(bytes.subspan(offset))
+                                 : parse_frame(bytes.subspan(offset), start + offset, geometry_.salt);
       unbroken = unbroken && frame && (offset == 0 || frame->header.sequence == run.last + 1);
       if (unbroken) run.add(*frame);
       if (frame) {
@@ -78,6 +96,7 @@ class Scanner {
       }
       offset += frame ? round_up(frame->header.length(), block_size) : block_size;
     }
+    return run;
   }
 
   // The log runs from the last frame known to be durable to the first gap. Null if it is empty.
@@ -105,7 +124,8 @@ class Scanner {
       if (!head.maps(index)) continue;
       if (&run != &head && run.last >= head.first) throw Damage("segments of the log overlap");
       sum += run.last_checksum;
-      scan_.segments[index] = {true, scan_.segments[index].allocated, run.last, run.last_checksum};
+      scan_.segments[index] = {true, scan_.segments[index].allocated, run.last, run.last_checksum,
+                               run.rebuilt};
       scan_.pieces.insert(scan_.pieces.end(), run.pieces.begin(), run.pieces.end());
       run.pieces = {};
     }
@@ -134,8 +154,8 @@ FramesEnd end_of_frames(std::span<const std::byte> segment, std::uint64_t start,
   return {offset, last.checksum};
 }
 
-Scan scan_log(Device& device, const Geometry& geometry, std::uint64_t witnessed) {
-  return Scanner(geometry, witnessed).scan(device);
+Scan scan_log(Device& device, const Geometry& geometry, std::uint64_t witnessed, Outline* outline) {
+  return Scanner(geometry, witnessed).scan(device, outline);
 }
 
 }  // namespace fdsm::storage

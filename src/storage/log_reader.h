@@ -8,6 +8,8 @@
 
 namespace fdsm::storage {
 
+class Outline;
+
 /// The start of an entry: enough to tell what it is without reading it again.
 using EntryHead = std::array<std::byte, 32>;
 
@@ -22,6 +24,7 @@ struct ScannedSegment {
   std::uint32_t allocated = 0;  ///< Bytes from its start that have space on the disk.
   std::uint64_t last_sequence = 0;
   std::uint64_t last_checksum = 0;
+  bool rebuilt = false;  ///< In use, and its pieces are those that the outline makes of it.
 };
 
 struct Scan {
@@ -43,7 +46,9 @@ struct FramesEnd {
                                       std::uint64_t salt);
 
 /// Reads and checks the whole log. Throws Damage if anything is missing that was ever synced, as far as the
-/// log's own frames and `witnessed`, a sequence number known to have been durable, can tell.
-[[nodiscard]] Scan scan_log(Device& device, const Geometry& geometry, std::uint64_t witnessed);
+/// log's own frames and `witnessed`, a sequence number known to have been durable, can tell. Given an
+/// `outline`, it takes broken frames as that rebuilds them. It changes nothing.
+[[nodiscard]] Scan scan_log(Device& device, const Geometry& geometry, std::uint64_t witnessed,
+                            Outline* outline = nullptr);
 
 }  // namespace fdsm::storage

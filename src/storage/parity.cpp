@@ -23,14 +23,6 @@ Bytes block_of(Bytes bytes, std::size_t block) {
   return bytes.subspan(block * block_size, block_size);
 }
 
-/// False if the file failed.
-bool attempt(auto action) try {
-  action();
-  return true;
-} catch (const std::system_error&) {
-  return false;
-}
-
 /// Up to `most` blocks that cannot be read come back as zeros. True if any did.
 bool read_around_errors(Device& log, std::uint64_t start, std::span<std::byte> bytes, std::size_t most) {
   if (attempt([&] { log.read(start, bytes); })) return false;

@@ -10,13 +10,6 @@ constexpr std::uint64_t most_work = std::uint64_t{8} << 30;
 /// A torn tail is one such frame, and a log with more is beyond this kind of repair.
 constexpr int most_failures = 3;
 
-template <class Header>
-Header header_of(std::span<const std::byte> bytes) {
-  Header header;
-  std::memcpy(&header, bytes.data(), sizeof header);
-  return header;
-}
-
 /// Zero if it does not fit.
 std::size_t piece_length(std::span<const std::byte> bytes) {
   if (bytes.size() < sizeof(PieceHeader)) return 0;

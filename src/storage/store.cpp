@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "storage/disk_store.h"
 #include "storage/failed_store.h"
 #include "storage/folder.h"
@@ -17,17 +19,22 @@ Witness read_witness(const Folder& folder) {
   return {open_file(folder.witness(), Caching::buffered), folder.identity_hash()};
 }
 
-// A disk that is full may have no room even for the file's name.
-Parity open_parity(const Folder& folder) try {
-  return {open_file(folder.parity(), Caching::buffered), folder.identity_hash()};
+// Null if it fails. A disk that is full may have no room even for the file's name.
+std::unique_ptr<Device> open_side_file(const fs::path& path) try {
+  return open_file(path, Caching::buffered);
 } catch (const std::system_error&) {
-  return {};
+  return nullptr;
 }
 
-Opened start_log(const Folder& folder) {
+Parity open_parity(const Folder& folder) { return {open_side_file(folder.parity()), folder.identity_hash()}; }
+
+Opened start_log(const Folder& folder, Broken broken = Broken::refuse) {
   Witness witness = read_witness(folder);
-  return start_disk_store(Catalogue(open_file(folder.log(), Caching::direct), std::move(witness),
-                                    Geometry{}.segment_size, open_parity(folder)));
+  const Geometry geometry{witness.salt()};
+  return start_disk_store(
+      Catalogue(open_file(folder.log(), Caching::direct), std::move(witness), geometry.segment_size,
+                open_parity(folder), {open_side_file(folder.outline()), geometry}),
+      {}, broken);
 }
 
 bool holds_bytes(const fs::path& file) { return fs::exists(file) && fs::file_size(file) != 0; }
@@ -66,13 +73,24 @@ Opened start_or_repair_log(const Folder& folder) {
     if (!repair(folder)) throw;
     trouble = error.what();
   }
-  Opened opened = start_log(folder);
-  opened.warning = trouble + "; the log is whole again, but check the disk";
+  try {
+    Opened opened = start_log(folder);
+    opened.warning = trouble + "; the log is whole again, but check the disk";
+    return opened;
+  } catch (const Damage&) {
+    if (!holds_bytes(folder.log())) throw;
+  }
+  Opened opened = start_log(folder, Broken::rebuild);
+  opened.warning = fmt::format(
+      "{}; {} page versions are lost, and are fetched from other keepers if they are needed. The rest of the "
+      "log is kept, but check the disk",
+      trouble, std::ranges::count(opened.recovered.versions, true, &StoredVersion::lost));
   return opened;
 }
 
 void create_witness(const Folder& folder) {
   fs::remove(folder.parity());
+  fs::remove(folder.outline());
   Witness::create(*open_file(folder.witness(), Caching::buffered), folder.identity_hash());
 }
 

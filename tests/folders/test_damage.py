@@ -51,6 +51,39 @@ class Damage(UserTest):
         with cluster(self.dir):
             self.use(f"assert block.read({OFFSET}, {PAGE}) == {DATA}")
 
+    def test_wide_damage_in_all_five_stopped_nodes_costs_only_a_page_that_lay_in_all_of_it(self) -> None:
+        others = f"__import__('random').Random(2).randbytes({30 * PAGE})"
+        with cluster(self.dir, 5, "4M"):
+            self.use(f"block.write({OFFSET}, b'older'); block.write(0, {others})")
+        with cluster(self.dir):
+            self.use(f"block.write({OFFSET}, {DATA})")
+        for log, at in self.copies():
+            # The second start began this segment, so it also has the shards' seals and records.
+            self.flip([(log, at >> 20 << 20)], 1 << 20)
+        with cluster(self.dir):
+            self.await_damaged([{"offset": OFFSET, "bytes": PAGE}])
+            self.use(f"assert block.read(0, {30 * PAGE}) == {others}")
+
+    def test_wide_damage_at_other_places_in_all_five_stopped_nodes_costs_nothing(self) -> None:
+        pages = f"__import__('random').Random(2).randbytes({1000 * PAGE})"
+        with cluster(self.dir, 5, "4M"):
+            self.use(f"block.write(0, {pages})")
+        data = random.Random(2).randbytes(1000 * PAGE)
+        starts = [data[page * PAGE:][:64] for page in range(1000)]
+        struck: set[bytes] = set()
+        for log in self.logs:
+            stored = log.read_bytes()
+            places = {start: at for start in starts if (at := stored.find(start)) >= 0}
+            for at in places.values():
+                hit = {start for start, place in places.items() if at - 2 * PAGE < place < at + 9 * PAGE}
+                if len(hit) > 8 and struck.isdisjoint(hit):
+                    self.flip([(log, at)], 8 * PAGE)
+                    struck |= hit
+                    break
+        for _ in range(2):
+            with cluster(self.dir):
+                self.use(f"assert block.read(0, {1000 * PAGE}) == {pages}")
+
     def test_a_page_whose_copies_all_read_wrong_is_named_and_comes_back_after_a_restart(self) -> None:
         with cluster(self.dir, 5, "4M"):
             self.use(f"block.write({OFFSET}, {DATA})")

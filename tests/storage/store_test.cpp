@@ -4,9 +4,10 @@
 #include <xxhash.h>
 
 #include <fstream>
+#include <map>
+#include <random>
 #include <thread>
 
-#include "../support/known_issue.h"
 #include "samples.h"
 #include "system/files.h"
 
@@ -54,7 +55,14 @@ class InFolder : public testing::Test {
     EXPECT_TRUE(opened.recovered.intact) << opened.warning;
     expect_samples_in(opened, started);
   }
-  static void expect_samples_in(const Opened& opened, std::uint32_t started = 2) {
+  /// Returns how many versions have only their names left.
+  std::size_t expect_samples_or_their_names() {
+    const Opened opened = start();
+    EXPECT_TRUE(opened.recovered.intact) << opened.warning;
+    expect_samples_in(opened, 2, true);
+    return std::ranges::count(opened.recovered.versions, true, &StoredVersion::lost);
+  }
+  static void expect_samples_in(const Opened& opened, std::uint32_t started = 2, bool may_be_lost = false) {
     const auto& [store, recovered, warning] = opened;
     EXPECT_FALSE(recovered.first_start);
     ASSERT_EQ(recovered.shards.size(), 2);
@@ -67,7 +75,8 @@ class InFolder : public testing::Test {
     for (std::uint64_t serial = 1; const StoredVersion& stored : recovered.versions) {
       EXPECT_EQ((PageVersion{stored.page, stored.version}),
                 (PageVersion{PageId{serial << 30}, version_of(serial)}));
-      EXPECT_TRUE(holds(*store, stored.handle, body_of(serial++)));
+      EXPECT_TRUE(may_be_lost || !stored.lost);
+      EXPECT_NE(holds(*store, stored.handle, body_of(serial++)), stored.lost);
     }
   }
   void expect_lost(Durability durability = Durability::disk) {
@@ -248,6 +257,7 @@ TEST_F(InFolder, ALogOrWitnessThatIsBeyondRepairIsSetAsideWithTheOther) {
     write_samples();
     for (const int at : {10, 20}) spoil(name, at, 0xff);
     fs::remove(folder / "parity");
+    fs::remove(folder / "outline");
     const std::string witness = read_file(folder / "witness").value();
     expect_lost();
     EXPECT_TRUE(fs::exists(folder / "log.damaged"));
@@ -273,8 +283,74 @@ TEST_F(InFolder, BadSectorsThatAStartIsFirstToSeeCostNothing) {
 
 TEST_F(InFolder, WideDamageThatAStartIsFirstToSeeCostsOnlyWhatLayInIt) {
   write_samples();
-  spoil("log", 0, 0xff, 20 << 10);
-  KNOWN_ISSUE("wide-damage-costs-whole-log", !start().recovered.versions.empty());
+  fs::copy(folder, root / "sound");
+  for (const int first : {0, 5000, 20 << 10}) {
+    for (const int length : {20 << 10, 128 << 10}) {
+      fs::remove_all(folder);
+      fs::copy(root / "sound", folder);
+      spoil("log", first, 0xff, length);
+      const std::size_t lost = expect_samples_or_their_names();
+      EXPECT_EQ(lost == 12, first == 0);
+      EXPECT_EQ(expect_samples_or_their_names(), lost);
+    }
+  }
+}
+
+TEST_F(InFolder, ALogThatIsCutShortKnowsWhatItHasLost) {
+  write_samples();
+  fs::resize_file(folder / "log", 4096);
+  EXPECT_GT(expect_samples_or_their_names(), 0);
+}
+
+TEST_F(InFolder, AnOutlineThatLagsDoesNotHideWhatIsLost) {
+  write_samples();
+  fs::copy(folder / "outline", root / "outline");
+  {
+    const auto store = start().store;
+    for (std::uint64_t page = 0; page < 20; ++page) put(*store, PageId{page}, version_of(1), full_page(page));
+    commit(*store);
+  }
+  fs::rename(root / "outline", folder / "outline");
+  spoil("log", 1 << 20, 0xff, 40 << 10);
+  expect_lost();
+}
+
+TEST_F(InFolder, WideDamageAgainAndAgainToARecycledLogNeverHidesAVersion) {
+  constexpr std::uint64_t pages = 600;
+  std::mt19937_64 random{1};  // NOLINT(cert-msc32-c, cert-msc51-cpp)
+  std::map<PageId, std::uint64_t> newest;
+  std::uint64_t serial = 0;
+  std::size_t lost = 0;
+  for (int round = 0; round < 7; ++round) {
+    SCOPED_TRACE(round);
+    std::size_t reach = 0;
+    {
+      const auto [store, recovered, warning] = start();
+      ASSERT_TRUE(recovered.intact) << warning;
+      std::map<PageId, Handle> handles;
+      for (const StoredVersion& stored : recovered.versions) {
+        if (stored.version != version_of(newest[stored.page])) {
+          store->erase(stored.handle);
+          continue;
+        }
+        handles[stored.page] = stored.handle;
+        EXPECT_NE(holds(*store, stored.handle, full_page(stored.version.serial)), stored.lost);
+        lost += stored.lost ? 1 : 0;
+      }
+      ASSERT_EQ(handles.size(), newest.size());
+      for (std::uint64_t left = round % 3 * pages; left > 0; --left) {
+        const PageId page{random() % pages};
+        newest[page] = ++serial;
+        const Handle fresh = put(*store, page, version_of(serial), full_page(serial));
+        if (const Handle old = std::exchange(handles[page], fresh); old != Handle{}) store->erase(old);
+        if (left % 37 == 0) commit(*store);
+      }
+      commit(*store);
+      reach = fs::file_size(folder / "log");
+    }
+    if (reach != 0) spoil("log", static_cast<std::streamoff>(random() % reach), 0xff, 1500 << 10);
+  }
+  EXPECT_GT(lost, 0);
 }
 
 TEST_F(InFolder, ALogOfAnOlderFormatGetsItsParityAtTheFirstStart) {

@@ -1,0 +1,163 @@
+#include "storage/outline.h"
+
+#include <algorithm>
+
+#include "storage/entry.h"
+
+namespace fdsm::storage {
+namespace {
+
+/// Starts each frame's sketch. One of zeros follows the last.
+struct Prefix {
+  std::uint64_t checksum = 0;
+  std::uint64_t length = 0;  ///< With this.
+};
+
+/// Enough for a segment of whole pages.
+constexpr std::size_t first_read = 32 << 10;
+
+/// How much of a piece is kept. It looks at no more than that.
+std::size_t kept_of(std::span<const std::byte> piece) {
+  const auto header = header_of<PieceHeader>(piece);
+  const bool cut = header.count == 1 && header.size >= version_key_size && is_version(piece[sizeof header]);
+  return sizeof header + (cut ? version_key_size : header.size);
+}
+
+void append(std::vector<std::byte>& to, std::span<const std::byte> bytes) {
+  to.insert(to.end(), bytes.begin(), bytes.end());
+}
+
+}  // namespace
+
+void Outline::begin(std::uint32_t segment) {
+  end_ = segment * slot_size();
+  unstored_.clear();
+}
+
+void Outline::add(std::span<const std::byte> frame) {
+  if (!device_) return;
+  const auto header = header_of<FrameHeader>(frame);
+  const std::size_t start = unstored_.size();
+  unstored_.resize(start + sizeof(Prefix));
+  append(unstored_, frame.first(sizeof header + header.map_bytes));
+  for (auto rest = frame.subspan(sizeof header + header.map_bytes, header.piece_bytes); !rest.empty();) {
+    append(unstored_, rest.first(kept_of(rest)));
+    rest = rest.subspan(sizeof(PieceHeader) + header_of<PieceHeader>(rest).size);
+  }
+  const auto sketch = std::span(unstored_).subspan(start);
+  const Prefix prefix{.length = sketch.size()};
+  std::memcpy(sketch.data(), &prefix, sizeof prefix);
+  stamp_checksum(sketch, geometry_.salt);
+}
+
+void Outline::store() {
+  const std::size_t length = unstored_.size();
+  if (length == 0) return;
+  unstored_.resize(length + sizeof(Prefix));
+  const bool stored = attempt([&] { device_->write(end_, unstored_); });
+  if (stored) end_ += length;
+  unstored_.resize(stored ? 0 : length);
+}
+
+void Outline::discard(std::uint32_t segment) {
+  if (!device_ || device_->punch(segment * slot_size(), slot_size())) return;
+  attempt([&] { device_->write(segment * slot_size(), std::array<std::byte, sizeof(Prefix)>{}); });
+}
+
+std::uint32_t Outline::segments() {
+  std::uint64_t size = 0;
+  if (device_) attempt([&] { size = device_->size(); });
+  return round_up(size, slot_size()) / slot_size();
+}
+
+std::vector<Outline::Sketch> Outline::read(std::uint32_t segment) {
+  std::vector<std::byte> slot;
+  const auto read_up_to = [&](std::uint64_t end) {
+    const std::size_t known = slot.size();
+    if (end <= known) return true;
+    if (end > slot_size()) return false;
+    slot.resize(std::min(slot_size(), std::max({end, 2 * known, first_read})));
+    return attempt([&] { device_->read(segment * slot_size() + known, std::span(slot).subspan(known)); });
+  };
+  std::vector<Sketch> sketches;
+  std::uint64_t position = geometry_.start_of(segment);
+  for (std::size_t offset = 0; device_ && read_up_to(offset + sizeof(Prefix));) {
+    const std::uint64_t length = header_of<Prefix>(std::span(slot).subspan(offset)).length;
+    if (length < sizeof(Prefix) + sizeof(FrameHeader) || length > slot_size() || !read_up_to(offset + length))
+      break;
+    const auto bytes = std::span(slot).subspan(offset, length);
+    const auto header = header_of<FrameHeader>(bytes.subspan(sizeof(Prefix)));
+    if (!checksum_holds(bytes, geometry_.salt) || header.position != position ||
+        (offset != 0 && header.sequence != sketches.back().header.sequence + 1)) {
+      break;
+    }
+    sketches.push_back({header});
+    append(sketches.back().rest, bytes.subspan(sizeof(Prefix) + sizeof header));
+    position += round_up(header.length(), block_size);
+    offset += length;
+  }
+  return sketches;
+}
+
+void Outline::follow(Device& log, const Scan& scan) {
+  if (!device_) return;
+  bool changed = false;
+  AlignedBuffer buffer(geometry_.segment_size);
+  const std::size_t count = std::max<std::size_t>(segments(), scan.segments.size());
+  for (std::uint32_t segment = 0; segment < count; ++segment) {
+    const bool in_use = segment < scan.segments.size() && scan.segments[segment].in_use;
+    const std::vector<Sketch> sketches = read(segment);
+    const std::uint64_t last_checksum = sketches.empty() ? 0 : sketches.back().header.checksum;
+    if (last_checksum == (in_use ? scan.segments[segment].last_checksum : 0)) continue;
+    changed = true;
+    // Frames that were rebuilt are known from nowhere else.
+    if (in_use && scan.segments[segment].rebuilt) continue;
+    if (!sketches.empty()) discard(segment);
+    if (!in_use) continue;
+    const std::uint64_t start = geometry_.start_of(segment);
+    log.read_patiently(start, buffer.bytes());
+    begin(segment);
+    auto rest = buffer.bytes().first(end_of_frames(buffer.bytes(), start, geometry_.salt).offset);
+    for (; !rest.empty(); rest = rest.subspan(round_up(header_of<FrameHeader>(rest).length(), block_size)))
+      add(rest);
+    store();
+  }
+  unstored_.clear();
+  if (changed) attempt([&] { device_->sync(); });
+}
+
+std::vector<FrameHeader> Outline::rebuild(std::uint32_t segment, std::span<std::byte> bytes) {
+  std::vector<FrameHeader> rebuilt;
+  for (const Sketch& sketch : read(segment)) {
+    const FrameHeader& header = sketch.header;
+    const auto place = bytes.subspan(header.position - geometry_.start_of(segment));
+    const auto found = parse_frame(place, header.position, geometry_.salt);
+    if (found && found->header.checksum == header.checksum) continue;
+    // The sketch is from an earlier use of the segment. An earlier frame is what a lost write leaves.
+    if (found && found->header.sequence >= header.sequence) break;
+    redraw(sketch, place.first(round_up(header.length(), block_size)));
+    rebuilt.push_back(header);
+  }
+  return rebuilt;
+}
+
+void Outline::redraw(const Sketch& sketch, std::span<std::byte> frame) const {
+  const FrameHeader& header = sketch.header;
+  std::memcpy(frame.data(), &header, sizeof header);
+  std::copy_n(sketch.rest.begin(), header.map_bytes, frame.subspan(sizeof header).begin());
+  frame = frame.subspan(sizeof header + header.map_bytes);
+  for (auto rest = std::span(sketch.rest).subspan(header.map_bytes); !rest.empty();) {
+    const auto kept = rest.first(kept_of(rest));
+    const auto piece = frame.first(sizeof(PieceHeader) + header_of<PieceHeader>(kept).size);
+    std::ranges::copy(kept, piece.begin());
+    if (!checksum_holds(piece, geometry_.salt)) {
+      mark_lost(piece.subspan(sizeof(PieceHeader)));
+      stamp_checksum(piece, geometry_.salt);
+    }
+    rest = rest.subspan(kept.size());
+    frame = frame.subspan(piece.size());
+  }
+  std::ranges::fill(frame, std::byte{0});
+}
+
+}  // namespace fdsm::storage

@@ -1,0 +1,53 @@
+// A file beside the log with all of its frames but the pages' bytes. After damage of any width it says just
+// which versions are gone, so the rest can be trusted. Like the parity, it may lag or be missing: what it
+// gives must pass the checks of a start.
+#pragma once
+
+#include "storage/log_reader.h"
+
+namespace fdsm::storage {
+
+/// It passes over errors of its own file.
+class Outline {
+ public:
+  /// Keeps none.
+  Outline() = default;
+  Outline(std::unique_ptr<Device> device, Geometry geometry)
+      : device_(std::move(device)), geometry_(geometry) {}
+
+  /// Frames go to that segment from now on.
+  void begin(std::uint32_t segment);
+  /// The next frame, which must be sound.
+  void add(std::span<const std::byte> frame);
+  /// Writes what has been added, and does not wait for the disk.
+  void store();
+  void discard(std::uint32_t segment);
+  /// Makes it cover just what a start has found.
+  void follow(Device& log, const Scan& scan);
+
+  [[nodiscard]] std::uint32_t segments();
+  /// Makes each broken frame in a segment's `bytes` again, with a stand-in for every version that reads
+  /// wrong. Returns their headers. They keep their old checksums, and so may fail them.
+  [[nodiscard]] std::vector<FrameHeader> rebuild(std::uint32_t segment, std::span<std::byte> bytes);
+
+ private:
+  struct Sketch {
+    FrameHeader header;
+    std::vector<std::byte> rest;  ///< The map, and the pieces, cut short.
+  };
+
+  /// A sketch is at most 16 bytes longer than its frame, and 16 more follow the last.
+  [[nodiscard]] std::uint64_t slot_size() const {
+    return geometry_.segment_size + round_up(geometry_.segment_size / 128, block_size);
+  }
+  /// Those that follow one another from the segment's start.
+  [[nodiscard]] std::vector<Sketch> read(std::uint32_t segment);
+  void redraw(const Sketch& sketch, std::span<std::byte> frame) const;
+
+  std::unique_ptr<Device> device_;
+  Geometry geometry_;
+  std::uint64_t end_ = 0;  ///< Of what is stored for the segment in hand.
+  std::vector<std::byte> unstored_;
+};
+
+}  // namespace fdsm::storage
