@@ -325,6 +325,8 @@ class CutAnywhere(Loads):
         self.fdsm("dump", "other")
         self.cut_everywhere("load", "--replace", "other")
 
+
+class ManyNames(Loads):
     def test_an_image_with_thousands_of_other_names(self) -> None:
         self.fdsm("dump", "empty")
         for image in "other", "old":
