@@ -141,8 +141,13 @@ void add_cluster(CLI::App& app) {
   options->site.patience = std::chrono::minutes{2};
   const auto verb = [&](const char* name, const char* help, auto action) -> CLI::App& {
     CLI::App& command = *cluster.add_subcommand(name, help);
-    add_dir(command, options->site.dir);
-    on_run(command, [options, action] { return action(*options); });
+    // The verbs that were not given read the environment too, and must not overwrite this one's --dir.
+    const auto dir = std::make_shared<std::string>();
+    add_dir(command, *dir);
+    on_run(command, [options, dir, action] {
+      options->site.dir = *dir;
+      return action(*options);
+    });
     return command;
   };
   const char* every_folder = "Where hosts do not share DIR, give the same command on each.";

@@ -86,3 +86,15 @@ class Folder(HostsTest):
             self.assertEqual(job.finish()[0], 0, job.output)
         with python_on(self.dir, 0, "print(bytes(block.read(0, 4)))") as reader:
             self.assertEqual(reader.finish(), (0, "b'kept'\n"))
+
+    def test_the_option_comes_before_the_environment(self):
+        self.enterContext(cluster(self.dir, 5))
+        described = (self.dir / "cluster.toml").read_text()
+        other = self.folder / "other"
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", other)
+        environment = {**os.environ, "FDSM_DIR": str(self.dir)}
+        for words in ["up", "-n", 5, "--size", "16M"], ["add", "-n", 1], ["retire", 0], ["down"]:
+            run(FDSM, "cluster", *words, "--dir", other, env=environment)
+        self.assertIn("retired", (other / "cluster.toml").read_text())
+        self.assertEqual((self.dir / "cluster.toml").read_text(), described)
+        run(FDSM, "status", env=environment)
