@@ -7,7 +7,7 @@
 namespace fdsm {
 namespace {
 
-using Fate = UnconfirmedStores::Fate;
+constexpr std::string_view stores_undone = "stores that it had not synced were undone by a restore";
 
 constexpr std::string_view locks_are_closed =
     "only its ranks may take locks from a job's fdsm_restore until it has finished, or the block is restored";
@@ -118,11 +118,15 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
   if (auto* modify = std::get_if<call::Modify>(&pending.call)) {
     process.operations.insert(id);
     pending.mark.reset();
+    const auto has_stores = [&](ProcessId handle) { return unconfirmed_.has_any(handle); };
+    const bool follows_stores =
+        pending.confirms && std::ranges::any_of(kinship_.of(pending.process), has_stores);
     coherence_.demand(modify->page)
         .operations.push_back({.call = id,
                                .process = pending.process,
                                .operation = std::move(modify->operation),
-                               .arrangement = modify->arrangement});
+                               .arrangement = modify->arrangement,
+                               .follows_stores = follows_stores});
     return true;
   }
   if (const auto* unlock = std::get_if<call::Unlock>(&pending.call)) {
@@ -169,13 +173,16 @@ bool Processes::confirms_stores(const Call& call) const {
                     call);
 }
 
-Fate Processes::check_stores(Pending& pending, Process& process) {
+Fate Processes::fate_of_stores(ProcessId id, Time called_at) {
   Fate fate = Fate::kept;
-  for (const ProcessId handle : kinship_.of(pending.process))
-    fate = std::max(fate, unconfirmed_.fate(handle, pending.made_at));
+  for (const ProcessId handle : kinship_.of(id)) fate = std::max(fate, unconfirmed_.fate(handle, called_at));
+  return fate;
+}
+
+Fate Processes::check_stores(Pending& pending, Process& process) {
+  const Fate fate = fate_of_stores(pending.process, pending.made_at);
   if (fate == Fate::kept) pending.confirms = context_.now;
-  if (fate == Fate::undone)
-    fence(pending.process, process, "stores that it had not synced were undone by a restore");
+  if (fate == Fate::undone) fence(pending.process, process, stores_undone);
   return fate;
 }
 
@@ -191,6 +198,9 @@ bool Processes::advance() {
   follow_era();
   hold_back_the_absent();
   unconfirmed_.advance();
+  for (const auto& [id, reason] : std::exchange(to_fence_, {})) {
+    if (const auto entry = processes_.find(id); entry != processes_.end()) fence(id, entry->second, reason);
+  }
   bool worked = false;
   std::erase_if(blocked_, [&](CallId id) {
     const auto call = calls_.find(id);
@@ -268,6 +278,17 @@ void Processes::finish(CallId call, Answer answer) {
 
 void Processes::operation_ended(const PendingOperation& operation, Outcome outcome, std::uint64_t result) {
   processes_.at(operation.process).operations.erase(operation.call);
+  if (outcome != Outcome::ok && calls_.contains(operation.call)) {
+    // The fence answers the call. A put is made again by its caller, who is told how far it came.
+    if (outcome == Outcome::unknown && operation.crossed_restore && operation.arrangement == Arrangement{})
+      return void(to_fence_.emplace(operation.process,
+                                    "a write of its that was under way may have been undone by a restore"));
+    if (operation.follows_stores && fate_of_stores(operation.process) == Fate::undone) {
+      to_fence_.emplace(operation.process, stores_undone);
+      if (outcome == Outcome::unknown) return;
+      outcome = Outcome::fenced;
+    }
+  }
   finish(operation.call, {outcome, result});
 }
 

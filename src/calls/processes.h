@@ -77,6 +77,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void lock_reclaimed() override;
   [[nodiscard]] CallId make(Call call, std::optional<Answer>& answer) override;
   void forget_locks(std::optional<ProcessId> alone) override;
+  [[nodiscard]] Fate fate_of_stores(ProcessId process) override { return fate_of_stores(process, never); }
   [[nodiscard]] bool forgetting_locks() const override { return locks_.forgetting(); }
   [[nodiscard]] bool hold_locks(std::optional<ProcessId> alone) const override;
   [[nodiscard]] bool loads(ProcessId process) const override;
@@ -118,7 +119,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   bool proceed(CallId id, Pending& pending, Process& process);
   [[nodiscard]] bool confirms_stores(const Call& call) const;
   /// For such a call. Fences the process if they were undone.
-  [[nodiscard]] UnconfirmedStores::Fate check_stores(Pending& pending, Process& process);
+  [[nodiscard]] Fate fate_of_stores(ProcessId id, Time called_at);
+  [[nodiscard]] Fate check_stores(Pending& pending, Process& process);
   /// Tells `unconfirmed_` of a call that has succeeded.
   void note_success(const Pending& made);
   /// The call has an answer, which its process may not have yet.
@@ -177,6 +179,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   boost::unordered_flat_map<CallId, std::unique_ptr<Pending>> calls_;
   std::vector<CallId> blocked_;
   std::vector<ProcessId> retiring_;
+  /// With the reason, once the page has done with the operation that showed it.
+  std::map<ProcessId, std::string_view> to_fence_;
   /// Ranks that have timed out in a checkpoint or a restore to which another of this node has yet to come.
   std::set<std::uint32_t> absent_;
   bool holds_some_back_ = false;

@@ -54,13 +54,16 @@ void UnconfirmedStores::Account::add(ShardId shard, Saved next) {
   Saved& last = saved.try_emplace(shard, next).first->second;
   if (next.at >= last.at) std::swap(last, next);
   undone = undone || undoes(last.restore, next);
+  last.interval = std::max(last.interval, next.interval);
 }
 
 void UnconfirmedStores::saving(const Page& page, Version version) {
   const ShardId shard = context_.layout.shard_of(page.id);
+  const Tenancy* tenancy = tenancies_.find(shard);
+  if (tenancy == nullptr || version.interval < context_.era.checkpoint) return;
   for (const auto& [process, storer] : storers_) {
     if (page.dirty > storer.through || !may_have_used(process, page)) continue;
-    const Saved next{tenancies_.find(shard)->view.rewind, version.interval, context_.now};
+    const Saved next{tenancy->view.rewind, version.interval, context_.now};
     for (auto& [other, answerable] : storers_) {
       if (other == process || kinship_.descends(process, other))
         answerable.accounts[process].add(shard, next);
@@ -81,7 +84,7 @@ bool UnconfirmedStores::check(Account& account, ShardId shard, const Saved& save
   return true;
 }
 
-UnconfirmedStores::Fate UnconfirmedStores::fate(ProcessId process, Time called_at) {
+Fate UnconfirmedStores::fate(ProcessId process, Time called_at) {
   const auto found = storers_.find(process);
   if (found == storers_.end()) return Fate::kept;
   bool known = true;
@@ -92,6 +95,13 @@ UnconfirmedStores::Fate UnconfirmedStores::fate(ProcessId process, Time called_a
     if (account.undone) return Fate::undone;
   }
   return known ? Fate::kept : Fate::not_known_yet;
+}
+
+bool UnconfirmedStores::has_any(ProcessId process) const {
+  const auto found = storers_.find(process);
+  return found != storers_.end() && std::ranges::any_of(found->second.accounts, [](const auto& entry) {
+           return !entry.second.saved.empty();
+         });
 }
 
 std::vector<UnconfirmedStores::Account*> UnconfirmedStores::accounts_of(ProcessId process) {

@@ -12,8 +12,6 @@ namespace fdsm {
 
 class UnconfirmedStores {
  public:
-  enum class Fate : std::uint8_t { kept, not_known_yet, undone };
-
   UnconfirmedStores(Context& context, Tenancies& tenancies, Coherence& coherence, const Kinship& kinship)
       : context_(context), tenancies_(tenancies), coherence_(coherence), kinship_(kinship) {}
 
@@ -31,6 +29,7 @@ class UnconfirmedStores {
 
   /// Of its stores and its descendants', for a call that it made at that time.
   [[nodiscard]] Fate fate(ProcessId process, Time called_at);
+  [[nodiscard]] bool has_any(ProcessId process) const;
   /// A call has confirmed those that were saved by then.
   void confirmed(ProcessId process, Time by);
   /// It has asked for a restore itself.

@@ -251,6 +251,13 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
     while (party.going() && !committed) {
       if (closes) co_await change(party, close);
       if (party.going() && others_write) co_await party.agent.make(flush);
+      // A restore may have come between its call and the closing. Any later one makes the commit fail.
+      while (party.going() && party.alone) {
+        const Fate fate = users_.fate_of_stores(*party.alone);
+        if (fate == Fate::kept) break;
+        if (fate == Fate::undone) co_return void(party.answer = {Outcome::fenced});
+        co_await party.agent.pause();
+      }
       if (party.going()) co_await change(party, edit);
       if (!committed) party.tried(record_.checkpoint == last);
       if (party.going() && !committed && party.alone) co_await finish_restore(party);

@@ -19,6 +19,7 @@ class CheckpointUsers : public OwnCalls {
   [[nodiscard]] virtual bool forgetting_locks() const = 0;
   /// Whether they hold any now.
   [[nodiscard]] virtual bool hold_locks(std::optional<ProcessId> alone) const = 0;
+  [[nodiscard]] virtual Fate fate_of_stores(ProcessId process) = 0;
   /// The block is being loaded, by that process.
   [[nodiscard]] virtual bool loads(ProcessId process) const = 0;
   /// The node has gone to a meeting on its ranks' behalf, and lets them store again.

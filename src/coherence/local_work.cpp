@@ -120,7 +120,8 @@ bool LocalWork::may_store(Page& page) {
 Verdict LocalWork::next_bundle(Page& page) {
   Demand& demand = page.demand();
   if (!demand.has_operations() || (demand.bundle && demand.bundle->sent)) return Verdict::later;
-  if (tenancies_.obtain(context_.layout.shard_of(page.id), true) == nullptr) {
+  const Tenancy* tenancy = tenancies_.obtain(context_.layout.shard_of(page.id), true);
+  if (tenancy == nullptr) {
     table_.await_tenancy(page);
     return Verdict::later;
   }
@@ -148,8 +149,11 @@ Verdict LocalWork::next_bundle(Page& page) {
   }
 
   Verdict overall = context_.settings.tuning.ship_operations ? Verdict::anywhere : Verdict::here;
+  const bool restored = demand.bundle->sends != 0 && demand.bundle->restore != tenancy->view.rewind.number &&
+                        context_.layout.in_block(page.id);
   for (PendingOperation& pending : demand.bundle->operations) {
     if (pending.process == ProcessId{}) continue;
+    pending.crossed_restore = pending.crossed_restore || restored;
     const Verdict verdict = users_.judge(pending, page.id);
     if (verdict == Verdict::never) {
       // It may have been applied before a reset. An empty write keeps its place among the results.
@@ -220,7 +224,7 @@ Bundle LocalWork::end_bundle(Page& page) {
 msg::Request LocalWork::send_bundle(Page& page, const Tenancy& tenancy) {
   Bundle& bundle = *page.demand().bundle;
   bundle.sent = true;
-  ++bundle.sends;
+  if (bundle.sends++ == 0) bundle.restore = tenancy.view.rewind.number;
   msg::Request request{.subject = {page.id, tenancy.view.generation},
                        .kind = msg::Request::Kind::operate,
                        .from = {context_.self, tenancy.number},

@@ -17,6 +17,7 @@ add_executable(
   file_calls_test.cpp
   guard_test.cpp
   handles_test.cpp
+  restore_races_test.cpp
   mapping_test.cpp
   odd_threads_test.cpp
   ordering_test.cpp
@@ -32,7 +33,7 @@ target_compile_definitions(
                        FDSM_COMMAND="$<TARGET_FILE:fdsm_cli>")
 add_dependencies(client_tests linked_reader loading_reader secretive_reader)
 
-foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes Locks Descriptors FileCalls Handles Children)
+foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes Locks Descriptors FileCalls Handles Children RestoreRaces)
   string(TOLOWER client_${suite} name)
   add_test(NAME ${name} COMMAND client_tests --gtest_filter=${suite}*)
   set_tests_properties(${name} PROPERTIES PROCESSORS 4 TIMEOUT 300)

@@ -48,6 +48,42 @@ TEST_F(Unconfirmed, NotByItsCheckpoint) {
   EXPECT_FALSE(confirms(checkpoint(2)));
 }
 
+TEST(UnconfirmedInARace, ACheckpointIsNotCommittedWithoutItsCallersStores) {
+  for (Duration delay{}; delay < 4ms; delay += 50us) {
+    JobStory story;
+    Process& restorer = story.attach(story.outside());
+    ASSERT_EQ(story.outcome(restorer.call(checkpoint(1)), 20s), Outcome::ok);
+    Process& storer = story.map(story.bystanders()[2]);
+    storer.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+    ASSERT_TRUE(story.store(storer, 7));
+    const Pending<Answer> restored = story.begin(restorer.call(restore()));
+    story.wait(delay);
+    const Pending<Answer> kept = story.begin(storer.call(checkpoint(2)));
+    ASSERT_EQ(story.outcome(restored, 20s), Outcome::ok);
+    ASSERT_TRUE(story.wait_until([&] { return kept->has_value() || storer.fenced(); }, 20s));
+    const std::optional<Answer> last = story.finish(story.begin(restorer.call(restore())), 20s);
+    ASSERT_TRUE(last);
+    ASSERT_EQ(story.read(story.outside(), 20s), last->value == 2 ? 7U : 0U) << delay.count();
+  }
+}
+
+TEST_F(Unconfirmed, NotIfItStoredWhatTheWordHeldAlready) {
+  ASSERT_TRUE(confirms());
+  ASSERT_TRUE(story.write(story.outside(), 5));
+  ASSERT_TRUE(story.finish(story.begin(storer->touch(Story::word.page, Access::write))));
+  by_another(restore());
+  EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, ButItGoesOnIfTheCheckpointHeldThatToo) {
+  ASSERT_TRUE(confirms());
+  ASSERT_TRUE(story.write(story.outside(), 5));
+  by_another(checkpoint(2));
+  ASSERT_TRUE(story.finish(story.begin(storer->touch(Story::word.page, Access::write))));
+  by_another(restore());
+  EXPECT_TRUE(confirms());
+}
+
 TEST_F(Unconfirmed, NotAfterLaterStoresAndCheckpoints) {
   by_another(restore());
   ASSERT_TRUE(story.store(*storer, 8, 10s));
@@ -73,6 +109,24 @@ TEST_F(Unconfirmed, NotByANodeThatHasNotHeardOfTheRestore) {
   story.lose([node](NodeId from, NodeId to, const Batch&) { return from == node || to == node; });
   by_another(restore());
   EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, AnAtomicThatWasSeenBeforeTheRestoreIsNotAppliedAgain) {
+  const NodeId node = story.bystanders()[1];
+  ASSERT_TRUE(story.write(node, 10));
+  Process& adder = story.attach(node);
+  adder.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+  const Pending<Answer> add =
+      story.begin(adder.call(call::Modify{Story::word.page, {Operation::Kind::fetch_add, 0, 1}}));
+  story.lose([node](NodeId, NodeId to, const Batch&) { return to == node; });
+  story.wait(100ms);
+  story.pause(node);
+  story.lose_nothing();
+  ASSERT_EQ(story.read(story.outside(), 10s), 11U);
+  by_another(restore());
+  story.host(node).resume();
+  EXPECT_EQ(story.outcome(add, 10s), Outcome::unknown);
+  EXPECT_EQ(story.read(story.outside(), 10s), 0U);
 }
 
 TEST_F(Unconfirmed, NotByTheParentOfTheProcessThatStored) {

@@ -1,0 +1,10 @@
+# An atomic was seen before another's restore, and applied again after it
+
+- **Found by:** an independent tester of the core.
+- **How it showed:** A node was paused with an add saved but not answered. Another process read the sum, restored, and read zero. The
+  node went on, and the add was applied once more and succeeded.
+- **Cause:** The restore dropped the version with the add's receipt, and the node sent it again as after any reset.
+- **Fix:** A bundle remembers the shard's last restore when it is first sent. If another has come since, the operations of processes outside the
+  job are not sent again. Their results cannot be known, so the process is fenced and the call gives `FDSM_UNKNOWN`.
+- **Test:** `Unconfirmed.AnAtomicThatWasSeenBeforeTheRestoreIsNotAppliedAgain`.
+- **Cost:** That process is fenced. It takes a node that misses a restore with a write under way.

@@ -1,0 +1,10 @@
+# A write that raced another's restore confirmed the stores that this undid
+
+- **Found by:** an independent tester of the core, with a checker of recorded calls.
+- **How it showed:** A process stored data and then set a flag by a write or an atomic, while another restored. All its calls succeeded, and in
+  most rounds the block had the flag without the data. A checkpoint in the flag's place could be committed without the store.
+- **Cause:** The stores' fate was checked once, at the call. The write then waited for the restore to end.
+- **Fix:** A write that follows unconfirmed stores checks them again each time that it is about to be applied or sent. A checkpoint does
+  so between closing the block and its commit. If they are gone, the process is fenced.
+- **Test:** `RestoreRaces.AnAtomicNeverOutlastsTheStoresBeforeIt`, `UnconfirmedInARace.*`.
+- **Cost:** Outside a job, such a write needs a lease on the shards of those stores. Not measured.

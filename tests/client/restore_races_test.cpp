@@ -1,0 +1,63 @@
+// Calls that another process's restore overtakes.
+#include "program.h"
+#include "support/known_issue.h"
+
+namespace fdsm::test {
+namespace {
+
+class RestoreRaces : public testing::Test {
+ protected:
+  LocalCluster cluster{5, "1M", {"--lease", "1s"}};
+  const Program restorer{cluster, 1};
+};
+
+TEST_F(RestoreRaces, AnAtomicNeverOutlastsTheStoresBeforeIt) {
+  constexpr std::uint64_t flag = 200 * page;
+  for (std::uint64_t round = 1; round <= 40; ++round) {
+    restorer.write(flag, 0);
+    ASSERT_EQ(fdsm_checkpoint(restorer, 1), FDSM_OK);
+    Shared<std::atomic<int>> stage;
+    Child storer{[&] {
+      Program dsm{cluster, 2};
+      dsm.word(0) = round;
+      *stage = 1;
+      while (*stage != 2) std::this_thread::yield();
+      std::this_thread::sleep_for(round * 150us);
+      ::_exit(fdsm_fetch_add(dsm, flag, 1, nullptr));
+    }};
+    wait_until([&] { return *stage == 1 || !storer.running(); });
+    ASSERT_EQ(*stage, 1) << storer.errors();
+    *stage = 2;
+    ASSERT_EQ(fdsm_restore(restorer, nullptr), FDSM_OK);
+    storer.wait();
+    ASSERT_EQ(restorer.read(0), restorer.read(flag) == 1 ? round : 0);
+    restorer.write(0, 0);
+  }
+}
+
+TEST_F(RestoreRaces, AStoreThatChangesNothingAfterAPrefetchIsNotConfirmed) {
+  ASSERT_EQ(fdsm_checkpoint(restorer, 1), FDSM_OK);
+  restorer.write(0, 5);
+  Shared<std::atomic<int>> stage;
+  Child storer{[&] {
+    Program dsm{cluster, 2};
+    std::ignore = dsm.map();
+    std::uint64_t dirty = 0;
+    Program::check(fdsm_prefetch(dsm, 0, page, 1));
+    wait_until([&] { return fdsm_counter(dsm, "dirty_pages", &dirty) != FDSM_OK || dirty != 0; });
+    dsm.word(0) = 5;
+    *stage = 1;
+    wait_until([&] { return *stage == 2; });
+    if (fdsm_sync(dsm) == FDSM_OK) *stage = 3;
+    ::_exit(0);
+  }};
+  wait_until([&] { return *stage == 1 || !storer.running(); });
+  ASSERT_EQ(*stage, 1) << storer.errors();
+  ASSERT_EQ(fdsm_restore(restorer, nullptr), FDSM_OK);
+  *stage = 2;
+  storer.wait();
+  KNOWN_ISSUE("same-value-store-confirmed", *stage == 2);
+}
+
+}  // namespace
+}  // namespace fdsm::test
