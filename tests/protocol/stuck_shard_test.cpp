@@ -1,6 +1,7 @@
 // A shard that cannot save must cost the others nothing.
+#include "../support/known_issue.h"
+#include "job_story.h"
 #include "keeping/directory.h"
-#include "story.h"
 
 namespace fdsm::sim {
 namespace {
@@ -120,6 +121,18 @@ TEST(StrandedStore, TheySyncAndWriteToo) {
   }
   stranded.writer.kill();
   EXPECT_EQ(story.outcome(stranded.stranger.call(call::Sync{})), Outcome::ok);
+}
+
+TEST(StrandedStore, AnotherRankOfAJobThatLendsSyncsToo) {
+  JobStory story{12, Settings{}.resident_limit, 12};
+  const std::vector<NodeId> keepers = story.keepers();
+  ASSERT_TRUE(story.resume({keepers.back(), keepers.back()}));
+  ASSERT_TRUE(story.store(*story.ranks[0], 1));
+  for (const NodeId keeper : std::span{keepers}.first(quorum)) story.pause(keeper);
+  story.wait(2s);
+  const std::optional<Outcome> synced = story.outcome(story.ranks[1]->call(call::Sync{}));
+  ASSERT_EQ(synced.value_or(Outcome::ok), Outcome::ok);
+  KNOWN_ISSUE("unsaved-store-holds-syncs", synced.has_value());
 }
 
 TEST(StrandedStore, TheSyncOfItsMakersParentWaitsForIt) {
