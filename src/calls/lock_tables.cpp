@@ -22,6 +22,7 @@ struct Entry {
 static_assert(sizeof(Entry) == 24 && std::endian::native == std::endian::little);
 constexpr std::uint8_t after_death_flag = 1;
 constexpr std::uint8_t cuttable_flag = 2;
+constexpr std::uint8_t lending_flag = 4;
 /// Further ones go in the version's receipts, which a lock page has no other use for.
 constexpr std::size_t entries_per_page = page_size / sizeof(Entry);
 constexpr std::size_t deaths_offset = entries_per_page * sizeof(Entry);
@@ -34,11 +35,13 @@ Body LockTables::encode(const Table& table) {
   static_assert(deaths_offset + sizeof table.deaths == page_size);
   std::memcpy(bytes->data() + deaths_offset, &table.deaths, sizeof table.deaths);
   Body body{bytes};
-  if (table.restore != 0) body.receipts.push_back({.bundle = table.restore});
+  if (const std::uint64_t stamp = std::uint64_t{table.block_changes} << 32 | table.restore; stamp != 0)
+    body.receipts.push_back({.bundle = stamp});
   std::size_t offset = 0;
   for (const auto& [id, holder] : table.holders) {
     const auto flags = static_cast<std::uint8_t>((holder.after_death ? after_death_flag : 0) |
-                                                 (holder.cuttable ? cuttable_flag : 0));
+                                                 (holder.cuttable ? cuttable_flag : 0) |
+                                                 (holder.lending ? lending_flag : 0));
     if (offset == deaths_offset) {
       body.receipts.push_back({holder.peer, holder.ticket, {id, flags}});
       continue;
@@ -56,7 +59,8 @@ void LockTables::decode(const Body& body, Table& table) {
     return Holder{.peer = peer,
                   .ticket = ticket,
                   .after_death = (flags & after_death_flag) != 0,
-                  .cuttable = (flags & cuttable_flag) != 0};
+                  .cuttable = (flags & cuttable_flag) != 0,
+                  .lending = (flags & lending_flag) != 0};
   };
   if (bytes) std::memcpy(&table.deaths, bytes->data() + deaths_offset, sizeof table.deaths);
   for (std::size_t index = 0; bytes && index < entries_per_page; ++index) {
@@ -69,11 +73,19 @@ void LockTables::decode(const Body& body, Table& table) {
   for (const auto& [peer, ticket, words] : body.receipts) {
     if (words.empty()) {
       table.restore = static_cast<std::uint32_t>(ticket);
+      table.block_changes = static_cast<std::uint32_t>(ticket >> 32);
       continue;
     }
     INVARIANT(words.size() == 2, "a lock page has a receipt that is no holder");
     table.holders[static_cast<std::uint32_t>(words[0])] = holder(peer, ticket, words[1]);
   }
+}
+
+// A grant can outlast its job's hold on the block, and then anybody's checkpoint may cut the section.
+void LockTables::follow_block(PageId page, Table& table) const {
+  if (!context_.layout.holds_program_locks(page) || context_.era.block.changes <= table.block_changes) return;
+  table.block_changes = context_.era.block.changes;
+  for (auto& [id, holder] : table.holders) holder.cuttable = holder.cuttable || !holder.lending;
 }
 
 void LockTables::free_all(Table& table) {
@@ -189,8 +201,10 @@ void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& ten
       if (!known) make_room(table, shard, tenancy, name.space);
       if (dead) ++context_.counters.locks_broken;
       const bool cuttable = context_.era.exclusive % 2 == 0 || (known && holder->second.cuttable);
-      tell_holder(table, name,
-                  table.holders[name.id] = {line.front().peer, line.front().ticket, dead, true, cuttable});
+      const bool lending = !dead && tenancy.view.rewind.attempt > context_.era.settled;
+      tell_holder(
+          table, name,
+          table.holders[name.id] = {line.front().peer, line.front().ticket, dead, true, cuttable, lending});
       announce(table, name, line);
       line.erase(line.begin());
       table.changed = true;
@@ -213,6 +227,7 @@ void LockTables::step(PageId page, Table& table) {
       return saver_.load(page, *version,
                          [this, page, &table, last = tenancy->view.rewind.number](const Body& body) {
                            decode(body, table);
+                           follow_block(page, table);
                            if (context_.layout.holds_program_locks(page) && table.version.interval != 0 &&
                                table.restore != last)
                              free_all(table);
@@ -222,6 +237,7 @@ void LockTables::step(PageId page, Table& table) {
     }
   }
 
+  follow_block(page, table);
   for (const auto& [from, request] : std::exchange(table.inbox, {})) handle(table, from, request);
   promote_waiters(table, context_.layout.shard_of(page), *tenancy);
   std::exchange(table.changed, false) ? save(page, table) : answer(table);

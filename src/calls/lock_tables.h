@@ -31,9 +31,11 @@ class LockTables final : public Occupant {
     std::uint64_t ticket = 0;  ///< Zero: nobody, and the entry only remembers a death.
     bool after_death = false;
     bool reclaimed = false;  ///< Heard from in this generation.
-    /// A checkpoint may cut its section, or that of a dead holder before it. A job that restores has none
-    /// such.
+    /// A checkpoint may cut its section, or that of a dead holder before it. There is no such checkpoint
+    /// while a job that restores has the block.
     bool cuttable = false;
+    /// Its job goes on while a checkpoint is committed, which may so have the grant and none of the section.
+    bool lending = false;
   };
   struct Waiter {
     Peer peer;
@@ -58,7 +60,8 @@ class LockTables final : public Occupant {
     std::vector<std::pair<Peer, msg::LockRequest>> inbox;
     std::map<std::uint32_t, Holder> holders;
     Deaths deaths;
-    std::uint32_t restore = 0;  ///< The shard's last when the table was stored.
+    std::uint32_t block_changes = 0;  ///< As in BlockState, when `cuttable` was last brought up to date.
+    std::uint32_t restore = 0;        ///< The shard's last when the table was stored.
     std::map<LockName, std::vector<Waiter>> lines;
     Replies replies;
     Sections sections;
@@ -78,6 +81,7 @@ class LockTables final : public Occupant {
   void make_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const;
   /// A restore has brought the table back as it was at the checkpoint.
   static void free_all(Table& table);
+  void follow_block(PageId page, Table& table) const;
   static void tell_holder(Table& table, LockName name, const Holder& holder);
   [[nodiscard]] static Body encode(const Table& table);
   static void decode(const Body& body, Table& table);

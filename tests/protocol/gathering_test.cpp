@@ -128,6 +128,46 @@ TEST_F(Gathering, ARestoreReportsTheSectionsThatItsCheckpointCutAndNoOthers) {
   EXPECT_TRUE(done(other, call::Lock{name(2)}));
 }
 
+TEST_F(Gathering, ARestoreReportsACutSectionThatBeganWhileAJobHadTheBlock) {
+  const Call lock = call::Lock{{LockSpace::program, 7}};
+  start({0});
+  Process& holder = story.attach(story.outside());
+  holder.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+  ASSERT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
+  ranks[0]->kill();
+  story.end_job(job::State::finished);
+  for (const Call& call : {checkpoint(1), restore()})
+    ASSERT_EQ(story.call_from_outside(call).value().outcome, Outcome::ok);
+  EXPECT_EQ(story.call_from_outside(lock).value().outcome, Outcome::holder_died);
+}
+
+TEST_F(Gathering, SoItDoesThatOfARankWhoseNodeDiedIfTheBlockWasKept) {
+  const Call lock = call::Lock{{LockSpace::program, 7}};
+  start({0});
+  ASSERT_EQ(story.outcome(ranks[0]->call(lock)), Outcome::ok);
+  ranks[0]->machine().crash();
+  story.wait(3 * Story::lease);
+  story.end_job(job::State::failed);
+  story.change_record([](job::JobRecord& record) { record.accept_loss(); });
+  for (const Call& call : {checkpoint(1), restore()})
+    ASSERT_EQ(story.call_from_outside(call).value().outcome, Outcome::ok);
+  EXPECT_EQ(story.call_from_outside(lock).value().outcome, Outcome::holder_died);
+}
+
+TEST_F(Gathering, SoItDoesIfThatJobLent) {
+  const Call lock = call::Lock{{LockSpace::program, 7}};
+  ASSERT_EQ(story.resume({story.bystanders()[0]}), 0U);
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(lock)), Outcome::ok);
+  story.ranks[0]->machine().crash();
+  story.wait(3 * Story::lease);
+  story.end_job(job::State::failed);
+  story.change_record([](job::JobRecord& record) { record.accept_loss(); });
+  for (const Call& call : {checkpoint(1), restore()})
+    ASSERT_EQ(story.call_from_outside(call).value().outcome, Outcome::ok);
+  const Outcome outcome = story.call_from_outside(lock).value().outcome;
+  KNOWN_ISSUE("lost-lenders-section-forgotten", outcome == Outcome::holder_died);
+}
+
 TEST_F(Gathering, AFirstRestoreReportsNoDeathForItsCallersOwnLock) {
   const Call lock = call::Lock{{LockSpace::program, 7}};
   for (const bool in_job : {false, true}) {
