@@ -49,7 +49,8 @@ struct LastJob {
   std::uint64_t program_digest = 0;  ///< Zero if unknown.
   std::uint32_t ranks = 0;           ///< Zero if there has been no job.
   bool finished = false;
-  std::array<std::uint8_t, 3> unused{};
+  bool took_over = false;  ///< It was given --resume on a checkpoint, so it may have a restore yet to make.
+  std::array<std::uint8_t, 2> unused{};
 };
 
 /// What one batch job, as Slurm numbers them, has erased with --fresh.
@@ -251,7 +252,9 @@ inline void JobRecord::set_block(Block next) {
 }
 
 inline void JobRecord::release_block() {
-  const bool would_resume = restores && has_checkpoint && last_job.ranks != 0 && !last_job.finished;
+  // A running job that has not restored shares the block with others.
+  const bool may_restore = restores || (last_job.took_over && !(active() && begun));
+  const bool would_resume = may_restore && has_checkpoint && last_job.ranks != 0 && !last_job.finished;
   set_block(would_resume && !overwritten ? Block::resumable : Block::settled);
 }
 

@@ -214,6 +214,8 @@ void begin_job(JobRecord& record, const Order& order, const History& history) {
                                     record.step, history.changed_input));
   }
   const job::LastJob& last = record.last_job;
+  // A run that ends before it has done anything must not lift the refusal.
+  if (record.fresh || !record.left_unrestorable()) record.beyond_recall = record.wrote_unrestored = false;
   const bool alike = last.command_digest == digest_of(order.command) ||
                      (last.ranks == order.ranks && same_program(last, order));
   record.follows_restorer = (record.restores || record.follows_restorer) && !record.fresh && alike;
@@ -231,16 +233,14 @@ void begin_job(JobRecord& record, const Order& order, const History& history) {
     record.accept_loss();
     record.mid_step = false;
   }
-  record.beyond_recall = record.wrote_unrestored = false;
   record.kept_unrestored = record.kept_unrestored && same_command(record.last_job, order) &&
                            !record.last_job.finished && !record.fresh;
   const bool still_held = record.block.now == Block::held;
   if (record.block.now == Block::resumable)
     record.set_block(record.restores && !order.accept_loss ? Block::held : Block::settled);
   // Until it restores, others' writes go unnoticed, so its leave to undo them must not pass to the next run.
-  record.overwritten = still_held
-                           ? record.overwritten
-                           : order.resume && record.has_checkpoint && record.block.now == Block::settled;
+  const bool took_over = record.has_checkpoint && (order.resume || last.took_over);
+  record.overwritten = still_held ? record.overwritten : took_over && record.block.now == Block::settled;
   plan_rewind(record);
   note_erasures(record, order, history.repeats_erasure);
   const bool goes_on = record.last_job.ranks != 0 && record.has_checkpoint && !order.resume;
@@ -248,7 +248,8 @@ void begin_job(JobRecord& record, const Order& order, const History& history) {
   record.surroundings = order.surroundings;
   record.last_job = {.command_digest = record.command_digest,
                      .program_digest = record.program_digest,
-                     .ranks = record.ranks};
+                     .ranks = record.ranks,
+                     .took_over = took_over};
   record.command.set(fmt::format("{}", fmt::join(order.command, " ")));
   record.begun = true;
 }

@@ -106,6 +106,27 @@ print("total", words[0])
                         self.assert_refused(self.job(HALF_A_STEP), "its restore would undo that")
                     self.assert_done(self.job(HALF_A_STEP, *(["--resume"] if writes else [])))
 
+    def test_nor_does_a_command_that_took_it_over_and_failed_before_its_restore(self):
+        code = "if not os.path.exists('input'): sys.exit(4)" + HALF_A_STEP
+        for fails_again in (False, True):
+            with self.subTest(fails_again=fails_again):
+                for name in "tried", "input":
+                    (self.folder / name).unlink(missing_ok=True)
+                self.assertEqual(self.job(HALF_A_STEP, "--fresh")[0], 3)
+                self.assertEqual(self.job(code, "--resume")[0], 4)
+                self.assert_done(self.dump("--restore"))
+                if fails_again:
+                    self.assertEqual(self.job(code)[0], 4)
+                self.assert_done(self.outsider(f"block.write({FAR}, b'x')"))
+                (self.folder / "input").touch()
+                self.assert_refused(self.job(code), "its restore would undo that")
+
+    def test_a_resume_that_fails_at_once_does_not_lift_a_refusal(self):
+        code = "if os.path.exists('tried'): sys.exit(4)\nblock.fetch_add(0, 1)\nonce()\ndie()"
+        self.assert_refused(self.job(code), "never called fdsm_restore")
+        self.assertEqual(self.job(code, "--resume")[0], 4)
+        self.assert_refused(self.job(code), "no checkpoint to go back to")
+
     def test_stores_that_were_confirmed_or_read_outlast_a_node(self):
         code = """
 block.restore()
