@@ -4,6 +4,7 @@
 - **How it showed:** The job opened its tile before `fdsm_restore`. Resumed with another rank count, it was refused because the array
   "is being cut", and after that so was the first command.
 - **Cause:** Only the very same job was expected to restore.
-- **Fix:** So is one with the same command, or the same program and rank count, while the block is held.
-- **Test:** `test_other_ranks_may_open_it_before_that_restore_too`.
-- **Cost:** None.
+- **Tried:** Expecting a restore of any job with the same command, or the same program and rank count. A second tester then showed that a
+  command which never restores got tiles for a plain array, with status 0, so this was taken back. Only a restore itself proves that a job makes one.
+- **Still open:** The refusal loses nothing, and `fdsm dump --restore` lifts it.
+- **Test:** `cut-short-then-other-ranks`; `test_nor_does_another_command_that_follows_a_failed_one` keeps the attempt out.

@@ -35,11 +35,7 @@ Checked<void> name_opening(const Reach& reach, std::uint64_t known, std::uint64_
 
 Stamp::Job job_of(const job::JobRecord& record) {
   if (!record.active()) return Stamp::Job::none;
-  if (!record.has_checkpoint) return Stamp::Job::running;
-  if (!record.restores) {
-    const bool resumes = record.follows_restorer && record.block.now == Block::held;
-    return resumes ? Stamp::Job::yet_to_restore : Stamp::Job::running;
-  }
+  if (!record.restores || !record.has_checkpoint) return Stamp::Job::running;
   const bool restored = record.lender == record.attempt || record.settled == record.attempt;
   return restored ? Stamp::Job::restored : Stamp::Job::yet_to_restore;
 }

@@ -490,6 +490,11 @@ class Restarts(RecutTest):
             assert (tile.inner == whole[tile.where]).all()
         """
         self.assertEqual(self.attempt(2, code)[0], 3)
+        status, output = self.attempt(4, code)
+        self.assertTrue(status == 0 or "is being cut" in output, output)
+        with known_issue("cut-short-then-other-ranks"):
+            self.assertEqual(status, 0)
+        run(FDSM, "dump", "--dir", self.dir, "--restore", self.folder / "image")
         self.job(4, code)
 
     def test_a_finished_job_that_runs_again_gets_no_tiles_for_a_plain_array(self):
@@ -503,6 +508,11 @@ class Restarts(RecutTest):
         """
         self.job(2, code)
         self.job(2, code)
+
+    def test_nor_does_another_command_that_follows_a_failed_one(self):
+        fails = "block.restore(); block.tile('a', shape, halo=1); block.checkpoint(1); os._exit(3)"
+        self.assertEqual(self.attempt(2, fails)[0], 3)
+        self.job(2, "assert 'is tiled' in refused(block.array, 'a', shape)")
 
     def test_a_tile_that_is_read_before_the_restore_is_whole_after_a_kill_in_that_restore(self):
         self.job(4, FILL + "block.checkpoint(1)")

@@ -249,6 +249,19 @@ except KeyboardInterrupt:
 """
         self.assertEqual(self.elsewhere(code), "free")
 
+    def test_a_kept_frame_of_an_earlier_with_releases_no_later_section(self) -> None:
+        code = """
+frames = []
+for lock in lambda: block.lock(11), lambda kept=block.lock(11): kept:
+    sys.setprofile(lambda frame, *_: frame.f_code.co_name == '__enter__' and frames.append(frame))
+    with lock():
+        sys.setprofile(None)
+    with lock():
+        frames.clear()
+print('done')
+"""
+        self.assertEqual(self.elsewhere(code), "done")
+
     def test_a_lock_that_was_entered_by_hand_stays_held(self) -> None:
         code = """
 import contextlib

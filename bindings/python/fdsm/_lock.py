@@ -48,6 +48,7 @@ class Lock:
         self._coming_with: weakref.ref[Any] | None = None
         self._number = unsigned("a lock's number", number, 32)
         self._repair = repair
+        self._holder: list[int] = []
         self._last_resort: weakref.ref[Any] | None = None
 
     def _call(self, function: Callable[..., int], codes: list[int]) -> None:
@@ -76,7 +77,8 @@ class Lock:
         """Saves this process's stores first."""
         codes: list[int] = []
         try:
-            self._last_resort = None
+            # A frame that someone keeps can keep the last resort alive, into a later section.
+            del self._holder[:]
             self._call(c.fdsm_unlock, codes)
         except Error:
             raise
@@ -86,21 +88,22 @@ class Lock:
                 self._call(c.fdsm_unlock, codes)
             raise
 
+    def _watch_with(self, holder: list[int]) -> weakref.ref[Any] | None:
+        """Releases the lock as the coming `with` ends, if `holder` then names this process."""
+        if self._coming_with is None or threading.current_thread() is not threading.main_thread():
+            return None
+        leave, self._coming_with = self._coming_with(), None
+        twin = Lock(self._block, self._number)
+        return leave and weakref.ref(leave, lambda _: twin.release() if holder == [os.getpid()] else None)
+
     def __enter__(self) -> Lock:
-        # Python can raise KeyboardInterrupt on entering __exit__, before its first line. The lock is then
-        # released as the `with` ends. A __del__ would run every time, and now and then swallow a Ctrl-C.
-        leave = None
-        if self._coming_with is not None and threading.current_thread() is threading.main_thread():
-            leave, self._coming_with = self._coming_with(), None
-        twin, process, held_by = Lock(self._block, self._number), os.getpid(), None
-
-        def release_if_held(_: object) -> None:
-            if held_by == os.getpid():
-                twin.release()
-
-        last_resort = None if leave is None else weakref.ref(leave, release_if_held)
+        # Python can raise KeyboardInterrupt on entering __exit__, before its first line. A __del__ would run
+        # every time, and now and then swallow a Ctrl-C.
+        holder: list[int] = []
+        process, last_resort = os.getpid(), self._watch_with(holder)
         self.acquire()
-        held_by, self._last_resort = process, last_resort
+        self._holder, self._last_resort = holder, last_resort
+        holder += [process]
         return self
 
     @_noting_with
