@@ -1,7 +1,6 @@
 #include "channel/handshake.h"
 
 #include <sys/socket.h>
-#include <sys/stat.h>
 
 #include <cstring>
 
@@ -13,12 +12,6 @@ struct alignas(cmsghdr) Control {
 };
 
 }  // namespace
-
-Result<ClusterName> ClusterName::of(const std::filesystem::path& folder) {
-  struct stat status{};
-  if (::stat(folder.c_str(), &status) != 0) return fail_errno("cannot look at " + folder.string());
-  return ClusterName{status.st_dev, status.st_ino};
-}
 
 Result<> send_with_files(int socket, std::span<const std::byte> message, std::span<const int> files) {
   Control control;

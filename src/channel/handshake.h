@@ -2,7 +2,6 @@
 // userfaultfd. After that, the socket only tells each side when the other has gone.
 #pragma once
 
-#include <filesystem>
 #include <span>
 #include <vector>
 
@@ -14,11 +13,10 @@ namespace fdsm {
 
 /// Tells the clusters of one machine apart, by whatever path a program reaches their sockets.
 struct ClusterName {
-  std::uint64_t device = 0;  ///< Of the cluster's folder.
-  std::uint64_t inode = 0;
+  std::uint64_t id = 0;
+  std::uint64_t first_host =
+      0;  ///< A digest of its address and port, since a copy of the cluster has its id.
   bool operator==(const ClusterName&) const = default;
-
-  [[nodiscard]] static Result<ClusterName> of(const std::filesystem::path& folder);
 };
 
 struct Welcome {

@@ -91,8 +91,11 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
   link_.channel().unmaps.reach.grant(userfault_.fd());
 
   const std::array token{std::byte{}};
-  // A node in another PID namespace could not open it.
-  const Fd statm{::open("/proc/self/statm", O_RDONLY | O_CLOEXEC)};
+  // A node in another PID namespace could not open it. The process's own reads as zeros once its main thread
+  // has ended, but serves where /proc numbers the threads otherwise.
+  const std::string thread = "/proc/self/task/" + std::to_string(link_.lasting_thread());
+  Fd statm{::open((thread + "/statm").c_str(), O_RDONLY | O_CLOEXEC)};
+  if (!statm) statm = Fd{::open("/proc/self/statm", O_RDONLY | O_CLOEXEC)};
   const std::array files{userfault_.fd(), statm.get()};
   if (auto sent = send_with_files(link_.socket(), token, std::span{files}.first(statm ? 2 : 1)); !sent) {
     fail(outcome = Outcome::unavailable, "the node is gone: " + sent.error().message);

@@ -92,7 +92,11 @@ std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, T
     // Not the token: it lies in the cluster's folder, and the guard must never wait for a file server.
     opened->other_marks_ = {FileMark{opened->socket()}, FileMark{opened->block_file()},
                             FileMark{opened->view_.fd()}};
-    FDSM_TRY(opened->watcher_.start("fdsm-watch", [self = opened.get()] { self->watch(); }));
+    FDSM_TRY(opened->watcher_.start("fdsm-watch", [self = opened.get()] {
+      self->watcher_id_ = ::gettid();
+      self->watcher_id_.notify_all();
+      self->watch();
+    }));
     return opened;
   }();
   outcome = Outcome::ok;

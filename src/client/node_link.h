@@ -30,6 +30,8 @@ class NodeLink final : public Connection {
   [[nodiscard]] NodeId node() const override { return NodeId{static_cast<std::uint16_t>(welcome_.node)}; }
   [[nodiscard]] const Layout& layout() const override { return layout_; }
   [[nodiscard]] ClusterName cluster() const { return welcome_.cluster; }
+  /// One that lives as long as the link.
+  [[nodiscard]] pid_t lasting_thread() const { return watcher_id_.wait(0), watcher_id_.load(); }
   [[nodiscard]] Duration lease() const override { return welcome_.lease; }
   [[nodiscard]] bool usable() const override { return !inherited() && !lost_ && !channel().fenced; }
 
@@ -126,6 +128,7 @@ class NodeLink final : public Connection {
   std::atomic<std::uint32_t> interrupts_{0};
   std::array<Line, 5> lines_;
   LibraryThread watcher_;
+  std::atomic<pid_t> watcher_id_{0};
 };
 
 }  // namespace fdsm

@@ -86,8 +86,12 @@ Checked<Premises> Opening::look_up() const {
 Checked<Opening::Plan> Opening::make_plan(bool repeated) {
   // One that has given notice has the lock already.
   if (!notice_) ARRAYS_TRY(wait_for_others([&] { return locks_.keep_out_openings(); }));
-  if (!self_.place->in_job)
-    ARRAYS_TRY(Stamp::read(reach_).map([&](const Stamp& now) { arrangement_ = now.arrangement; }));
+  if (!self_.place->in_job) {
+    const auto now = Stamp::read(reach_);
+    ARRAYS_TRY(now);
+    if (now->replacing()) return arrays::refuse(std::string{why_not(BlockUse::write, now->block)});
+    arrangement_ = now->arrangement;
+  }
   auto premises = look_up();
   if (!premises && premises.error().code != FDSM_NOT_FOUND) ARRAYS_TRY(premises);
   const auto before = premises ? premises->read_any_heading(reach_) : Heading{};
@@ -141,8 +145,12 @@ Checked<void> Opening::give_notice(const Checked<Premises>& premises, const Head
   const auto stamp = Stamp::begin_opening(reach_, arrays::name_of(wanted_));
   ARRAYS_TRY(stamp);
   notice_ = *stamp;
-  arrangement_ = stamp->arrangement;
+  const Arrangement looked_up = std::exchange(arrangement_, stamp->arrangement);
   if (!self_.place->in_job) {
+    if (arrangement_ != Arrangement{looked_up.recuts + 1, looked_up.restores}) {
+      reach_.arrangement = looked_up;
+      return arrays::refuse("a restore or a load has come since the array was looked up");
+    }
     // A job that began just now has missed the notice. The ranks of a later one wait for this opening.
     if (stamp->job != Stamp::Job::none) ARRAYS_TRY(check_no_job());
     if (stamp->restoring)

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import textwrap
+import time
 import unittest
 
 import numpy as np
@@ -237,6 +238,26 @@ class SlowViewers(RecutTest):
         self.load(2 * self.WHOLE)
         self.finish(viewer)
         self.succeeds(self.outsider("assert (block.get('a') == 2 * whole).all()"))
+
+    def test_one_that_waited_for_another_viewer_forgets_the_names_from_before_a_load(self):
+        self.load(self.WHOLE)
+        run(FDSM, "dump", "--dir", self.dir, self.folder / "image")
+        run(FDSM, "run", "-n", 1, "--dir", self.dir, "--fresh", "true")
+        first = self.outsider("block.tile('a', shape); print('ready'); await_file('loaded')")
+        first.await_line("ready")
+        second = self.outsider("block.map(); print('ready'); block.tile('a', shape, halo=1)", node=3)
+        second.await_line("ready")
+        time.sleep(0.3)
+        second.process.send_signal(signal.SIGSTOP)
+        self.addCleanup(second.process.send_signal, signal.SIGCONT)
+        run(FDSM, "load", "--dir", self.dir, "--replace", self.folder / "image")
+        (self.folder / "loaded").touch()
+        self.succeeds(first)
+        second.process.send_signal(signal.SIGCONT)
+        status, output = second.finish()
+        # On a slow machine it has given up waiting.
+        self.assertTrue(status == 0 or "has a tile of" in output, output)
+        self.succeeds(self.outsider("assert (block.get('a') == whole).all()"))
 
     def test_it_does_not_undo_the_stores_of_a_job_that_starts(self):
         self.load(self.WHOLE)

@@ -45,4 +45,5 @@ add_test(NAME client_call_site COMMAND call_site_tests)
 
 fdsm_user_test(client_tools test_tools.py)
 fdsm_user_test(client_plugins test_plugins.py)
+fdsm_user_test(client_names test_names.py)
 fdsm_user_test(client_ranks test_ranks.py)

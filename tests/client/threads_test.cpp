@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
+#include <fstream>
 #include <latch>
 
 #include "bare_syscall.h"
@@ -88,6 +89,35 @@ TEST(Threads, TheProcessExitsWhenTheProgramsLastOneHas) {
   ASSERT_FALSE(program.running());
   EXPECT_EQ(program.wait(), 7) << program.errors();
   EXPECT_EQ(Program(cluster, 1).read(0), 5);
+}
+
+// By that it tells a long call that holds it up from one that hangs.
+TEST(Threads, TheNodeStillSeesTheProcesssMemoryWhenTheMainOneHasEnded) {
+  const LocalCluster cluster;
+  Shared<std::atomic<pid_t>> mapper;
+  const Child program{[&] {
+    static Program dsm{cluster, 0};
+    dsm.map();
+    *mapper = ::getpid();
+    std::thread{[] {
+      for (;;) ::pause();
+    }}.detach();
+    ::syscall(SYS_exit, 0);
+  }};
+  const auto first_number = [](const std::filesystem::path& file) {
+    std::uint64_t number = 0;
+    std::ifstream{file} >> number;
+    return number;
+  };
+  wait_until([&] { return *mapper != 0 || !program.running(); });
+  wait_until([&] { return first_number("/proc/" + std::to_string(*mapper) + "/statm") == 0; });
+  const std::string files = "/proc/" + std::to_string(first_number(cluster.folder() / "node-0/pid")) + "/fd";
+  std::uint64_t pages = 0;
+  for (const auto& file : std::filesystem::directory_iterator{files}) {
+    std::error_code closed;
+    if (std::filesystem::read_symlink(file, closed).filename() == "statm") pages += first_number(file);
+  }
+  EXPECT_GT(pages, 0);
 }
 
 // Inside pthread_create every signal is blocked, and on a crowded core a thread stays there for seconds.
