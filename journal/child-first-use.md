@@ -14,7 +14,8 @@
   none of the library's handlers for children.
 - **Fix:** The faulting thread only starts a thread of the library, and waits while that attaches with the parent's
   ticket. A child keeps what its parent has rebound, and leaves the loader alone. `SIGSEGV` is also kept out of
-  handlers' masks, of `sigsuspend`'s, and of those of new threads. `clone` treats such a child as forked.
+  handlers' masks, of those of new threads, and of those that `sigsuspend`, `ppoll` (fortified too), `pselect`,
+  `epoll_pwait` and `epoll_pwait2` wait with. `clone` treats such a child as forked.
 
   Reading that code showed one more fault. A child that mapped through another node than its parent's was not told that
   its parent's stores had been lost. It now asks the parent's node.
@@ -22,8 +23,7 @@
   attaching in every child, at the fork, would help. Then `system`, `popen` and every launcher would wait for the node,
   and fail with it, so this was not done. A load from the block beforehand avoids it.
 - **Test:** `Children.MayFirstUseTheBlock*`, `Children.NeedNotTheLoaderWhichAnotherThreadOfTheirParentHeld`,
-  `Children.OfCloneWithNothingSharedAreHeirsToo`, `Children.ThatMapThroughAnotherNodeAfterALossAreToldOnce`, and
-  `client_ranks`. The open parts are `child-first-use-in-kernel` and `child-first-use-while-polling`: unlike `sigsuspend`, the calls
-  `ppoll`, `pselect` and `epoll_pwait` are not interposed.
+  `Children.OfCloneWithNothingSharedAreHeirsToo`, `Children.ThatMapThroughAnotherNodeAfterALossAreToldOnce`,
+  `Mapping.AChildOfForkMayFirstUseTheBlockWhileItPollsForOneSignal` and `client_ranks`. The open part is `child-first-use-in-kernel`.
 - **Cost:** The child of a process that maps the block makes some 60 calls of `sigaction` at the fork, and starts one
   more thread at its first use.

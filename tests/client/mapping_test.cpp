@@ -1,4 +1,5 @@
 // The block as memory, and the traps around it.
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/epoll.h>
@@ -10,7 +11,6 @@
 #include <numeric>
 
 #include "program.h"
-#include "support/known_issue.h"
 
 namespace fdsm::test {
 namespace {
@@ -80,8 +80,12 @@ int first_use_during(const LocalCluster& cluster, void (*wait)(const sigset_t*),
 
 TEST(Mapping, AChildOfForkMayFirstUseTheBlockWhileItPollsForOneSignal) {
   const LocalCluster cluster;
-  const std::array<void (*)(const sigset_t*), 3> waits{
+  const std::array<void (*)(const sigset_t*), 4> waits{
       [](const sigset_t* mask) { ::ppoll(nullptr, 0, nullptr, mask); },
+      [](const sigset_t* mask) {
+        using Fortified = int(pollfd*, nfds_t, const timespec*, const sigset_t*, std::size_t);
+        reinterpret_cast<Fortified*>(::dlsym(RTLD_DEFAULT, "__ppoll_chk"))(nullptr, 0, nullptr, mask, 0);
+      },
       [](const sigset_t* mask) { ::pselect(0, nullptr, nullptr, nullptr, nullptr, mask); },
       [](const sigset_t* mask) {
         epoll_event event{};
@@ -89,9 +93,7 @@ TEST(Mapping, AChildOfForkMayFirstUseTheBlockWhileItPollsForOneSignal) {
       }};
   for (const auto wait : waits) {
     ASSERT_EQ(first_use_during(cluster, wait, true), 0);
-    const int status = first_use_during(cluster, wait, false);
-    ASSERT_TRUE(status == 0 || status == 128 + SIGSEGV) << status;
-    KNOWN_ISSUE("child-first-use-while-polling", status == 0);
+    EXPECT_EQ(first_use_during(cluster, wait, false), 0);
   }
 }
 
