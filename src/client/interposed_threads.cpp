@@ -1,5 +1,7 @@
 // Gives each new thread its guard timer before it runs any of the program.
 #include <pthread.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
 #include <threads.h>
 
 #include <cerrno>
@@ -8,6 +10,7 @@
 #include "client/hearing.h"
 #include "client/inheritance.h"
 #include "client/interposed.h"
+#include "client/mapped_range.h"
 #include "client/process.h"
 #include "client/thread_timers.h"
 
@@ -28,6 +31,25 @@ template <class Value>
 struct Start {
   Value (*body)(void*);
   void* argument;
+  /// The thread that claims a child's inheritance is started from a signal handler, which may have
+  /// interrupted malloc.
+  bool spares_heap = inherited_bytes != 0;
+
+  /// Null if there is no memory.
+  [[nodiscard]] Start* duplicate() const {
+    if (!spares_heap) return new (std::nothrow) Start{*this};
+    const long page =
+        unchecked_syscall(SYS_mmap, {0, sizeof(Start), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS});
+    return page == -1 ? nullptr : new (at<void>(page)) Start{*this};
+  }
+
+  static void discard(Start* copy) {
+    if (copy->spares_heap) {
+      unchecked_syscall(SYS_munmap, {word(copy), sizeof(Start)});
+    } else {
+      delete copy;
+    }
+  }
 
   static Value run(void* self) {
 #ifdef __SANITIZE_ADDRESS__
@@ -37,7 +59,7 @@ struct Start {
     ASAN_UNPOISON_MEMORY_REGION(static_cast<char*>(__builtin_frame_address(0)) - depth, depth);
 #endif
     const Start start = *static_cast<Start*>(self);
-    delete static_cast<Start*>(self);
+    discard(static_cast<Start*>(self));
     thread_timers::cover_this_thread();
     inheritance::admit_faults();  // Its attributes may have a mask.
     return start.body(start.argument);
@@ -46,11 +68,11 @@ struct Start {
   /// `create(run, start)` returns zero on success, as both kinds of thread do.
   template <class Create>
   int launch(int no_memory, Create&& create) const {
-    auto* const copy = new (std::nothrow) Start{*this};
+    auto* const copy = duplicate();
     if (copy == nullptr) return no_memory;
     const Excuse blocks_all_signals{true};
     const int error = create(run, copy);
-    if (error != 0) delete copy;
+    if (error != 0) discard(copy);
     return error;
   }
 };

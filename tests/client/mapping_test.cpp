@@ -1,6 +1,7 @@
 // The block as memory, and the traps around it.
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <malloc.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/select.h>
@@ -8,9 +9,11 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <forward_list>
 #include <numeric>
 
 #include "program.h"
+#include "support/known_issue.h"
 
 namespace fdsm::test {
 namespace {
@@ -96,6 +99,53 @@ TEST(Mapping, AChildOfForkMayFirstUseTheBlockWhileItPollsForOneSignal) {
     EXPECT_EQ(first_use_during(cluster, wait, false), 0);
   }
 }
+
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They have a malloc of their own.
+/// The status of a child that runs `prepare`, and first uses the block in a handler that has interrupted
+/// malloc.
+int first_use_inside_malloc(void (*prepare)()) {
+  const LocalCluster cluster;
+  Child parent{[&] {
+    static Program dsm{cluster, 0};
+    dsm.word(0) = 42;
+    Child child{[&] {
+      prepare();
+      REQUIRE(::signal(SIGUSR1, [](int) { ++dsm.word(0); }) != SIG_ERR);
+      // malloc_stats prints with the heap's lock held.
+      cookie_io_functions_t output{};
+      output.write = [](void*, const char*, std::size_t bytes) {
+        return ::raise(SIGUSR1) == 0 ? static_cast<ssize_t>(bytes) : -1;
+      };
+      FILE* const errors = std::exchange(stderr, ::fopencookie(nullptr, "w", output));
+      REQUIRE(std::setvbuf(stderr, nullptr, _IONBF, 0) == 0);
+      ::malloc_stats();
+      stderr = errors;
+      REQUIRE(dsm.word(0) > 42);
+    }};
+    ::_exit(child.wait());
+  }};
+  return parent.wait();
+}
+
+TEST(Mapping, AChildOfForkMayFirstUseTheBlockInAHandlerThatInterruptedMalloc) {
+  EXPECT_EQ(first_use_inside_malloc([] {
+              static std::forward_list<int> pieces;
+              // No small piece is left that malloc would give without the lock.
+              for (int piece = 0; piece < 100; ++piece) pieces.push_front(piece);
+            }),
+            0);
+}
+
+TEST(Mapping, AChildOfForkWithThreadsMayFirstUseTheBlockInAHandlerThatInterruptedMalloc) {
+  const int status = first_use_inside_malloc([] {
+    // They take the stacks that the parent's threads have left.
+    for (int thread = 0; thread < 16; ++thread) std::thread{::pause}.detach();
+    ::alarm(2);
+  });
+  ASSERT_TRUE(status == 0 || status == 128 + SIGALRM) << status;
+  KNOWN_ISSUE("child-first-use-in-malloc", status == 0);
+}
+#endif
 
 TEST(Mapping, AChildOfForkMapsTheBlockWhenItFirstUsesAPointer) {
   const LocalCluster cluster;
