@@ -24,5 +24,5 @@ every array that is no target. This is `fortran-component-copied-back`.
 | `class(*)`, or an `intent(in)` pointer | No copy, but the address is that of the whole element, and not of its component |
 | In a `bind(c)` procedure | A type-bound one is refused for its polymorphic argument. With an implicit type that passes, but a `complex` component of 24-byte elements then comes with a stride of 16 |
 
-`put` and `write` copy nothing back. `allreduce` and `get` copy back only what they define, if they succeed. `read` into a section with strides has the compiler put the whole section back,
-also beyond `bytes`, which can undo others' stores there in the same way. Its argument has any type, and Fortran cannot ask for the strides of such.
+`put` and `write` copy nothing back. `allreduce` and `get` copy back only what they define, if they succeed. `read` into `p%x` has the compiler put all of it back,
+also beyond `bytes`, which can undo others' stores there in the same way. For other sections see [fortran-read-copies-section-back.md](fortran-read-copies-section-back.md).

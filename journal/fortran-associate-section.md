@@ -7,7 +7,7 @@
 **Cause.** The binding declared its arrays `contiguous` and left the packing to the compiler. gfortran 12 takes an associate name to be contiguous already.
 
 **Fix.** The binding works out the strides and packs by itself. Passing the array on to an inner `contiguous` argument was tried first, and crashes
-the compiler. `read` and `write` take any type, whose strides Fortran cannot ask for, so they refuse an array that arrives unpacked.
+the compiler. [fortran-component-pointer.md](fortran-component-pointer.md) says where the strides come from.
 
 **Test.** `layouts` in `tests/bindings/fortran_ranks_test.f90`.
 

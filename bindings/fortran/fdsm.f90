@@ -67,12 +67,10 @@ module fdsm
   type :: array_layout
     type(c_ptr) :: first = c_null_ptr
     integer(int64) :: element_bytes = 0, extents(15) = 1, strides(15) = 0
+    ! Gaps may be the rest of each element, since gfortran gives a polymorphic array the size of its declared type.
+    logical :: may_be_extended = .false.
+    logical :: has_no_size = .false.  ! For class(*), gfortran's `element_bytes` mean nothing.
   end type
-
-  interface lay_out
-    module procedure lay_out_int8, lay_out_int16, lay_out_int32, lay_out_int64, lay_out_real32, lay_out_real64, &
-      lay_out_complex32, lay_out_complex64, lay_out_logical, lay_out_text
-  end interface
 
 contains
 
@@ -142,17 +140,26 @@ contains
   subroutine read(dsm, offset, to, bytes, stat)
     class(fdsm_block), intent(in) :: dsm
     integer(int64), intent(in) :: offset, bytes
-    type(*), target, contiguous, intent(inout) :: to(..)
+    type(*), target, intent(inout) :: to(..)
     integer, intent(out), optional :: stat
-    if (arrived_packed(to, stat)) call check(fdsm_read(dsm%handle, offset, c_loc(to), bytes), stat)
+    type(array_layout) :: layout
+    integer(int8), allocatable, target :: copy(:)
+    integer(c_int) :: code
+    if (.not. lay_out_bytes(to, bytes, layout, stat)) return
+    code = fdsm_read(dsm%handle, offset, packed(layout, copy, bytes), bytes)
+    call unpack_after(code, layout, copy)
+    call check(code, stat)
   end subroutine
 
   subroutine write(dsm, offset, from, bytes, stat)
     class(fdsm_block), intent(in) :: dsm
     integer(int64), intent(in) :: offset, bytes
-    type(*), target, contiguous, intent(in) :: from(..)
+    type(*), target, intent(in) :: from(..)
     integer, intent(out), optional :: stat
-    if (arrived_packed(from, stat)) call check(fdsm_write(dsm%handle, offset, c_loc(from), bytes), stat)
+    type(array_layout) :: layout
+    integer(int8), allocatable, target :: copy(:)
+    if (.not. lay_out_bytes(from, bytes, layout, stat)) return
+    call check(fdsm_write(dsm%handle, offset, packed(layout, copy, bytes), bytes), stat)
   end subroutine
 
   subroutine fetch_add(dsm, offset, delta, before, stat)

@@ -1,16 +1,92 @@
 ! Copies of arrays whose elements do not follow each other. The compiler cannot be left to make them: gfortran 12
 ! takes a name from ASSOCIATE or SELECT RANK to be contiguous, and would copy the root of a broadcast back.
 
-! Where the elements lie in a row: in the array itself, or in a `copy` that this makes.
-type(c_ptr) function packed(layout, copy)
+! Asks the array's C descriptor. Fortran has no element of an array of any type, and gfortran 12 misplaces those of a
+! pointer to a component.
+subroutine lay_out(x, layout)
+  type(*), target, intent(in) :: x(..)
+  type(array_layout), intent(out) :: layout
+  ! Every compiler's descriptor begins with the first three. The others are in gfortran's order.
+  type, bind(c) :: descriptor_head
+    type(c_ptr) :: first
+    integer(c_size_t) :: element_bytes
+    integer(c_int) :: version
+    integer(c_int8_t) :: rank, attribute, type, kind
+  end type
+  integer, parameter :: first_intrinsic_type = 1, derived_type = 6
+  interface
+    subroutine copy_head(head, array, bytes) bind(c, name='memmove')
+      import
+      type(descriptor_head), intent(out) :: head
+      type(*), intent(in) :: array(..)
+      integer(c_size_t), value :: bytes
+    end subroutine
+    type(c_ptr) function element_address(array, subscripts) bind(c, name='CFI_address')
+      import
+      type(*), target, intent(in) :: array(..)
+      integer(c_intptr_t), intent(in) :: subscripts(*)
+    end function
+  end interface
+  type(descriptor_head) :: head
+  integer(c_intptr_t) :: i(15)
+  integer :: axis
+  call copy_head(head, x, c_sizeof(head))
+  layout%first = head%first
+  layout%element_bytes = head%element_bytes
+  layout%extents(:rank(x)) = shape(x, int64)
+  do axis = 1, rank(x)
+    if (any(layout%extents < 1) .or. layout%extents(axis) == 1) cycle
+    i = 0
+    i(axis) = 1
+    layout%strides(axis) = transfer(element_address(x, i), i(1)) - transfer(layout%first, i(1))
+  end do
+  if (index(compiler_version(), 'GCC') /= 1) return
+  layout%may_be_extended = head%type == derived_type .and. is_contiguous(x)
+  layout%has_no_size = head%type < first_intrinsic_type .or. head%type > derived_type
+end subroutine
+
+logical function has_gaps(layout)
+  type(array_layout), intent(in) :: layout
+  integer :: axis
+  has_gaps = .false.
+  if (any(layout%extents < 1) .or. layout%element_bytes == 0) return
+  has_gaps = any([(layout%extents(axis) > 1 .and. &
+                   layout%strides(axis) /= layout%element_bytes * product(layout%extents(:axis - 1)), axis=1, 15)])
+end function
+
+! As lay_out, for the first `bytes` of data of any type. False, with `stat` set, if it is not clear where those lie.
+logical function lay_out_bytes(x, bytes, layout, stat)
+  type(*), target, intent(in) :: x(..)
+  integer(int64), intent(in) :: bytes
+  type(array_layout), intent(out) :: layout
+  integer, intent(out), optional :: stat
+  logical :: in_a_row, beyond
+  call lay_out(x, layout)
+  beyond = bytes > layout%element_bytes * product(layout%extents)
+  in_a_row = .not. has_gaps(layout) .or. bytes <= layout%element_bytes .or. (beyond .and. layout%may_be_extended)
+  if (layout%has_no_size) in_a_row = is_contiguous(x)
+  if (in_a_row) layout = array_layout(layout%first, bytes)
+  lay_out_bytes = in_a_row .or. .not. (beyond .or. layout%may_be_extended .or. layout%has_no_size)
+  if (lay_out_bytes) return
+  if (.not. present(stat)) then
+    if (beyond) call give_up('the section has fewer bytes than are to be read or written')
+    call give_up('read and write cannot tell the size of these elements; use select type, or give a component itself '// &
+                 'and not a pointer to it')
+  end if
+  stat = FDSM_INVALID
+end function
+
+! Where the elements lie in a row: in the array itself, or in a `copy` that this makes, of all or of the first `bytes`.
+type(c_ptr) function packed(layout, copy, bytes)
   type(array_layout), intent(in) :: layout
   integer(int8), allocatable, target, intent(out) :: copy(:)
-  integer :: axis
+  integer(int64), intent(in), optional :: bytes
+  integer(int64) :: length
   packed = layout%first
-  if (any(layout%extents < 1) .or. layout%element_bytes == 0) return
-  if (all([(layout%extents(axis) == 1 .or. &
-            layout%strides(axis) == layout%element_bytes * product(layout%extents(:axis - 1)), axis=1, 15)])) return
-  allocate (copy(layout%element_bytes * product(layout%extents)))
+  if (.not. has_gaps(layout)) return
+  length = layout%element_bytes * product(layout%extents)
+  if (present(bytes)) length = bytes
+  allocate (copy(length))
   call move_elements(layout, copy, back=.false.)
   packed = c_loc(copy)
 end function
@@ -25,18 +101,19 @@ end subroutine
 
 subroutine move_elements(layout, copy, back)
   type(array_layout), intent(in) :: layout
-  integer(int8), intent(inout) :: copy(layout%element_bytes, product(layout%extents))
+  integer(int8), contiguous, intent(inout) :: copy(:)
   logical, intent(in) :: back
   integer(int8), pointer, contiguous :: element(:)
   integer(c_intptr_t) :: address
-  integer(int64) :: i(15), n
+  integer(int64) :: i(15), done, n
   integer :: axis
   address = transfer(layout%first, address)
   i = 1
-  do n = 1, size(copy, 2, int64)
-    call c_f_pointer(transfer(address, layout%first), element, [layout%element_bytes])
-    if (back) element = copy(:, n)
-    if (.not. back) copy(:, n) = element
+  do done = 0, size(copy, kind=int64) - 1, layout%element_bytes
+    n = min(layout%element_bytes, size(copy, kind=int64) - done)
+    call c_f_pointer(transfer(address, layout%first), element, [n])
+    if (back) element = copy(done + 1:done + n)
+    if (.not. back) copy(done + 1:done + n) = element
     do axis = 1, 15
       if (i(axis) < layout%extents(axis)) then
         i(axis) = i(axis) + 1
@@ -48,13 +125,3 @@ subroutine move_elements(layout, copy, back)
     end do
   end do
 end subroutine
-
-! For data of any type, whose strides Fortran cannot ask for. False, with `stat` set, if the compiler has not packed it.
-logical function arrived_packed(data, stat)
-  type(*), intent(in) :: data(..)
-  integer, intent(out), optional :: stat
-  arrived_packed = is_contiguous(data)
-  if (arrived_packed) return
-  if (.not. present(stat)) call give_up('read and write cannot take a section by an associate name; give the section itself')
-  stat = FDSM_INVALID
-end function

@@ -1,0 +1,23 @@
+# A Fortran pointer to a component gave wrong sums, and changed other components
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** After `field => p%y` in one scope, `call dsm%allreduce(field)` in another summed half of the `y` and some of the `x`, with status 0.
+`broadcast`, `put` and `get` used the wrong cells too.
+
+**Cause.** gfortran 12 passes the pointer's descriptor, whose span is the size of the whole element. Indexing an argument that is no pointer ignores
+the span, and the binding found the strides by indexing.
+
+**Fix.** The span does go into a C descriptor, so the binding asks the standard's `CFI_address` where the elements lie. That serves every type with one procedure.
+
+A polymorphic array comes with the size of its declared type and the span of its dynamic one, and so looks like a pointer to a component of a derived type.
+`read` and `write` take it as whole elements if `bytes` are too many for anything else, and otherwise refuse it. They refuse a strided section of `class(*)`.
+One of another class cannot be told from a section of the declared type, and is taken for that.
+
+**Still open:** `fortran-component-pointer-section`. For `field(2:)` the caller itself adds the size of the component to the address, and not the span.
+The binding gets a sound descriptor of other memory, which it cannot tell from a pointer to a neighbouring component. `p(2:)%y` is right.
+
+**Test.** `tests/bindings/fortran_arguments_test.f90`. Some 50 more forms of argument were compared by hand, for a span that the compiler leaves unset, and none had one.
+
+**Cost.** Two small calls for each array, and one for each axis. Another compiler's runtime must have `CFI_address` under that name; only gfortran was tried.
+`read` and `write` no longer take a pointer to a component of a derived type, nor a part of a polymorphic array with extended elements.
