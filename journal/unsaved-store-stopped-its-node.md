@@ -20,6 +20,9 @@ If it is lost, all mapping processes of the node are fenced, as before.
 
 **Cost.** Eight bytes for each mapped page.
 
-**Syncs.** At first every other process's sync passed over those pages. An independent tester then had a parent's sync and detach succeed while its forked worker's stores were being lost, and all syncs were made to wait again.
-The node now knows who is whose child ([parent-confirms-undone-store.md](parent-confirms-undone-store.md)). A sync waits if one that may have made the stores, alive or gone, is its own process, was forked from it, or is a part of its rank.
-Ranks that lend always wait, since their node forgets a part of a rank before its stores are saved. `StrandedStore.TheySyncAndWriteToo` failed before; the two tests after it are the parent's.
+**Taken back.** At first the others' syncs passed over those pages too. An independent tester then had a parent's sync and detach succeed while its forked worker's stores were being lost.
+The node does not know who is whose child, so all syncs wait again (`StrandedStore.NoSyncPassesOver*`). What is left is `unsaved-store-holds-syncs`.
+
+**A second attempt** let a sync wait only for stores of its own process, its forked descendants and its rank, which the node [knows](parent-confirms-undone-store.md).
+An independent tester then had a sync confirm stores that the process, or its worker, had made on the other side of an `exec`, which wipes that knowledge.
+It was taken back too. A fix needs a name for a process and its forebears that the kernel keeps.

@@ -111,7 +111,8 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
     finish(id, *std::exchange(pending.withheld, std::nullopt));
     return true;
   }
-  if (pending.mark && !stores_saved(pending.process, *pending.mark)) return false;
+  // Also stores that the process has never seen, which may be those of its forked children.
+  if (pending.mark && !coherence_.frames().saved(*pending.mark)) return false;
   if (process.attempt == 0 && confirms_stores(pending.call)) {
     if (const Fate fate = check_stores(pending, process); fate != Fate::kept) return fate == Fate::undone;
   }

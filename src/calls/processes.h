@@ -148,10 +148,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool may_lock(const Process& process, LockName name) const;
   [[nodiscard]] bool waits_for_lost_page(const Process& process);
   [[nodiscard]] std::uint64_t mark_stores(ProcessId id);
-  /// All that those it answers for may have made or seen, up to that mark.
+  /// All that its process may have made or seen, up to that mark.
   [[nodiscard]] bool stores_saved(ProcessId id, std::uint64_t mark) const;
-  /// For the handles of its own process, of those that were forked from that, and of the rest of its rank.
-  [[nodiscard]] bool answers_for(ProcessId id, ProcessId other) const;
   /// Through any of its process's handles, even one that has gone and left stores to be saved.
   [[nodiscard]] bool maps(ProcessId id) const;
   /// It, and those of its process's other handles that are neither gone nor fenced.

@@ -23,10 +23,6 @@ class Exposure {
   [[nodiscard]] bool includes(ProcessId process) const {
     return std::ranges::any_of(shards_, [&](const auto& entry) { return entry.second.contains(process); });
   }
-  [[nodiscard]] bool includes_any(const auto& wanted) const {
-    return std::ranges::any_of(shards_,
-                               [&](const auto& entry) { return std::ranges::any_of(entry.second, wanted); });
-  }
 
   /// Adds the time from which each one's stores may be lost, and forgets the shards that have saved theirs.
   void add_limits(std::vector<LockLimit>& limits) {
