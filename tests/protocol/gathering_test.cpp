@@ -190,6 +190,19 @@ TEST_F(Gathering, ACheckpointEndsAlthoughASectionWaitsForIt) {
   EXPECT_EQ(story.outcome(first), Outcome::ok);
 }
 
+TEST_F(Gathering, ARestoreDoesNotShareTheLockOfARanksWorker) {
+  const Call lock = call::Lock{{LockSpace::program, 7}};
+  start({0, 1});
+  const std::vector<NodeId> nodes{ranks[0]->machine().id(), ranks[1]->machine().id()};
+  Process& worker = story.attach(nodes[0]);
+  worker.join({story.host(nodes[0]).engine().era().ended + 1, 0, nodes});
+  ASSERT_EQ(story.outcome(worker.call(lock)), Outcome::ok);
+  const bool shared = story.all_call(ranks, restore(), 10s) &&
+                      story.outcome(ranks[1]->call(lock)) == Outcome::ok &&
+                      story.outcome(worker.write(Story::word, 1)) == Outcome::ok;
+  KNOWN_ISSUE("restore-frees-workers-lock", !shared);
+}
+
 TEST_F(Gathering, AStoreAfterATimeoutWaitsForTheCheckpoint) {
   start({0, 1});
   EXPECT_EQ(kept_after_a_timeout(), 1U);
