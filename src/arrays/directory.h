@@ -126,18 +126,31 @@ class Directory {
     return {};
   }
 
-  /// Makes the list what it was at set_aside(), when it had that many names.
-  [[nodiscard]] Checked<void> take_back(std::size_t count) {
-    if (auto cleared = clear(); !cleared) return cleared;
-    while (known_.size() < count) {
-      const auto page = pages_.read(aside_page(known_.size()));
+  /// The list as it was at set_aside(), when it had that many names.
+  [[nodiscard]] Checked<std::vector<Array>> list_aside(std::size_t count) const {
+    std::vector<Array> all;
+    while (all.size() < count) {
+      const auto page = pages_.read(aside_page(all.size()));
       if (!page) return tl::unexpected{page.error()};
-      Slot slot;
-      std::memcpy(&slot, page->data() + next_offset(), sizeof slot);
-      const auto before = pages_.modify(next_page(), claim(slot.array));
+      for (std::size_t index = 0; index < slots_per_page && all.size() < count; ++index) {
+        Slot slot;
+        std::memcpy(&slot, page->data() + index * sizeof slot, sizeof slot);
+        all.push_back(slot.array);
+      }
+    }
+    return all;
+  }
+
+  /// Makes that the list again.
+  [[nodiscard]] Checked<void> take_back(std::size_t count) {
+    const auto all = list_aside(count);
+    if (!all) return tl::unexpected{all.error()};
+    if (auto cleared = clear(); !cleared) return cleared;
+    for (const Array& array : *all) {
+      const auto before = pages_.modify(next_page(), claim(array));
       if (!before) return tl::unexpected{before.error()};
       if (*before != 0) return refuse("another program is creating arrays");
-      known_.push_back(slot.array);
+      known_.push_back(array);
     }
     return {};
   }

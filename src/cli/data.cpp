@@ -78,6 +78,19 @@ Result<job::JobRecord> DataSession::job() const {
   return *record;
 }
 
+Result<std::vector<arrays::Array>> DataSession::lasting_names(const job::JobRecord& record,
+                                                              bool goes_back) const {
+  using Names = job::Load::Names;
+  const Names names = record.loading() ? record.load.names : Names::kept;
+  if (goes_back && names == Names::set_aside)
+    return in_words(directory().list_aside(record.load.names_before));
+  auto all = in_words(directory().list());
+  FDSM_TRY(all);
+  if (record.erasing()) all->clear();
+  if (names != Names::kept) all->resize(std::min<std::size_t>(all->size(), record.load.names_left()));
+  return all;
+}
+
 Result<job::JobRecord> DataSession::go_back(const job::JobRecord& record) const {
   const auto mend_names = [this](const job::Load& load) {
     const bool aside = load.names == job::Load::Names::set_aside;

@@ -37,6 +37,10 @@ class DataSession {
   [[nodiscard]] std::uint64_t block_bytes() const { return connection_->layout().block_pages() * page_size; }
   [[nodiscard]] arrays::Directory directory() const;
   [[nodiscard]] Result<job::JobRecord> job() const;
+  /// Without those that a load or an erasure that was cut short has left. For a command that `goes_back`
+  /// first, with those that the load has set aside.
+  [[nodiscard]] Result<std::vector<arrays::Array>> lasting_names(const job::JobRecord& record,
+                                                                 bool goes_back) const;
 
   /// Restores, and returns the record as it then stands. After a load that was cut short, it needs the load
   /// lock.

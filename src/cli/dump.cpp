@@ -23,7 +23,7 @@ class Dump {
 
   /// False if the try was void. The file is then as it was.
   Result<bool> try_once() {
-    FDSM_TRY(chosen_array());
+    FDSM_TRY(check_chosen_array());
     auto file = dump::OutputFile::create(options_.file);
     FDSM_TRY(file);
     const auto pin = pin_running_job();
@@ -113,10 +113,26 @@ class Dump {
 
   Result<std::optional<arrays::Premises>> chosen_array() const {
     if (!options_.array) return std::nullopt;
-    const auto array = session_.directory().list().and_then(
-        [&](const auto& all) { return arrays::Premises::find(*options_.array, all); });
+    return in_words(session_.directory().list()).and_then([&](const auto& all) { return chosen_among(all); });
+  }
+
+  Result<std::optional<arrays::Premises>> chosen_among(const std::vector<arrays::Array>& all) const {
+    const auto array = arrays::Premises::find(options_.array.value_or(""), all);
     if (!array) return fail(array.error().cause + "; see `fdsm arrays`");
     return *array;
+  }
+
+  /// Before anything is changed. Going back from a load brings back the names as they were.
+  Result<> check_chosen_array() const {
+    if (!options_.array) return {};
+    const auto record = session_.job();
+    FDSM_TRY(record);
+    const auto all = options_.restore && record->loading()
+                         ? session_.lasting_names(*record, /*goes_back=*/true)
+                         : in_words(session_.directory().list());
+    FDSM_TRY(all);
+    FDSM_TRY(chosen_among(*all));
+    return {};
   }
 
   [[nodiscard]] std::string header_of(const std::optional<arrays::Premises>& array) const {

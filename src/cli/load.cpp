@@ -19,16 +19,6 @@ using arrays::Array;
 using job::JobRecord;
 using Names = job::Load::Names;
 
-/// Without those that a load or an erasure that was cut short has left.
-Result<std::vector<Array>> lasting_names(const DataSession& session, const JobRecord& record) {
-  auto all = in_words(session.directory().list());
-  FDSM_TRY(all);
-  if (record.erasing()) all->clear();
-  if (record.loading() && record.load.names != Names::kept)
-    all->resize(std::min<std::size_t>(all->size(), record.load.names_left()));
-  return all;
-}
-
 /// The file's cells go in as a plain array's, and the next job cuts them into tiles.
 Result<> untile(const Situation& now, const DataSession& session) {
   if (!now.options.array) return {};
@@ -267,7 +257,7 @@ Result<int> run_load(const LoadOptions& options) {
   FDSM_TRY(record);
   if (record->active())
     return fail("a job is running (" + printable(record->command.get()) + "); load once it has ended");
-  const auto all = lasting_names(*session, *record);
+  const auto all = session->lasting_names(*record, options.restore && *format != Format::image);
   FDSM_TRY(all);
 
   const Situation now{options, *file, *all, session->block_bytes()};
