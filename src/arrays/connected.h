@@ -29,12 +29,13 @@ inline int report(const Refusal& refusal) {
 }
 
 /// `connection` must outlive the result. The timeout is for each page.
-[[nodiscard]] inline Directory directory_behind(Connection& connection, Timeout timeout = {}) {
+[[nodiscard]] inline ControlPages pages_behind(Connection& connection, Timeout timeout,
+                                               Arrangement arrangement = {}) {
   const auto ask = [&connection, timeout](const Call& call) {
     return arrays::ask(connection, call, timeout);
   };
   const Layout layout = connection.layout();
-  return Directory{{
+  return {
       .read =
           [ask, layout](std::uint64_t index) {
             return ask(call::Read{layout.control_page(index)}).map([](const Answer& answer) {
@@ -42,11 +43,15 @@ inline int report(const Refusal& refusal) {
             });
           },
       .modify =
-          [ask, layout](std::uint64_t index, Operation operation) {
-            return ask(call::Modify{layout.control_page(index), std::move(operation)})
+          [ask, layout, arrangement](std::uint64_t index, Operation operation) {
+            return ask(call::Modify{layout.control_page(index), std::move(operation), arrangement})
                 .map([](const Answer& answer) { return answer.value; });
           },
-  }};
+  };
+}
+
+[[nodiscard]] inline Directory directory_behind(Connection& connection, Timeout timeout = {}) {
+  return Directory{pages_behind(connection, timeout)};
 }
 
 }  // namespace fdsm::arrays

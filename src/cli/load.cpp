@@ -49,8 +49,8 @@ class Loader {
     if (record_.attempt != planned.attempt) return fail("a job has started meanwhile");
     const Block found = record_.block.now;
     FDSM_TRY(close_block());
-    // Others could write until now.
-    if (const Result<> known = find_step(); !known) {
+    // Others could write, and create arrays, until now.
+    if (const Result<> known = check_names().and_then([&] { return find_step(); }); !known) {
       FDSM_TRY(change([&](JobRecord& record) { record.set_block(found); }));
       return tl::unexpected{known.error()};
     }
@@ -122,6 +122,15 @@ class Loader {
       return fail(
           "the last job did not finish, and some of its pages may be lost; pass --restore or --accept-loss");
     return find_step();
+  }
+
+  /// Another program may have taken the place that was planned for a new array.
+  [[nodiscard]] Result<> check_names() const {
+    if (!options_.array || arrays::array_named(now_.arrays, *options_.array) != nullptr) return {};
+    const auto all = session_.lasting_names(record_, /*goes_back=*/false);
+    FDSM_TRY(all);
+    if (all->size() == now_.arrays.size()) return {};
+    return fail("another program has created an array meanwhile, so nothing was loaded; try again");
   }
 
   Result<> find_step() {

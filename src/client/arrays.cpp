@@ -2,6 +2,7 @@
 #include "arrays/cells.h"
 #include "arrays/connected.h"
 #include "client/attachment.h"
+#include "client/creation.h"
 #include "client/location.h"
 
 namespace {
@@ -174,12 +175,12 @@ int fdsm_array_create(fdsm_t* dsm, const char* name, int type, int dimensions, c
     const auto wanted = arrays::specify(name, type, {shape, static_cast<std::size_t>(dimensions)});
     if (!wanted) return report(wanted.error());
     if (const auto free = arrays::check_unreserved(name); !free) return report(free.error());
-    arrays::Directory directory = directory_of(dsm);
-    return deliver(self, directory.create(*wanted, fdsm_size(dsm)).and_then([&](const Array&) {
+    const auto create = [&](arrays::Directory& directory) -> Checked<Premises> {
+      ARRAYS_TRY(directory.create(*wanted, fdsm_size(dsm)));
       return directory.list().and_then(
           [&](const std::vector<Array>& all) { return Premises::find(name, all); });
-    }),
-                   out);
+    };
+    return deliver(self, create_between_loads(self.connection, self.place->in_job, create), out);
   });
 }
 

@@ -3,6 +3,7 @@
 #include "arrays/cells.h"
 #include "arrays/connected.h"
 #include "client/attachment.h"
+#include "client/creation.h"
 #include "job/presence.h"
 
 namespace fdsm {
@@ -108,8 +109,9 @@ Checked<Opening::Plan> Opening::make_plan(bool repeated) {
     const std::uint64_t spare =
         plan->way == Way::by_spare ? plan->staged_at + tiles_.count() * berth_.frame_bytes() : 0;
     const bool is_new = !premises;
-    arrays::Directory directory = arrays::directory_behind(self_.connection);
-    premises = Premises::reserve(directory, wanted_, {tiles_.count(), berth_.bytes(), spare}, self_.size());
+    premises = create_between_loads(self_.connection, self_.place->in_job, [&](arrays::Directory& directory) {
+      return Premises::reserve(directory, wanted_, {tiles_.count(), berth_.bytes(), spare}, self_.size());
+    });
     ARRAYS_TRY(premises);
     // Another process may have made it as a plain one meanwhile.
     if (is_new && !premises->made_tiled())

@@ -326,6 +326,76 @@ class CutAnywhere(Loads):
         self.cut_everywhere("load", "--replace", "other")
 
 
+class Names(Loads):
+    """What a load does to names, beside the commands and programs that use them."""
+
+    def cut_a_replacement_short(self) -> None:
+        """It leaves the old names aside: a tiled array of zeros, and a plain one of twos."""
+        with fdsm.attach(socket_of(self.cluster)) as block:
+            for number in range(100):
+                block.array(f"other-{number}", (1,), "int64")
+        self.fdsm("dump", "other")
+        code = """
+import fdsm
+with fdsm.attach() as block:
+    block.array("first", (8, 8))
+    block.tile("first", (8, 8), halo=1)
+    block.array("second", (8, 8))[:] = 2
+    block.checkpoint(7)
+"""
+        run(FDSM, "run", "-n", 1, "--fresh", "--dir", self.cluster, "--", sys.executable, "-c", code)
+        np.save(self.folder / "new.npy", np.arange(64.0).reshape(8, 8))
+        # Each name that it makes is one wait or more.
+        for wait in itertools.count(20, 20):
+            with self.stopped("load", "--replace", "other", wait=wait) as load:
+                self.assertIsNotNone(load)
+            if "other-0" in self.fdsm("arrays"):
+                return
+
+    def cells(self, name: str, *options: str) -> list[float]:
+        self.fdsm("dump", "--array", name, *options, "out.npy")
+        return list(np.load(self.folder / "out.npy").flat)
+
+    def test_a_load_that_goes_back_finds_a_tiled_array_whose_name_lay_aside(self) -> None:
+        self.cut_a_replacement_short()
+        self.fdsm("load", "--restore", "--array", "first", "new.npy")
+        self.assertEqual(self.cells("first"), list(range(64)))
+
+    def test_and_leaves_the_arrays_before_it_alone(self) -> None:
+        self.cut_a_replacement_short()
+        self.fdsm("load", "--restore", "--array", "second", "new.npy")
+        self.assertEqual((self.cells("first"), self.cells("second")), ([0] * 64, list(range(64))))
+
+    def test_a_dump_that_goes_back_finds_an_array_whose_name_lay_aside(self) -> None:
+        self.cut_a_replacement_short()
+        self.assertEqual(self.cells("second", "--restore"), [2] * 64)
+
+    def test_a_program_creates_no_array_during_a_load(self) -> None:
+        np.save(self.folder / "ice.npy", np.ones(BYTES, "u1"))
+        with fdsm.attach(socket_of(self.cluster, 3)) as block:
+            block.map()
+            with self.stopped("load", "--array", "ice", "ice.npy", read=1) as load:
+                self.assertRaisesRegex(fdsm.Error, REFUSAL, block.array, "mine", (8,))
+                self.assertRaisesRegex(fdsm.Error, REFUSAL, block.tile, "my-tile", (8, 8))
+                self.assertEqual(self.go_on(load)[0], 0)
+            self.assertEqual(block.offset_of(block.array("mine", (8,))), BYTES)
+
+    def test_an_array_that_is_created_as_a_load_begins_does_not_leave_the_block_closed(self) -> None:
+        np.save(self.folder / "wind.npy", np.ones(3))
+        with fdsm.attach(socket_of(self.cluster, 3)) as block:
+            block.map()
+            for wait in itertools.count(1):
+                words = "load", "--step", 0, "--array", f"wind-{wait}", "wind.npy"
+                with self.stopped(*words, wait=wait) as load:
+                    if load is None:
+                        break
+                    with contextlib.suppress(fdsm.Invalid):
+                        block.array(f"mine-{wait}", (8,))
+                    if self.go_on(load)[0] != 0:
+                        self.fdsm(*words)
+                self.assertEqual(self.cells(f"wind-{wait}"), [1] * 3)
+
+
 class ManyNames(Loads):
     def test_an_image_with_thousands_of_other_names(self) -> None:
         self.fdsm("dump", "empty")
