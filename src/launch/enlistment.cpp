@@ -2,6 +2,7 @@
 
 #include "job/placement.h"
 #include "job/presence.h"
+#include "launch/inputs_read.h"
 #include "launch/story.h"
 #include "launch/transitions.h"
 
@@ -67,6 +68,7 @@ Tried<std::string> Enlistment::lead() {
   if (const std::string how = describe_start(record_, order_);
       !record_.begun && !how.empty() && history->changed_input.empty())
     say("{}", how);
+  JOB_TRY(InputsRead::drop_if_void(connection_, record_, order_.resume, call_timeout_));
   JOB_TRY(change([&, begun = record_.begun](JobRecord& now) {
     if (now.run != run_ || now.state != State::starting || now.begun != begun) return false;
     if (!begun) begin_job(now, order_, *history);

@@ -26,15 +26,11 @@ InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsR
       step_(record.step),
       start_ends_(boot_time() + longest_start),
       stored_(std::move(stored)),
+      now_(stored_),
       writes_(std::move(ranks)),
       folders_(order.command) {
-  // The cluster's list is void if the job is new, or was told to go on with whatever there is.
-  if (record.attempts > 1 ? stored_.attempt + record.attempts > record.attempt
-                          : record.has_checkpoint && !order.resume && stored_.attempt + 1 == record.attempt) {
-    now_ = stored_;
-  }
   if (!record.has_checkpoint) now_.files.clear();
-  now_.attempt = record.attempt;
+  if (now_.attempt == 0) now_.attempt = record.attempt;
   input.expect(now_.standard);
   work_ =
       std::async(std::launch::async, [this, dismissed = dismissal_.get_future()] { keep_watch(dismissed); });

@@ -24,6 +24,9 @@ std::string lines_of(const std::map<std::string, InputFile>& files) {
   return text;
 }
 
+/// It fills the page's first word.
+std::string first_word(std::uint32_t attempt) { return fmt::format("{:08x}", attempt); }
+
 }  // namespace
 
 job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout) {
@@ -43,9 +46,24 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
 
 job::Tried<> InputsRead::store(Connection& connection, Timeout timeout) const {
   job::Text<page_size> text;
-  text.set(fmt::format("{:x} {:x} {:x}\n{}", attempt, standard.length, standard.digest, lines_of(files)));
+  text.set(fmt::format("{} {:x} {:x}\n{}", first_word(attempt), standard.length, standard.digest,
+                       lines_of(files)));
   const call::Modify write{connection.layout().control_page(job::inputs_page), {.data = job::bytes_of(text)}};
   JOB_TRY(job::ask(connection, write, timeout));
+  return {};
+}
+
+job::Tried<> InputsRead::drop_if_void(Connection& connection, const job::JobRecord& record, bool resume,
+                                      Timeout timeout) {
+  if (record.attempt == 0 || record.attempts != 0 || (record.has_checkpoint && !resume)) return {};
+  const auto old = load(connection, timeout);
+  JOB_TRY(old);
+  // Had we been paused, another host may have begun the attempt and its list.
+  if (old->attempt == 0 || old->attempt > record.attempt) return {};
+  Operation drop{.kind = Operation::Kind::compare_write, .data = job::bytes_of(job::Text<page_size>{})};
+  std::memcpy(&drop.operand, first_word(old->attempt).data(), sizeof drop.operand);
+  JOB_TRY(
+      job::ask(connection, call::Modify{connection.layout().control_page(job::inputs_page), drop}, timeout));
   return {};
 }
 
@@ -55,9 +73,7 @@ bool InputsRead::has_room_for(const std::string& path) const {
              page_size;
 }
 
-std::string InputsRead::changed_since_job(const job::JobRecord& record,
-                                          const std::filesystem::path& folder) const {
-  if (attempt != record.attempt) return "";
+std::string InputsRead::changed_since_job(const std::filesystem::path& folder) const {
   std::error_code ignored;
   const auto ranks_ended = std::filesystem::last_write_time(folder / end_note, ignored);
   for (const auto& [path, file] : files) {
@@ -68,7 +84,7 @@ std::string InputsRead::changed_since_job(const job::JobRecord& record,
 }
 
 std::string InputsRead::changed_during_job(const job::JobRecord& record) const {
-  if (attempt + record.attempts <= record.attempt) return "";
+  if (record.attempts == 0) return "";
   for (const auto& [path, file] : files) {
     if (const auto now = InputFile::at(path); now && now->digest != file.digest && !file.has_grown(path))
       return path;

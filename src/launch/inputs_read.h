@@ -22,19 +22,22 @@ struct InputFile {
 };
 
 struct InputsRead {
-  std::uint32_t attempt = 0;  ///< The last that was watched. A later one may have changed the files itself.
+  std::uint32_t attempt = 0;  ///< The one that began the list. Zero if there is none.
   InputStart standard;
   std::map<std::string, InputFile> files;
   bool operator==(const InputsRead&) const = default;
 
   [[nodiscard]] static job::Tried<InputsRead> load(Connection& connection, Timeout timeout);
   [[nodiscard]] job::Tried<> store(Connection& connection, Timeout timeout) const;
+  /// For just before an attempt begins. The list holds until a job is new, or is told to go on with whatever
+  /// there is, and this then empties it.
+  [[nodiscard]] static job::Tried<> drop_if_void(Connection& connection, const job::JobRecord& record,
+                                                 bool resume, Timeout timeout);
   /// Whether the page could hold that file too.
   [[nodiscard]] bool has_room_for(const std::string& path) const;
-  /// One that differs from what the record's last job read, or nothing. A launcher that is killed cannot note
+  /// One that differs from what the last job read, or nothing. A launcher that is killed cannot note
   /// what its ranks wrote last, so a file may have grown until then.
-  [[nodiscard]] std::string changed_since_job(const job::JobRecord& record,
-                                              const std::filesystem::path& folder) const;
+  [[nodiscard]] std::string changed_since_job(const std::filesystem::path& folder) const;
   /// The same for a job that has begun. This host need not have the files.
   [[nodiscard]] std::string changed_during_job(const job::JobRecord& record) const;
 };

@@ -318,6 +318,7 @@ Tried<> Launcher::start_attempt() {
     if (record_.erasing() || record_.rewinding || !record_.begun || record_.state != State::starting)
       return {};
   }
+  JOB_TRY(InputsRead::drop_if_void(*connection_, record_, order_.resume, call_timeout_));
   const auto latest = job::read_record(*connection_, call_timeout_);
   JOB_TRY(latest);
   const job::NodeSet suspects = preparation_.suspects(*latest);
@@ -333,7 +334,6 @@ Tried<> Launcher::start_attempt() {
       [&](JobRecord& now) { begin_attempt(now, era->ended, suspects); });
 }
 
-// Before the next attempt has a number, so that the list still holds for the next run.
 Tried<> Launcher::end_if_input_changed() {
   return InputsRead::load(*connection_, call_timeout_).map([&](const InputsRead& inputs) {
     const std::string file = inputs.changed_during_job(record_);

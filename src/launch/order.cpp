@@ -198,7 +198,7 @@ job::Tried<History> look_back(Connection& connection, const JobRecord& record, c
   JOB_TRY(repeats);
   if (record.fresh || order.resume || !record.has_checkpoint) return History{*repeats};
   return InputsRead::load(connection, timeout).map([&](const InputsRead& inputs) {
-    return History{*repeats, inputs.changed_since_job(record, folder)};
+    return History{*repeats, inputs.changed_since_job(folder)};
   });
 }
 

@@ -406,6 +406,19 @@ class Changes(HostsTest):
         self.assertIn("an input has changed", attempt(*self.command(1), *program, cwd=work)[1])
         self.assertIn("resuming", run(*self.command(1, "--resume"), *program, cwd=work))
 
+    def test_so_it_is_after_an_attempt_whose_ranks_never_started(self) -> None:
+        (self.folder / "forcing").write_text("1\n")
+        model = self.folder / "model"
+        script = '#!/bin/sh\ncat forcing; exec "$@"\n'
+        model.write_text(script)
+        model.chmod(0o700)
+        program = model, STEPPER, self.stop_file
+        self.stop_after_a_checkpoint(*program, cwd=self.folder)
+        with open(model, "a"):
+            self.assertIn("Text file busy", attempt(*self.command(1), *program, cwd=self.folder)[1])
+        (self.folder / "forcing").write_text("2\n")
+        self.assertIn("It is forcing", attempt(*self.command(1), *program, cwd=self.folder)[1])
+
     def run_model(self, start: str):
         """It does that after its restore, and fails after its next checkpoint."""
         code = f"import fdsm, numpy, time\nb = fdsm.attach(); step = b.restore(); time.sleep(0.5)\n{start}\n"
