@@ -2,9 +2,12 @@
 
 #include <sys/inotify.h>
 
+#include <algorithm>
 #include <cstring>
+#include <sstream>
 
 #include "config/config.h"
+#include "system/files.h"
 
 namespace fdsm::launch {
 namespace {
@@ -17,11 +20,32 @@ constexpr std::size_t most_entries = 2000;
 constexpr std::size_t most_places = 256;
 
 constexpr std::uint32_t writes = IN_MODIFY | IN_CREATE | IN_MOVED_TO;
-// A file that is only mapped gives no IN_ACCESS.
+// A file that is only mapped gives no IN_ACCESS, and is closed only when it is unmapped.
 constexpr std::uint32_t reads = IN_ACCESS | IN_CLOSE_NOWRITE;
 
 /// Upgrading fdsm changes no job.
 bool is_ours(const std::string& name) { return name == "fdsm" || name.starts_with("libfdsm"); }
+
+/// Those of the files that a process of this machine has mapped, as far as we may see.
+std::vector<std::string> mapped_among(const std::vector<std::string>& files) {
+  std::multimap<std::string, std::string> unseen;
+  std::error_code error;
+  for (const std::string& file : files) {
+    if (const auto size = fs::file_size(file, error); !error && size != 0)
+      unseen.emplace(fs::canonical(file, error), file);
+  }
+  std::vector<std::string> mapped;
+  for (fs::directory_iterator process{"/proc", error};
+       !error && !unseen.empty() && process != fs::directory_iterator{}; process.increment(error)) {
+    std::istringstream maps{read_file(process->path() / "maps").value_or("")};
+    for (std::string line; std::getline(maps, line);) {
+      const std::size_t path = line.find('/');
+      if (path == std::string::npos) continue;
+      while (const auto file = unseen.extract(line.substr(path))) mapped.push_back(file.mapped());
+    }
+  }
+  return mapped;
+}
 
 }  // namespace
 
@@ -40,7 +64,7 @@ FolderWatch::FolderWatch(const std::vector<std::string>& command)
 void FolderWatch::add(const Place& place, std::deque<Place>& more) {
   std::error_code error;
   if (place.path != "." && ClusterFolder{place.path}.holds_cluster()) return;
-  const int watch = ::inotify_add_watch(notices_.get(), place.path.c_str(), reads | writes);
+  const int watch = ::inotify_add_watch(notices_.get(), place.path.c_str(), reads | writes | IN_OPEN);
   if (watch < 0 || !watched_[watch].insert(place.path).second) return;
   for (fs::directory_iterator entry{place.path, error}; !error && entry != fs::directory_iterator{};
        entry.increment(error)) {
@@ -54,7 +78,7 @@ void FolderWatch::add(const Place& place, std::deque<Place>& more) {
   }
 }
 
-std::vector<FolderWatch::Event> FolderWatch::take_events() const {
+std::vector<FolderWatch::Event> FolderWatch::take_events() {
   std::vector<Event> events;
   std::array<char, 1 << 16> buffer{};
   // A program that writes all the time must not keep us here.
@@ -65,15 +89,35 @@ std::vector<FolderWatch::Event> FolderWatch::take_events() const {
     for (std::size_t at = 0; std::cmp_less(at, count); at += sizeof notice + notice.len) {
       std::memcpy(&notice, &buffer[at], sizeof notice);
       const auto place = watched_.find(notice.wd);
-      if (place == watched_.end() || (notice.mask & IN_ISDIR) != 0 || (notice.mask & (reads | writes)) == 0)
+      if (place == watched_.end() || (notice.mask & IN_ISDIR) != 0 ||
+          (notice.mask & (reads | writes | IN_OPEN)) == 0)
         continue;
       for (const fs::path& known_as : place->second) {
         const fs::path path = notice.len == 0 ? known_as : known_as / &buffer[at + sizeof notice];
         std::string name = path;
         if (name.starts_with("./")) name.erase(0, 2);
-        if (!is_ours(path.filename())) events.push_back({std::move(name), (notice.mask & writes) != 0});
+        if (is_ours(path.filename())) continue;
+        bool& only_opened = only_opened_.try_emplace(name, true).first->second;
+        if ((notice.mask & IN_OPEN) != 0) continue;
+        only_opened = false;
+        events.push_back({std::move(name), (notice.mask & writes) != 0});
       }
     }
+  }
+  return events;
+}
+
+std::vector<FolderWatch::Event> FolderWatch::take_last_events() {
+  std::vector<Event> events = take_events();
+  std::vector<std::string> opened;
+  for (const auto& [path, only_opened] : only_opened_) {
+    if (only_opened) opened.push_back(path);
+  }
+  if (opened.empty()) return events;
+  for (std::string& path : mapped_among(opened)) events.push_back({std::move(path)});
+  // Others may have been unmapped while we looked.
+  for (Event& event : take_events()) {
+    if (event.written || std::ranges::binary_search(opened, event.path)) events.push_back(std::move(event));
   }
   return events;
 }

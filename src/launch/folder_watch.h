@@ -23,7 +23,9 @@ class FolderWatch {
   explicit FolderWatch(const std::vector<std::string>& command);
 
   /// Since the last call.
-  [[nodiscard]] std::vector<Event> take_events() const;
+  [[nodiscard]] std::vector<Event> take_events();
+  /// The same, and then as read the files that were opened and are still mapped, of which nothing tells.
+  [[nodiscard]] std::vector<Event> take_last_events();
 
  private:
   struct Place {
@@ -35,6 +37,7 @@ class FolderWatch {
 
   Fd notices_;
   std::map<int, std::set<std::filesystem::path>> watched_;  ///< Links give a place several names.
+  std::map<std::string, bool> only_opened_;                 ///< False once it has been read or written.
   std::size_t entries_seen_ = 0;
 };
 

@@ -49,7 +49,7 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
     last = dismissed.wait_for(folders_ ? pause_at_start : pause_later) == std::future_status::ready;
     const bool starts = folders_ && !last && still_starts();
     if (folders_) {
-      for (const auto& [path, written] : folders_->take_events()) {
+      for (const auto& [path, written] : starts ? folders_->take_events() : folders_->take_last_events()) {
         written ? void(judged_.insert(path)) : take_in(path);
         if (const auto file = watched_.find(path); written && file != watched_.end() && !file->second.carried)
           watched_.erase(file);

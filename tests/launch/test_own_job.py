@@ -437,6 +437,21 @@ class Changes(HostsTest):
         (self.folder / "v2/case").symlink_to("../v3")
         self.assertIn("an input has changed", self.run_model(start))
 
+    def test_so_is_one_that_stays_mapped_but_not_one_that_is_only_open(self) -> None:
+        files = [self.folder / name for name in ("log", "grid")]
+        for file in files:
+            file.write_text("1\n")
+        code = "import numpy, subprocess, sys; kept = numpy.memmap('grid', mode='r'), open('log', 'a')\n"
+        program = sys.executable, "-c", code + "exit(subprocess.call(sys.argv[1:]))", STEPPER, self.stop_file
+        with Background(*self.command(1), *program, cwd=self.folder) as job:
+            await_end_of_start(job)
+        self.stop_file.touch()
+        for file in files:
+            file.write_text("2\n")
+        self.assertIn("It is grid", attempt(*self.command(1), *program, cwd=self.folder)[1])
+        files[1].write_text("1\n")
+        self.assertIn("resuming", run(*self.command(1), *program, cwd=self.folder))
+
     def test_an_output_that_is_written_through_a_mapping_is_no_input(self) -> None:
         with open(self.folder / "history", "wb", buffering=0) as file:
             file.write(bytes(64))
