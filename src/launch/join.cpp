@@ -37,9 +37,8 @@ Result<NodeId> choose_node(const Site& site, std::uint32_t local_rank) {
 
 /// Those that are for the rank. They stay blocked.
 Fd take_signals() {
-  sigset_t taken;
-  sigemptyset(&taken);
-  for (const int number : {SIGINT, SIGTERM, SIGQUIT, SIGHUP, SIGUSR1, SIGUSR2}) sigaddset(&taken, number);
+  sigset_t taken = stop_signals();
+  for (const int number : {SIGUSR1, SIGUSR2}) sigaddset(&taken, number);
   std::signal(SIGCHLD, SIG_DFL);
   ::pthread_sigmask(SIG_BLOCK, &taken, nullptr);
   return Fd{::signalfd(-1, &taken, SFD_CLOEXEC | SFD_NONBLOCK)};

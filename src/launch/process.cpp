@@ -193,6 +193,16 @@ void ignore_user_signals() {
   for (const int number : {SIGUSR1, SIGUSR2}) std::signal(number, SIG_IGN);
 }
 
+sigset_t stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGINT, SIGTERM, SIGQUIT}) sigaddset(&signals, number);
+  struct sigaction hangup{};
+  ::sigaction(SIGHUP, nullptr, &hangup);
+  if (hangup.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
+  return signals;
+}
+
 void raise_file_limit() {
   const rlimit raised{first_file_limit().rlim_max, first_file_limit().rlim_max};
   ::setrlimit(RLIMIT_NOFILE, &raised);

@@ -3,6 +3,7 @@
 
 #include <sched.h>
 
+#include <csignal>
 #include <optional>
 #include <span>
 #include <vector>
@@ -80,6 +81,8 @@ void terminate(std::span<const Process> processes);
 [[nodiscard]] int null_device();
 /// Until they are passed on to ranks, these must not end us, nor our other children.
 void ignore_user_signals();
+/// Those that end a job, and are passed on to its ranks. Under nohup, SIGHUP is not among them.
+[[nodiscard]] sigset_t stop_signals();
 /// Lets us hold descriptors for thousands of children. They start with the old limit.
 void raise_file_limit();
 

@@ -36,12 +36,8 @@ Supervisor::~Supervisor() {
 }
 
 Result<> Supervisor::listen() {
-  sigset_t taken;
-  sigemptyset(&taken);
-  for (const int number : {SIGINT, SIGTERM, SIGQUIT, SIGUSR1, SIGUSR2, SIGTSTP}) sigaddset(&taken, number);
-  struct sigaction hangup{};
-  ::sigaction(SIGHUP, nullptr, &hangup);
-  if (hangup.sa_handler != SIG_IGN) sigaddset(&taken, SIGHUP);  // As it is under nohup.
+  sigset_t taken = stop_signals();
+  for (const int number : {SIGUSR1, SIGUSR2, SIGTSTP}) sigaddset(&taken, number);
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGCHLD, SIG_DFL);
   ::pthread_sigmask(SIG_BLOCK, &taken, nullptr);
