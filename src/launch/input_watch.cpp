@@ -16,10 +16,11 @@ constexpr Duration pause_later = 100ms;
 
 }  // namespace
 
-InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored, Input& input,
-                       std::filesystem::path socket, JobWrites::Ranks ranks, Timeout call_timeout)
+InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored,
+                       std::map<int, Input*> inputs, std::filesystem::path socket, JobWrites::Ranks ranks,
+                       Timeout call_timeout)
     : order_(order),
-      input_(input),
+      inputs_(std::move(inputs)),
       socket_(std::move(socket)),
       call_timeout_(call_timeout),
       checkpoint_(record.checkpoint),
@@ -27,11 +28,11 @@ InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsR
       start_ends_(boot_time() + longest_start),
       stored_(std::move(stored)),
       now_(stored_),
-      writes_(std::move(ranks)),
-      folders_(order.command) {
+      writes_(std::move(ranks)) {
   if (!record.has_checkpoint) now_.files.clear();
   if (now_.attempt == 0) now_.attempt = record.attempt;
-  input.expect(now_.standard);
+  for (const auto& [number, input] : inputs_) input->expect(now_.descriptors[number]);
+  folders_.emplace(order.command);  // Only now, or it would take our reading of those for the job's.
   work_ =
       std::async(std::launch::async, [this, dismissed = dismissal_.get_future()] { keep_watch(dismissed); });
 }
@@ -47,7 +48,8 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
   for (bool last = false; !last;) {
     store();
     last = dismissed.wait_for(folders_ ? pause_at_start : pause_later) == std::future_status::ready;
-    const bool starts = folders_ && !last && still_starts();
+    const bool start_is_over = folders_ && !still_starts();
+    const bool starts = folders_ && !last && !start_is_over;
     if (folders_) {
       for (const auto& [path, written] : starts ? folders_->take_events() : folders_->take_last_events()) {
         written ? void(judged_.insert(path)) : take_in(path);
@@ -59,7 +61,8 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
     }
     judge_changes(last);
     if (!starts) folders_.reset();
-    if (const InputStart read = input_.start_read(); read.length > now_.standard.length) now_.standard = read;
+    // A pipe also ends when its writer is stopped with the job, so its end counts only if the job went on.
+    note_descriptors(start_is_over);
   }
   store();
 }
@@ -72,6 +75,14 @@ bool InputWatch::still_starts() {
   const auto record = job::read_record(*node, call_timeout_);
   if (record) checkpoint_ = record->checkpoint;
   return !record || record->step == step_;
+}
+
+void InputWatch::note_descriptors(bool with_ends) {
+  for (const auto& [number, input] : inputs_) {
+    const InputStart read = input->start_read(with_ends);
+    InputStart& known = now_.descriptors[number];
+    if (read.length > known.length || (read.length == known.length && read.size && !known.size)) known = read;
+  }
 }
 
 void InputWatch::take_in(const std::string& path) {
@@ -94,7 +105,7 @@ void InputWatch::take_in(const std::string& path) {
 }
 
 bool InputWatch::has_room_for(const std::string& path) const {
-  InputsRead all;
+  InputsRead all{.descriptors = now_.descriptors};
   for (const auto& [name, file] : watched_) all.files[name] = file.read;
   return all.has_room_for(path);
 }
@@ -158,7 +169,9 @@ bool InputWatch::is_output(const std::string& path, Watched& file, bool last) {
 
 void InputWatch::store() {
   const auto is_empty = [](const InputsRead& inputs) {
-    return inputs.files.empty() && inputs.standard.length == 0;
+    return inputs.files.empty() && std::ranges::all_of(inputs.descriptors, [](const auto& one) {
+             return one.second == InputStart{};
+           });
   };
   if (!in_doubt_ && (now_ == stored_ || (is_empty(now_) && is_empty(stored_)))) return;
   Connection* const node = connection();

@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::size_t piece_size = std::size_t{64} << 10;
 constexpr std::size_t most_pieces = 256;
-constexpr std::size_t longest_heading = 64;
+constexpr std::size_t longest_heading = 64;  // And so much again for each descriptor.
 
 constexpr std::string_view end_note = "ranks-killed";
 
@@ -37,7 +37,15 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
   if (page->bytes) std::memcpy(text.letters.data(), page->bytes->data(), page_size);
   std::istringstream in{text.get()};
   InputsRead found;
-  in >> std::hex >> found.attempt >> found.standard.length >> found.standard.digest;
+  std::size_t count = 0;
+  in >> std::hex >> found.attempt >> count;
+  InputStart start;
+  bool sized = false;
+  std::uint64_t size = 0;
+  for (int number = 0; count != 0 && in >> number >> start.length >> start.digest >> sized >> size; --count) {
+    start.size = sized ? std::optional{size} : std::nullopt;
+    found.descriptors[number] = start;
+  }
   InputFile file;
   for (std::string path; std::getline((in >> file.digest >> file.size).ignore(), path);)
     found.files[path] = file;
@@ -46,8 +54,13 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
 
 job::Tried<> InputsRead::store(Connection& connection, Timeout timeout) const {
   job::Text<page_size> text;
-  text.set(fmt::format("{} {:x} {:x}\n{}", first_word(attempt), standard.length, standard.digest,
-                       lines_of(files)));
+  std::string lines = fmt::format("{} {:x}\n", first_word(attempt), descriptors.size());
+  for (const auto& [number, start] : descriptors)
+    lines += fmt::format("{:x} {:x} {:x} {:d} {:x}\n", number, start.length, start.digest,
+                         start.size.has_value(), start.size.value_or(0));
+  lines += lines_of(files);
+  // A later run may have more descriptors than the files left room for.
+  text.set(lines.substr(0, lines.rfind('\n', page_size - 2) + 1));
   const call::Modify write{connection.layout().control_page(job::inputs_page), {.data = job::bytes_of(text)}};
   JOB_TRY(job::ask(connection, write, timeout));
   return {};
@@ -68,9 +81,10 @@ job::Tried<> InputsRead::drop_if_void(Connection& connection, const job::JobReco
 }
 
 bool InputsRead::has_room_for(const std::string& path) const {
-  return path.find('\n') == std::string::npos &&
-         longest_heading + lines_of(files).size() + lines_of({{path, {.size = UINT64_MAX}}}).size() <
-             page_size;
+  return path.find('\n') == std::string::npos && longest_heading * (1 + descriptors.size()) +
+                                                         lines_of(files).size() +
+                                                         lines_of({{path, {.size = UINT64_MAX}}}).size() <
+                                                     page_size;
 }
 
 std::string InputsRead::changed_since_job(const std::filesystem::path& folder) const {

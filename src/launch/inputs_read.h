@@ -22,8 +22,8 @@ struct InputFile {
 };
 
 struct InputsRead {
-  std::uint32_t attempt = 0;  ///< The one that began the list. Zero if there is none.
-  InputStart standard;
+  std::uint32_t attempt = 0;              ///< The one that began the list. Zero if there is none.
+  std::map<int, InputStart> descriptors;  ///< Standard input, and others that ranks inherit.
   std::map<std::string, InputFile> files;
   bool operator==(const InputsRead&) const = default;
 

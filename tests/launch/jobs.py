@@ -51,6 +51,21 @@ def from_outside(folder: Path, what: str, node: int = 0) -> str:
     return run(STEPPER, what, env={**os.environ, "FDSM_SOCKET": str(socket_of(folder, node))}).strip()
 
 
+def await_end_of_start(launcher: Background) -> None:
+    """Until it has listed the files that were read."""
+
+    def watches() -> bool:
+        for link in Path(f"/proc/{launcher.process.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if "inotify" in os.readlink(link):
+                    return True
+        return False
+
+    launcher.await_line("passed")
+    eventually(lambda: not watches(), "the launcher had stopped watching folders")
+    time.sleep(0.05)  # Files are dated by a clock that lags by a tick.
+
+
 class JobTest(UserTest):
     """Every process that a test starts carries a mark, and none may be left when it ends."""
 

@@ -2,12 +2,13 @@
 
 import os
 import shlex
+import shutil
 import signal
 import sys
 import unittest
 
-from jobs import STEPPER, HostsTest, eventually, rank_pid
-from user import FDSM, Background, cluster, run
+from jobs import STEPPER, HostsTest, await_end_of_start, eventually, rank_pid
+from user import FDSM, Argument, Background, cluster, run
 
 # Rank 0 reads its input, and then all ranks step.
 READER = 'test $FDSM_RANK != 0 || echo "input $(cksum)"; exec "$0" "$1"'
@@ -111,6 +112,97 @@ class Streams(HostsTest):
                 self.assertEqual(status, 1, output)
                 self.assertIn("standard input", output)
                 self.assertIn("resuming", self.finish(start("1")))
+
+    def assert_resumes_only_with(self, right: str, wrong: str, script: str, *command: Argument) -> None:
+        program = "--", "sh", "-c", script, STEPPER, self.stop_file
+        self.stop_file.unlink(missing_ok=True)
+        job = self.fed(right, *command, "--fresh", *program)
+        await_end_of_start(job)
+        job.process.terminate()
+        job.finish()
+        self.stop_file.touch()
+        status, output = self.fed(wrong, *command, *program).finish()
+        self.assertEqual(status, 1, output)
+        self.assertIn("that the job began with", output)
+        self.assertIn("resuming", self.finish(self.fed(right, *command, *program)))
+
+    def run_and_join(self) -> list[list[Argument]]:
+        self.enterContext(cluster(self.dir, 5))
+        slurm = "SLURM_PROCID=0", "SLURM_STEP_NUM_TASKS=1"
+        return [self.command(1)[:-1], ["env", *slurm, FDSM, "join", "--dir", self.dir]]
+
+    def test_a_job_does_not_resume_with_more_input_than_it_had(self) -> None:
+        for command in self.run_and_join():
+            for right, wrong in [
+                ("exec @ </dev/null", "seq 2 >in; exec @ <in"),
+                ("exec @ < <(:)", "exec @ < <(seq 2)"),
+                ("seq 1 >in; exec @ <in", "seq 2 >in; exec @ <in"),
+                ("exec @ < <(seq 50000)", "exec @ < <(seq 50001)"),
+            ]:
+                with self.subTest(right=right, command=command):
+                    self.assert_resumes_only_with(right, wrong, READER, *command)
+
+    def test_nor_with_another_that_it_opens_by_name(self) -> None:
+        for command in self.run_and_join():
+            for feed, name in [
+                ("echo # >../in; exec @ <../in", "/dev/stdin"),
+                ("exec @ 7< <(echo #)", "/dev/fd/7"),
+            ]:
+                with self.subTest(feed=feed, command=command):
+                    script = f'cksum {name}; exec "$0" "$1"'
+                    right, wrong = ("mkdir -p work; cd work; " + feed.replace("#", value) for value in "12")
+                    self.assert_resumes_only_with(right, wrong, script, *command)
+
+    def test_a_pipe_that_is_cut_short_after_the_start_may_be_longer_next_time(self) -> None:
+        os.mkfifo(self.folder / "go")
+        script = 'exec 3<&0; { cat <&3; echo all read; } & exec "$0" "$1"'
+        command = *self.command(1), "sh", "-c", script, STEPPER, self.stop_file
+        job = self.fed("exec @ < <(seq 1; cat go)", *command)
+        await_end_of_start(job)
+        (self.folder / "go").write_text("")
+        job.await_line("all read")
+        job.process.terminate()
+        job.finish()
+        self.assertIn("resuming", self.finish(self.fed("exec @ < <(seq 50000)", *command)))
+
+    def test_a_job_resumes_whatever_becomes_of_descriptors_that_it_does_not_read(self) -> None:
+        command = *self.command(1), STEPPER, self.stop_file
+        job = self.fed("seq 1 >list; exec @ 7<list 8< <(:)", *command)
+        await_end_of_start(job)
+        job.process.terminate()
+        job.finish()
+        self.assertIn("resuming", self.finish(self.fed("seq 2 >list; exec @ 7<list 8< <(seq 2)", *command)))
+
+    def restart_once(self, feed: str, script: str) -> Background:
+        job = self.fed(feed, *self.command(2, "--fresh"), "sh", "-c", script, STEPPER, self.stop_file)
+        job.await_line("passed")
+        os.kill(rank_pid(self.dir, 1), signal.SIGKILL)
+        return job
+
+    def test_a_restarted_rank_reads_other_descriptors_from_their_start_too(self) -> None:
+        for feed, script in [
+            ("exec @ <(seq 50000)", READER.replace("cksum", 'cksum <"$2"')),
+            ("exec @ 7< <(seq 50000)", READER.replace("cksum", "cksum <&7").replace("!= 0", "!= 1")),
+            ("seq 50000 >in; exec @ 7<in", READER.replace("cksum", "cksum <&7")),
+        ]:
+            with self.subTest(feed):
+                job = self.restart_once(feed, script)
+                self.await_restart(job)
+                self.assertEqual(self.finish(job).count(self.sum_of(50000)), 2)
+
+    def test_or_the_job_ends_if_that_was_too_much_to_keep(self) -> None:
+        job = self.restart_once("exec @ 7< <(head -c 65M /dev/zero)", READER.replace("cksum", "cksum <&7"))
+        job.await_line("fdsm: ")
+        self.stop_file.touch()
+        status, output = job.finish()
+        self.assertEqual(status, 1, output)
+        self.assertIn("/dev/fd/7", output)
+
+    def test_what_no_rank_reads_of_another_descriptor_is_left_too(self) -> None:
+        program = *self.command(1, "-q"), "sh", "-c", "read -r one <&7; sleep 0.2"
+        for feed in "{ @; cat <&7; } 7< <(seq 3)", "seq 3 >in; { @; cat <&7; } 7<in":
+            self.assertEqual(self.fed(feed, *program).finish(), (0, "2\n3\n"))
+            shutil.rmtree(self.dir)
 
     def test_an_input_that_was_refused_does_not_replace_the_right_one(self) -> None:
         command = *self.command(1), "sh", "-c", READER, STEPPER, self.stop_file

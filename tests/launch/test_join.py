@@ -42,6 +42,14 @@ class Join(HostsTest):
             self.assertIn("job has finished", output)
         self.assertEqual(steps("begins", self.finish(*self.tasks([1, 2], "--fresh"))), [0])
 
+    def test_under_nohup_a_hang_up_does_not_fail_the_job(self) -> None:
+        self.enterContext(cluster(self.dir, 5))
+        command = "SLURM_PROCID=0", "SLURM_STEP_NUM_TASKS=1", "nohup", FDSM, "join", "--dir", self.dir, "--"
+        with Background("env", *command, STEPPER, self.stop_file) as task:
+            task.await_line("passed")
+            task.process.send_signal(signal.SIGHUP)
+            self.finish(task)
+
     def test_a_failing_rank_ends_the_others_and_a_missing_one_is_named(self) -> None:
         self.shared = True
         self.enterContext(cluster(self.dir, 5))

@@ -5,29 +5,12 @@ import os
 import shutil
 import signal
 import sys
-import time
 import unittest
-from pathlib import Path
 from unittest import mock
 
-from jobs import SMALL, STEPPER, HostsTest, eventually, rank_pid, steps
+from jobs import SMALL, STEPPER, HostsTest, await_end_of_start, eventually, rank_pid, steps
 from known_issue import known_issue
 from user import BUILD, FDSM, Background, attempt, cluster, python_on, run
-
-
-def await_end_of_start(launcher: Background) -> None:
-    """Until it has listed the files that were read."""
-
-    def watches() -> bool:
-        for link in Path(f"/proc/{launcher.process.pid}/fd").iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                if "inotify" in os.readlink(link):
-                    return True
-        return False
-
-    launcher.await_line("passed")
-    eventually(lambda: not watches(), "the launcher had stopped watching folders")
-    time.sleep(0.05)  # Files are dated by a clock that lags by a tick.
 
 
 class Company(HostsTest):
