@@ -390,17 +390,35 @@ class Changes(HostsTest):
         self.assertIn("resuming", run(*self.command(1, "--resume"), *program, cwd=work))
 
     def test_so_it_is_after_an_attempt_whose_ranks_never_started(self) -> None:
+        self.list_hosts(3)
+        self.bring_up(3)
         (self.folder / "forcing").write_text("1\n")
-        model = self.folder / "model"
         script = '#!/bin/sh\ncat forcing; exec "$@"\n'
-        model.write_text(script)
-        model.chmod(0o700)
-        program = model, STEPPER, self.stop_file
-        self.stop_after_a_checkpoint(*program, cwd=self.folder)
-        with open(model, "a"):
-            self.assertIn("Text file busy", attempt(*self.command(1), *program, cwd=self.folder)[1])
+        models = [self.dir_of(host) / "model" for host in range(3)]
+        for model in models:
+            model.write_text(script)
+            model.chmod(0o700)
+
+        def launch(host: int) -> Background:
+            path = f"PATH={self.dir_of(host)}:{os.environ['PATH']}"
+            command = FDSM, "run", "-n", 1, *self.where(host), "--", "model", STEPPER, self.stop_file
+            return self.enterContext(Background("env", path, *command, cwd=self.folder))
+
+        hosts = [launch(host) for host in range(3)]
+        await_end_of_start(hosts[0])
+        for host in hosts:
+            host.process.terminate()
+        self.assertNotIn(0, [host.finish()[0] for host in hosts])
+        self.stop_file.touch()
+        first = launch(0)
+        first.await_line("waiting for the same command")
+        models[0].write_text(script + "# changed\n")
+        ends = [host.finish() for host in (first, launch(1), launch(2))]
+        self.assertIn("the program has changed since the job started", ends[0][1])
+        models[0].write_text(script)
         (self.folder / "forcing").write_text("2\n")
-        self.assertIn("It is forcing", attempt(*self.command(1), *program, cwd=self.folder)[1])
+        ends = [host.finish() for host in [launch(host) for host in range(3)]]
+        self.assertIn("It is forcing", ends[0][1])
 
     def run_model(self, start: str):
         """It does that after its restore, and fails after its next checkpoint."""
