@@ -7,6 +7,9 @@
 - **Cause:** Writes and syncs were sent by way of the node with the process's locks or stores, but these two calls were not.
 - **Fix:** They go through the node that has its locks, or else through the mapping's. If locks and mapping are on different
   nodes, the stores are synced first.
-- **Test:** `OtherHandle.ConfirmsNoUndoneStoreByACheckpoint`, `OtherHandle.GivesUpTheProcesssStoresByARestore`,
-  `HandlesOnTwoNodes.TakeNoCheckpointInsideTheSection`, `HandlesOnTwoNodes.AreNotFencedByTheirOwnRestore`.
+  A second tester found two faults of that link. It kept the 0.2 s limit that was meant for its welcome, so a checkpoint could time out unasked. And
+  it was opened by a remembered path without a look at whose cluster answered, so after a rename a write went to another one.
+- **Test:** `HandlesOnTwoNodes.WriteToNoOtherCluster*`, `OtherHandle.ConfirmsNoUndoneStoreByACheckpoint`, `OtherHandle.GivesUpTheProcesssStoresByARestore`,
+  `HandlesOnTwoNodes.TakeNoCheckpointInsideTheSection`, `HandlesOnTwoNodes.AreNotFencedByTheirOwnRestore`. The 0.2 s limit has none: a stall must
+  begin between two requests, and eight stalls did not hit that.
 - **Cost:** Such a handle opens a second link at its first checkpoint or restore.

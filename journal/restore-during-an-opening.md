@@ -8,4 +8,4 @@
 - **Fix:** Outside a job it uses writes that depend on the arrangement, as a put does, for the cells and the heading. A restore or a
   load makes those fail, and the opening then starts again from what the block holds.
 - **Test:** `SlowViewers.test_it_does_not_undo_a_restore`, `test_it_does_not_undo_a_load`.
-- **Cost:** Such an opening makes a call for each page. Not measured.
+- **Cost:** Such an opening makes a call for each page. For 128 MB it took 3.3 s against 1.2 to 1.8 s in 0.2.0 (single runs on a busy machine).

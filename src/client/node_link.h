@@ -30,6 +30,8 @@ class NodeLink final : public Connection {
   [[nodiscard]] NodeId node() const override { return NodeId{static_cast<std::uint16_t>(welcome_.node)}; }
   [[nodiscard]] const Layout& layout() const override { return layout_; }
   [[nodiscard]] ClusterName cluster() const { return welcome_.cluster; }
+  /// Lifts the patience that it was opened with. Only before other threads have it.
+  void wait_for_stalls() { patience_ = {}; }
   /// One that lives as long as the link.
   [[nodiscard]] pid_t lasting_thread() const { return watcher_id_.wait(0), watcher_id_.load(); }
   [[nodiscard]] Duration lease() const override { return welcome_.lease; }

@@ -124,8 +124,13 @@ Outcome Sibling::open_detour(const std::filesystem::path& socket) {
   Outcome outcome{};
   auto link = NodeLink::open(socket.c_str(), outcome, detour_patience);
   if (outcome == Outcome::invalid) return outcome;
+  if (link && link->cluster() != link_.cluster()) {
+    fail(Outcome::unavailable, socket.string() + " leads to another cluster now");
+    return Outcome::unavailable;
+  }
   // The node learns from the first request whose link it is, and only then fences it with the others.
   if (link && link->era()) {
+    link->wait_for_stalls();
     auto detour = std::make_unique<Attachment>(std::move(link));
     const std::lock_guard lock{family.mutex};
     detours_.push_back(std::move(detour));

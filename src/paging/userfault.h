@@ -45,6 +45,9 @@ class Userfault {
   Userfault() = default;
   Userfault(Fd fd, std::uintptr_t base, bool kernel_faults = false)
       : fd_(std::move(fd)), base_(base), kernel_faults_(kernel_faults) {}
+  Userfault(Userfault&&) = default;
+  Userfault& operator=(Userfault&&) = default;
+  ~Userfault();
 
   /// Makes every access to `region`, a mapping of a memory file, wait unless the node has allowed it.
   /// Failures say what the kernel lacks.

@@ -194,6 +194,14 @@ TEST_F(HandlesOnTwoNodes, PassOnOnlyTheLocksOfOneThatIsDetached) {
   EXPECT_EQ(fdsm_unlock(locker, 8), FDSM_OK);
 }
 
+TEST_F(HandlesOnTwoNodes, WriteToNoOtherClusterThatHasTakenTheirSocketsPlace) {
+  const LocalCluster newcomer;
+  std::filesystem::remove(cluster.socket(0));
+  std::filesystem::create_hard_link(newcomer.socket(0), cluster.socket(0));
+  EXPECT_EQ(fdsm_write(other, 0, &late, sizeof late), FDSM_UNAVAILABLE);
+  EXPECT_EQ(Program(newcomer, 1).read(0), 0);
+}
+
 TEST_F(HandlesOnTwoNodes, TakeNoCheckpointInsideTheSection) {
   EXPECT_EQ(fdsm_checkpoint(other, 1), FDSM_INVALID);
   ASSERT_EQ(fdsm_unlock(locker, 7), FDSM_OK);
