@@ -23,10 +23,11 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
   const Purpose& purpose = made.purpose;
   if (!Checkpoints::concerns(purpose))
     return finish(id, refusal("that is neither a checkpoint nor a restore"));
-  const auto holds = [&](ProcessId handle) { return locks_.holds_any(handle, LockSpace::program); };
-  if (purpose.kind != Purpose::Kind::restore && std::ranges::any_of(handles_of(caller), holds))
-    return finish(id, refusal("this process holds a lock"));
   const Process& process = processes_.at(caller);
+  // The lock is then another thread's, taken since the first call.
+  const bool repeats = process.attempt != 0 && attendance_.purpose_of(process.rank) == purpose;
+  if (purpose.kind != Purpose::Kind::restore && !repeats && in_section(caller))
+    return finish(id, refusal("this process holds a lock"));
   note_absence(caller, false);
   if (process.attempt != 0) return reach_barrier(id, process, {purpose});
   if (auto refused = checkpoints_.start_alone(caller, made)) return finish(id, std::move(*refused));
@@ -41,16 +42,23 @@ void Processes::note_absence(ProcessId id, bool absent) {
   hold_back_the_absent();
 }
 
-// Once all have come, the checkpoint itself holds back the stores of the whole node.
+// Once all have come and left their sections, the checkpoint itself holds back the stores of the whole node.
 void Processes::hold_back_the_absent() {
-  std::erase_if(absent_, [&](std::uint32_t rank) { return !attendance_.early(rank); });
+  std::erase_if(absent_, [&](std::uint32_t rank) {
+    return !attendance_.early(rank) && !checkpoints_.spares_the_absent();
+  });
   if (!std::exchange(holds_some_back_, !absent_.empty()) && absent_.empty()) return;
   for (auto& [id, process] : processes_) {
-    const bool held = process.attempt == context_.attempt && absent_.contains(process.rank);
+    const bool absent = process.attempt == context_.attempt && absent_.contains(process.rank);
+    // A checkpoint will wait for the section to end.
+    const bool held =
+        absent && (!in_section(id) ||
+                   attendance_.purpose_of(process.rank).value_or(Purpose{}).kind == Purpose::Kind::restore);
     if (process.gone || process.fenced || std::exchange(process.held, held) == held) continue;
     context_.ports.memory.hold_stores(id, held);
     held ? coherence_.frames().protect_all() : coherence_.local().retry_stalled();
     for (const PageId page : std::exchange(process.held_faults, {})) fault(id, page, Access::write);
+    if (!held) locks_.ask_again();
   }
 }
 
@@ -61,7 +69,12 @@ void Processes::thawed() {
   locks_.ask_again();
 }
 
-bool Processes::puts_sections_off() const { return coherence_.local().frozen() || context_.restoring(); }
+bool Processes::puts_sections_off(ProcessId id) const {
+  if (coherence_.local().frozen() || context_.restoring()) return true;
+  const Process& process = processes_.at(id);
+  if (process.attempt == 0) return context_.job_restoring();
+  return (process.held || checkpoints_.awaits_sections()) && !in_section(id);
+}
 
 bool Processes::sections_wait() const { return locks_.any_put_off(); }
 

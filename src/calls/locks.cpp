@@ -18,8 +18,12 @@ std::uint32_t Locks::lender_at(LockName name) const {
 }
 
 void Locks::acquire(ProcessId process, CallId call, LockName name) {
+  line_up(process, call, name, context_.now);
+}
+
+void Locks::line_up(ProcessId process, CallId call, LockName name, Time since) {
   const std::uint64_t number = ++last_ticket_;
-  Ticket& ticket = tickets_[number] = {process, name, Ask::acquire, call, context_.now};
+  Ticket& ticket = tickets_[number] = {process, name, Ask::acquire, call, since};
   in_shard_[shard_of(ticket)].emplace(number, &ticket);
   advance(number, ticket);
 }
@@ -43,7 +47,7 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
   INVARIANT(ticket.call && tenancy->writer,
             "a lock was taken for nobody, or by a node whose death would not free it");
   // Its stores would wait for a checkpoint, and that for a section elsewhere which may need this lock.
-  if (ticket.name.space == LockSpace::program && users_.puts_sections_off() &&
+  if (ticket.name.space == LockSpace::program && users_.puts_sections_off(ticket.process) &&
       !holds_any(ticket.process, LockSpace::program)) {
     put_off_.push_back(ticket);
     ticket.call.reset();
@@ -69,7 +73,7 @@ bool Locks::release(ProcessId process, CallId call, const call::Unlock& unlock, 
 
 void Locks::ask_again() {
   for (const Ticket& ticket : std::exchange(put_off_, {})) {
-    if (ticket.call) acquire(ticket.process, *ticket.call, ticket.name);
+    if (ticket.call) line_up(ticket.process, *ticket.call, ticket.name, ticket.asked_at);
   }
 }
 
@@ -187,8 +191,6 @@ void Locks::on(Peer /*from*/, const msg::Upcoming& upcoming) {
 
 // Their own shard may be slow to say so, and gives the locks to others without waiting for a lease.
 void Locks::take_back_restored() {
-  // Nobody else writes to a job's block, and its restore may have been left half done.
-  if (context_.era.block.now == Block::held) return;
   std::vector<std::pair<ProcessId, LockName>> freed;
   for (const auto& [number, ticket] : tickets_) {
     if (ticket.name.space == LockSpace::program && ticket.ask == Ask::reclaim && ticket.rewind < last_rewind_)

@@ -16,8 +16,8 @@ class LockUsers {
   virtual void lock_lost(ProcessId process, LockName name, bool by_restore) = 0;
   /// The process is about to get a lock under which these pages are usually written.
   virtual void lock_coming(ProcessId process, const msg::Upcoming& upcoming) = 0;
-  /// No section may begin on this node now. See Locks::ask_again().
-  [[nodiscard]] virtual bool puts_sections_off() const = 0;
+  /// The process may begin no section now. See Locks::ask_again().
+  [[nodiscard]] virtual bool puts_sections_off(ProcessId process) const = 0;
   /// A lock that was in doubt is good again.
   virtual void lock_reclaimed() = 0;
 };
@@ -32,7 +32,7 @@ class Locks final : public Occupant {
   bool release(ProcessId process, CallId call, const call::Unlock& unlock, SectionReport section);
   /// Takes a waiter out of its line. True if it had been sent there.
   bool cancel(CallId call);
-  /// For the programs' locks that were handed back while sections were put off.
+  /// For the programs' locks that were handed back while sections were put off. They keep their places.
   void ask_again();
   [[nodiscard]] bool any_put_off() const { return !put_off_.empty(); }
   /// Tells the holders whose locks a restore frees, as soon as any shard shows that one has been run.
@@ -82,6 +82,7 @@ class Locks final : public Occupant {
   };
 
   [[nodiscard]] ShardId shard_of(const Ticket& ticket) const;
+  void line_up(ProcessId process, CallId call, LockName name, Time since);
   void ask(std::uint64_t number, Ticket& ticket, Ask ask);
   void advance(std::uint64_t number, Ticket& ticket);
   [[nodiscard]] Time good_until(Ticket& ticket);

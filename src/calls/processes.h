@@ -73,7 +73,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void stores_lost(ShardId shard) override;
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
   void lock_coming(ProcessId process, const msg::Upcoming& upcoming) override;
-  [[nodiscard]] bool puts_sections_off() const override;
+  [[nodiscard]] bool puts_sections_off(ProcessId id) const override;
   void lock_reclaimed() override;
   [[nodiscard]] CallId make(Call call, std::optional<Answer>& answer) override;
   void forget_locks(std::optional<ProcessId> alone) override;
@@ -155,6 +155,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   /// It, and those of its process's other handles that are neither gone nor fenced.
   [[nodiscard]] Kinship::Handles handles_of(ProcessId id) const;
   [[nodiscard]] bool in_doubt(ProcessId id, LockSpace space);
+  [[nodiscard]] bool in_section(ProcessId id) const;
   [[nodiscard]] std::optional<ProcessId> holder_of(ProcessId id, LockName name) const;
 
   Context& context_;
@@ -179,7 +180,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   std::vector<ProcessId> retiring_;
   /// With the reason, once the page has done with the operation that showed it.
   std::map<ProcessId, std::string_view> to_fence_;
-  /// Ranks that have timed out in a checkpoint or a restore to which another of this node has yet to come.
+  /// Ranks that have timed out in a checkpoint or a restore that does not yet hold back the whole node.
   std::set<std::uint32_t> absent_;
   bool holds_some_back_ = false;
   Era era_;

@@ -54,6 +54,7 @@ void Checkpoints::launch(Party& party, const Purpose& purpose) {
   party.purpose = purpose;
   party.answer = {};
   party.tries = 0;
+  party.draining = false;
   party.agent.start(carry_out(party));
 }
 
@@ -102,7 +103,10 @@ void Checkpoints::note_absence(ProcessId rank, bool absent) {
 }
 
 void Checkpoints::hold_back_the_absent() {
-  const bool due = !absent_.empty() && ranks_.agent.busy();
+  // A checkpoint waits for the ranks' sections, which must be able to store.
+  const bool due =
+      !absent_.empty() && ranks_.agent.busy() &&
+      (absence_.frozen || ranks_.purpose.kind == Purpose::Kind::restore || !users_.hold_locks(std::nullopt));
   if (due && !absence_.frozen) coherence_.frames().protect_all();
   freeze(absence_, due);
 }
@@ -125,8 +129,8 @@ void Checkpoints::advance() {
   for (auto& [process, party] : alone_) party.agent.advance();
   std::erase_if(alone_,
                 [](const auto& entry) { return entry.second.orphaned && !entry.second.agent.busy(); });
-  const bool awaited =
-      coherence_.local().waits_for_record() || (context_.restoring() && users_.sections_wait());
+  const bool awaited = coherence_.local().waits_for_record() ||
+                       ((context_.restoring() || job_left_restoring()) && users_.sections_wait());
   if (awaited && !opening_.agent.busy()) opening_.agent.start(open_block());
   opening_.agent.advance();
 }
@@ -194,7 +198,13 @@ Task Checkpoints::take(Party& party, std::uint64_t step, bool overlap) {
   if (party.tally) co_await meet(party, Lane::calls);
   if (!party.going()) co_return;
   // Another thread has taken a lock since the call. A restore would free it, with its section half done.
+  party.draining = true;
   while (users_.hold_locks(party.alone)) co_await party.agent.pause();
+  // A section on another node may wait for the lock of an outsider here, who must be able to store until
+  // then.
+  if (restored_in_ != context_.attempt && party.purpose.kind != Purpose::Kind::restore)
+    co_await meet(party, Lane::calls);
+  party.draining = false;
   // Before the next meeting, or a faster rank's write could land on a dirty page and carry its stores away.
   freeze(party, true);
   if (lent) coherence_.sweep().begin(overlap ? early : Sweep::Pays::all);
@@ -374,7 +384,15 @@ Task Checkpoints::finish_restore(Party& party) {
   co_await party.agent.change_record(conclude, changed);
 }
 
+bool Checkpoints::job_left_restoring() const {
+  return context_.job_restoring() && context_.era.exclusive % 2 == 0;
+}
+
 Task Checkpoints::open_block() {
+  // A launcher that resumes the job finishes its restore, and the record is not read without a pause.
+  for (const Time until = context_.now + context_.settings.lease;
+       job_left_restoring() && context_.now < until;)
+    co_await opening_.agent.pause();
   const BlockState found = context_.era.block;
   const std::uint32_t attempt = context_.unannounced;
   // The node that began it may have died, or only be slow.
@@ -397,7 +415,8 @@ Task Checkpoints::open_block() {
   if (context_.era.block == found) {
     co_await opening_.agent.change_record(edit, changed);
     if (context_.unannounced == attempt && record_.runs(attempt)) context_.unannounced = 0;
-    if (record_.block == found && found.now == Block::restoring) co_await finish_restore(opening_);
+    const bool left = found.now == Block::restoring || (job_left_restoring() && !record_.active());
+    if (record_.block == found && left) co_await finish_restore(opening_);
   }
   coherence_.local().retry_stalled();
 }

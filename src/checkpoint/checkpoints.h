@@ -53,6 +53,10 @@ class Checkpoints {
   /// The process's call has timed out, and it has not made it again, or else it has. Until the checkpoint or
   /// restore is over, its stores would be taken for earlier ones.
   void note_absence(ProcessId rank, bool absent);
+  /// The ranks' checkpoint is under way, and has not stopped the node's stores for those that timed out.
+  [[nodiscard]] bool spares_the_absent() const { return ranks_.agent.busy() && !absence_.frozen; }
+  /// All ranks have come to a checkpoint, which waits for their sections to end.
+  [[nodiscard]] bool awaits_sections() const { return ranks_.agent.busy() && ranks_.draining; }
 
   /// A rank needs a lost page before its restore. True once the record says so, for the launchers to put the
   /// block back before they start the ranks again.
@@ -86,6 +90,7 @@ class Checkpoints {
     std::optional<Tally> tally;  ///< For its first meeting.
     Answer answer;
     std::uint8_t tries = 0;
+    bool draining = false;
     bool frozen = false;
     bool binding = false;   ///< It may have changed the record.
     bool awaited = true;    ///< A call is waiting for it.
@@ -112,6 +117,8 @@ class Checkpoints {
   Task finish_restore(Party& party);
   /// Does what a store or write of this node is waiting for. See LocalWork::waits_for_record().
   Task open_block();
+  /// A job has ended in the middle of its restore.
+  [[nodiscard]] bool job_left_restoring() const;
   Task meet(Party& party, Lane lane);
   /// Changes the record, if the party has the right to.
   Task change(Party& party, std::function<void(job::JobRecord&)> edit);

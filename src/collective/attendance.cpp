@@ -55,6 +55,11 @@ bool Attendance::early(std::uint32_t rank) const {
   return seat != seats_.end() && seat->second.early;
 }
 
+std::optional<Purpose> Attendance::purpose_of(std::uint32_t rank) const {
+  const auto seat = seats_.find(rank);
+  return seat != seats_.end() ? seat->second.purpose : std::nullopt;
+}
+
 void Attendance::step_out(std::uint32_t rank) {
   if (const auto seat = seats_.find(rank); seat != seats_.end()) seat->second.calling = false;
 }

@@ -22,6 +22,8 @@ class Attendance {
   [[nodiscard]] std::optional<Tally> take_tally();
   /// The rank has entered a gathering whose tally has not been taken.
   [[nodiscard]] bool early(std::uint32_t rank) const;
+  /// Of the gathering that the rank has entered and not left.
+  [[nodiscard]] std::optional<Purpose> purpose_of(std::uint32_t rank) const;
   /// Its call has timed out.
   void step_out(std::uint32_t rank);
   /// The answer to its call, given the tally of the whole job.

@@ -234,7 +234,8 @@ inline Era JobRecord::era() const {
           .settled = settled,
           .pin = pinned,
           .block = block,
-          .arrangement = {.recuts = 0, .restores = restore}};
+          .arrangement = {.recuts = 0, .restores = restore},
+          .rewound = rewinding ? restore - 1 : restore};
 }
 
 inline Rewind JobRecord::rewind_due() const {

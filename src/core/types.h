@@ -143,6 +143,7 @@ struct Era {
   Pin pin;
   BlockState block;
   Arrangement arrangement{0, 0};  ///< Not stored, since it concerns only running programs.
+  std::uint32_t rewound = 0;      ///< The last restore that no shard has yet to run. Not stored either.
   bool operator==(const Era&) const = default;
 
   [[nodiscard]] bool closed_to_outsiders() const {

@@ -203,6 +203,147 @@ TEST_F(Gathering, ARestoreDoesNotShareTheLockOfARanksWorker) {
   KNOWN_ISSUE("restore-frees-workers-lock", !shared);
 }
 
+TEST_F(Gathering, ASectionThatBeganBeforeATimeoutGoesOnStoringAndTheCallCanBeRepeated) {
+  constexpr LockName lock{LockSpace::program, 7};
+  for (const std::size_t second_host : {0, 1}) {
+    JobStory fresh;
+    const auto both = fresh.start_job({fresh.bystanders()[0], fresh.bystanders()[second_host]}, true);
+    ASSERT_EQ(fresh.all_call(both, restore(), 10s), 0U);
+    const auto first = fresh.begin(both[0]->call(checkpoint(1), 100ms));
+    fresh.wait(10ms);
+    ASSERT_EQ(fresh.outcome(both[0]->call(call::Lock{lock})), Outcome::ok);
+    ASSERT_EQ(fresh.outcome(first), Outcome::unknown);
+    ASSERT_TRUE(fresh.store(*both[0], 1));
+    const auto again = fresh.begin(both[0]->call(checkpoint(1)));
+    const auto second = fresh.begin(both[1]->call(checkpoint(1)));
+    fresh.wait(100ms);
+    ASSERT_EQ(fresh.outcome(both[0]->call(call::Unlock{lock})), Outcome::ok);
+    for (const auto& call : {again, second}) EXPECT_EQ(fresh.outcome(call), Outcome::ok);
+  }
+}
+
+TEST_F(Gathering, NoSectionBeginsWhileACheckpointWaitsForOthersToEnd) {
+  constexpr LockName early{LockSpace::program, 1};
+  start({0, 0});
+  const auto first = story.begin(ranks[0]->call(checkpoint(1)));
+  story.wait(100ms);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{early})), Outcome::ok);
+  const auto second = story.begin(ranks[1]->call(checkpoint(1)));
+  story.wait(100ms);
+  const auto late = story.begin(ranks[1]->call(call::Lock{{LockSpace::program, 2}}));
+  story.wait(100ms);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{early})), Outcome::ok);
+  for (const auto& call : {first, second, late}) EXPECT_EQ(story.outcome(call), Outcome::ok);
+}
+
+TEST_F(Gathering, NorOneOfAnotherThreadOfTheHolder) {
+  const auto name = [](std::uint32_t id) { return LockName{LockSpace::program, id}; };
+  start({0, 0});
+  const auto first = story.begin(ranks[0]->call(checkpoint(1)));
+  story.wait(100ms);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{name(0)})), Outcome::ok);
+  story.begin(ranks[1]->call(checkpoint(1)));
+  for (std::uint32_t id = 1; id < 100 && !first->has_value(); ++id) {
+    story.begin(ranks[0]->call(call::Lock{name(id)}));
+    story.wait(100ms);
+    ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{name(id - 1)})), Outcome::ok);
+  }
+  KNOWN_ISSUE("threads-starve-checkpoint", first->has_value());
+}
+
+TEST_F(Gathering, AnOutsiderCanEndASectionThatARankOfAnotherNodeWaitsFor) {
+  constexpr LockName outer{LockSpace::program, 1};
+  constexpr LockName inner{LockSpace::program, 2};
+  ranks = story.start_job({story.bystanders()[0], story.bystanders()[1]}, true);
+  Process& outsider = story.attach(ranks[0]->machine().id());
+  ASSERT_EQ(story.outcome(outsider.call(call::Lock{inner})), Outcome::ok);
+  const auto first = story.begin(ranks[1]->call(checkpoint(1)));
+  story.wait(100ms);
+  ASSERT_EQ(story.outcome(ranks[1]->call(call::Lock{outer})), Outcome::ok);
+  const auto nested = story.begin(ranks[1]->call(call::Lock{inner}));
+  const auto second = story.begin(ranks[0]->call(checkpoint(1)));
+  story.wait(100ms);
+  ASSERT_EQ(story.outcome(outsider.write(Story::word, 1)), Outcome::ok);
+  ASSERT_EQ(story.outcome(outsider.call(call::Unlock{inner})), Outcome::ok);
+  ASSERT_EQ(story.outcome(nested), Outcome::ok);
+  for (const LockName lock : {inner, outer})
+    ASSERT_EQ(story.outcome(ranks[1]->call(call::Unlock{lock})), Outcome::ok);
+  for (const auto& call : {first, second}) EXPECT_EQ(story.outcome(call, 10s), Outcome::ok);
+}
+
+TEST_F(Gathering, NoOutsidersSectionBeginsDuringAJobsRestore) {
+  start({0, 1});
+  const auto first = story.begin(ranks[0]->call(restore()));
+  story.wait(Story::lease);
+  Process& monitor = story.attach(story.outside());
+  const auto locked = story.begin(monitor.call(call::Lock{{LockSpace::program, 7}}));
+  ASSERT_FALSE(story.outcome(locked, 100ms));
+  ASSERT_EQ(story.outcome(ranks[1]->call(restore()), 10s), Outcome::ok);
+  EXPECT_EQ(story.outcome(locked), Outcome::ok);
+}
+
+TEST_F(Gathering, AnOutsidersLockFinishesTheRestoreOfAJobThatHasFailedInIt) {
+  start({0, 1});
+  story.begin(ranks[0]->call(restore()));
+  story.wait(Story::lease);
+  story.end_job(job::State::failed);
+  EXPECT_EQ(story.call_from_outside(call::Lock{{LockSpace::program, 7}}).value().outcome, Outcome::ok);
+  story.change_record([](const job::JobRecord& record) { EXPECT_FALSE(record.rewinding); });
+}
+
+TEST_F(Gathering, AnOutsiderThatHasNotHeardOfItsLocksEndReadsNothingThatAJobHasRestored) {
+  start({0});
+  const NodeId node = story.outside();
+  Process& monitor = story.attach(node);
+  monitor.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+  ASSERT_EQ(story.outcome(monitor.call(call::Lock{{LockSpace::program, 7}})), Outcome::ok);
+  story.lose([=](NodeId from, NodeId, const Batch& batch) {
+    return from == node && carries<msg::LockRequest>(batch);
+  });
+  ASSERT_EQ(story.all_call(ranks, restore(), 10s), 0U);
+  story.begin(monitor.call(call::Read{Story::word.page}));
+  story.wait(100ms);
+  EXPECT_TRUE(monitor.fenced());
+}
+
+TEST_F(Gathering, ALockThatACheckpointHasPutOffKeepsItsPlace) {
+  constexpr LockName lock{LockSpace::program, 7};
+  constexpr LockName other{LockSpace::program, 8};
+  start({0, 1});
+  const auto first = story.begin(ranks[0]->call(checkpoint(1)));
+  story.wait(100ms);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{other})), Outcome::ok);
+  story.begin(ranks[1]->call(checkpoint(1)));
+  story.wait(100ms);
+  const auto early = story.begin(ranks[1]->call(call::Lock{lock}));
+  story.wait(100ms);
+  Process& holder = story.attach(story.outside());
+  ASSERT_EQ(story.outcome(holder.call(call::Lock{lock})), Outcome::ok);
+  story.begin(story.attach(story.outside()).call(call::Lock{lock}));
+  story.wait(100ms);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{other})), Outcome::ok);
+  ASSERT_EQ(story.outcome(first), Outcome::ok);
+  story.wait(100ms);
+  ASSERT_EQ(story.outcome(holder.call(call::Unlock{lock})), Outcome::ok);
+  EXPECT_EQ(story.outcome(early), Outcome::ok);
+}
+
+TEST_F(Gathering, AWriteGetsItsTurnAmongOverlappingCheckpointsOfItsNode) {
+  const NodeId node = story.outside();
+  ASSERT_EQ(story.call_from_outside(checkpoint(0)).value().outcome, Outcome::ok);
+  const std::array takers{&story.attach(node), &story.attach(node), &story.attach(node)};
+  std::array<Pending<Answer>, takers.size()> calls;
+  Pending<Answer> written;
+  const auto ended = [](const Pending<Answer>& call) { return !call || call->has_value(); };
+  for (std::uint64_t step = 1; step < 200; ++step) {
+    ASSERT_TRUE(story.wait_until([&] { return std::ranges::any_of(calls, ended); }, 10s));
+    const auto idle = static_cast<std::size_t>(std::ranges::find_if(calls, ended) - calls.begin());
+    calls.at(idle) = story.begin(takers.at(idle)->call(checkpoint(step)));
+    if (step == 10) written = story.begin(story.attach(node).write(Story::word, 1));
+  }
+  KNOWN_ISSUE("checkpoints-starve-writes", written->has_value());
+}
+
 TEST_F(Gathering, AStoreAfterATimeoutWaitsForTheCheckpoint) {
   start({0, 1});
   EXPECT_EQ(kept_after_a_timeout(), 1U);

@@ -1,0 +1,13 @@
+# A checkpoint that timed out deadlocked with another thread's section
+
+**Found by** an independent tester of the core.
+
+**How it showed.** The section's next store waited for the checkpoint, that for the section, and each repeat of the call was refused.
+
+**Cause.** A timeout held back all the process's stores. The check for locks took the other thread's for the caller's.
+
+**Fix.** A process is held back only once its section has ended, and then begins no other. A repeated call is not checked for locks.
+
+**Test.** `Gathering.ASectionThatBeganBeforeATimeout*`.
+
+**Cost.** The node cannot tell threads apart. While the section lasts, a store that the timed-out thread makes against the rules is part of the checkpoint.
