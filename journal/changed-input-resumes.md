@@ -19,24 +19,29 @@ That tester also found that a rank whose input was refused read a NUL, and could
 the rank's process group from within that read (`F_SETSIG`). Under `join` the watch ended while other ranks still wrote, and now lasts until they have gone.
 A compiled Python module that the job builds by itself counted as a changed program, so such modules are treated as inputs.
 
-## An edit while the job runs
+## Tried and taken back: telling an outsider's edit from the job's own write
 
-inotify names no process, so every file that changed while ranks ran was dropped. The kernel does count the pages that each process makes
-dirty (`/proc/PID/io`, and `getrusage` for those that were reaped). The launcher now writes out each input once, so that any later write counts,
-and follows the sum over its ranks and their descendants. If that has not moved since the file was written, the job did not write it, and it
-stays listed, unless it keeps growing like a log. A restart compares the list too, which it never did.
+The kernel counts the pages that each process makes dirty (`/proc/PID/io`). The launcher followed the sum over its ranks and their descendants, and
+a file that changed while the sum stood still stayed listed, unless it kept growing like a log. A restart compared the list too, and ended the job on a
+difference. An independent tester of the launcher found five cases against this. Four of them are ordinary jobs that 0.2.0 restarts:
 
-- **Test:** `test_an_input_that_is_edited_while_the_job_runs_is_noticed`, `test_what_the_job_itself_does_to_it_is_no_edit` and
-  `test_nor_does_the_job_restart_on_that_input`.
-- **Cost:** Up to 1% of a core on rank 0's host, an `fdatasync` of each input at a start, and a digest of each at a restart. A write is taken for
-  an outsider's if a rank of another host or an orphan makes it, or a rank's child that loses its parent within 0.1 s. If rank 0's host had read
-  that file, the job then stops at its next restart and needs `--resume`.
+| case | what happened |
+| --- | --- |
+| A file that differs from host to host, on their own disks | No restart after the first host was lost, since the next one compared its own copy |
+| The job's output through `tee -a`, watched with `tail -f` | No restart once a single line had been printed |
+| Two jobs in one folder | One's state file ended the other at its next restart, since any reader puts a file on the list |
+| The job's own `ln -sf`, `mv` or `truncate` | No restart, since these dirty no page |
+| An older, longer input that is moved into place after a kill | Other bits and status 0: see [own-output-taken-for-input.md](own-output-taken-for-input.md) |
+
+The same tester then showed that the writes of a child that nobody waits for are not counted, and that an input which was edited and put back passed for a log.
+The count names no file and the list names no reader, so each rule was a guess, and a wrong one ended a job that had only lost a host. All of it was taken
+back. `launch.writers` has tests for all cases in the table but the first.
 
 ## What is left
 
-The count names no file, so an edit passes if the job writes some other file at about that time. It also passes before the first checkpoint, under `join`,
-whose other ranks are not the watcher's children, and on file systems that may keep no count. Files outside the watched folders are not compared.
-This is the known issue `changed-input-file-resumes`. These would name the process, and were set aside unbuilt:
+inotify names no process. So an edit while the job runs looks like the job appending to a file whose header it has read, and
+that job must resume. The file stays off the list even if it was put back, or only touched. This is the known issue `changed-input-file-resumes`.
+These would name the process, and were set aside unbuilt:
 
 | way | why not |
 | --- | --- |

@@ -10,6 +10,6 @@
   whose list is shorter than the run's is refused. So is one with `--fresh` or `--resume` whose input files differ from the job's, or whose
   environment differs from that of the host's last launcher in the same session. Environments of different logins always differ, and are not compared.
   Refusing every such launcher was set aside: 0.2.0 lets a host rejoin with `--fresh`.
-- **Test:** `launch.company`. A script that replaced a shared input while the job ran was let in, since the file was dropped as an output, and the job's restart read it too.
-  Both are now refused, as far as the launcher can tell that the job did not write the file: see [changed-input-resumes.md](changed-input-resumes.md).
+- **Test:** `launch.company`. A script that replaces a shared input while the job runs gives a launcher that nothing tells from one that rejoins (see
+  [changed-input-resumes.md](changed-input-resumes.md)): that is the known issue `next-run-taken-for-rejoin`.
 - **Cost:** Every host needs the same working folder.

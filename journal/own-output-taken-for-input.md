@@ -3,8 +3,9 @@
 - **Found by:** An independent tester of the launcher.
 - **How it showed:** The launcher was killed just after the job's first write to a file that it had read. The same command then asked for `--resume`, which 0.2.0 did not.
 - **Cause:** The launcher takes such a file off the list of inputs at its next look, up to 0.1 s later.
-- **Fix:** The guardian leaves a note, `ranks-killed`, when it has killed a dead launcher's ranks. A file that has only grown, and no later than that, is the job's.
-  A file that was rewritten is still refused, and so is any after a power cut: the known issue `own-output-taken-for-input`. The ranks' counts of
-  writes die with them, and a script that kills the launcher and replaces an input can be quicker than the guardian. So excusing a rewrite would trade a refusal for a wrong answer.
-- **Test:** `test_a_job_resumes_if_its_launcher_died_just_as_it_first_added_to_a_file` and `test_but_not_if_the_file_has_grown_since`, of `launch.writers`.
-- **Cost:** Each input's size in the list. What an outsider appends between the launcher's last look and the note passes for the job's.
+- **Tried:** The guardian left a note when it had killed a dead launcher's ranks, and a file that had only grown, no later than that, passed for the job's.
+  An independent tester of the launcher then moved an older, longer variant of an input into place between runs, and the job resumed with other bits and
+  status 0: a rename keeps a file's time. That traded a refusal for a wrong answer, and was taken back.
+- **Fix:** None. It is the known issue `own-output-taken-for-input`.
+- **Test:** `launch.writers`: `test_a_job_resumes_if_its_launcher_died_just_as_it_first_wrote_to_a_file` shows it, and
+  `test_so_is_an_older_and_longer_one_that_is_moved_in_after_a_launcher_was_killed` guards against that excuse.

@@ -62,8 +62,7 @@ Tried<std::string> Enlistment::lead() {
   JOB_TRY(preparation_.prepare_block(connection_, record_));
   const std::optional<Era> era = connection_.era();
   if (!era) return tl::unexpected{Outcome::unavailable};
-  const auto history =
-      record_.begun ? History{} : look_back(connection_, record_, order_, site_.folder.root, call_timeout_);
+  const auto history = record_.begun ? History{} : look_back(connection_, record_, order_, call_timeout_);
   JOB_TRY(history);
   if (const std::string how = describe_start(record_, order_);
       !record_.begun && !how.empty() && history->changed_input.empty())

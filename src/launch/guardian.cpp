@@ -11,7 +11,7 @@ namespace {
 
 constexpr unsigned seconds_for_last_rites = 30;
 
-[[noreturn]] void stand_guard(int line, const std::function<void(bool)>& last_rites) {
+[[noreturn]] void stand_guard(int line, const std::function<void()>& last_rites) {
   ::setsid();
   ::prctl(PR_SET_NAME, "fdsm-guardian");
   // A scheduler may send these to every process of a job.
@@ -28,13 +28,13 @@ constexpr unsigned seconds_for_last_rites = 30;
   }
   for (const int group : groups) ::kill(-group, SIGKILL);
   ::alarm(seconds_for_last_rites);
-  last_rites(!groups.empty());
+  last_rites();
   ::_exit(0);
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Guardian>> Guardian::start(const std::function<void(bool)>& last_rites) {
+Result<std::unique_ptr<Guardian>> Guardian::start(const std::function<void()>& last_rites) {
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     return fail_errno("cannot make a socket");

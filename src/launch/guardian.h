@@ -10,9 +10,8 @@ namespace fdsm::launch {
 /// A small process that waits for ours to die. The kernel then ends our children, and this ends theirs.
 class Guardian {
  public:
-  /// It forks, so call it before any thread is started. `last_rites` runs in the guardian, after the killing,
-  /// and is told whether there was anything to kill.
-  [[nodiscard]] static Result<std::unique_ptr<Guardian>> start(const std::function<void(bool)>& last_rites);
+  /// It forks, so call it before any thread is started. `last_rites` runs in the guardian, after the killing.
+  [[nodiscard]] static Result<std::unique_ptr<Guardian>> start(const std::function<void()>& last_rites);
   Guardian(Process process, Fd line) : process_(std::move(process)), line_(std::move(line)) {}
   /// Dismisses it.
   ~Guardian();

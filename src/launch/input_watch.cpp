@@ -17,8 +17,7 @@ constexpr Duration pause_later = 100ms;
 }  // namespace
 
 InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored,
-                       std::map<int, Input*> inputs, std::filesystem::path socket, JobWrites::Ranks ranks,
-                       Timeout call_timeout)
+                       std::map<int, Input*> inputs, std::filesystem::path socket, Timeout call_timeout)
     : order_(order),
       inputs_(std::move(inputs)),
       socket_(std::move(socket)),
@@ -27,9 +26,7 @@ InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsR
       step_(record.step),
       start_ends_(boot_time() + longest_start),
       stored_(std::move(stored)),
-      now_(stored_),
-      writes_(std::move(ranks)) {
-  if (!record.has_checkpoint) now_.files.clear();
+      now_(stored_) {
   if (now_.attempt == 0) now_.attempt = record.attempt;
   for (const auto& [number, input] : inputs_) input->expect(now_.descriptors[number]);
   folders_.emplace(order.command);  // Only now, or it would take our reading of those for the job's.
@@ -43,7 +40,10 @@ InputWatch::~InputWatch() {
 }
 
 void InputWatch::keep_watch(const std::future<void>& dismissed) {
-  for (const auto& [path, read] : std::exchange(now_.files, {})) carry_over(path, read);
+  for (const auto& [path, digest] : std::exchange(now_.files, {})) {
+    take_in(path);
+    if (now_.files.contains(path) && now_.files[path] != digest) now_.files.erase(path);
+  }
   for (const std::filesystem::path& module : order_.compiled_modules) take_in(module);
   for (bool last = false; !last;) {
     store();
@@ -53,14 +53,11 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
     if (folders_) {
       for (const auto& [path, written] : starts ? folders_->take_events() : folders_->take_last_events()) {
         written ? void(judged_.insert(path)) : take_in(path);
-        if (const auto file = watched_.find(path); written && file != watched_.end() && !file->second.carried)
-          watched_.erase(file);
+        if (written) now_.files.erase(path);
       }
-      // What the ranks wrote at their start must not be dated later.
-      if (!starts) writes_.look();
+      if (!starts) folders_.reset();
     }
-    judge_changes(last);
-    if (!starts) folders_.reset();
+    drop_changed();
     // A pipe also ends when its writer is stopped with the job, so its end counts only if the job went on.
     note_descriptors(start_is_over);
   }
@@ -86,7 +83,7 @@ void InputWatch::note_descriptors(bool with_ends) {
 }
 
 void InputWatch::take_in(const std::string& path) {
-  if (!judged_.insert(path).second || !has_room_for(path)) return;
+  if (!judged_.insert(path).second || !now_.has_room_for(path)) return;
   // Others may read the launcher's output or its host file, and both change between runs. Its input has
   // rules of its own.
   std::error_code ignored;
@@ -94,77 +91,18 @@ void InputWatch::take_in(const std::string& path) {
        {"/proc/self/fd/0", "/proc/self/fd/1", "/proc/self/fd/2", order_.host_file.c_str()}) {
     if (std::filesystem::equivalent(path, own, ignored)) return;
   }
-  Watched file = begin_watching(path);
+  const Stamp stamp = stamp_of(path);
   // A store through a mapping gives no event, and only the first gives the file a new time.
   const auto written = std::filesystem::last_write_time(path, ignored);
   if (written > began_ && written <= std::filesystem::file_time_type::clock::now()) return;
-  if (const auto read = InputFile::at(path); read && read->size != 0) {
-    now_.files[path] = file.read = *read;
-    watched_[path] = file;
+  if (const auto digest = digest_of_input(path); digest && std::get<1>(stamp) != 0) {
+    now_.files[path] = *digest;
+    stamps_[path] = stamp;
   }
 }
 
-bool InputWatch::has_room_for(const std::string& path) const {
-  InputsRead all{.descriptors = now_.descriptors};
-  for (const auto& [name, file] : watched_) all.files[name] = file.read;
-  return all.has_room_for(path);
-}
-
-void InputWatch::carry_over(const std::string& path, const InputFile& read) {
-  judged_.insert(path);
-  Watched file = begin_watching(path);
-  const auto now = InputFile::at(path);
-  const bool same = now && now->digest == read.digest;
-  if (!same && (!now || read.has_grown(path))) return;
-  // It was compared before this attempt began, so the change is a new one.
-  if (!same) file.stamp = {};
-  file.carried = true;
-  now_.files[path] = file.read = same ? *now : read;
-  watched_[path] = file;
-}
-
-InputWatch::Watched InputWatch::begin_watching(const std::string& path) {
-  const bool counted = JobWrites::prepare(path);
-  const auto now = JobWrites::FileTime::clock::now();
-  return {.stamp = stamp_of(path), .stamped = now, .counted = counted};
-}
-
-void InputWatch::judge_changes(bool last) {
-  if (!watched_.empty()) writes_.look_if_due();
-  now_.files.clear();
-  for (auto entry = watched_.begin(); entry != watched_.end();) {
-    auto& [path, file] = *entry;
-    if (is_output(path, file, last)) {
-      entry = watched_.erase(entry);
-      continue;
-    }
-    // Removing or emptying a file dirties no page, so the job may have done that.
-    if (std::get<1>(file.stamp) != 0 || file.suspect)
-      now_.files[path] = {file.read.digest, file.edited ? 0 : file.read.size};
-    ++entry;
-  }
-}
-
-bool InputWatch::is_output(const std::string& path, Watched& file, bool last) {
-  const auto now = JobWrites::FileTime::clock::now();
-  const Stamp stamp = stamp_of(path);
-  if (stamp == file.stamp && !file.suspect) {
-    file.stamped = now;
-    return false;
-  }
-  // A file that is renamed into place was written earlier.
-  std::error_code missing;
-  const auto written = std::filesystem::last_write_time(path, missing);
-  if (!file.counted || writes_.possible_since(missing ? file.stamped : std::min(written, file.stamped)))
-    return true;
-  file.suspect = !file.suspect && !last;
-  if (file.suspect) return false;
-  // What grows again and again is a log, such as the one in which tee or Slurm keeps the job's output.
-  if (std::exchange(file.edited, true) && file.read.has_grown(path)) return true;
-  file.stamp = stamp;
-  file.stamped = now;
-  file.counted = missing || JobWrites::prepare(path);
-  return false;
+void InputWatch::drop_changed() {
+  std::erase_if(now_.files, [&](const auto& file) { return stamp_of(file.first) != stamps_[file.first]; });
 }
 
 void InputWatch::store() {

@@ -1,6 +1,6 @@
 // Keeps the cluster's InputsRead up to date during one attempt, on the host of rank zero. A file is an input
-// if it is read before the attempt's first checkpoint of a new step, and for as long as the job cannot have
-// changed it.
+// if it is read before the attempt's first checkpoint of a new step, and for as long as it does not change
+// while ranks run.
 #pragma once
 
 #include <future>
@@ -9,7 +9,6 @@
 #include "launch/folder_watch.h"
 #include "launch/input.h"
 #include "launch/inputs_read.h"
-#include "launch/job_writes.h"
 #include "launch/order.h"
 
 namespace fdsm::launch {
@@ -19,8 +18,7 @@ class InputWatch {
   /// For just before rank zero starts on the node of that `socket`. `stored` is what the cluster has. It
   /// tells `inputs` what to expect, so open those afterwards.
   InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored,
-             std::map<int, Input*> inputs, std::filesystem::path socket, JobWrites::Ranks ranks,
-             Timeout call_timeout);
+             std::map<int, Input*> inputs, std::filesystem::path socket, Timeout call_timeout);
   /// For when the ranks have gone. It takes a last look.
   ~InputWatch();
   InputWatch(const InputWatch&) = delete;
@@ -30,25 +28,11 @@ class InputWatch {
   /// Any write changes it.
   using Stamp = std::tuple<std::uint64_t, std::int64_t, std::int64_t, std::int64_t>;
 
-  struct Watched {
-    InputFile read;
-    Stamp stamp;
-    JobWrites::FileTime stamped;  ///< When it was last seen to have that stamp.
-    bool counted = false;         ///< JobWrites would know of a write to it.
-    bool carried = false;         ///< From an earlier attempt.
-    bool edited = false;          ///< By somebody else.
-    bool suspect = false;         ///< It had changed at the last look, and its writer may not have been done.
-  };
-
   void keep_watch(const std::future<void>& dismissed);
   [[nodiscard]] bool still_starts();
   void note_descriptors(bool with_ends);
   void take_in(const std::string& path);
-  [[nodiscard]] bool has_room_for(const std::string& path) const;
-  void carry_over(const std::string& path, const InputFile& read);
-  [[nodiscard]] static Watched begin_watching(const std::string& path);
-  void judge_changes(bool last);
-  [[nodiscard]] bool is_output(const std::string& path, Watched& file, bool last);
+  void drop_changed();
   void store();
   [[nodiscard]] Connection* connection();
   [[nodiscard]] static Stamp stamp_of(const std::string& path);
@@ -64,8 +48,7 @@ class InputWatch {
   InputsRead stored_;
   bool in_doubt_ = false;  ///< The cluster may have something later than `stored_`.
   InputsRead now_;
-  std::map<std::string, Watched> watched_;
-  JobWrites writes_;
+  std::map<std::string, Stamp> stamps_;  ///< Of `now_.files`.
   std::set<std::string> judged_;
   std::optional<FolderWatch> folders_;  ///< Until the start is over.
   std::unique_ptr<Connection> connection_;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
-#include <fstream>
 #include <sstream>
 
 #include "system/files.h"
@@ -15,12 +14,9 @@ constexpr std::size_t piece_size = std::size_t{64} << 10;
 constexpr std::size_t most_pieces = 256;
 constexpr std::size_t longest_heading = 64;  // And so much again for each descriptor.
 
-constexpr std::string_view end_note = "ranks-killed";
-
-std::string lines_of(const std::map<std::string, InputFile>& files) {
+std::string lines_of(const std::map<std::string, std::uint64_t>& files) {
   std::string text;
-  for (const auto& [path, file] : files)
-    text += fmt::format("{:016x} {:x} {}\n", file.digest, file.size, path);
+  for (const auto& [path, digest] : files) text += fmt::format("{:016x} {}\n", digest, path);
   return text;
 }
 
@@ -46,9 +42,8 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
     start.size = sized ? std::optional{size} : std::nullopt;
     found.descriptors[number] = start;
   }
-  InputFile file;
-  for (std::string path; std::getline((in >> file.digest >> file.size).ignore(), path);)
-    found.files[path] = file;
+  std::uint64_t digest = 0;
+  for (std::string path; std::getline((in >> digest).ignore(), path);) found.files[path] = digest;
   return found;
 }
 
@@ -81,51 +76,33 @@ job::Tried<> InputsRead::drop_if_void(Connection& connection, const job::JobReco
 }
 
 bool InputsRead::has_room_for(const std::string& path) const {
-  return path.find('\n') == std::string::npos && longest_heading * (1 + descriptors.size()) +
-                                                         lines_of(files).size() +
-                                                         lines_of({{path, {.size = UINT64_MAX}}}).size() <
-                                                     page_size;
+  return path.find('\n') == std::string::npos &&
+         longest_heading * (1 + descriptors.size()) + lines_of(files).size() + lines_of({{path, 0}}).size() <
+             page_size;
 }
 
-std::string InputsRead::changed_since_job(const std::filesystem::path& folder) const {
-  std::error_code ignored;
-  const auto ranks_ended = std::filesystem::last_write_time(folder / end_note, ignored);
-  for (const auto& [path, file] : files) {
-    if (const auto now = InputFile::at(path); now && now->digest == file.digest) continue;
-    if (!file.has_grown(path) || std::filesystem::last_write_time(path, ignored) > ranks_ended) return path;
+std::string InputsRead::changed_file(bool all) const {
+  for (const auto& [path, digest] : files) {
+    if (const auto now = digest_of_input(path); now != digest && (now || all)) return path;
   }
   return "";
 }
 
-std::string InputsRead::changed_during_job(const job::JobRecord& record) const {
-  if (record.attempts == 0) return "";
-  for (const auto& [path, file] : files) {
-    if (const auto now = InputFile::at(path); now && now->digest != file.digest && !file.has_grown(path))
-      return path;
-  }
-  return "";
-}
-
-void note_unwatched_end(const std::filesystem::path& folder) { std::ofstream{folder / end_note} << '\n'; }
-
-bool InputFile::has_grown(const std::string& path) const { return size != 0 && at(path, size) == *this; }
-
-std::optional<InputFile> InputFile::at(const std::string& path, std::uint64_t most) {
+std::optional<std::uint64_t> digest_of_input(const std::string& path) {
   // Opening a named pipe would wake its writer.
   struct stat status{};
   if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
   const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
-  const std::size_t size = std::min(static_cast<std::uint64_t>(status.st_size), most);
+  const auto size = static_cast<std::size_t>(status.st_size);
   const std::size_t stride = std::max(piece_size, size / most_pieces);
   std::string piece(piece_size, '\0');
   std::uint64_t digest = size;
   for (std::size_t at = 0; at < size; at += stride) {
-    const ssize_t count =
-        ::pread(file.get(), piece.data(), std::min(piece.size(), size - at), static_cast<off_t>(at));
+    const ssize_t count = ::pread(file.get(), piece.data(), piece.size(), static_cast<off_t>(at));
     if (count < 0) return std::nullopt;
     digest = XXH3_64bits_withSeed(piece.data(), static_cast<std::size_t>(count), digest);
   }
-  return InputFile{digest, size};
+  return digest;
 }
 
 }  // namespace fdsm::launch

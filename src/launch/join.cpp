@@ -136,7 +136,7 @@ class Member {
     Input& input = input_.emplace(wakeup_);
     InheritedInputs& inherited = inherited_.emplace(wakeup_, order_.inherited_inputs);
     input_watch_.emplace(enlistment_.record(), order_, inputs, inherited.together_with(input),
-                         connection_.socket_path(), JobWrites::Ranks{}, call_timeout_);
+                         connection_.socket_path(), call_timeout_);
     return inherited.open().and_then([&] { return input.open(0); });
   }
 

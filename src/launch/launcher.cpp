@@ -307,11 +307,9 @@ Tried<> Launcher::start_attempt() {
       return {};
     }
   }
-  if (record_.attempts != 0 && record_.has_checkpoint) JOB_TRY(end_if_input_changed());
-  if (own_ending_) return {};
   JOB_TRY(preparation_.prepare_block(*connection_, record_));
   if (!record_.begun) {
-    const auto history = look_back(*connection_, record_, order_, site_.folder.root, call_timeout_);
+    const auto history = look_back(*connection_, record_, order_, call_timeout_);
     JOB_TRY(history);
     if (history->changed_input.empty()) narrator_.tell_start(describe_start(record_, order_));
     JOB_TRY(change_if([](const JobRecord& now) { return now.state == State::starting && !now.begun; },
@@ -333,17 +331,6 @@ Tried<> Launcher::start_attempt() {
                now.restore == record_.restore;
       },
       [&](JobRecord& now) { begin_attempt(now, era->ended, suspects); });
-}
-
-Tried<> Launcher::end_if_input_changed() {
-  return InputsRead::load(*connection_, call_timeout_).map([&](const InputsRead& inputs) {
-    const std::string file = inputs.changed_during_job(record_);
-    if (file.empty()) return;
-    end_run({1, fmt::format("an input has changed, so the job cannot start again. Put it back, or give "
-                            "--resume to carry on with it, or --fresh to start over. It is {}",
-                            file)});
-    pause_ = {};
-  });
 }
 
 // The record learns of the input before rank zero can read any of it.
@@ -374,14 +361,9 @@ Tried<> Launcher::take_up_attempt() {
   if (!record_.runs(attempt)) return {};
   const auto inputs = has_rank_zero ? InputsRead::load(*connection_, call_timeout_) : InputsRead{};
   JOB_TRY(inputs);
-  const auto ranks = [this] {
-    std::vector<int> pids;
-    for (const auto& [rank, pid] : supervisor_.situation().rank_pids) pids.push_back(pid);
-    return pids;
-  };
   const auto open_input = [&] {
     input_watch_.emplace(record_, order_, *inputs, inherited_.together_with(input_),
-                         site_.folder.socket(placement.front()), ranks, call_timeout_);
+                         site_.folder.socket(placement.front()), call_timeout_);
     return input_.open(record_.input);
   };
   attempt_.emplace(supervisor_, attempt, call_timeout_);

@@ -64,7 +64,6 @@ class Launcher {
   job::Tried<> follow_newer_run();
   job::Tried<> offer_own_nodes();
   job::Tried<> start_attempt();
-  job::Tried<> end_if_input_changed();
   job::Tried<> take_up_attempt();
   job::Tried<> agree_on_input();
   job::Tried<> attend_attempt();

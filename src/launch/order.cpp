@@ -193,12 +193,12 @@ void plan_rewind(JobRecord& record) {
 }
 
 job::Tried<History> look_back(Connection& connection, const JobRecord& record, const Order& order,
-                              const std::filesystem::path& folder, Timeout timeout) {
+                              Timeout timeout) {
   const auto repeats = repeats_erasure(connection, record, order, timeout);
   JOB_TRY(repeats);
   if (record.fresh || order.resume || !record.has_checkpoint) return History{*repeats};
   return InputsRead::load(connection, timeout).map([&](const InputsRead& inputs) {
-    return History{*repeats, inputs.changed_since_job(folder)};
+    return History{*repeats, inputs.changed_file()};
   });
 }
 

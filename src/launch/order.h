@@ -61,8 +61,7 @@ struct History {
 };
 /// For a run whose job is about to begin.
 [[nodiscard]] job::Tried<History> look_back(Connection& connection, const job::JobRecord& record,
-                                            const Order& order, const std::filesystem::path& folder,
-                                            Timeout timeout);
+                                            const Order& order, Timeout timeout);
 /// The block passes to the run's job, and an erasure can no longer be called off. For when the hosts have
 /// gathered and the cluster serves.
 void begin_job(job::JobRecord& record, const Order& order, const History& history = {});

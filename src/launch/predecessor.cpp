@@ -59,7 +59,7 @@ job::Tried<std::string> sign_of_next_run(Connection& connection, const job::JobR
   if (const std::string name = changed_variable(site, record.run); !name.empty())
     return fmt::format("${} has changed since this host took part in it", name);
   return InputsRead::load(connection, timeout).map([&](const InputsRead& inputs) {
-    const std::string file = inputs.changed_during_job(record);
+    const std::string file = record.attempts != 0 ? inputs.changed_file(false) : "";
     return file.empty() ? "" : fmt::format("this host has another {} than it has read", file);
   });
 }

@@ -61,10 +61,7 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   FDSM_TRY(check_address_space(site.config, program.ranks));
   const auto claim = claim_host(site);
   FDSM_TRY(claim);
-  const auto guardian = Guardian::start([&](bool had_ranks) {
-    if (had_ranks) note_unwatched_end(site.folder.root);
-    close_job_if_abandoned(site);
-  });
+  const auto guardian = Guardian::start([&] { close_job_if_abandoned(site); });
   FDSM_TRY(guardian);
   const auto supervisor = Supervisor::start(site, program, !options.keep_nodes_down, **guardian);
   FDSM_TRY(supervisor);
