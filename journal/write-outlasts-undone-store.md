@@ -6,5 +6,7 @@
 - **Cause:** The stores' fate was checked once, at the call. The write then waited for the restore to end.
 - **Fix:** A write that follows unconfirmed stores checks them again each time that it is about to be applied or sent. A checkpoint does
   so between closing the block and its commit. If they are gone, the process is fenced.
+  A second tester found three gaps. A write on a handle of another node was not checked, so it now goes through the mapping's node. A process was fenced for a write
+  beside its own restore, which the write now waits for. And a fenced checkpoint left the block closed for two leases, so it looks before it closes the block too.
 - **Test:** `RestoreRaces.AnAtomicNeverOutlastsTheStoresBeforeIt`, `UnconfirmedInARace.*`.
 - **Cost:** Outside a job, such a write needs a lease on the shards of those stores. Not measured.

@@ -177,7 +177,11 @@ bool Processes::confirms_stores(const Call& call) const {
 Fate Processes::fate_of_stores(ProcessId id, Time called_at) {
   Fate fate = Fate::kept;
   for (const ProcessId handle : kinship_.of(id)) fate = std::max(fate, unconfirmed_.fate(handle, called_at));
-  return fate;
+  // A restore of its own gives them up when it ends.
+  const auto own_restore = [&](const auto& entry) {
+    return restores(entry.second->call) && std::ranges::count(kinship_.of(id), entry.second->process) != 0;
+  };
+  return fate == Fate::undone && std::ranges::any_of(calls_, own_restore) ? Fate::not_known_yet : fate;
 }
 
 Fate Processes::check_stores(Pending& pending, Process& process) {
@@ -199,8 +203,9 @@ bool Processes::advance() {
   follow_era();
   hold_back_the_absent();
   unconfirmed_.advance();
-  for (const auto& [id, reason] : std::exchange(to_fence_, {})) {
-    if (const auto entry = processes_.find(id); entry != processes_.end()) fence(id, entry->second, reason);
+  for (const ProcessId id : std::exchange(to_fence_, {})) {
+    if (const auto entry = processes_.find(id); entry != processes_.end())
+      fence(id, entry->second, stores_undone);
   }
   bool worked = false;
   std::erase_if(blocked_, [&](CallId id) {
@@ -279,16 +284,17 @@ void Processes::finish(CallId call, Answer answer) {
 
 void Processes::operation_ended(const PendingOperation& operation, Outcome outcome, std::uint64_t result) {
   processes_.at(operation.process).operations.erase(operation.call);
-  if (outcome != Outcome::ok && calls_.contains(operation.call)) {
-    // The fence answers the call. A put is made again by its caller, who is told how far it came.
-    if (outcome == Outcome::unknown && operation.crossed_restore && operation.arrangement == Arrangement{})
-      return void(to_fence_.emplace(operation.process,
-                                    "a write of its that was under way may have been undone by a restore"));
-    if (operation.follows_stores && fate_of_stores(operation.process) == Fate::undone) {
-      to_fence_.emplace(operation.process, stores_undone);
-      if (outcome == Outcome::unknown) return;
-      outcome = Outcome::fenced;
-    }
+  if (outcome != Outcome::ok && calls_.contains(operation.call) && operation.follows_stores &&
+      fate_of_stores(operation.process) == Fate::undone) {
+    to_fence_.insert(operation.process);
+    if (outcome == Outcome::unknown) return;  // The fence answers the call.
+    outcome = Outcome::fenced;
+  }
+  if (outcome == Outcome::unknown && operation.crossed_restore) {
+    return finish(operation.call,
+                  {.outcome = outcome,
+                   .report = Refusal{Refusal::Effect::none,
+                                     "a restore has overtaken this write, and may have undone it"}});
   }
   finish(operation.call, {outcome, result});
 }

@@ -178,8 +178,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   boost::unordered_flat_map<CallId, std::unique_ptr<Pending>> calls_;
   std::vector<CallId> blocked_;
   std::vector<ProcessId> retiring_;
-  /// With the reason, once the page has done with the operation that showed it.
-  std::map<ProcessId, std::string_view> to_fence_;
+  /// For undone stores, once the page has done with the operation that showed it.
+  std::set<ProcessId> to_fence_;
   /// Ranks that have timed out in a checkpoint or a restore that does not yet hold back the whole node.
   std::set<std::uint32_t> absent_;
   bool holds_some_back_ = false;

@@ -259,15 +259,11 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
       if (record.block.now == Block::keeping) record.set_block(Block::settled);
     };
     while (party.going() && !committed) {
-      if (closes) co_await change(party, close);
+      co_await check_stores(party);
+      if (party.going() && closes) co_await change(party, close);
       if (party.going() && others_write) co_await party.agent.make(flush);
-      // A restore may have come between its call and the closing. Any later one makes the commit fail.
-      while (party.going() && party.alone) {
-        const Fate fate = users_.fate_of_stores(*party.alone);
-        if (fate == Fate::kept) break;
-        if (fate == Fate::undone) co_return void(party.answer = {Outcome::fenced});
-        co_await party.agent.pause();
-      }
+      // A restore may have come just before the closing. Any later one makes the commit fail.
+      co_await check_stores(party);
       if (party.going()) co_await change(party, edit);
       if (!committed) party.tried(record_.checkpoint == last);
       if (party.going() && !committed && party.alone) co_await finish_restore(party);
@@ -276,6 +272,15 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
     if (party.going() && closes) co_await party.agent.make(spread);
   }
   co_await meet(party, Lane::background);
+}
+
+Task Checkpoints::check_stores(Party& party) {
+  while (party.going() && party.alone) {
+    const Fate fate = users_.fate_of_stores(*party.alone);
+    if (fate == Fate::kept) co_return;
+    if (fate == Fate::undone) co_return void(party.answer = {Outcome::fenced});
+    co_await party.agent.pause();
+  }
 }
 
 Task Checkpoints::restore(Party& party) {

@@ -111,6 +111,8 @@ class Checkpoints {
   Task carry_out(Party& party);
   Task take(Party& party, std::uint64_t step, bool overlap);
   Task commit(Party& party, std::uint64_t step, bool lent);
+  /// Ends the checkpoint of a process outside the job if a restore has undone its stores.
+  Task check_stores(Party& party);
   Task restore(Party& party);
   Task restore_alone(Party& party);
   /// Runs the record's restore on every shard, and records that.

@@ -27,7 +27,7 @@ int as_participant(fdsm_t* dsm, Body body) {
     const std::lock_guard guard{place.one_thread};
     // All handles of a rank are on one node.
     if (place.in_job) return code_of(body(place.participant));
-    const auto link = self.sibling.prepare_checkpoint();
+    const auto link = self.sibling.prepare_change();
     if (!link) return raw(link.error());
     job::Participant alone{**link};
     return code_of(body(alone));

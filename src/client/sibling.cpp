@@ -89,8 +89,7 @@ const Sibling* Sibling::leader(Need need) const {
     if (other->cluster_ != cluster_) continue;
     if (!other->held_.empty() || (need == Need::lock && other->locks_ != 0 && other->link_.usable()))
       return other;
-    if (need == Need::checkpoint && other->node_ == family.mapper_node && other->link_.usable())
-      mapper = other;
+    if (need == Need::change && other->node_ == family.mapper_node && other->link_.usable()) mapper = other;
   }
   return mapper;
 }
@@ -104,7 +103,7 @@ Sibling* Sibling::own_way_to(std::size_t node) {
 }
 
 tl::expected<Sibling*, Outcome> Sibling::way(Need need) {
-  if (need != Need::lock && !family.spread.load()) return this;
+  if (need == Need::change && !family.spread.load()) return this;
   for (;;) {
     std::unique_lock lock{family.mutex};
     fence_losers();
@@ -149,8 +148,8 @@ Outcome Sibling::save_through_mapping() const {
   return outcome == Outcome::unknown ? Outcome::unavailable : outcome;
 }
 
-tl::expected<NodeLink*, Outcome> Sibling::prepare(Need need) {
-  return way(need).and_then([](Sibling* way) -> tl::expected<NodeLink*, Outcome> {
+tl::expected<NodeLink*, Outcome> Sibling::prepare_change() {
+  return way(Need::change).and_then([](Sibling* way) -> tl::expected<NodeLink*, Outcome> {
     if (const Outcome saved = way->save_stores(); saved != Outcome::ok) return tl::unexpected{saved};
     return &way->link_;
   });

@@ -2,7 +2,9 @@
 // machine. The library ties those together.
 //
 // Only a lock's own node can stop a change in time. So while a process has locks through one node, its other
-// locks and its changes go through that node too, on a link that the handle opens for this.
+// locks and its changes go through that node too, on a link that the handle opens for this. With no lock, its
+// changes go through the mapping's node, which alone knows whether a restore has undone the stores before
+// them.
 #pragma once
 
 #include <map>
@@ -26,10 +28,9 @@ class Sibling {
   [[nodiscard]] Outcome save_stores() const;
   /// Saves them with no need of this handle's node.
   [[nodiscard]] Outcome save_through_mapping() const;
-  /// Before a write or an atomic. Does as save_stores(), and gives the link that it must go through.
-  [[nodiscard]] tl::expected<NodeLink*, Outcome> prepare_change() { return prepare(Need::change); }
-  /// The same before a checkpoint or a restore, whose node must know the process's locks and stores.
-  [[nodiscard]] tl::expected<NodeLink*, Outcome> prepare_checkpoint() { return prepare(Need::checkpoint); }
+  /// Before a write, an atomic, a checkpoint or a restore, whose node must know the process's locks and
+  /// stores. Does as save_stores(), and gives the link that it must go through.
+  [[nodiscard]] tl::expected<NodeLink*, Outcome> prepare_change();
   /// The guard follows the deadline of the lock's node too, for as long as it has a lock.
   [[nodiscard]] Outcome lock(LockName name);
   [[nodiscard]] Outcome unlock(LockName name);
@@ -44,18 +45,17 @@ class Sibling {
   [[nodiscard]] static Time deadline_of_mapping(const NodeLink& link);
 
  private:
-  enum class Need : std::uint8_t { change, lock, checkpoint };
+  enum class Need : std::uint8_t { change, lock };
 
   /// It leads to the mapping's cluster, by another node.
   [[nodiscard]] bool apart() const;
   /// This one, or its detour to the node of leader(). For a lock, counts the request there.
   [[nodiscard]] tl::expected<Sibling*, Outcome> way(Need need);
-  [[nodiscard]] tl::expected<NodeLink*, Outcome> prepare(Need need);
   [[nodiscard]] Outcome open_detour(const std::filesystem::path& socket);
   [[nodiscard]] Outcome take(LockName name);
 
   // These need the family's mutex.
-  /// One that has the process's locks, or else for a checkpoint one on its mapping's node, or null.
+  /// One that has the process's locks, or else for a change one on its mapping's node, or null.
   [[nodiscard]] const Sibling* leader(Need need) const;
   [[nodiscard]] Sibling* own_way_to(std::size_t node);
   static void fence_losers();

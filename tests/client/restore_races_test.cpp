@@ -19,11 +19,12 @@ TEST_F(RestoreRaces, AnAtomicNeverOutlastsTheStoresBeforeIt) {
     Shared<std::atomic<int>> stage;
     Child storer{[&] {
       Program dsm{cluster, 2};
+      const Program other{cluster, round % 2 == 0 ? 2 : 3};
       dsm.word(0) = round;
       *stage = 1;
       while (*stage != 2) std::this_thread::yield();
       std::this_thread::sleep_for(round * 150us);
-      ::_exit(fdsm_fetch_add(dsm, flag, 1, nullptr));
+      ::_exit(fdsm_fetch_add(other, flag, 1, nullptr));
     }};
     wait_until([&] { return *stage == 1 || !storer.running(); });
     ASSERT_EQ(*stage, 1) << storer.errors();

@@ -5,7 +5,7 @@ import sys
 import time
 import unittest
 
-from user import FDSM, Background, UserTest, cluster, python_on, run, socket_of
+from user import FDSM, Background, UserTest, attempt, cluster, python_on, run, socket_of
 
 
 class Names(UserTest):
@@ -33,6 +33,25 @@ time.sleep(60)
             self.assertEqual(program.finish()[0], -9, program.output)
         with python_on(first, 2, "print(block.get('a')[0])") as reader:
             self.assertEqual(reader.finish(), (0, "42\n"))
+
+    def test_a_copy_on_the_loopback_of_another_network_namespace_does_not(self):
+        if attempt("unshare", "-n", "true")[0] != 0:
+            self.skipTest("needs a network namespace")
+        first, second = self.folder / "first", self.folder / "second"
+        with cluster(first, 5):
+            pass
+        run("cp", "-a", first, second)
+        self.enterContext(cluster(first))
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", second)
+        run("unshare", "-n", "sh", "-c", 'ip link set lo up && "$0" cluster up --dir "$1"', FDSM, second)
+        code = f"""
+copy = fdsm.attach({str(socket_of(second, 1))!r})
+with block.lock(7):
+    copy.write(0, b"x")
+print(block.read(0, 1)[0], copy.read(0, 1)[0])
+"""
+        with python_on(first, 0, code) as program:
+            self.assertEqual(program.finish(), (0, "0 120\n"))
 
 
 if __name__ == "__main__":

@@ -60,10 +60,26 @@ TEST(UnconfirmedInARace, ACheckpointIsNotCommittedWithoutItsCallersStores) {
     story.wait(delay);
     const Pending<Answer> kept = story.begin(storer.call(checkpoint(2)));
     ASSERT_EQ(story.outcome(restored, 20s), Outcome::ok);
+    // A caller that is fenced leaves the block open.
+    story.wait(100ms);
+    ASSERT_EQ(story.outcome(restorer.write(JobStory::other_word, 1), 500ms), Outcome::ok) << delay.count();
     ASSERT_TRUE(story.wait_until([&] { return kept->has_value() || storer.fenced(); }, 20s));
     const std::optional<Answer> last = story.finish(story.begin(restorer.call(restore())), 20s);
     ASSERT_TRUE(last);
     ASSERT_EQ(story.read(story.outside(), 20s), last->value == 2 ? 7U : 0U) << delay.count();
+  }
+}
+
+TEST(UnconfirmedInARace, AProcessIsNotFencedForAWriteBesideItsOwnRestore) {
+  for (Duration delay{}; delay < 4ms; delay += 50us) {
+    JobStory story;
+    Process& storer = story.map(story.outside());
+    ASSERT_EQ(story.outcome(storer.call(checkpoint(1)), 20s), Outcome::ok);
+    ASSERT_TRUE(story.store(storer, 7));
+    const Pending<Answer> restored = story.begin(storer.call(restore()));
+    story.wait(delay);
+    ASSERT_EQ(story.outcome(storer.write(JobStory::other_word, 1), 20s), Outcome::ok) << delay.count();
+    ASSERT_EQ(story.outcome(restored, 20s), Outcome::ok);
   }
 }
 
@@ -115,7 +131,7 @@ TEST_F(Unconfirmed, AnAtomicThatWasSeenBeforeTheRestoreIsNotAppliedAgain) {
   const NodeId node = story.bystanders()[1];
   ASSERT_TRUE(story.write(node, 10));
   Process& adder = story.attach(node);
-  adder.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+  adder.checks_refusals = true;
   const Pending<Answer> add =
       story.begin(adder.call(call::Modify{Story::word.page, {Operation::Kind::fetch_add, 0, 1}}));
   story.lose([node](NodeId, NodeId to, const Batch&) { return to == node; });
@@ -126,6 +142,7 @@ TEST_F(Unconfirmed, AnAtomicThatWasSeenBeforeTheRestoreIsNotAppliedAgain) {
   by_another(restore());
   story.host(node).resume();
   EXPECT_EQ(story.outcome(add, 10s), Outcome::unknown);
+  EXPECT_FALSE(adder.fenced());
   EXPECT_EQ(story.read(story.outside(), 10s), 0U);
 }
 
