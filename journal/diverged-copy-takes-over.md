@@ -38,3 +38,14 @@ at different times, some shards became the copy's although `status` said `diverg
 **Tests.** `test_nor_does_it_if_the_original_is_ahead_only_by_resets` and `test_a_copy_that_is_ahead_is_refused_although_the_others_stopped_at_different_times`.
 
 **Cost.** None.
+
+## Still open: replaced keepers, and a start that was cut short
+
+**Found by** an independent tester of the fixes above.
+
+**How it showed.** `status` said `diverged`, yet some shards opened on the copy's record, and the original's writes to them were gone for good. It took a copy that had replaced two
+keepers since its last start (19 of 64 shards, every time), or an original whose last start was killed between seals and records (4 of 9 runs).
+
+**Cause.** `Reset::out_of_line` excuses a seat that is younger than the start, so only two keepers speak against the copy. And it takes any seal with a higher number for knowledge of the copy's start.
+
+**Test.** `copy-takes-over`, for the first case.

@@ -5,15 +5,18 @@ import shutil
 import time
 import unittest
 
+from known_issue import known_issue
 from user import FDSM, Background, UserTest, attempt, cluster, python_on, run
 
 
-class Copies(UserTest):
+class CopyTest(UserTest):
+    nodes = 5
+
     def setUp(self) -> None:
         super().setUp()
         self.original, self.branch = self.folder / "original", self.folder / "branch"
         self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.original)
-        with cluster(self.original, 5, "4M"):
+        with cluster(self.original, self.nodes, "4M"):
             self.fill(self.original, "a")
         shutil.copytree(self.original, self.branch, ignore=shutil.ignore_patterns("socket"))
 
@@ -63,6 +66,8 @@ class Copies(UserTest):
         with cluster(self.original):
             self.assertEqual(self.letters(), letter)
 
+
+class Copies(CopyTest):
     def test_one_node_of_a_copy_that_has_gone_on_does_not_change_the_original(self) -> None:
         with cluster(self.branch):
             self.fill(self.branch, "b")
@@ -121,6 +126,30 @@ class Copies(UserTest):
             self.assertEqual(self.letters(), "c")
             self.use(self.original, "block.restore()")
             self.assertEqual(self.letters(), "a")
+
+
+class CopiesWithSpareNodes(CopyTest):
+    nodes = 7
+
+    def test_a_copy_that_has_replaced_two_keepers_does_not_change_the_original(self) -> None:
+        with cluster(self.branch):
+            for node in 1, 2:
+                run(FDSM, "cluster", "down", "--dir", self.branch, "--node", node)
+            self.fill(self.branch, "b")
+            run(FDSM, "status", "--dir", self.branch, "--wait", 120)
+        with cluster(self.original):
+            self.fill(self.original, "c")
+        self.swap_in_a_node_of_the_branch()
+        self.assertTrue(self.refused())
+        # One closed shard is enough for the refusal. The others get time to open.
+        attempt(FDSM, "cluster", "up", "--dir", self.original, "--no-wait")
+        attempt(FDSM, "status", "--dir", self.original, "--wait", 5)
+        attempt(FDSM, "cluster", "down", "--dir", self.original)
+        shutil.rmtree(self.original / "node-4" / "data")
+        with cluster(self.original):
+            letters = self.letters()
+        with known_issue("copy-takes-over"):
+            self.assertEqual(letters, "c")
 
 
 if __name__ == "__main__":
