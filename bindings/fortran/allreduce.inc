@@ -7,6 +7,6 @@ integer(int8), allocatable, target :: copy(:)
 integer(c_int) :: code
 
 call lay_out(values, layout)
-code = fdsm_allreduce(dsm%handle, packed(layout, copy), size(values, kind=c_size_t), element, or_else(op, FDSM_SUM))
+code = fdsm_allreduce(dsm%handle, packed(layout, copy), product(layout%extents), element, or_else(op, FDSM_SUM))
 call unpack_after(code, layout, copy)
 call check(code, stat)

@@ -6,4 +6,8 @@ integer, intent(out), optional :: stat
 type(array_layout) :: layout
 
 call lay_out(cells, layout)
-call copy_box(dsm, name, element, writes, layout, shape(cells), first, stat)
+if (rank(cells) == 2 .and. layout%element_bytes > storage_size(cells) / 8 .and. all(layout%extents > 0)) then
+  call refuse_transposed_component(stat)
+else
+  call copy_box(dsm, name, element, writes, layout, int(layout%extents(:rank(cells))), first, stat)
+end if

@@ -70,6 +70,7 @@ module fdsm
     ! Gaps may be the rest of each element, since gfortran gives a polymorphic array the size of its declared type.
     logical :: may_be_extended = .false.
     logical :: has_no_size = .false.  ! For class(*), gfortran's `element_bytes` mean nothing.
+    logical :: may_be_component = .false.  ! A transpose of elements that have parts: see refuse_transposed_component.
   end type
 
 contains

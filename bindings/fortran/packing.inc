@@ -13,7 +13,7 @@ subroutine lay_out(x, layout)
     integer(c_int) :: version
     integer(c_int8_t) :: rank, attribute, type, kind
   end type
-  integer, parameter :: first_intrinsic_type = 1, derived_type = 6
+  integer, parameter :: first_intrinsic_type = 1, complex_type = 4, derived_type = 6
   interface
     subroutine copy_head(head, array, bytes) bind(c, name='memmove')
       import
@@ -29,11 +29,18 @@ subroutine lay_out(x, layout)
   end interface
   type(descriptor_head) :: head
   integer(c_intptr_t) :: i(15)
+  integer(int64) :: given(15)
   integer :: axis
   call copy_head(head, x, c_sizeof(head))
   layout%first = head%first
   layout%element_bytes = head%element_bytes
-  layout%extents(:rank(x)) = shape(x, int64)
+  ! gfortran 12 gives an empty section such as 3:0 a negative extent. A last one of -1 may also be an assumed size,
+  ! which must not pass for empty.
+  given(:rank(x)) = shape(x, int64)
+  layout%extents(:rank(x)) = max(given(:rank(x)), 0_int64)
+  if (rank(x) > 0 .and. c_associated(layout%first)) then
+    if (given(rank(x)) == -1 .and. all(layout%extents(:rank(x) - 1) > 0)) layout%extents(rank(x)) = -1
+  end if
   do axis = 1, rank(x)
     if (any(layout%extents < 1) .or. layout%extents(axis) == 1) cycle
     i = 0
@@ -43,6 +50,16 @@ subroutine lay_out(x, layout)
   if (index(compiler_version(), 'GCC') /= 1) return
   layout%may_be_extended = head%type == derived_type .and. is_contiguous(x)
   layout%has_no_size = head%type < first_intrinsic_type .or. head%type > derived_type
+  layout%may_be_component = any(head%type == [complex_type, derived_type]) .and. rank(x) == 2 .and. &
+                            layout%extents(2) > 1 .and. abs(layout%strides(1)) > abs(layout%strides(2))
+end subroutine
+
+! For transpose(g%depth), gfortran 12 passes transpose(g), and does not say which component was meant.
+subroutine refuse_transposed_component(stat)
+  integer, intent(out), optional :: stat
+  if (.not. present(stat)) call give_up('gfortran misplaces the transpose of a component; put it in parentheses: '// &
+                                        '(transpose(g%depth))')
+  stat = FDSM_INVALID
 end subroutine
 
 logical function has_gaps(layout)
@@ -62,6 +79,11 @@ logical function lay_out_bytes(x, bytes, layout, stat)
   integer, intent(out), optional :: stat
   logical :: in_a_row, beyond
   call lay_out(x, layout)
+  if (layout%may_be_component .and. bytes > 0 .and. bytes < layout%element_bytes * product(layout%extents)) then
+    lay_out_bytes = .false.
+    call refuse_transposed_component(stat)
+    return
+  end if
   beyond = bytes > layout%element_bytes * product(layout%extents)
   in_a_row = .not. has_gaps(layout) .or. bytes <= layout%element_bytes .or. (beyond .and. layout%may_be_extended)
   if (layout%has_no_size) in_a_row = is_contiguous(x)

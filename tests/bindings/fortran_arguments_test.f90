@@ -205,6 +205,65 @@ contains
     call expect(got(2) == merge(7, 6, stat == FDSM_OK), 'its section is right or refused')
   end subroutine
 
+  subroutine transposed_components()
+    type(point) :: grid(2, 2), back(2, 2)
+    integer, pointer :: shared(:, :) => null()
+    character(7) :: name
+    integer :: n, stat
+    name = 'turned'//achar(iachar('0') + dsm%rank)
+    call dsm%array(name, shared, [2, 2])
+    grid = reshape([(point(n, n, n, 'abc'), n=1, 4)], [2, 2])
+    shared = 0
+    call dsm%put(name, transpose(grid%count), stat=stat)
+    call expect(right_or_refused(), 'a put of the transpose of a component')
+    shared = 0
+    call dsm%write(dsm%offset_of(shared(1, 1)), transpose(grid%count), 16_int64, stat)
+    call expect(right_or_refused(), 'a write of it')
+    shared = 0
+    call dsm%put(name, (transpose(grid%count)), stat=stat)
+    call expect(stat == FDSM_OK .and. right_or_refused(), 'a put of it in parentheses')
+    shared = 0
+    call dsm%write(dsm%offset_of(shared(1, 1)), (transpose(grid%count)), 16_int64, stat)
+    call expect(stat == FDSM_OK .and. right_or_refused(), 'a write of it in parentheses')
+    call dsm%write(at, transpose(grid), storage_size(grid, int64)/2)
+    call dsm%read(at, back, storage_size(grid, int64)/2)
+    call expect(all([back%count] == [1, 3, 2, 4]), 'the transpose of whole elements')
+  contains
+    logical function right_or_refused()
+      right_or_refused = all([shared] == merge([1, 3, 2, 4], 0, stat == FDSM_OK))
+    end function
+  end subroutine
+
+  ! `last` is 1, which the compiler is not to know.
+  subroutine empty_sections(last)
+    integer, intent(in) :: last
+    integer, pointer :: shared(:, :) => null()
+    type(point) :: p(2)
+    integer :: a(4, 4)
+    call dsm%array('empty', shared, [4, 4])
+    a = dsm%rank + 1
+    call dsm%allreduce(a(3:last, 3:last))
+    call dsm%broadcast(a(3:last, 3:last))
+    call dsm%allreduce(a(:, 4:last))
+    call dsm%allreduce(p(2:1)%count)
+    call dsm%put('empty', a(3:last, :))
+    call dsm%get('empty', a(:, 4:last))
+    call expect(all(a == dsm%rank + 1) .and. all(shared == 0), 'empty sections')
+    call sum_assumed_size(a)
+  end subroutine
+
+  subroutine sum_assumed_size(values)
+    integer, intent(inout) :: values(0:*)
+    call sum_any_rank(values)
+  end subroutine
+
+  subroutine sum_any_rank(values)
+    integer, intent(inout) :: values(..)
+    integer :: stat
+    call dsm%allreduce(values, stat=stat)
+    call expect(stat == FDSM_INVALID, 'an assumed size is not taken for empty')
+  end subroutine
+
   function squares(count)
     integer, intent(in) :: count
     integer, allocatable :: squares(:)
@@ -245,5 +304,7 @@ program fortran_arguments_test
   call read_stores_only_its_bytes()
   call any_type()
   call polymorphic()
+  call transposed_components()
+  call empty_sections(1)
   call dsm%detach()
 end program

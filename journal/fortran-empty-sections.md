@@ -1,0 +1,17 @@
+# Fortran refused some empty arrays
+
+**Found by** an independent tester of the latest fixes.
+
+**How it showed.** `allreduce(a(:, 3:1))` said "no memory holds 18446744073709551614 elements", and `put(pack(v, nothing))` "has no -1 cells".
+
+**Cause.** gfortran 12 does not clamp `shape` of an assumed-rank argument at 0.
+
+**Fix.** The binding clamps the extents, and counts the elements from them.
+
+**Still open:** `fortran-empty-taken-for-assumed-size`. A last extent of -1 also stands for an assumed size, which can arrive through a caller's own
+assumed-rank argument. The descriptors were compared: `v(3:1)` has that of `x(*)`, and an empty `pack` that of `x(0:*)`. To clamp these would turn the refusal of an
+assumed size into a sum that is silently left out. So they stay refused, unless another axis is empty or the address is null.
+
+**Test.** `empty_sections` in `tests/bindings/fortran_arguments_test.f90`.
+
+**Cost.** None.
