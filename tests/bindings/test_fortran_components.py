@@ -20,3 +20,15 @@ class Components(UserTest):
         self.assertIn(undone, ("0", "1"))
         with known_issue("fortran-component-copied-back"):
             self.assertEqual(undone, "0")
+
+    def test_a_transposed_row_of_components_is_written_or_refused(self):
+        in_parentheses, bare, _, _ = self.lines_of("fortran_unclear_test")
+        self.assertEqual(in_parentheses, "24")
+        with known_issue("fortran-transposed-row"):
+            self.assertEqual(bare, "24")
+
+    def test_an_empty_result_is_put(self):
+        _, _, section, result = self.lines_of("fortran_unclear_test")
+        self.assertEqual(section, "T")
+        with known_issue("fortran-empty-taken-for-assumed-size"):
+            self.assertEqual(result, "T")

@@ -103,11 +103,12 @@ TEST(Mapping, AChildOfForkMayFirstUseTheBlockWhileItPollsForOneSignal) {
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They have a malloc of their own.
 /// The status of a child that runs `prepare`, and first uses the block in a handler that has interrupted
 /// malloc.
-int first_use_inside_malloc(void (*prepare)()) {
+int first_use_inside_malloc(void (*prepare)(), void (*prepare_parent)() = [] {}) {
   const LocalCluster cluster;
   Child parent{[&] {
     static Program dsm{cluster, 0};
     dsm.word(0) = 42;
+    prepare_parent();
     Child child{[&] {
       prepare();
       REQUIRE(::signal(SIGUSR1, [](int) { ++dsm.word(0); }) != SIG_ERR);
@@ -144,6 +145,59 @@ TEST(Mapping, AChildOfForkWithThreadsMayFirstUseTheBlockInAHandlerThatInterrupte
   });
   ASSERT_TRUE(status == 0 || status == 128 + SIGALRM) << status;
   KNOWN_ISSUE("child-first-use-in-malloc", status == 0);
+}
+
+TEST(Mapping, AChildOfAParentWithManyThreadsMayFirstUseTheBlockInAHandlerThatInterruptedMalloc) {
+  const auto start_threads = [] {
+    // Their stacks are more than glibc keeps, so the child's first join frees some.
+    pthread_attr_t attributes;
+    REQUIRE(::pthread_attr_init(&attributes) == 0 && ::pthread_attr_setstacksize(&attributes, 8 << 20) == 0);
+    const auto idle = [](void*) -> void* {
+      for (;;) ::pause();
+    };
+    pthread_t thread{};
+    for (int count = 0; count < 64; ++count)
+      REQUIRE(::pthread_create(&thread, &attributes, idle, nullptr) == 0);
+  };
+  const int status = first_use_inside_malloc([] { ::alarm(2); }, start_threads);
+  ASSERT_TRUE(status == 0 || status == 128 + SIGALRM) << status;
+  KNOWN_ISSUE("child-first-use-in-malloc", status == 0);
+}
+
+// The sanitizers would look at the arguments of the next two before libc does.
+
+/// The status of a child that runs `body` with a text that its parent has left in the block.
+int status_of_heir(void (*body)(const char*)) {
+  const LocalCluster cluster;
+  Child parent{[&] {
+    Program dsm{cluster, 0};
+    char* const text = dsm.map();
+    text[0] = 'x';
+    ::_exit(Child{[&] { body(text); }}.wait());
+  }};
+  return parent.wait();
+}
+
+TEST(Mapping, AChildOfForkMayFirstUseTheBlockInsideDlopen) {
+  ASSERT_EQ(
+      status_of_heir([](const char* path) { REQUIRE(*path == 'x' && ::dlopen(path, RTLD_NOW) == nullptr); }),
+      0);
+  const int status = status_of_heir([](const char* path) {
+    ::alarm(2);
+    REQUIRE(::dlopen(path, RTLD_NOW) == nullptr);
+  });
+  ASSERT_TRUE(status == 0 || status == 128 + SIGALRM) << status;
+  KNOWN_ISSUE("child-first-use-in-dlopen", status == 0);
+}
+
+TEST(Mapping, AChildOfForkThatPollsWithAnUnreadableMaskGetsAnError) {
+  const int status = status_of_heir([](const char*) {
+    const void* const mask = ::mmap(nullptr, page, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    const timespec at_once{};
+    REQUIRE(::ppoll(nullptr, 0, &at_once, static_cast<const sigset_t*>(mask)) == -1 && errno == EFAULT);
+  });
+  ASSERT_TRUE(status == 0 || status == 128 + SIGSEGV) << status;
+  KNOWN_ISSUE("child-unreadable-mask", status == 0);
 }
 #endif
 
