@@ -7,3 +7,5 @@
 - **Fix:** `release()` empties a list that the callback consults, and that frame no longer holds the watched object.
 - **Test:** `test_a_kept_frame_of_an_earlier_with_releases_no_later_section`.
 - **Cost:** None.
+
+The first fix ran its callback at the end of every `with`, which swallowed one Ctrl-C in a thousand, so `release()` drops the reference too. That has no test.

@@ -268,6 +268,8 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
       if (!committed) party.tried(record_.checkpoint == last);
       if (party.going() && !committed && party.alone) co_await finish_restore(party);
     }
+    // This node knows of the commit, and need not wait until all do.
+    if (party.alone) freeze(party, false);
     const Call spread = call::Spread{};
     if (party.going() && closes) co_await party.agent.make(spread);
   }

@@ -236,6 +236,7 @@ void Log::scrub_one() {
 
 void Log::rescue() {
   if (damaged_.contains(head_)) start_segment();
+  std::uint32_t moved = 0;
   for (const std::uint32_t segment : std::vector(damaged_.begin(), damaged_.end())) {
     if (!damaged_.contains(segment)) continue;
     try {
@@ -243,6 +244,8 @@ void Log::rescue() {
     } catch (const Unreadable&) {  // NOLINT(bugprone-empty-catch): the pieces that matter may still be sound.
     }
     move_pieces_from(segment);
+    // The disk need not have room for a second copy of them all.
+    if (++moved % slack_segments == 0) settle();
   }
   settle();
 }

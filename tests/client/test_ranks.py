@@ -1,5 +1,6 @@
 """What holds for any process holds for a rank."""
 
+from known_issue import known_issue
 from user import BUILD, FDSM, SOURCE, UserTest, run
 
 EXIT_INSIDE_A_LOCK = r"""
@@ -100,21 +101,63 @@ int main(void) {
 }
 """
 
+# An add that is applied before a restore, and again after it, leaves a gap in the results.
+ADD_BESIDE_RESTORES = r"""
+#include <fdsm.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+enum { most = 4096 };
+static fdsm_t* dsm;
+static _Atomic int stop, unknown;
+static int64_t given[most];
+static void* add(void* none) {
+  for (uint64_t was = 0; !stop && was < most - 100; ++given[was])
+    if (fdsm_fetch_add(dsm, 0, 1, &was)) return unknown = 1, none;
+  return none;
+}
+int main(void) {
+  if (fdsm_attach(NULL, &dsm) || fdsm_restore(dsm, NULL)) return 1;
+  for (int round = 0, top; round < 1000; ++round) {
+    pthread_t adder;
+    stop = unknown = 0;
+    memset(given, 0, sizeof given);
+    pthread_create(&adder, NULL, add, NULL);
+    usleep(20000);
+    if (fdsm_restore(dsm, NULL)) return 1;
+    stop = 1;
+    pthread_join(adder, NULL);
+    given[most - 1] = unknown;
+    if (fdsm_allreduce(dsm, given, most, FDSM_INT64, FDSM_SUM) || fdsm_restore(dsm, NULL)) return 1;
+    for (top = most - 2; top > 0 && given[top] == 0;) --top;
+    while (top > 0 && given[most - 1] == 0)
+      if (given[--top] == 0) return puts("twice"), 0;
+  }
+  puts("once");
+}
+"""
+
 
 class Ranks(UserTest):
-    def output(self, text):
+    def output(self, text, ranks=2):
         source, program, library = self.folder / "a.c", self.folder / "a", BUILD / "lib"
         source.write_text(text)
         link = [f"-I{SOURCE}/include", f"-L{library}", f"-Wl,-rpath,{library}", "-lfdsm"]
         run("cc", source, "-o", program, *link)
         cluster = ["--size", "16M", "--lease", "30s", "--dir", self.folder / "c"]
-        return run(FDSM, "run", "-n", 2, *cluster, "--", program)
+        return run(FDSM, "run", "-n", ranks, *cluster, "--", program)
 
     def test_a_lock_that_was_given_up_on_a_stalled_node_does_not_spoil_the_next_checkpoint(self):
         self.assertIn("right", self.output(GIVE_UP_A_LOCK))
 
     def test_its_child_is_a_part_of_it_whatever_the_childs_environment_says(self):
         self.assertIn("right", self.output(CHILD_WITHOUT_ENVIRONMENT))
+
+    def test_an_atomic_of_another_thread_is_applied_once_beside_its_restore(self):
+        output = self.output(ADD_BESIDE_RESTORES, ranks=5)
+        with known_issue("ranks-atomic-applied-twice"):
+            self.assertNotIn("twice", output)
 
     def test_one_that_exits_inside_a_lock_passes_it_on(self):
         self.assertIn("right", self.output(EXIT_INSIDE_A_LOCK))

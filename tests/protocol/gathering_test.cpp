@@ -222,6 +222,30 @@ TEST_F(Gathering, ASectionThatBeganBeforeATimeoutGoesOnStoringAndTheCallCanBeRep
   }
 }
 
+TEST_F(Gathering, AStoreAfterATimeoutWaitsBesideSuchASectionToo) {
+  constexpr LockName lock{LockSpace::program, 7};
+  start({0, 1});
+  const auto first = story.begin(ranks[0]->call(checkpoint(1), 100ms));
+  story.wait(10ms);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{lock})), Outcome::ok);
+  ASSERT_EQ(story.outcome(first), Outcome::unknown);
+  // It is the caller's, outside the section. The node cannot tell.
+  KNOWN_ISSUE("store-after-timeout-beside-section", !story.store(*ranks[0], 1));
+}
+
+TEST_F(Gathering, ACheckpointOutsideAJobDelaysItsNodesWritesByOneFailureOnlyOnce) {
+  JobStory small{5, Settings{}.resident_limit, 16};
+  ASSERT_TRUE(small.write(NodeId{4}, 1));
+  ASSERT_EQ(small.outcome(small.attach(NodeId{1}).call(checkpoint(1)), 10s), Outcome::ok);
+  small.pause(NodeId{4});
+  const auto taken = small.begin(small.attach(NodeId{1}).call(checkpoint(2)));
+  small.wait(10ms);
+  const Time asked_at = small.now();
+  ASSERT_TRUE(small.write(NodeId{1}, 3, 2 * Story::lease - 100ms));
+  KNOWN_ISSUE("checkpoint-stretches-one-failure", small.now() - asked_at <= Story::bound);
+  EXPECT_EQ(small.outcome(taken, 10s), Outcome::ok);
+}
+
 TEST_F(Gathering, NoSectionBeginsWhileACheckpointWaitsForOthersToEnd) {
   constexpr LockName early{LockSpace::program, 1};
   start({0, 0});

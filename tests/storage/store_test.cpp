@@ -302,6 +302,27 @@ TEST_F(InFolder, ALogThatIsCutShortKnowsWhatItHasLost) {
   EXPECT_GT(expect_samples_or_their_names(), 0);
 }
 
+TEST_F(InFolder, RebuildingALogTakesLittleMoreRoomThanItHad) {
+  constexpr std::uint64_t pages = 10000;
+  {
+    const auto store = start().store;
+    for (std::uint64_t page = 0; page < pages; ++page) {
+      put(*store, PageId{page}, version_of(1), full_page(page));
+      if (page % 200 == 199) commit(*store);
+    }
+  }
+  const std::uintmax_t before = fs::file_size(folder / "log");
+  fs::resize_file(folder / "log", 4096);
+  {
+    const Opened opened = start();
+    EXPECT_EQ(opened.recovered.versions.size(), pages);
+    put(*opened.store, PageId{pages}, version_of(1), full_page(pages));
+    commit(*opened.store);
+  }
+  EXPECT_LT(fs::file_size(folder / "log"), before * 14 / 10);
+  EXPECT_EQ(start().recovered.versions.size(), pages + 1);
+}
+
 TEST_F(InFolder, AnOutlineThatLagsDoesNotHideWhatIsLost) {
   write_samples();
   fs::copy(folder / "outline", root / "outline");

@@ -79,6 +79,7 @@ class Lock:
         try:
             # A frame that someone keeps can keep the last resort alive, into a later section.
             del self._holder[:]
+            self._last_resort = None
             self._call(c.fdsm_unlock, codes)
         except Error:
             raise
