@@ -49,3 +49,6 @@ keepers since its last start (19 of 64 shards, every time), or an original whose
 **Cause.** `Reset::out_of_line` excuses a seat that is younger than the start, so only two keepers speak against the copy. And it takes any seal with a higher number for knowledge of the copy's start.
 
 **Test.** `copy-takes-over`, for the first case.
+
+**Tried.** Closing a shard also if four keepers are out of line or have never sealed for their seats cures the first case. It is not in, because one of 20,000 simulator seeds failed (17542, on
+a broken lock), although that seed's trace is the same without it. The second case leaves the same seals and records as two power cuts do, so a fix must store more.
