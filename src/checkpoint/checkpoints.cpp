@@ -293,7 +293,7 @@ Task Checkpoints::restore(Party& party) {
       ++record.restore;
       record.rewinding = record.has_checkpoint;
       record.restores = record.mid_step = true;
-      record.overwritten = false;
+      record.overwritten = record.last_job.needs_resume = false;
       record.set_exclusive(true);
       record.set_block(Block::held);
     };

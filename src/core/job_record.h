@@ -50,7 +50,10 @@ struct LastJob {
   std::uint32_t ranks = 0;           ///< Zero if there has been no job.
   bool finished = false;
   bool took_over = false;  ///< It was given --resume on a checkpoint, so it may have a restore yet to make.
-  std::array<std::uint8_t, 2> unused{};
+  /// Only --resume let it follow another job, a finished one or other inputs, and it has yet to restore or
+  /// checkpoint.
+  bool needs_resume = false;
+  std::uint8_t unused = 0;
 };
 
 /// What one batch job, as Slurm numbers them, has erased with --fresh.
@@ -265,6 +268,7 @@ inline void JobRecord::commit(std::uint64_t at_step, std::uint32_t numbers) {
   has_checkpoint = true;
   stalls = 0;
   beyond_recall = overwritten = false;
+  if (state == State::running) last_job.needs_resume = false;
   if (loading() && load.disowns) wrote_unrestored = false;
   kept_unrestored = wrote_unrestored;
   mid_step = block.now == Block::held;

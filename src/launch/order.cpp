@@ -25,6 +25,13 @@ bool same_surroundings(const JobRecord& record, const Order& order) {
   return record.surroundings == 0 || record.surroundings == order.surroundings;
 }
 
+/// The order asks for the very job that the block holds, and that has work left.
+bool continues(const JobRecord& record, const Order& order) {
+  const job::LastJob& last = record.last_job;
+  return same_command(last, order) && same_program(last, order) && same_surroundings(record, order) &&
+         !last.finished && !last.needs_resume;
+}
+
 constexpr std::uint32_t erased_twice = 1U << 31;
 
 std::uint32_t erasure_mark(const Order& order) {
@@ -176,6 +183,10 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
                     "would undo that. {}",
                     job, choice));
   }
+  if (last.needs_resume) {
+    return fail(fmt::format("{} needed --resume, and ended before it had restored or made a checkpoint. {}",
+                            job, choice));
+  }
   return {};
 }
 
@@ -196,9 +207,10 @@ job::Tried<History> look_back(Connection& connection, const JobRecord& record, c
                               Timeout timeout) {
   const auto repeats = repeats_erasure(connection, record, order, timeout);
   JOB_TRY(repeats);
-  if (record.fresh || order.resume || !record.has_checkpoint) return History{*repeats};
+  if (record.fresh || !record.has_checkpoint) return History{*repeats};
   return InputsRead::load(connection, timeout).map([&](const InputsRead& inputs) {
-    return History{*repeats, inputs.changed_file()};
+    const std::string changed = inputs.changed_file();
+    return order.resume ? History{*repeats, "", !changed.empty()} : History{*repeats, changed};
   });
 }
 
@@ -214,7 +226,9 @@ void begin_job(JobRecord& record, const Order& order, const History& history) {
                                     record.step, history.changed_input));
   }
   const job::LastJob& last = record.last_job;
-  // A run that ends before it has done anything must not lift the refusal.
+  // A run that ends before it has done anything must not lift a refusal.
+  const bool needs_resume =
+      !record.fresh && last.ranks != 0 && (history.input_waived || !continues(record, order));
   if (record.fresh || !record.left_unrestorable()) record.beyond_recall = record.wrote_unrestored = false;
   const bool alike = last.command_digest == digest_of(order.command) ||
                      (last.ranks == order.ranks && same_program(last, order));
@@ -249,7 +263,8 @@ void begin_job(JobRecord& record, const Order& order, const History& history) {
   record.last_job = {.command_digest = record.command_digest,
                      .program_digest = record.program_digest,
                      .ranks = record.ranks,
-                     .took_over = took_over};
+                     .took_over = took_over,
+                     .needs_resume = needs_resume};
   record.command.set(fmt::format("{}", fmt::join(order.command, " ")));
   record.begun = true;
 }

@@ -58,6 +58,7 @@ void plan_rewind(job::JobRecord& record);
 struct History {
   bool repeats_erasure = false;  ///< The batch job may have erased the block for the same command before.
   std::string changed_input;     ///< A file from which the checkpoint was made, if the job goes on from that.
+  bool input_waived = false;     ///< There is such a file, but --resume goes on regardless.
 };
 /// For a run whose job is about to begin.
 [[nodiscard]] job::Tried<History> look_back(Connection& connection, const job::JobRecord& record,

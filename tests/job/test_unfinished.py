@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 
+from known_issue import known_issue
 from user import FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run
 
 PREAMBLE = """
@@ -23,6 +24,7 @@ words[0] = 2
 block.sync()
 sys.exit(3 if once() else 0)
 """
+NEEDS_INPUT = "if not os.path.exists('input'): sys.exit(4)" + HALF_A_STEP
 FAR = 1 << 20
 
 
@@ -107,19 +109,60 @@ print("total", words[0])
                     self.assert_done(self.job(HALF_A_STEP, *(["--resume"] if writes else [])))
 
     def test_nor_does_a_command_that_took_it_over_and_failed_before_its_restore(self):
-        code = "if not os.path.exists('input'): sys.exit(4)" + HALF_A_STEP
-        for fails_again in (False, True):
-            with self.subTest(fails_again=fails_again):
-                for name in "tried", "input":
-                    (self.folder / name).unlink(missing_ok=True)
-                self.assertEqual(self.job(HALF_A_STEP, "--fresh")[0], 3)
-                self.assertEqual(self.job(code, "--resume")[0], 4)
-                self.assert_done(self.dump("--restore"))
-                if fails_again:
-                    self.assertEqual(self.job(code)[0], 4)
-                self.assert_done(self.outsider(f"block.write({FAR}, b'x')"))
-                (self.folder / "input").touch()
-                self.assert_refused(self.job(code), "its restore would undo that")
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        self.assertEqual(self.job(NEEDS_INPUT, "--resume")[0], 4)
+        self.assert_done(self.dump("--restore"))
+        self.assert_a_write_is_not_undone()
+
+    def assert_a_write_is_not_undone(self):
+        self.assert_done(self.outsider(f"block.write({FAR}, b'x')"))
+        (self.folder / "input").touch()
+        self.assert_refused(self.job(NEEDS_INPUT), "its restore would undo that")
+
+    def fail_early_before_and_after_being_given_up(self):
+        self.assert_done(self.outsider("block.checkpoint(1)"))
+        self.assertEqual(self.job(NEEDS_INPUT, "--resume")[0], 4)
+        self.assert_done(self.dump("--restore"))
+        self.assertEqual(self.job(NEEDS_INPUT)[0], 4)
+
+    def test_nor_if_it_has_failed_so_again_since_it_was_given_up(self):
+        self.fail_early_before_and_after_being_given_up()
+        self.assert_a_write_is_not_undone()
+
+    def test_it_resumes_after_that_if_nobody_has_written(self):
+        self.fail_early_before_and_after_being_given_up()
+        status, output = self.job(NEEDS_INPUT)
+        self.assertTrue(status == 4 or "other programs may have written" in output, output)
+        with known_issue("given-up-job-refused-with-no-write"):
+            self.assertEqual(status, 4)
+
+    def test_a_resume_that_fails_at_once_does_not_let_a_finished_job_run_again(self):
+        code = "if os.path.exists('broken'): sys.exit(4)\nblock.fetch_add(0, 1)"
+        self.assert_done(self.job(code))
+        (self.folder / "broken").touch()
+        for _ in range(2):
+            self.assertEqual(self.job(code, "--resume")[0], 4)
+            self.assert_refused(self.job(code), "needed --resume")
+
+    def test_a_changed_job_needs_resume_until_it_has_restored(self):
+        code = """
+if os.path.exists('broken'): sys.exit(4)
+open('input').read()
+if block.restore() == 0: block.checkpoint(1)
+sys.exit(3)
+"""
+        (self.folder / "input").write_text("old")
+        self.assertEqual(self.job(code)[0], 3)
+        (self.folder / "input").write_text("new")
+        for changed, refusal in (code, "an input has changed"), (code + "pass", "another job"):
+            with self.subTest(refusal=refusal):
+                self.assert_refused(self.job(changed), refusal)
+                (self.folder / "broken").touch()
+                self.assertEqual(self.job(changed, "--resume")[0], 4)
+                (self.folder / "broken").unlink()
+                self.assert_refused(self.job(changed), "needed --resume")
+                self.assertEqual(self.job(changed, "--resume")[0], 3)
+                self.assertEqual(self.job(changed)[0], 3)
 
     def test_a_resume_that_fails_at_once_does_not_lift_a_refusal(self):
         code = "if os.path.exists('tried'): sys.exit(4)\nblock.fetch_add(0, 1)\nonce()\ndie()"
