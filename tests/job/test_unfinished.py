@@ -164,6 +164,31 @@ sys.exit(3)
                 self.assertEqual(self.job(changed, "--resume")[0], 3)
                 self.assertEqual(self.job(changed)[0], 3)
 
+    def test_so_does_a_job_whose_standard_input_has_changed(self):
+        code = """
+if os.path.exists('broken'): sys.exit(4)
+sys.stdin.read()
+if block.restore() == 0: block.checkpoint(1)
+sys.exit(3)
+"""
+
+        def job(source: str, *options: Argument) -> tuple[int, str]:
+            redirect = ["sh", "-c", f'exec "$@" < ../{source}', "sh"]
+            return attempt(*redirect, *self.command(code, *options), cwd=self.folder / "work")
+
+        (self.folder / "work").mkdir()
+        for name in "old", "new":
+            (self.folder / name).write_text(name)
+        self.assertEqual(job("old")[0], 3)
+        self.assert_refused(job("new"), "the one that the job began with")
+        (self.folder / "work" / "broken").touch()
+        self.assertEqual(job("new", "--resume")[0], 4)
+        (self.folder / "work" / "broken").unlink()
+        status, output = job("new")
+        self.assertIn(status, (1, 3), output)
+        with known_issue("failed-resume-accepts-standard-input"):
+            self.assertEqual(status, 1)
+
     def test_a_resume_that_fails_at_once_does_not_lift_a_refusal(self):
         code = "if os.path.exists('tried'): sys.exit(4)\nblock.fetch_add(0, 1)\nonce()\ndie()"
         self.assert_refused(self.job(code), "never called fdsm_restore")
