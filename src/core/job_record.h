@@ -50,8 +50,8 @@ struct LastJob {
   std::uint32_t ranks = 0;           ///< Zero if there has been no job.
   bool finished = false;
   bool took_over = false;  ///< It was given --resume on a checkpoint, so it may have a restore yet to make.
-  /// Only --resume let it follow another job, a finished one or other inputs, and it has yet to restore or
-  /// checkpoint.
+  /// Only --resume let it follow another job, a finished one or other inputs, and it has yet to restore,
+  /// checkpoint or set `wrote_unrestored`.
   bool needs_resume = false;
   std::uint8_t unused = 0;
 };
@@ -288,7 +288,10 @@ inline bool JobRecord::rewound(std::uint32_t number) {
 inline bool JobRecord::note_change() {
   if (!awaits_change()) return false;
   if (!has_checkpoint) beyond_recall = true;
-  if (!restores) wrote_unrestored = true;
+  if (!restores) {
+    wrote_unrestored = true;
+    last_job.needs_resume = false;  // The change now has it refused, until it is given up.
+  }
   if (!restores && has_checkpoint && block.now == Block::held) overwritten = true;
   return true;
 }
