@@ -44,13 +44,18 @@ class Loader {
   Result<std::string> run() {
     const JobRecord planned = record_;
     FDSM_TRY(take(job::finish_restore(session_.connection(), record_, timeout())));
-    if (!whole_) FDSM_TRY(check_the_rest());
+    FDSM_TRY(whole_ ? check_names() : check_the_rest());
     FDSM_TRY(prepare());
     if (record_.attempt != planned.attempt) return fail("a job has started meanwhile");
     const Block found = record_.block.now;
+    // Closing it gives up the pages that the last job may have lost, which nobody has agreed to keep so.
+    const bool may_reopen = !whole_ || !record_.unsettled();
     FDSM_TRY(close_block());
     // Others could write, and create arrays, until now.
     if (const Result<> known = check_names().and_then([&] { return find_step(); }); !known) {
+      if (!may_reopen)
+        return fail(
+            fmt::format("{}. Now {}", known.error().message, why_not(BlockUse::copy, Block::loading)));
       FDSM_TRY(change([&](JobRecord& record) { record.set_block(found); }));
       return tl::unexpected{known.error()};
     }
@@ -124,9 +129,10 @@ class Loader {
     return find_step();
   }
 
-  /// Another program may have taken the place that was planned for a new array.
+  /// Another program may have taken the place that was planned for a new array, or one that an image wipes.
   [[nodiscard]] Result<> check_names() const {
-    if (!options_.array || arrays::array_named(now_.arrays, *options_.array) != nullptr) return {};
+    const bool adds_one = options_.array && arrays::array_named(now_.arrays, *options_.array) == nullptr;
+    if (!whole_ && !adds_one) return {};
     const auto all = session_.lasting_names(record_, /*goes_back=*/false);
     FDSM_TRY(all);
     if (all->size() == now_.arrays.size()) return {};

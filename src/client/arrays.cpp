@@ -14,12 +14,12 @@ using arrays::Heading;
 using arrays::Premises;
 using arrays::Stamp;
 
-arrays::Directory directory_of(fdsm_t* dsm) { return arrays::directory_behind(dsm->connection); }
+Checked<std::vector<Array>> names_of(Attachment& self) {
+  return list_between_loads(self.connection, self.place->in_job);
+}
 
-Checked<Premises> premises_of(fdsm_t* dsm, const char* name) {
-  if (const int code = check_loaded(dsm); code != FDSM_OK) return arrays::refuse(last_error(), code);
-  return directory_of(dsm).list().and_then(
-      [&](const std::vector<Array>& all) { return Premises::find(name, all); });
+Checked<Premises> premises_of(Attachment& self, const char* name) {
+  return names_of(self).and_then([&](const std::vector<Array>& all) { return Premises::find(name, all); });
 }
 
 Checked<Array> plain(Attachment& self, const Array& array) {
@@ -98,7 +98,7 @@ Checked<void> get(Attachment& self, const Wish& wish, std::byte* to) {
   for (;;) {
     const auto before = Stamp::read(reach);
     ARRAYS_TRY(before);
-    const auto premises = premises_of(&self, wish.name);
+    const auto premises = premises_of(self, wish.name);
     ARRAYS_TRY(premises);
     const auto box = box_of(wish, *premises);
     ARRAYS_TRY(box);
@@ -189,7 +189,7 @@ int fdsm_array_find(fdsm_t* dsm, const char* name, fdsm_array_t* out) {
     if (name == nullptr || out == nullptr) {
       return fail(Outcome::invalid, "fdsm_array_find was given a null pointer");
     }
-    return deliver(self, premises_of(dsm, name), out);
+    return deliver(self, premises_of(self, name), out);
   });
 }
 
@@ -198,7 +198,7 @@ int fdsm_array_expect(fdsm_t* dsm, const char* name, int type, int dimensions, f
     if (name == nullptr || out == nullptr) {
       return fail(Outcome::invalid, "fdsm_array_expect was given a null pointer");
     }
-    return deliver(self, premises_of(dsm, name).and_then([&](Premises found) {
+    return deliver(self, premises_of(self, name).and_then([&](Premises found) {
       return expect(std::move(found), type, dimensions);
     }),
                    out);
@@ -206,11 +206,11 @@ int fdsm_array_expect(fdsm_t* dsm, const char* name, int type, int dimensions, f
 }
 
 int fdsm_array_list(fdsm_t* dsm, fdsm_array_t* to, size_t capacity, size_t* count) {
-  return as_one_call(dsm, [&](Attachment&) -> int {
+  return as_one_call(dsm, [&](Attachment& self) -> int {
     if (count == nullptr || (to == nullptr && capacity > 0)) {
       return fail(Outcome::invalid, "fdsm_array_list was given a null pointer");
     }
-    const auto all = directory_of(dsm).list();
+    const auto all = names_of(self);
     if (!all) return report(all.error());
     std::copy_n(all->begin(), std::min(capacity, all->size()), to);
     *count = all->size();

@@ -1,5 +1,5 @@
-// Keeps a program from naming arrays during a load, which has planned where its own go, and may take names
-// away.
+// Keeps a program from the directory during a load, which has planned where its own arrays go, and may take
+// names away. The names that it has made go too if it is taken back.
 #pragma once
 
 #include "arrays/tiled.h"
@@ -8,8 +8,12 @@ namespace fdsm {
 
 using Creation = std::function<arrays::Checked<arrays::Premises>(arrays::Directory&)>;
 
-/// Gives `create` a directory that refuses new names while the block is being loaded or erased. It is called
-/// again if the names that it has read may have changed.
+/// Refuses while the block is being loaded.
+[[nodiscard]] arrays::Checked<std::vector<arrays::Array>> list_between_loads(Connection& connection,
+                                                                             bool in_job);
+
+/// The same, and it gives `create` a directory that also refuses new names while the block is being erased.
+/// That is called again if the names that it has read may have changed.
 [[nodiscard]] arrays::Checked<arrays::Premises> create_between_loads(Connection& connection, bool in_job,
                                                                      const Creation& create);
 

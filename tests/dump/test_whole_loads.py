@@ -331,6 +331,10 @@ class Names(Loads):
 
     def cut_a_replacement_short(self) -> None:
         """It leaves the old names aside: a tiled array of zeros, and a plain one of twos."""
+        self.prepare_a_replacement()
+        self.cut_it_short()
+
+    def prepare_a_replacement(self) -> None:
         with fdsm.attach(socket_of(self.cluster)) as block:
             for number in range(100):
                 block.array(f"other-{number}", (1,), "int64")
@@ -345,6 +349,8 @@ with fdsm.attach() as block:
 """
         run(FDSM, "run", "-n", 1, "--fresh", "--dir", self.cluster, "--", sys.executable, "-c", code)
         np.save(self.folder / "new.npy", np.arange(64.0).reshape(8, 8))
+
+    def cut_it_short(self) -> None:
         # Each name that it makes is one wait or more.
         for wait in itertools.count(20, 20):
             with self.stopped("load", "--replace", "other", wait=wait) as load:
@@ -395,6 +401,35 @@ with fdsm.attach() as block:
                         self.fdsm(*words)
                 self.assertEqual(self.cells(f"wind-{wait}"), [1] * 3)
 
+    def test_an_image_keeps_an_array_that_is_created_while_it_is_checked(self) -> None:
+        self.fdsm("dump", "empty")
+        np.save(self.folder / "ice.npy", np.ones(BYTES, "u1"))
+        self.fdsm("load", "--array", "ice", "ice.npy")
+        self.fdsm("dump", "image")
+        with fdsm.attach(socket_of(self.cluster, 3)) as block:
+            block.map()
+            for names in "the image's", "none":
+                with self.subTest(names=names), self.stopped("load", "image", read=1) as load:
+                    block.array("mine", (8,))
+                    block.put("mine", np.full(8, 42.0))
+                    status, output = self.go_on(load)
+                    self.assertEqual((status, "nothing was loaded" in output), (1, True), output)
+                    self.assertEqual(list(block.get("mine")), [42] * 8)
+                self.fdsm("load", "--replace", "empty")
+
+    def test_a_program_gets_no_name_from_a_load_that_was_cut_short(self) -> None:
+        self.prepare_a_replacement()
+        with fdsm.attach(socket_of(self.cluster, 3)) as block:
+            block.map()
+            self.cut_it_short()
+            self.assertRaisesRegex(fdsm.Error, REFUSAL, block.array, "other-0", (1,), "int64")
+            self.assertRaisesRegex(fdsm.Error, REFUSAL, block.arrays)
+            for name in "other-0", "second":
+                self.assertRaisesRegex(fdsm.Error, REFUSAL, block.__getitem__, name)
+                self.assertRaisesRegex(fdsm.Error, REFUSAL, block.get, name)
+            self.fdsm("dump", "--restore", "seen")
+            self.assertEqual(list(block["second"].flat), [2] * 64)
+
 
 class ManyNames(Loads):
     def test_an_image_with_thousands_of_other_names(self) -> None:
@@ -407,6 +442,8 @@ class ManyNames(Loads):
                 block.write(0, image.encode())
                 block.checkpoint(1)
             self.fdsm("dump", image)
+
+    def cut_it_short(self) -> None:
         # Each name that it makes is one wait.
         with self.stopped("load", "--replace", "other", wait=2000) as load:
             self.assertIsNotNone(load)
