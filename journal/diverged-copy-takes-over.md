@@ -39,16 +39,29 @@ at different times, some shards became the copy's although `status` said `diverg
 
 **Cost.** None.
 
-## Still open: replaced keepers, and a start that was cut short
+## A copy that has replaced two keepers
 
 **Found by** an independent tester of the fixes above.
 
-**How it showed.** `status` said `diverged`, yet some shards opened on the copy's record, and the original's writes to them were gone for good. It took a copy that had replaced two
-keepers since its last start (19 of 64 shards, every time), or an original whose last start was killed between seals and records (4 of 9 runs).
+**How it showed.** `status` said `diverged`, yet 19 of 64 shards opened on the copy's record, and the original's writes to them were gone for good.
 
-**Cause.** `Reset::out_of_line` excuses a seat that is younger than the start, so only two keepers speak against the copy. And it takes any seal with a higher number for knowledge of the copy's start.
+**Cause.** `Reset::out_of_line` excuses a seat that is younger than the start, since a newcomer can miss the reset that seats it. So only two keepers spoke against the copy.
 
-**Test.** `copy-takes-over`, for the first case.
+**Fix.** A shard also stays closed if four keepers with their disks are out of line or have never sealed for their seats. Three sealed for any true view, so stops, power cuts and replacements cannot bring that about.
 
-**Tried.** Closing a shard also if four keepers are out of line or have never sealed for their seats cures the first case. It is not in, because one of 20,000 simulator seeds failed (17542, on
-a broken lock), although that seed's trace is the same without it. The second case leaves the same seals and records as two power cuts do, so a fix must store more.
+**Test.** `test_a_copy_that_has_replaced_two_keepers_does_not_change_the_original`.
+
+**Cost.** A shard is refused if two of its disks go back in time while two other keepers have both missed the resets that seated them. The disks then look just as they do beside a copy.
+
+## Still open: a start that was cut short
+
+**Found by** the same tester.
+
+**How it showed.** The original's last start was killed between seals and records. Then up to 39 of 64 shards opened on the copy's record, in 4 of 9 runs.
+
+**Cause.** `Reset::out_of_line` takes any seal with a higher number for knowledge of the copy's start. By reading, a keeper with an empty disk leaves a like gap in the case above, since it says nothing against the copy.
+
+**Why it is open.** Two power cuts leave the same seals and records without any copy: one after a start's first record, and one after the next start's seals. A fix must store more, such as
+whether a start opened, or which record it followed from.
+
+**Test.** `copy-takes-over`.

@@ -199,11 +199,20 @@ bool Reset::out_of_line(const Member& member) const {
   return unaware || passed_by;
 }
 
-// Three are more than can have gone back in time.
+// Three are more than can have gone back in time. A newcomer may have missed the reset that seated it, so it
+// takes four if any is one of those: of the three that sealed for the view, only one would be left.
 bool Reset::diverges() const {
-  const auto others = std::ranges::count_if(std::span(members_).first(keeper_count),
-                                            [&](const Member& member) { return out_of_line(member); });
-  return static_cast<std::size_t>(others) >= quorum;
+  std::size_t against = 0;
+  std::size_t never_seated = 0;
+  for (const Member& member : members_) {
+    const auto seat = seat_of(base_.seats, member.peer.node);
+    if (out_of_line(member)) {
+      ++against;
+    } else if (seat && member.recalled.intact && member.recalled.sealed < base_.seats[*seat].since) {
+      ++never_seated;
+    }
+  }
+  return against >= quorum || against + never_seated > quorum;
 }
 
 void Reset::refuse_divergence() {

@@ -4,6 +4,7 @@
 //   ODD_HOLDER    F_GETLK gives that pid, as Lustre does for a holder on another host
 //   ODD_NO_LOCKS  fcntl locks fail, as on Lustre without `flock`
 //   ODD_ALIGNMENT direct writes must be aligned to so many bytes
+//   ODD_STALL     fdatasync waits while a file of that name exists
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/statfs.h>
@@ -47,4 +48,10 @@ extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
     return -1;
   }
   return reinterpret_cast<decltype(&pwrite)>(::dlsym(RTLD_NEXT, "pwrite"))(fd, buf, n, offset);
+}
+
+extern "C" int fdatasync(int fildes) {
+  const char* stall = std::getenv("ODD_STALL");
+  while (stall != nullptr && ::access(stall, F_OK) == 0) ::usleep(10'000);
+  return reinterpret_cast<decltype(&fdatasync)>(::dlsym(RTLD_NEXT, "fdatasync"))(fildes);
 }

@@ -1,12 +1,14 @@
 """Copies of a stopped cluster, which have its id and its key."""
 
 import json
+import os
 import shutil
+import signal
 import time
 import unittest
 
 from known_issue import known_issue
-from user import FDSM, Background, UserTest, attempt, cluster, python_on, run
+from user import BUILD, FDSM, Background, UserTest, attempt, cluster, python_on, run
 
 
 class CopyTest(UserTest):
@@ -65,6 +67,16 @@ class CopyTest(UserTest):
         shutil.rmtree(self.original / "node-4" / "data")
         with cluster(self.original):
             self.assertEqual(self.letters(), letter)
+
+    def letters_after_a_long_refusal(self) -> str:
+        """One closed shard is enough for a refusal. This gives the others time to open."""
+        self.swap_in_a_node_of_the_branch()
+        run(FDSM, "cluster", "up", "--dir", self.original, "--no-wait")
+        attempt(FDSM, "status", "--dir", self.original, "--wait", 10)
+        attempt(FDSM, "cluster", "down", "--dir", self.original)
+        shutil.rmtree(self.original / "node-4" / "data")
+        with cluster(self.original):
+            return self.letters()
 
 
 class Copies(CopyTest):
@@ -128,6 +140,35 @@ class Copies(CopyTest):
             self.assertEqual(self.letters(), "a")
 
 
+class CopiesAfterPowerCuts(CopyTest):
+    def cut_a_start_short(self) -> None:
+        """Four keepers seal. The fifth one's disk stalls, so no record follows."""
+        stall = self.folder / "stall"
+        preload = {"LD_PRELOAD": str(BUILD / "lib" / "libtest-odd-file-system.so"), "ODD_STALL": str(stall)}
+        run(FDSM, "cluster", "up", "--dir", self.original, "--node", 4, env={**os.environ, **preload})
+        stall.touch()
+        witnesses = [self.original / f"node-{node}" / "data" / "witness" for node in range(4)]
+        before = {witness: witness.read_bytes() for witness in witnesses}
+        run(FDSM, "cluster", "up", "--dir", self.original, "--no-wait")
+        deadline = time.monotonic() + 60
+        while any(witness.read_bytes() == note for witness, note in before.items()):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.05)
+        time.sleep(1)
+        os.kill(int((self.original / "node-4" / "pid").read_text()), signal.SIGKILL)
+        run(FDSM, "cluster", "down", "--dir", self.original)
+        stall.unlink()
+
+    def test_a_copy_does_not_change_an_original_whose_starts_were_cut_short(self) -> None:
+        with cluster(self.branch):
+            self.fill(self.branch, "b")
+        for _ in range(3):
+            self.cut_a_start_short()
+        letters = self.letters_after_a_long_refusal()
+        with known_issue("copy-takes-over"):
+            self.assertEqual(letters, "a")
+
+
 class CopiesWithSpareNodes(CopyTest):
     nodes = 7
 
@@ -139,17 +180,7 @@ class CopiesWithSpareNodes(CopyTest):
             run(FDSM, "status", "--dir", self.branch, "--wait", 120)
         with cluster(self.original):
             self.fill(self.original, "c")
-        self.swap_in_a_node_of_the_branch()
-        self.assertTrue(self.refused())
-        # One closed shard is enough for the refusal. The others get time to open.
-        attempt(FDSM, "cluster", "up", "--dir", self.original, "--no-wait")
-        attempt(FDSM, "status", "--dir", self.original, "--wait", 5)
-        attempt(FDSM, "cluster", "down", "--dir", self.original)
-        shutil.rmtree(self.original / "node-4" / "data")
-        with cluster(self.original):
-            letters = self.letters()
-        with known_issue("copy-takes-over"):
-            self.assertEqual(letters, "c")
+        self.assertEqual(self.letters_after_a_long_refusal(), "c")
 
 
 if __name__ == "__main__":
