@@ -11,3 +11,5 @@
 **Test.** `Gathering.AnOutsiderCanEndASection*`.
 
 **Cost.** One more meeting in each checkpoint of such a job.
+
+A second tester showed the same deadlock for a nested lock on the outsider's second handle. A section is now the process's there too (`AnOutsidersSectionGetsANestedLockOnAnotherHandle`).

@@ -178,10 +178,9 @@ Fate Processes::fate_of_stores(ProcessId id, Time called_at) {
   Fate fate = Fate::kept;
   for (const ProcessId handle : kinship_.of(id)) fate = std::max(fate, unconfirmed_.fate(handle, called_at));
   // A restore of its own gives them up when it ends.
-  const auto own_restore = [&](const auto& entry) {
-    return restores(entry.second->call) && std::ranges::count(kinship_.of(id), entry.second->process) != 0;
-  };
-  return fate == Fate::undone && std::ranges::any_of(calls_, own_restore) ? Fate::not_known_yet : fate;
+  const auto own_restore = [&](ProcessId handle) { return checkpoints_.restores_for(handle); };
+  if (fate != Fate::undone) return fate;
+  return std::ranges::any_of(kinship_.of(id), own_restore) ? Fate::not_known_yet : fate;
 }
 
 Fate Processes::check_stores(Pending& pending, Process& process) {

@@ -70,10 +70,12 @@ void Processes::thawed() {
 }
 
 bool Processes::puts_sections_off(ProcessId id) const {
+  // A nested lock is part of a section that has begun, on whichever handle.
+  if (in_section(id)) return false;
   if (coherence_.local().frozen() || context_.restoring()) return true;
   const Process& process = processes_.at(id);
   if (process.attempt == 0) return context_.job_restoring();
-  return (process.held || checkpoints_.awaits_sections()) && !in_section(id);
+  return process.held || checkpoints_.awaits_sections();
 }
 
 bool Processes::sections_wait() const { return locks_.any_put_off(); }

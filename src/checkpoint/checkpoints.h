@@ -55,6 +55,11 @@ class Checkpoints {
   void note_absence(ProcessId rank, bool absent);
   /// The ranks' checkpoint is under way, and has not stopped the node's stores for those that timed out.
   [[nodiscard]] bool spares_the_absent() const { return ranks_.agent.busy() && !absence_.frozen; }
+  /// That process outside the job has asked for a restore, and has not had its answer.
+  [[nodiscard]] bool restores_for(ProcessId process) const {
+    const auto entry = alone_.find(process);
+    return entry != alone_.end() && entry->second.purpose.kind == Purpose::Kind::restore;
+  }
   /// All ranks have come to a checkpoint, which waits for their sections to end.
   [[nodiscard]] bool awaits_sections() const { return ranks_.agent.busy() && ranks_.draining; }
 

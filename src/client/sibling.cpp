@@ -1,5 +1,7 @@
 #include "client/sibling.h"
 
+#include <unistd.h>
+
 #include <shared_mutex>
 
 #include "client/attachment.h"
@@ -113,15 +115,22 @@ tl::expected<Sibling*, Outcome> Sibling::way(Need need) {
       return way;
     }
     const std::filesystem::path socket = holder->link_.socket_path();
+    // One thread opens it for all.
+    const std::unique_lock opening{detour_mutex_, std::try_to_lock};
+    const bool has_locks = holder->locks_ != 0;
     lock.unlock();
-    if (const Outcome outcome = open_detour(socket); outcome != Outcome::ok) return tl::unexpected{outcome};
+    // As after setuid or a rename. The stores are then synced on the mapping's own link.
+    if (!has_locks && need == Need::change && ::euidaccess(socket.c_str(), W_OK) != 0) return this;
+    if (const Outcome outcome = open_detour(socket, opening); outcome != Outcome::ok)
+      return tl::unexpected{outcome};
   }
 }
 
 // Also `ok` if it is worth another try.
-Outcome Sibling::open_detour(const std::filesystem::path& socket) {
+Outcome Sibling::open_detour(const std::filesystem::path& socket,
+                             const std::unique_lock<std::mutex>& opening) {
   Outcome outcome{};
-  auto link = NodeLink::open(socket.c_str(), outcome, detour_patience);
+  auto link = opening.owns_lock() ? NodeLink::open(socket.c_str(), outcome, detour_patience) : nullptr;
   if (outcome == Outcome::invalid) return outcome;
   if (link && link->cluster() != link_.cluster()) {
     fail(Outcome::unavailable, socket.string() + " leads to another cluster now");

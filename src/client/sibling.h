@@ -8,6 +8,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "client/caller.h"
 
@@ -51,7 +52,8 @@ class Sibling {
   [[nodiscard]] bool apart() const;
   /// This one, or its detour to the node of leader(). For a lock, counts the request there.
   [[nodiscard]] tl::expected<Sibling*, Outcome> way(Need need);
-  [[nodiscard]] Outcome open_detour(const std::filesystem::path& socket);
+  [[nodiscard]] Outcome open_detour(const std::filesystem::path& socket,
+                                    const std::unique_lock<std::mutex>& opening);
   [[nodiscard]] Outcome take(LockName name);
 
   // These need the family's mutex.
@@ -67,6 +69,7 @@ class Sibling {
   /// By id, with the number of the grant: a lock can be granted again before its unlock has returned.
   std::multimap<std::uint32_t, std::uint64_t> held_;
   std::vector<std::unique_ptr<Attachment>> detours_;
+  std::mutex detour_mutex_;
   Sibling* next_ = nullptr;
 };
 

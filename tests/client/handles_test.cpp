@@ -3,6 +3,8 @@
 #include <sys/random.h>
 #include <sys/syscall.h>
 
+#include <latch>
+
 #include "bare_syscall.h"
 #include "program.h"
 #include "support/known_issue.h"
@@ -259,6 +261,29 @@ TEST(Handles, OfTwoClustersStayApartAlthoughTheirSocketsLieSideBySide) {
   ASSERT_EQ(fdsm_fetch_add(writer.get(), 0, 42, nullptr), FDSM_OK);
   EXPECT_EQ(Program(first, 2).read(0), 0);
   EXPECT_EQ(Program(second, 2).read(0), 42);
+}
+
+TEST(Handles, WriteBesideAMappingWithOneMoreLinkAtMostOrNone) {
+  const LocalCluster cluster;
+  Child program{[&] {
+    const auto files = [] { return std::distance(std::filesystem::directory_iterator{"/proc/self/fd"}, {}); };
+    Program mapping{cluster, 0};
+    mapping.word(0) = 1;
+    const Program first{cluster, 1};
+    const Program second{cluster, 1};
+    const auto before = files();
+    {
+      std::latch together{32};
+      std::array<std::jthread, 32> writers;
+      for (std::jthread& writer : writers)
+        writer = std::jthread{[&] { together.arrive_and_wait(), first.add(page, 1); }};
+    }
+    REQUIRE(files() < before + 10);
+    std::filesystem::remove(cluster.socket(0));
+    fdsm_set_timeout(second, 20000);
+    REQUIRE(second.add(page, 1) == 32);
+  }};
+  EXPECT_SUCCEEDS(program);
 }
 
 TEST(Handles, ALockThatAnotherHandleReleasedEndsNobody) {

@@ -295,6 +295,17 @@ TEST_F(Gathering, AnOutsiderCanEndASectionThatARankOfAnotherNodeWaitsFor) {
   for (const auto& call : {first, second}) EXPECT_EQ(story.outcome(call, 10s), Outcome::ok);
 }
 
+TEST_F(Gathering, AnOutsidersSectionGetsANestedLockOnAnotherHandle) {
+  start({0, 1});
+  Process& outer = story.attach(story.outside());
+  Process& inner = story.attach(story.outside());
+  for (const Process* handle : {&outer, &inner}) outer.machine().input().relate(handle->id(), 1, {});
+  ASSERT_EQ(story.outcome(outer.call(call::Lock{{LockSpace::program, 1}})), Outcome::ok);
+  story.begin(ranks[0]->call(restore()));
+  story.wait(Story::lease);
+  EXPECT_EQ(story.outcome(inner.call(call::Lock{{LockSpace::program, 2}})), Outcome::ok);
+}
+
 TEST_F(Gathering, NoOutsidersSectionBeginsDuringAJobsRestore) {
   start({0, 1});
   const auto first = story.begin(ranks[0]->call(restore()));

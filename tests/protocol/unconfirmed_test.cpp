@@ -83,6 +83,20 @@ TEST(UnconfirmedInARace, AProcessIsNotFencedForAWriteBesideItsOwnRestore) {
   }
 }
 
+TEST(UnconfirmedInARace, NorIfThatRestoreHasTimedOut) {
+  for (Duration timeout = 50us; timeout < 4ms; timeout += 50us) {
+    JobStory story;
+    Process& storer = story.map(story.outside());
+    ASSERT_EQ(story.outcome(storer.call(checkpoint(1)), 20s), Outcome::ok);
+    ASSERT_TRUE(story.store(storer, 7));
+    story.outcome(storer.call(restore(), timeout));
+    const Pending<Answer> written = story.begin(storer.write(JobStory::other_word, 1));
+    story.wait(1s);
+    ASSERT_EQ(story.outcome(storer.call(restore()), 20s), Outcome::ok) << timeout.count();
+    ASSERT_EQ(story.outcome(written, 20s), Outcome::ok);
+  }
+}
+
 TEST_F(Unconfirmed, NotIfItStoredWhatTheWordHeldAlready) {
   ASSERT_TRUE(confirms());
   ASSERT_TRUE(story.write(story.outside(), 5));
