@@ -65,3 +65,14 @@ at different times, some shards became the copy's although `status` said `diverg
 whether a start opened, or which record it followed from.
 
 **Test.** `copy-takes-over`.
+
+## Still open: a folder that is swapped into a running cluster
+
+**Found by** the same tester.
+
+**How it showed.** One node of five was stopped, and at once started on the folder of a used copy. It was reported as `diverged`, and emptied. In 3 of 60 runs, one shard had lost its acknowledged writes and
+its checkpoint, and served as usual. That happened in none of 68 runs with the cluster stopped, and none of 6 with 3 s between the node's stop and start.
+
+**Cause.** Inferred, not traced: the gap above. The node's leaving starts resets, and one that has its seals but no records is abandoned when the copy's higher view arrives.
+
+**Test.** None of its own. `copy-takes-over` has the start that was cut short.
