@@ -26,7 +26,8 @@ constexpr std::uint32_t reads = IN_ACCESS | IN_CLOSE_NOWRITE;
 /// Upgrading fdsm changes no job.
 bool is_ours(const std::string& name) { return name == "fdsm" || name.starts_with("libfdsm"); }
 
-/// Those of the files that a process of this machine has mapped, as far as we may see.
+/// Those of the files that a process of this machine has mapped, as far as we may see. A shared writable
+/// mapping may be an output's, whose stores need not change the file's time, so it does not count.
 std::vector<std::string> mapped_among(const std::vector<std::string>& files) {
   std::multimap<std::string, std::string> unseen;
   std::error_code error;
@@ -41,6 +42,8 @@ std::vector<std::string> mapped_among(const std::vector<std::string>& files) {
     for (std::string line; std::getline(maps, line);) {
       const std::size_t path = line.find('/');
       if (path == std::string::npos) continue;
+      const std::string access = line.substr(line.find(' ') + 1, 4);  // Such as "rw-s".
+      if (access.starts_with("rw") && access.ends_with('s')) continue;
       while (const auto file = unseen.extract(line.substr(path))) mapped.push_back(file.mapped());
     }
   }

@@ -1,7 +1,6 @@
 #include "launch/input.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
@@ -27,21 +26,22 @@ constexpr Duration longest_pause = std::chrono::milliseconds{10};
 // Of a stream, for the next attempt. Of a file, so much is compared, and its size.
 constexpr std::size_t most_kept = std::size_t{64} << 20;
 
-bool is_ready(int fd, short events, Duration patience) {
-  pollfd input{.fd = fd, .events = events};
+bool is_ready(short events, Duration patience) {
+  pollfd input{.fd = STDIN_FILENO, .events = events};
   const timespec limit = to_timespec(patience);
   return ::ppoll(&input, 1, &limit, nullptr) > 0;
 }
 
 /// The next bytes of a pipe or socket that is ready, which stay in it. None at its end.
-std::string peek(int fd, std::size_t most) {
+std::string peek(std::size_t most) {
   std::string bytes(most, '\0');
-  ssize_t count = ::recv(fd, bytes.data(), most, MSG_PEEK | MSG_DONTWAIT);
+  ssize_t count = ::recv(STDIN_FILENO, bytes.data(), most, MSG_PEEK | MSG_DONTWAIT);
   if (std::array<int, 2> ends{};
       count < 0 && errno == ENOTSOCK && ::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) == 0) {
     const Fd outlet{ends[0]};
     const Fd inlet{ends[1]};
-    if (::tee(fd, inlet.get(), most, SPLICE_F_NONBLOCK) > 0) count = ::read(outlet.get(), bytes.data(), most);
+    if (::tee(STDIN_FILENO, inlet.get(), most, SPLICE_F_NONBLOCK) > 0)
+      count = ::read(outlet.get(), bytes.data(), most);
   }
   bytes.resize(static_cast<std::size_t>(std::max<ssize_t>(count, 0)));
   return bytes;
@@ -58,28 +58,23 @@ std::uint32_t mark_of(std::string_view start, std::uint64_t size) {
                    : static_cast<std::uint32_t>(XXH3_64bits_withSeed(start.data(), start.size(), size)) | 1;
 }
 
-std::size_t size_of_file(int fd, off_t start) {
+std::uint32_t mark_of_file(off_t start) {
   struct stat status{};
-  ::fstat(fd, &status);
-  return static_cast<std::size_t>(std::max<off_t>(status.st_size - start, 0));
-}
-
-std::uint32_t mark_of_file(int fd, off_t start) {
-  const std::size_t size = size_of_file(fd, start);
+  ::fstat(STDIN_FILENO, &status);
+  const auto size = static_cast<std::size_t>(std::max<off_t>(status.st_size - start, 0));
   std::string bytes(std::min(size, most_kept), '\0');
-  const ssize_t count = ::pread(fd, bytes.data(), bytes.size(), start);
+  const ssize_t count = ::pread(STDIN_FILENO, bytes.data(), bytes.size(), start);
   return mark_of(bytes, count > 0 ? size : 0);
 }
 
 }  // namespace
 
-Input::Input(Wakeup& wakeup, int source)
-    : wakeup_(wakeup), source_(source), start_(::lseek(source, 0, SEEK_CUR)) {
+Input::Input(Wakeup& wakeup) : wakeup_(wakeup), start_(::lseek(STDIN_FILENO, 0, SEEK_CUR)) {
   struct stat status{};
   struct stat null{};
   ::fstat(null_device(), &null);
   // Reading a terminal from another process group would stop the rank.
-  if (::fstat(source_, &status) != 0 || ::isatty(source_) != 0) return;
+  if (::fstat(STDIN_FILENO, &status) != 0 || ::isatty(STDIN_FILENO) != 0) return;
   if (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode)) {
     kind_ = Kind::stream;
   } else if (S_ISREG(status.st_mode)) {
@@ -92,40 +87,32 @@ Input::Input(Wakeup& wakeup, int source)
 std::optional<std::uint32_t> Input::mark(Duration patience) {
   if (kind_ == Kind::none) return empty;
   if (kind_ == Kind::device) return mark_of("", 1);
-  if (kind_ == Kind::file) return mark_of_file(source_, start_);
-  if (stream_mark_ || !is_ready(source_, POLLIN, {})) return stream_mark_;
-  const bool ended = is_ready(source_, POLLRDHUP, patience);
-  const std::string bytes = peek(source_, most_peeked);
-  const bool whole = ended && bytes.size() >= bytes_waiting(source_);
+  if (kind_ == Kind::file) return mark_of_file(start_);
+  if (stream_mark_ || !is_ready(POLLIN, {})) return stream_mark_;
+  const bool ended = is_ready(POLLRDHUP, patience);
+  const std::string bytes = peek(most_peeked);
+  const bool whole = ended && bytes.size() >= bytes_waiting(STDIN_FILENO);
   return stream_mark_ = whole ? mark_of(bytes, bytes.size()) : (std::random_device{}() | 4) & ~1U;
 }
 
 void Input::expect(InputStart start) {
   stop();
   expected_ = start;
-  given_ = std::nullopt;
-  if (kind_ != Kind::file) return;
-  InputDigest found;
-  found.extend(source_, start_, start.length);
-  file_as_expected_ = (start.length == 0 || found.so_far().digest == start.digest) &&
-                      (!start.size || start.size == size_of_file(source_, start_));
-  // Reading it through /dev/stdin or a mapping does not move the offset.
-  digest_.extend(source_, start_, most_kept);
 }
 
 Result<int> Input::open(std::uint32_t agreed) {
   stop();
   held_ = trapped_ = false;
   work_ = nullptr;
-  const Kind kind = agreed == empty ? Kind::none : kind_;
-  const bool lost = kind != Kind::none && taken_.size() < taken_count_;
-  if (lost || (kind != Kind::stream && !is_as_expected(kind)) ||
-      (agreed != 0 && agreed != empty && mark({}) != agreed))
+  const bool streams = kind_ == Kind::stream && agreed != empty;
+  const bool differs = expected_.length != 0 && !streams && (agreed == empty || !file_starts_as_expected());
+  if (agreed == empty && !differs) return null_device();
+  if (differs || (agreed != 0 && (mark({}) != agreed || taken_.size() < taken_count_)))
     return make_pipe(&Input::set_trap);
-  Result<int> ready = kind == Kind::file ? rewound_file() : kind == Kind::none ? null_device() : source_;
-  if (kind == Kind::device) ::lseek(source_, start_, SEEK_SET);
-  given_ = kind;
-  if (kind != Kind::stream) return ready;
+  if (kind_ != Kind::stream) {
+    ::lseek(STDIN_FILENO, start_, SEEK_SET);
+    return kind_ == Kind::none ? null_device() : STDIN_FILENO;
+  }
   held_ = agreed == 0;
   return make_pipe(held_ ? &Input::await_first_byte : &Input::relay);
 }
@@ -147,52 +134,27 @@ bool Input::misread() const {
   return trapped_ && unread() == 0;
 }
 
-InputStart Input::start_read(bool with_end) {
-  const std::optional<Kind> given = given_;
-  if (!given || trapped_) return {};
-  if (given == Kind::none) return {.size = 0};
-  std::optional<std::uint64_t> size;
-  if (given == Kind::file) {
-    size = size_of_file(source_, start_);
-    if (const off_t reached = ::lseek(source_, 0, SEEK_CUR); reached > start_)
-      digest_.extend(source_, start_, static_cast<std::uint64_t>(reached - start_));
-  }
-  const bool ended = with_end && ended_;
-  InputStart read = digest_.so_far();
-  read.size = ended ? read.length : size;
-  return read;
+InputStart Input::start_read() {
+  if (const off_t reached = ::lseek(STDIN_FILENO, 0, SEEK_CUR); kind_ == Kind::file && reached > start_)
+    digest_.extend(STDIN_FILENO, start_, static_cast<std::uint64_t>(reached - start_));
+  return trapped_ ? InputStart{} : digest_.so_far();
 }
 
-bool Input::is_as_expected(Kind kind) const {
-  if (kind == Kind::file) return file_as_expected_;
-  return expected_.length == 0 && (!expected_.size || (kind == Kind::none && expected_.size == 0));
-}
-
-Result<int> Input::rewound_file() {
-  if (source_ != STDIN_FILENO && ::lseek(source_, 0, SEEK_CUR) != start_) {
-    // A script that has put us in the background may be what reads it.
-    reopened_.reset(::open(fmt::format("/proc/self/fd/{}", source_).c_str(), O_RDONLY | O_CLOEXEC));
-    if (!reopened_) return fail_errno("cannot open an inherited input again");
-    ::lseek(reopened_.get(), start_, SEEK_SET);
-    return reopened_.get();
-  }
-  if (source_ == STDIN_FILENO) ::lseek(source_, start_, SEEK_SET);
-  return source_;
+bool Input::file_starts_as_expected() const {
+  InputDigest found;
+  found.extend(STDIN_FILENO, start_, kind_ == Kind::file ? expected_.length : 0);
+  return found.so_far() == expected_;
 }
 
 std::optional<bool> Input::stream_starts_as_expected() {
   if (expected_.length > most_kept) return false;
   while (taken_count_ < expected_.length) {
-    if (!await(source_, POLLIN)) return std::nullopt;
+    if (!await(STDIN_FILENO, POLLIN)) return std::nullopt;
     if (!take(expected_.length - taken_count_)) return false;
-  }
-  if (expected_.size == expected_.length) {
-    if (!await(source_, POLLIN)) return std::nullopt;
-    if (taken_count_ > expected_.length || !peek(source_, 1).empty()) return false;
   }
   InputDigest found;
   found.add(std::string_view{taken_}.substr(0, expected_.length));
-  return expected_.length == 0 || found.so_far().digest == expected_.digest;
+  return expected_.length == 0 || found.so_far() == expected_;
 }
 
 Result<int> Input::make_pipe(void (Input::*work)()) {
@@ -204,7 +166,7 @@ Result<int> Input::make_pipe(void (Input::*work)()) {
   fed_ = 0;
   if (!dismissal_ || ::fcntl(inlet_.get(), F_SETPIPE_SZ, least_pipe_size) < 0 ||
       ::fcntl(inlet_.get(), F_SETFL, O_NONBLOCK) < 0)
-    return fail_errno("cannot prepare an input of the ranks");
+    return fail_errno("cannot prepare the input of rank 0");
   work_ = work;
   return outlet_.get();
 }
@@ -218,7 +180,7 @@ void Input::stop() {
 }
 
 void Input::await_first_byte() {
-  if (await(source_, POLLIN)) wakeup_.notify();
+  if (await(STDIN_FILENO, POLLIN)) wakeup_.notify();
 }
 
 // The kernel sends the signal from within the read that takes this byte, so the program never sees it.
@@ -244,12 +206,11 @@ void Input::relay() {
     pause = shortest_pause;
     catch_up();
     const bool again = fed_ < taken_count_;
-    if (!again && !await(source_, POLLIN)) break;
-    const std::string bytes = again ? taken_.substr(fed_, most_peeked) : peek(source_, most_peeked);
+    if (!again && !await(STDIN_FILENO, POLLIN)) break;
+    const std::string bytes = again ? taken_.substr(fed_, most_peeked) : peek(most_peeked);
     // They fill the pipe, so we sleep until the rank reads.
     ::fcntl(inlet_.get(), F_SETPIPE_SZ, std::max(std::bit_floor(bytes.size()), least_pipe_size));
     const ssize_t count = ::write(inlet_.get(), bytes.data(), bytes.size());
-    if (bytes.empty()) ended_ = taken_.size() == taken_count_;
     if (count <= 0) return inlet_.reset();
     fed_ += static_cast<std::size_t>(count);
   }
@@ -266,12 +227,12 @@ std::size_t Input::unread() const { return bytes_waiting(outlet_.get()); }
 
 void Input::catch_up() {
   const std::size_t read = fed_ - unread();
-  while (taken_count_ < read && is_ready(source_, POLLIN, {}) && take(read - taken_count_)) continue;
+  while (taken_count_ < read && is_ready(POLLIN, {}) && take(read - taken_count_)) continue;
 }
 
 bool Input::take(std::size_t most) {
   std::string bytes(std::min(most, most_peeked), '\0');
-  const ssize_t count = ::read(source_, bytes.data(), bytes.size());
+  const ssize_t count = ::read(STDIN_FILENO, bytes.data(), bytes.size());
   if (count <= 0) return false;
   bytes.resize(static_cast<std::size_t>(count));
   taken_count_ += bytes.size();

@@ -1,6 +1,5 @@
-// Rank zero's standard input, or another that ranks inherit. Every attempt gets the same bytes from their
-// start, or else learns that it cannot. Bytes that no rank reads stay in the launcher's input, for whatever
-// the user runs next.
+// Rank zero's standard input. Every attempt gets the same bytes from their start, or else learns that it
+// cannot. Bytes that no rank reads stay in the launcher's input, for whatever the user runs next.
 #pragma once
 
 #include <atomic>
@@ -27,15 +26,14 @@ class Input {
       "Give every host the same file to go on with that, or add --resume to go on with another";
 
   /// `wakeup` is notified when mark() or misread() may have changed.
-  explicit Input(Wakeup& wakeup, int source = STDIN_FILENO);
+  explicit Input(Wakeup& wakeup);
   ~Input() { stop(); }
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
 
   /// Nothing while a pipe is open and silent. One that has not ended after `patience` gets a mark of its own.
   [[nodiscard]] std::optional<std::uint32_t> mark(Duration patience);
-  /// Before open(): the job has read that before, so rank zero must not read anything else. It reads a file's
-  /// start, so that later calls need not.
+  /// Before open(): the job has read that before, so rank zero must not read anything else.
   void expect(InputStart start);
   /// For an attempt, when no rank runs. `agreed` is the job's mark, or zero while it has none: a pipe's bytes
   /// are then held back until release(). The descriptor is valid until the next call.
@@ -46,9 +44,8 @@ class Input {
   void release();
   /// The rank has tried to read an input that this host does not have. That has killed its process group.
   [[nodiscard]] bool misread() const;
-  /// What may have been read: of a pipe, as much as is kept, and its size only `with_end`. For one other
-  /// thread, once expect() has been called.
-  [[nodiscard]] InputStart start_read(bool with_end);
+  /// What has been read: of a pipe, as much as is kept. For one other thread, once expect() has been called.
+  [[nodiscard]] InputStart start_read();
 
  private:
   enum class Kind : std::uint8_t { none, file, device, stream };
@@ -58,9 +55,7 @@ class Input {
   void await_first_byte();
   void set_trap();
   void relay();
-  /// For any but a stream that is to be relayed.
-  [[nodiscard]] bool is_as_expected(Kind kind) const;
-  [[nodiscard]] Result<int> rewound_file();
+  [[nodiscard]] bool file_starts_as_expected() const;
   /// Takes that much of a stream before the rank gets any. Empty if the relay is to stop.
   [[nodiscard]] std::optional<bool> stream_starts_as_expected();
   /// False if the relay is to stop.
@@ -72,21 +67,16 @@ class Input {
   bool take(std::size_t most);
 
   Wakeup& wakeup_;
-  int source_;
   Kind kind_ = Kind::none;
   off_t start_ = 0;
   std::optional<std::uint32_t> stream_mark_;
   std::string taken_;  ///< From a stream, unless that was too much to keep.
   std::size_t taken_count_ = 0;
   InputDigest digest_;
-  std::atomic<bool> ended_ = false;  ///< The rank has read all of a stream, and all was kept.
 
   // Of this attempt.
   bool held_ = false;
   InputStart expected_;
-  bool file_as_expected_ = true;
-  std::atomic<std::optional<Kind>> given_;  ///< Empty unless the rank may read it.
-  Fd reopened_;
   void (Input::*work_)() = nullptr;
   mutable std::mutex trap_mutex_;
   std::atomic<bool> trapped_ = false;

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <string_view>
 
 struct XXH3_state_s;
@@ -14,7 +13,6 @@ namespace fdsm::launch {
 struct InputStart {
   std::uint64_t length = 0;
   std::uint64_t digest = 0;
-  std::optional<std::uint64_t> size;  ///< Of the whole input, if that is known.
   bool operator==(const InputStart&) const = default;
 };
 

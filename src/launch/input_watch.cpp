@@ -16,20 +16,20 @@ constexpr Duration pause_later = 100ms;
 
 }  // namespace
 
-InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored,
-                       std::map<int, Input*> inputs, std::filesystem::path socket, Timeout call_timeout)
+InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored, Input& input,
+                       std::filesystem::path socket, Timeout call_timeout)
     : order_(order),
-      inputs_(std::move(inputs)),
+      input_(input),
       socket_(std::move(socket)),
       call_timeout_(call_timeout),
       checkpoint_(record.checkpoint),
       step_(record.step),
       start_ends_(boot_time() + longest_start),
       stored_(std::move(stored)),
-      now_(stored_) {
+      now_(stored_),
+      folders_(order.command) {
   if (now_.attempt == 0) now_.attempt = record.attempt;
-  for (const auto& [number, input] : inputs_) input->expect(now_.descriptors[number]);
-  folders_.emplace(order.command);  // Only now, or it would take our reading of those for the job's.
+  input.expect(now_.standard);
   work_ =
       std::async(std::launch::async, [this, dismissed = dismissal_.get_future()] { keep_watch(dismissed); });
 }
@@ -48,8 +48,7 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
   for (bool last = false; !last;) {
     store();
     last = dismissed.wait_for(folders_ ? pause_at_start : pause_later) == std::future_status::ready;
-    const bool start_is_over = folders_ && !still_starts();
-    const bool starts = folders_ && !last && !start_is_over;
+    const bool starts = folders_ && !last && still_starts();
     if (folders_) {
       for (const auto& [path, written] : starts ? folders_->take_events() : folders_->take_last_events()) {
         written ? void(judged_.insert(path)) : take_in(path);
@@ -58,8 +57,7 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
       if (!starts) folders_.reset();
     }
     drop_changed();
-    // A pipe also ends when its writer is stopped with the job, so its end counts only if the job went on.
-    note_descriptors(start_is_over);
+    if (const InputStart read = input_.start_read(); read.length > now_.standard.length) now_.standard = read;
   }
   store();
 }
@@ -72,14 +70,6 @@ bool InputWatch::still_starts() {
   const auto record = job::read_record(*node, call_timeout_);
   if (record) checkpoint_ = record->checkpoint;
   return !record || record->step == step_;
-}
-
-void InputWatch::note_descriptors(bool with_ends) {
-  for (const auto& [number, input] : inputs_) {
-    const InputStart read = input->start_read(with_ends);
-    InputStart& known = now_.descriptors[number];
-    if (read.length > known.length || (read.length == known.length && read.size && !known.size)) known = read;
-  }
 }
 
 void InputWatch::take_in(const std::string& path) {
@@ -107,9 +97,7 @@ void InputWatch::drop_changed() {
 
 void InputWatch::store() {
   const auto is_empty = [](const InputsRead& inputs) {
-    return inputs.files.empty() && std::ranges::all_of(inputs.descriptors, [](const auto& one) {
-             return one.second == InputStart{};
-           });
+    return inputs.files.empty() && inputs.standard.length == 0;
   };
   if (!in_doubt_ && (now_ == stored_ || (is_empty(now_) && is_empty(stored_)))) return;
   Connection* const node = connection();

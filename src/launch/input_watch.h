@@ -16,9 +16,9 @@ namespace fdsm::launch {
 class InputWatch {
  public:
   /// For just before rank zero starts on the node of that `socket`. `stored` is what the cluster has. It
-  /// tells `inputs` what to expect, so open those afterwards.
-  InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored,
-             std::map<int, Input*> inputs, std::filesystem::path socket, Timeout call_timeout);
+  /// tells `input` what to expect, so open that afterwards.
+  InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored, Input& input,
+             std::filesystem::path socket, Timeout call_timeout);
   /// For when the ranks have gone. It takes a last look.
   ~InputWatch();
   InputWatch(const InputWatch&) = delete;
@@ -30,7 +30,6 @@ class InputWatch {
 
   void keep_watch(const std::future<void>& dismissed);
   [[nodiscard]] bool still_starts();
-  void note_descriptors(bool with_ends);
   void take_in(const std::string& path);
   void drop_changed();
   void store();
@@ -38,7 +37,7 @@ class InputWatch {
   [[nodiscard]] static Stamp stamp_of(const std::string& path);
 
   const Order& order_;
-  std::map<int, Input*> inputs_;
+  Input& input_;
   std::filesystem::path socket_;
   Timeout call_timeout_;
   std::uint32_t checkpoint_;

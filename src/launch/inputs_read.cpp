@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t piece_size = std::size_t{64} << 10;
 constexpr std::size_t most_pieces = 256;
-constexpr std::size_t longest_heading = 64;  // And so much again for each descriptor.
+constexpr std::size_t longest_heading = 64;
 
 std::string lines_of(const std::map<std::string, std::uint64_t>& files) {
   std::string text;
@@ -33,15 +33,7 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
   if (page->bytes) std::memcpy(text.letters.data(), page->bytes->data(), page_size);
   std::istringstream in{text.get()};
   InputsRead found;
-  std::size_t count = 0;
-  in >> std::hex >> found.attempt >> count;
-  InputStart start;
-  bool sized = false;
-  std::uint64_t size = 0;
-  for (int number = 0; count != 0 && in >> number >> start.length >> start.digest >> sized >> size; --count) {
-    start.size = sized ? std::optional{size} : std::nullopt;
-    found.descriptors[number] = start;
-  }
+  in >> std::hex >> found.attempt >> found.standard.length >> found.standard.digest;
   std::uint64_t digest = 0;
   for (std::string path; std::getline((in >> digest).ignore(), path);) found.files[path] = digest;
   return found;
@@ -49,13 +41,8 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
 
 job::Tried<> InputsRead::store(Connection& connection, Timeout timeout) const {
   job::Text<page_size> text;
-  std::string lines = fmt::format("{} {:x}\n", first_word(attempt), descriptors.size());
-  for (const auto& [number, start] : descriptors)
-    lines += fmt::format("{:x} {:x} {:x} {:d} {:x}\n", number, start.length, start.digest,
-                         start.size.has_value(), start.size.value_or(0));
-  lines += lines_of(files);
-  // A later run may have more descriptors than the files left room for.
-  text.set(lines.substr(0, lines.rfind('\n', page_size - 2) + 1));
+  text.set(fmt::format("{} {:x} {:x}\n{}", first_word(attempt), standard.length, standard.digest,
+                       lines_of(files)));
   const call::Modify write{connection.layout().control_page(job::inputs_page), {.data = job::bytes_of(text)}};
   JOB_TRY(job::ask(connection, write, timeout));
   return {};
@@ -77,8 +64,7 @@ job::Tried<> InputsRead::drop_if_void(Connection& connection, const job::JobReco
 
 bool InputsRead::has_room_for(const std::string& path) const {
   return path.find('\n') == std::string::npos &&
-         longest_heading * (1 + descriptors.size()) + lines_of(files).size() + lines_of({{path, 0}}).size() <
-             page_size;
+         longest_heading + lines_of(files).size() + lines_of({{path, 0}}).size() < page_size;
 }
 
 std::string InputsRead::changed_file(bool all) const {

@@ -10,8 +10,8 @@
 namespace fdsm::launch {
 
 struct InputsRead {
-  std::uint32_t attempt = 0;                   ///< The one that began the list. Zero if there is none.
-  std::map<int, InputStart> descriptors;       ///< Standard input, and others that ranks inherit.
+  std::uint32_t attempt = 0;  ///< The one that began the list. Zero if there is none.
+  InputStart standard;
   std::map<std::string, std::uint64_t> files;  ///< With their digest_of_input().
   bool operator==(const InputsRead&) const = default;
 

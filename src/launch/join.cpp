@@ -8,7 +8,6 @@
 #include "launch/address_space.h"
 #include "launch/departure.h"
 #include "launch/enlistment.h"
-#include "launch/inherited_inputs.h"
 #include "launch/input_watch.h"
 #include "launch/lookout.h"
 #include "launch/mpi_place.h"
@@ -101,7 +100,6 @@ class Member {
     FDSM_TRY(process);
     if (input_) input_->begin(process->pid());
     if (input_ && input_->held()) input_->release();
-    if (inherited_) inherited_->begin(process->pid());
     std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals_.get(), POLLIN}}};
     Result<> patient;
     while (patient && events[0].revents == 0) {
@@ -114,7 +112,6 @@ class Member {
         }
       }
       if (input_ && input_->misread()) patient = fail(Input::misread_story);
-      if (const std::string why = inherited_ ? inherited_->misread() : ""; !why.empty()) patient = fail(why);
       if (ready != 0 || !patient) continue;
       patient = enlistment_.still_runs() == false ? fail("its other ranks have ended it")
                                                   : look_around(describe_stopped({{rank_, process->pid()}}));
@@ -134,10 +131,9 @@ class Member {
       });
     }));
     Input& input = input_.emplace(wakeup_);
-    InheritedInputs& inherited = inherited_.emplace(wakeup_, order_.inherited_inputs);
-    input_watch_.emplace(enlistment_.record(), order_, inputs, inherited.together_with(input),
-                         connection_.socket_path(), call_timeout_);
-    return inherited.open().and_then([&] { return input.open(0); });
+    input_watch_.emplace(enlistment_.record(), order_, inputs, input, connection_.socket_path(),
+                         call_timeout_);
+    return input.open(0);
   }
 
   /// The job's status is this rank's, so it stays for that if it may.
@@ -235,7 +231,6 @@ class Member {
   std::optional<NeighbourWatch> neighbours_;
   Wakeup wakeup_;
   std::optional<Input> input_;
-  std::optional<InheritedInputs> inherited_;
   std::optional<InputWatch> input_watch_;
   Fd signals_;
   int stop_signal_ = 0;
@@ -246,7 +241,6 @@ class Member {
 
 Result<int> join_job(JoinOptions options) {
   ignore_user_signals();
-  options.order.inherited_inputs = find_inherited_inputs();
   const auto place = mpi_place();
   FDSM_TRY(place);
   if (place->ranks > job::most_nodes)

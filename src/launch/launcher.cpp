@@ -105,10 +105,9 @@ void Launcher::look_at_ranks() {
     supervisor_.kill_ranks();
     end_run({1, fmt::format("its output cannot be written: {}", std::strerror(situation_.output_error))});
   }
-  if (const std::string why = input_.misread() ? Input::misread_story : inherited_.misread();
-      !why.empty() && !own_ending_) {
+  if (input_.misread() && !own_ending_) {
     supervisor_.kill_ranks();
-    end_run({1, why});
+    end_run({1, Input::misread_story});
   }
   if (!attempt_ || attempt_->casualty() || own_ending_) return;
   if (!situation_.casualties.empty()) return stop_ranks();
@@ -362,8 +361,8 @@ Tried<> Launcher::take_up_attempt() {
   const auto inputs = has_rank_zero ? InputsRead::load(*connection_, call_timeout_) : InputsRead{};
   JOB_TRY(inputs);
   const auto open_input = [&] {
-    input_watch_.emplace(record_, order_, *inputs, inherited_.together_with(input_),
-                         site_.folder.socket(placement.front()), call_timeout_);
+    input_watch_.emplace(record_, order_, *inputs, input_, site_.folder.socket(placement.front()),
+                         call_timeout_);
     return input_.open(record_.input);
   };
   attempt_.emplace(supervisor_, attempt, call_timeout_);
@@ -376,15 +375,13 @@ Tried<> Launcher::take_up_attempt() {
              (record_.attempts > 1 && digest_of_surroundings(path, order_.command) != order_.surroundings)) {
     end_run({1, "the program has changed since the job started; --resume carries on with the new one"});
   } else if (const Result<> started = (has_rank_zero ? open_input() : null_device()).and_then([&](int input) {
-               return inherited_.open().and_then(
-                   [&] { return supervisor_.start_ranks({record_.cluster, attempt}, placement, input); });
+               return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
              });
              !started) {
     supervisor_.kill_ranks();
     end_run({started.error().code == ENOENT ? 127 : 126, started.error().message});
-  } else if (const auto pids = supervisor_.situation().rank_pids; !pids.empty()) {
-    if (pids.contains(0)) input_.begin(pids.at(0));
-    inherited_.begin(pids.begin()->second);
+  } else if (const auto pids = supervisor_.situation().rank_pids; pids.contains(0)) {
+    input_.begin(pids.at(0));
   }
   return {};
 }

@@ -4,7 +4,6 @@
 
 #include "launch/admission.h"
 #include "launch/attempt.h"
-#include "launch/inherited_inputs.h"
 #include "launch/input_watch.h"
 #include "launch/lookout.h"
 #include "launch/narrator.h"
@@ -89,7 +88,6 @@ class Launcher {
   Narrator narrator_;
   Lookout lookout_{supervisor_, call_timeout_};
   Input input_{supervisor_.wakeup()};
-  InheritedInputs inherited_{supervisor_.wakeup(), order_.inherited_inputs};
   std::optional<InputWatch> input_watch_;
   Link link_;
   Errand bell_;

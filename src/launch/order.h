@@ -20,7 +20,6 @@ struct Order {
   std::string step;                ///< What srun or mpirun calls this start of the job. Empty if unknown.
   std::string host_file;           ///< No input of the job's, whoever reads it.
   std::vector<std::filesystem::path> compiled_modules;  ///< Inputs, whether or not they are seen to be read.
-  std::vector<int> inherited_inputs;                    ///< Descriptors. Hosts may differ in this.
   std::uint32_t ranks = 0;
   bool resume = false;
   bool fresh = false;

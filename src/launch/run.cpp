@@ -126,7 +126,6 @@ Result<> refuse_fresh_in_unit(const RunOptions& options) {
 Result<int> run_job(RunOptions options) {
   const Time began = boot_time();
   ignore_user_signals();
-  options.order.inherited_inputs = find_inherited_inputs();
   if (!options.site.acts_for_host()) return 0;
   FDSM_TRY(complete_from_slurm(options));
   FDSM_TRY(refuse_fresh_in_unit(options));

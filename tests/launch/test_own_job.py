@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import sys
+import tempfile
 import time
 import unittest
 from unittest import mock
@@ -436,6 +437,21 @@ class Changes(HostsTest):
         start = "h = numpy.memmap('history'); h[0] += 1; open('history').read(); time.sleep(0.5); h[0] += 1"
         self.run_model(start)
         self.assertIn("resuming", self.run_model(start))
+
+    def test_nor_is_one_whose_stores_leave_its_time_as_it_was(self) -> None:
+        history = self.enterContext(tempfile.NamedTemporaryFile(dir="/dev/shm"))
+        history.truncate(64)
+        code = """import numpy, subprocess, sys, time
+history, stepper = numpy.memmap(sys.argv[1], 'u8'), subprocess.Popen(sys.argv[2:])
+while stepper.poll() is None:
+    history[0] += 1
+    time.sleep(0.001)
+exit(stepper.returncode)"""
+        command = *self.command(1), sys.executable, "-c", code, history.name, STEPPER, self.stop_file
+        with Background(*command, cwd=self.folder) as job:
+            await_end_of_start(job)
+        self.stop_file.touch()
+        self.assertIn("resuming", run(*command, cwd=self.folder))
 
     def test_so_it_is_under_join(self) -> None:
         self.enterContext(cluster(self.dir, 5))
