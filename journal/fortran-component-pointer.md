@@ -17,7 +17,7 @@ One of another class cannot be told from a section of the declared type, and is 
 **Still open:** `fortran-component-pointer-section`. For `field(2:)` the caller itself adds the size of the component to the address, and not the span.
 The binding gets a sound descriptor of other memory, which it cannot tell from a pointer to a neighbouring component. `p(2:)%y` is right.
 
-**Test.** `tests/bindings/fortran_arguments_test.f90`. Some 50 more forms of argument were compared by hand, for a span that the compiler leaves unset, and none had one.
+**Test.** `tests/bindings/fortran_arguments_test.f90`. Some 50 more forms of argument were compared one by one, for a span that the compiler leaves unset, and none had one.
 
 **Cost.** Two small calls for each array, and one for each axis. Another compiler's runtime must have `CFI_address` under that name; only gfortran was tried.
 `read` and `write` no longer take a pointer to a component of a derived type, nor a part of a polymorphic array with extended elements.
