@@ -23,6 +23,7 @@ every array that is no target. This is `fortran-component-copied-back`.
 | `asynchronous`, `type(*)`, or `volatile` with a fixed rank | Still a copy. `volatile` with any rank refuses sections |
 | `class(*)`, or an `intent(in)` pointer | No copy, but the address is that of the whole element, and not of its component |
 | In a `bind(c)` procedure | A type-bound one is refused for its polymorphic argument. With an implicit type that passes, but a `complex` component of 24-byte elements then comes with a stride of 16 |
+| The same, with the C descriptor read in C | `p%x` comes right, with no copy. But [a misplaced `field(2:)`](fortran-component-pointer.md) then has the same descriptor as another component, and could not be refused |
 
 `put` and `write` copy nothing back. `allreduce` and `get` copy back only what they define, if they succeed. `read` into `p%x` has the compiler put all of it back,
 also beyond `bytes`, which can undo others' stores there in the same way. For other sections see [fortran-read-copies-section-back.md](fortran-read-copies-section-back.md).

@@ -11,9 +11,11 @@ which [gives wrong cells for other forms](fortran-associate-section.md).
 `put` knows its type, and refuses elements that are larger. `write` refuses fewer bytes than the whole of an array of a derived or complex type
 whose first stride is the longer of two. The message says to add parentheses, which make the compiler evaluate the transpose.
 
-**Still open:** `fortran-transposed-row`. If `g` has one row or one column, the binding sees one stride only, and `write` takes the array for `g` itself.
-For one row the descriptor is that of a plain array of one column, of which a part may be written.
+If `g` has one row, its transpose can have the very descriptor of a plain array of one column, and `write` took it for that. It now refuses a part of either.
 
-**Test.** `transposed_components` in `tests/bindings/fortran_arguments_test.f90`.
+**Tried:** `contiguous` again, together with the binding's own packing. That makes `transpose(g%depth)` right. But gfortran 12 then describes `(transpose(a))` and
+`transpose(a + 0)` with their axes swapped and sometimes no span, and copies a polymorphic section with the wrong size of element.
 
-**Cost.** A call that worked in 0.2.0 needs parentheses. So does a `write` of a part of the transpose of whole elements of a derived or complex type.
+**Test.** `transposed_components` in `tests/bindings/fortran_arguments_test.f90`; `test_a_transposed_row_of_components_is_written_or_refused`.
+
+**Cost.** A call that worked in 0.2.0 needs parentheses. So does a `write` of a part of the transpose of whole elements of a derived or complex type, or of a part of such an array with one column.

@@ -8,6 +8,8 @@ type(array_layout) :: layout
 call lay_out(cells, layout)
 if (rank(cells) == 2 .and. layout%element_bytes > storage_size(cells) / 8 .and. all(layout%extents > 0)) then
   call refuse_transposed_component(stat)
+else if (layout%is_part) then
+  call refuse_part(stat)
 else
   call copy_box(dsm, name, element, writes, layout, int(layout%extents(:rank(cells))), first, stat)
 end if

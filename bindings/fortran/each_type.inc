@@ -49,49 +49,49 @@ subroutine array_complex64(dsm, name, view, shape, stat)
 end subroutine
 
 subroutine allreduce_int8(dsm, values, op, stat)
-  integer(int8), target, intent(inout) :: values(..)
+  integer(int8), target, contiguous, intent(inout) :: values(..)
   integer(c_int), parameter :: element = FDSM_INT8
   include 'allreduce.inc'
 end subroutine
 
 subroutine allreduce_int16(dsm, values, op, stat)
-  integer(int16), target, intent(inout) :: values(..)
+  integer(int16), target, contiguous, intent(inout) :: values(..)
   integer(c_int), parameter :: element = FDSM_INT16
   include 'allreduce.inc'
 end subroutine
 
 subroutine allreduce_int32(dsm, values, op, stat)
-  integer(int32), target, intent(inout) :: values(..)
+  integer(int32), target, contiguous, intent(inout) :: values(..)
   integer(c_int), parameter :: element = FDSM_INT32
   include 'allreduce.inc'
 end subroutine
 
 subroutine allreduce_int64(dsm, values, op, stat)
-  integer(int64), target, intent(inout) :: values(..)
+  integer(int64), target, contiguous, intent(inout) :: values(..)
   integer(c_int), parameter :: element = FDSM_INT64
   include 'allreduce.inc'
 end subroutine
 
 subroutine allreduce_real32(dsm, values, op, stat)
-  real(real32), target, intent(inout) :: values(..)
+  real(real32), target, contiguous, intent(inout) :: values(..)
   integer(c_int), parameter :: element = FDSM_FLOAT32
   include 'allreduce.inc'
 end subroutine
 
 subroutine allreduce_real64(dsm, values, op, stat)
-  real(real64), target, intent(inout) :: values(..)
+  real(real64), target, contiguous, intent(inout) :: values(..)
   integer(c_int), parameter :: element = FDSM_FLOAT64
   include 'allreduce.inc'
 end subroutine
 
 subroutine allreduce_complex32(dsm, values, op, stat)
-  complex(real32), target, intent(inout) :: values(..)
+  complex(real32), target, contiguous, intent(inout) :: values(..)
   integer(c_int), parameter :: element = FDSM_COMPLEX64
   include 'allreduce.inc'
 end subroutine
 
 subroutine allreduce_complex64(dsm, values, op, stat)
-  complex(real64), target, intent(inout) :: values(..)
+  complex(real64), target, contiguous, intent(inout) :: values(..)
   integer(c_int), parameter :: element = FDSM_COMPLEX128
   include 'allreduce.inc'
 end subroutine
@@ -195,56 +195,56 @@ subroutine tile_complex64(dsm, name, view, tile, shape, halo, parts, periodic, c
 end subroutine
 
 subroutine get_int8(dsm, name, cells, first, stat)
-  integer(int8), target, intent(inout) :: cells(..)
+  integer(int8), target, contiguous, intent(inout) :: cells(..)
   integer(c_int), parameter :: element = FDSM_INT8
   logical, parameter :: writes = .false.
   include 'copy_box.inc'
 end subroutine
 
 subroutine get_int16(dsm, name, cells, first, stat)
-  integer(int16), target, intent(inout) :: cells(..)
+  integer(int16), target, contiguous, intent(inout) :: cells(..)
   integer(c_int), parameter :: element = FDSM_INT16
   logical, parameter :: writes = .false.
   include 'copy_box.inc'
 end subroutine
 
 subroutine get_int32(dsm, name, cells, first, stat)
-  integer(int32), target, intent(inout) :: cells(..)
+  integer(int32), target, contiguous, intent(inout) :: cells(..)
   integer(c_int), parameter :: element = FDSM_INT32
   logical, parameter :: writes = .false.
   include 'copy_box.inc'
 end subroutine
 
 subroutine get_int64(dsm, name, cells, first, stat)
-  integer(int64), target, intent(inout) :: cells(..)
+  integer(int64), target, contiguous, intent(inout) :: cells(..)
   integer(c_int), parameter :: element = FDSM_INT64
   logical, parameter :: writes = .false.
   include 'copy_box.inc'
 end subroutine
 
 subroutine get_real32(dsm, name, cells, first, stat)
-  real(real32), target, intent(inout) :: cells(..)
+  real(real32), target, contiguous, intent(inout) :: cells(..)
   integer(c_int), parameter :: element = FDSM_FLOAT32
   logical, parameter :: writes = .false.
   include 'copy_box.inc'
 end subroutine
 
 subroutine get_real64(dsm, name, cells, first, stat)
-  real(real64), target, intent(inout) :: cells(..)
+  real(real64), target, contiguous, intent(inout) :: cells(..)
   integer(c_int), parameter :: element = FDSM_FLOAT64
   logical, parameter :: writes = .false.
   include 'copy_box.inc'
 end subroutine
 
 subroutine get_complex32(dsm, name, cells, first, stat)
-  complex(real32), target, intent(inout) :: cells(..)
+  complex(real32), target, contiguous, intent(inout) :: cells(..)
   integer(c_int), parameter :: element = FDSM_COMPLEX64
   logical, parameter :: writes = .false.
   include 'copy_box.inc'
 end subroutine
 
 subroutine get_complex64(dsm, name, cells, first, stat)
-  complex(real64), target, intent(inout) :: cells(..)
+  complex(real64), target, contiguous, intent(inout) :: cells(..)
   integer(c_int), parameter :: element = FDSM_COMPLEX128
   logical, parameter :: writes = .false.
   include 'copy_box.inc'

@@ -70,8 +70,33 @@ module fdsm
     ! Gaps may be the rest of each element, since gfortran gives a polymorphic array the size of its declared type.
     logical :: may_be_extended = .false.
     logical :: has_no_size = .false.  ! For class(*), gfortran's `element_bytes` mean nothing.
+    logical :: is_part = .false.  ! Each element is a part of a larger one: see refuse_part.
     logical :: may_be_component = .false.  ! A transpose of elements that have parts: see refuse_transposed_component.
   end type
+
+  type :: gfortran_descriptor
+    sequence
+    integer(c_intptr_t) :: head(4)
+    integer(c_intptr_t) :: span        ! The size of what each element lies in.
+    integer(c_intptr_t) :: axes(3, 2)  ! The stride and the bounds of the first two.
+  end type
+
+  ! Every compiler's C descriptor begins with the first three. The others are in gfortran's order.
+  type, bind(c) :: descriptor_head
+    type(c_ptr) :: first
+    integer(c_size_t) :: element_bytes
+    integer(c_int) :: version
+    integer(c_int8_t) :: rank, attribute, type, kind
+  end type
+
+  interface
+    subroutine copy_head(head, array, bytes) bind(c, name='memmove')
+      import
+      type(descriptor_head), intent(out) :: head
+      type(*), intent(in) :: array(..)
+      integer(c_size_t), value :: bytes
+    end subroutine
+  end interface
 
 contains
 
@@ -146,7 +171,7 @@ contains
     type(array_layout) :: layout
     integer(int8), allocatable, target :: copy(:)
     integer(c_int) :: code
-    if (.not. lay_out_bytes(to, bytes, layout, stat)) return
+    if (.not. lay_out_bytes(to, bytes, .false., layout, stat)) return
     code = fdsm_read(dsm%handle, offset, packed(layout, copy, bytes), bytes)
     call unpack_after(code, layout, copy)
     call check(code, stat)
@@ -159,7 +184,7 @@ contains
     integer, intent(out), optional :: stat
     type(array_layout) :: layout
     integer(int8), allocatable, target :: copy(:)
-    if (.not. lay_out_bytes(from, bytes, layout, stat)) return
+    if (.not. lay_out_bytes(from, bytes, .true., layout, stat)) return
     call check(fdsm_write(dsm%handle, offset, packed(layout, copy, bytes), bytes), stat)
   end subroutine
 

@@ -1,26 +1,15 @@
-! Copies of arrays whose elements do not follow each other. The compiler cannot be left to make them: gfortran 12
-! takes a name from ASSOCIATE or SELECT RANK to be contiguous, and would copy the root of a broadcast back.
+! Copies of arrays whose elements do not follow each other. The compiler cannot be left to make them for a `contiguous`
+! argument: gfortran 12 takes a name from ASSOCIATE or SELECT RANK to be contiguous already, gives a transposed
+! expression the wrong shape, and would copy the root of a broadcast back. It does make them for allreduce and get,
+! which take no expression and define every element.
 
 ! Asks the array's C descriptor. Fortran has no element of an array of any type, and gfortran 12 misplaces those of a
 ! pointer to a component.
 subroutine lay_out(x, layout)
   type(*), target, intent(in) :: x(..)
   type(array_layout), intent(out) :: layout
-  ! Every compiler's descriptor begins with the first three. The others are in gfortran's order.
-  type, bind(c) :: descriptor_head
-    type(c_ptr) :: first
-    integer(c_size_t) :: element_bytes
-    integer(c_int) :: version
-    integer(c_int8_t) :: rank, attribute, type, kind
-  end type
   integer, parameter :: first_intrinsic_type = 1, complex_type = 4, derived_type = 6
   interface
-    subroutine copy_head(head, array, bytes) bind(c, name='memmove')
-      import
-      type(descriptor_head), intent(out) :: head
-      type(*), intent(in) :: array(..)
-      integer(c_size_t), value :: bytes
-    end subroutine
     type(c_ptr) function element_address(array, subscripts) bind(c, name='CFI_address')
       import
       type(*), target, intent(in) :: array(..)
@@ -28,6 +17,7 @@ subroutine lay_out(x, layout)
     end function
   end interface
   type(descriptor_head) :: head
+  type(gfortran_descriptor) :: own
   integer(c_intptr_t) :: i(15)
   integer(int64) :: given(15)
   integer :: axis
@@ -50,15 +40,43 @@ subroutine lay_out(x, layout)
   if (index(compiler_version(), 'GCC') /= 1) return
   layout%may_be_extended = head%type == derived_type .and. is_contiguous(x)
   layout%has_no_size = head%type < first_intrinsic_type .or. head%type > derived_type
-  layout%may_be_component = any(head%type == [complex_type, derived_type]) .and. rank(x) == 2 .and. &
-                            layout%extents(2) > 1 .and. abs(layout%strides(1)) > abs(layout%strides(2))
+  if (rank(x) == 0 .or. any(layout%extents < 1)) return
+  own = own_descriptor(x)
+  layout%is_part = own%span > layout%element_bytes
+  if (rank(x) /= 2 .or. all(head%type /= [complex_type, derived_type])) return
+  ! An axis of one element may have any stride.
+  layout%may_be_component = layout%extents(2) == 1 .or. abs(own%axes(1, 1)) > abs(own%axes(1, 2))
 end subroutine
+
+! A bind(c) call would convert it.
+type(gfortran_descriptor) function own_descriptor(x) result(own)
+  type(*), intent(in) :: x(..)
+  abstract interface
+    subroutine copy_unconverted(own, array, bytes)
+      import
+      type(gfortran_descriptor), intent(out) :: own
+      type(*), intent(in) :: array(..)
+      integer(c_size_t), value :: bytes
+    end subroutine
+  end interface
+  procedure(copy_unconverted), pointer :: copy
+  call c_f_procpointer(c_funloc(copy_head), copy)
+  call copy(own, x, (size(own%head) + 1 + size(own%axes(:, :min(rank(x), 2)))) * c_sizeof(own%span))
+end function
 
 ! For transpose(g%depth), gfortran 12 passes transpose(g), and does not say which component was meant.
 subroutine refuse_transposed_component(stat)
   integer, intent(out), optional :: stat
-  if (.not. present(stat)) call give_up('gfortran misplaces the transpose of a component; put it in parentheses: '// &
-                                        '(transpose(g%depth))')
+  if (.not. present(stat)) call give_up('gfortran misplaces the transpose of a component, and this array may be one; '// &
+                                        'write (transpose(g%depth)) in parentheses, or a single column as g(:, 1)')
+  stat = FDSM_INVALID
+end subroutine
+
+! After `field => p%y`, gfortran 12 gives field(2:) a wrong address, and describes it like field itself.
+subroutine refuse_part(stat)
+  integer, intent(out), optional :: stat
+  if (.not. present(stat)) call give_up('gfortran may misplace a pointer to a component, or a part of a polymorphic '// &
+                                        'array; give the component itself, use select type, or make a copy')
   stat = FDSM_INVALID
 end subroutine
 
@@ -72,28 +90,33 @@ logical function has_gaps(layout)
 end function
 
 ! As lay_out, for the first `bytes` of data of any type. False, with `stat` set, if it is not clear where those lie.
-logical function lay_out_bytes(x, bytes, layout, stat)
+logical function lay_out_bytes(x, bytes, writes, layout, stat)
   type(*), target, intent(in) :: x(..)
   integer(int64), intent(in) :: bytes
+  logical, intent(in) :: writes
   type(array_layout), intent(out) :: layout
   integer, intent(out), optional :: stat
   logical :: in_a_row, beyond
   call lay_out(x, layout)
-  if (layout%may_be_component .and. bytes > 0 .and. bytes < layout%element_bytes * product(layout%extents)) then
+  if (writes .and. layout%may_be_component .and. bytes > 0 .and. bytes < layout%element_bytes * product(layout%extents)) then
     lay_out_bytes = .false.
     call refuse_transposed_component(stat)
     return
   end if
   beyond = bytes > layout%element_bytes * product(layout%extents)
+  if (layout%is_part .and. bytes > 0 .and. .not. (layout%has_no_size .or. (beyond .and. layout%may_be_extended))) then
+    lay_out_bytes = .false.
+    call refuse_part(stat)
+    return
+  end if
   in_a_row = .not. has_gaps(layout) .or. bytes <= layout%element_bytes .or. (beyond .and. layout%may_be_extended)
   if (layout%has_no_size) in_a_row = is_contiguous(x)
   if (in_a_row) layout = array_layout(layout%first, bytes)
-  lay_out_bytes = in_a_row .or. .not. (beyond .or. layout%may_be_extended .or. layout%has_no_size)
+  lay_out_bytes = in_a_row .or. .not. (beyond .or. layout%has_no_size)
   if (lay_out_bytes) return
   if (.not. present(stat)) then
     if (beyond) call give_up('the section has fewer bytes than are to be read or written')
-    call give_up('read and write cannot tell the size of these elements; use select type, or give a component itself '// &
-                 'and not a pointer to it')
+    call give_up('read and write cannot tell the size of these elements; use select type')
   end if
   stat = FDSM_INVALID
 end function

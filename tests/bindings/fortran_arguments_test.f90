@@ -29,6 +29,7 @@ contains
     to_labels => p%label
     call sum_pointers(to_x, to_waves, to_counts, to_labels)
     call expect(all(nint(p%x) == [-4, -2, -4, -2]), 'the sums of a component, and of its section')
+    call dsm%broadcast(p%label, 1)
     call expect(all(nint(p%wave%im) == 4) .and. all(p%label == '1ab'), 'complex numbers and text')
     call expect(all(grid%count == 14), 'two dimensions')
     call expect(all(p%count == 7) .and. all(nint(grid%x) == -1), 'the other components stay')
@@ -39,31 +40,39 @@ contains
     complex(real64), pointer, intent(in) :: to_waves(:)
     integer, pointer, intent(in) :: to_counts(:, :)
     character(3), pointer, intent(in) :: to_labels(:)
+    integer :: stat
     call dsm%allreduce(to_x)
     call dsm%allreduce(to_x(1::2))
     call dsm%allreduce(to_waves)
     call dsm%allreduce(to_counts)
-    call dsm%broadcast(to_labels, 1)
+    call dsm%broadcast(to_labels(2:), 1, stat)
+    call expect(stat == FDSM_INVALID, 'a broadcast, which may be given other memory')
   end subroutine
 
   subroutine copies_through_pointer(field)
     integer, pointer, intent(in) :: field(:)
     integer, pointer :: shared(:)
     character(5) :: name
+    integer :: refusals(3)
     name = 'copy'//achar(iachar('0') + dsm%rank)
     call dsm%array(name, shared, [3])
     field = [1, 2, 3]
-    call dsm%put(name, field)
+    call dsm%put(name, (field))
     call expect(all(shared == field), 'a put through a pointer')
     shared = [4, 5, 6]
     call dsm%get(name, field)
     call expect(all(shared == field), 'a get through a pointer')
+    call dsm%get(name, field(2:))
+    call expect(all(field == [4, 4, 5]), 'a get of its section')
+    call dsm%put(name, (field(2:)))
+    call expect(all(shared == [4, 5, 6]), 'a put of its section')
     field = [7, 8, 9]
-    call dsm%write(dsm%offset_of(shared(1)), field, 12_int64)
-    call expect(all(shared == field), 'a write through a pointer')
-    shared = [10, 11, 12]
-    call dsm%read(dsm%offset_of(shared(1)), field, 12_int64)
-    call expect(all(shared == field), 'a read through a pointer')
+    call dsm%write(dsm%offset_of(shared(1)), (field(2:)), 8_int64)
+    call expect(all(shared == [8, 9, 6]), 'a write of its section')
+    call dsm%put(name, field(2:), stat=refusals(1))
+    call dsm%write(dsm%offset_of(shared(1)), field(2:), 8_int64, refusals(2))
+    call dsm%read(dsm%offset_of(shared(1)), field(2:), 4_int64, refusals(3))
+    call expect(all(refusals == FDSM_INVALID), 'the calls that may be given other memory')
   end subroutine
 
   ! A store to the second column, which is in a read-only page, would end the program.
@@ -196,6 +205,9 @@ contains
     call expect(all(got == [1, 2, 3, 4]) .and. any(stat == [FDSM_OK, FDSM_INVALID]), 'a part of it is right or refused')
     call dsm%read(at, got(::2), 12_int64, stat)
     call expect(stat == FDSM_INVALID, 'a section that is too short')
+    call dsm%write(at, pairs(2:1:-1), 16_int64, stat)
+    call dsm%read(at, got, 16_int64)
+    call expect(all(got == merge([3, 4, 1, 2], [1, 2, 3, 4], stat == FDSM_OK)), 'its section is right or refused')
     allocate (anything, source=[5, 6, 7, 8])
     call dsm%write(at, anything, 16_int64)
     call dsm%read(at, got, 16_int64)
@@ -225,6 +237,11 @@ contains
     shared = 0
     call dsm%write(dsm%offset_of(shared(1, 1)), (transpose(grid%count)), 16_int64, stat)
     call expect(stat == FDSM_OK .and. right_or_refused(), 'a write of it in parentheses')
+    call dsm%write(at, transpose(grid(:, 1:1)%count), 8_int64, stat)
+    call expect(stat == FDSM_INVALID, 'a write of one column of it')
+    call dsm%write(at, transpose(grid(1:1, 1:1)%count), 4_int64, stat)
+    call expect(stat == FDSM_INVALID, 'a write of one element of it')
+    call dsm%write(at, grid(1:1, :), storage_size(grid, int64)/8)
     call dsm%write(at, transpose(grid), storage_size(grid, int64)/2)
     call dsm%read(at, back, storage_size(grid, int64)/2)
     call expect(all([back%count] == [1, 3, 2, 4]), 'the transpose of whole elements')
@@ -258,7 +275,7 @@ contains
   end subroutine
 
   subroutine sum_any_rank(values)
-    integer, intent(inout) :: values(..)
+    integer, contiguous, intent(inout) :: values(..)
     integer :: stat
     call dsm%allreduce(values, stat=stat)
     call expect(stat == FDSM_INVALID, 'an assumed size is not taken for empty')

@@ -12,8 +12,7 @@ class Components(UserTest):
     def test_a_section_of_a_pointer_to_a_component_is_summed(self):
         from_first, from_second = self.lines_of("fortran_pointer_section_test")
         self.assertEqual(from_first, "3333 2222")
-        with known_issue("fortran-component-pointer-section"):
-            self.assertEqual(from_second, "3333 1222")
+        self.assertEqual(from_second, "3333 1222")
 
     def test_the_root_of_a_broadcast_is_only_read(self):
         (undone,) = self.lines_of("fortran_component_test")
@@ -24,8 +23,7 @@ class Components(UserTest):
     def test_a_transposed_row_of_components_is_written_or_refused(self):
         in_parentheses, bare, _, _ = self.lines_of("fortran_unclear_test")
         self.assertEqual(in_parentheses, "24")
-        with known_issue("fortran-transposed-row"):
-            self.assertEqual(bare, "24")
+        self.assertEqual(bare, "24")
 
     def test_an_empty_result_is_put(self):
         _, _, section, result = self.lines_of("fortran_unclear_test")
