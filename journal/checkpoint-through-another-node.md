@@ -10,6 +10,6 @@
   A second tester found two faults of that link. It kept the 0.2 s limit that was meant for its welcome, so a checkpoint could time out unasked. And
   it was opened by a remembered path without a look at whose cluster answered, so after a rename a write went to another one.
 - **Test:** `HandlesOnTwoNodes.WriteToNoOtherCluster*`, `OtherHandle.ConfirmsNoUndoneStoreByACheckpoint`, `OtherHandle.GivesUpTheProcesssStoresByARestore`,
-  `HandlesOnTwoNodes.TakeNoCheckpointInsideTheSection`, `HandlesOnTwoNodes.AreNotFencedByTheirOwnRestore`. The 0.2 s limit has none: a stall must
-  begin between two requests, and eight stalls did not hit that.
-- **Cost:** Such a handle opens a second link at its first checkpoint or restore.
+  `HandlesOnTwoNodes.TakeNoCheckpointInsideTheSection`, `HandlesOnTwoNodes.AreNotFencedByTheirOwnRestore`.
+  `Handles.ACallThroughTheLocksNodeWaitsOutItsStall` holds a thread between two requests, so that the second meets a stall.
+- **Cost:** Such a handle opens a second link at its first checkpoint or restore inside a lock section.

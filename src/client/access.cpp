@@ -102,9 +102,9 @@ int write_pages(Attachment& self, Range range, const std::byte* from) {
   Outcome failed = Outcome::ok;
   bool some_effect = false;
   const Caller::Whole whole{*self.link, self.timeout()};
-  const auto link = self.sibling.prepare_change();
-  if (!link) return raw(link.error());
-  const Outcome stopped = Caller{**link, {}}.many(
+  const auto passage = self.sibling.prepare_change();
+  if (!passage) return raw(passage.error());
+  const Outcome stopped = Caller{passage->link, {}}.many(
       range.pages(), range.pages() == 1 ? Caller::Pool::all : Caller::Pool::common,
       [](std::size_t) { return true; },
       [&](std::size_t index, Channel::Payload& payload) {
@@ -131,9 +131,9 @@ int apply_atomic(fdsm_t* dsm, std::uint64_t offset, Operation::Kind kind, std::u
                  std::uint64_t desired, std::uint64_t* before) {
   return with_word(dsm, offset, [&](Attachment& self, const Piece& word) {
     const Caller::Whole whole{*self.link, self.timeout()};
-    const auto link = self.sibling.prepare_change();
-    if (!link) return raw(link.error());
-    const Reply reply = Caller{**link, {}}.one([&](Channel::Payload& payload) {
+    const auto passage = self.sibling.prepare_change();
+    if (!passage) return raw(passage.error());
+    const Reply reply = Caller{passage->link, {}}.one([&](Channel::Payload& payload) {
       std::memcpy(payload.data(), &desired, word_size);
       return Request{.kind = Kind::modify,
                      .variety = raw(kind),

@@ -148,12 +148,12 @@ Checked<void> put_at(NodeLink& link, const Location& location, const Wish& wish,
 Checked<void> put(Attachment& self, const Wish& wish, arrays::Cells::Progress& progress) {
   ARRAYS_TRY(check_pointers(wish));
   if (const int code = check_loaded(&self); code != FDSM_OK) return arrays::refuse(last_error(), code);
-  const auto link = self.sibling.prepare_change();
-  if (!link) return arrays::refuse(last_error(), raw(link.error()));
+  const auto passage = self.sibling.prepare_change();
+  if (!passage) return arrays::refuse(last_error(), raw(passage.error()));
   for (;;) {
     const auto location = locate(*self.link, wish.name, self.place->in_job);
     ARRAYS_TRY(location);
-    auto done = put_at(**link, *location, wish, progress);
+    auto done = put_at(passage->link, *location, wish, progress);
     if (done || done.error().code != FDSM_INVALID) return done;
     const auto now = Stamp::read({self.connection});
     ARRAYS_TRY(now);

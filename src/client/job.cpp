@@ -27,9 +27,9 @@ int as_participant(fdsm_t* dsm, Body body) {
     const std::lock_guard guard{place.one_thread};
     // All handles of a rank are on one node.
     if (place.in_job) return code_of(body(place.participant));
-    const auto link = self.sibling.prepare_change();
-    if (!link) return raw(link.error());
-    job::Participant alone{**link};
+    const auto passage = self.sibling.prepare_change();
+    if (!passage) return raw(passage.error());
+    job::Participant alone{passage->link};
     return code_of(body(alone));
   });
 }

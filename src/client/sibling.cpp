@@ -1,9 +1,5 @@
 #include "client/sibling.h"
 
-#include <unistd.h>
-
-#include <shared_mutex>
-
 #include "client/attachment.h"
 #include "client/thread_timers.h"
 
@@ -86,14 +82,12 @@ void Sibling::share_fencing() {
 }
 
 const Sibling* Sibling::leader(Need need) const {
-  const Sibling* mapper = nullptr;
   for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
     if (other->cluster_ != cluster_) continue;
     if (!other->held_.empty() || (need == Need::lock && other->locks_ != 0 && other->link_.usable()))
       return other;
-    if (need == Need::change && other->node_ == family.mapper_node && other->link_.usable()) mapper = other;
   }
-  return mapper;
+  return nullptr;
 }
 
 Sibling* Sibling::own_way_to(std::size_t node) {
@@ -117,10 +111,7 @@ tl::expected<Sibling*, Outcome> Sibling::way(Need need) {
     const std::filesystem::path socket = holder->link_.socket_path();
     // One thread opens it for all.
     const std::unique_lock opening{detour_mutex_, std::try_to_lock};
-    const bool has_locks = holder->locks_ != 0;
     lock.unlock();
-    // As after setuid or a rename. The stores are then synced on the mapping's own link.
-    if (!has_locks && need == Need::change && ::euidaccess(socket.c_str(), W_OK) != 0) return this;
     if (const Outcome outcome = open_detour(socket, opening); outcome != Outcome::ok)
       return tl::unexpected{outcome};
   }
@@ -157,10 +148,17 @@ Outcome Sibling::save_through_mapping() const {
   return outcome == Outcome::unknown ? Outcome::unavailable : outcome;
 }
 
-tl::expected<NodeLink*, Outcome> Sibling::prepare_change() {
-  return way(Need::change).and_then([](Sibling* way) -> tl::expected<NodeLink*, Outcome> {
+tl::expected<Sibling::Passage, Outcome> Sibling::prepare_change() {
+  if (apart() && link_.usable()) {
+    std::shared_lock mapping{family.mapper_mutex};
+    const std::lock_guard lock{family.mutex};
+    fence_losers();
+    if (apart() && link_.usable() && leader(Need::change) == nullptr)
+      return Passage{*family.mapper, std::move(mapping)};
+  }
+  return way(Need::change).and_then([](Sibling* way) -> tl::expected<Passage, Outcome> {
     if (const Outcome saved = way->save_stores(); saved != Outcome::ok) return tl::unexpected{saved};
-    return &way->link_;
+    return Passage{way->link_};
   });
 }
 
@@ -196,9 +194,9 @@ Outcome Sibling::take(LockName name) {
 }
 
 Outcome Sibling::unlock(LockName name) {
-  const auto link = prepare_change();
-  if (!link) return link.error();
-  const Outcome outcome = Caller{**link, {}}.make(call::Unlock{name});
+  const auto passage = prepare_change();
+  if (!passage) return passage.error();
+  const Outcome outcome = Caller{passage->link, {}}.make(call::Unlock{name});
   if (outcome != Outcome::ok && outcome != Outcome::unknown) return outcome;
   const std::lock_guard lock{family.mutex};
   // Another handle may have taken it. Of two grants, this ends the earlier.

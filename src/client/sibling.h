@@ -3,12 +3,13 @@
 //
 // Only a lock's own node can stop a change in time. So while a process has locks through one node, its other
 // locks and its changes go through that node too, on a link that the handle opens for this. With no lock, its
-// changes go through the mapping's node, which alone knows whether a restore has undone the stores before
-// them.
+// changes go through the mapping's own link, whose node alone knows whether a restore has undone the stores
+// before them.
 #pragma once
 
 #include <map>
 #include <mutex>
+#include <shared_mutex>
 
 #include "client/caller.h"
 
@@ -25,13 +26,19 @@ class Sibling {
   Sibling& operator=(const Sibling&) = delete;
   ~Sibling();
 
+  /// The link of one change.
+  struct Passage {
+    NodeLink& link;
+    std::shared_lock<std::shared_mutex> mapping{};  ///< Keeps the link, if it is the mapping's.
+  };
+
   /// Before a call that saves the process's stores, in case another node has them.
   [[nodiscard]] Outcome save_stores() const;
   /// Saves them with no need of this handle's node.
   [[nodiscard]] Outcome save_through_mapping() const;
   /// Before a write, an atomic, a checkpoint or a restore, whose node must know the process's locks and
   /// stores. Does as save_stores(), and gives the link that it must go through.
-  [[nodiscard]] tl::expected<NodeLink*, Outcome> prepare_change();
+  [[nodiscard]] tl::expected<Passage, Outcome> prepare_change();
   /// The guard follows the deadline of the lock's node too, for as long as it has a lock.
   [[nodiscard]] Outcome lock(LockName name);
   [[nodiscard]] Outcome unlock(LockName name);
@@ -57,7 +64,7 @@ class Sibling {
   [[nodiscard]] Outcome take(LockName name);
 
   // These need the family's mutex.
-  /// One that has the process's locks, or else for a change one on its mapping's node, or null.
+  /// One that has the process's locks, or null.
   [[nodiscard]] const Sibling* leader(Need need) const;
   [[nodiscard]] Sibling* own_way_to(std::size_t node);
   static void fence_losers();

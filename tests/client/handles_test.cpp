@@ -286,6 +286,38 @@ TEST(Handles, WriteBesideAMappingWithOneMoreLinkAtMostOrNone) {
   EXPECT_SUCCEEDS(program);
 }
 
+TEST(Handles, ACallThroughTheLocksNodeWaitsOutItsStall) {
+  LocalCluster cluster{5, "1M", {"--lease", "10s"}};
+  static Shared<std::atomic<int>> stage;
+  *stage = 0;
+  Child program{[&] {
+    const Program locker{cluster, 0};
+    const Program other{cluster, 1};
+    REQUIRE(fdsm_checkpoint(other, 1) == FDSM_OK && fdsm_lock(locker, 7) == FDSM_OK);
+    other.write(0, 1);
+    // It holds the thread between two requests of the restore, so that the next meets a stall.
+    const auto hold = [](int) {
+      for (*stage = 3; *stage != 4;) std::this_thread::yield();
+    };
+    REQUIRE(::signal(SIGALRM, hold) != SIG_ERR);
+    *stage = 1;
+    wait_until([] { return *stage == 2; });
+    ::ualarm(100'000, 0);
+    Program::check(fdsm_restore(other, nullptr));
+  }};
+  wait_until([&] { return *stage == 1 || !program.running(); });
+  cluster.pause(0);
+  *stage = 2;
+  wait_until([&] { return *stage == 3 || !program.running(); });
+  cluster.resume(0);
+  std::this_thread::sleep_for(200ms);
+  cluster.pause(0);
+  *stage = 4;
+  std::this_thread::sleep_for(700ms);
+  cluster.resume(0);
+  EXPECT_SUCCEEDS(program);
+}
+
 TEST(Handles, ALockThatAnotherHandleReleasedEndsNobody) {
   LocalCluster cluster{5, "1M", {"--lease", "1s"}};
   Shared<std::atomic<int>> stage;

@@ -7,12 +7,16 @@ namespace {
 
 class RestoreRaces : public testing::Test {
  protected:
+  /// A process maps the block through node 2, stores, and then sets a flag while `restorer` restores.
+  void race_an_atomic(bool loses_socket);
+
   LocalCluster cluster{5, "1M", {"--lease", "1s"}};
   const Program restorer{cluster, 1};
 };
 
-TEST_F(RestoreRaces, AnAtomicNeverOutlastsTheStoresBeforeIt) {
+void RestoreRaces::race_an_atomic(bool loses_socket) {
   constexpr std::uint64_t flag = 200 * page;
+  const std::string hidden = cluster.socket(2) + ".hidden";
   for (std::uint64_t round = 1; round <= 40; ++round) {
     restorer.write(flag, 0);
     ASSERT_EQ(fdsm_checkpoint(restorer, 1), FDSM_OK);
@@ -28,13 +32,18 @@ TEST_F(RestoreRaces, AnAtomicNeverOutlastsTheStoresBeforeIt) {
     }};
     wait_until([&] { return *stage == 1 || !storer.running(); });
     ASSERT_EQ(*stage, 1) << storer.errors();
+    if (loses_socket) std::filesystem::rename(cluster.socket(2), hidden);
     *stage = 2;
     ASSERT_EQ(fdsm_restore(restorer, nullptr), FDSM_OK);
     storer.wait();
+    if (loses_socket) std::filesystem::rename(hidden, cluster.socket(2));
     ASSERT_EQ(restorer.read(0), restorer.read(flag) == 1 ? round : 0);
     restorer.write(0, 0);
   }
 }
+
+TEST_F(RestoreRaces, AnAtomicNeverOutlastsTheStoresBeforeIt) { race_an_atomic(false); }
+TEST_F(RestoreRaces, NorWhenTheMappingsSocketIsOutOfReach) { race_an_atomic(true); }
 
 TEST_F(RestoreRaces, AStoreThatChangesNothingAfterAPrefetchIsNotConfirmed) {
   ASSERT_EQ(fdsm_checkpoint(restorer, 1), FDSM_OK);
