@@ -11,8 +11,7 @@
   starting the thread at the fork would mend only the first, and would make `unshare` and `setns` fail in every child. The second
   needs an attachment, a mapping and a guard that never allocate. A load from the block beforehand avoids both.
 
-  Another tester found a third way: the parent had about 12 threads or more. Their stacks exceed glibc's cache of 40 MB, so the
-  `pthread_join` in `claim_inheritance` frees some, and `free` waits for the heap's lock. Not tried: a stack of the library's own, or
-  waiting without a join. `Mapping.AChildOfAParentWithManyThreads*` shows it.
-- **Test:** `Mapping.AChildOfForkMayFirstUseTheBlockInAHandlerThatInterruptedMalloc`.
+  Another tester found a third way, which is fixed: the parent had about 12 threads or more. Their stacks exceed glibc's cache of 40 MB, so joining the
+  thread that attached freed some, and `free` waited for the heap's lock. That thread is detached now.
+- **Test:** `Mapping.AChildOfForkMayFirstUseTheBlockInAHandlerThatInterruptedMalloc`, `Mapping.AChildOfAParentWithManyThreads*`.
 - **Cost:** Two more system calls for each thread that such a child starts.

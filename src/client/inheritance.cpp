@@ -1,11 +1,14 @@
 #include "client/inheritance.h"
 
+#include <link.h>
 #include <pthread.h>
 #include <sys/syscall.h>
+#include <ucontext.h>
 
 #include <csignal>
 #include <mutex>
 
+#include "channel/futex.h"
 #include "client/attachment.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
@@ -26,12 +29,42 @@ constinit std::atomic<unsigned> resumptions{0};
 constinit struct sigaction earlier_action{};
 constinit std::mutex claim_mutex;
 constinit Attachment* claimed = nullptr;
+/// Rises when a thread that claims is done, or is left behind by a fork.
+constinit std::atomic<std::uint32_t> claim_news{0};
 thread_local bool claiming = false;
 thread_local std::pair<void*, unsigned> retried{};
 
+/// Where the dynamic loader's code starts and ends.
+const auto loader_code = [] {
+  std::pair<std::uintptr_t, std::uintptr_t> code{};
+  const auto look = [](dl_phdr_info* object, std::size_t, void* found) {
+    for (const auto& segment : std::span{object->dlpi_phdr, object->dlpi_phnum}) {
+      const std::uintptr_t start = object->dlpi_addr + segment.p_vaddr;
+      if (segment.p_type == PT_LOAD && _r_debug.r_brk - start < segment.p_memsz)
+        *static_cast<decltype(code)*>(found) = {start, start + segment.p_memsz};
+    }
+    return 0;
+  };
+  ::dl_iterate_phdr(look, &code);
+  return code;
+}();
+
+bool in_loader(const ucontext_t& context) {
+  const auto instruction = static_cast<std::uintptr_t>(context.uc_mcontext.gregs[REG_RIP]);
+  return instruction >= loader_code.first && instruction < loader_code.second;
+}
+
+void claim();
+bool claim_by(void (*way)());
+
 void on_fault(int signal, siginfo_t* info, void* context) {
+  const bool faulted = info->si_code > 0;
+  // Inside dlopen, only this thread can start others. It may allocate there, and has the stack for it.
+  if (faulted && word(info->si_addr) - block_address < inherited_bytes &&
+      in_loader(*static_cast<ucontext_t*>(context)))
+    claim_by(claim);
   // A second fault at one address is a jump into the block.
-  if (info->si_code > 0 && in_block(info->si_addr)) {
+  if (faulted && in_block(info->si_addr)) {
     const std::pair fault{info->si_addr, resumptions.load()};
     if (std::exchange(retried, fault) != fault) return;
   }
@@ -53,6 +86,7 @@ void become_heir() {
   if (inherited_bytes == 0) return;
   new (&claim_mutex) std::mutex;
   claimed = nullptr;
+  ++claim_news;
   retried = {};
   struct sigaction ours{};
   ours.sa_sigaction = on_fault;
@@ -101,21 +135,37 @@ void claim() {
   claimed = attachment.release();
 }
 
-}  // namespace
+/// This one's stack may be small, and it may be inside malloc or a call that has a timeout.
+void claim_on_another_thread() {
+  std::atomic<bool> done{false};
+  const unsigned depth = fork_depth();
+  LibraryThread claimant;
+  const auto started = claimant.start("fdsm-claim", [&done] {
+    ::pthread_detach(::pthread_self());  // A join may call free.
+    claim();
+    done = true;
+    ++claim_news;
+    futex_wake(claim_news);
+  });
+  if (!started) give_up(started.error().message);
+  for (std::uint32_t news = claim_news; !done && depth == fork_depth(); news = claim_news)
+    futex_wait(claim_news, news);
+}
 
-bool claim_inheritance() {
+bool claim_by(void (*way)()) {
   if (claiming) return false;
   const Uncancellable whole;
   const int before = errno;
   // A handler of the program's may run while this thread waits, and use the block too.
   inheritance::admit_faults();
-  // This thread's stack may be small, and it may be inside a call that has a timeout.
-  LibraryThread claimant;
-  if (const auto started = claimant.start("fdsm-claim", claim); !started) give_up(started.error().message);
-  claimant.join();
+  way();
   errno = before;
   return true;
 }
+
+}  // namespace
+
+bool claim_inheritance() { return claim_by(claim_on_another_thread); }
 
 namespace inheritance {
 

@@ -4,13 +4,18 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/select.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <cstring>
 #include <functional>
+#include <utility>
 
 #include "client/inheritance.h"
 #include "client/interposed.h"
+#include "client/mapped_range.h"
+#include "client/thread_timers.h"
 
 namespace fdsm {
 namespace {
@@ -42,11 +47,22 @@ int change_mask(Next<MaskCall>& next, int how, const sigset_t* mask, sigset_t* b
   return next(how, &spared, before);
 }
 
+/// The kernel reads the mask before it refuses the call.
+bool readable(const sigset_t* mask) {
+  constexpr std::uintptr_t no_such_change = 99;
+  if (in_block(mask)) return true;
+  const int before = errno;
+  unchecked_syscall(SYS_rt_sigprocmask, {no_such_change, word(mask), 0, sizeof(thread_timers::SignalMask)});
+  return std::exchange(errno, before) != EFAULT;
+}
+
 /// For a call that waits with `mask`, which handlers then run with too.
 template <class Wait>
 int wait_with(const sigset_t* mask, Wait&& wait) {
-  if (mask == nullptr || !inheritance::is_heir()) return wait(mask);
-  const sigset_t spared = sparing_faults(*mask);
+  if (mask == nullptr || !inheritance::is_heir() || !readable(mask)) return wait(mask);
+  sigset_t spared{};
+  std::memcpy(&spared, mask, sizeof(thread_timers::SignalMask));  // The kernel reads no more.
+  spared = sparing_faults(spared);
   return wait(&spared);
 }
 

@@ -34,7 +34,7 @@ void say(std::string_view first, std::string_view second = {}, std::string_view 
 int create_thread(decltype(&::pthread_create) create, pthread_t& thread, void* (*body)(void*),
                   void* argument);
 
-/// It never takes the program's signals. Join it before it is destroyed.
+/// It never takes the program's signals. Join it before it is destroyed, unless its body has detached it.
 class LibraryThread {
  public:
   LibraryThread() = default;

@@ -159,9 +159,7 @@ TEST(Mapping, AChildOfAParentWithManyThreadsMayFirstUseTheBlockInAHandlerThatInt
     for (int count = 0; count < 64; ++count)
       REQUIRE(::pthread_create(&thread, &attributes, idle, nullptr) == 0);
   };
-  const int status = first_use_inside_malloc([] { ::alarm(2); }, start_threads);
-  ASSERT_TRUE(status == 0 || status == 128 + SIGALRM) << status;
-  KNOWN_ISSUE("child-first-use-in-malloc", status == 0);
+  EXPECT_EQ(first_use_inside_malloc([] {}, start_threads), 0);
 }
 
 // The sanitizers would look at the arguments of the next two before libc does.
@@ -182,22 +180,64 @@ TEST(Mapping, AChildOfForkMayFirstUseTheBlockInsideDlopen) {
   ASSERT_EQ(
       status_of_heir([](const char* path) { REQUIRE(*path == 'x' && ::dlopen(path, RTLD_NOW) == nullptr); }),
       0);
-  const int status = status_of_heir([](const char* path) {
-    ::alarm(2);
-    REQUIRE(::dlopen(path, RTLD_NOW) == nullptr);
-  });
+  EXPECT_EQ(
+      status_of_heir([](const char* path) { REQUIRE(::dlopen(path, RTLD_NOW) == nullptr && *path == 'x'); }),
+      0);
+}
+
+TEST(Mapping, AChildOfForkMayFirstUseTheBlockInsideDlopenAndInAnotherThreadAtOnce) {
+  LocalCluster cluster{5, "1M", {"--lease", "10s"}};
+  Shared<std::atomic<int>> stage;
+  Child parent{[&] {
+    Program dsm{cluster, 0};
+    char* const path = dsm.map();
+    path[0] = 'x';
+    *stage = 1;
+    wait_until([&] { return *stage == 2; });
+    Child child{[&] {
+      const auto some_thread_is_in = [](long call, const std::string& name) {
+        return std::ranges::any_of(std::filesystem::directory_iterator{"/proc/self/task"}, [&](auto& task) {
+          return read_file(task.path() / "comm").value_or("").starts_with(name) &&
+                 read_file(task.path() / "syscall").value_or("").starts_with(std::to_string(call) + " ");
+        });
+      };
+      const std::jthread loads{[&] { REQUIRE(*path == 'x'); }};
+      wait_until([&] { return some_thread_is_in(SYS_poll, "fdsm-claim"); });
+      const std::jthread opens{[&] {
+        ::pthread_setname_np(::pthread_self(), "opens");
+        REQUIRE(::dlopen(path, RTLD_NOW) == nullptr);
+      }};
+      wait_until([&] { return some_thread_is_in(SYS_futex, "opens"); });
+      *stage = 3;
+      wait_until([&] { return *stage == 4; });
+      ::alarm(2);
+    }};
+    ::_exit(child.wait());
+  }};
+  wait_until([&] { return *stage == 1 || !parent.running(); });
+  cluster.pause(0);
+  *stage = 2;
+  wait_until([&] { return *stage == 3 || !parent.running(); });
+  cluster.resume(0);
+  *stage = 4;
+  const int status = parent.wait();
   ASSERT_TRUE(status == 0 || status == 128 + SIGALRM) << status;
   KNOWN_ISSUE("child-first-use-in-dlopen", status == 0);
 }
 
 TEST(Mapping, AChildOfForkThatPollsWithAnUnreadableMaskGetsAnError) {
-  const int status = status_of_heir([](const char*) {
-    const void* const mask = ::mmap(nullptr, page, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    const timespec at_once{};
-    REQUIRE(::ppoll(nullptr, 0, &at_once, static_cast<const sigset_t*>(mask)) == -1 && errno == EFAULT);
-  });
-  ASSERT_TRUE(status == 0 || status == 128 + SIGSEGV) << status;
-  KNOWN_ISSUE("child-unreadable-mask", status == 0);
+  const auto poll = [](const char* in_block) {
+    auto* const pages =
+        static_cast<char*>(::mmap(nullptr, 2 * page, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    REQUIRE(::mprotect(pages + page, page, PROT_NONE) == 0);
+    const auto with = [](const void* mask) {
+      const timespec at_once{};
+      return ::ppoll(nullptr, 0, &at_once, static_cast<const sigset_t*>(mask));
+    };
+    REQUIRE(with(pages + page) == -1 && errno == EFAULT);
+    REQUIRE(with(pages + page - 8) == 0 && with(in_block + page) == 0);
+  };
+  EXPECT_EQ(status_of_heir(poll), 0);
 }
 #endif
 
