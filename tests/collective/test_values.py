@@ -78,6 +78,21 @@ class Values(UserTest):
             """,
         )
 
+    def test_a_broadcast_of_some_fields_leaves_the_others(self):
+        self.job(
+            2,
+            """
+            for fields in ["x", "v"], ["x", "id"], ["v", "id"], ["x", "id", "v"]:
+                points = np.full(3, rank + 1, [("x", "f8"), ("id", "i8"), ("v", "f8")])
+                block.broadcast(points[fields])
+                for name in points.dtype.names:
+                    assert (points[name] == (1 if name in fields else rank + 1)).all(), (fields, points)
+            points = np.full(4, rank + 1, points.dtype)
+            block.broadcast(points.view([("pair", points[["x", "v"]].dtype, 2)]))
+            assert points.tolist() == [(1, rank + 1, 1)] * 4, points
+            """,
+        )
+
     def test_a_checkpoint_that_is_started_leaves_out_later_results(self):
         self.job(
             3,

@@ -27,12 +27,25 @@ _OPS = {"sum": 1, "min": 2, "max": 3}
 _Values = TypeVar("_Values", bound="complex | np.number[Any] | NDArray[Any]")
 
 
+def _has_gaps(dtype: np.dtype[Any]) -> bool:
+    """In a view of some fields, such as `p[["x", "v"]]`, the gaps are the other fields."""
+    dtype = dtype.base
+    if dtype.names is None:
+        return False
+    end = 0
+    for field, offset, *_ in (cast(Any, dtype.fields)[name] for name in dtype.names):
+        if offset != end or _has_gaps(field):
+            return True
+        end += field.itemsize
+    return end != dtype.itemsize
+
+
 @contextlib.contextmanager
 def _in_c_order(array: NDArray[Any]) -> Iterator[NDArray[Any]]:
     """For a call that changes it. One that times out has changed a part, which its repeat leaves alone."""
     if not array.flags.writeable:
         raise Invalid("this call works in place, and the array is read-only")
-    packed = array if array.flags.c_contiguous else array.copy()
+    packed = array if array.flags.c_contiguous and not _has_gaps(array.dtype) else array.copy()
     try:
         yield packed
     except Invalid:
