@@ -25,6 +25,9 @@ void step_in_front_of_pinners();
 /// For the OpenMP runtimes that are loaded now or later.
 void step_in_front_of_openmp();
 
+/// Returns once the objects that other threads are loading have been bound and have run their constructors.
+void wait_for_loader();
+
 struct Route {
   void* from;
   void* to;

@@ -1,11 +1,11 @@
 // Serves OpenMP's locks in the block. One runtime keeps only an index into a table of its process there, and
 // another sleeps where no other node could wake it. A process may have several, each with its own locks.
-#include <link.h>
-
+#include <algorithm>
 #include <string>
 #include <vector>
 
 #include "client/interposed.h"
+#include "client/loaded_object.h"
 #include "client/mapped_range.h"
 #include "client/process.h"
 #include "client/shared_objects.h"
@@ -51,7 +51,6 @@ constexpr std::array functions{Function{"omp_init_lock", actions<PlainLock>[clea
 constexpr std::size_t most_runtimes = 8;
 constexpr std::size_t entries_a_runtime = 2 * functions.size();
 constinit std::array<AnyCall*, most_runtimes * entries_a_runtime> originals{};
-constinit std::atomic<std::size_t> runtimes{0};
 
 template <std::size_t entry>
 int stand_in(void* lock, std::uintptr_t hint) {
@@ -62,44 +61,59 @@ constexpr auto stand_ins = []<std::size_t... entry>(std::index_sequence<entry...
   return std::array<AnyCall*, originals.size()>{stand_in<entry>...};
 }(std::make_index_sequence<originals.size()>{});
 
-/// Null unless that very object has it, and it has not been diverted.
-void* defined_in(const std::string& path, void* object, const std::string& name) {
-  void* const function = ::dlsym(object, name.c_str());
-  Dl_info home{};
-  return function != nullptr && ::dladdr(function, &home) != 0 && path == home.dli_fname ? function : nullptr;
+/// The entry of the function by which a runtime is known.
+constexpr std::size_t telltale = 2;
+static_assert(std::string_view{functions[telltale].name} == "omp_set_lock");
+
+/// Null unless the object is a runtime: libgomp, libomp, libiomp5, libnvomp, or a Python package's copy.
+AnyCall* telltale_of(const LoadedObject& object) {
+  const std::string_view file = object.path().substr(object.path().rfind('/') + 1);
+  return file.find("omp") == std::string_view::npos
+             ? nullptr
+             : reinterpret_cast<AnyCall*>(object.function(functions[telltale].name));
 }
 
-void divert_if_runtime(const std::string& path) {
-  void* const object = ::dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
-  if (object == nullptr) return;
-  if (defined_in(path, object, "omp_set_lock") == nullptr) return void(::dlclose(object));
-  const std::size_t runtime = runtimes++;
-  if (runtime >= most_runtimes) end_process("it has too many OpenMP runtimes for their locks to be served");
-  std::vector<Route> routes;
+bool is_stand_in(AnyCall* function) { return std::ranges::find(stand_ins, function) != stand_ins.end(); }
+
+/// Those that the runtime has been given, or else those of no runtime that is still loaded.
+std::size_t first_entry_for(AnyCall* runtime) {
+  for (std::size_t first = 0; first < originals.size(); first += entries_a_runtime) {
+    if (originals[first + telltale] == runtime) return first;
+  }
+  for (std::size_t first = 0; first < originals.size(); first += entries_a_runtime) {
+    const auto has_them = [&](const LoadedObject& object) {
+      AnyCall* const other = telltale_of(object);
+      return other != nullptr &&
+             (other == originals[first + telltale] || other == stand_ins[first + telltale]);
+    };
+    if (!any_loaded_object(has_them)) return first;
+  }
+  end_process("it has too many OpenMP runtimes for their locks to be served");
+}
+
+void add_routes(const LoadedObject& object, std::vector<Route>& routes) {
+  AnyCall* const runtime = telltale_of(object);
+  if (runtime == nullptr || is_stand_in(runtime)) return;
+  const std::size_t first = first_entry_for(runtime);
   for (std::size_t index = 0; index < entries_a_runtime; ++index) {
     const std::string name = functions[index % functions.size()].name;
-    void* const original = defined_in(path, object, index < functions.size() ? name : name + "_");
-    const std::size_t entry = runtime * entries_a_runtime + index;
-    originals[entry] = reinterpret_cast<AnyCall*>(original);
-    routes.push_back({original, reinterpret_cast<void*>(stand_ins[entry])});
+    void* const original = object.function(index < functions.size() ? name : name + "_");
+    if (is_stand_in(reinterpret_cast<AnyCall*>(original))) continue;  // Another thread is at it too.
+    originals[first + index] = reinterpret_cast<AnyCall*>(original);
+    routes.push_back({original, reinterpret_cast<void*>(stand_ins[first + index])});
   }
-  if (!divert(routes))
-    say("OpenMP's locks will not work in the block, since this system forbids rebinding them");
 }
 
+// This may run among the constructors of objects that are being loaded. Opening one of those, even with
+// RTLD_NOLOAD, would run its own out of turn.
 void divert_runtimes() {
-  std::vector<std::string> paths;
-  ::dl_iterate_phdr(
-      [](dl_phdr_info* object, std::size_t, void* found) {
-        // libgomp, libomp, libiomp5, libnvomp, and the copies that Python packages bring.
-        const std::string_view path = object->dlpi_name;
-        if (path.substr(path.rfind('/') + 1).find("omp") != std::string_view::npos)
-          static_cast<std::vector<std::string>*>(found)->emplace_back(path);
-        return 0;
-      },
-      &paths);
-  std::ranges::for_each(paths, divert_if_runtime);
-  ::dlerror();
+  std::vector<Route> routes;
+  any_loaded_object([&](const LoadedObject& object) {
+    add_routes(object, routes);
+    return false;
+  });
+  if (!routes.empty() && !divert(routes))
+    say("OpenMP's locks will not work in the block, since this system forbids rebinding them");
 }
 
 constinit std::atomic<bool> follows_loading{false};
@@ -108,19 +122,17 @@ constinit std::atomic<bool> follows_loading{false};
 
 void step_in_front_of_openmp() {
   // Objects that are loaded from now on must find the function below.
-  if (Dl_info self{}; !follows_loading.exchange(true) && ::dladdr(&runtimes, &self) != 0)
+  if (Dl_info self{}; !follows_loading.exchange(true) && ::dladdr(&originals, &self) != 0)
     ::dlopen(self.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_GLOBAL);
   divert_runtimes();
+  wait_for_loader();  // A thread that is loading may have come first to a runtime.
 }
 
 // Every object calls this, if anyone defines it, once it is bound and before its own code runs. It is meant
 // for gprof, whose definition in the program comes first. Standing in front of dlopen would change where it
 // searches.
 extern "C" void __gmon_start__() {  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*)
-  thread_local bool busy = false;
-  if (!follows_loading || std::exchange(busy, true)) return;
-  divert_runtimes();
-  busy = false;
+  if (follows_loading) divert_runtimes();
 }
 
 }  // namespace fdsm

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "client/interposed.h"
+#include "client/loaded_object.h"
 #include "core/types.h"
 #include "system/fd.h"
 
@@ -76,27 +77,22 @@ constexpr std::array interposed{"pthread_create",
 
 /// What the loader has allowed in the page of `address`. Zero if no object has it.
 int protection_at(Address address) {
-  struct Search {
-    Address address;
-    int protection = 0;
-  } search{address};
-  const auto look = [](dl_phdr_info* object, std::size_t, void* state) {
-    auto& [wanted, protection] = *static_cast<Search*>(state);
+  int protection = 0;
+  any_loaded_object([&](const LoadedObject& object) {
     bool sealed = false;
-    for (const auto& segment : std::span{object->dlpi_phdr, object->dlpi_phnum}) {
-      const Address start = object->dlpi_addr + segment.p_vaddr;
+    for (const auto& segment : object.segments()) {
+      const Address start = object.base() + segment.p_vaddr;
       const Address end = start + segment.p_memsz;
       if (segment.p_type == PT_GNU_RELRO)
-        sealed = wanted / page_size >= start / page_size && wanted / page_size < end / page_size;
-      if (segment.p_type != PT_LOAD || wanted < start || wanted >= end) continue;
+        sealed = address / page_size >= start / page_size && address / page_size < end / page_size;
+      if (segment.p_type != PT_LOAD || address < start || address >= end) continue;
       protection = PROT_READ | ((segment.p_flags & PF_W) != 0 ? PROT_WRITE : 0) |
                    ((segment.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
     }
     if (sealed) protection &= ~PROT_WRITE;
-    return protection;
-  };
-  ::dl_iterate_phdr(look, &search);
-  return search.protection;
+    return protection != 0;
+  });
+  return protection;
 }
 
 /// For a process that may not write its own /proc/self/mem, as after setuid.
@@ -127,25 +123,17 @@ class Diversion {
     }
   }
 
-  void rebind(const dl_phdr_info& object) {
-    for (const auto& segment : std::span{object.dlpi_phdr, object.dlpi_phnum}) {
-      if (segment.p_type != PT_DYNAMIC) continue;
-      std::array<Address, DT_JMPREL + 1> tags{};
-      for (auto* tag = at<ElfW(Dyn)>(object.dlpi_addr + segment.p_vaddr); tag->d_tag != DT_NULL; ++tag) {
-        if (static_cast<std::size_t>(tag->d_tag) < tags.size()) tags[tag->d_tag] = tag->d_un.d_ptr;
-      }
-      rebind(object.dlpi_addr, tags[DT_RELA], tags[DT_RELASZ]);
-      if (tags[DT_PLTREL] == DT_RELA) rebind(object.dlpi_addr, tags[DT_JMPREL], tags[DT_PLTRELSZ]);
-    }
+  void rebind(const LoadedObject& object) {
+    rebind(object.base(), object.table<ElfW(Rela)>(DT_RELA), object.entry(DT_RELASZ));
+    if (object.entry(DT_PLTREL) == DT_RELA)
+      rebind(object.base(), object.table<ElfW(Rela)>(DT_JMPREL), object.entry(DT_PLTRELSZ));
   }
 
   /// Nothing that was found still leads the old way.
   [[nodiscard]] bool complete() const { return complete_; }
 
  private:
-  void rebind(Address base, Address table, std::size_t bytes) {
-    // The loader adds the base to these addresses only where it can write them.
-    const auto* const first = at<const ElfW(Rela)>(table < base ? base + table : table);
+  void rebind(Address base, const ElfW(Rela) * first, std::size_t bytes) {
     for (const auto& relocation : std::span{first, bytes / sizeof *first}) {
       if (ELF64_R_SYM(relocation.r_info) == 0 || relocation.r_offset % sizeof(Address) != 0) continue;
       auto* const slot = at<Address>(base + relocation.r_offset);
@@ -197,17 +185,16 @@ bool divert_libc(std::span<const char* const> names) {
 
 }  // namespace
 
+void wait_for_loader() { ::dlclose(::dlopen(nullptr, RTLD_LAZY)); }
+
 bool divert(std::span<const Route> routes) {
   Diversion diversion;
   for (const Route& route : routes) diversion.add(route.from, route.to);
-  // This waits for the loader's lock, and so for any object that another thread is still binding.
-  ::dlclose(::dlopen(nullptr, RTLD_LAZY));
-  ::dl_iterate_phdr(
-      [](dl_phdr_info* object, std::size_t, void* state) {
-        static_cast<Diversion*>(state)->rebind(*object);
-        return 0;
-      },
-      &diversion);
+  wait_for_loader();
+  any_loaded_object([&](const LoadedObject& object) {
+    diversion.rebind(object);
+    return false;
+  });
   return diversion.complete();
 }
 

@@ -1,0 +1,60 @@
+"""A program that has mapped the block loads other libraries just as one that has not."""
+
+import sys
+import unittest
+from pathlib import Path
+
+from user import FDSM, Argument, UserTest, run
+
+PREAMBLE = """
+import _ctypes, ctypes, fdsm, mmap, sys
+block = fdsm.attach()
+words = block.map()
+"""
+
+RUNTIME = r"""
+static int calls;
+void omp_set_lock(void* lock) { ++calls; }
+int calls_so_far(void) { return calls; }
+"""
+
+
+class Loading(UserTest):
+    def library(self, name: str, code: str, *options: Argument) -> Path:
+        source, library = self.folder / f"{name}.c", self.folder / f"lib{name}.so"
+        source.write_text(code)
+        run("cc", "-shared", "-fPIC", source, "-o", library, *options)
+        return library
+
+    def after_mapping(self, code: str, *arguments: Argument) -> list[str]:
+        job = [sys.executable, "-c", PREAMBLE + code, *arguments]
+        return run(FDSM, "run", "-q", "-n", 1, "--size", "4M", "--dir", self.folder / "c", "--", *job).split()
+
+    def test_constructors_run_after_those_of_their_dependencies(self) -> None:
+        start = "__attribute__((constructor)) static void start(void)"
+        constants = self.library("constants", f"int gravity; {start} {{ gravity = 10; }}")
+        weigh = f"extern int gravity; int weight; {start} {{ weight = 2 * gravity; }}"
+        compute = self.library("compute", weigh + RUNTIME, constants)
+        model = self.library("model", "extern int weight; int model(void) { return weight; }", compute)
+        self.assertEqual(self.after_mapping("print(ctypes.CDLL(sys.argv[1]).model())", model), ["20"])
+
+    def test_runtimes_that_come_and_go_keep_their_own_locks_and_are_spared_those_in_the_block(self) -> None:
+        code = """
+lasting, taken = ctypes.CDLL(sys.argv[1]), []
+for turn in range(20):
+    runtime = ctypes.CDLL(sys.argv[2])
+    for which, library in enumerate([runtime, lasting]):
+        library.omp_set_lock(None)
+        library.omp_set_lock(ctypes.c_void_p(words[128 * turn + 64 * which :].ctypes.data))
+    assert runtime.calls_so_far() == 1
+    _ctypes.dlclose(runtime._handle)
+    taken.append(mmap.mmap(-1, 5 * mmap.PAGESIZE))  # It comes back at another address.
+print(lasting.calls_so_far())
+"""
+        styles = "gnu", "sysv"
+        runtimes = [self.library(f"omp_{style}", RUNTIME, f"-Wl,--hash-style={style}") for style in styles]
+        self.assertEqual(self.after_mapping(code, *runtimes), ["20"])
+
+
+if __name__ == "__main__":
+    unittest.main()
