@@ -1,17 +1,18 @@
-# A restarted rank finds `<(command)` used up (open)
+# A restarted rank found `<(command)` used up
 
 - **Found by:** An independent tester of the operator's tools.
 - **How it showed:** `fdsm run -- ./model <(sed ... template)`, with one rank killed, ended with status 0 and other bits. So did a
   resume with another template.
-- **Cause:** Only descriptor 0 is replayed and compared. Every attempt inherits the others as the last has left them.
-- **Tried, and taken back:** Each pipe or file that is inherited for reading only was treated as standard input is. A second tester
-  showed that this broke jobs that the release ran:
-  - Two jobs that shared a pipe both got all of it, since the relay copies bytes before it takes them.
-  - A named pipe ended for good with its first writer.
-  - A changed file was replaced by a pipe, which `fstat` calls empty, and the job ended with status 0 and other bits.
-  - Where each host had its own copy of an input, the loss of rank 0's host ended the job.
-
-  Refusing every restart was ruled out: a program that reads the pipe only at step 0 restarts correctly.
-- **Fix:** None. Name a file in an argument, and open it.
-- **Test:** `launch.input`, expected to fail: `inherited-input-used-up`.
-- **Cost:** None.
+- **Cause:** Only descriptor 0 was replayed and compared. Every attempt inherited the others as the last had left them.
+- **Tried, and taken back:** Every pipe or file that is inherited for reading was treated as standard input is. A second tester
+  showed that two jobs which shared a pipe both got all of it, that a named pipe ended for good with its first writer, and that
+  hosts with copies of their own could not take over from each other.
+- **Fix:** `launch/rank_inputs` copies only what is the job's alone: a descriptor that the command names, unless it is a pipe with a
+  name in a folder. The first attempt gets every other as it is. At a restart, a file whose offset has moved is opened anew, and a
+  pipe that has been read is replaced by a trap. Nothing is compared at a restart.
+- **Left:** A pipe that may be shared is not compared when a job resumes, since its bytes cannot be seen without taking them from
+  the other readers. This is the known issue `unnamed-pipe-not-compared`.
+- **Test:** `launch.input`: `test_a_restarted_rank_reads_other_descriptors_from_their_start_too`, the three after it, and
+  `test_nor_with_another_that_it_opens_by_name`.
+- **Cost:** `<(command)` passes through the launcher, which keeps up to 64 MB of it. A job that reads on in a shared pipe after a
+  restart now ends with an error.

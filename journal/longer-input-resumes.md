@@ -1,15 +1,16 @@
-# A job resumes with more standard input than it had (open)
+# A job resumed with more standard input than it had
 
 - **Found by:** An independent tester of the operator's tools.
 - **How it showed:** A job that had read an empty input resumed with a file, and `fdsm join` resumed with lines appended to its
   input, or with any other file if the program opened `/dev/stdin`. Each ended with status 0 and other bits. So did a long pipe
   with more at its end.
-- **Cause:** The cluster remembers the bytes that have been read, but not that there were no more. What has been read of a file
-  is judged by the launcher's offset.
-- **Tried, and taken back:** The list of inputs had each one's size, and the first 64 MB of a file counted as read. A pipe's end
-  counted only before the first checkpoint of a new step, because Ctrl-C also ends the pipe's writer. A second tester showed that
-  a job that saves its first checkpoint when told to stop recorded its cut pipe as ended, and could not resume. It was one change
-  with the attempt in [inherited-input-used-up](inherited-input-used-up.md), and went with it. Keeping sizes for files alone was not tried.
-- **Fix:** None.
-- **Test:** `launch.input`, expected to fail: `empty-input-resumes-with-any`, `longer-input-resumes`.
-- **Cost:** None.
+- **Cause:** The cluster remembered the bytes that had been read, but not that there were no more. What had been read of a file
+  was judged by the launcher's offset.
+- **Tried, and taken back:** A pipe's end counted once the job had made a checkpoint. Ctrl-C also ends the pipe's writer, so a job
+  that saves a checkpoint when told to stop recorded its cut pipe as whole, and could not resume.
+- **Fix:** The list of inputs has each one's size, and the first 64 MB of a file count as read. The launcher holds a pipe's end back
+  for 50 ms, and records it unless the job has been told to stop by then. A wrong guess costs a refusal, never a wrong answer.
+- **Test:** `launch.input`: `test_a_job_that_had_an_empty_input_*`, `test_a_job_does_not_resume_with_more_input_than_it_had` and
+  `test_a_pipe_that_ends_because_the_job_is_stopped_*`. The last replaces a test that let a pipe grow although it had ended with no
+  signal, and the job had gone on from that end.
+- **Cost:** One write of a control page in each run, and those 50 ms for a pipe whose writer outlives the ranks' start.

@@ -67,14 +67,16 @@ Tried<std::string> Enlistment::lead() {
   if (const std::string how = describe_start(record_, order_);
       !record_.begun && !how.empty() && history->changed_input.empty())
     say("{}", how);
-  JOB_TRY(InputsRead::drop_if_void(connection_, record_, order_.resume, call_timeout_));
+  if (record_.begun) JOB_TRY(InputsRead::drop_if_void(connection_, record_, order_.resume, call_timeout_));
   JOB_TRY(change([&, begun = record_.begun](JobRecord& now) {
     if (now.run != run_ || now.state != State::starting || now.begun != begun) return false;
-    if (!begun) begin_job(now, order_, *history);
-    // An erasure or rewind that has only now been decided on is for the next round.
-    if (!begun && (now.erasing() || now.rewinding || !now.begun)) return true;
-    begin_attempt(now, era->ended);
-    now.launchers = everyone();
+    // What begin_job() decides on, such as an erasure, is done in the next round.
+    if (begun) {
+      begin_attempt(now, era->ended);
+      now.launchers = everyone();
+    } else {
+      begin_job(now, order_, *history);
+    }
     return true;
   }));
   return "the job to start";

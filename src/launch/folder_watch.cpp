@@ -52,9 +52,10 @@ std::vector<std::string> mapped_among(const std::vector<std::string>& files) {
 
 }  // namespace
 
-FolderWatch::FolderWatch(const std::vector<std::string>& command)
+FolderWatch::FolderWatch(const std::vector<std::string>& command, const std::vector<std::string>& more_files)
     : notices_(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK)) {
   std::deque<Place> places{{"."}};
+  for (const std::string& file : more_files) places.push_back({file});
   std::error_code ignored;
   for (const std::string& word : std::span{command}.subspan(1)) {
     const std::string name = fs::exists(word, ignored) ? word : word.substr(word.find('=') + 1);

@@ -19,8 +19,8 @@ class FolderWatch {
   };
 
   /// Watches the working folder, the files and folders that the command's arguments name, and two levels
-  /// below.
-  explicit FolderWatch(const std::vector<std::string>& command);
+  /// below, as well as `more_files`.
+  FolderWatch(const std::vector<std::string>& command, const std::vector<std::string>& more_files);
 
   /// Since the last call.
   [[nodiscard]] std::vector<Event> take_events();

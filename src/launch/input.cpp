@@ -1,126 +1,75 @@
 #include "launch/input.h"
 
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/ioctl.h>
-#include <sys/socket.h>
-#include <sys/stat.h>
-#include <xxhash.h>
 
 #include <bit>
-#include <csignal>
-#include <random>
 
+#include "core/invariant.h"
 #include "launch/process.h"
-#include "system/clock.h"
 
 namespace fdsm::launch {
 namespace {
 
+using namespace std::chrono_literals;
+using Kind = Source::Kind;
+
 constexpr std::size_t least_pipe_size = 4096;
-constexpr std::size_t most_peeked = std::size_t{1} << 16;
 // Between looks at a pipe that the rank has begun to read, since nothing tells when it is empty.
-constexpr Duration shortest_pause = std::chrono::microseconds{10};
-constexpr Duration longest_pause = std::chrono::milliseconds{10};
-// Of a stream, for the next attempt. Of a file, so much is compared, and its size.
-constexpr std::size_t most_kept = std::size_t{64} << 20;
-
-bool is_ready(short events, Duration patience) {
-  pollfd input{.fd = STDIN_FILENO, .events = events};
-  const timespec limit = to_timespec(patience);
-  return ::ppoll(&input, 1, &limit, nullptr) > 0;
-}
-
-/// The next bytes of a pipe or socket that is ready, which stay in it. None at its end.
-std::string peek(std::size_t most) {
-  std::string bytes(most, '\0');
-  ssize_t count = ::recv(STDIN_FILENO, bytes.data(), most, MSG_PEEK | MSG_DONTWAIT);
-  if (std::array<int, 2> ends{};
-      count < 0 && errno == ENOTSOCK && ::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) == 0) {
-    const Fd outlet{ends[0]};
-    const Fd inlet{ends[1]};
-    if (::tee(STDIN_FILENO, inlet.get(), most, SPLICE_F_NONBLOCK) > 0)
-      count = ::read(outlet.get(), bytes.data(), most);
-  }
-  bytes.resize(static_cast<std::size_t>(std::max<ssize_t>(count, 0)));
-  return bytes;
-}
-
-std::size_t bytes_waiting(int fd) {
-  int count = 0;
-  ::ioctl(fd, FIONREAD, &count);
-  return static_cast<std::size_t>(count);
-}
-
-std::uint32_t mark_of(std::string_view start, std::uint64_t size) {
-  return size == 0 ? Input::empty
-                   : static_cast<std::uint32_t>(XXH3_64bits_withSeed(start.data(), start.size(), size)) | 1;
-}
-
-std::uint32_t mark_of_file(off_t start) {
-  struct stat status{};
-  ::fstat(STDIN_FILENO, &status);
-  const auto size = static_cast<std::size_t>(std::max<off_t>(status.st_size - start, 0));
-  std::string bytes(std::min(size, most_kept), '\0');
-  const ssize_t count = ::pread(STDIN_FILENO, bytes.data(), bytes.size(), start);
-  return mark_of(bytes, count > 0 ? size : 0);
-}
+constexpr Duration shortest_pause = 10us;
+constexpr auto longest_pause = 10ms;
+// For a signal that has ended a pipe's writer to reach the launcher too.
+constexpr auto time_for_signal = 50ms;
 
 }  // namespace
 
-Input::Input(Wakeup& wakeup) : wakeup_(wakeup), start_(::lseek(STDIN_FILENO, 0, SEEK_CUR)) {
-  struct stat status{};
-  struct stat null{};
-  ::fstat(null_device(), &null);
-  // Reading a terminal from another process group would stop the rank.
-  if (::fstat(STDIN_FILENO, &status) != 0 || ::isatty(STDIN_FILENO) != 0) return;
-  if (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode)) {
-    kind_ = Kind::stream;
-  } else if (S_ISREG(status.st_mode)) {
-    kind_ = Kind::file;
-  } else if (status.st_rdev != null.st_rdev) {
-    kind_ = Kind::device;
-  }
-}
-
-std::optional<std::uint32_t> Input::mark(Duration patience) {
-  if (kind_ == Kind::none) return empty;
-  if (kind_ == Kind::device) return mark_of("", 1);
-  if (kind_ == Kind::file) return mark_of_file(start_);
-  if (stream_mark_ || !is_ready(POLLIN, {})) return stream_mark_;
-  const bool ended = is_ready(POLLRDHUP, patience);
-  const std::string bytes = peek(most_peeked);
-  const bool whole = ended && bytes.size() >= bytes_waiting(STDIN_FILENO);
-  return stream_mark_ = whole ? mark_of(bytes, bytes.size()) : (std::random_device{}() | 4) & ~1U;
-}
-
-void Input::expect(InputStart start) {
+Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std::uint32_t> agreed) {
   stop();
-  expected_ = start;
-}
-
-Result<int> Input::open(std::uint32_t agreed) {
-  stop();
-  held_ = trapped_ = false;
+  expected_ = expected;
+  held_ = accepted_ = false;
   work_ = nullptr;
-  const bool streams = kind_ == Kind::stream && agreed != empty;
-  const bool differs = expected_.length != 0 && !streams && (agreed == empty || !file_starts_as_expected());
-  if (agreed == empty && !differs) return null_device();
-  if (differs || (agreed != 0 && (mark({}) != agreed || taken_.size() < taken_count_)))
-    return make_pipe(&Input::set_trap);
-  if (kind_ != Kind::stream) {
-    ::lseek(STDIN_FILENO, start_, SEEK_SET);
-    return kind_ == Kind::none ? null_device() : STDIN_FILENO;
+  trap_.reset();
+  size_.reset();
+  dismissal_.reset(::eventfd(0, EFD_CLOEXEC));
+  if (!dismissal_) return fail_errno("cannot prepare the ranks' input");
+
+  const bool nothing = agreed == Source::empty || source_.kind() == Kind::none;
+  if (agreed.value_or(0) != 0 && agreed != Source::empty && source_.mark({}) != agreed) return refuse();
+  if (nothing || source_.kind() != Kind::stream) {
+    if (nothing ? expected.has_bytes() : !source_.surely_is(expected)) return refuse();
+    if (nothing || source_.kind() == Kind::file) size_ = nothing ? 0 : source_.size();
+    accepted_ = true;
+    if (!nothing) ::lseek(source_.fd(), source_.start(), SEEK_SET);
+    return Opened{nothing ? null_device() : source_.fd()};
   }
+
+  // A program that has had a file may ask for the size, and read nothing from a pipe.
+  if (taken_.size() < taken_count_ || (expected.file && !source_.surely_is(expected))) return refuse();
+  Result<Pipe> pipe = make_pipe();
+  FDSM_TRY(pipe);
+  pipe_ = std::move(*pipe);
+  ::fcntl(pipe_.inlet.get(), F_SETPIPE_SZ, least_pipe_size);
+  fed_ = 0;
+  closed_before_ = source_.is_ready(POLLRDHUP);
   held_ = agreed == 0;
-  return make_pipe(held_ ? &Input::await_first_byte : &Input::relay);
+  work_ = held_ ? &Input::await_first_byte : &Input::relay;
+  return Opened{pipe_.outlet.get(), pipe_.inlet.get()};
 }
 
-void Input::begin(int group) {
-  if (work_ == nullptr) return;
-  ::fcntl(inlet_.get(), F_SETOWN, -group);
-  thread_ = std::thread{work_, this};
+// It is of the kind that the program has had, since some read only a file, and some only a pipe.
+Result<Input::Opened> Input::refuse() {
+  const std::uint64_t size = !expected_.has_bytes() ? source_.size()
+                             : expected_.file       ? expected_.size.value_or(0)
+                                                    : 0;
+  Result<Trap> trap = size != 0 ? Trap::like_file(size) : Trap::like_pipe();
+  FDSM_TRY(trap);
+  if (trap->is_file()) work_ = &Input::watch_trap;
+  trap_ = std::move(*trap);
+  return Opened{trap_->bait(), trap_->wire()};
+}
+
+void Input::begin() {
+  if (work_ != nullptr) thread_ = std::thread{std::exchange(work_, nullptr), this};
 }
 
 void Input::release() {
@@ -131,44 +80,40 @@ void Input::release() {
 
 bool Input::misread() const {
   const std::lock_guard guard{trap_mutex_};
-  return trapped_ && unread() == 0;
+  return trap_ && trap_->touched();
 }
 
-InputStart Input::start_read() {
-  if (const off_t reached = ::lseek(STDIN_FILENO, 0, SEEK_CUR); kind_ == Kind::file && reached > start_)
-    digest_.extend(STDIN_FILENO, start_, static_cast<std::uint64_t>(reached - start_));
-  return trapped_ ? InputStart{} : digest_.so_far();
-}
-
-bool Input::file_starts_as_expected() const {
-  InputDigest found;
-  found.extend(STDIN_FILENO, start_, kind_ == Kind::file ? expected_.length : 0);
-  return found.so_far() == expected_;
+InputStart Input::known() {
+  InputStart known = expected_;
+  if (!accepted_) return known;
+  const std::optional<std::uint64_t> size = ended_ && !size_ ? taken_count_.load() : size_;
+  if (size_.value_or(0) != 0) {
+    const off_t reached = std::max(::lseek(source_.fd(), 0, SEEK_CUR), source_.start());
+    digest_.extend(
+        source_.fd(), source_.start(),
+        std::max(std::min(*size_, Source::most_kept), static_cast<std::uint64_t>(reached - source_.start())));
+    if (known.says_nothing()) known.file = true;
+  }
+  if (!known.size) known.size = size;
+  if (const InputStart read = digest_.so_far(); read.length > known.length) {
+    known.length = read.length;
+    known.digest = read.digest;
+  }
+  return known;
 }
 
 std::optional<bool> Input::stream_starts_as_expected() {
-  if (expected_.length > most_kept) return false;
+  if (expected_.length > Source::most_kept) return false;
   while (taken_count_ < expected_.length) {
-    if (!await(STDIN_FILENO, POLLIN)) return std::nullopt;
+    if (!await(source_.fd(), POLLIN)) return std::nullopt;
     if (!take(expected_.length - taken_count_)) return false;
   }
   InputDigest found;
   found.add(std::string_view{taken_}.substr(0, expected_.length));
-  return expected_.length == 0 || found.so_far() == expected_;
-}
-
-Result<int> Input::make_pipe(void (Input::*work)()) {
-  std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("cannot make a pipe");
-  outlet_.reset(ends[0]);
-  inlet_.reset(ends[1]);
-  dismissal_.reset(::eventfd(0, EFD_CLOEXEC));
-  fed_ = 0;
-  if (!dismissal_ || ::fcntl(inlet_.get(), F_SETPIPE_SZ, least_pipe_size) < 0 ||
-      ::fcntl(inlet_.get(), F_SETFL, O_NONBLOCK) < 0)
-    return fail_errno("cannot prepare the input of rank 0");
-  work_ = work;
-  return outlet_.get();
+  if (!expected_.begins_as(found.so_far())) return false;
+  if (expected_.size != expected_.length) return true;
+  if (!await(source_.fd(), POLLIN)) return std::nullopt;
+  return taken_count_ == expected_.length && source_.peek().empty();
 }
 
 void Input::stop() {
@@ -180,63 +125,71 @@ void Input::stop() {
 }
 
 void Input::await_first_byte() {
-  if (await(STDIN_FILENO, POLLIN)) wakeup_.notify();
+  if (await(source_.fd(), POLLIN)) wakeup_.notify();
 }
 
-// The kernel sends the signal from within the read that takes this byte, so the program never sees it.
-void Input::set_trap() {
-  ::fcntl(inlet_.get(), F_SETSIG, SIGKILL);
-  ::fcntl(inlet_.get(), F_SETFL, O_NONBLOCK | O_ASYNC);
-  std::unique_lock guard{trap_mutex_};
-  trapped_ = ::write(inlet_.get(), "", 1) == 1;
-  guard.unlock();
-  if (await(inlet_.get(), POLLOUT)) wakeup_.notify();
+void Input::watch_trap() {
+  while (await(-1, 0, longest_pause)) {
+    if (trap_ && trap_->touched()) return trap_->spring();
+  }
 }
 
 void Input::relay() {
   const std::optional<bool> same = stream_starts_as_expected();
   if (!same) return;
-  if (!*same) return set_trap();
-  for (Duration pause = shortest_pause; await(inlet_.get(), POLLOUT);) {
-    if (unread() != 0) {
+  if (!*same) {
+    const std::lock_guard guard{trap_mutex_};
+    Result<Trap> trap = Trap::in_pipe(std::move(pipe_.outlet), std::move(pipe_.inlet));
+    INVARIANT(trap.has_value(), "an empty pipe takes a byte");
+    trap_ = std::move(*trap);
+    return;
+  }
+  accepted_ = true;
+  const int inlet = pipe_.inlet.get();
+  for (Duration pause = shortest_pause; await(inlet, POLLOUT);) {
+    if (bytes_waiting(pipe_.outlet.get()) != 0) {
       catch_up();
-      std::this_thread::sleep_for(std::exchange(pause, std::min(2 * pause, longest_pause)));
+      std::this_thread::sleep_for(std::exchange(pause, std::min<Duration>(2 * pause, longest_pause)));
       continue;
     }
     pause = shortest_pause;
     catch_up();
     const bool again = fed_ < taken_count_;
-    if (!again && !await(STDIN_FILENO, POLLIN)) break;
-    const std::string bytes = again ? taken_.substr(fed_, most_peeked) : peek(most_peeked);
+    if (!again && !await(source_.fd(), POLLIN)) break;
+    const std::string bytes = again ? taken_.substr(fed_, Source::most_peeked) : source_.peek();
     // They fill the pipe, so we sleep until the rank reads.
-    ::fcntl(inlet_.get(), F_SETPIPE_SZ, std::max(std::bit_floor(bytes.size()), least_pipe_size));
-    const ssize_t count = ::write(inlet_.get(), bytes.data(), bytes.size());
-    if (count <= 0) return inlet_.reset();
+    ::fcntl(inlet, F_SETPIPE_SZ, std::max(std::bit_floor(bytes.size()), least_pipe_size));
+    const ssize_t count = ::write(inlet, bytes.data(), bytes.size());
+    if (count <= 0) return pass_on_end();
     fed_ += static_cast<std::size_t>(count);
   }
   catch_up();
 }
 
-bool Input::await(int fd, short events) const {
+void Input::pass_on_end() {
+  const bool meant = closed_before_ || (await(-1, 0, time_for_signal) && !stopping_);
+  if (meant) ended_ = true;
+  pipe_.inlet.reset();
+}
+
+bool Input::await(int fd, short events, std::chrono::milliseconds patience) const {
   std::array<pollfd, 2> both{{{fd, events}, {dismissal_.get(), POLLIN}}};
-  while (::poll(both.data(), both.size(), -1) < 0 && errno == EINTR) continue;
+  while (::poll(both.data(), both.size(), static_cast<int>(patience.count())) < 0 && errno == EINTR) continue;
   return both[1].revents == 0;
 }
 
-std::size_t Input::unread() const { return bytes_waiting(outlet_.get()); }
-
 void Input::catch_up() {
-  const std::size_t read = fed_ - unread();
-  while (taken_count_ < read && is_ready(POLLIN, {}) && take(read - taken_count_)) continue;
+  const std::size_t read = fed_ - bytes_waiting(pipe_.outlet.get());
+  while (taken_count_ < read && source_.is_ready(POLLIN) && take(read - taken_count_)) continue;
 }
 
 bool Input::take(std::size_t most) {
-  std::string bytes(std::min(most, most_peeked), '\0');
-  const ssize_t count = ::read(STDIN_FILENO, bytes.data(), bytes.size());
+  std::string bytes(std::min(most, Source::most_peeked), '\0');
+  const ssize_t count = ::read(source_.fd(), bytes.data(), bytes.size());
   if (count <= 0) return false;
   bytes.resize(static_cast<std::size_t>(count));
   taken_count_ += bytes.size();
-  if (taken_count_ > most_kept) return true;
+  if (taken_count_ > Source::most_kept) return true;
   taken_ += bytes;
   digest_.add(bytes);
   return true;

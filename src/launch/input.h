@@ -1,88 +1,83 @@
-// Rank zero's standard input. Every attempt gets the same bytes from their start, or else learns that it
-// cannot. Bytes that no rank reads stay in the launcher's input, for whatever the user runs next.
+// An input of the ranks. Every attempt gets the same bytes from their start, or else learns that it cannot.
+// Bytes that no rank reads stay in the launcher's input, for whatever the user runs next.
 #pragma once
 
 #include <atomic>
-#include <optional>
 #include <thread>
 
-#include "launch/input_start.h"
+#include "launch/descriptors.h"
+#include "launch/source.h"
+#include "launch/trap.h"
 #include "launch/wakeup.h"
-#include "system/fd.h"
-#include "system/result.h"
 
 namespace fdsm::launch {
 
 class Input {
  public:
-  /// A mark tells one input from another. This one is for none.
-  static constexpr std::uint32_t empty = 2;
-  /// Whether another launcher's input can have that mark, and it says something about the block.
-  [[nodiscard]] static bool outlasts_run(std::uint32_t mark) { return mark % 2 == 1; }
-
-  /// For when misread() ends a job.
-  static constexpr const char* misread_story =
-      "rank 0 reads its standard input, but this host cannot give it the one that the job began with. "
-      "Give every host the same file to go on with that, or add --resume to go on with another";
-
-  /// `wakeup` is notified when mark() or misread() may have changed.
-  explicit Input(Wakeup& wakeup);
+  /// `wakeup` is notified when the source's mark may have changed.
+  Input(int fd, Wakeup& wakeup) : source_(fd), wakeup_(wakeup) {}
   ~Input() { stop(); }
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
 
-  /// Nothing while a pipe is open and silent. One that has not ended after `patience` gets a mark of its own.
-  [[nodiscard]] std::optional<std::uint32_t> mark(Duration patience);
-  /// Before open(): the job has read that before, so rank zero must not read anything else.
-  void expect(InputStart start);
-  /// For an attempt, when no rank runs. `agreed` is the job's mark, or zero while it has none: a pipe's bytes
-  /// are then held back until release(). The descriptor is valid until the next call.
-  [[nodiscard]] Result<int> open(std::uint32_t agreed);
-  /// Rank zero has started with that descriptor, and leads that process group. It gets nothing until then.
-  void begin(int group);
+  [[nodiscard]] Source& source() { return source_; }
+
+  struct Opened {
+    int fd = -1;
+    int wire = -1;  ///< For Command::wires, if there is one.
+  };
+  /// For an attempt, when no rank runs. The job has had what is `expected` before, so it must not read
+  /// anything else. `agreed` is the run's mark if it keeps one, or zero while it has none: a pipe's bytes are
+  /// then held back until release(). The descriptors are valid until the next call.
+  [[nodiscard]] Result<Opened> open(const InputStart& expected, std::optional<std::uint32_t> agreed);
+  /// The ranks have started. They get nothing from a stream until then.
+  void begin();
   [[nodiscard]] bool held() const { return held_; }
   void release();
-  /// The rank has tried to read an input that this host does not have. That has killed its process group.
+  /// The job has been told to stop. So may a pipe's writer have been, and its end then means nothing.
+  void note_stop() { stopping_ = true; }
+  /// A rank has tried to read an input that this host does not have. That has killed the owner of the wire.
   [[nodiscard]] bool misread() const;
-  /// What has been read: of a pipe, as much as is kept. For one other thread, once expect() has been called.
-  [[nodiscard]] InputStart start_read();
+  /// What is now known of the job's input: of a pipe, what has been read and kept. For one other thread.
+  [[nodiscard]] InputStart known();
 
  private:
-  enum class Kind : std::uint8_t { none, file, device, stream };
-
-  [[nodiscard]] Result<int> make_pipe(void (Input::*work)());
+  [[nodiscard]] Result<Opened> refuse();
   void stop();
   void await_first_byte();
-  void set_trap();
+  void watch_trap();
   void relay();
-  [[nodiscard]] bool file_starts_as_expected() const;
+  void pass_on_end();
   /// Takes that much of a stream before the rank gets any. Empty if the relay is to stop.
   [[nodiscard]] std::optional<bool> stream_starts_as_expected();
-  /// False if the relay is to stop.
-  [[nodiscard]] bool await(int fd, short events) const;
-  [[nodiscard]] std::size_t unread() const;
+  /// False if the thread is to stop.
+  [[nodiscard]] bool await(int fd, short events, std::chrono::milliseconds patience = no_limit) const;
   /// Takes from the launcher's input what the rank has read of it.
   void catch_up();
   /// From a stream that is ready. False at its end.
   bool take(std::size_t most);
 
+  static constexpr std::chrono::milliseconds no_limit{-1};
+
+  Source source_;
   Wakeup& wakeup_;
-  Kind kind_ = Kind::none;
-  off_t start_ = 0;
-  std::optional<std::uint32_t> stream_mark_;
   std::string taken_;  ///< From a stream, unless that was too much to keep.
-  std::size_t taken_count_ = 0;
+  std::atomic<std::size_t> taken_count_ = 0;
+  std::atomic<bool> ended_ = false;  ///< The stream has no more than that.
+  std::atomic<bool> stopping_ = false;
   InputDigest digest_;
 
   // Of this attempt.
-  bool held_ = false;
   InputStart expected_;
+  std::optional<std::uint64_t> size_;  ///< Of what the rank is given, unless that is a stream or a device.
+  bool held_ = false;
   void (Input::*work_)() = nullptr;
+  bool closed_before_ = false;  ///< The stream's writer had gone when the attempt began.
+  std::atomic<bool> accepted_ = false;
   mutable std::mutex trap_mutex_;
-  std::atomic<bool> trapped_ = false;
+  std::optional<Trap> trap_;
   std::size_t fed_ = 0;
-  Fd outlet_;
-  Fd inlet_;
+  Pipe pipe_;
   Fd dismissal_;
   std::thread thread_;
 };

@@ -30,7 +30,7 @@ void InputDigest::extend(int file, std::int64_t start, std::uint64_t length) {
 
 InputStart InputDigest::so_far() const {
   const std::lock_guard guard{mutex_};
-  return {length_, XXH3_64bits_digest(state_.get())};
+  return {.length = length_, .digest = XXH3_64bits_digest(state_.get())};
 }
 
 }  // namespace fdsm::launch

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string_view>
 
 struct XXH3_state_s;
@@ -13,7 +14,15 @@ namespace fdsm::launch {
 struct InputStart {
   std::uint64_t length = 0;
   std::uint64_t digest = 0;
+  std::optional<std::uint64_t> size;  ///< Of the whole input, if that is known.
+  bool file = false;                  ///< It was a regular file with bytes in it.
   bool operator==(const InputStart&) const = default;
+
+  [[nodiscard]] bool says_nothing() const { return length == 0 && !size; }
+  [[nodiscard]] bool has_bytes() const { return length != 0 || size.value_or(0) != 0; }
+  [[nodiscard]] bool begins_as(const InputStart& other) const {
+    return length == other.length && (length == 0 || digest == other.digest);
+  }
 };
 
 /// One thread adds, and any may look.

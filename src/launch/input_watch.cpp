@@ -16,10 +16,10 @@ constexpr Duration pause_later = 100ms;
 
 }  // namespace
 
-InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored, Input& input,
-                       std::filesystem::path socket, Timeout call_timeout)
+InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored,
+                       RankInputs& inputs, std::filesystem::path socket, Timeout call_timeout)
     : order_(order),
-      input_(input),
+      inputs_(inputs),
       socket_(std::move(socket)),
       call_timeout_(call_timeout),
       checkpoint_(record.checkpoint),
@@ -27,9 +27,8 @@ InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsR
       start_ends_(boot_time() + longest_start),
       stored_(std::move(stored)),
       now_(stored_),
-      folders_(order.command) {
+      folders_(std::in_place, order.command, inputs.files()) {
   if (now_.attempt == 0) now_.attempt = record.attempt;
-  input.expect(now_.standard);
   work_ =
       std::async(std::launch::async, [this, dismissed = dismissal_.get_future()] { keep_watch(dismissed); });
 }
@@ -40,6 +39,7 @@ InputWatch::~InputWatch() {
 }
 
 void InputWatch::keep_watch(const std::future<void>& dismissed) {
+  note_streams();
   for (const auto& [path, digest] : std::exchange(now_.files, {})) {
     take_in(path);
     if (now_.files.contains(path) && now_.files[path] != digest) now_.files.erase(path);
@@ -57,7 +57,7 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
       if (!starts) folders_.reset();
     }
     drop_changed();
-    if (const InputStart read = input_.start_read(); read.length > now_.standard.length) now_.standard = read;
+    note_streams();
   }
   store();
 }
@@ -74,13 +74,15 @@ bool InputWatch::still_starts() {
 
 void InputWatch::take_in(const std::string& path) {
   if (!judged_.insert(path).second || !now_.has_room_for(path)) return;
-  // Others may read the launcher's output or its host file, and both change between runs. Its input has
-  // rules of its own.
+  // Others may read the launcher's output or its host file, and both change between runs. Its streams have
+  // rules of their own.
   std::error_code ignored;
-  for (const char* own :
-       {"/proc/self/fd/0", "/proc/self/fd/1", "/proc/self/fd/2", order_.host_file.c_str()}) {
-    if (std::filesystem::equivalent(path, own, ignored)) return;
-  }
+  std::vector<std::string> own{path_of_descriptor(STDOUT_FILENO), path_of_descriptor(STDERR_FILENO),
+                               order_.host_file};
+  for (const auto& [fd, known] : now_.streams) own.push_back(path_of_descriptor(fd));
+  if (std::ranges::any_of(own,
+                          [&](auto& other) { return std::filesystem::equivalent(path, other, ignored); }))
+    return;
   const Stamp stamp = stamp_of(path);
   // A store through a mapping gives no event, and only the first gives the file a new time.
   const auto written = std::filesystem::last_write_time(path, ignored);
@@ -95,11 +97,16 @@ void InputWatch::drop_changed() {
   std::erase_if(now_.files, [&](const auto& file) { return stamp_of(file.first) != stamps_[file.first]; });
 }
 
+void InputWatch::note_streams() {
+  for (const auto& [fd, known] : inputs_.known()) {
+    InputStart& listed = now_.streams[fd];
+    if (std::pair{known.length, known.size.has_value()} > std::pair{listed.length, listed.size.has_value()})
+      listed = known;
+  }
+}
+
 void InputWatch::store() {
-  const auto is_empty = [](const InputsRead& inputs) {
-    return inputs.files.empty() && inputs.standard.length == 0;
-  };
-  if (!in_doubt_ && (now_ == stored_ || (is_empty(now_) && is_empty(stored_)))) return;
+  if (!in_doubt_ && now_ == stored_) return;
   Connection* const node = connection();
   in_doubt_ = node == nullptr || !now_.store(*node, call_timeout_);
   if (!in_doubt_) stored_ = now_;

@@ -7,17 +7,17 @@
 #include <set>
 
 #include "launch/folder_watch.h"
-#include "launch/input.h"
 #include "launch/inputs_read.h"
 #include "launch/order.h"
+#include "launch/rank_inputs.h"
 
 namespace fdsm::launch {
 
 class InputWatch {
  public:
-  /// For just before rank zero starts on the node of that `socket`. `stored` is what the cluster has. It
-  /// tells `input` what to expect, so open that afterwards.
-  InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored, Input& input,
+  /// For just before rank zero starts on the node of that `socket`. `stored` is what the cluster has.
+  /// Open the `inputs` first.
+  InputWatch(const job::JobRecord& record, const Order& order, InputsRead stored, RankInputs& inputs,
              std::filesystem::path socket, Timeout call_timeout);
   /// For when the ranks have gone. It takes a last look.
   ~InputWatch();
@@ -32,12 +32,13 @@ class InputWatch {
   [[nodiscard]] bool still_starts();
   void take_in(const std::string& path);
   void drop_changed();
+  void note_streams();
   void store();
   [[nodiscard]] Connection* connection();
   [[nodiscard]] static Stamp stamp_of(const std::string& path);
 
   const Order& order_;
-  Input& input_;
+  RankInputs& inputs_;
   std::filesystem::path socket_;
   Timeout call_timeout_;
   std::uint32_t checkpoint_;

@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "launch/source.h"
 #include "system/files.h"
 
 namespace fdsm::launch {
@@ -12,7 +13,7 @@ namespace {
 
 constexpr std::size_t piece_size = std::size_t{64} << 10;
 constexpr std::size_t most_pieces = 256;
-constexpr std::size_t longest_heading = 64;
+constexpr std::size_t longest_line = 64;  // The first, or a stream's.
 
 std::string lines_of(const std::map<std::string, std::uint64_t>& files) {
   std::string text;
@@ -33,7 +34,14 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
   if (page->bytes) std::memcpy(text.letters.data(), page->bytes->data(), page_size);
   std::istringstream in{text.get()};
   InputsRead found;
-  in >> std::hex >> found.attempt >> found.standard.length >> found.standard.digest;
+  std::size_t streams = 0;
+  in >> std::hex >> found.attempt >> streams;
+  for (int fd = 0; streams-- != 0 && in >> fd;) {
+    InputStart& start = found.streams[fd];
+    std::uint64_t size_and_one = 0;
+    in >> start.length >> start.digest >> size_and_one >> start.file;
+    if (size_and_one != 0) start.size = size_and_one - 1;
+  }
   std::uint64_t digest = 0;
   for (std::string path; std::getline((in >> digest).ignore(), path);) found.files[path] = digest;
   return found;
@@ -41,8 +49,12 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
 
 job::Tried<> InputsRead::store(Connection& connection, Timeout timeout) const {
   job::Text<page_size> text;
-  text.set(fmt::format("{} {:x} {:x}\n{}", first_word(attempt), standard.length, standard.digest,
-                       lines_of(files)));
+  std::string lines = fmt::format("{} {:x}\n", first_word(attempt), streams.size());
+  for (const auto& [fd, start] : streams) {
+    lines += fmt::format("{:x} {:x} {:x} {:x} {:d}\n", fd, start.length, start.digest,
+                         start.size ? *start.size + 1 : 0, start.file);
+  }
+  text.set(lines + lines_of(files));
   const call::Modify write{connection.layout().control_page(job::inputs_page), {.data = job::bytes_of(text)}};
   JOB_TRY(job::ask(connection, write, timeout));
   return {};
@@ -64,7 +76,13 @@ job::Tried<> InputsRead::drop_if_void(Connection& connection, const job::JobReco
 
 bool InputsRead::has_room_for(const std::string& path) const {
   return path.find('\n') == std::string::npos &&
-         longest_heading + lines_of(files).size() + lines_of({{path, 0}}).size() < page_size;
+         (1 + streams.size()) * longest_line + lines_of(files).size() + lines_of({{path, 0}}).size() <
+             page_size;
+}
+
+bool InputsRead::has_same_streams() const {
+  return std::ranges::all_of(streams,
+                             [](const auto& one) { return Source{one.first}.surely_is(one.second); });
 }
 
 std::string InputsRead::changed_file(bool all) const {

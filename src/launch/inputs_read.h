@@ -10,8 +10,10 @@
 namespace fdsm::launch {
 
 struct InputsRead {
-  std::uint32_t attempt = 0;  ///< The one that began the list. Zero if there is none.
-  InputStart standard;
+  static constexpr std::size_t most_streams = 32;
+
+  std::uint32_t attempt = 0;                   ///< The one that began the list. Zero if there is none.
+  std::map<int, InputStart> streams;           ///< By descriptor: see RankInputs.
   std::map<std::string, std::uint64_t> files;  ///< With their digest_of_input().
   bool operator==(const InputsRead&) const = default;
 
@@ -23,6 +25,12 @@ struct InputsRead {
                                                  bool resume, Timeout timeout);
   /// Whether the page could hold that file too.
   [[nodiscard]] bool has_room_for(const std::string& path) const;
+  /// What is known of that descriptor.
+  [[nodiscard]] InputStart stream(int fd) const {
+    return streams.contains(fd) ? streams.at(fd) : InputStart{};
+  }
+  /// Whether this launcher can see that it has the same on each descriptor.
+  [[nodiscard]] bool has_same_streams() const;
   /// One that is now different, or nothing. A host that does not start rank zero need not have them `all`.
   [[nodiscard]] std::string changed_file(bool all = true) const;
 };

@@ -90,28 +90,29 @@ class Member {
     auto spare_connection = Connection::attach(connection_.socket_path().c_str());
     if (!spare_connection) return fail(last_error());
     neighbours_.emplace(std::move(spare_connection), enlistment_.record(), rank_);
-    const Result<int> input = rank_ == 0 ? watch_inputs() : STDIN_FILENO;
+    const Result<RankInput> input = rank_ == 0 ? watch_inputs() : RankInput{};
     FDSM_TRY(input);
     const auto process = Process::start({.program = path,
                                          .arguments = order_.command,
                                          .environment = environment_,
-                                         .input = *input,
+                                         .input = input->standard,
+                                         .wires = input->wires,
                                          .rank = true});
     FDSM_TRY(process);
-    if (input_) input_->begin(process->pid());
-    if (input_ && input_->held()) input_->release();
+    if (inputs_) inputs_->begin();
     std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals_.get(), POLLIN}}};
     Result<> patient;
     while (patient && events[0].revents == 0) {
       const int ready = ::poll(events.data(), events.size(), static_cast<int>(Lookout::interval / 1ms));
       if (const int number = take_signal(); number != 0) {
+        if (inputs_ && stop_signal_ != 0) inputs_->note_stop();
         process->signal_group(number);
         if (stop_signal_ != 0 && !departure_) {
           departure_.emplace([&] { return &connection_; }, run_, static_cast<NodeId>(rank_),
                              enlistment_.record().launchers, call_timeout_);
         }
       }
-      if (input_ && input_->misread()) patient = fail(Input::misread_story);
+      if (const std::string story = inputs_ ? inputs_->misread() : ""; !story.empty()) patient = fail(story);
       if (ready != 0 || !patient) continue;
       patient = enlistment_.still_runs() == false ? fail("its other ranks have ended it")
                                                   : look_around(describe_stopped({{rank_, process->pid()}}));
@@ -122,18 +123,19 @@ class Member {
   }
 
   /// Gives what rank zero reads.
-  Result<int> watch_inputs() {
-    InputsRead inputs;
+  Result<RankInput> watch_inputs() {
+    InputsRead read;
     FDSM_TRY(keep_trying([&] {
       return InputsRead::load(connection_, call_timeout_).map([&](InputsRead stored) {
-        inputs = std::move(stored);
+        read = std::move(stored);
         return std::string{};
       });
     }));
-    Input& input = input_.emplace(wakeup_);
-    input_watch_.emplace(enlistment_.record(), order_, inputs, input, connection_.socket_path(),
+    RankInputs& inputs = inputs_.emplace(order_, wakeup_);
+    Result<RankInput> input = inputs.open(enlistment_.record(), &read);
+    input_watch_.emplace(enlistment_.record(), order_, read, inputs, connection_.socket_path(),
                          call_timeout_);
-    return input.open(0);
+    return input;
   }
 
   /// The job's status is this rank's, so it stays for that if it may.
@@ -230,7 +232,7 @@ class Member {
   std::vector<std::string> environment_;
   std::optional<NeighbourWatch> neighbours_;
   Wakeup wakeup_;
-  std::optional<Input> input_;
+  std::optional<RankInputs> inputs_;
   std::optional<InputWatch> input_watch_;
   Fd signals_;
   int stop_signal_ = 0;
@@ -247,6 +249,7 @@ Result<int> join_job(JoinOptions options) {
     return fail(fmt::format("at most {} ranks can join a job", job::most_nodes));
   const auto path = find_program(options.order.command.front());
   FDSM_TRY(path);
+  options.order.inherited = inherited_inputs();
   options.order.ranks = place->ranks;
   options.order.program_digest = digest_of_program(*path, options.order.command);
   options.order.compiled_modules = compiled_modules(*path, options.order.command);

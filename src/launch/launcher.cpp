@@ -24,8 +24,6 @@ constexpr Duration idle_pause = 10s;
 constexpr Duration retry_pause = 20ms;
 // For the last hosts to learn that everybody is leaving.
 constexpr Duration time_to_linger = 200ms;
-// For the writer of a short input to close it.
-constexpr Duration time_to_end_input = 200ms;
 // For an input that the job is known to have had.
 constexpr Duration time_to_repeat_input = 2s;
 // Before a host asks itself whether the others have finished and gone.
@@ -54,7 +52,10 @@ Launcher::Launcher(Supervisor& supervisor, Order order, const Whereabouts& where
       link_(supervisor),
       bell_(supervisor,
             [this](Connection& connection) { return listen_for_bell(connection, supervisor_.wakeup()); }) {
-  supervisor.on_stop([this] { link_.interrupt(); });
+  supervisor.on_stop([this] {
+    inputs_.note_stop();
+    link_.interrupt();
+  });
 }
 
 Result<Ending> Launcher::run() {
@@ -105,9 +106,9 @@ void Launcher::look_at_ranks() {
     supervisor_.kill_ranks();
     end_run({1, fmt::format("its output cannot be written: {}", std::strerror(situation_.output_error))});
   }
-  if (input_.misread() && !own_ending_) {
+  if (std::string story = inputs_.misread(); !story.empty() && !own_ending_) {
     supervisor_.kill_ranks();
-    end_run({1, Input::misread_story});
+    end_run({1, std::move(story)});
   }
   if (!attempt_ || attempt_->casualty() || own_ending_) return;
   if (!situation_.casualties.empty()) return stop_ranks();
@@ -203,7 +204,7 @@ Tried<> Launcher::advance() {
     JOB_TRY(change_if([](const JobRecord&) { return true; },
                       [&](JobRecord& now) {
                         // The input that was refused must not become the one that the next run has to match.
-                        if (named_input_ && now.attempts == 1 && input_.misread()) now.input = 0;
+                        if (named_input_ && now.attempts == 1 && inputs_.standard().misread()) now.input = 0;
                         now.close(ending.status == 0 ? State::finished : State::failed, ending.status,
                                   ending.reason);
                       }));
@@ -335,10 +336,10 @@ Tried<> Launcher::start_attempt() {
 // The record learns of the input before rank zero can read any of it.
 Tried<> Launcher::agree_on_input() {
   const Time due = boot_time() + time_to_repeat_input;
-  const bool expected = Input::outlasts_run(record_.input);
+  const bool expected = Source::outlasts_run(record_.input);
   std::optional<std::uint32_t> mark;
-  while (!(mark = input_.mark(expected ? time_to_repeat_input : time_to_end_input)) && expected &&
-         boot_time() < due)
+  while (!(mark = inputs_.standard().source().mark(expected ? time_to_repeat_input : Source::time_to_end)) &&
+         expected && boot_time() < due)
     std::this_thread::sleep_for(retry_pause);
   if (!mark) return {};
   named_input_ = named_input_ || record_.input == 0;
@@ -358,12 +359,14 @@ Tried<> Launcher::take_up_attempt() {
   const bool has_rank_zero = own_nodes_[raw(placement.front())];
   if (has_rank_zero) JOB_TRY(agree_on_input());
   if (!record_.runs(attempt)) return {};
-  const auto inputs = has_rank_zero ? InputsRead::load(*connection_, call_timeout_) : InputsRead{};
-  JOB_TRY(inputs);
-  const auto open_input = [&] {
-    input_watch_.emplace(record_, order_, *inputs, input_, site_.folder.socket(placement.front()),
-                         call_timeout_);
-    return input_.open(record_.input);
+  const auto read = has_rank_zero ? InputsRead::load(*connection_, call_timeout_) : InputsRead{};
+  JOB_TRY(read);
+  const auto start_ranks = [&](const RankInput& input) {
+    if (has_rank_zero) {
+      input_watch_.emplace(record_, order_, *read, inputs_, site_.folder.socket(placement.front()),
+                           call_timeout_);
+    }
+    return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
   };
   attempt_.emplace(supervisor_, attempt, call_timeout_);
   whereabouts_.forget_finish(site_);
@@ -374,14 +377,13 @@ Tried<> Launcher::take_up_attempt() {
              digest_of_program(path, order_.command) != order_.program_digest ||
              (record_.attempts > 1 && digest_of_surroundings(path, order_.command) != order_.surroundings)) {
     end_run({1, "the program has changed since the job started; --resume carries on with the new one"});
-  } else if (const Result<> started = (has_rank_zero ? open_input() : null_device()).and_then([&](int input) {
-               return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
-             });
+  } else if (const Result<> started =
+                 inputs_.open(record_, has_rank_zero ? &*read : nullptr).and_then(start_ranks);
              !started) {
     supervisor_.kill_ranks();
     end_run({started.error().code == ENOENT ? 127 : 126, started.error().message});
-  } else if (const auto pids = supervisor_.situation().rank_pids; pids.contains(0)) {
-    input_.begin(pids.at(0));
+  } else {
+    inputs_.begin();
   }
   return {};
 }
@@ -397,9 +399,9 @@ Tried<> Launcher::attend_attempt() {
         bystander ? "the nodes ended the attempt, because a rank or host was lost" : casualty->story;
     return change_state([&](JobRecord& now) { lose_attempt(now, order_, casualty->status, why); });
   }
-  if (input_.held() && own_nodes_[raw(job::placement(record_).front())]) {
+  if (inputs_.standard().held() && own_nodes_[raw(job::placement(record_).front())]) {
     JOB_TRY(agree_on_input());
-    if (record_.input != 0 && record_.runs(attempt_->number())) input_.release();
+    if (record_.input != 0 && record_.runs(attempt_->number())) inputs_.standard().release();
   }
   if (attempt_->saving(situation_)) {
     waiting_for_ = "the ranks' last stores to be saved";

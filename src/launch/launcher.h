@@ -87,7 +87,7 @@ class Launcher {
   Preparation preparation_{site_, call_timeout_, limits_.give_up_after};
   Narrator narrator_;
   Lookout lookout_{supervisor_, call_timeout_};
-  Input input_{supervisor_.wakeup()};
+  RankInputs inputs_{order_, supervisor_.wakeup()};
   std::optional<InputWatch> input_watch_;
   Link link_;
   Errand bell_;

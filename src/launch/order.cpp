@@ -2,8 +2,8 @@
 
 #include <xxhash.h>
 
-#include "launch/input.h"
 #include "launch/inputs_read.h"
+#include "launch/source.h"
 #include "launch/story.h"
 
 namespace fdsm::launch {
@@ -210,7 +210,8 @@ job::Tried<History> look_back(Connection& connection, const JobRecord& record, c
   if (record.fresh || !record.has_checkpoint) return History{*repeats};
   return InputsRead::load(connection, timeout).map([&](const InputsRead& inputs) {
     const std::string changed = inputs.changed_file();
-    return order.resume ? History{*repeats, "", !changed.empty()} : History{*repeats, changed};
+    return order.resume ? History{*repeats, "", !changed.empty() || !inputs.has_same_streams()}
+                        : History{*repeats, changed};
   });
 }
 
@@ -258,7 +259,7 @@ void begin_job(JobRecord& record, const Order& order, const History& history) {
   plan_rewind(record);
   note_erasures(record, order, history.repeats_erasure);
   const bool goes_on = record.last_job.ranks != 0 && record.has_checkpoint && !order.resume;
-  if (!goes_on || !Input::outlasts_run(record.input)) record.input = 0;
+  if (!goes_on || !Source::outlasts_run(record.input)) record.input = 0;
   record.surroundings = order.surroundings;
   record.last_job = {.command_digest = record.command_digest,
                      .program_digest = record.program_digest,

@@ -20,6 +20,7 @@ struct Order {
   std::string step;                ///< What srun or mpirun calls this start of the job. Empty if unknown.
   std::string host_file;           ///< No input of the job's, whoever reads it.
   std::vector<std::filesystem::path> compiled_modules;  ///< Inputs, whether or not they are seen to be read.
+  std::vector<int> inherited;  ///< See inherited_inputs(). Hosts may differ in these.
   std::uint32_t ranks = 0;
   bool resume = false;
   bool fresh = false;
@@ -57,7 +58,7 @@ void plan_rewind(job::JobRecord& record);
 struct History {
   bool repeats_erasure = false;  ///< The batch job may have erased the block for the same command before.
   std::string changed_input;     ///< A file from which the checkpoint was made, if the job goes on from that.
-  bool input_waived = false;     ///< There is such a file, but --resume goes on regardless.
+  bool input_waived = false;     ///< An input may have changed, but --resume goes on regardless.
 };
 /// For a run whose job is about to begin.
 [[nodiscard]] job::Tried<History> look_back(Connection& connection, const job::JobRecord& record,

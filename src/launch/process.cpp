@@ -65,6 +65,7 @@ int become(void* data) {
     ::setpgid(0, 0);
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (::getppid() != birth.parent) return 1;
+    for (const int wire : birth.command.wires) ::fcntl(wire, F_SETOWN, -::getpid());
   }
   ::dup2(birth.command.input, STDIN_FILENO);
   ::dup2(birth.command.output, STDOUT_FILENO);

@@ -29,11 +29,20 @@ struct Exit {
   [[nodiscard]] std::string describe() const;
 };
 
+/// What a rank reads, beside the descriptors that it inherits.
+struct RankInput {
+  int standard = STDIN_FILENO;
+  std::vector<int> wires;  ///< See Command.
+};
+
 struct Command {
   std::string program;  ///< A path.
   std::vector<std::string> arguments;
   std::vector<std::string> environment;  ///< NAME=value, in addition to ours or in its place.
   int input = STDIN_FILENO;
+  /// Descriptors of ours whose signals go to the child's process group. The child sees to that itself, since
+  /// it may cause one before we could.
+  std::vector<int> wires;
   int output = STDOUT_FILENO;
   int errors = STDERR_FILENO;
   /// It gets a session of its own and outlives us. Otherwise it leads a process group, and dies with the

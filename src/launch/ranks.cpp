@@ -28,13 +28,14 @@ std::vector<std::string> rank_environment(const job::Ticket& ticket, std::uint32
   return environment;
 }
 
-Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, int input,
+Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const RankInput& input,
                           const std::optional<cpu_set_t>& cores, bool patient) {
   const std::uint32_t rank = ticket.rank;
   Command command{.program = program_.path,
                   .arguments = program_.arguments,
                   .environment = rank_environment(ticket, program_.ranks, folder_.socket(node)),
-                  .input = input,
+                  .input = input.standard,
+                  .wires = input.wires,
                   .guardian = &guardian_,
                   .rank = true,
                   .cores = cores,

@@ -44,7 +44,7 @@ class RankGroup {
   RankGroup(const RankGroup&) = delete;
   RankGroup& operator=(const RankGroup&) = delete;
 
-  [[nodiscard]] Result<> start(const job::Ticket& ticket, NodeId node, int input,
+  [[nodiscard]] Result<> start(const job::Ticket& ticket, NodeId node, const RankInput& input,
                                const std::optional<cpu_set_t>& cores, bool patient);
   /// For a rank that has exited with zero. Without one the job is only slower to see a mistake.
   void start_stand_in(const job::Ticket& ticket, NodeId node);

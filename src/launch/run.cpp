@@ -137,6 +137,7 @@ Result<int> run_job(RunOptions options) {
   const Program program{*path, options.order.command, options.order.ranks, options.label, !options.unbound};
   options.order.program_digest = digest_of_program(*path, options.order.command);
   options.order.host_file = options.site.host_file;
+  options.order.inherited = inherited_inputs();
   options.order.compiled_modules = compiled_modules(*path, options.order.command);
   options.order.surroundings = digest_of_surroundings(*path, options.order.command);
   raise_file_limit();

@@ -124,7 +124,7 @@ Situation Supervisor::situation() {
   return situation_;
 }
 
-Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement, int input) {
+Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement, RankInput input) {
   Result<> result;
   on_own_thread([&] {
     ranks_.kill_all();
@@ -134,7 +134,7 @@ Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& 
       const NodeId node = placement[ticket.rank];
       if (!deaths_before_ranks_.contains(node)) continue;
       const Program& program = ranks_.program();
-      result = ranks_.start(ticket, node, ticket.rank == 0 ? input : null_device(),
+      result = ranks_.start(ticket, node, std::exchange(input, {.standard = null_device()}),
                             program.bind ? nodes_.bind(node, program.ranks) : std::nullopt,
                             program.bind && crowds_cores(site_));
     }

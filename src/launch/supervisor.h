@@ -65,8 +65,9 @@ class Supervisor {
   void on_stop(std::function<void()> handler);
 
   // For one thread. The situation is up to date when they return.
-  /// Starts the ranks that `placement` puts on this host's nodes. Rank zero gets `input`.
-  [[nodiscard]] Result<> start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement, int input);
+  /// Starts the ranks that `placement` puts on this host's nodes. The first of them gets `input`.
+  [[nodiscard]] Result<> start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement,
+                                     RankInput input);
   void start_stand_in(const job::Ticket& ticket, NodeId node);
   /// And their stand-ins.
   void kill_ranks();

@@ -184,10 +184,8 @@ sys.exit(3)
         (self.folder / "work" / "broken").touch()
         self.assertEqual(job("new", "--resume")[0], 4)
         (self.folder / "work" / "broken").unlink()
-        status, output = job("new")
-        self.assertIn(status, (1, 3), output)
-        with known_issue("failed-resume-accepts-standard-input"):
-            self.assertEqual(status, 1)
+        self.assert_refused(job("new"), "needed --resume")
+        self.assertEqual(job("new", "--resume")[0], 3)
 
     def test_a_resume_that_fails_at_once_does_not_lift_a_refusal(self):
         code = "if os.path.exists('tried'): sys.exit(4)\nblock.fetch_add(0, 1)\nonce()\ndie()"

@@ -55,9 +55,10 @@ def await_end_of_start(launcher: Background) -> None:
     """Until it has listed the files that were read."""
 
     def watches() -> bool:
-        for link in Path(f"/proc/{launcher.process.pid}/fd").iterdir():
+        for about in Path(f"/proc/{launcher.process.pid}/fdinfo").iterdir():
             with contextlib.suppress(FileNotFoundError):
-                if "inotify" in os.readlink(link):
+                # An inherited pipe is watched to the end, but for reads alone, which is the mask 1.
+                if re.search("^inotify .* mask:(?!1 )", about.read_text(), re.MULTILINE):
                     return True
         return False
 

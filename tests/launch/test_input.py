@@ -6,7 +6,6 @@ import shutil
 import signal
 import sys
 import unittest
-from contextlib import AbstractContextManager, nullcontext
 
 from jobs import STEPPER, HostsTest, await_end_of_start, eventually, rank_pid
 from known_issue import known_issue
@@ -115,9 +114,8 @@ class Streams(HostsTest):
                 self.assertIn("standard input", output)
                 self.assertIn("resuming", self.finish(start("1")))
 
-    def assert_resumes_only_with(
-        self, right: str, wrong: str, script: str, command: list[Argument], mark: AbstractContextManager[None]
-    ) -> None:
+    def resume_with(self, right: str, wrong: str, script: str, command: list[Argument]) -> int:
+        """The status with the `wrong` input, of a job that was stopped."""
         program = "--", "sh", "-c", script, STEPPER, self.stop_file
         self.stop_file.unlink(missing_ok=True)
         job = self.fed(right, *command, "--fresh", *program)
@@ -130,10 +128,13 @@ class Streams(HostsTest):
             self.assertIn("resuming", output)
         else:
             self.assertEqual(status, 1, output)
-            self.assertIn("that the job began with", output)
+            self.assertRegex(output, "that the job began with|an input has changed")
+            self.assertNotIn("went on", output)
             self.assertIn("resuming", self.finish(self.fed(right, *command, *program)))
-        with mark:
-            self.assertNotEqual(status, 0, "it went on with the other input")
+        return status
+
+    def assert_resumes_only_with(self, right: str, wrong: str, script: str, command: list[Argument]) -> None:
+        self.assertNotEqual(self.resume_with(right, wrong, script, command), 0, "it took the other input")
 
     def run_and_join(self) -> list[list[Argument]]:
         self.enterContext(cluster(self.dir, 5))
@@ -147,50 +148,68 @@ class Streams(HostsTest):
                 ("exec @ < <(:)", "exec @ < <(seq 2)"),
             ]:
                 with self.subTest(right=right, command=command):
-                    mark = known_issue("empty-input-resumes-with-any")
-                    self.assert_resumes_only_with(right, wrong, READER, command, mark)
+                    self.assert_resumes_only_with(right, wrong, READER, command)
 
     def test_a_job_does_not_resume_with_more_input_than_it_had(self) -> None:
         launch, join = self.run_and_join()
         files = "seq 1 >in; exec @ <in", "seq 2 >in; exec @ <in"
         pipes = "exec @ < <(seq 50000)", "exec @ < <(seq 50001)"
-        self.assert_resumes_only_with(*files, READER, launch, nullcontext())
-        for feeds, command in (files, join), (pipes, launch), (pipes, join):
+        for feeds, command in (files, launch), (files, join), (pipes, launch), (pipes, join):
             with self.subTest(feeds=feeds, command=command):
-                self.assert_resumes_only_with(*feeds, READER, command, known_issue("longer-input-resumes"))
+                self.assert_resumes_only_with(*feeds, READER, command)
 
     def test_nor_with_another_that_it_opens_by_name(self) -> None:
-        launch, join = self.run_and_join()
-        standard = "echo # >../in; exec @ <../in", "/dev/stdin"
-        other = "exec @ 7< <(echo #)", "/dev/fd/7"
-        for (feed, name), command, mark in [
-            (standard, launch, nullcontext()),
-            (standard, join, known_issue("longer-input-resumes")),
-            (other, launch, known_issue("inherited-input-used-up")),
-            (other, join, known_issue("inherited-input-used-up")),
-        ]:
-            with self.subTest(feed=feed, command=command):
-                script = f'cksum {name}; exec "$0" "$1"'
-                right, wrong = ("mkdir -p work; cd work; " + feed.replace("#", value) for value in "12")
-                self.assert_resumes_only_with(right, wrong, script, command, mark)
+        for command in self.run_and_join():
+            for feed, name in [
+                ("echo # >../in; exec @ <../in", "/dev/stdin"),
+                ("echo # >../in; exec @ 7<../in", "<&7"),
+                ("exec @ <(echo #)", '"$2"'),
+            ]:
+                with self.subTest(feed=feed, command=command):
+                    right, wrong = ("mkdir -p work; cd work; " + feed.replace("#", value) for value in "12")
+                    self.assert_resumes_only_with(right, wrong, f'cksum {name}; exec "$0" "$1"', command)
+
+    def test_nor_with_a_file_where_its_command_named_an_empty_descriptor(self) -> None:
+        feeds = "exec @ /dev/fd/7 7</dev/null", "seq 2 >in; exec @ /dev/fd/7 7<in"
+        self.assert_resumes_only_with(*feeds, 'cksum "$2"; exec "$0" "$1"', self.command(1)[:-1])
+
+    def test_nor_with_another_pipe_that_its_command_does_not_name(self) -> None:
+        feeds = "exec @ 7< <(echo 1)", "exec @ 7< <(echo 2)"
+        for command in self.run_and_join():
+            with self.subTest(command=command):
+                status = self.resume_with(*feeds, 'cksum /dev/fd/7; exec "$0" "$1"', command)
+                with known_issue("unnamed-pipe-not-compared"):
+                    self.assertNotEqual(status, 0)
 
     def test_nor_with_another_whose_size_it_asks_first(self) -> None:
-        script = 'head -c "$(stat -L -c %s /dev/stdin)"; exec "$0" "$1"'
-        feeds = "seq 1 >in; exec @ <in", "seq 2 >in; exec @ <in"
-        mark = known_issue("refused-input-looks-empty")
-        self.assert_resumes_only_with(*feeds, script, self.command(1)[:-1], mark)
+        script = 'head -c "$(stat -L -c %s /dev/stdin)"; echo went on; exec "$0" "$1"'
+        for command in self.run_and_join():
+            for wrong in "seq 2 >in; exec @ <in", "exec @ </dev/null", "exec @ < <(seq 2)":
+                with self.subTest(wrong=wrong, command=command):
+                    self.assert_resumes_only_with("seq 1 >in; exec @ <in", wrong, script, command)
 
-    def test_a_pipe_that_is_cut_short_after_the_start_may_be_longer_next_time(self) -> None:
+    def test_nor_with_another_that_it_maps(self) -> None:
+        code = "import mmap; mmap.mmap(0, 0, prot=mmap.PROT_READ)[0]"
+        script = f'{sys.executable} -c "{code}"; exec "$0" "$1"'
+        for command in self.run_and_join():
+            with self.subTest(command=command):
+                self.assert_resumes_only_with("seq 1 >in; exec @ <in", "seq 2 >in; exec @ <in", script, command)
+
+    def test_a_pipe_that_ends_because_the_job_is_stopped_may_be_longer_next_time(self) -> None:
         os.mkfifo(self.folder / "go")
-        script = 'exec 3<&0; { cat <&3; echo all read; } & exec "$0" "$1"'
+        reader = 'exec 3<&0; (trap "" TERM; cat <&3 >/dev/null; echo all read) & '
+        script = reader + 'trap "echo told" TERM; "$0" "$1"; wait'
         command = *self.command(1), "sh", "-c", script, STEPPER, self.stop_file
         job = self.fed("exec @ < <(seq 1; cat go)", *command)
         await_end_of_start(job)
+        job.process.terminate()
+        job.await_line("told")
         (self.folder / "go").write_text("")
         job.await_line("all read")
-        job.process.terminate()
         job.finish()
-        self.assertIn("resuming", self.finish(self.fed("exec @ < <(seq 50000)", *command)))
+        output = self.finish(self.fed("exec @ < <(seq 50000)", *command))
+        self.assertIn("resuming", output)
+        self.assertIn("all read", output)
 
     def test_a_job_resumes_whatever_becomes_of_descriptors_that_it_does_not_read(self) -> None:
         command = *self.command(1), STEPPER, self.stop_file
@@ -209,16 +228,36 @@ class Streams(HostsTest):
     def test_a_restarted_rank_reads_other_descriptors_from_their_start_too(self) -> None:
         for feed, script in [
             ("exec @ <(seq 50000)", READER.replace("cksum", 'cksum <"$2"')),
-            ("exec @ 7< <(seq 50000)", READER.replace("cksum", "cksum <&7").replace("!= 0", "!= 1")),
+            ("exec @ <(seq 50000)", READER.replace("cksum", 'cksum <"$2"').replace("!= 0", "!= 1")),
+            ("seq 50000 >in; exec @ /dev/fd/7 7<in", READER.replace("cksum", "cksum <&7")),
             ("seq 50000 >in; exec @ 7<in", READER.replace("cksum", "cksum <&7")),
         ]:
             with self.subTest(feed):
                 job = self.restart_once(feed, script)
                 self.await_restart(job)
-                output, whole = self.finish(job), self.sum_of(50000)
-                self.assertIn(whole, output)
-                with known_issue("inherited-input-used-up"):
-                    self.assertEqual(output.count(whole), 2)
+                self.assertEqual(self.finish(job).count(self.sum_of(50000)), 2)
+
+    def test_it_is_stopped_if_it_reads_a_pipe_that_others_may_share(self) -> None:
+        script = READER.replace("cksum", "cksum <&7").replace("!= 0", "!= 1")
+        status, output = self.restart_once("exec @ 7< <(seq 50000)", script).finish()
+        self.assertEqual((status, output.count("input ")), (1, 1), output)
+        self.assertIn("descriptor 7", output)
+        command = *self.command(2), "sh", "-c", script, STEPPER, self.stop_file
+        self.assertIn(self.sum_of(50000), self.finish(self.fed("exec @ 7< <(seq 50000)", *command)))
+
+    def test_but_not_if_only_the_first_attempt_reads_it_or_only_the_second(self) -> None:
+        for when in "-eq", "-ne":
+            script = f'test $FDSM_ATTEMPT {when} 1 && {{ {READER.replace("cksum", "cksum <&7")}; }}; {DEAF}'
+            job = self.restart_once("exec @ 7< <(seq 50000)", script)
+            self.await_restart(job)
+            self.assertEqual(self.finish(job).count(self.sum_of(50000)), 1)
+            shutil.rmtree(self.dir)
+
+    def test_a_restart_does_not_rewind_a_file_for_its_other_readers(self) -> None:
+        script = f'test $FDSM_ATTEMPT$FDSM_RANK != 10 || read -r one <&7; {DEAF}'
+        job = self.restart_once("seq 3 >in; { @; echo left $(cat <&7); } 7<in", script)
+        self.await_restart(job)
+        self.assertIn("left 2 3", self.finish(job))
 
     def test_what_no_rank_reads_of_another_descriptor_is_left_too(self) -> None:
         program = *self.command(1, "-q"), "sh", "-c", "read -r one <&7; sleep 0.2"

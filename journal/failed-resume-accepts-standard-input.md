@@ -1,0 +1,10 @@
+# A failed `--resume` let another standard input pass
+
+- **Found by:** An independent tester of the fixes to resuming.
+- **How it showed:** A job was given `--resume` with another standard input, and failed before its restore. The plain command then
+  went on with that input from the old checkpoint.
+- **Cause:** `--resume` drops the list of inputs. The record noted that the option had been needed for a changed file, but not for a
+  changed descriptor. Under `fdsm join` the list was also dropped before the record had that note.
+- **Fix:** The note is made unless the launcher can see that each descriptor is the same. `join` drops the list a round later.
+- **Test:** `job.unfinished`: `test_so_does_a_job_whose_standard_input_has_changed`.
+- **Cost:** A job with a long pipe needs `--resume` again if such a run fails before its restore.

@@ -1,0 +1,150 @@
+#include "launch/rank_inputs.h"
+
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <set>
+
+namespace fdsm::launch {
+namespace {
+
+bool is_own(int fd, const std::vector<std::string>& command) {
+  // Anyone can open a pipe that has a name in a folder.
+  struct statfs system{};
+  if (::fstatfs(fd, &system) != 0 ||
+      (Source{fd}.kind() == Source::Kind::stream && system.f_type != PIPEFS_MAGIC))
+    return false;
+  return std::ranges::any_of(command, [&](const std::string& word) {
+    return word.ends_with(path_of_descriptor(fd)) || word.ends_with(fmt::format("/proc/self/fd/{}", fd));
+  });
+}
+
+Result<> put_in_place(int fd, int replacement) {
+  return ::dup2(replacement, fd) < 0 ? fail_errno("cannot prepare the ranks' input") : Result<>{};
+}
+
+}  // namespace
+
+std::vector<int> inherited_inputs() {
+  std::map<int, ino_t> inputs;
+  std::set<ino_t> written_pipes;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator{"/proc/self/fd", ignored}) {
+    const int fd = std::stoi(entry.path().filename());
+    struct stat status{};
+    if (fd <= STDERR_FILENO || ::fcntl(fd, F_GETFD) != 0 || ::fstat(fd, &status) != 0) continue;
+    const bool reads = (::fcntl(fd, F_GETFL) & (O_ACCMODE | O_PATH)) == O_RDONLY;
+    if (reads && !S_ISDIR(status.st_mode) && ::isatty(fd) == 0) inputs[fd] = status.st_ino;
+    if (!reads && S_ISFIFO(status.st_mode)) written_pipes.insert(status.st_ino);
+  }
+  // With both ends it is a channel, such as make's for its tokens.
+  std::vector<int> found;
+  for (const auto& [fd, inode] : inputs) {
+    if (!written_pipes.contains(inode)) found.push_back(fd);
+  }
+  return found;
+}
+
+RankInputs::RankInputs(const Order& order, Wakeup& wakeup) : standard_(STDIN_FILENO, wakeup) {
+  for (const int fd : order.inherited) {
+    if (is_own(fd, order.command) && own_.size() < InputsRead::most_streams - 1) {
+      own_.try_emplace(fd, fd, wakeup);
+    } else if (const Source source{fd}; source.kind() == Source::Kind::file) {
+      shared_[fd].start = source.start();
+    } else if (source.kind() == Source::Kind::stream) {
+      shared_[fd] = {};
+    }
+  }
+}
+
+std::vector<std::string> RankInputs::files() const {
+  std::vector<std::string> paths;
+  for (const auto& [fd, shared] : shared_) {
+    if (shared.start && !shared.trap) paths.push_back(path_of_descriptor(fd));
+  }
+  return paths;
+}
+
+Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRead* read) {
+  RankInput given{.standard = null_device()};
+  if (read != nullptr) {
+    const auto opened = standard_.open(read->stream(STDIN_FILENO),
+                                       record.unlaunched ? std::nullopt : std::optional{record.input});
+    FDSM_TRY(opened);
+    given = {opened->fd, {opened->wire}};
+  }
+  for (auto& [fd, own] : own_) {
+    // Each host may have its own, so they are compared only when a job resumes, like files.
+    if (read != nullptr && record.attempts == 1) own.expected = read->stream(fd);
+    const auto opened = own.input.open(own.expected, std::nullopt);
+    FDSM_TRY(opened);
+    FDSM_TRY(put_in_place(fd, opened->fd));
+    given.wires.push_back(opened->wire);
+  }
+  for (auto& [fd, shared] : shared_) {
+    FDSM_TRY(renew(fd, shared));
+    if (shared.trap) given.wires.push_back(shared.trap->wire());
+  }
+  return given;
+}
+
+Result<> RankInputs::renew(int fd, Shared& shared) {
+  if (!std::exchange(shared.given, true) && !shared.start) {
+    shared.reads = watch_for_reads(fd);
+    return {};
+  }
+  const bool as_it_stood = shared.start ? ::lseek(fd, 0, SEEK_CUR) == shared.start
+                                        : shared.reads && bytes_waiting(shared.reads.get()) == 0;
+  if (as_it_stood || shared.trap) return {};
+  // Rewinding it would also rewind the others.
+  if (const Fd again = shared.start ? reopen(fd) : Fd{}) {
+    ::lseek(again.get(), *shared.start, SEEK_SET);
+    return put_in_place(fd, again.get());
+  }
+  struct stat status{};
+  ::fstat(fd, &status);
+  Result<Trap> trap =
+      shared.start ? Trap::like_file(static_cast<std::uint64_t>(status.st_size)) : Trap::like_pipe();
+  FDSM_TRY(trap);
+  return put_in_place(fd, shared.trap.emplace(std::move(*trap)).bait());
+}
+
+void RankInputs::begin() {
+  standard_.begin();
+  for (auto& [fd, own] : own_) own.input.begin();
+}
+
+void RankInputs::note_stop() {
+  standard_.note_stop();
+  for (auto& [fd, own] : own_) own.input.note_stop();
+}
+
+std::map<int, InputStart> RankInputs::known() {
+  std::map<int, InputStart> all{{STDIN_FILENO, standard_.known()}};
+  for (auto& [fd, own] : own_) all[fd] = own.input.known();
+  return all;
+}
+
+std::string RankInputs::misread() const {
+  if (standard_.misread()) {
+    return "rank 0 reads its standard input, but this host cannot give it the one that the job began with. "
+           "Give every host the same file to go on with that, or add --resume to go on with another";
+  }
+  for (const auto& [fd, own] : own_) {
+    if (!own.input.misread()) continue;
+    return fmt::format(
+        "a rank reads {}, but cannot be given the input that the job began with. Give the command again with "
+        "that, or add --resume to go on with another",
+        path_of_descriptor(fd));
+  }
+  for (const auto& [fd, shared] : shared_) {
+    if (!shared.trap || !shared.trap->touched()) continue;
+    return fmt::format(
+        "a rank reads descriptor {}, which was used up before the restart. The same command resumes", fd);
+  }
+  return "";
+}
+
+}  // namespace fdsm::launch

@@ -1,0 +1,59 @@
+// All that this host's ranks read through the launcher's descriptors. A rank that starts again finds each as
+// the first one did, or is stopped when it reads.
+#pragma once
+
+#include <map>
+
+#include "launch/input.h"
+#include "launch/inputs_read.h"
+#include "launch/order.h"
+#include "launch/process.h"
+
+namespace fdsm::launch {
+
+/// The descriptors that we have inherited for reading only, beside the standard input. Ask before any
+/// thread is started.
+[[nodiscard]] std::vector<int> inherited_inputs();
+
+class RankInputs {
+ public:
+  RankInputs(const Order& order, Wakeup& wakeup);
+
+  [[nodiscard]] Input& standard() { return standard_; }
+  /// As the ranks can name them.
+  [[nodiscard]] std::vector<std::string> files() const;
+
+  /// For the record's attempt, when no rank runs. It may replace inherited descriptors. `read` is for the
+  /// host of rank zero, and null elsewhere. The result is for the host's first rank.
+  [[nodiscard]] Result<RankInput> open(const job::JobRecord& record, const InputsRead* read);
+  // These are as in Input.
+  void begin();
+  void note_stop();
+  [[nodiscard]] std::map<int, InputStart> known();
+  /// Why the job must end, or nothing.
+  [[nodiscard]] std::string misread() const;
+
+ private:
+  /// One that the command names, as with <(...), is the job's alone, so we may read it and keep its bytes.
+  struct Own {
+    Own(int fd, Wakeup& wakeup) : source(::fcntl(fd, F_DUPFD_CLOEXEC, 0)), input(source.get(), wakeup) {}
+    Fd source;
+    Input input;
+    InputStart expected;
+  };
+  /// Other processes may read it too, so ranks get it as it is, for as long as it stands where it stood.
+  struct Shared {
+    std::optional<off_t> start;  ///< Empty for a pipe.
+    Fd reads;                    ///< Of a pipe, since it was first given.
+    bool given = false;
+    std::optional<Trap> trap;
+  };
+
+  [[nodiscard]] static Result<> renew(int fd, Shared& shared);
+
+  Input standard_;
+  std::map<int, Own> own_;
+  std::map<int, Shared> shared_;
+};
+
+}  // namespace fdsm::launch

@@ -1,0 +1,54 @@
+// One of the launcher's own inputs, and what can be learned of it without taking a byte.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/types.h"
+#include "launch/input_start.h"
+
+namespace fdsm::launch {
+
+class Source {
+ public:
+  enum class Kind : std::uint8_t { none, file, device, stream };
+
+  /// A mark tells one input from another. This one is for none.
+  static constexpr std::uint32_t empty = 2;
+  /// Whether another launcher's input can have that mark, and it says something about the block.
+  [[nodiscard]] static bool outlasts_run(std::uint32_t mark) { return mark % 2 == 1; }
+  /// Of a stream, so much is kept for the next attempt. Of a file, so much is compared even if it is not
+  /// read.
+  static constexpr std::size_t most_kept = std::size_t{64} << 20;
+  static constexpr std::size_t most_peeked = std::size_t{1} << 16;
+  /// For the writer of a short input to close it.
+  static constexpr Duration time_to_end = std::chrono::milliseconds{200};
+
+  /// The input begins where the descriptor stands now.
+  explicit Source(int fd);
+
+  [[nodiscard]] int fd() const { return fd_; }
+  [[nodiscard]] Kind kind() const { return kind_; }
+  [[nodiscard]] off_t start() const { return start_; }
+  /// Zero for anything but a file.
+  [[nodiscard]] std::uint64_t size() const;
+
+  /// Nothing while a pipe is open and silent. One that has not ended after `patience` gets a mark of its own.
+  /// The first answer for a stream stands, so ask before taking from it.
+  [[nodiscard]] std::optional<std::uint32_t> mark(Duration patience);
+  /// False also if that cannot be seen. It asks for the mark.
+  [[nodiscard]] bool surely_is(const InputStart& expected);
+
+  [[nodiscard]] bool is_ready(short events, Duration patience = {}) const;
+  /// The next bytes of a stream that is ready, which stay in it. None at its end.
+  [[nodiscard]] std::string peek() const;
+
+ private:
+  int fd_;
+  Kind kind_ = Kind::none;
+  off_t start_;
+  std::optional<std::uint32_t> stream_mark_;
+  std::optional<std::string> whole_stream_;
+};
+
+}  // namespace fdsm::launch

@@ -1,0 +1,54 @@
+#include "launch/trap.h"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "launch/descriptors.h"
+
+namespace fdsm::launch {
+namespace {
+
+constexpr const char* failure = "cannot prepare the ranks' input";
+
+bool arm(const Fd& wire) {
+  return ::fcntl(wire.get(), F_SETSIG, SIGKILL) == 0 &&
+         ::fcntl(wire.get(), F_SETFL, O_NONBLOCK | O_ASYNC) == 0;
+}
+
+}  // namespace
+
+Result<Trap> Trap::like_file(std::uint64_t size) {
+  const Fd memory{::memfd_create("refused input", MFD_CLOEXEC)};
+  if (!memory || ::ftruncate(memory.get(), static_cast<off_t>(size)) != 0) return fail_errno(failure);
+  // Reads through the first descriptor are not reported.
+  Fd bait = reopen(memory.get());
+  Fd wire = watch_for_reads(bait.get());
+  if (!wire || !arm(wire)) return fail_errno(failure);
+  return Trap{std::move(bait), std::move(wire), true};
+}
+
+Result<Trap> Trap::like_pipe() {
+  return make_pipe().and_then(
+      [](Pipe pipe) { return in_pipe(std::move(pipe.outlet), std::move(pipe.inlet)); });
+}
+
+Result<Trap> Trap::in_pipe(Fd outlet, Fd inlet) {
+  if (!arm(inlet) || ::write(inlet.get(), "", 1) != 1) return fail_errno(failure);
+  return Trap{std::move(outlet), std::move(inlet), false};
+}
+
+bool Trap::touched() const {
+  if (!is_file_) return bytes_waiting(bait()) == 0;
+  // A load through a mapping gives the file a page.
+  struct stat status{};
+  return bytes_waiting(wire()) != 0 || (::fstat(bait(), &status) == 0 && status.st_blocks != 0);
+}
+
+void Trap::spring() const {
+  char byte = 0;
+  std::ignore = ::pread(bait(), &byte, 1, 0);
+}
+
+}  // namespace fdsm::launch

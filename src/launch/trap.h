@@ -1,0 +1,37 @@
+// Stands in for an input that a rank must not read. The kernel kills the process group that owns the wire
+// from within the first read, so the program never sees a byte, and one that does not read is not affected.
+#pragma once
+
+#include <cstdint>
+
+#include "system/fd.h"
+#include "system/result.h"
+
+namespace fdsm::launch {
+
+class Trap {
+ public:
+  /// For a program that asks for the size first. Loads through a mapping of it are not stopped: see spring().
+  [[nodiscard]] static Result<Trap> like_file(std::uint64_t size);
+  [[nodiscard]] static Result<Trap> like_pipe();
+  /// In an empty pipe that a rank has already. The inlet is the wire.
+  [[nodiscard]] static Result<Trap> in_pipe(Fd outlet, Fd inlet);
+
+  /// What the rank gets.
+  [[nodiscard]] int bait() const { return bait_.get(); }
+  /// For Command::wires.
+  [[nodiscard]] int wire() const { return wire_.get(); }
+  [[nodiscard]] bool is_file() const { return is_file_; }
+  [[nodiscard]] bool touched() const;
+  /// Kills as a read of the file would.
+  void spring() const;
+
+ private:
+  Trap(Fd bait, Fd wire, bool is_file) : bait_(std::move(bait)), wire_(std::move(wire)), is_file_(is_file) {}
+
+  Fd bait_;
+  Fd wire_;
+  bool is_file_;
+};
+
+}  // namespace fdsm::launch
