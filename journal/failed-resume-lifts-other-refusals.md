@@ -7,7 +7,5 @@
 - **Fix:** The record says that only `--resume` let the job begin, until it restores or makes a checkpoint. The plain command is refused meanwhile,
   also after the job has been given up, as it would have been with no `--resume` in between. A first version also refused a job that had
   changed the block and been given up, which must resume.
-- **Still open:** Another standard input is not covered (`failed-resume-accepts-standard-input`). It is compared after the job has begun, when `--resume`
-  has dropped the old mark, and the record has no room for two. No fix has been tried.
 - **Test:** `test_a_resume_that_fails_at_once_does_not_let_a_finished_job_run_again`, `test_a_changed_job_needs_resume_until_it_has_restored`.
 - **Cost:** One spare byte of the job record. `--resume` reads the input files to compare them, as the plain command does.

@@ -9,7 +9,8 @@
   `--no-lending`. A gathering run with other terms or hosts is closed if its launchers are gone, and refused otherwise. A host
   whose list is shorter than the run's is refused. So is one with `--fresh` or `--resume` whose input files differ from the job's, or whose
   environment differs from that of the host's last launcher in the same session. Environments of different logins always differ, and are not compared.
+  A shared input that the script replaces while the job runs leaves the list of inputs, like a file that the job writes. The list says that
+  this has happened, and a launcher from the same session is then refused too.
   Refusing every such launcher was set aside: 0.2.0 lets a host rejoin with `--fresh`.
-- **Test:** `launch.company`. A script that replaces a shared input while the job runs gives a launcher that nothing tells from one that rejoins (see
-  [changed-input-resumes.md](changed-input-resumes.md)): that is the known issue `next-run-taken-for-rejoin`.
-- **Cost:** Every host needs the same working folder.
+- **Test:** `launch.company`.
+- **Cost:** Every host needs the same working folder. If a job writes a file that it has read, a host that rejoins from the same shell must leave out `--fresh`.

@@ -42,7 +42,7 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
   note_streams();
   for (const auto& [path, digest] : std::exchange(now_.files, {})) {
     take_in(path);
-    if (now_.files.contains(path) && now_.files[path] != digest) now_.files.erase(path);
+    if (now_.files[path] != digest) drop(path);
   }
   for (const std::filesystem::path& module : order_.compiled_modules) take_in(module);
   for (bool last = false; !last;) {
@@ -52,7 +52,7 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
     if (folders_) {
       for (const auto& [path, written] : starts ? folders_->take_events() : folders_->take_last_events()) {
         written ? void(judged_.insert(path)) : take_in(path);
-        if (written) now_.files.erase(path);
+        if (written) drop(path);
       }
       if (!starts) folders_.reset();
     }
@@ -93,8 +93,14 @@ void InputWatch::take_in(const std::string& path) {
   }
 }
 
+void InputWatch::drop(const std::string& path) {
+  if (now_.files.erase(path) != 0) now_.shrunk = true;
+}
+
 void InputWatch::drop_changed() {
-  std::erase_if(now_.files, [&](const auto& file) { return stamp_of(file.first) != stamps_[file.first]; });
+  for (const auto& [path, stamp] : stamps_) {
+    if (now_.files.contains(path) && stamp_of(path) != stamp) drop(path);
+  }
 }
 
 void InputWatch::note_streams() {

@@ -31,6 +31,7 @@ class InputWatch {
   void keep_watch(const std::future<void>& dismissed);
   [[nodiscard]] bool still_starts();
   void take_in(const std::string& path);
+  void drop(const std::string& path);
   void drop_changed();
   void note_streams();
   void store();

@@ -35,7 +35,7 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
   std::istringstream in{text.get()};
   InputsRead found;
   std::size_t streams = 0;
-  in >> std::hex >> found.attempt >> streams;
+  in >> std::hex >> found.attempt >> found.shrunk >> streams;
   for (int fd = 0; streams-- != 0 && in >> fd;) {
     InputStart& start = found.streams[fd];
     std::uint64_t size_and_one = 0;
@@ -49,7 +49,7 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
 
 job::Tried<> InputsRead::store(Connection& connection, Timeout timeout) const {
   job::Text<page_size> text;
-  std::string lines = fmt::format("{} {:x}\n", first_word(attempt), streams.size());
+  std::string lines = fmt::format("{} {:d} {:x}\n", first_word(attempt), shrunk, streams.size());
   for (const auto& [fd, start] : streams) {
     lines += fmt::format("{:x} {:x} {:x} {:x} {:d}\n", fd, start.length, start.digest,
                          start.size ? *start.size + 1 : 0, start.file);

@@ -15,6 +15,7 @@ struct InputsRead {
   std::uint32_t attempt = 0;                   ///< The one that began the list. Zero if there is none.
   std::map<int, InputStart> streams;           ///< By descriptor: see RankInputs.
   std::map<std::string, std::uint64_t> files;  ///< With their digest_of_input().
+  bool shrunk = false;  ///< A file has left the list because it changed while the job ran.
   bool operator==(const InputsRead&) const = default;
 
   [[nodiscard]] static job::Tried<InputsRead> load(Connection& connection, Timeout timeout);

@@ -35,10 +35,11 @@ std::set<std::string> environment_lines() {
   return lines;
 }
 
-std::string changed_variable(const Site& site, std::uint32_t run) {
+/// Nothing if this host's last launcher in that run was started from another session.
+std::optional<std::string> changed_variable(const Site& site, std::uint32_t run) {
   std::istringstream note{read_file(note_of(site)).value_or("")};
   std::string line;
-  if (!std::getline(note, line) || line != heading(site, run)) return "";
+  if (!std::getline(note, line) || line != heading(site, run)) return std::nullopt;
   std::set<std::string> added = environment_lines();
   while (std::getline(note, line)) {
     if (added.erase(line) == 0) return line.substr(0, line.find('='));
@@ -56,11 +57,15 @@ void note_launcher(const Site& site, std::uint32_t run) {
 job::Tried<std::string> sign_of_next_run(Connection& connection, const job::JobRecord& record,
                                          const Site& site, const Order& order, Timeout timeout) {
   if (!order.fresh && !order.resume) return "";
-  if (const std::string name = changed_variable(site, record.run); !name.empty())
-    return fmt::format("${} has changed since this host took part in it", name);
-  return InputsRead::load(connection, timeout).map([&](const InputsRead& inputs) {
-    const std::string file = record.attempts != 0 ? inputs.changed_file(false) : "";
-    return file.empty() ? "" : fmt::format("this host has another {} than it has read", file);
+  const std::optional<std::string> variable = changed_variable(site, record.run);
+  if (variable && !variable->empty())
+    return fmt::format("${} has changed since this host took part in it", *variable);
+  if (record.attempts == 0) return "";
+  return InputsRead::load(connection, timeout).map([&](const InputsRead& inputs) -> std::string {
+    if (const std::string file = inputs.changed_file(false); !file.empty())
+      return fmt::format("this host has another {} than it has read", file);
+    // The job may have written it, or else the script that has gone on.
+    return variable && inputs.shrunk ? "a file that it has read has changed while it ran" : "";
   });
 }
 

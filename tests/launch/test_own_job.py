@@ -67,9 +67,7 @@ class Company(HostsTest):
             os.kill(rank_pid(self.dir_of(1), 1), signal.SIGKILL)
             self.await_restart(first_host)
 
-        said = self.come_back(meanwhile=replace_input)
-        with known_issue("next-run-taken-for-rejoin"):
-            self.assertNotEqual(said, "")
+        self.assertRegex(self.come_back(meanwhile=replace_input), "has changed while it ran|another input")
 
     def test_a_host_whose_list_lacks_one_of_its_nodes_takes_no_part(self) -> None:
         self.list_hosts(5)
