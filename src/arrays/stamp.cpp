@@ -57,6 +57,7 @@ Checked<Stamp> Stamp::read(const Reach& reach) {
                .job = job_of(*record),
                .block = record->block.now,
                .arrangement = {static_cast<std::uint32_t>(page.openings + page.loads), record->restore},
+               .loads = page.loads,
                .openings = page.openings,
                .opening = page.opening.get()};
 }

@@ -20,6 +20,7 @@ struct Stamp {
   Block block = Block::settled;
   /// Nodes' eras come to have it, and never a later one that this does not know of.
   Arrangement arrangement{};
+  std::uint64_t loads = 0;     ///< Rises before and after each.
   std::uint64_t openings = 0;  ///< Those that have changed a cut.
   std::string opening{};       ///< The array that an opening is changing, or was when it died.
 

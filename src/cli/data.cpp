@@ -100,6 +100,9 @@ Result<job::JobRecord> DataSession::go_back(const job::JobRecord& record) const 
   };
   if (record.loading()) return in_words(job::undo_load(*connection_, timeout_, mend_names));
   if (!record.has_checkpoint) return fail("there is no checkpoint to go back to");
+  const auto latest = job();
+  FDSM_TRY(latest);
+  if (latest->attempt != record.attempt) return fail("a job has started meanwhile, so nothing was restored");
   FDSM_TRY(in_words(job::Participant{*connection_}.restore(timeout_)));
   auto after = job();
   if (after && (after->attempt != record.attempt || after->checkpoint != record.checkpoint ||
@@ -119,9 +122,8 @@ Result<> check_may_copy(const job::JobRecord& record, const DataOptions& options
 
 }  // namespace
 
-Result<job::JobRecord> DataSession::settle(const DataOptions& options) const {
-  auto record = job();
-  FDSM_TRY(record);
+Result<job::JobRecord> DataSession::settle(const DataOptions& options, const job::JobRecord& found) const {
+  Result<job::JobRecord> record = found;
   if (options.restore && record->loading()) {
     FDSM_TRY(in_words(job::take_load_lock(*connection_, timeout_)));
     auto back = job().and_then([&](const job::JobRecord& now) { return go_back(now); });

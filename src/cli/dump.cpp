@@ -18,8 +18,13 @@ constexpr int most_tries = 5;
 
 class Dump {
  public:
-  Dump(const DataOptions& options, Format format, const DataSession& session)
-      : options_(options), format_(format), session_(session) {}
+  Dump(DataOptions options, Format format, const DataSession& session)
+      : options_(std::move(options)), format_(format), session_(session) {}
+
+  /// Before the first try.
+  Result<> note_record() {
+    return session_.job().map([&](const job::JobRecord& record) { first_ = record; });
+  }
 
   /// False if the try was void. The file is then as it was.
   Result<bool> try_once() {
@@ -28,16 +33,23 @@ class Dump {
     FDSM_TRY(file);
     const auto pin = pin_running_job();
     FDSM_TRY(pin);
-    const auto before = *pin ? session_.job() : session_.settle(options_);
+    const auto found = session_.job();
+    FDSM_TRY(found);
+    // The options were meant for the block as the command found it, and not for the result of a later job.
+    if (found->last_job.finished && (first_.active() || found->attempt != first_.attempt)) spend_options();
+    const auto before = *pin ? found : session_.settle(options_, *found);
     FDSM_TRY(before);
 
     step_ = *pin               ? std::optional{(*pin)->step}
             : options_.restore ? std::optional{before->step}
                                : std::nullopt;
+    if (!*pin) spend_options();
+    const bool restored = !*pin && step_;
     const auto stamp = in_words(arrays::Stamp::read(session_.cluster()));
     FDSM_TRY(stamp);
     const auto size = write(*file, *pin ? (*pin)->pin : Pin{}, *before);
-    auto stood_still = *pin ? in_words(job::unpin(session_.connection(), **pin)) : no_job_since(*before);
+    auto stood_still =
+        *pin ? in_words(job::unpin(session_.connection(), **pin)) : no_job_since(*before, *stamp, restored);
     if (!*pin && stood_still && *stood_still) stood_still = same_cuts_since(*stamp);
     if (stood_still && !*stood_still) return false;
     FDSM_TRY(size);
@@ -84,7 +96,9 @@ class Dump {
     }
     auto file = dump::OutputFile::create(options_.file);
     FDSM_TRY(file);
-    if (options_.restore) FDSM_TRY(session_.settle(options_));
+    if (options_.restore)
+      FDSM_TRY(
+          session_.job().and_then([&](const job::JobRecord& now) { return session_.settle(options_, now); }));
     if (options_.accept_loss) FDSM_TRY(accept_loss_for_good(names_are_lost(*health)));
     FDSM_TRY(file->write(0, std::as_bytes(std::span{header})));
     Progress progress{"dumping", extent.bytes, options_.quiet};
@@ -100,6 +114,8 @@ class Dump {
   }
 
  private:
+  void spend_options() { options_.restore = options_.accept_loss = false; }
+
   /// No job can start on this block again, and its record may be gone, so the nodes are told directly.
   Result<> accept_loss_for_good(bool record_is_lost) const {
     if (!record_is_lost) FDSM_TRY(session_.job());
@@ -155,9 +171,18 @@ class Dump {
     }));
   }
 
-  Result<bool> no_job_since(const job::JobRecord& before) const {
+  /// Nor a restore or a load. A checkpoint changes no byte, but the one that we have `restored` is then not
+  /// the last.
+  Result<bool> no_job_since(const job::JobRecord& before, const arrays::Stamp& stamp, bool restored) const {
     if (options_.as_is && !step_) return true;
-    return session_.job().map([&](const job::JobRecord& now) { return nothing_ran(before, now); });
+    const auto now = session_.job();
+    FDSM_TRY(now);
+    if (nothing_ran(before, *now)) return true;
+    if (restored || now->active() || now->attempt != before.attempt || now->restore != before.restore)
+      return false;
+    return in_words(arrays::Stamp::read(session_.cluster())).map([&](const arrays::Stamp& later) {
+      return !stamp.replacing() && !later.replacing() && !now->loading() && later.loads == stamp.loads;
+    });
   }
 
   /// A process outside any job may rearrange tiles too.
@@ -202,7 +227,9 @@ class Dump {
     if (pin.checkpoint == 0) {
       const auto step = dump::step_of_block(session_.cluster(), record);
       FDSM_TRY(step);
-      step_ = *step;
+      const auto now = session_.job();
+      FDSM_TRY(now);
+      step_ = now->checkpoint == record.checkpoint ? *step : std::nullopt;
     }
     const auto all = in_words(session_.directory().list());
     FDSM_TRY(all);
@@ -211,7 +238,8 @@ class Dump {
     return extent.bytes + trailer.size();
   }
 
-  const DataOptions& options_;
+  DataOptions options_;
+  job::JobRecord first_;
   Format format_;
   const DataSession& session_;
   std::string outcome_;
@@ -228,13 +256,14 @@ Result<int> run_dump(DataOptions options) {
   const auto salvaged = dump.try_despite_loss();
   FDSM_TRY(salvaged);
   if (*salvaged) return 0;
+  FDSM_TRY(dump.note_record());
   for (int tries = 0; tries < most_tries; ++tries) {
     const auto done = dump.try_once();
     FDSM_TRY(done);
     if (*done) return 0;
-    dump.say("a job started meanwhile, or tiles were rearranged, so it is read again");
+    dump.say("a job, a restore or a load came meanwhile, or tiles were rearranged, so it is read again");
   }
-  return fail(fmt::format("gave up after {} tries: jobs keep starting", most_tries));
+  return fail(fmt::format("gave up after {} tries: jobs, restores or loads keep coming", most_tries));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Preloaded, it stops a command with SIGSTOP at a chosen point:
 //   STOP_AT_READ  when it reads the tenth MiB of a file for the so-manyth time
+//   STOP_AT_WRITE when it writes a page or more to a file for the so-manyth time
 //   STOP_AT_WAIT  when it sleeps or polls for an answer of its node for the so-manyth time
 #include <dlfcn.h>
 #include <linux/futex.h>
@@ -28,6 +29,12 @@ extern "C" ssize_t pread(int fd, void* buf, size_t nbytes, off_t offset) {
   static std::atomic<long> reads;
   if (offset >> 20 == 9) count(reads, "STOP_AT_READ");
   return reinterpret_cast<decltype(&pread)>(::dlsym(RTLD_NEXT, "pread"))(fd, buf, nbytes, offset);
+}
+
+extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
+  static std::atomic<long> writes;
+  if (n >= 4096) count(writes, "STOP_AT_WRITE");
+  return reinterpret_cast<decltype(&pwrite)>(::dlsym(RTLD_NEXT, "pwrite"))(fd, buf, n, offset);
 }
 
 // On an idle machine a command polls. Outlasting its patience makes that one wait, and not hundreds.

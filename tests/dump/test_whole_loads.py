@@ -5,6 +5,7 @@ import itertools
 import os
 import signal
 import sys
+import time
 import unittest
 from collections.abc import Iterator
 
@@ -429,6 +430,68 @@ with fdsm.attach() as block:
                 self.assertRaisesRegex(fdsm.Error, REFUSAL, block.get, name)
             self.fdsm("dump", "--restore", "seen")
             self.assertEqual(list(block["second"].flat), [2] * 64)
+
+
+class Meanwhile(Loads):
+    def done(self) -> int:
+        self.fdsm("dump", "--array", "done", "done.npy")
+        return int(np.load(self.folder / "done.npy")[0])
+
+    def test_a_dump_does_not_restore_again_after_the_job_has_finished(self) -> None:
+        self.job(13, status=3)
+        with self.stopped("dump", "--restore", "image", write=1) as dump:
+            self.assertIn("done 25.", self.job(25))
+            self.assertEqual(self.go_on(dump)[0], 0)
+        self.assertEqual(self.done(), 25)
+
+    def test_a_dump_goes_on_beside_checkpoints_outside_a_job(self) -> None:
+        with fdsm.attach(socket_of(self.cluster, 3)) as block:
+            block.write(0, b"ice")
+            with self.stopped("dump", "image", write=1) as dump:
+                block.write(0, b"sea")
+                block.checkpoint(5)
+                status, output = self.go_on(dump)
+        self.assertEqual((status, "read again" in output), (0, False), output)
+        self.refused("--step", "load", "image")
+
+    def test_but_it_reads_again_after_a_load(self) -> None:
+        for value in 1, 2:
+            np.save(self.folder / f"{value}.npy", np.full(BYTES, value, "u1"))
+        self.fdsm("load", "--array", "ice", "1.npy")
+        with self.stopped("dump", "--array", "ice", "out.npy", write=1) as dump:
+            self.fdsm("load", "--array", "ice", "2.npy")
+            self.assertEqual(self.go_on(dump)[0], 0)
+        self.assertEqual(list(np.unique(np.load(self.folder / "out.npy"))), [2])
+
+    def test_a_creation_that_a_load_overtakes_does_not_say_that_nothing_happened(self) -> None:
+        code = """
+block.array('warm', (1,))
+print('ready'); os.kill(os.getpid(), signal.SIGSTOP)
+try:
+    block.array('NAME', (1,))
+except fdsm.Error as error:
+    print(type(error).__name__)
+"""
+        np.save(self.folder / "ice.npy", np.ones(BYTES, "u1"))
+        self.fdsm("load", "--array", "ice", "ice.npy")
+        keepers = [int((self.cluster / f"node-{node}" / "pid").read_text()) for node in range(3)]
+        # Until the creator is caught just after its claim, which waits for the keepers.
+        for name in map("new-{}".format, range(20)):
+            with python_on(self.cluster, 3, code.replace("NAME", name)) as creator:
+                os.waitid(os.P_PID, creator.process.pid, os.WSTOPPED)
+                for number in signal.SIGSTOP, signal.SIGCONT:
+                    for keeper in keepers:
+                        os.kill(keeper, number)
+                    if number == signal.SIGSTOP:
+                        creator.process.send_signal(signal.SIGCONT)
+                        time.sleep(0.1)
+                        creator.process.send_signal(signal.SIGSTOP)
+                with self.stopped("load", "--array", "ice", "ice.npy", read=1) as load:
+                    said = self.go_on(creator)[1]
+                    self.assertEqual(self.go_on(load)[0], 0)
+            if f"{name} " in self.fdsm("arrays"):
+                return self.assertIn("Unknown", said)
+        self.fail("no claim came before a load")
 
 
 class ManyNames(Loads):
