@@ -191,9 +191,10 @@ class Streams(HostsTest):
     def test_nor_with_another_that_it_maps(self) -> None:
         code = "import mmap; mmap.mmap(0, 0, prot=mmap.PROT_READ)[0]"
         script = f'{sys.executable} -c "{code}"; exec "$0" "$1"'
+        feeds = "seq 1 >in; exec @ <in", "seq 2 >in; exec @ <in"
         for command in self.run_and_join():
             with self.subTest(command=command):
-                self.assert_resumes_only_with("seq 1 >in; exec @ <in", "seq 2 >in; exec @ <in", script, command)
+                self.assert_resumes_only_with(*feeds, script, command)
 
     def test_a_pipe_that_ends_because_the_job_is_stopped_may_be_longer_next_time(self) -> None:
         os.mkfifo(self.folder / "go")
