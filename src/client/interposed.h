@@ -100,12 +100,20 @@ class Next {
     function = reinterpret_cast<Function*>(has_older_kind ? ::dlvsym(RTLD_NEXT, name_, "GLIBC_2.3.2")
                                                           : ::dlsym(RTLD_NEXT, name_));
     // Its home comes before the library in the search order, or is not in it.
-    if (void* const home = function == nullptr ? ::dlopen(library_, mode) : nullptr) {
-      function = reinterpret_cast<Function*>(::dlsym(home, name_));
-    }
+    if (function == nullptr) return find_in(library_, mode);
     found_.store(function, std::memory_order_relaxed);
     return function;
   }
+
+  /// Keeps `library` loaded.
+  Function* find_in(const char* library, int mode) {
+    void* const home = ::dlopen(library, mode);
+    auto* const function = home == nullptr ? nullptr : reinterpret_cast<Function*>(::dlsym(home, name_));
+    if (function != nullptr) found_.store(function, std::memory_order_relaxed);
+    return function;
+  }
+
+  [[nodiscard]] const char* name() const { return name_; }
 
  private:
   const char* name_;

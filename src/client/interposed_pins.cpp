@@ -4,9 +4,11 @@
 #include <linux/io_uring.h>
 #include <sys/syscall.h>
 
+#include <string>
 #include <vector>
 
 #include "client/interposed.h"
+#include "client/loaded_object.h"
 #include "client/mapped_range.h"
 
 namespace fdsm {
@@ -68,20 +70,32 @@ void spoil_reads_into_block(Word address) {
 /// Every function below takes at most six words, and returns an int or a pointer.
 using AnyCall = Word(Word, Word, Word, Word, Word, Word);
 
+Word pass_on(Next<AnyCall>& next, const Arguments& arguments) {
+  // The caller may have brought its own copy of the library under another name, as Python packages do.
+  std::string copy;
+  const auto has_it = [&](const LoadedObject& object) {
+    copy = object.path();
+    return object.function(next.name()) != nullptr;
+  };
+  if (next.find() == nullptr && any_loaded_object(has_it))
+    next.find_in(copy.c_str(), RTLD_LAZY | RTLD_NOLOAD);
+  return std::apply(next, arguments);
+}
+
 Word submit(Next<AnyCall>& next, const Arguments& arguments) {
   spoil_reads_into_block(arguments[0]);
-  return std::apply(next, arguments);
+  return pass_on(next, arguments);
 }
 
 template <std::size_t list, std::size_t count>
 Word register_buffers(Next<AnyCall>& next, const Arguments& arguments) {
-  return admits_registration(arguments[list], arguments[count]) ? std::apply(next, arguments)
+  return admits_registration(arguments[list], arguments[count]) ? pass_on(next, arguments)
                                                                 : static_cast<Word>(-EFAULT);
 }
 
 Word register_for_rdma(Next<AnyCall>& next, const Arguments& arguments) {
   return !in_block(arguments[1]) || refuse_registration("to register the block for RDMA")
-             ? std::apply(next, arguments)
+             ? pass_on(next, arguments)
              : 0;
 }
 

@@ -55,6 +55,14 @@ print(lasting.calls_so_far())
         runtimes = [self.library(f"omp_{style}", RUNTIME, f"-Wl,--hash-style={style}") for style in styles]
         self.assertEqual(self.after_mapping(code, *runtimes), ["20"])
 
+    def test_a_package_reaches_its_own_copy_of_a_library_that_pins_memory(self) -> None:
+        versions = self.folder / "versions"
+        versions.write_text("IBVERBS_1.1 { global: ibv_reg_mr; };")
+        call = "int ibv_reg_mr(void* domain, void* memory)"
+        copy = self.library("ibverbs-1a2b", call + "{ return 42; }", f"-Wl,--version-script={versions}")
+        package = self.library("package", call + "; int pin(void) { return ibv_reg_mr(0, 0); }", copy)
+        self.assertEqual(self.after_mapping("print(ctypes.CDLL(sys.argv[1]).pin())", package), ["42"])
+
 
 if __name__ == "__main__":
     unittest.main()
