@@ -9,5 +9,5 @@
   but a second tester showed that a job's start then killed busy writers with no fault.
 - **Test:** `Unconfirmed.AnAtomicThatWasSeenBeforeTheRestoreIsNotAppliedAgain`.
 - **Cost:** A call with no timeout can give `FDSM_UNKNOWN`, as it could already at a job's start.
-- **Still open:** The same happens to a rank's second thread at its own job's restore, with no fault (`ranks-atomic-applied-twice`). Answering `FDSM_UNKNOWN`
-  there was tried, but fails such programs at any restore, even a first one that undoes nothing. The restore would have to wait for its nodes' writes instead.
+
+For a rank's own atomics, see [ranks-atomic-applied-twice.md](ranks-atomic-applied-twice.md).

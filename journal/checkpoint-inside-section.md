@@ -11,6 +11,6 @@
 
 **Test.** `Gathering.ACheckpointWaitsForASection*`.
 
-**Cost.** A section that itself waits for the checkpoint, or for a store on a node that has already stopped, now waits for ever.
+**Cost.** A section that itself waits for the checkpoint now waits for ever.
 The node cannot tell it from a section that is slow or paused, and no cure has been found that harms no other program. To put the lock off from the call on hangs a rank that needs the section in order to come.
 To cut the section lets a restore bring back half of it. To refuse the checkpoint after some time fails a job for a pause.

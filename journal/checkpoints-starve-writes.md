@@ -6,8 +6,8 @@
 
 **Cause.** Overlapping checkpoints never thaw the node, and a new one does not let waiting writes go first.
 
-**Fix.** None has been tried. A checkpoint would have to wait until the writes that the last one stalled have been served.
+**Fix.** Checkpoints that come while the node is frozen wait for its thaw, and then for the stores and writes that were held up, but no longer than half a lease. Then they go together.
 
-**Test.** `checkpoints-starve-writes`, which is expected to fail.
+**Test.** `Gathering.AWriteGetsItsTurnAmongOverlappingCheckpointsOfItsNode`, `SoDoesAStoreToAPageThatIsElsewhere`.
 
-**Cost.** None.
+**Cost.** Such a checkpoint waits for the one before it.

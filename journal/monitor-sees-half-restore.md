@@ -10,4 +10,4 @@
 
 **Test.** `Gathering.NoOutsidersSectionBegins*`, `Gathering.AnOutsiderThatHasNotHeard*`.
 
-**Cost.** Four bytes in each batch. A lock finishes the restore of a job that has failed in it, after a lease (seed 6796). If its launchers are killed then, outsiders' locks wait until it is resumed or given up.
+**Cost.** Four bytes in each batch. A lock finishes the restore of a job that has failed in it, after a lease (seed 6796).

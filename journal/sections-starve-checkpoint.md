@@ -6,9 +6,12 @@
 
 **Cause.** It waited for a moment with no lock held, and put new sections off only after that.
 
-**Fix.** Once all ranks have come, a process that holds no lock gets none. Threads of one process can still starve it:
-the node cannot tell a new section from a nested lock, which it must grant. That needs the thread's name in the request.
+**Fix.** Once all ranks have come, a thread that holds no lock gets none. The request names its thread, so the node can tell a new section from a nested lock, which it must grant.
+The same holds for a checkpoint outside a job.
 
-**Test.** `Gathering.NoSectionBeginsWhile*`, and `threads-starve-checkpoint` for what is left.
+That alone hangs a section which waits for another thread or process to begin one. So the nodes meet to learn whether all sections have ended, before any of them stops its stores.
+If some have not after half a lease, all let new ones in until those end, for as long again at most, and then try for twice as long. No answer depends on these times.
 
-**Cost.** A section that waits for another process to begin one now hangs the checkpoint on one node, as it did across two.
+**Test.** `Gathering.NoSectionBeginsWhile*`, `NorOneOfAnotherThreadOfTheHolder`, `ASectionThatACheckpointWaitsForMayWaitForOneThatHasYetToBegin`.
+
+**Cost.** A job that has restored passes one more barrier in each checkpoint. A section that waits for a new one delays the checkpoint by half a lease.

@@ -71,7 +71,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
           },
           [&](const call::Lock& lock) {
             if (!may_lock(process, lock.name)) return finish(id, refusal(std::string{locks_are_closed}));
-            locks_.acquire(pending.process, id, lock.name);
+            locks_.acquire(pending.process, id, lock);
           },
           [&](const call::Unlock& unlock) {
             if (!holder_of(pending.process, unlock.name)) return finish(id, {Outcome::invalid});
@@ -83,7 +83,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
           },
           [&](call::Barrier& barrier) {
             advisor_.reach_barrier(pending.process, barrier.site);
-            reach_barrier(id, process, std::move(barrier));
+            reach_barrier(id, pending.process, std::move(barrier));
           },
           [&](const call::Checkpoint& made) { reach_checkpoint(id, pending.process, made); },
           [&](const call::AwaitCommit&) { blocked_.push_back(id); },

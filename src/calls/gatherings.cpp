@@ -4,11 +4,13 @@
 
 namespace fdsm {
 
-void Processes::reach_barrier(CallId id, const Process& process, call::Barrier barrier) {
+void Processes::reach_barrier(CallId id, ProcessId caller, call::Barrier barrier) {
+  const Process& process = processes_.at(caller);
   if (process.attempt == 0)
     return finish(id, answer_to(0, tally_of(0, barrier.purpose, std::move(barrier.values))));
   if (auto refused = attendance_.enter(process.rank, barrier.purpose, std::move(barrier.values)))
     return finish(id, std::move(*refused));
+  attendees_[process.rank] = caller;
   blocked_.push_back(id);
   std::optional<Tally> ours = attendance_.take_tally();
   if (!ours) return;
@@ -29,9 +31,15 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
   if (purpose.kind != Purpose::Kind::restore && !repeats && in_section(caller))
     return finish(id, refusal("this process holds a lock"));
   note_absence(caller, false);
-  if (process.attempt != 0) return reach_barrier(id, process, {purpose});
+  if (process.attempt != 0) return reach_barrier(id, caller, {purpose});
   if (auto refused = checkpoints_.start_alone(caller, made)) return finish(id, std::move(*refused));
   blocked_.push_back(id);
+}
+
+bool Processes::calls_restore(ProcessId id) const {
+  const Process& process = processes_.at(id);
+  return attendance_.purpose_of(process.rank).value_or(Purpose{}).kind == Purpose::Kind::restore &&
+         std::ranges::count(kinship_.of(id), attendees_.at(process.rank)) != 0;
 }
 
 void Processes::note_absence(ProcessId id, bool absent) {
@@ -50,10 +58,8 @@ void Processes::hold_back_the_absent() {
   if (!std::exchange(holds_some_back_, !absent_.empty()) && absent_.empty()) return;
   for (auto& [id, process] : processes_) {
     const bool absent = process.attempt == context_.attempt && absent_.contains(process.rank);
-    // A checkpoint will wait for the section to end.
-    const bool held =
-        absent && (!in_section(id) ||
-                   attendance_.purpose_of(process.rank).value_or(Purpose{}).kind == Purpose::Kind::restore);
+    // The checkpoint or restore will wait for the section to end.
+    const bool held = absent && (!in_section(id) || calls_restore(id));
     if (process.gone || process.fenced || std::exchange(process.held, held) == held) continue;
     context_.ports.memory.hold_stores(id, held);
     held ? coherence_.frames().protect_all() : coherence_.local().retry_stalled();
@@ -69,13 +75,22 @@ void Processes::thawed() {
   locks_.ask_again();
 }
 
-bool Processes::puts_sections_off(ProcessId id) const {
-  // A nested lock is part of a section that has begun, on whichever handle.
-  if (in_section(id)) return false;
-  if (coherence_.local().frozen() || context_.restoring()) return true;
+bool Processes::puts_sections_off(ProcessId id, std::uint32_t thread) const {
   const Process& process = processes_.at(id);
-  if (process.attempt == 0) return context_.job_restoring();
-  return process.held || checkpoints_.awaits_sections();
+  const Kinship::Handles handles = handles_of(id);
+  const bool awaited = process.attempt != 0 ? checkpoints_.awaits_sections(std::nullopt)
+                                            : std::ranges::any_of(handles, [&](ProcessId handle) {
+                                                return checkpoints_.awaits_sections(handle);
+                                              });
+  // A nested lock is part of a section that has begun, on whichever handle.
+  const auto nests = [&](ProcessId handle) { return locks_.holds_for(handle, thread); };
+  if (awaited) return std::ranges::none_of(handles, nests);
+  return (coherence_.local().frozen() || process.held) && !in_section(id);
+}
+
+bool Processes::restore_comes_first(ProcessId id) const {
+  return (context_.restoring() || (processes_.at(id).attempt == 0 && context_.job_restoring())) &&
+         !in_section(id);
 }
 
 bool Processes::sections_wait() const { return locks_.any_put_off(); }

@@ -17,15 +17,32 @@ std::uint32_t Locks::lender_at(LockName name) const {
   return tenancy != nullptr ? tenancy->view.rewind.attempt : 0;
 }
 
-void Locks::acquire(ProcessId process, CallId call, LockName name) {
-  line_up(process, call, name, context_.now);
+void Locks::acquire(ProcessId process, CallId call, const call::Lock& lock) {
+  line_up({process, lock.name, Ask::acquire, call, context_.now, lock.thread});
 }
 
-void Locks::line_up(ProcessId process, CallId call, LockName name, Time since) {
+void Locks::line_up(const Ticket& wanted) {
+  if (must_stand_aside(wanted)) return put_off_.push_back(wanted);
   const std::uint64_t number = ++last_ticket_;
-  Ticket& ticket = tickets_[number] = {process, name, Ask::acquire, call, since};
+  Ticket& ticket = tickets_[number] = wanted;
   in_shard_[shard_of(ticket)].emplace(number, &ticket);
   advance(number, ticket);
+}
+
+bool Locks::must_stand_aside(const Ticket& ticket) const {
+  return ticket.name.space == LockSpace::program && users_.puts_sections_off(ticket.process, ticket.thread);
+}
+
+void Locks::put_off(std::uint64_t number, Ticket& ticket) {
+  put_off_.push_back({ticket.process, ticket.name, Ask::acquire, std::exchange(ticket.call, std::nullopt),
+                      ticket.asked_at, ticket.thread});
+  ask(number, ticket, Ask::cancel);
+}
+
+void Locks::put_off_waiters() {
+  for (auto& [number, ticket] : tickets_) {
+    if (ticket.ask == Ask::acquire && must_stand_aside(ticket)) put_off(number, ticket);
+  }
 }
 
 void Locks::ask(std::uint64_t number, Ticket& ticket, Ask ask) {
@@ -47,12 +64,9 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
   INVARIANT(ticket.call && tenancy->writer,
             "a lock was taken for nobody, or by a node whose death would not free it");
   // Its stores would wait for a checkpoint, and that for a section elsewhere which may need this lock.
-  if (ticket.name.space == LockSpace::program && users_.puts_sections_off(ticket.process) &&
-      !holds_any(ticket.process, LockSpace::program)) {
-    put_off_.push_back(ticket);
-    ticket.call.reset();
-    return ask(number, ticket, Ask::cancel);
-  }
+  if (must_stand_aside(ticket) ||
+      (ticket.name.space == LockSpace::program && users_.restore_comes_first(ticket.process)))
+    return put_off(number, ticket);
   ticket.ask = Ask::reclaim;
   ticket.good_until = tenancy->expiry;
   ticket.rewind = tenancy->view.rewind.number;
@@ -72,9 +86,7 @@ bool Locks::release(ProcessId process, CallId call, const call::Unlock& unlock, 
 }
 
 void Locks::ask_again() {
-  for (const Ticket& ticket : std::exchange(put_off_, {})) {
-    if (ticket.call) line_up(ticket.process, *ticket.call, ticket.name, ticket.asked_at);
-  }
+  for (const Ticket& ticket : std::exchange(put_off_, {})) line_up(ticket);
 }
 
 bool Locks::cancel(CallId call) {
@@ -122,6 +134,20 @@ bool Locks::holds_any(ProcessId process, LockSpace space) const {
   return std::ranges::any_of(tickets_, [&](const auto& entry) {
     return entry.second.process == process && entry.second.name.space == space &&
            entry.second.ask == Ask::reclaim;
+  });
+}
+
+bool Locks::holds_for(ProcessId process, std::uint32_t thread) const {
+  return std::ranges::any_of(tickets_, [&](const auto& entry) {
+    const Ticket& ticket = entry.second;
+    return ticket.process == process && ticket.thread == thread && ticket.name.space == LockSpace::program &&
+           ticket.ask == Ask::reclaim;
+  });
+}
+
+bool Locks::in_tables(ProcessId process) const {
+  return std::ranges::any_of(tickets_, [&](const auto& entry) {
+    return entry.second.process == process && entry.second.name.space == LockSpace::program;
   });
 }
 

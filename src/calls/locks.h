@@ -16,8 +16,10 @@ class LockUsers {
   virtual void lock_lost(ProcessId process, LockName name, bool by_restore) = 0;
   /// The process is about to get a lock under which these pages are usually written.
   virtual void lock_coming(ProcessId process, const msg::Upcoming& upcoming) = 0;
-  /// The process may begin no section now. See Locks::ask_again().
-  [[nodiscard]] virtual bool puts_sections_off(ProcessId process) const = 0;
+  /// A checkpoint or restore of this node's lets that thread begin no section. See Locks::ask_again().
+  [[nodiscard]] virtual bool puts_sections_off(ProcessId process, std::uint32_t thread) const = 0;
+  /// The same for any node's restore, as far as this one has heard.
+  [[nodiscard]] virtual bool restore_comes_first(ProcessId process) const = 0;
   /// A lock that was in doubt is good again.
   virtual void lock_reclaimed() = 0;
 };
@@ -27,11 +29,13 @@ class Locks final : public Occupant {
   Locks(Context& context, Links& links, Tenancies& tenancies, LockUsers& users)
       : context_(context), links_(links), tenancies_(tenancies), users_(users) {}
 
-  void acquire(ProcessId process, CallId call, LockName name);
+  void acquire(ProcessId process, CallId call, const call::Lock& lock);
   /// False if the process does not hold it.
   bool release(ProcessId process, CallId call, const call::Unlock& unlock, SectionReport section);
   /// Takes a waiter out of its line. True if it had been sent there.
   bool cancel(CallId call);
+  /// Takes those waiters out of their lines whose sections are put off now.
+  void put_off_waiters();
   /// For the programs' locks that were handed back while sections were put off. They keep their places.
   void ask_again();
   [[nodiscard]] bool any_put_off() const { return !put_off_.empty(); }
@@ -47,6 +51,10 @@ class Locks final : public Occupant {
 
   [[nodiscard]] bool holds(ProcessId process, LockName name) const;
   [[nodiscard]] bool holds_any(ProcessId process, LockSpace space) const;
+  /// A program's lock that the thread has taken.
+  [[nodiscard]] bool holds_for(ProcessId process, std::uint32_t thread) const;
+  /// Some table of programs' locks may name the process, now or on a request that is under way.
+  [[nodiscard]] bool in_tables(ProcessId process) const;
   /// The attempt that the last restore of the lock's shard lets lend, which the era tells only later.
   [[nodiscard]] std::uint32_t lender_at(LockName name) const;
   /// Until when all of the process's locks are sure to be its own. `never` if it has none.
@@ -73,6 +81,7 @@ class Locks final : public Occupant {
     Ask ask = Ask::acquire;  ///< `reclaim` while it is held.
     std::optional<CallId> call;
     Time asked_at{};
+    std::uint32_t thread = 0;
     bool sent = false;       ///< In this generation, as is the next.
     bool confirmed = false;  ///< The steward has said that it is the holder.
     bool after_death = false;
@@ -82,7 +91,9 @@ class Locks final : public Occupant {
   };
 
   [[nodiscard]] ShardId shard_of(const Ticket& ticket) const;
-  void line_up(ProcessId process, CallId call, LockName name, Time since);
+  void line_up(const Ticket& wanted);
+  [[nodiscard]] bool must_stand_aside(const Ticket& ticket) const;
+  void put_off(std::uint64_t number, Ticket& ticket);
   void ask(std::uint64_t number, Ticket& ticket, Ask ask);
   void advance(std::uint64_t number, Ticket& ticket);
   [[nodiscard]] Time good_until(Ticket& ticket);

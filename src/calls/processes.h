@@ -73,13 +73,17 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void stores_lost(ShardId shard) override;
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
   void lock_coming(ProcessId process, const msg::Upcoming& upcoming) override;
-  [[nodiscard]] bool puts_sections_off(ProcessId id) const override;
+  [[nodiscard]] bool puts_sections_off(ProcessId id, std::uint32_t thread) const override;
+  [[nodiscard]] bool restore_comes_first(ProcessId id) const override;
   void lock_reclaimed() override;
   [[nodiscard]] CallId make(Call call, std::optional<Answer>& answer) override;
   void forget_locks(std::optional<ProcessId> alone) override;
   [[nodiscard]] Fate fate_of_stores(ProcessId process) override { return fate_of_stores(process, never); }
   [[nodiscard]] bool forgetting_locks() const override { return locks_.forgetting(); }
-  [[nodiscard]] bool hold_locks(std::optional<ProcessId> alone) const override;
+  [[nodiscard]] bool use_locks(std::optional<ProcessId> alone) const override;
+  void close_sections() override { locks_.put_off_waiters(); }
+  void open_sections() override { locks_.ask_again(); }
+  [[nodiscard]] bool ranks_writes_under_way() override;
   [[nodiscard]] bool loads(ProcessId process) const override;
   void met_for_checkpoint() override;
   void thawed() override;
@@ -133,10 +137,12 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void fail(CallId id, const std::string& cause);
 
   // gatherings.cpp
-  void reach_barrier(CallId id, const Process& process, call::Barrier barrier);
+  void reach_barrier(CallId id, ProcessId caller, call::Barrier barrier);
   void reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint made);
   /// For a rank that has entered a collective call, once it may go on.
   [[nodiscard]] std::optional<Answer> leave(ProcessId id, Process& process);
+  /// Its process has called its rank's restore, and so given up its locks.
+  [[nodiscard]] bool calls_restore(ProcessId id) const;
   void note_absence(ProcessId id, bool absent);
   void hold_back_the_absent();
   [[nodiscard]] bool advised_to_stay(ProcessId id, Process& process);
@@ -173,6 +179,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   UnconfirmedStores unconfirmed_;
   std::map<ProcessId, Process> processes_{{the_node, {}}};
   Attendance attendance_;
+  std::map<std::uint32_t, ProcessId> attendees_;  ///< Which process made each rank's last collective call.
   Leftovers leftovers_{context_, coherence_};
   SectionPages sections_{context_, coherence_};
   boost::unordered_flat_map<CallId, std::unique_ptr<Pending>> calls_;

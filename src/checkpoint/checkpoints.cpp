@@ -54,7 +54,6 @@ void Checkpoints::launch(Party& party, const Purpose& purpose) {
   party.purpose = purpose;
   party.answer = {};
   party.tries = 0;
-  party.draining = false;
   party.agent.start(carry_out(party));
 }
 
@@ -88,6 +87,7 @@ void Checkpoints::forget(ProcessId process) {
 void Checkpoints::stop(Party& party) {
   party.agent.stop();
   party.answer = {Outcome::fenced};
+  drain(party, false);
   freeze(party, false);
 }
 
@@ -103,10 +103,9 @@ void Checkpoints::note_absence(ProcessId rank, bool absent) {
 }
 
 void Checkpoints::hold_back_the_absent() {
-  // A checkpoint waits for the ranks' sections, which must be able to store.
+  // It waits for the ranks' sections, which must be able to store.
   const bool due =
-      !absent_.empty() && ranks_.agent.busy() &&
-      (absence_.frozen || ranks_.purpose.kind == Purpose::Kind::restore || !users_.hold_locks(std::nullopt));
+      !absent_.empty() && ranks_.agent.busy() && (absence_.frozen || !users_.use_locks(std::nullopt));
   if (due && !absence_.frozen) coherence_.frames().protect_all();
   freeze(absence_, due);
 }
@@ -130,7 +129,7 @@ void Checkpoints::advance() {
   std::erase_if(alone_,
                 [](const auto& entry) { return entry.second.orphaned && !entry.second.agent.busy(); });
   const bool awaited = coherence_.local().waits_for_record() ||
-                       ((context_.restoring() || job_left_restoring()) && users_.sections_wait());
+                       ((context_.restoring() || context_.job_restoring()) && users_.sections_wait());
   if (awaited && !opening_.agent.busy()) opening_.agent.start(open_block());
   opening_.agent.advance();
 }
@@ -147,10 +146,11 @@ Task Checkpoints::carry_out(Party& party) {
   if (!party.going()) co_return;
   const bool restores = party.purpose.kind == Purpose::Kind::restore;
   if (restores && party.alone) co_return co_await restore_alone(party);
-  if (restores) co_return co_await restore(party);
   const bool overlap =
       party.purpose.kind == Purpose::Kind::checkpoint_start && !party.alone && context_.lending();
-  co_await take(party, party.purpose.argument, overlap);
+  if (restores) co_await restore(party);
+  if (!restores) co_await take(party, party.purpose.argument, overlap);
+  freeze(party, false);
   // Nothing has come of it, so a call that is made again starts afresh.
   party.orphaned = party.orphaned || (!party.awaited && !party.going());
 }
@@ -183,6 +183,45 @@ std::optional<Answer> Checkpoints::refusal_of_checkpoint(const Party& party) con
   return std::nullopt;
 }
 
+// A section that another thread or process has begun must end first: a restore would free its lock, or bring
+// back half of it. New ones are put off, or there might never be a moment with none. But one that is under
+// way may be waiting for a new one, on any node. So they are let in again by turns, each twice as long as the
+// last.
+Task Checkpoints::come_to_rest(Party& party) {
+  for (int turn = 0;; turn = std::min<int>(turn + 1, most_doublings)) {
+    // A rank that has yet to come may need a store or a section of this node's first.
+    co_await meet(party, Lane::calls);
+    if (!party.going()) co_return;
+    const Duration patience = (1 << turn) * context_.lease_over(2);
+    drain(party, true);
+    co_await await_sections(party, patience);
+    bool drained = !users_.use_locks(party.alone);
+    co_await poll(party, drained);
+    if (drained) break;
+    drain(party, false);
+    co_await await_sections(party, patience);
+  }
+  if (party.alone) co_await await_turn(party);
+  // Before the next meeting, or a faster rank's write could land on a dirty page and carry its stores away.
+  freeze(party, true);
+  drain(party, false);
+}
+
+Task Checkpoints::await_sections(Party& party, Duration patience) {
+  for (const Time until = context_.now + patience; users_.use_locks(party.alone) && context_.now < until;)
+    co_await party.agent.pause();
+}
+
+// Checkpoints that overlap would never let the node write. Those that come during one wait for its end and
+// for the writes that it has held up, and then go together.
+Task Checkpoints::await_turn(Party& party) {
+  LocalWork& local = coherence_.local();
+  for (const Time last = local.thawed_at(); local.frozen() && local.thawed_at() == last;)
+    co_await party.agent.pause();
+  while (!local.frozen() && context_.now < local.thawed_at() + context_.lease_over(2) && local.catching_up())
+    co_await party.agent.pause();
+}
+
 Task Checkpoints::take(Party& party, std::uint64_t step, bool overlap) {
   if (auto refused = refusal_of_checkpoint(party)) co_return void(party.answer = std::move(*refused));
   const bool lent = !party.alone && context_.lending();
@@ -194,19 +233,8 @@ Task Checkpoints::take(Party& party, std::uint64_t step, bool overlap) {
   const bool yields = overlap && !context_.one_machine();
   const Sweep::Pays early = yields ? Sweep::Pays::none : Sweep::Pays::what_fits;
 
-  // A rank that has yet to come may need a store of this node's first.
-  if (party.tally) co_await meet(party, Lane::calls);
+  if (!party.frozen) co_await come_to_rest(party);
   if (!party.going()) co_return;
-  // Another thread has taken a lock since the call. A restore would free it, with its section half done.
-  party.draining = true;
-  while (users_.hold_locks(party.alone)) co_await party.agent.pause();
-  // A section on another node may wait for the lock of an outsider here, who must be able to store until
-  // then.
-  if (restored_in_ != context_.attempt && party.purpose.kind != Purpose::Kind::restore)
-    co_await meet(party, Lane::calls);
-  party.draining = false;
-  // Before the next meeting, or a faster rank's write could land on a dirty page and carry its stores away.
-  freeze(party, true);
   if (lent) coherence_.sweep().begin(overlap ? early : Sweep::Pays::all);
   while (!coherence_.sweep().done()) co_await party.agent.pause();
   const std::uint64_t mark = overlap ? frames.snapshot_all() : frames.flush();
@@ -225,7 +253,6 @@ Task Checkpoints::take(Party& party, std::uint64_t step, bool overlap) {
   } else if (party.going()) {
     co_await commit(party, step, lent);
   }
-  freeze(party, false);
 }
 
 Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
@@ -285,15 +312,14 @@ Task Checkpoints::check_stores(Party& party) {
   }
 }
 
+// Nothing of the job's is under way any longer when the record orders the restore. So whoever finds it
+// unfinished can finish it.
 Task Checkpoints::restore(Party& party) {
   bool opened_to_others = false;
   if (leads(party)) {
     const std::function<void(JobRecord&)> announce = [&](JobRecord& record) {
       opened_to_others = record.exclusive % 2 == 0 && record.has_checkpoint;
-      ++record.restore;
-      record.rewinding = record.has_checkpoint;
       record.restores = record.mid_step = true;
-      record.overwritten = record.last_job.needs_resume = false;
       record.set_exclusive(true);
       record.set_block(Block::held);
     };
@@ -302,8 +328,18 @@ Task Checkpoints::restore(Party& party) {
     const Call spread = call::Spread{};
     if (opened_to_others) co_await party.agent.make(spread);
   }
-  co_await meet(party, Lane::calls);
+  co_await come_to_rest(party);
   if (!party.going()) co_return;
+  // Sent again after the restore, it would be applied a second time.
+  while (users_.ranks_writes_under_way()) co_await party.agent.pause();
+  co_await meet(party, Lane::calls);
+  const std::function<void(JobRecord&)> order = [](JobRecord& record) {
+    ++record.restore;
+    record.rewinding = record.has_checkpoint;
+    record.overwritten = record.last_job.needs_resume = false;
+  };
+  if (leads(party)) co_await change(party, order);
+  co_await meet(party, Lane::calls);
   if (!leads(party)) co_await party.agent.read_record();
   users_.forget_locks(std::nullopt);
 
@@ -391,14 +427,10 @@ Task Checkpoints::finish_restore(Party& party) {
   co_await party.agent.change_record(conclude, changed);
 }
 
-bool Checkpoints::job_left_restoring() const {
-  return context_.job_restoring() && context_.era.exclusive % 2 == 0;
-}
-
 Task Checkpoints::open_block() {
-  // A launcher that resumes the job finishes its restore, and the record is not read without a pause.
+  // A job that is alive finishes its own restore, and the record is not read without a pause.
   for (const Time until = context_.now + context_.settings.lease;
-       job_left_restoring() && context_.now < until;)
+       context_.job_restoring() && context_.now < until;)
     co_await opening_.agent.pause();
   const BlockState found = context_.era.block;
   const std::uint32_t attempt = context_.unannounced;
@@ -422,7 +454,7 @@ Task Checkpoints::open_block() {
   if (context_.era.block == found) {
     co_await opening_.agent.change_record(edit, changed);
     if (context_.unannounced == attempt && record_.runs(attempt)) context_.unannounced = 0;
-    const bool left = found.now == Block::restoring || (job_left_restoring() && !record_.active());
+    const bool left = found.now == Block::restoring || context_.job_restoring();
     if (record_.block == found && left) co_await finish_restore(opening_);
   }
   coherence_.local().retry_stalled();
@@ -430,11 +462,24 @@ Task Checkpoints::open_block() {
 
 Task Checkpoints::meet(Party& party, Lane lane) {
   if (party.alone) co_return;
-  std::optional<Tally> first = std::exchange(party.tally, std::nullopt);
-  meetings_.meet(first ? std::move(*first) : tally_of(rank_, party.purpose), lane);
+  Tally ours = std::exchange(party.tally, std::nullopt).value_or(tally_of(rank_, party.purpose));
+  co_await attend(party, ours, lane);
+  if (!meetings_.passed(lane)->agreed()) party.answer = {Outcome::invalid};
+}
+
+Task Checkpoints::attend(Party& party, Tally& ours, Lane lane) {
+  meetings_.meet(std::move(ours), lane);
   if (lane == Lane::calls) users_.met_for_checkpoint();
   while (meetings_.passed(lane) == nullptr) co_await party.agent.pause();
-  if (!meetings_.passed(lane)->agreed()) party.answer = {Outcome::invalid};
+}
+
+Task Checkpoints::poll(Party& party, bool& ready) {
+  if (party.alone) co_return;
+  Purpose vote = party.purpose;
+  vote.part = ready ? 0 : 1;
+  Tally ours = tally_of(rank_, vote);
+  co_await attend(party, ours, Lane::calls);
+  ready = ready && meetings_.passed()->agreed();
 }
 
 Task Checkpoints::change(Party& party, std::function<void(JobRecord&)> edit) {
@@ -451,6 +496,11 @@ Task Checkpoints::change(Party& party, std::function<void(JobRecord&)> edit) {
   if (party.alone && !changed) party.answer = std::move(*refused);
   // The record has told this node that its attempt is over, and so it will be stopped.
   while (!party.alone && !changed) co_await party.agent.pause();
+}
+
+void Checkpoints::drain(Party& party, bool draining) {
+  if (std::exchange(party.draining, draining) == draining) return;
+  draining ? users_.close_sections() : users_.open_sections();
 }
 
 void Checkpoints::freeze(Party& party, bool frozen) {

@@ -17,8 +17,14 @@ class CheckpointUsers : public OwnCalls {
   virtual void forget_locks(std::optional<ProcessId> alone) = 0;
   /// Their tables do not show that yet.
   [[nodiscard]] virtual bool forgetting_locks() const = 0;
-  /// Whether they hold any now.
-  [[nodiscard]] virtual bool hold_locks(std::optional<ProcessId> alone) const = 0;
+  /// Whether they hold any, or have a request for one under way. Those that have called a restore do not
+  /// count.
+  [[nodiscard]] virtual bool use_locks(std::optional<ProcessId> alone) const = 0;
+  /// Checkpoints::awaits_sections() has become true for some, or false.
+  virtual void close_sections() = 0;
+  virtual void open_sections() = 0;
+  /// Some write or atomic of theirs may have been applied, and has not been answered.
+  [[nodiscard]] virtual bool ranks_writes_under_way() = 0;
   [[nodiscard]] virtual Fate fate_of_stores(ProcessId process) = 0;
   /// The block is being loaded, by that process.
   [[nodiscard]] virtual bool loads(ProcessId process) const = 0;
@@ -60,8 +66,12 @@ class Checkpoints {
     const auto entry = alone_.find(process);
     return entry != alone_.end() && entry->second.purpose.kind == Purpose::Kind::restore;
   }
-  /// All ranks have come to a checkpoint, which waits for their sections to end.
-  [[nodiscard]] bool awaits_sections() const { return ranks_.agent.busy() && ranks_.draining; }
+  /// The ranks' checkpoint or restore, or that process's checkpoint, waits for their sections to end.
+  [[nodiscard]] bool awaits_sections(std::optional<ProcessId> alone) const {
+    if (!alone) return ranks_.draining;
+    const auto entry = alone_.find(*alone);
+    return entry != alone_.end() && entry->second.draining;
+  }
 
   /// A rank needs a lost page before its restore. True once the record says so, for the launchers to put the
   /// block back before they start the ranks again.
@@ -114,6 +124,10 @@ class Checkpoints {
 
   void launch(Party& party, const Purpose& purpose);
   Task carry_out(Party& party);
+  /// Meets the other nodes, and freezes this one once no section is left on any.
+  Task come_to_rest(Party& party);
+  Task await_sections(Party& party, Duration patience);
+  Task await_turn(Party& party);
   Task take(Party& party, std::uint64_t step, bool overlap);
   Task commit(Party& party, std::uint64_t step, bool lent);
   /// Ends the checkpoint of a process outside the job if a restore has undone its stores.
@@ -124,15 +138,17 @@ class Checkpoints {
   Task finish_restore(Party& party);
   /// Does what a store or write of this node is waiting for. See LocalWork::waits_for_record().
   Task open_block();
-  /// A job has ended in the middle of its restore.
-  [[nodiscard]] bool job_left_restoring() const;
   Task meet(Party& party, Lane lane);
+  Task attend(Party& party, Tally& ours, Lane lane);
+  /// A meeting that tells whether `ready` is true on every node.
+  Task poll(Party& party, bool& ready);
   /// Changes the record, if the party has the right to.
   Task change(Party& party, std::function<void(job::JobRecord&)> edit);
   /// For a process outside the job.
   [[nodiscard]] std::optional<Answer> refusal_by(const job::JobRecord& record, const Party& party) const;
   [[nodiscard]] std::optional<Answer> refusal_of_checkpoint(const Party& party) const;
   [[nodiscard]] bool leads(const Party& party) const { return party.alone || rank_ == 0; }
+  void drain(Party& party, bool draining);
   void freeze(Party& party, bool frozen);
   void hold_back_the_absent();
   void stop(Party& party);

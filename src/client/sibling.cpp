@@ -183,7 +183,7 @@ Outcome Sibling::take(LockName name) {
     while (link_.channel().deadline.load() < horizon && (outcome = caller.standing()) == Outcome::ok)
       std::this_thread::sleep_for(std::chrono::milliseconds{1});
   }
-  if (outcome == Outcome::ok) outcome = caller.make(call::Lock{name});
+  if (outcome == Outcome::ok) outcome = caller.make(call::Lock{name, static_cast<std::uint32_t>(::gettid())});
   const std::lock_guard lock{family.mutex};
   if (outcome == Outcome::ok || outcome == Outcome::holder_died) {
     held_.emplace(name.id, ++family.grants);

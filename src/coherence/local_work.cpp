@@ -260,7 +260,21 @@ void LocalWork::bundle_applied(Page& page, std::uint64_t number, const Words& re
 }
 
 void LocalWork::freeze(bool frozen) {
-  if (std::exchange(frozen_, frozen) && !frozen) retry_stalled();
+  if (!std::exchange(frozen_, frozen) || frozen) return;
+  thawed_at_ = context_.now;
+  stalled_at_thaw_ = stalled_;
+  retry_stalled();
+}
+
+bool LocalWork::catching_up() {
+  std::erase_if(stalled_at_thaw_, [&](PageId id) {
+    Page* page = table_.find(id);
+    if (page == nullptr || !page->activity) return true;
+    const Demand& demand = page->demand();
+    const bool store_waits = demand.write && demand.faulted_at != Time{} && demand.faulted_at <= thawed_at_;
+    return !store_waits && (demand.operations.empty() || demand.bundle);
+  });
+  return !stalled_at_thaw_.empty();
 }
 
 void LocalWork::stall(Page& page) {

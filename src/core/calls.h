@@ -58,6 +58,7 @@ struct Sync {
 /// Threads of one process queue like any other callers.
 struct Lock {
   LockName name;
+  std::uint32_t thread = 0;  ///< Tells a nested lock from one that begins another section of the process.
 };
 /// Finishes the process's operations first, and saves its stores unless its job lends.
 struct Unlock {

@@ -174,7 +174,8 @@ struct JobRecord {
   }
   /// The running job is about to change the block. False if the record says so already.
   bool note_change();
-  /// What every shard must have run before the next attempt. Its number is zero if there is nothing.
+  /// What every shard must have run before the ranks go on, or the next attempt begins. Its number is zero if
+  /// there is nothing.
   [[nodiscard]] Rewind rewind_due() const;
   /// Stores that other nodes have seen may be on no keeper.
   [[nodiscard]] bool unsettled() const { return settled < lender; }
@@ -243,7 +244,8 @@ inline Era JobRecord::era() const {
 
 inline Rewind JobRecord::rewind_due() const {
   if (erasing()) return {.number = restore};
-  return rewinding ? Rewind{restore, checkpoint} : Rewind{};
+  const bool lends = state == State::running && block.now == Block::held && !strict;
+  return rewinding ? Rewind{restore, checkpoint, lends ? attempt : 0} : Rewind{};
 }
 
 inline void JobRecord::set_block(Block next) {

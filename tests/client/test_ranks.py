@@ -1,6 +1,5 @@
 """What holds for any process holds for a rank."""
 
-from known_issue import known_issue
 from user import BUILD, FDSM, SOURCE, UserTest, run
 
 EXIT_INSIDE_A_LOCK = r"""
@@ -156,8 +155,7 @@ class Ranks(UserTest):
 
     def test_an_atomic_of_another_thread_is_applied_once_beside_its_restore(self):
         output = self.output(ADD_BESIDE_RESTORES, ranks=5)
-        with known_issue("ranks-atomic-applied-twice"):
-            self.assertNotIn("twice", output)
+        self.assertIn("once", output)
 
     def test_one_that_exits_inside_a_lock_passes_it_on(self):
         self.assertIn("right", self.output(EXIT_INSIDE_A_LOCK))

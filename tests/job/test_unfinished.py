@@ -66,7 +66,7 @@ if block.rank == 1 and once():
         pass
     die()
 block.restore()
-print("total", words[0])
+print("total %d" % words[0])
 """
 
     def test_a_job_that_set_the_block_up_does_not_start_again_on_top_of_that(self):

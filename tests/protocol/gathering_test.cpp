@@ -25,6 +25,13 @@ class Gathering : public testing::Test {
     EXPECT_EQ(story.all_call(ranks, restore(), 10s), 1U);
     return story.load(*ranks[1]);
   }
+  /// All ranks restore, and the record says so. No shard hears of it while messages are lost.
+  void begin_a_restore_that_stands_still() {
+    story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Inquire>(batch); });
+    for (Process* rank : ranks) story.begin(rank->call(restore()));
+    story.wait(Story::lease);
+    story.change_record([](const job::JobRecord& record) { EXPECT_TRUE(record.rewinding); });
+  }
 
   JobStory story;
   std::vector<Process*> ranks;
@@ -190,17 +197,39 @@ TEST_F(Gathering, ACheckpointEndsAlthoughASectionWaitsForIt) {
   EXPECT_EQ(story.outcome(first), Outcome::ok);
 }
 
-TEST_F(Gathering, ARestoreDoesNotShareTheLockOfARanksWorker) {
-  const Call lock = call::Lock{{LockSpace::program, 7}};
+TEST_F(Gathering, ARestoreWaitsForTheSectionOfARanksWorker) {
+  constexpr LockName lock{LockSpace::program, 7};
   start({0, 1});
   const std::vector<NodeId> nodes{ranks[0]->machine().id(), ranks[1]->machine().id()};
   Process& worker = story.attach(nodes[0]);
   worker.join({story.host(nodes[0]).engine().era().ended + 1, 0, nodes});
-  ASSERT_EQ(story.outcome(worker.call(lock)), Outcome::ok);
-  const bool shared = story.all_call(ranks, restore(), 10s) &&
-                      story.outcome(ranks[1]->call(lock)) == Outcome::ok &&
-                      story.outcome(worker.write(Story::word, 1)) == Outcome::ok;
-  KNOWN_ISSUE("restore-frees-workers-lock", !shared);
+  ASSERT_EQ(story.outcome(worker.call(call::Lock{lock})), Outcome::ok);
+  const auto second = story.begin(ranks[1]->call(restore()));
+  ASSERT_EQ(story.outcome(ranks[0]->call(restore(), 3s), 10s), Outcome::unknown);
+  ASSERT_FALSE(second->has_value());
+  ASSERT_EQ(story.outcome(worker.write(Story::word, 1)), Outcome::ok);
+  ASSERT_EQ(story.outcome(worker.call(call::Unlock{lock})), Outcome::ok);
+  ASSERT_EQ(story.outcome(second, 10s), Outcome::ok);
+  EXPECT_EQ(story.outcome(ranks[1]->call(call::Lock{lock})), Outcome::ok);
+  EXPECT_EQ(story.load(*ranks[1]), 0U);
+}
+
+TEST_F(Gathering, ASectionThatACheckpointWaitsForMayWaitForOneThatHasYetToBegin) {
+  constexpr LockName early{LockSpace::program, 1};
+  constexpr LockName late{LockSpace::program, 2};
+  start({0, 0, 1});
+  for (const std::size_t helper : {0, 1, 2}) {
+    std::vector calls{story.begin(ranks[0]->call(checkpoint(helper)))};
+    story.wait(100ms);
+    ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{early, 1})), Outcome::ok);
+    for (const std::size_t rank : {1, 2}) calls.push_back(story.begin(ranks[rank]->call(checkpoint(helper))));
+    story.wait(100ms);
+    ASSERT_EQ(story.outcome(ranks[helper]->call(call::Lock{late, 2}), 10s), Outcome::ok);
+    ASSERT_TRUE(story.store(*ranks[helper], helper + 1));
+    ASSERT_EQ(story.outcome(ranks[helper]->call(call::Unlock{late})), Outcome::ok);
+    ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{early})), Outcome::ok);
+    for (const auto& call : calls) ASSERT_EQ(story.outcome(call, 10s), Outcome::ok);
+  }
 }
 
 TEST_F(Gathering, ASectionThatBeganBeforeATimeoutGoesOnStoringAndTheCallCanBeRepeated) {
@@ -268,11 +297,12 @@ TEST_F(Gathering, NorOneOfAnotherThreadOfTheHolder) {
   ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{name(0)})), Outcome::ok);
   story.begin(ranks[1]->call(checkpoint(1)));
   for (std::uint32_t id = 1; id < 100 && !first->has_value(); ++id) {
-    story.begin(ranks[0]->call(call::Lock{name(id)}));
+    story.begin(ranks[0]->call(call::Lock{name(id), id}));
     story.wait(100ms);
     ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{name(id - 1)})), Outcome::ok);
+    story.wait(100ms);
   }
-  KNOWN_ISSUE("threads-starve-checkpoint", first->has_value());
+  EXPECT_TRUE(first->has_value());
 }
 
 TEST_F(Gathering, AnOutsiderCanEndASectionThatARankOfAnotherNodeWaitsFor) {
@@ -301,29 +331,39 @@ TEST_F(Gathering, AnOutsidersSectionGetsANestedLockOnAnotherHandle) {
   Process& inner = story.attach(story.outside());
   for (const Process* handle : {&outer, &inner}) outer.machine().input().relate(handle->id(), 1, {});
   ASSERT_EQ(story.outcome(outer.call(call::Lock{{LockSpace::program, 1}})), Outcome::ok);
-  story.begin(ranks[0]->call(restore()));
-  story.wait(Story::lease);
+  begin_a_restore_that_stands_still();
   EXPECT_EQ(story.outcome(inner.call(call::Lock{{LockSpace::program, 2}})), Outcome::ok);
 }
 
 TEST_F(Gathering, NoOutsidersSectionBeginsDuringAJobsRestore) {
   start({0, 1});
-  const auto first = story.begin(ranks[0]->call(restore()));
-  story.wait(Story::lease);
+  begin_a_restore_that_stands_still();
   Process& monitor = story.attach(story.outside());
   const auto locked = story.begin(monitor.call(call::Lock{{LockSpace::program, 7}}));
   ASSERT_FALSE(story.outcome(locked, 100ms));
-  ASSERT_EQ(story.outcome(ranks[1]->call(restore()), 10s), Outcome::ok);
+  story.lose_nothing();
   EXPECT_EQ(story.outcome(locked), Outcome::ok);
 }
 
 TEST_F(Gathering, AnOutsidersLockFinishesTheRestoreOfAJobThatHasFailedInIt) {
   start({0, 1});
-  story.begin(ranks[0]->call(restore()));
-  story.wait(Story::lease);
+  begin_a_restore_that_stands_still();
   story.end_job(job::State::failed);
+  story.wait(Story::lease);
+  story.lose_nothing();
   EXPECT_EQ(story.call_from_outside(call::Lock{{LockSpace::program, 7}}).value().outcome, Outcome::ok);
   story.change_record([](const job::JobRecord& record) { EXPECT_FALSE(record.rewinding); });
+}
+
+TEST_F(Gathering, SoItDoesIfNobodyIsLeftToSayThatTheJobHasEnded) {
+  start({0, 1});
+  ASSERT_EQ(story.outcome(ranks[0]->write(Story::word, 1)), Outcome::ok);
+  begin_a_restore_that_stands_still();
+  for (Process* rank : ranks) rank->machine().crash();
+  story.lose_nothing();
+  EXPECT_EQ(story.outcome(story.attach(story.outside()).call(call::Lock{{LockSpace::program, 7}}), 10s),
+            Outcome::ok);
+  EXPECT_EQ(story.read(story.outside()), 0U);
 }
 
 TEST_F(Gathering, AnOutsiderThatHasNotHeardOfItsLocksEndReadsNothingThatAJobHasRestored) {
@@ -376,7 +416,23 @@ TEST_F(Gathering, AWriteGetsItsTurnAmongOverlappingCheckpointsOfItsNode) {
     calls.at(idle) = story.begin(takers.at(idle)->call(checkpoint(step)));
     if (step == 10) written = story.begin(story.attach(node).write(Story::word, 1));
   }
-  KNOWN_ISSUE("checkpoints-starve-writes", written->has_value());
+  EXPECT_TRUE(written->has_value());
+}
+
+TEST_F(Gathering, SoDoesAStoreToAPageThatIsElsewhere) {
+  const NodeId node = story.outside();
+  ASSERT_TRUE(story.write(story.bystanders()[0], 1));
+  const std::array takers{&story.attach(node), &story.attach(node), &story.attach(node)};
+  std::array<Pending<Answer>, takers.size()> calls;
+  Pending<Mapped> opened;
+  const auto ended = [](const Pending<Answer>& call) { return !call || call->has_value(); };
+  for (std::uint64_t step = 1; step < 30; ++step) {
+    ASSERT_TRUE(story.wait_until([&] { return std::ranges::any_of(calls, ended); }, 10s));
+    const auto idle = static_cast<std::size_t>(std::ranges::find_if(calls, ended) - calls.begin());
+    calls.at(idle) = story.begin(takers.at(idle)->call(checkpoint(step)));
+    if (step == 10) opened = story.begin(story.map(node).touch(Story::word.page, Access::write));
+  }
+  EXPECT_TRUE(opened->has_value());
 }
 
 TEST_F(Gathering, AStoreAfterATimeoutWaitsForTheCheckpoint) {

@@ -62,20 +62,25 @@ TEST(Overlap, RestoreWaitsForTheCheckpointThatIsBeingSaved) {
   EXPECT_EQ(story.load(*story.ranks[1]), 2U);
 }
 
+/// The node does not hear that the others have left that meeting, counted from the next.
+void hold_in_meeting(JobStory& story, NodeId node, std::uint64_t which) {
+  story.lose(
+      [=, first = std::make_shared<std::optional<std::uint64_t>>()](NodeId, NodeId to, const Batch& batch) {
+        return to == node && std::ranges::any_of(batch.casual, [&](const Message& message) {
+                 const auto* departure = std::get_if<msg::Depart>(&message);
+                 if (departure != nullptr && !*first) *first = departure->number;
+                 return departure != nullptr && departure->number + 1 >= **first + which;
+               });
+      });
+}
+
 TEST(Overlap, WriteOfAFastRankLeavesASlowRanksStoreInTheCheckpoint) {
   JobStory story;
   const std::vector<NodeId> hosts = story.bystanders();
   ASSERT_EQ(story.resume({hosts[0], hosts[1], hosts[2]}), 0U);
   ASSERT_TRUE(story.store(*story.ranks[2], 1));
-  // The ranks leave at the second meeting.
-  std::optional<std::uint64_t> first_meeting;
-  story.lose([&](NodeId, NodeId to, const Batch& batch) {
-    return to == hosts[2] && std::ranges::any_of(batch.casual, [&](const Message& message) {
-             const auto* departure = std::get_if<msg::Depart>(&message);
-             if (departure != nullptr && !first_meeting) first_meeting = departure->number;
-             return departure != nullptr && departure->number != first_meeting;
-           });
-  });
+  // The ranks leave at the third meeting.
+  hold_in_meeting(story, hosts[2], 3);
   const auto slow = story.begin(story.ranks[2]->call(start_checkpoint(1)));
   ASSERT_TRUE(story.all_call({story.ranks[0], story.ranks[1]}, start_checkpoint(1)));
   ASSERT_EQ(story.outcome(story.ranks[1]->write(Story::word, 2)), Outcome::ok);
@@ -91,9 +96,8 @@ TEST(Overlap, WriteFromANodeThatHasYetToStopIsInTheCheckpointWithItsLaterStore) 
   const std::vector<NodeId> hosts = story.bystanders();
   ASSERT_EQ(story.resume({hosts[0], hosts[1], hosts[2]}), 0U);
   ASSERT_TRUE(story.store(*story.ranks[1], 1));
-  story.lose([&hosts](NodeId, NodeId to, const Batch& batch) {
-    return to == hosts[2] && carries<msg::Depart>(batch);
-  });
+  // The nodes stop their stores after the second meeting.
+  hold_in_meeting(story, hosts[2], 2);
   std::vector<Pending<Answer>> calls;
   calls.reserve(story.ranks.size());
   for (Process* rank : story.ranks) calls.push_back(story.begin(rank->call(start_checkpoint(1))));

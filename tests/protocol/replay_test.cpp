@@ -66,9 +66,14 @@ Task relax_bands(Process& process, std::uint32_t rank, std::uint64_t rounds, Pro
 
 TEST_F(Replays, APageBetweenTwoBandsChangesHandsOnceARoundWithHardlyAFault) {
   constexpr std::uint64_t rounds = 40;
-  const Counters counters = run(relax_bands, 20, rounds);
-  EXPECT_LE(counters.handoffs, (rounds + 4) * (ranks - 1));
-  EXPECT_LT(counters.demand_faults + counters.invalidations, rounds / 4);
+  constexpr std::uint64_t seeds = 16;
+  std::uint64_t misses = 0;
+  for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+    const Counters counters = run(relax_bands, 20, rounds, seed);
+    EXPECT_LE(counters.handoffs, (rounds + 4) * (ranks - 1));
+    misses += counters.demand_faults + counters.invalidations;
+  }
+  EXPECT_LT(misses, seeds * rounds / 6);
 }
 
 constexpr std::uint64_t arrays = 12;
