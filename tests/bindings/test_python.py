@@ -249,6 +249,27 @@ except KeyboardInterrupt:
 """
         self.assertEqual(self.elsewhere(code), "free")
 
+    def test_a_ctrl_c_at_any_call_in_a_with_is_raised(self) -> None:
+        code = """
+import itertools
+lock = block.lock(12)
+def interrupt(frame, event, _):
+    global calls_left
+    calls_left -= event == 'call'
+    if calls_left == 0:
+        raise KeyboardInterrupt
+for calls_left in itertools.count(1):
+    try:
+        with lock:
+            sys.setprofile(interrupt)
+        sys.setprofile(None)
+        break
+    except KeyboardInterrupt:
+        pass
+print('swallowed' if calls_left == 0 else 'raised')
+"""
+        self.assertEqual(self.elsewhere(code), "raised")
+
     def test_a_kept_frame_of_an_earlier_with_releases_no_later_section(self) -> None:
         code = """
 frames = []

@@ -1,4 +1,5 @@
 // Load alone fences nobody, and bulk work gets out of the checkpoint's way.
+#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -118,6 +119,17 @@ TEST(Overload, NodeThatAProgramHoldsUpForLongKeepsItsStores) {
     story.destroy(node);
     EXPECT_TRUE(story.write(story.bystanders()[1], 8));
   }
+}
+
+TEST(Overload, NodeThatAProgramHoldsUpDelaysOthersWithinABound) {
+  Story story{7};
+  const NodeId node = story.bystanders()[0];
+  ASSERT_TRUE(story.store(story.map(node), 7));
+  story.host(node).hold_up();
+  const auto reading = story.begin(story.attach(story.bystanders()[1]).read(Story::word.page));
+  KNOWN_ISSUE("populating-holds-others", story.outcome(reading, 60s).has_value());
+  story.host(node).resume();
+  EXPECT_EQ(story.outcome(reading), Outcome::ok);
 }
 
 TEST(Overload, NodeThatWasHeldUpForLongIsGivenUpOnceItDiesOrItsProgramHangs) {
