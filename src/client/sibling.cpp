@@ -19,8 +19,8 @@ struct Family {
   std::uint64_t grants = 0;
   std::atomic<bool> spread{false};  ///< The process has had handles on two nodes of a cluster.
 
-  std::shared_mutex mapper_mutex;
-  NodeLink* mapper = nullptr;
+  std::shared_mutex mapper_mutex;  ///< Shared by those that use the mapper's link.
+  std::atomic<NodeLink*> mapper{nullptr};
   std::atomic<std::size_t> mapper_node{0};  ///< Zero if there is none.
   std::atomic<std::size_t> mapper_cluster{0};
 };
@@ -139,22 +139,29 @@ Outcome Sibling::open_detour(const std::filesystem::path& socket,
   return Caller{link_, {}}.standing();
 }
 
+std::optional<Sibling::Passage> Sibling::borrow_mapping() const {
+  // The mutex favours those that share it, so they keep out once the mapping is about to go.
+  if (family.mapper == nullptr) return std::nullopt;
+  std::shared_lock lock{family.mapper_mutex};
+  NodeLink* const mapper = family.mapper;
+  if (mapper == nullptr || family.mapper_cluster != cluster_) return std::nullopt;
+  return Passage{*mapper, std::move(lock)};
+}
+
 Outcome Sibling::save_stores() const { return apart() ? save_through_mapping() : Outcome::ok; }
 
 Outcome Sibling::save_through_mapping() const {
-  const std::shared_lock lock{family.mapper_mutex};
-  if (family.mapper_cluster != cluster_ || link_.inherited()) return Outcome::ok;
-  const Outcome outcome = Caller{*family.mapper, {}}.make(call::Sync{});
+  const std::optional<Passage> mapping = borrow_mapping();
+  if (!mapping || link_.inherited()) return Outcome::ok;
+  const Outcome outcome = Caller{mapping->link, {}}.make(call::Sync{});
   return outcome == Outcome::unknown ? Outcome::unavailable : outcome;
 }
 
 tl::expected<Sibling::Passage, Outcome> Sibling::prepare_change() {
-  if (apart() && link_.usable()) {
-    std::shared_lock mapping{family.mapper_mutex};
+  if (std::optional<Passage> mapping = apart() ? borrow_mapping() : std::nullopt) {
     const std::lock_guard lock{family.mutex};
     fence_losers();
-    if (apart() && link_.usable() && leader(Need::change) == nullptr)
-      return Passage{*family.mapper, std::move(mapping)};
+    if (link_.usable() && leader(Need::change) == nullptr) return std::move(*mapping);
   }
   return way(Need::change).and_then([](Sibling* way) -> tl::expected<Passage, Outcome> {
     if (const Outcome saved = way->save_stores(); saved != Outcome::ok) return tl::unexpected{saved};
@@ -223,6 +230,7 @@ void Sibling::forget_locks() const {
 }
 
 void Sibling::set_mapper(NodeLink* link) {
+  if (link == nullptr) family.mapper = nullptr;
   const std::lock_guard lock{family.mapper_mutex};
   // Locks that were lost before there was a mapping do not stop it.
   share_fencing();

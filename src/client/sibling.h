@@ -9,6 +9,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <shared_mutex>
 
 #include "client/caller.h"
@@ -57,6 +58,8 @@ class Sibling {
 
   /// It leads to the mapping's cluster, by another node.
   [[nodiscard]] bool apart() const;
+  /// Nothing unless the process maps this cluster's block.
+  [[nodiscard]] std::optional<Passage> borrow_mapping() const;
   /// This one, or its detour to the node of leader(). For a lock, counts the request there.
   [[nodiscard]] tl::expected<Sibling*, Outcome> way(Need need);
   [[nodiscard]] Outcome open_detour(const std::filesystem::path& socket,

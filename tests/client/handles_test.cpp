@@ -286,6 +286,26 @@ TEST(Handles, WriteBesideAMappingWithOneMoreLinkAtMostOrNone) {
   EXPECT_SUCCEEDS(program);
 }
 
+TEST(Handles, OneThatMapsIsDetachedWhileOthersNeverStopWriting) {
+  const LocalCluster cluster;
+  Child program{[&] {
+    const Program other{cluster, 1};
+    std::atomic<int> begun{0};
+    std::array<std::jthread, 32> writers;
+    Program mapping{cluster, 0};
+    mapping.word(0) = 1;
+    for (std::jthread& writer : writers) {
+      writer = std::jthread{[&](const std::stop_token& stop) {
+        other.add(page, 1);
+        for (++begun; !stop.stop_requested();) other.add(page, 1);
+      }};
+    }
+    wait_until([&] { return begun == std::ssize(writers); });
+    ::alarm(60);
+  }};
+  EXPECT_SUCCEEDS(program);
+}
+
 TEST(Handles, ACallThroughTheLocksNodeWaitsOutItsStall) {
   LocalCluster cluster{5, "1M", {"--lease", "10s"}};
   static Shared<std::atomic<int>> stage;
