@@ -11,6 +11,7 @@
   changed. The program sends its `/proc/self/statm` with its userfaultfd, so this works across PID namespaces.
 - **Not built.** The kernel has no way to try that lock, or to break off the wait. Making every such call on another thread would add two wake-ups to each page that moves.
   Waiting without a sign of headway would let one program that populates from a hung file stop every node that needs its pages.
+- **Still open:** `populating-holds-others`. That wait has no bound. Only killing the program frees the node sooner, which would bring this bug back.
 - **Test.** `Transports.DeputyVouchesForABlockedNodeOnlyIfAProgramHoldsItUp`, `Transports.DeputyReportsHeadwayOnlyWhileTheProgramsMemoryChanges`,
   `Escapes.PopulatingMuchMemoryDoesNotShutTheNodeOutOfTheAddressSpace`, `Overload.NodeThatAProgramHoldsUpForLongKeepsItsStores` and
   `Overload.NodeThatWasHeldUpForLongIsGivenUpOnceItDiesOrItsProgramHangs`. With a lease of 0.4 s, a real program that populated 16 GB was killed after 3.6 s, and now
