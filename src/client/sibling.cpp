@@ -49,13 +49,15 @@ Sibling::Sibling(NodeLink& link) : link_(link), node_(node_of(link)), cluster_(c
 }
 
 Sibling::~Sibling() {
-  const std::lock_guard lock{family.mutex};
+  std::unique_lock lock{family.mutex};
   fence_losers();
   exclusively([this] {
     Sibling** place = &family.first;
     while (*place != this) place = &(*place)->next_;
     *place = next_;
   });
+  lock.unlock();
+  const std::lock_guard all_returned{loans_};
 }
 
 bool Sibling::apart() const {
@@ -81,8 +83,8 @@ void Sibling::share_fencing() {
   fence_losers();
 }
 
-const Sibling* Sibling::leader(Need need) const {
-  for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
+Sibling* Sibling::leader(Need need) const {
+  for (Sibling* other = family.first; other != nullptr; other = other->next_) {
     if (other->cluster_ != cluster_) continue;
     if (!other->held_.empty() || (need == Need::lock && other->locks_ != 0 && other->link_.usable()))
       return other;
@@ -98,37 +100,50 @@ Sibling* Sibling::own_way_to(std::size_t node) {
   return nullptr;
 }
 
-tl::expected<Sibling*, Outcome> Sibling::way(Need need) {
-  if (need == Need::change && !family.spread.load()) return this;
-  for (;;) {
+tl::expected<Sibling::Way, Outcome> Sibling::way(Need need) {
+  if (need == Need::change && !family.spread.load()) return Way{*this};
+  std::size_t tried_node = 0;
+  for (Outcome opened = Outcome::ok;;) {
     std::unique_lock lock{family.mutex};
     fence_losers();
-    const Sibling* const holder = link_.usable() ? leader(need) : nullptr;
+    Sibling* const holder = link_.usable() ? leader(need) : nullptr;
     if (Sibling* const way = holder == nullptr ? this : own_way_to(holder->node_)) {
       if (need == Need::lock) ++way->locks_;
-      return way;
+      return Way{*way};
     }
-    const std::filesystem::path socket = holder->link_.socket_path();
-    // One thread opens it for all.
-    const std::unique_lock opening{detour_mutex_, std::try_to_lock};
-    lock.unlock();
-    if (const Outcome outcome = open_detour(socket, opening); outcome != Outcome::ok)
-      return tl::unexpected{outcome};
+    if (opened != Outcome::ok && holder->node_ == tried_node) {
+      Way borrowed{*holder, std::shared_lock{holder->loans_}};
+      lock.unlock();
+      if (need == Need::change) return borrowed;
+      // A lock would go with the other handle, so it is refused, unless that node is only on its way out.
+      if (holder->link_.era()) return tl::unexpected{opened};
+      opened = Outcome::ok;
+    } else {
+      tried_node = holder->node_;
+      const std::filesystem::path socket = holder->link_.socket_path();
+      // One thread opens it for all.
+      const std::unique_lock opening{detour_mutex_, std::try_to_lock};
+      lock.unlock();
+      opened = opening ? open_detour(socket) : Outcome::ok;
+      if (!opening) std::this_thread::sleep_for(detour_poll);
+    }
+    if (const Outcome standing = Caller{link_, {}}.standing(); standing != Outcome::ok)
+      return tl::unexpected{standing};
   }
 }
 
-// Also `ok` if it is worth another try.
-Outcome Sibling::open_detour(const std::filesystem::path& socket,
-                             const std::unique_lock<std::mutex>& opening) {
+Outcome Sibling::open_detour(const std::filesystem::path& socket) {
   Outcome outcome{};
-  auto link = opening.owns_lock() ? NodeLink::open(socket.c_str(), outcome, detour_patience) : nullptr;
-  if (outcome == Outcome::invalid) return outcome;
-  if (link && link->cluster() != link_.cluster()) {
+  const Time begun = boot_time();
+  auto link = NodeLink::open(socket.c_str(), outcome, detour_patience);
+  // Only a node that does not answer uses up the patience.
+  if (!link) return boot_time() - begun < detour_patience / 2 ? outcome : Outcome::ok;
+  if (link->cluster() != link_.cluster()) {
     fail(Outcome::unavailable, socket.string() + " leads to another cluster now");
     return Outcome::unavailable;
   }
   // The node learns from the first request whose link it is, and only then fences it with the others.
-  if (link && link->era()) {
+  if (link->era()) {
     link->wait_for_stalls();
     auto detour = std::make_unique<Attachment>(std::move(link));
     const std::lock_guard lock{family.mutex};
@@ -136,7 +151,7 @@ Outcome Sibling::open_detour(const std::filesystem::path& socket,
   } else {
     std::this_thread::sleep_for(detour_poll);
   }
-  return Caller{link_, {}}.standing();
+  return Outcome::ok;
 }
 
 std::optional<Sibling::Passage> Sibling::borrow_mapping() const {
@@ -163,9 +178,9 @@ tl::expected<Sibling::Passage, Outcome> Sibling::prepare_change() {
     fence_losers();
     if (link_.usable() && leader(Need::change) == nullptr) return std::move(*mapping);
   }
-  return way(Need::change).and_then([](Sibling* way) -> tl::expected<Passage, Outcome> {
-    if (const Outcome saved = way->save_stores(); saved != Outcome::ok) return tl::unexpected{saved};
-    return Passage{way->link_};
+  return way(Need::change).and_then([](Way way) -> tl::expected<Passage, Outcome> {
+    if (const Outcome saved = way.sibling.save_stores(); saved != Outcome::ok) return tl::unexpected{saved};
+    return Passage{way.sibling.link_, std::move(way.loan)};
   });
 }
 
@@ -173,10 +188,10 @@ Outcome Sibling::lock(LockName name) {
   for (;;) {
     const auto through = way(Need::lock);
     if (!through) return through.error();
-    const Outcome outcome = (*through)->take(name);
+    const Outcome outcome = through->sibling.take(name);
     const bool granted = outcome == Outcome::ok || outcome == Outcome::holder_died;
     // The loss of another node is no answer for this handle, unless it fences it.
-    if (granted || *through == this || (*through)->link_.usable()) return outcome;
+    if (granted || &through->sibling == this || through->sibling.link_.usable()) return outcome;
   }
 }
 

@@ -2,9 +2,9 @@
 // machine. The library ties those together.
 //
 // Only a lock's own node can stop a change in time. So while a process has locks through one node, its other
-// locks and its changes go through that node too, on a link that the handle opens for this. With no lock, its
-// changes go through the mapping's own link, whose node alone knows whether a restore has undone the stores
-// before them.
+// locks and its changes go through that node too, on a link that the handle opens for this. If it cannot, a
+// change borrows the lock's link. With no lock, its changes go through the mapping's own link, whose node
+// alone knows whether a restore has undone the stores before them.
 #pragma once
 
 #include <map>
@@ -30,7 +30,7 @@ class Sibling {
   /// The link of one change.
   struct Passage {
     NodeLink& link;
-    std::shared_lock<std::shared_mutex> mapping{};  ///< Keeps the link, if it is the mapping's.
+    std::shared_lock<std::shared_mutex> loan{};  ///< Keeps the link, if it is another handle's.
   };
 
   /// Before a call that saves the process's stores, in case another node has them.
@@ -56,19 +56,25 @@ class Sibling {
  private:
   enum class Need : std::uint8_t { change, lock };
 
+  struct Way {
+    Sibling& sibling;
+    std::shared_lock<std::shared_mutex> loan{};
+  };
+
   /// It leads to the mapping's cluster, by another node.
   [[nodiscard]] bool apart() const;
   /// Nothing unless the process maps this cluster's block.
   [[nodiscard]] std::optional<Passage> borrow_mapping() const;
-  /// This one, or its detour to the node of leader(). For a lock, counts the request there.
-  [[nodiscard]] tl::expected<Sibling*, Outcome> way(Need need);
-  [[nodiscard]] Outcome open_detour(const std::filesystem::path& socket,
-                                    const std::unique_lock<std::mutex>& opening);
+  /// This one, or its detour to the node of leader(), or for a change with no detour that leader. For a lock,
+  /// counts the request there.
+  [[nodiscard]] tl::expected<Way, Outcome> way(Need need);
+  /// Also `ok` if the node has yet to answer.
+  [[nodiscard]] Outcome open_detour(const std::filesystem::path& socket);
   [[nodiscard]] Outcome take(LockName name);
 
   // These need the family's mutex.
   /// One that has the process's locks, or null.
-  [[nodiscard]] const Sibling* leader(Need need) const;
+  [[nodiscard]] Sibling* leader(Need need) const;
   [[nodiscard]] Sibling* own_way_to(std::size_t node);
   static void fence_losers();
 
@@ -80,6 +86,7 @@ class Sibling {
   std::multimap<std::uint32_t, std::uint64_t> held_;
   std::vector<std::unique_ptr<Attachment>> detours_;
   std::mutex detour_mutex_;
+  std::shared_mutex loans_;  ///< Shared by those that have borrowed its link.
   Sibling* next_ = nullptr;
 };
 

@@ -200,8 +200,48 @@ TEST_F(HandlesOnTwoNodes, WriteToNoOtherClusterThatHasTakenTheirSocketsPlace) {
   const LocalCluster newcomer;
   std::filesystem::remove(cluster.socket(0));
   std::filesystem::create_hard_link(newcomer.socket(0), cluster.socket(0));
-  EXPECT_EQ(fdsm_write(other, 0, &late, sizeof late), FDSM_UNAVAILABLE);
+  EXPECT_EQ(fdsm_write(other, 0, &late, sizeof late), FDSM_OK);
+  EXPECT_EQ(Program(cluster, 2).read(0), late);
+  EXPECT_EQ(fdsm_lock(other, 8), FDSM_UNAVAILABLE);
   EXPECT_EQ(Program(newcomer, 1).read(0), 0);
+}
+
+TEST_F(HandlesOnTwoNodes, StillChangeThroughTheLocksNodeWhenItsSocketIsOutOfReach) {
+  std::filesystem::rename(cluster.socket(0), cluster.socket(0) + ".hidden");
+  fdsm_set_timeout(other, 20000);
+  ASSERT_EQ(fdsm_fetch_add(other, 0, 1, nullptr), FDSM_OK);
+  EXPECT_EQ(fdsm_lock(other, 8), FDSM_UNAVAILABLE);
+  EXPECT_NE(std::string_view{fdsm_last_error()}.find("no fdsm node answers"), std::string_view::npos);
+  cluster.pause(0);
+  pass_lock_on();
+  fdsm_set_timeout(other, 100);
+  EXPECT_NE(fdsm_write(other, 0, &late, sizeof late), FDSM_OK);
+  fdsm_set_timeout(other, 0);
+  cluster.resume(0);
+  EXPECT_EQ(fdsm_write(other, 0, &late, sizeof late), FDSM_FENCED);
+  EXPECT_EQ(Program(cluster, 1).read(0), 2);
+}
+
+TEST(Handles, OneThatHasLentItsLinkIsDetachedWhileOthersNeverStopWriting) {
+  const LocalCluster cluster;
+  Child program{[&] {
+    const Program other{cluster, 1};
+    fdsm_set_timeout(other, 20000);
+    std::atomic<int> begun{0};
+    std::array<std::jthread, 8> writers;
+    const Program locker{cluster, 0};
+    Program::check(fdsm_lock(locker, 7));
+    std::filesystem::remove(cluster.socket(0));
+    for (std::jthread& writer : writers) {
+      writer = std::jthread{[&](const std::stop_token& stop) {
+        other.add(page, 1);
+        for (++begun; !stop.stop_requested();) other.add(page, 1);
+      }};
+    }
+    wait_until([&] { return begun == std::ssize(writers); });
+    ::alarm(60);
+  }};
+  EXPECT_SUCCEEDS(program);
 }
 
 TEST_F(HandlesOnTwoNodes, TakeNoCheckpointInsideTheSection) {
