@@ -48,13 +48,18 @@ constexpr std::array functions{Function{"omp_init_lock", actions<PlainLock>[clea
                                Function{"omp_test_nest_lock", actions<NestableLock>[test]},
                                Function{"omp_destroy_nest_lock", nothing}};
 
-constexpr std::size_t most_runtimes = 8;
+// Each binary Python package may bring its own.
+constexpr std::size_t most_runtimes = 128;
 constexpr std::size_t entries_a_runtime = 2 * functions.size();
 constinit std::array<AnyCall*, most_runtimes * entries_a_runtime> originals{};
 
+[[gnu::noinline]] int serve(void* lock, std::uintptr_t hint, std::size_t entry) {
+  return in_block(lock) ? functions[entry % functions.size()].on_block(lock) : originals[entry](lock, hint);
+}
+
 template <std::size_t entry>
 int stand_in(void* lock, std::uintptr_t hint) {
-  return in_block(lock) ? functions[entry % functions.size()].on_block(lock) : originals[entry](lock, hint);
+  return serve(lock, hint, entry);
 }
 
 constexpr auto stand_ins = []<std::size_t... entry>(std::index_sequence<entry...>) {

@@ -55,6 +55,17 @@ print(lasting.calls_so_far())
         runtimes = [self.library(f"omp_{style}", RUNTIME, f"-Wl,--hash-style={style}") for style in styles]
         self.assertEqual(self.after_mapping(code, *runtimes), ["20"])
 
+    def test_a_hundred_packages_may_each_bring_a_runtime(self) -> None:
+        code = """
+import shutil
+runtimes = [ctypes.CDLL(shutil.copy(sys.argv[1], f"{sys.argv[1]}.{copy}")) for copy in range(100)]
+for copy, runtime in enumerate(runtimes):
+    runtime.omp_set_lock(None)
+    runtime.omp_set_lock(ctypes.c_void_p(words[64 * copy :].ctypes.data))
+print(*{runtime.calls_so_far() for runtime in runtimes})
+"""
+        self.assertEqual(self.after_mapping(code, self.library("omp", RUNTIME)), ["1"])
+
     def test_a_package_reaches_its_own_copy_of_a_library_that_pins_memory(self) -> None:
         versions = self.folder / "versions"
         versions.write_text("IBVERBS_1.1 { global: ibv_reg_mr; };")
