@@ -186,6 +186,7 @@ void Catalogue::sync() {
   log_.store_side_files();
   witness_.advance(log_.durable_sequence());
   witness_.sync();
+  log_.sync_outline();
 }
 
 }  // namespace fdsm::storage

@@ -135,6 +135,8 @@ class DiskThread {
         tidy();
         publish_usage();
       }
+      while (catalogue_.log().fill_outline()) {
+      }
       catalogue_.sync();
     } catch (const std::exception& error) {
       const std::scoped_lock lock(mutex_);
@@ -202,15 +204,16 @@ class DiskThread {
       fewest_spares_ = log.spare_segments();
       next_trim_ = Clock::now() + limits_.chore_period;
       written_before_ = std::exchange(written_, 0);
-      untidy_ = true;
+      untidy_ = filling_outline_ = true;
     }
+    filling_outline_ = filling_outline_ && log.fill_outline();
     if (surplus_ > 0) surplus_ = log.trim(1) == 1 ? surplus_ - 1 : 0;
     if (scrubs_left_ > 0) {
       --scrubs_left_;
       catalogue_.scrub_one();
     }
     if (log.news_of_damage() || (log.damaged() && (chores || !log.any_spoilt()))) mend();
-    untidy_ = untidy_ || surplus_ > 0 || scrubs_left_ > 0;
+    untidy_ = untidy_ || surplus_ > 0 || scrubs_left_ > 0 || filling_outline_;
   }
 
   void mend() {
@@ -273,6 +276,7 @@ class DiskThread {
   std::size_t surplus_ = 0;
   Clock::time_point next_trim_;
   std::size_t scrubs_left_ = 0;
+  bool filling_outline_ = false;
 
   // The node thread's own.
   Clock::time_point looked_at_ = Clock::now();

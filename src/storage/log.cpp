@@ -224,13 +224,29 @@ void Log::scrub_one() {
   for (std::size_t step = 0; step < segments_.size(); ++step) {
     scrubbed_ = (scrubbed_ + 1) % segments_.size();
     if (!segments_[scrubbed_].in_use) continue;
-    if (scrubbed_ == head_) write_frame();
-    AlignedBuffer buffer(geometry_.segment_size);
-    const std::uint64_t start = geometry_.start_of(scrubbed_);
-    device_->read_patiently(start, buffer.bytes());
-    if (end_of_frames(buffer.bytes(), start, geometry_.salt).checksum != segments_[scrubbed_].last_checksum)
-      news_of_damage_ = damaged_.insert(scrubbed_).second || news_of_damage_;
+    scrub(scrubbed_);
     return;
+  }
+}
+
+bool Log::scrub(std::uint32_t segment) {
+  if (segment == head_) write_frame();
+  AlignedBuffer buffer(geometry_.segment_size);
+  const std::uint64_t start = geometry_.start_of(segment);
+  device_->read_patiently(start, buffer.bytes());
+  const FramesEnd end = end_of_frames(buffer.bytes(), start, geometry_.salt);
+  if (end.checksum == segments_[segment].last_checksum)
+    return outline_.cover(segment, buffer.bytes().first(end.offset));
+  news_of_damage_ = damaged_.insert(segment).second || news_of_damage_;
+  return true;
+}
+
+bool Log::fill_outline() {
+  const auto gap = outline_.take_gap();
+  try {
+    return gap && (!segments_[*gap].in_use || scrub(*gap));
+  } catch (const Unreadable&) {
+    return true;  // The scrub comes back to it.
   }
 }
 

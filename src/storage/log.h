@@ -54,6 +54,9 @@ class Log {
   void sync();
   /// The parity and the outline.
   void store_side_files();
+  void sync_outline() { outline_.sync(); }
+  /// Fills one of the outline's gaps. False if it has none, or still cannot be written.
+  bool fill_outline();
 
   /// Empties the segment with the least live data, if too much space is wasted. Returns whether it did.
   /// Up to `leeway` bytes more may be wasted, where emptying would cost much.
@@ -109,6 +112,8 @@ class Log {
 
   void write_rebuilt(std::uint32_t segment, ScannedSegment& scanned);
   [[nodiscard]] std::vector<Found> assemble(std::vector<ScannedPiece> pieces);
+  /// Checks the outline too. False if that cannot be written.
+  bool scrub(std::uint32_t segment);
   [[nodiscard]] Segment& segment_at(std::uint64_t position);
   void occupy(std::uint32_t slot, std::uint64_t position, std::size_t length);
   void vacate(std::uint32_t slot);

@@ -1,6 +1,7 @@
 #include "storage/outline.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "storage/entry.h"
 
@@ -30,33 +31,64 @@ void append(std::vector<std::byte>& to, std::span<const std::byte> bytes) {
 }  // namespace
 
 void Outline::begin(std::uint32_t segment) {
+  if (!unstored_.empty()) gaps_.insert(end_ / slot_size());
   end_ = segment * slot_size();
   unstored_.clear();
 }
 
 void Outline::add(std::span<const std::byte> frame) {
-  if (!device_) return;
+  if (device_) sketch(frame, unstored_);
+}
+
+void Outline::sketch(std::span<const std::byte> frame, std::vector<std::byte>& to) const {
   const auto header = header_of<FrameHeader>(frame);
-  const std::size_t start = unstored_.size();
-  unstored_.resize(start + sizeof(Prefix));
-  append(unstored_, frame.first(sizeof header + header.map_bytes));
+  const std::size_t start = to.size();
+  to.resize(start + sizeof(Prefix));
+  append(to, frame.first(sizeof header + header.map_bytes));
   for (auto rest = frame.subspan(sizeof header + header.map_bytes, header.piece_bytes); !rest.empty();) {
-    append(unstored_, rest.first(kept_of(rest)));
+    append(to, rest.first(kept_of(rest)));
     rest = rest.subspan(sizeof(PieceHeader) + header_of<PieceHeader>(rest).size);
   }
-  const auto sketch = std::span(unstored_).subspan(start);
-  const Prefix prefix{.length = sketch.size()};
-  std::memcpy(sketch.data(), &prefix, sizeof prefix);
-  stamp_checksum(sketch, geometry_.salt);
+  const auto bytes = std::span(to).subspan(start);
+  const Prefix prefix{.length = bytes.size()};
+  std::memcpy(bytes.data(), &prefix, sizeof prefix);
+  stamp_checksum(bytes, geometry_.salt);
+}
+
+bool Outline::write(std::uint64_t offset, std::vector<std::byte>& sketches) {
+  sketches.resize(sketches.size() + sizeof(Prefix));
+  const bool written = attempt([&] { device_->write(offset, sketches); });
+  sketches.resize(sketches.size() - sizeof(Prefix));
+  unsynced_ = unsynced_ || written;
+  return written;
 }
 
 void Outline::store() {
-  const std::size_t length = unstored_.size();
-  if (length == 0) return;
-  unstored_.resize(length + sizeof(Prefix));
-  const bool stored = attempt([&] { device_->write(end_, unstored_); });
-  if (stored) end_ += length;
-  unstored_.resize(stored ? 0 : length);
+  if (unstored_.empty() || !write(end_, unstored_)) return;
+  end_ += unstored_.size();
+  unstored_.clear();
+}
+
+void Outline::sync() {
+  if (std::exchange(unsynced_, false)) attempt([&] { device_->sync(); });
+}
+
+bool Outline::cover(std::uint32_t segment, std::span<const std::byte> frames) {
+  if (!device_) return true;
+  std::vector<std::byte> wanted;
+  for (; !frames.empty();
+       frames = frames.subspan(round_up(header_of<FrameHeader>(frames).length(), block_size)))
+    sketch(frames, wanted);
+  std::vector<std::byte> found(wanted.size());
+  const std::uint64_t slot = segment * slot_size();
+  if ((attempt([&] { device_->read(slot, found); }) && found == wanted) || write(slot, wanted)) return true;
+  gaps_.insert(segment);
+  return false;
+}
+
+std::optional<std::uint32_t> Outline::take_gap() {
+  if (gaps_.empty()) return std::nullopt;
+  return gaps_.extract(gaps_.begin()).value();
 }
 
 void Outline::discard(std::uint32_t segment) {
@@ -101,7 +133,6 @@ std::vector<Outline::Sketch> Outline::read(std::uint32_t segment) {
 
 void Outline::follow(Device& log, const Scan& scan) {
   if (!device_) return;
-  bool changed = false;
   AlignedBuffer buffer(geometry_.segment_size);
   const std::size_t count = std::max<std::size_t>(segments(), scan.segments.size());
   for (std::uint32_t segment = 0; segment < count; ++segment) {
@@ -109,21 +140,16 @@ void Outline::follow(Device& log, const Scan& scan) {
     const std::vector<Sketch> sketches = read(segment);
     const std::uint64_t last_checksum = sketches.empty() ? 0 : sketches.back().header.checksum;
     if (last_checksum == (in_use ? scan.segments[segment].last_checksum : 0)) continue;
-    changed = true;
+    unsynced_ = true;
     // Frames that were rebuilt are known from nowhere else.
     if (in_use && scan.segments[segment].rebuilt) continue;
     if (!sketches.empty()) discard(segment);
     if (!in_use) continue;
     const std::uint64_t start = geometry_.start_of(segment);
     log.read_patiently(start, buffer.bytes());
-    begin(segment);
-    auto rest = buffer.bytes().first(end_of_frames(buffer.bytes(), start, geometry_.salt).offset);
-    for (; !rest.empty(); rest = rest.subspan(round_up(header_of<FrameHeader>(rest).length(), block_size)))
-      add(rest);
-    store();
+    cover(segment, buffer.bytes().first(end_of_frames(buffer.bytes(), start, geometry_.salt).offset));
   }
-  unstored_.clear();
-  if (changed) attempt([&] { device_->sync(); });
+  sync();
 }
 
 std::vector<FrameHeader> Outline::rebuild(std::uint32_t segment, std::span<std::byte> bytes) {

@@ -3,6 +3,9 @@
 // gives must pass the checks of a start.
 #pragma once
 
+#include <optional>
+#include <set>
+
 #include "storage/log_reader.h"
 
 namespace fdsm::storage {
@@ -21,7 +24,12 @@ class Outline {
   void add(std::span<const std::byte> frame);
   /// Writes what has been added, and does not wait for the disk.
   void store();
+  void sync();
   void discard(std::uint32_t segment);
+  /// Makes it cover a segment's `frames`, which must be sound and all that it has. False if its file fails.
+  bool cover(std::uint32_t segment, std::span<const std::byte> frames);
+  /// A segment with frames that it could not store, as on a full disk. The caller must have it covered.
+  [[nodiscard]] std::optional<std::uint32_t> take_gap();
   /// Makes it cover just what a start has found.
   void follow(Device& log, const Scan& scan);
 
@@ -40,6 +48,8 @@ class Outline {
   [[nodiscard]] std::uint64_t slot_size() const {
     return geometry_.segment_size + round_up(geometry_.segment_size / 128, block_size);
   }
+  void sketch(std::span<const std::byte> frame, std::vector<std::byte>& to) const;
+  [[nodiscard]] bool write(std::uint64_t offset, std::vector<std::byte>& sketches);
   /// Those that follow one another from the segment's start.
   [[nodiscard]] std::vector<Sketch> read(std::uint32_t segment);
   void redraw(const Sketch& sketch, std::span<std::byte> frame) const;
@@ -48,6 +58,8 @@ class Outline {
   Geometry geometry_;
   std::uint64_t end_ = 0;  ///< Of what is stored for the segment in hand.
   std::vector<std::byte> unstored_;
+  std::set<std::uint32_t> gaps_;
+  bool unsynced_ = false;
 };
 
 }  // namespace fdsm::storage

@@ -1,47 +1,104 @@
-// Wide damage to a log whose outline has met a full disk.
+// Wide damage to a log whose outline has met a full disk, damage of its own, or a power cut.
 #include "../support/known_issue.h"
 #include "samples.h"
 #include "simulated_disk.h"
+#include "storage/disk_store.h"
 
 namespace fdsm::storage {
 namespace {
 
-/// Whether a start accepts the log. The outline's disk may be full while the first segments are written.
-bool survives_wide_damage(bool once_full) {
-  SimulatedDisk log_disk;
-  SimulatedDisk outline_disk;
-  const Geometry geometry{0, test_segment_size};
-  const auto open_log = [&] {
-    return std::make_unique<Log>(std::make_unique<SimulatedDevice>(log_disk), geometry, Parity{},
-                                 Outline{std::make_unique<SimulatedDevice>(outline_disk), geometry});
-  };
-  bool full = false;
-  outline_disk.before = [&full](SimulatedDisk::Call call) {
-    if (full && call == SimulatedDisk::Call::write) throw std::system_error(ENOSPC, std::generic_category());
-  };
-  {
-    const auto log = open_log();
-    EXPECT_TRUE(log->recover(0).empty());
-    for (int entry = 0; entry < 80; ++entry) {
-      full = once_full && entry < 40;
-      std::ignore = log->append(Image(3000, std::byte{1}));
-      log->sync();
-      log->store_side_files();
+class Outlined : public testing::Test {
+ protected:
+  static constexpr std::size_t pages = 80;
+
+  Outlined() {
+    outline.before = [this](SimulatedDisk::Call call) {
+      if (full && call == SimulatedDisk::Call::write)
+        throw std::system_error(ENOSPC, std::generic_category());
+    };
+  }
+
+  Catalogue catalogue() {
+    Witness witness(std::make_unique<SimulatedDevice>(folder.witness), 0);
+    const Geometry geometry{witness.salt(), test_segment_size};
+    return {std::make_unique<SimulatedDevice>(folder.log), std::move(witness), test_segment_size, Parity{},
+            Outline{std::make_unique<SimulatedDevice>(outline), geometry}};
+  }
+
+  /// The outline's disk is full during the first so many.
+  Catalogue write_pages(std::size_t while_full) {
+    Catalogue written = catalogue();
+    EXPECT_TRUE(written.recover().versions.empty());
+    for (std::uint32_t page = 0; page < pages; ++page) {
+      full = page < while_full;
+      written.apply(request::Put{Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))});
+      written.log().sync();
+      written.finish_round();
     }
-    for (int segment = 0; segment < 20; ++segment) log->scrub_one();
-    log->store_side_files();
+    return written;
   }
-  write_into(log_disk.image, geometry.start_of(1), Image(32 << 10, std::byte{0xff}));
-  try {
-    return open_log()->recover(0, Broken::rebuild).size() == 80;
-  } catch (const Damage&) {
-    return false;
+
+  static void scrub(Catalogue& catalogue) {
+    for (int segment = 0; segment < 20; ++segment) catalogue.scrub_one();
   }
+
+  void lose_the_outlines_unsynced_writes() {
+    const auto is_sync = [](const SimulatedDisk::Event& event) { return event.bytes.empty(); };
+    while (!outline.history.empty() && !is_sync(outline.history.back())) outline.history.pop_back();
+    outline.image.clear();
+    for (const auto& [offset, bytes] : outline.history) write_into(outline.image, offset, bytes);
+  }
+
+  /// Whether a start then accepts the log.
+  bool survives_wide_damage() {
+    write_into(folder.log.image, test_segment_size, Image(32 << 10, std::byte{0xff}));
+    try {
+      return catalogue().recover(Broken::rebuild).versions.size() == pages;
+    } catch (const Damage&) {
+      return false;
+    }
+  }
+
+  SimulatedFolder folder;
+  SimulatedDisk outline;
+  std::atomic<bool> full = false;
+};
+
+TEST_F(Outlined, TheScrubFillsWhatAFullDiskLeftOut) {
+  Catalogue written = write_pages(pages / 2);
+  scrub(written);
+  EXPECT_TRUE(survives_wide_damage());
 }
 
-TEST(KnownIssues, AnOutlineCatchesUpOnceItsDiskHasRoom) {
-  ASSERT_TRUE(survives_wide_damage(false));
-  KNOWN_ISSUE("outline-gap-costs-whole-log", survives_wide_damage(true));
+TEST_F(Outlined, SoDoesAStopThatComesBeforeIt) {
+  auto store = start_disk_store(catalogue(), {.chore_period = std::chrono::hours{1}}).store;
+  full = true;
+  for (std::uint64_t page = 0; page < pages; ++page) {
+    put(*store, PageId{page}, version_of(1), full_page(page));
+    commit(*store);
+  }
+  full = false;
+  store.reset();
+  EXPECT_TRUE(survives_wide_damage());
+}
+
+TEST_F(Outlined, TheScrubMendsADamagedOutline) {
+  Catalogue written = write_pages(0);
+  std::ranges::fill(outline.image, std::byte{0xff});
+  scrub(written);
+  EXPECT_TRUE(survives_wide_damage());
+}
+
+TEST_F(Outlined, ItIsSyncedWithTheWitness) {
+  write_pages(0).sync();
+  lose_the_outlines_unsynced_writes();
+  EXPECT_TRUE(survives_wide_damage());
+}
+
+TEST_F(Outlined, ItHasTheFramesFromJustBeforeAPowerCut) {
+  write_pages(0);
+  lose_the_outlines_unsynced_writes();
+  KNOWN_ISSUE("outline-gap-costs-whole-log", survives_wide_damage());
 }
 
 }  // namespace
