@@ -16,7 +16,20 @@ struct ClusterName {
   std::uint64_t id = 0;
   std::uint64_t first_host =
       0;  ///< A digest of its address and port, since a copy of the cluster has its id.
+  /// Zero in a welcome. Within one process, it tells apart running copies that have the same address too.
+  std::uint64_t namesake = 0;
   bool operator==(const ClusterName&) const = default;
+};
+
+/// Digests of a node's network namespace and of its cluster's folder.
+struct Surroundings {
+  std::uint64_t network = 0;
+  std::uint64_t folder = 0;
+
+  /// Then two nodes whose clusters have one name are of one cluster.
+  [[nodiscard]] bool overlap(const Surroundings& other) const {
+    return network == other.network || folder == other.folder;
+  }
 };
 
 struct Welcome {
@@ -34,6 +47,7 @@ struct Welcome {
   Duration lease{};
   Time sent_at{};
   ClusterName cluster{};
+  Surroundings surroundings{};
 };
 
 /// Never blocks.

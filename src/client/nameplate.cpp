@@ -26,7 +26,7 @@ std::optional<T> read_from(pid_t process, std::uintptr_t address) {
 
 Nameplate Nameplate::of(const NodeLink& link) {
   Nameplate plate{.block_bytes = link.layout().block_pages() * page_size,
-                  .cluster = link.cluster(),
+                  .cluster = link.cluster_name(),
                   .deadline_address = word(&link.channel().deadline)};
   link.socket_path().native().copy(plate.socket.data(), plate.socket.size() - 1);
   return plate;

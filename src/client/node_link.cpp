@@ -97,6 +97,7 @@ std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, T
       self->watcher_id_.notify_all();
       self->watch();
     }));
+    if (with_view) FDSM_TRY(opened->namesake_.enter());
     return opened;
   }();
   outcome = Outcome::ok;
@@ -155,6 +156,7 @@ void NodeLink::about_to_make(const Call& call) {
 }
 
 NodeLink::~NodeLink() {
+  namesake_.leave();
   closing_ = true;
   // Unlike close, this reaches the node even while a child of fork has the socket too.
   ::shutdown(socket(), SHUT_RDWR);

@@ -10,6 +10,7 @@
 #include "channel/region.h"
 #include "client/connection.h"
 #include "client/file_mark.h"
+#include "client/namesakes.h"
 #include "client/process.h"
 #include "paging/block_view.h"
 #include "paging/unmapper.h"
@@ -29,7 +30,13 @@ class NodeLink final : public Connection {
 
   [[nodiscard]] NodeId node() const override { return NodeId{static_cast<std::uint16_t>(welcome_.node)}; }
   [[nodiscard]] const Layout& layout() const override { return layout_; }
-  [[nodiscard]] ClusterName cluster() const { return welcome_.cluster; }
+  /// As the node gives it, and so the same in every process.
+  [[nodiscard]] ClusterName cluster_name() const { return welcome_.cluster; }
+  [[nodiscard]] Surroundings surroundings() const { return welcome_.surroundings; }
+  /// For comparing this process's links.
+  [[nodiscard]] ClusterName cluster() const {
+    return {welcome_.cluster.id, welcome_.cluster.first_host, namesake_.number()};
+  }
   /// Lifts the patience that it was opened with. Only before other threads have it.
   void wait_for_stalls() { patience_ = {}; }
   /// One that lives as long as the link.
@@ -131,6 +138,7 @@ class NodeLink final : public Connection {
   std::array<Line, 5> lines_;
   LibraryThread watcher_;
   std::atomic<pid_t> watcher_id_{0};
+  Namesake namesake_{*this};
 };
 
 }  // namespace fdsm

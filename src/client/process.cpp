@@ -28,7 +28,7 @@ std::atomic<unsigned> library_threads{0};
 std::atomic<bool> exiting{false};
 std::atomic<std::uint64_t> own_name{0};
 constinit Forebears own_forebears;
-constinit std::array<void (*)(), 8> child_handlers{};
+constinit std::array<void (*)(), 16> child_handlers{};
 
 // A parent may attach only after the fork.
 void name_parent() { static_cast<void>(process_name()); }

@@ -28,6 +28,7 @@ struct ProgramOptions {
   /// Each program holds a duplicate until it detaches (Succession::token). May be negative.
   int token = -1;
   ClusterName cluster{};
+  Surroundings surroundings{};
 };
 
 /// What `fdsm status` and `fdsm top` may show of an attached process.

@@ -1,5 +1,6 @@
 """Which handles of a process lead to one cluster."""
 
+import re
 import shutil
 import sys
 import time
@@ -8,20 +9,15 @@ import unittest
 from user import FDSM, Background, UserTest, attempt, cluster, python_on, run, socket_of
 
 
-class Names(UserTest):
-    def test_a_node_with_a_folder_of_its_own_belongs_to_the_cluster(self):
-        first, second = self.folder / "first", self.folder / "second"
-        self.enterContext(cluster(first, 5))
-        run(FDSM, "cluster", "down", "--dir", first, "--node", 1)
-        second.mkdir(0o700)
-        for name in "cluster.toml", "key":
-            shutil.copy(first / name, second)
-        shutil.move(first / "node-1", second)
-        socket_of(second, 1).unlink(missing_ok=True)
-        node = self.enterContext(Background(FDSM, "node", "--quiet", "--node", 1, "--dir", second))
-        while not socket_of(second, 1).exists() and node.process.poll() is None:
-            time.sleep(0.01)
-        code = f"""
+def move_node_1(first, second):
+    second.mkdir(0o700)
+    for name in "cluster.toml", "key":
+        shutil.copy(first / name, second)
+    shutil.move(first / "node-1", second)
+
+
+def expect_one_cluster(test, first, second):
+    code = f"""
 import fdsm, os, time
 block, other = fdsm.attach({str(socket_of(first))!r}), fdsm.attach({str(socket_of(second, 1))!r})
 block.array("a", 1, "u1")[0] = 42
@@ -29,10 +25,34 @@ other.sync()
 os.kill({(first / "node-0/pid").read_text().split()[0]}, 9)
 time.sleep(60)
 """
-        with Background(sys.executable, "-c", code) as program:
-            self.assertEqual(program.finish()[0], -9, program.output)
-        with python_on(first, 2, "print(block.get('a')[0])") as reader:
-            self.assertEqual(reader.finish(), (0, "42\n"))
+    with Background(sys.executable, "-c", code) as program:
+        test.assertEqual(program.finish()[0], -9, program.output)
+    with python_on(first, 2, "print(block.get('a')[0])") as reader:
+        test.assertEqual(reader.finish(), (0, "42\n"))
+
+
+def expect_two_clusters(test, first, second):
+    code = f"""
+copy = fdsm.attach({str(socket_of(second, 1))!r})
+with block.lock(7):
+    copy.write(0, b"x")
+print(block.read(0, 1)[0], copy.read(0, 1)[0])
+"""
+    with python_on(first, 0, code) as program:
+        test.assertEqual(program.finish(), (0, "0 120\n"))
+
+
+class Names(UserTest):
+    def test_a_node_with_a_folder_of_its_own_belongs_to_the_cluster(self):
+        first, second = self.folder / "first", self.folder / "second"
+        self.enterContext(cluster(first, 5))
+        run(FDSM, "cluster", "down", "--dir", first, "--node", 1)
+        move_node_1(first, second)
+        socket_of(second, 1).unlink(missing_ok=True)
+        node = self.enterContext(Background(FDSM, "node", "--quiet", "--node", 1, "--dir", second))
+        while not socket_of(second, 1).exists() and node.process.poll() is None:
+            time.sleep(0.01)
+        expect_one_cluster(self, first, second)
 
     def test_a_copy_on_the_loopback_of_another_network_namespace_does_not(self):
         if attempt("unshare", "-n", "true")[0] != 0:
@@ -44,14 +64,67 @@ time.sleep(60)
         self.enterContext(cluster(first))
         self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", second)
         run("unshare", "-n", "sh", "-c", 'ip link set lo up && "$0" cluster up --dir "$1"', FDSM, second)
-        code = f"""
-copy = fdsm.attach({str(socket_of(second, 1))!r})
-with block.lock(7):
-    copy.write(0, b"x")
-print(block.read(0, 1)[0], copy.read(0, 1)[0])
-"""
-        with python_on(first, 0, code) as program:
-            self.assertEqual(program.finish(), (0, "0 120\n"))
+        expect_two_clusters(self, first, second)
+
+
+@unittest.skipIf(attempt("unshare", "-n", "ip", "link", "add", "type", "veth")[0] != 0, "needs network namespaces")
+class NetworksOfTheirOwn(UserTest):
+    """Each has the address 10.0.0.1 or 10.0.0.2, and no way out."""
+
+    def network(self) -> int:
+        holder = self.enterContext(Background("unshare", "-n", "sh", "-c", "ip link set lo up; echo up; exec sleep 600"))
+        holder.await_line("up")
+        return holder.process.pid
+
+    def within(self, network: int, *words) -> None:
+        run("nsenter", "-t", network, "-n", *words)
+
+    def format(self, folder) -> None:
+        with cluster(folder, 5):
+            pass
+        description = folder / "cluster.toml"
+        description.write_text(re.sub(r"127\.[0-9.]+", "10.0.0.1", description.read_text()))
+
+    def start(self, network: int, folder, *nodes: int) -> None:
+        for node in nodes:
+            socket_of(folder, node).unlink(missing_ok=True)
+            words = "nsenter", "-t", network, "-n", FDSM, "node", "--quiet", "--node", node, "--dir", folder
+            started = self.enterContext(Background(*words))
+            while not socket_of(folder, node).exists():
+                if started.process.poll() is not None:
+                    self.fail(started.finish()[1])
+                time.sleep(0.01)
+
+    def test_a_copy_with_the_same_addresses_is_another_cluster(self):
+        first, second = self.folder / "first", self.folder / "second"
+        self.format(first)
+        run("cp", "-a", first, second)
+        for folder in first, second:
+            network = self.network()
+            self.within(network, "ip", "address", "add", "10.0.0.1/32", "dev", "lo")
+            self.start(network, folder, *range(5))
+        for folder in first, second:
+            with python_on(folder, 0, "block.read(0, 1)") as reader:
+                self.assertEqual(reader.finish(), (0, ""))
+        expect_two_clusters(self, first, second)
+
+    def test_a_node_with_a_network_and_a_folder_of_its_own_belongs_to_the_cluster(self):
+        first, second = self.folder / "first", self.folder / "second"
+        self.format(first)
+        description = first / "cluster.toml"
+        numbers = iter("12111")
+        moved = re.sub('10.0.0.1"', lambda _: f'10.0.0.{next(numbers)}"\ndomain = "one"', description.read_text())
+        description.write_text(moved)
+        move_node_1(first, second)
+        networks = self.network(), self.network()
+        self.within(networks[0], "ip", "link", "add", "e", "type", "veth", "peer", "name", "e", "netns", networks[1])
+        for number, network in enumerate(networks, 1):
+            self.within(network, "sh", "-c", f"ip address add 10.0.0.{number}/24 dev e && ip link set e up")
+        self.start(networks[0], first, 0, 2, 3, 4)
+        self.start(networks[1], second, 1)
+        with python_on(second, 1, "block.read(0, 1)") as reader:
+            self.assertEqual(reader.finish(), (0, ""))
+        expect_one_cluster(self, first, second)
 
 
 if __name__ == "__main__":
