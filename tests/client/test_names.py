@@ -67,12 +67,13 @@ class Names(UserTest):
         expect_two_clusters(self, first, second)
 
 
-@unittest.skipIf(attempt("unshare", "-n", "ip", "link", "add", "type", "veth")[0] != 0, "needs network namespaces")
+@unittest.skipIf(attempt("unshare", "-n", "ip", "link", "add", "type", "veth")[0], "needs network namespaces")
 class NetworksOfTheirOwn(UserTest):
     """Each has the address 10.0.0.1 or 10.0.0.2, and no way out."""
 
     def network(self) -> int:
-        holder = self.enterContext(Background("unshare", "-n", "sh", "-c", "ip link set lo up; echo up; exec sleep 600"))
+        script = "ip link set lo up; echo up; exec sleep 600"
+        holder = self.enterContext(Background("unshare", "-n", "sh", "-c", script))
         holder.await_line("up")
         return holder.process.pid
 
@@ -113,13 +114,14 @@ class NetworksOfTheirOwn(UserTest):
         self.format(first)
         description = first / "cluster.toml"
         numbers = iter("12111")
-        moved = re.sub('10.0.0.1"', lambda _: f'10.0.0.{next(numbers)}"\ndomain = "one"', description.read_text())
-        description.write_text(moved)
+        text = description.read_text()
+        description.write_text(re.sub('10.0.0.1"', lambda _: f'10.0.0.{next(numbers)}"\ndomain = "a"', text))
         move_node_1(first, second)
         networks = self.network(), self.network()
-        self.within(networks[0], "ip", "link", "add", "e", "type", "veth", "peer", "name", "e", "netns", networks[1])
+        self.within(networks[0], *f"ip link add name link0 type veth peer link0 netns {networks[1]}".split())
         for number, network in enumerate(networks, 1):
-            self.within(network, "sh", "-c", f"ip address add 10.0.0.{number}/24 dev e && ip link set e up")
+            self.within(network, "ip", "address", "add", f"10.0.0.{number}/24", "dev", "link0")
+            self.within(network, "ip", "link", "set", "link0", "up")
         self.start(networks[0], first, 0, 2, 3, 4)
         self.start(networks[1], second, 1)
         with python_on(second, 1, "block.read(0, 1)") as reader:
