@@ -40,8 +40,7 @@ void Processes::call(ProcessId id, CallId call_id, Call call) {
 void Processes::start(CallId id, Pending& pending, Process& process) {
   const auto after_stores = [&] {
     pending.mark = mark_stores(pending.process);
-    const auto maps = [](const auto& entry) { return entry.second.maps; };
-    if (process.attempt == 0 && *pending.mark != 0 && std::ranges::count_if(processes_, maps) > 1) {
+    if (process.attempt == 0 && *pending.mark != 0) {
       for (const ProcessId handle : kinship_.of(pending.process)) unconfirmed_.tell_family_apart(handle);
     }
     blocked_.push_back(id);

@@ -128,7 +128,7 @@ void UnconfirmedStores::advance() {
   const std::uint32_t checkpoint = context_.era.checkpoint;
   if (std::exchange(reviewed_checkpoint_, checkpoint) == checkpoint) return;
   for (auto& [process, storer] : storers_) {
-    if (storers_.size() > 1) tell_apart(process);
+    tell_apart(process);
     for (auto& entry : storer.accounts) {
       std::erase_if(entry.second.saved, [&](const auto& last) {
         if (last.second.interval >= checkpoint) return false;

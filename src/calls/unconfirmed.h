@@ -20,7 +20,7 @@ class UnconfirmedStores {
   void remove(ProcessId process);
   /// From now on it may have made any store of this node.
   void will_store(ProcessId process);
-  /// Others may store here too, so it and its descendants must say when they store again.
+  /// It and its descendants must say when they store again. A page that is only writable shows nothing.
   void tell_family_apart(ProcessId process);
   /// The same for all, because a newcomer is about to store.
   void tell_all_apart();

@@ -1,6 +1,5 @@
 // Calls that another process's restore overtakes.
 #include "program.h"
-#include "support/known_issue.h"
 
 namespace fdsm::test {
 namespace {
@@ -66,7 +65,7 @@ TEST_F(RestoreRaces, AStoreThatChangesNothingAfterAPrefetchIsNotConfirmed) {
   ASSERT_EQ(fdsm_restore(restorer, nullptr), FDSM_OK);
   *stage = 2;
   storer.wait();
-  KNOWN_ISSUE("same-value-store-confirmed", *stage == 2);
+  EXPECT_EQ(*stage, 2);
 }
 
 }  // namespace
