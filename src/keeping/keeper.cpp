@@ -245,6 +245,13 @@ bool Keeper::over(Peer tenant, Registration& registration) {
 void Keeper::on(Peer from, const msg::Evict& evict) {
   if (!counts(evict.shard) || shard(evict.shard).served.generation != evict.generation) return;
   Registration& registration = shard(evict.shard).tenants[evict.tenant.peer];
+  if (from == evict.tenant.peer) {
+    if (registration.number <= evict.tenant.number && registration.state == State::live) {
+      registration.number = evict.tenant.number;
+      registration.state = State::run_out;
+    }
+    return;
+  }
   if (registration.number < evict.tenant.number && !registration.writer) {
     // Its registration may be on its way, and must now be refused.
     registration = {.number = evict.tenant.number, .state = State::run_out};

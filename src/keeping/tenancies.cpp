@@ -189,6 +189,7 @@ void Tenancies::on(Peer from, const msg::Registered& registered) {
 }
 
 void Tenancies::review(ShardId shard, Tenancy& tenancy) {
+  if (tenancy.given_up) return;
   std::array<Time, keeper_count> until{};
   std::array<std::int64_t, keeper_count> rights{};
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
@@ -225,6 +226,7 @@ void Tenancies::on(Peer from, const msg::Vacate& vacate) {
   }
   if (tenancy->view.generation < vacate.view.generation) return directory_.learn(vacate.shard, vacate.view);
   if (tenancy->state == State::active) ++context_.counters.recalls;
+  tenancy->recalled_at = std::min(tenancy->recalled_at, context_.now);
   tenancy->gatherer = vacate.gathers ? std::optional{from.node} : std::nullopt;
   if (vacate.restores && !std::exchange(tenancy->restoring, true) && tenancy->state == State::vacating) {
     for (Occupant* occupant : occupants_) occupant->withdraw(vacate.shard);
@@ -270,6 +272,23 @@ bool Tenancies::advance() {
     }
   }
   return worked;
+}
+
+bool Tenancies::holds_up_recall(const Tenancy& tenancy) const {
+  // The recall may be the first sign that keepers are back, and they are given time to answer.
+  if (!tenancy.lapsed || context_.now - context_.timing.reply - context_.grace < tenancy.recalled_at)
+    return false;
+  const auto silent = [&](const Seat& seat) { return links_.silent(links_.peer(seat.node)); };
+  return std::cmp_greater(std::ranges::count_if(tenancy.view.seats, silent), keeper_count - quorum);
+}
+
+// The keepers that still hear it cannot know that its lease has run out. Its saves go on until they seal.
+void Tenancies::give_up(ShardId shard, Tenancy& tenancy) {
+  tenancy.given_up = true;
+  for (const Seat& seat : tenancy.view.seats) {
+    if (!links_.silent(links_.peer(seat.node)))
+      links_.post(seat.node, msg::Evict{shard, tenancy.view.generation, {context_.self, tenancy.number}});
+  }
 }
 
 void Tenancies::tell_released(ShardId shard, Tenancy& tenancy) {
@@ -328,6 +347,7 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   if (lapsed && holdings(shard).visible) {
     for (Occupant* occupant : occupants_) occupant->withdraw(shard);
   }
+  if (tenancy.given_up || holds_up_recall(tenancy)) give_up(shard, tenancy);
   if (tenancy.state != State::active) return;
 
   if (!tenancy.awaited) {
@@ -354,7 +374,7 @@ void Tenancies::tick() {
   if (context_.now >= next_report_) report_unreachable();
 }
 
-// Two tenants can each keep their leases although no single relay joins them.
+// Two tenants can each keep their leases although they have found no way to each other.
 void Tenancies::report_unreachable() {
   std::set<std::pair<ShardId, Peer>> reported;
   for (const auto& [peer, message] : links_.stranded()) {

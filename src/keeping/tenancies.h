@@ -40,8 +40,10 @@ struct Tenancy {
   Time active_since{};
   Time asked_at{};
   Time used_at{};
+  Time recalled_at = never;
   std::optional<NodeId> gatherer;  ///< The one keeper to tell of its release.
   bool lapsed = false;
+  bool given_up = false;  ///< Keepers may have ended it on its own word, so nothing renews it.
   bool awaited = false;
   bool restoring = false;  ///< It has been recalled for a restore.
 
@@ -110,6 +112,9 @@ class Tenancies {
   [[nodiscard]] bool supported(const Tenancy& tenancy, std::size_t seat) const;
   void review(ShardId shard, Tenancy& tenancy);
   void watch(ShardId shard, Tenancy& tenancy);
+  /// A recall is waiting for saves that cannot reach three keepers.
+  [[nodiscard]] bool holds_up_recall(const Tenancy& tenancy) const;
+  void give_up(ShardId shard, Tenancy& tenancy);
   void tell_released(ShardId shard, Tenancy& tenancy);
   void end(ShardId shard);
   void report_unreachable();

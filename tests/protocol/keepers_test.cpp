@@ -348,7 +348,7 @@ TEST(Keepers, EntriesOfAReaderThatKeepsRestartingDoNotPileUp) {
 }
 
 // One of the two is needed for the quorum, and goes on hearing from it and taking its saves.
-TEST(Keepers, WriterThatReachesOnlyTwoHoldsUpAResetForThreeLeasesAtMost) {
+TEST(Keepers, WriterThatReachesOnlyTwoCostsOneFailureBesideADeadKeeper) {
   for (const std::size_t first : {0, 1, 2, 3}) {
     SCOPED_TRACE(first);
     Story story{7};
@@ -365,7 +365,7 @@ TEST(Keepers, WriterThatReachesOnlyTwoHoldsUpAResetForThreeLeasesAtMost) {
     });
     const Time began = story.now();
     EXPECT_TRUE(story.write(hosts[1], 8, 60s));
-    EXPECT_LE((story.now() - began) / 1ms, (3 * Story::lease + Story::lease / 2) / 1ms);
+    EXPECT_LE((story.now() - began) / 1ms, Story::bound / 1ms);
   }
 }
 

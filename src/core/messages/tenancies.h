@@ -58,6 +58,7 @@ struct Release {
   bool writer = false;
 };
 
+/// Asks whether that tenant's lease has run out for good. If it comes from the tenant itself, it says so.
 struct Evict {
   ShardId shard{};
   Generation generation{};
