@@ -20,6 +20,8 @@ class Invalidation {
   bool drop(Page& page, Peer from, std::uint64_t serial);
   /// Empties the copy set for the next owner, which would have to wait for the evicted readers again.
   [[nodiscard]] std::vector<Reader> take_readers(Page& page) const;
+  /// A copy for such a reader would make a later owner find out again that it has gone.
+  void drop_evicted_requests(Page& page) const;
   void on(Peer from, const msg::Invalidated& answer);
   void on(Peer from, const msg::Dropped& dropped);
   void on(Peer from, const msg::Evicted& evicted);

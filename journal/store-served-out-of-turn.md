@@ -1,0 +1,16 @@
+# Stores were not served in turn
+
+**Found by** a review of the documents against the promises, and by `fdsm bench stores`. **Partly fixed** (`store-served-out-of-turn`).
+
+**How it showed.** A write that came after a store took effect before it. And of 150 writers of one page, 6 to 17 in a run were passed twice, and up to 117 on a busy machine.
+
+**Cause.** An owner applied all waiting writes and atomics with one save, wherever they stood in its queue. And a page waits only 20 ms for a thread that has no processor, which then needs another turn.
+
+**Fix.** A save takes only the operations that stand before the next store.
+
+**Test.** `KnownWaits.StoreIsServedBeforeALaterWrite`, which failed before.
+
+**Cost.** Where stores and calls alternate on one page, each group of calls needs a save of its own, so a round can take twice as long. Pages with only one kind are as before.
+
+**Still open:** the thread that misses its turn (`KnownWaits.StoreKeepsItsTurn*`). Nothing was built for it. Waiting longer lets a stopped process hold up every other writer. Putting a writer first whose
+turn changed nothing would let one that keeps storing the same value, as on a spin lock, starve the rest.
