@@ -2,15 +2,20 @@
 
 **Found by** a review of the documents against the promises.
 
-**How it showed.** A host of 144 could reach only one other, which was in no keeper's row or column. Its read took longer than 2 s.
+**How it showed.** A host of 144 could reach only one other, which was in no keeper's row or column. Its read took longer than 2 s. After a first fix, one that was
+cut off together with a keeper still needed up to 2.4 s.
 
-**Cause.** Each try of such a relay costs two dials, so in a large cluster the search left them out for two leases, and then tried one at a time.
+**Cause.** Each try of such a relay costs two dials, so in a large cluster the search left them out for two leases, and then tried one at a time. The first fix
+helped only a node that heard no other machine.
 
-**Fix.** A node that is searching, and has heard no other machine for 0.3 leases, asks 64 deputies a tick, which takes no dial. The first that answers is its next guess.
-In the simulator the read now takes 0.5 to 1.1 s, among 144 hosts or 400. A group of hosts that hear each other, and have only a distant bridge to the rest, still
-depends on the search and on its members' tips.
+**Fix.** A node that misses peers on two machines, or hears no other, asks 64 deputies a tick, which takes no dial. If at most 48 answer, the bridge is among them, and the search tries four
+of those at each step. In a larger part, some node is in line with the bridge and tells the others.
 
-**Test.** `Cuts.OnlyRelayOutsideThePeersRowAndColumnIsFoundWithinTheBound`, which failed before. What is left is `distant-bridge-found-late`:
-a reader that is cut off together with one keeper needs 0.5 to 2.4 s, depending on which host is the bridge.
+| hosts | the reader's part, beside it | its read, for nine bridges |
+| --- | --- | --- |
+| 144 | A keeper, and 0, 3, 11, 30, 46 or 70 others | 0.50 to 0.75 s |
+| 400 | A keeper | 0.60 to 0.86 s |
 
-**Cost.** A node that is cut off sends up to 1,500 datagrams a second.
+**Test.** `Cuts.OnlyRelayOutsideThePeersRowAndColumnIsFoundWithinTheBound` and `Cuts.SoItIsByHostsThatStillHearEachOther`, each of which failed before its fix.
+
+**Cost.** A node that is cut off sends up to 1,300 datagrams a second. When two machines die, each node that misses both sends 64, once.

@@ -13,6 +13,8 @@ constexpr std::size_t messages_per_batch = 48;
 constexpr std::size_t bytes_per_batch = messages_per_batch * page_size;
 constexpr std::size_t numbered_per_turn = 4096;
 constexpr std::size_t least_share = 16;
+/// Nodes may each take the other for the way round, until their echoes are missed.
+constexpr std::uint8_t most_detours = 16;
 
 std::size_t weigh(auto&& messages) {
   std::size_t bytes = 0;
@@ -53,8 +55,12 @@ void Links::flush(Settled settled, bool keeping) {
   release_enclosures();
   for (Link* link : std::exchange(departing_, {})) depart(*link);
   for (Batch& batch : std::exchange(passing_, {})) {
-    const NodeId next = batch.to.node;
-    context_.ports.network.send(next, std::move(batch));
+    NodeId next = batch.to.node;
+    if (!batch.waypoints.empty()) next = batch.waypoints.back(), batch.waypoints.pop_back();
+    if (next == context_.self.node || raw(next) >= context_.hosts.size()) continue;
+    std::vector<Batch> one;
+    one.push_back(std::move(batch));
+    carry(next, std::move(one));
   }
 
   for (Link* link : std::exchange(with_bulk_, {})) {
@@ -185,9 +191,23 @@ void Links::depart(Link& link) {
   for (Batch& batch : link.direct) network.send(link.node, std::move(batch));
   link.direct.clear();
   if (link.direct.capacity() > 1) link.direct.shrink_to_fit();
-  if (!link.enclosures.empty()) network.send_together(onward, std::exchange(link.enclosures, {}));
+  if (!link.enclosures.empty()) carry(link.node, std::exchange(link.enclosures, {}));
   link.packet_at = context_.now;
   link.departing = false;
+}
+
+// Any two tenants of a shard have a way to one of its keepers, and so to each other through that keeper.
+void Links::carry(NodeId next, std::vector<Batch> batches) {
+  for (NodeId hop = routes_.onward(next); hop != next; next = std::exchange(hop, routes_.onward(hop))) {
+    for (Batch& batch : batches) {
+      // A corner was chosen only to share packets, and may be left out.
+      if (next != batch.to.node && (next != batch.via || batch.way == Way::relay))
+        batch.waypoints.push_back(next);
+    }
+    std::erase_if(batches, [](Batch& batch) { return batch.detours++ >= most_detours; });
+    if (batches.empty()) return;
+  }
+  context_.ports.network.send_together(next, std::move(batches));
 }
 
 void Links::release_enclosures() {

@@ -212,7 +212,7 @@ void Links::take_numbered(Batch& batch, Link& link) {
 void Links::pass_on(Batch batch) {
   const NodeId next = batch.to.node;
   if (batch.way == Way::direct || raw(next) >= context_.hosts.size()) return;
-  const bool first_hop = batch.via == context_.self.node;
+  const bool first_hop = batch.via == context_.self.node && batch.waypoints.empty();
   if (!first_hop || batch.way == Way::relay) ++context_.counters.batches_relayed;
   if (!first_hop) return passing_.push_back(std::move(batch));
   if (batch.in_round) {

@@ -189,6 +189,8 @@ class Links {
   void hand_over(Batch batch, Link& link);
   void depart_soon(Link& link);
   void depart(Link& link);
+  /// Sends them to that node by the way that this node's own batches take.
+  void carry(NodeId next, std::vector<Batch> batches);
   void release_enclosures();
   void begin_round();
 
@@ -218,7 +220,7 @@ class Links {
   std::vector<Link*> lingering_;
   Time linger_until_ = never;
   std::vector<Delivery> deliveries_;
-  std::vector<Batch> passing_;  ///< On their third hop.
+  std::vector<Batch> passing_;  ///< On a detour.
   bool deputy_known_ = false;
   bool any_outlived_ = false;
   bool disowned_ = false;

@@ -63,6 +63,21 @@ bool Routes::doubtful(NodeId hop) const {
   return route != nullptr && (route->stands_aside || late(hop));
 }
 
+bool Routes::detoured(NodeId hop) const {
+  if (!late(hop)) return false;
+  const Route& route = *routes_.find(hop);
+  return !route.stands_aside && std::ranges::any_of(all_ways, [&](Way way) {
+    return !suspect(route, way) && route[way].echoed >= route[Way::direct].asked;
+  });
+}
+
+bool Routes::blocked(const Route& route, Path path) const {
+  if (path.way == Way::direct || !doubtful(path.hop)) return false;
+  // A relay that is itself reached by a detour is as good as its echoes.
+  return path.way != Way::relay || !detoured(path.hop) ||
+         route[Way::relay].echoed_at <= due(*routes_.find(path.hop), Way::direct);
+}
+
 bool Routes::unwatched(const Route& route, Path path) const {
   if (path.way == Way::direct) return false;
   const Route* hop = routes_.find(path.hop);
@@ -89,8 +104,8 @@ Routes::Offers Routes::offers(const Route& route) const {
     const auto first = hop(route, way);
     if (!first) continue;
     const Shape own = suspect(route, way) ? Shape::suspect : Shape::sound;
-    const bool blocked = way != Way::direct && doubtful(*first);
-    offers[raw(way)] = {{way, *first}, blocked ? Shape::blocked : own, route[way].echoed};
+    const Path path{way, *first};
+    offers[raw(way)] = {path, blocked(route, path) ? Shape::blocked : own, route[way].echoed};
   }
   if (connected(route)) return offers;
 

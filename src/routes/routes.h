@@ -106,6 +106,9 @@ class Routes {
   [[nodiscard]] bool suspect(const Route& route, Way way) const;
   /// Going round a hop costs next to nothing, so this needs far less than the verdict on a node.
   [[nodiscard]] bool doubtful(NodeId hop) const;
+  /// The direct way to it is late, and another is known to work.
+  [[nodiscard]] bool detoured(NodeId hop) const;
+  [[nodiscard]] bool blocked(const Route& route, Path path) const;
   /// Its hop may have died long ago, and this node would not know.
   [[nodiscard]] bool unwatched(const Route& route, Path path) const;
   [[nodiscard]] std::optional<NodeId> hop(const Route& route, Way way) const;
@@ -129,7 +132,7 @@ class Routes {
   [[nodiscard]] boost::container::small_vector<NodeId, 8> next_relays(Route& route, Duration waited);
   /// True if a batch may be sent through it now.
   [[nodiscard]] bool take_as_relay(NodeId node, const Route& route, Duration waited);
-  /// Asks all deputies in turn while no other machine is heard. That takes no dial.
+  /// Asks all deputies in turn which hosts are in reach. That takes no dial.
   void scout();
   void review_neighbours();
   void review_detours();
@@ -149,6 +152,8 @@ class Routes {
   Time scouted_at_{};
   Time scouts_rest_until_{};
   std::size_t next_to_scout_ = 0;
+  std::vector<NodeId> in_reach_;  ///< Their deputies have answered the scouts.
+  std::size_t next_in_reach_ = 0;
 };
 
 }  // namespace fdsm

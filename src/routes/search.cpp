@@ -13,6 +13,8 @@ constexpr std::size_t stride = 65537;
 constexpr std::size_t peers_a_broken_way = 64;
 constexpr int remembered_leases = 4;
 constexpr std::size_t scouts_a_tick = 64;
+/// With more, the missing peers are probably dead. If not, the bridge is in line with some node of this part.
+constexpr std::size_t most_in_reach = 48;
 
 }  // namespace
 
@@ -41,6 +43,8 @@ std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
   // When many answers are late the cause is seldom in the ways.
   const Duration brisk = timing.tick * std::clamp<std::size_t>(std::exchange(searches_, 0) / 2, 1, 5);
   std::vector<Route*> due;
+  std::optional<std::uint32_t> lost_machine;
+  bool several_lost = false;
   for (Route& route : routes_.all()) {
     const Time since = lost_since(route);
     if (since == never) {
@@ -53,6 +57,10 @@ std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
     const bool long_gone = now - since > 2 * timing.lease;
     if (long_gone) route.connected_until = Time{};
     searches_ += long_gone ? 0 : 1;
+    if (!long_gone && route.heard_at != Time{} && route.grace == Duration{} && now - since > timing.suspect) {
+      const std::uint32_t machine = context_.host(route.peer).machine;
+      several_lost = several_lost || std::exchange(lost_machine, machine).value_or(machine) != machine;
+    }
     // Heartbeats go on meanwhile, and notice a peer that is back.
     const Duration pause = long_gone ? std::min((now - since) / 8, timing.interest) * thrift(route.peer)
                                      : brisk * std::max(thrift(route.peer) / 3, 1);
@@ -63,7 +71,9 @@ std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
     std::ranges::stable_sort(due, {}, [](const Route* route) { return route->search.stepped_at; });
     due.resize(steps_a_tick);
   }
-  if (!due.empty()) scout();
+  const bool alone = heard_afar_at_ != Time{} && now - heard_afar_at_ >= timing.suspect + context_.grace;
+  if (several_lost || (alone && !due.empty())) scout();
+  if (now - scouted_at_ > timing.lease) in_reach_.clear();
   std::vector<NodeId> peers;
   for (Route* route : due) {
     route->search.due = true;
@@ -114,6 +124,9 @@ boost::container::small_vector<NodeId, 8> Routes::next_relays(Route& route, Dura
   if (first_step) take(route.relay);
   if (std::exchange(search.guess, good_relay_) != good_relay_ || search.tried % 4 == 0) take(good_relay_);
 
+  for (std::size_t step = 0; step < std::min(in_reach_.size(), most_relays_a_step); ++step)
+    take(in_reach_[next_in_reach_++ % in_reach_.size()]);
+
   // Until the peer counts as silent, one guess is enough, and two corners are.
   const std::size_t hosts = context_.hosts.size();
   const bool silent = waited > context_.timing.silence + route.grace;
@@ -134,13 +147,15 @@ bool Routes::take_as_relay(NodeId node, const Route& route, Duration waited) {
   const Time now = context_.now;
   const Timing& timing = context_.timing;
   if (node == route.peer || node == context_.self.node || context_.host(node).lost) return false;
-  const bool guessed = node == good_relay_ || node == route.relay;
+  const bool guessed = node == good_relay_ || node == route.relay || std::ranges::count(in_reach_, node) != 0;
   // In a large cluster, any other would first have to dial the peer.
   if (context_.hosts.size() >= 2 * peers_a_share && waited < 2 * timing.lease && !guessed &&
       !rounds_.in_line(node, route.peer)) {
     return false;
   }
 
+  // The longer ways come last.
+  if (waited > timing.lease && detoured(node)) return true;
   const Route* hop = routes_.find(node);
   const Trail direct = hop != nullptr ? (*hop)[Way::direct] : Trail{};
   if (doubtful(node) && now - direct.sent_at < 2 * timing.lease) return false;
@@ -151,28 +166,30 @@ bool Routes::take_as_relay(NodeId node, const Route& route, Duration waited) {
   return (hop != nullptr && connected(*hop)) || rounds_.adjacent(node) || take_spare_dial();
 }
 
-// Among so many hosts, the search could not try each as the relay in time.
+// Among so many hosts, the search could not try each as the relay in time. Of two parts that one host joins,
+// the smaller has few to try.
 void Routes::scout() {
   const Time now = context_.now;
   const std::size_t hosts = context_.hosts.size();
-  if (hosts < 2 * peers_a_share || heard_afar_at_ == Time{} || now < scouts_rest_until_ ||
-      now - heard_afar_at_ < context_.timing.suspect + context_.grace) {
-    return;
-  }
+  if (hosts < 2 * peers_a_share || now < scouts_rest_until_) return;
   scouted_at_ = now;
   for (std::size_t count = 0; count < scouts_a_tick; ++count) {
-    const auto node = static_cast<NodeId>(++next_to_scout_ % hosts);
+    const auto node = static_cast<NodeId>(++next_to_scout_ * stride % hosts);
     if (!context_.same_machine(node) && !context_.host(node).lost)
       context_.ports.network.ask_deputy(node, now);
+    if (next_to_scout_ % hosts == 0) return void(scouts_rest_until_ = now + context_.timing.suspect);
   }
 }
 
 void Routes::take_answer(const DeputyAnswer& answer) {
-  if (answer.asked_at != scouted_at_ || context_.now < scouts_rest_until_ ||
-      context_.same_machine(answer.node))
+  if (answer.asked_at != scouted_at_ || context_.same_machine(answer.node) ||
+      std::ranges::count(in_reach_, answer.node) != 0)
     return;
-  good_relay_ = answer.node;
-  scouts_rest_until_ = context_.now + context_.timing.suspect;
+  in_reach_.push_back(answer.node);
+  if (in_reach_.size() <= most_in_reach) return;
+  in_reach_.clear();
+  scouted_at_ = Time{};
+  scouts_rest_until_ = context_.now + 2 * context_.timing.lease;
 }
 
 void Routes::review_neighbours() {

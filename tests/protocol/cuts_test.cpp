@@ -1,5 +1,4 @@
 // Networks that are broken in part.
-#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -100,9 +99,9 @@ TEST(Cuts, TheOnlyRelayInACrowdIsFoundWithinTheBound) {
   }
 }
 
-/// The reader, and perhaps one keeper with it, reaches the rest only through a host in no keeper's row or
-/// column: the first such, from that bystander on.
-Duration read_over_a_distant_bridge(std::ptrdiff_t bystander, bool with_a_keeper) {
+/// The reader, perhaps with one keeper and some others, reaches the rest only through a host in no keeper's
+/// row or column: the first such, from that bystander on.
+Duration read_over_a_distant_bridge(std::ptrdiff_t bystander, bool with_a_keeper, std::ptrdiff_t others = 0) {
   Story story{144};
   const std::vector<NodeId> keepers = story.keepers();
   const std::vector<NodeId> hosts = story.bystanders();
@@ -113,7 +112,7 @@ Duration read_over_a_distant_bridge(std::ptrdiff_t bystander, bool with_a_keeper
     return std::ranges::none_of(keepers, [&](NodeId keeper) { return in_line(node, keeper); });
   });
   const NodeId reader = hosts.back();
-  std::set<NodeId> group{reader};
+  std::set<NodeId> group(hosts.end() - 1 - others, hosts.end());
   if (with_a_keeper) group.insert(keepers[4]);
   EXPECT_TRUE(story.write(keepers[0], 1));
   story.fabric().isolate(group);
@@ -130,11 +129,10 @@ TEST(Cuts, OnlyRelayOutsideThePeersRowAndColumnIsFoundWithinTheBound) {
 
 // It depends on when the search comes to that bridge, so several are tried.
 TEST(Cuts, SoItIsByHostsThatStillHearEachOther) {
-  const auto in_time = [](int bystander) {
-    return read_over_a_distant_bridge(bystander, true) <= Story::bound;
-  };
-  KNOWN_ISSUE("distant-bridge-found-late",
-              std::ranges::all_of(std::array{60, 70, 80, 50, 40, 100, 110, 20, 10}, in_time));
+  for (const int bystander : {60, 70, 80, 50, 40, 100, 110, 20, 10})
+    EXPECT_LE(read_over_a_distant_bridge(bystander, true) / 1ms, Story::bound / 1ms) << bystander;
+  for (const int others : {3, 30, 70})
+    EXPECT_LE(read_over_a_distant_bridge(40, true, others) / 1ms, Story::bound / 1ms) << others;
 }
 
 // After the reset, nodes that had not missed the dead one must not each find out in turn that it was their
@@ -298,6 +296,25 @@ TEST(Cuts, BatchesThatWaitedOutACutDoNotPutOffTheNextReset) {
   story.wait(500ms);
   story.destroy(victim);
   EXPECT_TRUE(story.write(story.bystanders()[0], 2));
+}
+
+// It asks again for the copy that it never got, and that request goes round with the page.
+TEST(Cuts, DeafReaderThatWasEvictedDoesNotHoldUpALaterOwner) {
+  Story story{12};
+  const std::vector<NodeId> hosts = story.bystanders();
+  const NodeId deaf = hosts[0];
+  Process& reader = story.map(deaf);
+  ASSERT_TRUE(story.finish(story.begin(reader.touch(PageId{0}, Access::read))));
+  for (const NodeId host : std::span{hosts}.subspan(1)) ASSERT_TRUE(story.write(host, 1));
+  story.lose([&](NodeId, NodeId to, const Batch&) { return to == deaf; });
+  story.begin(reader.touch(Story::word.page, Access::read));
+  std::vector<Pending<Mapped>> stores;
+  for (const NodeId host : std::span{hosts}.subspan(1, 4)) {
+    story.wait(stores.size() == 3 ? 900ms : 10ms);
+    stores.push_back(story.begin(story.map(host).touch(Story::word.page, Access::write)));
+  }
+  ASSERT_TRUE(story.finish(stores.front()));
+  EXPECT_TRUE(story.finish(stores.back(), 50ms));
 }
 
 }  // namespace
