@@ -210,7 +210,8 @@ That leaves a job whose only meeting loses its only word in this way. It was not
 
 Seed 82287 at f8aa209 stalls for 0.181 s in calm weather, where 0.179 s are allowed. The time is a whole subcycle of a job on 60 hosts, whose cells share one page.
 The page changes hands 140 times in it, with at most 4.4 ms between two, and more than 50 of those wait for a save. No pause is as long as a timer for failures.
-The bound does not grow with the ranks. It was left as it is.
+The bound does not grow with the ranks. It was left as it is. `KnownWaits.SixtyHosts*` shows the same with slower disks (`long-round-counts-as-stall`):
+each store must be saved before the next host sees it, so the round lasts at least 60 saves.
 
 ## Wrong guesses
 

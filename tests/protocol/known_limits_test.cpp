@@ -34,5 +34,25 @@ TEST(KnownIssues, ACheckpointDoesNotWaitForAnUnusedShard) {
   EXPECT_EQ(story.outcome(second, 20s), Outcome::ok);
 }
 
+// To the checkpoint's node, this is the story above. Only those three could tell it that the shard is in use.
+TEST(KnownIssues, ACheckpointHasNoLaterWriteOfKeepersThatWereCutOff) {
+  Story story{20, 1, 2};
+  const Seats seats = story.cluster().witness().view(ShardId{1}).seats;
+  const Address word{PageId{story.cluster().layout().shard_pages()}, 0};
+  Process& process = story.attach(story.keepers()[0]);
+  Process& writer = story.attach(seats[0].node);
+  ASSERT_EQ(story.outcome(process.call(checkpoint(1))), Outcome::ok);
+  story.fabric().isolate({seats[0].node, seats[1].node, seats[2].node});
+  const Pending<Answer> second = story.begin(process.call(checkpoint(2)));
+  const bool came_first = story.outcome(second, 60s).has_value();
+  ASSERT_EQ(story.outcome(writer.write(word, 7)), Outcome::ok);
+  story.fabric().heal();
+  ASSERT_EQ(story.outcome(second, 20s), Outcome::ok);
+  ASSERT_EQ(story.outcome(process.call(restore()), 20s), Outcome::ok);
+  const std::optional<Answer> read = story.finish(story.begin(process.read(word.page)));
+  ASSERT_TRUE(read);
+  EXPECT_EQ(word_of(read.value_or(Answer{}).bytes, word.word), came_first ? 0U : 7U);
+}
+
 }  // namespace
 }  // namespace fdsm::sim

@@ -1,4 +1,4 @@
-// Waits that outlast their bound although the page's keepers are healthy.
+// Waits that could outlast their bound although the page's keepers are healthy.
 #include "../support/known_issue.h"
 #include "story.h"
 
@@ -11,6 +11,11 @@ Task store_often(Process& process) {
     process.store(Story::word, value);
     co_await process.sleep(10ms);
   }
+}
+
+Task store_once(Process& process, std::uint64_t& stored) {
+  co_await process.touch(Story::word.page, Access::write);
+  process.store(Story::word, ++stored);
 }
 
 // The lease is waited out first, and then each step of the reset waits for a processor.
@@ -30,7 +35,7 @@ TEST(KnownWaits, FailureAmongBusyHostsCostsNoMoreThanAmongIdleOnes) {
   KNOWN_ISSUE("busy-hosts-recover-late", longest <= Story::bound);
 }
 
-// All operations that wait at the owner share one save, wherever they stand in its queue.
+// Operations that wait at the owner share one save, but only those that stand before the store.
 TEST(KnownWaits, StoreIsServedBeforeALaterWrite) {
   Story story{9};
   const std::vector<NodeId> hosts = story.bystanders();
@@ -46,11 +51,43 @@ TEST(KnownWaits, StoreIsServedBeforeALaterWrite) {
   const std::optional<Mapped> seen = story.finish(store);
   ASSERT_TRUE(seen);
   ASSERT_EQ(story.outcome(later), Outcome::ok);
+  EXPECT_NE(word_of(seen.value_or(Mapped{}).bytes, Story::word.word), 3U);
+}
+
+// A page waits only briefly for a thread, which may have been stopped for good.
+TEST(KnownWaits, StoreKeepsItsTurnWhileItsThreadHasNoProcessor) {
+  Story story{9};
+  const std::vector<NodeId> hosts = story.bystanders();
+  for (const NodeId host : hosts) ASSERT_TRUE(story.write(host, 1));
+  const Pending<Mapped> store = story.begin(story.map(hosts[0]).touch(Story::word.page, Access::write));
+  story.host(hosts[0]).pause_programs();
+  story.wait(5ms);
+  const Pending<Answer> later = story.begin(story.attach(hosts[1]).write(Story::word, 3));
+  story.wait(50ms);
+  story.host(hosts[0]).resume();
+  const std::optional<Mapped> seen = story.finish(store);
+  ASSERT_TRUE(seen);
+  ASSERT_EQ(story.outcome(later), Outcome::ok);
   KNOWN_ISSUE("store-served-out-of-turn", word_of(seen.value_or(Mapped{}).bytes, Story::word.word) != 3);
 }
 
-// The reset needs one of those two, which waits a lease for the writer's saves and then lets its lease run
-// out.
+// Each store is saved before the next host sees it. The bound is the one that seeds have in calm weather.
+TEST(KnownWaits, SixtyHostsTakeTheirTurnsAtOnePageWithoutAStall) {
+  Story story{60};
+  std::vector<Process*> writers;
+  for (std::uint16_t host = 0; host < 60; ++host) {
+    writers.push_back(&story.map(NodeId{host}));
+    ASSERT_TRUE(story.store(*writers.back(), 0));
+  }
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().latency = 6ms;
+  const Time began = story.now();
+  std::uint64_t stored = 0;
+  for (Process* writer : writers) writer->start_thread(store_once(*writer, stored));
+  ASSERT_TRUE(story.wait_until([&] { return stored == writers.size(); }, Story::bound));
+  KNOWN_ISSUE("long-round-counts-as-stall", story.now() - began < Story::lease / 7);
+}
+
+// The reset needs one of those two, which cannot know by itself that the writer's lease has run out.
 TEST(KnownWaits, WriterThatReachesTwoOfFourKeepersCostsOneFailure) {
   Story story{8};
   const std::vector<NodeId> hosts = story.bystanders();
@@ -64,10 +101,10 @@ TEST(KnownWaits, WriterThatReachesTwoOfFourKeepersCostsOneFailure) {
   });
   const Time began = story.now();
   ASSERT_TRUE(story.write(hosts[1], 2, 4 * Story::lease));
-  KNOWN_ISSUE("writer-with-two-keepers-holds-reset", story.now() - began <= Story::bound);
+  EXPECT_LE((story.now() - began) / 1ms, Story::bound / 1ms);
 }
 
-// No single relay joins the two writers, so the page can pass between them only by a reset.
+// No single relay joins the two writers.
 TEST(KnownWaits, ResetsEndAlthoughManyLinksStayCut) {
   Story story{8};
   const std::vector<NodeId> hosts = story.bystanders();
@@ -87,7 +124,29 @@ TEST(KnownWaits, ResetsEndAlthoughManyLinksStayCut) {
     ASSERT_TRUE(story.write(hosts[2], value, 2 * Story::bound));
     story.wait(300ms);
   }
-  KNOWN_ISSUE("resets-follow-each-other", story.cluster().total(&Counters::resets) == before);
+  EXPECT_EQ(story.cluster().total(&Counters::resets), before);
+}
+
+// The hosts stand in one line, with the keepers in its middle.
+TEST(KnownWaits, ResetsEndHoweverLongTheWayBetweenTwoWriters) {
+  Story story{9};
+  const std::vector<NodeId> hosts = story.bystanders();
+  const std::vector<NodeId> keepers = story.keepers();
+  const std::vector line{hosts[0],   hosts[2],   keepers[0], keepers[1], keepers[2],
+                         keepers[3], keepers[4], hosts[3],   hosts[1]};
+  for (const NodeId host : line) story.fabric().isolate({host});
+  for (std::size_t index = 1; index < line.size(); ++index)
+    story.fabric().heal_within({line[index - 1], line[index]});
+  for (const NodeId host : std::span{hosts}.first(2)) {
+    Process& process = story.map(host);
+    process.start_thread(store_often(process));
+  }
+  story.wait(40s);
+  const std::uint64_t resets = story.cluster().total(&Counters::resets);
+  const std::uint64_t handoffs = story.cluster().total(&Counters::handoffs);
+  story.wait(10s);
+  EXPECT_EQ(story.cluster().total(&Counters::resets), resets);
+  EXPECT_GT(story.cluster().total(&Counters::handoffs), handoffs + 100);
 }
 
 }  // namespace
