@@ -1,7 +1,8 @@
 /* fdsm: one block of memory, shared by programs on many hosts.
  *
  * Calls return FDSM_OK or one of the codes below, unless the signature says otherwise. All are thread-safe,
- * and buffers may lie inside the block. A call on an unreachable page waits; it never gives old bytes. */
+ * and buffers may lie inside the block, even over the bytes that the call copies. A call on an unreachable
+ * page waits; it never gives old bytes. */
 #ifndef FDSM_H
 #define FDSM_H
 

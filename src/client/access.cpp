@@ -1,6 +1,7 @@
 // The C API's explicit reads, writes and atomics.
 #include "client/attachment.h"
 #include "client/caller.h"
+#include "client/mapped_range.h"
 
 namespace fdsm {
 namespace {
@@ -22,6 +23,11 @@ struct Range {
 
   [[nodiscard]] std::size_t pages() const {
     return bytes == 0 ? 0 : (offset + bytes - 1) / page_size - offset / page_size + 1;
+  }
+
+  /// If so, a call's first pages would change the bytes that its later ones are to copy.
+  [[nodiscard]] bool overlaps(const void* buffer) const {
+    return overlaps_offsets(buffer, bytes, offset, offset + bytes);
   }
 
   [[nodiscard]] Piece piece(std::size_t index) const {
@@ -159,7 +165,11 @@ int fdsm_read(fdsm_t* dsm, uint64_t offset, void* to, size_t bytes) {
     if (const int code = check_loaded(dsm); code != FDSM_OK) return code;
     auto* const buffer = static_cast<std::byte*>(to);
     if (range.pages() == 1 && read_cached(*self.link, range.piece(0), buffer)) return FDSM_OK;
-    return read_pages(self, range, buffer);
+    if (!range.overlaps(buffer)) return read_pages(self, range, buffer);
+    std::vector<std::byte> aside(bytes);
+    const int code = read_pages(self, range, aside.data());
+    if (code == FDSM_OK) std::ranges::copy(aside, buffer);
+    return code;
   });
 }
 
@@ -168,7 +178,10 @@ int fdsm_write(fdsm_t* dsm, uint64_t offset, const void* from, size_t bytes) {
   return with_range(dsm, range, [&](Attachment& self) {
     if (from == nullptr && bytes != 0) return fail(Outcome::invalid, "the buffer is NULL");
     // Even a write of nothing acknowledges earlier stores.
-    return bytes == 0 ? fdsm_sync(dsm) : write_pages(self, range, static_cast<const std::byte*>(from));
+    if (bytes == 0) return fdsm_sync(dsm);
+    const auto* const buffer = static_cast<const std::byte*>(from);
+    if (!range.overlaps(buffer)) return write_pages(self, range, buffer);
+    return write_pages(self, range, std::vector<std::byte>(buffer, buffer + bytes).data());
   });
 }
 

@@ -4,6 +4,7 @@
 #include "client/attachment.h"
 #include "client/creation.h"
 #include "client/location.h"
+#include "client/mapped_range.h"
 
 namespace {
 
@@ -91,8 +92,18 @@ Checked<arrays::Box> box_of(const Wish& wish, const Premises& premises) {
   return box;
 }
 
+/// Takes the place of a buffer that lies in the array itself, whose cells would change while they are copied.
+using Aside = std::vector<std::byte>;
+
+/// Zero if the buffer lies elsewhere.
+std::size_t bytes_aside(const Wish& wish, const Premises& premises, const arrays::Box& box) {
+  const std::size_t bytes = box.cells() * arrays::element_type(wish.type)->bytes;
+  const auto [first, end] = premises.bounds();
+  return overlaps_offsets(wish.memory, bytes, first, end) ? bytes : 0;
+}
+
 /// It takes no lock unless the cells are on the move, so a reader that is paused holds up nobody.
-Checked<void> get(Attachment& self, const Wish& wish, std::byte* to) {
+Checked<void> get(Attachment& self, const Wish& wish, std::byte* to, Aside& aside) {
   ARRAYS_TRY(check_pointers(wish));
   const arrays::Reach reach{self.connection};
   for (;;) {
@@ -109,7 +120,8 @@ Checked<void> get(Attachment& self, const Wish& wish, std::byte* to) {
 
     const auto heading = premises->read_heading(reach);
     if (heading) {
-      ARRAYS_TRY(arrays::Cells{reach, *premises, *heading}.get(*box, to));
+      aside.resize(bytes_aside(wish, *premises, *box));
+      ARRAYS_TRY(arrays::Cells{reach, *premises, *heading}.get(*box, aside.empty() ? to : aside.data()));
     } else {
       if (heading.error().code != FDSM_INVALID) return tl::unexpected{heading.error()};
       ARRAYS_TRY(waited_for_opening(*self.link, *premises, *before));
@@ -126,7 +138,7 @@ Checked<void> get(Attachment& self, const Wish& wish, std::byte* to) {
   }
 }
 
-Checked<void> put_at(NodeLink& link, const Location& location, const Wish& wish,
+Checked<void> put_at(NodeLink& link, const Location& location, const Wish& wish, Aside& aside,
                      arrays::Cells::Progress& progress) {
   const auto& [premises, heading, stamp] = location;
   const auto box = box_of(wish, premises);
@@ -139,8 +151,9 @@ Checked<void> put_at(NodeLink& link, const Location& location, const Wish& wish,
   // Its first opening must not take it for zeros.
   if (premises.made_tiled() && heading->state == Heading::State::unused)
     ARRAYS_TRY(premises.write_heading(reach, {Heading::State::plain}));
-  return arrays::Cells{reach, premises, *heading}.put(*box, static_cast<const std::byte*>(wish.memory),
-                                                      progress);
+  const auto* const from = static_cast<const std::byte*>(wish.memory);
+  if (aside.empty()) aside.assign(from, from + bytes_aside(wish, premises, *box));
+  return arrays::Cells{reach, premises, *heading}.put(*box, aside.empty() ? from : aside.data(), progress);
 }
 
 /// It takes no lock. The node refuses the writes that come after the cells may have moved, and they are made
@@ -150,10 +163,10 @@ Checked<void> put(Attachment& self, const Wish& wish, arrays::Cells::Progress& p
   if (const int code = check_loaded(&self); code != FDSM_OK) return arrays::refuse(last_error(), code);
   const auto passage = self.sibling.prepare_change();
   if (!passage) return arrays::refuse(last_error(), raw(passage.error()));
-  for (;;) {
+  for (Aside aside;;) {
     const auto location = locate(*self.link, wish.name, self.place->in_job);
     ARRAYS_TRY(location);
-    auto done = put_at(passage->link, *location, wish, progress);
+    auto done = put_at(passage->link, *location, wish, aside, progress);
     if (done || done.error().code != FDSM_INVALID) return done;
     const auto now = Stamp::read({self.connection});
     ARRAYS_TRY(now);
@@ -221,7 +234,11 @@ int fdsm_array_list(fdsm_t* dsm, fdsm_array_t* to, size_t capacity, size_t* coun
 int fdsm_array_get(fdsm_t* dsm, const char* name, int type, int dimensions, const int64_t* first,
                    const int64_t* count, void* to) {
   return as_one_call(dsm, [&](Attachment& self) {
-    return code_of(get(self, {name, type, dimensions, first, count, to}, static_cast<std::byte*>(to)));
+    auto* const buffer = static_cast<std::byte*>(to);
+    Aside aside;
+    const auto done = get(self, {name, type, dimensions, first, count, to}, buffer, aside);
+    if (done) std::ranges::copy(aside, buffer);
+    return code_of(done);
   });
 }
 

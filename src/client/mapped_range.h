@@ -40,6 +40,12 @@ inline bool overlaps_block(std::uintptr_t start, std::size_t bytes) {
          (start < block_address && bytes > block_address - start && in_block(block_address));
 }
 
+/// Whether a buffer has some of the block's bytes from offset `first` up to `end`.
+inline bool overlaps_offsets(const void* buffer, std::size_t bytes, std::uint64_t first, std::uint64_t end) {
+  const auto start = reinterpret_cast<std::uintptr_t>(buffer);
+  return start < block_address + end && block_address + first < start + bytes;
+}
+
 using Buffers = std::span<const iovec>;
 
 /// None while the block is not mapped, or if the kernel would refuse the list.

@@ -3,6 +3,7 @@
 
 #include <future>
 #include <numeric>
+#include <ranges>
 
 #include "program.h"
 
@@ -66,6 +67,30 @@ TEST(Calls, LongUnalignedWritesFromManyThreadsAreReadBackElsewhere) {
       }
     });
   }
+}
+
+TEST(Calls, ABufferMayOverlapWhatTheCallCopies) {
+  const LocalCluster cluster{5, "16M", {"--durability", "memory"}};
+  Child program{[&] {
+    Program dsm{cluster, 0};
+    constexpr std::uint64_t shape = 9 << 17;
+    constexpr std::int64_t shift = 513;
+    constexpr std::int64_t count = shape - shift;
+    constexpr std::int64_t start = 0;
+    fdsm_array_t array{};
+    Program::check(fdsm_array_create(dsm, "a", FDSM_INT64, 1, &shape, &array));
+    auto* const cells = reinterpret_cast<std::int64_t*>(dsm.map() + array.offset);
+    const auto shifts = [&](const auto& call) {
+      std::iota(cells, cells + shape, 0);
+      Program::check(call());
+      return std::ranges::equal(std::span{cells + shift, count}, std::views::iota(start, count));
+    };
+    REQUIRE(shifts([&] { return fdsm_write(dsm, array.offset + 8 * shift, cells, 8 * count); }));
+    REQUIRE(shifts([&] { return fdsm_read(dsm, array.offset, cells + shift, 8 * count); }));
+    REQUIRE(shifts([&] { return fdsm_array_put(dsm, "a", FDSM_INT64, 1, &shift, &count, cells); }));
+    REQUIRE(shifts([&] { return fdsm_array_get(dsm, "a", FDSM_INT64, 1, &start, &count, cells + shift); }));
+  }};
+  EXPECT_SUCCEEDS(program);
 }
 
 TEST(Calls, MoreThreadsThanSlotsMayWaitWithoutBlockingTheOneTheyWaitFor) {
