@@ -1,5 +1,6 @@
 #include "client/process.h"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
@@ -35,6 +36,10 @@ void name_parent() { static_cast<void>(process_name()); }
 
 [[maybe_unused]] const int sees_forks = ::pthread_atfork(name_parent, nullptr, begin_child);
 
+// libc takes the program's thread-local data out of each stack. Only this tells how much that is.
+const auto least_stack =
+    reinterpret_cast<std::size_t (*)(const pthread_attr_t*)>(::dlsym(RTLD_DEFAULT, "__pthread_get_minstack"));
+
 void* exit_as_last_thread(void* /*nothing*/) {
   sigset_t none;
   ::sigemptyset(&none);
@@ -68,12 +73,19 @@ void end_process(std::string_view why, std::string_view detail) {
 
 int create_thread(decltype(&::pthread_create) create, pthread_t& thread, void* (*body)(void*),
                   void* argument) {
-  if (create(&thread, nullptr, body, argument) == 0) return 0;
-  pthread_attr_t small{};
-  ::pthread_attr_init(&small);
-  ::pthread_attr_setstacksize(&small, std::size_t{256} << 10);
-  const int error = create(&thread, &small, body, argument);
-  ::pthread_attr_destroy(&small);
+  pthread_attr_t attributes{};
+  ::pthread_attr_init(&attributes);
+  std::size_t usual = 0;
+  ::pthread_attr_getstacksize(&attributes, &usual);
+  const std::size_t enough =
+      (least_stack == nullptr ? 0 : least_stack(&attributes)) + (std::size_t{256} << 10);
+  int error = 0;
+  for (const std::size_t bytes : {std::max(usual, enough), enough}) {
+    ::pthread_attr_setstacksize(&attributes, bytes);
+    error = create(&thread, &attributes, body, argument);
+    if (error == 0) break;
+  }
+  ::pthread_attr_destroy(&attributes);
   return error;
 }
 
