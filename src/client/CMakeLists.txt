@@ -15,6 +15,8 @@ set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_link_options(fdsm PRIVATE LINKER:--version-script=${exports} LINKER:-z,nodelete LINKER:-z,now)
 if(NOT FDSM_SANITIZE)
   target_link_options(fdsm PRIVATE LINKER:--no-undefined)
+  # It makes itself global, and with that whatever it needs. A plugin that uses libc++ would get a mixture.
+  target_link_options(fdsm PRIVATE -static-libstdc++ LINKER:--exclude-libs,libstdc++.a)
 endif()
 set_target_properties(fdsm PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
                                       LINK_DEPENDS ${exports})

@@ -1,10 +1,10 @@
-"""A program that has mapped the block loads other libraries just as one that has not."""
+"""Mapping the block does not change which programs run, or what the libraries that they load do."""
 
 import sys
 import unittest
 from pathlib import Path
 
-from user import FDSM, Argument, UserTest, run
+from user import BUILD, FDSM, SOURCE, Argument, UserTest, run
 
 PREAMBLE = """
 import _ctypes, ctypes, fdsm, mmap, sys
@@ -18,6 +18,25 @@ void omp_set_lock(void* lock) { ++calls; }
 int calls_so_far(void) { return calls; }
 """
 
+LARGE_THREADS = r"""
+#include <fdsm.h>
+#include <stdio.h>
+#include <sys/wait.h>
+#include <unistd.h>
+_Thread_local volatile char scratch[16 << 20];
+int main(void) {
+  fdsm_t* dsm;
+  long* block;
+  scratch[0] = 1;
+  if (fdsm_attach(NULL, &dsm) || fdsm_map(dsm, (void**)&block)) return 1;
+  if (fork() == 0) _exit(++*block != 1);
+  int status;
+  wait(&status);
+  printf("%d %ld\n", status, *block);
+  return fdsm_detach(dsm);
+}
+"""
+
 
 class Loading(UserTest):
     def library(self, name: str, code: str, *options: Argument) -> Path:
@@ -26,9 +45,25 @@ class Loading(UserTest):
         run("cc", "-shared", "-fPIC", source, "-o", library, *options)
         return library
 
+    def job(self, *command: Argument) -> list[str]:
+        options = ["-q", "-n", 1, "--size", "4M", "--dir", self.folder / "c"]
+        return run(FDSM, "run", *options, "--", *command).split()
+
     def after_mapping(self, code: str, *arguments: Argument) -> list[str]:
-        job = [sys.executable, "-c", PREAMBLE + code, *arguments]
-        return run(FDSM, "run", "-q", "-n", 1, "--size", "4M", "--dir", self.folder / "c", "--", *job).split()
+        return self.job(sys.executable, "-c", PREAMBLE + code, *arguments)
+
+    def test_thread_local_data_may_be_larger_than_the_usual_stack(self) -> None:
+        source, program, library = self.folder / "program.c", self.folder / "program", BUILD / "lib"
+        source.write_text(LARGE_THREADS)
+        link = [f"-L{library}", f"-Wl,-rpath,{library}", "-lfdsm"]
+        run("cc", f"-I{SOURCE}/include", source, "-o", program, *link)
+        self.assertEqual(self.job("prlimit", f"--stack={2 << 20}", program), ["0", "1"])
+
+    def test_a_package_keeps_its_own_cxx_library(self) -> None:
+        call = "int __cxa_get_globals(void)"
+        other = self.library("c++abi", call + "{ return 42; }")
+        package = self.library("package", call + "; int ask(void) { return __cxa_get_globals(); }", other)
+        self.assertEqual(self.after_mapping("print(ctypes.CDLL(sys.argv[1]).ask())", package), ["42"])
 
     def test_constructors_run_after_those_of_their_dependencies(self) -> None:
         start = "__attribute__((constructor)) static void start(void)"
