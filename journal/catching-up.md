@@ -54,6 +54,10 @@ second history gives a stale value in the first, which has only the two losses t
 Only something that cannot go back with the disk could tell the two apart. A restarted keeper is therefore not healthy until it has caught up, and
 `fdsm cluster forget` is how an operator says that E counts as one of the two losses.
 
+*Tried:* a start by any four keepers that have their disks. `Starts.FourSoundDisksDoNotServeWithoutTheFifth` tells the first history, and with that change the read gives zero for an acknowledged 7, for good.
+The change is kept as the planted bug `cold-reset-by-four-disks`. Nor can C and D have noted anything that helps: A, B and E must be able to save while C and D are cut off, and a keeper that is cut off just before
+the power goes has the same disk as one that is not. Saving on four would close the gap, but stop all writes when two hosts are down.
+
 **A replacement with three of its six hosts dead** (`replacement-cut-short-waits`). Say N replaces L beside A, B, C and D. Before, {C, D, L} must be able to serve without the others; afterwards
 {A, B, N} must. The two have no host in common, so they must never both be able, and neither can tell dead hosts from a partition. Every step of a protocol changes one host's state, and so what
 only one of the two can do. So some moment lies between the first losing that ability and the second gaining it, and three deaths at that moment stop the shard. More phases only move it. It serves
@@ -62,3 +66,9 @@ again when any of the three returns.
 L need not be among the dead: with A, B and N out of reach, {C, D, L} wait too, once one of them has recorded the replacement. A review of the simulator's checks found that
 in 3 seeds of 22,000, which a check had excused (`Keepers.ThreeOfTheOldSetServe*`). It excused any run in which one of the three healed keepers ended up unseated or not caught up.
 Now the replacement must have been sealed before they were healed.
+
+*Tried:* letting {C, D, N} serve without L's promise, which is the planted bug `newcomer-counts-alone`. They cannot tell it from the history in which {A, B, L} serve the old set beyond a partition.
+A step through a set of four or six only renames the moment. During a replacement the page has six hosts, and any four of them that are healthy do serve.
+
+*Not built:* if the replacement's steward is C or D and has run without a break, it knows that it never opened, so {C, D, L} could take the replacement back. That shortens no wait when the steward is A or B,
+and it needs L to remember whom it has promised, and a record that undoes another.

@@ -51,28 +51,34 @@ at different times, some shards became the copy's although `status` said `diverg
 
 **Test.** `test_a_copy_that_has_replaced_two_keepers_does_not_change_the_original`.
 
-**Cost.** A shard is refused if two of its disks go back in time while two other keepers have both missed the resets that seated them. The disks then look just as they do beside a copy.
+**Cost.** None, since [two newcomers can no longer both miss their resets](#a-copy-that-has-replaced-keepers-beside-an-empty-disk).
 
-## Still open: a start that was cut short
-
-**Found by** the same tester.
-
-**How it showed.** The original's last start was killed between seals and records. Then up to 39 of 64 shards opened on the copy's record, in 4 of 9 runs.
-
-**Cause.** `Reset::out_of_line` takes any seal with a higher number for knowledge of the copy's start. By reading, a keeper with an empty disk leaves a like gap in the case above, since it says nothing against the copy.
-
-**Why it is open.** Two power cuts leave the same seals and records without any copy: one after a start's first record, and one after the next start's seals. A fix must store more, such as
-whether a start opened, or which record it followed from.
-
-**Test.** `copy-takes-over`.
-
-## Still open: a folder that is swapped into a running cluster
+## A seal with a higher number passed for knowledge of the copy's start
 
 **Found by** the same tester.
 
-**How it showed.** One node of five was stopped, and at once started on the folder of a used copy. It was reported as `diverged`, and emptied. In 3 of 60 runs, one shard had lost its acknowledged writes and
-its checkpoint, and served as usual. That happened in none of 68 runs with the cluster stopped, and none of 6 with 3 s between the node's stop and start.
+**How it showed.** The original's last start was killed between seals and records. Then up to 39 of 64 shards opened on the copy's record, in 4 of 9 runs. And one node of a running cluster was stopped, and at once
+started on the folder of a copy: in 3 of 60 runs, one shard lost its acknowledged writes and its checkpoint.
 
-**Cause.** Inferred, not traced: the gap above. The node's leaving starts resets, and one that has its seals but no records is abandoned when the copy's higher view arrives.
+**Cause.** A keeper stored only its last seal, so any higher one had to count as "I sealed for that start". A reset that was sealed and never recorded leaves such a seal, and a node's leaving starts resets.
 
-**Test.** None of its own. `copy-takes-over` has the start that was cut short.
+**Fix.** A keeper's seal lists the starts that it has sealed for, and the test is for that very generation. It is a list because a start may have left its record on one keeper only, and others may be cut short after it.
+The one that the steward builds on is never dropped from it.
+
+**Tests.** `Starts.*`, and `test_a_copy_does_not_change_an_original_whose_starts_were_cut_short`.
+
+**Cost.** About 20 bytes in a seal. A generation has 16 random bits, so where both copies give a start the same count and steward, one in 65,536 still looks alike.
+
+## A copy that has replaced keepers, beside an empty disk
+
+**Found by** reading the code.
+
+**How it showed.** As with two replaced keepers above, once one disk of the original was emptied too.
+
+**Cause.** The empty disk said nothing against the copy, and it could not be made to: a true view might be known to only three keepers, of which two may lose their disks.
+
+**Fix.** A replacement is called off unless the newcomer or all four others have sealed, so four keepers of any view know its start. A shard stays closed if only one does, whatever the reason.
+
+**Test.** `test_nor_does_it_if_one_of_the_originals_disks_is_empty`.
+
+**Cost.** While a second keeper is away, a replacement is tried again if the newcomer's seal is late.

@@ -25,9 +25,9 @@ void FakeDisk::erase(Handle handle) {
   append(Erase{handle});
 }
 
-void FakeDisk::put_seal(ShardId shard, Generation sealed, const Era& era) {
+void FakeDisk::put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts) {
   machine_.trace("disk seal s{} g{:x}", raw(shard), raw(sealed));
-  append(Seal{shard, sealed, era});
+  append(Seal{shard, sealed, era, starts});
   machine_.cluster().witness().sealed(shard, sealed);
 }
 
@@ -136,6 +136,7 @@ Recovered FakeDisk::recover() {
     } else if (const auto* seal = std::get_if<Seal>(&entry)) {
       shards[seal->shard].sealed = seal->sealed;
       shards[seal->shard].era = seal->era;
+      shards[seal->shard].starts = seal->starts;
     } else if (const auto* accept = std::get_if<Accept>(&entry)) {
       shards[accept->shard].record = accept->record;
     }

@@ -11,12 +11,34 @@ namespace fdsm::sim {
 class Machine;
 
 class FakeDisk final : public Disk {
+  struct Put {
+    PageId page;
+    Version version;
+    Body body;
+  };
+  struct Erase {
+    Handle handle;
+  };
+  struct Seal {
+    ShardId shard;
+    Generation sealed;
+    Era era;
+    Starts starts;
+  };
+  struct Accept {
+    ShardId shard;
+    Record record;
+  };
+  using Entry = std::variant<Put, Erase, Seal, Accept>;
+
  public:
+  using Backup = std::vector<Entry>;
+
   FakeDisk(World& world, Machine& machine) : world_(world), machine_(machine) {}
 
   Handle put(PageId page, Version version, const PackedBody& body) override;
   void erase(Handle handle) override;
-  void put_seal(ShardId shard, Generation sealed, const Era& era) override;
+  void put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts) override;
   void put_record(ShardId shard, const Record& record) override;
   void commit(std::uint64_t ticket) override;
   void load(std::uint64_t token, Handle handle) override;
@@ -26,6 +48,11 @@ class FakeDisk final : public Disk {
   void lose_unsynced();
   void roll_back_at_next_start() { rolls_back_ = true; }
   void wipe();
+  [[nodiscard]] Backup back_up() const { return log_; }
+  void put_back(Backup backup) {
+    log_ = std::move(backup);
+    durable_ = log_.size();
+  }
   /// Puts back a copy that was made between formatting and the first start.
   void roll_back_to_formatting();
   /// Nothing more becomes durable until it is wiped.
@@ -48,25 +75,6 @@ class FakeDisk final : public Disk {
   Duration latency = 200us;
 
  private:
-  struct Put {
-    PageId page;
-    Version version;
-    Body body;
-  };
-  struct Erase {
-    Handle handle;
-  };
-  struct Seal {
-    ShardId shard;
-    Generation sealed;
-    Era era;
-  };
-  struct Accept {
-    ShardId shard;
-    Record record;
-  };
-  using Entry = std::variant<Put, Erase, Seal, Accept>;
-
   [[nodiscard]] std::vector<Handle> sound_versions(PageId page) const;
   void append(Entry entry);
   void make_durable(std::size_t entries);

@@ -178,6 +178,9 @@ struct View {
   Generation unanimous{};
 };
 
+/// The last resets of all five that one keeper took part in, oldest first. A copy of the cluster has others.
+using Starts = std::vector<Generation>;
+
 struct PageVersion {
   PageId page{};
   Version version;

@@ -6,6 +6,28 @@ namespace {
 
 /// A tenant that is still saving keeps its lease through a recall for at most this many leases.
 constexpr int recall_cap = 20;
+/// A keeper names at most so many starts that have yet to give it a record.
+constexpr std::size_t most_starts = 16;
+
+bool knows_start(const KeptShard& kept) {
+  const Generation start = kept.recalled_from.unanimous;
+  return kept.shelf.recorded().unanimous == start || std::ranges::count(kept.starts, start) != 0;
+}
+
+// Any start that it has sealed for may have left a record on another keeper, so a later seal must not hide
+// it.
+void note_starts(KeptShard& kept, const msg::Seal& seal, NodeId self) {
+  const View& base = kept.recalled_from;
+  const auto seat = seat_of(base.seats, self);
+  const bool newcomer = !seat || base.seats[*seat].since > base.unanimous;
+  const auto not_current = [&](Generation start) { return start != base.unanimous; };
+  std::erase_if(kept.starts, [&](Generation start) {
+    return not_current(start) && start <= kept.shelf.recorded().unanimous;
+  });
+  if (newcomer && !knows_start(kept)) kept.starts.push_back(base.unanimous);
+  if (seal.start) kept.starts.push_back(seal.generation);
+  while (kept.starts.size() > most_starts) kept.starts.erase(std::ranges::find_if(kept.starts, not_current));
+}
 
 }  // namespace
 
@@ -104,7 +126,7 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
                        .wanted = kept.wanted,
                        .seated_by = kept.seated_by,
                        .seats_before = kept.seats_before,
-                       .sealed = kept.sealed,
+                       .knows_start = knows_start(kept),
                        .recorded = kept.shelf.recorded().generation,
                        .unanimous = kept.shelf.recorded().unanimous};
   // A writer that has lapsed in a young generation may still hold locks under its lease on the one before.
@@ -130,6 +152,7 @@ void Keeper::on(Peer from, const msg::Seal& seal) {
   if (kept->sealed < seal.generation) {
     if (!seat_of(kept->recalled_from.seats, context_.self.node)) take_seat(seal.shard, *kept);
     kept->sealed = seal.generation;
+    note_starts(*kept, seal, context_.self.node);
     store_seal(seal.shard, *kept);
   }
   msg::Sealed sealed{seal.shard, seal.generation};

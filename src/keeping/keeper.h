@@ -36,6 +36,7 @@ struct KeptShard {
   std::vector<Incarnation> lapsed;  ///< The writers that it found gone.
   Generation promised{};
   Generation sealed{};
+  Starts starts;           ///< Stored with the seal.
   Peer steward;            ///< The one that it promised.
   View recalled_from;      ///< What that one builds on.
   Generation seated_by{};  ///< As in msg::Recalled.

@@ -45,7 +45,7 @@ msg::Seal Reset::seal_for(const Member& member) const {
   const auto ahead = std::ranges::count_if(
       members_, [&](const Member& other) { return other.recalled.unanimous > member.recalled.unanimous; });
   return {shard_, view_.generation, member.peer.incarnation,
-          static_cast<std::size_t>(ahead) >= quorum || out_of_line(member)};
+          static_cast<std::size_t>(ahead) >= quorum || out_of_line(member), cold_};
 }
 
 void Reset::remind() {
@@ -193,26 +193,29 @@ bool Reset::out_of_line(const Member& member) const {
   const msg::Recalled& has = member.recalled;
   const auto seat = seat_of(base_.seats, member.peer.node);
   if (!has.intact || !seat) return false;
-  const bool unaware = base_.seats[*seat].since <= base_.unanimous && has.sealed < base_.unanimous;
+  const bool unaware = base_.seats[*seat].since <= base_.unanimous && !has.knows_start;
   const bool passed_by = has.unanimous != base_.unanimous && base_.unanimous <= has.recorded &&
                          has.recorded < base_.generation && has.recorded != Generation{};
   return unaware || passed_by;
 }
 
-// Three are more than can have gone back in time. A newcomer may have missed the reset that seated it, so it
-// takes four if any is one of those: of the three that sealed for the view, only one would be left.
+// Three are more than can have gone back in time. A newcomer may have missed the reset that seated it, but
+// four keepers of any true view know its start, and two of those still have their disks.
 bool Reset::diverges() const {
   std::size_t against = 0;
   std::size_t never_seated = 0;
+  std::size_t blank = 0;
   for (const Member& member : members_) {
-    const auto seat = seat_of(base_.seats, member.peer.node);
+    if (!seat_of(base_.seats, member.peer.node)) continue;
     if (out_of_line(member)) {
       ++against;
-    } else if (seat && member.recalled.intact && member.recalled.sealed < base_.seats[*seat].since) {
-      ++never_seated;
+    } else if (member.recalled.intact) {
+      never_seated += member.recalled.knows_start ? 0 : 1;
+    } else if (member.answered() || context_.host(member.peer.node).lost) {
+      ++blank;
     }
   }
-  return against >= quorum || against + never_seated > quorum;
+  return against >= quorum || (blank < quorum && against + never_seated + blank > quorum);
 }
 
 void Reset::refuse_divergence() {
@@ -356,7 +359,9 @@ void Reset::try_choosing() {
     phase_ = Phase::abandoned;
     return;
   }
-  if (outgoing_ && !members_[replacement_->seat].recalled.intact && !members_[replacement_->seat].reported)
+  // Without its seal, a blank newcomer would pass for a lost disk, and too few might know the view's start.
+  if (outgoing_ && !members_[replacement_->seat].reported &&
+      (!members_[replacement_->seat].recalled.intact || std::ranges::count(reports, nullptr) > 1))
     return call_off_replacement();
   // The outgoing keeper may have the last copy, and once unseated it would never be asked.
   if (outgoing_ && !context_.host(*outgoing_).lost &&

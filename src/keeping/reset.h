@@ -78,7 +78,7 @@ class Reset {
   /// Its disk knows nothing of the start that the view names, or has a record that the view cannot have
   /// followed from.
   [[nodiscard]] bool out_of_line(const Member& member) const;
-  /// Three keepers are out of line, or four are either that or unaware of their seats.
+  /// Three keepers are out of line, or four are that, unaware of their seats or without their disks.
   [[nodiscard]] bool diverges() const;
   void refuse_divergence();
   void try_sealing();

@@ -33,7 +33,7 @@ Recovered Catalogue::recover(Broken broken) {
   Recovered recovered;
   for (const auto& [shard, id] : seals_) {
     const Seal seal = decode_seal(log_.read({&id, 1}).front());
-    shards[shard] = {.sealed = seal.sealed, .era = seal.era};
+    shards[shard] = {.sealed = seal.sealed, .era = seal.era, .starts = seal.starts};
   }
   for (const auto& [shard, id] : records_) shards[shard].record = decode_record(log_.read({&id, 1}).front());
   for (auto& [shard, stored] : shards) {

@@ -174,6 +174,7 @@ void encode_seal(const Seal& seal, std::vector<std::byte>& entry) {
   writer(Kind::seal, seal.shard, seal.sealed);
   tail(writer, seal);
   writer(seal.era.block);
+  if (!seal.starts.empty()) writer(seal.starts);
 }
 
 void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& entry) {
@@ -234,6 +235,7 @@ Seal decode_seal(std::span<const std::byte> entry) {
   reader(seal.shard, seal.sealed);
   if (!reader.rest().empty()) tail(reader, seal);
   if (!reader.rest().empty()) reader(seal.era.block);
+  if (!reader.rest().empty()) reader(seal.starts);
   return seal;
 }
 

@@ -14,6 +14,7 @@ struct Seal {
   ShardId shard{};
   Generation sealed{};
   Era era;
+  Starts starts;
 };
 
 /// Stands for a version that reads wrong, and may read right again.

@@ -1,5 +1,7 @@
 add_library(test-odd-file-system MODULE odd_file_system.cpp)
 target_link_libraries(test-odd-file-system PRIVATE ${CMAKE_DL_LIBS})
 fdsm_user_test(folders test_folders.py)
-fdsm_user_test(folders.copies test_copies.py)
+fdsm_user_test(folders.copies test_copies.py CLASS Copies)
+fdsm_user_test(folders.copies.power_cuts test_copies.py CLASS CopiesAfterPowerCuts)
+fdsm_user_test(folders.copies.spares test_copies.py CLASS CopiesWithSpareNodes)
 fdsm_user_test(folders.damage test_damage.py)

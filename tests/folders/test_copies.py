@@ -7,7 +7,6 @@ import signal
 import time
 import unittest
 
-from known_issue import known_issue
 from user import BUILD, FDSM, Background, UserTest, attempt, cluster, python_on, run
 
 
@@ -164,15 +163,13 @@ class CopiesAfterPowerCuts(CopyTest):
             self.fill(self.branch, "b")
         for _ in range(3):
             self.cut_a_start_short()
-        letters = self.letters_after_a_long_refusal()
-        with known_issue("copy-takes-over"):
-            self.assertEqual(letters, "a")
+        self.assertEqual(self.letters_after_a_long_refusal(), "a")
 
 
 class CopiesWithSpareNodes(CopyTest):
     nodes = 7
 
-    def test_a_copy_that_has_replaced_two_keepers_does_not_change_the_original(self) -> None:
+    def replace_two_keepers_in_the_copy(self) -> None:
         with cluster(self.branch):
             for node in 1, 2:
                 run(FDSM, "cluster", "down", "--dir", self.branch, "--node", node)
@@ -180,6 +177,14 @@ class CopiesWithSpareNodes(CopyTest):
             run(FDSM, "status", "--dir", self.branch, "--wait", 120)
         with cluster(self.original):
             self.fill(self.original, "c")
+
+    def test_a_copy_that_has_replaced_two_keepers_does_not_change_the_original(self) -> None:
+        self.replace_two_keepers_in_the_copy()
+        self.assertEqual(self.letters_after_a_long_refusal(), "c")
+
+    def test_nor_does_it_if_one_of_the_originals_disks_is_empty(self) -> None:
+        self.replace_two_keepers_in_the_copy()
+        shutil.rmtree(self.original / "node-3" / "data")
         self.assertEqual(self.letters_after_a_long_refusal(), "c")
 
 

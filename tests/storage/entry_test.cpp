@@ -33,6 +33,9 @@ TEST(Entries, VersionsAndSealsKeepTheirBytes) {
   encode_seal({ShardId{3}, Generation{4}, era}, entry);
   EXPECT_EQ(entry, bytes);
   EXPECT_EQ(decode_seal(entry).era, era);
+  std::ranges::copy(stored({{1, 4}, {14, 8}}), std::back_inserter(bytes));
+  encode_seal({ShardId{3}, Generation{4}, era, {Generation{14}}}, entry);
+  EXPECT_EQ(entry, bytes);
   const Seal of_format_2 = decode_seal(stored({{2, 1}, {3, 4}, {4, 8}}));
   EXPECT_EQ(of_format_2.sealed, Generation{4});
   EXPECT_EQ(of_format_2.era, Era{});

@@ -40,13 +40,13 @@ class InFolder : public testing::Test {
   /// The same writes made the golden folder.
   void write_samples() {
     const auto store = start().store;
-    store->put_seal(ShardId{1}, Generation{3}, {.started = 1});
+    store->put_seal(ShardId{1}, Generation{3}, {.started = 1}, {});
     store->put_record(ShardId{2}, record_of(4, 1));
     for (std::uint64_t serial = 1; serial <= 12; ++serial) {
       put(*store, PageId{serial << 30}, version_of(serial), body_of(serial));
       if (serial % 5 == 0) commit(*store);
     }
-    store->put_seal(ShardId{1}, Generation{9}, {.started = 2});
+    store->put_seal(ShardId{1}, Generation{9}, {.started = 2}, {});
     store->put_record(ShardId{2}, record_of(8, 2500));
     commit(*store);
   }
@@ -202,7 +202,7 @@ TEST_F(InFolder, ASealKeepsTheStateOfTheBlock) {
   const Era era{.checkpoint = 4, .block = {7, Block::loading}};
   {
     const auto store = start().store;
-    store->put_seal(ShardId{1}, Generation{3}, era);
+    store->put_seal(ShardId{1}, Generation{3}, era, {});
     commit(*store);
   }
   EXPECT_EQ(start().recovered.shards.at(0).era, era);
@@ -469,6 +469,16 @@ TEST_P(EachFile, IsPrivate) {
   write_samples();
   EXPECT_EQ(fs::status(folder).permissions(), fs::perms::owner_all);
   EXPECT_EQ(fs::status(folder / GetParam()).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+}
+
+TEST_F(InFolder, ASealKeepsItsStarts) {
+  const Starts starts{Generation{3}, Generation{9}};
+  {
+    const auto store = start().store;
+    store->put_seal(ShardId{1}, Generation{9}, {}, starts);
+    commit(*store);
+  }
+  EXPECT_EQ(start().recovered.shards.at(0).starts, starts);
 }
 
 TEST_F(InFolder, ZeroPagesTakeNoRoom) {

@@ -53,8 +53,9 @@ struct Recalled {
   /// The reset that this incarnation sealed for as a newcomer, if any, and the open view's seats before it.
   Generation seated_by{};
   Seats seats_before{};
-  /// What its disk has: the last seal, and the generation and `unanimous` of the record.
-  Generation sealed{};
+  /// What its disk has: whether it knows the start that the recall's view names, and the generation and
+  /// `unanimous` of the record.
+  bool knows_start = false;
   Generation recorded{};
   Generation unanimous{};
 };
@@ -65,6 +66,7 @@ struct Seal {
   Incarnation keeper{};
   /// Its record is from before the cluster's last start, or from another copy of the cluster.
   bool outdated = false;
+  bool start = false;  ///< The reset needs all five.
 };
 
 struct Sealed {
