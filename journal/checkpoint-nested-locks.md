@@ -10,4 +10,4 @@
 
 **Test.** `Gathering.ASectionThatACheckpointWaitsForGetsASecondLock`.
 
-**Cost.** That waiter loses its place in the line.
+**Cost.** That waiter could lose [its place in the line](checkpoint-reshuffles-lock-queue.md).

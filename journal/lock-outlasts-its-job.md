@@ -14,5 +14,5 @@ keep later grants. They are left out. So the bug remains for a rank of such a jo
 
 **Test.** `Gathering.ARestoreReportsACutSectionThatBegan*`, `Gathering.SoItDoesThatOfARankWhoseNodeDied*`.
 
-**Cost.** Four bytes of a receipt that were zero. A lock that was held while a job's checkpoint was committed can give [a needless `FDSM_HOLDER_DIED`](needless-death-after-job.md),
-if its table is first used after a restore when the job no longer has the block.
+**Cost.** Four bytes of a receipt that were zero. A lock that was held while a job's checkpoint was committed by a process outside the job gives `FDSM_HOLDER_DIED`
+if that checkpoint is restored after the job. See also [needless-death-after-job.md](needless-death-after-job.md).

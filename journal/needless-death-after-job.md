@@ -1,12 +1,14 @@
-# A restore after a job reports a death in a section that was not cut
+# A lock that a job's restore had freed reported a death after the job
 
 **Found by** the simulator, with seed 17542.
 
-**How it showed.** "calm: 1 locks were broken, and restores explain only 0", just after a restore that followed a job. The seed passes if `LockTables::follow_block` marks no holder.
+**How it showed.** "calm: 1 locks were broken, and restores explain only 0". A process outside the job had held the lock at one of the job's checkpoints, and the job had restored that. A rank of the next job got `FDSM_HOLDER_DIED`.
 
-**Cause.** By that trial and by reading, it is the cost of [reporting a section that outlasts its job](lock-outlasts-its-job.md). The job's checkpoint keeps a lock table with a holder. If that table is first used after a restore when the job
-no longer has the block, it looks like one that a later checkpoint has kept, so its holder counts as cut. No data is lost: the next holder is told to check a section that is whole.
+**Cause.** A restored table's holders were freed only when the table was next used. If the job had ended by then, the holder looked like [one that had outlasted it](lock-outlasts-its-job.md), and so counted as cut.
 
-**Fix.** None has been tried. The table would have to know whether the restored checkpoint was the job's own.
+**Fix.** After a restore while a job has the block, each steward loads its lock tables at once, and saves those in which it has freed a holder.
+A restore after the job still reports another process's lock that was held at the checkpoint, as `fdsm_restore` says it does.
 
-**Test.** None. A story in which an outsider held the lock across the job's checkpoint did not show it.
+**Test.** `Gathering.ALockThatAJobsRestoreHasFreedReportsNoDeathAfterTheJob`.
+
+**Cost.** One load of each lock table that has ever been used, at each such restore.

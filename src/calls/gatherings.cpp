@@ -83,9 +83,16 @@ bool Processes::puts_sections_off(ProcessId id, std::uint32_t thread) const {
                                                 return checkpoints_.awaits_sections(handle);
                                               });
   // A nested lock is part of a section that has begun, on whichever handle.
-  const auto nests = [&](ProcessId handle) { return locks_.holds_for(handle, thread); };
-  if (awaited) return std::ranges::none_of(handles, nests);
+  if (awaited) return !in_section(id, thread);
   return (coherence_.local().frozen() || process.held) && !in_section(id);
+}
+
+bool Processes::parks_waiters(ProcessId id) const {
+  return processes_.at(id).attempt != 0 && checkpoints_.holds_ranks_back();
+}
+
+bool Processes::yields(ProcessId id, std::uint32_t thread) const {
+  return processes_.at(id).attempt != 0 && !in_section(id, thread);
 }
 
 bool Processes::restore_comes_first(ProcessId id) const {

@@ -89,7 +89,7 @@ void LockTables::follow_block(PageId page, Table& table) const {
 }
 
 void LockTables::free_all(Table& table) {
-  std::erase_if(table.holders, [](const auto& entry) { return !entry.second.cuttable; });
+  table.changed = std::erase_if(table.holders, [](const auto& entry) { return !entry.second.cuttable; }) != 0;
   for (auto& [id, holder] : table.holders) holder = {.after_death = true, .cuttable = true};
   table.deaths = {};
 }
@@ -120,34 +120,41 @@ void LockTables::handle(Table& table, Peer from, const msg::LockRequest& request
   const auto reply = [&](Reply kind) {
     table.replies.emplace_back(from, msg::LockReply{table.generation, kind, request.name, request.ticket});
   };
+  const auto leave_line = [&] {
+    if (const auto line = table.lines.find(request.name); line != table.lines.end()) {
+      std::erase_if(line->second, [&](const Waiter& waiter) {
+        return waiter.peer == from && waiter.ticket == request.ticket;
+      });
+    }
+  };
+  const auto join_line = [&] {
+    std::vector<Waiter>& line = table.lines[request.name];
+    const Waiter waiter{from, request.ticket, context_.now - request.waited, request.kind == Ask::park,
+                        request.yields};
+    line.insert(std::ranges::upper_bound(line, waiter.since, {}, &Waiter::since), waiter);
+  };
 
+  if (!holds) leave_line();
   if (request.kind == Ask::acquire || request.kind == Ask::reclaim) {
     if (holds) {
       holder->second.reclaimed = true;
       return tell_holder(table, request.name, holder->second);
     }
-    if (request.kind == Ask::reclaim) return reply(Reply::lost);
-    std::vector<Waiter>& line = table.lines[request.name];
-    const Waiter waiter{from, request.ticket, context_.now - request.waited};
-    line.insert(std::ranges::upper_bound(line, waiter.since, {}, &Waiter::since), waiter);
-    return;
+    return request.kind == Ask::reclaim ? reply(Reply::lost) : join_line();
   }
 
   if (holds) {
     table.changed = true;
     table.sections.ended(request.name, request.section);
     // A waiter that gave up never learnt of a death, so the next one must.
-    if (request.kind == Ask::abandon || (request.kind == Ask::cancel && holder->second.after_death)) {
+    if (request.kind == Ask::abandon || (request.kind != Ask::release && holder->second.after_death)) {
       holder->second = {.after_death = true, .cuttable = holder->second.cuttable};
     } else {
       table.holders.erase(holder);
     }
-  } else if (const auto line = table.lines.find(request.name); line != table.lines.end()) {
-    std::erase_if(line->second, [&](const Waiter& waiter) {
-      return waiter.peer == from && waiter.ticket == request.ticket;
-    });
   }
-  reply(Reply::released);
+  if (request.kind == Ask::park) join_line();
+  reply(request.kind == Ask::park ? Reply::parked : Reply::released);
 }
 
 bool LockTables::is_dead(const Table& table, ShardId shard, const Tenancy& tenancy,
@@ -190,6 +197,15 @@ void LockTables::announce(const Table& table, LockName name, const std::vector<W
   if (line.size() > 2) links_.post(line[2].peer.node, msg::Next{});
 }
 
+bool LockTables::pick_next(std::vector<Waiter>& line) {
+  if (line.empty() || !line.front().parked) return !line.empty();
+  const auto next =
+      std::ranges::find_if(line, [](const Waiter& waiter) { return !waiter.parked && !waiter.yields; });
+  if (next == line.end()) return false;
+  std::rotate(line.begin(), next, next + 1);
+  return true;
+}
+
 void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& tenancy) {
   for (auto entry = table.lines.begin(); entry != table.lines.end();) {
     auto& [name, line] = *entry;
@@ -197,7 +213,7 @@ void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& ten
     const auto holder = table.holders.find(name.id);
     const bool known = holder != table.holders.end();
     const bool dead = known ? is_dead(table, shard, tenancy, holder->second) : table.deaths.may_have(name.id);
-    if (!line.empty() && (dead || !known)) {
+    if ((dead || !known) && pick_next(line)) {
       if (!known) make_room(table, shard, tenancy, name.space);
       if (dead) ++context_.counters.locks_broken;
       const bool cuttable = context_.era.exclusive % 2 == 0 || (known && holder->second.cuttable);
@@ -280,7 +296,26 @@ void LockTables::tick() {
   }
 }
 
+// Once the block has left its job, a table no longer shows that the job's restore has freed its holders.
+void LockTables::look_after_restore(ShardId shard) {
+  const Tenancy* tenancy = tenancies_.find(shard);
+  if (tenancy == nullptr || tenancy->state != Tenancy::State::active ||
+      tenancy->view.steward != context_.self)
+    return;
+  const View& view = tenancy->view;
+  if (std::exchange(last_restores_[shard], view.rewind.number) == view.rewind.number ||
+      context_.era.block.now != Block::held)
+    return;
+  const Layout& layout = context_.layout;
+  for (PageId page{layout.block_pages() + raw(shard)}; layout.holds_program_locks(page);
+       page = PageId{raw(page) + layout.shards()}) {
+    if (keeper_.first_version(page, view.generation).value_or(Version{}).serial != 0)
+      tables_.try_emplace(page, Table{.generation = view.generation});
+  }
+}
+
 void LockTables::resume(ShardId shard) {
+  look_after_restore(shard);
   for (const auto& [page, table] : tables_) {
     if (context_.layout.shard_of(page) == shard) ready_.insert(page);
   }

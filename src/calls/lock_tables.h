@@ -41,6 +41,8 @@ class LockTables final : public Occupant {
     Peer peer;
     std::uint64_t ticket = 0;
     Time since{};
+    bool parked = false;
+    bool yields = false;
   };
   /// Locks whose holders died, and whose entries an earlier fdsm gave up to make room. It may name others
   /// too.
@@ -73,6 +75,8 @@ class LockTables final : public Occupant {
   void handle(Table& table, Peer from, const msg::LockRequest& request);
   /// Tells the first in line, who is getting the lock, and those behind it which pages they will need.
   void announce(const Table& table, LockName name, const std::vector<Waiter>& line);
+  /// Brings the waiter who may have the lock to the front. False if there is none.
+  [[nodiscard]] static bool pick_next(std::vector<Waiter>& line);
   void promote_waiters(Table& table, ShardId shard, const Tenancy& tenancy);
   [[nodiscard]] bool is_dead(const Table& table, ShardId shard, const Tenancy& tenancy,
                              const Holder& holder) const;
@@ -81,6 +85,8 @@ class LockTables final : public Occupant {
   void make_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const;
   /// A restore has brought the table back as it was at the checkpoint.
   static void free_all(Table& table);
+  /// Loads the shard's tables once after each restore.
+  void look_after_restore(ShardId shard);
   void follow_block(PageId page, Table& table) const;
   static void tell_holder(Table& table, LockName name, const Holder& holder);
   [[nodiscard]] static Body encode(const Table& table);
@@ -93,6 +99,7 @@ class LockTables final : public Occupant {
   Keeper& keeper_;
   std::map<PageId, Table> tables_;
   boost::container::flat_set<PageId> ready_;
+  std::map<ShardId, std::uint32_t> last_restores_;
 };
 
 }  // namespace fdsm

@@ -41,8 +41,17 @@ void Locks::put_off(std::uint64_t number, Ticket& ticket) {
 
 void Locks::put_off_waiters() {
   for (auto& [number, ticket] : tickets_) {
-    if (ticket.ask == Ask::acquire && must_stand_aside(ticket)) put_off(number, ticket);
+    if (ticket.ask != Ask::acquire || !must_stand_aside(ticket)) continue;
+    ticket.confirmed = false;
+    users_.parks_waiters(ticket.process) ? ask(number, ticket, Ask::park) : put_off(number, ticket);
   }
+}
+
+// Not before the steward has answered, or a grant that was on its way would pass for a new one.
+void Locks::unpark(std::uint64_t number, Ticket& ticket) {
+  if (ticket.ask != Ask::park || !ticket.parked || users_.parks_waiters(ticket.process)) return;
+  ticket.parked = false;
+  must_stand_aside(ticket) ? put_off(number, ticket) : ask(number, ticket, Ask::acquire);
 }
 
 void Locks::ask(std::uint64_t number, Ticket& ticket, Ask ask) {
@@ -58,7 +67,9 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
   if (!std::exchange(ticket.sent, true)) {
     links_.send(tenancy->view.steward,
                 msg::LockRequest{tenancy->view.generation, ticket.ask, ticket.name, number,
-                                 context_.now - ticket.asked_at, std::exchange(ticket.section, {})});
+                                 context_.now - ticket.asked_at, std::exchange(ticket.section, {}),
+                                 ticket.ask == Ask::acquire && ticket.name.space == LockSpace::program &&
+                                     users_.yields(ticket.process, ticket.thread)});
   }
   if (ticket.ask != Ask::acquire || !ticket.confirmed || !tenancies_.leased(shard_of(ticket))) return;
   INVARIANT(ticket.call && tenancy->writer,
@@ -86,6 +97,7 @@ bool Locks::release(ProcessId process, CallId call, const call::Unlock& unlock, 
 }
 
 void Locks::ask_again() {
+  for (auto& [number, ticket] : tickets_) unpark(number, ticket);
   for (const Ticket& ticket : std::exchange(put_off_, {})) line_up(ticket);
 }
 
@@ -95,7 +107,7 @@ bool Locks::cancel(CallId call) {
     if (ticket.call != call) continue;
     const bool sent = ticket.sent;
     ticket.call.reset();
-    if (ticket.ask == Ask::acquire) ask(number, ticket, Ask::cancel);
+    if (ticket.waits()) ask(number, ticket, Ask::cancel);
     return sent || ticket.ask == Ask::release;
   }
   return false;
@@ -106,7 +118,7 @@ void Locks::abandon(ProcessId process) {
   for (auto& [number, ticket] : tickets_) {
     if (ticket.process != process) continue;
     ticket.call.reset();
-    if (ticket.ask == Ask::acquire) ask(number, ticket, Ask::cancel);
+    if (ticket.waits()) ask(number, ticket, Ask::cancel);
     if (ticket.ask == Ask::reclaim) ask(number, ticket, Ask::abandon);
   }
 }
@@ -147,7 +159,8 @@ bool Locks::holds_for(ProcessId process, std::uint32_t thread) const {
 
 bool Locks::in_tables(ProcessId process) const {
   return std::ranges::any_of(tickets_, [&](const auto& entry) {
-    return entry.second.process == process && entry.second.name.space == LockSpace::program;
+    return entry.second.process == process && entry.second.name.space == LockSpace::program &&
+           !(entry.second.ask == Ask::park && entry.second.parked);
   });
 }
 
@@ -189,7 +202,12 @@ void Locks::on(Peer /*from*/, const msg::LockReply& reply) {
   Ticket& ticket = entry->second;
   const Tenancy* tenancy = tenancies_.in(shard_of(ticket), reply.generation);
   if (tenancy == nullptr) return;
+  if (reply.kind == Reply::parked) {
+    ticket.parked = true;
+    return unpark(reply.ticket, ticket);
+  }
   if (reply.kind == Reply::held || reply.kind == Reply::held_after_death) {
+    if (ticket.ask == Ask::park) return;
     ticket.confirmed = true;
     ticket.after_death = reply.kind == Reply::held_after_death;
     if (ticket.ask == Ask::reclaim) users_.lock_reclaimed();
@@ -235,7 +253,8 @@ void Locks::resume(ShardId shard) {
 }
 
 void Locks::forfeit(ShardId shard) {
-  for (const auto& [number, ticket] : in_shard_[shard]) ticket->sent = ticket->confirmed = false;
+  for (const auto& [number, ticket] : in_shard_[shard])
+    ticket->sent = ticket->confirmed = ticket->parked = false;
 }
 
 std::string Locks::describe() const {

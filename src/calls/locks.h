@@ -20,6 +20,10 @@ class LockUsers {
   [[nodiscard]] virtual bool puts_sections_off(ProcessId process, std::uint32_t thread) const = 0;
   /// The same for any node's restore, as far as this one has heard.
   [[nodiscard]] virtual bool restore_comes_first(ProcessId process) const = 0;
+  /// The ranks' checkpoint or restore puts them off, and will let them in on all nodes together.
+  [[nodiscard]] virtual bool parks_waiters(ProcessId process) const = 0;
+  /// It would begin a rank's section, which no checkpoint waits for.
+  [[nodiscard]] virtual bool yields(ProcessId process, std::uint32_t thread) const = 0;
   /// A lock that was in doubt is good again.
   virtual void lock_reclaimed() = 0;
 };
@@ -34,7 +38,7 @@ class Locks final : public Occupant {
   bool release(ProcessId process, CallId call, const call::Unlock& unlock, SectionReport section);
   /// Takes a waiter out of its line. True if it had been sent there.
   bool cancel(CallId call);
-  /// Takes those waiters out of their lines whose sections are put off now.
+  /// Parks those waiters, or takes them out of their lines, whose sections are put off now.
   void put_off_waiters();
   /// For the programs' locks that were handed back while sections were put off. They keep their places.
   void ask_again();
@@ -53,7 +57,7 @@ class Locks final : public Occupant {
   [[nodiscard]] bool holds_any(ProcessId process, LockSpace space) const;
   /// A program's lock that the thread has taken.
   [[nodiscard]] bool holds_for(ProcessId process, std::uint32_t thread) const;
-  /// Some table of programs' locks may name the process, now or on a request that is under way.
+  /// Some table of programs' locks may name the process as a holder, now or on a request that is under way.
   [[nodiscard]] bool in_tables(ProcessId process) const;
   /// The attempt that the last restore of the lock's shard lets lend, which the era tells only later.
   [[nodiscard]] std::uint32_t lender_at(LockName name) const;
@@ -84,16 +88,20 @@ class Locks final : public Occupant {
     std::uint32_t thread = 0;
     bool sent = false;       ///< In this generation, as is the next.
     bool confirmed = false;  ///< The steward has said that it is the holder.
+    bool parked = false;     ///< And that it has only its place.
     bool after_death = false;
     std::uint32_t rewind = 0;  ///< The shard's last restore when it was granted.
     Time good_until{};
     SectionReport section;  ///< For the release to tell.
+
+    [[nodiscard]] bool waits() const { return ask == Ask::acquire || ask == Ask::park; }
   };
 
   [[nodiscard]] ShardId shard_of(const Ticket& ticket) const;
   void line_up(const Ticket& wanted);
   [[nodiscard]] bool must_stand_aside(const Ticket& ticket) const;
   void put_off(std::uint64_t number, Ticket& ticket);
+  void unpark(std::uint64_t number, Ticket& ticket);
   void ask(std::uint64_t number, Ticket& ticket, Ask ask);
   void advance(std::uint64_t number, Ticket& ticket);
   [[nodiscard]] Time good_until(Ticket& ticket);

@@ -75,6 +75,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void lock_coming(ProcessId process, const msg::Upcoming& upcoming) override;
   [[nodiscard]] bool puts_sections_off(ProcessId id, std::uint32_t thread) const override;
   [[nodiscard]] bool restore_comes_first(ProcessId id) const override;
+  [[nodiscard]] bool parks_waiters(ProcessId id) const override;
+  [[nodiscard]] bool yields(ProcessId id, std::uint32_t thread) const override;
   void lock_reclaimed() override;
   [[nodiscard]] CallId make(Call call, std::optional<Answer>& answer) override;
   void forget_locks(std::optional<ProcessId> alone) override;
@@ -162,6 +164,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] Kinship::Handles handles_of(ProcessId id) const;
   [[nodiscard]] bool in_doubt(ProcessId id, LockSpace space);
   [[nodiscard]] bool in_section(ProcessId id) const;
+  [[nodiscard]] bool in_section(ProcessId id, std::uint32_t thread) const;
   [[nodiscard]] std::optional<ProcessId> holder_of(ProcessId id, LockName name) const;
 
   Context& context_;

@@ -72,6 +72,8 @@ class Checkpoints {
     const auto entry = alone_.find(*alone);
     return entry != alone_.end() && entry->second.draining;
   }
+  /// The ranks' does, or has stopped their stores since.
+  [[nodiscard]] bool holds_ranks_back() const { return ranks_.draining || ranks_.frozen; }
 
   /// A rank needs a lost page before its restore. True once the record says so, for the launchers to put the
   /// block back before they start the ranks again.

@@ -60,8 +60,12 @@ void Flushes::tick() {
 }
 
 void Flushes::on(Peer from, const msg::Flushed& flushed) {
-  if (const auto round = rounds_.find(flushed.nonce); round != rounds_.end())
-    round->second.unanswered.erase(from.node);
+  const auto round = rounds_.find(flushed.nonce);
+  if (round == rounds_.end() || round->second.unanswered.erase(from.node) == 0) return;
+  // Writes wait meanwhile, and have paid for those nodes' failure already.
+  const std::set<NodeId>& left = round->second.unanswered;
+  const auto silent = [&](NodeId node) { return links_.silent(links_.peer(node)); };
+  if (!left.empty() && std::ranges::all_of(left, silent)) ask_keepers(flushed.nonce, round->second);
 }
 
 // A writer has registered with three keepers, and stays with them until it has released, or a reset has

@@ -175,6 +175,22 @@ TEST_F(Gathering, SoItDoesIfThatJobLent) {
   KNOWN_ISSUE("lost-lenders-section-forgotten", outcome == Outcome::holder_died);
 }
 
+TEST_F(Gathering, ALockThatAJobsRestoreHasFreedReportsNoDeathAfterTheJob) {
+  constexpr LockName lock{LockSpace::program, 7};
+  start({0});
+  Process& reader = story.attach(story.outside());
+  ASSERT_EQ(story.outcome(reader.call(call::Lock{lock})), Outcome::ok);
+  ASSERT_EQ(story.all_call(ranks, checkpoint(1), 10s), 0U);
+  story.wait(Story::lease);
+  ASSERT_EQ(story.outcome(reader.call(call::Unlock{lock})), Outcome::ok);
+  ASSERT_EQ(story.all_call(ranks, restore(), 10s), 1U);
+  story.wait(100ms);
+  ranks[0]->kill();
+  story.end_job(job::State::finished);
+  story.wait(Story::lease);
+  EXPECT_EQ(story.call_from_outside(call::Lock{lock}).value().outcome, Outcome::ok);
+}
+
 TEST_F(Gathering, AFirstRestoreReportsNoDeathForItsCallersOwnLock) {
   const Call lock = call::Lock{{LockSpace::program, 7}};
   for (const bool in_job : {false, true}) {
@@ -263,16 +279,17 @@ TEST_F(Gathering, AStoreAfterATimeoutWaitsBesideSuchASectionToo) {
 }
 
 TEST_F(Gathering, ACheckpointOutsideAJobDelaysItsNodesWritesByOneFailureOnlyOnce) {
-  JobStory small{5, Settings{}.resident_limit, 16};
-  ASSERT_TRUE(small.write(NodeId{4}, 1));
-  ASSERT_EQ(small.outcome(small.attach(NodeId{1}).call(checkpoint(1)), 10s), Outcome::ok);
-  small.pause(NodeId{4});
-  const auto taken = small.begin(small.attach(NodeId{1}).call(checkpoint(2)));
-  small.wait(10ms);
-  const Time asked_at = small.now();
-  ASSERT_TRUE(small.write(NodeId{1}, 3, 2 * Story::lease - 100ms));
-  KNOWN_ISSUE("checkpoint-stretches-one-failure", small.now() - asked_at <= Story::bound);
-  EXPECT_EQ(small.outcome(taken, 10s), Outcome::ok);
+  for (Duration phase{}; phase < Story::lease / 5; phase += 30ms) {
+    JobStory small{5, Settings{}.resident_limit, 16};
+    ASSERT_TRUE(small.write(NodeId{4}, 1));
+    ASSERT_EQ(small.outcome(small.attach(NodeId{1}).call(checkpoint(1)), 10s), Outcome::ok);
+    small.wait(phase);
+    small.pause(NodeId{4});
+    const auto taken = small.begin(small.attach(NodeId{1}).call(checkpoint(2)));
+    small.wait(10ms);
+    EXPECT_TRUE(small.write(NodeId{1}, 3, Story::bound)) << phase.count();
+    EXPECT_EQ(small.outcome(taken, 10s), Outcome::ok);
+  }
 }
 
 TEST_F(Gathering, NoSectionBeginsWhileACheckpointWaitsForOthersToEnd) {
@@ -401,6 +418,33 @@ TEST_F(Gathering, ALockThatACheckpointHasPutOffKeepsItsPlace) {
   story.wait(100ms);
   ASSERT_EQ(story.outcome(holder.call(call::Unlock{lock})), Outcome::ok);
   EXPECT_EQ(story.outcome(early), Outcome::ok);
+}
+
+TEST_F(Gathering, SoItDoesIfTheLockIsFreeWhenALaterWaitersNodeGoesOnFirst) {
+  constexpr LockName lock{LockSpace::program, 7};
+  start({0, 1, 2});
+  for (const std::size_t first : {0, 1, 2}) {
+    Process& holder = story.attach(story.outside());
+    ASSERT_EQ(story.outcome(holder.call(call::Lock{lock})), Outcome::ok);
+    std::vector<Pending<Answer>> waits;
+    for (std::size_t index = 0; index < ranks.size(); ++index) {
+      waits.push_back(story.begin(ranks[(first + index) % ranks.size()]->call(call::Lock{lock})));
+      story.wait(10ms);
+    }
+    // It keeps the checkpoint waiting while the lock becomes free.
+    constexpr LockName other{LockSpace::program, 8};
+    std::vector calls{story.begin(ranks[0]->call(checkpoint(first)))};
+    ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{other, 1})), Outcome::ok);
+    for (const std::size_t rank : {1, 2}) calls.push_back(story.begin(ranks[rank]->call(checkpoint(first))));
+    story.wait(100ms);
+    ASSERT_EQ(story.outcome(holder.call(call::Unlock{lock})), Outcome::ok);
+    ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{other})), Outcome::ok);
+    for (const auto& call : calls) ASSERT_EQ(story.outcome(call), Outcome::ok);
+    for (std::size_t index = 0; index < ranks.size(); ++index) {
+      ASSERT_EQ(story.outcome(waits[index]), Outcome::ok) << first;
+      ASSERT_EQ(story.outcome(ranks[(first + index) % ranks.size()]->call(call::Unlock{lock})), Outcome::ok);
+    }
+  }
 }
 
 TEST_F(Gathering, AWriteGetsItsTurnAmongOverlappingCheckpointsOfItsNode) {

@@ -17,13 +17,15 @@ struct SectionReport {
 namespace msg {
 
 struct LockRequest {
-  enum class Kind : std::uint8_t { acquire, reclaim, release, cancel, abandon };
+  /// `park` is a `cancel` that keeps the place in line, until the same ticket acquires again.
+  enum class Kind : std::uint8_t { acquire, reclaim, release, cancel, abandon, park };
   Generation generation{};
   Kind kind = Kind::acquire;
   LockName name;
   std::uint64_t ticket = 0;
   Duration waited{};      ///< Keeps a waiter's place in line across a reset.
   SectionReport section;  ///< With a release.
+  bool yields = false;    ///< It waits for those who are parked ahead of it.
 };
 
 /// The receiver is about to get the lock, and will probably write these pages. Only a hint.
@@ -35,7 +37,7 @@ struct Upcoming {
 };
 
 struct LockReply {
-  enum class Kind : std::uint8_t { held, held_after_death, lost, released };
+  enum class Kind : std::uint8_t { held, held_after_death, lost, released, parked };
   Generation generation{};
   Kind kind = Kind::held;
   LockName name;
