@@ -248,6 +248,7 @@ void Locks::resume(ShardId shard) {
       tenancy && tenancy->view.rewind.number > last_rewind_) {
     last_rewind_ = tenancy->view.rewind.number;
     take_back_restored();
+    users_.restore_seen(last_rewind_);
   }
   for (const auto& [number, ticket] : in_shard_[shard]) advance(number, *ticket);
 }

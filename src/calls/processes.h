@@ -72,6 +72,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] std::vector<ProcessId> witnesses(std::span<const PageId> pages) override;
   void stores_lost(ShardId shard) override;
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
+  void restore_seen(std::uint32_t number) override;
   void lock_coming(ProcessId process, const msg::Upcoming& upcoming) override;
   [[nodiscard]] bool puts_sections_off(ProcessId id, std::uint32_t thread) const override;
   [[nodiscard]] bool restore_comes_first(ProcessId id) const override;

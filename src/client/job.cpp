@@ -100,10 +100,13 @@ int fdsm_checkpoint_wait(fdsm_t* dsm) {
 
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
   const int code = fdsm::as_participant(dsm, [&](fdsm::job::Participant& participant) {
-    return participant.restore(dsm->timeout()).map([&](std::uint64_t restored) {
-      if (step != nullptr) *step = restored;
-      static_cast<fdsm::Attachment*>(dsm)->sibling.forget_locks();
-    });
+    const fdsm::Sibling& sibling = static_cast<fdsm::Attachment*>(dsm)->sibling;
+    sibling.set_all_leaving(true);
+    const auto restored = participant.restore(dsm->timeout());
+    if (restored && step != nullptr) *step = *restored;
+    if (restored) sibling.forget_locks();
+    if (!restored && restored.error() != fdsm::Outcome::unknown) sibling.set_all_leaving(false);
+    return restored;
   });
   if (code != FDSM_OK) return code;
   return fdsm::with_attachment(dsm, [](fdsm::Attachment& self) {

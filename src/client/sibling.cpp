@@ -46,6 +46,7 @@ Sibling::Sibling(NodeLink& link) : link_(link), node_(node_of(link)), cluster_(c
     if (other->cluster_ == cluster_ && other->node_ != node_) family.spread = true;
   }
   exclusively([this] { next_ = std::exchange(family.first, this); });
+  show_section();
 }
 
 Sibling::~Sibling() {
@@ -56,6 +57,7 @@ Sibling::~Sibling() {
     while (*place != this) place = &(*place)->next_;
     *place = next_;
   });
+  show_section();
   lock.unlock();
   const std::lock_guard all_returned{loans_};
 }
@@ -75,6 +77,27 @@ void Sibling::fence_losers() {
         other->link_.fence("it lost a lock that it held through another node");
     }
   }
+}
+
+void Sibling::show_section() const {
+  if (!family.spread) return;
+  const Sibling* holder = nullptr;
+  std::uint32_t cutting = 0;
+  for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
+    const auto grant =
+        std::ranges::find_if(other->held_, [](const auto& one) { return !one.second.leaving; });
+    if (other->cluster_ != cluster_ || grant == other->held_.end()) continue;
+    holder = other;
+    cutting = grant->second.restore + 1;
+  }
+  for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
+    if (other->cluster_ != cluster_) continue;
+    const bool elsewhere = holder != nullptr && other->node_ != holder->node_;
+    other->link_.channel().cutting_restore = elsewhere ? cutting : 0;
+    if (elsewhere && other->link_.channel().last_restore >= cutting)
+      holder->link_.fence("a restore has taken a lock from it");
+  }
+  fence_losers();
 }
 
 void Sibling::share_fencing() {
@@ -208,7 +231,8 @@ Outcome Sibling::take(LockName name) {
   if (outcome == Outcome::ok) outcome = caller.make(call::Lock{name, static_cast<std::uint32_t>(::gettid())});
   const std::lock_guard lock{family.mutex};
   if (outcome == Outcome::ok || outcome == Outcome::holder_died) {
-    held_.emplace(name.id, ++family.grants);
+    held_.emplace(name.id, Grant{++family.grants, link_.channel().last_restore});
+    show_section();
   } else {
     --locks_;
   }
@@ -218,23 +242,49 @@ Outcome Sibling::take(LockName name) {
 Outcome Sibling::unlock(LockName name) {
   const auto passage = prepare_change();
   if (!passage) return passage.error();
+  std::unique_lock lock{family.mutex};
+  if (const auto [taker, grant] = earliest_grant(name, false); taker != nullptr) grant->second.leaving = true;
+  show_section();
+  lock.unlock();
   const Outcome outcome = Caller{passage->link, {}}.make(call::Unlock{name});
-  if (outcome != Outcome::ok && outcome != Outcome::unknown) return outcome;
-  const std::lock_guard lock{family.mutex};
-  // Another handle may have taken it. Of two grants, this ends the earlier.
-  Sibling* taker = nullptr;
-  decltype(held_)::iterator earliest;
-  for (Sibling* other = family.first; other != nullptr; other = other->next_) {
-    const auto [grant, end] = other->held_.equal_range(name.id);
-    if (other->cluster_ != cluster_ || grant == end || (taker != nullptr && earliest->second < grant->second))
-      continue;
-    taker = other;
-    earliest = grant;
-  }
+  lock.lock();
+  // It may have been granted only after the call began.
+  auto [taker, grant] = earliest_grant(name, true);
+  if (taker == nullptr) std::tie(taker, grant) = earliest_grant(name, false);
   if (taker == nullptr) return outcome;
-  taker->held_.erase(earliest);
-  --taker->locks_;
+  if (outcome == Outcome::ok || outcome == Outcome::unknown) {
+    taker->held_.erase(grant);
+    --taker->locks_;
+  } else {
+    grant->second.leaving = false;
+  }
+  show_section();
   return outcome;
+}
+
+std::pair<Sibling*, Sibling::Grants::iterator> Sibling::earliest_grant(LockName name, bool leaving) const {
+  Sibling* taker = nullptr;
+  Grants::iterator earliest;
+  for (Sibling* other = family.first; other != nullptr; other = other->next_) {
+    if (other->cluster_ != cluster_) continue;
+    for (auto [grant, end] = other->held_.equal_range(name.id); grant != end; ++grant) {
+      if (grant->second.leaving != leaving ||
+          (taker != nullptr && earliest->second.number < grant->second.number))
+        continue;
+      taker = other;
+      earliest = grant;
+    }
+  }
+  return {taker, earliest};
+}
+
+void Sibling::set_all_leaving(bool leaving) const {
+  const std::lock_guard lock{family.mutex};
+  for (Sibling* other = family.first; other != nullptr; other = other->next_) {
+    if (other->cluster_ != cluster_) continue;
+    for (auto& [id, grant] : other->held_) grant.leaving = leaving;
+  }
+  show_section();
 }
 
 void Sibling::forget_locks() const {
@@ -242,6 +292,7 @@ void Sibling::forget_locks() const {
   for (Sibling* other = family.first; other != nullptr; other = other->next_) {
     if (other->cluster_ == cluster_) other->locks_ -= std::exchange(other->held_, {}).size();
   }
+  show_section();
 }
 
 void Sibling::set_mapper(NodeLink* link) {

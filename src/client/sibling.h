@@ -43,6 +43,8 @@ class Sibling {
   /// The guard follows the deadline of the lock's node too, for as long as it has a lock.
   [[nodiscard]] Outcome lock(LockName name);
   [[nodiscard]] Outcome unlock(LockName name);
+  /// The process is about to restore, which must not fence it for its locks. Or that has come to nothing.
+  void set_all_leaving(bool leaving) const;
   /// A restore has freed the process's locks.
   void forget_locks() const;
 
@@ -55,6 +57,12 @@ class Sibling {
 
  private:
   enum class Need : std::uint8_t { change, lock };
+  struct Grant {
+    std::uint64_t number = 0;   ///< A lock can be granted again before its unlock has returned.
+    std::uint32_t restore = 0;  ///< The last before it.
+    bool leaving = false;       ///< A call that frees it is under way.
+  };
+  using Grants = std::multimap<std::uint32_t, Grant>;  ///< By the lock's id.
 
   struct Way {
     Sibling& sibling;
@@ -77,13 +85,16 @@ class Sibling {
   [[nodiscard]] Sibling* leader(Need need) const;
   [[nodiscard]] Sibling* own_way_to(std::size_t node);
   static void fence_losers();
+  /// With the handle that has it, which is null if there is none.
+  [[nodiscard]] std::pair<Sibling*, Grants::iterator> earliest_grant(LockName name, bool leaving) const;
+  /// Has the process's other nodes fence it before they serve a page that a restore has put back.
+  void show_section() const;
 
   NodeLink& link_;
   std::size_t node_;
   std::size_t cluster_;
   std::atomic<std::size_t> locks_{0};  ///< Held or asked for.
-  /// By id, with the number of the grant: a lock can be granted again before its unlock has returned.
-  std::multimap<std::uint32_t, std::uint64_t> held_;
+  Grants held_;
   std::vector<std::unique_ptr<Attachment>> detours_;
   std::mutex detour_mutex_;
   std::shared_mutex loans_;  ///< Shared by those that have borrowed its link.

@@ -250,6 +250,25 @@ TEST_F(HandlesOnTwoNodes, TakeNoCheckpointInsideTheSection) {
   EXPECT_EQ(fdsm_checkpoint(other, 1), FDSM_OK);
 }
 
+TEST_F(HandlesOnTwoNodes, ReadNothingThatAnotherHasRestoredBeforeTheLocksNodeKnows) {
+  cluster.pause(0);
+  Child restorer{[&] { ::_exit(fdsm_restore(Program{cluster, 2}, nullptr)); }};
+  ASSERT_EQ(restorer.wait(), 0) << restorer.errors();
+  std::uint64_t value = 0;
+  EXPECT_EQ(fdsm_read(other, 0, &value, sizeof value), FDSM_FENCED);
+  cluster.resume(0);
+}
+
+TEST_F(HandlesOnTwoNodes, AreNotFencedByARestoreBeforeOrAfterTheSection) {
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(fdsm_unlock(locker, 7), FDSM_OK);
+    Child restorer{[&] { ::_exit(fdsm_restore(Program{cluster, 2}, nullptr)); }};
+    ASSERT_EQ(restorer.wait(), 0) << restorer.errors();
+    ASSERT_EQ(fdsm_lock(locker, 7), FDSM_OK);
+    EXPECT_EQ(other.read(0), 0);
+  }
+}
+
 TEST_F(HandlesOnTwoNodes, AreNotFencedByTheirOwnRestore) {
   ASSERT_EQ(fdsm_unlock(locker, 7), FDSM_OK);
   ASSERT_EQ(fdsm_checkpoint(other, 1), FDSM_OK);
