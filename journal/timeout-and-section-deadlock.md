@@ -10,4 +10,5 @@
 
 **Test.** `Gathering.ASectionThatBeganBeforeATimeout*`.
 
-**Cost.** The node cannot tell threads apart. While the section lasts, a store that the timed-out thread makes against the rules is part of the checkpoint.
+**Cost.** A page that is writable for the section's thread is so for all threads of its process, and a store to it shows no fault. While the section lasts, a store that the timed-out thread makes against the rules is part of the checkpoint.
+Holding back the timeout until the section has ended would prevent that, but hangs a section that waits for the caller. It has not been built (`store-after-timeout-beside-section`).
