@@ -7,7 +7,8 @@
 **Cause.** A restored table's holders were freed only when the table was next used. If the job had ended by then, the holder looked like [one that had outlasted it](lock-outlasts-its-job.md), and so counted as cut.
 
 **Fix.** After a restore while a job has the block, each steward loads its lock tables at once, and saves those in which it has freed a holder.
-A restore after the job still reports another process's lock that was held at the checkpoint, as `fdsm_restore` says it does.
+
+**Still open.** A restore after the job reports such a lock all the same (`readers-lock-reports-death`, seed 18483). The steward would have to know that the checkpoint was the job's own, which neither the era nor the restore says.
 
 **Test.** `Gathering.ALockThatAJobsRestoreHasFreedReportsNoDeathAfterTheJob`.
 

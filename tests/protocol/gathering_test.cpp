@@ -191,6 +191,21 @@ TEST_F(Gathering, ALockThatAJobsRestoreHasFreedReportsNoDeathAfterTheJob) {
   EXPECT_EQ(story.call_from_outside(call::Lock{lock}).value().outcome, Outcome::ok);
 }
 
+TEST_F(Gathering, NorOneThatARestoreAfterTheJobHasFreed) {
+  constexpr LockName lock{LockSpace::program, 7};
+  start({0});
+  Process& reader = story.attach(story.outside());
+  ASSERT_EQ(story.outcome(reader.call(call::Lock{lock})), Outcome::ok);
+  ASSERT_EQ(story.all_call(ranks, checkpoint(1), 10s), 0U);
+  story.wait(Story::lease);
+  ASSERT_EQ(story.outcome(reader.call(call::Unlock{lock})), Outcome::ok);
+  ranks[0]->kill();
+  story.end_job(job::State::finished);
+  ASSERT_EQ(story.call_from_outside(restore()).value().outcome, Outcome::ok);
+  const Outcome outcome = story.call_from_outside(call::Lock{lock}).value().outcome;
+  KNOWN_ISSUE("readers-lock-reports-death", outcome == Outcome::ok);
+}
+
 TEST_F(Gathering, AFirstRestoreReportsNoDeathForItsCallersOwnLock) {
   const Call lock = call::Lock{{LockSpace::program, 7}};
   for (const bool in_job : {false, true}) {
