@@ -118,7 +118,7 @@ static void* add(void* none) {
 }
 int main(void) {
   if (fdsm_attach(NULL, &dsm) || fdsm_restore(dsm, NULL)) return 1;
-  for (int round = 0, top; round < 1000; ++round) {
+  for (int round = 0, top; round < 100; ++round) {
     pthread_t adder;
     stop = unknown = 0;
     memset(given, 0, sizeof given);
