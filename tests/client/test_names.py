@@ -6,6 +6,7 @@ import sys
 import time
 import unittest
 
+from known_issue import known_issue
 from user import FDSM, Background, UserTest, attempt, cluster, python_on, run, socket_of
 
 
@@ -108,6 +109,27 @@ class NetworksOfTheirOwn(UserTest):
             with python_on(folder, 0, "block.read(0, 1)") as reader:
                 self.assertEqual(reader.finish(), (0, ""))
         expect_two_clusters(self, first, second)
+
+        for folder in first, second:
+            with python_on(folder, 0, "block.write(0, bytes(1))") as eraser:
+                self.assertEqual(eraser.finish(), (0, ""))
+        sleeper = "block.array('a', 1, 'u1'); print('mapped'); signal.pause()"
+        with python_on(second, 0, sleeper) as target:
+            target.await_line("mapped")
+            code = f"""
+import ctypes
+from fdsm._library import c
+here, byte = block.array("a", 1, "u1"), numpy.full(1, 42, "u1")
+lists = [(ctypes.c_size_t * 2)(array.ctypes.data, 1) for array in (byte, here)]
+one, none = ctypes.c_ulong(1), ctypes.c_ulong(0)
+assert c.process_vm_writev({target.process.pid}, lists[0], one, lists[1], one, none) == 1
+print(here[0])
+"""
+            with python_on(first, 0, code) as writer:
+                status, output = writer.finish()
+        self.assertEqual(status, 0, output)
+        with known_issue("process-vm-takes-copy-for-original"):
+            self.assertEqual(output, "0\n")
 
     def test_a_node_with_a_network_and_a_folder_of_its_own_belongs_to_the_cluster(self):
         first, second = self.folder / "first", self.folder / "second"
