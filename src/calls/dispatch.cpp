@@ -32,6 +32,8 @@ void Processes::call(ProcessId id, CallId call_id, Call call) {
   const auto entry = processes_.find(id);
   if (entry == processes_.end() || entry->second.fenced)
     return context_.ports.programs.answer(call_id, {Outcome::fenced});
+  last_call_ = std::max(last_call_, call_id);
+  if (std::holds_alternative<call::Modify>(call) || std::holds_alternative<call::Lock>(call)) note_change(id);
   auto& pending = calls_[call_id] =
       std::make_unique<Pending>(Pending{.process = id, .call = std::move(call), .made_at = context_.now});
   start(call_id, *pending, entry->second);
@@ -132,10 +134,7 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
   if (const auto* unlock = std::get_if<call::Unlock>(&pending.call)) {
     // A write that timed out could otherwise land in the next holder's section. Later ones are other
     // threads', and may never cease.
-    for (const ProcessId handle : kinship_.of(pending.process)) {
-      const auto& operations = processes_.at(handle).operations;
-      if (!unlock->unused && !operations.empty() && *operations.begin() < id) return false;
-    }
+    if (!unlock->unused && writes_linger(pending.process, id)) return false;
     // Success would tell it that the whole section was its own.
     if (in_doubt(pending.process, unlock->name.space)) return false;
     const ProcessId holder = holder_of(pending.process, unlock->name).value_or(pending.process);
@@ -158,6 +157,13 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
   }
   if (answer) finish(id, *answer);
   return answer.has_value();
+}
+
+bool Processes::writes_linger(ProcessId id, CallId last) const {
+  return std::ranges::any_of(kinship_.of(id), [&](ProcessId handle) {
+    const auto& operations = processes_.at(handle).operations;
+    return !operations.empty() && *operations.begin() <= last;
+  });
 }
 
 bool Processes::confirms_stores(const Call& call) const {
@@ -190,9 +196,8 @@ Fate Processes::check_stores(Pending& pending, Process& process) {
 }
 
 void Processes::note_success(const Pending& made) {
-  if (!made.confirms && !restores(made.call)) return;
-  for (const ProcessId handle : kinship_.of(made.process))
-    made.confirms ? unconfirmed_.confirmed(handle, *made.confirms) : unconfirmed_.given_up(handle);
+  if (!made.confirms) return;
+  for (const ProcessId handle : kinship_.of(made.process)) unconfirmed_.confirmed(handle, *made.confirms);
 }
 
 bool Processes::advance() {
@@ -221,7 +226,7 @@ bool Processes::advance() {
 
   std::erase_if(retiring_, [&](ProcessId id) {
     const Process& process = processes_.at(id);
-    if (!process.operations.empty() || !stores_saved(id, process.saved_mark)) return false;
+    if (writes_linger(id, process.retired_after) || !stores_saved(id, process.saved_mark)) return false;
     locks_.abandon(id);
     static_cast<void>(sections_.end(id));
     if (process.gone) {

@@ -33,7 +33,11 @@ void Processes::shard_ended(ShardId shard, bool forgotten) {
       doomed.push_back(id);
   }
   for (const CallId id : doomed) fail(id, cause);
-  for (const ProcessId id : coherence_.take_faulters(shard)) {
+  // Unlocks and flushes wait for them. The node's own changes of the job record must never fail.
+  coherence_.give_up_bundles(shard, context_.layout.control_page(job::record_page));
+  std::vector<ProcessId> stuck = coherence_.take_faulters(shard);
+  std::ranges::copy(locks_.holders_in(shard), std::back_inserter(stuck));
+  for (const ProcessId id : stuck) {
     if (const auto process = processes_.find(id); process != processes_.end())
       fence(id, process->second, cause);
   }

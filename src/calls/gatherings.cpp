@@ -33,7 +33,17 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
   note_absence(caller, false);
   if (process.attempt != 0) return reach_barrier(id, caller, {purpose});
   if (auto refused = checkpoints_.start_alone(caller, made)) return finish(id, std::move(*refused));
+  // One that it takes up again may be past saving what other threads or its children have stored since.
+  if (purpose.kind != Purpose::Kind::restore) calls_.at(id)->mark = mark_stores(caller);
   blocked_.push_back(id);
+}
+
+void Processes::note_change(ProcessId id) {
+  for (const ProcessId handle : kinship_.of(id)) checkpoints_.outdate(handle);
+}
+
+void Processes::stores_given_up(ProcessId process) {
+  for (const ProcessId handle : kinship_.of(process)) unconfirmed_.given_up(handle);
 }
 
 bool Processes::calls_restore(ProcessId id) const {

@@ -170,6 +170,15 @@ Time Locks::good_until(Ticket& ticket) {
   return ticket.good_until;
 }
 
+std::vector<ProcessId> Locks::holders_in(ShardId shard) {
+  std::vector<ProcessId> holders;
+  for (const auto& [number, ticket] : in_shard_[shard]) {
+    if (ticket->ask == Ask::reclaim && ticket->name.space == LockSpace::program)
+      holders.push_back(ticket->process);
+  }
+  return holders;
+}
+
 Time Locks::held_until(ProcessId process) {
   Time until = never;
   for (auto& [number, ticket] : tickets_) {

@@ -57,6 +57,8 @@ class Locks final : public Occupant {
 
   [[nodiscard]] bool holds(ProcessId process, LockName name) const;
   [[nodiscard]] bool holds_any(ProcessId process, LockSpace space) const;
+  /// Of programs' locks.
+  [[nodiscard]] std::vector<ProcessId> holders_in(ShardId shard);
   /// A program's lock that the thread has taken.
   [[nodiscard]] bool holds_for(ProcessId process, std::uint32_t thread) const;
   /// Some table of programs' locks may name the process as a holder, now or on a request that is under way.

@@ -42,8 +42,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
         unconfirmed_(context, tenancies, coherence, kinship_) {}
 
   void attach(ProcessId id);
-  void relate(ProcessId id, std::uint64_t name, const Forebears& forebears) {
-    kinship_.relate(id, name, forebears);
+  void relate(ProcessId id, std::uint64_t name, const Forebears& forebears, int pid) {
+    kinship_.relate(id, name, forebears, pid);
   }
   void join(ProcessId id, const Membership& membership);
   void map(ProcessId id);
@@ -87,6 +87,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void close_sections() override { locks_.put_off_waiters(); }
   void open_sections() override { locks_.ask_again(); }
   [[nodiscard]] bool ranks_writes_under_way() override;
+  void stores_given_up(ProcessId process) override;
   [[nodiscard]] bool loads(ProcessId process) const override;
   void met_for_checkpoint() override;
   void thawed() override;
@@ -109,6 +110,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
 
     boost::container::flat_set<CallId> operations;  ///< Handed to their pages and not ended.
     std::uint64_t saved_mark = 0;                   ///< Once it is gone, its locks wait for this.
+    CallId retired_after{};                         ///< And for its process's writes up to this call.
   };
   struct Pending {
     ProcessId process{};
@@ -128,6 +130,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   /// For such a call. Fences the process if they were undone.
   [[nodiscard]] Fate fate_of_stores(ProcessId id, Time called_at);
   [[nodiscard]] Fate check_stores(Pending& pending, Process& process);
+  /// Some write or atomic of its process, up to that call, may yet be applied.
+  [[nodiscard]] bool writes_linger(ProcessId id, CallId last) const;
   /// Tells `unconfirmed_` of a call that has succeeded.
   void note_success(const Pending& made);
   /// The call has an answer, which its process may not have yet.
@@ -146,6 +150,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] std::optional<Answer> leave(ProcessId id, Process& process);
   /// Its process has called its rank's restore, and so given up its locks.
   [[nodiscard]] bool calls_restore(ProcessId id) const;
+  /// Its process stores, writes or locks.
+  void note_change(ProcessId id);
   void note_absence(ProcessId id, bool absent);
   void hold_back_the_absent();
   [[nodiscard]] bool advised_to_stay(ProcessId id, Process& process);
@@ -197,6 +203,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Era era_;
   std::uint32_t lost_stores_of_ = 0;  ///< The highest such attempt.
 
+  CallId last_call_{};  ///< Of any program.
   std::uint64_t last_own_call_ = std::uint64_t{1} << 63;
   bool in_checkpoint_ = false;  ///< The ranks last gathered for one, or for a restore.
   bool answered_own_ = false;

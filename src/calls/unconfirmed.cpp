@@ -3,7 +3,7 @@
 namespace fdsm {
 
 void UnconfirmedStores::add(ProcessId process) {
-  if (storers_.try_emplace(process).second) context_.ports.memory.hold_stores(process, true);
+  if (storers_[process].through != Storer::any) context_.ports.memory.hold_stores(process, true);
 }
 
 void UnconfirmedStores::remove(ProcessId process) {

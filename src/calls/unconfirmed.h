@@ -17,6 +17,8 @@ class UnconfirmedStores {
 
   /// The process maps the block, and has stored nothing yet.
   void add(ProcessId process);
+  /// It answers for one that does, although it may not map the block itself.
+  void add_forebear(ProcessId process) { storers_.try_emplace(process); }
   void remove(ProcessId process);
   /// From now on it may have made any store of this node.
   void will_store(ProcessId process);

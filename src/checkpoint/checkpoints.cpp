@@ -40,6 +40,14 @@ void Checkpoints::start(Tally ours) {
 
 std::optional<Answer> Checkpoints::start_alone(ProcessId process, const call::Checkpoint& call) {
   const Purpose& purpose = call.purpose;
+  if (const auto old = alone_.find(process);
+      old != alone_.end() && !old->second.awaited && !old->second.agent.busy()) {
+    const Era& era = context_.era;
+    const Milestones& reached = old->second.reached;
+    if (old->second.outdated || era.checkpoint > reached.checkpoint ||
+        era.arrangement.restores > reached.restore)
+      alone_.erase(old);
+  }
   const auto [entry, fresh] = alone_.try_emplace(process, *this, process);
   if (fresh) {
     entry->second.follows = call.follows;
@@ -60,15 +68,39 @@ void Checkpoints::launch(Party& party, const Purpose& purpose) {
 std::optional<Answer> Checkpoints::take_answer(ProcessId process) {
   const auto entry = alone_.find(process);
   if (entry == alone_.end()) return refusal("another thread has made the same call");
-  if (entry->second.agent.busy()) return std::nullopt;
+  Party& party = entry->second;
+  if (party.agent.busy()) return std::nullopt;
+  if (std::exchange(party.outdated, false) && party.going()) {
+    party.binding = false;
+    launch(party, party.purpose);
+    if (party.agent.busy()) return std::nullopt;
+  }
   return std::move(alone_.extract(entry).mapped().answer);
+}
+
+void Checkpoints::outdate(ProcessId process) {
+  if (const auto entry = alone_.find(process); entry != alone_.end() && !entry->second.awaited)
+    entry->second.outdated = true;
 }
 
 bool Checkpoints::cancel(ProcessId process) {
   const auto entry = alone_.find(process);
-  if (entry != alone_.end() && entry->second.binding) return entry->second.awaited = false;
+  if (entry != alone_.end() && entry->second.binding) {
+    entry->second.left_at = context_.now;
+    return entry->second.awaited = false;
+  }
   forget(process);
   return true;
+}
+
+// A checkpoint that nobody asks about any longer must not hold back the node's stores for ever.
+void Checkpoints::drop_the_forsaken() {
+  std::vector<ProcessId> forsaken;
+  for (const auto& [process, party] : alone_) {
+    if (party.frozen && !party.awaited && context_.now >= party.left_at + 3 * context_.lease_over(2))
+      forsaken.push_back(process);
+  }
+  for (const ProcessId process : forsaken) forget(process);
 }
 
 void Checkpoints::forget(ProcessId process) {
@@ -125,6 +157,7 @@ void Checkpoints::advance() {
     party->agent.advance();
   }
   hold_back_the_absent();
+  drop_the_forsaken();
   for (auto& [process, party] : alone_) party.agent.advance();
   std::erase_if(alone_,
                 [](const auto& entry) { return entry.second.orphaned && !entry.second.agent.busy(); });
@@ -145,12 +178,17 @@ Task Checkpoints::carry_out(Party& party) {
   while (!party.alone && !await_commit()) co_await party.agent.pause();
   if (!party.going()) co_return;
   const bool restores = party.purpose.kind == Purpose::Kind::restore;
-  if (restores && party.alone) co_return co_await restore_alone(party);
+  if (restores && party.alone) {
+    co_await restore_alone(party);
+    party.reached = record_.milestones();
+    co_return;
+  }
   const bool overlap =
       party.purpose.kind == Purpose::Kind::checkpoint_start && !party.alone && context_.lending();
   if (restores) co_await restore(party);
   if (!restores) co_await take(party, party.purpose.argument, overlap);
   freeze(party, false);
+  party.reached = record_.milestones();
   // Nothing has come of it, so a call that is made again starts afresh.
   party.orphaned = party.orphaned || (!party.awaited && !party.going());
 }
@@ -161,8 +199,8 @@ std::optional<Answer> Checkpoints::refusal_by(const JobRecord& record, const Par
                    "), and only its ranks may checkpoint or restore");
   // A checkpoint outlives its caller, and would give the load's step to whatever the block holds by then.
   if (party.load && record.block != *party.load) return refusal("the block has been taken from this load");
-  const bool late = party.purpose.kind != Purpose::Kind::restore && record.milestones() != party.follows;
-  if (late && (party.only_then || !party.awaited))
+  const bool given_up = party.purpose.kind != Purpose::Kind::restore && !party.awaited;
+  if (record.milestones() != party.follows && (party.only_then || given_up))
     return refusal("a job, a checkpoint or a restore has come first");
   if (record.block.now == Block::loading && users_.loads(*party.alone)) return std::nullopt;
   const BlockUse use =
@@ -403,7 +441,8 @@ Task Checkpoints::restore_alone(Party& party) {
 
   if (party.going() && ordered) {
     users_.forget_locks(party.alone);
-    co_return co_await finish_restore(party);
+    co_await finish_restore(party);
+    co_return users_.stores_given_up(*party.alone);
   }
   bool changed = false;
   const std::function<bool(JobRecord&)> call_off = [&](JobRecord& record) {

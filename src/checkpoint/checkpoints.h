@@ -26,6 +26,8 @@ class CheckpointUsers : public OwnCalls {
   /// Some write or atomic of theirs may have been applied, and has not been answered.
   [[nodiscard]] virtual bool ranks_writes_under_way() = 0;
   [[nodiscard]] virtual Fate fate_of_stores(ProcessId process) = 0;
+  /// That process's own restore has undone its stores, whether or not it still waits for the answer.
+  virtual void stores_given_up(ProcessId process) = 0;
   /// The block is being loaded, by that process.
   [[nodiscard]] virtual bool loads(ProcessId process) const = 0;
   /// The node has gone to a meeting on its ranks' behalf, and lets them store again.
@@ -61,10 +63,11 @@ class Checkpoints {
   void note_absence(ProcessId rank, bool absent);
   /// The ranks' checkpoint is under way, and has not stopped the node's stores for those that timed out.
   [[nodiscard]] bool spares_the_absent() const { return ranks_.agent.busy() && !absence_.frozen; }
-  /// That process outside the job has asked for a restore, and has not had its answer.
+  /// That process outside the job has asked for a restore, which is under way.
   [[nodiscard]] bool restores_for(ProcessId process) const {
     const auto entry = alone_.find(process);
-    return entry != alone_.end() && entry->second.purpose.kind == Purpose::Kind::restore;
+    return entry != alone_.end() && entry->second.purpose.kind == Purpose::Kind::restore &&
+           entry->second.agent.busy();
   }
   /// The ranks' checkpoint or restore, or that process's checkpoint, waits for their sections to end.
   [[nodiscard]] bool awaits_sections(std::optional<ProcessId> alone) const {
@@ -79,9 +82,12 @@ class Checkpoints {
   /// block back before they start the ranks again.
   [[nodiscard]] bool note_early_use();
 
-  /// For a process outside the job. A second call takes up one that was cancelled. Otherwise, the refusal.
+  /// For a process outside the job. A second call takes up one that was cancelled, unless that has become
+  /// outdated. Otherwise, the refusal.
   [[nodiscard]] std::optional<Answer> start_alone(ProcessId process, const call::Checkpoint& call);
   [[nodiscard]] std::optional<Answer> take_answer(ProcessId process);
+  /// The process stores, writes or locks. A call that it has given up would not cover that.
+  void outdate(ProcessId process);
   /// True if that has called it off, with nothing changed.
   bool cancel(ProcessId process);
   /// The process has gone. A restore that it has begun in the job record is brought to an end all the same.
@@ -112,6 +118,9 @@ class Checkpoints {
     bool binding = false;   ///< It may have changed the record.
     bool awaited = true;    ///< A call is waiting for it.
     bool orphaned = false;  ///< None ever will.
+    Time left_at{};         ///< When the last call ceased to wait.
+    bool outdated = false;  ///< See outdate().
+    Milestones reached;     ///< As it left them.
 
     /// It has failed. Unless it was `too_slow`, another of its kind came first.
     void tried(bool too_slow) { tries += too_slow && tries < most_doublings ? 1 : 0; }
@@ -154,6 +163,7 @@ class Checkpoints {
   void freeze(Party& party, bool frozen);
   void hold_back_the_absent();
   void stop(Party& party);
+  void drop_the_forsaken();
 
   Context& context_;
   Coherence& coherence_;

@@ -39,6 +39,8 @@ class Coherence final : public Occupant {
   [[nodiscard]] bool knows(PageId page) const { return table_.knows(page); }
   /// Takes back the faults that wait for that shard, and gives their processes.
   [[nodiscard]] std::vector<ProcessId> take_faulters(ShardId shard);
+  /// Ends the writes that are on their way to that shard, but for those to one page.
+  void give_up_bundles(ShardId shard, PageId spared);
   [[nodiscard]] Frames& frames() { return frames_; }
   [[nodiscard]] Debts& debts() { return debts_; }
   [[nodiscard]] Exposure& exposure() { return exposure_; }

@@ -187,6 +187,13 @@ void LocalWork::bundle_refused(Page& page, std::uint64_t number) {
   --bundle->sends;
 }
 
+void LocalWork::give_up_bundle(Page& page) {
+  if (!page.demand().bundle) return;
+  for (const PendingOperation& operation : end_bundle(page).operations) {
+    if (operation.process != ProcessId{}) users_.operation_ended(operation, Outcome::unknown, 0);
+  }
+}
+
 void LocalWork::refuse(Page& page) {
   Demand& demand = page.demand();
   if (demand.bundle && demand.bundle->sends == 0) unbundle(page);

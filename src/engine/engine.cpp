@@ -291,9 +291,9 @@ void Engine::attach(ProcessId process) {
   parts_->inputs.emplace_back([this, process] { parts_->processes.attach(process); });
 }
 
-void Engine::relate(ProcessId process, std::uint64_t name, const Forebears& forebears) {
+void Engine::relate(ProcessId process, std::uint64_t name, const Forebears& forebears, int pid) {
   parts_->inputs.emplace_back(
-      [this, process, name, forebears] { parts_->processes.relate(process, name, forebears); });
+      [this, process, name, forebears, pid] { parts_->processes.relate(process, name, forebears, pid); });
 }
 
 void Engine::join(ProcessId process, Membership membership) {

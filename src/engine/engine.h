@@ -58,7 +58,7 @@ class Engine {
   void attach(ProcessId process);
   /// Those with one name are handles of one process: they share its stores and locks, and are fenced
   /// together.
-  void relate(ProcessId process, std::uint64_t name, const Forebears& forebears);
+  void relate(ProcessId process, std::uint64_t name, const Forebears& forebears, int pid = 0);
   /// Makes an attached process a rank.
   void join(ProcessId process, Membership membership);
   /// The process is about to map the block.

@@ -44,7 +44,8 @@ void Requests::look_at(Program& program, std::size_t index) {
   }
   if (slot.state != State::posted) return;
   if (const std::uint64_t name = program.channel().process_name; name != 0 && program.name_of_process == 0) {
-    engine_->relate(program.id, program.name_of_process = name, program.channel().forebears);
+    engine_->relate(program.id, program.name_of_process = name, program.channel().forebears,
+                    program.process.pid());
     hooks_.named(program);
   }
   const Kind kind = slot.request.kind;
@@ -228,7 +229,9 @@ void Requests::deliver(CallId id, const Answer& answer) {
   if (granted || (answer.outcome == Outcome::unavailable && request.kind == Kind::unlock))
     unwanted_locks_.emplace_back(program->id, call::Unlock{lock, granted});
   const auto* refused = std::get_if<Refusal>(&answer.report);
-  if (purpose && (succeeded || (refused != nullptr && refused->effect != Refusal::Effect::none)))
+  // A process outside the job may have gone on before it calls again, and then needs a new one.
+  if (purpose && program->rank &&
+      (succeeded || (refused != nullptr && refused->effect != Refusal::Effect::none)))
     program->unclaimed.emplace(*purpose, answer);
 }
 

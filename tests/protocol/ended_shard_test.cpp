@@ -78,5 +78,58 @@ TEST(EndedShards, TheOthersCanBeRestored) {
   EXPECT_EQ(story.read(story.keepers()[0]), 6U);
 }
 
+/// Two shards with no keeper in common, of which the second will be lost.
+class SecondShardEnds : public testing::Test {
+ protected:
+  SecondShardEnds() {
+    const Layout& layout = story.cluster().layout();
+    while (layout.shard_of(doomed_word.page) != ShardId{1})
+      doomed_word.page = PageId{raw(doomed_word.page) + 1};
+    while (layout.shard_of(layout.lock_page(doomed_lock)) != ShardId{1}) ++doomed_lock.id;
+    while (layout.shard_of(layout.lock_page(sound_lock)) == ShardId{1}) ++sound_lock.id;
+    process.checks_refusals = true;
+  }
+  void destroy_keepers() {
+    for (const Seat& seat : std::span{seats}.first(3)) story.destroy(seat.node);
+  }
+  void forget_keepers() {
+    for (const Seat& seat : std::span{seats}.first(3)) story.cluster().declare_lost(seat.node);
+    story.wait(patience);
+  }
+  void lose_under_a_write() {
+    ASSERT_EQ(story.outcome(process.write(doomed_word, 1)), Outcome::ok);
+    destroy_keepers();
+    ASSERT_EQ(story.outcome(process.write(doomed_word, 2, 100ms)), Outcome::unknown);
+    forget_keepers();
+  }
+
+  Story story{20, 1, 2};
+  Seats seats = story.cluster().witness().view(ShardId{1}).seats;
+  Process& process = story.attach(story.keepers()[0]);
+  Address doomed_word;
+  LockName doomed_lock{LockSpace::program, 0};
+  LockName sound_lock{LockSpace::program, 0};
+};
+
+TEST_F(SecondShardEnds, AWriteThatWasUnderWayHoldsUpNoUnlock) {
+  ASSERT_EQ(story.outcome(process.call(call::Lock{sound_lock})), Outcome::ok);
+  lose_under_a_write();
+  EXPECT_EQ(story.outcome(process.call(call::Unlock{sound_lock}), patience), Outcome::ok);
+}
+
+TEST_F(SecondShardEnds, NorARestore) {
+  ASSERT_EQ(story.outcome(process.call(checkpoint(1))), Outcome::ok);
+  lose_under_a_write();
+  EXPECT_EQ(story.outcome(process.call(restore()), 60s), Outcome::ok);
+}
+
+TEST_F(SecondShardEnds, TheHolderOfOneOfItsLocksIsEnded) {
+  process.map();
+  ASSERT_EQ(story.outcome(process.call(call::Lock{doomed_lock})), Outcome::ok);
+  destroy_keepers();
+  forget_keepers();
+  EXPECT_FALSE(process.alive());
+}
+
 }  // namespace
 }  // namespace fdsm::sim
