@@ -156,8 +156,10 @@ void add_cluster(CLI::App& app) {
       "up", "Make a cluster, or start those of its nodes that are not running; return when it serves", up);
   auto* nodes =
       up_command.add_option("-n,--nodes", options->site.nodes, "Nodes of a new cluster on this machine")
+          ->transform(without_leading_zeros)
           ->type_name("NODES");
   up_command.add_option("--node", options->chosen, "Start only these, and do not wait for the others")
+      ->transform(without_leading_zeros)
       ->type_name("I")
       ->excludes(nodes);
   up_command.add_flag("--no-wait", options->no_wait, "Return as soon as the nodes run");
@@ -168,7 +170,9 @@ void add_cluster(CLI::App& app) {
   add_site_options(up_command, options->site, nodes);
 
   CLI::App& down_command = verb("down", "Stop the nodes that run on this machine; their files stay", down);
-  down_command.add_option("--node", options->chosen, "Stop only these")->type_name("I");
+  down_command.add_option("--node", options->chosen, "Stop only these")
+      ->transform(without_leading_zeros)
+      ->type_name("I");
   down_command.add_option("--host", options->site.host, "Stop only the nodes of this listed host")
       ->type_name("NAME");
 
@@ -176,6 +180,7 @@ void add_cluster(CLI::App& app) {
   auto* count = add_command
                     .add_option("-n,--nodes", options->added,
                                 "Add and start this many nodes, in a cluster on one machine")
+                    ->transform(without_leading_zeros)
                     ->type_name("NODES")
                     ->check(CLI::Range(std::size_t{1}, job::most_nodes).description(""));
   add_command.add_option("hosts", options->names, "As in a host file: n017, n017:4 or n[017-020]")

@@ -21,7 +21,9 @@ CLI::Option* add_parsed(CLI::App& command, const std::string& name, T& target, c
 
 void on_run(CLI::App& command, std::function<Result<int>()> action) {
   command.callback([action = std::move(action)] {
-    const Result<int> status = action();
+    Result<int> status = action();
+    if (status && (!std::cout.flush() || std::fflush(stdout) != 0 || std::ferror(stdout) != 0))
+      status = fail("the output cannot be written");
     if (!status) std::cerr << "fdsm: " + printable_lines(status.error().message) + "\n";
     if (status != 0) throw CLI::RuntimeError(status.value_or(1));
   });
@@ -37,6 +39,11 @@ CLI::Option* add_duration(CLI::App& command, const std::string& name, Duration& 
                           const std::string& help) {
   auto* option = add_parsed(command, name, duration, help, parse_duration)->type_name("DURATION");
   return duration.count() == 0 ? option : option->default_str(format_duration(duration));
+}
+
+std::string without_leading_zeros(const std::string& number) {
+  if (number.empty() || number.find_first_not_of("0123456789") != std::string::npos) return number;
+  return number.substr(std::min(number.find_first_not_of('0'), number.size() - 1));
 }
 
 CLI::Option* add_dir(CLI::App& command, std::string& dir) {

@@ -18,6 +18,8 @@ CLI::Option* add_size(CLI::App& command, const std::string& name, std::uint64_t&
                       const std::string& help);
 CLI::Option* add_duration(CLI::App& command, const std::string& name, Duration& duration,
                           const std::string& help);
+/// For the transform() of a whole number. The parser would take a leading zero for octal.
+[[nodiscard]] std::string without_leading_zeros(const std::string& number);
 /// The required --dir of a command that works on an existing cluster.
 CLI::Option* add_dir(CLI::App& command, std::string& dir);
 

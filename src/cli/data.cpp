@@ -100,10 +100,7 @@ Result<job::JobRecord> DataSession::go_back(const job::JobRecord& record) const 
   };
   if (record.loading()) return in_words(job::undo_load(*connection_, timeout_, mend_names));
   if (!record.has_checkpoint) return fail("there is no checkpoint to go back to");
-  const auto latest = job();
-  FDSM_TRY(latest);
-  if (latest->attempt != record.attempt) return fail("a job has started meanwhile, so nothing was restored");
-  FDSM_TRY(in_words(job::Participant{*connection_}.restore(timeout_)));
+  FDSM_TRY(in_words(job::Participant{*connection_}.restore(timeout_, record.milestones())));
   auto after = job();
   if (after && (after->attempt != record.attempt || after->checkpoint != record.checkpoint ||
                 !why_not(BlockUse::copy, after->block.now).empty())) {

@@ -42,8 +42,8 @@ class DataSession {
   [[nodiscard]] Result<std::vector<arrays::Array>> lasting_names(const job::JobRecord& record,
                                                                  bool goes_back) const;
 
-  /// Restores, unless a job has started since that record, and returns the record as it then stands. After a
-  /// load that was cut short, it needs the load lock.
+  /// Restores, unless a job, a checkpoint or a restore has come since that record, and returns the record as
+  /// it then stands. After a load that was cut short, it needs the load lock.
   [[nodiscard]] Result<job::JobRecord> go_back(const job::JobRecord& record) const;
   /// With no job running: restores if the options ask for it, and refuses to go on from a half-done step
   /// unless they ask for that. Returns the record as it then stands.

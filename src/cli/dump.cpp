@@ -48,8 +48,8 @@ class Dump {
     const auto stamp = in_words(arrays::Stamp::read(session_.cluster()));
     FDSM_TRY(stamp);
     const auto size = write(*file, *pin ? (*pin)->pin : Pin{}, *before);
-    auto stood_still =
-        *pin ? in_words(job::unpin(session_.connection(), **pin)) : no_job_since(*before, *stamp, restored);
+    auto stood_still = *pin ? in_words(job::unpin(session_.connection(), **pin, session_.cluster().timeout))
+                            : no_job_since(*before, *stamp, restored);
     if (!*pin && stood_still && *stood_still) stood_still = same_cuts_since(*stamp);
     if (stood_still && !*stood_still) return false;
     FDSM_TRY(size);
@@ -166,7 +166,7 @@ class Dump {
     FDSM_TRY(record);
     if (options_.as_is || !record->active()) return std::nullopt;
     if (!record->restores || !record->has_checkpoint) say("waiting for the running job's next checkpoint");
-    return in_words(job::pin(session_.connection(), [this] {
+    return in_words(job::pin(session_.connection(), session_.cluster().timeout, [this] {
       say("waiting for another dump of the running job, which may be paused");
     }));
   }

@@ -45,6 +45,7 @@ class Loader {
     const JobRecord planned = record_;
     FDSM_TRY(take(job::finish_restore(session_.connection(), record_, timeout())));
     FDSM_TRY(whole_ ? check_names() : check_the_rest());
+    FDSM_TRY(now_.file.check_unchanged());
     FDSM_TRY(prepare());
     if (record_.attempt != planned.attempt) return fail("a job has started meanwhile");
     const Block found = record_.block.now;
@@ -189,6 +190,7 @@ class Loader {
       FDSM_TRY(untile(now_, session_));
     FDSM_TRY(plan_.source ? dump::copy_in(plan_.source, cluster, plan_.copy, std::ref(progress))
                           : dump::copy_in(now_.file, cluster, plan_.copy, std::ref(progress)));
+    FDSM_TRY(now_.file.check_unchanged());
     FDSM_TRY(dump::fill_with_zeros(cluster, plan_.erase, std::ref(progress)));
     FDSM_TRY(name_arrays());
     FDSM_TRY(in_words(arrays::Stamp::note_load(cluster)));
@@ -249,7 +251,7 @@ class Loader {
   JobRecord record_;
 };
 
-/// The parser would take a leading zero for octal. An image has the highest number for no step.
+/// An image has the highest number for no step.
 std::string in_decimal(const std::string& text) {
   std::uint64_t step = 0;
   const char* const end = text.data() + text.size();

@@ -50,6 +50,7 @@ void add_node(CLI::App& app) {
       "changes.");
   add_dir(command, arguments->dir);
   command.add_option("--node", arguments->node, "Its place in the host list, from 0")
+      ->transform(without_leading_zeros)
       ->type_name("I")
       ->required();
   command

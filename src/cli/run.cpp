@@ -12,11 +12,13 @@ void add_run(CLI::App& app) {
   command
       .add_option("-n,--ranks", order.ranks,
                   "How many processes run the program, on all hosts together [with --slurm, its tasks]")
+      ->transform(without_leading_zeros)
       ->type_name("RANKS")
       ->check(CLI::Range(1U, job::most_ranks).description(""));
   auto* nodes = command
                     .add_option("--nodes", options->site.nodes,
                                 "Nodes of a new cluster on this machine [one a rank, at least 5]")
+                    ->transform(without_leading_zeros)
                     ->type_name("N");
   command
       .add_option("--dir", options->site.dir,
@@ -33,6 +35,7 @@ void add_run(CLI::App& app) {
   command
       .add_option("--max-restarts", order.most_stalls,
                   "Restarts in a row that may reach no new checkpoint [10]")
+      ->transform(without_leading_zeros)
       ->type_name("N")
       ->check(CLI::Range(0, INT32_MAX).description(""));
   command.add_flag("--no-node-restart", options->keep_nodes_down,

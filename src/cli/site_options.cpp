@@ -43,6 +43,7 @@ void add_site_options(CLI::App& command, launch::SiteOptions& options, CLI::Opti
   command
       .add_option("--slots", options.slots,
                   "Nodes on each host whose line gives no count [1; with --slurm, its tasks]")
+      ->transform(without_leading_zeros)
       ->type_name("N")
       ->check(CLI::Range(std::size_t{1}, job::most_nodes).description(""));
   command.add_option("--host", options.host, "Which of them this is [found by name, then by address]")
@@ -50,6 +51,7 @@ void add_site_options(CLI::App& command, launch::SiteOptions& options, CLI::Opti
   command
       .add_option("--port", options.port,
                   "The first host listens here at formatting, and nodes on the ports after it [7400]")
+      ->transform(without_leading_zeros)
       ->type_name("BASE")
       ->check(CLI::Range(1, 65534).description(""));
   command

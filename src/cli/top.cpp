@@ -212,7 +212,9 @@ void add_top(CLI::App& app) {
   command.footer("Covers the nodes of every machine. Those whose programs wait longest come first.");
   add_dir(command, arguments->dir);
   add_duration(command, "--interval", arguments->interval, "The time that each screen covers");
-  command.add_option("--rows", arguments->rows, "How many nodes and pages to list")->capture_default_str();
+  command.add_option("--rows", arguments->rows, "How many nodes and pages to list")
+      ->transform(without_leading_zeros)
+      ->capture_default_str();
   command.add_flag("--once", arguments->once, "Print one screen and exit");
   command.add_flag("--json", arguments->json, "Print every counter of every node, and exit");
   on_run(command, [arguments] { return run(*arguments); });

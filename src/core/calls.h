@@ -80,7 +80,7 @@ struct Barrier {
 struct Checkpoint {
   Purpose purpose;
   Milestones follows{};
-  bool only_then = false;  ///< A checkpoint outside a job is invalid once the record has gone past `follows`.
+  bool only_then = false;  ///< Outside a job, it is invalid once the record has gone past `follows`.
 };
 /// Answers once the checkpoint that this node's ranks started last is committed.
 struct AwaitCommit {
@@ -166,6 +166,11 @@ struct Health {
   std::vector<NodeId> diskless;  ///< Three or more of some shard's keepers, which have lost their disks.
   std::vector<NodeId> diverged;  ///< Keepers whose folders seem to be from another copy of the cluster.
 };
+
+/// While host lists differ, shards that look whole may depend on a host that was retired elsewhere.
+[[nodiscard]] inline bool is_healthy(const Health& health) {
+  return health.shards != 0 && health.whole == health.shards && !health.lists_differ;
+}
 
 /// The values of all ranks.
 struct Combined {

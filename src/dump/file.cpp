@@ -34,7 +34,16 @@ Result<InputFile> InputFile::open(const std::filesystem::path& path) {
   if (!file.fd_ || ::fstat(file.fd_.get(), &status) != 0) return fail_errno("cannot open " + file.name_);
   if (!S_ISREG(status.st_mode)) return fail(file.name_ + " is not a regular file");
   file.size_ = static_cast<std::uint64_t>(status.st_size);
+  file.written_ = status.st_mtim;
   return file;
+}
+
+Result<> InputFile::check_unchanged() const {
+  struct stat status{};
+  if (::fstat(fd_.get(), &status) != 0) return fail_errno("cannot read " + name_);
+  const bool same = std::cmp_equal(status.st_size, size_) && status.st_mtim.tv_sec == written_.tv_sec &&
+                    status.st_mtim.tv_nsec == written_.tv_nsec;
+  return same ? Result<>{} : fail(name_ + " has changed while it was read");
 }
 
 Result<> InputFile::read(std::uint64_t at, std::span<std::byte> to) const {

@@ -21,6 +21,8 @@ class InputFile {
   [[nodiscard]] Result<> read(std::uint64_t at, std::span<std::byte> to) const;
   /// All of it, for reading here and there.
   [[nodiscard]] Result<std::shared_ptr<const std::byte>> map() const;
+  /// Fails if it has been written since it was opened.
+  [[nodiscard]] Result<> check_unchanged() const;
   /// True if the file system knows that these bytes are zeros.
   [[nodiscard]] bool is_hole(std::uint64_t at, std::uint64_t bytes) const;
 
@@ -28,6 +30,7 @@ class InputFile {
   Fd fd_;
   std::string name_;
   std::uint64_t size_ = 0;
+  timespec written_{};
 };
 
 /// Written as PATH.partial, which replaces PATH only on commit(). Bytes that are never written are holes.

@@ -118,13 +118,17 @@ Tried<> Participant::start_checkpoint(std::uint64_t step, Timeout timeout) {
   return take_part(Purpose::Kind::checkpoint_start, step, timeout).map([](std::uint64_t) {});
 }
 
-Tried<std::uint64_t> Participant::restore(Timeout timeout) {
-  return take_part(Purpose::Kind::restore, 0, timeout);
+Tried<std::uint64_t> Participant::restore(Timeout timeout, std::optional<Milestones> only_at) {
+  return take_part(Purpose::Kind::restore, 0, timeout, only_at);
 }
 
-Tried<std::uint64_t> Participant::take_part(Purpose::Kind kind, std::uint64_t step, Timeout timeout) {
+Tried<std::uint64_t> Participant::take_part(Purpose::Kind kind, std::uint64_t step, Timeout timeout,
+                                            std::optional<Milestones> only_at) {
   const auto call = [&] {
-    return ask(connection_, call::Checkpoint{{.kind = kind, .argument = step}}, timeout)
+    return ask(connection_,
+               call::Checkpoint{
+                   {.kind = kind, .argument = step}, only_at.value_or(Milestones{}), only_at.has_value()},
+               timeout)
         .map([](const Answer& answer) { return answer.value; });
   };
   if (ticket_) return call();

@@ -36,12 +36,14 @@ class Participant {
   [[nodiscard]] Tried<> checkpoint(std::uint64_t step, Timeout timeout = {});
   /// Returns before it is saved, if the job lends.
   [[nodiscard]] Tried<> start_checkpoint(std::uint64_t step, Timeout timeout = {});
-  /// Overwrites everything since the last checkpoint, and returns that one's step.
-  [[nodiscard]] Tried<std::uint64_t> restore(Timeout timeout = {});
+  /// Overwrites everything since the last checkpoint, and returns that one's step. Outside a job, it can be
+  /// made to depend on the record not having gone past some milestones.
+  [[nodiscard]] Tried<std::uint64_t> restore(Timeout timeout = {}, std::optional<Milestones> only_at = {});
 
  private:
   Tried<> enter_alone();
-  Tried<std::uint64_t> take_part(Purpose::Kind kind, std::uint64_t step, Timeout timeout);
+  Tried<std::uint64_t> take_part(Purpose::Kind kind, std::uint64_t step, Timeout timeout,
+                                 std::optional<Milestones> only_at = {});
 
   Connection& connection_;
   std::optional<Ticket> ticket_;

@@ -10,52 +10,64 @@ constexpr LockName pin_lock{LockSpace::control, 0};
 constexpr Timeout recheck_interval = std::chrono::seconds{5};
 constexpr Timeout silent_wait = std::chrono::seconds{2};
 
-Tried<JobRecord> next_revision(Connection& connection, const JobRecord& known) {
+Tried<JobRecord> next_revision(Connection& connection, const JobRecord& known, Timeout timeout) {
   const call::Wait change{.page = connection.layout().control_page(record_page), .value = known.revision + 1};
-  return ask(connection, change, recheck_interval) ? read_record(connection) : current_job(connection);
+  return ask(connection, change, recheck_interval) ? read_record(connection, timeout)
+                                                   : current_job(connection, timeout);
 }
 
 }  // namespace
 
-Tried<std::optional<Pinned>> pin(Connection& connection, const std::function<void()>& waiting) {
+Tried<std::optional<Pinned>> pin(Connection& connection, Timeout timeout,
+                                 const std::function<void()>& waiting) {
   if (const auto at_once = ask(connection, call::Lock{pin_lock}, silent_wait); !at_once) {
     // With any other outcome the request has not even reached the lock's line.
     if (at_once.error() == Outcome::unknown) waiting();
-    JOB_TRY(ask(connection, call::Lock{pin_lock}));
+    // The other may take any time, but the cluster must serve.
+    for (Tried<Answer> taken; !(taken = ask(connection, call::Lock{pin_lock}, timeout));) {
+      if (taken.error() != Outcome::unknown) return tl::unexpected{taken.error()};
+      JOB_TRY(read_record(connection, timeout));
+    }
   }
-  auto record = current_job(connection);
+  auto record = current_job(connection, timeout);
   JOB_TRY(record);
   // Any other job has not asked for the checkpoint that it found, and may have left it far behind.
   const auto is_its_own = [found = record->checkpoint](const JobRecord& now) {
     return now.active() && now.begun && now.has_checkpoint && (now.restores || now.checkpoint > found);
   };
   while (true) {
-    record = change_record(connection, *record, [&](JobRecord& now) {
-      // An earlier dump may have died with its pin in place.
-      const std::uint32_t wanted = is_its_own(now) ? now.checkpoint : 0;
-      if (now.pinned.checkpoint == wanted) return false;
-      now.pin(wanted);
-      return true;
-    });
+    record = change_record(
+        connection, *record,
+        [&](JobRecord& now) {
+          // An earlier dump may have died with its pin in place.
+          const std::uint32_t wanted = is_its_own(now) ? now.checkpoint : 0;
+          if (now.pinned.checkpoint == wanted) return false;
+          now.pin(wanted);
+          return true;
+        },
+        timeout);
     JOB_TRY(record);
     if (record->pinned.checkpoint != 0) return Pinned{record->pinned, record->step};
     if (!record->active()) break;
-    JOB_TRY(record = next_revision(connection, *record));
+    JOB_TRY(record = next_revision(connection, *record, timeout));
   }
-  JOB_TRY(ask(connection, call::Unlock{pin_lock}));
+  JOB_TRY(ask(connection, call::Unlock{pin_lock}, timeout));
   return std::nullopt;
 }
 
-Tried<bool> unpin(Connection& connection, const Pinned& held) {
-  const auto record = read_record(connection);
+Tried<bool> unpin(Connection& connection, const Pinned& held, Timeout timeout) {
+  const auto record = read_record(connection, timeout);
   JOB_TRY(record);
   bool kept = false;
-  JOB_TRY(change_record(connection, *record, [&](JobRecord& now) {
-    kept = now.pinned == held.pin;
-    if (kept) now.pin(0);
-    return kept;
-  }));
-  JOB_TRY(ask(connection, call::Unlock{pin_lock}));
+  JOB_TRY(change_record(
+      connection, *record,
+      [&](JobRecord& now) {
+        kept = now.pinned == held.pin;
+        if (kept) now.pin(0);
+        return kept;
+      },
+      timeout));
+  JOB_TRY(ask(connection, call::Unlock{pin_lock}, timeout));
   return kept;
 }
 

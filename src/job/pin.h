@@ -14,9 +14,11 @@ struct Pinned {
 
 /// Pins the running job's last checkpoint, or waits for its first. Empty, with nothing held, if no job is
 /// running or it ends first. Others who would pin wait until unpin(), or until this process dies. After a
-/// failure, detach. `waiting` is called once if this process has to wait for another.
-[[nodiscard]] Tried<std::optional<Pinned>> pin(Connection& connection, const std::function<void()>& waiting);
+/// failure, detach. `waiting` is called once if this process has to wait for another. The timeout is for
+/// neither of those waits, but for a cluster that does not serve.
+[[nodiscard]] Tried<std::optional<Pinned>> pin(Connection& connection, Timeout timeout,
+                                               const std::function<void()>& waiting);
 /// False if another job has taken the pin away meanwhile: what was read is then no checkpoint.
-[[nodiscard]] Tried<bool> unpin(Connection& connection, const Pinned& held);
+[[nodiscard]] Tried<bool> unpin(Connection& connection, const Pinned& held, Timeout timeout);
 
 }  // namespace fdsm::job

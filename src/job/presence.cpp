@@ -69,7 +69,8 @@ Tried<JobRecord> close_abandoned(Connection& connection, const JobRecord& record
   return change_record(connection, record, close, timeout);
 }
 
-Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& record, Timeout patience) {
+Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& record, Timeout patience,
+                                    Timeout timeout) {
   if (!record.active() || present_here(connection, record.run)) return record;
   for (const NodeId host : members(record.launchers)) {
     const LockName lock = presence_lock(record.run, host);
@@ -78,14 +79,14 @@ Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& rec
     JOB_TRY(taken);
     connection.let_go(lock);
   }
-  return close_abandoned(connection, record, patience);
+  return close_abandoned(connection, record, timeout);
 }
 
 Tried<JobRecord> await_sign_of_life(Connection& connection, const JobRecord& record) {
   const Time until = boot_time() + lock_patience(connection);
   const auto slice = std::chrono::ceil<Timeout>(std::max<Duration>(connection.lease() / 4, 200ms));
   for (;;) {
-    JOB_TRY(close_if_abandoned(connection, record, slice));
+    JOB_TRY(close_if_abandoned(connection, record, slice, lock_patience(connection)));
     auto now = read_record(connection, lock_patience(connection));
     if (!now || now->revision != record.revision || boot_time() >= until) return now;
   }
@@ -98,7 +99,8 @@ Tried<JobRecord> current_job(Connection& connection, Timeout timeout) {
   const bool attempt_stands = connection.era().value_or(Era{}).ended < record->attempt;
   return close_if_abandoned(
       connection, *record,
-      attempt_stands ? std::chrono::ceil<Timeout>(connection.lease() / 3) : lock_patience(connection));
+      attempt_stands ? std::chrono::ceil<Timeout>(connection.lease() / 3) : lock_patience(connection),
+      timeout);
 }
 
 Tried<> answer_roll(Connection& connection, Roll roll, NodeId host, std::uint64_t value, Timeout timeout) {

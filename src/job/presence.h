@@ -20,9 +20,9 @@ namespace fdsm::job {
 [[nodiscard]] Tried<JobRecord> close_abandoned(Connection& connection, const JobRecord& record,
                                                Timeout timeout);
 /// Does so if none of the run's launchers shows its presence here, or holds its lock. One that stays taken
-/// for `patience` counts as held.
+/// for `patience` counts as held. The `timeout` is for the change.
 [[nodiscard]] Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& record,
-                                                  Timeout patience);
+                                                  Timeout patience, Timeout timeout = {});
 /// The record once it has changed, been closed as abandoned, or outlasted any dead launcher's lock.
 [[nodiscard]] Tried<JobRecord> await_sign_of_life(Connection& connection, const JobRecord& record);
 /// The record, after that check. `active()` then says whether a job is running.

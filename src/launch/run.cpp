@@ -4,6 +4,7 @@
 #include "job/presence.h"
 #include "launch/address_space.h"
 #include "launch/program_digest.h"
+#include "launch/retired_host.h"
 #include "launch/slurm.h"
 #include "launch/story.h"
 #include "launch/tally.h"
@@ -40,10 +41,6 @@ Result<Fd> claim_host(const Site& site) {
 Result<> check_site(const Site& site) {
   if (site.config.hosts.size() > job::most_nodes)
     return fail(fmt::format("a job can use at most {} nodes", job::most_nodes));
-  if (std::ranges::count(working_hosts(site.config), site.host()) == 0) {
-    return fail(
-        fmt::format("{} is retired, so it takes no ranks", site.config.hosts[raw(site.host())].address));
-  }
   return check_block_survives(site);
 }
 
@@ -65,6 +62,12 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   FDSM_TRY(guardian);
   const auto supervisor = Supervisor::start(site, program, !options.keep_nodes_down, **guardian);
   FDSM_TRY(supervisor);
+  if (std::ranges::count(working_hosts(site.config), site.host()) == 0) {
+    say("{} is retired, so it takes no ranks. Its nodes run until their pages have moved",
+        site.config.hosts[raw(site.host())].address);
+    keep_until_relieved(**supervisor, options.limits.give_up_after);
+    return 1;
+  }
   const Tally tally{site.folder, options.quiet ? job::NodeSet{} : (*supervisor)->situation().adopted};
   if (!options.quiet) forget_time_split(site, (*supervisor)->situation().adopted);
 

@@ -350,7 +350,7 @@ Result<fs::path> key_source(const SiteOptions& options) {
 
 Result<Site> open_site(const SiteOptions& options, const std::function<Result<>(const Site&)>& check_blank) {
   if (options.dir.empty()) return fail("--dir needs the name of a folder");
-  Site site{.folder = {fs::absolute(options.dir).lexically_normal()}, .interface = options.interface};
+  Site site{.folder = {plain_path(options.dir)}, .interface = options.interface};
   if (options.many_hosts()) {
     FDSM_TRY(open_among_hosts(site, options, check_blank));
   } else if (!site.folder.holds_cluster() && (options.nodes != 0 || options.least_nodes != 0)) {

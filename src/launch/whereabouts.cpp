@@ -61,7 +61,7 @@ Whereabouts::Whereabouts(const SiteOptions& options, const Order& order) : order
       !unknown && !place_.empty() && !suits_notes(place_) && suits_notes(here))
     place_ = here;
   job_ = fmt::format("{:016x}", digest_of({std::to_string(digest_of(order.command)), working_folder()}));
-  name_ = (fs::absolute(options.dir) / "").lexically_normal().parent_path().filename();
+  name_ = plain_path(options.dir).filename();
 }
 
 void Whereabouts::note_hosts(const Site& site) const {

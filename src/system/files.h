@@ -16,6 +16,21 @@
 
 namespace fdsm {
 
+/// From the root, with no "." or "..". As for the kernel, ".." after a link leaves the link's target.
+[[nodiscard]] inline std::filesystem::path plain_path(const std::filesystem::path& path) {
+  std::filesystem::path plain;
+  for (const std::filesystem::path& name : std::filesystem::absolute(path)) {
+    if (std::error_code ignored; name == ".." && std::filesystem::is_symlink(plain, ignored))
+      plain = std::filesystem::weakly_canonical(plain);
+    if (name == "..") {
+      plain = plain.parent_path();
+    } else if (name != "." && !name.empty()) {
+      plain /= name;
+    }
+  }
+  return plain;
+}
+
 /// Reads to the end.
 [[nodiscard]] inline Result<std::string> read_all(int fd, const std::string& name) {
   constexpr std::size_t most = std::size_t{64} << 20;

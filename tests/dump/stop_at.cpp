@@ -1,4 +1,5 @@
 // Preloaded, it stops a command with SIGSTOP at a chosen point:
+//   STOP_AT_START when it reads the start of a file for the so-manyth time
 //   STOP_AT_READ  when it reads the tenth MiB of a file for the so-manyth time
 //   STOP_AT_WRITE when it writes a page or more to a file for the so-manyth time
 //   STOP_AT_WAIT  when it sleeps or polls for an answer of its node for the so-manyth time
@@ -27,6 +28,8 @@ void count(std::atomic<long>& times, const char* variable) {
 
 extern "C" ssize_t pread(int fd, void* buf, size_t nbytes, off_t offset) {
   static std::atomic<long> reads;
+  static std::atomic<long> starts;
+  if (offset == 0) count(starts, "STOP_AT_START");
   if (offset >> 20 == 9) count(reads, "STOP_AT_READ");
   return reinterpret_cast<decltype(&pread)>(::dlsym(RTLD_NEXT, "pread"))(fd, buf, nbytes, offset);
 }

@@ -444,6 +444,48 @@ class Meanwhile(Loads):
             self.assertEqual(self.go_on(dump)[0], 0)
         self.assertEqual(self.done(), 25)
 
+    def test_nor_does_a_load_that_is_refused_for_it(self) -> None:
+        self.job(13, status=3)
+        np.save(self.folder / "ice.npy", np.ones(3))
+        with self.stopped("load", "--restore", "--array", "ice", "ice.npy", start=1) as load:
+            self.assertIn("done 25.", self.job(25))
+            self.assertEqual(self.go_on(load)[0], 1)
+        self.assertEqual(self.done(), 25)
+
+    def test_a_file_that_changes_while_it_is_loaded_makes_no_checkpoint(self) -> None:
+        np.save(self.folder / "ice.npy", np.ones(BYTES, "u1"))
+        with self.stopped("load", "--array", "ice", "ice.npy", read=1) as load:
+            with open(self.folder / "ice.npy", "r+b") as file:
+                file.seek(1 << 20)
+                file.write(bytes(BYTES - (1 << 20)))
+            status, output = self.go_on(load)
+        self.assertEqual((status, "has changed while it was read" in output), (1, True), output)
+        self.refused(REFUSAL, "dump", "image")
+
+    @contextlib.contextmanager
+    def paused(self, *nodes: int) -> Iterator[None]:
+        pids = [int((self.cluster / f"node-{node}" / "pid").read_text()) for node in nodes]
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
+    def waiting_job(self) -> Background:
+        code = "import fdsm, signal; block = fdsm.attach(); block.write(0, b'1'); block.restore()\n"
+        code += "print('on'); signal.pause()"
+        command = FDSM, "run", "-n", 1, "--dir", self.cluster, "--", sys.executable, "-uc", code
+        job = self.enterContext(Background(*command))
+        job.await_line("on")
+        return job
+
+    def test_a_dump_of_a_running_job_keeps_its_timeout(self) -> None:
+        self.waiting_job()
+        with self.stopped("dump", "--timeout", "1s", "image", write=1) as dump, self.paused(1, 2, 3):
+            self.assertEqual(self.go_on(dump)[0], 1)
+
     def test_a_dump_goes_on_beside_checkpoints_outside_a_job(self) -> None:
         with fdsm.attach(socket_of(self.cluster, 3)) as block:
             block.write(0, b"ice")
@@ -474,18 +516,14 @@ except fdsm.Error as error:
 """
         np.save(self.folder / "ice.npy", np.ones(BYTES, "u1"))
         self.fdsm("load", "--array", "ice", "ice.npy")
-        keepers = [int((self.cluster / f"node-{node}" / "pid").read_text()) for node in range(3)]
         # Until the creator is caught just after its claim, which waits for the keepers.
         for name in map("new-{}".format, range(20)):
             with python_on(self.cluster, 3, code.replace("NAME", name)) as creator:
                 os.waitid(os.P_PID, creator.process.pid, os.WSTOPPED)
-                for number in signal.SIGSTOP, signal.SIGCONT:
-                    for keeper in keepers:
-                        os.kill(keeper, number)
-                    if number == signal.SIGSTOP:
-                        creator.process.send_signal(signal.SIGCONT)
-                        time.sleep(0.1)
-                        creator.process.send_signal(signal.SIGSTOP)
+                with self.paused(0, 1, 2):
+                    creator.process.send_signal(signal.SIGCONT)
+                    time.sleep(0.1)
+                    creator.process.send_signal(signal.SIGSTOP)
                 with self.stopped("load", "--array", "ice", "ice.npy", read=1) as load:
                     said = self.go_on(creator)[1]
                     self.assertEqual(self.go_on(load)[0], 0)

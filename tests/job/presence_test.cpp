@@ -16,6 +16,8 @@ class Overtaken final : public Connection {
 
   Answer call(const Call& call, Timeout timeout) override {
     if (event_ && std::holds_alternative<call::Checkpoint>(call)) std::exchange(event_, {})();
+    if (std::holds_alternative<call::Modify>(call) && timeout != Timeout{} && timeout < writes_take)
+      return {Outcome::unknown};
     return real_.call(call, timeout);
   }
   [[nodiscard]] NodeId node() const override { return real_.node(); }
@@ -32,6 +34,8 @@ class Overtaken final : public Connection {
   std::optional<Era> era() override { return real_.era(); }
   Outcome join(const Membership& membership) override { return real_.join(membership); }
   std::optional<std::uint64_t> counter(std::string_view name) override { return real_.counter(name); }
+
+  Duration writes_take{};
 
  private:
   Connection& real_;
@@ -81,6 +85,15 @@ TEST_F(Presence, ALauncherOnThisMachineKeepsItsJobAliveWithoutItsLock) {
   EXPECT_TRUE(stays_active(record));
   presence = job::show_presence_here(folder, record.run + 1).value();
   EXPECT_FALSE(job::close_if_abandoned(*outsider, record, {}).value().active());
+}
+
+TEST_F(Presence, ClosingAJobMayTakeAsLongAsTheCallerAllows) {
+  begin_job();
+  Overtaken slow{*outsider, {}};
+  slow.writes_take = std::chrono::seconds{30};
+  const auto closed = job::current_job(slow, std::chrono::seconds{60});
+  ASSERT_TRUE(closed);
+  EXPECT_EQ(closed->state, job::State::abandoned);
 }
 
 // Each lock is free when its turn comes, as when the hosts are restarted one after another.

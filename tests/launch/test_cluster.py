@@ -26,6 +26,24 @@ class Cluster(JobTest):
         table = (SOURCE / "docs/operating.md").read_text().split("## Counters")[1].split("\n## ")[0]
         self.assertCountEqual(re.findall(r"^\| `(\w+)`", table, re.M), counters)
 
+    def test_a_number_with_a_leading_zero_is_decimal(self) -> None:
+        run(*self.verb("up", "-n", "011", "--size", "16M"))
+        self.addCleanup(run, *self.verb("down"))
+        kept = node_pid(self.dir, 8)
+        run(*self.verb("down", "--node", "010"))
+        self.assertEqual((len(self.survivors()), kept in self.survivors()), (10, True))
+
+    def test_two_dots_after_a_link_mean_what_they_do_to_other_commands(self) -> None:
+        (self.folder / "scratch" / "work").mkdir(parents=True)
+        (self.folder / "work").symlink_to("scratch/work")
+        run(FDSM, "run", "-n", 1, "--size", "16M", "--dir", self.folder / "work/../run", "--", "true")
+        self.assertEqual(list(self.folder.glob("**/run")), [self.folder / "scratch" / "run"])
+
+    def test_a_report_that_cannot_be_written_is_a_failure(self) -> None:
+        self.enterContext(cluster(self.dir, 5))
+        report = FDSM, "status", "--json", "--wait", 60, "--dir", self.dir
+        self.assert_fails(1, "cannot be written", "sh", "-c", 'exec "$@" >/dev/full', "sh", *report)
+
     def test_up_starts_only_what_is_missing_and_down_ends_a_paused_node_too(self) -> None:
         self.enterContext(cluster(self.dir, 6))
         before = [node_pid(self.dir, node) for node in range(6)]
