@@ -7,4 +7,4 @@
   changed descriptor. Under `fdsm join` the list was also dropped before the record had that note.
 - **Fix:** The note is made unless the launcher can see that each descriptor is the same. `join` drops the list a round later.
 - **Test:** `job.unfinished`: `test_so_does_a_job_whose_standard_input_has_changed`.
-- **Cost:** A job with a long pipe needs `--resume` again if such a run fails before its restore.
+- **Cost:** A job with a long or idle pipe needs `--resume` again if such a run fails before its restore: `unread-input-needs-resume`.

@@ -6,7 +6,7 @@
 - **Cause:** A pipe took the place of an input that could not be given again, so that only a program that reads it is refused.
   `fstat` gives a pipe the size 0, and only a read of at least one byte ended the job.
 - **Fix:** `launch/trap` stands in for a file with an empty one of the same size. An inotify descriptor with `F_SETSIG` has the
-  kernel kill the rank from within its first read. The rank makes itself the owner of that signal before it starts. A load through
-  a mapping gives no event, but gives the file a page, which the launcher looks for every 10 ms and before it reports a success.
-- **Test:** `launch.input`: `test_nor_with_another_whose_size_it_asks_first` and `test_nor_with_another_that_it_maps`.
-- **Cost:** That look, while a job runs whose input is refused.
+  kernel kill the rank from within its first read. The rank makes itself the owner of that signal before it starts. See also
+  [refused-input-spoils-checkpoint](refused-input-spoils-checkpoint.md).
+- **Test:** `launch.input`: `test_nor_with_another_whose_size_it_asks_first`.
+- **Cost:** None.

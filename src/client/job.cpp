@@ -4,6 +4,7 @@
 #include "client/attachment.h"
 #include "client/thread_timers.h"
 #include "job/participant.h"
+#include "job/refused_inputs.h"
 
 namespace fdsm {
 namespace {
@@ -25,6 +26,8 @@ int as_participant(fdsm_t* dsm, Body body) {
   return as_one_call(dsm, [&](Attachment& self) -> int {
     auto& place = static_cast<JobPlace&>(*dsm->place);
     const std::lock_guard guard{place.one_thread};
+    if (place.in_job && job::used_refused_input())
+      end_process("it has read an input that its launcher refuses");
     // All handles of a rank are on one node.
     if (place.in_job) return code_of(body(place.participant));
     const auto passage = self.sibling.prepare_change();

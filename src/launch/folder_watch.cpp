@@ -55,7 +55,10 @@ std::vector<std::string> mapped_among(const std::vector<std::string>& files) {
 FolderWatch::FolderWatch(const std::vector<std::string>& command, const std::vector<std::string>& more_files)
     : notices_(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK)) {
   std::deque<Place> places{{"."}};
-  for (const std::string& file : more_files) places.push_back({file});
+  for (const std::string& file : more_files) {
+    places.push_back({file});
+    only_opened_[file] = true;
+  }
   std::error_code ignored;
   for (const std::string& word : std::span{command}.subspan(1)) {
     const std::string name = fs::exists(word, ignored) ? word : word.substr(word.find('=') + 1);
@@ -102,9 +105,12 @@ std::vector<FolderWatch::Event> FolderWatch::take_events() {
         if (name.starts_with("./")) name.erase(0, 2);
         if (is_ours(path.filename())) continue;
         bool& only_opened = only_opened_.try_emplace(name, true).first->second;
-        if ((notice.mask & IN_OPEN) != 0) continue;
+        if ((notice.mask & IN_OPEN) != 0) {
+          opened_.insert(name);
+          continue;
+        }
         only_opened = false;
-        events.push_back({std::move(name), (notice.mask & writes) != 0});
+        events.push_back({name, (notice.mask & writes) != 0, opened_.contains(name)});
       }
     }
   }
@@ -118,7 +124,8 @@ std::vector<FolderWatch::Event> FolderWatch::take_last_events() {
     if (only_opened) opened.push_back(path);
   }
   if (opened.empty()) return events;
-  for (std::string& path : mapped_among(opened)) events.push_back({std::move(path)});
+  for (const std::string& path : mapped_among(opened))
+    events.push_back({path, false, opened_.contains(path)});
   // Others may have been unmapped while we looked.
   for (Event& event : take_events()) {
     if (event.written || std::ranges::binary_search(opened, event.path)) events.push_back(std::move(event));

@@ -16,10 +16,11 @@ class FolderWatch {
   struct Event {
     std::string path;
     bool written = false;
+    bool opened = true;  ///< Otherwise it is used through a descriptor from before the watch.
   };
 
   /// Watches the working folder, the files and folders that the command's arguments name, and two levels
-  /// below, as well as `more_files`.
+  /// below, as well as `more_files`, which are open already.
   FolderWatch(const std::vector<std::string>& command, const std::vector<std::string>& more_files);
 
   /// Since the last call.
@@ -38,6 +39,7 @@ class FolderWatch {
   Fd notices_;
   std::map<int, std::set<std::filesystem::path>> watched_;  ///< Links give a place several names.
   std::map<std::string, bool> only_opened_;                 ///< False once it has been read or written.
+  std::set<std::string> opened_;
   std::size_t entries_seen_ = 0;
 };
 

@@ -7,6 +7,7 @@
 
 #include "core/invariant.h"
 #include "launch/process.h"
+#include "system/clock.h"
 
 namespace fdsm::launch {
 namespace {
@@ -17,9 +18,7 @@ using Kind = Source::Kind;
 constexpr std::size_t least_pipe_size = 4096;
 // Between looks at a pipe that the rank has begun to read, since nothing tells when it is empty.
 constexpr Duration shortest_pause = 10us;
-constexpr auto longest_pause = 10ms;
-// For a signal that has ended a pipe's writer to reach the launcher too.
-constexpr auto time_for_signal = 50ms;
+constexpr Duration longest_pause = 10ms;
 
 }  // namespace
 
@@ -30,6 +29,7 @@ Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std:
   work_ = nullptr;
   trap_.reset();
   size_.reset();
+  pipe_ = {};
   dismissal_.reset(::eventfd(0, EFD_CLOEXEC));
   if (!dismissal_) return fail_errno("cannot prepare the ranks' input");
 
@@ -63,9 +63,8 @@ Result<Input::Opened> Input::refuse() {
                                                     : 0;
   Result<Trap> trap = size != 0 ? Trap::like_file(size) : Trap::like_pipe();
   FDSM_TRY(trap);
-  if (trap->is_file()) work_ = &Input::watch_trap;
   trap_ = std::move(*trap);
-  return Opened{trap_->bait(), trap_->wire()};
+  return Opened{trap_->bait(), trap_->wire(), trap_->path()};
 }
 
 void Input::begin() {
@@ -79,14 +78,18 @@ void Input::release() {
 }
 
 bool Input::misread() const {
-  const std::lock_guard guard{trap_mutex_};
+  const std::lock_guard guard{mutex_};
   return trap_ && trap_->touched();
 }
 
 InputStart Input::known() {
   InputStart known = expected_;
   if (!accepted_) return known;
-  const std::optional<std::uint64_t> size = ended_ && !size_ ? taken_count_.load() : size_;
+  const std::lock_guard guard{mutex_};
+  // The relay hears nothing of a read that leaves part of a page.
+  if (pipe_.outlet) catch_up();
+  const bool ended = end_counts_from_ <= std::min(boot_time(), stopped_at_);
+  const std::optional<std::uint64_t> size = ended && !size_ ? taken_count_ : size_;
   if (size_.value_or(0) != 0) {
     const off_t reached = std::max(::lseek(source_.fd(), 0, SEEK_CUR), source_.start());
     digest_.extend(
@@ -110,10 +113,7 @@ std::optional<bool> Input::stream_starts_as_expected() {
   }
   InputDigest found;
   found.add(std::string_view{taken_}.substr(0, expected_.length));
-  if (!expected_.begins_as(found.so_far())) return false;
-  if (expected_.size != expected_.length) return true;
-  if (!await(source_.fd(), POLLIN)) return std::nullopt;
-  return taken_count_ == expected_.length && source_.peek().empty();
+  return expected_.begins_as(found.so_far());
 }
 
 void Input::stop() {
@@ -128,53 +128,64 @@ void Input::await_first_byte() {
   if (await(source_.fd(), POLLIN)) wakeup_.notify();
 }
 
-void Input::watch_trap() {
-  while (await(-1, 0, longest_pause)) {
-    if (trap_ && trap_->touched()) return trap_->spring();
-  }
-}
-
 void Input::relay() {
   const std::optional<bool> same = stream_starts_as_expected();
   if (!same) return;
-  if (!*same) {
-    const std::lock_guard guard{trap_mutex_};
-    Result<Trap> trap = Trap::in_pipe(std::move(pipe_.outlet), std::move(pipe_.inlet));
-    INVARIANT(trap.has_value(), "an empty pipe takes a byte");
-    trap_ = std::move(*trap);
-    return;
-  }
+  std::unique_lock guard{mutex_};
+  if (!*same) return set_trap();
   accepted_ = true;
-  const int inlet = pipe_.inlet.get();
-  for (Duration pause = shortest_pause; await(inlet, POLLOUT);) {
+  const auto unlocked_await = [&](int fd, short events) {
+    guard.unlock();
+    const bool ready = await(fd, events);
+    guard.lock();
+    catch_up();
+    return ready;
+  };
+  for (Duration pause = shortest_pause; unlocked_await(pipe_.inlet.get(), POLLOUT);) {
     if (bytes_waiting(pipe_.outlet.get()) != 0) {
-      catch_up();
-      std::this_thread::sleep_for(std::exchange(pause, std::min<Duration>(2 * pause, longest_pause)));
+      guard.unlock();
+      std::this_thread::sleep_for(std::exchange(pause, std::min(2 * pause, longest_pause)));
+      guard.lock();
       continue;
     }
     pause = shortest_pause;
     catch_up();
-    const bool again = fed_ < taken_count_;
-    if (!again && !await(source_.fd(), POLLIN)) break;
-    const std::string bytes = again ? taken_.substr(fed_, Source::most_peeked) : source_.peek();
-    // They fill the pipe, so we sleep until the rank reads.
-    ::fcntl(inlet, F_SETPIPE_SZ, std::max(std::bit_floor(bytes.size()), least_pipe_size));
-    const ssize_t count = ::write(inlet, bytes.data(), bytes.size());
-    if (count <= 0) return pass_on_end();
-    fed_ += static_cast<std::size_t>(count);
+    if ((fed_ >= taken_count_ && !unlocked_await(source_.fd(), POLLIN)) || !feed()) return;
   }
-  catch_up();
 }
 
-void Input::pass_on_end() {
-  const bool meant = closed_before_ || (await(-1, 0, time_for_signal) && !stopping_);
-  if (meant) ended_ = true;
-  pipe_.inlet.reset();
+bool Input::feed() {
+  std::string bytes = fed_ < taken_count_ ? taken_.substr(fed_, Source::most_peeked) : source_.peek();
+  if (bytes.empty()) {
+    end_counts_from_ =
+        std::min(end_counts_from_, boot_time() + (closed_before_ ? Duration{} : time_for_signal_));
+    pipe_.inlet.reset();
+    return false;
+  }
+  if (expected_.size && fed_ >= *expected_.size) return set_trap(), false;
+  if (expected_.size) bytes.resize(std::min(bytes.size(), *expected_.size - fed_));
+  // They fill the pipe, so we sleep until the rank reads.
+  ::fcntl(pipe_.inlet.get(), F_SETPIPE_SZ, std::max(std::bit_floor(bytes.size()), least_pipe_size));
+  const ssize_t count = ::write(pipe_.inlet.get(), bytes.data(), bytes.size());
+  INVARIANT(count > 0, "an empty pipe takes a byte");
+  fed_ += static_cast<std::size_t>(count);
+  return true;
 }
 
-bool Input::await(int fd, short events, std::chrono::milliseconds patience) const {
+void Input::set_trap() {
+  Result<Trap> trap = Trap::in_pipe(std::move(pipe_.outlet), std::move(pipe_.inlet));
+  INVARIANT(trap.has_value(), "an empty pipe takes a byte");
+  trap_ = std::move(*trap);
+}
+
+void Input::note_stop() {
+  const std::lock_guard guard{mutex_};
+  stopped_at_ = std::min(stopped_at_, boot_time());
+}
+
+bool Input::await(int fd, short events) const {
   std::array<pollfd, 2> both{{{fd, events}, {dismissal_.get(), POLLIN}}};
-  while (::poll(both.data(), both.size(), static_cast<int>(patience.count())) < 0 && errno == EINTR) continue;
+  while (::poll(both.data(), both.size(), -1) < 0 && errno == EINTR) continue;
   return both[1].revents == 0;
 }
 

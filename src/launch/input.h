@@ -15,7 +15,9 @@ namespace fdsm::launch {
 class Input {
  public:
   /// `wakeup` is notified when the source's mark may have changed.
-  Input(int fd, Wakeup& wakeup) : source_(fd), wakeup_(wakeup) {}
+  /// A signal that ends a pipe's writer may take the `time_for_signal` to reach us.
+  Input(int fd, Wakeup& wakeup, Duration time_for_signal)
+      : source_(fd), wakeup_(wakeup), time_for_signal_(time_for_signal) {}
   ~Input() { stop(); }
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
@@ -24,7 +26,8 @@ class Input {
 
   struct Opened {
     int fd = -1;
-    int wire = -1;  ///< For Command::wires, if there is one.
+    int wire = -1;        ///< For Command::wires, if there is one.
+    std::string refused;  ///< See Trap::path().
   };
   /// For an attempt, when no rank runs. The job has had what is `expected` before, so it must not read
   /// anything else. `agreed` is the run's mark if it keeps one, or zero while it has none: a pipe's bytes are
@@ -35,7 +38,7 @@ class Input {
   [[nodiscard]] bool held() const { return held_; }
   void release();
   /// The job has been told to stop. So may a pipe's writer have been, and its end then means nothing.
-  void note_stop() { stopping_ = true; }
+  void note_stop();
   /// A rank has tried to read an input that this host does not have. That has killed the owner of the wire.
   [[nodiscard]] bool misread() const;
   /// What is now known of the job's input: of a pipe, what has been read and kept. For one other thread.
@@ -45,26 +48,27 @@ class Input {
   [[nodiscard]] Result<Opened> refuse();
   void stop();
   void await_first_byte();
-  void watch_trap();
   void relay();
-  void pass_on_end();
+  /// False once the stream has ended, or has turned out to be another.
+  bool feed();
+  void set_trap();
   /// Takes that much of a stream before the rank gets any. Empty if the relay is to stop.
   [[nodiscard]] std::optional<bool> stream_starts_as_expected();
   /// False if the thread is to stop.
-  [[nodiscard]] bool await(int fd, short events, std::chrono::milliseconds patience = no_limit) const;
+  [[nodiscard]] bool await(int fd, short events) const;
   /// Takes from the launcher's input what the rank has read of it.
   void catch_up();
   /// From a stream that is ready. False at its end.
   bool take(std::size_t most);
 
-  static constexpr std::chrono::milliseconds no_limit{-1};
-
   Source source_;
   Wakeup& wakeup_;
-  std::string taken_;  ///< From a stream, unless that was too much to keep.
-  std::atomic<std::size_t> taken_count_ = 0;
-  std::atomic<bool> ended_ = false;  ///< The stream has no more than that.
-  std::atomic<bool> stopping_ = false;
+  const Duration time_for_signal_;
+  mutable std::mutex mutex_;  ///< For the rest, once a stream is accepted.
+  std::string taken_;         ///< From a stream, unless that was too much to keep.
+  std::size_t taken_count_ = 0;
+  Time end_counts_from_ = never;  ///< The stream has no more than that, unless the job was stopped before.
+  Time stopped_at_ = never;
   InputDigest digest_;
 
   // Of this attempt.
@@ -74,7 +78,6 @@ class Input {
   void (Input::*work_)() = nullptr;
   bool closed_before_ = false;  ///< The stream's writer had gone when the attempt began.
   std::atomic<bool> accepted_ = false;
-  mutable std::mutex trap_mutex_;
   std::optional<Trap> trap_;
   std::size_t fed_ = 0;
   Pipe pipe_;

@@ -50,7 +50,13 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
     last = dismissed.wait_for(folders_ ? pause_at_start : pause_later) == std::future_status::ready;
     const bool starts = folders_ && !last && still_starts();
     if (folders_) {
-      for (const auto& [path, written] : starts ? folders_->take_events() : folders_->take_last_events()) {
+      for (const auto& [path, written, opened] :
+           starts ? folders_->take_events() : folders_->take_last_events()) {
+        // Standard input has rules of its own, and we read it too.
+        if (std::error_code ignored;
+            !written && !opened &&
+            std::filesystem::equivalent(path, path_of_descriptor(STDIN_FILENO), ignored))
+          continue;
         written ? void(judged_.insert(path)) : take_in(path);
         if (written) drop(path);
       }
@@ -74,15 +80,11 @@ bool InputWatch::still_starts() {
 
 void InputWatch::take_in(const std::string& path) {
   if (!judged_.insert(path).second || !now_.has_room_for(path)) return;
-  // Others may read the launcher's output or its host file, and both change between runs. Its streams have
-  // rules of their own.
+  // Others may read the launcher's output or its host file, and both change between runs.
   std::error_code ignored;
-  std::vector<std::string> own{path_of_descriptor(STDOUT_FILENO), path_of_descriptor(STDERR_FILENO),
-                               order_.host_file};
-  for (const auto& [fd, known] : now_.streams) own.push_back(path_of_descriptor(fd));
-  if (std::ranges::any_of(own,
-                          [&](auto& other) { return std::filesystem::equivalent(path, other, ignored); }))
-    return;
+  for (const char* own : {"/proc/self/fd/1", "/proc/self/fd/2", order_.host_file.c_str()}) {
+    if (std::filesystem::equivalent(path, own, ignored)) return;
+  }
   const Stamp stamp = stamp_of(path);
   // A store through a mapping gives no event, and only the first gives the file a new time.
   const auto written = std::filesystem::last_write_time(path, ignored);

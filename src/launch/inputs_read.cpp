@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "launch/descriptors.h"
 #include "launch/source.h"
 #include "system/files.h"
 
@@ -85,11 +86,21 @@ bool InputsRead::has_same_streams() const {
                              [](const auto& one) { return Source{one.first}.surely_is(one.second); });
 }
 
+std::string InputsRead::other_descriptor(bool only_files) const {
+  for (const auto& [fd, start] : streams) {
+    Source source{fd};
+    if (fd != STDIN_FILENO && (!only_files || source.kind() == Source::Kind::file) &&
+        !source.surely_is(start))
+      return path_of_descriptor(fd);
+  }
+  return "";
+}
+
 std::string InputsRead::changed_file(bool all) const {
   for (const auto& [path, digest] : files) {
     if (const auto now = digest_of_input(path); now != digest && (now || all)) return path;
   }
-  return "";
+  return other_descriptor(true);
 }
 
 std::optional<std::uint64_t> digest_of_input(const std::string& path) {

@@ -32,6 +32,9 @@ struct InputsRead {
   }
   /// Whether this launcher can see that it has the same on each descriptor.
   [[nodiscard]] bool has_same_streams() const;
+  /// One beside standard input on which it cannot, or nothing. With `only_files`, among those that are files
+  /// now.
+  [[nodiscard]] std::string other_descriptor(bool only_files) const;
   /// One that is now different, or nothing. A host that does not start rank zero need not have them `all`.
   [[nodiscard]] std::string changed_file(bool all = true) const;
 };

@@ -92,6 +92,7 @@ class Member {
     neighbours_.emplace(std::move(spare_connection), enlistment_.record(), rank_);
     const Result<RankInput> input = rank_ == 0 ? watch_inputs() : RankInput{};
     FDSM_TRY(input);
+    std::ranges::copy(input->environment, std::back_inserter(environment_));
     const auto process = Process::start({.program = path,
                                          .arguments = order_.command,
                                          .environment = environment_,
@@ -131,7 +132,7 @@ class Member {
         return std::string{};
       });
     }));
-    RankInputs& inputs = inputs_.emplace(order_, wakeup_);
+    RankInputs& inputs = inputs_.emplace(order_, wakeup_, under_mpi_);
     Result<RankInput> input = inputs.open(enlistment_.record(), &read);
     input_watch_.emplace(enlistment_.record(), order_, read, inputs, connection_.socket_path(),
                          call_timeout_);

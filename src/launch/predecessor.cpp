@@ -64,8 +64,12 @@ job::Tried<std::string> sign_of_next_run(Connection& connection, const job::JobR
   return InputsRead::load(connection, timeout).map([&](const InputsRead& inputs) -> std::string {
     if (const std::string file = inputs.changed_file(false); !file.empty())
       return fmt::format("this host has another {} than it has read", file);
+    if (const std::string name = variable ? inputs.other_descriptor(false) : ""; !name.empty())
+      return fmt::format("this host may have another {} than it has read", name);
     // The job may have written it, or else the script that has gone on.
-    return variable && inputs.shrunk ? "a file that it has read has changed while it ran" : "";
+    return variable && inputs.shrunk
+               ? "a file that it has read has changed while it ran, or differs between its hosts"
+               : "";
   });
 }
 

@@ -32,7 +32,8 @@ struct Exit {
 /// What a rank reads, beside the descriptors that it inherits.
 struct RankInput {
   int standard = STDIN_FILENO;
-  std::vector<int> wires;  ///< See Command.
+  std::vector<int> wires;                ///< See Command.
+  std::vector<std::string> environment;  ///< For all of a host's ranks.
 };
 
 struct Command {

@@ -7,18 +7,29 @@
 
 #include <set>
 
+#include "job/refused_inputs.h"
+
 namespace fdsm::launch {
 namespace {
+
+using namespace std::chrono_literals;
+
+// Shells leave lower numbers to their users, who may give one pipe to several commands.
+constexpr int least_substituted = 10;
+
+bool is_named(int fd, const std::string& word) {
+  const std::string name = fmt::format("/fd/{}", fd);
+  const std::size_t at = word.rfind(name);
+  return at != std::string::npos && std::isdigit(static_cast<unsigned char>(word[at + name.size()])) == 0;
+}
 
 bool is_own(int fd, const std::vector<std::string>& command) {
   // Anyone can open a pipe that has a name in a folder.
   struct statfs system{};
-  if (::fstatfs(fd, &system) != 0 ||
-      (Source{fd}.kind() == Source::Kind::stream && system.f_type != PIPEFS_MAGIC))
-    return false;
-  return std::ranges::any_of(command, [&](const std::string& word) {
-    return word.ends_with(path_of_descriptor(fd)) || word.ends_with(fmt::format("/proc/self/fd/{}", fd));
-  });
+  const bool substituted =
+      fd >= least_substituted && ::fstatfs(fd, &system) == 0 && system.f_type == PIPEFS_MAGIC;
+  return (substituted || Source{fd}.kind() == Source::Kind::none) &&
+         std::ranges::any_of(command, [fd](const std::string& word) { return is_named(fd, word); });
 }
 
 Result<> put_in_place(int fd, int replacement) {
@@ -47,10 +58,12 @@ std::vector<int> inherited_inputs() {
   return found;
 }
 
-RankInputs::RankInputs(const Order& order, Wakeup& wakeup) : standard_(STDIN_FILENO, wakeup) {
+// mpirun closes its ranks' input a second or more before it passes a signal on.
+RankInputs::RankInputs(const Order& order, Wakeup& wakeup, bool under_mpi)
+    : time_for_signal_(under_mpi ? 3s : 50ms), standard_(STDIN_FILENO, wakeup, time_for_signal_) {
   for (const int fd : order.inherited) {
     if (is_own(fd, order.command) && own_.size() < InputsRead::most_streams - 1) {
-      own_.try_emplace(fd, fd, wakeup);
+      own_.try_emplace(fd, fd, wakeup, time_for_signal_);
     } else if (const Source source{fd}; source.kind() == Source::Kind::file) {
       shared_[fd].start = source.start();
     } else if (source.kind() == Source::Kind::stream) {
@@ -61,6 +74,8 @@ RankInputs::RankInputs(const Order& order, Wakeup& wakeup) : standard_(STDIN_FIL
 
 std::vector<std::string> RankInputs::files() const {
   std::vector<std::string> paths;
+  // If the program opens it anew, its offset does not show how far the comparison must go.
+  if (Source{STDIN_FILENO}.size() > Source::most_kept) paths.push_back(path_of_descriptor(STDIN_FILENO));
   for (const auto& [fd, shared] : shared_) {
     if (shared.start && !shared.trap) paths.push_back(path_of_descriptor(fd));
   }
@@ -69,30 +84,44 @@ std::vector<std::string> RankInputs::files() const {
 
 Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRead* read) {
   RankInput given{.standard = null_device()};
+  std::vector<std::string> refused;
+  const auto note = [&](int wire, const std::string& path) {
+    given.wires.push_back(wire);
+    if (!path.empty()) refused.push_back(path);
+  };
   if (read != nullptr) {
     const auto opened = standard_.open(read->stream(STDIN_FILENO),
                                        record.unlaunched ? std::nullopt : std::optional{record.input});
     FDSM_TRY(opened);
-    given = {opened->fd, {opened->wire}};
+    given.standard = opened->fd;
+    note(opened->wire, opened->refused);
   }
+  // Each host may have its own, so they are compared only until a job that resumes has made a checkpoint.
+  const bool resumes = read != nullptr && read->attempt + record.attempts <= record.attempt &&
+                       record.stalls + 1 >= record.attempts;
   for (auto& [fd, own] : own_) {
-    // Each host may have its own, so they are compared only when a job resumes, like files.
-    if (read != nullptr && record.attempts == 1) own.expected = read->stream(fd);
+    if (read != nullptr && !own.listed && (resumes || read->stream(fd).says_nothing())) {
+      own.expected = read->stream(fd);
+      own.listed = true;
+    }
     const auto opened = own.input.open(own.expected, std::nullopt);
     FDSM_TRY(opened);
     FDSM_TRY(put_in_place(fd, opened->fd));
-    given.wires.push_back(opened->wire);
+    note(opened->wire, opened->refused);
   }
   for (auto& [fd, shared] : shared_) {
     FDSM_TRY(renew(fd, shared));
-    if (shared.trap) given.wires.push_back(shared.trap->wire());
+    if (shared.trap) note(shared.trap->wire(), shared.trap->path());
   }
+  if (!refused.empty())
+    given.environment = {fmt::format("{}={}", job::refused_inputs_variable, fmt::join(refused, ":"))};
   return given;
 }
 
 Result<> RankInputs::renew(int fd, Shared& shared) {
-  if (!std::exchange(shared.given, true) && !shared.start) {
-    shared.reads = watch_for_reads(fd);
+  if (!std::exchange(shared.given, true)) {
+    if (shared.start) shared.start = ::lseek(fd, 0, SEEK_CUR);
+    if (!shared.start) shared.reads = watch_for_reads(fd);
     return {};
   }
   const bool as_it_stood = shared.start ? ::lseek(fd, 0, SEEK_CUR) == shared.start
@@ -123,7 +152,9 @@ void RankInputs::note_stop() {
 
 std::map<int, InputStart> RankInputs::known() {
   std::map<int, InputStart> all{{STDIN_FILENO, standard_.known()}};
-  for (auto& [fd, own] : own_) all[fd] = own.input.known();
+  for (auto& [fd, own] : own_) {
+    if (own.listed) all[fd] = own.input.known();
+  }
   return all;
 }
 

@@ -17,7 +17,7 @@ namespace fdsm::launch {
 
 class RankInputs {
  public:
-  RankInputs(const Order& order, Wakeup& wakeup);
+  RankInputs(const Order& order, Wakeup& wakeup, bool under_mpi = false);
 
   [[nodiscard]] Input& standard() { return standard_; }
   /// As the ranks can name them.
@@ -34,12 +34,14 @@ class RankInputs {
   [[nodiscard]] std::string misread() const;
 
  private:
-  /// One that the command names, as with <(...), is the job's alone, so we may read it and keep its bytes.
+  /// A pipe from <(...) is the job's alone, so we may read it and keep its bytes. /dev/null has none.
   struct Own {
-    Own(int fd, Wakeup& wakeup) : source(::fcntl(fd, F_DUPFD_CLOEXEC, 0)), input(source.get(), wakeup) {}
+    Own(int fd, Wakeup& wakeup, Duration time_for_signal)
+        : source(::fcntl(fd, F_DUPFD_CLOEXEC, 0)), input(source.get(), wakeup, time_for_signal) {}
     Fd source;
     Input input;
     InputStart expected;
+    bool listed = false;  ///< The job's list is of this host's. Other hosts may have other bytes.
   };
   /// Other processes may read it too, so ranks get it as it is, for as long as it stands where it stood.
   struct Shared {
@@ -51,6 +53,7 @@ class RankInputs {
 
   [[nodiscard]] static Result<> renew(int fd, Shared& shared);
 
+  const Duration time_for_signal_;
   Input standard_;
   std::map<int, Own> own_;
   std::map<int, Shared> shared_;

@@ -40,6 +40,7 @@ Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const RankInpu
                   .rank = true,
                   .cores = cores,
                   .patient = patient};
+  std::ranges::copy(input.environment, std::back_inserter(command.environment));
 
   std::array<std::unique_ptr<LabelledOutput>, 2> streams;
   std::array<Fd, 2> inlets;

@@ -134,9 +134,10 @@ Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& 
       const NodeId node = placement[ticket.rank];
       if (!deaths_before_ranks_.contains(node)) continue;
       const Program& program = ranks_.program();
-      result = ranks_.start(ticket, node, std::exchange(input, {.standard = null_device()}),
-                            program.bind ? nodes_.bind(node, program.ranks) : std::nullopt,
-                            program.bind && crowds_cores(site_));
+      result = ranks_.start(
+          ticket, node, std::exchange(input, {.standard = null_device(), .environment = input.environment}),
+          program.bind ? nodes_.bind(node, program.ranks) : std::nullopt,
+          program.bind && crowds_cores(site_));
     }
   });
   return result;

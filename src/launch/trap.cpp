@@ -1,10 +1,12 @@
 #include "launch/trap.h"
 
+#include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <csignal>
 
+#include "job/refused_inputs.h"
 #include "launch/descriptors.h"
 
 namespace fdsm::launch {
@@ -21,11 +23,14 @@ bool arm(const Fd& wire) {
 
 Result<Trap> Trap::like_file(std::uint64_t size) {
   const Fd memory{::memfd_create("refused input", MFD_CLOEXEC)};
-  if (!memory || ::ftruncate(memory.get(), static_cast<off_t>(size)) != 0) return fail_errno(failure);
+  constexpr std::array<timespec, 2> never_read{{{}, {.tv_nsec = UTIME_OMIT}}};
+  if (!memory || ::ftruncate(memory.get(), static_cast<off_t>(size)) != 0 ||
+      ::futimens(memory.get(), never_read.data()) != 0)
+    return fail_errno(failure);
   // Reads through the first descriptor are not reported.
   Fd bait = reopen(memory.get());
   Fd wire = watch_for_reads(bait.get());
-  if (!wire || !arm(wire)) return fail_errno(failure);
+  if (!bait || (wire && !arm(wire))) return fail_errno(failure);
   return Trap{std::move(bait), std::move(wire), true};
 }
 
@@ -39,16 +44,10 @@ Result<Trap> Trap::in_pipe(Fd outlet, Fd inlet) {
   return Trap{std::move(outlet), std::move(inlet), false};
 }
 
-bool Trap::touched() const {
-  if (!is_file_) return bytes_waiting(bait()) == 0;
-  // A load through a mapping gives the file a page.
-  struct stat status{};
-  return bytes_waiting(wire()) != 0 || (::fstat(bait(), &status) == 0 && status.st_blocks != 0);
-}
+std::string Trap::path() const { return is_file_ ? fmt::format("/proc/{}/fd/{}", ::getpid(), bait()) : ""; }
 
-void Trap::spring() const {
-  char byte = 0;
-  std::ignore = ::pread(bait(), &byte, 1, 0);
+bool Trap::touched() const {
+  return is_file_ ? bytes_waiting(wire()) != 0 || job::was_used(path()) : bytes_waiting(bait()) == 0;
 }
 
 }  // namespace fdsm::launch

@@ -1,5 +1,5 @@
 // Stands in for an input that a rank must not read. The kernel kills the process group that owns the wire
-// from within the first read, so the program never sees a byte, and one that does not read is not affected.
+// from within the first read, and a program that does not read is not affected.
 #pragma once
 
 #include <cstdint>
@@ -11,7 +11,8 @@ namespace fdsm::launch {
 
 class Trap {
  public:
-  /// For a program that asks for the size first. Loads through a mapping of it are not stopped: see spring().
+  /// For a program that asks for the size first. What the wire misses, the library catches: see
+  /// job/refused_inputs.h.
   [[nodiscard]] static Result<Trap> like_file(std::uint64_t size);
   [[nodiscard]] static Result<Trap> like_pipe();
   /// In an empty pipe that a rank has already. The inlet is the wire.
@@ -19,12 +20,11 @@ class Trap {
 
   /// What the rank gets.
   [[nodiscard]] int bait() const { return bait_.get(); }
-  /// For Command::wires.
+  /// For Command::wires. A file has none if the user has no watches left.
   [[nodiscard]] int wire() const { return wire_.get(); }
-  [[nodiscard]] bool is_file() const { return is_file_; }
+  /// By which a rank can look at a file. Empty for a pipe.
+  [[nodiscard]] std::string path() const;
   [[nodiscard]] bool touched() const;
-  /// Kills as a read of the file would.
-  void spring() const;
 
  private:
   Trap(Fd bait, Fd wire, bool is_file) : bait_(std::move(bait)), wire_(std::move(wire)), is_file_(is_file) {}

@@ -1,5 +1,6 @@
 """Rank 0 gets the same input in every attempt, or the job fails. Its output is written, or the job fails."""
 
+import itertools
 import os
 import shlex
 import shutil
@@ -7,7 +8,7 @@ import signal
 import sys
 import unittest
 
-from jobs import STEPPER, HostsTest, await_end_of_start, eventually, rank_pid
+from jobs import STEPPER, HostsTest, await_end_of_start, eventually, node_pid, rank_pid
 from known_issue import known_issue
 from user import FDSM, Argument, Background, cluster, run
 
@@ -129,7 +130,7 @@ class Streams(HostsTest):
         else:
             self.assertEqual(status, 1, output)
             self.assertRegex(output, "that the job began with|an input has changed")
-            self.assertNotIn("went on", output)
+            self.assertNotRegex(output, "went on|ends at step")
             self.assertIn("resuming", self.finish(self.fed(right, *command, *program)))
         return status
 
@@ -173,13 +174,42 @@ class Streams(HostsTest):
         feeds = "exec @ /dev/fd/7 7</dev/null", "seq 2 >in; exec @ /dev/fd/7 7<in"
         self.assert_resumes_only_with(*feeds, 'cksum "$2"; exec "$0" "$1"', self.command(1)[:-1])
 
-    def test_nor_with_another_pipe_that_its_command_does_not_name(self) -> None:
-        feeds = "exec @ 7< <(echo 1)", "exec @ 7< <(echo 2)"
-        for command in self.run_and_join():
-            with self.subTest(command=command):
-                status = self.resume_with(*feeds, 'cksum /dev/fd/7; exec "$0" "$1"', command)
-                with known_issue("unnamed-pipe-not-compared"):
+    def test_nor_with_another_of_which_it_reads_only_the_start(self) -> None:
+        feeds = "exec @ <(echo 1; seq 9)", "exec @ <(echo 2; seq 9)"
+        self.assert_resumes_only_with(*feeds, f'read -r one <"$2"; {DEAF}', self.command(1)[:-1])
+
+    def test_nor_with_another_end_of_a_large_file_or_a_file_that_it_also_names(self) -> None:
+        for feed, name in [
+            ("truncate -s 0 ../in; truncate -s 65M ../in; yes # | head -c 1M >>../in", "/dev/stdin"),
+            ("echo # >../in", '"$2"'),
+        ]:
+            with self.subTest(feed):
+                feed = f"mkdir -p work; cd work; {feed}; exec @ {'../in' * (name != '/dev/stdin')} <../in"
+                feeds = feed.replace("#", "1"), feed.replace("#", "2")
+                self.assert_resumes_only_with(*feeds, f"cksum {name}; {DEAF}", self.command(1)[:-1])
+
+    def test_nor_with_another_pipe_that_may_be_shared_or_a_file_that_it_maps_for_a_moment(self) -> None:
+        mapper = f'{sys.executable} -c "import mmap; mmap.mmap(7, 0, prot=mmap.PROT_READ)[0]"'
+        for feed, reader in ("exec @ 7< <(echo #)", "cksum <&7"), ("echo # >in; exec @ 7<in", mapper):
+            with self.subTest(feed):
+                feeds = feed.replace("#", "1"), feed.replace("#", "2")
+                status = self.resume_with(*feeds, f"{reader}; {DEAF}", self.command(1)[:-1])
+                with known_issue("descriptor-not-compared"):
                     self.assertNotEqual(status, 0)
+
+    def test_a_run_with_resume_and_an_idle_pipe_that_fails_at_once_changes_nothing(self) -> None:
+        program = "sh", "-c", f"test ! -e broken && {DEAF}", STEPPER, self.stop_file
+        job = self.fed("exec @ </dev/null", *self.command(1), *program)
+        await_end_of_start(job)
+        job.process.terminate()
+        job.finish()
+        self.stop_file.touch()
+        broken = "mkfifo broken; @ <>broken; rm broken"
+        self.assertIn("status 1", self.fed(broken, *self.command(1, "--resume"), *program).finish()[1])
+        status, output = self.fed("exec @ </dev/null", *self.command(1), *program).finish()
+        self.assertTrue(status == 0 or "needed --resume" in output, output)
+        with known_issue("unread-input-needs-resume"):
+            self.assertEqual(status, 0)
 
     def test_nor_with_another_whose_size_it_asks_first(self) -> None:
         script = 'head -c "$(stat -L -c %s /dev/stdin)"; echo went on; exec "$0" "$1"'
@@ -188,29 +218,56 @@ class Streams(HostsTest):
                 with self.subTest(wrong=wrong, command=command):
                     self.assert_resumes_only_with("seq 1 >in; exec @ <in", wrong, script, command)
 
-    def test_nor_with_another_that_it_maps(self) -> None:
-        code = "import mmap; mmap.mmap(0, 0, prot=mmap.PROT_READ)[0]"
-        script = f'{sys.executable} -c "{code}"; exec "$0" "$1"'
+    def test_nothing_that_is_made_from_a_refused_file_reaches_a_checkpoint(self) -> None:
         feeds = "seq 1 >in; exec @ <in", "seq 2 >in; exec @ <in"
-        for command in self.run_and_join():
-            with self.subTest(command=command):
+        mapper = f'{sys.executable} -c "import mmap; mmap.mmap(0, 0, prot=mmap.PROT_READ)[0]"'
+        for command, reader in itertools.product(self.run_and_join(), [mapper, "head -c 1 >/dev/null"]):
+            with self.subTest(reader=reader, command=command):
+                # The launcher is slow, and the program has left the rank's process group, as under `timeout`.
+                program = shlex.quote(f'{reader}; "$0" "$1"; kill -CONT $2')
+                wrapper = f'kill -STOP $PPID; setsid -w sh -c {program} "$0" "$1" $PPID'
+                script = f"test $(stat -c %s in) = 2 && {DEAF}; {wrapper}"
                 self.assert_resumes_only_with(*feeds, script, command)
 
-    def test_a_pipe_that_ends_because_the_job_is_stopped_may_be_longer_next_time(self) -> None:
+    def stop_as_its_pipe_ends(self, command: list[Argument], end_first: bool) -> None:
         os.mkfifo(self.folder / "go")
         reader = 'exec 3<&0; (trap "" TERM; cat <&3 >/dev/null; echo all read) & '
         script = reader + 'trap "echo told" TERM; "$0" "$1"; wait'
-        command = *self.command(1), "sh", "-c", script, STEPPER, self.stop_file
+        command = [*command, "--", "sh", "-c", script, STEPPER, self.stop_file]
         job = self.fed("exec @ < <(seq 1; cat go)", *command)
         await_end_of_start(job)
-        job.process.terminate()
-        job.await_line("told")
+        if not end_first:
+            job.process.terminate()
+            job.await_line("told")
         (self.folder / "go").write_text("")
         job.await_line("all read")
+        if end_first:
+            job.process.terminate()
         job.finish()
         output = self.finish(self.fed("exec @ < <(seq 50000)", *command))
         self.assertIn("resuming", output)
         self.assertIn("all read", output)
+
+    def test_a_pipe_that_ends_because_the_job_is_stopped_may_be_longer_next_time(self) -> None:
+        self.stop_as_its_pipe_ends(self.command(1)[:-1], end_first=False)
+
+    def test_so_may_one_that_mpirun_ends_before_it_passes_the_signal_on(self) -> None:
+        self.enterContext(cluster(self.dir, 5))
+        place = "OMPI_COMM_WORLD_RANK=0", "OMPI_COMM_WORLD_SIZE=1", "OMPI_COMM_WORLD_LOCAL_RANK=0"
+        self.stop_as_its_pipe_ends(["env", *place, FDSM, "join", "--dir", self.dir], end_first=True)
+
+    def test_jobs_that_share_a_descriptor_take_each_of_its_lines_once(self) -> None:
+        self.enterContext(cluster(self.dir, 5))
+        nodes = " ".join(str(node_pid(self.dir, node)) for node in range(1, 4))
+        script = "echo started; cat go; head -c 2 <&7"
+        os.mkfifo(self.folder / "go")
+        # Another reader takes a line while the launcher waits for the cluster, and one while its rank waits.
+        other = f"kill -STOP {nodes}; @ & sleep 0.5; head -c 2 <&7; kill -CONT {nodes}; "
+        other += "{ head -c 2 <&7; } >go; wait $!; cat <&7"
+        for source in "<tasks", "< <(seq 4)":
+            command = *self.command(1, "-q", "--fresh"), "sh", "-c", script, "/dev/fd/7"
+            job = self.fed(f"seq 4 >tasks; exec 7{source}; {other}", *command)
+            self.assertEqual(job.finish(), (0, "1\nstarted\n2\n3\n4\n"))
 
     def test_a_job_resumes_whatever_becomes_of_descriptors_that_it_does_not_read(self) -> None:
         command = *self.command(1), STEPPER, self.stop_file

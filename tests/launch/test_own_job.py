@@ -29,14 +29,16 @@ class Company(HostsTest):
             self.assertIn("another working folder", stranger.output)
         self.finish(*hosts[:4])
 
-    def come_back(self, *words, meanwhile=lambda first_host: None):
+    def come_back(self, *words, meanwhile=lambda first_host: None, piped=False):
         """Returns what a host's second launcher says, if it is refused."""
         self.list_hosts(5)
         (self.folder / "input").write_text("1\n")
-        program = "--", "sh", "-c", 'cat input; exec "$0" "$1"', STEPPER, self.stop_file
+        program = "--", "sh", "-c", 'cat input $2; exec "$0" "$1"', STEPPER, self.stop_file
+        values = iter("111112")
 
         def launch(host, *words):
-            command = *words, FDSM, "run", "-n", 5, *self.where(host), "--fresh", *program
+            shell = ["bash", "-c", f'exec "$@" <(echo {next(values)})', "bash"] if piped else []
+            command = *words, *shell, FDSM, "run", "-n", 5, *self.where(host), "--fresh", *program
             return self.enterContext(Background(*command, cwd=self.folder))
 
         hosts = [launch(host) for host in range(5)]
@@ -54,6 +56,9 @@ class Company(HostsTest):
 
     def test_nor_does_one_that_differs_only_in_its_environment(self) -> None:
         self.assertIn("$EXPERIMENT has changed", self.come_back("env", "EXPERIMENT=2"))
+
+    def test_nor_does_one_that_has_another_pipe(self) -> None:
+        self.assertIn("another /dev/fd/63", self.come_back(piped=True))
 
     def test_a_host_rejoins_with_fresh_from_the_same_shell(self) -> None:
         self.assertEqual(self.come_back(), "")

@@ -1,0 +1,13 @@
+# Inputs on descriptors that a resumed job did not compare
+
+- **Found by:** An independent tester of the launcher's fixes.
+- **How it showed:** A job resumed with other bytes, and status 0: after it had read less than a page of a pipe, as a Fortran namelist does;
+  when rank 0's host was lost during the resume's set-up; when the change lay past 64 MB; when `<(command)` was inside a longer argument;
+  and when standard input was also opened by name. A script's next run with another `<(command)` rejoined the last.
+- **Cause:** The launcher learned of a read only when a whole page of the pipe was free, compared `<(command)` only in a run's first
+  attempt, and left a file that was standard input off the list of files.
+- **Fix:** It asks how much has been read at each look, compares until the run's first checkpoint, counts a pipe's bytes against its known
+  size, lists a file that is opened anew, and compares descriptors when a host comes back.
+- **Test:** `launch.input`: `test_nor_with_another_of_which_it_reads_only_the_start` and the test after it; `launch.company`:
+  `test_nor_does_one_that_has_another_pipe`.
+- **Cost:** None.
