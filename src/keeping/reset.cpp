@@ -139,9 +139,9 @@ bool Reset::enough(Done done) const {
          });
 }
 
-bool Reset::waited_for_stragglers() {
+bool Reset::waited_for_stragglers(Duration at_least) {
   quorum_at_ = std::min(quorum_at_, context_.now);
-  const Time until = quorum_at_ + context_.timing.ordinary_delay;
+  const Time until = quorum_at_ + std::max(context_.timing.ordinary_delay, at_least);
   if (context_.now < until) context_.wake_at(until);
   return context_.now >= until;
 }
@@ -331,12 +331,21 @@ bool Reset::return_to_recorded_seats() {
   return true;
 }
 
+// Without its seal, a blank newcomer would pass for a lost disk, and too few might know the view's start.
+bool Reset::lacks_newcomer() const {
+  if (!outgoing_ || members_[replacement_->seat].sealed) return false;
+  return !members_[replacement_->seat].recalled.intact ||
+         std::ranges::count_if(members_, [](const Member& member) { return !member.sealed; }) > 1;
+}
+
 void Reset::try_choosing() {
   if (!enough([](const Member& member) { return member.sealed.has_value(); })) return;
   const bool all_heard = std::ranges::all_of(members_, [&](const Member& member) {
     return member.sealed || !member.answered() || !links_.can_keep(member.peer.node);
   });
-  if (!all_heard && !waited_for_stragglers()) return;
+  // The next try would choose the same newcomer, whose disk may be slow.
+  const bool needed = lacks_newcomer() && links_.can_keep(members_[replacement_->seat].peer.node);
+  if (!all_heard && !waited_for_stragglers(needed ? context_.lease_over(2) : Duration{})) return;
 
   if (cold_ && return_to_recorded_seats()) return;
   end_forgotten_attempts();
@@ -359,10 +368,7 @@ void Reset::try_choosing() {
     phase_ = Phase::abandoned;
     return;
   }
-  // Without its seal, a blank newcomer would pass for a lost disk, and too few might know the view's start.
-  if (outgoing_ && !members_[replacement_->seat].reported &&
-      (!members_[replacement_->seat].recalled.intact || std::ranges::count(reports, nullptr) > 1))
-    return call_off_replacement();
+  if (lacks_newcomer()) return call_off_replacement();
   // The outgoing keeper may have the last copy, and once unseated it would never be asked.
   if (outgoing_ && !context_.host(*outgoing_).lost &&
       std::ranges::count(versions, 0, &Chosen::holders) != 0) {

@@ -68,7 +68,9 @@ class Reset {
   template <class Done>
   [[nodiscard]] bool enough(Done done) const;
   /// True a moment after it is first asked in a phase: long enough for the other healthy keepers.
-  [[nodiscard]] bool waited_for_stragglers();
+  [[nodiscard]] bool waited_for_stragglers(Duration at_least = {});
+  /// The replacement cannot go on without a seal that it has not had.
+  [[nodiscard]] bool lacks_newcomer() const;
   /// The seat of a keeper whose replacement may or may not have opened, if it would complete a quorum.
   [[nodiscard]] std::optional<std::size_t> newcomer() const;
   /// In a cold start: these are the shard's keepers, and not a set that was replaced long ago.

@@ -102,6 +102,15 @@ TEST(Keepers, ASurveyNamesThemAllWhenAllTheirDisksAreFull) {
   EXPECT_EQ(story.survey(NodeId{0}).value_or(Health{}).missing.size(), keeper_count);
 }
 
+TEST(Keepers, TwoThatAreDeadAreReplacedAlthoughTheSparesHaveSlowDisks) {
+  Story story{7};
+  const std::vector<NodeId> keepers = story.keepers();
+  ASSERT_TRUE(story.write(keepers[4], 7));
+  for (const NodeId spare : story.bystanders()) story.host(spare).disk().latency = Story::lease / 4;
+  for (const NodeId keeper : std::span{keepers}.first(2)) story.host(keeper).crash();
+  EXPECT_TRUE(story.becomes_whole(keepers[4]));
+}
+
 TEST(Keepers, ASlowDiskIsSparedEvenIfItIsTheOnlyOneOnItsMachine) {
   for (std::size_t slow = 0; slow < keeper_count; ++slow) {
     SCOPED_TRACE(slow);
