@@ -6,26 +6,30 @@
 namespace fdsm::launch {
 namespace {
 
-// Failures stop a cluster for a lease or two. After this many, the other hosts have gone.
-constexpr int leases_without_service = 10;
+// Failures stop shards for a lease or two. After this many, the other hosts have gone. Some shards may serve
+// all the same, if three retired hosts keep them.
+constexpr int leases_without_service = 15;
 
 }  // namespace
 
-void keep_until_relieved(Supervisor& supervisor, Duration patience) {
+bool keep_until_relieved(Supervisor& supervisor, Duration patience) {
   const ClusterConfig& config = supervisor.site().config;
   Link link{supervisor};
+  bool has_served = false;
   for (Time deadline = boot_time() + patience; boot_time() < deadline;) {
     const std::uint64_t seen = supervisor.wakeup().count();
     const Situation now = supervisor.situation();
-    if (now.stop_signal != 0 || !now.failure.empty()) return;
+    if (now.stop_signal != 0 || !now.failure.empty()) return false;
     Connection* const node = link.get();
     const Answer answer = node != nullptr ? node->call(call::Survey{}, call_timeout_for(config)) : Answer{};
     if (const auto* health = std::get_if<Health>(&answer.report)) {
-      if (is_healthy(*health)) return;
-      if (health->serving != 0) deadline = boot_time() + leases_without_service * config.lease;
+      if (is_healthy(*health)) return true;
+      if (health->serving != 0 && (!std::exchange(has_served, true) || health->serving == health->shards))
+        deadline = boot_time() + leases_without_service * config.lease;
     }
     supervisor.wakeup().await(seen, config.lease / 4);
   }
+  return false;
 }
 
 }  // namespace fdsm::launch

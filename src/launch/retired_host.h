@@ -5,8 +5,8 @@
 
 namespace fdsm::launch {
 
-/// Returns once the cluster no longer needs this host's nodes, has stopped, or has not begun to serve within
-/// `patience`. A signal ends it too.
-void keep_until_relieved(Supervisor& supervisor, Duration patience);
+/// True once the cluster no longer needs this host's nodes. False if it has stopped first, has not begun to
+/// serve within `patience`, or a signal has come.
+[[nodiscard]] bool keep_until_relieved(Supervisor& supervisor, Duration patience);
 
 }  // namespace fdsm::launch

@@ -65,8 +65,10 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   if (std::ranges::count(working_hosts(site.config), site.host()) == 0) {
     say("{} is retired, so it takes no ranks. Its nodes run until their pages have moved",
         site.config.hosts[raw(site.host())].address);
-    keep_until_relieved(**supervisor, options.limits.give_up_after);
-    return 1;
+    return fail(keep_until_relieved(**supervisor, options.limits.give_up_after)
+                    ? "the cluster no longer needs this host"
+                    : "the cluster may still need this host; start it with the others until `fdsm status` "
+                      "says healthy");
   }
   const Tally tally{site.folder, options.quiet ? job::NodeSet{} : (*supervisor)->situation().adopted};
   if (!options.quiet) forget_time_split(site, (*supervisor)->situation().adopted);
