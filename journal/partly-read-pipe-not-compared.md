@@ -10,4 +10,4 @@
   size, lists a file that is opened anew, and compares descriptors when a host comes back.
 - **Test:** `launch.input`: `test_nor_with_another_of_which_it_reads_only_the_start` and the test after it; `launch.company`:
   `test_nor_does_one_that_has_another_pipe`.
-- **Cost:** None.
+- **Cost:** Hosts with pipes of their own cannot take over before that checkpoint: the known issue `host-local-input-refused`.

@@ -1,7 +1,9 @@
-// A launcher gives its ranks an empty file in place of an input that it cannot give them. Nothing that they
-// have made from such a file may reach a checkpoint, and a load through a mapping of it cannot be stopped.
+// A launcher gives its ranks a stand-in for an input that it cannot give them, and has the kernel kill the
+// process group of one that reads it. That misses a load through a mapping, and a reader that has left the
+// group. Nothing that they make from it may reach a checkpoint.
 #pragma once
 
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -9,15 +11,22 @@
 #include <ranges>
 #include <string>
 
+#include "system/fd.h"
+
 namespace fdsm::job {
 
-/// Has the paths of those files, with colons between them.
+/// Has paths that may lead to stand-ins, with colons between them.
 inline constexpr const char* refused_inputs_variable = "FDSM_REFUSED_INPUTS";
+/// Marks a stand-in. A file is made with an access time of zero, and a pipe with a byte in it.
+inline constexpr mode_t stand_in_mode = S_ISVTX | S_IRUSR | S_IRGRP | S_IROTH;
 
-/// Such a file is made with an access time of zero.
 [[nodiscard]] inline bool was_used(const std::string& path) {
   struct stat status{};
-  return ::stat(path.c_str(), &status) == 0 && (status.st_atim.tv_sec != 0 || status.st_blocks != 0);
+  if (::stat(path.c_str(), &status) != 0 || (status.st_mode & ALLPERMS) != stand_in_mode) return false;
+  if (!S_ISFIFO(status.st_mode)) return status.st_atim.tv_sec != 0 || status.st_blocks != 0;
+  const Fd pipe{::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+  int waiting = 0;
+  return ::ioctl(pipe.get(), FIONREAD, &waiting) == 0 && waiting == 0;
 }
 
 [[nodiscard]] inline bool used_refused_input() {

@@ -2,6 +2,8 @@
 
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <xxhash.h>
 
 #include <array>
 
@@ -24,6 +26,23 @@ Fd watch_for_reads(int fd) {
   if (notices && ::inotify_add_watch(notices.get(), path_of_descriptor(fd).c_str(), IN_ACCESS) >= 0)
     return notices;
   return Fd{};
+}
+
+std::optional<std::uint64_t> digest_of_pieces(int file) {
+  constexpr std::size_t piece_size = std::size_t{64} << 10;
+  constexpr std::size_t most_pieces = 256;
+  struct stat status{};
+  if (::fstat(file, &status) != 0) return std::nullopt;
+  const auto size = static_cast<std::size_t>(status.st_size);
+  const std::size_t stride = std::max(piece_size, size / most_pieces);
+  std::string piece(piece_size, '\0');
+  std::uint64_t digest = size;
+  for (std::size_t at = 0; at < size; at += stride) {
+    const ssize_t count = ::pread(file, piece.data(), piece.size(), static_cast<off_t>(at));
+    if (count < 0) return std::nullopt;
+    digest = XXH3_64bits_withSeed(piece.data(), static_cast<std::size_t>(count), digest);
+  }
+  return digest;
 }
 
 std::size_t bytes_waiting(int fd) {

@@ -1,6 +1,8 @@
 // Small things that the launcher does with its ranks' inputs.
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 
 #include "system/fd.h"
@@ -20,6 +22,8 @@ struct Pipe {
 [[nodiscard]] Fd reopen(int fd);
 /// Has bytes waiting once anyone has read that file or pipe. Empty if the user has no watches left.
 [[nodiscard]] Fd watch_for_reads(int fd);
+/// Of all of a small file, and of pieces throughout a large one.
+[[nodiscard]] std::optional<std::uint64_t> digest_of_pieces(int file);
 [[nodiscard]] std::size_t bytes_waiting(int fd);
 
 }  // namespace fdsm::launch

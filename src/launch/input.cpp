@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 using Kind = Source::Kind;
 
 constexpr std::size_t least_pipe_size = 4096;
+// Of a file. A program may skip to its end, and a launcher that resumes must read as much before it starts.
+constexpr std::uint64_t most_summed = std::uint64_t{1} << 30;
 // Between looks at a pipe that the rank has begun to read, since nothing tells when it is empty.
 constexpr Duration shortest_pause = 10us;
 constexpr Duration longest_pause = 10ms;
@@ -33,13 +35,17 @@ Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std:
   dismissal_.reset(::eventfd(0, EFD_CLOEXEC));
   if (!dismissal_) return fail_errno("cannot prepare the ranks' input");
 
-  const bool nothing = agreed == Source::empty || source_.kind() == Kind::none;
-  if (agreed.value_or(0) != 0 && agreed != Source::empty && source_.mark({}) != agreed) return refuse();
+  // A file with the size zero may grow, or have bytes all the same, as those of /proc do.
+  const bool may_fill = source_.kind() == Kind::file && (given_ || source_.size() == 0);
+  const bool nothing = (agreed == Source::empty && !may_fill) || source_.kind() == Kind::none;
+  const bool compared = agreed.value_or(0) != 0 && (agreed != Source::empty || !nothing);
+  if (compared && source_.mark({}) != agreed) return refuse();
   if (nothing || source_.kind() != Kind::stream) {
     if (nothing ? expected.has_bytes() : !source_.surely_is(expected)) return refuse();
     if (nothing || source_.kind() == Kind::file) size_ = nothing ? 0 : source_.size();
+    sample_ = source_.sample();
     accepted_ = true;
-    if (!nothing) ::lseek(source_.fd(), source_.start(), SEEK_SET);
+    if (!nothing && std::exchange(given_, true)) source_.rewind();
     return Opened{nothing ? null_device() : source_.fd()};
   }
 
@@ -53,7 +59,7 @@ Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std:
   closed_before_ = source_.is_ready(POLLRDHUP);
   held_ = agreed == 0;
   work_ = held_ ? &Input::await_first_byte : &Input::relay;
-  return Opened{pipe_.outlet.get(), pipe_.inlet.get()};
+  return Opened{pipe_.outlet.get(), pipe_.inlet.get(), !expected.says_nothing()};
 }
 
 // It is of the kind that the program has had, since some read only a file, and some only a pipe.
@@ -64,7 +70,7 @@ Result<Input::Opened> Input::refuse() {
   Result<Trap> trap = size != 0 ? Trap::like_file(size) : Trap::like_pipe();
   FDSM_TRY(trap);
   trap_ = std::move(*trap);
-  return Opened{trap_->bait(), trap_->wire(), trap_->path()};
+  return Opened{trap_->bait(), trap_->wire(), true};
 }
 
 void Input::begin() {
@@ -82,21 +88,26 @@ bool Input::misread() const {
   return trap_ && trap_->touched();
 }
 
+bool Input::has_begun_as(const InputStart& start) {
+  const std::lock_guard guard{mutex_};
+  return accepted_ && start.begins(taken_);
+}
+
 InputStart Input::known() {
   InputStart known = expected_;
   if (!accepted_) return known;
+  if (size_.value_or(0) != 0) {
+    const off_t reached = std::max(::lseek(source_.fd(), 0, SEEK_CUR), source_.start());
+    digest_.extend(source_.fd(), source_.start(),
+                   std::clamp<std::uint64_t>(static_cast<std::uint64_t>(reached - source_.start()),
+                                             std::min(*size_, Source::most_kept), most_summed));
+    if (known.says_nothing()) known = {.file = true, .sample = sample_};
+  }
   const std::lock_guard guard{mutex_};
   // The relay hears nothing of a read that leaves part of a page.
   if (pipe_.outlet) catch_up();
   const bool ended = end_counts_from_ <= std::min(boot_time(), stopped_at_);
   const std::optional<std::uint64_t> size = ended && !size_ ? taken_count_ : size_;
-  if (size_.value_or(0) != 0) {
-    const off_t reached = std::max(::lseek(source_.fd(), 0, SEEK_CUR), source_.start());
-    digest_.extend(
-        source_.fd(), source_.start(),
-        std::max(std::min(*size_, Source::most_kept), static_cast<std::uint64_t>(reached - source_.start())));
-    if (known.says_nothing()) known.file = true;
-  }
   if (!known.size) known.size = size;
   if (const InputStart read = digest_.so_far(); read.length > known.length) {
     known.length = read.length;
@@ -111,9 +122,7 @@ std::optional<bool> Input::stream_starts_as_expected() {
     if (!await(source_.fd(), POLLIN)) return std::nullopt;
     if (!take(expected_.length - taken_count_)) return false;
   }
-  InputDigest found;
-  found.add(std::string_view{taken_}.substr(0, expected_.length));
-  return expected_.begins_as(found.so_far());
+  return expected_.begins(taken_);
 }
 
 void Input::stop() {
@@ -156,13 +165,13 @@ void Input::relay() {
 
 bool Input::feed() {
   std::string bytes = fed_ < taken_count_ ? taken_.substr(fed_, Source::most_peeked) : source_.peek();
+  if (expected_.size && bytes.empty() != (fed_ >= *expected_.size)) return set_trap(), false;
   if (bytes.empty()) {
     end_counts_from_ =
         std::min(end_counts_from_, boot_time() + (closed_before_ ? Duration{} : time_for_signal_));
     pipe_.inlet.reset();
     return false;
   }
-  if (expected_.size && fed_ >= *expected_.size) return set_trap(), false;
   if (expected_.size) bytes.resize(std::min(bytes.size(), *expected_.size - fed_));
   // They fill the pipe, so we sleep until the rank reads.
   ::fcntl(pipe_.inlet.get(), F_SETPIPE_SZ, std::max(std::bit_floor(bytes.size()), least_pipe_size));

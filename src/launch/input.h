@@ -26,8 +26,8 @@ class Input {
 
   struct Opened {
     int fd = -1;
-    int wire = -1;        ///< For Command::wires, if there is one.
-    std::string refused;  ///< See Trap::path().
+    int wire = -1;  ///< For Command::wires, if there is one.
+    bool may_be_trap = false;
   };
   /// For an attempt, when no rank runs. The job has had what is `expected` before, so it must not read
   /// anything else. `agreed` is the run's mark if it keeps one, or zero while it has none: a pipe's bytes are
@@ -43,6 +43,8 @@ class Input {
   [[nodiscard]] bool misread() const;
   /// What is now known of the job's input: of a pipe, what has been read and kept. For one other thread.
   [[nodiscard]] InputStart known();
+  /// What has been read of a pipe. For the same thread.
+  [[nodiscard]] bool has_begun_as(const InputStart& start);
 
  private:
   [[nodiscard]] Result<Opened> refuse();
@@ -70,10 +72,12 @@ class Input {
   Time end_counts_from_ = never;  ///< The stream has no more than that, unless the job was stopped before.
   Time stopped_at_ = never;
   InputDigest digest_;
+  bool given_ = false;  ///< A file, to an earlier attempt.
 
   // Of this attempt.
   InputStart expected_;
   std::optional<std::uint64_t> size_;  ///< Of what the rank is given, unless that is a stream or a device.
+  std::uint64_t sample_ = 0;
   bool held_ = false;
   void (Input::*work_)() = nullptr;
   bool closed_before_ = false;  ///< The stream's writer had gone when the attempt began.

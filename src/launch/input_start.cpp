@@ -8,6 +8,10 @@
 
 namespace fdsm::launch {
 
+bool InputStart::begins(std::string_view bytes) const {
+  return bytes.size() >= length && (length == 0 || XXH3_64bits(bytes.data(), length) == digest);
+}
+
 InputDigest::InputDigest() : state_(XXH3_createState(), XXH3_freeState) { XXH3_64bits_reset(state_.get()); }
 
 void InputDigest::add(std::string_view bytes) {

@@ -16,6 +16,7 @@ struct InputStart {
   std::uint64_t digest = 0;
   std::optional<std::uint64_t> size;  ///< Of the whole input, if that is known.
   bool file = false;                  ///< It was a regular file with bytes in it.
+  std::uint64_t sample = 0;           ///< See Source::sample().
   bool operator==(const InputStart&) const = default;
 
   [[nodiscard]] bool says_nothing() const { return length == 0 && !size; }
@@ -23,6 +24,8 @@ struct InputStart {
   [[nodiscard]] bool begins_as(const InputStart& other) const {
     return length == other.length && (length == 0 || digest == other.digest);
   }
+  /// Those bytes begin with it.
+  [[nodiscard]] bool begins(std::string_view bytes) const;
 };
 
 /// One thread adds, and any may look.

@@ -1,7 +1,6 @@
 #include "launch/inputs_read.h"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <sstream>
 
@@ -12,9 +11,7 @@
 namespace fdsm::launch {
 namespace {
 
-constexpr std::size_t piece_size = std::size_t{64} << 10;
-constexpr std::size_t most_pieces = 256;
-constexpr std::size_t longest_line = 64;  // The first, or a stream's.
+constexpr std::size_t longest_line = 80;  // The first, or a stream's.
 
 std::string lines_of(const std::map<std::string, std::uint64_t>& files) {
   std::string text;
@@ -40,7 +37,7 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
   for (int fd = 0; streams-- != 0 && in >> fd;) {
     InputStart& start = found.streams[fd];
     std::uint64_t size_and_one = 0;
-    in >> start.length >> start.digest >> size_and_one >> start.file;
+    in >> start.length >> start.digest >> size_and_one >> start.file >> start.sample;
     if (size_and_one != 0) start.size = size_and_one - 1;
   }
   std::uint64_t digest = 0;
@@ -52,8 +49,8 @@ job::Tried<> InputsRead::store(Connection& connection, Timeout timeout) const {
   job::Text<page_size> text;
   std::string lines = fmt::format("{} {:d} {:x}\n", first_word(attempt), shrunk, streams.size());
   for (const auto& [fd, start] : streams) {
-    lines += fmt::format("{:x} {:x} {:x} {:x} {:d}\n", fd, start.length, start.digest,
-                         start.size ? *start.size + 1 : 0, start.file);
+    lines += fmt::format("{:x} {:x} {:x} {:x} {:d} {:x}\n", fd, start.length, start.digest,
+                         start.size ? *start.size + 1 : 0, start.file, start.sample);
   }
   text.set(lines + lines_of(files));
   const call::Modify write{connection.layout().control_page(job::inputs_page), {.data = job::bytes_of(text)}};
@@ -108,16 +105,7 @@ std::optional<std::uint64_t> digest_of_input(const std::string& path) {
   struct stat status{};
   if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
   const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
-  const auto size = static_cast<std::size_t>(status.st_size);
-  const std::size_t stride = std::max(piece_size, size / most_pieces);
-  std::string piece(piece_size, '\0');
-  std::uint64_t digest = size;
-  for (std::size_t at = 0; at < size; at += stride) {
-    const ssize_t count = ::pread(file.get(), piece.data(), piece.size(), static_cast<off_t>(at));
-    if (count < 0) return std::nullopt;
-    digest = XXH3_64bits_withSeed(piece.data(), static_cast<std::size_t>(count), digest);
-  }
-  return digest;
+  return digest_of_pieces(file.get());
 }
 
 }  // namespace fdsm::launch

@@ -39,7 +39,7 @@ struct InputsRead {
   [[nodiscard]] std::string changed_file(bool all = true) const;
 };
 
-/// Of all of a small file, and of pieces throughout a large one. Empty if it is no regular file.
+/// Its digest_of_pieces(). Empty if it is no regular file.
 [[nodiscard]] std::optional<std::uint64_t> digest_of_input(const std::string& path);
 
 }  // namespace fdsm::launch

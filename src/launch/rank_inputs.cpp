@@ -14,8 +14,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Shells leave lower numbers to their users, who may give one pipe to several commands.
-constexpr int least_substituted = 10;
+// bash numbers these from 63 down. Users choose lower numbers, and may give one pipe to several commands.
+constexpr int least_substituted = 32;
 
 bool is_named(int fd, const std::string& word) {
   const std::string name = fmt::format("/fd/{}", fd);
@@ -74,8 +74,6 @@ RankInputs::RankInputs(const Order& order, Wakeup& wakeup, bool under_mpi)
 
 std::vector<std::string> RankInputs::files() const {
   std::vector<std::string> paths;
-  // If the program opens it anew, its offset does not show how far the comparison must go.
-  if (Source{STDIN_FILENO}.size() > Source::most_kept) paths.push_back(path_of_descriptor(STDIN_FILENO));
   for (const auto& [fd, shared] : shared_) {
     if (shared.start && !shared.trap) paths.push_back(path_of_descriptor(fd));
   }
@@ -85,16 +83,18 @@ std::vector<std::string> RankInputs::files() const {
 Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRead* read) {
   RankInput given{.standard = null_device()};
   std::vector<std::string> refused;
-  const auto note = [&](int wire, const std::string& path) {
-    given.wires.push_back(wire);
-    if (!path.empty()) refused.push_back(path);
+  // A rank may have closed its own descriptor, or be unable to see ours.
+  const auto note = [&](int fd, const Input::Opened& opened) {
+    given.wires.push_back(opened.wire);
+    if (opened.may_be_trap)
+      refused.push_back(fmt::format("{}:/proc/{}/fd/{}", path_of_descriptor(fd), ::getpid(), opened.fd));
   };
   if (read != nullptr) {
     const auto opened = standard_.open(read->stream(STDIN_FILENO),
                                        record.unlaunched ? std::nullopt : std::optional{record.input});
     FDSM_TRY(opened);
     given.standard = opened->fd;
-    note(opened->wire, opened->refused);
+    note(STDIN_FILENO, *opened);
   }
   // Each host may have its own, so they are compared only until a job that resumes has made a checkpoint.
   const bool resumes = read != nullptr && read->attempt + record.attempts <= record.attempt &&
@@ -104,14 +104,15 @@ Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRea
       own.expected = read->stream(fd);
       own.listed = true;
     }
+    if (read != nullptr) own.in_list = read->stream(fd);
     const auto opened = own.input.open(own.expected, std::nullopt);
     FDSM_TRY(opened);
     FDSM_TRY(put_in_place(fd, opened->fd));
-    note(opened->wire, opened->refused);
+    note(fd, *opened);
   }
   for (auto& [fd, shared] : shared_) {
     FDSM_TRY(renew(fd, shared));
-    if (shared.trap) note(shared.trap->wire(), shared.trap->path());
+    if (shared.trap) note(fd, {shared.trap->bait(), shared.trap->wire(), true});
   }
   if (!refused.empty())
     given.environment = {fmt::format("{}={}", job::refused_inputs_variable, fmt::join(refused, ":"))};
@@ -153,6 +154,8 @@ void RankInputs::note_stop() {
 std::map<int, InputStart> RankInputs::known() {
   std::map<int, InputStart> all{{STDIN_FILENO, standard_.known()}};
   for (auto& [fd, own] : own_) {
+    if (!own.listed && own.in_list && own.input.known().length >= own.in_list->length)
+      own.listed = own.input.has_begun_as(*std::exchange(own.in_list, std::nullopt));
     if (own.listed) all[fd] = own.input.known();
   }
   return all;

@@ -41,7 +41,8 @@ class RankInputs {
     Fd source;
     Input input;
     InputStart expected;
-    bool listed = false;  ///< The job's list is of this host's. Other hosts may have other bytes.
+    std::optional<InputStart> in_list;  ///< Until enough has been read to compare.
+    bool listed = false;  ///< The job's list fits this host's. Other hosts may have other bytes.
   };
   /// Other processes may read it too, so ranks get it as it is, for as long as it stands where it stood.
   struct Shared {

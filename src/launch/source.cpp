@@ -42,6 +42,14 @@ std::uint64_t Source::size() const {
   return static_cast<std::uint64_t>(std::max<off_t>(status.st_size - start_, 0));
 }
 
+std::uint64_t Source::sample() const { return size() > most_kept ? digest_of_pieces(fd_).value_or(0) : 0; }
+
+void Source::rewind() const {
+  if (kind_ != Kind::file || ::lseek(fd_, 0, SEEK_CUR) == start_) return;
+  if (const Fd again = reopen(fd_)) ::dup2(again.get(), fd_);
+  ::lseek(fd_, start_, SEEK_SET);
+}
+
 std::optional<std::uint32_t> Source::mark(Duration patience) {
   if (kind_ == Kind::none) return empty;
   if (kind_ == Kind::device) return mark_of("", 1);
@@ -69,8 +77,8 @@ bool Source::surely_is(const InputStart& expected) {
     found.extend(fd_, start_, expected.length);
   }
   const std::uint64_t whole = whole_stream_ ? whole_stream_->size() : size();
-  return kind_ != Kind::device && expected.size.value_or(whole) == whole &&
-         expected.begins_as(found.so_far());
+  return kind_ != Kind::device && (expected.sample == 0 || expected.sample == sample()) &&
+         expected.size.value_or(whole) == whole && expected.begins_as(found.so_far());
 }
 
 bool Source::is_ready(short events, Duration patience) const {

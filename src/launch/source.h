@@ -32,6 +32,10 @@ class Source {
   [[nodiscard]] off_t start() const { return start_; }
   /// Zero for anything but a file.
   [[nodiscard]] std::uint64_t size() const;
+  /// A digest of pieces throughout a file that is longer than `most_kept`, and otherwise zero.
+  [[nodiscard]] std::uint64_t sample() const;
+  /// Puts a file back to its start. If it can be opened anew, that moves no other process that shares it.
+  void rewind() const;
 
   /// Nothing while a pipe is open and silent. One that has not ended after `patience` gets a mark of its own.
   /// The first answer for a stream stands, so ask before taking from it.

@@ -1,6 +1,5 @@
 #include "launch/trap.h"
 
-#include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -25,7 +24,7 @@ Result<Trap> Trap::like_file(std::uint64_t size) {
   const Fd memory{::memfd_create("refused input", MFD_CLOEXEC)};
   constexpr std::array<timespec, 2> never_read{{{}, {.tv_nsec = UTIME_OMIT}}};
   if (!memory || ::ftruncate(memory.get(), static_cast<off_t>(size)) != 0 ||
-      ::futimens(memory.get(), never_read.data()) != 0)
+      ::fchmod(memory.get(), job::stand_in_mode) != 0 || ::futimens(memory.get(), never_read.data()) != 0)
     return fail_errno(failure);
   // Reads through the first descriptor are not reported.
   Fd bait = reopen(memory.get());
@@ -41,13 +40,13 @@ Result<Trap> Trap::like_pipe() {
 
 Result<Trap> Trap::in_pipe(Fd outlet, Fd inlet) {
   if (!arm(inlet) || ::write(inlet.get(), "", 1) != 1) return fail_errno(failure);
+  ::fchmod(inlet.get(), job::stand_in_mode);
   return Trap{std::move(outlet), std::move(inlet), false};
 }
 
-std::string Trap::path() const { return is_file_ ? fmt::format("/proc/{}/fd/{}", ::getpid(), bait()) : ""; }
-
 bool Trap::touched() const {
-  return is_file_ ? bytes_waiting(wire()) != 0 || job::was_used(path()) : bytes_waiting(bait()) == 0;
+  return is_file_ ? bytes_waiting(wire()) != 0 || job::was_used(path_of_descriptor(bait()))
+                  : bytes_waiting(bait()) == 0;
 }
 
 }  // namespace fdsm::launch

@@ -22,8 +22,6 @@ class Trap {
   [[nodiscard]] int bait() const { return bait_.get(); }
   /// For Command::wires. A file has none if the user has no watches left.
   [[nodiscard]] int wire() const { return wire_.get(); }
-  /// By which a rank can look at a file. Empty for a pipe.
-  [[nodiscard]] std::string path() const;
   [[nodiscard]] bool touched() const;
 
  private:

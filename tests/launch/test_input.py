@@ -45,6 +45,23 @@ class Streams(HostsTest):
         job = self.fed("head -c 10M /dev/zero | @", *self.command(1, "-q"), sys.executable, "-c", code)
         self.assertEqual(job.finish(), (0, "65536\n"))
 
+    def test_a_file_with_the_size_zero_is_not_taken_for_no_input(self) -> None:
+        job = self.fed("@ </proc/version", *self.command(1, "-q"), "cat")
+        self.assertEqual(job.finish(), (0, run("cat", "/proc/version")))
+
+    def test_a_named_pipe_may_have_one_writer_after_another(self) -> None:
+        os.mkfifo(self.folder / "in")
+        script = "cat; echo ended; cat go; for i in $(seq 50); do cat; sleep 0.02; done"
+        os.mkfifo(self.folder / "go")
+        job = self.fed("echo one >in & exec @ <in", *self.command(1, "-q"), "sh", "-c", script)
+        job.await_line("ended")
+        (self.folder / "in").write_text("two\n")
+        (self.folder / "go").write_text("")
+        status, output = job.finish()
+        self.assertEqual((status, output[:10]), (0, "one\nended\n"))
+        with known_issue("named-pipe-ends-early"):
+            self.assertIn("two", output)
+
     def test_what_no_rank_reads_is_left_for_the_next_command(self) -> None:
         job = self.fed("seq 3 | { @; cat; }", *self.command(1, "-q"), "sh", "-c", "read -r one; sleep 0.2")
         self.assertEqual(job.finish(), (0, "2\n3\n"))
@@ -71,6 +88,34 @@ class Streams(HostsTest):
         for status, output in self.move_rank_zero(READER, "exec @ </dev/null"):
             self.assertEqual(status, 1, output)
             self.assertIn("standard input", output)
+
+    def test_hosts_with_pipes_of_their_own_take_over_from_each_other_just_after_a_resume(self) -> None:
+        self.list_hosts(5)
+        script = f'cat $2; until test ! -e slow; do sleep 0.02; done; {DEAF}'
+
+        def start() -> list[Background]:
+            words = "--", "sh", "-c", script, STEPPER, self.stop_file
+            feeds = (f"exec @ <(echo part {host})" for host in range(5))
+            commands = ([FDSM, "run", "-n", 1, *self.where(host), *words] for host in range(5))
+            return [self.fed(feed, *command) for feed, command in zip(feeds, commands)]
+
+        hosts = start()
+        await_end_of_start(hosts[0])
+        for host in hosts:
+            host.process.terminate()
+        for host in hosts:
+            host.finish()
+        (self.folder / "slow").touch()
+        hosts = start()
+        hosts[0].await_line("part 0")
+        hosts[0].process.kill()
+        hosts[0].finish()
+        (self.folder / "slow").unlink()
+        self.stop_file.touch()
+        status, output = [host.finish() for host in hosts[1:]][0]
+        self.assertTrue(status == 0 or "that the job began with" in output, output)
+        with known_issue("host-local-input-refused"):
+            self.assertEqual(status, 0)
 
     def test_an_input_that_is_never_read_does_not_hold_rank_zero_to_its_host(self) -> None:
         self.assertEqual([status for status, _ in self.move_rank_zero(DEAF, "exec @ </dev/null")], [0] * 4)
@@ -155,6 +200,8 @@ class Streams(HostsTest):
         launch, join = self.run_and_join()
         files = "seq 1 >in; exec @ <in", "seq 2 >in; exec @ <in"
         pipes = "exec @ < <(seq 50000)", "exec @ < <(seq 50001)"
+        shorter = "exec @ < <(head -c 66M /dev/zero)", "exec @ < <(head -c 65M /dev/zero)"
+        self.assert_resumes_only_with(*shorter, READER, launch)
         for feeds, command in (files, launch), (files, join), (pipes, launch), (pipes, join):
             with self.subTest(feeds=feeds, command=command):
                 self.assert_resumes_only_with(*feeds, READER, command)
@@ -228,6 +275,25 @@ class Streams(HostsTest):
                 wrapper = f'kill -STOP $PPID; setsid -w sh -c {program} "$0" "$1" $PPID'
                 script = f"test $(stat -c %s in) = 2 && {DEAF}; {wrapper}"
                 self.assert_resumes_only_with(*feeds, script, command)
+
+    def test_nor_from_a_refused_pipe(self) -> None:
+        feeds = "touch right; exec @ <(seq 1)", "rm right; exec @ <(seq 2 3)"
+        program = shlex.quote('head -c 1 $3 >/dev/null; "$0" "$1"; kill -CONT $2')
+        # The launcher stands still from when it has put a byte in the pipe.
+        wait = "until test -k $2; do sleep 0.02; done; kill -STOP $PPID"
+        script = f'test -e right && cat $2 && {DEAF}; {wait}; setsid -w sh -c {program} "$0" "$1" $PPID $2'
+        self.assert_resumes_only_with(*feeds, script, self.run_and_join()[0])
+
+    def test_a_job_does_not_move_the_list_that_a_loop_around_it_reads(self) -> None:
+        os.mkfifo(self.folder / "go")
+        loop = "seq 4 >list; { @ <&0 & read -r one; cat go; read -r two; cat go; cat; wait $!; } <list"
+        job = self.fed(loop, *self.command(2), "sh", "-c", DEAF, STEPPER, self.stop_file)
+        job.await_line("passed")
+        (self.folder / "go").write_text("")
+        os.kill(rank_pid(self.dir, 1), signal.SIGKILL)
+        self.await_restart(job)
+        (self.folder / "go").write_text("rest\n")
+        self.assertEqual([line for line in self.finish(job).split("\n") if line.isdigit()], ["3", "4"])
 
     def stop_as_its_pipe_ends(self, command: list[Argument], end_first: bool) -> None:
         os.mkfifo(self.folder / "go")
