@@ -447,7 +447,17 @@ TEST(Mapping, A64GigabyteBlockCostsOnlyWhatIsTouched) {
   const LocalCluster cluster{5, "64G", {"--durability", "memory"}};
   constexpr std::uint64_t size = std::uint64_t{64} << 30;
 #ifndef __SANITIZE_ADDRESS__
-  EXPECT_LT(resident_kilobytes(cluster, 0), 25'000);
+  // A node is idle only once it has given back what the resets of its start took.
+  constexpr std::uint64_t idle_kilobytes = 25'000;
+  const auto patience = std::chrono::steady_clock::now() + std::chrono::seconds{30};
+  for (int node = 0; node < 5; ++node) {
+    std::uint64_t resident = 0;
+    wait_until([&] {
+      resident = resident_kilobytes(cluster, node);
+      return resident < idle_kilobytes || std::chrono::steady_clock::now() > patience;
+    });
+    EXPECT_LT(resident, idle_kilobytes);
+  }
 #endif
   const std::array<std::uint64_t, 6> edges{0,          (1ULL << 31) - 8, 1ULL << 31, (1ULL << 32) - 8,
                                            1ULL << 32, size - 8};
