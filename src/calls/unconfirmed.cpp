@@ -77,11 +77,31 @@ bool UnconfirmedStores::undoes(const Rewind& last, const Saved& saved) {
          (last.checkpoint <= saved.interval || last.number > saved.restore.number + 1);
 }
 
+// A restore has not ended until every shard has run it, so any one can vouch for the others.
+std::optional<Rewind> UnconfirmedStores::last_restore() {
+  const std::uint32_t shards = context_.layout.shards();
+  Rewind last;
+  bool vouched = false;
+  for (std::uint32_t index = 0; index < shards; ++index) {
+    const Tenancy* tenancy = tenancies_.find(ShardId{index});
+    if (tenancy == nullptr) continue;
+    if (tenancy->view.rewind.number > last.number) last = tenancy->view.rewind;
+    vouched = vouched || (tenancy->state == Tenancy::State::active && tenancy->expiry > context_.now);
+  }
+  if (vouched) return last;
+  // By turns, since that one may be out of reach too.
+  const auto turn = static_cast<std::uint64_t>((context_.now - context_.started) / context_.lease_over(8));
+  const ShardId next{static_cast<std::uint32_t>(scramble(turn) % shards)};
+  if (tenancies_.obtain(next, false) != nullptr) static_cast<void>(tenancies_.leased(next));
+  return std::nullopt;
+}
+
 bool UnconfirmedStores::check(Account& account, ShardId shard, const Saved& saved) {
   const Tenancy* tenancy = tenancies_.obtain(shard, false);
-  if (tenancy == nullptr || !tenancies_.leased(shard)) return false;
-  account.undone = account.undone || undoes(tenancy->view.rewind, saved);
-  return true;
+  const std::optional<Rewind> last =
+      tenancy != nullptr && tenancies_.leased(shard) ? tenancy->view.rewind : last_restore();
+  account.undone = account.undone || (last && undoes(*last, saved));
+  return last.has_value();
 }
 
 Fate UnconfirmedStores::fate(ProcessId process, Time called_at) {

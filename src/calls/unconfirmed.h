@@ -66,7 +66,9 @@ class UnconfirmedStores {
   /// Those that it answers for, and those that others hold of its stores.
   [[nodiscard]] std::vector<Account*> accounts_of(ProcessId process);
   [[nodiscard]] static bool undoes(const Rewind& last, const Saved& saved);
-  /// False until a lease shows what the shard's last restore is.
+  /// No later one has ended. Nothing until a lease on some shard shows that.
+  [[nodiscard]] std::optional<Rewind> last_restore();
+  /// False until a lease shows what the last restore is.
   bool check(Account& account, ShardId shard, const Saved& saved);
 
   Context& context_;

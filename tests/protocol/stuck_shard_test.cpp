@@ -6,6 +6,17 @@
 namespace fdsm::sim {
 namespace {
 
+Address word_kept_by_none_of(Story& story, std::span<const NodeId> nodes) {
+  Address word = Story::word;
+  const Layout& layout = story.cluster().layout();
+  for (std::uint32_t shard = 0; layout.in_block(PageId{shard * layout.shard_pages()}); ++shard) {
+    const Seats seats = story.cluster().witness().view(ShardId{shard}).seats;
+    if (std::ranges::none_of(nodes, [&](NodeId keeper) { return seat_of(seats, keeper).has_value(); }))
+      word = {PageId{shard * layout.shard_pages()}, 0};
+  }
+  return word;
+}
+
 /// The stuck shards have lost three keepers. The sound one has all five.
 struct StuckShards {
   static constexpr std::uint32_t shards = 240;
@@ -66,16 +77,25 @@ TEST(StuckShard, ItsSavesDoNotFillTheWindowOfOtherShards) {
   EXPECT_EQ(story.outcome(process.call(call::Sync{})), Outcome::ok);
 }
 
+TEST(StuckShard, HoldsUpNoCallForAStoreThatItHasSaved) {
+  for (const bool writes : {false, true}) {
+    Story story{12, 1, 12};
+    const std::vector<NodeId> keepers = story.keepers();
+    const auto paused = std::span{keepers}.first(quorum);
+    Process& writer = story.map(keepers.back());
+    ASSERT_TRUE(story.store(writer, 1));
+    ASSERT_EQ(story.read(keepers[quorum]), 1U);
+    const Address sound = word_kept_by_none_of(story, paused);
+    for (const NodeId keeper : paused) story.pause(keeper);
+    story.wait(4s);
+    EXPECT_EQ(story.outcome(writes ? writer.write(sound, 7) : writer.call(call::Sync{})), Outcome::ok);
+  }
+}
+
 /// One process has stored to `Story::word`, another has loaded that, and a third uses a sound shard. Then
 /// three keepers stop.
 struct StrandedStore {
   StrandedStore() {
-    const Layout& layout = story.cluster().layout();
-    for (std::uint32_t shard = 0; layout.in_block(PageId{shard * layout.shard_pages()}); ++shard) {
-      const Seats seats = story.cluster().witness().view(ShardId{shard}).seats;
-      if (std::ranges::none_of(paused, [&](NodeId keeper) { return seat_of(seats, keeper).has_value(); }))
-        sound = {PageId{shard * layout.shard_pages()}, 0};
-    }
     for (Process* process : {&writer, &witness, &stranger}) EXPECT_TRUE(reaches_sound_page(*process));
     EXPECT_TRUE(story.store(writer, 1));
     EXPECT_EQ(story.load(witness), 1U);
@@ -93,7 +113,7 @@ struct StrandedStore {
   const std::vector<NodeId> keepers = story.keepers();
   const std::span<const NodeId> paused = std::span{keepers}.first(quorum);
   const NodeId node = keepers.back();
-  Address sound = Story::word;
+  const Address sound = word_kept_by_none_of(story, paused);
   Process& writer = story.map(node);
   Process& witness = story.map(node);
   Process& stranger = story.map(node);
