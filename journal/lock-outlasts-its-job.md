@@ -9,10 +9,8 @@ After a checkpoint and a restore, the lock gave `FDSM_OK` over half a section.
 
 **Fix.** A lock table is stored with the block's count of changes of state. Once that has risen, all its holders count as ones that a checkpoint may cut.
 
-**Left open.** Doing so for the live holders of a job that lends failed 10 of 6,179 seeds with needless deaths: its checkpoints are committed while it goes on, and so
-keep later grants. They are left out. So the bug remains for a rank of such a job that dies together with its node, if `--accept-loss` follows.
+The holders of a job that lends were left out at first, since 10 of 6,179 seeds failed with needless deaths. They are in, now that [a job's own checkpoint is told from others](needless-death-after-job.md).
 
-**Test.** `Gathering.ARestoreReportsACutSectionThatBegan*`, `Gathering.SoItDoesThatOfARankWhoseNodeDied*`.
+**Test.** `Gathering.ARestoreReportsACutSectionThatBegan*`, `Gathering.SoItDoesThatOfARankWhoseNodeDied*`, `Gathering.SoItDoesIfThatJobLent`.
 
-**Cost.** Four bytes of a receipt that were zero. A lock that was held while a job's checkpoint was committed by a process outside the job gives `FDSM_HOLDER_DIED`
-if that checkpoint is restored after the job. See also [needless-death-after-job.md](needless-death-after-job.md).
+**Cost.** Four bytes of a receipt that were zero.

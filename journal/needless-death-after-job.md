@@ -1,15 +1,15 @@
-# A lock that a job's restore had freed reported a death after the job
+# A lock that was held at a job's checkpoint reported a death after the job
 
-**Found by** the simulator, with seed 17542.
+**Found by** the simulator, with seeds 17542 and 18483.
 
-**How it showed.** "calm: 1 locks were broken, and restores explain only 0". A process outside the job had held the lock at one of the job's checkpoints, and the job had restored that. A rank of the next job got `FDSM_HOLDER_DIED`.
+**How it showed.** "calm: 1 locks were broken, and restores explain only 0". A process outside the job had held the lock at one of the job's checkpoints, where it could only read. After the job and a restore, the next holder got `FDSM_HOLDER_DIED`.
 
-**Cause.** A restored table's holders were freed only when the table was next used. If the job had ended by then, the holder looked like [one that had outlasted it](lock-outlasts-its-job.md), and so counted as cut.
+**Cause.** A restored table was compared with the block's count of changes as it stood when the table was loaded. Once the job had ended, every holder looked like [one that had outlasted it](lock-outlasts-its-job.md).
+Loading the tables right after a job's restore mended only the restores within the job.
 
-**Fix.** After a restore while a job has the block, each steward loads its lock tables at once, and saves those in which it has freed a holder.
+**Fix.** The block's state says how many of its changes came after the last checkpoint, and a restored table is compared with the count at that checkpoint. Each steward loads its tables after every restore, before a later checkpoint can move that count.
+A later checkpoint that comes first, or more than 255 changes, can only report a death too many.
 
-**Still open.** A restore after the job reports such a lock all the same (`readers-lock-reports-death`, seed 18483). The steward would have to know that the checkpoint was the job's own, which neither the era nor the restore says.
+**Test.** `Gathering.ALockThatAJobsRestoreHasFreed*`, `Gathering.NorOneThatARestoreAfterTheJobHasFreed`, `Gathering.ButOneThatOutlasted*`.
 
-**Test.** `Gathering.ALockThatAJobsRestoreHasFreedReportsNoDeathAfterTheJob`.
-
-**Cost.** One load of each lock table that has ever been used, at each such restore.
+**Cost.** One byte in a seal, and one of the job record that was unused. One load of each lock table that has ever been used, at each restore.

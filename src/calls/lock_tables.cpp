@@ -22,7 +22,6 @@ struct Entry {
 static_assert(sizeof(Entry) == 24 && std::endian::native == std::endian::little);
 constexpr std::uint8_t after_death_flag = 1;
 constexpr std::uint8_t cuttable_flag = 2;
-constexpr std::uint8_t lending_flag = 4;
 /// Further ones go in the version's receipts, which a lock page has no other use for.
 constexpr std::size_t entries_per_page = page_size / sizeof(Entry);
 constexpr std::size_t deaths_offset = entries_per_page * sizeof(Entry);
@@ -40,8 +39,7 @@ Body LockTables::encode(const Table& table) {
   std::size_t offset = 0;
   for (const auto& [id, holder] : table.holders) {
     const auto flags = static_cast<std::uint8_t>((holder.after_death ? after_death_flag : 0) |
-                                                 (holder.cuttable ? cuttable_flag : 0) |
-                                                 (holder.lending ? lending_flag : 0));
+                                                 (holder.cuttable ? cuttable_flag : 0));
     if (offset == deaths_offset) {
       body.receipts.push_back({holder.peer, holder.ticket, {id, flags}});
       continue;
@@ -59,8 +57,7 @@ void LockTables::decode(const Body& body, Table& table) {
     return Holder{.peer = peer,
                   .ticket = ticket,
                   .after_death = (flags & after_death_flag) != 0,
-                  .cuttable = (flags & cuttable_flag) != 0,
-                  .lending = (flags & lending_flag) != 0};
+                  .cuttable = (flags & cuttable_flag) != 0};
   };
   if (bytes) std::memcpy(&table.deaths, bytes->data() + deaths_offset, sizeof table.deaths);
   for (std::size_t index = 0; bytes && index < entries_per_page; ++index) {
@@ -85,11 +82,14 @@ void LockTables::decode(const Body& body, Table& table) {
 void LockTables::follow_block(PageId page, Table& table) const {
   if (!context_.layout.holds_program_locks(page) || context_.era.block.changes <= table.block_changes) return;
   table.block_changes = context_.era.block.changes;
-  for (auto& [id, holder] : table.holders) holder.cuttable = holder.cuttable || !holder.lending;
+  for (auto& [id, holder] : table.holders) holder.cuttable = true;
 }
 
-void LockTables::free_all(Table& table) {
-  table.changed = std::erase_if(table.holders, [](const auto& entry) { return !entry.second.cuttable; }) != 0;
+void LockTables::free_all(Table& table) const {
+  // Unless the block had changed hands by then, the checkpoint was that of the job that had it at the grant.
+  const bool jobs_own = context_.era.block.changes_at_checkpoint() <= table.block_changes;
+  const auto uncut = [&](const auto& entry) { return jobs_own && !entry.second.cuttable; };
+  table.changed = std::erase_if(table.holders, uncut) != 0;
   for (auto& [id, holder] : table.holders) holder = {.after_death = true, .cuttable = true};
   table.deaths = {};
 }
@@ -217,10 +217,8 @@ void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& ten
       if (!known) make_room(table, shard, tenancy, name.space);
       if (dead) ++context_.counters.locks_broken;
       const bool cuttable = context_.era.exclusive % 2 == 0 || (known && holder->second.cuttable);
-      const bool lending = !dead && tenancy.view.rewind.attempt > context_.era.settled;
-      tell_holder(
-          table, name,
-          table.holders[name.id] = {line.front().peer, line.front().ticket, dead, true, cuttable, lending});
+      tell_holder(table, name,
+                  table.holders[name.id] = {line.front().peer, line.front().ticket, dead, true, cuttable});
       announce(table, name, line);
       line.erase(line.begin());
       table.changed = true;
@@ -243,7 +241,6 @@ void LockTables::step(PageId page, Table& table) {
       return saver_.load(page, *version,
                          [this, page, &table, last = tenancy->view.rewind.number](const Body& body) {
                            decode(body, table);
-                           follow_block(page, table);
                            if (context_.layout.holds_program_locks(page) && table.version.interval != 0 &&
                                table.restore != last)
                              free_all(table);
@@ -296,16 +293,14 @@ void LockTables::tick() {
   }
 }
 
-// Once the block has left its job, a table no longer shows that the job's restore has freed its holders.
+// After a later checkpoint, nothing shows any longer whether the one that was restored was a job's own.
 void LockTables::look_after_restore(ShardId shard) {
   const Tenancy* tenancy = tenancies_.find(shard);
   if (tenancy == nullptr || tenancy->state != Tenancy::State::active ||
       tenancy->view.steward != context_.self)
     return;
   const View& view = tenancy->view;
-  if (std::exchange(last_restores_[shard], view.rewind.number) == view.rewind.number ||
-      context_.era.block.now != Block::held)
-    return;
+  if (std::exchange(last_restores_[shard], view.rewind.number) == view.rewind.number) return;
   const Layout& layout = context_.layout;
   for (PageId page{layout.block_pages() + raw(shard)}; layout.holds_program_locks(page);
        page = PageId{raw(page) + layout.shards()}) {

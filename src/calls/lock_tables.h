@@ -34,8 +34,6 @@ class LockTables final : public Occupant {
     /// A checkpoint may cut its section, or that of a dead holder before it. There is no such checkpoint
     /// while a job that restores has the block.
     bool cuttable = false;
-    /// Its job goes on while a checkpoint is committed, which may so have the grant and none of the section.
-    bool lending = false;
   };
   struct Waiter {
     Peer peer;
@@ -84,7 +82,7 @@ class LockTables final : public Occupant {
   [[nodiscard]] Duration grace(const Tenancy& tenancy, const Holder& holder) const;
   void make_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const;
   /// A restore has brought the table back as it was at the checkpoint.
-  static void free_all(Table& table);
+  void free_all(Table& table) const;
   /// Loads the shard's tables once after each restore.
   void look_after_restore(ShardId shard);
   void follow_block(PageId page, Table& table) const;

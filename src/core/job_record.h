@@ -251,7 +251,7 @@ inline Rewind JobRecord::rewind_due() const {
 inline void JobRecord::set_block(Block next) {
   if (block.now == next) return;
   const bool has_job = begun || attempts != 0 || block.now == Block::held;
-  block = {block.changes + 1, next};
+  block = block.followed_by(next);
   // Its launchers may be alive after all, and must not take up a job whose block has gone to others.
   // A run that still gathers has no job yet, and looks at the block before it begins one.
   if (state == State::abandoned && has_job) state = State::failed;
@@ -266,6 +266,7 @@ inline void JobRecord::release_block() {
 
 inline void JobRecord::commit(std::uint64_t at_step, std::uint32_t numbers) {
   checkpoint += numbers;
+  block.since_checkpoint = 0;
   step = at_step;
   has_checkpoint = true;
   stalls = 0;

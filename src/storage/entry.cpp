@@ -96,7 +96,9 @@ void tail(auto& archive, Is<Seal> auto& seal) {
 }
 
 /// Format 3 ends a seal before this.
-void fields(auto& archive, Is<BlockState> auto& block) { archive(block.changes, block.now); }
+void fields(auto& archive, Is<BlockState> auto& block) {
+  archive(block.changes, block.now, block.since_checkpoint);
+}
 
 template <class Value>
 concept List = requires(Value list) { list.emplace_back(); };

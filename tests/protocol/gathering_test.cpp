@@ -172,7 +172,7 @@ TEST_F(Gathering, SoItDoesIfThatJobLent) {
   for (const Call& call : {checkpoint(1), restore()})
     ASSERT_EQ(story.call_from_outside(call).value().outcome, Outcome::ok);
   const Outcome outcome = story.call_from_outside(lock).value().outcome;
-  KNOWN_ISSUE("lost-lenders-section-forgotten", outcome == Outcome::holder_died);
+  EXPECT_EQ(outcome, Outcome::holder_died);
 }
 
 TEST_F(Gathering, ALockThatAJobsRestoreHasFreedReportsNoDeathAfterTheJob) {
@@ -203,7 +203,21 @@ TEST_F(Gathering, NorOneThatARestoreAfterTheJobHasFreed) {
   story.end_job(job::State::finished);
   ASSERT_EQ(story.call_from_outside(restore()).value().outcome, Outcome::ok);
   const Outcome outcome = story.call_from_outside(call::Lock{lock}).value().outcome;
-  KNOWN_ISSUE("readers-lock-reports-death", outcome == Outcome::ok);
+  EXPECT_EQ(outcome, Outcome::ok);
+}
+
+TEST_F(Gathering, ButOneThatOutlastedItsJobAndIsFreedByTheNextJobsRestore) {
+  const Call lock = call::Lock{{LockSpace::program, 7}};
+  start({0});
+  Process& holder = story.attach(story.outside());
+  holder.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+  ASSERT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
+  ranks[0]->kill();
+  story.end_job(job::State::finished);
+  ASSERT_EQ(story.outcome(holder.write(Story::word, 1)), Outcome::ok);
+  ASSERT_EQ(story.call_from_outside(checkpoint(0)).value().outcome, Outcome::ok);
+  start({0});
+  EXPECT_EQ(story.outcome(ranks[0]->call(lock), 10s), Outcome::holder_died);
 }
 
 TEST_F(Gathering, AFirstRestoreReportsNoDeathForItsCallersOwnLock) {

@@ -28,8 +28,8 @@ TEST(Entries, VersionsAndSealsKeepTheirBytes) {
   std::vector<std::byte> bytes = stored(
       {{2, 1}, {3, 4}, {4, 8}, {5, 4}, {6, 4}, {7, 4}, {1, 1}, {8, 4}, {9, 4}, {10, 4}, {11, 4}, {12, 4}});
   EXPECT_EQ(decode_seal(bytes).era, era) << "format 3";
-  era.block = {13, Block::held};
-  std::ranges::copy(stored({{13, 4}, {1, 1}}), std::back_inserter(bytes));
+  era.block = {.changes = 13, .now = Block::held, .since_checkpoint = 2};
+  std::ranges::copy(stored({{13, 4}, {1, 1}, {2, 1}}), std::back_inserter(bytes));
   encode_seal({ShardId{3}, Generation{4}, era}, entry);
   EXPECT_EQ(entry, bytes);
   EXPECT_EQ(decode_seal(entry).era, era);
