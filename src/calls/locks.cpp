@@ -82,7 +82,7 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
   ticket.good_until = tenancy->expiry;
   ticket.rewind = tenancy->view.rewind.number;
   const CallId call = *std::exchange(ticket.call, std::nullopt);
-  users_.finish(call, {ticket.after_death ? Outcome::holder_died : Outcome::ok});
+  users_.finish(call, {ticket.after_death ? Outcome::holder_died : Outcome::ok, ticket.rewind});
 }
 
 bool Locks::release(ProcessId process, CallId call, const call::Unlock& unlock, SectionReport section) {
@@ -252,13 +252,15 @@ void Locks::take_back_restored() {
   for (const auto& [process, name] : freed) users_.lock_lost(process, name, true);
 }
 
+void Locks::note_restore(std::uint32_t number) {
+  if (number <= last_rewind_) return;
+  last_rewind_ = number;
+  take_back_restored();
+  users_.restore_seen(number);
+}
+
 void Locks::resume(ShardId shard) {
-  if (const Tenancy* tenancy = tenancies_.find(shard);
-      tenancy && tenancy->view.rewind.number > last_rewind_) {
-    last_rewind_ = tenancy->view.rewind.number;
-    take_back_restored();
-    users_.restore_seen(last_rewind_);
-  }
+  if (const Tenancy* tenancy = tenancies_.find(shard)) note_restore(tenancy->view.rewind.number);
   for (const auto& [number, ticket] : in_shard_[shard]) advance(number, *ticket);
 }
 

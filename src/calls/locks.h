@@ -47,6 +47,8 @@ class Locks final : public Occupant {
   [[nodiscard]] bool any_put_off() const { return !put_off_.empty(); }
   /// Tells the holders whose locks a restore frees, as soon as any shard shows that one has been run.
   void take_back_restored();
+  /// Some shard has run it.
+  void note_restore(std::uint32_t number);
   /// The process is dead or fenced.
   void abandon(ProcessId process);
   /// A restore is about to free the process's program locks.

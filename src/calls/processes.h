@@ -87,6 +87,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void close_sections() override { locks_.put_off_waiters(); }
   void open_sections() override { locks_.ask_again(); }
   [[nodiscard]] bool ranks_writes_under_way() override;
+  void ranks_restored(std::uint32_t number) override { locks_.note_restore(number); }
   void stores_given_up(ProcessId process) override;
   [[nodiscard]] bool loads(ProcessId process) const override;
   void met_for_checkpoint() override;

@@ -401,6 +401,7 @@ Task Checkpoints::restore(Party& party) {
     co_await change(party, conclude);
   }
   co_await meet(party, Lane::calls);
+  users_.ranks_restored(number);
   restore_ = number;
   restored_in_ = context_.attempt;
   if (std::exchange(context_.unannounced, 0) != 0) coherence_.local().retry_stalled();

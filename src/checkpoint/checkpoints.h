@@ -26,6 +26,8 @@ class CheckpointUsers : public OwnCalls {
   /// Some write or atomic of theirs may have been applied, and has not been answered.
   [[nodiscard]] virtual bool ranks_writes_under_way() = 0;
   [[nodiscard]] virtual Fate fate_of_stores(ProcessId process) = 0;
+  /// Every shard has run the ranks' restore of that number, which this node need not have seen for itself.
+  virtual void ranks_restored(std::uint32_t number) = 0;
   /// That process's own restore has undone its stores, whether or not it still waits for the answer.
   virtual void stores_given_up(ProcessId process) = 0;
   /// The block is being loaded, by that process.

@@ -258,6 +258,7 @@ Reply Caller::await() {
   holds_slot_ = slot.state.load() == State::answered;
   const Reply reply = holds_slot_ ? slot.reply : give_up(flight);
   ++collected_;
+  last_value_ = reply.value;
   if (reply.outcome != Outcome::ok) {
     const bool has_cause = reply.length != 0;
     explain(reply.outcome, flight.kind,

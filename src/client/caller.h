@@ -105,6 +105,8 @@ class Caller {
 
   /// How many of many()'s requests it has got to.
   [[nodiscard]] std::size_t started() const { return started_; }
+  /// That of the last reply.
+  [[nodiscard]] std::uint64_t last_value() const { return last_value_; }
   /// For a wait outside the channel: `ok` while there is time and the node is there, else why not.
   [[nodiscard]] Outcome standing();
 
@@ -147,6 +149,7 @@ class Caller {
   std::size_t posted_ = 0;
   std::size_t collected_ = 0;
   std::size_t next_slot_;
+  std::uint64_t last_value_ = 0;
   bool rung_ = true;
   bool holds_slot_ = false;
   std::array<Flight, window> flights_;

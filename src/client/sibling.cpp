@@ -195,6 +195,19 @@ Outcome Sibling::save_through_mapping() const {
   return outcome == Outcome::unknown ? Outcome::unavailable : outcome;
 }
 
+Outcome Sibling::pass_on_era() const {
+  const std::optional<Passage> mapping = family.spread ? borrow_mapping() : std::nullopt;
+  if (!mapping || link_.inherited()) return Outcome::ok;
+  std::unique_lock lock{family.mutex};
+  Sibling* const holder = leader(Need::change);
+  if (holder == nullptr || !holder->apart()) return Outcome::ok;
+  const std::shared_lock loan{holder->loans_};
+  lock.unlock();
+  const std::optional<Era> era = mapping->link.era();
+  const Outcome outcome = era ? holder->link_.raise_era(*era) : Outcome::unavailable;
+  return outcome == Outcome::unknown ? Outcome::unavailable : outcome;
+}
+
 tl::expected<Sibling::Passage, Outcome> Sibling::prepare_change() {
   if (std::optional<Passage> mapping = apart() ? borrow_mapping() : std::nullopt) {
     const std::lock_guard lock{family.mutex};
@@ -230,8 +243,9 @@ Outcome Sibling::take(LockName name) {
   }
   if (outcome == Outcome::ok) outcome = caller.make(call::Lock{name, static_cast<std::uint32_t>(::gettid())});
   const std::lock_guard lock{family.mutex};
-  if (outcome == Outcome::ok || outcome == Outcome::holder_died) {
-    held_.emplace(name.id, Grant{++family.grants, link_.channel().last_restore});
+  const auto restore = static_cast<std::uint32_t>(caller.last_value());
+  if ((outcome == Outcome::ok || outcome == Outcome::holder_died) && restore >= own_restore_) {
+    held_.emplace(name.id, Grant{++family.grants, restore});
     show_section();
   } else {
     --locks_;
@@ -242,6 +256,7 @@ Outcome Sibling::take(LockName name) {
 Outcome Sibling::unlock(LockName name) {
   const auto passage = prepare_change();
   if (!passage) return passage.error();
+  if (const Outcome told = pass_on_era(); told != Outcome::ok) return told;
   std::unique_lock lock{family.mutex};
   if (const auto [taker, grant] = earliest_grant(name, false); taker != nullptr) grant->second.leaving = true;
   show_section();
@@ -289,8 +304,16 @@ void Sibling::set_all_leaving(bool leaving) const {
 
 void Sibling::forget_locks() const {
   const std::lock_guard lock{family.mutex};
+  std::uint32_t last = 0;
+  for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
+    if (other->cluster_ == cluster_) last = std::max(last, other->link_.channel().last_restore.load());
+  }
+  // The last may be another's, which has cut a section that began after this process's own.
+  show_section();
   for (Sibling* other = family.first; other != nullptr; other = other->next_) {
-    if (other->cluster_ == cluster_) other->locks_ -= std::exchange(other->held_, {}).size();
+    if (other->cluster_ != cluster_) continue;
+    other->own_restore_ = last;
+    other->locks_ -= std::erase_if(other->held_, [&](const auto& one) { return one.second.restore < last; });
   }
   show_section();
 }

@@ -37,6 +37,9 @@ class Sibling {
   [[nodiscard]] Outcome save_stores() const;
   /// Saves them with no need of this handle's node.
   [[nodiscard]] Outcome save_through_mapping() const;
+  /// Once the stores are saved, and before a lock is released or the mapping goes. The locks' node may not
+  /// have heard of a checkpoint that some stores came after, and would then count the release as part of it.
+  [[nodiscard]] Outcome pass_on_era() const;
   /// Before a write, an atomic, a checkpoint or a restore, whose node must know the process's locks and
   /// stores. Does as save_stores(), and gives the link that it must go through.
   [[nodiscard]] tl::expected<Passage, Outcome> prepare_change();
@@ -45,7 +48,7 @@ class Sibling {
   [[nodiscard]] Outcome unlock(LockName name);
   /// The process is about to restore, which must not fence it for its locks. Or that has come to nothing.
   void set_all_leaving(bool leaving) const;
-  /// A restore has freed the process's locks.
+  /// A restore has freed the process's locks. Those that other threads have got since stay.
   void forget_locks() const;
 
   /// Before each call. Fences the handles of a cluster if a lock was lost on one of them.
@@ -95,6 +98,8 @@ class Sibling {
   std::size_t cluster_;
   std::atomic<std::size_t> locks_{0};  ///< Held or asked for.
   Grants held_;
+  std::uint32_t own_restore_ =
+      0;  ///< It has freed earlier grants, also those whose threads have yet to wake.
   std::vector<std::unique_ptr<Attachment>> detours_;
   std::mutex detour_mutex_;
   std::shared_mutex loans_;  ///< Shared by those that have borrowed its link.

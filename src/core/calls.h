@@ -55,7 +55,8 @@ struct Sync {
   /// of which this node has lost stores.
   bool whole_node = false;
 };
-/// Threads of one process queue like any other callers.
+/// Threads of one process queue like any other callers. Answers with the number of the last restore before
+/// the grant.
 struct Lock {
   LockName name;
   std::uint32_t thread = 0;  ///< Tells a nested lock from one that begins another section of the process.

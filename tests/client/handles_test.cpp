@@ -3,6 +3,7 @@
 #include <sys/random.h>
 #include <sys/syscall.h>
 
+#include <csignal>
 #include <latch>
 
 #include "bare_syscall.h"
@@ -277,6 +278,31 @@ TEST_F(HandlesOnTwoNodes, AreNotFencedByTheirOwnRestore) {
   pass_lock_on(FDSM_OK);
   EXPECT_EQ(locker.add(0, 1), 2);
   EXPECT_EQ(other.add(0, 1), 3);
+}
+
+TEST_F(HandlesOnTwoNodes, KeepALockThatWasGrantedBeforeTheirOwnRestoreReturned) {
+  static std::atomic<bool> granted;
+  granted = false;
+  const auto dawdle = [](int) {
+    for (int naps = 0; naps < 5000 && !granted; ++naps) ::usleep(1000);
+  };
+  ASSERT_EQ(fdsm_unlock(locker, 7), FDSM_OK);
+  ASSERT_EQ(fdsm_checkpoint(other, 1), FDSM_OK);
+  other.write(0, 1);
+  const auto usual = std::signal(SIGUSR1, dawdle);
+  cluster.pause(4);  // So that the signal comes during the restore.
+  std::jthread restorer{[&] { EXPECT_EQ(fdsm_restore(other, nullptr), FDSM_OK); }};
+  std::this_thread::sleep_for(std::chrono::milliseconds{200});
+  ::pthread_kill(restorer.native_handle(), SIGUSR1);
+  cluster.resume(4);
+  wait_until([&] { return locker.read(0) == 0; });
+  EXPECT_EQ(fdsm_lock(locker, 7), FDSM_OK);
+  granted = true;
+  restorer.join();
+  std::signal(SIGUSR1, usual);
+  cluster.kill(0);
+  pass_lock_on();
+  EXPECT_EQ(fdsm_write(other, 0, &late, sizeof late), FDSM_FENCED);
 }
 
 TEST(Handles, OneWhoseNodeHasDiedStillSavesTheStoresWhenItIsDetached) {
