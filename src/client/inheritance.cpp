@@ -2,6 +2,7 @@
 
 #include <link.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <ucontext.h>
 
@@ -54,15 +55,15 @@ bool in_loader(const ucontext_t& context) {
   return instruction >= loader_code.first && instruction < loader_code.second;
 }
 
-void claim();
+void claim_on_this_thread();
 bool claim_by(void (*way)());
 
 void on_fault(int signal, siginfo_t* info, void* context) {
   const bool faulted = info->si_code > 0;
-  // Inside dlopen, only this thread can start others. It may allocate there, and has the stack for it.
+  // Inside dlopen, only this thread can start others. It may allocate there.
   if (faulted && word(info->si_addr) - block_address < inherited_bytes &&
       in_loader(*static_cast<ucontext_t*>(context)))
-    claim_by(claim);
+    claim_by(claim_on_this_thread);
   // A second fault at one address is a jump into the block.
   if (faulted && in_block(info->si_addr)) {
     const std::pair fault{info->si_addr, resumptions.load()};
@@ -133,6 +134,24 @@ void claim() {
   attachment->mapping = Mapping::create(*attachment->link, attachment->views, {}, outcome);
   if (!attachment->mapping) give_up(last_error());
   claimed = attachment.release();
+}
+
+/// With a stack of its own, since the thread's may be small.
+void claim_on_this_thread() {
+  struct Detour {
+    std::array<std::byte, std::size_t{1} << 20> stack;
+    ucontext_t there, back;
+  };
+  void* const memory =
+      ::mmap(nullptr, sizeof(Detour), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
+  if (memory == MAP_FAILED) give_up("there is no memory for a stack");
+  auto& detour = *new (memory) Detour;
+  ::getcontext(&detour.there);
+  detour.there.uc_stack = {.ss_sp = detour.stack.data(), .ss_flags = 0, .ss_size = detour.stack.size()};
+  detour.there.uc_link = &detour.back;
+  ::makecontext(&detour.there, claim, 0);
+  ::swapcontext(&detour.back, &detour.there);
+  ::munmap(memory, sizeof(Detour));
 }
 
 /// This one's stack may be small, and it may be inside malloc or a call that has a timeout.

@@ -2,6 +2,7 @@
 
 #include <semaphore.h>
 #include <sys/random.h>
+#include <unwind.h>
 
 #include <cerrno>
 #include <climits>
@@ -240,6 +241,9 @@ int Once::run(void (*body)()) {
            (seen == Stage::fresh && stage_.compare_exchange_strong(seen, Stage::running));
   });
   if (seen == Stage::done) return 0;
+  // libgcc_s sets itself up in its first walk, and aborts if the program's own unwinder brings it here
+  // before.
+  _Unwind_Backtrace([](_Unwind_Context*, void*) { return _URC_END_OF_STACK; }, nullptr);
   Stage reached = Stage::fresh;  // Should it throw, the next caller tries again.
   const AtExit tell{[&] {
     stage_ = reached;

@@ -4,6 +4,7 @@ import sys
 import unittest
 from pathlib import Path
 
+from known_issue import known_issue
 from user import BUILD, FDSM, SOURCE, Argument, UserTest, run
 
 PREAMBLE = """
@@ -37,6 +38,54 @@ int main(void) {
 }
 """
 
+THROWS_ONCE = r"""
+#include <fdsm.h>
+#include <cstdio>
+#include <mutex>
+int main() {
+  fdsm_t* dsm;
+  void* block;
+  if (fdsm_attach(nullptr, &dsm) || fdsm_map(dsm, &block)) return 1;
+  auto& flag = *new (block) std::once_flag;
+  try {
+    std::call_once(flag, [] { throw 1; });
+  } catch (int) {
+    std::call_once(flag, [] { std::puts("again"); });
+  }
+  return fdsm_detach(dsm);
+}
+"""
+
+SMALL_STACK = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fdsm.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+static void* look_up(void* name) { _exit(dlsym(RTLD_DEFAULT, name) == NULL); }
+int main(void) {
+  fdsm_t* dsm;
+  void* block;
+  if (fdsm_attach(NULL, &dsm) || fdsm_map(dsm, &block)) return 1;
+  strcpy(block, "puts");
+  if (fork() == 0) {
+    pthread_attr_t small;
+    pthread_t thread;
+    pthread_attr_init(&small);
+    pthread_attr_setstacksize(&small, 32 << 10);
+    if (pthread_create(&thread, &small, look_up, block) == 0) pthread_join(thread, NULL);
+    _exit(2);
+  }
+  int status;
+  wait(&status);
+  printf("%d\n", status);
+  return fdsm_detach(dsm);
+}
+"""
+
 
 class Loading(UserTest):
     def library(self, name: str, code: str, *options: Argument) -> Path:
@@ -44,6 +93,13 @@ class Loading(UserTest):
         source.write_text(code)
         run("cc", "-shared", "-fPIC", source, "-o", library, *options)
         return library
+
+    def program(self, compiler: str, code: str, *options: Argument) -> Path:
+        source, program, library = self.folder / "program.c", self.folder / "program", BUILD / "lib"
+        source.write_text(code)
+        link = [f"-L{library}", f"-Wl,-rpath,{library}", "-lfdsm", "-pthread"]
+        run(compiler, f"-I{SOURCE}/include", source, "-o", program, *link, *options)
+        return program
 
     def job(self, *command: Argument) -> list[str]:
         options = ["-q", "-n", 1, "--size", "4M", "--dir", self.folder / "c"]
@@ -53,11 +109,15 @@ class Loading(UserTest):
         return self.job(sys.executable, "-c", PREAMBLE + code, *arguments)
 
     def test_thread_local_data_may_be_larger_than_the_usual_stack(self) -> None:
-        source, program, library = self.folder / "program.c", self.folder / "program", BUILD / "lib"
-        source.write_text(LARGE_THREADS)
-        link = [f"-L{library}", f"-Wl,-rpath,{library}", "-lfdsm"]
-        run("cc", f"-I{SOURCE}/include", source, "-o", program, *link)
+        program = self.program("cc", LARGE_THREADS)
         self.assertEqual(self.job("prlimit", f"--stack={2 << 20}", program), ["0", "1"])
+
+    def test_a_program_with_its_own_unwinder_may_throw_out_of_call_once(self) -> None:
+        program = self.program("g++", THROWS_ONCE, "-static-libstdc++", "-static-libgcc")
+        self.assertEqual(self.job(program), ["again"])
+
+    def test_a_child_may_first_use_the_block_in_the_loader_on_a_small_stack(self) -> None:
+        self.assertEqual(self.job(self.program("cc", SMALL_STACK)), ["0"])
 
     def test_a_package_keeps_its_own_cxx_library(self) -> None:
         call = "int __cxa_get_globals(void)"
@@ -101,13 +161,24 @@ print(*{runtime.calls_so_far() for runtime in runtimes})
 """
         self.assertEqual(self.after_mapping(code, self.library("omp", RUNTIME)), ["1"])
 
-    def test_a_package_reaches_its_own_copy_of_a_library_that_pins_memory(self) -> None:
+    def package_that_pins(self, answer: int) -> Path:
         versions = self.folder / "versions"
         versions.write_text("IBVERBS_1.1 { global: ibv_reg_mr; };")
         call = "int ibv_reg_mr(void* domain, void* memory)"
-        copy = self.library("ibverbs-1a2b", call + "{ return 42; }", f"-Wl,--version-script={versions}")
-        package = self.library("package", call + "; int pin(void) { return ibv_reg_mr(0, 0); }", copy)
+        script = f"-Wl,--version-script={versions}"
+        copy = self.library(f"ibverbs-{answer}", f"{call} {{ return {answer}; }}", script)
+        return self.library(f"package{answer}", call + "; int pin(void) { return ibv_reg_mr(0, 0); }", copy)
+
+    def test_a_package_reaches_its_own_copy_of_a_library_that_pins_memory(self) -> None:
+        package = self.package_that_pins(42)
         self.assertEqual(self.after_mapping("print(ctypes.CDLL(sys.argv[1]).pin())", package), ["42"])
+
+    def test_two_packages_each_reach_their_own_copy(self) -> None:
+        code = "for package in sys.argv[1:]: print(ctypes.CDLL(package).pin())"
+        first, second = self.after_mapping(code, self.package_that_pins(1), self.package_that_pins(2))
+        self.assertEqual(first, "1")
+        with known_issue("two-copies-of-pinning-library"):
+            self.assertEqual(second, "2")
 
 
 if __name__ == "__main__":
