@@ -10,6 +10,7 @@ install(TARGETS fdsm_fortran EXPORT fdsmTargets)
 install(FILES ${modules}/fdsm.mod ${modules}/fdsm_c.mod DESTINATION ${CMAKE_INSTALL_LIBDIR}/fdsm/fortran)
 # Module files suit one compiler only. Users of another compile these.
 file(GLOB included CONFIGURE_DEPENDS *.inc)
+set_source_files_properties(fdsm.f90 PROPERTIES OBJECT_DEPENDS "${included}")
 install(FILES fdsm_c.f90 fdsm.f90 ${included} DESTINATION ${CMAKE_INSTALL_DATADIR}/fdsm/fortran)
 configure_file(fdsm-fortran.pc.in fdsm-fortran.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fdsm-fortran.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)

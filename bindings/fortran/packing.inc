@@ -76,7 +76,7 @@ end subroutine
 subroutine refuse_part(stat)
   integer, intent(out), optional :: stat
   if (.not. present(stat)) call give_up('gfortran may misplace a pointer to a component, or a part of a polymorphic '// &
-                                        'array; give the component itself, use select type, or make a copy')
+                                        'array; give a copy, or use select type')
   stat = FDSM_INVALID
 end subroutine
 

@@ -25,6 +25,14 @@ class Components(UserTest):
         self.assertEqual(in_parentheses, "24")
         self.assertEqual(bare, "24")
 
+    def test_sound_arguments_are_taken(self):
+        lines = self.lines_of("fortran_refused_test")
+        bare, copies = lines[:5], lines[5:]
+        self.assertEqual(copies, ["right"] * 3)
+        self.assertNotIn("wrong", bare)
+        with known_issue("fortran-sound-arguments-refused"):
+            self.assertEqual(bare, ["right"] * 5)
+
     def test_an_empty_result_is_put(self):
         _, _, section, result = self.lines_of("fortran_unclear_test")
         self.assertEqual(section, "T")
