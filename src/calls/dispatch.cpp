@@ -33,7 +33,6 @@ void Processes::call(ProcessId id, CallId call_id, Call call) {
   if (entry == processes_.end() || entry->second.fenced)
     return context_.ports.programs.answer(call_id, {Outcome::fenced});
   last_call_ = std::max(last_call_, call_id);
-  if (std::holds_alternative<call::Modify>(call) || std::holds_alternative<call::Lock>(call)) note_change(id);
   auto& pending = calls_[call_id] =
       std::make_unique<Pending>(Pending{.process = id, .call = std::move(call), .made_at = context_.now});
   start(call_id, *pending, entry->second);

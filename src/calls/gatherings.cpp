@@ -38,12 +38,15 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
   blocked_.push_back(id);
 }
 
-void Processes::note_change(ProcessId id) {
+void Processes::note_store(ProcessId id) {
   for (const ProcessId handle : kinship_.of(id)) checkpoints_.outdate(handle);
 }
 
 void Processes::stores_given_up(ProcessId process) {
-  for (const ProcessId handle : kinship_.of(process)) unconfirmed_.given_up(handle);
+  for (const ProcessId handle : kinship_.of(process)) {
+    unconfirmed_.given_up(handle);
+    unconfirmed_.tell_family_apart(handle);
+  }
 }
 
 bool Processes::calls_restore(ProcessId id) const {

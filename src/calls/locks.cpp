@@ -159,8 +159,14 @@ bool Locks::holds_for(ProcessId process, std::uint32_t thread) const {
 
 bool Locks::in_tables(ProcessId process) const {
   return std::ranges::any_of(tickets_, [&](const auto& entry) {
-    return entry.second.process == process && entry.second.name.space == LockSpace::program &&
-           !(entry.second.ask == Ask::park && entry.second.parked);
+    const Ticket& ticket = entry.second;
+    if (ticket.process != process || ticket.name.space != LockSpace::program) return false;
+    // One that has not begun a section must not hold everyone up for a shard that is out of reach.
+    const Tenancy* tenancy = tenancies_.find(shard_of(ticket));
+    const bool reachable = tenancy != nullptr && tenancy->expiry > context_.now;
+    if (ticket.waits() || ticket.ask == Ask::cancel)
+      return reachable && !(ticket.ask == Ask::park && ticket.parked);
+    return true;
   });
 }
 

@@ -151,8 +151,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] std::optional<Answer> leave(ProcessId id, Process& process);
   /// Its process has called its rank's restore, and so given up its locks.
   [[nodiscard]] bool calls_restore(ProcessId id) const;
-  /// Its process stores, writes or locks.
-  void note_change(ProcessId id);
+  /// For all handles of its process.
+  void note_store(ProcessId id);
   void note_absence(ProcessId id, bool absent);
   void hold_back_the_absent();
   [[nodiscard]] bool advised_to_stay(ProcessId id, Process& process);
@@ -168,6 +168,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool stores_saved(ProcessId id, std::uint64_t mark) const;
   /// Through any of its process's handles, even one that has gone and left stores to be saved.
   [[nodiscard]] bool maps(ProcessId id) const;
+  /// It maps, or a descendant or an earlier image of its process does.
+  [[nodiscard]] bool answers_for_stores(ProcessId id) const;
   /// It, and those of its process's other handles that are neither gone nor fenced.
   [[nodiscard]] Kinship::Handles handles_of(ProcessId id) const;
   [[nodiscard]] bool in_doubt(ProcessId id, LockSpace space);

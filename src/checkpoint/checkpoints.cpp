@@ -44,8 +44,7 @@ std::optional<Answer> Checkpoints::start_alone(ProcessId process, const call::Ch
       old != alone_.end() && !old->second.awaited && !old->second.agent.busy()) {
     const Era& era = context_.era;
     const Milestones& reached = old->second.reached;
-    if (old->second.outdated || era.checkpoint > reached.checkpoint ||
-        era.arrangement.restores > reached.restore)
+    if (call.anew || era.checkpoint > reached.checkpoint || era.arrangement.restores > reached.restore)
       alone_.erase(old);
   }
   const auto [entry, fresh] = alone_.try_emplace(process, *this, process);
@@ -54,8 +53,10 @@ std::optional<Answer> Checkpoints::start_alone(ProcessId process, const call::Ch
     entry->second.only_then = call.only_then;
     launch(entry->second, purpose);
   }
-  if (entry->second.purpose == purpose) return entry->second.awaited = true, std::nullopt;
-  return refusal(call_again(entry->second.purpose));
+  Party& party = entry->second;
+  if (party.purpose != purpose) return refusal(call_again(party.purpose));
+  if (!std::exchange(party.awaited, true) && call.anew) party.outdated = true;
+  return std::nullopt;
 }
 
 void Checkpoints::launch(Party& party, const Purpose& purpose) {
@@ -72,6 +73,7 @@ std::optional<Answer> Checkpoints::take_answer(ProcessId process) {
   if (party.agent.busy()) return std::nullopt;
   if (std::exchange(party.outdated, false) && party.going()) {
     party.binding = false;
+    party.redone = true;
     launch(party, party.purpose);
     if (party.agent.busy()) return std::nullopt;
   }
@@ -79,7 +81,8 @@ std::optional<Answer> Checkpoints::take_answer(ProcessId process) {
 }
 
 void Checkpoints::outdate(ProcessId process) {
-  if (const auto entry = alone_.find(process); entry != alone_.end() && !entry->second.awaited)
+  if (const auto entry = alone_.find(process);
+      entry != alone_.end() && !entry->second.awaited && !entry->second.redone)
     entry->second.outdated = true;
 }
 

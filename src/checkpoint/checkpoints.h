@@ -88,7 +88,8 @@ class Checkpoints {
   /// outdated. Otherwise, the refusal.
   [[nodiscard]] std::optional<Answer> start_alone(ProcessId process, const call::Checkpoint& call);
   [[nodiscard]] std::optional<Answer> take_answer(ProcessId process);
-  /// The process stores, writes or locks. A call that it has given up would not cover that.
+  /// The process stores. A call that it has given up would not cover that, and is carried out once more. No
+  /// more often, or another thread's stores could keep it from ever ending.
   void outdate(ProcessId process);
   /// True if that has called it off, with nothing changed.
   bool cancel(ProcessId process);
@@ -122,7 +123,8 @@ class Checkpoints {
     bool orphaned = false;  ///< None ever will.
     Time left_at{};         ///< When the last call ceased to wait.
     bool outdated = false;  ///< See outdate().
-    Milestones reached;     ///< As it left them.
+    bool redone = false;
+    Milestones reached;  ///< As it left them.
 
     /// It has failed. Unless it was `too_slow`, another of its kind came first.
     void tried(bool too_slow) { tries += too_slow && tries < most_doublings ? 1 : 0; }

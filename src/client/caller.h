@@ -107,6 +107,8 @@ class Caller {
   [[nodiscard]] std::size_t started() const { return started_; }
   /// That of the last reply.
   [[nodiscard]] std::uint64_t last_value() const { return last_value_; }
+  /// How many writes, atomics, locks, checkpoints and the like this thread has asked for, on any link.
+  [[nodiscard]] static std::uint64_t changes_so_far();
   /// For a wait outside the channel: `ok` while there is time and the node is there, else why not.
   [[nodiscard]] Outcome standing();
 

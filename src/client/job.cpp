@@ -1,5 +1,6 @@
 // The C API's calls about the job.
 #include <mutex>
+#include <thread>
 
 #include "client/attachment.h"
 #include "client/thread_timers.h"
@@ -14,6 +15,8 @@ struct JobPlace : Place {
 
   std::mutex one_thread;
   job::Participant participant;
+  /// Outside a job: the thread that gave up the last checkpoint or restore, and its changes until then.
+  std::optional<std::pair<std::thread::id, std::uint64_t>> given_up;
 };
 
 template <class T>
@@ -33,7 +36,14 @@ int as_participant(fdsm_t* dsm, Body body) {
     const auto passage = self.sibling.prepare_change();
     if (!passage) return raw(passage.error());
     job::Participant alone{passage->link};
-    return code_of(body(alone));
+    const std::thread::id thread = std::this_thread::get_id();
+    if (!place.given_up ||
+        (place.given_up->first == thread && place.given_up->second != Caller::changes_so_far()))
+      alone.begin_anew();
+    const int code = code_of(body(alone));
+    const bool goes_on = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && !alone.begins_anew());
+    place.given_up = goes_on ? std::optional{std::pair{thread, Caller::changes_so_far()}} : std::nullopt;
+    return code;
   });
 }
 

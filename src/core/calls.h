@@ -82,6 +82,7 @@ struct Checkpoint {
   Purpose purpose;
   Milestones follows{};
   bool only_then = false;  ///< Outside a job, it is invalid once the record has gone past `follows`.
+  bool anew = false;       ///< Outside a job, it must not be taken for the repeat of one that was given up.
 };
 /// Answers once the checkpoint that this node's ranks started last is committed.
 struct AwaitCommit {

@@ -126,8 +126,10 @@ Tried<std::uint64_t> Participant::take_part(Purpose::Kind kind, std::uint64_t st
                                             std::optional<Milestones> only_at) {
   const auto call = [&] {
     return ask(connection_,
-               call::Checkpoint{
-                   {.kind = kind, .argument = step}, only_at.value_or(Milestones{}), only_at.has_value()},
+               call::Checkpoint{{.kind = kind, .argument = step},
+                                only_at.value_or(Milestones{}),
+                                only_at.has_value(),
+                                std::exchange(anew_, false)},
                timeout)
         .map([](const Answer& answer) { return answer.value; });
   };

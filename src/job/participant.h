@@ -40,12 +40,18 @@ class Participant {
   /// made to depend on the record not having gone past some milestones.
   [[nodiscard]] Tried<std::uint64_t> restore(Timeout timeout = {}, std::optional<Milestones> only_at = {});
 
+  /// Outside a job, the next checkpoint or restore then takes up none that was given up.
+  void begin_anew() { anew_ = true; }
+  /// Until the node has been asked for one.
+  [[nodiscard]] bool begins_anew() const { return anew_; }
+
  private:
   Tried<> enter_alone();
   Tried<std::uint64_t> take_part(Purpose::Kind kind, std::uint64_t step, Timeout timeout,
                                  std::optional<Milestones> only_at = {});
 
   Connection& connection_;
+  bool anew_ = false;
   std::optional<Ticket> ticket_;
   std::uint32_t ranks_ = 1;
 };

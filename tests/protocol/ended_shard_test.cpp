@@ -123,6 +123,14 @@ TEST_F(SecondShardEnds, NorARestore) {
   EXPECT_EQ(story.outcome(process.call(restore()), 60s), Outcome::ok);
 }
 
+TEST_F(SecondShardEnds, ALockThatNobodyGotThereHoldsUpNoCheckpoint) {
+  ASSERT_EQ(story.outcome(process.call(checkpoint(1))), Outcome::ok);
+  destroy_keepers();
+  ASSERT_NE(story.outcome(process.call(call::Lock{doomed_lock}, 100ms)), Outcome::ok);
+  forget_keepers();
+  EXPECT_EQ(story.outcome(process.call(checkpoint(2)), 60s), Outcome::ok);
+}
+
 TEST_F(SecondShardEnds, TheHolderOfOneOfItsLocksIsEnded) {
   process.map();
   ASSERT_EQ(story.outcome(process.call(call::Lock{doomed_lock})), Outcome::ok);

@@ -69,6 +69,31 @@ TEST_F(GivenUp, WithNoneItGetsTheAnswerOfTheFirst) {
   EXPECT_EQ(checkpoints(), after);
 }
 
+TEST_F(GivenUp, AnotherThreadsChangesDoNotKeepItFromEnding) {
+  for (std::uint64_t value = 2; value < 4; ++value) {
+    give_up(checkpoint(2));
+    mend();
+    ASSERT_TRUE(story.store(caller, value));
+    ASSERT_EQ(story.outcome(caller.write(JobStory::other_word, value)), Outcome::ok);
+    ASSERT_TRUE(story.write(other, value));
+  }
+  story.lose([this](NodeId from, NodeId, const Batch& batch) {
+    return from == other && carries<msg::Flushed>(batch);
+  });
+  EXPECT_EQ(story.outcome(caller.call(checkpoint(2), 100ms)), Outcome::ok);
+}
+
+TEST_F(GivenUp, AProcessThatHasStoredNothingSinceItsOwnRestoreIsNotFencedByAnothers) {
+  ASSERT_TRUE(story.store(caller, 7));
+  ASSERT_EQ(step_of(caller.call(restore())), 1U);
+  ASSERT_TRUE(story.write(other, 2));
+  caller.machine().input().prefetch(caller.id(), Story::word.page, 1, Access::write);
+  story.wait(100ms);
+  ASSERT_EQ(story.load(caller), 2U);
+  ASSERT_EQ(step_of(story.attach(other).call(restore())), 1U);
+  EXPECT_EQ(story.outcome(caller.call(call::Sync{})), Outcome::ok);
+}
+
 TEST_F(GivenUp, ACheckpointThatCannotEndDoesNotHoldUpItsNode) {
   give_up(checkpoint(2));
   EXPECT_TRUE(story.write(caller.machine().id(), 2, 2 * Story::lease));
@@ -77,7 +102,8 @@ TEST_F(GivenUp, ACheckpointThatCannotEndDoesNotHoldUpItsNode) {
 TEST_F(GivenUp, ARepeatedRestoreUndoesTheWritesThatWereMadeInBetween) {
   give_up_restore();
   ASSERT_EQ(story.outcome(caller.write(Story::word, 9)), Outcome::ok);
-  EXPECT_EQ(step_of(caller.call(restore())), 1U);
+  EXPECT_EQ(step_of(caller.call(call::Checkpoint{.purpose = {.kind = Purpose::Kind::restore}, .anew = true})),
+            1U);
   EXPECT_EQ(story.read(other), 1U);
 }
 

@@ -61,6 +61,19 @@ TEST(Kinship, AParentThatDoesNotMapSavesItsChildsStores) {
   EXPECT_EQ(story.read(story.keepers()[0], 10s), 2U);
 }
 
+TEST(Kinship, AndIsFencedIfItsNodeHasLostThem) {
+  Story story{7};
+  const NodeId node = story.bystanders()[0];
+  Process& parent = story.attach(node);
+  Process& child = story.fork(parent);
+  ASSERT_TRUE(story.store(child, 2));
+  story.pause(node);
+  child.kill();
+  ASSERT_TRUE(story.write(story.keepers()[0], 3, 10s));
+  story.host(node).resume();
+  EXPECT_NE(story.outcome(parent.call(call::Sync{}), 10s), Outcome::ok);
+}
+
 TEST(Kinship, AndIsFencedIfARestoreHasUndoneThem) {
   JobStory story;
   Process& restorer = story.attach(story.bystanders()[1]);

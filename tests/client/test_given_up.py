@@ -1,0 +1,48 @@
+"""Outside a job, the library tells a checkpoint that is made again after a timeout from a new one."""
+
+import os
+import signal
+import time
+import unittest
+
+import fdsm
+from user import UserTest, cluster, socket_of
+
+
+class GivenUp(UserTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.cluster = self.enterContext(cluster(self.folder / "cluster", nodes=5))
+        self.block, self.other = (self.enterContext(fdsm.attach(socket_of(self.cluster, i))) for i in (0, 1))
+        self.block.write(0, b"1")
+        self.block.checkpoint(1)
+
+    def checkpoint_in_vain(self) -> None:
+        absent = int((self.cluster / "node-4" / "pid").read_text())
+        for _ in range(20):
+            with fdsm.attach(socket_of(self.cluster, 4)) as writer:
+                writer.write(1 << 20, b"1")
+            os.kill(absent, signal.SIGSTOP)
+            try:
+                self.block.set_timeout(0.2)
+                self.block.checkpoint(2)
+            except fdsm.Unknown:
+                break
+            except fdsm.Unavailable:
+                pass
+            finally:
+                os.kill(absent, signal.SIGCONT)
+                self.block.set_timeout(None)
+        else:
+            self.fail("no checkpoint timed out")
+
+    def test_it_has_what_its_thread_has_written_through_another_node_since(self) -> None:
+        self.checkpoint_in_vain()
+        time.sleep(1)  # It ends in the background.
+        self.other.write(0, b"2")
+        self.block.checkpoint(2)
+        self.assertEqual((self.block.restore(), self.block.read(0, 1)), (2, b"2"))
+
+
+if __name__ == "__main__":
+    unittest.main()
