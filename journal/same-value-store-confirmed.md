@@ -8,3 +8,5 @@
   even if a prefetch has made the page writable. Noting only the pages that a thread had faulted on was tried first, and missed those.
 - **Test:** `Unconfirmed.NotIfItStoredWhatTheWordHeldAlready`, `ButItGoesOnIfTheCheckpointHeldThatToo`, `RestoreRaces.AStoreThatChangesNothing*`.
 - **Cost:** Outside a job, no page stays writable across a sync, so each that is stored to again costs a fault that the node serves by itself. Ranks are not affected.
+  One process that stores to 1, 16 or 256 pages and syncs, on five nodes with memory durability, makes 7,700, 1,600 and 126 syncs a second. Before this and the
+  changes beside it, it made 16,200, 8,800 and 750 (medians of three runs in turns, on 32 cores).

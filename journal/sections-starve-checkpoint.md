@@ -15,3 +15,4 @@ If some have not after half a lease, all let new ones in until those end, for as
 **Test.** `Gathering.NoSectionBeginsWhile*`, `NorOneOfAnotherThreadOfTheHolder`, `ASectionThatACheckpointWaitsForMayWaitForOneThatHasYetToBegin`.
 
 **Cost.** A job that has restored passes one more barrier in each checkpoint. A section that waits for a new one delays the checkpoint by half a lease.
+With this and the changes beside it, the ocean on 16 ranks makes 8,670 steps an hour (8,370 to 8,920), against 9,240 (7,720 to 9,580) before: three runs each, in turns.
