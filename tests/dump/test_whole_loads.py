@@ -11,6 +11,7 @@ from collections.abc import Iterator
 
 import fdsm
 import numpy as np
+from known_issue import known_issue
 from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run, socket_of
 
 # It adds one to `done` in each step, and ends with the status that it is given.
@@ -461,6 +462,20 @@ class Meanwhile(Loads):
             status, output = self.go_on(load)
         self.assertEqual((status, "has changed while it was read" in output), (1, True), output)
         self.refused(REFUSAL, "dump", "image")
+
+    def test_nor_does_one_that_changes_through_a_mapping(self) -> None:
+        np.save(self.folder / "ice.npy", np.ones(BYTES, "u1"))
+        cells = np.load(self.folder / "ice.npy", mmap_mode="r+")
+        cells[:] = 1
+        written = (self.folder / "ice.npy").stat().st_mtime_ns
+        with self.stopped("load", "--array", "ice", "ice.npy", read=1) as load:
+            cells[:] = 2
+            # Stores to pages that are still dirty leave the time as it is. Some may have been written back.
+            os.utime(self.folder / "ice.npy", ns=(written, written))
+            status, output = self.go_on(load)
+        self.assertTrue(status == 0 or "has changed" in output, output)
+        with known_issue("mapped-file-changes-under-load"):
+            self.assertEqual(status, 1)
 
     @contextlib.contextmanager
     def paused(self, *nodes: int) -> Iterator[None]:
