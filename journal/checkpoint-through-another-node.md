@@ -9,7 +9,8 @@
   nodes, the stores are synced first.
   A second tester found two faults of that link. It kept the 0.2 s limit that was meant for its welcome, so a checkpoint could time out unasked. And
   it was opened by a remembered path without a look at whose cluster answered, so after a rename a write went to another one.
+  Borrowing another handle's link was tried, and taken back: see `checkpoint-on-borrowed-link.md`.
 - **Test:** `HandlesOnTwoNodes.WriteToNoOtherCluster*`, `OtherHandle.ConfirmsNoUndoneStoreByACheckpoint`, `OtherHandle.GivesUpTheProcesssStoresByARestore`,
   `HandlesOnTwoNodes.TakeNoCheckpointInsideTheSection`, `HandlesOnTwoNodes.AreNotFencedByTheirOwnRestore`.
   `Handles.ACallThroughTheLocksNodeWaitsOutItsStall` holds a thread between two requests, so that the second meets a stall.
-- **Cost:** Such a handle opens a second link at its first checkpoint or restore inside a lock section.
+- **Cost:** Such a handle opens a second link at its first checkpoint or restore.

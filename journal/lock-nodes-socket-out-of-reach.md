@@ -7,4 +7,4 @@
 - **Fix:** If that fails, a change borrows the link of the handle that has the lock. A further lock cannot, since it would pass on
   with the wrong handle. It is refused with the cause, once that node has shown that it is still there.
 - **Test:** `HandlesOnTwoNodes.StillChangeThroughTheLocksNodeWhenItsSocketIsOutOfReach`, `Handles.OneThatHasLentItsLink*`.
-- **Cost:** Detaching a handle waits for the changes that have borrowed its link. That is why they do not always borrow.
+- **Cost:** Detaching a handle waits, up to its timeout, for the changes that have borrowed its link. That is why they do not always borrow.

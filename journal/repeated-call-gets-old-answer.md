@@ -11,3 +11,5 @@
   concurrent with the one call.
 - **Test:** `GivenUp.ARepeated*`, `GivenUp.AndGoesBack*`, `GivenUp.WithNone*`, `GivenUp.AnotherThreads*`; `client_given_up`.
 - **Cost:** None.
+- **Left:** The node cannot tell which thread stores. So stores after a second timeout, and the writes of a thread other than the caller, are saved but may
+  not be in the checkpoint. This is the known issue `repeated-checkpoint-lacks-store`.

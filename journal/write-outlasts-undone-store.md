@@ -9,6 +9,6 @@
   A second tester found three gaps. A write on a handle of another node was not checked, so it now goes through the mapping's node. A process was fenced for a write
   beside its own restore, which the write now waits for. And a fenced checkpoint left the block closed for two leases, so it looks before it closes the block too.
   A third tester found that a restore which had timed out still fenced its caller, and that each thread opened a link of its own to the mapping's node, or failed if the
-  socket was out of reach by then. Syncing such a write and making it on its own node brought the race back. So a change now borrows the mapping's own link, and needs no socket. None begins to once the mapping is about to go, or busy threads would hold that up for ever.
+  socket was out of reach by then. Syncing such a write and making it on its own node brought the race back. So such a write now borrows the link of a handle on the mapping's node.
 - **Test:** `RestoreRaces.AnAtomicNeverOutlastsTheStoresBeforeIt`, `RestoreRaces.NorWhenTheMappingsSocketIsOutOfReach`, `Handles.OneThatMapsIsDetachedWhile*`, `UnconfirmedInARace.*`.
-- **Cost:** Outside a job, such a write needs a lease on the shards of those stores. Not measured. Detaching the handle that maps the block waits for the changes that have borrowed its link.
+- **Cost:** Outside a job, such a write needs a lease on the shards of those stores. Not measured. Detaching a handle waits, up to its timeout, for the calls that have borrowed its link.

@@ -168,7 +168,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool stores_saved(ProcessId id, std::uint64_t mark) const;
   /// Through any of its process's handles, even one that has gone and left stores to be saved.
   [[nodiscard]] bool maps(ProcessId id) const;
-  /// It maps, or a descendant or an earlier image of its process does.
+  /// It maps, or a descendant or an earlier image of its process has stored.
   [[nodiscard]] bool answers_for_stores(ProcessId id) const;
   /// It, and those of its process's other handles that are neither gone nor fenced.
   [[nodiscard]] Kinship::Handles handles_of(ProcessId id) const;

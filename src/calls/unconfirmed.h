@@ -31,6 +31,9 @@ class UnconfirmedStores {
 
   /// Of its stores and its descendants', for a call that it made at that time.
   [[nodiscard]] Fate fate(ProcessId process, Time called_at);
+  [[nodiscard]] bool has_stored(ProcessId process) const {
+    return storers_.contains(process) && storers_.at(process).through != 0;
+  }
   [[nodiscard]] bool has_any(ProcessId process) const;
   /// A call has confirmed those that were saved by then.
   void confirmed(ProcessId process, Time by);

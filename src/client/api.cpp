@@ -46,6 +46,7 @@ int fdsm_detach(fdsm_t* dsm) {
   return with_attachment(dsm, [&](Attachment& self) {
     if (self.link->inherited())
       return fail(Outcome::invalid, "a child of fork cannot use its parent's handle");
+    self.sibling.end_loans_after(self.timeout());
     const int code = as_one_call(dsm, [&](Attachment&) {
       const int committed = self.place->in_job ? fdsm_checkpoint_wait(dsm) : FDSM_OK;
       if (committed != FDSM_OK) return committed;

@@ -41,7 +41,7 @@ constexpr std::size_t slots_of(Caller::Pool pool) {
   return Channel::slot_count - (raw(Caller::Pool::all) - raw(pool)) * slots_a_pool;
 }
 
-thread_local std::uint64_t changes_of_thread = 0;
+thread_local Time last_change_of_thread{};
 
 bool has_effects(Kind kind) {
   return kind != Kind::read && kind != Kind::wait && kind != Kind::inquiry && kind != Kind::era &&
@@ -237,11 +237,11 @@ std::optional<std::size_t> Caller::claim(Pool pool, Outcome& stopped) {
   return slot;
 }
 
-std::uint64_t Caller::changes_so_far() { return changes_of_thread; }
+Time Caller::last_change() { return last_change_of_thread; }
 
 void Caller::post(std::size_t slot, std::size_t index, const Request& request) {
-  if (request.kind == Kind::modify || request.kind == Kind::lock || request.kind == Kind::collective)
-    ++changes_of_thread;
+  if (request.kind >= Kind::modify && request.kind <= Kind::command && has_effects(request.kind))
+    last_change_of_thread = boot_time();
   Channel& channel = link_.channel();
   channel.slots[slot].request = request;
   channel.slots[slot].state.store(State::posted, std::memory_order_release);

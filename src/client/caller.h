@@ -107,8 +107,8 @@ class Caller {
   [[nodiscard]] std::size_t started() const { return started_; }
   /// That of the last reply.
   [[nodiscard]] std::uint64_t last_value() const { return last_value_; }
-  /// How many writes, atomics, locks, checkpoints and the like this thread has asked for, on any link.
-  [[nodiscard]] static std::uint64_t changes_so_far();
+  /// When this thread last asked for a write, an atomic, a sync, a lock or a checkpoint, on any link.
+  [[nodiscard]] static Time last_change();
   /// For a wait outside the channel: `ok` while there is time and the node is there, else why not.
   [[nodiscard]] Outcome standing();
 
@@ -134,7 +134,9 @@ class Caller {
   void release();
 
   [[nodiscard]] bool interrupted() const {
-    return interrupter_ != nullptr && interrupter_->interrupts_.load() != interrupts_before_;
+    if (interrupter_ == nullptr) return false;
+    return interrupter_->interrupts_.load() != interrupts_before_ ||
+           (interrupter_ != &link_ && boot_time() >= link_.loans_end_.load());
   }
   void wait_for_answer(Slot& slot, Request::Kind kind);
   /// True once the slot is answered; false when the time is up or the node is lost.

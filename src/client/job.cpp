@@ -1,6 +1,5 @@
 // The C API's calls about the job.
 #include <mutex>
-#include <thread>
 
 #include "client/attachment.h"
 #include "client/thread_timers.h"
@@ -15,8 +14,8 @@ struct JobPlace : Place {
 
   std::mutex one_thread;
   job::Participant participant;
-  /// Outside a job: the thread that gave up the last checkpoint or restore, and its changes until then.
-  std::optional<std::pair<std::thread::id, std::uint64_t>> given_up;
+  /// Outside a job, when the last checkpoint or restore was given up.
+  std::optional<Time> given_up;
 };
 
 template <class T>
@@ -33,16 +32,14 @@ int as_participant(fdsm_t* dsm, Body body) {
       end_process("it has read an input that its launcher refuses");
     // All handles of a rank are on one node.
     if (place.in_job) return code_of(body(place.participant));
-    const auto passage = self.sibling.prepare_change();
+    const bool repeats = place.given_up && Caller::last_change() <= *place.given_up;
+    const auto passage = self.sibling.prepare_gathering();
     if (!passage) return raw(passage.error());
     job::Participant alone{passage->link};
-    const std::thread::id thread = std::this_thread::get_id();
-    if (!place.given_up ||
-        (place.given_up->first == thread && place.given_up->second != Caller::changes_so_far()))
-      alone.begin_anew();
+    if (!repeats) alone.begin_anew();
     const int code = code_of(body(alone));
     const bool goes_on = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && !alone.begins_anew());
-    place.given_up = goes_on ? std::optional{std::pair{thread, Caller::changes_so_far()}} : std::nullopt;
+    place.given_up = goes_on ? std::optional{boot_time()} : std::nullopt;
     return code;
   });
 }

@@ -39,6 +39,8 @@ class NodeLink final : public Connection {
   }
   /// Lifts the patience that it was opened with. Only before other threads have it.
   void wait_for_stalls() { patience_ = {}; }
+  /// From then on, other handles' calls on it are interrupted.
+  void end_loans_at(Time end) { loans_end_ = end; }
   /// One that lives as long as the link.
   [[nodiscard]] pid_t lasting_thread() const { return watcher_id_.wait(0), watcher_id_.load(); }
   [[nodiscard]] Duration lease() const override { return welcome_.lease; }
@@ -135,6 +137,7 @@ class NodeLink final : public Connection {
   std::atomic<bool> rank_{false};
   std::atomic<bool> closing_{false};
   std::atomic<std::uint32_t> interrupts_{0};
+  std::atomic<Time> loans_end_{never};
   std::array<Line, 5> lines_;
   LibraryThread watcher_;
   std::atomic<pid_t> watcher_id_{0};

@@ -84,8 +84,8 @@ void Sibling::show_section() const {
   const Sibling* holder = nullptr;
   std::uint32_t cutting = 0;
   for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
-    const auto grant =
-        std::ranges::find_if(other->held_, [](const auto& one) { return !one.second.leaving; });
+    const auto grant = std::ranges::find_if(
+        other->held_, [](const auto& one) { return !one.second.leaving && one.second.own_restores == 0; });
     if (other->cluster_ != cluster_ || grant == other->held_.end()) continue;
     holder = other;
     cutting = grant->second.restore + 1;
@@ -107,12 +107,15 @@ void Sibling::share_fencing() {
 }
 
 Sibling* Sibling::leader(Need need) const {
+  const bool follows_mapping = need != Need::lock && family.mapper_cluster == cluster_;
+  Sibling* mapper = nullptr;
   for (Sibling* other = family.first; other != nullptr; other = other->next_) {
     if (other->cluster_ != cluster_) continue;
     if (!other->held_.empty() || (need == Need::lock && other->locks_ != 0 && other->link_.usable()))
       return other;
+    if (follows_mapping && other->node_ == family.mapper_node && other->link_.usable()) mapper = other;
   }
-  return nullptr;
+  return mapper;
 }
 
 Sibling* Sibling::own_way_to(std::size_t node) {
@@ -124,7 +127,7 @@ Sibling* Sibling::own_way_to(std::size_t node) {
 }
 
 tl::expected<Sibling::Way, Outcome> Sibling::way(Need need) {
-  if (need == Need::change && !family.spread.load()) return Way{*this};
+  if (need != Need::lock && !family.spread.load()) return Way{*this};
   std::size_t tried_node = 0;
   for (Outcome opened = Outcome::ok;;) {
     std::unique_lock lock{family.mutex};
@@ -135,10 +138,11 @@ tl::expected<Sibling::Way, Outcome> Sibling::way(Need need) {
       return Way{*way};
     }
     if (opened != Outcome::ok && holder->node_ == tried_node) {
+      if (need == Need::gathering && holder->held_.empty()) return Way{*this};
       Way borrowed{*holder, std::shared_lock{holder->loans_}};
       lock.unlock();
       if (need == Need::change) return borrowed;
-      // A lock would go with the other handle, so it is refused, unless that node is only on its way out.
+      // The rest would stay with the other handle, so it is refused, unless that node is only on its way out.
       if (holder->link_.era()) return tl::unexpected{opened};
       opened = Outcome::ok;
     } else {
@@ -208,13 +212,8 @@ Outcome Sibling::pass_on_era() const {
   return outcome == Outcome::unknown ? Outcome::unavailable : outcome;
 }
 
-tl::expected<Sibling::Passage, Outcome> Sibling::prepare_change() {
-  if (std::optional<Passage> mapping = apart() ? borrow_mapping() : std::nullopt) {
-    const std::lock_guard lock{family.mutex};
-    fence_losers();
-    if (link_.usable() && leader(Need::change) == nullptr) return std::move(*mapping);
-  }
-  return way(Need::change).and_then([](Way way) -> tl::expected<Passage, Outcome> {
+tl::expected<Sibling::Passage, Outcome> Sibling::prepare(Need need) {
+  return way(need).and_then([](Way way) -> tl::expected<Passage, Outcome> {
     if (const Outcome saved = way.sibling.save_stores(); saved != Outcome::ok) return tl::unexpected{saved};
     return Passage{way.sibling.link_, std::move(way.loan)};
   });
@@ -280,12 +279,13 @@ Outcome Sibling::unlock(LockName name) {
 std::pair<Sibling*, Sibling::Grants::iterator> Sibling::earliest_grant(LockName name, bool leaving) const {
   Sibling* taker = nullptr;
   Grants::iterator earliest;
+  const auto order = [](auto grant) {
+    return std::pair{grant->second.own_restores != 0, grant->second.number};
+  };
   for (Sibling* other = family.first; other != nullptr; other = other->next_) {
     if (other->cluster_ != cluster_) continue;
     for (auto [grant, end] = other->held_.equal_range(name.id); grant != end; ++grant) {
-      if (grant->second.leaving != leaving ||
-          (taker != nullptr && earliest->second.number < grant->second.number))
-        continue;
+      if (grant->second.leaving != leaving || (taker != nullptr && order(earliest) < order(grant))) continue;
       taker = other;
       earliest = grant;
     }
@@ -297,7 +297,8 @@ void Sibling::set_all_leaving(bool leaving) const {
   const std::lock_guard lock{family.mutex};
   for (Sibling* other = family.first; other != nullptr; other = other->next_) {
     if (other->cluster_ != cluster_) continue;
-    for (auto& [id, grant] : other->held_) grant.leaving = leaving;
+    for (auto& [id, grant] : other->held_)
+      grant.own_restores = std::max(0, grant.own_restores + (leaving ? 1 : -1));
   }
   show_section();
 }
@@ -316,6 +317,14 @@ void Sibling::forget_locks() const {
     other->locks_ -= std::erase_if(other->held_, [&](const auto& one) { return one.second.restore < last; });
   }
   show_section();
+}
+
+void Sibling::end_loans_after(Timeout timeout) const {
+  if (timeout == Timeout{}) return;
+  const Time end = boot_time() + timeout;
+  const std::lock_guard lock{family.mutex};
+  link_.end_loans_at(end);
+  for (const auto& detour : detours_) detour->link->end_loans_at(end);
 }
 
 void Sibling::set_mapper(NodeLink* link) {

@@ -2,9 +2,9 @@
 // machine. The library ties those together.
 //
 // Only a lock's own node can stop a change in time. So while a process has locks through one node, its other
-// locks and its changes go through that node too, on a link that the handle opens for this. If it cannot, a
-// change borrows the lock's link. With no lock, its changes go through the mapping's own link, whose node
-// alone knows whether a restore has undone the stores before them.
+// locks and its changes go through that node too, on a link that the handle opens for this. With no lock, its
+// changes go through the mapping's node, which alone knows whether a restore has undone the stores before
+// them. If the handle cannot open that link, a write, an atomic or an unlock borrows another handle's.
 #pragma once
 
 #include <map>
@@ -40,9 +40,12 @@ class Sibling {
   /// Once the stores are saved, and before a lock is released or the mapping goes. The locks' node may not
   /// have heard of a checkpoint that some stores came after, and would then count the release as part of it.
   [[nodiscard]] Outcome pass_on_era() const;
-  /// Before a write, an atomic, a checkpoint or a restore, whose node must know the process's locks and
-  /// stores. Does as save_stores(), and gives the link that it must go through.
-  [[nodiscard]] tl::expected<Passage, Outcome> prepare_change();
+  /// Before a write or an atomic, whose node must know the process's locks and stores. Does as save_stores(),
+  /// and gives the link that it must go through.
+  [[nodiscard]] tl::expected<Passage, Outcome> prepare_change() { return prepare(Need::change); }
+  /// The same for a checkpoint or a restore. The link is never another handle's, since a node has room for
+  /// one such call on each, and keeps its answer there for a repeat.
+  [[nodiscard]] tl::expected<Passage, Outcome> prepare_gathering() { return prepare(Need::gathering); }
   /// The guard follows the deadline of the lock's node too, for as long as it has a lock.
   [[nodiscard]] Outcome lock(LockName name);
   [[nodiscard]] Outcome unlock(LockName name);
@@ -50,6 +53,8 @@ class Sibling {
   void set_all_leaving(bool leaving) const;
   /// A restore has freed the process's locks. Those that other threads have got since stay.
   void forget_locks() const;
+  /// The handle is being detached, which waits for the calls that have borrowed its links.
+  void end_loans_after(Timeout timeout) const;
 
   /// Before each call. Fences the handles of a cluster if a lock was lost on one of them.
   static void share_fencing();
@@ -59,11 +64,12 @@ class Sibling {
   [[nodiscard]] static Time deadline_of_mapping(const NodeLink& link);
 
  private:
-  enum class Need : std::uint8_t { change, lock };
+  enum class Need : std::uint8_t { change, gathering, lock };
   struct Grant {
     std::uint64_t number = 0;   ///< A lock can be granted again before its unlock has returned.
     std::uint32_t restore = 0;  ///< The last before it.
-    bool leaving = false;       ///< A call that frees it is under way.
+    bool leaving = false;       ///< Its unlock is under way.
+    int own_restores = 0;       ///< The process's calls to restore that may have freed it.
   };
   using Grants = std::multimap<std::uint32_t, Grant>;  ///< By the lock's id.
 
@@ -79,16 +85,18 @@ class Sibling {
   /// This one, or its detour to the node of leader(), or for a change with no detour that leader. For a lock,
   /// counts the request there.
   [[nodiscard]] tl::expected<Way, Outcome> way(Need need);
+  [[nodiscard]] tl::expected<Passage, Outcome> prepare(Need need);
   /// Also `ok` if the node has yet to answer.
   [[nodiscard]] Outcome open_detour(const std::filesystem::path& socket);
   [[nodiscard]] Outcome take(LockName name);
 
   // These need the family's mutex.
-  /// One that has the process's locks, or null.
+  /// One that has the process's locks, or else, unless for a lock, one on its mapping's node, or null.
   [[nodiscard]] Sibling* leader(Need need) const;
   [[nodiscard]] Sibling* own_way_to(std::size_t node);
   static void fence_losers();
-  /// With the handle that has it, which is null if there is none.
+  /// With the handle that has it, which is null if there is none. Those that a restore may have freed come
+  /// last.
   [[nodiscard]] std::pair<Sibling*, Grants::iterator> earliest_grant(LockName name, bool leaving) const;
   /// Has the process's other nodes fence it before they serve a page that a restore has put back.
   void show_section() const;

@@ -15,7 +15,6 @@ constexpr int leases_without_service = 15;
 bool keep_until_relieved(Supervisor& supervisor, Duration patience) {
   const ClusterConfig& config = supervisor.site().config;
   Link link{supervisor};
-  bool has_served = false;
   for (Time deadline = boot_time() + patience; boot_time() < deadline;) {
     const std::uint64_t seen = supervisor.wakeup().count();
     const Situation now = supervisor.situation();
@@ -24,8 +23,7 @@ bool keep_until_relieved(Supervisor& supervisor, Duration patience) {
     const Answer answer = node != nullptr ? node->call(call::Survey{}, call_timeout_for(config)) : Answer{};
     if (const auto* health = std::get_if<Health>(&answer.report)) {
       if (is_healthy(*health)) return true;
-      if (health->serving != 0 && (!std::exchange(has_served, true) || health->serving == health->shards))
-        deadline = boot_time() + leases_without_service * config.lease;
+      if (health->serving == health->shards) deadline = boot_time() + leases_without_service * config.lease;
     }
     supervisor.wakeup().await(seen, config.lease / 4);
   }

@@ -1,7 +1,7 @@
 """Arguments that the compiler itself packs and copies back, or misplaces."""
 
 from known_issue import known_issue
-from user import BUILD, FDSM, UserTest, run
+from user import BUILD, FDSM, UserTest, attempt, run
 
 
 class Components(UserTest):
@@ -32,6 +32,14 @@ class Components(UserTest):
         self.assertNotIn("wrong", bare)
         with known_issue("fortran-sound-arguments-refused"):
             self.assertEqual(bare, ["right"] * 5)
+
+    def test_a_get_that_fails_stores_nothing(self):
+        cluster = "-q", "-n", 1, "--size", "16M", "--durability", "memory", "--dir", self.folder / "c"
+        status, output = attempt(FDSM, "run", *cluster, "--", BUILD / "bin" / "fortran_failed_get_test")
+        self.assertIn("whole columns T", output)
+        self.assertTrue(status == 0 or "SIGSEGV" in output, output)
+        with known_issue("fortran-failed-get-copied-back"):
+            self.assertEqual(status, 0)
 
     def test_an_empty_result_is_put(self):
         _, _, section, result = self.lines_of("fortran_unclear_test")

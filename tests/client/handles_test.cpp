@@ -391,6 +391,133 @@ TEST(Handles, OneThatMapsIsDetachedWhileOthersNeverStopWriting) {
   EXPECT_SUCCEEDS(program);
 }
 
+/// Detaches a handle of node 0 while a write on one of node 1 waits for a majority.
+void detach_beside_a_waiting_write(bool maps, bool loses_socket) {
+  LocalCluster cluster{5, "1M", {"--lease", "30s"}};
+  Shared<std::atomic<int>> stage;
+  Child program{[&] {
+    const Program other{cluster, 1};
+    fdsm_t* first = nullptr;
+    void* base = nullptr;
+    Program::check(fdsm_attach(cluster.socket(0).c_str(), &first));
+    Program::check(maps ? fdsm_map(first, &base) : fdsm_lock(first, 7));
+    fdsm_set_timeout(first, 100);
+    *stage = 1;
+    wait_until([&] { return *stage == 2; });
+    const std::jthread writer{[&] {
+      *stage = 3;
+      const int code = fdsm_fetch_add(other, page, 1, nullptr);
+      REQUIRE(code == FDSM_OK || (loses_socket && (code == FDSM_UNKNOWN || code == FDSM_UNAVAILABLE)));
+    }};
+    wait_until([&] { return *stage == 3; });
+    std::this_thread::sleep_for(300ms);
+    ::alarm(30);
+    std::ignore = fdsm_detach(first);
+    ::alarm(0);
+    *stage = 4;
+  }};
+  wait_until([&] { return *stage == 1 || !program.running(); });
+  if (loses_socket) std::filesystem::remove(cluster.socket(0));
+  for (const int node : {2, 3, 4}) cluster.pause(node);
+  *stage = 2;
+  wait_until([&] { return *stage == 4 || !program.running(); });
+  for (const int node : {2, 3, 4}) cluster.resume(node);
+  EXPECT_SUCCEEDS(program);
+}
+
+TEST(Handles, OneThatMapsIsDetachedWhileAnothersWriteWaits) { detach_beside_a_waiting_write(true, false); }
+
+TEST(Handles, OneThatHasLentItsLinkIsDetachedWithinItsTimeout) {
+  for (const bool maps : {false, true}) detach_beside_a_waiting_write(maps, true);
+}
+
+TEST(Handles, OneGetsNoAnswerOfAnothersCheckpointThatTimedOut) {
+  LocalCluster cluster{5, "1M", {"--lease", "10s"}};
+  Shared<std::atomic<int>> stage;
+  Child program{[&] {
+    Program mapping{cluster, 0};
+    std::ignore = mapping.word(0);
+    {
+      const Program other{cluster, 1};
+      Program::check(fdsm_checkpoint(other, 1));
+      *stage = 1;
+      wait_until([&] { return *stage == 2; });
+      fdsm_set_timeout(other, 150);
+      std::ignore = fdsm_checkpoint(other, 5);
+    }
+    *stage = 3;
+    wait_until([&] { return *stage == 4; });
+    Program::check(fdsm_checkpoint(mapping, 5));
+    Program::check(fdsm_restore(mapping, nullptr));
+    REQUIRE(mapping.read(page) == 7);
+  }};
+  wait_until([&] { return *stage == 1 || !program.running(); });
+  cluster.pause(4);
+  *stage = 2;
+  wait_until([&] { return *stage == 3 || !program.running(); });
+  cluster.resume(4);
+  std::this_thread::sleep_for(1s);
+  Program(cluster, 3).write(page, 7);
+  *stage = 4;
+  EXPECT_SUCCEEDS(program);
+}
+
+TEST(Handles, TwoTakeCheckpointsAtOnceBesideAMapping) {
+  const LocalCluster cluster;
+  Child program{[&] {
+    Program mapping{cluster, 0};
+    std::ignore = mapping.word(0);
+    const Program other{cluster, 1};
+    const auto work = [](fdsm_t* dsm) {
+      for (std::uint64_t step = 1; step <= 20; ++step) Program::check(fdsm_checkpoint(dsm, step));
+    };
+    const std::jthread second{[&] { work(other); }};
+    work(mapping);
+  }};
+  EXPECT_SUCCEEDS(program);
+}
+
+TEST(Handles, ACheckpointOutlastsNoStoreWhenTheMappingsSocketIsOutOfReach) {
+  LocalCluster cluster{5, "1M", {"--lease", "1s"}};
+  Shared<std::atomic<int>> stage;
+  Child program{[&] {
+    Program mapping{cluster, 0};
+    const Program other{cluster, 1};
+    Program::check(fdsm_checkpoint(other, 1));
+    mapping.word(0) = 42;
+    *stage = 1;
+    wait_until([&] { return *stage == 2; });
+    if (fdsm_checkpoint(other, 2) == FDSM_OK && mapping.word(0) != 42) *stage = 3;
+    ::_exit(0);
+  }};
+  wait_until([&] { return *stage == 1 || !program.running(); });
+  std::filesystem::remove(cluster.socket(0));
+  cluster.pause(1);
+  *stage = 2;
+  std::this_thread::sleep_for(2s);
+  EXPECT_EQ(fdsm_restore(Program{cluster, 2}, nullptr), FDSM_OK);
+  cluster.resume(1);
+  program.wait();
+  KNOWN_ISSUE("checkpoint-without-mappings-socket", *stage != 3);
+}
+
+TEST(Handles, AreNotFencedByTheirOwnRestoreThatTimedOut) {
+  LocalCluster cluster{5, "1M", {"--lease", "10s"}};
+  const Program locker{cluster, 0};
+  const Program other{cluster, 1};
+  ASSERT_EQ(fdsm_checkpoint(locker, 1), FDSM_OK);
+  ASSERT_EQ(fdsm_lock(locker, 7), FDSM_OK);
+  cluster.pause(4);
+  fdsm_set_timeout(locker, 500);
+  std::ignore = fdsm_restore(locker, nullptr);
+  fdsm_set_timeout(locker, 0);
+  cluster.resume(4);
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(other.read(0), 0);
+  EXPECT_NE(fdsm_unlock(locker, 7), FDSM_FENCED);
+  EXPECT_EQ(fdsm_restore(locker, nullptr), FDSM_OK);
+}
+
 TEST(Handles, ACallThroughTheLocksNodeWaitsOutItsStall) {
   LocalCluster cluster{5, "1M", {"--lease", "10s"}};
   static Shared<std::atomic<int>> stage;

@@ -4,6 +4,7 @@ import os
 import signal
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 import fdsm
 from user import UserTest, cluster, socket_of
@@ -41,6 +42,14 @@ class GivenUp(UserTest):
         time.sleep(1)  # It ends in the background.
         self.other.write(0, b"2")
         self.block.checkpoint(2)
+        self.assertEqual((self.block.restore(), self.block.read(0, 1)), (2, b"2"))
+
+    def test_so_has_another_threads_call(self) -> None:
+        self.checkpoint_in_vain()
+        time.sleep(1)
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(self.block.write, 0, b"2").result()
+            pool.submit(self.block.checkpoint, 2).result()
         self.assertEqual((self.block.restore(), self.block.read(0, 1)), (2, b"2"))
 
 

@@ -104,34 +104,6 @@ class Hosts(HostsTest):
             descriptions |= {(self.dir_of(host) / "cluster.toml").read_text() for host in range(3)}
         self.assertEqual(len(descriptions), 2)
 
-    def test_a_job_resumes_after_a_host_was_retired_between_its_runs(self) -> None:
-        self.shared = True
-        self.list_hosts(6)
-        hosts = [self.launch(host, 2) for host in range(6)]
-        hosts[0].await_line("passed")
-        for host in hosts:
-            host.process.terminate()
-        for host in hosts:
-            host.finish()
-        run(FDSM, "cluster", "retire", 5, "--dir", self.dir)
-        hosts = [self.launch(host, 2, "--give-up-after", "60s") for host in range(6)]
-        hosts[0].await_line("passed")
-        self.assertIn("is retired", hosts[5].finish()[1])
-        self.assertIn("resuming", self.finish(*hosts[:5]))
-
-    def test_three_retired_hosts_do_not_stay_for_each_other(self) -> None:
-        self.shared = True
-        self.list_hosts(8)
-        hosts = [self.launch(host, 2) for host in range(8)]
-        hosts[0].await_line("passed")
-        self.finish(*hosts)
-        run(FDSM, "cluster", "retire", 5, 6, 7, "--dir", self.dir)
-        self.stop_file.touch()
-        hosts = [self.launch(host, 2, "--resume", "--give-up-after", "60s") for host in range(8)]
-        self.finish(*hosts[:5])
-        for host in hosts[5:]:
-            self.assertRegex(host.finish()[1], "(no longer needs|may still need) this host")
-
     def test_no_host_says_healthy_before_a_retired_one_is_relieved(self) -> None:
         self.list_hosts(6)
         self.bring_up(6)

@@ -351,6 +351,30 @@ TEST_F(Gathering, NorOneOfAnotherThreadOfTheHolder) {
   EXPECT_TRUE(first->has_value());
 }
 
+Task work_in_sections(Process& rank, std::uint32_t id, Duration length) {
+  const Call lock = call::Lock{{LockSpace::program, id}, 1};
+  const Call unlock = call::Unlock{{LockSpace::program, id}};
+  for (;;) {
+    co_await rank.call(lock);
+    co_await rank.sleep(length);
+    co_await rank.call(unlock);
+  }
+}
+
+TEST_F(Gathering, LongSectionsDelayACheckpointByNoMoreThanOneOfThem) {
+  constexpr Duration section = 3 * Story::lease;
+  start({0, 1, 2});
+  for (const std::uint32_t rank : {0U, 1U}) {
+    story.begin(ranks[rank]->call(checkpoint(1)));
+    story.wait(100ms);
+    ranks[rank]->start_thread(work_in_sections(*ranks[rank], rank, section));
+    story.wait(section / 3);
+  }
+  const Time began = story.now();
+  ASSERT_EQ(story.outcome(ranks[2]->call(checkpoint(1)), 20 * section), Outcome::ok);
+  KNOWN_ISSUE("long-sections-delay-checkpoint", story.now() < began + section + Story::lease / 2);
+}
+
 TEST_F(Gathering, AnOutsiderCanEndASectionThatARankOfAnotherNodeWaitsFor) {
   constexpr LockName outer{LockSpace::program, 1};
   constexpr LockName inner{LockSpace::program, 2};

@@ -1,4 +1,5 @@
 // A process outside a job gives up its checkpoint or restore, which goes on without it.
+#include "../support/known_issue.h"
 #include "job_story.h"
 
 namespace fdsm::sim {
@@ -81,6 +82,20 @@ TEST_F(GivenUp, AnotherThreadsChangesDoNotKeepItFromEnding) {
     return from == other && carries<msg::Flushed>(batch);
   });
   EXPECT_EQ(story.outcome(caller.call(checkpoint(2), 100ms)), Outcome::ok);
+}
+
+TEST_F(GivenUp, ACheckpointThatIsRepeatedTwiceHasTheLastStoreToo) {
+  for (std::uint64_t value = 2; value < 4; ++value) {
+    ASSERT_TRUE(story.write(other, value));
+    give_up(checkpoint(2));
+    mend();
+    ASSERT_TRUE(story.store_at(caller, JobStory::other_word, value));
+  }
+  ASSERT_EQ(story.outcome(caller.call(checkpoint(2)), patience), Outcome::ok);
+  ASSERT_EQ(step_of(caller.call(restore())), 2U);
+  const auto page = story.finish(story.begin(caller.read(JobStory::other_word.page)));
+  ASSERT_TRUE(page && page->bytes);
+  KNOWN_ISSUE("repeated-checkpoint-lacks-store", page->bytes->front() == std::byte{3});
 }
 
 TEST_F(GivenUp, AProcessThatHasStoredNothingSinceItsOwnRestoreIsNotFencedByAnothers) {

@@ -74,6 +74,20 @@ TEST(Kinship, AndIsFencedIfItsNodeHasLostThem) {
   EXPECT_NE(story.outcome(parent.call(call::Sync{}), 10s), Outcome::ok);
 }
 
+TEST(Kinship, ButNotForAStrangersBesideAChildThatOnlyLoads) {
+  Story story{7};
+  const NodeId node = story.bystanders()[0];
+  Process& parent = story.attach(node);
+  ASSERT_EQ(story.load(story.fork(parent)), 0U);
+  ASSERT_TRUE(story.store(story.map(node), 2));
+  story.pause(node);
+  ASSERT_TRUE(story.write(story.keepers()[0], 3, 10s));
+  story.host(node).resume();
+  parent.resume();
+  story.wait(Story::lease);
+  EXPECT_EQ(story.outcome(parent.call(call::Sync{}), 10s), Outcome::ok);
+}
+
 TEST(Kinship, AndIsFencedIfARestoreHasUndoneThem) {
   JobStory story;
   Process& restorer = story.attach(story.bystanders()[1]);
