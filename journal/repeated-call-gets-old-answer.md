@@ -12,4 +12,5 @@
 - **Test:** `GivenUp.ARepeated*`, `GivenUp.AndGoesBack*`, `GivenUp.WithNone*`, `GivenUp.AnotherThreads*`; `client_given_up`.
 - **Cost:** None.
 - **Left:** The node cannot tell which thread stores. So stores after a second timeout, and the writes of a thread other than the caller, are saved but may
-  not be in the checkpoint. This is the known issue `repeated-checkpoint-lacks-store`.
+  not be in the checkpoint. This is the known issue `repeated-checkpoint-lacks-store`. So may a write that the caller posted while another thread's call waited: the
+  library compares with the time when that was given up, and should with the time when it began.

@@ -41,6 +41,15 @@ class Components(UserTest):
         with known_issue("fortran-failed-get-copied-back"):
             self.assertEqual(status, 0)
 
+    def test_a_section_may_be_larger_than_the_stack(self):
+        cluster = "-q", "-n", 1, "--size", "16M", "--durability", "memory", "--dir", self.folder / "c"
+        program = "sh", "-c", 'ulimit -s 4096; exec "$0"', BUILD / "bin" / "fortran_large_section_test"
+        status, output = attempt(FDSM, "run", *cluster, "--", *program)
+        self.assertIn("small section", output)
+        self.assertTrue(status == 0 or "SIGSEGV" in output, output)
+        with known_issue("fortran-section-overruns-stack"):
+            self.assertEqual(status, 0)
+
     def test_an_empty_result_is_put(self):
         _, _, section, result = self.lines_of("fortran_unclear_test")
         self.assertEqual(section, "T")

@@ -219,7 +219,7 @@ for step in range(step, 2):
     if step == 1 and b.rank == 0 and os.environ["FDSM_ATTEMPT"] == "1":
         os.kill(os.getpid(), 9)
     b.checkpoint(step + 1)
-print("sum", int(cells.sum()))
+print(f"sum {int(cells.sum())}")
 """
         output = run(*self.command(2), sys.executable, "-c", code)
         self.assertIn(f"sum {4 * sum(range(600))}", output)
