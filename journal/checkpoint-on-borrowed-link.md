@@ -8,5 +8,6 @@
 - **Fix:** They never borrow a link. The handle opens its own to the node of the process's locks or mapping, and it closes with the handle.
 - **Test:** `Handles.OneGetsNoAnswerOfAnothersCheckpointThatTimedOut`, `Handles.TwoTakeCheckpointsAtOnceBesideAMapping`.
 - **Cost:** A second link. If the socket of the locks' node is out of reach, as after `setuid`, these calls are refused on a handle of another node.
-- **Still open:** If the mapping's socket is out of reach, the stores are synced and the checkpoint is made on the handle's own node. Another's restore
-  can come between the two (`checkpoint-without-mappings-socket`). Borrowing closed that gap but caused this bug, and a refusal would stop programs that work.
+- **A gap that this opened:** If the mapping's socket is out of reach, the stores are synced and the checkpoint is made on the handle's own node. Another's restore
+  could come between the two. The checkpoint now depends on the job record as it was before the sync. It is refused if a restore has come, and tried again
+  if only a checkpoint has. `Handles.ACheckpointOutlastsNoStoreWhenTheMappingsSocketIsOutOfReach` shows it.

@@ -4,13 +4,11 @@
 - **How it showed:** Outside a job, a checkpoint timed out. The process stored, repeated the call and got `FDSM_OK`, and one crash lost the
   store. A restore that had timed out made the next one, however much later, succeed with an old step and restore nothing.
 - **Cause:** The node kept the answer of a call that had been given up, for any later call with the same purpose.
-- **Fix:** The library says when a call is no repeat: it is the handle's first, or its thread has written or locked since, through any node.
-  A later checkpoint or restore outdates the answer too, and so does a store, once. A repeated checkpoint also saves stores as a sync does.
-  A first version had the node outdate it at every change by the process. A second tester showed that another thread's writes then kept the
-  call from ever ending, and that writes through another node were missed. What other threads do between the first call and its repeat is
-  concurrent with the one call.
-- **Test:** `GivenUp.ARepeated*`, `GivenUp.AndGoesBack*`, `GivenUp.WithNone*`, `GivenUp.AnotherThreads*`; `client_given_up`.
-- **Cost:** None.
-- **Left:** The node cannot tell which thread stores. So stores after a second timeout, and the writes of a thread other than the caller, are saved but may
-  not be in the checkpoint. This is the known issue `repeated-checkpoint-lacks-store`. So may a write that the caller posted while another thread's call waited: the
-  library compares with the time when that was given up, and should with the time when it began.
+- **Fix:** A repeat takes up the old call only if its process has changed nothing since that began. The library counts the process's writes, atomics
+  and locks on all links, as they begin and as they end. The node has the next store of the process or its descendants reported, each time that it
+  begins the call. A later checkpoint or restore outdates the answer too. A repeated checkpoint also saves stores as a sync does.
+- **Tried first:** Counting only the calling thread's changes, and beginning anew for a store only once, so that a busy neighbour thread could not keep the call
+  from ending. Testers then lost a write that another thread had made, and a store after a second timeout.
+- **Test:** `GivenUp.*`; `client_given_up`. `AnotherThreadsChangesDoNotKeepItFromEnding` asked for the success that lacks a store, so
+  `ItEndsWithinShortTimeoutsOnceItsProcessHasCeasedToStore` replaces it.
+- **Cost:** A process that goes on storing, against the manual, needs a timeout in which a whole checkpoint fits. Until then it gets `FDSM_UNKNOWN`.

@@ -41,9 +41,7 @@ void Processes::call(ProcessId id, CallId call_id, Call call) {
 void Processes::start(CallId id, Pending& pending, Process& process) {
   const auto after_stores = [&] {
     pending.mark = mark_stores(pending.process);
-    if (process.attempt == 0 && *pending.mark != 0) {
-      for (const ProcessId handle : kinship_.of(pending.process)) unconfirmed_.tell_family_apart(handle);
-    }
+    if (process.attempt == 0 && *pending.mark != 0) watch_stores(pending.process);
     blocked_.push_back(id);
   };
   if (synchronises(pending.call)) advisor_.pause(pending.process, meets(pending.call));

@@ -39,14 +39,18 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
 }
 
 void Processes::note_store(ProcessId id) {
-  for (const ProcessId handle : kinship_.of(id)) checkpoints_.outdate(handle);
+  checkpoints_.note_store([&](ProcessId caller) {
+    return std::ranges::count(kinship_.of(id), caller) != 0 || kinship_.answers_for(caller, id);
+  });
+}
+
+void Processes::watch_stores(ProcessId process) {
+  for (const ProcessId handle : kinship_.of(process)) unconfirmed_.tell_family_apart(handle);
 }
 
 void Processes::stores_given_up(ProcessId process) {
-  for (const ProcessId handle : kinship_.of(process)) {
-    unconfirmed_.given_up(handle);
-    unconfirmed_.tell_family_apart(handle);
-  }
+  for (const ProcessId handle : kinship_.of(process)) unconfirmed_.given_up(handle);
+  watch_stores(process);
 }
 
 bool Processes::calls_restore(ProcessId id) const {

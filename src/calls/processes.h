@@ -88,6 +88,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void open_sections() override { locks_.ask_again(); }
   [[nodiscard]] bool ranks_writes_under_way() override;
   void ranks_restored(std::uint32_t number) override { locks_.note_restore(number); }
+  void watch_stores(ProcessId process) override;
   void stores_given_up(ProcessId process) override;
   [[nodiscard]] bool loads(ProcessId process) const override;
   void met_for_checkpoint() override;
@@ -151,7 +152,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] std::optional<Answer> leave(ProcessId id, Process& process);
   /// Its process has called its rank's restore, and so given up its locks.
   [[nodiscard]] bool calls_restore(ProcessId id) const;
-  /// For all handles of its process.
+  /// For all handles of its process and its forebears.
   void note_store(ProcessId id);
   void note_absence(ProcessId id, bool absent);
   void hold_back_the_absent();

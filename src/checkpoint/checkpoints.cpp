@@ -44,7 +44,8 @@ std::optional<Answer> Checkpoints::start_alone(ProcessId process, const call::Ch
       old != alone_.end() && !old->second.awaited && !old->second.agent.busy()) {
     const Era& era = context_.era;
     const Milestones& reached = old->second.reached;
-    if (call.anew || era.checkpoint > reached.checkpoint || era.arrangement.restores > reached.restore)
+    if (call.anew || old->second.stored || era.checkpoint > reached.checkpoint ||
+        era.arrangement.restores > reached.restore)
       alone_.erase(old);
   }
   const auto [entry, fresh] = alone_.try_emplace(process, *this, process);
@@ -55,7 +56,7 @@ std::optional<Answer> Checkpoints::start_alone(ProcessId process, const call::Ch
   }
   Party& party = entry->second;
   if (party.purpose != purpose) return refusal(call_again(party.purpose));
-  if (!std::exchange(party.awaited, true) && call.anew) party.outdated = true;
+  if (!std::exchange(party.awaited, true) && (call.anew || party.stored)) party.outdated = true;
   return std::nullopt;
 }
 
@@ -63,6 +64,8 @@ void Checkpoints::launch(Party& party, const Purpose& purpose) {
   party.purpose = purpose;
   party.answer = {};
   party.tries = 0;
+  party.stored = false;
+  if (party.alone) users_.watch_stores(*party.alone);
   party.agent.start(carry_out(party));
 }
 
@@ -73,17 +76,14 @@ std::optional<Answer> Checkpoints::take_answer(ProcessId process) {
   if (party.agent.busy()) return std::nullopt;
   if (std::exchange(party.outdated, false) && party.going()) {
     party.binding = false;
-    party.redone = true;
     launch(party, party.purpose);
     if (party.agent.busy()) return std::nullopt;
   }
   return std::move(alone_.extract(entry).mapped().answer);
 }
 
-void Checkpoints::outdate(ProcessId process) {
-  if (const auto entry = alone_.find(process);
-      entry != alone_.end() && !entry->second.awaited && !entry->second.redone)
-    entry->second.outdated = true;
+void Checkpoints::note_store(const std::function<bool(ProcessId)>& concerns) {
+  for (auto& [process, party] : alone_) party.stored = party.stored || concerns(process);
 }
 
 bool Checkpoints::cancel(ProcessId process) {

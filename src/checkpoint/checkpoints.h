@@ -28,6 +28,8 @@ class CheckpointUsers : public OwnCalls {
   [[nodiscard]] virtual Fate fate_of_stores(ProcessId process) = 0;
   /// Every shard has run the ranks' restore of that number, which this node need not have seen for itself.
   virtual void ranks_restored(std::uint32_t number) = 0;
+  /// Checkpoints::note_store() must hear of the next store of that process or its descendants.
+  virtual void watch_stores(ProcessId process) = 0;
   /// That process's own restore has undone its stores, whether or not it still waits for the answer.
   virtual void stores_given_up(ProcessId process) = 0;
   /// The block is being loaded, by that process.
@@ -88,9 +90,9 @@ class Checkpoints {
   /// outdated. Otherwise, the refusal.
   [[nodiscard]] std::optional<Answer> start_alone(ProcessId process, const call::Checkpoint& call);
   [[nodiscard]] std::optional<Answer> take_answer(ProcessId process);
-  /// The process stores. A call that it has given up would not cover that, and is carried out once more. No
-  /// more often, or another thread's stores could keep it from ever ending.
-  void outdate(ProcessId process);
+  /// Those for which this holds have stored. What has begun for them may not cover that, so it is carried out
+  /// once more if the call is repeated.
+  void note_store(const std::function<bool(ProcessId)>& concerns);
   /// True if that has called it off, with nothing changed.
   bool cancel(ProcessId process);
   /// The process has gone. A restore that it has begun in the job record is brought to an end all the same.
@@ -122,9 +124,9 @@ class Checkpoints {
     bool awaited = true;    ///< A call is waiting for it.
     bool orphaned = false;  ///< None ever will.
     Time left_at{};         ///< When the last call ceased to wait.
-    bool outdated = false;  ///< See outdate().
-    bool redone = false;
-    Milestones reached;  ///< As it left them.
+    bool stored = false;    ///< Its process has, since it began.
+    bool outdated = false;  ///< It may not cover what came before the last call.
+    Milestones reached;     ///< As it left them.
 
     /// It has failed. Unless it was `too_slow`, another of its kind came first.
     void tried(bool too_slow) { tries += too_slow && tries < most_doublings ? 1 : 0; }

@@ -41,7 +41,14 @@ constexpr std::size_t slots_of(Caller::Pool pool) {
   return Channel::slot_count - (raw(Caller::Pool::all) - raw(pool)) * slots_a_pool;
 }
 
-thread_local Time last_change_of_thread{};
+constinit std::atomic<std::uint64_t> changes_of_process{0};
+constinit thread_local std::uint64_t changes_of_thread = 0;
+
+void count_change(Kind kind) {
+  if (kind != Kind::modify && kind != Kind::lock) return;
+  ++changes_of_process;
+  ++changes_of_thread;
+}
 
 bool has_effects(Kind kind) {
   return kind != Kind::read && kind != Kind::wait && kind != Kind::inquiry && kind != Kind::era &&
@@ -237,11 +244,10 @@ std::optional<std::size_t> Caller::claim(Pool pool, Outcome& stopped) {
   return slot;
 }
 
-Time Caller::last_change() { return last_change_of_thread; }
+Caller::Changes Caller::changes() { return {changes_of_process, changes_of_thread}; }
 
 void Caller::post(std::size_t slot, std::size_t index, const Request& request) {
-  if (request.kind >= Kind::modify && request.kind <= Kind::command && has_effects(request.kind))
-    last_change_of_thread = boot_time();
+  count_change(request.kind);
   Channel& channel = link_.channel();
   channel.slots[slot].request = request;
   channel.slots[slot].state.store(State::posted, std::memory_order_release);
@@ -263,6 +269,7 @@ Reply Caller::await() {
   if (slot.state.load() != State::answered) wait_for_answer(slot, flight.kind);
   holds_slot_ = slot.state.load() == State::answered;
   const Reply reply = holds_slot_ ? slot.reply : give_up(flight);
+  count_change(flight.kind);
   ++collected_;
   last_value_ = reply.value;
   if (reply.outcome != Outcome::ok) {

@@ -107,8 +107,12 @@ class Caller {
   [[nodiscard]] std::size_t started() const { return started_; }
   /// That of the last reply.
   [[nodiscard]] std::uint64_t last_value() const { return last_value_; }
-  /// When this thread last asked for a write, an atomic, a sync, a lock or a checkpoint, on any link.
-  [[nodiscard]] static Time last_change();
+  /// How often a write, an atomic or a lock has begun or ended, on any link.
+  struct Changes {
+    std::uint64_t of_process = 0;
+    std::uint64_t of_thread = 0;
+  };
+  [[nodiscard]] static Changes changes();
   /// For a wait outside the channel: `ok` while there is time and the node is there, else why not.
   [[nodiscard]] Outcome standing();
 

@@ -14,13 +14,31 @@ struct JobPlace : Place {
 
   std::mutex one_thread;
   job::Participant participant;
-  /// Outside a job, when the last checkpoint or restore was given up.
-  std::optional<Time> given_up;
+  /// Outside a job, if the last checkpoint or restore was given up: the count of the process's changes for as
+  /// long as it has made none since that began.
+  std::optional<std::uint64_t> given_up;
 };
 
 template <class T>
 int code_of(const job::Tried<T>& tried) {
   return tried ? int{FDSM_OK} : raw(tried.error());
+}
+
+template <class Body>
+int by_itself(Attachment& self, JobPlace& place, Body body) {
+  const Caller::Changes before = Caller::changes();
+  const auto passage = self.sibling.prepare_gathering();
+  if (!passage) return raw(passage.error());
+  job::Participant alone{passage->link};
+  if (place.given_up != before.of_process) alone.begin_anew();
+  if (Sibling::maps_elsewhere(passage->link))
+    alone.maps_elsewhere([&] { return self.sibling.save_through_mapping(); });
+  const int code = code_of(body(alone));
+  const bool goes_on = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && !alone.begins_anew());
+  // The call may itself change the job record.
+  const std::uint64_t own = Caller::changes().of_thread - before.of_thread;
+  place.given_up = goes_on ? std::optional{before.of_process + own} : std::nullopt;
+  return code;
 }
 
 template <class Body>
@@ -31,16 +49,7 @@ int as_participant(fdsm_t* dsm, Body body) {
     if (place.in_job && job::used_refused_input())
       end_process("it has read an input that its launcher refuses");
     // All handles of a rank are on one node.
-    if (place.in_job) return code_of(body(place.participant));
-    const bool repeats = place.given_up && Caller::last_change() <= *place.given_up;
-    const auto passage = self.sibling.prepare_gathering();
-    if (!passage) return raw(passage.error());
-    job::Participant alone{passage->link};
-    if (!repeats) alone.begin_anew();
-    const int code = code_of(body(alone));
-    const bool goes_on = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && !alone.begins_anew());
-    place.given_up = goes_on ? std::optional{boot_time()} : std::nullopt;
-    return code;
+    return place.in_job ? code_of(body(place.participant)) : by_itself(self, place, body);
   });
 }
 

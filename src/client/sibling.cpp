@@ -36,6 +36,11 @@ std::size_t cluster_of(const NodeLink& link) {
   return std::hash<std::string_view>{}({reinterpret_cast<const char*>(&name), sizeof name}) | 1;
 }
 
+bool apart_from_mapping(std::size_t node, std::size_t cluster) {
+  const std::size_t mappers = family.mapper_node;
+  return mappers != 0 && mappers != node && family.mapper_cluster == cluster;
+}
+
 }  // namespace
 
 Sibling::Sibling(NodeLink& link) : link_(link), node_(node_of(link)), cluster_(cluster_of(link)) {
@@ -62,9 +67,10 @@ Sibling::~Sibling() {
   const std::lock_guard all_returned{loans_};
 }
 
-bool Sibling::apart() const {
-  const std::size_t node = family.mapper_node;
-  return node != 0 && node != node_ && family.mapper_cluster == cluster_;
+bool Sibling::apart() const { return apart_from_mapping(node_, cluster_); }
+
+bool Sibling::maps_elsewhere(const NodeLink& link) {
+  return apart_from_mapping(node_of(link), cluster_of(link));
 }
 
 void Sibling::fence_losers() {
@@ -212,8 +218,12 @@ Outcome Sibling::pass_on_era() const {
   return outcome == Outcome::unknown ? Outcome::unavailable : outcome;
 }
 
-tl::expected<Sibling::Passage, Outcome> Sibling::prepare(Need need) {
-  return way(need).and_then([](Way way) -> tl::expected<Passage, Outcome> {
+tl::expected<Sibling::Passage, Outcome> Sibling::prepare_gathering() {
+  return way(Need::gathering).map([](Way way) { return Passage{way.sibling.link_}; });
+}
+
+tl::expected<Sibling::Passage, Outcome> Sibling::prepare_change() {
+  return way(Need::change).and_then([](Way way) -> tl::expected<Passage, Outcome> {
     if (const Outcome saved = way.sibling.save_stores(); saved != Outcome::ok) return tl::unexpected{saved};
     return Passage{way.sibling.link_, std::move(way.loan)};
   });

@@ -42,10 +42,10 @@ class Sibling {
   [[nodiscard]] Outcome pass_on_era() const;
   /// Before a write or an atomic, whose node must know the process's locks and stores. Does as save_stores(),
   /// and gives the link that it must go through.
-  [[nodiscard]] tl::expected<Passage, Outcome> prepare_change() { return prepare(Need::change); }
-  /// The same for a checkpoint or a restore. The link is never another handle's, since a node has room for
-  /// one such call on each, and keeps its answer there for a repeat.
-  [[nodiscard]] tl::expected<Passage, Outcome> prepare_gathering() { return prepare(Need::gathering); }
+  [[nodiscard]] tl::expected<Passage, Outcome> prepare_change();
+  /// The link for a checkpoint or a restore. It is never another handle's, since a node has room for one such
+  /// call on each, and keeps its answer there for a repeat.
+  [[nodiscard]] tl::expected<Passage, Outcome> prepare_gathering();
   /// The guard follows the deadline of the lock's node too, for as long as it has a lock.
   [[nodiscard]] Outcome lock(LockName name);
   [[nodiscard]] Outcome unlock(LockName name);
@@ -56,6 +56,8 @@ class Sibling {
   /// The handle is being detached, which waits for the calls that have borrowed its links.
   void end_loans_after(Timeout timeout) const;
 
+  /// The link leads to the mapping's cluster, by another node.
+  [[nodiscard]] static bool maps_elsewhere(const NodeLink& link);
   /// Before each call. Fences the handles of a cluster if a lock was lost on one of them.
   static void share_fencing();
   /// The process maps the block through this link from now on, or with null no longer.
@@ -78,14 +80,13 @@ class Sibling {
     std::shared_lock<std::shared_mutex> loan{};
   };
 
-  /// It leads to the mapping's cluster, by another node.
+  /// As maps_elsewhere(), for its own link.
   [[nodiscard]] bool apart() const;
   /// Nothing unless the process maps this cluster's block.
   [[nodiscard]] std::optional<Passage> borrow_mapping() const;
   /// This one, or its detour to the node of leader(), or for a change with no detour that leader. For a lock,
   /// counts the request there.
   [[nodiscard]] tl::expected<Way, Outcome> way(Need need);
-  [[nodiscard]] tl::expected<Passage, Outcome> prepare(Need need);
   /// Also `ok` if the node has yet to answer.
   [[nodiscard]] Outcome open_detour(const std::filesystem::path& socket);
   [[nodiscard]] Outcome take(LockName name);

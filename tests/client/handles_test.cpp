@@ -498,7 +498,7 @@ TEST(Handles, ACheckpointOutlastsNoStoreWhenTheMappingsSocketIsOutOfReach) {
   EXPECT_EQ(fdsm_restore(Program{cluster, 2}, nullptr), FDSM_OK);
   cluster.resume(1);
   program.wait();
-  KNOWN_ISSUE("checkpoint-without-mappings-socket", *stage != 3);
+  EXPECT_NE(*stage, 3);
 }
 
 TEST(Handles, AreNotFencedByTheirOwnRestoreThatTimedOut) {

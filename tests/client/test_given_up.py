@@ -52,6 +52,34 @@ class GivenUp(UserTest):
             pool.submit(self.block.checkpoint, 2).result()
         self.assertEqual((self.block.restore(), self.block.read(0, 1)), (2, b"2"))
 
+    def test_it_has_what_another_thread_has_written_since(self) -> None:
+        self.checkpoint_in_vain()
+        time.sleep(1)
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(self.other.write, 0, b"2").result()
+        self.block.checkpoint(2)
+        self.assertEqual((self.block.restore(), self.block.read(0, 1)), (2, b"2"))
+
+    def test_it_has_the_stores_that_follow_each_timeout(self) -> None:
+        words = self.block.map()
+        for value in (2, 3, 4):
+            self.checkpoint_in_vain()
+            time.sleep(1)
+            words[0] = value
+        self.block.checkpoint(2)
+        self.assertEqual((self.block.restore(), self.block.read(0, 1)), (2, b"\4"))
+
+    def test_it_has_a_store_of_a_child(self) -> None:
+        words = self.block.map()
+        self.checkpoint_in_vain()
+        time.sleep(1)
+        if (child := os.fork()) == 0:
+            words[0] = 2
+            os._exit(0)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.block.checkpoint(2)
+        self.assertEqual((self.block.restore(), self.block.read(0, 1)), (2, b"\2"))
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -1,5 +1,4 @@
 // A process outside a job gives up its checkpoint or restore, which goes on without it.
-#include "../support/known_issue.h"
 #include "job_story.h"
 
 namespace fdsm::sim {
@@ -70,7 +69,7 @@ TEST_F(GivenUp, WithNoneItGetsTheAnswerOfTheFirst) {
   EXPECT_EQ(checkpoints(), after);
 }
 
-TEST_F(GivenUp, AnotherThreadsChangesDoNotKeepItFromEnding) {
+TEST_F(GivenUp, ItEndsWithinShortTimeoutsOnceItsProcessHasCeasedToStore) {
   for (std::uint64_t value = 2; value < 4; ++value) {
     give_up(checkpoint(2));
     mend();
@@ -78,6 +77,9 @@ TEST_F(GivenUp, AnotherThreadsChangesDoNotKeepItFromEnding) {
     ASSERT_EQ(story.outcome(caller.write(JobStory::other_word, value)), Outcome::ok);
     ASSERT_TRUE(story.write(other, value));
   }
+  give_up(checkpoint(2));
+  mend();
+  ASSERT_TRUE(story.write(other, 4));
   story.lose([this](NodeId from, NodeId, const Batch& batch) {
     return from == other && carries<msg::Flushed>(batch);
   });
@@ -95,7 +97,21 @@ TEST_F(GivenUp, ACheckpointThatIsRepeatedTwiceHasTheLastStoreToo) {
   ASSERT_EQ(step_of(caller.call(restore())), 2U);
   const auto page = story.finish(story.begin(caller.read(JobStory::other_word.page)));
   ASSERT_TRUE(page && page->bytes);
-  KNOWN_ISSUE("repeated-checkpoint-lacks-store", page->bytes->front() == std::byte{3});
+  EXPECT_EQ(page->bytes->front(), std::byte{3});
+}
+
+TEST_F(GivenUp, SoHasOneWhoseFirstCallStillWaitedWhenAnotherThreadStored) {
+  // Once it is committed, it waits for that node to hear of it.
+  story.lose([this](NodeId, NodeId to, const Batch&) { return to == story.bystanders()[2]; });
+  const auto first = story.begin(caller.call(checkpoint(2), 800ms));
+  story.wait(600ms);
+  ASSERT_TRUE(story.store(caller, 7));
+  ASSERT_FALSE(first->has_value());
+  ASSERT_EQ(story.outcome(first), Outcome::unknown);
+  mend();
+  ASSERT_EQ(story.outcome(caller.call(checkpoint(2)), patience), Outcome::ok);
+  ASSERT_EQ(step_of(caller.call(restore())), 2U);
+  EXPECT_EQ(story.read(other), 7U);
 }
 
 TEST_F(GivenUp, AProcessThatHasStoredNothingSinceItsOwnRestoreIsNotFencedByAnothers) {
