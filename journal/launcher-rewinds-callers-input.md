@@ -8,4 +8,4 @@
 - **Fix:** The first attempt gets it as it stands, and later ones a descriptor of their own. The sum ends at 1 GB, and pieces of the rest
   are compared, as for any large input file.
 - **Test:** `launch.input`: `test_a_job_does_not_move_the_list_that_a_loop_around_it_reads`. The large file has no test of its own.
-- **Cost:** After a restart the caller's offset stays where the first attempt left it. This is the known issue `restart-leaves-callers-offset`.
+- **Cost:** It caused [restart-leaves-callers-offset.md](restart-leaves-callers-offset.md).

@@ -21,6 +21,8 @@ std::string path_of_descriptor(int fd) { return "/dev/fd/" + std::to_string(fd);
 
 Fd reopen(int fd) { return Fd{::open(path_of_descriptor(fd).c_str(), O_RDONLY | O_CLOEXEC)}; }
 
+off_t offset_of(int fd) { return ::lseek(fd, 0, SEEK_CUR); }
+
 Fd watch_for_reads(int fd) {
   Fd notices{::inotify_init1(IN_CLOEXEC | IN_NONBLOCK)};
   if (notices && ::inotify_add_watch(notices.get(), path_of_descriptor(fd).c_str(), IN_ACCESS) >= 0)

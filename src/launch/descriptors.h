@@ -20,6 +20,7 @@ struct Pipe {
 [[nodiscard]] std::string path_of_descriptor(int fd);
 /// For reading, with an offset of its own.
 [[nodiscard]] Fd reopen(int fd);
+[[nodiscard]] off_t offset_of(int fd);
 /// Has bytes waiting once anyone has read that file or pipe. Empty if the user has no watches left.
 [[nodiscard]] Fd watch_for_reads(int fd);
 /// Of all of a small file, and of pieces throughout a large one.

@@ -97,7 +97,7 @@ InputStart Input::known() {
   InputStart known = expected_;
   if (!accepted_) return known;
   if (size_.value_or(0) != 0) {
-    const off_t reached = std::max(::lseek(source_.fd(), 0, SEEK_CUR), source_.start());
+    const off_t reached = std::max(offset_of(source_.fd()), source_.start());
     digest_.extend(source_.fd(), source_.start(),
                    std::clamp<std::uint64_t>(static_cast<std::uint64_t>(reached - source_.start()),
                                              std::min(*size_, Source::most_kept), most_summed));

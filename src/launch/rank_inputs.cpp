@@ -67,7 +67,7 @@ RankInputs::RankInputs(const Order& order, Wakeup& wakeup, bool under_mpi)
     } else if (const Source source{fd}; source.kind() == Source::Kind::file) {
       shared_[fd].start = source.start();
     } else if (source.kind() == Source::Kind::stream) {
-      shared_[fd] = {};
+      shared_.try_emplace(fd);
     }
   }
 }
@@ -121,18 +121,13 @@ Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRea
 
 Result<> RankInputs::renew(int fd, Shared& shared) {
   if (!std::exchange(shared.given, true)) {
-    if (shared.start) shared.start = ::lseek(fd, 0, SEEK_CUR);
+    if (shared.start) shared.start = offset_of(fd);
     if (!shared.start) shared.reads = watch_for_reads(fd);
     return {};
   }
-  const bool as_it_stood = shared.start ? ::lseek(fd, 0, SEEK_CUR) == shared.start
-                                        : shared.reads && bytes_waiting(shared.reads.get()) == 0;
-  if (as_it_stood || shared.trap) return {};
-  // Rewinding it would also rewind the others.
-  if (const Fd again = shared.start ? reopen(fd) : Fd{}) {
-    ::lseek(again.get(), *shared.start, SEEK_SET);
-    return put_in_place(fd, again.get());
-  }
+  if (shared.trap || (shared.start ? shared.callers_offset.rewind(fd, *shared.start)
+                                   : shared.reads && bytes_waiting(shared.reads.get()) == 0))
+    return {};
   struct stat status{};
   ::fstat(fd, &status);
   Result<Trap> trap =

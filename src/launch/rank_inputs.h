@@ -48,6 +48,7 @@ class RankInputs {
   struct Shared {
     std::optional<off_t> start;  ///< Empty for a pipe.
     Fd reads;                    ///< Of a pipe, since it was first given.
+    CallersOffset callers_offset;
     bool given = false;
     std::optional<Trap> trap;
   };

@@ -21,7 +21,7 @@ std::uint32_t mark_of(std::string_view start, std::uint64_t size) {
 
 }  // namespace
 
-Source::Source(int fd) : fd_(fd), start_(::lseek(fd, 0, SEEK_CUR)) {
+Source::Source(int fd) : fd_(fd), start_(offset_of(fd)) {
   struct stat status{};
   struct stat null{};
   ::fstat(null_device(), &null);
@@ -44,10 +44,8 @@ std::uint64_t Source::size() const {
 
 std::uint64_t Source::sample() const { return size() > most_kept ? digest_of_pieces(fd_).value_or(0) : 0; }
 
-void Source::rewind() const {
-  if (kind_ != Kind::file || ::lseek(fd_, 0, SEEK_CUR) == start_) return;
-  if (const Fd again = reopen(fd_)) ::dup2(again.get(), fd_);
-  ::lseek(fd_, start_, SEEK_SET);
+void Source::rewind() {
+  if (kind_ == Kind::file && !callers_offset_.rewind(fd_, start_)) ::lseek(fd_, start_, SEEK_SET);
 }
 
 std::optional<std::uint32_t> Source::mark(Duration patience) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "core/types.h"
+#include "launch/callers_offset.h"
 #include "launch/input_start.h"
 
 namespace fdsm::launch {
@@ -35,7 +36,7 @@ class Source {
   /// A digest of pieces throughout a file that is longer than `most_kept`, and otherwise zero.
   [[nodiscard]] std::uint64_t sample() const;
   /// Puts a file back to its start. If it can be opened anew, that moves no other process that shares it.
-  void rewind() const;
+  void rewind();
 
   /// Nothing while a pipe is open and silent. One that has not ended after `patience` gets a mark of its own.
   /// The first answer for a stream stands, so ask before taking from it.
@@ -51,6 +52,7 @@ class Source {
   int fd_;
   Kind kind_ = Kind::none;
   off_t start_;
+  CallersOffset callers_offset_;
   std::optional<std::uint32_t> stream_mark_;
   std::optional<std::string> whole_stream_;
 };

@@ -63,13 +63,14 @@ class Streams(HostsTest):
             self.assertIn("two", output)
 
     def test_the_next_command_gets_no_line_that_a_restarted_rank_has_read(self) -> None:
-        script = f"test $FDSM_RANK != 0 || head -n $FDSM_ATTEMPT >/dev/null; {DEAF}"
-        job = self.restart_once("seq 3 >in; { @; echo left $(cat) only; } <in", script)
-        self.await_restart(job)
-        output = self.finish(job)
-        self.assertRegex(output, "left (2 )?3 only")
-        with known_issue("restart-leaves-callers-offset"):
-            self.assertIn("left 3 only", output)
+        for fd, lines, left in (0, "", "3"), (0, "3 - ", "2 3"), (7, "", "3"):
+            with self.subTest(fd=fd, lines=lines):
+                script = f"test $FDSM_RANK != 0 || head -n $(({lines}FDSM_ATTEMPT)) <&{fd} >/dev/null; {DEAF}"
+                job = self.restart_once(f"seq 3 >in; {{ @; echo left $(cat <&{fd}) only; }} {fd}<in", script)
+                self.await_restart(job)
+                output = self.finish(job)
+                shutil.rmtree(self.dir)
+                self.assertIn(f"left {left} only", output)
 
     def test_what_no_rank_reads_is_left_for_the_next_command(self) -> None:
         job = self.fed("seq 3 | { @; cat; }", *self.command(1, "-q"), "sh", "-c", "read -r one; sleep 0.2")
