@@ -1,5 +1,6 @@
 #include "client/namesakes.h"
 
+#include <functional>
 #include <set>
 
 #include "client/node_link.h"
@@ -12,6 +13,7 @@ constexpr int patience_in_leases = 8;
 struct Entered {
   std::mutex mutex;
   std::vector<Namesake*> all;
+  std::uint64_t serials = 0;
 };
 
 // Never destroyed, since a handle may be detached while the process exits.
@@ -28,13 +30,14 @@ std::optional<View> first_shards_view(NodeLink& link, Time deadline) {
 }
 
 // No incarnation serves two clusters, and no cluster runs on two starts at once.
-std::optional<bool> one_cluster(NodeLink& first, NodeLink& second, Time deadline) {
+std::optional<bool> one_cluster(const std::function<std::optional<View>()>& first, NodeLink& second,
+                                Time deadline) {
   for (;;) {
-    const auto before = first_shards_view(first, deadline);
+    const auto before = first();
     const auto between = before ? first_shards_view(second, deadline) : std::nullopt;
     if (!between) return std::nullopt;
     if (before->steward == between->steward) return true;
-    const auto after = first_shards_view(first, deadline);
+    const auto after = first();
     if (!after) return std::nullopt;
     if (before->unanimous == after->unanimous && between->unanimous != after->unanimous) return false;
   }
@@ -43,29 +46,51 @@ std::optional<bool> one_cluster(NodeLink& first, NodeLink& second, Time deadline
 }  // namespace
 
 Result<> Namesake::enter() {
-  const std::lock_guard lock{entered->mutex};
-  const auto join = [this](std::uint64_t number) -> Result<> {
-    number_ = number;
-    entered->all.push_back(this);
-    entered_ = true;
-    return {};
-  };
-  std::vector<Namesake*> others = entered->all;
-  std::erase_if(others, [&](const Namesake* other) {
-    return !other->link_.usable() || other->link_.cluster_name() != link_.cluster_name();
-  });
-  for (const Namesake* other : others) {
-    if (other->link_.surroundings().overlap(link_.surroundings())) return join(other->number_);
-  }
-
   const Time deadline = boot_time() + patience_in_leases * link_.lease();
-  std::set<std::uint64_t> taken;
-  for (const Namesake* other : others) {
-    if (taken.contains(other->number_)) continue;
-    const std::optional<bool> same = one_cluster(other->link_, link_, deadline);
+  std::set<std::uint64_t> strangers;  // By their serials, since the list can change during a question.
+  for (std::unique_lock lock{entered->mutex};;) {
+    const auto join = [this](std::uint64_t number) -> Result<> {
+      number_ = number;
+      serial_ = ++entered->serials;
+      entered->all.push_back(this);
+      return {};
+    };
+    std::vector<Namesake*> others = entered->all;
+    std::erase_if(others, [&](const Namesake* other) {
+      return !other->link_.usable() || other->link_.cluster_name() != link_.cluster_name();
+    });
+    std::set<std::uint64_t> taken;
+    for (const Namesake* other : others) {
+      if (other->link_.surroundings().overlap(link_.surroundings())) return join(other->number_);
+      if (strangers.contains(other->serial_)) taken.insert(other->number_);
+    }
+    std::erase_if(others, [&](const Namesake* other) { return taken.contains(other->number_); });
+    if (others.empty()) {
+      std::uint64_t number = 0;
+      while (taken.contains(number)) ++number;
+      return join(number);
+    }
+
+    const auto still_there = [serial = others.front()->serial_]() -> Namesake* {
+      const auto found = std::ranges::find(entered->all, serial, &Namesake::serial_);
+      return found != entered->all.end() ? *found : nullptr;
+    };
+    const auto others_view = [&]() -> std::optional<View> {
+      std::unique_lock listed{entered->mutex};
+      Namesake* const asked = still_there();
+      if (asked == nullptr) return std::nullopt;
+      const std::shared_lock loan{asked->loans_};
+      listed.unlock();
+      return first_shards_view(asked->link_, deadline);
+    };
+    lock.unlock();
+    const std::optional<bool> same = one_cluster(others_view, link_, deadline);
+    lock.lock();
+    const Namesake* const other = still_there();
+    if (other == nullptr) continue;
     if (same == true) return join(other->number_);
     if (same == false) {
-      taken.insert(other->number_);
+      strangers.insert(other->serial_);
     } else if (other->link_.usable()) {
       return fail_errno("cannot tell whether the nodes at " + other->link_.socket_path().string() + " and " +
                             link_.socket_path().string() +
@@ -73,15 +98,18 @@ Result<> Namesake::enter() {
                         ETIMEDOUT);
     }
   }
-  std::uint64_t number = 0;
-  while (taken.contains(number)) ++number;
-  return join(number);
 }
 
 void Namesake::leave() {
-  if (!std::exchange(entered_, false)) return;
-  const std::lock_guard lock{entered->mutex};
-  std::erase(entered->all, this);
+  if (serial_ == 0) return;
+  {
+    const std::lock_guard lock{entered->mutex};
+    std::erase(entered->all, this);
+  }
+  while (!std::unique_lock{loans_, std::try_to_lock}) {
+    link_.interrupt();
+    std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  }
 }
 
 }  // namespace fdsm

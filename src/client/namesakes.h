@@ -2,6 +2,8 @@
 // process to the two apart.
 #pragma once
 
+#include <shared_mutex>
+
 #include "client/connection.h"
 #include "system/result.h"
 
@@ -27,7 +29,8 @@ class Namesake {
  private:
   NodeLink& link_;
   std::uint64_t number_ = 0;
-  bool entered_ = false;
+  std::uint64_t serial_ = 0;  ///< Zero until it has entered.
+  std::shared_mutex loans_;   ///< Shared by those that ask through its link.
 };
 
 }  // namespace fdsm

@@ -223,6 +223,11 @@ TEST_F(HandlesOnTwoNodes, StillChangeThroughTheLocksNodeWhenItsSocketIsOutOfReac
   EXPECT_EQ(Program(cluster, 1).read(0), 2);
 }
 
+TEST_F(HandlesOnTwoNodes, TakeAFurtherLockThenToo) {
+  std::filesystem::rename(cluster.socket(0), cluster.socket(0) + ".hidden");
+  KNOWN_ISSUE("further-lock-needs-socket", fdsm_lock(other, 8) == FDSM_OK);
+}
+
 TEST(Handles, OneThatHasLentItsLinkIsDetachedWhileOthersNeverStopWriting) {
   const LocalCluster cluster;
   Child program{[&] {

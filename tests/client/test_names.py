@@ -131,6 +131,33 @@ print(here[0])
         with known_issue("process-vm-takes-copy-for-original"):
             self.assertEqual(output, "0\n")
 
+    def test_an_attach_that_waits_to_tell_them_apart_holds_up_no_other_handle(self):
+        first, second = self.folder / "first", self.folder / "second"
+        self.format(first)
+        run("cp", "-a", first, second)
+        description = second / "cluster.toml"
+        text, found = re.subn(r"(?m)^lease = .*", 'lease = "10s"', description.read_text())
+        self.assertEqual(found, 1)
+        description.write_text(text)
+        for folder, nodes in (first, range(5)), (second, [0]):
+            network = self.network()
+            self.within(network, "ip", "address", "add", "10.0.0.1/32", "dev", "lo")
+            self.start(network, folder, *nodes)
+        code = f"""
+import threading, time
+block.read(0, 1)
+waiting = threading.Thread(target=fdsm.attach, args=[{str(socket_of(second))!r}])
+waiting.start()
+time.sleep(1)
+with fdsm.attach(sys.argv[1]) as other:
+    other.read(0, 1)
+    block.close()
+    print(waiting.is_alive())
+    os._exit(0)
+"""
+        with python_on(first, 0, code) as program:
+            self.assertEqual(program.finish(), (0, "True\n"))
+
     def test_a_node_with_a_network_and_a_folder_of_its_own_belongs_to_the_cluster(self):
         first, second = self.folder / "first", self.folder / "second"
         self.format(first)
