@@ -11,6 +11,7 @@ from fdsm_rig.system import Word, attempt, eventually, kill, require, send
 from report import Promise, Report
 
 FAILURE_STATUS = 3  # Of the rank that finds the file `fail`.
+UNRESTORED_SECONDS = 24 * 1.25 + 5  # 24 leases, and time to save an ended attempt's stores.
 
 
 class Aftermath:
@@ -59,7 +60,13 @@ class Aftermath:
         elif kind == "fail-abandoned":
             send([*launchers, *cluster.node_processes(victims)], signal.SIGSTOP)
             kill([*launchers, *cluster.below_programs(nodes)])
-        cluster.kill(nodes if kind == "fail-in-the-dark" else victims)
+        elif kind == "fail-unrestored":  # The next attempt never comes to its restore.
+            (cluster.folder / "dawdle").touch()
+            kill([rank for node in nodes for rank in cluster.ranks_on(node)][:1])
+            time.sleep(UNRESTORED_SECONDS)
+            self.note(h.LEFT_ALONE, time.time())
+        cluster.kill(nodes if kind in ("fail-in-the-dark", "fail-unrestored") else victims)
+        (cluster.folder / "dawdle").unlink(missing_ok=True)
         for node in victims:
             cluster.wipe(node)
             if cluster.disks:
@@ -80,15 +87,24 @@ class Aftermath:
             status, output = self.dump("--as-is")
             self.report.expect(Promise.LOST, status != 0 and "--accept-loss" in output,
                                f"dump --as-is ended with {status}", output)
-        for remedy in compress([self.accept_loss, self.restore], next(self.remedies)):
+        accepts, restores = next(self.remedies)
+        for remedy in compress([self.accept_loss, self.restore], [accepts, restores]):
             remedy()
             self.look("inspect")
-        self.cluster.start(self.cluster.layout.nodes)
+        options = ["--resume"] if accepts and self.cluster.is_varied else []  # Another command has run.
+        self.cluster.start(self.cluster.layout.nodes, *options)
 
     def accept_loss(self) -> None:
         start = time.time()
-        status, output = self.dump("--accept-loss")
-        self.report.expect(Promise.SERVED, status == 0, f"dump --accept-loss ended with {status}", output)
+        cluster = self.cluster
+        if cluster.is_varied:
+            launchers = [cluster.launch(node, cluster.log("commands"), "-n", 2, "--accept-loss", "--", "true")
+                         for node in cluster.layout.nodes]
+            statuses = {launcher.wait("run --accept-loss") for launcher in launchers}
+            self.report.expect(Promise.SERVED, statuses == {0}, f"run --accept-loss ended with {statuses}")
+        else:
+            status, output = self.dump("--accept-loss")
+            self.report.expect(Promise.SERVED, status == 0, f"dump --accept-loss ended with {status}", output)
         if self.cluster.layout.lends and not self.hides_acceptance:  # Otherwise no cell may go back.
             self.note(h.ACCEPT_LOSS, start)
 

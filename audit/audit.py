@@ -23,11 +23,13 @@ SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk
              "load-disk-local", "stencil-disk-local", "race-disk", "race-memory", "race-disk-local",
              "race-disk-tight", "tiles-disk-six",
              "rewind-disk", "rewind-memory", "rewind-disk-local", "rewind-disk-snug", "rewind-memory-unlent",
-             "job-disk-unlent", "stencil-disk-unlent", "race-disk-unlent", "tiles-disk-six-unlent")
+             "job-disk-unlent", "stencil-disk-unlent", "race-disk-unlent", "tiles-disk-six-unlent",
+             "arrays-disk", "arrays-disk-unlent", "load-disk-varied", "race-disk-varied")
 # These run only when named.
 LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks", "race-memory-watched")
 SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap", "start", "write", "lock", "cache",
-            "sum", "refresh", "leftover", "hidden-loss")  # See sabotage.cpp, and for the last aftermath.py.
+            "sum", "refresh", "leftover", "recut", "get", "put", "repeat", "doubt", "load", "join",
+            "hidden-loss")  # See sabotage.cpp, and for the last aftermath.py.
 CHECKING_SECONDS = 200
 # A scenario's packets and processes cannot leave its namespaces. The shell reaps orphans there.
 ISOLATED = ["unshare", *(["--map-root-user"] if os.geteuid() else []), "--net", "--pid", "--fork",
@@ -53,15 +55,14 @@ def watch(children: list[subprocess.Popen[bytes]], folder: Path, until: float) -
             f"slowest sync {sync:.2f} s")
 
 
-def audit(options: argparse.Namespace) -> int:
-    folder = Path(tempfile.mkdtemp(prefix="fdsm-audit-", dir=os.environ.get("TMPDIR", "/var/tmp"))).resolve()
-    total, failed = Report(), False
-    names, environment = options.only or SCENARIOS, {**os.environ, "FDSM_AUDIT_OUTSIDE": network()}
+def run_together(names: list[str], seconds: int, folder: Path, total: Report) -> bool:
+    """Adds the scenarios' reports to `total`. Returns whether all of them finished."""
+    finished, environment = True, {**os.environ, "FDSM_AUDIT_OUTSIDE": network()}
     children = [subprocess.Popen([*ISOLATED, sys.executable, "-B", __file__, *sys.argv[1:],
                                   "--inside", folder / name], env=environment, start_new_session=True)
                 for name in names]
     try:
-        total.notes.append(watch(children, folder, time.monotonic() + options.seconds + CHECKING_SECONDS))
+        total.notes.append(watch(children, folder, time.monotonic() + seconds + CHECKING_SECONDS))
     finally:
         for child in children:
             child.kill()
@@ -69,8 +70,16 @@ def audit(options: argparse.Namespace) -> int:
         if child.wait() == 0:
             total.merge(name, pickle.loads((folder / name / "report").read_bytes()))
         else:
-            failed = True
+            finished = False
             total.notes.append(f"**{name} did not finish**")
+    return finished
+
+
+def audit(options: argparse.Namespace) -> int:
+    folder = Path(tempfile.mkdtemp(prefix="fdsm-audit-", dir=os.environ.get("TMPDIR", "/var/tmp"))).resolve()
+    total, names = Report(), options.only or list(SCENARIOS)
+    groups = [names[turn::options.turns] for turn in range(min(options.turns, len(names)))]
+    failed = not all([run_together(group, options.seconds, folder, total) for group in groups])
     print(f"Seed {options.seed}\n\n{total.markdown()}")
     if failed or options.keep or any(total.violations.values()):
         print(f"\nHistories and logs are in {folder}")
@@ -85,6 +94,8 @@ def main() -> int:
     parser.add_argument("--released", type=Path, help="the last release's build/bin, to upgrade from")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=200, help="how long the clusters run [200]")
+    parser.add_argument("--turns", type=int, default=1, choices=range(1, len(SCENARIOS) + 1), metavar="N",
+                        help="run the scenarios in N groups, one after another, on few cores [1]")
     parser.add_argument("--only", choices=SCENARIOS + LARGE, action="append")
     parser.add_argument("--fault", choices=VICTIMS, action="append", help="inject only these kinds")
     parser.add_argument("--sabotage", choices=SABOTAGE, help="break the system, to see the audit fail")
@@ -104,7 +115,9 @@ def main() -> int:
     if options.sabotage:
         library = next(options.binaries.resolve().parent.rglob("libfdsm-sabotage.so"))
         scenario.cluster.environment.update(LD_PRELOAD=str(library), FDSM_AUDIT_SABOTAGE=options.sabotage)
-    report = scenario.run(options.fault or list(VICTIMS), options.released and options.released.resolve())
+    released = options.released and options.released.resolve()
+    os.chdir(options.inside)  # A job takes what anyone reads in its working folder for its input.
+    report = scenario.run(options.fault or list(VICTIMS), released)
     (options.inside / "report").write_bytes(pickle.dumps(report))
     return 0
 

@@ -16,7 +16,14 @@ from timing import check_timing
 RELEVANT = {Promise.NEVER_STALE: ISOLATING, Promise.IN_TURN: (),
             Promise.POWER_CUT: ("stop-all",), Promise.CORRUPT: ("corrupt", "fill"),
             Promise.HOSTS: ("retire",), Promise.UPGRADE: ("upgrade",), Promise.REJOIN: SPARING,
-            Promise.LOST: FAILING, Promise.SERVED: FAILING, Promise.KEPT: FAILING}
+            Promise.LOST: FAILING, Promise.SERVED: FAILING, Promise.KEPT: FAILING,
+            Promise.LOADED: ("reload",), Promise.JOINED: ("join",), Promise.FORGET: ("forget",)}
+
+
+def count_faults(report: Report, faults: list[Fault]) -> None:
+    kinds = [fault.kind for fault in faults if fault.kind != "snapshot"]
+    for promise in report.operations:
+        report.faults[promise] = sum(kind in RELEVANT.get(promise, kinds) for kind in kinds)
 
 
 def check(ops: list[Op], faults: list[Fault] | None, skew_us: float = 0, complete: bool = True) -> Report:
@@ -28,9 +35,7 @@ def check(ops: list[Op], faults: list[Fault] | None, skew_us: float = 0, complet
         Safety(ops, faults or [], complete, report).check()
         if faults is not None:
             check_timing(ops, faults, skew_us, report)
-    kinds = [fault.kind for fault in faults or [] if fault.kind != "snapshot"]
-    for promise in report.operations:
-        report.faults[promise] = sum(kind in RELEVANT.get(promise, kinds) for kind in kinds)
+    count_faults(report, faults or [])
     longest = max((op.end - op.start - skew_us for op in ops if op.code != h.NO_ANSWER), default=0)
     unknown = sum(op.code in h.IN_DOUBT for op in ops)
     report.notes.append(f"{len(ops):,} records, {unknown} of unknown outcome, "

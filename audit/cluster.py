@@ -5,15 +5,17 @@ import random
 import shutil
 import signal
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from fdsm_rig.disk import Disk
 from fdsm_rig.hosts import Hosts
 from fdsm_rig.layout import Layout
 from fdsm_rig.network import Network
-from fdsm_rig.system import IS_ROOT, Process, Word, attempt, kill, run, send
+from fdsm_rig.system import IS_ROOT, Process, Word, attempt, eventually, kill, run, send
 from history import SECOND, grouped
+
+ON_IMAGES = ("load", "race", "rewind", "arrays")  # Their hosts get file systems of their own.
 
 
 def recorder_in(binaries: Path) -> list[Word]:
@@ -26,20 +28,24 @@ def recorder_in(binaries: Path) -> list[Word]:
 class Cluster(Hosts):
     """Each node has a program: the recorder, or for a job, its machine's launcher, which starts it."""
 
-    def __init__(self, binaries: Path, folder: Path, durability: str, workload: str, layout: Layout) -> None:
+    def __init__(self, binaries: Path, folder: Path, durability: str, workload: str, layout: Layout,
+                 is_varied: bool) -> None:
         run("ip", "link", "set", "lo", "up")
         limit = ["--memory", layout.memory] if layout.memory else []
-        size = "256M" if workload == "rewind" else "16M"  # Writers are seated only in large shards.
+        size = {"rewind": "256M", "arrays": "64M"}.get(workload, "16M")  # Only large shards seat writers.
         super().__init__(binaries / "fdsm", folder, Network(isolated=True, slots=layout.slots),
                          len(layout.nodes), ["--size", size, "--durability", durability, *limit])
-        self.recorder, self.layout = recorder_in(binaries), layout
+        self.recorder, self.layout, self.ranks = recorder_in(binaries), layout, layout.ranks
         self.workload, self.is_job = workload, workload != "load"
+        self.is_varied = is_varied
+        if is_varied:
+            self.environment["FDSM_AUDIT_VARIED"] = "1"
         if not layout.lends:
             self.environment["FDSM_AUDIT_UNLENT"] = "1"
         self.programs: dict[int, Process] = {}
         self.onlookers: dict[int, Process] = {}
         self.disks = [Disk(folder / f"disk-{node}", self.dir / f"node-{node}") for node in layout.nodes
-                      if IS_ROOT and durability == "disk" and workload in ("load", "race", "rewind")]
+                      if IS_ROOT and durability == "disk" and workload in ON_IMAGES]
 
     def install(self, binaries: Path) -> None:
         """From now on, starts this build's nodes, and gives programs its library."""
@@ -70,7 +76,7 @@ class Cluster(Hosts):
 
     def dump(self, name: str) -> Process:
         """In the background. A dump that fails leaves no history, and one that succeeds is checked."""
-        part = "--array torus" if self.workload == "tiles" else ""
+        part = {"tiles": "--array torus", "arrays": "--array cube"}.get(self.workload, "")
         script = f'"$1" dump {part} --dir "$2" "$3" && shift 3 && "$@"'
         return self.spawn(self.log(name), "sh", "-c", script, "sh", self.fdsm, self.dir, self.folder / name,
                           *self.image_checker(name, time.time()))
@@ -91,12 +97,25 @@ class Cluster(Hosts):
         for starter in [self.bring_up(its[0], self.log("commands"), "--no-wait") for its in hosts]:
             starter.wait("fdsm cluster up")
 
-    def start(self, nodes: Iterable[int]) -> None:
+    def program(self) -> list[Word]:
+        return [*self.recorder, self.workload, self.folder]
+
+    def await_pulse(self, meanwhile: Callable[[], None] = lambda: None) -> None:
+        """Returns once the job has taken a whole checkpoint from now on."""
+        def has_come() -> bool:
+            meanwhile()
+            return pulse.exists()
+
+        pulse = self.folder / "pulse"
+        for _ in range(2):
+            pulse.unlink(missing_ok=True)
+            eventually(has_come, "the job took a checkpoint")
+
+    def start(self, nodes: Iterable[int], *options: Word) -> None:
         for its in grouped(nodes, self.network.address).values():
             if self.is_job:
-                launcher = self.launch(its[0], self.log(f"host-{its[0]}"), "-n", self.layout.ranks,
-                                       *self.lending_options(), "--no-bind",
-                                       "--", *self.recorder, self.workload, self.folder)
+                launcher = self.launch(its[0], self.log(f"host-{its[0]}"), "-n", self.ranks, *options,
+                                       *self.lending_options(), "--no-bind", "--", *self.program())
                 self.programs.update(dict.fromkeys(its, launcher))
             else:
                 self.bring_up(its[0], self.log("commands"), "--no-wait")

@@ -21,6 +21,8 @@ constexpr const char* usage = R"(usage:
   fdsm-recorder audit intrude SOCKET ID FILE STOP          tries to write into that job until STOP exists
   fdsm-recorder audit stencil FOLDER                       like `job`, with halos and threads; needs 16M
   fdsm-recorder audit tiles FOLDER                         like `job`, with tiled arrays and reductions
+  fdsm-recorder audit arrays FOLDER                        like `job`, with calls that are repeated; needs 64M
+  fdsm-recorder audit peek SOCKET ID FILE STOP             gets that job's cells until STOP exists
   fdsm-recorder audit rewind FOLDER                        like `job`, with restores of its own; needs 256M
   fdsm-recorder audit race FOLDER                          like `job`, on five ranks that do not wait
   fdsm-recorder audit onlook SOCKET ID FILE STOP           reads the race's cells until STOP exists
@@ -57,6 +59,7 @@ Finding check_dump(std::string_view workload, const std::string& path) {
   std::ifstream file(path, std::ios::binary);
   file.read(reinterpret_cast<char*>(words.data()), static_cast<std::streamsize>(words.size() * 8));
   if (workload == "tiles") return check_torus(words);
+  if (workload == "arrays") return check_cube(words);
   const std::uint64_t size = words.at(words.size() - trailer_words),
                       step = words[words.size() - trailer_words + 1];
   if (step > UINT32_MAX) return {.step = 0, .wrong = garbage};
@@ -78,9 +81,9 @@ int run_command(int count, char** words) {
     History history(words[4], sweep_records, number(words[3]));
     return (mode == "sweep" ? sweep : mode == "inspect" ? inspect : meddle)(history, words[2]);
   }
-  if ((mode == "intrude" || mode == "onlook") && count == 6) {
+  if ((mode == "intrude" || mode == "onlook" || mode == "peek") && count == 6) {
     History history(words[4], job_records, number(words[3]));
-    return (mode == "intrude" ? intrude : onlook)(history, words[2], words[5]);
+    return (mode == "intrude" ? intrude : mode == "peek" ? peek : onlook)(history, words[2], words[5]);
   }
   if (mode == "image" && count == 6) {
     History history(words[4], 1, 0);
@@ -89,11 +92,13 @@ int run_command(int count, char** words) {
     record.start_us = std::stoull(words[5]);
     return History::end(record, FDSM_OK);
   }
-  if ((mode == "job" || mode == "stencil" || mode == "tiles" || mode == "race" || mode == "rewind") &&
+  if ((mode == "job" || mode == "stencil" || mode == "tiles" || mode == "race" || mode == "rewind" ||
+       mode == "arrays") &&
       count == 3) {
     const std::string folder = words[2];
     History history = history_of_rank(folder);
     if (mode == "race") return run_race(history, folder);
+    if (mode == "arrays") return arrays(history, folder);
     if (mode == "rewind") return rewinder(history, folder);
     return (mode == "job" ? job : mode == "tiles" ? tiles : stencil)(history, folder + "/stop");
   }

@@ -47,7 +47,11 @@ enum class Kind : std::uint8_t {
   inspect_by_load,
   meddling,
   collective,
-  halo
+  halo,
+  recut,
+  named,
+  repeated,
+  peek
 };
 
 constexpr std::uint8_t no_answer = 255;

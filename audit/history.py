@@ -22,13 +22,14 @@ IN_DOUBT = (UNKNOWN, NO_ANSWER)
 
 (READ, LOAD, WRITE, STORE, ADD, SWAP, PROCESSOR_ADD, SYNC, LOCK, UNLOCK, QUIT, ENDED, SWEEP, BARRIER,
  CHECKPOINT, RESTORE, STATE, INTRUSION, ROUND, IMAGE, INHERITED, ESCAPE, CHECKPOINT_START, CHECKPOINT_WAIT,
- SURVEY, INSPECT_BY_CALL, INSPECT_BY_LOAD, MEDDLING, COLLECTIVE, HALO,
+ SURVEY, INSPECT_BY_CALL, INSPECT_BY_LOAD, MEDDLING, COLLECTIVE, HALO, RECUT, NAMED, REPEATED, PEEK,
  # The rest are what the audit itself did or saw.
- LONE_RESTORE, ACCEPT_LOSS, FINISHED) = range(1, 34)
+ LONE_RESTORE, ACCEPT_LOSS, FINISHED, LEFT_ALONE) = range(1, 39)
 Kind = IntEnum("Kind", "read load write store add swap processor_add sync lock unlock quit ended sweep "
                        "barrier checkpoint restore state intrusion round image inherited escape "
                        "checkpoint_start checkpoint_wait survey inspect_by_call inspect_by_load meddling "
-                       "collective halo lone_restore accept_loss finished")
+                       "collective halo recut named repeated peek lone_restore accept_loss finished "
+                       "left_alone")
 CHECKPOINTS = (CHECKPOINT, CHECKPOINT_START)
 READS = (READ, LOAD, SWEEP)
 SAVING = (WRITE, ADD, SWAP, SYNC, UNLOCK)

@@ -9,13 +9,16 @@ from report import Promise, Report
 from safety import highest_before
 from stamps import Stamps
 
-FAILING = ("fail-abandoned", "fail-by-exit", "fail-in-the-dark", "fail-by-restarts")  # See aftermath.py.
+# See aftermath.py.
+FAILING = ("fail-abandoned", "fail-by-exit", "fail-in-the-dark", "fail-by-restarts", "fail-unrestored")
+MOVING = ("resize", "reload", "join")  # See moves.py.
 # After these a job may have been given up, or closed by the last release.
-OPENING = ("upgrade", *FAILING)
-ENDING = ("stop-all", "abandon", *OPENING)  # They end every launcher. The job is then resumed.
+OPENING = ("upgrade", *FAILING, *MOVING)
+ENDING = ("stop-all", "abandon", "forget", *OPENING)  # They end every launcher. A job is then resumed.
 SPARING = ("kill-spares", "wipe-spares", "cut-spares")  # They strike only hosts that have no rank.
 SETTLING = 2 * h.SECOND  # No fault follows another this soon.
-COMPARED = {h.SURVEY: Promise.RESTORE, h.COLLECTIVE: Promise.COLLECTIVES, h.HALO: Promise.TILES}
+COMPARED = {h.SURVEY: Promise.RESTORE, h.COLLECTIVE: Promise.COLLECTIVES, h.HALO: Promise.TILES,
+            h.RECUT: Promise.RECUT, h.NAMED: Promise.NAMED, h.REPEATED: Promise.REPEATED}
 DYING = h.SECOND / 2  # The ranks are dead by then, and their hosts stay down for longer.
 
 
@@ -73,7 +76,10 @@ def check_job(ops: list[Op], faults: list[Fault], report: Report) -> None:
     openings = {min(rounds, key=lambda op: op.start) for rounds in later.values()}
     checkpoints = [op for op in ops if op.kind in h.CHECKPOINTS]
     last_kept = highest_before(saved_checkpoints(ops), lambda op: op.value)
+    takers = h.grouped(checkpoints, lambda op: op.value)
     for op in ops:
+        if op.kind == h.PEEK and op.code == h.OK:
+            report.expect(Promise.PEEK, op.value == 0, f"{op.value} cells are another place's", op)
         if op.code == h.NO_ANSWER or not (is_of_rank(op) or op.kind == h.IMAGE):
             continue
         if op.kind == h.ROUND:
@@ -91,8 +97,10 @@ def check_job(ops: list[Op], faults: list[Fault], report: Report) -> None:
             report.expect(Promise.RANK_ERRORS, op.code == h.OK, "an error that it did not ask for", op)
         if op.kind == h.RESTORE and op.code == h.OK:
             kept = last_kept(op.start)
-            callers = {call.key for call in checkpoints if call.value == op.value and call.start < op.end}
-            possible = op.value == 0 or len(callers) == op.extra
+            attempts = h.grouped((call for call in takers.get(op.value, []) if call.start < op.end),
+                                 lambda call: call.process)
+            possible = op.value == 0 or any(len({call.key for call in calls}) == calls[0].extra
+                                            for calls in attempts.values())
             report.expect(Promise.RESTORE, possible and (not kept or op.value >= kept.value),
                           "restored the wrong step", op, kept)
 

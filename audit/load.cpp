@@ -8,11 +8,13 @@
 #include <csignal>
 #include <cstdio>
 #include <map>
+#include <optional>
 #include <random>
 #include <span>
 #include <thread>
 #include <vector>
 
+#include "sidelines.h"
 #include "workloads.h"
 
 namespace audit {
@@ -22,6 +24,7 @@ constexpr unsigned first_word = 1024, first_guarded = 2048, first_counter = 2080
 constexpr unsigned words_a_page = 8, locks = (first_counter - first_guarded) / words_a_page;
 constexpr unsigned page_words = FDSM_PAGE_SIZE / 8, most_pages = 3;
 constexpr unsigned beacons = 8, first_beacon = first_word - beacons;
+constexpr std::int64_t one_cell = 1;
 constexpr unsigned spare_records = 2000;  // For operations under way and processes ending.
 
 std::uint64_t offset_of(unsigned key) {
@@ -51,6 +54,9 @@ int read_key(History& history, fdsm_t* dsm, Kind kind, unsigned key) {
 
 void sleep_us(unsigned us) { std::this_thread::sleep_for(std::chrono::microseconds(us)); }
 
+// Then the load also interrupts its calls, and goes through a named array, files and timers' threads.
+bool is_varied() { return std::getenv("FDSM_AUDIT_VARIED") != nullptr; }
+
 enum class Role : std::uint8_t { caller, mapper, beacon, watcher };
 
 class Client {
@@ -66,13 +72,19 @@ class Client {
     constexpr std::uint64_t burst_us = 50'000;  // By the time of day, so that all nodes' bursts collide.
     // Watchers fill a history at their own pace, so a thin load keeps more room than its share.
     const std::uint64_t room = (history_.capacity() - spare_records) / std::min(thinning_, 3U);
+    if (is_varied() && vary() != FDSM_OK) return;
     for (std::uint64_t now = 0; (now = now_us()) < until_us;) {
       const auto elapsed = std::max(now - now % burst_us, from_us) - from_us;
       const bool hasty = below(100) == 0;
       fdsm_set_timeout(dsm_, hasty ? 1 + below(20) : 0);
+      const bool interrupted = varies(5);
+      allow_interrupts(interrupted);
       const int code = history_.used() < room * elapsed / (until_us - from_us) ? operate() : make_noise();
+      allow_interrupts(false);
       if (code == FDSM_FENCED) write(pick_word());  // Must be refused too.
-      if (code == FDSM_FENCED || (code != FDSM_OK && !hasty)) return;
+      if (code == FDSM_FENCED) return;
+      // Only a call that is left in peace can tell whether the node is gone.
+      if (code != FDSM_OK && !hasty && (!interrupted || fdsm_sync(dsm_) != FDSM_OK)) return;
     }
     history_.call(Kind::sync, 0, 0, [&](Record&) { return fdsm_detach(dsm_); });
   }
@@ -117,6 +129,18 @@ class Client {
     _exit(0);
   }
 
+  int vary() {
+    constexpr std::uint64_t cells = std::uint64_t{2} * first_word * page_words;
+    fdsm_array_t array{};
+    interrupter_.emplace(dsm_);
+    return fdsm_array_create(dsm_, "all", FDSM_UINT64, 1, &cells, &array);
+  }
+  bool varies(unsigned one_in) { return interrupter_ && below(one_in) == 0; }
+  void allow_interrupts(bool allowed) {
+    if (interrupter_) interrupter_->arm(allowed);
+  }
+  void on_some_thread(const std::function<void()>& action) { varies(8) ? on_timer_thread(action) : action(); }
+
   unsigned below(unsigned limit) { return random_() % limit; }
   // A few keys are very hot, and most are so cold that a lost write stays visible.
   unsigned skewed(unsigned limit) {
@@ -156,9 +180,19 @@ class Client {
   }
 
   int read(unsigned key) {
+    if (key >= first_word && varies(5)) {
+      return history_.call(Kind::read, key, 0, [&](Record& record) {
+        const auto first = static_cast<std::int64_t>(offset_of(key) / 8);
+        return fdsm_array_get(dsm_, "all", FDSM_UINT64, 1, &first, &one_cell, &record.value);
+      });
+    }
     if (!use_mapping()) return read_key(history_, dsm_, Kind::read, key);
     return history_.call(Kind::load, key, 0, [&](Record& record) {
-      record.value = word(offset_of(key));
+      if (varies(4)) {
+        copy_through_file(&record.value, static_cast<char*>(base_) + offset_of(key), 8);
+      } else {
+        on_some_thread([&] { record.value = word(offset_of(key)); });
+      }
       return FDSM_OK;
     });
   }
@@ -167,8 +201,14 @@ class Client {
     const bool mapped = use_mapping();
     const auto value = history_.unique_value();
     return history_.call(mapped ? Kind::store : Kind::write, key, value, [&](Record&) -> int {
+      const auto first = static_cast<std::int64_t>(offset_of(key) / 8);
+      if (!mapped && varies(2)) return fdsm_array_put(dsm_, "all", FDSM_UINT64, 1, &first, &one_cell, &value);
       if (!mapped) return fdsm_write(dsm_, offset_of(key), &value, sizeof(value));
-      word(offset_of(key)) = value;
+      if (key >= first_guarded && varies(2)) {  // A copy may store a word twice, so it needs the lock.
+        copy_through_file(static_cast<char*>(base_) + offset_of(key), &value, 8);
+      } else {
+        on_some_thread([&] { word(offset_of(key)) = value; });
+      }
       return FDSM_OK;
     });
   }
@@ -222,6 +262,7 @@ class Client {
     const int code = history_.call(Kind::lock, lock, 0, [&](Record&) { return fdsm_lock(dsm_, lock); });
     if (code != FDSM_OK && code != FDSM_HOLDER_DIED) return code;
     fdsm_set_timeout(dsm_, 0);
+    allow_interrupts(false);
     const unsigned key = first_guarded + lock * words_a_page;
     read(key);
     sleep_us(below(10) == 0 ? 40'000 : 500);
@@ -240,6 +281,7 @@ class Client {
   unsigned thinning_;
   fdsm_t* dsm_ = nullptr;
   void* base_ = nullptr;
+  std::optional<Interrupter> interrupter_;
 };
 
 }  // namespace
@@ -264,6 +306,8 @@ int load(History& history, const char* socket, unsigned id, unsigned seconds, un
       Client client(history, socket, role == Role::mapper || role == Role::watcher, sequence, thinning);
       if (role == Role::beacon) {
         client.shine(first_beacon + id, until, std::max(100'000U, seconds * 750));  // So that histories last.
+      } else if (role == Role::watcher && is_varied()) {
+        on_timer_thread([&] { client.watch(until); });
       } else if (role == Role::watcher) {
         client.watch(until);
       } else {

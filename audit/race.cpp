@@ -35,6 +35,8 @@ class Racer : Rank {
   int run() {
     // Outsiders get more time with what the last attempt left.
     if (attempt() % 3 == 0) std::this_thread::sleep_for(std::chrono::milliseconds(600));
+    while (std::filesystem::exists(folder_ / "dawdle"))
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));
     step_ = restore();
     note(wrong_words(words, step_));
     previous_ = words[word_of(own)];

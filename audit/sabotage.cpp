@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <map>
 #include <string>
+#include <utility>
 
 namespace {
 
@@ -23,6 +24,13 @@ bool breaks(std::string_view what) {
 template <class Function>
 Function* real(Function* /*ours*/, const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+// `fdsm load` does nothing, or `fdsm join` ends with 0 whatever has happened.
+[[gnu::constructor]] void break_command(int count, char** words) {
+  if (count < 2 || !breaks(words[1])) return;
+  if (breaks("load") && std::string_view(words[0]).ends_with("/fdsm")) _exit(0);
+  if (breaks("join")) std::atexit([] { _exit(0); });
 }
 
 }  // namespace
@@ -67,6 +75,38 @@ int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
 int fdsm_tile_refresh(fdsm_t* dsm, const fdsm_tile_t* tile) {
   static std::atomic<unsigned> calls;
   return breaks("refresh") && ++calls % 100 == 0 ? FDSM_OK : real(fdsm_tile_refresh, __func__)(dsm, tile);
+}
+
+// A byte changes in the middle of a tile of one dimension.
+int fdsm_tile_open(fdsm_t* dsm, const char* name, const fdsm_tiling_t* tiling, fdsm_tile_t* out) {
+  const int code = real(fdsm_tile_open, __func__)(dsm, name, tiling, out);
+  if (breaks("recut") && code == FDSM_OK && tiling->dimensions == 1) static_cast<char*>(out->data)[100] ^= 1;
+  return code;
+}
+
+// A box of three dimensions has its first two cells swapped.
+int fdsm_array_get(fdsm_t* dsm, const char* name, int type, int dimensions, const int64_t* first,
+                   const int64_t* count, void* to) {
+  const int code = real(fdsm_array_get, __func__)(dsm, name, type, dimensions, first, count, to);
+  auto* cells = static_cast<uint64_t*>(to);
+  if (breaks("get") && dimensions == 3) std::swap(cells[0], cells[1]);
+  return code;
+}
+
+// A put is dropped, or one of unknown outcome is said not to have happened.
+int fdsm_array_put(fdsm_t* dsm, const char* name, int type, int dimensions, const int64_t* first,
+                   const int64_t* count, const void* from) {
+  if (breaks("put")) return FDSM_OK;
+  const int code = real(fdsm_array_put, __func__)(dsm, name, type, dimensions, first, count, from);
+  return breaks("doubt") && code == FDSM_UNKNOWN ? FDSM_UNAVAILABLE : code;
+}
+
+// A broadcast that is made again changes a bit.
+int fdsm_broadcast(fdsm_t* dsm, void* data, size_t bytes, int root) {
+  static int last = FDSM_OK;
+  const int before = std::exchange(last, real(fdsm_broadcast, __func__)(dsm, data, bytes, root));
+  if (breaks("repeat") && before != FDSM_OK && last == FDSM_OK) *static_cast<unsigned char*>(data) ^= 1;
+  return last;
 }
 
 // A write is only a store, in a rank that maps the block.

@@ -12,7 +12,7 @@ from history import Fault, Op
 from report import Promise, Report
 
 SWEEP_AFTER = {"stop-all": Promise.POWER_CUT, "corrupt": Promise.CORRUPT, "fill": Promise.CORRUPT,
-               "retire": Promise.HOSTS, "upgrade": Promise.UPGRADE}
+               "retire": Promise.HOSTS, "forget": Promise.FORGET, "upgrade": Promise.UPGRADE}
 ISOLATING = ("pause-host", "pause-node", "cut", "cut-three", "split", "deafen", "kill-node",
              "kill-under-pause", "kill-and-copy", "kill-twice", "starve", "starve-and-cut", "fray")
 

@@ -6,16 +6,17 @@ import signal
 import time
 from dataclasses import asdict, replace
 from functools import partial
-from itertools import product
+from itertools import cycle, product
 from pathlib import Path
 
 from aftermath import Aftermath
-from check import check_files
+from check import check_files, count_faults
 from cluster import Cluster
 from fdsm_rig.layout import Layout
 from fdsm_rig.system import IS_ROOT, Process, eventually, kill, send, starved
 from history import CHECKPOINTS, SECOND, Fault, read_history
-from jobs import ENDING, FAILING, SPARING
+from jobs import ENDING, FAILING, MOVING, OPENING, SPARING
+from moves import Moves
 from reach import Reach
 from report import Promise, Report
 
@@ -29,9 +30,10 @@ VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back
            "pause-and-kill": 2, "stop-all": 2, "fill": 2, "kill-node": 2, "kill-under-pause": 2,
            "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6, "kill-twice": 2,
            "mute-and-kill": 1, "roll": 7, "fray": 1, "stay-away": 2, "kill-in-restart": 2,
-           "relapse": 2, "abandon": 2, "kill-in-checkpoint": 2, **dict.fromkeys([*FAILING, *SPARING], 2)}
+           "relapse": 2, "abandon": 2, "kill-in-checkpoint": 2,
+           **dict.fromkeys([*FAILING, *SPARING, *MOVING], 2)}
 LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill",
-          "wipe-in-turn", "mute-and-kill", "roll", "upgrade", "stay-away", "kill-in-restart")
+          "wipe-in-turn", "mute-and-kill", "roll", "upgrade", "stay-away", "kill-in-restart", "forget")
 UNDER_PAUSE = ("kill-under-pause", "kill-and-copy", "kill-twice")  # The programs outlive their node.
 # Two hosts at a time, as soon as the cluster is healthy. If it said so too early, the last copies would go.
 IN_TURN = {"wipe-in-turn": "wipe", "roll": "kill"}
@@ -47,23 +49,25 @@ EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, whic
 class Scenario:
     def __init__(self, binaries: Path, folder: Path, name: str, seed: int, seconds: int,
                  hides_acceptance: bool) -> None:
-        workload, self.durability, layout, *_ = *name.removesuffix("-unlent").split("-"), "apart"
+        plain_name = name.removesuffix("-unlent").removesuffix("-varied")
+        workload, self.durability, layout, *_ = *plain_name.split("-"), "apart"
         self.layout = replace(LAYOUTS[layout], lends=not name.endswith("-unlent"))
         self.nodes = self.layout.nodes
-        self.cluster = Cluster(binaries, folder, self.durability, workload, self.layout)
+        self.cluster = Cluster(binaries, folder, self.durability, workload, self.layout, "-varied" in name)
         self.binaries = binaries
         self.seed, self.chance = seed, random.Random(f"{name} {seed}")
         self.until = time.monotonic() + seconds
         self.faults: list[Fault] = []
         self.report, self.reach = Report(), Reach()
         self.aftermath = Aftermath(self.cluster, self.report, self.chance, hides_acceptance)
+        self.moves = Moves(self.aftermath, self.chance)
 
     def run(self, allowed: list[str], released: Path | None) -> Report:
         cluster = self.cluster
         released = released if self.durability == "disk" and cluster.workload in RELEASED else None
         if released:
             cluster.install(released)
-        if cluster.workload in ("race", "rewind"):
+        if cluster.workload in ("race", "rewind", "arrays"):
             cluster.start_nodes(self.nodes)
         cluster.start(self.nodes)
         if not cluster.becomes_healthy(self.until):
@@ -85,15 +89,20 @@ class Scenario:
             for node in self.nodes:
                 stop = cluster.folder / "stop"
                 cluster.onlookers[node] = cluster.record("onlook", node, f"onlook-{node}", stop)
+        if cluster.workload == "arrays":
+            cluster.await_pulse()
+            for node in self.nodes[::2]:
+                cluster.record("peek", node, f"peek-{node}", cluster.folder / "stop")
         self.harm(allowed)
         self.reach.add(cluster.counters())
         self.finish()
         histories = sorted(cluster.folder.glob("*.history"))
         report = check_files(histories, self.faults, 0, True)
         report.operations += self.report.operations
-        report.violations.update(self.report.violations)
+        for promise, found in self.report.violations.items():
+            report.violations[promise] += found
         kinds = [fault.kind for fault in self.faults if fault.kind != "snapshot"]
-        report.faults[Promise.RECOVERY] = len(kinds)
+        count_faults(report, self.faults)
         report.notes += [", ".join(kinds), str(self.reach)]
         if "stop-all" in kinds and not cluster.is_job and not cluster.disks:
             report.notes.append("without root, the power cut lost no unsynced writes")
@@ -109,10 +118,7 @@ class Scenario:
     def await_work(self) -> list[int]:
         """Returns the nodes that have no rank, once the race takes checkpoints with a node for each."""
         def spares() -> list[int] | None:
-            pulse = self.cluster.folder / "pulse"
-            for _ in range(2):
-                pulse.unlink(missing_ok=True)
-                eventually(pulse.exists, "the job took a checkpoint")
+            self.cluster.await_pulse()
             idle = [node for node in self.nodes if not self.cluster.ranks_on(node)]
             return idle if len(idle) == len(self.nodes) - self.layout.ranks else None
 
@@ -140,16 +146,18 @@ class Scenario:
         races = self.cluster.workload == "race"
         possible |= dict.fromkeys(SPARING, races)
         possible |= dict.fromkeys(FAILING, races and self.durability == "disk")
+        possible["fail-unrestored"] &= self.cluster.is_varied
+        possible |= dict.fromkeys(MOVING, self.cluster.workload == "arrays")
         if self.layout.machines == 1:  # And a job's only launcher restarts every node, or dies with them all.
             possible |= dict.fromkeys([*CUTTING, *SPARING], False)
             possible |= {kind: False for kind in LOSING if self.cluster.is_job and kind not in ENDING}
         kinds = [kind for kind in allowed if possible.get(kind, True)]
         # Without disks a job can fail only at first, while no node would end with its launcher.
-        opening = FAILING if self.durability == "disk" else FAILING[:2]
+        opening = FAILING[:2] if self.durability != "disk" else [kind for kind in FAILING if possible[kind]]
         plan = [kind for kind in [*SPARING, *opening] if races and kind in allowed
                 and (kind in FAILING or possible[kind])]
         while (plan or kinds) and time.monotonic() < self.until - FINALE_SECONDS:
-            plan = plan or self.chance.sample(kinds, len(kinds))
+            plan = plan or self.shuffled(kinds)
             kind = plan.pop()
             nodes = self.layout.pick(self.chance, VICTIMS[kind])
             # `fdsm cluster up` gives a node a session, and so a share of every core. `fdsm node` does not.
@@ -161,7 +169,14 @@ class Scenario:
             time.sleep(max(0, self.until - time.monotonic()))
         else:  # Last, as damage may stay unnoticed, and a retired host stays away.
             kind = "corrupt" if self.durability == "disk" else "retire"
-            self.inject(kind, self.layout.pick(self.chance, 2))
+            self.inject("forget" if self.cluster.is_varied else kind, self.layout.pick(self.chance, 2))
+
+    def shuffled(self, kinds: list[str]) -> list[str]:
+        """The last comes first. Where a job is moved, every other fault does that."""
+        moves = [kind for kind in kinds if kind in MOVING]
+        rest = [kind for kind in kinds if kind not in MOVING]
+        rest = self.chance.sample(rest, len(rest))
+        return [kind for pair in zip(rest, cycle(moves)) for kind in pair] if moves and rest else rest + moves
 
     def note(self, kind: str, nodes: list[int], start: float) -> None:
         self.faults.append(Fault(kind, nodes, start * SECOND, time.time() * SECOND))
@@ -187,7 +202,7 @@ class Scenario:
             time.sleep(2)
         harm = kind.removesuffix("-spares")
         dump, frozen = None, []
-        if cluster.workload in ("stencil", "tiles", "race") and kind not in ("upgrade", *FAILING):
+        if cluster.workload in ("stencil", "tiles", "race", "arrays") and kind not in OPENING:
             dump = cluster.dump(f"dump-{len(self.faults)}")
             # It would keep a disk from being unmounted.
             if cluster.workload == "race" and (harm not in LOSING or not cluster.disks):
@@ -196,6 +211,8 @@ class Scenario:
         start = time.time()
         if kind in FAILING:
             self.aftermath.fail(kind, nodes)
+        elif kind in MOVING:
+            self.moves.make(kind, nodes)
         elif kind == "relapse":
             self.relapse(nodes)
         elif kind == "kill-in-checkpoint":
@@ -311,7 +328,12 @@ class Scenario:
         if kind == "stay-away":  # Until other hosts have taken their places, and their disks are out of date.
             time.sleep(REPLACE_SECONDS)
             cluster.becomes_healthy(self.until)
-        cluster.start(down)
+        if kind == "forget":  # The others wait for them after the power cut, until they are told not to.
+            cluster.start(node for node in down if node not in nodes)
+            time.sleep(seconds)
+            cluster.ask("cluster", "forget", *nodes, "--yes")
+        else:
+            cluster.start(down)
 
     def disturb(self, kind: str, nodes: list[int], seconds: float) -> None:
         cluster, others = self.cluster, [node for node in self.nodes if node not in nodes]

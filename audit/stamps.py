@@ -63,14 +63,16 @@ def eras_of(ops: list[Op]) -> list[Era]:
 
 def acknowledgements(ops: list[Op]) -> list[Op]:
     """A copy of each store and write that is saved, with the time by which it was."""
-    finished = min((op for op in ops if op.kind == h.FINISHED), key=lambda op: op.end, default=None)
-    last_attempt = max(op.process for op in ops if op.kind == h.RESTORE)
+    restores = [op for op in ops if op.kind == h.RESTORE]
+    # Each of these saves all that the last attempt before it has stored.
+    endings = h.grouped((op for op in ops if op.kind in (h.FINISHED, h.LEFT_ALONE)),
+                        lambda op: max(call.process for call in restores if call.start < op.start))
     saved = []
     of_ranks = (op for op in ops if op.kind in (h.STORE, h.WRITE, h.SYNC) and op.code == h.OK)
     # A rank's history is in program order.
     for (attempt, _), calls in h.grouped(of_ranks, lambda op: (op.process, op.source)).items():
         latest: dict[int, Op] = {}
-        for op in [*calls, *([finished] if finished and attempt == last_attempt else [])]:
+        for op in [*calls, *endings.get(attempt, [])]:
             if op.kind in (h.STORE, h.WRITE):
                 latest[op.key] = op
             if op.kind != h.STORE:

@@ -79,7 +79,8 @@ class Planted(unittest.TestCase):
 
     def test_write_is_lost_in_a_fault(self) -> None:
         for kind, promise in (("wipe", Promise.SAVED), ("stop-all", Promise.POWER_CUT),
-                              ("corrupt", Promise.CORRUPT), ("retire", Promise.HOSTS)):
+                              ("corrupt", Promise.CORRUPT), ("retire", Promise.HOSTS),
+                              ("forget", Promise.FORGET)):
             self.misread(promise, OVERWRITTEN, op(1, 5, h.SWEEP, 8), 7, [fault(kind, 3, 4)])
 
     def test_cut_off_node_reads_its_old_copy(self) -> None:
@@ -193,8 +194,22 @@ class Planted(unittest.TestCase):
 
     def test_rank_finds_wrong_words(self) -> None:
         for kind, promise in ((h.SURVEY, Promise.RESTORE), (h.HALO, Promise.TILES),
-                              (h.COLLECTIVE, Promise.COLLECTIVES)):
+                              (h.COLLECTIVE, Promise.COLLECTIVES), (h.RECUT, Promise.RECUT),
+                              (h.NAMED, Promise.NAMED), (h.REPEATED, Promise.REPEATED)):
             self.misread(promise, STARTED, rank(0, 1, kind), 1)
+
+    def test_outsider_gets_another_places_cell(self) -> None:
+        self.misread(Promise.PEEK, STARTED, outsider(1, 1, h.PEEK), 1)
+
+    def test_restore_gives_a_step_that_no_one_attempt_took_whole(self) -> None:
+        before = [*STARTED, rank(0, 1, h.CHECKPOINT, 1, h.NO_ANSWER), replace(RESTARTED, process=3, extra=5)]
+        call = rank(1, 2, h.CHECKPOINT, 1, h.NO_ANSWER)
+        self.plant(Promise.RESTORE, before, call, replace(call, process=2))
+
+    def test_store_is_lost_although_no_restore_came_for_24_leases(self) -> None:
+        before = [*RACE, outsider(0, 3, h.LEFT_ALONE), outsider(0, 4, h.ACCEPT_LOSS),
+                  replace(RESTARTED, start=6e6, end=7e6)]
+        self.misread(Promise.KEPT, before, outsider(1, 5, h.INSPECT_BY_CALL, LENT), CHECKPOINTED)
 
     def test_loss_of_a_spare_restarts_the_job(self) -> None:
         self.plant(Promise.REJOIN, STARTED, rank(0, 9, h.RESTORE), rank(0, 3, h.RESTORE),

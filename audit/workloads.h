@@ -28,6 +28,12 @@ struct Finding {
 };
 // Of which step a raw dump of that job's array "torus" is, and how many of its cells are not.
 Finding check_torus(std::span<const std::uint64_t> torus);
+// One rank, of any number, of a job on plain and tiled arrays, until FOLDER/stop exists. It needs 64M.
+int arrays(History& history, const std::string& folder);
+// The same as `check_torus`, for that job's array "cube".
+Finding check_cube(std::span<const std::uint64_t> cells);
+// Gets boxes of the cube from outside the job, until `stop` exists.
+int peek(History& history, const char* socket, const std::string& stop);
 // One rank of a job that tries its steps in ever new ways, until FOLDER/stop exists. It needs 256M.
 int rewinder(History& history, const std::string& folder);
 // One of five ranks that race, until FOLDER/stop exists. If FOLDER/fail does, one exits with 3.
