@@ -26,14 +26,7 @@ Checked<Premises> premises_of(Attachment& self, const char* name) {
 Checked<Array> plain(Attachment& self, const Array& array) {
   const auto location = locate(*self.link, arrays::name_of(array), self.place->in_job);
   ARRAYS_TRY(location);
-  const auto& [premises, heading, stamp] = *location;
-  // The cut is that of an attempt which failed, and the checkpoint may be from before it.
-  if (self.place->in_job && premises.tiled() && stamp.job == Stamp::Job::yet_to_restore &&
-      stamp.block == Block::held) {
-    self.tiles.expect_plain(premises);
-    return array;
-  }
-  ARRAYS_TRY(premises.check_plain({self.connection}));
+  ARRAYS_TRY(location->premises.check_plain({self.connection}));
   if (!self.place->in_job) ARRAYS_TRY(self.views.add(Views::View::plain(*location)));
   return array;
 }

@@ -104,6 +104,7 @@ Checked<Opening::Plan> Opening::make_plan(bool repeated) {
     if (!self_.place->in_job) ARRAYS_TRY(check_no_job());
     if (premises && !repeated) ARRAYS_TRY(self_.tiles.viewers().check_alone(*self_.link, *premises, outlast));
     ARRAYS_TRY(give_notice(premises, *before));
+    if (premises && self_.place->in_job && premises->is_plain(*before)) ARRAYS_TRY(note_tiling());
     if (premises) plan = plan_move(*premises, repeated);
     ARRAYS_TRY(plan);
     const std::uint64_t spare =
@@ -166,6 +167,18 @@ Checked<void> Opening::give_notice(const Checked<Premises>& premises, const Head
   if (stamp->job == Stamp::Job::restored) return {};
   const call::Spread spread{premises->shards(self_.link->layout(), before.state == Heading::State::staged)};
   return arrays::ask(self_.connection, spread, {}).map([](const Answer&) {});
+}
+
+// Its launchers then put the block back before they start the ranks again.
+Checked<void> Opening::note_tiling() const {
+  const auto note = [](job::JobRecord& record) {
+    return record.active() && !std::exchange(record.tiled_plain_array, true);
+  };
+  const auto noted = job::read_record(self_.connection).and_then([&](const job::JobRecord& known) {
+    return job::change_record(self_.connection, known, note);
+  });
+  if (!noted) return arrays::refuse(last_error(), raw(noted.error()));
+  return {};
 }
 
 // A process that only wants to look would take the array from under a job's ranks, or the job's room.

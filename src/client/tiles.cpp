@@ -134,23 +134,14 @@ std::shared_ptr<Tile> OpenTiles::find(std::uint64_t id) {
   return found == tiles_.end() ? nullptr : found->second;
 }
 
-void OpenTiles::expect_plain(const arrays::Premises& premises) {
-  const std::lock_guard guard{mutex_};
-  expected_plain_.insert_or_assign(premises.number(), premises);
-}
-
 int OpenTiles::after_restore(Attachment& self) {
   // The restore is done, and a call that was made again would be another.
   const auto whole = Caller::Whole::to_the_end(*self.link);
   const std::lock_guard guard{mutex_};
-  Checked<void> as_expected;
-  for (const auto& [number, premises] : std::exchange(expected_plain_, {})) {
-    if (as_expected) as_expected = premises.check_plain({self.connection});
-  }
   for (const auto& [id, tile] : tiles_) {
     if (const auto moved = tile->after_restore(self); !moved) return arrays::report(moved.error());
   }
-  return as_expected ? FDSM_OK : arrays::report(as_expected.error());
+  return FDSM_OK;
 }
 
 }  // namespace fdsm

@@ -64,15 +64,12 @@ class OpenTiles {
   [[nodiscard]] std::shared_ptr<Tile> find(std::uint64_t id);
   /// A restore may have brought back another cut. Returns a code of the C API.
   [[nodiscard]] int after_restore(Attachment& self);
-  /// The program was given this array as a plain one, on trust that the coming restore makes it so.
-  void expect_plain(const arrays::Premises& premises);
   [[nodiscard]] Viewers& viewers() { return viewers_; }
 
  private:
   std::mutex mutex_;
   std::map<std::uint64_t, std::shared_ptr<Tile>> tiles_;
   std::uint64_t last_id_ = 0;
-  std::map<std::size_t, arrays::Premises> expected_plain_;
   Viewers viewers_;
 };
 

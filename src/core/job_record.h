@@ -119,7 +119,8 @@ struct JobRecord {
   State previous_state = State::none;
   bool restores = false;  ///< The job has called fdsm_restore, so it can be started again.
   bool has_checkpoint = false;
-  bool erasing_until_format_2 = false;
+  /// The job has tiled a plain array, which its next attempt may use before its restore. From format 3.
+  bool tiled_plain_array = false;
   bool kept_unrestored = false;  ///< The checkpoint has what `wrote_unrestored` tells of. From format 3.
   bool after_loss = false;       ///< The last attempt was ended by a failure, and not to spread the ranks.
   bool fresh = false;            ///< This run erases the block when its job starts.
@@ -279,7 +280,7 @@ inline void JobRecord::commit(std::uint64_t at_step, std::uint32_t numbers) {
 
 inline bool JobRecord::rewound(std::uint32_t number) {
   if (!rewinding || restore != number) return false;
-  rewinding = false;
+  rewinding = tiled_plain_array = false;
   if (block.now == Block::held) return true;
   settle();
   mid_step = overwritten = false;
@@ -353,7 +354,7 @@ inline std::optional<JobRecord> JobRecord::from(std::span<const std::byte, page_
   // Format 2 did not say what state the block was in, so it gets the most careful that fits.
   if (record.format == second_format) {
     record.format = current_format;
-    const bool erasing = std::exchange(record.erasing_until_format_2, false);
+    const bool erasing = std::exchange(record.tiled_plain_array, false);  // That byte said so then.
     const bool unfinished = !erasing && record.last_job.ranks != 0 && !record.last_job.finished;
     record.beyond_recall = unfinished && !record.has_checkpoint;
     record.wrote_unrestored = record.kept_unrestored = unfinished && !record.restores;

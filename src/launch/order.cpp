@@ -196,9 +196,10 @@ std::string describe_start(const JobRecord& record, const Order& order) {
 }
 
 void plan_rewind(JobRecord& record) {
-  const bool needed =
-      (record.restores || record.follows_restorer) && (record.uses_block_early || record.unlaunched);
-  if (!needed || !record.has_checkpoint || !record.unsettled()) return;
+  const bool meets_lost_pages = (record.restores || record.follows_restorer) &&
+                                (record.uses_block_early || record.unlaunched) && record.unsettled();
+  const bool meets_tiles = record.restores && record.tiled_plain_array && record.block.now == Block::held;
+  if (!record.has_checkpoint || !(meets_lost_pages || meets_tiles)) return;
   record.rewinding = true;
   ++record.restore;
 }

@@ -444,6 +444,26 @@ class Restarts(RecutTest):
             )
             self.assertIn("1 restart", output)
 
+    def test_its_cells_are_in_order_before_the_restore_too(self):
+        np.save(self.folder / "in.npy", np.arange(1.0, np.prod(SHAPE) + 1).reshape(SHAPE))
+        run(FDSM, "load", "--dir", self.dir, "--array", "a", self.folder / "in.npy")
+        code = """
+            assert (block["a"] == whole).all()
+            block.restore()
+            block.tile("a", shape, halo=1)
+            tries = os.path.getsize("tries")
+            block.barrier()
+            if rank == 1 and tries < 3:
+                with open("tries", "a") as counted:
+                    counted.write("x")
+                os._exit(3) if tries == 2 else die()
+            block.barrier()
+        """
+        (self.folder / "tries").touch()
+        status, output = self.attempt(2, code)
+        self.assertEqual(status, 3, output)
+        self.job(2, code)
+
     def test_an_array_that_was_made_as_tiles_and_then_loaded_is_plain_again(self):
         self.job(2, FILL)
         np.save(self.folder / "in.npy", np.arange(1.0, np.prod(SHAPE) + 1).reshape(SHAPE))
