@@ -6,4 +6,4 @@
 - **Cause:** They copy page by page, so their first pages changed what later ones took.
 - **Fix:** A buffer that overlaps the range, or the array, is replaced by a private copy for the call, as `memmove` would behave.
 - **Test:** `Calls.ABufferMayOverlapWhatTheCallCopies`.
-- **Cost:** Such a call needs as much memory again as it copies.
+- **Cost:** Such a call needs as much memory again as it copies, unless [the buffer is that very range](write-in-place-needs-copy.md).

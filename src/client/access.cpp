@@ -25,9 +25,11 @@ struct Range {
     return bytes == 0 ? 0 : (offset + bytes - 1) / page_size - offset / page_size + 1;
   }
 
-  /// If so, a call's first pages would change the bytes that its later ones are to copy.
+  /// If so, a call's first pages would change the bytes that its later ones are to copy. In the range itself,
+  /// each page only takes its own.
   [[nodiscard]] bool overlaps(const void* buffer) const {
-    return overlaps_offsets(buffer, bytes, offset, offset + bytes);
+    return reinterpret_cast<std::uintptr_t>(buffer) != block_address + offset &&
+           overlaps_offsets(buffer, bytes, offset, offset + bytes);
   }
 
   [[nodiscard]] Piece piece(std::size_t index) const {

@@ -3,7 +3,6 @@
 import sys
 import unittest
 
-from known_issue import known_issue
 from user import BUILD, UserTest, cluster, run, socket_of
 
 IN_PLACE = """
@@ -25,9 +24,7 @@ class Room(UserTest):
     def test_a_write_of_a_range_from_itself_needs_no_copy(self) -> None:
         with cluster(self.folder / "cluster", 5, "128M") as folder:
             output = run(sys.executable, "-c", IN_PLACE, BUILD / "lib" / "libfdsm.so", socket_of(folder))
-        self.assertRegex(output, "written|bad_alloc")
-        with known_issue("write-in-place-needs-copy"):
-            self.assertIn("written", output)
+        self.assertIn("written", output)
 
 
 if __name__ == "__main__":
