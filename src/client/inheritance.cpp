@@ -125,8 +125,7 @@ void claim() {
   Outcome outcome{};
   auto link = NodeLink::open(inherited.plate.socket.data(), outcome, Timeout{});
   if (!link) give_up(last_error());
-  if (Nameplate::of(*link).cluster != inherited.plate.cluster)
-    give_up("the socket leads to another cluster now");
+  if (!inherited.plate.is_beside(*link)) give_up("the socket leads to another cluster now");
   auto attachment = std::make_unique<Attachment>(std::move(link));
   // The child of a rank is a part of that rank, so it may store, and it ends with the attempt.
   if (join_parents_job(*attachment->link, attachment->place) != FDSM_OK) give_up(last_error());
@@ -207,7 +206,12 @@ void admit_faults() {
 }
 
 Result<> make_room(const NodeLink& link) {
-  if (is_heir() && Nameplate::of(link).cluster != inherited.plate.cluster) {
+  const Result<bool> same =
+      is_heir() ? inherited.plate.shares_block(link, ::getpid(), std::chrono::ceil<Timeout>(link.lease()))
+                : true;
+  if (!same)
+    return fail("this is a child of fork, whose parent's pointers need their block: " + same.error().message);
+  if (!*same) {
     return fail(
         "this is a child of fork, whose parent's pointers lead to another cluster's block at the same "
         "address; "

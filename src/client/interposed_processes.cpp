@@ -25,21 +25,24 @@ bool may_be_in_a_block(const iovec& buffer) {
 /// process.
 class TheirBlock {
  public:
-  explicit TheirBlock(const Nameplate& plate) : mapping_(Mapping::current()) {
-    if (mapping_ != nullptr && mapping_->nameplate().cluster == plate.cluster) return;
+  TheirBlock(const Nameplate& plate, pid_t process) : mapping_(Mapping::current()) {
+    const auto leads_there = [&](const NodeLink& link) {
+      const auto same = plate.shares_block(link, process, Timeout{});
+      if (!same) give_up(same.error().message);
+      return *same;
+    };
+    if (mapping_ != nullptr && leads_there(mapping_->link())) return;
     Outcome outcome{};
     // A rank may write where others may not, but only through its own node.
     if (std::getenv("FDSM_ATTEMPT") != nullptr) {
-      if (auto own = NodeLink::open(nullptr, outcome, Timeout{});
-          own && Nameplate::of(*own).cluster == plate.cluster) {
+      if (auto own = NodeLink::open(nullptr, outcome, Timeout{}); own && leads_there(*own)) {
         visit_.emplace(std::move(own));
         if (join_job(*visit_->link, false, visit_->place) != FDSM_OK) give_up(last_error());
         return;
       }
     }
-    auto link = NodeLink::open(plate.socket.data(), outcome, Timeout{});
+    auto link = plate.visit(process, Timeout{});
     if (!link) give_up(last_error());
-    if (Nameplate::of(*link).cluster != plate.cluster) give_up("its socket leads to another cluster here");
     visit_.emplace(std::move(link));
   }
 
@@ -125,7 +128,8 @@ class OtherProcess {
     bytes = std::min(bytes, plate_->block_bytes - offset);
     const std::size_t done = way() == Way::in ? read_in_time(*plate_, ordinary, address, bytes) : 0;
     if (done < bytes)
-      (block_ ? *block_ : block_.emplace(*plate_)).copy(way(), ordinary + done, address + done, bytes - done);
+      (block_ ? *block_ : block_.emplace(*plate_, process_))
+          .copy(way(), ordinary + done, address + done, bytes - done);
     return static_cast<ssize_t>(bytes);
   }
 

@@ -21,9 +21,6 @@ class Mapping {
   [[nodiscard]] void* base() const { return region_.data(); }
   [[nodiscard]] NodeLink& link() const { return link_; }
   [[nodiscard]] bool serves_kernel_faults() const { return userfault_.serves_kernel_faults(); }
-  [[nodiscard]] const Nameplate& nameplate() const {
-    return *reinterpret_cast<const Nameplate*>(nameplate_.data());
-  }
 
   /// This process's, or null.
   [[nodiscard]] static const Mapping* current();

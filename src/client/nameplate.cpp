@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include "client/interposed.h"
 #include "paging/userfault.h"
@@ -27,7 +28,8 @@ std::optional<T> read_from(pid_t process, std::uintptr_t address) {
 Nameplate Nameplate::of(const NodeLink& link) {
   Nameplate plate{.block_bytes = link.layout().block_pages() * page_size,
                   .cluster = link.cluster_name(),
-                  .deadline_address = word(&link.channel().deadline)};
+                  .deadline_address = word(&link.channel().deadline),
+                  .surroundings = link.surroundings()};
   link.socket_path().native().copy(plate.socket.data(), plate.socket.size() - 1);
   return plate;
 }
@@ -37,6 +39,34 @@ std::optional<Nameplate> Nameplate::of(pid_t process) {
   if (!plate || plate->magic != expected_magic) return std::nullopt;
   plate->socket.back() = '\0';
   return plate;
+}
+
+bool Nameplate::is_beside(const NodeLink& link) const {
+  return link.cluster_name() == cluster && link.surroundings().overlap(surroundings);
+}
+
+std::unique_ptr<NodeLink> Nameplate::visit(pid_t process, Timeout patience) const {
+  const auto open = [&](const std::string& root) {
+    Outcome outcome{};
+    auto link = NodeLink::open((root + socket.data()).c_str(), outcome, patience);
+    if (!link || is_beside(*link)) return link;
+    fail(Outcome::invalid, "its socket leads to another cluster here");
+    return decltype(link){};
+  };
+  if (auto link = open(""); link || process == ::getpid()) return link;
+  // A process in a container has other files under the same names.
+  const std::string cause = last_error();
+  auto link = open("/proc/" + std::to_string(process) + "/root");
+  if (!link) fail(Outcome::unavailable, cause);
+  return link;
+}
+
+Result<bool> Nameplate::shares_block(const NodeLink& link, pid_t process, Timeout patience) const {
+  if (link.cluster_name() != cluster) return false;
+  if (is_beside(link)) return true;
+  const auto own = visit(process, patience);
+  if (!own) return fail(std::string{"cannot tell its cluster from a running copy: "} + last_error());
+  return own->cluster() == link.cluster();
 }
 
 std::optional<Time> Nameplate::deadline(pid_t process) const {

@@ -20,10 +20,18 @@ struct Nameplate {
   ClusterName cluster;
   std::uintptr_t deadline_address = 0;  ///< Of its node's deadline, in that process.
   std::array<char, PATH_MAX> socket{};
+  Surroundings surroundings;  ///< Its node's.
 
   [[nodiscard]] static Nameplate of(const NodeLink& link);
   /// Nothing if that process does not map a block, or may not be read.
   [[nodiscard]] static std::optional<Nameplate> of(pid_t process);
+
+  /// True only for a node of the same running cluster. False does not prove another.
+  [[nodiscard]] bool is_beside(const NodeLink& link) const;
+  /// Attaches to the plate's node, as `process` would. Null on failure, with the cause in last_error().
+  [[nodiscard]] std::unique_ptr<NodeLink> visit(pid_t process, Timeout patience) const;
+  /// Whether `link` leads to this block, and not to another cluster or a running copy. That may take a visit.
+  [[nodiscard]] Result<bool> shares_block(const NodeLink& link, pid_t process, Timeout patience) const;
 
   /// Until when the pages that `process` has now are current. Nothing once it has gone.
   [[nodiscard]] std::optional<Time> deadline(pid_t process) const;

@@ -6,7 +6,6 @@ import sys
 import time
 import unittest
 
-from known_issue import known_issue
 from user import FDSM, Background, UserTest, attempt, cluster, python_on, run, socket_of
 
 
@@ -41,6 +40,55 @@ print(block.read(0, 1)[0], copy.read(0, 1)[0])
 """
     with python_on(first, 0, code) as program:
         test.assertEqual(program.finish(), (0, "0 120\n"))
+
+
+def copy_between_processes(test, writers, targets, hidden=False):
+    """What the two nodes have once a process of the first has stored 42 into one of the second.
+
+    If `hidden`, the writer cannot see the second's folder, as in a container.
+    """
+    for node in writers, targets:
+        with python_on(*node, "block.array('a', 1, 'u1')[0] = 0; block.sync()") as eraser:
+            test.assertEqual(eraser.finish(), (0, ""))
+    with python_on(*targets, "block.array('a', 1, 'u1'); print('mapped'); signal.pause()") as target:
+        target.await_line("mapped")
+        code = f"""
+import ctypes
+from fdsm._library import c
+other = fdsm.attach({str(socket_of(*targets))!r})
+if {hidden}:
+    new_mounts, all_private = 0x20000, ctypes.c_ulong(0x44000)
+    assert c.unshare(new_mounts) == 0 and c.mount(None, b"/", None, all_private, None) == 0
+    assert c.mount(b"none", {bytes(targets[0])!r}, b"tmpfs", ctypes.c_ulong(0), None) == 0
+here, byte = block.array("a", 1, "u1"), numpy.full(1, 42, "u1")
+lists = [(ctypes.c_size_t * 2)(array.ctypes.data, 1) for array in (byte, here)]
+one, none = ctypes.c_ulong(1), ctypes.c_ulong(0)
+assert c.process_vm_writev({target.process.pid}, lists[0], one, lists[1], one, none) == 1
+print(here[0], other.get("a")[0])
+"""
+        with python_on(*writers, code) as writer:
+            status, output = writer.finish()
+    test.assertEqual(status, 0, output)
+    return tuple(output.split())
+
+
+def map_in_child(test, parents, childs):
+    code = f"""
+import os
+block.map()
+if os.fork() == 0:
+    try:
+        fdsm.attach({str(socket_of(*childs))!r}).map()
+        print("mapped", flush=True)
+    except fdsm.Invalid as error:
+        print(error, flush=True)
+    os._exit(0)
+os.wait()
+"""
+    with python_on(*parents, code) as program:
+        status, output = program.finish()
+    test.assertEqual(status, 0, output)
+    return output
 
 
 class Names(UserTest):
@@ -110,26 +158,9 @@ class NetworksOfTheirOwn(UserTest):
                 self.assertEqual(reader.finish(), (0, ""))
         expect_two_clusters(self, first, second)
 
-        for folder in first, second:
-            with python_on(folder, 0, "block.write(0, bytes(1))") as eraser:
-                self.assertEqual(eraser.finish(), (0, ""))
-        sleeper = "block.array('a', 1, 'u1'); print('mapped'); signal.pause()"
-        with python_on(second, 0, sleeper) as target:
-            target.await_line("mapped")
-            code = f"""
-import ctypes
-from fdsm._library import c
-here, byte = block.array("a", 1, "u1"), numpy.full(1, 42, "u1")
-lists = [(ctypes.c_size_t * 2)(array.ctypes.data, 1) for array in (byte, here)]
-one, none = ctypes.c_ulong(1), ctypes.c_ulong(0)
-assert c.process_vm_writev({target.process.pid}, lists[0], one, lists[1], one, none) == 1
-print(here[0])
-"""
-            with python_on(first, 0, code) as writer:
-                status, output = writer.finish()
-        self.assertEqual(status, 0, output)
-        with known_issue("process-vm-takes-copy-for-original"):
-            self.assertEqual(output, "0\n")
+        for hidden in False, True:
+            self.assertEqual(copy_between_processes(self, (first, 0), (second, 0), hidden), ("0", "42"))
+        self.assertIn("another cluster's block", map_in_child(self, (first, 0), (second, 0)))
 
     def test_an_attach_that_waits_to_tell_them_apart_holds_up_no_other_handle(self):
         first, second = self.folder / "first", self.folder / "second"
@@ -175,6 +206,11 @@ with fdsm.attach(sys.argv[1]) as other:
         self.start(networks[1], second, 1)
         with python_on(second, 1, "block.read(0, 1)") as reader:
             self.assertEqual(reader.finish(), (0, ""))
+        for hidden in False, True:
+            self.assertEqual(copy_between_processes(self, (first, 0), (second, 1), hidden), ("42", "42"))
+        self.assertEqual(map_in_child(self, (first, 0), (second, 1)), "mapped\n")
+        with python_on(first, 0, "block.put('a', 0, (0,))") as eraser:
+            self.assertEqual(eraser.finish(), (0, ""))
         expect_one_cluster(self, first, second)
 
 
