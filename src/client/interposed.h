@@ -22,8 +22,12 @@ namespace fdsm {
 
 /// For the libraries that pin memory, which a program may have linked or loaded before this one.
 void step_in_front_of_pinners();
-/// For the OpenMP runtimes that are loaded now or later.
+/// For the object at `address`, which has just been loaded and may have brought its own copy of one.
+void bind_to_own_pinners(std::uintptr_t address);
+/// For the OpenMP runtimes that are loaded.
 void step_in_front_of_openmp();
+/// Steps in front of both kinds, and of those that are loaded later.
+void follow_loading();
 
 /// Returns once the objects that other threads are loading have been bound and have run their constructors.
 void wait_for_loader();
@@ -34,6 +38,8 @@ struct Route {
 };
 /// Rebinds the calls of every object, present and future. False if some may still go the old way.
 [[nodiscard]] bool divert(std::span<const Route> routes);
+/// Rebinds one entry in an object's table of addresses.
+[[nodiscard]] bool bind_slot(const std::uintptr_t* slot, void* function);
 
 /// The arguments of a system call. Each `admits` says why, and sets errno, when it refuses one.
 using Arguments = std::array<std::uintptr_t, 6>;

@@ -109,9 +109,11 @@ void add_routes(const LoadedObject& object, std::vector<Route>& routes) {
   }
 }
 
+}  // namespace
+
 // This may run among the constructors of objects that are being loaded. Opening one of those, even with
 // RTLD_NOLOAD, would run its own out of turn.
-void divert_runtimes() {
+void step_in_front_of_openmp() {
   std::vector<Route> routes;
   any_loaded_object([&](const LoadedObject& object) {
     add_routes(object, routes);
@@ -119,25 +121,6 @@ void divert_runtimes() {
   });
   if (!routes.empty() && !divert(routes))
     say("OpenMP's locks will not work in the block, since this system forbids rebinding them");
-}
-
-constinit std::atomic<bool> follows_loading{false};
-
-}  // namespace
-
-void step_in_front_of_openmp() {
-  // Objects that are loaded from now on must find the function below.
-  if (Dl_info self{}; !follows_loading.exchange(true) && ::dladdr(&originals, &self) != 0)
-    ::dlopen(self.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_GLOBAL);
-  divert_runtimes();
-  wait_for_loader();  // A thread that is loading may have come first to a runtime.
-}
-
-// Every object calls this, if anyone defines it, once it is bound and before its own code runs. It is meant
-// for gprof, whose definition in the program comes first. Standing in front of dlopen would change where it
-// searches.
-extern "C" void __gmon_start__() {  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*)
-  if (follows_loading) divert_runtimes();
 }
 
 }  // namespace fdsm

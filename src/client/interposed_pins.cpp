@@ -4,12 +4,14 @@
 #include <linux/io_uring.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
 #include "client/interposed.h"
 #include "client/loaded_object.h"
 #include "client/mapped_range.h"
+#include "client/process.h"
 
 namespace fdsm {
 namespace {
@@ -70,8 +72,8 @@ void spoil_reads_into_block(Word address) {
 /// Every function below takes at most six words, and returns an int or a pointer.
 using AnyCall = Word(Word, Word, Word, Word, Word, Word);
 
-Word pass_on(Next<AnyCall>& next, const Arguments& arguments) {
-  // The caller may have brought its own copy of the library under another name, as Python packages do.
+/// For a caller that has not been bound to a copy of its own.
+AnyCall* any_original(Next<AnyCall>& next) {
   std::string copy;
   const auto has_it = [&](const LoadedObject& object) {
     copy = object.path();
@@ -79,23 +81,23 @@ Word pass_on(Next<AnyCall>& next, const Arguments& arguments) {
   };
   if (next.find() == nullptr && any_loaded_object(has_it))
     next.find_in(copy.c_str(), RTLD_LAZY | RTLD_NOLOAD);
-  return std::apply(next, arguments);
+  return next.find(RTLD_LAZY);
 }
 
-Word submit(Next<AnyCall>& next, const Arguments& arguments) {
+Word submit(AnyCall* original, const Arguments& arguments) {
   spoil_reads_into_block(arguments[0]);
-  return pass_on(next, arguments);
+  return std::apply(original, arguments);
 }
 
 template <std::size_t list, std::size_t count>
-Word register_buffers(Next<AnyCall>& next, const Arguments& arguments) {
-  return admits_registration(arguments[list], arguments[count]) ? pass_on(next, arguments)
+Word register_buffers(AnyCall* original, const Arguments& arguments) {
+  return admits_registration(arguments[list], arguments[count]) ? std::apply(original, arguments)
                                                                 : static_cast<Word>(-EFAULT);
 }
 
-Word register_for_rdma(Next<AnyCall>& next, const Arguments& arguments) {
+Word register_for_rdma(AnyCall* original, const Arguments& arguments) {
   return !in_block(arguments[1]) || refuse_registration("to register the block for RDMA")
-             ? pass_on(next, arguments)
+             ? std::apply(original, arguments)
              : 0;
 }
 
@@ -117,17 +119,110 @@ Word register_for_rdma(Next<AnyCall>& next, const Arguments& arguments) {
 #define DEFINE(name, library, version, check)                                      \
   static constinit Next<AnyCall> next_##name{#name, library};                      \
   extern "C" Word checked_##name(Word a, Word b, Word c, Word d, Word e, Word f) { \
-    return check(next_##name, {a, b, c, d, e, f});                                 \
+    return check(any_original(next_##name), {a, b, c, d, e, f});                   \
   }                                                                                \
   FDSM_STAND_IN(checked_##name, #name "@" version);
 PINNING_CALLS(DEFINE)
 
+namespace {
+
+struct Function {
+  Next<AnyCall>* next;
+  AnyCall* exported;
+  Word (*check)(AnyCall* original, const Arguments& arguments);
+};
+
+#define FUNCTION(name, library, version, check) Function{&next_##name, checked_##name, check},
+constexpr std::array functions{PINNING_CALLS(FUNCTION)};
+
+// Each binary Python package may bring its own, under another name, and each copy needs its own stand-ins.
+constexpr std::size_t most_copies = 64;
+constinit std::array<AnyCall*, most_copies * functions.size()> originals{};
+
+template <std::size_t entry>
+Word stand_in(Word a, Word b, Word c, Word d, Word e, Word f) {
+  return functions[entry % functions.size()].check(originals[entry], {a, b, c, d, e, f});
+}
+
+constexpr auto stand_ins = []<std::size_t... entry>(std::index_sequence<entry...>) {
+  return std::array<AnyCall*, originals.size()>{stand_in<entry>...};
+}(std::make_index_sequence<originals.size()>{});
+
+AnyCall* definition(const LoadedObject& object, std::size_t function) {
+  return reinterpret_cast<AnyCall*>(object.function(functions[function].next->name()));
+}
+
+/// The one that `original` has, or else one of no copy that is still loaded. Only during a visit.
+void* stand_in_for(AnyCall* original, std::size_t function) {
+  if (original == functions[function].exported) return reinterpret_cast<void*>(original);
+  for (std::size_t entry = function; entry < originals.size(); entry += functions.size()) {
+    if (original == originals[entry] || original == stand_ins[entry])
+      return reinterpret_cast<void*>(stand_ins[entry]);
+  }
+  for (std::size_t entry = function; entry < originals.size(); entry += functions.size()) {
+    const auto has_it = [&](const LoadedObject& object) {
+      AnyCall* const other = definition(object, function);
+      return other != nullptr && (other == originals[entry] || other == stand_ins[entry]);
+    };
+    if (any_loaded_object(has_it)) continue;
+    originals[entry] = original;
+    return reinterpret_cast<void*>(stand_ins[entry]);
+  }
+  end_process("it has too many copies of libibverbs or liburing for their calls to be checked");
+}
+
+struct Binding {
+  const char* name;
+  const Word* slot;
+  void* stand_in;
+};
+
+void add_bindings(const LoadedObject& caller, const LoadedObject& copy, std::vector<Binding>& bindings) {
+  for (std::size_t function = 0; function < functions.size(); ++function) {
+    AnyCall* const original = definition(copy, function);
+    if (original == nullptr) continue;
+    const char* const name = functions[function].next->name();
+    for (const Word* slot : caller.slots_for(name)) {
+      // One that is bound at its first call leads into the caller until then.
+      const bool comes_here = *slot == word(functions[function].exported) || caller.contains(*slot);
+      if (comes_here && std::ranges::count(bindings, slot, &Binding::slot) == 0)
+        bindings.push_back({name, slot, stand_in_for(original, function)});
+    }
+  }
+}
+
+}  // namespace
+
 void step_in_front_of_pinners() {
-#define ROUTE(name, library, version, check) \
-  Route{reinterpret_cast<void*>(next_##name.find()), reinterpret_cast<void*>(checked_##name)},
-  std::vector routes{PINNING_CALLS(ROUTE)};
-  std::erase_if(routes, [](const Route& route) { return route.from == nullptr; });
+  std::vector<Route> routes;
+  for (std::size_t function = 0; function < functions.size(); ++function) {
+    AnyCall* const usual = functions[function].next->find();
+    if (usual != nullptr)
+      routes.push_back(
+          {reinterpret_cast<void*>(usual), reinterpret_cast<void*>(functions[function].exported)});
+    any_loaded_object([&](const LoadedObject& object) {
+      if (AnyCall* const original = definition(object, function); original != nullptr && original != usual)
+        routes.push_back({reinterpret_cast<void*>(original), stand_in_for(original, function)});
+      return false;
+    });
+  }
   if (!routes.empty()) (void)divert(routes);
+}
+
+void bind_to_own_pinners(std::uintptr_t address) {
+  std::vector<Binding> bindings;
+  any_loaded_object([&](const LoadedObject& caller) {
+    if (!caller.contains(address)) return false;
+    any_loaded_object([&](const LoadedObject& copy) {
+      if (copy.contains(address) || caller.needs(copy)) add_bindings(caller, copy, bindings);
+      return false;
+    });
+    return true;
+  });
+  for (const Binding& binding : bindings) {
+    // A global copy has got the caller's other calls.
+    if (::dlsym(RTLD_DEFAULT, binding.name) == nullptr) (void)bind_slot(binding.slot, binding.stand_in);
+  }
 }
 
 bool refuse_asynchronous_read() { return refuse_registration("an asynchronous read into the block"); }

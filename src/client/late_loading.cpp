@@ -124,26 +124,8 @@ class Diversion {
   }
 
   void rebind(const LoadedObject& object) {
-    rebind(object.base(), object.table<ElfW(Rela)>(DT_RELA), object.entry(DT_RELASZ));
-    if (object.entry(DT_PLTREL) == DT_RELA)
-      rebind(object.base(), object.table<ElfW(Rela)>(DT_JMPREL), object.entry(DT_PLTRELSZ));
+    for (const auto relocations : object.relocations()) rebind(object.base(), relocations);
   }
-
-  /// Nothing that was found still leads the old way.
-  [[nodiscard]] bool complete() const { return complete_; }
-
- private:
-  void rebind(Address base, const ElfW(Rela) * first, std::size_t bytes) {
-    for (const auto& relocation : std::span{first, bytes / sizeof *first}) {
-      if (ELF64_R_SYM(relocation.r_info) == 0 || relocation.r_offset % sizeof(Address) != 0) continue;
-      auto* const slot = at<Address>(base + relocation.r_offset);
-      const auto route = std::ranges::find(routes_, read_slot(slot), &Change::first);
-      if (route != routes_.end()) overwrite(slot, route->second);
-    }
-  }
-
-  // A relocation may name less than a word.
-  __attribute__((no_sanitize("address"))) static Address read_slot(const Address* slot) { return *slot; }
 
   /// Through the kernel, which writes to read-only pages without changing what other threads may do with
   /// them.
@@ -153,6 +135,22 @@ class Diversion {
     complete_ = complete_ && done;
     return done;
   }
+
+  /// Nothing that was found still leads the old way.
+  [[nodiscard]] bool complete() const { return complete_; }
+
+ private:
+  void rebind(Address base, std::span<const ElfW(Rela)> relocations) {
+    for (const auto& relocation : relocations) {
+      if (ELF64_R_SYM(relocation.r_info) == 0 || relocation.r_offset % sizeof(Address) != 0) continue;
+      auto* const slot = at<Address>(base + relocation.r_offset);
+      const auto route = std::ranges::find(routes_, read_slot(slot), &Change::first);
+      if (route != routes_.end()) overwrite(slot, route->second);
+    }
+  }
+
+  // A relocation may name less than a word.
+  __attribute__((no_sanitize("address"))) static Address read_slot(const Address* slot) { return *slot; }
 
   using Change = std::pair<Address, Address>;
   Fd memory_{::open("/proc/self/mem", O_WRONLY | O_CLOEXEC)};
@@ -183,7 +181,31 @@ bool divert_libc(std::span<const char* const> names) {
   return ::dlsym(RTLD_DEFAULT, names[0]) != ::dlsym(libc, names[0]) || divert_libc(names);
 }();
 
+constinit std::atomic<bool> follows_loading{false};
+/// An object whose constructors come before the library's was loaded with it.
+constinit bool constructed = false;
+[[gnu::constructor]] void note_construction() { constructed = true; }
+
 }  // namespace
+
+void follow_loading() {
+  // Objects that are loaded from now on must find the function below.
+  if (Dl_info self{}; !follows_loading.exchange(true) && ::dladdr(&interposed, &self) != 0)
+    ::dlopen(self.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_GLOBAL);
+  step_in_front_of_pinners();
+  step_in_front_of_openmp();
+  wait_for_loader();  // A thread that is loading may have come first to a runtime.
+}
+
+// Every object calls this, if anyone defines it, once it is bound and before its own code runs. It is meant
+// for gprof, whose definition in the program comes first. Standing in front of dlopen would change where it
+// searches.
+extern "C" void __gmon_start__() {  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*)
+  if (constructed) bind_to_own_pinners(word(__builtin_return_address(0)));
+  if (follows_loading) step_in_front_of_openmp();
+}
+
+bool bind_slot(const Address* slot, void* function) { return Diversion{}.overwrite(slot, word(function)); }
 
 void wait_for_loader() { ::dlclose(::dlopen(nullptr, RTLD_LAZY)); }
 

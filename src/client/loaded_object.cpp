@@ -1,5 +1,6 @@
 #include "client/loaded_object.h"
 
+#include <algorithm>
 #include <cstdint>
 #include <utility>
 
@@ -33,12 +34,20 @@ std::pair<std::size_t, std::size_t> rows_for(const LoadedObject& object, std::st
 
 }  // namespace
 
-ElfW(Xword) LoadedObject::entry(ElfW(Sxword) tag) const {
+std::span<const ElfW(Dyn)> LoadedObject::entries() const {
   for (const auto& segment : segments()) {
     if (segment.p_type != PT_DYNAMIC) continue;
-    for (const auto* row = at<const ElfW(Dyn)>(base() + segment.p_vaddr); row->d_tag != DT_NULL; ++row) {
-      if (row->d_tag == tag) return row->d_un.d_val;
-    }
+    const auto* const first = at<const ElfW(Dyn)>(base() + segment.p_vaddr);
+    const auto* end = first;
+    while (end->d_tag != DT_NULL) ++end;
+    return {first, end};
+  }
+  return {};
+}
+
+ElfW(Xword) LoadedObject::entry(ElfW(Sxword) tag) const {
+  for (const auto& row : entries()) {
+    if (row.d_tag == tag) return row.d_un.d_val;
   }
   return 0;
 }
@@ -61,6 +70,44 @@ void* LoadedObject::function(std::string_view name) const {
       return at<void>(base() + symbol.st_value);
   }
   return nullptr;
+}
+
+bool LoadedObject::contains(ElfW(Addr) address) const {
+  return std::ranges::any_of(segments(), [&](const ElfW(Phdr) & segment) {
+    return segment.p_type == PT_LOAD && address - (base() + segment.p_vaddr) < segment.p_memsz;
+  });
+}
+
+bool LoadedObject::needs(const LoadedObject& other) const {
+  const ElfW(Xword) own_name = other.entry(DT_SONAME);
+  const std::array<std::string_view, 3> names{other.path(), other.path().substr(other.path().rfind('/') + 1),
+                                              own_name == 0 ? "" : other.table<char>(DT_STRTAB) + own_name};
+  const auto* const strings = table<char>(DT_STRTAB);
+  return std::ranges::any_of(entries(), [&](const ElfW(Dyn) & row) {
+    return row.d_tag == DT_NEEDED && std::ranges::count(names, strings + row.d_un.d_val) != 0;
+  });
+}
+
+std::array<std::span<const ElfW(Rela)>, 2> LoadedObject::relocations() const {
+  const auto rows = [&](ElfW(Sxword) tag, ElfW(Xword) bytes) {
+    return std::span{table<ElfW(Rela)>(tag), bytes / sizeof(ElfW(Rela))};
+  };
+  return {rows(DT_RELA, entry(DT_RELASZ)),
+          rows(DT_JMPREL, entry(DT_PLTREL) == DT_RELA ? entry(DT_PLTRELSZ) : 0)};
+}
+
+std::vector<const ElfW(Addr) *> LoadedObject::slots_for(std::string_view name) const {
+  const auto* const symbols = table<ElfW(Sym)>(DT_SYMTAB);
+  const auto* const names = table<char>(DT_STRTAB);
+  std::vector<const ElfW(Addr)*> slots;
+  for (const auto rows : relocations()) {
+    for (const auto& row : rows) {
+      const std::size_t symbol = ELF64_R_SYM(row.r_info);
+      if (symbol != 0 && row.r_offset % sizeof(ElfW(Addr)) == 0 && name == names + symbols[symbol].st_name)
+        slots.push_back(at<const ElfW(Addr)>(base() + row.r_offset));
+    }
+  }
+  return slots;
 }
 
 }  // namespace fdsm

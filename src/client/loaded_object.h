@@ -3,8 +3,10 @@
 
 #include <link.h>
 
+#include <array>
 #include <span>
 #include <string_view>
+#include <vector>
 
 namespace fdsm {
 
@@ -31,7 +33,16 @@ class LoadedObject {
   /// The default version of a function that this very object exports, or null.
   [[nodiscard]] void* function(std::string_view name) const;
 
+  [[nodiscard]] bool contains(ElfW(Addr) address) const;
+  /// Whether this object was linked with `other`.
+  [[nodiscard]] bool needs(const LoadedObject& other) const;
+  /// Those of its data and its calls.
+  [[nodiscard]] std::array<std::span<const ElfW(Rela)>, 2> relocations() const;
+  /// The words in which the loader puts the address of `name` for this object.
+  [[nodiscard]] std::vector<const ElfW(Addr) *> slots_for(std::string_view name) const;
+
  private:
+  [[nodiscard]] std::span<const ElfW(Dyn)> entries() const;
   [[nodiscard]] const void* address_in(ElfW(Sxword) tag) const;
 
   const dl_phdr_info& object_;

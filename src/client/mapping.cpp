@@ -114,10 +114,7 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
     fail(outcome = Outcome::fenced, whole.error().message);
     return whole;
   }
-  if (uses_loader) {
-    step_in_front_of_pinners();
-    step_in_front_of_openmp();
-  }
+  if (uses_loader) follow_loading();
   if (const auto watched = views.start(); !watched) {
     outcome = static_cast<Outcome>(arrays::report(watched.error()));
     return fail("no views");

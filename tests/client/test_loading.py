@@ -4,7 +4,6 @@ import sys
 import unittest
 from pathlib import Path
 
-from known_issue import known_issue
 from user import BUILD, FDSM, SOURCE, Argument, UserTest, run
 
 PREAMBLE = """
@@ -161,24 +160,45 @@ print(*{runtime.calls_so_far() for runtime in runtimes})
 """
         self.assertEqual(self.after_mapping(code, self.library("omp", RUNTIME)), ["1"])
 
-    def package_that_pins(self, answer: int) -> Path:
+    def package_that_pins(self, answer: int, *options: str) -> Path:
         versions = self.folder / "versions"
         versions.write_text("IBVERBS_1.1 { global: ibv_reg_mr; };")
         call = "int ibv_reg_mr(void* domain, void* memory)"
         script = f"-Wl,--version-script={versions}"
         copy = self.library(f"ibverbs-{answer}", f"{call} {{ return {answer}; }}", script)
-        return self.library(f"package{answer}", call + "; int pin(void) { return ibv_reg_mr(0, 0); }", copy)
+        caller = call + "; int pin(void* memory) { return ibv_reg_mr(0, memory); }"
+        return self.library(f"package{answer}", caller, copy, *options)
 
     def test_a_package_reaches_its_own_copy_of_a_library_that_pins_memory(self) -> None:
         package = self.package_that_pins(42)
-        self.assertEqual(self.after_mapping("print(ctypes.CDLL(sys.argv[1]).pin())", package), ["42"])
+        self.assertEqual(self.after_mapping("print(ctypes.CDLL(sys.argv[1]).pin(None))", package), ["42"])
 
-    def test_two_packages_each_reach_their_own_copy(self) -> None:
-        code = "for package in sys.argv[1:]: print(ctypes.CDLL(package).pin())"
-        first, second = self.after_mapping(code, self.package_that_pins(1), self.package_that_pins(2))
-        self.assertEqual(first, "1")
-        with known_issue("two-copies-of-pinning-library"):
-            self.assertEqual(second, "2")
+    def test_packages_each_reach_their_own_copy(self) -> None:
+        code = """
+import os
+os.dup2(os.open(os.devnull, os.O_WRONLY), 2)
+packages = [ctypes.CDLL(package) for package in sys.argv[1:]]
+for memory in None, ctypes.c_void_p(words.ctypes.data):
+    print(*(package.pin(memory) for package in packages))
+"""
+        options = (), ("-O2",), ("-O2", "-fno-plt", "-Wl,-z,now,-z,relro")
+        packages = [self.package_that_pins(number, *given) for number, given in enumerate(options, 1)]
+        self.assertEqual(self.after_mapping(code, *packages), ["1", "2", "3", "0", "0", "0"])
+
+    def test_a_copy_that_was_loaded_before_the_mapping_is_checked(self) -> None:
+        before = "import ctypes, os, sys; package = ctypes.CDLL(sys.argv[1]); "
+        before += "os.dup2(os.open(os.devnull, os.O_WRONLY), 2)"
+        after = "print(package.pin(None), package.pin(ctypes.c_void_p(words.ctypes.data)))"
+        output = self.job(sys.executable, "-c", before + PREAMBLE + after, self.package_that_pins(42))
+        self.assertEqual(output, ["42", "0"])
+
+    def test_a_global_copy_serves_a_package_that_has_its_own(self) -> None:
+        code = """
+ctypes.CDLL(sys.argv[1], ctypes.RTLD_GLOBAL)
+print(ctypes.CDLL(sys.argv[2]).pin(None))
+"""
+        packages = self.package_that_pins(1), self.package_that_pins(2)
+        self.assertEqual(self.after_mapping(code, *packages), ["1"])
 
 
 if __name__ == "__main__":
