@@ -4,6 +4,6 @@
 - **How it showed:** One rank's `get` of an array that does not exist, into a strided section of the block, undid another rank's synced
   stores there. 0.2.0 did so too.
 - **Cause:** The compiler copies the section for the call, and copies it back whatever the outcome.
-- **Fix:** None was tried.
+- **Fix:** None was found. [Each other way to declare the argument](fortran-ways-to-declare-an-argument.md) refuses or misplaces a form that `get` takes now.
 - **Test:** `test_fortran_components.py`, expected to fail.
 - **Cost:** None.

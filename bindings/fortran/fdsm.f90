@@ -77,8 +77,8 @@ module fdsm
   type :: gfortran_descriptor
     sequence
     integer(c_intptr_t) :: head(4)
-    integer(c_intptr_t) :: span        ! The size of what each element lies in.
-    integer(c_intptr_t) :: axes(3, 2)  ! The stride and the bounds of the first two.
+    integer(c_intptr_t) :: span         ! The size of what each element lies in.
+    integer(c_intptr_t) :: axes(3, 15)  ! The stride and the bounds of each.
   end type
 
   ! Every compiler's C descriptor begins with the first three. The others are in gfortran's order.

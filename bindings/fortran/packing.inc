@@ -40,13 +40,24 @@ subroutine lay_out(x, layout)
   if (index(compiler_version(), 'GCC') /= 1) return
   layout%may_be_extended = head%type == derived_type .and. is_contiguous(x)
   layout%has_no_size = head%type < first_intrinsic_type .or. head%type > derived_type
-  if (rank(x) == 0 .or. any(layout%extents < 1)) return
+  if (rank(x) == 0) return
   own = own_descriptor(x)
+  if (.not. may_be_assumed_size(own%axes(:, :rank(x)))) layout%extents = max(layout%extents, 0_int64)
+  if (any(layout%extents < 1)) return
   layout%is_part = own%span > layout%element_bytes
   if (rank(x) /= 2 .or. all(head%type /= [complex_type, derived_type])) return
   ! An axis of one element may have any stride.
   layout%may_be_component = layout%extents(2) == 1 .or. abs(own%axes(1, 1)) > abs(own%axes(1, 2))
 end subroutine
+
+! gfortran gives such an array a last upper bound of -1, and it has no gaps.
+logical function may_be_assumed_size(axes)
+  integer(c_intptr_t), intent(in) :: axes(:, :)
+  integer :: n
+  n = size(axes, 2)
+  may_be_assumed_size = axes(3, n) == -1 .and. axes(1, 1) == 1 .and. &
+                        all(axes(1, 2:) == axes(1, :n - 1) * (axes(3, :n - 1) - axes(2, :n - 1) + 1))
+end function
 
 ! A bind(c) call would convert it.
 type(gfortran_descriptor) function own_descriptor(x) result(own)
@@ -61,7 +72,7 @@ type(gfortran_descriptor) function own_descriptor(x) result(own)
   end interface
   procedure(copy_unconverted), pointer :: copy
   call c_f_procpointer(c_funloc(copy_head), copy)
-  call copy(own, x, (size(own%head) + 1 + size(own%axes(:, :min(rank(x), 2)))) * c_sizeof(own%span))
+  call copy(own, x, (size(own%head) + 1 + size(own%axes(:, :rank(x)))) * c_sizeof(own%span))
 end function
 
 ! For transpose(g%depth), gfortran 12 passes transpose(g), and does not say which component was meant.

@@ -265,8 +265,27 @@ contains
     call dsm%allreduce(p(2:1)%count)
     call dsm%put('empty', a(3:last, :))
     call dsm%get('empty', a(:, 4:last))
+    call dsm%allreduce(a(2:3, 3:last))
+    call dsm%broadcast(a(2:3, 3:last))
+    call dsm%put('empty', a(2:3, 3:last))
+    call dsm%get('empty', a(2:3, 3:last))
+    call dsm%broadcast(a(1, 3:last))
+    call sum_nothing(a(:, 1), last)
     call expect(all(a == dsm%rank + 1) .and. all(shared == 0), 'empty sections')
     call sum_assumed_size(a)
+    call sum_assumed_columns(a, 2)
+  end subroutine
+
+  subroutine sum_nothing(values, last)
+    integer, intent(inout) :: values(:)
+    integer, intent(in) :: last
+    call dsm%allreduce(values(3:last))
+  end subroutine
+
+  subroutine sum_assumed_columns(values, rows)
+    integer, intent(in) :: rows
+    integer, intent(inout) :: values(-1:rows, 1, 5:*)
+    call sum_any_rank(values)
   end subroutine
 
   subroutine sum_assumed_size(values)
