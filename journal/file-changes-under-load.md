@@ -6,4 +6,13 @@
 - **Fix:** The load compares the file's size and time before it changes anything, and again before its checkpoint.
 - **Test:** `dump.meanwhile`: `test_a_file_that_changes_while_it_is_loaded_makes_no_checkpoint`.
 - **Cost:** None.
-- **Left:** Stores through a mapping need not change the time. This is the known issue `mapped-file-changes-under-load`.
+
+## Through a mapping
+
+- **Found by:** An independent tester of that fix.
+- **How it showed:** A program stored to the file through a mapping during the load, which ended with status 0 and a mixture.
+- **Cause:** Stores to pages that are already dirty leave the file's time as it is.
+- **Fix:** The load sums the bytes that it sends. Before its checkpoint it compares that with an image's own checksum, and for any other file with a
+  second reading. If every page was the same in two readings, the block holds the file as it stood between them.
+- **Test:** `dump.meanwhile`: `test_nor_does_one_that_changes_through_a_mapping` and the test after it.
+- **Cost:** A file other than an image is read twice, and one in Fortran's order is rearranged twice, while the block is closed.

@@ -188,9 +188,10 @@ class Loader {
     const dump::Cluster cluster = session_.cluster();
     if (arrays::array_named(now_.arrays, options_.array.value_or("")) != nullptr)
       FDSM_TRY(untile(now_, session_));
-    FDSM_TRY(plan_.source ? dump::copy_in(plan_.source, cluster, plan_.copy, std::ref(progress))
-                          : dump::copy_in(now_.file, cluster, plan_.copy, std::ref(progress)));
-    FDSM_TRY(now_.file.check_unchanged());
+    const auto copied = plan_.source ? dump::copy_in(plan_.source, cluster, plan_.copy, std::ref(progress))
+                                     : dump::copy_in(now_.file, cluster, plan_.copy, std::ref(progress));
+    FDSM_TRY(copied);
+    FDSM_TRY(check_copy(*copied));
     FDSM_TRY(dump::fill_with_zeros(cluster, plan_.erase, std::ref(progress)));
     FDSM_TRY(name_arrays());
     FDSM_TRY(in_words(arrays::Stamp::note_load(cluster)));
@@ -199,6 +200,18 @@ class Loader {
     FDSM_TRY(checkpoint(step));
     return fmt::format("loaded {}: {}, kept as the checkpoint at step {}", now_.file.name(),
                        progress.outcome(), step);
+  }
+
+  /// Stores through a mapping need not change a file's time, so two readings must agree.
+  [[nodiscard]] Result<> check_copy(const dump::Summary& copied) const {
+    FDSM_TRY(now_.file.check_unchanged());
+    Progress progress{"checking", plan_.copy.bytes, options_.quiet};
+    const Result<dump::Summary> other = plan_.checksum ? dump::Summary{.checksum = *plan_.checksum}
+                                        : plan_.source
+                                            ? dump::summarise(plan_.source, plan_.copy, std::ref(progress))
+                                            : dump::summarise(now_.file, plan_.copy, std::ref(progress));
+    FDSM_TRY(other);
+    return other->checksum == copied.checksum ? Result<>{} : fail(now_.file.changed());
   }
 
   /// Keeps a copy for the way back, unless an erasure has left none.

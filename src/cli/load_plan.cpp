@@ -43,6 +43,7 @@ Result<Plan> plan_image(const Situation& now) {
   FDSM_TRY(check_fit(
       now, std::max(found->used_bytes, image->arrays.empty() ? 0 : arrays::end_of(image->arrays.back()))));
   return Plan{.copy = {.bytes = found->used_bytes},
+              .checksum = found->checksum,
               .erase = {.in_block = found->used_bytes, .bytes = now.block_bytes - found->used_bytes},
               .forget_names = stranger != now.arrays.end(),
               .names = image->arrays,

@@ -12,7 +12,8 @@ struct LoadOptions : DataOptions {
 
 struct Plan {
   dump::Extent copy;
-  dump::Source source;  ///< Only if the file's bytes are not copied as they are.
+  dump::Source source;                    ///< Only if the file's bytes are not copied as they are.
+  std::optional<std::uint64_t> checksum;  ///< Of what is copied, if the file has one.
   dump::Extent erase;
   bool forget_names = false;
   std::vector<arrays::Array> names;   ///< To create, if they are missing.

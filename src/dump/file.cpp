@@ -43,7 +43,7 @@ Result<> InputFile::check_unchanged() const {
   if (::fstat(fd_.get(), &status) != 0) return fail_errno("cannot read " + name_);
   const bool same = std::cmp_equal(status.st_size, size_) && status.st_mtim.tv_sec == written_.tv_sec &&
                     status.st_mtim.tv_nsec == written_.tv_nsec;
-  return same ? Result<>{} : fail(name_ + " has changed while it was read");
+  return same ? Result<>{} : fail(changed());
 }
 
 Result<> InputFile::read(std::uint64_t at, std::span<std::byte> to) const {

@@ -23,6 +23,8 @@ class InputFile {
   [[nodiscard]] Result<std::shared_ptr<const std::byte>> map() const;
   /// Fails if it has been written since it was opened.
   [[nodiscard]] Result<> check_unchanged() const;
+  /// What that says.
+  [[nodiscard]] Error changed() const { return {name_ + " has changed while it was read"}; }
   /// True if the file system knows that these bytes are zeros.
   [[nodiscard]] bool is_hole(std::uint64_t at, std::uint64_t bytes) const;
 

@@ -140,22 +140,21 @@ Result<Summary> store(Cluster cluster, const Piece& piece, const Stock& stock) {
     if (!all_zeros(piece.bytes_of(index))) write(index);
   }
   FDSM_TRY(ask(cluster, piece, writes));
-  return {};
+  return summary_of(piece);
 }
 
 /// `fill` returns false for a piece of zeros, and need not touch its buffer then.
-Result<> overwrite(Cluster to, Extent extent, const OnProgress& progress,
-                   const std::function<Result<bool>(const Piece&)>& fill) {
+Result<Summary> overwrite(Cluster to, Extent extent, const OnProgress& progress,
+                          const std::function<Result<bool>(const Piece&)>& fill) {
   const auto stock = Stock::take(to, extent);
   FDSM_TRY(stock);
-  FDSM_TRY(for_each_piece(extent, progress, [&](const Piece& piece) -> Result<Summary> {
+  return for_each_piece(extent, progress, [&](const Piece& piece) -> Result<Summary> {
     const auto filled = fill(piece);
     FDSM_TRY(filled);
     if (!*filled && piece.in_use(*stock).empty()) return {};
     if (!*filled) std::ranges::fill(piece.buffer, std::byte{});
     return store(to, piece, *stock);
-  }));
-  return {};
+  });
 }
 
 }  // namespace
@@ -177,14 +176,14 @@ Result<Summary> copy_out(Cluster from, const OutputFile& to, Extent extent, cons
   });
 }
 
-Result<> copy_in(const InputFile& from, Cluster to, Extent extent, const OnProgress& progress) {
+Result<Summary> copy_in(const InputFile& from, Cluster to, Extent extent, const OnProgress& progress) {
   return overwrite(to, extent, progress, [&](const Piece& piece) -> Result<bool> {
     if (from.is_hole(piece.in_file, piece.bytes)) return false;
     return from.read(piece.in_file, piece.buffer).map([] { return true; });
   });
 }
 
-Result<> copy_in(const Source& from, Cluster to, Extent extent, const OnProgress& progress) {
+Result<Summary> copy_in(const Source& from, Cluster to, Extent extent, const OnProgress& progress) {
   return overwrite(to, extent, progress, [&](const Piece& piece) {
     from(piece.skipped, piece.buffer);
     return true;
@@ -192,13 +191,20 @@ Result<> copy_in(const Source& from, Cluster to, Extent extent, const OnProgress
 }
 
 Result<> fill_with_zeros(Cluster cluster, Extent extent, const OnProgress& progress) {
-  return overwrite(cluster, extent, progress, [](const Piece&) { return false; });
+  return overwrite(cluster, extent, progress, [](const Piece&) { return false; }).map([](Summary) {});
 }
 
 Result<Summary> summarise(const InputFile& file, Extent extent, const OnProgress& progress) {
   return for_each_piece(extent, progress, [&](const Piece& piece) -> Result<Summary> {
     if (file.is_hole(piece.in_file, piece.bytes)) return {};
     FDSM_TRY(file.read(piece.in_file, piece.buffer));
+    return summary_of(piece);
+  });
+}
+
+Result<Summary> summarise(const Source& source, Extent extent, const OnProgress& progress) {
+  return for_each_piece(extent, progress, [&](const Piece& piece) {
+    source(piece.skipped, piece.buffer);
     return summary_of(piece);
   });
 }

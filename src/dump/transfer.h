@@ -35,13 +35,16 @@ using Cluster = arrays::Reach;
 [[nodiscard]] Result<Summary> copy_out(Cluster from, const OutputFile& to, Extent extent,
                                        const OnProgress& progress);
 /// Writes no zeros over zeros, so a sparse block stays sparse.
-[[nodiscard]] Result<> copy_in(const InputFile& from, Cluster to, Extent extent, const OnProgress& progress);
+[[nodiscard]] Result<Summary> copy_in(const InputFile& from, Cluster to, Extent extent,
+                                      const OnProgress& progress);
 /// Fills `to` with the bytes of an extent that follow the first `skipped`. Threads call it at once.
 using Source = std::function<void(std::uint64_t skipped, std::span<std::byte> to)>;
-[[nodiscard]] Result<> copy_in(const Source& from, Cluster to, Extent extent, const OnProgress& progress);
+[[nodiscard]] Result<Summary> copy_in(const Source& from, Cluster to, Extent extent,
+                                      const OnProgress& progress);
 /// Uses only the extent's place in the block.
 [[nodiscard]] Result<> fill_with_zeros(Cluster cluster, Extent extent, const OnProgress& progress);
 /// Uses only the extent's place in the file.
 [[nodiscard]] Result<Summary> summarise(const InputFile& file, Extent extent, const OnProgress& progress);
+[[nodiscard]] Result<Summary> summarise(const Source& source, Extent extent, const OnProgress& progress);
 
 }  // namespace fdsm::dump

@@ -11,7 +11,6 @@ from collections.abc import Iterator
 
 import fdsm
 import numpy as np
-from known_issue import known_issue
 from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run, socket_of
 
 # It adds one to `done` in each step, and ends with the status that it is given.
@@ -473,9 +472,20 @@ class Meanwhile(Loads):
             # Stores to pages that are still dirty leave the time as it is. Some may have been written back.
             os.utime(self.folder / "ice.npy", ns=(written, written))
             status, output = self.go_on(load)
-        self.assertTrue(status == 0 or "has changed" in output, output)
-        with known_issue("mapped-file-changes-under-load"):
-            self.assertEqual(status, 1)
+        self.assertEqual((status, "has changed while it was read" in output), (1, True), output)
+        self.refused(REFUSAL, "dump", "image")
+
+    def test_nor_does_an_image_that_changes_so_after_its_check(self) -> None:
+        np.save(self.folder / "ice.npy", np.ones(BYTES, "u1"))
+        self.fdsm("load", "--array", "ice", "ice.npy")
+        self.fdsm("dump", "image")
+        written = (self.folder / "image").stat().st_mtime_ns
+        with self.stopped("load", "image", read=2) as load:
+            np.memmap(self.folder / "image", mode="r+")[:BYTES] = 2
+            os.utime(self.folder / "image", ns=(written, written))
+            status, output = self.go_on(load)
+        self.assertEqual(status, 1, output)
+        self.assertRegex(output, "has changed while it was read")
 
     @contextlib.contextmanager
     def paused(self, *nodes: int) -> Iterator[None]:
