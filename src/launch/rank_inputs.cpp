@@ -14,22 +14,25 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// bash numbers these from 63 down. Users choose lower numbers, and may give one pipe to several commands.
-constexpr int least_substituted = 32;
+// How shells name <(...). Users choose lower numbers, and may give one pipe to several commands.
+constexpr int least_of_bash = 32;  // From /dev/fd/63 down.
+constexpr int least_of_zsh = 11;   // From /proc/self/fd/11 up.
 
-bool is_named(int fd, const std::string& word) {
-  const std::string name = fmt::format("/fd/{}", fd);
-  const std::size_t at = word.rfind(name);
-  return at != std::string::npos && std::isdigit(static_cast<unsigned char>(word[at + name.size()])) == 0;
+bool is_named(int fd, const std::vector<std::string>& command, std::string_view folder = "/fd") {
+  const std::string name = fmt::format("{}/{}", folder, fd);
+  return std::ranges::any_of(command, [&](const std::string& word) {
+    const std::size_t at = word.rfind(name);
+    return at != std::string::npos && std::isdigit(static_cast<unsigned char>(word[at + name.size()])) == 0;
+  });
 }
 
 bool is_own(int fd, const std::vector<std::string>& command) {
   // Anyone can open a pipe that has a name in a folder.
   struct statfs system{};
   const bool substituted =
-      fd >= least_substituted && ::fstatfs(fd, &system) == 0 && system.f_type == PIPEFS_MAGIC;
-  return (substituted || Source{fd}.kind() == Source::Kind::none) &&
-         std::ranges::any_of(command, [fd](const std::string& word) { return is_named(fd, word); });
+      (fd >= least_of_bash || (fd >= least_of_zsh && is_named(fd, command, "/proc/self/fd"))) &&
+      ::fstatfs(fd, &system) == 0 && system.f_type == PIPEFS_MAGIC;
+  return (substituted || Source{fd}.kind() == Source::Kind::none) && is_named(fd, command);
 }
 
 Result<> put_in_place(int fd, int replacement) {

@@ -15,6 +15,8 @@ from user import FDSM, Argument, Background, cluster, run
 # Rank 0 reads its input, and then all ranks step.
 READER = 'test $FDSM_RANK != 0 || echo "input $(cksum)"; exec "$0" "$1"'
 DEAF = 'exec "$0" "$1"'
+# What zsh makes of <(...), which follows.
+AS_ZSH = "exec @ /proc/self/fd/11 11< "
 
 
 class Streams(HostsTest):
@@ -222,6 +224,7 @@ class Streams(HostsTest):
                 ("echo # >../in; exec @ <../in", "/dev/stdin"),
                 ("echo # >../in; exec @ 7<../in", "<&7"),
                 ("exec @ <(echo #)", '"$2"'),
+                (AS_ZSH + "<(seq 50000; echo #)", '"$2"'),
             ]:
                 with self.subTest(feed=feed, command=command):
                     right, wrong = ("mkdir -p work; cd work; " + feed.replace("#", value) for value in "12")
@@ -363,6 +366,7 @@ class Streams(HostsTest):
         for feed, script in [
             ("exec @ <(seq 50000)", READER.replace("cksum", 'cksum <"$2"')),
             ("exec @ <(seq 50000)", READER.replace("cksum", 'cksum <"$2"').replace("!= 0", "!= 1")),
+            (AS_ZSH + "<(seq 50000)", READER.replace("cksum", 'cksum <"$2"')),
             ("seq 50000 >in; exec @ /dev/fd/7 7<in", READER.replace("cksum", "cksum <&7")),
             ("seq 50000 >in; exec @ 7<in", READER.replace("cksum", "cksum <&7")),
         ]:
