@@ -8,3 +8,18 @@
 - **Fix:** zsh also names them `/proc/self/fd/N`, where scripts that share a pipe write `/dev/fd/N`. Such a name from 11 on now counts.
 - **Test:** `launch.input`: the cases with `AS_ZSH`.
 - **Cost:** Two jobs that are both given one pipe under such a name may both get the same bytes of it.
+
+## Files, short pipes, and a standard input with the size zero
+
+- **Found by:** The same tester.
+- **How it showed:** Status 0 after a resume with `7<file` at another offset, with another file that the job maps only for a moment or may not open, with
+  another `7< <(echo ...)`, or with another file of `/proc` as standard input.
+- **Cause:** A descriptor's file was compared only if it was seen to be read, and then by name and as a whole. Pipes were not compared, and standard input
+  only up to its size.
+- **Fix:** Before a run's first attempt, rank 0's launcher digests what each such descriptor would give, without taking a byte (`glance_at`). The list of
+  inputs keeps that until the file changes under the running job. If it differs when the job resumes, the ranks get a trap. So nobody needs to know whether
+  the job has read it, and a job that ignores its caller's list is not refused.
+- **Test:** `launch.input`: `test_nor_with_a_file_that_it_maps_for_a_moment_*` and the three after it.
+- **Cost:** Up to 80 MB of each inherited file are read at a run's start. A job that resumes waits up to 2 s for a pipe that had ended the first time.
+- **Left:** Of a longer or slower pipe that others may share, the bytes cannot be seen without taking them. Refusing every such resume would refuse the
+  same command with the same input. Under mpirun, the end of standard input cannot be told from the start of a stop for 3 s.

@@ -24,7 +24,8 @@ constexpr Duration longest_pause = 10ms;
 
 }  // namespace
 
-Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std::uint32_t> agreed) {
+Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std::uint32_t> agreed,
+                                  bool other) {
   stop();
   expected_ = expected;
   held_ = accepted_ = false;
@@ -39,7 +40,7 @@ Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std:
   const bool may_fill = source_.kind() == Kind::file && (given_ || source_.size() == 0);
   const bool nothing = (agreed == Source::empty && !may_fill) || source_.kind() == Kind::none;
   const bool compared = agreed.value_or(0) != 0 && (agreed != Source::empty || !nothing);
-  if (compared && source_.mark({}) != agreed) return refuse();
+  if (other || (compared && source_.mark({}) != agreed)) return refuse();
   if (nothing || source_.kind() != Kind::stream) {
     if (nothing ? expected.has_bytes() : !source_.surely_is(expected)) return refuse();
     if (nothing || source_.kind() == Kind::file) size_ = nothing ? 0 : source_.size();

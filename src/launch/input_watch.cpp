@@ -29,6 +29,11 @@ InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsR
       now_(stored_),
       folders_(std::in_place, order.command, inputs.files()) {
   if (now_.attempt == 0) now_.attempt = record.attempt;
+  for (const auto& [fd, glance] : inputs.take_glances()) {
+    if (now_.glances.size() < InputsRead::most_streams && now_.has_room_for(path_of_descriptor(fd)))
+      now_.glances[fd] = glance;
+  }
+  for (const auto& [fd, glance] : now_.glances) glance_stamps_[fd] = stamp_of(path_of_descriptor(fd));
   work_ =
       std::async(std::launch::async, [this, dismissed = dismissal_.get_future()] { keep_watch(dismissed); });
 }
@@ -102,6 +107,9 @@ void InputWatch::drop(const std::string& path) {
 void InputWatch::drop_changed() {
   for (const auto& [path, stamp] : stamps_) {
     if (now_.files.contains(path) && stamp_of(path) != stamp) drop(path);
+  }
+  for (const auto& [fd, stamp] : glance_stamps_) {
+    if (stamp_of(path_of_descriptor(fd)) != stamp) now_.glances.erase(fd);
   }
 }
 

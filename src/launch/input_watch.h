@@ -50,6 +50,7 @@ class InputWatch {
   bool in_doubt_ = false;  ///< The cluster may have something later than `stored_`.
   InputsRead now_;
   std::map<std::string, Stamp> stamps_;  ///< Of `now_.files`.
+  std::map<int, Stamp> glance_stamps_;
   std::set<std::string> judged_;
   std::optional<FolderWatch> folders_;  ///< Until the start is over.
   std::unique_ptr<Connection> connection_;

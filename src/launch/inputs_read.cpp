@@ -12,6 +12,7 @@ namespace fdsm::launch {
 namespace {
 
 constexpr std::size_t longest_line = 80;  // The first, or a stream's.
+constexpr std::size_t longest_glance = 26;
 
 std::string lines_of(const std::map<std::string, std::uint64_t>& files) {
   std::string text;
@@ -33,7 +34,9 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
   std::istringstream in{text.get()};
   InputsRead found;
   std::size_t streams = 0;
-  in >> std::hex >> found.attempt >> found.shrunk >> streams;
+  std::size_t glances = 0;
+  in >> std::hex >> found.attempt >> found.shrunk >> streams >> glances;
+  for (int fd = 0; glances-- != 0 && in >> fd;) in >> found.glances[fd];
   for (int fd = 0; streams-- != 0 && in >> fd;) {
     InputStart& start = found.streams[fd];
     std::uint64_t size_and_one = 0;
@@ -47,7 +50,9 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
 
 job::Tried<> InputsRead::store(Connection& connection, Timeout timeout) const {
   job::Text<page_size> text;
-  std::string lines = fmt::format("{} {:d} {:x}\n", first_word(attempt), shrunk, streams.size());
+  std::string lines =
+      fmt::format("{} {:d} {:x} {:x}\n", first_word(attempt), shrunk, streams.size(), glances.size());
+  for (const auto& [fd, glance] : glances) lines += fmt::format("{:x} {:x}\n", fd, glance);
   for (const auto& [fd, start] : streams) {
     lines += fmt::format("{:x} {:x} {:x} {:x} {:d} {:x}\n", fd, start.length, start.digest,
                          start.size ? *start.size + 1 : 0, start.file, start.sample);
@@ -74,13 +79,17 @@ job::Tried<> InputsRead::drop_if_void(Connection& connection, const job::JobReco
 
 bool InputsRead::has_room_for(const std::string& path) const {
   return path.find('\n') == std::string::npos &&
-         (1 + streams.size()) * longest_line + lines_of(files).size() + lines_of({{path, 0}}).size() <
+         (1 + streams.size()) * longest_line + glances.size() * longest_glance + lines_of(files).size() +
+                 lines_of({{path, 0}}).size() <
              page_size;
 }
 
 bool InputsRead::has_same_streams() const {
   return std::ranges::all_of(streams,
-                             [](const auto& one) { return Source{one.first}.surely_is(one.second); });
+                             [](const auto& one) { return Source{one.first}.surely_is(one.second); }) &&
+         std::ranges::all_of(glances, [](const auto& one) {
+           return glance_at(one.first, Source::time_to_end) == one.second;
+         });
 }
 
 std::string InputsRead::other_descriptor(bool only_files) const {

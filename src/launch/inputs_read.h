@@ -15,6 +15,8 @@ struct InputsRead {
   std::uint32_t attempt = 0;                   ///< The one that began the list. Zero if there is none.
   std::map<int, InputStart> streams;           ///< By descriptor: see RankInputs.
   std::map<std::string, std::uint64_t> files;  ///< With their digest_of_input().
+  /// The glance_at() descriptors as the job began, whether or not it has read them.
+  std::map<int, std::uint64_t> glances;
   bool shrunk = false;  ///< A file has left the list because it changed while the job ran.
   bool operator==(const InputsRead&) const = default;
 

@@ -24,8 +24,6 @@ constexpr Duration idle_pause = 10s;
 constexpr Duration retry_pause = 20ms;
 // For the last hosts to learn that everybody is leaving.
 constexpr Duration time_to_linger = 200ms;
-// For an input that the job is known to have had.
-constexpr Duration time_to_repeat_input = 2s;
 // Before a host asks itself whether the others have finished and gone.
 constexpr Duration time_to_serve = 5s;
 constexpr std::string_view same_command = "the same command on";
@@ -335,11 +333,12 @@ Tried<> Launcher::start_attempt() {
 
 // The record learns of the input before rank zero can read any of it.
 Tried<> Launcher::agree_on_input() {
-  const Time due = boot_time() + time_to_repeat_input;
+  const Time due = boot_time() + Source::time_to_repeat;
   const bool expected = Source::outlasts_run(record_.input);
   std::optional<std::uint32_t> mark;
-  while (!(mark = inputs_.standard().source().mark(expected ? time_to_repeat_input : Source::time_to_end)) &&
-         expected && boot_time() < due)
+  while (
+      !(mark = inputs_.standard().source().mark(expected ? Source::time_to_repeat : Source::time_to_end)) &&
+      expected && boot_time() < due)
     std::this_thread::sleep_for(retry_pause);
   if (!mark) return {};
   named_input_ = named_input_ || record_.input == 0;

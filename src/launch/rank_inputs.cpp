@@ -5,8 +5,6 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
-#include <set>
-
 #include "job/refused_inputs.h"
 
 namespace fdsm::launch {
@@ -33,6 +31,13 @@ bool is_own(int fd, const std::vector<std::string>& command) {
       (fd >= least_of_bash || (fd >= least_of_zsh && is_named(fd, command, "/proc/self/fd"))) &&
       ::fstatfs(fd, &system) == 0 && system.f_type == PIPEFS_MAGIC;
   return (substituted || Source{fd}.kind() == Source::Kind::none) && is_named(fd, command);
+}
+
+std::string describe_other(int fd) {
+  return fmt::format(
+      "a rank reads {}, but cannot be given the input that the job began with. Give the command again with "
+      "that, or add --resume to go on with another",
+      path_of_descriptor(fd));
 }
 
 Result<> put_in_place(int fd, int replacement) {
@@ -93,8 +98,10 @@ Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRea
       refused.push_back(fmt::format("{}:/proc/{}/fd/{}", path_of_descriptor(fd), ::getpid(), opened.fd));
   };
   if (read != nullptr) {
+    if (record.attempts == 1) compare_glances(*read);
     const auto opened = standard_.open(read->stream(STDIN_FILENO),
-                                       record.unlaunched ? std::nullopt : std::optional{record.input});
+                                       record.unlaunched ? std::nullopt : std::optional{record.input},
+                                       others_.contains(STDIN_FILENO));
     FDSM_TRY(opened);
     given.standard = opened->fd;
     note(STDIN_FILENO, *opened);
@@ -122,19 +129,35 @@ Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRea
   return given;
 }
 
-Result<> RankInputs::renew(int fd, Shared& shared) {
-  if (!std::exchange(shared.given, true)) {
+void RankInputs::compare_glances(const InputsRead& read) {
+  const auto look = [&](int fd) {
+    if (const auto listed = read.glances.find(fd); listed != read.glances.end()) {
+      if (glance_at(fd, Source::time_to_repeat) != listed->second) others_.insert(fd);
+    } else if (const std::uint64_t glance = glance_at(fd, {}); glance != 0 || fd == STDIN_FILENO) {
+      glances_[fd] = glance;
+    }
+  };
+  look(STDIN_FILENO);
+  for (const auto& [fd, shared] : shared_) look(fd);
+}
+
+Result<> RankInputs::renew(int fd, Shared& shared) const {
+  const bool same = !others_.contains(fd);
+  if (same && !std::exchange(shared.given, true)) {
     if (shared.start) shared.start = offset_of(fd);
     if (!shared.start) shared.reads = watch_for_reads(fd);
     return {};
   }
-  if (shared.trap || (shared.start ? shared.callers_offset.rewind(fd, *shared.start)
-                                   : shared.reads && bytes_waiting(shared.reads.get()) == 0))
+  if (shared.trap) return {};
+  if (same && (shared.start ? shared.callers_offset.rewind(fd, *shared.start)
+                            : shared.reads && bytes_waiting(shared.reads.get()) == 0))
     return {};
+  shared.displaced.reset(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
   struct stat status{};
   ::fstat(fd, &status);
-  Result<Trap> trap =
-      shared.start ? Trap::like_file(static_cast<std::uint64_t>(status.st_size)) : Trap::like_pipe();
+  Result<Trap> trap = shared.start && status.st_size != 0
+                          ? Trap::like_file(static_cast<std::uint64_t>(status.st_size))
+                          : Trap::like_pipe();
   FDSM_TRY(trap);
   return put_in_place(fd, shared.trap.emplace(std::move(*trap)).bait());
 }
@@ -165,14 +188,11 @@ std::string RankInputs::misread() const {
            "Give every host the same file to go on with that, or add --resume to go on with another";
   }
   for (const auto& [fd, own] : own_) {
-    if (!own.input.misread()) continue;
-    return fmt::format(
-        "a rank reads {}, but cannot be given the input that the job began with. Give the command again with "
-        "that, or add --resume to go on with another",
-        path_of_descriptor(fd));
+    if (own.input.misread()) return describe_other(fd);
   }
   for (const auto& [fd, shared] : shared_) {
     if (!shared.trap || !shared.trap->touched()) continue;
+    if (others_.contains(fd)) return describe_other(fd);
     return fmt::format(
         "a rank reads descriptor {}, which was used up before the restart. The same command resumes", fd);
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "launch/input.h"
 #include "launch/inputs_read.h"
@@ -30,6 +31,8 @@ class RankInputs {
   void begin();
   void note_stop();
   [[nodiscard]] std::map<int, InputStart> known();
+  /// For InputsRead, from the run's first attempt if that had rank zero here.
+  [[nodiscard]] std::map<int, std::uint64_t> take_glances() { return std::exchange(glances_, {}); }
   /// Why the job must end, or nothing.
   [[nodiscard]] std::string misread() const;
 
@@ -51,14 +54,19 @@ class RankInputs {
     CallersOffset callers_offset;
     bool given = false;
     std::optional<Trap> trap;
+    Fd displaced;  ///< By the trap. It may hold a lock.
   };
 
-  [[nodiscard]] static Result<> renew(int fd, Shared& shared);
+  /// For a run's first attempt.
+  void compare_glances(const InputsRead& read);
+  [[nodiscard]] Result<> renew(int fd, Shared& shared) const;
 
   const Duration time_for_signal_;
   Input standard_;
   std::map<int, Own> own_;
   std::map<int, Shared> shared_;
+  std::map<int, std::uint64_t> glances_;
+  std::set<int> others_;  ///< These have other bytes than the job began with.
 };
 
 }  // namespace fdsm::launch

@@ -97,4 +97,17 @@ std::string Source::peek() const {
   return bytes;
 }
 
+std::uint64_t glance_at(int fd, Duration patience) {
+  Source source{fd};
+  if (source.kind() == Source::Kind::file && source.size() == 0) {
+    std::string bytes(Source::most_peeked, '\0');
+    const ssize_t count = ::pread(fd, bytes.data(), bytes.size(), source.start());
+    return count > 0 ? XXH3_64bits(bytes.data(), static_cast<std::size_t>(count)) : 0;
+  }
+  if (fd == STDIN_FILENO) return 0;
+  if (source.kind() == Source::Kind::stream && !source.is_ready(POLLRDHUP, patience)) return 0;
+  const std::uint32_t mark = source.mark({}).value_or(0);
+  return Source::outlasts_run(mark) ? mark + source.sample() : 0;
+}
+
 }  // namespace fdsm::launch

@@ -24,6 +24,8 @@ class Source {
   static constexpr std::size_t most_peeked = std::size_t{1} << 16;
   /// For the writer of a short input to close it.
   static constexpr Duration time_to_end = std::chrono::milliseconds{200};
+  /// For an input that the job is known to have had.
+  static constexpr Duration time_to_repeat = std::chrono::seconds{2};
 
   /// The input begins where the descriptor stands now.
   explicit Source(int fd);
@@ -56,5 +58,10 @@ class Source {
   std::optional<std::uint32_t> stream_mark_;
   std::optional<std::string> whole_stream_;
 };
+
+/// Tells what a reader of that descriptor would get now from anything else, where an Input does not: all of a
+/// file from its offset, or of a pipe that ends within `patience` and holds all its bytes. Of standard input,
+/// only what a file with the size zero has all the same. Zero for no bytes, and if they cannot be seen.
+[[nodiscard]] std::uint64_t glance_at(int fd, Duration patience);
 
 }  // namespace fdsm::launch

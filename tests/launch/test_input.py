@@ -248,14 +248,38 @@ class Streams(HostsTest):
                 feeds = feed.replace("#", "1"), feed.replace("#", "2")
                 self.assert_resumes_only_with(*feeds, f"cksum {name}; {DEAF}", self.command(1)[:-1])
 
-    def test_nor_with_another_pipe_that_may_be_shared_or_a_file_that_it_maps_for_a_moment(self) -> None:
+    def test_nor_with_a_file_that_it_maps_for_a_moment_or_that_stands_at_another_offset(self) -> None:
         mapper = f'{sys.executable} -c "import mmap; mmap.mmap(7, 0, prot=mmap.PROT_READ)[0]"'
-        for feed, reader in ("exec @ 7< <(echo #)", "cksum <&7"), ("echo # >in; exec @ 7<in", mapper):
-            with self.subTest(feed):
+        for command, (feed, reader) in itertools.product(
+            self.run_and_join(),
+            [
+                ("echo # >in; exec @ 7<in", mapper),
+                ("seq 3 >in; exec 7<in; head -n # <&7; exec @", "cksum <&7"),
+            ],
+        ):
+            with self.subTest(feed=feed, command=command):
                 feeds = feed.replace("#", "1"), feed.replace("#", "2")
-                status = self.resume_with(*feeds, f"{reader}; {DEAF}", self.command(1)[:-1])
-                with known_issue("descriptor-not-compared"):
-                    self.assertNotEqual(status, 0)
+                self.assert_resumes_only_with(*feeds, f"{reader}; {DEAF}", command)
+
+    def test_nor_with_another_standard_input_whose_size_is_zero(self) -> None:
+        for pair in itertools.permutations(["/proc/version", "/proc/sys/kernel/ostype", "/dev/null"], 2):
+            with self.subTest(pair):
+                feeds = [f"exec @ <{name}" for name in pair]
+                self.assert_resumes_only_with(*feeds, READER, self.command(1)[:-1])
+
+    def test_nor_with_another_pipe_that_may_be_shared(self) -> None:
+        words = f"cksum <&7; {DEAF}", self.command(1)[:-1]
+        short = "exec 7< <(echo 1); wait $!; exec @"
+        for wrong in "echo 2", "echo 1; seq 50000":
+            self.assert_resumes_only_with(short, f"exec @ 7< <({wrong})", *words)
+        status = self.resume_with("exec @ 7< <(seq 50000)", "exec @ 7< <(seq 2 50000)", *words)
+        with known_issue("descriptor-not-compared"):
+            self.assertNotEqual(status, 0)
+
+    def test_a_job_resumes_if_it_has_written_to_a_file_that_it_reads_through_a_descriptor(self) -> None:
+        (self.folder / "log").write_text("1\n")
+        script = f"cksum <&7; echo 2 >>log; {DEAF}"
+        self.assertEqual(self.resume_with("exec @ 7<log", "exec @ 7<log", script, self.command(1)[:-1]), 0)
 
     def test_a_run_with_resume_and_an_idle_pipe_that_fails_at_once_changes_nothing(self) -> None:
         program = "sh", "-c", f"test ! -e broken && {DEAF}", STEPPER, self.stop_file
