@@ -3,6 +3,6 @@
 - **Found by:** An independent tester of the launcher's fixes.
 - **How it showed:** A file of /proc, or one that grew after the start, gave the rank nothing. A named pipe ends with its first writer.
 - **Cause:** The launcher judged a file by its size. It passes a pipe on through one of its own, and closes that at the first end.
-- **Fix:** Such a file is given as it is. The pipe is the known issue `named-pipe-ends-early`; no fix was tried.
+- **Fix:** Such a file is given as it is. For the pipe, see [named-pipe-ends-early.md](named-pipe-ends-early.md).
 - **Test:** `launch.input`: `test_a_file_with_the_size_zero_is_not_taken_for_no_input` and the test after it.
 - **Cost:** None.

@@ -1,8 +1,10 @@
 #include "launch/descriptors.h"
 
+#include <linux/magic.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <xxhash.h>
 
 #include <array>
@@ -19,7 +21,14 @@ Result<Pipe> make_pipe() {
 
 std::string path_of_descriptor(int fd) { return "/dev/fd/" + std::to_string(fd); }
 
-Fd reopen(int fd) { return Fd{::open(path_of_descriptor(fd).c_str(), O_RDONLY | O_CLOEXEC)}; }
+Fd reopen(int fd, int flags) { return Fd{::open(path_of_descriptor(fd).c_str(), flags | O_CLOEXEC)}; }
+
+bool is_named_pipe(int fd) {
+  struct stat status{};
+  struct statfs system{};
+  return ::fstat(fd, &status) == 0 && S_ISFIFO(status.st_mode) && ::fstatfs(fd, &system) == 0 &&
+         system.f_type != PIPEFS_MAGIC;
+}
 
 off_t offset_of(int fd) { return ::lseek(fd, 0, SEEK_CUR); }
 

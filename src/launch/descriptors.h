@@ -1,6 +1,8 @@
 // Small things that the launcher does with its ranks' inputs.
 #pragma once
 
+#include <fcntl.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -18,8 +20,10 @@ struct Pipe {
 
 /// As a command names it.
 [[nodiscard]] std::string path_of_descriptor(int fd);
-/// For reading, with an offset of its own.
-[[nodiscard]] Fd reopen(int fd);
+/// With an offset of its own.
+[[nodiscard]] Fd reopen(int fd, int flags = O_RDONLY);
+/// A pipe with a name in a folder, which anyone can open at any time.
+[[nodiscard]] bool is_named_pipe(int fd);
 [[nodiscard]] off_t offset_of(int fd);
 /// Has bytes waiting once anyone has read that file or pipe. Empty if the user has no watches left.
 [[nodiscard]] Fd watch_for_reads(int fd);

@@ -37,7 +37,8 @@ Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std:
   if (!dismissal_) return fail_errno("cannot prepare the ranks' input");
 
   // A file with the size zero may grow, or have bytes all the same, as those of /proc do.
-  const bool may_fill = source_.kind() == Kind::file && (given_ || source_.size() == 0);
+  const bool may_fill =
+      source_.kind() == Kind::file ? given_ || source_.size() == 0 : is_named_pipe(source_.fd());
   const bool nothing = (agreed == Source::empty && !may_fill) || source_.kind() == Kind::none;
   const bool compared = agreed.value_or(0) != 0 && (agreed != Source::empty || !nothing);
   if (other || (compared && source_.mark({}) != agreed)) return refuse();
@@ -160,20 +161,38 @@ void Input::relay() {
     }
     pause = shortest_pause;
     catch_up();
-    if ((fed_ >= taken_count_ && !unlocked_await(source_.fd(), POLLIN)) || !feed()) return;
+    if (fed_ >= taken_count_ && !unlocked_await(source_.fd(), POLLIN)) return;
+    if (feed()) continue;
+    if (!may_go_on_) return;
+    guard.unlock();
+    if (!await_next_writer()) return;
+    guard.lock();
+    pipe_.inlet = reopen(pipe_.outlet.get(), O_WRONLY | O_NONBLOCK);
+    if (!pipe_.inlet) return;
   }
+}
+
+// A pipe with no writer is always ready, so there is nothing to sleep on.
+bool Input::await_next_writer() {
+  pollfd dismissal{dismissal_.get(), POLLIN};
+  while (source_.is_ready(POLLRDHUP) && bytes_waiting(source_.fd()) == 0) {
+    if (::poll(&dismissal, 1, longest_pause / 1ms) > 0) return false;
+  }
+  return true;
 }
 
 bool Input::feed() {
   std::string bytes = fed_ < taken_count_ ? taken_.substr(fed_, Source::most_peeked) : source_.peek();
-  if (expected_.size && bytes.empty() != (fed_ >= *expected_.size)) return set_trap(), false;
+  const bool bounded = expected_.size && !may_go_on_;
+  if (bounded && bytes.empty() != (fed_ >= *expected_.size)) return set_trap(), false;
   if (bytes.empty()) {
     end_counts_from_ =
         std::min(end_counts_from_, boot_time() + (closed_before_ ? Duration{} : time_for_signal_));
     pipe_.inlet.reset();
+    may_go_on_ = is_named_pipe(source_.fd());
     return false;
   }
-  if (expected_.size) bytes.resize(std::min(bytes.size(), *expected_.size - fed_));
+  if (bounded) bytes.resize(std::min(bytes.size(), *expected_.size - fed_));
   // They fill the pipe, so we sleep until the rank reads.
   ::fcntl(pipe_.inlet.get(), F_SETPIPE_SZ, std::max(std::bit_floor(bytes.size()), least_pipe_size));
   const ssize_t count = ::write(pipe_.inlet.get(), bytes.data(), bytes.size());

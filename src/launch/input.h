@@ -55,6 +55,8 @@ class Input {
   void relay();
   /// False once the stream has ended, or has turned out to be another.
   bool feed();
+  /// For when the rank has been shown the end of a named pipe. False if the thread is to stop.
+  [[nodiscard]] bool await_next_writer();
   void set_trap();
   /// Takes that much of a stream before the rank gets any. Empty if the relay is to stop.
   [[nodiscard]] std::optional<bool> stream_starts_as_expected();
@@ -74,7 +76,8 @@ class Input {
   Time end_counts_from_ = never;  ///< The stream has no more than that, unless the job was stopped before.
   Time stopped_at_ = never;
   InputDigest digest_;
-  bool given_ = false;  ///< A file, to an earlier attempt.
+  bool may_go_on_ = false;  ///< A named pipe has ended where it should, and may have further writers.
+  bool given_ = false;      ///< A file, to an earlier attempt.
 
   // Of this attempt.
   InputStart expected_;

@@ -1,9 +1,7 @@
 #include "launch/rank_inputs.h"
 
 #include <fmt/format.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 
 #include "job/refused_inputs.h"
 
@@ -25,12 +23,11 @@ bool is_named(int fd, const std::vector<std::string>& command, std::string_view 
 }
 
 bool is_own(int fd, const std::vector<std::string>& command) {
-  // Anyone can open a pipe that has a name in a folder.
-  struct statfs system{};
+  const Source::Kind kind = Source{fd}.kind();
   const bool substituted =
-      (fd >= least_of_bash || (fd >= least_of_zsh && is_named(fd, command, "/proc/self/fd"))) &&
-      ::fstatfs(fd, &system) == 0 && system.f_type == PIPEFS_MAGIC;
-  return (substituted || Source{fd}.kind() == Source::Kind::none) && is_named(fd, command);
+      kind == Source::Kind::stream && !is_named_pipe(fd) &&
+      (fd >= least_of_bash || (fd >= least_of_zsh && is_named(fd, command, "/proc/self/fd")));
+  return (substituted || kind == Source::Kind::none) && is_named(fd, command);
 }
 
 std::string describe_other(int fd) {

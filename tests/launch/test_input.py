@@ -53,16 +53,29 @@ class Streams(HostsTest):
 
     def test_a_named_pipe_may_have_one_writer_after_another(self) -> None:
         os.mkfifo(self.folder / "in")
-        script = "cat; echo ended; cat go; for i in $(seq 50); do cat; sleep 0.02; done"
-        os.mkfifo(self.folder / "go")
-        job = self.fed("echo one >in & exec @ <in", *self.command(1, "-q"), "sh", "-c", script)
+        script = "cat; echo ended; until grep two; do sleep 0.02; done"
+        for first in "one\n", "":
+            feed = f"printf '{first}' >in & exec @ <in"
+            job = self.fed(feed, *self.command(1, "-q", "--fresh"), "sh", "-c", script)
+            job.await_line("ended")
+            (self.folder / "in").write_text("two\n")
+            self.assertEqual(job.finish(), (0, first + "ended\ntwo\n"))
+
+    def test_a_restarted_rank_gets_the_bytes_of_earlier_and_later_writers(self) -> None:
+        os.mkfifo(self.folder / "in")
+        reader = '(while :; do sed -u "s/^/got $FDSM_ATTEMPT /"; echo ended; sleep 0.1; done <&3) &'
+        script = f"exec 3<&0; test $FDSM_RANK != 0 || {reader} {DEAF}"
+        command = *self.command(2), "sh", "-c", script, STEPPER, self.stop_file
+        job = self.fed("echo one >in & exec @ <in", *command)
         job.await_line("ended")
         (self.folder / "in").write_text("two\n")
-        (self.folder / "go").write_text("")
-        status, output = job.finish()
-        self.assertEqual((status, output[:10]), (0, "one\nended\n"))
-        with known_issue("named-pipe-ends-early"):
-            self.assertIn("two", output)
+        job.await_line("got 1 two")
+        await_end_of_start(job)
+        os.kill(rank_pid(self.dir, 1), signal.SIGKILL)
+        job.await_line("got 2 two")
+        (self.folder / "in").write_text("three\n")
+        job.await_line("got 2 three")
+        self.assertEqual(self.finish(job).count("got 2 one"), 1)
 
     def test_the_next_command_gets_no_line_that_a_restarted_rank_has_read(self) -> None:
         for fd, lines, left in (0, "", "3"), (0, "3 - ", "2 3"), (7, "", "3"):
