@@ -1,9 +1,13 @@
 """`fdsm run` on a host that is retired, and whose nodes still keep pages."""
 
+import contextlib
+import os
+import signal
 import subprocess
 import unittest
 
-from jobs import HostsTest
+from jobs import HostsTest, eventually, node_pid
+from known_issue import known_issue
 from user import FDSM, run
 
 
@@ -48,6 +52,23 @@ class Retired(HostsTest):
         self.finish(*hosts[:5])
         for host in hosts[5:]:
             self.assertRegex(host.finish()[1], "(no longer needs|may still need) this host")
+
+    def test_nor_does_one_stay_that_has_missed_the_others_short_visit(self) -> None:
+        self.list_hosts(6)
+        self.stop_file.touch()
+        self.finish(*[self.launch(host, 2) for host in range(6)])
+        run(FDSM, "cluster", "retire", 5, "--dir", self.dir)
+        retired = self.launch(5, 2)
+        retired.await_line("is retired")
+        eventually(lambda: os.path.exists(f"/proc/{node_pid(self.dir, 5)}"), "its node ran")
+        retired.process.send_signal(signal.SIGSTOP)
+        others = [self.launch(host, 2, "--resume") for host in range(5)]
+        self.finish(*others)
+        retired.process.send_signal(signal.SIGCONT)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            retired.process.wait(25)
+        with known_issue("retired-host-stays"):
+            self.assertIsNotNone(retired.process.poll())
 
 
 if __name__ == "__main__":
