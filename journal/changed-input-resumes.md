@@ -50,3 +50,6 @@ These would name the process, and were set aside unbuilt:
 | A lease on each input | It misses a rename, and makes the job's own `open` wait, or fail with `O_NONBLOCK` |
 | ptrace | A debugger could no longer attach |
 | Wrapping `open` in the library | It misses child processes, and all that Python reads before it loads the library |
+
+Keeping a file whose digest is unchanged would cover `touch`, and was set aside too. An output that is written through a mapping gets a new time only at
+its first store, which may change no sampled byte, and would then pass for an input.

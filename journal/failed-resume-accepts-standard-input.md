@@ -8,3 +8,5 @@
 - **Fix:** The note is made unless the launcher can see that each descriptor is the same. `join` drops the list a round later.
 - **Test:** `job.unfinished`: `test_so_does_a_job_whose_standard_input_has_changed`.
 - **Cost:** A job with a long or idle pipe needs `--resume` again if such a run fails before its restore: `unread-input-needs-resume`.
+- **Set aside:** Taking an idle pipe for the same input. The list is dropped all the same, so the next plain command would then pass with any input.
+  A fix must keep the old list beside the new one until the restore.

@@ -9,3 +9,5 @@
 - **Fix:** None. It is the known issue `own-output-taken-for-input`.
 - **Test:** `launch.writers`: `test_a_job_resumes_if_its_launcher_died_just_as_it_first_wrote_to_a_file` shows it, and
   `test_so_is_an_older_and_longer_one_that_is_moved_in_after_a_launcher_was_killed` guards against that excuse.
+- **Set aside:** The guardian could note each listed file's digest just after it has killed the ranks. It runs at some time after the kill, so a script
+  that kills the launcher and replaces an input at once could get in first. That too would trade a refusal for a wrong answer.

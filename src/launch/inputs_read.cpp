@@ -77,6 +77,12 @@ job::Tried<> InputsRead::drop_if_void(Connection& connection, const job::JobReco
   return {};
 }
 
+job::Tried<> InputsRead::confirm(Connection& connection, const job::JobRecord& record, Timeout timeout) {
+  if (record.attempts != 1 || !other_descriptor(false).empty() || streams.size() <= 1) return {};
+  attempt = record.attempt;
+  return store(connection, timeout);
+}
+
 bool InputsRead::has_room_for(const std::string& path) const {
   return path.find('\n') == std::string::npos &&
          (1 + streams.size()) * longest_line + glances.size() * longest_glance + lines_of(files).size() +

@@ -12,8 +12,8 @@ namespace fdsm::launch {
 struct InputsRead {
   static constexpr std::size_t most_streams = 32;
 
-  std::uint32_t attempt = 0;                   ///< The one that began the list. Zero if there is none.
-  std::map<int, InputStart> streams;           ///< By descriptor: see RankInputs.
+  std::uint32_t attempt = 0;          ///< The one that began or confirmed the list. Zero if there is none.
+  std::map<int, InputStart> streams;  ///< By descriptor: see RankInputs.
   std::map<std::string, std::uint64_t> files;  ///< With their digest_of_input().
   /// The glance_at() descriptors as the job began, whether or not it has read them.
   std::map<int, std::uint64_t> glances;
@@ -26,6 +26,10 @@ struct InputsRead {
   /// there is, and this then empties it.
   [[nodiscard]] static job::Tried<> drop_if_void(Connection& connection, const job::JobRecord& record,
                                                  bool resume, Timeout timeout);
+  /// For the first attempt of a job that resumes, before its ranks start. If this launcher can see that it
+  /// has the same on the further descriptors, the list counts as that attempt's, and no other host compares
+  /// its own.
+  [[nodiscard]] job::Tried<> confirm(Connection& connection, const job::JobRecord& record, Timeout timeout);
   /// Whether the page could hold that file too.
   [[nodiscard]] bool has_room_for(const std::string& path) const;
   /// What is known of that descriptor.

@@ -358,8 +358,9 @@ Tried<> Launcher::take_up_attempt() {
   const bool has_rank_zero = own_nodes_[raw(placement.front())];
   if (has_rank_zero) JOB_TRY(agree_on_input());
   if (!record_.runs(attempt)) return {};
-  const auto read = has_rank_zero ? InputsRead::load(*connection_, call_timeout_) : InputsRead{};
+  auto read = has_rank_zero ? InputsRead::load(*connection_, call_timeout_) : InputsRead{};
   JOB_TRY(read);
+  JOB_TRY(read->confirm(*connection_, record_, call_timeout_));
   const auto start_ranks = [&](const RankInput& input) {
     if (has_rank_zero) {
       input_watch_.emplace(record_, order_, *read, inputs_, site_.folder.socket(placement.front()),

@@ -103,7 +103,8 @@ Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRea
     given.standard = opened->fd;
     note(STDIN_FILENO, *opened);
   }
-  // Each host may have its own, so they are compared only until a job that resumes has made a checkpoint.
+  // Each host may have its own, so they are compared only until a job that resumes has confirmed the list or
+  // made a checkpoint.
   const bool resumes = read != nullptr && read->attempt + record.attempts <= record.attempt &&
                        record.stalls + 1 >= record.attempts;
   for (auto& [fd, own] : own_) {

@@ -114,13 +114,13 @@ class Streams(HostsTest):
             self.assertEqual(status, 1, output)
             self.assertIn("standard input", output)
 
-    def test_hosts_with_pipes_of_their_own_take_over_from_each_other_just_after_a_resume(self) -> None:
+    def take_over_just_after_a_resume(self, writer: str) -> tuple[int, str]:
         self.list_hosts(5)
-        script = f'cat $2; until test ! -e slow; do sleep 0.02; done; {DEAF}'
+        script = f'tail -n 1 $2; until test ! -e slow; do sleep 0.02; done; {DEAF}'
 
         def start() -> list[Background]:
             words = "--", "sh", "-c", script, STEPPER, self.stop_file
-            feeds = (f"exec @ <(echo part {host})" for host in range(5))
+            feeds = (f"exec @ <({writer}; echo part {host})" for host in range(5))
             commands = ([FDSM, "run", "-n", 1, *self.where(host), *words] for host in range(5))
             return [self.fed(feed, *command) for feed, command in zip(feeds, commands)]
 
@@ -137,7 +137,14 @@ class Streams(HostsTest):
         hosts[0].finish()
         (self.folder / "slow").unlink()
         self.stop_file.touch()
-        status, output = [host.finish() for host in hosts[1:]][0]
+        return [host.finish() for host in hosts[1:]][0]
+
+    def test_hosts_with_pipes_of_their_own_take_over_from_each_other_just_after_a_resume(self) -> None:
+        status, output = self.take_over_just_after_a_resume(":")
+        self.assertEqual(status, 0, output)
+
+    def test_so_they_do_with_long_ones(self) -> None:
+        status, output = self.take_over_just_after_a_resume("seq 50000")
         self.assertTrue(status == 0 or "that the job began with" in output, output)
         with known_issue("host-local-input-refused"):
             self.assertEqual(status, 0)
