@@ -8,4 +8,4 @@
 - **Test:** `launch.input`: `test_a_named_pipe_may_have_one_writer_after_another` and the test after it.
 - **Cost:** While a named pipe has no writer, the launcher looks at it every 10 ms.
 - **Left:** The kernel reports reads of a pipe only to a user who may open it. So another user's pipe on a further descriptor still counts as read at a
-  restart, which ends a job that then reads it. The same command resumes.
+  restart, which ends a job that then reads it. The same command resumes. This is the known issue `other-users-pipe-used-up`.

@@ -1,5 +1,6 @@
 """Rank 0 gets the same input in every attempt, or the job fails. Its output is written, or the job fails."""
 
+import contextlib
 import itertools
 import os
 import shlex
@@ -434,6 +435,18 @@ class Streams(HostsTest):
             self.await_restart(job)
             self.assertEqual(self.finish(job).count(self.sum_of(50000)), 1)
             shutil.rmtree(self.dir)
+
+    def test_nor_if_only_the_second_reads_a_pipe_that_the_launcher_may_not_open(self) -> None:
+        as_user = "setpriv --bounding-set=-dac_override,-dac_read_search" * (os.geteuid() == 0)
+        script = f'test $FDSM_ATTEMPT = 1 || {{ {READER.replace("cksum", "cksum <&7")}; }}; {DEAF}'
+        job = self.restart_once(f"exec 7< <(seq 50000); chmod 0 /dev/fd/7; exec {as_user} @", script)
+        with contextlib.suppress(AssertionError):
+            job.await_line("input ")
+        self.stop_file.touch()
+        status, output = job.finish()
+        self.assertTrue(status == 0 or "used up before the restart" in output, output)
+        with known_issue("other-users-pipe-used-up"):
+            self.assertIn(self.sum_of(50000), output)
 
     def test_a_restart_does_not_rewind_a_file_for_its_other_readers(self) -> None:
         script = f'test $FDSM_ATTEMPT$FDSM_RANK != 10 || read -r one <&7; {DEAF}'
