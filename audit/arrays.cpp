@@ -157,14 +157,15 @@ class Arranger : Rank {
   // Makes the call until it is no longer cut short, by a timeout or an interrupt.
   template <class Call>
   int insist(Call call) {
+    const unsigned hasty_tries = std::array{0, 1, 4, 300}.at(random_() % 4);  // The most outlast a fault.
     for (unsigned tries = 0;; tries++) {
-      const std::uint64_t way = tries < 6 ? random_() % 4 : 0;
-      fdsm_set_timeout(dsm, way == 1 ? 1 + random_() % (2U << tries) : 0);
+      const std::uint64_t way = tries < hasty_tries ? 1 + random_() % 2 : 0;
+      fdsm_set_timeout(dsm, way == 1 ? 1 + random_() % (2 + tries % 30) : 0);
       interrupter_.arm(way == 2);
       const int code = call();
       interrupter_.arm(false);
       fdsm_set_timeout(dsm, 0);
-      if ((way != 1 && way != 2) || (code != FDSM_UNAVAILABLE && code != FDSM_UNKNOWN)) return code;
+      if (way == 0 || (code != FDSM_UNAVAILABLE && code != FDSM_UNKNOWN)) return code;
       was_cut_short_ = true;
     }
   }
@@ -189,10 +190,14 @@ class Arranger : Rank {
     for (std::int64_t i = number; i < strips * strip_cells; i += 97) cells[i] = ~cells[i];
   }
 
+  // When one rank's opening is cut short, so may all the others' be.
   void open() {
     for (Piece& piece : pieces_) {
-      require(Kind::write,
-              insist([&] { return fdsm_tile_open(dsm, piece.name(), &piece.tiling, &piece.tile); }));
+      int code = FDSM_UNAVAILABLE;
+      while (code == FDSM_UNAVAILABLE) {
+        code = insist([&] { return fdsm_tile_open(dsm, piece.name(), &piece.tiling, &piece.tile); });
+      }
+      require(Kind::write, code);
     }
     is_open_ = true;
   }

@@ -5,14 +5,14 @@ import random
 import shutil
 import signal
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from fdsm_rig.disk import Disk
 from fdsm_rig.hosts import Hosts
 from fdsm_rig.layout import Layout
 from fdsm_rig.network import Network
-from fdsm_rig.system import IS_ROOT, Process, Word, attempt, eventually, kill, run, send
+from fdsm_rig.system import IS_ROOT, Process, Word, attempt, eventually, kill, require, run, send
 from history import SECOND, grouped
 
 ON_IMAGES = ("load", "race", "rewind", "arrays")  # Their hosts get file systems of their own.
@@ -100,10 +100,10 @@ class Cluster(Hosts):
     def program(self) -> list[Word]:
         return [*self.recorder, self.workload, self.folder]
 
-    def await_pulse(self, meanwhile: Callable[[], None] = lambda: None) -> None:
-        """Returns once the job has taken a whole checkpoint from now on."""
+    def await_pulse(self, programs: Sequence[Process] = ()) -> None:
+        """Returns once the job has taken a whole checkpoint from now on. Those programs must last."""
         def has_come() -> bool:
-            meanwhile()
+            require(not any(program.has_ended() for program in programs), "a program ended by itself")
             return pulse.exists()
 
         pulse = self.folder / "pulse"

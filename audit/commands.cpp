@@ -46,6 +46,7 @@ std::uint16_t number(std::string_view text) {
 // A rank's records name its attempt, counted from 1, and its node, whose socket is DIR/node-I/socket.
 History history_of_rank(const std::string& folder) {
   const char *socket = std::getenv("FDSM_SOCKET"), *attempt = std::getenv("FDSM_ATTEMPT");
+  if (attempt == nullptr) attempt = std::getenv("FDSM_AUDIT_ATTEMPT");  // It runs outside a job.
   if (socket == nullptr || attempt == nullptr) throw std::invalid_argument("start it with `fdsm run`");
   const std::string home = std::filesystem::path(socket).parent_path();
   const std::string name = std::to_string(getpid()) + "-" + std::to_string(now_us());

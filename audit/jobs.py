@@ -11,7 +11,7 @@ from stamps import Stamps
 
 # See aftermath.py.
 FAILING = ("fail-abandoned", "fail-by-exit", "fail-in-the-dark", "fail-by-restarts", "fail-unrestored")
-MOVING = ("resize", "reload", "join")  # See moves.py.
+MOVING = ("resize", "reload", "solo", "join")  # See moves.py.
 # After these a job may have been given up, or closed by the last release.
 OPENING = ("upgrade", *FAILING, *MOVING)
 ENDING = ("stop-all", "abandon", "forget", *OPENING)  # They end every launcher. A job is then resumed.

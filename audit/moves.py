@@ -1,14 +1,17 @@
-"""What the user of the job on arrays does between two runs: other rank counts, loads, and `fdsm join`."""
+"""What the user of the job on arrays does between two runs: other rank counts, loads, no launcher, `join`."""
 
 import random
+import signal
 import time
+from itertools import count
 from pathlib import Path
 
 from aftermath import Aftermath
-from fdsm_rig.system import Process, Word, attempt, eventually, kill, require
+from fdsm_rig.system import Process, Word, attempt, eventually, kill, require, send
 from report import Promise
 
 MOST_RANKS = 9
+FIRST_SOLO = 30_000  # The attempt, which no job reaches.
 
 
 class Moves:
@@ -16,6 +19,7 @@ class Moves:
         self.aftermath, self.chance = aftermath, chance
         self.cluster, self.report = aftermath.cluster, aftermath.report
         self.earlier: tuple[Path, Path] | None = None  # An image, and its cube.
+        self.solos = count(FIRST_SOLO)
 
     def make(self, kind: str, victims: list[int]) -> None:
         cluster = self.cluster
@@ -24,11 +28,13 @@ class Moves:
         self.aftermath.end_job("fail-abandoned", victims)
         if kind == "reload":
             self.reload(victims)
+        elif kind == "solo":
+            self.solo(victims)
         elif kind == "join":
             self.join()
         cluster.ranks = self.chance.randint(1, MOST_RANKS)
         cluster.start(cluster.layout.nodes, "--resume")
-        cluster.await_pulse()
+        cluster.await_pulse(list(cluster.programs.values()))
 
     def command(self, *words: Word) -> list[Word]:
         return [self.cluster.fdsm, *words, "--dir", self.cluster.dir]
@@ -83,6 +89,27 @@ class Moves:
         self.aftermath.end_job("fail-in-the-dark", victims)
         self.expect_cube([cube], may_be_closed=False)
 
+    def solo(self, victims: list[int]) -> None:
+        """The program restores and checkpoints outside any job. Every other life is ended as it starts."""
+        cluster = self.cluster
+        cluster.ask("dump", "--restore", cluster.folder / "scrap")  # Until then, only the job may write.
+        for life in range(4):
+            node = self.chance.choice(cluster.layout.nodes)
+            place = {"FDSM_SOCKET": str(cluster.path(node, "socket")),
+                     "FDSM_AUDIT_ATTEMPT": str(next(self.solos))}
+            program = cluster.spawn(cluster.log("solo"), *cluster.program(), env=place)
+            if life % 2:
+                cluster.await_pulse([program])
+                paused = cluster.node_processes([other for other in victims if other != node])
+                send(paused, signal.SIGSTOP)
+                time.sleep(self.chance.uniform(0, 2.5))
+                send(paused, signal.SIGCONT)
+            time.sleep(self.chance.uniform(0, 0.8) ** 2)
+            require(not program.has_ended(), "the program ended by itself")
+            cluster.kill(self.chance.choice([[], [node], cluster.layout.nodes]))
+            kill([program])
+            self.aftermath.bring_up()
+
     def join(self) -> None:
         """Stands in for mpiexec, which ends all ranks when one has failed."""
         cluster = self.cluster
@@ -95,7 +122,7 @@ class Moves:
                                    *cluster.lending_options(), "--", *cluster.program(),
                                    env=place | {"PMI_RANK": str(rank)})
                      for rank, node in enumerate(nodes)]
-            cluster.await_pulse(lambda: require(not any(join.has_ended() for join in joins), "a join ended"))
+            cluster.await_pulse(joins)
             time.sleep(self.chance.uniform(0, 0.3))
             victim = self.chance.randrange(len(nodes))
             kill(self.chance.choice([joins[victim].descendants(), cluster.node_processes([nodes[victim]])]))
