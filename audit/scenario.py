@@ -176,7 +176,7 @@ class Scenario:
         moves = [kind for kind in kinds if kind in MOVING]
         rest = [kind for kind in kinds if kind not in MOVING]
         rest = self.chance.sample(rest, len(rest))
-        return [kind for pair in zip(rest, cycle(moves)) for kind in pair] if moves and rest else rest + moves
+        return [kind for pair in zip(cycle(rest), moves * len(rest)) for kind in pair] or rest + moves
 
     def note(self, kind: str, nodes: list[int], start: float) -> None:
         self.faults.append(Fault(kind, nodes, start * SECOND, time.time() * SECOND))
