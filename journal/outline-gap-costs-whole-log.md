@@ -15,10 +15,18 @@ outline. The outline is synced with the witness.
 
 **Cost.** One more sync every 5 s on a node that writes, and a short read with each segment that is scrubbed.
 
-## Still open
+## A power cut, or a stop on a full disk
 
-The outline lacks frames if it is damaged too, if the node stops before a full disk's gaps are filled, or if they were written in the 5 s before a power cut. Wide damage to just those frames
-then sets the log aside, which counts as one lost disk. No second file can outlast damage to both. The other two would need every commit to wait for the outline: two syncs in place of one, and a keeper
-that stops on a full disk although it could go on in recycled segments, and then cannot compact to make room. That was not built.
+**Found by** reading the fix above.
 
-**Test.** `outline-gap-costs-whole-log`, for the power cut.
+**How it showed.** The outline lacked the frames of the 5 s before a power cut, and those of a node that stopped before a full disk had room again. Wide damage to just those frames then set the log aside.
+
+**Cause.** A commit was acknowledged before the outline had its frames.
+
+**Fix.** A commit waits until the outline is written and synced. Where that finds no room, the keeper waits, as it does for the log and the witness.
+What is left is a disk on which both files are damaged or cannot be written at the same frames. Nothing on it then says what was acknowledged, so it is one lost disk.
+
+**Tests.** `Outlined.ItHasTheFramesFromJustBeforeAPowerCut` and `Outlined.ACommitWaitsForRoomInIt`, which both failed before. The test of a stop now has its writes fail with `EIO`, since `ENOSPC` holds up the commit.
+
+**Cost.** Two syncs in a row for each commit, so a saved write can take twice as long, or more where the file system's journal is slow. On a disk that was busy with other work, `fdsm bench write` made 49 and 42 a second against 75 and 44,
+and `write-saturated` 12,900 and 16,700 against 16,100 and 16,000. It has not been measured on an idle disk. On a full disk a keeper may stop while its log still has segments to recycle.

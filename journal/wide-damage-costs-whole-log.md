@@ -15,4 +15,4 @@ Keeping the sound pieces without their records was rejected: such a keeper may n
 **Tests.** `InFolder.WideDamage*`, `InFolder.ALogThatIsCutShort*`, `InFolder.AnOutlineThatLags*`, and `test_wide_damage_*` in `folders.damage`.
 
 **Cost.** 53 bytes of disk for each version, a second copy of seals and records, and one more buffered write after each sync. A start reads the outline too. The effect on speed is not measured.
-A log is still set aside if [the outline lacks the damaged frames as well](outline-gap-costs-whole-log.md).
+A log is still set aside if [the outline is damaged as well](outline-gap-costs-whole-log.md).

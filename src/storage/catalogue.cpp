@@ -126,7 +126,9 @@ void Catalogue::replace(EntryId& current, EntryId next) {
 }
 
 std::vector<std::uint64_t> Catalogue::commit() {
-  if (!tickets_.empty()) log_.sync();
+  if (tickets_.empty()) return {};
+  log_.sync();
+  log_.sync_outline();
   return std::exchange(tickets_, {});
 }
 

@@ -307,7 +307,12 @@ void Log::sync() {
 
 void Log::store_side_files() {
   parity_.store({geometry_.salt, durable_});
-  outline_.store();
+  outline_.store(await_room_);
+}
+
+void Log::sync_outline() {
+  outline_.store(await_room_);
+  outline_.sync();
 }
 
 std::optional<std::uint32_t> Log::cheapest(auto cost) const {

@@ -54,7 +54,7 @@ class Log {
   void sync();
   /// The parity and the outline.
   void store_side_files();
-  void sync_outline() { outline_.sync(); }
+  void sync_outline();
   /// Fills one of the outline's gaps. False if it has none, or still cannot be written.
   bool fill_outline();
 

@@ -55,16 +55,16 @@ void Outline::sketch(std::span<const std::byte> frame, std::vector<std::byte>& t
   stamp_checksum(bytes, geometry_.salt);
 }
 
-bool Outline::write(std::uint64_t offset, std::vector<std::byte>& sketches) {
+bool Outline::write(std::uint64_t offset, std::vector<std::byte>& sketches, const AwaitRoom& await_room) {
   sketches.resize(sketches.size() + sizeof(Prefix));
-  const bool written = attempt([&] { device_->write(offset, sketches); });
+  const bool written = attempt([&] { device_->write_patiently(offset, sketches, await_room); });
   sketches.resize(sketches.size() - sizeof(Prefix));
   unsynced_ = unsynced_ || written;
   return written;
 }
 
-void Outline::store() {
-  if (unstored_.empty() || !write(end_, unstored_)) return;
+void Outline::store(const AwaitRoom& await_room) {
+  if (unstored_.empty() || !write(end_, unstored_, await_room)) return;
   end_ += unstored_.size();
   unstored_.clear();
 }

@@ -1,6 +1,6 @@
 // A file beside the log with all of its frames but the pages' bytes. After damage of any width it says just
-// which versions are gone, so the rest can be trusted. Like the parity, it may lag or be missing: what it
-// gives must pass the checks of a start.
+// which versions are gone, so the rest can be trusted. Commits wait for it, but it may be damaged or
+// missing: what it gives must pass the checks of a start.
 #pragma once
 
 #include <optional>
@@ -22,8 +22,8 @@ class Outline {
   void begin(std::uint32_t segment);
   /// The next frame, which must be sound.
   void add(std::span<const std::byte> frame);
-  /// Writes what has been added, and does not wait for the disk.
-  void store();
+  /// Writes what has been added, and does not wait for the disk, except for room.
+  void store(const AwaitRoom& await_room);
   void sync();
   void discard(std::uint32_t segment);
   /// Makes it cover a segment's `frames`, which must be sound and all that it has. False if its file fails.
@@ -49,7 +49,8 @@ class Outline {
     return geometry_.segment_size + round_up(geometry_.segment_size / 128, block_size);
   }
   void sketch(std::span<const std::byte> frame, std::vector<std::byte>& to) const;
-  [[nodiscard]] bool write(std::uint64_t offset, std::vector<std::byte>& sketches);
+  [[nodiscard]] bool write(std::uint64_t offset, std::vector<std::byte>& sketches,
+                           const AwaitRoom& await_room = {});
   /// Those that follow one another from the segment's start.
   [[nodiscard]] std::vector<Sketch> read(std::uint32_t segment);
   void redraw(const Sketch& sketch, std::span<std::byte> frame) const;

@@ -1,5 +1,4 @@
 // Wide damage to a log whose outline has met a full disk, damage of its own, or a power cut.
-#include "../support/known_issue.h"
 #include "samples.h"
 #include "simulated_disk.h"
 #include "storage/disk_store.h"
@@ -13,8 +12,8 @@ class Outlined : public testing::Test {
 
   Outlined() {
     outline.before = [this](SimulatedDisk::Call call) {
-      if (full && call == SimulatedDisk::Call::write)
-        throw std::system_error(ENOSPC, std::generic_category());
+      if (const int code = error; code != 0 && call == SimulatedDisk::Call::write)
+        throw std::system_error(code, std::generic_category());
     };
   }
 
@@ -30,9 +29,10 @@ class Outlined : public testing::Test {
     Catalogue written = catalogue();
     EXPECT_TRUE(written.recover().versions.empty());
     for (std::uint32_t page = 0; page < pages; ++page) {
-      full = page < while_full;
+      error = page < while_full ? ENOSPC : 0;
       written.apply(request::Put{Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))});
-      written.log().sync();
+      written.apply(request::Commit{page});
+      EXPECT_EQ(written.commit().size(), 1);
       written.finish_round();
     }
     return written;
@@ -61,7 +61,7 @@ class Outlined : public testing::Test {
 
   SimulatedFolder folder;
   SimulatedDisk outline;
-  std::atomic<bool> full = false;
+  std::atomic<int> error = 0;  ///< Of writes to the outline.
 };
 
 TEST_F(Outlined, TheScrubFillsWhatAFullDiskLeftOut) {
@@ -70,14 +70,14 @@ TEST_F(Outlined, TheScrubFillsWhatAFullDiskLeftOut) {
   EXPECT_TRUE(survives_wide_damage());
 }
 
-TEST_F(Outlined, SoDoesAStopThatComesBeforeIt) {
+TEST_F(Outlined, AStopFillsWhatFailedWritesLeftOut) {
   auto store = start_disk_store(catalogue(), {.chore_period = std::chrono::hours{1}}).store;
-  full = true;
+  error = EIO;
   for (std::uint64_t page = 0; page < pages; ++page) {
     put(*store, PageId{page}, version_of(1), full_page(page));
     commit(*store);
   }
-  full = false;
+  error = 0;
   store.reset();
   EXPECT_TRUE(survives_wide_damage());
 }
@@ -98,7 +98,22 @@ TEST_F(Outlined, ItIsSyncedWithTheWitness) {
 TEST_F(Outlined, ItHasTheFramesFromJustBeforeAPowerCut) {
   write_pages(0);
   lose_the_outlines_unsynced_writes();
-  KNOWN_ISSUE("outline-gap-costs-whole-log", survives_wide_damage());
+  EXPECT_TRUE(survives_wide_damage());
+}
+
+TEST_F(Outlined, ACommitWaitsForRoomInIt) {
+  Catalogue written = catalogue();
+  ASSERT_TRUE(written.recover().versions.empty());
+  written.when_full([this](const std::system_error&) { return error.exchange(0) != 0; });
+  for (std::uint32_t page = 0; page < pages; ++page) {
+    error = ENOSPC;
+    written.apply(request::Put{Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))});
+    written.apply(request::Commit{page});
+    ASSERT_EQ(written.commit().size(), 1);
+    written.finish_round();
+  }
+  lose_the_outlines_unsynced_writes();
+  EXPECT_TRUE(survives_wide_damage());
 }
 
 }  // namespace
