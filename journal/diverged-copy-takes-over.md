@@ -67,7 +67,7 @@ The one that the steward builds on is never dropped from it.
 
 **Tests.** `Starts.*`, and `test_a_copy_does_not_change_an_original_whose_starts_were_cut_short`.
 
-**Cost.** About 20 bytes in a seal. A generation has 16 random bits, so where both copies give a start the same count and steward, one in 65,536 still looks alike.
+**Cost.** About 20 bytes in a seal.
 
 ## A copy that has replaced keepers, beside an empty disk
 
@@ -82,3 +82,20 @@ The one that the steward builds on is never dropped from it.
 **Test.** `test_nor_does_it_if_one_of_the_originals_disks_is_empty`.
 
 **Cost.** While a second keeper is away, a replacement is tried again if the newcomer's seal is late.
+
+## Two starts with one generation
+
+**Found by** reading the code.
+
+**How it showed.** In the simulator, a cluster and a copy that had started as often gave their starts the same generation. The shard took the copy's folder for its own, and served the copy's bytes.
+
+**Cause.** Below its counter, a generation had the steward's node and only 16 bits of its incarnation. Copies mostly have the same steward, so one start in 65,536 looked alike.
+
+**Fix.** All 32 bits now come from the incarnation, which leaves one chance in 4,300 million, as with the stamp of a piece in the log. The node's number is not needed: a keeper promises a generation to one steward only,
+so of two rivals that drew the same, at most one gets a quorum. Stored generations compare as before, and no format changes.
+
+A separate mark of 64 bits for each start was weighed and dropped. Versions are named by their generation, so those of a copy that is behind would still pass for the original's.
+
+**Test.** `Starts.ACopyThatHasStartedAsOften*`, which failed before.
+
+**Cost.** None.

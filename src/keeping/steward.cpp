@@ -13,11 +13,11 @@ constexpr std::size_t pages_spread_at_once = 4095;
 // A few hosts with a huge block keep far more, and look at them in rotation.
 constexpr std::size_t shards_a_tick = 2048;
 
-// A counter, then the steward and some bits of its incarnation, so that no two resets share a generation.
+// A counter, then 32 bits of the steward's incarnation, which tell a reset from that of a rival or of a copy
+// of the cluster. A keeper promises a generation to one steward only.
 Generation generation_after(Generation highest, Peer steward) {
   const std::uint64_t counter = (raw(highest) >> 32) + 1;
-  return Generation{counter << 32 | std::uint64_t{raw(steward.node)} << 16 |
-                    (scramble(raw(steward.incarnation)) & 0xffff)};
+  return Generation{counter << 32 | (scramble(raw(steward.incarnation)) & 0xffff'ffff)};
 }
 
 // Each replacement recalls all the shard's tenants, and an absent keeper's shards all share a few stewards.

@@ -78,6 +78,33 @@ TEST(Starts, NorDoTheResetsOfARunningCluster) {
   expect_a_refusal_that_loses_nothing(story);
 }
 
+TEST(Starts, ACopyThatHasStartedAsOftenIsToldApartByMoreThanSixteenBits) {
+  Story story{5};
+  cut_the_power(story);
+  start_all(story);
+  ASSERT_TRUE(story.write(odd_one, 7, 20s));
+  const Peer steward = story.view().steward;
+  cut_the_power(story);
+
+  Story copy{5};
+  cut_the_power(copy);
+  const auto alike = [&](std::uint64_t other) {
+    const std::uint64_t own = raw(steward.incarnation);
+    return other != own && (scramble(other) & 0xffff) == (scramble(own) & 0xffff);
+  };
+  while (!alike(raw(copy.cluster().next_incarnation()) + 1 + raw(steward.node))) {
+  }
+  start_all(copy);
+  for (int write = 0; write < 2; ++write) ASSERT_TRUE(copy.write(odd_one, 9, 20s));
+  ASSERT_TRUE(alike(raw(copy.view().steward.incarnation)));
+  EXPECT_NE(copy.view().generation, story.view().generation);
+  cut_the_power(copy);
+
+  story.host(odd_one).disk().put_back(copy.host(odd_one).disk().back_up());
+  start_all(story);
+  EXPECT_EQ(story.read(NodeId{0}, 20s).value_or(7), 7U);
+}
+
 TEST(Starts, OneThatASingleKeeperRecordedIsStillKnownAfterManyMore) {
   Story story{5};
   ASSERT_TRUE(story.write(NodeId{0}, 7));
