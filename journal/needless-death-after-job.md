@@ -13,3 +13,19 @@ A later checkpoint that comes first, or more than 255 changes, can only report a
 **Test.** `Gathering.ALockThatAJobsRestoreHasFreed*`, `Gathering.NorOneThatARestoreAfterTheJobHasFreed`, `Gathering.ButOneThatOutlasted*`.
 
 **Cost.** One byte in a seal, and one of the job record that was unused. One load of each lock table that has ever been used, at each restore.
+
+## After many changes, or a checkpoint at once
+
+**Found by** reading the fix above.
+
+**How it showed.** In the simulator, the same needless death came after 150 restores of one checkpoint, and after a checkpoint that was taken while the lock's table could not be read.
+
+**Cause.** The count at the checkpoint was worked out from a byte that stops at 255, and as of the table's loading, not of the restore.
+
+**Fix.** The job record has the whole count, in the last four bytes of its reason's text. Each restore takes it to the shards, whose records keep it. The byte in the era and the seal is gone.
+
+**Test.** `HeldAtAJobsCheckpoint.NoDeath*` and `HeldAtAJobsCheckpoint.NorIfACheckpoint*`, which both failed before.
+
+**Cost.** Four bytes in a view and a record. The reason why an attempt ended is cut at 251 letters.
+
+**Still open** (`needless-death-after-two-restores`): a table that stays unread through a checkpoint and a second restore is judged by the second. A restore could wait for every table, but one unreadable lock page would then hold up every restore.

@@ -85,9 +85,9 @@ void LockTables::follow_block(PageId page, Table& table) const {
   for (auto& [id, holder] : table.holders) holder.cuttable = true;
 }
 
-void LockTables::free_all(Table& table) const {
+void LockTables::free_all(Table& table, const Rewind& restore) {
   // Unless the block had changed hands by then, the checkpoint was that of the job that had it at the grant.
-  const bool jobs_own = context_.era.block.changes_at_checkpoint() <= table.block_changes;
+  const bool jobs_own = restore.changes <= table.block_changes;
   const auto uncut = [&](const auto& entry) { return jobs_own && !entry.second.cuttable; };
   table.changed = std::erase_if(table.holders, uncut) != 0;
   for (auto& [id, holder] : table.holders) holder = {.after_death = true, .cuttable = true};
@@ -238,15 +238,14 @@ void LockTables::step(PageId page, Table& table) {
     table.loaded = true;
     if (version->serial != 0) {
       table.busy = true;
-      return saver_.load(page, *version,
-                         [this, page, &table, last = tenancy->view.rewind.number](const Body& body) {
-                           decode(body, table);
-                           if (context_.layout.holds_program_locks(page) && table.version.interval != 0 &&
-                               table.restore != last)
-                             free_all(table);
-                           table.busy = false;
-                           ready_.insert(page);
-                         });
+      return saver_.load(page, *version, [this, page, &table, last = tenancy->view.rewind](const Body& body) {
+        decode(body, table);
+        if (context_.layout.holds_program_locks(page) && table.version.interval != 0 &&
+            table.restore != last.number)
+          free_all(table, last);
+        table.busy = false;
+        ready_.insert(page);
+      });
     }
   }
 
@@ -293,7 +292,7 @@ void LockTables::tick() {
   }
 }
 
-// After a later checkpoint, nothing shows any longer whether the one that was restored was a job's own.
+// After a later restore, nothing shows any longer whether the one that was restored was a job's own.
 void LockTables::look_after_restore(ShardId shard) {
   const Tenancy* tenancy = tenancies_.find(shard);
   if (tenancy == nullptr || tenancy->state != Tenancy::State::active ||

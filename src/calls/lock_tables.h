@@ -82,7 +82,7 @@ class LockTables final : public Occupant {
   [[nodiscard]] Duration grace(const Tenancy& tenancy, const Holder& holder) const;
   void make_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const;
   /// A restore has brought the table back as it was at the checkpoint.
-  void free_all(Table& table) const;
+  static void free_all(Table& table, const Rewind& restore);
   /// Loads the shard's tables once after each restore.
   void look_after_restore(ShardId shard);
   void follow_block(PageId page, Table& table) const;

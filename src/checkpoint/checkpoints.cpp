@@ -388,12 +388,13 @@ Task Checkpoints::restore(Party& party) {
   const std::uint32_t lender = record_.strict ? 0 : context_.attempt;
   const bool first = !record_.has_checkpoint;
   const std::uint64_t step = first ? 0 : record_.step;
+  const std::uint32_t changes = first ? record_.block.changes : record_.changes_at_checkpoint;
   // Or step zero would pass for the middle of their sections.
   while (first && users_.forgetting_locks()) co_await party.agent.pause();
   if (first) co_await take(party, 0, false);
   if (!party.going()) co_return;
   // Even a first restore must free the locks, and void the writes that are still on their way.
-  const Call rewind = call::Restore{{number, context_.era.checkpoint, lender}, part_, parts_};
+  const Call rewind = call::Restore{{number, context_.era.checkpoint, lender, changes}, part_, parts_};
   co_await party.agent.make(rewind);
   co_await meet(party, Lane::calls);
   if (leads(party)) {

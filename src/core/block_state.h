@@ -2,7 +2,6 @@
 // record says it, and the era takes it to every node.
 #pragma once
 
-#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <string_view>
@@ -30,17 +29,9 @@ struct BlockState {
   Block now = Block::settled;
   /// How often this checkpoint or restore has been called off. Each time it is waited for twice as long.
   std::uint8_t tries = 0;
-  /// How many of `changes` came after the last checkpoint. It may say fewer. It takes no part in comparisons.
-  std::uint8_t since_checkpoint = 0;
-  std::uint8_t unused = 0;
+  std::uint16_t unused = 0;
 
-  /// At most so many came before the last checkpoint.
-  [[nodiscard]] std::uint32_t changes_at_checkpoint() const { return changes - since_checkpoint; }
-  [[nodiscard]] BlockState followed_by(Block next) const {
-    return {.changes = changes + 1,
-            .now = next,
-            .since_checkpoint = static_cast<std::uint8_t>(std::min(since_checkpoint + 1, UINT8_MAX))};
-  }
+  [[nodiscard]] BlockState followed_by(Block next) const { return {.changes = changes + 1, .now = next}; }
   auto operator<=>(const BlockState& other) const {
     return std::tie(changes, now, tries) <=> std::tie(other.changes, other.now, other.tries);
   }

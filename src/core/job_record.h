@@ -127,11 +127,12 @@ struct JobRecord {
   bool begun = false;  ///< This run's job has started. Until then the run has changed nothing that lasts.
   bool unlaunched = false;  ///< The ranks were started by another program, such as mpirun.
 
-  NodeSet launchers;  ///< The hosts that take part, each named by its first node.
-  NodeSet usable;     ///< The nodes that could take ranks now.
-  NodeSet placed;     ///< Those that could when the attempt began. See placement.h.
-  Text<512> command;  ///< Of `last_job`.
-  Text<256> reason;   ///< Why the last attempt ended.
+  NodeSet launchers;                        ///< The hosts that take part, each named by its first node.
+  NodeSet usable;                           ///< The nodes that could take ranks now.
+  NodeSet placed;                           ///< Those that could when the attempt began. See placement.h.
+  Text<512> command;                        ///< Of `last_job`.
+  Text<252> reason;                         ///< Why the last attempt ended.
+  std::uint32_t changes_at_checkpoint = 0;  ///< Of `block`. The end of `reason` until format 2.
 
   // Format 1 ends here.
   std::uint64_t program_digest = 0;
@@ -246,7 +247,7 @@ inline Era JobRecord::era() const {
 inline Rewind JobRecord::rewind_due() const {
   if (erasing()) return {.number = restore};
   const bool lends = state == State::running && block.now == Block::held && !strict;
-  return rewinding ? Rewind{restore, checkpoint, lends ? attempt : 0} : Rewind{};
+  return rewinding ? Rewind{restore, checkpoint, lends ? attempt : 0, changes_at_checkpoint} : Rewind{};
 }
 
 inline void JobRecord::set_block(Block next) {
@@ -267,7 +268,7 @@ inline void JobRecord::release_block() {
 
 inline void JobRecord::commit(std::uint64_t at_step, std::uint32_t numbers) {
   checkpoint += numbers;
-  block.since_checkpoint = 0;
+  changes_at_checkpoint = block.changes;
   step = at_step;
   has_checkpoint = true;
   stalls = 0;
@@ -355,6 +356,8 @@ inline std::optional<JobRecord> JobRecord::from(std::span<const std::byte, page_
   if (record.format == second_format) {
     record.format = current_format;
     const bool erasing = std::exchange(record.tiled_plain_array, false);  // That byte said so then.
+    record.reason.letters.back() = 0;
+    record.changes_at_checkpoint = 0;
     const bool unfinished = !erasing && record.last_job.ranks != 0 && !record.last_job.finished;
     record.beyond_recall = unfinished && !record.has_checkpoint;
     record.wrote_unrestored = record.kept_unrestored = unfinished && !record.restores;

@@ -156,6 +156,7 @@ struct Rewind {
   std::uint32_t number = 0;
   std::uint32_t checkpoint = 0;
   std::uint32_t attempt = 0;  ///< The one that may lend afterwards, if any.
+  std::uint32_t changes = 0;  ///< As in BlockState, when the checkpoint was taken.
   bool operator==(const Rewind&) const = default;
 };
 

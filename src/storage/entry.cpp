@@ -60,7 +60,7 @@ void fields(auto& archive, Is<Seats> auto& seats) {
   for (auto& seat : seats) archive(seat);
 }
 void fields(auto& archive, Is<Rewind> auto& value) {
-  [[maybe_unused]] auto& [number, checkpoint, attempt_is_in_the_tail] = value;
+  [[maybe_unused]] auto& [number, checkpoint, attempt_is_in_the_tail, changes_end_a_record] = value;
   archive(number, checkpoint);
 }
 void fields(auto& archive, Is<View> auto& value) {
@@ -96,9 +96,7 @@ void tail(auto& archive, Is<Seal> auto& seal) {
 }
 
 /// Format 3 ends a seal before this.
-void fields(auto& archive, Is<BlockState> auto& block) {
-  archive(block.changes, block.now, block.since_checkpoint);
-}
+void fields(auto& archive, Is<BlockState> auto& block) { archive(block.changes, block.now); }
 
 template <class Value>
 concept List = requires(Value list) { list.emplace_back(); };
@@ -183,7 +181,7 @@ void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& 
   Writer writer(entry);
   writer(Kind::record, shard, record);
   tail(writer, record);
-  writer(record.view.unanimous);
+  writer(record.view.unanimous, record.view.rewind.changes);
 }
 
 void encode_aside(const Aside& aside, std::vector<std::byte>& entry) { Writer{entry}(Kind::aside, aside); }
@@ -248,7 +246,7 @@ Record decode_record(std::span<const std::byte> entry) {
   Record record;
   reader(shard, record);
   if (!reader.rest().empty()) tail(reader, record);
-  if (!reader.rest().empty()) reader(record.view.unanimous);
+  if (!reader.rest().empty()) reader(record.view.unanimous, record.view.rewind.changes);
   return record;
 }
 

@@ -206,6 +206,49 @@ TEST_F(Gathering, NorOneThatARestoreAfterTheJobHasFreed) {
   EXPECT_EQ(outcome, Outcome::ok);
 }
 
+/// A lock was held at the only checkpoint of a job that has ended since.
+class HeldAtAJobsCheckpoint : public Gathering {
+ protected:
+  static constexpr LockName lock{LockSpace::program, 7};
+
+  void SetUp() override {
+    start({0});
+    Process& reader = story.attach(story.outside());
+    ASSERT_EQ(story.outcome(reader.call(call::Lock{lock})), Outcome::ok);
+    ASSERT_EQ(story.all_call(ranks, checkpoint(1), 10s), 0U);
+    story.wait(Story::lease);
+    ASSERT_EQ(story.outcome(reader.call(call::Unlock{lock})), Outcome::ok);
+    ranks[0]->kill();
+    story.end_job(job::State::finished);
+  }
+  Outcome outcome_of(const Call& call) { return story.call_from_outside(call).value().outcome; }
+};
+
+TEST_F(HeldAtAJobsCheckpoint, NoDeathIsReportedAfterHundredsOfRestores) {
+  for (int count = 0; count < 150; ++count) ASSERT_EQ(outcome_of(restore()), Outcome::ok);
+  EXPECT_EQ(outcome_of(call::Lock{lock}), Outcome::ok);
+}
+
+TEST_F(HeldAtAJobsCheckpoint, NorIfACheckpointComesBeforeItsTableIsLoaded) {
+  const PageId table = story.cluster().layout().lock_page(lock);
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().rot(table);
+  ASSERT_EQ(outcome_of(restore()), Outcome::ok);
+  ASSERT_EQ(outcome_of(checkpoint(2)), Outcome::ok);
+  story.wait(100ms);
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().heal();
+  EXPECT_EQ(story.outcome(story.attach(story.outside()).call(call::Lock{lock}), 20s), Outcome::ok);
+}
+
+TEST_F(HeldAtAJobsCheckpoint, NorIfThatOneIsRestoredBeforeThenToo) {
+  const PageId table = story.cluster().layout().lock_page(lock);
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().rot(table);
+  for (const Call& call : {restore(), checkpoint(2), restore()}) ASSERT_EQ(outcome_of(call), Outcome::ok);
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().heal();
+  const auto outcome = story.outcome(story.attach(story.outside()).call(call::Lock{lock}), 20s);
+  ASSERT_TRUE(outcome == Outcome::ok || outcome == Outcome::holder_died);
+  KNOWN_ISSUE("needless-death-after-two-restores", outcome == Outcome::ok);
+}
+
 TEST_F(Gathering, ButOneThatOutlastedItsJobAndIsFreedByTheNextJobsRestore) {
   const Call lock = call::Lock{{LockSpace::program, 7}};
   start({0});

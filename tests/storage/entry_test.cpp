@@ -28,8 +28,8 @@ TEST(Entries, VersionsAndSealsKeepTheirBytes) {
   std::vector<std::byte> bytes = stored(
       {{2, 1}, {3, 4}, {4, 8}, {5, 4}, {6, 4}, {7, 4}, {1, 1}, {8, 4}, {9, 4}, {10, 4}, {11, 4}, {12, 4}});
   EXPECT_EQ(decode_seal(bytes).era, era) << "format 3";
-  era.block = {.changes = 13, .now = Block::held, .since_checkpoint = 2};
-  std::ranges::copy(stored({{13, 4}, {1, 1}, {2, 1}}), std::back_inserter(bytes));
+  era.block = {.changes = 13, .now = Block::held};
+  std::ranges::copy(stored({{13, 4}, {1, 1}}), std::back_inserter(bytes));
   encode_seal({ShardId{3}, Generation{4}, era}, entry);
   EXPECT_EQ(entry, bytes);
   EXPECT_EQ(decode_seal(entry).era, era);
@@ -78,13 +78,14 @@ TEST(Entries, ARecordKeepsItsBytesAndLeavesOutWhatARestartMustForget) {
                 .settled = 33,
                 .pin = {34, 35}};
   record.view.unanimous = Generation{36};
+  record.view.rewind.changes = 37;
   std::vector<std::byte> entry;
   encode_record(ShardId{4}, record, entry);
   // clang-format off
   EXPECT_EQ(entry, stored({{3, 1}, {4, 4}, {50, 8}, {2, 2}, {77, 8},
                            {10, 2}, {20, 8}, {11, 2}, {21, 8}, {12, 2}, {22, 8}, {13, 2}, {23, 8}, {14, 2}, {24, 8},
                            {5, 4}, {6, 4}, {7, 4}, {8, 4}, {9, 4}, {1, 1}, {0, 4},
-                           {31, 4}, {32, 4}, {33, 4}, {34, 4}, {35, 4}, {36, 8}}));
+                           {31, 4}, {32, 4}, {33, 4}, {34, 4}, {35, 4}, {36, 8}, {37, 4}}));
   // clang-format on
   const Record read = decode_record(entry);
   EXPECT_FALSE(read.view.opened);
@@ -92,8 +93,8 @@ TEST(Entries, ARecordKeepsItsBytesAndLeavesOutWhatARestartMustForget) {
   EXPECT_EQ(read.view.rewind, record.view.rewind);
   EXPECT_EQ(read.era.pin, record.era.pin);
   EXPECT_EQ(read.view.unanimous, Generation{36});
-  EXPECT_EQ(decode_record(std::span{entry}.first(entry.size() - 8)).era.pin, record.era.pin) << "format 3";
-  const Record of_format_2 = decode_record(std::span{entry}.first(entry.size() - 28));
+  EXPECT_EQ(decode_record(std::span{entry}.first(entry.size() - 12)).era.pin, record.era.pin) << "format 3";
+  const Record of_format_2 = decode_record(std::span{entry}.first(entry.size() - 32));
   EXPECT_EQ(of_format_2.view.rewind, (Rewind{5, 6, 0}));
   EXPECT_EQ(of_format_2.era, (Era{7, 8, 9, true}));
 }
