@@ -26,3 +26,6 @@ The node does not know who is whose child, so all syncs wait again (`StrandedSto
 **A second attempt** let a sync wait only for stores of its own process, its forked descendants and its rank, which the node [knows](parent-confirms-undone-store.md).
 An independent tester then had a sync confirm stores that the process, or its worker, had made on the other side of an `exec`, which wipes that knowledge.
 It was taken back too. A fix needs a name for a process and its forebears that the kernel keeps.
+
+**Weighed and not built:** a process's id, its parent's id and its start time all outlast an `exec`. But an orphan's parent is gone from the kernel too, and it then looks like any child of `init`.
+Only a process that started before the caller is sure not to descend from it, so a sync could pass over the stores of older processes and no others.
