@@ -180,7 +180,8 @@ Task Racer::use_lock(PageId page) {
   // A checkpoint may have cut an outsider's section. Each restore then reports that as one death.
   if (answer.outcome == Outcome::holder_died && arena_.restores_spent &&
       *arena_.restores_spent < ledger_.restores()) {
-    arena_.restores_spent = ledger_.restores();
+    // The grant may be from before a restore that is under way, which then reports it again.
+    arena_.restores_spent = std::max(*arena_.restores_spent + 1, restores);
     ++arena_.cluster.sections_restored;
   }
   if (answer.outcome == Outcome::invalid) {

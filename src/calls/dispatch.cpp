@@ -269,6 +269,7 @@ void Processes::finish(CallId call, Answer answer) {
     locks_.release(made.process, call, {.name = lock->name, .unused = true}, {});
     answer = refusal(std::string{locks_are_closed});
   }
+  if (answer.outcome == Outcome::holder_died) ++context_.counters.locks_broken;
   // Pages are closed for a checkpoint one by one, and a section must not begin on the last of them.
   if (lock != nullptr && granted && coherence_.local().frozen()) coherence_.frames().protect_all();
   if (const auto* wait = std::get_if<call::Wait>(&made.call)) exchange_.waited(made.process, wait->page);

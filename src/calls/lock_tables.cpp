@@ -215,7 +215,6 @@ void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& ten
     const bool dead = known ? is_dead(table, shard, tenancy, holder->second) : table.deaths.may_have(name.id);
     if ((dead || !known) && pick_next(line)) {
       if (!known) make_room(table, shard, tenancy, name.space);
-      if (dead) ++context_.counters.locks_broken;
       const bool cuttable = context_.era.exclusive % 2 == 0 || (known && holder->second.cuttable);
       tell_holder(table, name,
                   table.holders[name.id] = {line.front().peer, line.front().ticket, dead, true, cuttable});

@@ -47,7 +47,7 @@ namespace fdsm {
   X(evictions, "Silent readers dropped from copy sets")                                            \
   X(writers_barred, "Registrations put off from nodes that keep causing resets")                   \
   X(fences, "Processes fenced")                                                                    \
-  X(locks_broken, "Locks taken from dead holders")                                                 \
+  X(locks_broken, "Locks that its processes have taken from dead holders")                         \
   X(barriers, "Barriers passed")                                                                   \
   X(messages_sent, "Messages to other nodes")                                                      \
   X(batches_sent, "Batches to other nodes")                                                        \

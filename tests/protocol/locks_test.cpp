@@ -69,6 +69,24 @@ TEST(Locks, GrantThatItsCallerNeverSawPassesOnTheNewsOfADeath) {
   EXPECT_EQ(story.outcome(heir.call(lock)), Outcome::ok);
 }
 
+TEST(Locks, ADeathIsCountedOnceAlthoughAWaiterHasMissedItsGrant) {
+  Story story{8};
+  const std::vector<NodeId> hosts = story.bystanders();
+  Process& holder = story.attach(hosts[0]);
+  ASSERT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
+  holder.kill();
+  story.wait(100ms);
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    return to == hosts[1] && carries<msg::LockReply>(batch);
+  });
+  const auto missed = story.begin(story.attach(hosts[1]).call(lock, 50ms));
+  story.wait(100ms);
+  story.lose_nothing();
+  ASSERT_EQ(story.outcome(missed), Outcome::unknown);
+  EXPECT_EQ(story.outcome(story.attach(hosts[2]).call(lock), 2 * Story::bound), Outcome::holder_died);
+  EXPECT_EQ(story.cluster().total(&Counters::locks_broken), 1U);
+}
+
 TEST(Locks, DeadHoldersNeverFillTheirPageAndNoDeathGoesUntold) {
   for (const LockSpace space : {LockSpace::control, LockSpace::program}) {
     Story story{8};
