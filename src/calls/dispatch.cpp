@@ -297,7 +297,8 @@ void Processes::operation_ended(const PendingOperation& operation, Outcome outco
                    .report = Refusal{Refusal::Effect::none,
                                      "a restore has overtaken this write, and may have undone it"}});
   }
-  finish(operation.call, {outcome, result});
+  const bool writes = operation.operation.kind == Operation::Kind::write;
+  finish(operation.call, {outcome, writes ? locks_.last_restore() : result});
 }
 
 Outcome Processes::withdraw(CallId id, Pending& pending) {

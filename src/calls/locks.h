@@ -49,6 +49,7 @@ class Locks final : public Occupant {
   void take_back_restored();
   /// Some shard has run it.
   void note_restore(std::uint32_t number);
+  [[nodiscard]] std::uint32_t last_restore() const { return last_rewind_; }
   /// The process is dead or fenced.
   void abandon(ProcessId process);
   /// A restore is about to free the process's program locks.

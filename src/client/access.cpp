@@ -109,6 +109,7 @@ bool read_cached(const NodeLink& link, const Piece& piece, std::byte* to) {
 int write_pages(Attachment& self, Range range, const std::byte* from) {
   Outcome failed = Outcome::ok;
   bool some_effect = false;
+  std::optional<std::uint64_t> last_restore;
   const Caller::Whole whole{*self.link, self.timeout()};
   const auto passage = self.sibling.prepare_change();
   if (!passage) return raw(passage.error());
@@ -126,7 +127,11 @@ int write_pages(Attachment& self, Range range, const std::byte* from) {
       },
       [&](std::size_t, Kind, const Reply& reply, const Channel::Payload&) {
         if (reply.outcome == Outcome::ok || reply.outcome == Outcome::unknown) some_effect = true;
-        if (reply.outcome != Outcome::ok) failed = reply.outcome;
+        if (reply.outcome != Outcome::ok) {
+          failed = reply.outcome;
+        } else if (std::exchange(last_restore, reply.value).value_or(reply.value) != reply.value) {
+          fail(failed = Outcome::unknown, "a restore has overtaken this write, and may have undone a part");
+        }
         return failed == Outcome::ok;
       });
   const Outcome outcome = failed != Outcome::ok ? failed : stopped;

@@ -38,6 +38,7 @@ struct Read {
 };
 /// Saves the process's earlier stores if it maps the block, then applies the operation and saves that.
 /// Answers with the operation's result. For the block or a control page.
+/// A plain write answers with the number of the last restore before it.
 struct Modify {
   PageId page{};
   Operation operation;

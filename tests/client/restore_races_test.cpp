@@ -41,6 +41,36 @@ void RestoreRaces::race_an_atomic(bool loses_socket) {
   }
 }
 
+TEST_F(RestoreRaces, AWriteOfManyPagesThatIsHalfUndoneDoesNotSucceed) {
+  constexpr std::uint64_t pages = 200;
+  ASSERT_EQ(fdsm_checkpoint(restorer, 1), FDSM_OK);
+  static Shared<std::atomic<int>> stage;
+  static std::byte* gate = nullptr;
+  *stage = 0;
+  Child writer{[&] {
+    const Program dsm{cluster, 2};
+    void* const buffer =
+        ::mmap(nullptr, pages * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    std::memset(buffer, 1, pages * page);
+    // The write stands still at its last page.
+    gate = static_cast<std::byte*>(buffer) + (pages - 1) * page;
+    const auto hold = [](int) {
+      for (*stage = 1; *stage != 2;) std::this_thread::yield();
+      ::mprotect(gate, page, PROT_READ);
+    };
+    REQUIRE(std::signal(SIGSEGV, hold) != SIG_ERR && ::mprotect(gate, page, PROT_NONE) == 0);
+    REQUIRE(fdsm_write(dsm, 0, buffer, pages * page) == FDSM_UNKNOWN);
+    REQUIRE(fdsm_write(dsm, page, buffer, pages * page) == FDSM_OK);
+  }};
+  wait_until([&] { return *stage == 1 || !writer.running(); });
+  wait_until([&] { return restorer.read(0) != 0 || !writer.running(); });
+  std::this_thread::sleep_for(300ms);
+  ASSERT_EQ(fdsm_restore(restorer, nullptr), FDSM_OK);
+  *stage = 2;
+  EXPECT_SUCCEEDS(writer);
+  EXPECT_EQ(restorer.read(0), 0);
+}
+
 TEST_F(RestoreRaces, AnAtomicNeverOutlastsTheStoresBeforeIt) { race_an_atomic(false); }
 TEST_F(RestoreRaces, NorWhenTheMappingsSocketIsOutOfReach) { race_an_atomic(true); }
 
