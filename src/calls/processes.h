@@ -42,9 +42,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
         unconfirmed_(context, tenancies, coherence, kinship_) {}
 
   void attach(ProcessId id);
-  void relate(ProcessId id, std::uint64_t name, const Forebears& forebears, int pid) {
-    kinship_.relate(id, name, forebears, pid);
-  }
+  void relate(ProcessId id, std::uint64_t name, const Forebears& forebears, int pid);
   void join(ProcessId id, const Membership& membership);
   void map(ProcessId id);
   void detach(ProcessId id);
@@ -66,7 +64,9 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] Verdict judge(const PendingOperation& operation, PageId page) override;
   void finish(CallId call, Answer answer) override;
   void operation_ended(const PendingOperation& operation, Outcome outcome, std::uint64_t result) override;
-  void saving_stores(const Page& page, Version version) override { unconfirmed_.saving(page, version); }
+  void saving_stores(const Page& page, Version version, bool to_keepers) override {
+    unconfirmed_.saving(page, version, to_keepers);
+  }
   void page_lost(PageId page) override;
   bool fault_refused(ProcessId process, PageId page) override;
   [[nodiscard]] std::vector<ProcessId> witnesses(std::span<const PageId> pages) override;

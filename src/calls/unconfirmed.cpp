@@ -6,15 +6,24 @@ void UnconfirmedStores::add(ProcessId process) {
   if (storers_[process].through != Storer::any) context_.ports.memory.hold_stores(process, true);
 }
 
+void UnconfirmedStores::add_forebear(ProcessId process, ProcessId descendant) {
+  Storer& forebear = storers_[process];
+  const auto found = storers_.find(descendant);
+  if (found != storers_.end() && found->second.accounts.contains(descendant))
+    forebear.accounts[descendant].add(found->second.accounts.at(descendant));
+}
+
 void UnconfirmedStores::remove(ProcessId process) {
-  if (storers_.erase(process) == 0) return;
+  const auto gone = storers_.extract(process);
+  if (gone.empty()) return;
   context_.ports.memory.hold_stores(process, false);
+  for (const ProcessId heir : kinship_.of(process)) {
+    if (heir == process) continue;
+    for (const auto& [maker, account] : gone.mapped().accounts) storers_[heir].accounts[maker].add(account);
+  }
   for (auto& [forebear, storer] : storers_) {
     const auto left = storer.accounts.extract(process);
-    if (left.empty()) continue;
-    Account& own = storer.accounts[forebear];
-    own.undone = own.undone || left.mapped().undone;
-    for (const auto& [shard, saved] : left.mapped().saved) own.add(shard, saved);
+    if (!left.empty()) storer.accounts[forebear].add(left.mapped());
   }
 }
 
@@ -57,13 +66,17 @@ void UnconfirmedStores::Account::add(ShardId shard, Saved next) {
   last.interval = std::max(last.interval, next.interval);
 }
 
-void UnconfirmedStores::saving(const Page& page, Version version) {
+void UnconfirmedStores::Account::add(const Account& other) {
+  undone = undone || other.undone;
+  for (const auto& [shard, last] : other.saved) add(shard, last);
+}
+
+void UnconfirmedStores::saving(const Page& page, Version version, bool to_keepers) {
   const ShardId shard = context_.layout.shard_of(page.id);
-  const Tenancy* tenancy = tenancies_.find(shard);
-  if (tenancy == nullptr || version.interval < context_.era.checkpoint) return;
+  if (version.interval < context_.era.checkpoint) return;
   for (const auto& [process, storer] : storers_) {
     if (page.dirty > storer.through || !may_have_used(process, page)) continue;
-    const Saved next{tenancy->view.rewind, version.interval, context_.now};
+    const Saved next{tenancies_.last_restore(shard), version.interval, context_.now, to_keepers};
     for (auto& [other, answerable] : storers_) {
       if (other == process || kinship_.descends(process, other))
         answerable.accounts[process].add(shard, next);
@@ -111,7 +124,7 @@ Fate UnconfirmedStores::fate(ProcessId process, Time called_at) {
   for (auto& [maker, account] : found->second.accounts) {
     // Keepers have taken a later save only if no restore had ended before the call.
     for (const auto& [shard, saved] : account.saved)
-      known = (saved.at >= called_at || check(account, shard, saved)) && known;
+      known = ((saved.to_keepers && saved.at >= called_at) || check(account, shard, saved)) && known;
     if (account.undone) return Fate::undone;
   }
   return known ? Fate::kept : Fate::not_known_yet;

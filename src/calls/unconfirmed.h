@@ -17,8 +17,9 @@ class UnconfirmedStores {
 
   /// The process maps the block, and has stored nothing yet.
   void add(ProcessId process);
-  /// It answers for one that does, although it may not map the block itself.
-  void add_forebear(ProcessId process) { storers_.try_emplace(process); }
+  /// It answers for that descendant, which does, although it may not map the block itself.
+  void add_forebear(ProcessId process, ProcessId descendant);
+  /// The other handles of its process answer for its stores from now on.
   void remove(ProcessId process);
   /// From now on it may have made any store of this node.
   void will_store(ProcessId process);
@@ -26,8 +27,8 @@ class UnconfirmedStores {
   void tell_family_apart(ProcessId process);
   /// The same for all, because a newcomer is about to store.
   void tell_all_apart();
-  /// The stores of that dirty page are being saved as this version.
-  void saving(const Page& page, Version version);
+  /// As PageUsers::saving_stores.
+  void saving(const Page& page, Version version, bool to_keepers);
 
   /// Of its stores and its descendants', for a call that it made at that time.
   [[nodiscard]] Fate fate(ProcessId process, Time called_at);
@@ -49,12 +50,14 @@ class UnconfirmedStores {
     Rewind restore;  ///< The shard's last before it.
     std::uint32_t interval = 0;
     Time at{};
+    bool to_keepers = false;
   };
   struct Account {
     bool undone = false;
     std::map<ShardId, Saved> saved;
 
     void add(ShardId shard, Saved next);
+    void add(const Account& other);
   };
   struct Storer {
     static constexpr std::uint64_t any = UINT64_MAX;

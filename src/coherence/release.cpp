@@ -66,7 +66,7 @@ bool Release::save_changes(Page& page, bool to_share, bool urgent) {
   const SharedBytes& bytes = frames_.snapshot(page);
   const Fingerprint fingerprint = frames_.fingerprint(bytes);
   // A store of the value that was there lasts only as long as the version that has that value.
-  if (fingerprint == page.fingerprint && page.dirty != 0) users_.saving_stores(page, page.version);
+  if (fingerprint == page.fingerprint && page.dirty != 0) users_.saving_stores(page, page.version, false);
   const bool unmark = frames_.wants_unmarking(page) || page.leaving;
   const bool needs_keepers = page.unsaved && (page.leaving || (to_share && !page.version.marked));
   if (fingerprint == page.fingerprint && !needs_keepers && !(unmark && page.version.marked)) {
@@ -80,7 +80,7 @@ bool Release::save_changes(Page& page, bool to_share, bool urgent) {
                    (page.version.marked || (to_share && worth_marking(page)) || has_two_writers(page));
   if (version.marked && !page.version.marked && !frames_.synced_lately() && continues_read_run(page))
     read_runs_.push_back(page.id);
-  if (fingerprint != page.fingerprint) users_.saving_stores(page, version);
+  if (fingerprint != page.fingerprint) users_.saving_stores(page, version, true);
   save(page, version, {bytes, page.receipts}, fingerprint, worth_reopening(page) ? reopen : [](Page&) {});
   return false;
 }
@@ -88,7 +88,7 @@ bool Release::save_changes(Page& page, bool to_share, bool urgent) {
 void Release::save_applied(Page& page, Body body, std::uint32_t interval, std::function<void(Page&)> done) {
   Version version = saver_.next_version(page.id, page.version);
   version.interval = std::max(version.interval, interval);
-  if (page.dirty != 0) users_.saving_stores(page, version);
+  if (page.dirty != 0) users_.saving_stores(page, version, true);
   const Fingerprint fingerprint = frames_.fingerprint(body.bytes);
   save(page, version, std::move(body), fingerprint, std::move(done));
 }

@@ -299,6 +299,7 @@ void Tenancies::tell_released(ShardId shard, Tenancy& tenancy) {
 }
 
 void Tenancies::end(ShardId shard) {
+  ending_after_ = last_restore(shard);
   tenancies_[raw(shard)].reset();
   calm_until_[raw(shard)] = Time{};
   shards_.erase(shard);

@@ -78,6 +78,11 @@ class Tenancies {
   /// Whether programs may use the shard's pages now. If not, the occupants are resumed once they may.
   [[nodiscard]] bool leased(ShardId shard);
   [[nodiscard]] const Tenancy* find(ShardId shard) const { return tenancies_[raw(shard)].get(); }
+  /// For a shard whose pages this node holds, also while it forfeits them.
+  [[nodiscard]] Rewind last_restore(ShardId shard) const {
+    const Tenancy* tenancy = find(shard);
+    return tenancy != nullptr ? tenancy->view.rewind : ending_after_;
+  }
   /// The tenancy, if it still holds its rights in that generation.
   [[nodiscard]] const Tenancy* in(ShardId shard, Generation generation) const;
   /// This node opened that generation, and its own registration is still on its way.
@@ -129,6 +134,7 @@ class Tenancies {
   std::vector<std::unique_ptr<Tenancy>> tenancies_;
   /// By shard. A node may have thousands of tenancies, so ticks pass over those with a long lease until then.
   std::vector<Time> calm_until_;
+  Rewind ending_after_;  ///< Of the tenancy that is being forfeited.
   boost::container::flat_set<ShardId> shards_;
   boost::container::flat_set<ShardId> vacating_;
   std::uint64_t last_number_ = 0;

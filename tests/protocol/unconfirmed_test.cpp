@@ -105,6 +105,37 @@ TEST_F(Unconfirmed, NotIfItStoredWhatTheWordHeldAlready) {
   EXPECT_FALSE(confirms());
 }
 
+TEST_F(Unconfirmed, NorIfItsNodeHasGivenThatPageUpUnchanged) {
+  ASSERT_TRUE(confirms());
+  ASSERT_TRUE(story.write(story.outside(), 5));
+  ASSERT_TRUE(story.finish(story.begin(storer->touch(Story::word.page, Access::write))));
+  storer->deserves = [](Fence) { return true; };
+  story.pause(storer->machine().id());
+  ASSERT_EQ(story.read(story.outside(), 20s), 5U);
+  storer->machine().resume();
+  story.wait(2s);
+  ASSERT_FALSE(storer->fenced());
+  by_another(restore());
+  EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, NorBecauseTheCallFindsAPageUnchanged) {
+  ASSERT_EQ(story.read(story.outside()), 7U);
+  ASSERT_TRUE(story.finish(story.begin(storer->touch(Story::word.page, Access::write))));
+  const NodeId node = storer->machine().id();
+  Process& handle = story.attach(node);
+  for (const Process* one : {storer, &handle}) story.host(node).input().relate(one->id(), 1, {});
+  handle.deserves = storer->deserves = [](Fence) { return true; };
+  story.pause(node);
+  by_another(restore());
+  story.lose([node](NodeId, NodeId to, const Batch&) { return to == node; });
+  const Pending<Answer> sync = story.begin(handle.call(call::Sync{}));
+  story.host(node).resume();
+  story.wait(100ms);
+  story.lose_nothing();
+  EXPECT_NE(story.outcome(sync, 20s), Outcome::ok);
+}
+
 TEST_F(Unconfirmed, ButItGoesOnIfTheCheckpointHeldThatToo) {
   ASSERT_TRUE(confirms());
   ASSERT_TRUE(story.write(story.outside(), 5));
@@ -171,6 +202,38 @@ TEST_F(Unconfirmed, NotByTheParentOfOneThatHasGone) {
   story.wait(1s);
   by_another(restore());
   EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, NotByAParentThatHasAttachedLater) {
+  Forebears forebears;
+  forebears.add(1);
+  storer->machine().input().relate(storer->id(), 2, forebears);
+  ASSERT_EQ(story.read(story.outside()), 7U);
+  storer = &story.attach(storer->machine().id());
+  storer->machine().input().relate(storer->id(), 1, {});
+  by_another(restore());
+  EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, NotByAHandleThatOutlastsTheMappings) {
+  Process& handle = story.attach(storer->machine().id());
+  for (const Process* one : {storer, &handle}) handle.machine().input().relate(one->id(), 1, {});
+  std::exchange(storer, &handle)->kill();
+  story.wait(1s);
+  by_another(restore());
+  EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, NotAfterAnExec) {
+  constexpr int pid = 77;
+  Machine& machine = storer->machine();
+  machine.input().relate(storer->id(), 1, {}, pid);
+  storer->kill();
+  story.wait(1s);
+  storer = &story.attach(machine.id());
+  machine.input().relate(storer->id(), 2, {}, pid);
+  by_another(restore());
+  KNOWN_ISSUE("sync-after-exec-and-restore", !confirms());
 }
 
 TEST_F(Unconfirmed, AParentGoesOnIfItsChildHadSynced) {
