@@ -56,6 +56,11 @@ int fdsm_detach(fdsm_t* dsm) {
       }
       return int{raw(self.sibling.save_through_mapping())};
     });
+    if (code != FDSM_OK && self.mapping) {
+      const std::string cause = last_error();
+      self.sibling.leave_stores();
+      fail(static_cast<Outcome>(code), cause);
+    }
     delete &self;
     return code;
   });
@@ -109,8 +114,10 @@ int fdsm_map(fdsm_t* dsm, void** base) {
     if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
     if (const int code = check_loaded(dsm); code != FDSM_OK) return code;
     const std::lock_guard lock{self.mapping_mutex};
-    Outcome outcome = Outcome::ok;
-    if (!self.mapping) self.mapping = Mapping::create(*self.link, self.views, self.timeout(), outcome);
+    // Fencing ends a process that maps the block.
+    Outcome outcome = self.sibling.settle_left_stores(false);
+    if (!self.mapping && outcome == Outcome::ok)
+      self.mapping = Mapping::create(*self.link, self.views, self.timeout(), outcome);
     *base = self.mapping ? self.mapping->base() : nullptr;
     return raw(outcome);
   });

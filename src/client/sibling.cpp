@@ -1,6 +1,7 @@
 #include "client/sibling.h"
 
 #include "client/attachment.h"
+#include "client/left_stores.h"
 #include "client/thread_timers.h"
 
 namespace fdsm {
@@ -18,11 +19,14 @@ struct Family {
   Time horizon{};            ///< The latest deadline that the guard has been given. Under exclusively().
   std::uint64_t grants = 0;
   std::atomic<bool> spread{false};  ///< The process has had handles on two nodes of a cluster.
+  /// By cluster, under the mutex. Null until a detach has failed, and never freed: threads may outlive main.
+  std::atomic<std::multimap<std::size_t, std::shared_ptr<const LeftStores>>*> left{nullptr};
 
   std::shared_mutex mapper_mutex;  ///< Shared by those that use the mapper's link.
   std::atomic<NodeLink*> mapper{nullptr};
   std::atomic<std::size_t> mapper_node{0};  ///< Zero if there is none.
   std::atomic<std::size_t> mapper_cluster{0};
+  std::atomic<std::uint32_t> restore_before_mapping{0};
 };
 
 Family family;
@@ -196,9 +200,48 @@ std::optional<Sibling::Passage> Sibling::borrow_mapping() const {
   return Passage{*mapper, std::move(lock)};
 }
 
-Outcome Sibling::save_stores() const { return apart() ? save_through_mapping() : Outcome::ok; }
+void Sibling::leave_stores() const {
+  auto stores = std::make_shared<const LeftStores>(link_, family.restore_before_mapping);
+  const std::lock_guard lock{family.mutex};
+  if (family.left == nullptr) family.left = new std::remove_pointer_t<decltype(family.left.load())>;
+  family.left.load()->emplace(cluster_, std::move(stores));
+}
+
+Outcome Sibling::settle_left_stores(bool wait) const {
+  auto* const left = family.left.load();
+  if (left == nullptr || link_.inherited()) return Outcome::ok;
+  for (;;) {
+    std::shared_ptr<const LeftStores> stores;
+    std::unique_lock lock{family.mutex};
+    for (const auto& [cluster, some] : *left) {
+      if (cluster == cluster_ && (wait || some->known_lost())) stores = some;
+    }
+    lock.unlock();
+    if (!stores) return Outcome::ok;
+    const auto era = stores->save(link_);
+    if (!era && era.error() != Outcome::fenced) return era.error();
+    if (const Outcome told = era ? tell_holder([&] { return std::optional{*era}; }, 0) : Outcome::ok;
+        told != Outcome::ok)
+      return told;
+    lock.lock();
+    const auto entry = std::ranges::find_if(*left, [&](const auto& one) { return one.second == stores; });
+    if (entry != left->end()) {
+      for (const Sibling* other = family.first; !era && other != nullptr; other = other->next_) {
+        if (other->cluster_ == cluster_)
+          other->link_.fence("stores that an earlier detach failed to save may have been lost");
+      }
+      // A handle that has lost its node cannot tell the program.
+      if (era || link_.channel().fenced) left->erase(entry);
+    }
+    lock.unlock();
+    if (!link_.usable()) return Caller{link_, {}}.standing();
+  }
+}
+
+Outcome Sibling::save_stores() const { return apart() ? save_through_mapping() : settle_left_stores(); }
 
 Outcome Sibling::save_through_mapping() const {
+  if (const Outcome earlier = settle_left_stores(); earlier != Outcome::ok) return earlier;
   const std::optional<Passage> mapping = borrow_mapping();
   if (!mapping || link_.inherited()) return Outcome::ok;
   const Outcome outcome = Caller{mapping->link, {}}.make(call::Sync{});
@@ -208,17 +251,23 @@ Outcome Sibling::save_through_mapping() const {
 Outcome Sibling::pass_on_era() const {
   const std::optional<Passage> mapping = family.spread ? borrow_mapping() : std::nullopt;
   if (!mapping || link_.inherited()) return Outcome::ok;
+  return tell_holder([&] { return mapping->link.era(); }, node_of(mapping->link));
+}
+
+Outcome Sibling::tell_holder(const std::function<std::optional<Era>()>& find_era,
+                             std::size_t unless_on) const {
   std::unique_lock lock{family.mutex};
   Sibling* const holder = leader(Need::change);
-  if (holder == nullptr || !holder->apart()) return Outcome::ok;
+  if (holder == nullptr || holder->node_ == unless_on) return Outcome::ok;
   const std::shared_lock loan{holder->loans_};
   lock.unlock();
-  const std::optional<Era> era = mapping->link.era();
+  const std::optional<Era> era = find_era();
   const Outcome outcome = era ? holder->link_.raise_era(*era) : Outcome::unavailable;
   return outcome == Outcome::unknown ? Outcome::unavailable : outcome;
 }
 
 tl::expected<Sibling::Passage, Outcome> Sibling::prepare_gathering() {
+  if (const Outcome earlier = settle_left_stores(); earlier != Outcome::ok) return tl::unexpected{earlier};
   return way(Need::gathering).map([](Way way) { return Passage{way.sibling.link_}; });
 }
 
@@ -343,6 +392,7 @@ void Sibling::set_mapper(NodeLink* link) {
   // Locks that were lost before there was a mapping do not stop it.
   share_fencing();
   family.mapper = link;
+  if (link != nullptr) family.restore_before_mapping = link->channel().last_restore.load();
   family.mapper_cluster = link == nullptr ? 0 : cluster_of(*link);
   family.mapper_node = link == nullptr ? 0 : node_of(*link);
 }

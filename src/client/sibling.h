@@ -7,6 +7,7 @@
 // them. If the handle cannot open that link, a write, an atomic or an unlock borrows another handle's.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -37,6 +38,10 @@ class Sibling {
   [[nodiscard]] Outcome save_stores() const;
   /// Saves them with no need of this handle's node.
   [[nodiscard]] Outcome save_through_mapping() const;
+  /// This handle maps the block, and is being detached with its stores unsaved.
+  void leave_stores() const;
+  /// Waits for the stores that have been left so, and fences the cluster's handles if they may be gone.
+  [[nodiscard]] Outcome settle_left_stores(bool wait = true) const;
   /// Once the stores are saved, and before a lock is released or the mapping goes. The locks' node may not
   /// have heard of a checkpoint that some stores came after, and would then count the release as part of it.
   [[nodiscard]] Outcome pass_on_era() const;
@@ -90,6 +95,9 @@ class Sibling {
   /// Also `ok` if the node has yet to answer.
   [[nodiscard]] Outcome open_detour(const std::filesystem::path& socket);
   [[nodiscard]] Outcome take(LockName name);
+  /// Raises the era of the node of the process's locks.
+  [[nodiscard]] Outcome tell_holder(const std::function<std::optional<Era>()>& find_era,
+                                    std::size_t unless_on) const;
 
   // These need the family's mutex.
   /// One that has the process's locks, or else, unless for a lock, one on its mapping's node, or null.

@@ -72,6 +72,96 @@ TEST_P(OtherHandle, SavesTheProcesssStores) {
   }
 }
 
+/// The process stores 42, and its mapping's detach times out. Another handle then syncs.
+struct Aftermath {
+  const char* name;
+  int node;
+  bool attached_before;
+  bool node_stalled;  ///< During the detach. Otherwise all other nodes are.
+};
+
+class FailedDetach : public testing::TestWithParam<Aftermath> {
+ protected:
+  /// The code of the sync, with `fault` between the two calls.
+  int sync_after(const std::function<void()>& fault) {
+    Shared<std::atomic<int>> stage;
+    Shared<std::atomic<int>> code;
+    const auto reach = [&](int reached) {
+      *stage = reached;
+      wait_until([&] { return *stage == reached + 1; });
+    };
+    Program::check(fdsm_checkpoint(Program{cluster, 2}, 1));
+    Child program{[&] {
+      std::optional<Program> other;
+      if (GetParam().attached_before) other.emplace(cluster, GetParam().node);
+      fdsm_t* mapping = nullptr;
+      void* base = nullptr;
+      Program::check(fdsm_attach(cluster.socket(0).c_str(), &mapping));
+      Program::check(fdsm_map(mapping, &base));
+      auto* const word = static_cast<volatile std::uint64_t*>(base);
+      *word = GetParam().node_stalled ? 42 : 41;
+      reach(1);
+      // The first may have been saved already.
+      if (!GetParam().node_stalled) *word = 42;
+      fdsm_set_timeout(mapping, 20);
+      const int detached = fdsm_detach(mapping);
+      REQUIRE(detached == FDSM_UNKNOWN || detached == FDSM_UNAVAILABLE);
+      reach(3);
+      if (!other) other.emplace(cluster, GetParam().node);
+      *code = fdsm_sync(*other);
+      other.reset();
+      Program::check(fdsm_sync(Program{cluster, 2}));
+    }};
+    const auto at = [&](int reached, const std::function<void()>& step) {
+      wait_until([&] { return *stage == reached || !program.running(); });
+      step();
+      *stage = reached + 1;
+    };
+    const std::vector<int> stalled = GetParam().node_stalled ? std::vector{0} : std::vector{1, 2, 3, 4};
+    at(1, [&] {
+      for (const int node : stalled) cluster.pause(node);
+    });
+    at(3, [&] {
+      for (const int node : stalled) cluster.resume(node);
+      fault();
+    });
+    EXPECT_SUCCEEDS(program);
+    return *code;
+  }
+
+  LocalCluster cluster{5, "1M", {"--lease", "10s"}};
+};
+
+TEST_P(FailedDetach, IsMadeGoodByTheNextSync) {
+  EXPECT_EQ(sync_after([] {}), FDSM_OK);
+  EXPECT_EQ(Program(cluster, 2).read(0), 42);
+}
+
+TEST_P(FailedDetach, LetsNoSyncConfirmAStoreThatARestoreHasUndone) {
+  const auto restore = [&] {
+    const Program other{cluster, 2};
+    std::uint64_t step = 0;
+    Program::check(fdsm_restore(other, &step));
+    EXPECT_EQ(other.read(0), 0);
+  };
+  EXPECT_EQ(sync_after(restore), FDSM_FENCED);
+}
+
+TEST_P(FailedDetach, LetsNoSyncConfirmAStoreWhoseNodeHasDied) {
+  const auto restart = [&] {
+    cluster.kill(0);
+    cluster.up();
+  };
+  EXPECT_EQ(sync_after(restart), FDSM_FENCED);
+}
+
+INSTANTIATE_TEST_SUITE_P(Handles, FailedDetach,
+                         testing::Values(Aftermath{"OtherNode", 1, true, false},
+                                         Aftermath{"OtherNodeAndStall", 1, true, true},
+                                         Aftermath{"AttachedLater", 0, false, false},
+                                         Aftermath{"AttachedLaterAndStall", 0, false, true}),
+                         [](const auto& test) { return test.param.name; });
+
 TEST_P(OtherHandle, ThatLosesALockEndsTheProcessBeforeItRunsOn) {
   Child program = start([&](Program& mapping, Program& other) {
     Program::check(fdsm_lock(other, 7));

@@ -1,0 +1,9 @@
+# A sync after a failed detach confirmed the mapping's unsaved stores
+
+- **Found by:** An independent tester of the core's locks and writes.
+- **How it showed:** A mapping's detach timed out. A sync or an unlock on a handle on another node succeeded at once, the first node was killed, and up to 1,968 of 2,048 stores were gone. A restore in between went unnoticed too.
+- **Cause:** The library forgot the mapping's node whatever the save gave, and that node dropped its account of the stores with the process's last link.
+- **Fix:** A failed detach leaves a `LeftStores`, with a new link to that node, which inherits the account. The next confirming call on any handle of the cluster, also a later one, syncs through it. If the node has died or lost stores, or a restore has undone them, the handles are fenced, once. If the node was too stalled to give a link, one is opened at that call, and any restore since the block was mapped counts as a loss.
+- **Rejected:** Fencing the other handles at once refuses a program that has lost nothing, and misses later handles. Keeping the old link would keep its locks.
+- **Test:** `Handles/FailedDetach.*`. Eight of the twelve fail without the fix; the other four show that nothing is refused without a loss.
+- **Cost:** A failed detach takes up to 0.6 s longer if its node is stalled. The next confirming call waits for all stores of that node. If the node dies before that call, the process is fenced even if the stores were saved.

@@ -1,0 +1,56 @@
+#include "client/left_stores.h"
+
+#include "client/caller.h"
+#include "core/job_record.h"
+
+namespace fdsm {
+namespace {
+
+constexpr Timeout patience{200};
+
+}  // namespace
+
+LeftStores::LeftStores(const NodeLink& mapping, std::uint32_t restore)
+    : socket_(mapping.socket_path()), safe_since_(mapping.channel().stores_safe_since), restore_(restore) {
+  Outcome ignored{};
+  heir_ = NodeLink::open(socket_.c_str(), ignored, patience);
+  // The node learns from the first request whose link it is.
+  if (heir_ && !heir_->era()) heir_.reset();
+  if (heir_) heir_->wait_for_stalls();
+}
+
+LeftStores::~LeftStores() {
+  if (heir_ && !heir_->has_its_files()) std::ignore = heir_.release();
+}
+
+tl::expected<Era, Outcome> LeftStores::save(NodeLink& asker) const {
+  if (heir_) return save_through(*heir_);
+  for (Outcome outcome{};;) {
+    const Time begun = boot_time();
+    if (const auto link = NodeLink::open(socket_.c_str(), outcome, patience)) {
+      link->wait_for_stalls();
+      return save_through(*link);
+    }
+    // Only a node that does not answer uses up the patience.
+    if (boot_time() - begun < patience / 2) return tl::unexpected{Outcome::fenced};
+    if (outcome = Caller{asker, {}}.standing(); outcome != Outcome::ok) return tl::unexpected{outcome};
+  }
+}
+
+tl::expected<Era, Outcome> LeftStores::save_through(NodeLink& link) const {
+  // The node no longer knows that this process has mapped the block.
+  Answer answer = link.call(call::Sync{.whole_node = true});
+  bool restored = false;
+  if (answer.outcome == Outcome::ok && !heir_) {
+    answer = link.call(call::Read{link.layout().control_page(job::record_page)});
+    const auto record = answer.bytes ? job::JobRecord::from(*answer.bytes) : job::JobRecord{};
+    restored = !record || record->restore > restore_;
+  }
+  const std::optional<Era> era = answer.outcome == Outcome::ok ? link.era() : std::nullopt;
+  if (restored || !link.usable() || Time{link.channel().stores_safe_since} != safe_since_)
+    return tl::unexpected{Outcome::fenced};
+  if (!era) return tl::unexpected{Outcome::unavailable};
+  return *era;
+}
+
+}  // namespace fdsm

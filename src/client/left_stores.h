@@ -1,0 +1,35 @@
+// The stores of a mapping whose detach failed to save them. Its node goes on saving them, and the process's
+// next call that confirms stores answers for them, on whichever handle.
+#pragma once
+
+#include "client/node_link.h"
+
+namespace fdsm {
+
+/// Thread-safe.
+class LeftStores {
+ public:
+  /// While the mapping's link is still open. `restore` is the last one before the block was mapped.
+  LeftStores(const NodeLink& mapping, std::uint32_t restore);
+  LeftStores(const LeftStores&) = delete;
+  LeftStores& operator=(const LeftStores&) = delete;
+  ~LeftStores();
+
+  /// Waits until they are saved, and gives their node's era. `fenced` means that they may be gone. Limited by
+  /// the Caller::Whole around it, which is that of `asker`.
+  [[nodiscard]] tl::expected<Era, Outcome> save(NodeLink& asker) const;
+  /// If so, save() does not wait.
+  [[nodiscard]] bool known_lost() const { return heir_ && !heir_->usable(); }
+
+ private:
+  [[nodiscard]] tl::expected<Era, Outcome> save_through(NodeLink& link) const;
+
+  std::filesystem::path socket_;
+  Time safe_since_;
+  std::uint32_t restore_;
+  /// The node keeps its account of the stores while the process has a link. Null if it was stalled, and then
+  /// any restore may have undone them.
+  std::unique_ptr<NodeLink> heir_;
+};
+
+}  // namespace fdsm
