@@ -976,6 +976,33 @@ TEST_F(Children, OfCloneWithNothingSharedAreHeirsToo) {
   EXPECT_SUCCEEDS(parent);
 }
 
+TEST_F(Children, OnAnotherNodeHaveNoUndoneStoreConfirmedByTheirParent) {
+  Program::check(fdsm_checkpoint(Program{cluster, 2}, 1));
+  Shared<std::atomic<int>> stage;
+  Shared<std::atomic<int>> code;
+  Child parent{[&] {
+    const Program dsm{cluster, 0};
+    run_in_child([&] {
+      Program own{cluster, 1};
+      own.word(0) = 7;
+      ::_exit(0);
+    });
+    *stage = 1;
+    wait_until([&] { return *stage == 2; });
+    *code = fdsm_sync(dsm);
+    ::_exit(0);
+  }};
+  wait_until([&] { return *stage == 1 || !parent.running(); });
+  const Program other{cluster, 2};
+  EXPECT_EQ(other.read(0), 7);
+  std::uint64_t step = 0;
+  EXPECT_EQ(fdsm_restore(other, &step), FDSM_OK);
+  EXPECT_EQ(other.read(0), 0);
+  *stage = 2;
+  EXPECT_SUCCEEDS(parent);
+  KNOWN_ISSUE("child-on-another-node", *code == FDSM_FENCED);
+}
+
 TEST_F(Children, MayFirstUseTheBlockInAnySystemCall) {
   if (::geteuid() != 0) GTEST_SKIP() << "only root's userfaultfd is sure to serve the kernel";
   Shared<std::atomic<bool>> worked;

@@ -559,6 +559,35 @@ TEST_F(Gathering, AWriteGetsItsTurnAmongOverlappingCheckpointsOfItsNode) {
   EXPECT_TRUE(written->has_value());
 }
 
+// Each flush of the slow node's is held up for just long enough that a later checkpoint can overtake it.
+TEST(CompetingCheckpoints, LetTheSlowerNodeWrite) {
+  JobStory story;
+  const NodeId slow = story.bystanders()[0];
+  const NodeId quick = story.bystanders()[1];
+  ASSERT_EQ(story.call_from_outside(checkpoint(0)).value().outcome, Outcome::ok);
+  ASSERT_TRUE(story.write(story.outside(), 1));
+  Process& rival = story.attach(quick);
+  const Pending<Answer> taken = story.begin(story.attach(slow).call(checkpoint(1)));
+  const auto await = [&](Block state) {
+    return story.wait_until(
+        [&] { return taken->has_value() || story.host(slow).engine().era().block.now == state; }, 10s);
+  };
+  ASSERT_TRUE(await(Block::keeping));
+  const Pending<Answer> written = story.begin(story.attach(slow).write(Story::word, 2));
+  for (const Time end = story.now() + Story::bound; story.now() < end && !taken->has_value();) {
+    story.lose(
+        [=](NodeId, NodeId to, const Batch& batch) { return to == slow && carries<msg::Flushed>(batch); });
+    std::ignore = story.outcome(rival.call(checkpoint(2)), 100ms);
+    story.lose_nothing();
+    ASSERT_TRUE(await(Block::settled));
+    ASSERT_TRUE(await(Block::keeping));
+  }
+  if (taken->has_value()) story.finish(written, 100ms);
+  KNOWN_ISSUE("competing-checkpoints-hold-writes", written->has_value());
+  EXPECT_EQ(story.outcome(taken), Outcome::ok);
+  EXPECT_EQ(story.outcome(written), Outcome::ok);
+}
+
 TEST_F(Gathering, SoDoesAStoreToAPageThatIsElsewhere) {
   const NodeId node = story.outside();
   ASSERT_TRUE(story.write(story.bystanders()[0], 1));
