@@ -9,11 +9,11 @@ namespace {
 // For ranks that are about to report the same error.
 constexpr Duration time_to_explain = std::chrono::milliseconds{250};
 
-/// The one that best explains the others.
+/// The one that best explains the others. A lost node can make any rank fail; a real failure comes again.
 std::optional<Casualty> prime_casualty(const std::vector<Casualty>& all) {
   if (all.empty()) return std::nullopt;
   return std::ranges::max(all, {},
-                          [](const Casualty& one) { return std::pair{one.own_fault(), one.lost_its_node}; });
+                          [](const Casualty& one) { return std::pair{one.lost_its_node, one.own_fault()}; });
 }
 
 }  // namespace
@@ -22,7 +22,27 @@ void Attempt::stop_ranks(const Situation& situation) {
   if (std::ranges::any_of(situation.casualties, &Casualty::own_fault))
     supervisor_.await_no_ranks(time_to_explain);
   supervisor_.kill_ranks();
+  const std::optional<Casualty> stranded = find_stranded();
+  // Looked at afterwards, because an answer may be from a node that has been started again.
   casualty_ = prime_casualty(supervisor_.situation().casualties);
+  if (stranded && casualty_ && casualty_->own_fault()) casualty_ = stranded;
+}
+
+// A rank can notice that its node has gone, and exit, before the supervisor does.
+std::optional<Casualty> Attempt::find_stranded() {
+  std::vector<Casualty> casualties = supervisor_.situation().casualties;
+  if (const auto prime = prime_casualty(casualties); !prime || !prime->own_fault()) return std::nullopt;
+  job::NodeSet asked;
+  for (Casualty& one : casualties) {
+    if (asked[raw(one.node)]) continue;
+    asked.set(raw(one.node));
+    if (Connection::attach(supervisor_.site().folder.socket(one.node).c_str(), nullptr, call_timeout_))
+      continue;
+    one.lost_its_node = true;
+    one.story += fmt::format(", and node {} did not answer", raw(one.node));
+    return one;
+  }
+  return std::nullopt;
 }
 
 // A rank need not detach, and success must not be reported, nor a node stopped, over unsaved stores.

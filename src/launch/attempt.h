@@ -32,6 +32,9 @@ class Attempt {
   [[nodiscard]] job::Tried<bool> report_done(Connection& connection, const job::NodeSet& hosts);
 
  private:
+  /// Where a rank is about to be blamed: a casualty whose node does not answer.
+  [[nodiscard]] std::optional<Casualty> find_stranded();
+
   Supervisor& supervisor_;
   std::uint32_t number_;
   Timeout call_timeout_;

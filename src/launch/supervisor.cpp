@@ -108,7 +108,8 @@ void Supervisor::publish() {
     const bool lost_its_node = nodes_.deaths(node) != deaths_before_ranks_[node];
     now.casualties.push_back({exit.status(), exit.killed(), lost_its_node,
                               lost_its_node ? fmt::format("rank {} was lost with node {}", rank, raw(node))
-                                            : fmt::format("rank {} {}", rank, exit.describe())});
+                                            : fmt::format("rank {} {}", rank, exit.describe()),
+                              node});
   }
   for (const RankExit& end : ranks_.finishers()) {
     now.finishers.push_back({end.rank, end.node, nodes_.deaths(end.node) != deaths_before_ranks_[end.node]});

@@ -15,6 +15,7 @@ struct Casualty {
   bool killed = false;
   bool lost_its_node = false;
   std::string story;
+  NodeId node{};
   bool operator==(const Casualty&) const = default;
 
   [[nodiscard]] bool own_fault() const { return !killed && !lost_its_node; }

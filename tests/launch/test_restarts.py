@@ -1,9 +1,11 @@
 """`fdsm run` on one machine, when ranks and nodes are killed or paused."""
 
+import contextlib
 import os
 import shutil
 import signal
 import sys
+import time
 import unittest
 
 from jobs import STEPPER, JobTest, eventually, node_of_rank, node_pid, rank_pid, steps
@@ -27,8 +29,32 @@ while not step:
         print("passed 10", flush=True)
 """
 
+# It fails while the launcher cannot yet know that its node is lost.
+FAILS_WITH_ITS_NODE = """
+import fdsm, os, signal, sys
+block = fdsm.attach()
+if step := block.restore():
+    print("begins at step", step, flush=True)
+    sys.exit(4)
+block.checkpoint(10)
+os.kill(int(open(sys.argv[1]).read()), signal.SIGSTOP)
+print("failing", flush=True)
+os._exit(3)
+"""
+
 
 class Restarts(JobTest):
+    def test_a_rank_is_blamed_for_its_status_only_if_its_node_still_answers(self) -> None:
+        program = sys.executable, "-c", FAILS_WITH_ITS_NODE, self.dir / "node-0" / "pid"
+        with Background(*self.command(1), *program) as job:
+            job.await_line("failing")
+            node = node_pid(self.dir, 0)
+            time.sleep(1)  # Longer than the launcher waits for other casualties.
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(node, signal.SIGKILL)
+            status, output = job.finish()
+        self.assertEqual((status, output.count("begins at step 10")), (4, 1), output)
+
     def test_each_killed_rank_sends_the_job_back_to_its_checkpoint(self) -> None:
         job = self.start_stepper(7, "--nodes", 5, "--max-restarts", 1)
         for rank in 0, 3, 6, 0:

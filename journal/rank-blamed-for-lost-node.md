@@ -1,0 +1,13 @@
+# A rank was blamed for its node's death
+
+- **Found by** an independent tester of the library.
+- **Showed as** "rank 0 exited with status 3" and no restart, after a node was killed under ranks that wait for a forked worker.
+  Also seen where the node died during `fdsm_attach` or `fdsm_map`.
+- **Cause.** The rank noticed the death and exited before the launcher had reaped the node. And a rank's own status was
+  preferred to another rank's lost node, which may have caused it.
+- **Fix.** Before it blames a rank, the launcher asks that rank's node. If it does not answer, or any of the host's casualties has
+  lost its node, the attempt is lost. A real failure comes again in the next attempt, and ends the job then.
+- **Not covered.** A rank that exits with an error of its own because the nodes ended the attempt for another host's loss. The
+  rank's own exit ends the attempt too, and the nodes do not tell the launcher which came first. `fdsm join` restarts nothing.
+- **Test.** `Restarts.test_a_rank_is_blamed_for_its_status_only_if_its_node_still_answers`.
+- **Cost.** One attach to each failed rank's node, and one call's timeout if a node is paused.
