@@ -127,6 +127,17 @@ class Diversion {
     for (const auto relocations : object.relocations()) rebind(object.base(), relocations);
   }
 
+  /// For a wrapper of libc, which keeps what dlsym gave it in its variables.
+  void rebind_variables(const LoadedObject& object) {
+    for (const auto& segment : object.segments()) {
+      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
+      const Address start = object.base() + segment.p_vaddr;
+      for (Address place = start - start % sizeof(Address);
+           place + sizeof(Address) <= start + segment.p_memsz; place += sizeof(Address))
+        rebind(at<Address>(place));
+    }
+  }
+
   /// Through the kernel, which writes to read-only pages without changing what other threads may do with
   /// them.
   bool overwrite(const Address* word, Address value) {
@@ -143,20 +154,44 @@ class Diversion {
   void rebind(Address base, std::span<const ElfW(Rela)> relocations) {
     for (const auto& relocation : relocations) {
       if (ELF64_R_SYM(relocation.r_info) == 0 || relocation.r_offset % sizeof(Address) != 0) continue;
-      auto* const slot = at<Address>(base + relocation.r_offset);
-      const auto route = std::ranges::find(routes_, read_slot(slot), &Change::first);
-      if (route != routes_.end()) overwrite(slot, route->second);
+      rebind(at<Address>(base + relocation.r_offset));
     }
   }
 
+  void rebind(const Address* slot) {
+    const Address value = read_slot(slot);
+    if (value == 0) return;
+    const auto route = std::ranges::find(routes_, value, &Change::first);
+    if (route != routes_.end()) overwrite(slot, route->second);
+  }
+
   // A relocation may name less than a word.
-  __attribute__((no_sanitize("address"))) static Address read_slot(const Address* slot) { return *slot; }
+  __attribute__((no_sanitize("address", "thread"))) static Address read_slot(const Address* slot) {
+    return *slot;
+  }
 
   using Change = std::pair<Address, Address>;
   Fd memory_{::open("/proc/self/mem", O_WRONLY | O_CLOEXEC)};
   std::vector<Change> routes_;
   bool complete_ = true;
 };
+
+bool divert(std::span<const Route> routes, std::span<const char* const> wrapped) {
+  Diversion diversion;
+  for (const Route& route : routes) diversion.add(route.from, route.to);
+  wait_for_loader();
+  any_loaded_object([&](const LoadedObject& object) {
+    diversion.rebind(object);
+    const auto wraps = [&](const char* name) { return object.function(name) != nullptr; };
+    const auto is_an_end = [&](const Route& route) {
+      return object.contains(word(route.from)) || object.contains(word(route.to));
+    };
+    if (std::ranges::any_of(wrapped, wraps) && std::ranges::none_of(routes, is_an_end))
+      diversion.rebind_variables(object);
+    return false;
+  });
+  return diversion.complete();
+}
 
 bool divert_libc(std::span<const char* const> names) {
   Dl_info self{};
@@ -171,14 +206,17 @@ bool divert_libc(std::span<const char* const> names) {
     void* const next = ::dlsym(RTLD_NEXT, name);
     return Route{next == nullptr || next == original ? original : nullptr, ::dlsym(library, name)};
   });
-  return divert(routes);
+  return divert(routes, names);
 }
 
 // These reach the blocks of other processes, so they cannot wait until this one maps its own.
 [[maybe_unused]] const bool sees_copies_between_processes = [] {
   constexpr std::array names{"process_vm_readv", "process_vm_writev"};
-  void* const libc = ::dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD);
-  return ::dlsym(RTLD_DEFAULT, names[0]) != ::dlsym(libc, names[0]) || divert_libc(names);
+  const Address first = word(::dlsym(RTLD_DEFAULT, names[0]));
+  const auto is_own = [&](const LoadedObject& object) {
+    return object.contains(first) && object.contains(word(&interposed));
+  };
+  return any_loaded_object(is_own) || divert_libc(names);
 }();
 
 constinit std::atomic<bool> follows_loading{false};
@@ -209,16 +247,7 @@ bool bind_slot(const Address* slot, void* function) { return Diversion{}.overwri
 
 void wait_for_loader() { ::dlclose(::dlopen(nullptr, RTLD_LAZY)); }
 
-bool divert(std::span<const Route> routes) {
-  Diversion diversion;
-  for (const Route& route : routes) diversion.add(route.from, route.to);
-  wait_for_loader();
-  any_loaded_object([&](const LoadedObject& object) {
-    diversion.rebind(object);
-    return false;
-  });
-  return diversion.complete();
-}
+bool divert(std::span<const Route> routes) { return divert(routes, {}); }
 
 bool step_in_front_of_libc() {
   static const bool done = divert_libc(interposed) && divert_libc(calls_on_locks());

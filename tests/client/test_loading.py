@@ -18,6 +18,19 @@ void omp_set_lock(void* lock) { ++calls; }
 int calls_so_far(void) { return calls; }
 """
 
+WRAPPER = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+long (*next_pwrite)(long, long, long, long), (*next_process_vm_writev)(long, long, long, long, long, long);
+int calls;
+__attribute__((constructor)) static void start(void) {
+  next_pwrite = dlsym(RTLD_NEXT, "pwrite");
+  next_process_vm_writev = dlsym(RTLD_NEXT, "process_vm_writev");
+}
+long pwrite(long a, long b, long c, long d) { return ++calls, next_pwrite(a, b, c, d); }
+long process_vm_readv(void) { return -1; }
+"""
+
 LARGE_THREADS = r"""
 #include <fdsm.h>
 #include <stdio.h>
@@ -117,6 +130,23 @@ class Loading(UserTest):
 
     def test_a_child_may_first_use_the_block_in_the_loader_on_a_small_stack(self) -> None:
         self.assertEqual(self.job(self.program("cc", SMALL_STACK)), ["0"])
+
+    def test_calls_that_pass_through_an_earlier_wrapper_of_libc_are_served(self) -> None:
+        wrapper = self.library("wrapper", WRAPPER)
+        code = f"""
+import ctypes, os
+libc = ctypes.CDLL(None)
+{PREAMBLE}
+about = (ctypes.c_char_p * 4)()
+for name in "pwrite", "process_vm_writev":
+    libc.dladdr(ctypes.c_void_p.in_dll(libc, "next_" + name), about)
+    print(b"libfdsm" in about[0])
+file = os.memfd_create("copy")
+print(libc.pwrite(file, ctypes.byref(ctypes.c_char.from_buffer(words)), 8192, ctypes.c_long(0)))
+print(ctypes.c_int.in_dll(libc, "calls").value)
+"""
+        program = "env", f"LD_PRELOAD={wrapper}", sys.executable, "-c", code
+        self.assertEqual(self.job(*program), ["True", "True", "8192", "1"])
 
     def test_a_package_keeps_its_own_cxx_library(self) -> None:
         call = "int __cxa_get_globals(void)"
