@@ -24,6 +24,9 @@ Fd ProcessHandle::open_standard_error() const {
   const std::string path = "/proc/" + std::to_string(pid_) + "/fd/2";
   struct stat link{};
   if (::lstat(path.c_str(), &link) != 0 || (link.st_mode & S_IWUSR) == 0) return {};
+  // A file is written at the process's own offset where that is allowed, or later lines would cover these.
+  Fd shared{static_cast<int>(::syscall(SYS_pidfd_getfd, fd(), STDERR_FILENO, 0))};
+  if (struct stat file{}; shared && ::fstat(shared.get(), &file) == 0 && S_ISREG(file.st_mode)) return shared;
   return Fd{::open(path.c_str(), O_WRONLY | O_APPEND | O_NONBLOCK | O_NOCTTY | O_CLOEXEC)};
 }
 
