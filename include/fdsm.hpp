@@ -109,7 +109,9 @@ class Tile : public std::span<T> {
 
   /// The indices of its own cells along an axis, as in `for (auto y : tile.indices(0))`.
   [[nodiscard]] auto indices(std::size_t axis) const {
-    return std::views::iota(tile_.first[axis], tile_.first[axis] + tile_.count[axis]);
+    // It depends on the template, so that clang 14, which cannot build this view, can include the header.
+    const std::enable_if_t<Dimensions != 0, std::int64_t> first = tile_.first[axis];
+    return std::views::iota(first, first + tile_.count[axis]);
   }
 
   /// Unchecked. Takes indices of the whole array, which may reach into the halos.
