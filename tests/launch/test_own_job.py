@@ -544,6 +544,25 @@ class Writers(HostsTest):
         with known_issue("changed-input-file-resumes"):
             self.assertNotEqual(status, 0, output)
 
+    def test_a_file_that_only_a_bystander_has_read_is_no_input(self) -> None:
+        log = self.folder / "other.log"
+        log.write_text("1\n")
+        os.mkfifo(self.folder / ".go")
+        time.sleep(0.05)  # Files are dated by a clock that lags by a tick.
+        script = 'echo started; test -e "$1" || read -r _ <.go; exec "$0" "$1"'
+        command = *self.command(1), "sh", "-c", script, STEPPER, self.stop_file
+        with Background(*command, cwd=self.folder) as job:
+            job.await_line("started")
+            log.read_text()
+            (self.folder / ".go").write_text("\n")
+            await_end_of_start(job)
+        log.write_text("1\n2\n")
+        self.stop_file.touch()
+        status, output = attempt(*command, cwd=self.folder)
+        self.assertTrue(status == 0 or "It is other.log" in output, output)
+        with known_issue("bystander-read-blocks-resume"):
+            self.assertEqual(status, 0, output)
+
     def test_so_is_an_older_and_longer_one_that_is_moved_in_after_a_launcher_was_killed(self) -> None:
         (self.folder / "forcing").write_text("1\n")
         (self.folder / "variant").write_text("1\n2\n")

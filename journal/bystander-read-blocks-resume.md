@@ -1,0 +1,9 @@
+# A bystander's read makes a file the job's input (open)
+
+- **Found by** the audit.
+- **Showed as** "an input has changed", for another program's log in the working folder, which someone had read before the
+  job's first checkpoint. Nothing is lost, and `--resume` goes on. 0.2.0 resumed, since it compared no such files.
+- **Cause.** Inputs are found with inotify, which does not tell who reads.
+- **Fix.** None was tried. fanotify names the reader only to a privileged listener, and passing over files that have grown
+  would resume on a changed input.
+- **Test.** `known_issue("bystander-read-blocks-resume")`.
