@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "core/context.h"
 #include "transport/tcp.h"
 #include "wire/batch.h"
 #include "wire/frame.h"
@@ -50,7 +51,7 @@ StreamContext::StreamContext(Poller& poller, StreamListener& listener, TlsContex
       tls(std::move(tls)),
       silence(config.lease),
       greeting{.from = self,
-               .fingerprint = wire::batch_fingerprint(),
+               .fingerprint = static_cast<std::uint32_t>(wire::batch_fingerprint()),
                .cluster = config.id,
                .size = config.size,
                .lease = config.lease,
@@ -262,6 +263,11 @@ Result<> Stream::deliver_frames(wire::Bytes plain) {
 wire::Greeting Stream::own_greeting() const {
   wire::Greeting greeting = context_.greeting;
   greeting.to = peer_;
+  const auto [low, high] = std::minmax({raw(greeting.from), raw(peer_)});
+  if (high < context_.hosts.size()) {
+    const std::uint64_t both = std::uint64_t{context_.hosts[low].name} << 32 | context_.hosts[high].name;
+    greeting.addresses = static_cast<std::uint32_t>(scramble(both)) | 1U;
+  }
   return greeting;
 }
 

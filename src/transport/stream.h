@@ -41,6 +41,7 @@ struct StreamContext {
   TlsContext tls;
   Duration silence;  ///< How long sent data may go unacknowledged.
   wire::Greeting greeting;
+  std::vector<Host> hosts;  ///< Empty for an observer.
   Traffic traffic;
   std::optional<Bell> bell;  ///< For shortcuts.
   std::size_t ring_bytes = 0;

@@ -130,6 +130,7 @@ void Transport::ask_deputy(NodeId node, Time now) {
 
 void Transport::set_hosts(const std::vector<HostConfig>& hosts) {
   config_.hosts = hosts;
+  context_.hosts = config_.core_hosts();
   const auto neighbours = std::ranges::count(hosts, hosts[raw(self_)].address, &HostConfig::address);
   context_.ring_bytes = ring_size(neighbours);
   all_here_ = neighbours == std::ssize(hosts);

@@ -8,7 +8,7 @@ Result<> check_greeting(const Greeting& ours, const Greeting& theirs) {
   if (theirs.magic != ours.magic) return fail("it does not speak fdsm's protocol");
   if (theirs.version != ours.version || theirs.fingerprint != ours.fingerprint) {
     return fail(fmt::format(
-        "it speaks protocol version {} ({:016x}), not {} ({:016x}); install the same fdsm on every host",
+        "it speaks protocol version {} ({:08x}), not {} ({:08x}); install the same fdsm on every host",
         theirs.version, theirs.fingerprint, ours.version, ours.fingerprint));
   }
   const auto asks = [](const Greeting& side) { return side.from == observer && side.cluster == any_cluster; };
@@ -23,6 +23,10 @@ Result<> check_greeting(const Greeting& ours, const Greeting& theirs) {
   if (theirs.founders != ours.founders) return differs("number of founders");
   if (theirs.durability != ours.durability) return differs("durability");
   if (theirs.to != ours.from || theirs.from != ours.to) return differs("host list");
+  if (theirs.addresses != ours.addresses && theirs.addresses != 0 && ours.addresses != 0)
+    return fail(
+        "its cluster.toml has another address for it or for this node; give every host the same file, unless "
+        "it is of a copy of this cluster");
   return {};
 }
 

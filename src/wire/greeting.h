@@ -20,7 +20,10 @@ struct Greeting {
   std::uint32_t magic = 0x6d736466;  // "fdsm"
   std::uint16_t version = protocol_version;
   NodeId from{};
-  std::uint64_t fingerprint = 0;
+  std::uint32_t fingerprint = 0;
+  /// A digest of what the sender's host list has under both numbers, or zero if it lacks one. A copy of a
+  /// cluster has the same id and key, and must not be taken for it where the two list one host.
+  std::uint32_t addresses = 0;
   std::uint64_t cluster = 0;
   // The promises hold only if all nodes agree on these.
   std::uint64_t size = 0;
