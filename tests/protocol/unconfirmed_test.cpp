@@ -126,11 +126,11 @@ TEST_F(Unconfirmed, NorBecauseTheCallFindsAPageUnchanged) {
   Process& handle = story.attach(node);
   for (const Process* one : {storer, &handle}) story.host(node).input().relate(one->id(), 1, {});
   handle.deserves = storer->deserves = [](Fence) { return true; };
+  story.lose([node](NodeId from, NodeId to, const Batch&) { return from == node || to == node; });
   story.pause(node);
   by_another(restore());
-  story.lose([node](NodeId, NodeId to, const Batch&) { return to == node; });
-  const Pending<Answer> sync = story.begin(handle.call(call::Sync{}));
   story.host(node).resume();
+  const Pending<Answer> sync = story.begin(handle.call(call::Sync{}));
   story.wait(100ms);
   story.lose_nothing();
   EXPECT_NE(story.outcome(sync, 20s), Outcome::ok);
