@@ -104,9 +104,10 @@ Checked<Opening::Plan> Opening::make_plan(bool repeated) {
     if (!self_.place->in_job) ARRAYS_TRY(check_no_job());
     if (premises && !repeated) ARRAYS_TRY(self_.tiles.viewers().check_alone(*self_.link, *premises, outlast));
     ARRAYS_TRY(give_notice(premises, *before));
-    if (premises && self_.place->in_job && premises->is_plain(*before)) ARRAYS_TRY(note_tiling());
     if (premises) plan = plan_move(*premises, repeated);
     ARRAYS_TRY(plan);
+    if (premises && self_.place->in_job && (plan->way == Way::in_place || premises->is_plain(*before)))
+      ARRAYS_TRY(note_move());
     const std::uint64_t spare =
         plan->way == Way::by_spare ? plan->staged_at + tiles_.count() * berth_.frame_bytes() : 0;
     const bool is_new = !premises;
@@ -170,9 +171,9 @@ Checked<void> Opening::give_notice(const Checked<Premises>& premises, const Head
 }
 
 // Its launchers then put the block back before they start the ranks again.
-Checked<void> Opening::note_tiling() const {
+Checked<void> Opening::note_move() const {
   const auto note = [](job::JobRecord& record) {
-    return record.active() && !std::exchange(record.tiled_plain_array, true);
+    return record.active() && !std::exchange(record.moved_cells, true);
   };
   const auto noted = job::read_record(self_.connection).and_then([&](const job::JobRecord& known) {
     return job::change_record(self_.connection, known, note);

@@ -55,7 +55,7 @@ class Opening {
   [[nodiscard]] arrays::Checked<Plan> plan_move(const arrays::Premises& premises, bool repeated);
   [[nodiscard]] arrays::Checked<void> watch_tile(const arrays::Premises& premises) const;
   [[nodiscard]] arrays::Checked<void> check_no_job() const;
-  [[nodiscard]] arrays::Checked<void> note_tiling() const;
+  [[nodiscard]] arrays::Checked<void> note_move() const;
   [[nodiscard]] arrays::Checked<Plan> share(const arrays::Checked<Plan>& plan) const;
   [[nodiscard]] arrays::Checked<void> carry_out(const Plan& plan, const arrays::Premises& premises);
   [[nodiscard]] arrays::Checked<arrays::Premises> look_up() const;

@@ -119,8 +119,9 @@ struct JobRecord {
   State previous_state = State::none;
   bool restores = false;  ///< The job has called fdsm_restore, so it can be started again.
   bool has_checkpoint = false;
-  /// The job has tiled a plain array, which its next attempt may use before its restore. From format 3.
-  bool tiled_plain_array = false;
+  /// The job has tiled a plain array, or moved tiles in place. Its next attempt may use that array before its
+  /// restore. From format 3.
+  bool moved_cells = false;
   bool kept_unrestored = false;  ///< The checkpoint has what `wrote_unrestored` tells of. From format 3.
   bool after_loss = false;       ///< The last attempt was ended by a failure, and not to spread the ranks.
   bool fresh = false;            ///< This run erases the block when its job starts.
@@ -281,7 +282,7 @@ inline void JobRecord::commit(std::uint64_t at_step, std::uint32_t numbers) {
 
 inline bool JobRecord::rewound(std::uint32_t number) {
   if (!rewinding || restore != number) return false;
-  rewinding = tiled_plain_array = false;
+  rewinding = moved_cells = false;
   if (block.now == Block::held) return true;
   settle();
   mid_step = overwritten = false;
@@ -355,7 +356,7 @@ inline std::optional<JobRecord> JobRecord::from(std::span<const std::byte, page_
   // Format 2 did not say what state the block was in, so it gets the most careful that fits.
   if (record.format == second_format) {
     record.format = current_format;
-    const bool erasing = std::exchange(record.tiled_plain_array, false);  // That byte said so then.
+    const bool erasing = std::exchange(record.moved_cells, false);  // That byte said so then.
     record.reason.letters.back() = 0;
     record.changes_at_checkpoint = 0;
     const bool unfinished = !erasing && record.last_job.ranks != 0 && !record.last_job.finished;

@@ -198,8 +198,8 @@ std::string describe_start(const JobRecord& record, const Order& order) {
 void plan_rewind(JobRecord& record) {
   const bool meets_lost_pages = (record.restores || record.follows_restorer) &&
                                 (record.uses_block_early || record.unlaunched) && record.unsettled();
-  const bool meets_tiles = record.restores && record.tiled_plain_array && record.block.now == Block::held;
-  if (!record.has_checkpoint || !(meets_lost_pages || meets_tiles)) return;
+  const bool meets_moved_cells = record.restores && record.moved_cells && record.block.now == Block::held;
+  if (!record.has_checkpoint || !(meets_lost_pages || meets_moved_cells)) return;
   record.rewinding = true;
   ++record.restore;
 }

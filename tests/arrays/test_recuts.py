@@ -464,6 +464,21 @@ class Restarts(RecutTest):
         self.assertEqual(status, 3, output)
         self.job(2, code)
 
+    def test_cells_can_be_got_before_the_restore_although_a_kill_has_cut_their_move_short(self):
+        self.job(3, "block.restore()\n" + FILL + "\nblock.checkpoint(1)")
+        code = """
+            assert (block.get("a") == whole).all()
+            block.restore()
+            block.tile("a", shape, halo=1)
+            if rank == 0 and not os.path.exists("killed"):
+                open("killed", "w").close()
+                # As a kill leaves it while the cells move.
+                block.write(heading(), np.array([3], "u8"))
+                die()
+            block.barrier()
+        """
+        self.assertIn("1 restart", self.job(2, code))
+
     def test_an_array_that_was_made_as_tiles_and_then_loaded_is_plain_again(self):
         self.job(2, FILL)
         np.save(self.folder / "in.npy", np.arange(1.0, np.prod(SHAPE) + 1).reshape(SHAPE))
