@@ -8,8 +8,8 @@ cut off together with a keeper still needed up to 2.4 s.
 **Cause.** Each try of such a relay costs two dials, so in a large cluster the search left them out for two leases, and then tried one at a time. The first fix
 helped only a node that heard no other machine.
 
-**Fix.** A node that misses peers on two machines, or hears no other, asks 64 deputies a tick, which takes no dial. If at most 48 answer, the bridge is among them, and the search tries four
-of those at each step. In a larger part, some node is in line with the bridge and tells the others.
+**Fix.** A node that misses peers on two machines, or hears no other, asks 64 deputies a tick, which takes no dial. If at most 48 answer, the bridge is among them, and its searches together try four
+of those a tick, until one works ([large-split-fences-writers](large-split-fences-writers.md)). In a larger part, some node is in line with the bridge and tells the others.
 
 | hosts | the reader's part, beside it | its read, for nine bridges |
 | --- | --- | --- |

@@ -1,10 +1,23 @@
-# A large split with one bridge ends healthy writers when processors are short (open)
+# A large split with one bridge ended healthy writers when processors were short
 
 - **Found by:** An independent tester of the fixes to relays.
 - **How it showed:** With 132 hosts on four cores, and all links cut between a group of 45 to 65 and the rest but through one host, writers
   died in 19 of 24 rounds. With 0.2.0 they did in 2 of 15, and on eight cores in 0 of 5.
-- **Cause:** Not traced. Without the scouting of [distant-relay](distant-relay.md) it was 4 of 9 against 8 of 9, side by side on a shared
-  machine, so that has a part in it.
-- **Fix:** None was tried. If the cause is not found, that scouting should be taken back: it mends only a late answer.
-- **Test:** None.
-- **Cost:** None.
+- **Cause:** After the scouting of [distant-relay](distant-relay.md), a node tried four of the hosts in reach for each lost peer at each step, and
+  went on after it had found a relay. Nearly all of those are on its own side, and pass the batch on to the bridge. The bridge's queue made more
+  peers late, and so began more searches. In the simulator, at 30,000 packets a second for each host, one split sent 1,435,000 batches in 6 s
+  where 0.2.0 sent 206,000.
+- **Fix:** All of a node's searches share four such tries a tick. While it has a relay to recommend, it neither scouts nor makes them.
+
+  | batches in 4 s, ten simulated splits | thousands |
+  | --- | --- |
+  | 0.2.0 | 97 to 147 |
+  | The shared tries alone | 103 to 183 |
+  | With no scouting once a relay works: **kept** | 102 to 159 |
+  | Also with no scouting for several lost peers, which distant-relay needs | 103 to 162 |
+
+  Leaving out relays that are themselves reached by a detour changed next to nothing.
+- **Test:** `Cuts.SearchesOfALargeSplitDoNotFloodItsOnlyBridge`. Without the fix a queue reached 1.8 s, and 20 leases lapsed.
+- **Cost:** Simulated, with 144 hosts: where a writer is cut off but for a distant bridge, a request for its page takes up to 0.3 s longer, and 1.3 s at most.
+  If the writer had needed another relay a second before, it takes up to 0.43 s longer, and 1.53 s at most. A split still takes 25 to 55% more packets than with 0.2.0,
+  which was not traced.

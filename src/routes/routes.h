@@ -154,6 +154,7 @@ class Routes {
   std::size_t next_to_scout_ = 0;
   std::vector<NodeId> in_reach_;  ///< Their deputies have answered the scouts.
   std::size_t next_in_reach_ = 0;
+  std::size_t tries_in_reach_ = 0;  ///< Left in this tick, for all searches together.
 };
 
 }  // namespace fdsm

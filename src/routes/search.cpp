@@ -72,8 +72,11 @@ std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
     due.resize(steps_a_tick);
   }
   const bool alone = heard_afar_at_ != Time{} && now - heard_afar_at_ >= timing.suspect + context_.grace;
-  if (several_lost || (alone && !due.empty())) scout();
-  if (now - scouted_at_ > timing.lease) in_reach_.clear();
+  // Most hosts in reach are on this side of the cut, and what is sent through them burdens the bridge too.
+  const bool bridged = now < recommend_until_;
+  if (!bridged && (several_lost || (alone && !due.empty()))) scout();
+  if (bridged || now - scouted_at_ > timing.lease) in_reach_.clear();
+  tries_in_reach_ = std::min(in_reach_.size(), most_relays_a_step);
   std::vector<NodeId> peers;
   for (Route* route : due) {
     route->search.due = true;
@@ -124,7 +127,7 @@ boost::container::small_vector<NodeId, 8> Routes::next_relays(Route& route, Dura
   if (first_step) take(route.relay);
   if (std::exchange(search.guess, good_relay_) != good_relay_ || search.tried % 4 == 0) take(good_relay_);
 
-  for (std::size_t step = 0; step < std::min(in_reach_.size(), most_relays_a_step); ++step)
+  for (; tries_in_reach_ > 0 && !in_reach_.empty(); --tries_in_reach_)
     take(in_reach_[next_in_reach_++ % in_reach_.size()]);
 
   // Until the peer counts as silent, one guess is enough, and two corners are.

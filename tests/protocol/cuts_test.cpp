@@ -1,4 +1,6 @@
 // Networks that are broken in part.
+#include <random>
+
 #include "story.h"
 
 namespace fdsm::sim {
@@ -189,6 +191,42 @@ TEST(Cuts, NobodyStarvesInTwoHalvesThatOneHostJoins) {
     story.wait(Story::bound);
     EXPECT_LE(longest / 1ms, Story::bound / 1ms) << "seed " << seed;
   }
+}
+
+/// Every third store is to a page that all the writers share.
+Task store_in_every_shard(Process& process, std::uint64_t writer, std::uint64_t shards) {
+  const std::uint64_t shard_pages = process.machine().cluster().layout().shard_pages();
+  for (std::uint64_t count = 0;; ++count) {
+    const PageId page{count % shards * shard_pages + (count % 3 == 0 ? 0 : writer + 1)};
+    co_await process.touch(page, Access::write);
+    process.store({page, 0}, writer << 32 | (count + 1));
+    co_await process.sleep(20ms);
+  }
+}
+
+// Every host misses many peers at once, and those of the smaller part all answer each other's scouts.
+TEST(Cuts, SearchesOfALargeSplitDoNotFloodItsOnlyBridge) {
+  constexpr std::uint64_t seed = 2;
+  constexpr std::uint64_t shards = 8;
+  Story story{132, seed, shards};
+  Uplinks& uplinks = story.fabric().limit({.packets_a_second = 30'000});
+  std::mt19937 random{seed};
+  std::vector<NodeId> hosts;
+  for (const Machine& machine : story.cluster().machines()) hosts.push_back(machine.id());
+  std::ranges::shuffle(hosts, random);
+  for (std::uint64_t writer = 0; writer < 24; ++writer) {
+    Process& process = story.map(hosts[writer]);
+    process.start_thread(store_in_every_shard(process, writer, shards));
+  }
+  story.wait(2500ms);
+  std::ranges::shuffle(hosts, random);
+  std::set<NodeId> group(hosts.begin(), hosts.begin() + 45);
+  story.fabric().isolate(group);
+  group.insert(hosts.back());
+  story.fabric().heal_within(group);
+  story.wait(2 * Story::bound);
+  EXPECT_LE(uplinks.take_totals().longest_queue / 1ms, Story::lease / 5 / 1ms);
+  EXPECT_EQ(story.cluster().total(&Counters::lapses), 0U);
 }
 
 // Two keepers have restarted. The first of them is heard by all, but hears only one of the three that count.
