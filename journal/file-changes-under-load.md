@@ -16,3 +16,12 @@
   second reading. If every page was the same in two readings, the block holds the file as it stood between them.
 - **Test:** `dump.meanwhile`: `test_nor_does_one_that_changes_through_a_mapping` and the test after it.
 - **Cost:** A file other than an image is read twice, and one in Fortran's order is rearranged twice, while the block is closed.
+
+## Cut short under the load's own mapping
+
+- **Found by:** An independent tester of that fix.
+- **How it showed:** `fdsm load` died of SIGBUS with no message when a `.npy` file in Fortran's order was truncated meanwhile.
+- **Cause:** Files that must be rearranged are read through a mapping.
+- **Fix:** A handler gives the usual advice and exits with 1. The block stays closed, as after a kill.
+- **Test:** `dump.meanwhile`: `test_nor_does_one_in_fortrans_order_that_is_cut_short`.
+- **Cost:** None.

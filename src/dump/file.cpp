@@ -5,6 +5,9 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <atomic>
+#include <csignal>
+
 namespace fdsm::dump {
 namespace {
 
@@ -22,6 +25,17 @@ Result<Fd> hold_draft(const std::filesystem::path& path, int flags) {
     return fail("another dump is writing " + path.string());
   }
   return fd;
+}
+
+/// A page of a mapped file cannot be read. Several threads may find that at once.
+void end_load(int /*signal*/) {
+  static std::atomic_flag ending;
+  constexpr std::string_view message =
+      "fdsm: the file was cut short while it was read, or cannot be read. The block may hold part of the "
+      "file; load it again\n";
+  while (ending.test_and_set()) ::pause();
+  std::ignore = ::write(STDERR_FILENO, message.data(), message.size());
+  ::_exit(1);
 }
 
 }  // namespace
@@ -59,6 +73,7 @@ Result<> InputFile::read(std::uint64_t at, std::span<std::byte> to) const {
 Result<std::shared_ptr<const std::byte>> InputFile::map() const {
   void* const start = ::mmap(nullptr, size_, PROT_READ, MAP_SHARED, fd_.get(), 0);
   if (start == MAP_FAILED) return fail_errno("cannot map " + name_);
+  std::ignore = std::signal(SIGBUS, end_load);
   return std::shared_ptr<const std::byte>{static_cast<std::byte*>(start),
                                           [size = size_](std::byte* bytes) { ::munmap(bytes, size); }};
 }

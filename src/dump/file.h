@@ -20,6 +20,7 @@ class InputFile {
   /// Fills all of `to`, or fails.
   [[nodiscard]] Result<> read(std::uint64_t at, std::span<std::byte> to) const;
   /// All of it, for reading here and there.
+  /// For a load. If a page of it cannot be read, the process says so and exits with 1.
   [[nodiscard]] Result<std::shared_ptr<const std::byte>> map() const;
   /// Fails if it has been written since it was opened.
   [[nodiscard]] Result<> check_unchanged() const;

@@ -475,6 +475,17 @@ class Meanwhile(Loads):
         self.assertEqual((status, "has changed while it was read" in output), (1, True), output)
         self.refused(REFUSAL, "dump", "image")
 
+    def test_nor_does_one_in_fortrans_order_that_is_cut_short(self) -> None:
+        wait, output = 1, ""
+        while "cut short while it was read" not in output:
+            np.save(self.folder / "ice.npy", np.ones((BYTES // 1024, 1024), "u1", order="F"))
+            with self.stopped("load", "--array", "ice", "ice.npy", wait=wait) as load:
+                os.truncate(self.folder / "ice.npy", 0)
+                status, output = self.go_on(load)
+            self.assertEqual(status, 1, output)
+            wait += 1 + wait // 4
+        self.refused(REFUSAL, "dump", "image")
+
     def test_nor_does_an_image_that_changes_so_after_its_check(self) -> None:
         np.save(self.folder / "ice.npy", np.ones(BYTES, "u1"))
         self.fdsm("load", "--array", "ice", "ice.npy")
