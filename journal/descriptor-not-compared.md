@@ -23,3 +23,20 @@
 - **Cost:** Up to 80 MB of each inherited file are read at a run's start. A job that resumes waits up to 2 s for a pipe that had ended the first time.
 - **Left:** Of a longer or slower pipe that others may share, the bytes cannot be seen without taking them. Refusing every such resume would refuse the
   same command with the same input. Under mpirun, the end of standard input cannot be told from the start of a stop for 3 s.
+
+## Bugs of the glances
+
+- **Found by:** An independent tester of that fix.
+- **Test:** `launch.input`, as below.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A job that ignores its caller's list was refused | The launcher digested the listed `/dev/fd/N`, which was its own trap | It reads the displaced descriptor | `test_a_job_resumes_if_only_its_caller_*` |
+| An inherited file that no rank reads counted as an input | One launcher's watch reported another's glance | Glances copy from a mapping, which gives no event | `test_a_launcher_does_not_make_*` |
+| Status 0 with other bytes, if either input was empty | Zero meant both "empty" and "cannot be seen", and `/dev/null` was not looked at | An empty input has a glance of its own, unless it is a named pipe | `test_nor_if_one_of_the_two_*` |
+| Status 0 with other bytes, if rank 0's host was lost just after the resume | Only the first attempt compared | Every host glances as a job resumes. One that takes over compares, unless the first has confirmed the list | `test_but_not_if_the_job_has_resumed_*` and the test before it |
+| A second wrong standard input passed | A change to the refused one erased the glance | Changes to a refused input do not count | `test_a_refused_standard_input_*` |
+
+- **Cost:** Every host reads up to 80 MB of each inherited file when a job resumes, and rank 0's does so twice.
+- **Left:** `stand-in-locked`: a trap is another file, so a lock on it excludes nobody else. No fix was tried. Where a file cannot be mapped, or
+  `process_vm_readv` is forbidden, a glance is still an ordinary read.

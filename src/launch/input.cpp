@@ -28,7 +28,9 @@ Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std:
                                   bool other) {
   stop();
   expected_ = expected;
-  held_ = accepted_ = false;
+  held_ = accepted_ = may_go_on_ = false;
+  // Unless a rank has read on, that end is a part of the job's input.
+  if (first_end_) expected_.size = taken_count_ == *first_end_ ? first_end_ : std::nullopt;
   work_ = nullptr;
   trap_.reset();
   size_.reset();
@@ -190,6 +192,7 @@ bool Input::feed() {
         std::min(end_counts_from_, boot_time() + (closed_before_ ? Duration{} : time_for_signal_));
     pipe_.inlet.reset();
     may_go_on_ = is_named_pipe(source_.fd());
+    if (may_go_on_ && !first_end_) first_end_ = fed_;
     return false;
   }
   if (bounded) bytes.resize(std::min(bytes.size(), *expected_.size - fed_));

@@ -76,14 +76,15 @@ class Input {
   Time end_counts_from_ = never;  ///< The stream has no more than that, unless the job was stopped before.
   Time stopped_at_ = never;
   InputDigest digest_;
-  bool may_go_on_ = false;  ///< A named pipe has ended where it should, and may have further writers.
-  bool given_ = false;      ///< A file, to an earlier attempt.
+  std::optional<std::size_t> first_end_;  ///< Where a rank was first shown the end of a named pipe.
+  bool given_ = false;                    ///< A file, to an earlier attempt.
 
   // Of this attempt.
   InputStart expected_;
   std::optional<std::uint64_t> size_;  ///< Of what the rank is given, unless that is a stream or a device.
   std::uint64_t sample_ = 0;
   bool held_ = false;
+  bool may_go_on_ = false;  ///< A named pipe has ended where it should, and may have further writers.
   void (Input::*work_)() = nullptr;
   bool closed_before_ = false;  ///< The stream's writer had gone when the attempt began.
   std::atomic<bool> accepted_ = false;

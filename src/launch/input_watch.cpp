@@ -27,13 +27,16 @@ InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsR
       start_ends_(boot_time() + longest_start),
       stored_(std::move(stored)),
       now_(stored_),
+      displaced_(inputs.displaced()),
       folders_(std::in_place, order.command, inputs.files()) {
   if (now_.attempt == 0) now_.attempt = record.attempt;
   for (const auto& [fd, glance] : inputs.take_glances()) {
     if (now_.glances.size() < InputsRead::most_streams && now_.has_room_for(path_of_descriptor(fd)))
       now_.glances[fd] = glance;
   }
-  for (const auto& [fd, glance] : now_.glances) glance_stamps_[fd] = stamp_of(path_of_descriptor(fd));
+  for (const auto& [fd, glance] : now_.glances) {
+    if (!inputs.is_other(fd)) glance_stamps_[fd] = stamp_of(path_of_descriptor(fd));
+  }
   work_ =
       std::async(std::launch::async, [this, dismissed = dismissal_.get_future()] { keep_watch(dismissed); });
 }
@@ -92,9 +95,9 @@ void InputWatch::take_in(const std::string& path) {
   }
   const Stamp stamp = stamp_of(path);
   // A store through a mapping gives no event, and only the first gives the file a new time.
-  const auto written = std::filesystem::last_write_time(path, ignored);
+  const auto written = std::filesystem::last_write_time(behind(path), ignored);
   if (written > began_ && written <= std::filesystem::file_time_type::clock::now()) return;
-  if (const auto digest = digest_of_input(path); digest && std::get<1>(stamp) != 0) {
+  if (const auto digest = digest_of_input(behind(path)); digest && std::get<1>(stamp) != 0) {
     now_.files[path] = *digest;
     stamps_[path] = stamp;
   }
@@ -134,9 +137,13 @@ Connection* InputWatch::connection() {
   return connection_.get();
 }
 
-InputWatch::Stamp InputWatch::stamp_of(const std::string& path) {
+std::string InputWatch::behind(const std::string& path) const {
+  return displaced_.contains(path) ? displaced_.at(path) : path;
+}
+
+InputWatch::Stamp InputWatch::stamp_of(const std::string& path) const {
   struct stat status{};
-  ::stat(path.c_str(), &status);
+  ::stat(behind(path).c_str(), &status);
   return {status.st_ino, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
 }
 

@@ -36,7 +36,9 @@ class InputWatch {
   void note_streams();
   void store();
   [[nodiscard]] Connection* connection();
-  [[nodiscard]] static Stamp stamp_of(const std::string& path);
+  /// Where we find that file, since we must not read a trap.
+  [[nodiscard]] std::string behind(const std::string& path) const;
+  [[nodiscard]] Stamp stamp_of(const std::string& path) const;
 
   const Order& order_;
   RankInputs& inputs_;
@@ -49,6 +51,7 @@ class InputWatch {
   InputsRead stored_;
   bool in_doubt_ = false;  ///< The cluster may have something later than `stored_`.
   InputsRead now_;
+  std::map<std::string, std::string> displaced_;
   std::map<std::string, Stamp> stamps_;  ///< Of `now_.files`.
   std::map<int, Stamp> glance_stamps_;
   std::set<std::string> judged_;

@@ -70,7 +70,14 @@ RankInputs::RankInputs(const Order& order, Wakeup& wakeup, bool under_mpi)
     if (is_own(fd, order.command) && own_.size() < InputsRead::most_streams - 1) {
       own_.try_emplace(fd, fd, wakeup, time_for_signal_);
     } else if (const Source source{fd}; source.kind() == Source::Kind::file) {
+      std::optional<int> twin = are_twins(fd, STDIN_FILENO) ? std::optional{STDIN_FILENO} : std::nullopt;
+      for (const auto& [earlier, shared] : shared_) {
+        if (are_twins(fd, earlier)) twin = earlier;
+      }
       shared_[fd].start = source.start();
+      shared_[fd].twin = twin;
+    } else if (source.kind() == Source::Kind::none) {
+      shared_[fd].start = 0;
     } else if (source.kind() == Source::Kind::stream) {
       shared_.try_emplace(fd);
     }
@@ -80,7 +87,15 @@ RankInputs::RankInputs(const Order& order, Wakeup& wakeup, bool under_mpi)
 std::vector<std::string> RankInputs::files() const {
   std::vector<std::string> paths;
   for (const auto& [fd, shared] : shared_) {
-    if (shared.start && !shared.trap) paths.push_back(path_of_descriptor(fd));
+    if (!shared.trap && Source{fd}.kind() == Source::Kind::file) paths.push_back(path_of_descriptor(fd));
+  }
+  return paths;
+}
+
+std::map<std::string, std::string> RankInputs::displaced() const {
+  std::map<std::string, std::string> paths;
+  for (const auto& [fd, shared] : shared_) {
+    if (shared.trap) paths[path_of_descriptor(fd)] = path_of_descriptor(shared.displaced.get());
   }
   return paths;
 }
@@ -94,8 +109,21 @@ Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRea
     if (opened.may_be_trap)
       refused.push_back(fmt::format("{}:/proc/{}/fd/{}", path_of_descriptor(fd), ::getpid(), opened.fd));
   };
+  // Each host may have its own, so they are compared only until a job that resumes has confirmed the list or
+  // made a checkpoint.
+  const bool resumes = read != nullptr && read->attempt + record.attempts <= record.attempt &&
+                       record.stalls + 1 >= record.attempts;
+  const bool first = !std::exchange(opened_, true);
+  if (read != nullptr && record.attempts == 1) {
+    compare_glances(*read);
+  } else if (first && record.has_checkpoint) {
+    // Rank zero may come here when other ranks have read them.
+    for (const auto& [fd, shared] : shared_) first_glances_[fd] = glance_at(fd, {});
+  }
+  for (const auto& [fd, glance] : first_glances_) {
+    if (resumes && read->glances.contains(fd) && read->glances.at(fd) != glance) others_.insert(fd);
+  }
   if (read != nullptr) {
-    if (record.attempts == 1) compare_glances(*read);
     const auto opened = standard_.open(read->stream(STDIN_FILENO),
                                        record.unlaunched ? std::nullopt : std::optional{record.input},
                                        others_.contains(STDIN_FILENO));
@@ -103,17 +131,13 @@ Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRea
     given.standard = opened->fd;
     note(STDIN_FILENO, *opened);
   }
-  // Each host may have its own, so they are compared only until a job that resumes has confirmed the list or
-  // made a checkpoint.
-  const bool resumes = read != nullptr && read->attempt + record.attempts <= record.attempt &&
-                       record.stalls + 1 >= record.attempts;
   for (auto& [fd, own] : own_) {
     if (read != nullptr && !own.listed && (resumes || read->stream(fd).says_nothing())) {
       own.expected = read->stream(fd);
       own.listed = true;
     }
     if (read != nullptr) own.in_list = read->stream(fd);
-    const auto opened = own.input.open(own.expected, std::nullopt);
+    const auto opened = own.input.open(own.expected, std::nullopt, others_.contains(fd));
     FDSM_TRY(opened);
     FDSM_TRY(put_in_place(fd, opened->fd));
     note(fd, *opened);
@@ -137,6 +161,9 @@ void RankInputs::compare_glances(const InputsRead& read) {
   };
   look(STDIN_FILENO);
   for (const auto& [fd, shared] : shared_) look(fd);
+  for (const auto& [fd, own] : own_) {
+    if (read.glances.contains(fd)) look(fd);
+  }
 }
 
 Result<> RankInputs::renew(int fd, Shared& shared) const {
@@ -147,6 +174,9 @@ Result<> RankInputs::renew(int fd, Shared& shared) const {
     return {};
   }
   if (shared.trap) return {};
+  if (same && shared.twin && offset_of(*shared.twin) == shared.start &&
+      (*shared.twin == STDIN_FILENO || !shared_.at(*shared.twin).trap))
+    return put_in_place(fd, *shared.twin);
   if (same && (shared.start ? shared.callers_offset.rewind(fd, *shared.start)
                             : shared.reads && bytes_waiting(shared.reads.get()) == 0))
     return {};

@@ -23,6 +23,10 @@ class RankInputs {
   [[nodiscard]] Input& standard() { return standard_; }
   /// As the ranks can name them.
   [[nodiscard]] std::vector<std::string> files() const;
+  /// For each descriptor that has been replaced by a trap, a name of what it was.
+  [[nodiscard]] std::map<std::string, std::string> displaced() const;
+  /// It has other bytes than the job began with.
+  [[nodiscard]] bool is_other(int fd) const { return others_.contains(fd); }
 
   /// For the record's attempt, when no rank runs. It may replace inherited descriptors. `read` is for the
   /// host of rank zero, and null elsewhere. The result is for the host's first rank.
@@ -50,6 +54,7 @@ class RankInputs {
   /// Other processes may read it too, so ranks get it as it is, for as long as it stands where it stood.
   struct Shared {
     std::optional<off_t> start;  ///< Empty for a pipe.
+    std::optional<int> twin;     ///< The next lower descriptor that shares its offset.
     Fd reads;                    ///< Of a pipe, since it was first given.
     CallersOffset callers_offset;
     bool given = false;
@@ -66,7 +71,9 @@ class RankInputs {
   std::map<int, Own> own_;
   std::map<int, Shared> shared_;
   std::map<int, std::uint64_t> glances_;
-  std::set<int> others_;  ///< These have other bytes than the job began with.
+  bool opened_ = false;
+  std::map<int, std::uint64_t> first_glances_;  ///< Where a job resumes and rank zero starts elsewhere.
+  std::set<int> others_;                        ///< These have other bytes than the job began with.
 };
 
 }  // namespace fdsm::launch

@@ -54,7 +54,7 @@ std::optional<std::uint32_t> Source::mark(Duration patience) {
   if (kind_ == Kind::file) {
     const std::uint64_t whole = size();
     std::string bytes(std::min<std::uint64_t>(whole, most_kept), '\0');
-    const ssize_t count = ::pread(fd_, bytes.data(), bytes.size(), start_);
+    const ssize_t count = read_unnoticed(fd_, bytes, start_);
     return mark_of(bytes, count > 0 ? whole : 0);
   }
   if (stream_mark_ || !is_ready(POLLIN)) return stream_mark_;
@@ -102,11 +102,13 @@ std::uint64_t glance_at(int fd, Duration patience) {
   if (source.kind() == Source::Kind::file && source.size() == 0) {
     std::string bytes(Source::most_peeked, '\0');
     const ssize_t count = ::pread(fd, bytes.data(), bytes.size(), source.start());
-    return count > 0 ? XXH3_64bits(bytes.data(), static_cast<std::size_t>(count)) : 0;
+    if (count > 0) return XXH3_64bits(bytes.data(), static_cast<std::size_t>(count));
   }
   if (fd == STDIN_FILENO) return 0;
   if (source.kind() == Source::Kind::stream && !source.is_ready(POLLRDHUP, patience)) return 0;
   const std::uint32_t mark = source.mark({}).value_or(0);
+  // A named pipe's bytes may be yet to come.
+  if (mark == Source::empty && !is_named_pipe(fd)) return mark;
   return Source::outlasts_run(mark) ? mark + source.sample() : 0;
 }
 

@@ -61,7 +61,7 @@ class Source {
 
 /// Tells what a reader of that descriptor would get now from anything else, where an Input does not: all of a
 /// file from its offset, or of a pipe that ends within `patience` and holds all its bytes. Of standard input,
-/// only what a file with the size zero has all the same. Zero for no bytes, and if they cannot be seen.
+/// only what a file with the size zero has all the same. Zero if that cannot be seen.
 [[nodiscard]] std::uint64_t glance_at(int fd, Duration patience);
 
 }  // namespace fdsm::launch

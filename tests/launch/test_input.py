@@ -16,6 +16,7 @@ from user import FDSM, Argument, Background, cluster, run
 # Rank 0 reads its input, and then all ranks step.
 READER = 'test $FDSM_RANK != 0 || echo "input $(cksum)"; exec "$0" "$1"'
 DEAF = 'exec "$0" "$1"'
+WAIT = "until test ! -e slow; do sleep 0.02; done"
 # What zsh makes of <(...), which follows.
 AS_ZSH = "exec @ /proc/self/fd/11 11< "
 
@@ -78,6 +79,47 @@ class Streams(HostsTest):
         job.await_line("got 2 three")
         self.assertEqual(self.finish(job).count("got 2 one"), 1)
 
+    def test_but_not_those_that_follow_the_last_end_that_it_has_read(self) -> None:
+        os.mkfifo(self.folder / "in")
+        follower = "cat; echo ended; until grep two || test -e again; do sleep 0.02; done"
+        for reader, writers in ("cat", 1), (follower, 2):
+            (self.folder / "again").unlink(missing_ok=True)
+            script = f"test $FDSM_RANK != 0 || {{ {reader}; test ! -e again || exit 7; }}; {DEAF}"
+            command = *self.command(2, "--fresh"), "sh", "-c", script, STEPPER, self.stop_file
+            job = self.fed("echo one >in & exec @ <in", *command)
+            if writers == 2:
+                job.await_line("ended")
+                (self.folder / "in").write_text("two\n")
+            await_end_of_start(job)
+            (self.folder / "in").write_text("for the next job\n")
+            (self.folder / "again").touch()
+            os.kill(rank_pid(self.dir, 1), signal.SIGKILL)
+            status, output = job.finish()
+            self.assertTrue(status == 7 or "that the job began with" in output, output)
+            with known_issue("replay-joins-writers") if writers == 2 else contextlib.nullcontext():
+                self.assertNotIn("for the next job", output)
+
+    def test_a_job_resumes_with_the_same_two_writers(self) -> None:
+        os.mkfifo(self.folder / "in")
+        script = f"cat; touch ended; until grep two; do sleep 0.02; done; {DEAF}"
+        command = *self.command(1), "sh", "-c", script, STEPPER, self.stop_file
+        feed = "echo one >in & exec @ <in"
+        job = self.fed(feed, *command)
+        eventually((self.folder / "ended").exists, "the rank had read the first writer's end")
+        (self.folder / "in").write_text("two\n")
+        await_end_of_start(job)
+        job.process.terminate()
+        job.finish()
+        self.stop_file.touch()
+        (self.folder / "ended").unlink()
+        job = self.fed(feed, *command)
+        eventually(lambda: (self.folder / "ended").exists() or job.process.poll(), "the rank had read")
+        run("sh", "-c", 'echo two 1<>"$0"', self.folder / "in")
+        status, output = job.finish()
+        self.assertTrue(status == 0 or "that the job began with" in output, output)
+        with known_issue("several-writers-cannot-resume"):
+            self.assertEqual(status, 0)
+
     def test_the_next_command_gets_no_line_that_a_restarted_rank_has_read(self) -> None:
         for fd, lines, left in (0, "", "3"), (0, "3 - ", "2 3"), (7, "", "3"):
             with self.subTest(fd=fd, lines=lines):
@@ -115,13 +157,13 @@ class Streams(HostsTest):
             self.assertEqual(status, 1, output)
             self.assertIn("standard input", output)
 
-    def take_over_just_after_a_resume(self, writer: str) -> tuple[int, str]:
+    def take_over_just_after_a_resume(self, feed: str, script: str) -> tuple[int, str]:
+        """`feed` has # for the host's number. `script` says "part 0" on the first, and waits while `slow`."""
         self.list_hosts(5)
-        script = f'tail -n 1 $2; until test ! -e slow; do sleep 0.02; done; {DEAF}'
 
         def start() -> list[Background]:
-            words = "--", "sh", "-c", script, STEPPER, self.stop_file
-            feeds = (f"exec @ <({writer}; echo part {host})" for host in range(5))
+            words = "--", "sh", "-c", f"{script}; {DEAF}", STEPPER, self.stop_file
+            feeds = (feed.replace("#", str(host)) for host in range(5))
             commands = ([FDSM, "run", "-n", 1, *self.where(host), *words] for host in range(5))
             return [self.fed(feed, *command) for feed, command in zip(feeds, commands)]
 
@@ -141,14 +183,24 @@ class Streams(HostsTest):
         return [host.finish() for host in hosts[1:]][0]
 
     def test_hosts_with_pipes_of_their_own_take_over_from_each_other_just_after_a_resume(self) -> None:
-        status, output = self.take_over_just_after_a_resume(":")
+        status, output = self.take_over_just_after_a_resume("exec @ <(echo part #)", f"tail -n 1 $2; {WAIT}")
         self.assertEqual(status, 0, output)
 
     def test_so_they_do_with_long_ones(self) -> None:
-        status, output = self.take_over_just_after_a_resume("seq 50000")
+        feed = "exec @ <(seq 50000; echo part #)"
+        status, output = self.take_over_just_after_a_resume(feed, f"tail -n 1 $2; {WAIT}")
         self.assertTrue(status == 0 or "that the job began with" in output, output)
         with known_issue("host-local-input-refused"):
             self.assertEqual(status, 0)
+
+    def test_and_with_their_own_bytes_on_a_descriptor_that_may_be_shared(self) -> None:
+        status, output = self.take_over_just_after_a_resume("exec @ 7<<<'part #'", f"cat <&7; {WAIT}")
+        self.assertEqual(status, 0, output)
+
+    def test_but_not_if_the_job_has_resumed_with_other_bytes_there(self) -> None:
+        script = f"echo part 0; {WAIT}; cat <&7"
+        status, output = self.take_over_just_after_a_resume('exec @ 7<<<"$(ls slow 2>&1)"', script)
+        self.assertEqual((status, "that the job began with" in output), (1, True), output)
 
     def test_an_input_that_is_never_read_does_not_hold_rank_zero_to_its_host(self) -> None:
         self.assertEqual([status for status, _ in self.move_rank_zero(DEAF, "exec @ </dev/null")], [0] * 4)
@@ -293,9 +345,51 @@ class Streams(HostsTest):
         short = "exec 7< <(echo 1); wait $!; exec @"
         for wrong in "echo 2", "echo 1; seq 50000":
             self.assert_resumes_only_with(short, f"exec @ 7< <({wrong})", *words)
+        self.assert_resumes_only_with("exec @ 7< <(echo 1)", "exec @ 7< <(echo 2)", *words)
         status = self.resume_with("exec @ 7< <(seq 50000)", "exec @ 7< <(seq 2 50000)", *words)
         with known_issue("descriptor-not-compared"):
             self.assertNotEqual(status, 0)
+
+    def test_nor_if_one_of_the_two_inputs_on_a_descriptor_is_empty(self) -> None:
+        for feeds in [
+            ("exec @ 7<<<text", "exec @ 7</dev/null"),
+            ("exec @ /dev/fd/7 7<<<text", "exec @ /dev/fd/7 7</dev/null"),
+            ("exec @ 7</dev/null", "exec @ 7<<<text"),
+            (": >in; exec @ 7<in", "echo 1 >in; exec @ 7<in"),
+            ("exec 7< <(:); wait $!; exec @", "exec @ 7< <(echo 1)"),
+        ]:
+            with self.subTest(feeds):
+                self.assert_resumes_only_with(*feeds, f"cksum <&7; {DEAF}", self.command(1)[:-1])
+
+    def test_a_refused_standard_input_that_changes_is_refused_again(self) -> None:
+        program = "sh", "-c", f"echo 1 >>log; sleep 0.3; {READER}", STEPPER, self.stop_file
+        job = self.fed("exec @ </proc/version", *self.command(1), *program)
+        await_end_of_start(job)
+        job.process.terminate()
+        job.finish()
+        self.stop_file.touch()
+        for feed in ": >log; exec @ <log", "exec @ </dev/null":
+            status, output = self.fed(feed, *self.command(1), *program).finish()
+            self.assertEqual((status, "that the job began with" in output), (1, True), output)
+
+    def test_a_job_resumes_if_only_its_caller_reads_a_list_that_stands_elsewhere(self) -> None:
+        (self.folder / "list").write_text("1\n2\n3\n")
+        script = f"test -e read || {{ read -r line <&7; touch read; }}; {DEAF}"
+        feeds = "exec @ 7<list", "exec 7<list; read -u 7; exec @"
+        self.assertEqual(self.resume_with(*feeds, script, self.command(1)[:-1]), 0)
+
+    def test_a_launcher_does_not_make_an_inherited_file_an_input_of_the_job_beside_it(self) -> None:
+        other = shlex.join(map(str, [FDSM, "run", "-n", 1, "--size", "4M", "--dir", "other", "--", "true"]))
+        script = f"test -e ../other || (cd ..; env -i {other}) || exit 9; {DEAF}"
+        feeds = [f"mkdir -p work; echo {text} >lock; exec 9<lock; cd work; exec @" for text in "12"]
+        self.assertEqual(self.resume_with(*feeds, script, self.command(1)[:-1]), 0)
+
+    def test_a_rank_locks_an_inherited_file_whose_contents_have_changed(self) -> None:
+        script = f"flock 9; ls -l /dev/fd/9 >.locked; {DEAF}"
+        feeds = [f"mkdir -p work; echo {text} >lock; exec 9<lock; cd work; exec @" for text in "12"]
+        self.assertEqual(self.resume_with(*feeds, script, self.command(1)[:-1]), 0)
+        with known_issue("stand-in-locked"):
+            self.assertRegex((self.folder / "work/.locked").read_text(), "/lock$")
 
     def test_a_job_resumes_if_it_has_written_to_a_file_that_it_reads_through_a_descriptor(self) -> None:
         (self.folder / "log").write_text("1\n")
@@ -419,6 +513,13 @@ class Streams(HostsTest):
                 job = self.restart_once(feed, script)
                 self.await_restart(job)
                 self.assertEqual(self.finish(job).count(self.sum_of(50000)), 2)
+
+    def test_descriptors_that_share_an_offset_go_on_sharing_it(self) -> None:
+        for feed, first in ("<in 7<&0", 0), ("6<in 7<&6", 6):
+            script = f'test $FDSM_RANK != 0 || {{ read a <&{first}; read b <&7; echo "got $a $b"; }}; {DEAF}'
+            job = self.restart_once(f"seq 2 >in; exec @ {feed} 8</dev/null", f"cat <&8; {script}")
+            self.await_restart(job)
+            self.assertEqual(self.finish(job).count("got 1 2"), 2)
 
     def test_it_is_stopped_if_it_reads_a_pipe_that_others_may_share(self) -> None:
         script = READER.replace("cksum", "cksum <&7").replace("!= 0", "!= 1")

@@ -1,0 +1,8 @@
+# Two descriptors that shared an offset got one each after a restart
+
+- **Found by:** An independent tester of the launcher's fixes.
+- **How it showed:** With `<in 3<&0`, rank 0 read a line from each. After a restart it got the first line twice, and the job ended with 0 and other bits.
+- **Cause:** A restart opened each descriptor's file anew.
+- **Fix:** The launcher asks `kcmp` which descriptors share an offset, rewinds the lowest, and copies it onto the others.
+- **Test:** `launch.input`: `test_descriptors_that_share_an_offset_go_on_sharing_it`.
+- **Cost:** None. Where `kcmp` is forbidden, as in some containers, they still part.
