@@ -7,3 +7,5 @@
   A move in place is noted too: the same tester found that after a kill during one, a `get` before the restore was refused at every restart.
 - **Test:** `test_its_cells_are_in_order_before_the_restore_too` and `test_cells_can_be_got_before_the_restore*` of `arrays.recut_restarts`.
 - **Cost:** The first restart after such an opening restores twice.
+- **A bug that this caused:** The note outlived a run that finished without restoring, and the next run's launcher undid its writes. A finish clears it (`test_a_run_that_tiled_it_and_finished*`).
+- **Still open:** `changed-job-meets-tiles`. Another command may not restore, so putting the block back for it could undo what it wants to see. The refusal loses nothing, and names the way out.

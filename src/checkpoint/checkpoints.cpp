@@ -56,7 +56,7 @@ std::optional<Answer> Checkpoints::start_alone(ProcessId process, const call::Ch
   }
   Party& party = entry->second;
   if (party.purpose != purpose) return refusal(call_again(party.purpose));
-  if (!std::exchange(party.awaited, true) && (call.anew || party.stored)) party.outdated = true;
+  if (!std::exchange(party.awaited, true) && (call.anew || party.stored)) party.outdated_by = call;
   return std::nullopt;
 }
 
@@ -74,7 +74,9 @@ std::optional<Answer> Checkpoints::take_answer(ProcessId process) {
   if (entry == alone_.end()) return refusal("another thread has made the same call");
   Party& party = entry->second;
   if (party.agent.busy()) return std::nullopt;
-  if (std::exchange(party.outdated, false) && party.going()) {
+  if (const auto repeat = std::exchange(party.outdated_by, std::nullopt); repeat && party.going()) {
+    party.follows = repeat->follows;
+    party.only_then = repeat->only_then;
     party.binding = false;
     launch(party, party.purpose);
     if (party.agent.busy()) return std::nullopt;

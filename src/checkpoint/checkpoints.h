@@ -120,13 +120,13 @@ class Checkpoints {
     std::uint8_t tries = 0;
     bool draining = false;
     bool frozen = false;
-    bool binding = false;   ///< It may have changed the record.
-    bool awaited = true;    ///< A call is waiting for it.
-    bool orphaned = false;  ///< None ever will.
-    Time left_at{};         ///< When the last call ceased to wait.
-    bool stored = false;    ///< Its process has, since it began.
-    bool outdated = false;  ///< It may not cover what came before the last call.
-    Milestones reached;     ///< As it left them.
+    bool binding = false;                         ///< It may have changed the record.
+    bool awaited = true;                          ///< A call is waiting for it.
+    bool orphaned = false;                        ///< None ever will.
+    Time left_at{};                               ///< When the last call ceased to wait.
+    bool stored = false;                          ///< Its process has, since it began.
+    std::optional<call::Checkpoint> outdated_by;  ///< It may not cover what came before that repeat.
+    Milestones reached;                           ///< As it left them.
 
     /// It has failed. Unless it was `too_slow`, another of its kind came first.
     void tried(bool too_slow) { tries += too_slow && tries < most_doublings ? 1 : 0; }

@@ -26,7 +26,13 @@ Checked<Premises> premises_of(Attachment& self, const char* name) {
 Checked<Array> plain(Attachment& self, const Array& array) {
   const auto location = locate(*self.link, arrays::name_of(array), self.place->in_job);
   ARRAYS_TRY(location);
-  ARRAYS_TRY(location->premises.check_plain({self.connection}));
+  auto in_order = location->premises.check_plain({self.connection});
+  if (!in_order && in_order.error().code == FDSM_INVALID && location->stamp.block == Block::held &&
+      location->stamp.job != Stamp::Job::restored)
+    in_order.error().cause +=
+        ". If an unfinished job has tiled it since its checkpoint, restore first, or use `fdsm dump "
+        "--restore`";
+  ARRAYS_TRY(in_order);
   if (!self.place->in_job) ARRAYS_TRY(self.views.add(Views::View::plain(*location)));
   return array;
 }

@@ -45,9 +45,7 @@ constinit std::atomic<std::uint64_t> changes_of_process{0};
 constinit thread_local std::uint64_t changes_of_thread = 0;
 
 void count_change(Kind kind) {
-  if (kind != Kind::modify && kind != Kind::lock) return;
-  ++changes_of_process;
-  ++changes_of_thread;
+  if (kind == Kind::modify || kind == Kind::lock) Caller::note_change();
 }
 
 bool has_effects(Kind kind) {
@@ -242,6 +240,11 @@ std::optional<std::size_t> Caller::claim(Pool pool, Outcome& stopped) {
   }
   --line.length;
   return slot;
+}
+
+void Caller::note_change() {
+  ++changes_of_process;
+  ++changes_of_thread;
 }
 
 Caller::Changes Caller::changes() { return {changes_of_process, changes_of_thread}; }

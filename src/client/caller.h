@@ -113,6 +113,8 @@ class Caller {
     std::uint64_t of_thread = 0;
   };
   [[nodiscard]] static Changes changes();
+  /// Counts one more.
+  static void note_change();
   /// For a wait outside the channel: `ok` while there is time and the node is there, else why not.
   [[nodiscard]] Outcome standing();
 

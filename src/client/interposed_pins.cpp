@@ -161,8 +161,8 @@ void* stand_in_for(AnyCall* original, std::size_t function) {
   }
   for (std::size_t entry = function; entry < originals.size(); entry += functions.size()) {
     const auto has_it = [&](const LoadedObject& object) {
-      AnyCall* const other = definition(object, function);
-      return other != nullptr && (other == originals[entry] || other == stand_ins[entry]);
+      // Not by its symbol, which may have been diverted.
+      return object.contains(word(static_cast<AnyCall*>(originals[entry])));
     };
     if (any_loaded_object(has_it)) continue;
     originals[entry] = original;
@@ -221,7 +221,9 @@ void bind_to_own_pinners(std::uintptr_t address) {
   });
   for (const Binding& binding : bindings) {
     // A global copy has got the caller's other calls.
-    if (::dlsym(RTLD_DEFAULT, binding.name) == nullptr) (void)bind_slot(binding.slot, binding.stand_in);
+    if (::dlsym(RTLD_DEFAULT, binding.name) != nullptr) continue;
+    (void)::dlerror();  // The program would take it for its dlopen's.
+    (void)bind_slot(binding.slot, binding.stand_in);
   }
 }
 

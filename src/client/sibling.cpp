@@ -387,6 +387,8 @@ void Sibling::end_loans_after(Timeout timeout) const {
 }
 
 void Sibling::set_mapper(NodeLink* link) {
+  // Only that node has seen the mapping's stores.
+  if (link == nullptr) Caller::note_change();
   if (link == nullptr) family.mapper = nullptr;
   const std::lock_guard lock{family.mapper_mutex};
   // Locks that were lost before there was a mapping do not stop it.

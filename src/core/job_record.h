@@ -331,7 +331,7 @@ inline void JobRecord::close(State final_state, int exit_status, std::string_vie
   // An attempt that never restored has not made good what an earlier one lost.
   if (final_state == State::finished && lender == attempt) settle();
   const bool restored = lender == attempt || settled == attempt;
-  if (final_state == State::finished) beyond_recall = false;
+  if (final_state == State::finished) beyond_recall = moved_cells = false;
   const bool owes_restore = !restored && block.now == Block::held;
   if (!has_checkpoint || (final_state == State::finished && !owes_restore)) mid_step = false;
   if (block.now == Block::held && !mid_step && (!has_checkpoint || final_state == State::finished))

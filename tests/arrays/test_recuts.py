@@ -8,6 +8,7 @@ import sys
 import textwrap
 import time
 import unittest
+from unittest import mock
 
 import numpy as np
 from known_issue import known_issue
@@ -478,6 +479,37 @@ class Restarts(RecutTest):
             block.barrier()
         """
         self.assertIn("1 restart", self.job(2, code))
+
+    def test_a_run_that_tiled_it_and_finished_is_not_undone(self):
+        code = """
+            stage = os.environ["STAGE"]
+            if stage == "1":
+                block.array("a", shape)
+                block.restore()
+                os._exit(3)
+            if stage == "2":
+                block.tile("a", shape, halo=1)
+                block.put("a", 7, (0, 0))
+            assert block.get("a")[0, 0] == 7
+        """
+        for stage, status in (1, 3), (2, 0), (3, 0):
+            with mock.patch.dict(os.environ, STAGE=str(stage)):
+                result = self.attempt(1, code)
+            self.assertEqual(result[0], status, result[1])
+
+    def test_a_mended_program_may_use_it_before_its_restore_too(self):
+        code = """
+            block.array("a", shape)
+            block.restore()
+            block.tile("a", shape, halo=1)
+        """
+        self.assertEqual(self.attempt(2, textwrap.dedent(code) + "os._exit(3)")[0], 3)
+        status, output = self.attempt(2, code)
+        self.assertTrue(status == 0 or "fdsm dump --restore" in output, output)
+        with known_issue("changed-job-meets-tiles"):
+            self.assertEqual(status, 0)
+        run(FDSM, "dump", "--dir", self.dir, "--restore", self.folder / "image")
+        self.assertEqual(self.attempt(2, code)[0], 0)
 
     def test_an_array_that_was_made_as_tiles_and_then_loaded_is_plain_again(self):
         self.job(2, FILL)

@@ -69,6 +69,14 @@ class GivenUp(UserTest):
         self.block.checkpoint(2)
         self.assertEqual((self.block.restore(), self.block.read(0, 1)), (2, b"\4"))
 
+    def test_it_has_a_store_of_a_mapping_that_has_gone(self) -> None:
+        self.checkpoint_in_vain()
+        time.sleep(1)
+        with fdsm.attach(socket_of(self.cluster, 2)) as mapper:
+            mapper.map()[0] = 2
+        self.block.checkpoint(2)
+        self.assertEqual((self.block.restore(), self.block.read(0, 1)), (2, b"\2"))
+
     def test_it_has_a_store_of_a_child(self) -> None:
         words = self.block.map()
         self.checkpoint_in_vain()

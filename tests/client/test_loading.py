@@ -190,12 +190,16 @@ print(*{runtime.calls_so_far() for runtime in runtimes})
 """
         self.assertEqual(self.after_mapping(code, self.library("omp", RUNTIME)), ["1"])
 
-    def package_that_pins(self, answer: int, *options: str) -> Path:
+    def package_that_pins(self, answer: int, *options: str, soname: str = "") -> Path:
         versions = self.folder / "versions"
         versions.write_text("IBVERBS_1.1 { global: ibv_reg_mr; };")
         call = "int ibv_reg_mr(void* domain, void* memory)"
         script = f"-Wl,--version-script={versions}"
-        copy = self.library(f"ibverbs-{answer}", f"{call} {{ return {answer}; }}", script)
+        named = [f"-Wl,-soname,{soname}"] if soname else []
+        copy = self.library(f"ibverbs-{answer}", f"{call} {{ return {answer}; }}", script, *named)
+        if soname:
+            (self.folder / soname).symlink_to(copy)
+            options = *options, f"-Wl,-rpath,{self.folder}"
         caller = call + "; int pin(void* memory) { return ibv_reg_mr(0, memory); }"
         return self.library(f"package{answer}", caller, copy, *options)
 
@@ -221,6 +225,23 @@ for memory in None, ctypes.c_void_p(words.ctypes.data):
         after = "print(package.pin(None), package.pin(ctypes.c_void_p(words.ctypes.data)))"
         output = self.job(sys.executable, "-c", before + PREAMBLE + after, self.package_that_pins(42))
         self.assertEqual(output, ["42", "0"])
+
+    def test_its_calls_stay_with_it_when_another_copy_comes(self) -> None:
+        before = "import ctypes, sys; first = ctypes.CDLL(sys.argv[1]); "
+        after = "print(ctypes.CDLL(sys.argv[2]).pin(None), first.pin(None))"
+        first = self.package_that_pins(1, soname="libibverbs.so.1")
+        program = sys.executable, "-c", before + PREAMBLE + after, first, self.package_that_pins(2)
+        self.assertEqual(self.job("env", f"LD_PRELOAD={BUILD}/lib/libfdsm.so", *program), ["2", "1"])
+
+    def test_loading_it_leaves_no_error_behind(self) -> None:
+        code = """
+libc = ctypes.CDLL(None)
+load, error = libc.dlopen, libc.dlerror
+error.restype = ctypes.c_char_p
+load(sys.argv[1].encode(), 2)
+print(error())
+"""
+        self.assertEqual(self.after_mapping(code, self.package_that_pins(1)), ["None"])
 
     def test_a_global_copy_serves_a_package_that_has_its_own(self) -> None:
         code = """

@@ -114,6 +114,23 @@ TEST_F(GivenUp, SoHasOneWhoseFirstCallStillWaitedWhenAnotherThreadStored) {
   EXPECT_EQ(story.read(other), 7U);
 }
 
+TEST_F(GivenUp, ARepeatThatDependsOnTheRecordIsNotRefusedForItsOwnFirstCall) {
+  const auto at_present = [this] {
+    call::Checkpoint call{
+        .purpose = {.kind = Purpose::Kind::checkpoint, .argument = 2}, .only_then = true, .anew = true};
+    story.change_record([&call](const job::JobRecord& record) { call.follows = record.milestones(); });
+    return call;
+  };
+  const call::Checkpoint first = at_present();
+  story.lose([this](NodeId from, NodeId to, const Batch&) {
+    return from == caller.machine().id() && to == story.bystanders()[2];
+  });
+  ASSERT_EQ(story.outcome(caller.call(first, 600ms)), Outcome::unknown);
+  const call::Checkpoint repeat = at_present();
+  ASSERT_NE(repeat.follows, first.follows);
+  EXPECT_EQ(story.outcome(caller.call(repeat), patience), Outcome::ok);
+}
+
 TEST_F(GivenUp, AProcessThatHasStoredNothingSinceItsOwnRestoreIsNotFencedByAnothers) {
   ASSERT_TRUE(story.store(caller, 7));
   ASSERT_EQ(step_of(caller.call(restore())), 1U);
