@@ -11,17 +11,9 @@ constexpr Duration waiter_poll = std::chrono::microseconds{200};
 
 using Verdict = PageUsers::Verdict;
 
-bool LocalWork::saves_outdated_write(Page& page) const {
-  const std::optional<Bundle>& bundle = page.demand().bundle;
-  return bundle && bundle->sent &&
-         std::ranges::any_of(bundle->operations, [&](const PendingOperation& pending) {
-           return pending.arrangement.outdated_by(context_.era.arrangement);
-         });
-}
-
 bool LocalWork::serve_readers(Page& page) {
   Demand& demand = page.demand();
-  if (!demand.needs_bytes() || !page.loaded() || saves_outdated_write(page)) return false;
+  if (!demand.needs_bytes() || !page.loaded() || page.traffic().reads_wait) return false;
   if (!tenancies_.leased(context_.layout.shard_of(page.id))) {
     table_.await_tenancy(page);
     return false;

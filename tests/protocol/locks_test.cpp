@@ -232,6 +232,145 @@ TEST(Locks, DeadHoldersWriteDoesNotLandInsideTheNextSection) {
   EXPECT_EQ(load(), at_first);
 }
 
+enum class Look : std::uint8_t { read, read_in_passing, wait, load, load_again };
+
+/// A holder changes the word from 1 to 2, but the save reaches only two keepers while it is `slow`.
+struct SlowSave {
+  SlowSave(bool heir_is_local, Look way, bool atomic)
+      : look(way), heir(story.map(hosts[heir_is_local ? 0 : 1])) {
+    // A node whose copies keep being wasted comes to read in passing.
+    const Address beside{PageId{raw(word.page) + 1}, 0};
+    for (std::uint64_t round = 0; look == Look::read_in_passing && round < 100; ++round) {
+      EXPECT_EQ(story.outcome(holder.write(beside, round)), Outcome::ok);
+      EXPECT_EQ(story.outcome(heir.read(beside.page)), Outcome::ok);
+    }
+    EXPECT_EQ(story.host(hosts[0]).engine().counters().reads_in_passing > 0, look == Look::read_in_passing);
+    EXPECT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
+    EXPECT_EQ(story.outcome(holder.write(word, 1)), Outcome::ok);
+    if (look == Look::load_again) {
+      EXPECT_EQ(story.finish(begin_look()), 1U);
+    }
+    story.lose([this](NodeId from, NodeId to, const Batch& batch) {
+      if (from != hosts[0]) return false;
+      if (const auto seat = seat_of(word_seats, to))
+        return slow && *seat < quorum && carries<msg::Save>(batch);
+      return split && seat_of(lock_seats, to);
+    });
+    story.begin(atomic ? holder.fetch_add(word, 1) : holder.write(word, 2));
+    story.wait(20ms);
+  }
+
+  void pass_lock_to_heir() {
+    split = true;
+    Process& repairer = story.attach(hosts[2]);
+    ASSERT_EQ(story.outcome(repairer.call(lock), 2 * Story::bound), Outcome::holder_died);
+    ASSERT_EQ(story.outcome(repairer.call(unlock)), Outcome::ok);
+    split = false;
+    ASSERT_EQ(story.outcome(heir.call(lock), 2 * Story::bound), Outcome::ok);
+  }
+
+  Pending<std::uint64_t> begin_look() {
+    const auto seen = std::make_shared<std::optional<std::uint64_t>>();
+    const auto note = [this, seen](const auto& result) { *seen = word_of(result.bytes, word.word); };
+    if (look == Look::wait) {
+      heir.call(call::Wait{word.page, 0, 1}).then([seen](const Answer& answer) { *seen = answer.value; });
+    } else if (look == Look::load || look == Look::load_again) {
+      heir.touch(word.page, Access::read).then(note);
+    } else {
+      heir.read(word.page).then(note);
+    }
+    return seen;
+  }
+
+  Story story{24, 1, 4};
+  const Layout layout = story.cluster().layout();
+  const ShardId lock_shard = layout.shard_of(layout.lock_page(lock.name));
+  /// The split must leave this shard alone, so it has few keepers in common with the lock's.
+  const ShardId word_shard{raw(lock_shard) < 2 ? 3U : 0U};
+  const Address word{PageId{raw(word_shard) * layout.shard_pages()}, 0};
+  const Seats lock_seats = story.cluster().witness().view(lock_shard).seats;
+  const Seats word_seats = story.cluster().witness().view(word_shard).seats;
+  const std::vector<NodeId> hosts = story.bystanders();
+  const Look look;
+  Process& holder = story.attach(hosts[0]);
+  Process& heir;
+  bool slow = true;
+  bool split = false;
+};
+
+void for_each_slow_save(const std::function<void(SlowSave&)>& test) {
+  for (const Look look : {Look::read, Look::read_in_passing, Look::wait, Look::load, Look::load_again}) {
+    for (const bool local : {false, true}) {
+      for (const bool atomic : {false, true}) {
+        if (local && look == Look::read_in_passing) continue;
+        SCOPED_TRACE(fmt::format("look {}, local {}, atomic {}", raw(look), local, atomic));
+        SlowSave save{local, look, atomic};
+        test(save);
+      }
+    }
+  }
+}
+
+TEST(Locks, SlowWriteOfAFormerHolderDoesNotLandInsideALaterSection) {
+  for_each_slow_save([](SlowSave& save) {
+    ASSERT_NO_FATAL_FAILURE(save.pass_lock_to_heir());
+    const Pending<std::uint64_t> first = save.begin_look();
+    save.story.wait(50ms);
+    save.slow = false;
+    ASSERT_TRUE(save.story.finish(first));
+    save.story.wait(Story::bound);
+    EXPECT_EQ(save.story.finish(save.begin_look()), *first);
+    EXPECT_EQ(save.story.outcome(save.heir.call(unlock)), Outcome::ok);
+  });
+}
+
+TEST(Locks, SlowWriteOfAFormerHolderIsSettledByAResetOfItsShard) {
+  for_each_slow_save([](SlowSave& save) {
+    ASSERT_NO_FATAL_FAILURE(save.pass_lock_to_heir());
+    const Pending<std::uint64_t> first = save.begin_look();
+    save.story.wait(50ms);
+    const auto view = [&] { return save.story.cluster().witness().view(save.word_shard); };
+    const View before = view();
+    save.story.destroy(before.steward.node);
+    ASSERT_TRUE(
+        save.story.wait_until([&] { return view().generation > before.generation; }, 5 * Story::bound));
+    save.slow = false;
+    ASSERT_TRUE(save.story.finish(first));
+    save.story.wait(Story::bound);
+    EXPECT_EQ(save.story.finish(save.begin_look()), *first);
+  });
+}
+
+TEST(Locks, ReadBehindAHoldersWriteKeepsItsBoundWhenAKeeperStops) {
+  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
+    SlowSave save{true, Look::load_again, false};
+    save.story.pause(save.word_seats[seat].node);
+    save.slow = false;
+    EXPECT_EQ(save.story.finish(save.begin_look()), 2U) << seat;
+  }
+}
+
+Task write_for_ever(Process& process) {
+  for (std::uint64_t value = 1;; ++value) co_await process.write(Story::word, value);
+}
+
+TEST(Locks, HoldersWritesInARowStarveNoLoadOrStoreOnTheirNode) {
+  Story story{8};
+  const NodeId host = story.bystanders()[0];
+  Process& holder = story.attach(host);
+  ASSERT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
+  for (int thread = 0; thread < 3; ++thread) holder.start_thread(write_for_ever(holder));
+  Process& other = story.map(host);
+  std::uint64_t last = 0;
+  for (int round = 0; round < 5; ++round) {
+    story.wait(50ms);
+    const std::optional<std::uint64_t> value = story.load(other, 100ms);
+    ASSERT_GT(value, last);
+    last = *value;
+    ASSERT_TRUE(story.finish(story.begin(other.touch(Story::word.page, Access::write)), 100ms));
+  }
+}
+
 // Each reset starts the wait for a silent holder afresh, so its host must not be able to keep causing them.
 TEST(Locks, HolderWhoseHostHearsOnlyOneKeeperLosesTheLockWithinTheBound) {
   Story story{8};

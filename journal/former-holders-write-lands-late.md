@@ -1,0 +1,22 @@
+# A former lock holder's write landed inside a later holder's section
+
+- **Found by:** an independent tester of the core's locks and writes.
+- **How it showed:** A holder wrote 2 over 1, and a hung disk held up the save. A split cost it the lock. The next holder got
+  `FDSM_HOLDER_DIED`, and the one after it `FDSM_OK`. That one read 1, and still inside, once the disk worked again, 2.
+- **Cause:** A write is judged when it is applied, and its save then takes any time. Other nodes' copies were removed first, but the
+  owner went on giving the old bytes to its own node's reads, waits and loads, and to reads in passing.
+- **Invariant:** From the moment that a holder's write or atomic may reach a keeper, until it shows or a reset has settled it, nobody
+  is given the page's old bytes. So whoever looks at the page after the lock has passed on sees the write at once, or never.
+- **Fix:** Such operations are never shipped, so their owner is the holder's node. It now takes the page from its programs too, and
+  answers no read until the save ends. Unsaved stores in the page are saved or lent first, since their witnesses are known only while the page is
+  mapped. A thread that was just woken for the page gets to use it first, so writes in a row starve no load.
+  A reset needs nothing more: it chooses one of the two versions for good, and operations that are sent again are judged again.
+
+  The same rule replaces the narrower one for [puts whose arrangement has ended](puts-wait-for-each-other.md), which left loads out.
+  Hiding the page only once the lock is in doubt was considered. It would need a timer that is never late, even on a node that was paused.
+- **Test:** `Locks.SlowWriteOfAFormerHolder*` fail without the fix, for writes and atomics, in five ways of looking, with and without a reset.
+  `Locks.ReadBehindAHoldersWrite*` and `Locks.HoldersWritesInARow*` check the waits. The planted bugs are `read-passes-a-holders-write` and
+  `load-passes-a-holders-write`.
+- **Cost:** While a holder's write, an atomic of its or a tile's put is saved, every read of that page waits for that save, as other nodes' ordinary reads
+  already did. A program on that node that loads the page takes one more fault for each such save. A page with unsaved stores may take
+  one more save. With `ship_operations=false` this holds for every write. Other writes cost nothing more.
