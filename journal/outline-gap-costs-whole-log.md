@@ -29,4 +29,4 @@ What is left is a disk on which both files are damaged or cannot be written at t
 **Tests.** `Outlined.ItHasTheFramesFromJustBeforeAPowerCut` and `Outlined.ACommitWaitsForRoomInIt`, which both failed before. The test of a stop now has its writes fail with `EIO`, since `ENOSPC` holds up the commit.
 
 **Cost.** Two syncs in a row for each commit, and the second may wait for the file system's journal. In five pairs of runs on a disk that was busy with other work, `fdsm bench write` made a median of 45 a second (42 to 71) against 103 (44 to 175).
-In two, `write-saturated` made 12,900 and 16,700 against 16,100 and 16,000. It has not been measured on an idle disk. On a full disk a keeper may stop while its log still has segments to recycle.
+In two, `write-saturated` made 12,900 and 16,700 against 16,100 and 16,000. It has not been measured on an idle disk. On a full disk a keeper [gives back free segments](full-disk-keeps-free-segments.md) to make room for the outline.

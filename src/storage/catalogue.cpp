@@ -75,6 +75,14 @@ std::map<PageVersion, EntryId> Catalogue::take_up(std::span<const EntryId> notes
   return taken;
 }
 
+void Catalogue::when_full(const AwaitRoom& await_room) {
+  const AwaitRoom find_room = [this, await_room](const std::system_error& error) {
+    return log_.trim(1) == 1 || await_room(error);
+  };
+  log_.when_full(find_room);
+  witness_.when_full(find_room);
+}
+
 void Catalogue::apply(const Request& request) {
   std::visit([this](const auto& which) { handle(which); }, request);
 }

@@ -50,10 +50,8 @@ class Catalogue {
   /// The first call. Handles count up from one.
   [[nodiscard]] Recovered recover(Broken broken = Broken::refuse);
 
-  void when_full(const AwaitRoom& await_room) {
-    log_.when_full(await_room);
-    witness_.when_full(await_room);
-  }
+  /// It is asked once the log has no free segment left to give back. The catalogue must not move afterwards.
+  void when_full(const AwaitRoom& await_room);
 
   void apply(const Request& request);
   /// Returns the round's tickets, once they are durable.

@@ -116,5 +116,25 @@ TEST_F(Outlined, ACommitWaitsForRoomInIt) {
   EXPECT_TRUE(survives_wide_damage());
 }
 
+TEST_F(Outlined, FreeSegmentsAreGivenBackBeforeAWaitForRoom) {
+  Catalogue written = write_pages(0);
+  for (std::uint32_t page = 0; page < pages; ++page) written.apply(request::Erase{Handle{page + 1}});
+  written.finish_round();
+  written.log().settle();
+  const std::uint64_t taken = written.log().disk_bytes();
+  outline.before = [this](SimulatedDisk::Call call) {
+    if (call == SimulatedDisk::Call::write && error.exchange(0) != 0)
+      throw std::system_error(ENOSPC, std::generic_category());
+  };
+  bool waited = false;
+  written.when_full([&](const std::system_error&) { return waited = true; });
+  error = ENOSPC;
+  written.apply(request::Put{Handle{1}, {PageId{0}, version_of(2)}, packed(full_page(0))});
+  written.apply(request::Commit{1});
+  EXPECT_EQ(written.commit().size(), 1);
+  EXPECT_FALSE(waited);
+  EXPECT_LT(written.log().disk_bytes(), taken);
+}
+
 }  // namespace
 }  // namespace fdsm::storage
