@@ -30,3 +30,20 @@ What is left is a disk on which both files are damaged or cannot be written at t
 
 **Cost.** Two syncs in a row for each commit, and the second may wait for the file system's journal. In five pairs of runs on a disk that was busy with other work, `fdsm bench write` made a median of 45 a second (42 to 71) against 103 (44 to 175).
 In two, `write-saturated` made 12,900 and 16,700 against 16,100 and 16,000. It has not been measured on an idle disk. On a full disk a keeper [gives back free segments](full-disk-keeps-free-segments.md) to make room for the outline.
+
+## A stop during the wait for room
+
+**Found by** an independent tester of the fix above.
+
+**How it showed.** A node got SIGTERM while it waited for room in the outline. 64 KB at its log's end were then damaged, and the start set the log aside: it "has lost frame 219, which was synced".
+
+**Cause.** A stop ends the wait, and the outline passed over that error like any other. The commit went through, and the witness moved on to a frame that the outline lacked.
+
+**Fix.** A wait that is given up fails the commit, as it does for the log, so the witness stays behind.
+
+**Test.** `Outlined.AStopThatEndsAWaitForRoomInItLeavesTheWitnessBehind`, which failed before.
+
+**Cost.** None.
+
+**Still open** (`start-on-full-disk-leaves-gap`): the next start finds that frame in the log and moves the witness to it. If the disk is still full, the outline gets it only at the first chores with room.
+A witness that stayed behind would hide the loss of versions that the keeper has since reported as held, and a start that waited for room would serve no programs. Neither was built.

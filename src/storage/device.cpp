@@ -106,15 +106,18 @@ void Device::read_patiently(std::uint64_t offset, std::span<std::byte> bytes) {
   }
 }
 
+bool lacks_room(const std::system_error& error) {
+  const int code = error.code().value();
+  return code == ENOSPC || code == EDQUOT || code == EFBIG;
+}
+
 void Device::write_patiently(std::uint64_t offset, std::span<const std::byte> bytes,
                              const AwaitRoom& await_room) {
   for (;;) {
     try {
       return write(offset, bytes);
     } catch (const std::system_error& error) {
-      const int code = error.code().value();
-      const bool full = code == ENOSPC || code == EDQUOT || code == EFBIG;
-      if (!full || !await_room || !await_room(error)) throw;
+      if (!lacks_room(error) || !await_room || !await_room(error)) throw;
     }
   }
 }

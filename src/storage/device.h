@@ -25,6 +25,8 @@ struct Damage : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+[[nodiscard]] bool lacks_room(const std::system_error& error);
+
 /// Told why a write found no room. Returns true when it is time to try again, and false to give up.
 using AwaitRoom = std::function<bool(const std::system_error&)>;
 

@@ -57,7 +57,13 @@ void Outline::sketch(std::span<const std::byte> frame, std::vector<std::byte>& t
 
 bool Outline::write(std::uint64_t offset, std::vector<std::byte>& sketches, const AwaitRoom& await_room) {
   sketches.resize(sketches.size() + sizeof(Prefix));
-  const bool written = attempt([&] { device_->write_patiently(offset, sketches, await_room); });
+  bool written = true;
+  try {
+    device_->write_patiently(offset, sketches, await_room);
+  } catch (const std::system_error& error) {
+    if (await_room && lacks_room(error)) throw;
+    written = false;
+  }
   sketches.resize(sketches.size() - sizeof(Prefix));
   unsynced_ = unsynced_ || written;
   return written;

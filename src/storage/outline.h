@@ -22,7 +22,8 @@ class Outline {
   void begin(std::uint32_t segment);
   /// The next frame, which must be sound.
   void add(std::span<const std::byte> frame);
-  /// Writes what has been added, and does not wait for the disk, except for room.
+  /// Writes what has been added, and does not wait for the disk, except for room. Throws if that wait is
+  /// given up, so that no commit and no witness counts on those frames.
   void store(const AwaitRoom& await_room);
   void sync();
   void discard(std::uint32_t segment);

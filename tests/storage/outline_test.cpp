@@ -1,4 +1,5 @@
 // Wide damage to a log whose outline has met a full disk, damage of its own, or a power cut.
+#include "../support/known_issue.h"
 #include "samples.h"
 #include "simulated_disk.h"
 #include "storage/disk_store.h"
@@ -49,14 +50,18 @@ class Outlined : public testing::Test {
     for (const auto& [offset, bytes] : outline.history) write_into(outline.image, offset, bytes);
   }
 
+  /// Empty if a start refuses the log.
+  std::optional<Recovered> rebuilt() try {
+    return catalogue().recover(Broken::rebuild);
+  } catch (const Damage&) {
+    return std::nullopt;
+  }
+
   /// Whether a start then accepts the log.
   bool survives_wide_damage() {
     write_into(folder.log.image, test_segment_size, Image(32 << 10, std::byte{0xff}));
-    try {
-      return catalogue().recover(Broken::rebuild).versions.size() == pages;
-    } catch (const Damage&) {
-      return false;
-    }
+    const std::optional<Recovered> recovered = rebuilt();
+    return recovered && recovered->versions.size() == pages;
   }
 
   SimulatedFolder folder;
@@ -134,6 +139,34 @@ TEST_F(Outlined, FreeSegmentsAreGivenBackBeforeAWaitForRoom) {
   EXPECT_EQ(written.commit().size(), 1);
   EXPECT_FALSE(waited);
   EXPECT_LT(written.log().disk_bytes(), taken);
+}
+
+TEST_F(Outlined, AStopThatEndsAWaitForRoomInItLeavesTheWitnessBehind) {
+  auto store = start_disk_store(catalogue(), {.chore_period = std::chrono::hours{1}}).store;
+  put(*store, PageId{0}, version_of(1), full_page(0));
+  commit(*store);
+  error = ENOSPC;
+  put(*store, PageId{1}, version_of(1), full_page(1));
+  store->commit(2);
+  store.reset();
+  error = 0;
+  // Each of the two frames takes two blocks.
+  write_into(folder.log.image, 0, Image(4 * block_size, std::byte{0xff}));
+  const Recovered recovered = catalogue().recover(Broken::rebuild);
+  ASSERT_EQ(recovered.versions.size(), 1);
+  EXPECT_EQ(recovered.versions.front().page, PageId{0});
+}
+
+TEST_F(Outlined, AStartOnAFullDiskLeavesNoGapInIt) {
+  auto store = start_disk_store(catalogue(), {.chore_period = std::chrono::hours{1}}).store;
+  error = ENOSPC;
+  put(*store, PageId{0}, version_of(1), full_page(0));
+  store->commit(1);
+  store.reset();
+  ASSERT_EQ(catalogue().recover().versions.size(), 1);
+  error = 0;
+  write_into(folder.log.image, 0, Image(2 * block_size, std::byte{0xff}));
+  KNOWN_ISSUE("start-on-full-disk-leaves-gap", rebuilt().has_value());
 }
 
 }  // namespace
