@@ -79,8 +79,10 @@ std::vector<Chosen> choose_versions(const Layout& layout, const Era& era,
   const Retention retention{era};
   for (const auto& [entry, candidate] : gather(reports, highest.generation)) {
     const bool locks = layout.holds_program_locks(entry.page);
-    // Formats 1 to 3 gave lock pages no interval.
-    const bool kept_locks = entry.version.interval != 0 && entry.version.interval < wanted.checkpoint;
+    // Formats 1 to 3 gave lock pages no interval, and checkpoints no count of changes. Such a page is older
+    // than any checkpoint that has a count.
+    const bool comparable = entry.version.interval != 0 || wanted.changes != 0;
+    const bool kept_locks = comparable && entry.version.interval < wanted.checkpoint;
     if (!candidate || (rewinding && locks && !kept_locks)) continue;
     if (never_saved(entry, memories)) continue;
     if (rewinding && layout.in_block(entry.page) && entry.version.interval >= wanted.checkpoint) continue;

@@ -1,6 +1,7 @@
 """Folders that each release left behind.
 
-In each, three ranks of the stepper were killed with their launcher and nodes, in the middle of step 13.
+In each but the last, three ranks of the stepper were killed with their launcher and nodes, in the middle of
+step 13.
 """
 
 import re
@@ -8,6 +9,7 @@ import secrets
 import tarfile
 from pathlib import Path
 
+from known_issue import known_issue
 from user import BUILD, FDSM, UserTest, attempt, cluster, own_subnet, python_on, run
 
 GOLDEN = Path(__file__).parent / "golden"
@@ -53,3 +55,20 @@ class Released(UserTest):
 
     def test_the_third(self):
         self.resume("release-3")
+
+    def repairs_after(self, calls):
+        """A process died in a section of lock 7, and another then took a checkpoint."""
+        folder = self.enterContext(cluster(self.unpack("release-3-dead-holder")))
+        with python_on(folder, 0, calls + "\nwith block.lock(7, lambda: print('repaired')): pass") as process:
+            status, output = process.finish()
+        if status != 0:
+            raise RuntimeError(output)
+        return output.count("repaired")
+
+    def test_a_dead_holder_is_reported_after_a_checkpoint_and_a_restore(self):
+        self.assertEqual(self.repairs_after("block.checkpoint(2); block.restore()"), 1)
+
+    def test_and_after_a_restore_of_the_releases_checkpoint(self):
+        repairs = self.repairs_after("block.restore()")
+        with known_issue("released-checkpoint-hides-dead-holder"):
+            self.assertEqual(repairs, 1)
