@@ -1,13 +1,13 @@
-# A large split with one bridge ended healthy writers when processors were short
+# A large split with one bridge ends healthy writers when processors are short (open)
 
 - **Found by:** An independent tester of the fixes to relays.
 - **How it showed:** With 132 hosts on four cores, and all links cut between a group of 45 to 65 and the rest but through one host, writers
   died in 19 of 24 rounds. With 0.2.0 they did in 2 of 15, and on eight cores in 0 of 5.
-- **Cause:** After the scouting of [distant-relay](distant-relay.md), a node tried four of the hosts in reach for each lost peer at each step, and
+- **One cause:** After the scouting of [distant-relay](distant-relay.md), a node tried four of the hosts in reach for each lost peer at each step, and
   went on after it had found a relay. Nearly all of those are on its own side, and pass the batch on to the bridge. The bridge's queue made more
   peers late, and so began more searches. In the simulator, at 30,000 packets a second for each host, one split sent 1,435,000 batches in 6 s
   where 0.2.0 sent 206,000.
-- **Fix:** All of a node's searches share four such tries a tick. While it has a relay to recommend, it neither scouts nor makes them.
+- **Its fix:** All of a node's searches share four such tries a tick. While it has a relay to recommend, it neither scouts nor makes them.
 
   | batches in 4 s, ten simulated splits | thousands |
   | --- | --- |
@@ -21,3 +21,20 @@
 - **Cost:** Simulated, with 144 hosts: where a writer is cut off but for a distant bridge, a request for its page takes up to 0.3 s longer, and 1.3 s at most.
   If the writer had needed another relay a second before, it takes up to 0.43 s longer, and 1.53 s at most. A split still takes 25 to 55% more packets than with 0.2.0,
   which was not traced.
+
+**That did not cure real nodes.** These rounds had 24 writers each, and ran in turns on four cores that other work shared, at a load of 70 to 180 on 32 cores.
+
+| build | rounds | writers ended |
+| --- | --- | --- |
+| 0.2.0 | 8 | 64 of 192, in 6 rounds |
+| With the fix | 8 | 164 of 192, in all |
+| Before the fix | 4 | 90 of 96 |
+| With the fix, and without scouting, the questions about packet loss, the dial beside a stuck stream, the search's tries of detoured relays and the race beside an unwatched courier | 5 | 89 of 120 |
+
+So taking the scouting back is not enough. A round that fails makes over 10,000 dials a second, with 0.2.0 too. Two leads were not followed:
+
+- Just after the cut there were 1,400 to 6,000 dials, against mostly 100 to 300 with 0.2.0. A try through a host on this side makes that host dial across the cut. And a slow node
+  discards late answers to its scouts, so it may take a large part for a small one.
+- Before the cut, the nodes already used more processor time than those of 0.2.0 in every pair of rounds, by about a tenth, and nearly all that there was.
+
+At 3,000 packets a second for each host, the simulated bridge is still flooded, as it is with 0.2.0.

@@ -104,6 +104,40 @@ TEST(KnownWaits, WriterThatReachesTwoOfFourKeepersCostsOneFailure) {
   EXPECT_LE((story.now() - began) / 1ms, Story::bound / 1ms);
 }
 
+/// The steward has the page, and can send to one host and hear another. Then eight others store to it.
+Duration stores_past_one_way_cuts(std::uint64_t seed) {
+  Story story{64, seed};
+  const std::vector<NodeId> hosts = story.bystanders();
+  const NodeId steward = story.keepers()[0];
+  std::vector<Process*> writers;
+  for (const NodeId host : std::span{hosts}.first(8)) {
+    writers.push_back(&story.map(host));
+    EXPECT_TRUE(story.store(*writers.back(), writers.size() - 1));
+  }
+  EXPECT_TRUE(story.store(story.map(steward), 1));
+  story.wait(seed % 60 * 23ms);
+  for (const Machine& other : story.cluster().machines()) {
+    if (other.id() == steward) continue;
+    if (other.id() != hosts.back()) story.fabric().cut(steward, other.id());
+    if (other.id() != hosts[6]) story.fabric().cut(other.id(), steward);
+  }
+  const Time began = story.now();
+  std::vector<Pending<Mapped>> stores;
+  stores.reserve(writers.size());
+  for (Process* writer : writers)
+    stores.push_back(story.begin(writer->touch(Story::word.page, Access::write)));
+  for (const Pending<Mapped>& store : stores) EXPECT_TRUE(story.finish(store, 10s));
+  return story.now() - began;
+}
+
+// It takes bad luck in several searches, so seeds are tried until one has it.
+TEST(KnownWaits, OneWayCutsOfOneHostCostOneFailure) {
+  bool in_time = true;
+  for (std::uint64_t seed = 1; in_time && seed <= 1000; ++seed)
+    in_time = stores_past_one_way_cuts(seed) <= Story::bound;
+  KNOWN_ISSUE("one-way-cuts-found-in-turn", in_time);
+}
+
 // No single relay joins the two writers.
 TEST(KnownWaits, ResetsEndAlthoughManyLinksStayCut) {
   Story story{8};

@@ -196,6 +196,18 @@ TEST(Overload, NetworkThatFillsUpGetsNoMoreTrafficAndFencesNobody) {
   EXPECT_FALSE(process.fenced());
 }
 
+// Nothing is lost, but the deputy's answers stand in the same queue as the heartbeats and the searches.
+TEST(Overload, HostThatHasTimeForOnlySixtyPacketsASecondIsWaitedFor) {
+  Story story{7};
+  const NodeId node = story.bystanders()[0];
+  Process& process = story.map(node);
+  ASSERT_TRUE(story.store(process, 7));
+  story.wait(1s);
+  story.fabric().limit({.packets_a_second = 30'000}).slow_down(node, 500);
+  story.wait(20s);
+  KNOWN_ISSUE("overload-fences", !process.fenced());
+}
+
 TEST(Rounds, HeartbeatsOfEveryNodeToEveryOtherShareFewPackets) {
   constexpr std::uint64_t hosts = 100;
   constexpr std::uint64_t rounds = 20;
