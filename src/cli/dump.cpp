@@ -28,7 +28,7 @@ class Dump {
 
   /// False if the try was void. The file is then as it was.
   Result<bool> try_once() {
-    FDSM_TRY(check_chosen_array());
+    FDSM_TRY(array_once_settled());
     auto file = dump::OutputFile::create(options_.file);
     FDSM_TRY(file);
     const auto pin = pin_running_job();
@@ -76,7 +76,7 @@ class Dump {
     if (names_are_lost(*health) && options_.restore)
       return fail("the block cannot be restored, as the job record was lost with three keepers");
 
-    const auto array = chosen_array();
+    const auto array = options_.restore ? array_once_settled() : chosen_array();
     FDSM_TRY(array);
     const std::string header = header_of(*array);
     const dump::Extent extent = extent_of(*array, header);
@@ -139,16 +139,15 @@ class Dump {
   }
 
   /// Before anything is changed. Going back from a load brings back the names as they were.
-  Result<> check_chosen_array() const {
-    if (!options_.array) return {};
+  Result<std::optional<arrays::Premises>> array_once_settled() const {
+    if (!options_.array) return std::nullopt;
     const auto record = session_.job();
     FDSM_TRY(record);
     const auto all = options_.restore && record->loading()
                          ? session_.lasting_names(*record, /*goes_back=*/true)
                          : in_words(session_.directory().list());
     FDSM_TRY(all);
-    FDSM_TRY(chosen_among(*all));
-    return {};
+    return chosen_among(*all);
   }
 
   [[nodiscard]] std::string header_of(const std::optional<arrays::Premises>& array) const {

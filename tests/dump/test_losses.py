@@ -1,5 +1,6 @@
 """What an operator is told, and can still get out, when disks fill up or are lost."""
 
+import itertools
 import json
 import os
 import resource
@@ -9,8 +10,9 @@ import time
 import unittest
 from pathlib import Path
 
+import fdsm
 import numpy as np
-from user import FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run
+from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run, socket_of
 
 SIZE = 4 << 20
 LENDER = """
@@ -80,6 +82,29 @@ class Losses(UserTest):
         self.expect_the_rest(np.load(self.folder / "out.npy"), lost)
         with python_on(self.cluster, 0, f"block.read({lost.argmax() * 8}, 8)") as reader:
             self.assertIn("have lost their data", reader.finish()[1])
+
+    def test_going_back_from_a_load_salvages_the_array_that_had_the_name_before(self) -> None:
+        with cluster(self.folder / "other", nodes=5, size=str(SIZE)) as other:
+            with fdsm.attach(socket_of(other)) as block:
+                block.array("first", (SIZE // 16,))
+                for name in "ice", *map(str, range(100)):
+                    block.array(name, (512,))
+            run(FDSM, "dump", "--dir", other, self.folder / "image")
+        self.load()
+        # Each name that it makes is one wait or more.
+        for wait in itertools.count(20, 20):
+            env = {"LD_PRELOAD": str(BUILD / "lib" / "libtest-stop-at.so"), "STOP_AT_WAIT": str(wait)}
+            words = "load", "--replace", "--step", 0, "--dir", self.cluster, self.folder / "image"
+            with Background(FDSM, *words, env={**os.environ, **env}) as load:
+                event = os.waitid(os.P_PID, load.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+                load.process.kill()
+                self.assertEqual(event.si_code, os.CLD_STOPPED)
+            if {"first", "ice"} <= set(self.fdsm("arrays")[1].split()):
+                break
+        lost = self.forget(5, 6, 7)
+        status, output = self.fdsm("dump", "--salvage", "--restore", "--array", "ice", "out.npy")
+        self.assertEqual(status, 0, output)
+        self.expect_the_rest(np.load(self.folder / "out.npy"), lost)
 
     def test_the_bytes_can_be_dumped_when_the_names_and_the_job_record_are_lost(self) -> None:
         self.load()
