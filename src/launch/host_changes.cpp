@@ -43,10 +43,8 @@ Result<> inform_local_nodes(const ClusterFolder& folder, const ClusterConfig& co
 Result<Nodes> edit_description(const ClusterFolder& folder,
                                const std::function<Result<Nodes>(ClusterConfig&)>& edit) {
   FDSM_TRY(load_cluster(folder));
-  FDSM_TRY(check_own_folder(folder.root));
-  const Fd turn{
-      ::open((folder.root / "cluster.lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600)};
-  if (!turn || ::lockf(turn.get(), F_LOCK, 0) != 0) return fail_errno("cannot lock " + folder.root.string());
+  const auto turn = lock_description(folder);
+  FDSM_TRY(turn);
   auto config = load_cluster(folder);
   FDSM_TRY(config);
   auto nodes = edit(*config);
@@ -77,6 +75,13 @@ Result<> append_nodes(const ClusterFolder& folder, ClusterConfig& config, const 
 }
 
 }  // namespace
+
+Result<Fd> lock_description(const ClusterFolder& folder) {
+  FDSM_TRY(check_own_folder(folder.root));
+  Fd turn{::open((folder.root / "cluster.lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600)};
+  if (!turn || ::lockf(turn.get(), F_LOCK, 0) != 0) return fail_to_lock(folder.root);
+  return turn;
+}
 
 Result<Nodes> add_hosts(const ClusterFolder& folder, const HostList& hosts) {
   return edit_description(folder, [&](ClusterConfig& config) -> Result<Nodes> {

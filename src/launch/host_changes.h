@@ -2,8 +2,13 @@
 #pragma once
 
 #include "launch/host_list.h"
+#include "system/files.h"
 
 namespace fdsm::launch {
+
+/// Whoever replaces the description holds this, and reads the file again under it. A process must not take it
+/// twice: closing either descriptor would release it.
+[[nodiscard]] Result<Fd> lock_description(const ClusterFolder& folder);
 
 /// Each returns the nodes that it has added or marked.
 [[nodiscard]] Result<std::vector<NodeId>> add_hosts(const ClusterFolder& folder, const HostList& hosts);

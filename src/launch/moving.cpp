@@ -3,6 +3,7 @@
 #include <map>
 
 #include "config/disks.h"
+#include "launch/host_changes.h"
 #include "launch/site.h"
 #include "launch/story.h"
 #include "storage/store.h"
@@ -149,6 +150,11 @@ Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& confi
     const bool moves = !config.hosts[node].lost && moved.hosts[node].address != config.hosts[node].address;
     if (moves && !data_can_follow(folder, static_cast<NodeId>(node))) return {};
   }
+  const auto turn = lock_description(folder);
+  FDSM_TRY(turn);
+  const auto now = load_cluster(folder);
+  FDSM_TRY(now);
+  if (to_toml(*now) != to_toml(config)) return {};
   FDSM_TRY(write_private_file(move_note(folder), fmt::format("{}\n", moved.hosts.size())));
   return save_cluster(folder, moved);
 }

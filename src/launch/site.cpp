@@ -5,6 +5,7 @@
 #include <map>
 
 #include "launch/founding.h"
+#include "launch/host_changes.h"
 #include "launch/host_list.h"
 #include "launch/identity.h"
 #include "launch/moving.h"
@@ -45,8 +46,8 @@ bool whole_cluster(const Site& site) {
   return nodes_beside(site.config, site.nodes.front()).size() == site.config.hosts.size();
 }
 
-/// Takes over the settings that may change, and refuses options that contradict the others.
-Result<> reconcile(Site& site, const SiteOptions& options) {
+/// Takes over the settings that may change, and refuses options that contradict the others. True if any has.
+Result<bool> reconcile(Site& site, const SiteOptions& options) {
   const ClusterConfig& found = site.config;
   const auto wanted = with_options(found, options);
   FDSM_TRY(wanted);
@@ -63,7 +64,7 @@ Result<> reconcile(Site& site, const SiteOptions& options) {
   if (wanted->durability != found.durability) {
     return contradiction(fmt::format("durability {}", name_of(found.durability)), options.durability);
   }
-  if (to_toml(*wanted) == to_toml(found)) return {};
+  if (to_toml(*wanted) == to_toml(found)) return false;
   if (any_running(site)) {
     return fail(fmt::format("--lease, --memory and --tune cannot change while the cluster in {} is up",
                             site.folder.root.string()));
@@ -73,7 +74,7 @@ Result<> reconcile(Site& site, const SiteOptions& options) {
     return contradiction("a lease of " + format_duration(found.lease), format_duration(wanted->lease));
   }
   site.config = *wanted;
-  return save_cluster(site.folder, site.config);
+  return true;
 }
 
 bool is_unused(const Site& site) {
@@ -100,6 +101,16 @@ bool has_nothing_to_lose(const Site& site, const SiteOptions& options) {
 Result<> take_id(Site& site, std::uint64_t id) {
   for (const NodeId node : site.nodes) storage::discard(site.folder.data(node));
   site.config.id = id;
+  if (read_file(site.folder.description()).value_or("") == to_toml(site.config)) return {};
+  const auto turn = lock_description(site.folder);
+  FDSM_TRY(turn);
+  const auto now = load_cluster(site.folder);
+  if (now && to_toml(*now) == to_toml(site.config)) return {};
+  if (now && now->hosts != site.described_hosts && now->hosts != site.config.hosts) {
+    return fail(fmt::format("the host list in {} has changed meanwhile; give the command again",
+                            site.folder.description().string()));
+  }
+  site.described_hosts = site.config.hosts;
   return save_cluster(site.folder, site.config);
 }
 
@@ -175,11 +186,22 @@ Result<> found_on_this_machine(Site& site, const SiteOptions& options) {
 }
 
 Result<> reopen(Site& site, const SiteOptions& options) {
-  auto config = load_cluster(site.folder);
-  FDSM_TRY(config);
-  site.config = std::move(*config);
-  FDSM_TRY(find_own_nodes(site, options));
-  return reconcile(site, options);
+  const auto read = [&]() -> Result<bool> {
+    auto config = load_cluster(site.folder);
+    FDSM_TRY(config);
+    site.config = std::move(*config);
+    site.described_hosts = site.config.hosts;
+    site.nodes.clear();
+    FDSM_TRY(find_own_nodes(site, options));
+    return reconcile(site, options);
+  };
+  auto changed = read();
+  FDSM_TRY(changed);
+  if (!*changed) return {};
+  const auto turn = lock_description(site.folder);
+  FDSM_TRY(turn);
+  FDSM_TRY(changed = read());
+  return *changed ? save_cluster(site.folder, site.config) : Result<>{};
 }
 
 /// With --fresh, or after a formatting that was cut short.
@@ -241,15 +263,19 @@ Result<> settle_on_listed_hosts(const ClusterFolder& folder, const std::vector<H
                                 const ClusterKey& key, const SiteOptions& options) {
   auto config = load_cluster(folder);
   FDSM_TRY(config);
-  // A host file need not have the hosts that were added later, but an allocation is all there is.
-  std::vector<HostConfig> expected = config->hosts;
-  if (!options.slurm) {
-    expected.resize(nodes_from_lists(folder, *config));
-    std::erase_if(expected, [](const HostConfig& node) { return node.retired; });
+  // The second round finds nothing to do, unless another command's change has come before the move.
+  for (std::string tried; tried != to_toml(*config);) {
+    tried = to_toml(*config);
+    // A host file need not have the hosts that were added later, but an allocation is all there is.
+    std::vector<HostConfig> expected = config->hosts;
+    if (!options.slurm) {
+      expected.resize(nodes_from_lists(folder, *config));
+      std::erase_if(expected, [](const HostConfig& node) { return node.retired; });
+    }
+    if (!first_missing(listed, config->hosts) && !first_missing(expected, listed)) return {};
+    FDSM_TRY(move_if_stopped(folder, *config, listed, key, options.fresh));
+    FDSM_TRY(config = load_cluster(folder));
   }
-  if (!first_missing(listed, config->hosts) && !first_missing(expected, listed)) return {};
-  FDSM_TRY(move_if_stopped(folder, *config, listed, key, options.fresh));
-  FDSM_TRY(config = load_cluster(folder));
   const HostConfig* stranger = first_missing(listed, config->hosts);
   if (stranger == nullptr) return {};
   return fail(fmt::format(

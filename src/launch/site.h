@@ -41,6 +41,8 @@ struct Site {
   std::vector<NodeId> nodes;
   std::string interface;
   bool just_formatted = false;
+  /// As this command last read or wrote them in the folder's description.
+  std::vector<HostConfig> described_hosts;
 
   /// What this host is called in the job record.
   [[nodiscard]] NodeId host() const;

@@ -1,6 +1,8 @@
 """One shared folder, and other hosts each time."""
 
+import fcntl
 import unittest
+from pathlib import Path
 
 from jobs import HostsTest, eventually
 from user import FDSM, Background, attempt, run
@@ -50,6 +52,50 @@ class Moves(HostsTest):
         for node in range(5):
             (self.dir / f"node-{node}").mkdir(mode=0o700)
             (self.dir / f"node-{node}" / "data").symlink_to(f"{target}/{node}")
+
+    def start_during_a_retire(self, *options):
+        """The command reads the description while `cluster retire 5` has its turn."""
+        before = self.description()
+        run(FDSM, "cluster", "retire", "--dir", self.dir, 5)
+        after = self.description()
+        (self.dir / "cluster.toml").write_text(before)
+        with open(self.dir / "cluster.lock", "w") as turn:
+            fcntl.lockf(turn, fcntl.LOCK_EX)
+            command = self.enterContext(Background(FDSM, "cluster", "up", "--dir", self.dir, *options))
+
+            def waits():
+                locks = [line.split() for line in Path("/proc/locks").read_text().splitlines()]
+                return any("->" in lock and str(command.process.pid) in lock for lock in locks)
+
+            eventually(lambda: waits() or self.description() != before, "the command came to write")
+            self.assertEqual(self.description(), before)
+            (self.dir / "cluster.toml").write_text(after)
+        return command
+
+    def test_a_new_setting_does_not_undo_a_retire(self) -> None:
+        run(FDSM, "cluster", "up", "--dir", self.dir, "-n", 6, "--size", "16M")
+        self.stop()
+        before = self.description()
+        self.assertEqual(self.start_during_a_retire("--memory", "100M").finish()[0], 0)
+        self.assertIn("retired = true", self.description())
+        self.assertEqual(("100M" in before, "100M" in self.description()), (False, True))
+
+    def test_a_new_block_does_not_undo_a_retire(self) -> None:
+        run(FDSM, "cluster", "up", "--dir", self.dir, "-n", 6, "--size", "16M", *IN_MEMORY)
+        self.stop()
+        status, output = self.start_during_a_retire("--fresh").finish()
+        self.assertEqual((status, "give the command again" in output), (1, True), output)
+        run(FDSM, "cluster", "up", "--dir", self.dir, "--fresh")
+        self.assertIn("retired = true", self.description())
+
+    def test_a_move_does_not_undo_a_retire(self) -> None:
+        self.serve(range(6))
+        self.stop()
+        self.allocate(range(6, 12))
+        first = self.start_during_a_retire(*self.where(6)[:-2])
+        eventually(lambda: f'"{self.prefix}7"' in self.description(), "the cluster moved")
+        self.await_health([first, *(self.start(host) for host in range(7, 12))])
+        self.assertIn("retired = true", self.description())
 
     def test_with_fresh_nodes_on_local_disks_start_over_on_new_hosts(self) -> None:
         self.link_data("/proc/self/cwd")  # Each host has a working folder of its own.
