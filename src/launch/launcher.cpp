@@ -241,6 +241,8 @@ Tried<> Launcher::seek_admission() {
 
 void Launcher::join_run() {
   run_ = record_.run;
+  // A folder that is put back from a backup uses the numbers of runs again.
+  if (record_.active() && whereabouts_.finished_run(site_) == run_) whereabouts_.forget_finish(site_);
   auto presence = job::show_presence_here(site_.folder.root, run_);
   if (presence) {
     presence_ = std::move(*presence);

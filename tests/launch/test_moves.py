@@ -1,6 +1,7 @@
 """One shared folder, and other hosts each time."""
 
 import fcntl
+import shutil
 import unittest
 from pathlib import Path
 
@@ -96,6 +97,26 @@ class Moves(HostsTest):
         eventually(lambda: f'"{self.prefix}7"' in self.description(), "the cluster moved")
         self.await_health([first, *(self.start(host) for host in range(7, 12))])
         self.assertIn("retired = true", self.description())
+
+    def test_a_finish_is_forgotten_when_a_backup_has_that_run_again(self) -> None:
+        self.serve(range(5))
+        self.stop()
+        shutil.copytree(self.dir, self.folder / "backup")
+
+        def launch(host, patience):
+            rest = "-n", 2, "--wait-for-hosts", patience, "--", "true"
+            return self.enterContext(Background(FDSM, "run", *self.where(host), *rest, cwd=self.folder))
+
+        self.serve(range(5))
+        ends = [job.finish() for job in [launch(host, "1s") for host in range(3)]]
+        self.assertEqual([status for status, _ in ends], [0] * 3, ends)
+        self.stop()
+        (note,) = self.folder.glob(".fdsm-finished-*")
+        shutil.rmtree(self.dir)
+        (self.folder / "backup").rename(self.dir)
+        self.serve(range(5))
+        launch(0, "600s").await_line("the same command on")
+        self.assertFalse(note.exists())
 
     def test_with_fresh_nodes_on_local_disks_start_over_on_new_hosts(self) -> None:
         self.link_data("/proc/self/cwd")  # Each host has a working folder of its own.
