@@ -3,12 +3,15 @@
 // in each object's table of addresses for what is bound already.
 #include <fcntl.h>
 #include <link.h>
+#include <linux/futex.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "client/interposed.h"
@@ -108,6 +111,28 @@ __attribute__((no_sanitize("address"))) bool overwrite_by_store(const Address* p
   return protect(protection);
 }
 
+bool nothing_is_swapped_out() {
+  const Fd status{::open("/proc/self/status", O_RDONLY | O_CLOEXEC)};
+  std::vector<char> text(page_size + 1);
+  unchecked_syscall(SYS_read, {static_cast<Address>(status.get()), word(text.data()), page_size});
+  return std::string_view{text.data()}.find("VmSwap:\t       0 kB") != std::string_view::npos;
+}
+
+/// For each page, an odd number if it may have been written. Unlike pagemap, this works after setuid.
+std::vector<unsigned char> pages_in_use(Address first_page, Address end) {
+  std::vector<unsigned char> used((end - first_page + page_size - 1) / page_size);
+  if (unchecked_syscall(SYS_mincore, {first_page, end - first_page, word(used.data())}) != 0 ||
+      !nothing_is_swapped_out())
+    std::ranges::fill(used, 1);
+  return used;
+}
+
+/// Has the kernel load a word, by a call that wakes and moves no waiter.
+bool readable(Address page) {
+  return unchecked_syscall(SYS_futex, {page, FUTEX_CMP_REQUEUE_PRIVATE, 0, 0, page, 0}) == 0 ||
+         errno != EFAULT;
+}
+
 class Diversion {
  public:
   void add(void* from, void* to) {
@@ -132,9 +157,16 @@ class Diversion {
     for (const auto& segment : object.segments()) {
       if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
       const Address start = object.base() + segment.p_vaddr;
-      for (Address place = start - start % sizeof(Address);
-           place + sizeof(Address) <= start + segment.p_memsz; place += sizeof(Address))
-        rebind(at<Address>(place));
+      const Address end = start + segment.p_memsz;
+      Address page = start - start % page_size;
+      for (const unsigned char used : pages_in_use(page, end)) {
+        if (used % 2 == 1 && readable(page)) {
+          for (Address place = std::max(page, start - start % sizeof(Address));
+               place + sizeof(Address) <= std::min(page + page_size, end); place += sizeof(Address))
+            rebind(at<Address>(place));
+        }
+        page += page_size;
+      }
     }
   }
 

@@ -31,6 +31,21 @@ long pwrite(long a, long b, long c, long d) { return ++calls, next_pwrite(a, b, 
 long process_vm_readv(void) { return -1; }
 """
 
+GUARDED_STATICS = r"""
+#include <sys/mman.h>
+static _Alignas(4096) char stack[8192], field[64 << 20];
+__attribute__((constructor)) static void guard(void) {
+  stack[0] = 1;
+  mprotect(stack, 4096, PROT_NONE);
+  madvise(field, sizeof field, MADV_NOHUGEPAGE);
+}
+int field_was_read(void) {
+  unsigned char present = 1;
+  mincore(field + sizeof field / 2, 4096, &present);
+  return present & 1;
+}
+"""
+
 LARGE_THREADS = r"""
 #include <fdsm.h>
 #include <stdio.h>
@@ -147,6 +162,11 @@ print(ctypes.c_int.in_dll(libc, "calls").value)
 """
         program = "env", f"LD_PRELOAD={wrapper}", sys.executable, "-c", code
         self.assertEqual(self.job(*program), ["True", "True", "8192", "1"])
+
+    def test_a_wrappers_guard_pages_and_untouched_arrays_are_left_alone(self) -> None:
+        wrapper = self.library("wrapper", WRAPPER + GUARDED_STATICS)
+        code = PREAMBLE + "print(ctypes.CDLL(None).field_was_read())"
+        self.assertEqual(self.job("env", f"LD_PRELOAD={wrapper}", sys.executable, "-c", code), ["0"])
 
     def test_a_package_keeps_its_own_cxx_library(self) -> None:
         call = "int __cxa_get_globals(void)"
