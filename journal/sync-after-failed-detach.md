@@ -7,3 +7,13 @@
 - **Rejected:** Fencing the other handles at once refuses a program that has lost nothing, and misses later handles. Keeping the old link would keep its locks.
 - **Test:** `Handles/FailedDetach.*`. Eight of the twelve fail without the fix; the other four show that nothing is refused without a loss.
 - **Cost:** A failed detach takes up to 0.6 s longer if its node is stalled. The next confirming call waits for all stores of that node. If the node dies before that call, the process is fenced even if the stores were saved.
+
+## It fenced processes that had lost nothing
+
+- **Found by:** An independent tester of recent fixes.
+- **How it showed:** A program mapped, restored, stored and synced, and its detach timed out on a stalled node. Its next sync killed it. After `setuid`, a second handle on the same node was fenced.
+- **Cause:** With no new link, the process's own restore counted as a loss, and so did a socket that it could not open.
+- **Fix:** Each restore of its own excuses one more restore number. Taking the last number could excuse another's restore that is under way. A handle on the mapping's node saves through its own link.
+- **Test:** `FailedDetach.IsMadeGoodAfterARestoreOfItsOwn`, `FailedDetach.TellsALaterRestoreFromItsOwn` and `FailedDetachWithNoNewLink.*`.
+- **Cost:** None.
+- **Open:** `failed-detach-fences-without-loss`. With no new link, another's restore before the stores still fences, since the node's account went with the old link. So does a sync through another node when the socket cannot be opened.

@@ -11,7 +11,10 @@ constexpr Timeout patience{200};
 }  // namespace
 
 LeftStores::LeftStores(const NodeLink& mapping, std::uint32_t restore)
-    : socket_(mapping.socket_path()), safe_since_(mapping.channel().stores_safe_since), restore_(restore) {
+    : socket_(mapping.socket_path()),
+      node_(mapping.node()),
+      safe_since_(mapping.channel().stores_safe_since),
+      restore_(restore) {
   Outcome ignored{};
   heir_ = NodeLink::open(socket_.c_str(), ignored, patience);
   // The node learns from the first request whose link it is.
@@ -31,8 +34,10 @@ tl::expected<Era, Outcome> LeftStores::save(NodeLink& asker) const {
       link->wait_for_stalls();
       return save_through(*link);
     }
-    // Only a node that does not answer uses up the patience.
-    if (boot_time() - begun < patience / 2) return tl::unexpected{Outcome::fenced};
+    // Only a node that does not answer uses up the patience. After setuid, a live one can be out of reach
+    // too.
+    if (boot_time() - begun < patience / 2)
+      return asker.node() == node_ ? save_through(asker) : tl::unexpected{Outcome::fenced};
     if (outcome = Caller{asker, {}}.standing(); outcome != Outcome::ok) return tl::unexpected{outcome};
   }
 }

@@ -9,7 +9,7 @@ namespace fdsm {
 /// Thread-safe.
 class LeftStores {
  public:
-  /// While the mapping's link is still open. `restore` is the last one before the block was mapped.
+  /// While the mapping's link is still open. The restores up to `restore` came before the stores.
   LeftStores(const NodeLink& mapping, std::uint32_t restore);
   LeftStores(const LeftStores&) = delete;
   LeftStores& operator=(const LeftStores&) = delete;
@@ -25,6 +25,7 @@ class LeftStores {
   [[nodiscard]] tl::expected<Era, Outcome> save_through(NodeLink& link) const;
 
   std::filesystem::path socket_;
+  NodeId node_;
   Time safe_since_;
   std::uint32_t restore_;
   /// The node keeps its account of the stores while the process has a link. Null if it was stalled, and then

@@ -98,6 +98,7 @@ class FailedDetach : public testing::TestWithParam<Aftermath> {
       void* base = nullptr;
       Program::check(fdsm_attach(cluster.socket(0).c_str(), &mapping));
       Program::check(fdsm_map(mapping, &base));
+      after_map(mapping);
       auto* const word = static_cast<volatile std::uint64_t*>(base);
       *word = GetParam().node_stalled ? 42 : 41;
       reach(1);
@@ -130,7 +131,21 @@ class FailedDetach : public testing::TestWithParam<Aftermath> {
   }
 
   LocalCluster cluster{5, "1M", {"--lease", "10s"}};
+  std::function<void(fdsm_t*)> after_map = [](fdsm_t*) {};
 };
+
+void restore_through(fdsm_t* dsm) { Program::check(fdsm_restore(dsm, nullptr)); }
+
+TEST_P(FailedDetach, IsMadeGoodAfterARestoreOfItsOwn) {
+  after_map = restore_through;
+  EXPECT_EQ(sync_after([] {}), FDSM_OK);
+  EXPECT_EQ(Program(cluster, 2).read(0), 42);
+}
+
+TEST_P(FailedDetach, TellsALaterRestoreFromItsOwn) {
+  after_map = restore_through;
+  EXPECT_EQ(sync_after([&] { restore_through(Program{cluster, 2}); }), FDSM_FENCED);
+}
 
 TEST_P(FailedDetach, IsMadeGoodByTheNextSync) {
   EXPECT_EQ(sync_after([] {}), FDSM_OK);
@@ -154,6 +169,35 @@ TEST_P(FailedDetach, LetsNoSyncConfirmAStoreWhoseNodeHasDied) {
   };
   EXPECT_EQ(sync_after(restart), FDSM_FENCED);
 }
+
+using FailedDetachWithNoNewLink = FailedDetach;
+
+TEST_P(FailedDetachWithNoNewLink, IsMadeGoodThroughAHandleOnItsNode) {
+  const std::string socket = cluster.socket(0);
+  after_map = [&](fdsm_t*) { std::filesystem::rename(socket, socket + "-away"); };
+  EXPECT_EQ(sync_after([] {}), FDSM_OK);
+  std::filesystem::rename(socket + "-away", socket);
+  EXPECT_EQ(Program(cluster, 2).read(0), 42);
+}
+
+TEST_P(FailedDetachWithNoNewLink, LetsNoHandleOnItsNodeConfirmAnUndoneStore) {
+  const std::string socket = cluster.socket(0);
+  after_map = [&](fdsm_t*) { std::filesystem::rename(socket, socket + "-away"); };
+  EXPECT_EQ(sync_after([&] { restore_through(Program{cluster, 2}); }), FDSM_FENCED);
+  std::filesystem::rename(socket + "-away", socket);
+}
+
+TEST_P(FailedDetachWithNoNewLink, IsNotFencedByARestoreBeforeItsStores) {
+  after_map = [&](fdsm_t*) {
+    Child other{[&] { restore_through(Program{cluster, 2}); }};
+    wait_until([&] { return !other.running(); });
+  };
+  KNOWN_ISSUE("failed-detach-fences-without-loss", sync_after([] {}) == FDSM_OK);
+}
+
+INSTANTIATE_TEST_SUITE_P(Handles, FailedDetachWithNoNewLink,
+                         testing::Values(Aftermath{"SameNodeAndStall", 0, true, true}),
+                         [](const auto& test) { return test.param.name; });
 
 INSTANTIATE_TEST_SUITE_P(Handles, FailedDetach,
                          testing::Values(Aftermath{"OtherNode", 1, true, false},
