@@ -640,6 +640,39 @@ TEST(Handles, ACheckpointOutlastsNoStoreWhenTheMappingsSocketIsOutOfReach) {
   EXPECT_NE(*stage, 3);
 }
 
+TEST(Handles, ARepeatedCheckpointGetsTheAnswerOfTheFirstThenToo) {
+  LocalCluster cluster{5, "1M", {"--lease", "10s"}};
+  Shared<std::atomic<int>> stage;
+  Child program{[&] {
+    Program mapping{cluster, 0};
+    std::ignore = mapping.word(0);
+    const Program other{cluster, 1};
+    fdsm_set_timeout(other, 1000);
+    const auto checkpoint_at = [&](int due) {
+      *stage = due - 1;
+      wait_until([&] { return *stage == due; });
+      int code = FDSM_UNAVAILABLE;
+      while (code == FDSM_UNAVAILABLE) code = fdsm_checkpoint(other, 1);
+      return code;
+    };
+    REQUIRE(checkpoint_at(2) == FDSM_UNKNOWN);
+    *stage = checkpoint_at(4) == FDSM_OK ? 5 : 6;
+    ::_exit(0);
+  }};
+  // A checkpoint that begins cannot end in time while that node is paused.
+  for (const int due : {2, 4}) {
+    wait_until([&] { return *stage == due - 1 || !program.running(); });
+    std::filesystem::remove(cluster.socket(0));
+    cluster.resume(4);
+    std::this_thread::sleep_for(1s);
+    cluster.pause(4);
+    *stage = due;
+  }
+  EXPECT_SUCCEEDS(program);
+  cluster.resume(4);
+  KNOWN_ISSUE("repeat-without-mappings-socket", *stage == 5);
+}
+
 TEST(Handles, AreNotFencedByTheirOwnRestoreThatTimedOut) {
   LocalCluster cluster{5, "1M", {"--lease", "10s"}};
   const Program locker{cluster, 0};
