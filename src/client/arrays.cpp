@@ -162,9 +162,13 @@ Checked<void> put(Attachment& self, const Wish& wish, arrays::Cells::Progress& p
   if (const int code = check_loaded(&self); code != FDSM_OK) return arrays::refuse(last_error(), code);
   const auto passage = self.sibling.prepare_change();
   if (!passage) return arrays::refuse(last_error(), raw(passage.error()));
+  std::uint32_t last_restore = 0;
   for (Aside aside;;) {
     const auto location = locate(*self.link, wish.name, self.place->in_job);
     ARRAYS_TRY(location);
+    const std::uint32_t restore = location->stamp.arrangement.restores;
+    if (std::exchange(last_restore, restore) != restore && progress.begun)
+      return arrays::refuse("a restore has overtaken this put, and may have undone a part");
     auto done = put_at(passage->link, *location, wish, aside, progress);
     if (done || done.error().code != FDSM_INVALID) return done;
     const auto now = Stamp::read({self.connection});

@@ -8,8 +8,13 @@ class RestoreRaces : public testing::Test {
  protected:
   /// A process maps the block through node 2, stores, and then sets a flag while `restorer` restores.
   void race_an_atomic(bool loses_socket);
+  /// `restorer` restores while another process is in `write`, which fills the block's first pages from a
+  /// buffer.
+  void restore_during(const std::function<int(fdsm_t*, const void*)>& write);
 
-  LocalCluster cluster{5, "1M", {"--lease", "1s"}};
+  static constexpr std::uint64_t pages = 2100;  // More than a put sends at once.
+
+  LocalCluster cluster{5, "16M", {"--lease", "1s"}};
   const Program restorer{cluster, 1};
 };
 
@@ -41,8 +46,7 @@ void RestoreRaces::race_an_atomic(bool loses_socket) {
   }
 }
 
-TEST_F(RestoreRaces, AWriteOfManyPagesThatIsHalfUndoneDoesNotSucceed) {
-  constexpr std::uint64_t pages = 200;
+void RestoreRaces::restore_during(const std::function<int(fdsm_t*, const void*)>& write) {
   ASSERT_EQ(fdsm_checkpoint(restorer, 1), FDSM_OK);
   static Shared<std::atomic<int>> stage;
   static std::byte* gate = nullptr;
@@ -59,8 +63,9 @@ TEST_F(RestoreRaces, AWriteOfManyPagesThatIsHalfUndoneDoesNotSucceed) {
       ::mprotect(gate, page, PROT_READ);
     };
     REQUIRE(std::signal(SIGSEGV, hold) != SIG_ERR && ::mprotect(gate, page, PROT_NONE) == 0);
-    REQUIRE(fdsm_write(dsm, 0, buffer, pages * page) == FDSM_UNKNOWN);
-    REQUIRE(fdsm_write(dsm, page, buffer, pages * page) == FDSM_OK);
+    REQUIRE(write(dsm, buffer) == FDSM_UNKNOWN);
+    REQUIRE(dsm.read(0) == 0);
+    REQUIRE(write(dsm, buffer) == FDSM_OK);
   }};
   wait_until([&] { return *stage == 1 || !writer.running(); });
   wait_until([&] { return restorer.read(0) != 0 || !writer.running(); });
@@ -68,7 +73,22 @@ TEST_F(RestoreRaces, AWriteOfManyPagesThatIsHalfUndoneDoesNotSucceed) {
   ASSERT_EQ(fdsm_restore(restorer, nullptr), FDSM_OK);
   *stage = 2;
   EXPECT_SUCCEEDS(writer);
-  EXPECT_EQ(restorer.read(0), 0);
+}
+
+TEST_F(RestoreRaces, AWriteOfManyPagesThatIsHalfUndoneDoesNotSucceed) {
+  restore_during([](fdsm_t* dsm, const void* from) { return fdsm_write(dsm, 0, from, pages * page); });
+}
+
+TEST_F(RestoreRaces, NorDoesSuchAPut) {
+  static constexpr std::uint64_t cells = pages * page;
+  fdsm_array_t array;
+  ASSERT_EQ(fdsm_array_create(restorer, "a", FDSM_UINT8, 1, &cells, &array), FDSM_OK);
+  ASSERT_EQ(array.offset, 0U);
+  restore_during([](fdsm_t* dsm, const void* from) {
+    const std::int64_t first = 0;
+    const std::int64_t count = cells;
+    return fdsm_array_put(dsm, "a", FDSM_UINT8, 1, &first, &count, from);
+  });
 }
 
 TEST_F(RestoreRaces, AnAtomicNeverOutlastsTheStoresBeforeIt) { race_an_atomic(false); }
