@@ -178,7 +178,10 @@ bool Processes::confirms_stores(const Call& call) const {
 
 Fate Processes::fate_of_stores(ProcessId id, Time called_at) {
   Fate fate = Fate::kept;
-  for (const ProcessId handle : kinship_.of(id)) fate = std::max(fate, unconfirmed_.fate(handle, called_at));
+  for (const ProcessId handle : kinship_.of(id)) {
+    if (handle == id || !processes_.at(handle).fenced)
+      fate = std::max(fate, unconfirmed_.fate(handle, called_at));
+  }
   // A restore of its own gives them up when it ends.
   const auto own_restore = [&](ProcessId handle) { return checkpoints_.restores_for(handle); };
   if (fate != Fate::undone) return fate;
@@ -227,7 +230,8 @@ bool Processes::advance() {
     locks_.abandon(id);
     static_cast<void>(sections_.end(id));
     if (process.gone) {
-      unconfirmed_.remove(id);
+      // A fence has told the process of its loss.
+      unconfirmed_.remove(id, process.fenced ? Kinship::Handles{} : kinship_.of(id));
       kinship_.forget(id);
       processes_.erase(id);
     }
@@ -337,6 +341,7 @@ Outcome Processes::withdraw(CallId id, Pending& pending) {
             if (process.attempt == context_.attempt) attendance_.step_out(process.rank);
             return true;
           },
+          [&](const call::Sync&) { return !process.fenced; },
           [&](const call::AwaitCommit&) { return false; },
           [&](const call::ReadPinned&) { return recollection_.cancel(id), false; },
           [&](const call::Restore&) { return inquiries_.cancel(id), true; },

@@ -6,18 +6,11 @@ void UnconfirmedStores::add(ProcessId process) {
   if (storers_[process].through != Storer::any) context_.ports.memory.hold_stores(process, true);
 }
 
-void UnconfirmedStores::add_forebear(ProcessId process, ProcessId descendant) {
-  Storer& forebear = storers_[process];
-  const auto found = storers_.find(descendant);
-  if (found != storers_.end() && found->second.accounts.contains(descendant))
-    forebear.accounts[descendant].add(found->second.accounts.at(descendant));
-}
-
-void UnconfirmedStores::remove(ProcessId process) {
+void UnconfirmedStores::remove(ProcessId process, const Kinship::Handles& heirs) {
   const auto gone = storers_.extract(process);
   if (gone.empty()) return;
   context_.ports.memory.hold_stores(process, false);
-  for (const ProcessId heir : kinship_.of(process)) {
+  for (const ProcessId heir : heirs) {
     if (heir == process) continue;
     for (const auto& [maker, account] : gone.mapped().accounts) storers_[heir].accounts[maker].add(account);
   }

@@ -17,10 +17,10 @@ class UnconfirmedStores {
 
   /// The process maps the block, and has stored nothing yet.
   void add(ProcessId process);
-  /// It answers for that descendant, which does, although it may not map the block itself.
-  void add_forebear(ProcessId process, ProcessId descendant);
-  /// The other handles of its process answer for its stores from now on.
-  void remove(ProcessId process);
+  /// From now on it answers for one that does, although it may not map the block itself.
+  void add_forebear(ProcessId process) { storers_.try_emplace(process); }
+  /// Those handles answer for its stores from now on.
+  void remove(ProcessId process, const Kinship::Handles& heirs = {});
   /// From now on it may have made any store of this node.
   void will_store(ProcessId process);
   /// It and its descendants must say when they store again. A page that is only writable shows nothing.

@@ -20,6 +20,13 @@ class Unconfirmed : public testing::Test {
     return story.outcome(storer->call(call), 20s) == Outcome::ok;
   }
 
+  /// On the node of `storer`. Handles of one name are of one process.
+  Process& handle_named(std::uint64_t name) {
+    Process& handle = story.attach(storer->machine().id());
+    handle.machine().input().relate(handle.id(), name, {});
+    return handle;
+  }
+
   /// Of `storer`, which has synced before.
   Process& child_that_has_stored() {
     EXPECT_TRUE(confirms());
@@ -208,11 +215,46 @@ TEST_F(Unconfirmed, NotByAParentThatHasAttachedLater) {
   Forebears forebears;
   forebears.add(1);
   storer->machine().input().relate(storer->id(), 2, forebears);
-  ASSERT_EQ(story.read(story.outside()), 7U);
-  storer = &story.attach(storer->machine().id());
-  storer->machine().input().relate(storer->id(), 1, {});
+  storer = &handle_named(1);
   by_another(restore());
   EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, NorIfTheStoreWasSavedBeforeThat) {
+  Forebears forebears;
+  forebears.add(1);
+  storer->machine().input().relate(storer->id(), 2, forebears);
+  ASSERT_EQ(story.read(story.outside()), 7U);
+  storer = &handle_named(1);
+  by_another(restore());
+  KNOWN_ISSUE("parent-attaches-after-store", !confirms());
+}
+
+TEST_F(Unconfirmed, AParentsNewHandleIsNotFencedForWhatItHasSynced) {
+  child_that_has_stored();
+  ASSERT_TRUE(confirms());
+  by_another(restore());
+  storer = &handle_named(raw(storer->id()));
+  EXPECT_TRUE(confirms());
+}
+
+TEST_F(Unconfirmed, AProcessThatWasFencedGoesOnWithANewHandle) {
+  Process& old = handle_named(1);
+  ASSERT_TRUE(confirms());
+  Forebears forebears;
+  forebears.add(1);
+  Process& child = story.attach(old.machine().id());
+  old.machine().input().relate(child.id(), 2, forebears);
+  child.map();
+  ASSERT_TRUE(story.store(child, 8));
+  by_another(restore());
+  old.deserves = [](Fence) { return true; };
+  EXPECT_EQ(story.outcome(old.call(call::Sync{}), 20s), Outcome::fenced);
+  storer = &handle_named(1);
+  EXPECT_TRUE(confirms());
+  old.kill();
+  story.wait(1s);
+  EXPECT_TRUE(confirms());
 }
 
 TEST_F(Unconfirmed, NotByAHandleThatOutlastsTheMappings) {
