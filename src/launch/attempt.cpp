@@ -24,8 +24,17 @@ void Attempt::stop_ranks(const Situation& situation) {
   supervisor_.kill_ranks();
   const std::optional<Casualty> stranded = find_stranded();
   // Looked at afterwards, because an answer may be from a node that has been started again.
-  casualty_ = prime_casualty(supervisor_.situation().casualties);
+  const std::vector<Casualty> all = supervisor_.situation().casualties;
+  casualty_ = prime_casualty(all);
   if (stranded && casualty_ && casualty_->own_fault()) casualty_ = stranded;
+  if (!casualty_ || !casualty_->lost_its_node) return;
+  // The failure may be real. The status counts only if the job cannot start again.
+  for (const Casualty& one : all) {
+    if (!one.own_fault() || one.node == casualty_->node) continue;
+    casualty_->status = one.status;
+    casualty_->story += ", and " + one.story;
+    break;
+  }
 }
 
 // A rank can notice that its node has gone, and exit, before the supervisor does.
@@ -34,7 +43,7 @@ std::optional<Casualty> Attempt::find_stranded() {
   if (const auto prime = prime_casualty(casualties); !prime || !prime->own_fault()) return std::nullopt;
   job::NodeSet asked;
   for (Casualty& one : casualties) {
-    if (asked[raw(one.node)]) continue;
+    if (!one.own_fault() || asked[raw(one.node)]) continue;
     asked.set(raw(one.node));
     if (Connection::attach(supervisor_.site().folder.socket(one.node).c_str(), nullptr, call_timeout_))
       continue;

@@ -32,7 +32,7 @@ class Attempt {
   [[nodiscard]] job::Tried<bool> report_done(Connection& connection, const job::NodeSet& hosts);
 
  private:
-  /// Where a rank is about to be blamed: a casualty whose node does not answer.
+  /// Where a rank is about to be blamed: a failed one whose node does not answer.
   [[nodiscard]] std::optional<Casualty> find_stranded();
 
   Supervisor& supervisor_;

@@ -31,6 +31,11 @@ def pid_in(file: Path) -> int:
     return int(file.read_text())
 
 
+def await_death(pid: int) -> None:
+    """Of a child of a stopped launcher."""
+    eventually(lambda: ") Z " in Path(f"/proc/{pid}/stat").read_text(), f"{pid} had ended")
+
+
 def node_pid(folder: Path, node: int) -> int:
     return pid_in(folder / f"node-{node}" / "pid")
 

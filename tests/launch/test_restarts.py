@@ -8,7 +8,7 @@ import sys
 import time
 import unittest
 
-from jobs import STEPPER, JobTest, eventually, node_of_rank, node_pid, rank_pid, steps
+from jobs import STEPPER, JobTest, await_death, eventually, node_of_rank, node_pid, rank_pid, steps
 from known_issue import known_issue
 from user import Background, attempt, run
 
@@ -42,8 +42,58 @@ print("failing", flush=True)
 os._exit(3)
 """
 
+FAILS_ONCE = """
+import fdsm, os, sys, time
+block = fdsm.attach()
+if sys.argv[2] == "restores":
+    block.restore()
+block.barrier()
+if os.path.exists(sys.argv[1]):
+    sys.exit()
+block.barrier()
+if block.rank == 0:
+    print("working", flush=True)
+while block.rank != 0 or not os.path.exists(sys.argv[1]):
+    time.sleep(0.01)
+os._exit(3)
+"""
+
 
 class Restarts(JobTest):
+    def fail_beside_a_node(self, fault: signal.Signals, kind: str) -> tuple[int, str]:
+        """Rank 0 fails, and rank 1's node gets the signal before the launcher can act."""
+        with Background(*self.command(3), sys.executable, "-c", FAILS_ONCE, self.stop_file, kind) as job:
+            job.await_line("working")
+            rank, node = rank_pid(self.dir, 0), node_pid(self.dir, 1)
+            job.process.send_signal(signal.SIGSTOP)
+            os.waitpid(job.process.pid, os.WUNTRACED)
+            self.stop_file.touch()
+            await_death(rank)
+            os.kill(node, fault)
+            if fault == signal.SIGKILL:
+                await_death(node)
+            job.process.send_signal(signal.SIGCONT)
+            time.sleep(3 if fault == signal.SIGSTOP else 0)
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(node, signal.SIGCONT)
+            status, output = job.finish()
+        self.assertIn("rank 0 exited with status 3", output)
+        return status, output
+
+    def test_a_failure_ends_the_job_although_the_node_of_another_rank_is_paused(self) -> None:
+        status, output = self.fail_beside_a_node(signal.SIGSTOP, "restores")
+        self.assertEqual(status, 3, output)
+
+    def test_a_job_that_cannot_restart_has_the_status_of_a_failure_beside_a_lost_node(self) -> None:
+        status, output = self.fail_beside_a_node(signal.SIGKILL, "plain")
+        self.assertEqual(status, 3, output)
+
+    def test_so_has_one_that_can(self) -> None:
+        status, output = self.fail_beside_a_node(signal.SIGKILL, "restores")
+        self.assertIn(status, (0, 3), output)
+        with known_issue("failure-beside-lost-node"):
+            self.assertEqual(status, 3)
+
     def test_a_rank_is_blamed_for_its_status_only_if_its_node_still_answers(self) -> None:
         program = sys.executable, "-c", FAILS_WITH_ITS_NODE, self.dir / "node-0" / "pid"
         with Background(*self.command(1), *program) as job:
