@@ -40,3 +40,12 @@
 - **Cost:** Every host reads up to 80 MB of each inherited file when a job resumes, and rank 0's does so twice.
 - **Left:** `stand-in-locked`: a trap is another file, so a lock on it excludes nobody else. No fix was tried. Where a file cannot be mapped, or
   `process_vm_readv` is forbidden, a glance is still an ordinary read.
+
+## One changed descriptor made a takeover refuse the others
+
+- **Found by:** An independent tester of those fixes.
+- **How it showed:** Each host had its own `7<file`, and a lock file with a pid on descriptor 9. A takeover just after a resume refused descriptor 7.
+- **Cause:** The list was confirmed whole or not at all.
+- **Fix:** It is confirmed with a mark on each glance that differed, and a host that takes over compares only those.
+- **Test:** `launch.input`: `test_even_if_another_descriptor_that_no_rank_reads_has_changed`.
+- **Cost:** None.

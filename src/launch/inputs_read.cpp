@@ -36,7 +36,9 @@ job::Tried<InputsRead> InputsRead::load(Connection& connection, Timeout timeout)
   std::size_t streams = 0;
   std::size_t glances = 0;
   in >> std::hex >> found.attempt >> found.shrunk >> streams >> glances;
-  for (int fd = 0; glances-- != 0 && in >> fd;) in >> found.glances[fd];
+  for (int fd = 0; glances-- != 0 && in >> fd;) {
+    if ((in >> found.glances[fd]).get() == '?') found.unconfirmed.insert(fd);
+  }
   for (int fd = 0; streams-- != 0 && in >> fd;) {
     InputStart& start = found.streams[fd];
     std::uint64_t size_and_one = 0;
@@ -52,7 +54,8 @@ job::Tried<> InputsRead::store(Connection& connection, Timeout timeout) const {
   job::Text<page_size> text;
   std::string lines =
       fmt::format("{} {:d} {:x} {:x}\n", first_word(attempt), shrunk, streams.size(), glances.size());
-  for (const auto& [fd, glance] : glances) lines += fmt::format("{:x} {:x}\n", fd, glance);
+  for (const auto& [fd, glance] : glances)
+    lines += fmt::format("{:x} {:x}{}\n", fd, glance, unconfirmed.contains(fd) ? "?" : "");
   for (const auto& [fd, start] : streams) {
     lines += fmt::format("{:x} {:x} {:x} {:x} {:d} {:x}\n", fd, start.length, start.digest,
                          start.size ? *start.size + 1 : 0, start.file, start.sample);
@@ -80,8 +83,9 @@ job::Tried<> InputsRead::drop_if_void(Connection& connection, const job::JobReco
 job::Tried<> InputsRead::confirm(Connection& connection, const job::JobRecord& record, Timeout timeout) {
   if (record.attempts != 1 || !other_descriptor(false).empty()) return {};
   if (streams.size() <= 1 && glances.size() == glances.count(STDIN_FILENO)) return {};
+  unconfirmed.clear();
   for (const auto& [fd, glance] : glances) {
-    if (fd != STDIN_FILENO && glance_at(fd, Source::time_to_end) != glance) return {};
+    if (fd != STDIN_FILENO && glance_at(fd, Source::time_to_end) != glance) unconfirmed.insert(fd);
   }
   attempt = record.attempt;
   return store(connection, timeout);

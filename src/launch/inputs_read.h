@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "job/record.h"
 #include "launch/input_start.h"
@@ -17,7 +18,8 @@ struct InputsRead {
   std::map<std::string, std::uint64_t> files;  ///< With their digest_of_input().
   /// The glance_at() descriptors as the job began, whether or not it has read them.
   std::map<int, std::uint64_t> glances;
-  bool shrunk = false;  ///< A file has left the list because it changed while the job ran.
+  std::set<int> unconfirmed;  ///< Those of them on which confirm() found other bytes.
+  bool shrunk = false;        ///< A file has left the list because it changed while the job ran.
   bool operator==(const InputsRead&) const = default;
 
   [[nodiscard]] static job::Tried<InputsRead> load(Connection& connection, Timeout timeout);
@@ -28,7 +30,7 @@ struct InputsRead {
                                                  bool resume, Timeout timeout);
   /// For the first attempt of a job that resumes, before its ranks start. If this launcher can see that it
   /// has the same on the further descriptors, the list counts as that attempt's, and no other host compares
-  /// its own.
+  /// its own, except for the `unconfirmed`.
   [[nodiscard]] job::Tried<> confirm(Connection& connection, const job::JobRecord& record, Timeout timeout);
   /// Whether the page could hold that file too.
   [[nodiscard]] bool has_room_for(const std::string& path) const;

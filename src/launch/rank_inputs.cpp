@@ -111,8 +111,8 @@ Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRea
   };
   // Each host may have its own, so they are compared only until a job that resumes has confirmed the list or
   // made a checkpoint.
-  const bool resumes = read != nullptr && read->attempt + record.attempts <= record.attempt &&
-                       record.stalls + 1 >= record.attempts;
+  const bool early = read != nullptr && record.stalls + 1 >= record.attempts;
+  const bool resumes = early && read->attempt + record.attempts <= record.attempt;
   const bool first = !std::exchange(opened_, true);
   if (read != nullptr && record.attempts == 1) {
     compare_glances(*read);
@@ -121,7 +121,8 @@ Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRea
     for (const auto& [fd, shared] : shared_) first_glances_[fd] = glance_at(fd, {});
   }
   for (const auto& [fd, glance] : first_glances_) {
-    if (resumes && read->glances.contains(fd) && read->glances.at(fd) != glance) others_.insert(fd);
+    const bool compared = resumes || (early && read->unconfirmed.contains(fd));
+    if (compared && read->glances.contains(fd) && read->glances.at(fd) != glance) others_.insert(fd);
   }
   if (read != nullptr) {
     const auto opened = standard_.open(read->stream(STDIN_FILENO),

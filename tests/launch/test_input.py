@@ -197,6 +197,11 @@ class Streams(HostsTest):
         status, output = self.take_over_just_after_a_resume("exec @ 7<<<'part #'", f"cat <&7; {WAIT}")
         self.assertEqual(status, 0, output)
 
+    def test_even_if_another_descriptor_that_no_rank_reads_has_changed(self) -> None:
+        feed = "exec @ 7<<<'part #' 9<<<$$"
+        status, output = self.take_over_just_after_a_resume(feed, f"cat <&7; {WAIT}")
+        self.assertEqual(status, 0, output)
+
     def test_but_not_if_the_job_has_resumed_with_other_bytes_there(self) -> None:
         script = f"echo part 0; {WAIT}; cat <&7"
         status, output = self.take_over_just_after_a_resume('exec @ 7<<<"$(ls slow 2>&1)"', script)
