@@ -6,3 +6,12 @@
 - **Fix:** The launcher asks `kcmp` which descriptors share an offset, rewinds the lowest, and copies it onto the others.
 - **Test:** `launch.input`: `test_descriptors_that_share_an_offset_go_on_sharing_it`.
 - **Cost:** None. Where `kcmp` is forbidden, as in some containers, they still part.
+
+## After a takeover
+
+- **Found by:** An independent tester of that fix.
+- **How it showed:** With `<in 3<&0`, rank 0 moved to a host whose rank had read descriptor 3. It found its input empty, and the job ended with 0.
+- **Cause:** Standard input was rewound only if this host had given it to rank 0 before.
+- **Fix:** It is always rewound, which does nothing where its offset has not moved.
+- **Test:** `launch.input`: `test_so_it_does_if_another_rank_has_read_that_*`.
+- **Cost:** None.

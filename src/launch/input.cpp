@@ -49,7 +49,9 @@ Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std:
     if (nothing || source_.kind() == Kind::file) size_ = nothing ? 0 : source_.size();
     sample_ = source_.sample();
     accepted_ = true;
-    if (!nothing && std::exchange(given_, true)) source_.rewind();
+    given_ = given_ || !nothing;
+    // Even the first time, other ranks may have moved its offset through another descriptor.
+    if (!nothing) source_.rewind();
     return Opened{nothing ? null_device() : source_.fd()};
   }
 

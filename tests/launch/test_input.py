@@ -134,11 +134,11 @@ class Streams(HostsTest):
         job = self.fed("seq 3 | { @; cat; }", *self.command(1, "-q"), "sh", "-c", "read -r one; sleep 0.2")
         self.assertEqual(job.finish(), (0, "2\n3\n"))
 
-    def move_rank_zero(self, script, feed_of_others):
+    def move_rank_zero(self, script, feed_of_others, ranks=2):
         self.list_hosts(5)
         program = "--", "sh", "-c", script, STEPPER, self.stop_file
         feeds = ["exec @ < <(seq 9)"] + [feed_of_others] * 4
-        hosts = [self.fed(feeds[i], FDSM, "run", "-n", 2, *self.where(i), *program) for i in range(5)]
+        hosts = [self.fed(feeds[i], FDSM, "run", "-n", ranks, *self.where(i), *program) for i in range(5)]
         hosts[0].await_line("passed")
         hosts[0].process.kill()
         moved = [self.dir_of(host) / "rank-0.pid" for host in range(1, 5)]
@@ -149,6 +149,13 @@ class Streams(HostsTest):
     def test_rank_zero_moves_to_a_host_with_the_same_input(self) -> None:
         (self.folder / "in").write_text(run("seq", 9))
         ends = self.move_rank_zero(READER, "exec @ <in")
+        self.assertEqual([status for status, _ in ends], [0] * 4, ends)
+        self.assertIn(self.sum_of(9), "".join(output for _, output in ends))
+
+    def test_so_it_does_if_another_rank_has_read_that_through_a_second_descriptor(self) -> None:
+        (self.folder / "in").write_text(run("seq", 9))
+        script = f"test $FDSM_ATTEMPT != 1 || test $FDSM_RANK = 0 || cksum <&7; {READER}"
+        ends = self.move_rank_zero(script, "exec @ <in 7<&0", ranks=5)
         self.assertEqual([status for status, _ in ends], [0] * 4, ends)
         self.assertIn(self.sum_of(9), "".join(output for _, output in ends))
 
