@@ -9,3 +9,8 @@
   where only that is shared: see [other-hosts-start-over.md](other-hosts-start-over.md).
 - **Test:** `launch.elsewhere`; the rest is the known issue `late-host-without-shared-key-folder`.
 - **Cost:** A small file.
+
+## After a failure
+
+An independent tester of the launcher found that a host which misses the end of a failed job waits until it gives up, even with a shared folder.
+Only a finished run leaves a note. No fix was tried, and this is the known issue `late-host-after-failure`.

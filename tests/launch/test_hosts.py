@@ -1,13 +1,37 @@
 """`--hosts`, with loopback addresses for hosts."""
 
+import os
 import shutil
+import signal
 import unittest
 
-from jobs import HostsTest, eventually, from_outside, node_of_rank, steps
+from jobs import STEPPER, HostsTest, await_death, eventually, from_outside, node_of_rank, rank_pid, steps
+from known_issue import known_issue
 from user import FDSM, Argument, Background, attempt, run
 
 
 class Hosts(HostsTest):
+    def test_a_job_outlives_a_host_although_its_ranks_report_the_deaths_of_their_workers(self) -> None:
+        self.list_hosts(5)
+        driver = "--", "sh", "-c", '"$0" "$1" || exit 3', STEPPER, self.stop_file
+        commands = ([FDSM, "run", "-n", 2, *self.where(host), *driver] for host in range(5))
+        hosts = [self.enterContext(Background(*command)) for command in commands]
+        hosts[0].await_line("passed")
+        rank = rank_pid(self.dir_of(0), 0)
+        # Its rank must hear of the loss first.
+        hosts[0].process.send_signal(signal.SIGSTOP)
+        os.waitpid(hosts[0].process.pid, os.WUNTRACED)
+        hosts.pop(1).process.kill()
+        try:
+            await_death(rank)
+        finally:
+            hosts[0].process.send_signal(signal.SIGCONT)
+        self.stop_file.touch()
+        status, output = [host.finish() for host in hosts][0]
+        self.assertTrue(status == 0 or "rank 0 exited with status 3" in output, output)
+        with known_issue("driver-blamed-for-lost-host"):
+            self.assertEqual(status, 0)
+
     def test_a_spare_then_a_survivor_take_over_and_a_wiped_host_rejoins(self) -> None:
         self.list_hosts(6)
         hosts = [self.launch(host, 5) for host in range(6)]

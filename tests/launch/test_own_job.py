@@ -239,6 +239,19 @@ class Elsewhere(HostsTest):
         with known_issue("late-host-without-shared-key-folder"):
             self.assertIn("job has finished", output)
 
+    def test_and_if_the_job_has_failed(self) -> None:
+        self.list_hosts(5)
+        hosts = [self.launch(host, 2) for host in range(5)]
+        hosts[0].await_line("passed")
+        hosts[4].process.kill()
+        hosts[3].await_line("was lost")
+        os.kill(rank_pid(self.dir_of(0), 0), signal.SIGUSR1)
+        self.assertEqual([host.finish()[0] for host in hosts[:4]], [128 + signal.SIGUSR1] * 4)
+        status, output = self.launch(4, 2, "--give-up-after", "8s").finish()
+        self.assertNotEqual(status, 0, output)
+        with known_issue("late-host-after-failure"):
+            self.assertIn("while this host was away", output)
+
 
 class Changes(HostsTest):
     def stop_after_a_checkpoint(self, *program, cwd=None):
