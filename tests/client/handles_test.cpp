@@ -101,6 +101,9 @@ class FailedDetach : public testing::TestWithParam<Aftermath> {
       after_map(mapping);
       auto* const word = static_cast<volatile std::uint64_t*>(base);
       *word = GetParam().node_stalled ? 42 : 41;
+      // A detach waits for a node that is paused while it serves that fault.
+      std::uint64_t saves = 0;
+      Program::check(fdsm_counter(mapping, "saves", &saves));
       reach(1);
       // The first may have been saved already.
       if (!GetParam().node_stalled) *word = 42;

@@ -12,6 +12,7 @@ foreach(program stepper impatient)
 endforeach()
 
 fdsm_user_test(launch.restarts test_restarts.py CLASS Restarts SANITIZED ALSO_LENDING)
+fdsm_user_test(launch.blame test_restarts.py CLASS Blame ALSO_LENDING)
 fdsm_user_test(launch.early_readers test_restarts.py CLASS EarlyReaders)
 foreach(suite resuming hosts)
   fdsm_user_test(launch.${suite} test_${suite}.py SANITIZED ALSO_LENDING)

@@ -59,7 +59,7 @@ os._exit(3)
 """
 
 
-class Restarts(JobTest):
+class Blame(JobTest):
     def fail_beside_a_node(self, fault: signal.Signals, kind: str) -> tuple[int, str]:
         """Rank 0 fails, and rank 1's node gets the signal before the launcher can act."""
         with Background(*self.command(3), sys.executable, "-c", FAILS_ONCE, self.stop_file, kind) as job:
@@ -105,6 +105,8 @@ class Restarts(JobTest):
             status, output = job.finish()
         self.assertEqual((status, output.count("begins at step 10")), (4, 1), output)
 
+
+class Restarts(JobTest):
     def test_each_killed_rank_sends_the_job_back_to_its_checkpoint(self) -> None:
         job = self.start_stepper(7, "--nodes", 5, "--max-restarts", 1)
         for rank in 0, 3, 6, 0:
