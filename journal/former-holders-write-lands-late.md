@@ -20,3 +20,21 @@
 - **Cost:** While a holder's write, an atomic of its or a tile's put is saved, every read of that page waits for that save, as other nodes' ordinary reads
   already did. A program on that node that loads the page takes one more fault for each such save. A page with unsaved stores may take
   one more save. With `ship_operations=false` this holds for every write. Other writes cost nothing more.
+
+## Two bugs that the fix caused
+
+An independent tester of the fix found both on real processes.
+
+**A holder's write made a page losable.** With `--lending`, one rank stored to a page, and another on the same node added to it under a lock.
+After 4 of 6 kills of that node the page was refused as lost, although no other node had used it. The save of the stores that comes before the write
+went through `Release::share`, which gave it the mark that allows lending. The mark stood until the write's own save.
+`Lending.HoldersWriteMakesNoPageLosable*` shows it.
+
+**A load that needs two pages starves (open).** Two holders each wrote a page in a loop, and a third process on their node loaded 8 bytes across both.
+With syncs of 10 to 30 ms it waited 10 to 15 s, at worst until the writers stopped. At 7 ms the slowest load took 0.17 s. Puts do the same.
+Each page is hidden during its save, and `Frames::held` keeps the lower one for at most 20 ms. The disk's batches keep the two saves in opposite phases.
+A store across two such pages starved before the fix too. `KnownWaits.HoldersWritesInARowStarveNoLoadOfTwoPages` shows it.
+
+No fix has been tried. The 20 ms could stand still while the thread waits for a higher page that its own node is saving. `Memory::awaited` would have to
+name that page, and a hung disk would then hold up the lower page too. The simulator's memory holds no page for a thread that waits for another,
+as `Faulter::awaits` does, so it must learn that before the test can show such a fix.

@@ -13,6 +13,40 @@ Task store_often(Process& process) {
   }
 }
 
+Task write_often(Process& process, PageId page) {
+  for (std::uint64_t value = 1;; ++value) co_await process.write({page, 0}, value);
+}
+
+/// One instruction, which faults until it has both pages at once.
+Task load_across(Process& process, PageId low, PageId high, bool& loaded) {
+  do {
+    co_await process.touch(low, Access::read);
+    co_await process.touch(high, Access::read);
+  } while (process.machine().memory().usable(low, Access::read) == nullptr);
+  loaded = true;
+}
+
+/// The pages' saves are slow, and go to different keepers, so they do not end together.
+bool loads_across_written_pages(bool under_lock) {
+  bool loaded = false;
+  Story story{24, 1, 4};
+  const NodeId host = story.bystanders()[0];
+  Process& writer = story.attach(host);
+  if (under_lock) {
+    EXPECT_EQ(story.outcome(writer.call(call::Lock{{LockSpace::program, 7}})), Outcome::ok);
+  }
+  const std::array pages{PageId{0}, PageId{2 * story.cluster().layout().shard_pages()}};
+  for (const PageId page : pages) EXPECT_EQ(story.outcome(writer.write({page, 0}, 1)), Outcome::ok);
+  for (Machine& machine : story.cluster().machines()) machine.disk().latency = 50ms;
+  for (const PageId page : pages) {
+    writer.start_thread(write_often(writer, page));
+    story.wait(25ms);
+  }
+  Process& reader = story.map(host);
+  reader.start_thread(load_across(reader, pages[0], pages[1], loaded));
+  return story.wait_until([&] { return loaded; }, 10s);
+}
+
 Task store_once(Process& process, std::uint64_t& stored) {
   co_await process.touch(Story::word.page, Access::write);
   process.store(Story::word, ++stored);
@@ -69,6 +103,11 @@ TEST(KnownWaits, StoreKeepsItsTurnWhileItsThreadHasNoProcessor) {
   ASSERT_TRUE(seen);
   ASSERT_EQ(story.outcome(later), Outcome::ok);
   KNOWN_ISSUE("store-served-out-of-turn", word_of(seen.value_or(Mapped{}).bytes, Story::word.word) != 3);
+}
+
+TEST(KnownWaits, HoldersWritesInARowStarveNoLoadOfTwoPages) {
+  EXPECT_TRUE(loads_across_written_pages(false));
+  KNOWN_ISSUE("load-of-two-pages-starves", loads_across_written_pages(true));
 }
 
 // Each store is saved before the next host sees it. The bound is the one that seeds have in calm weather.

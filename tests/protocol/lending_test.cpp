@@ -243,5 +243,27 @@ TEST(Lending, SyncedStoreOnAPageThatHasMovedOnOutlastsACrash) {
   KNOWN_ISSUE("lending-hides-synced-store", !story.is_lost());
 }
 
+// The stores are saved first, and the host is lost before the save of the holder's write reaches a keeper.
+TEST(Lending, HoldersWriteMakesNoPageLosableThatOnlyItsNodeHasUsed) {
+  JobStory story;
+  const NodeId host = story.bystanders()[0];
+  ASSERT_EQ(story.resume({host, host}), 0U);
+  // It does not map the block, so its writes begin with no sync.
+  Process& holder = story.attach(host);
+  holder.join({1, 1, {host, host}});
+  ASSERT_EQ(story.outcome(holder.call(call::Lock{lock})), Outcome::ok);
+  const Address beside{Story::word.page, 1};
+  ASSERT_TRUE(story.store_at(*story.ranks[0], beside, 4));
+  ASSERT_EQ(story.outcome(holder.write(Story::word, 1)), Outcome::ok);
+  ASSERT_TRUE(story.store_at(*story.ranks[0], beside, 5));
+  story.begin(holder.write(Story::word, 2));
+  const auto stored = [](std::uint64_t found) { return found == 5; };
+  ASSERT_TRUE(
+      story.wait_until([&] { return story.cluster().witness().disks_with(beside, stored) >= quorum; }, 1s));
+  story.destroy(host);
+  story.end_job(State::failed);
+  KNOWN_ISSUE("holders-write-makes-page-losable", story.read(story.outside(), 10s) == 1U);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
