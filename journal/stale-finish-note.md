@@ -8,3 +8,5 @@
 - **Fix.** A launcher that joins an active run removes a note that says that this run has finished.
 - **Test.** `test_a_finish_is_forgotten_when_a_backup_has_that_run_again` in `tests/launch/test_moves.py`.
 - **Cost.** None.
+- **Still open.** A tester of this change delayed the reading of the note by 25 s. The run finished meanwhile, and the launcher removed the true note, since its job record was older.
+  Reading the note before the record should mend that. It has no test.
