@@ -25,10 +25,11 @@
 
 An independent tester of the fix found both on real processes.
 
-**A holder's write made a page losable.** With `--lending`, one rank stored to a page, and another on the same node added to it under a lock.
+**A holder's write made a page losable (fixed).** With `--lending`, one rank stored to a page, and another on the same node added to it under a lock.
 After 4 of 6 kills of that node the page was refused as lost, although no other node had used it. The save of the stores that comes before the write
 went through `Release::share`, which gave it the mark that allows lending. The mark stood until the write's own save.
-`Lending.HoldersWriteMakesNoPageLosable*` shows it.
+It now goes through `Release::settle`, which differs only in setting no new mark. That costs nothing, since the next save took the mark off.
+`Lending.HoldersWriteMakesNoPageLosable*` fails without this.
 
 **A load that needs two pages starves (open).** Two holders each wrote a page in a loop, and a third process on their node loaded 8 bytes across both.
 With syncs of 10 to 30 ms it waited 10 to 15 s, at worst until the writers stopped. At 7 ms the slowest load took 0.17 s. Puts do the same.

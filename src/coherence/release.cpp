@@ -10,11 +10,11 @@ void reopen(Page& page) {
 
 }  // namespace
 
-bool Release::share(Page& page, bool urgent) {
+bool Release::let_out(Page& page, Aim aim, bool urgent) {
   if (!page.withheld()) return true;
   // If this node is lost, a reset finds the mark, and refuses the page in place of serving older bytes.
   const bool lends = context_.lending() && page.version.marked;
-  if (!lends || frames_.wants_saving(page)) return save_changes(page, true, urgent);
+  if (!lends || frames_.wants_saving(page)) return save_changes(page, aim, urgent);
   if (!protect(page)) return false;
   make_debt(page);
   context_.counters.versions_lent += page.unsaved ? 1 : 0;
@@ -55,7 +55,8 @@ void Release::adopt(Page& page, Version version, Fingerprint fingerprint) {
   frames_.note_mark(page);
 }
 
-bool Release::save_changes(Page& page, bool to_share, bool urgent) {
+bool Release::save_changes(Page& page, Aim aim, bool urgent) {
+  const bool to_share = aim != Aim::keep;
   if (page.dirty == 0 && !to_share) return true;
   if (!protect(page)) return false;
   if (!urgent && saver_.room() == 0) {
@@ -77,7 +78,8 @@ bool Release::save_changes(Page& page, bool to_share, bool urgent) {
   // It has not been written since the checkpoint just because it is saved again.
   if (fingerprint == page.fingerprint) version.interval = page.version.interval;
   version.marked = context_.lending() && !unmark &&
-                   (page.version.marked || (to_share && worth_marking(page)) || has_two_writers(page));
+                   (page.version.marked ||
+                    (aim != Aim::settle && ((to_share && worth_marking(page)) || has_two_writers(page))));
   if (version.marked && !page.version.marked && !frames_.synced_lately() && continues_read_run(page))
     read_runs_.push_back(page.id);
   if (fingerprint != page.fingerprint) users_.saving_stores(page, version, true);

@@ -16,9 +16,11 @@ class Release {
       : context_(context), saver_(saver), table_(table), frames_(frames), debts_(debts), users_(users) {}
 
   /// For a copy, a grant or an explicit read. Afterwards the page is not `withheld`.
-  bool share(Page& page, bool urgent = true);
+  bool share(Page& page, bool urgent = true) { return let_out(page, Aim::share, urgent); }
+  /// The same before this node's own operations, which are no reason to give the page a mark.
+  bool settle(Page& page) { return let_out(page, Aim::settle, true); }
   /// Saves a dirty page, although nobody else wants it.
-  bool keep(Page& page, bool urgent = true) { return save_changes(page, false, urgent); }
+  bool keep(Page& page, bool urgent = true) { return save_changes(page, Aim::keep, urgent); }
   /// Turns a dirty page into a debt, for a checkpoint that is saved later.
   bool snapshot(Page& page);
   /// The same for one that is protected already, and is not to be opened again.
@@ -37,7 +39,10 @@ class Release {
   [[nodiscard]] bool has_two_writers(const Page& page) const;
 
  private:
-  bool save_changes(Page& page, bool to_share, bool urgent);
+  enum class Aim : std::uint8_t { keep, share, settle };
+
+  bool let_out(Page& page, Aim aim, bool urgent);
+  bool save_changes(Page& page, Aim aim, bool urgent);
   void save(Page& page, Version version, Body body, Fingerprint fingerprint, std::function<void(Page&)> done);
   void adopt(Page& page, Version version, Fingerprint fingerprint);
 

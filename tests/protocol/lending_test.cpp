@@ -262,7 +262,7 @@ TEST(Lending, HoldersWriteMakesNoPageLosableThatOnlyItsNodeHasUsed) {
       story.wait_until([&] { return story.cluster().witness().disks_with(beside, stored) >= quorum; }, 1s));
   story.destroy(host);
   story.end_job(State::failed);
-  KNOWN_ISSUE("holders-write-makes-page-losable", story.read(story.outside(), 10s) == 1U);
+  EXPECT_EQ(story.read(story.outside(), 10s), 1U);
 }
 
 }  // namespace
