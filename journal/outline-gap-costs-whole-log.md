@@ -45,5 +45,4 @@ In two, `write-saturated` made 12,900 and 16,700 against 16,100 and 16,000. On a
 
 **Cost.** None.
 
-**Still open** (`start-on-full-disk-leaves-gap`): the next start finds that frame in the log and moves the witness to it. If the disk is still full, the outline gets it only at the first chores with room.
-A witness that stayed behind would hide the loss of versions that the keeper has since reported as held, and a start that waited for room would serve no programs. Neither was built.
+The start that follows such a stop has [a file of its own](start-on-full-disk-leaves-gap.md).

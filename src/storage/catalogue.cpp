@@ -136,7 +136,6 @@ void Catalogue::replace(EntryId& current, EntryId next) {
 std::vector<std::uint64_t> Catalogue::commit() {
   if (tickets_.empty()) return {};
   log_.sync();
-  log_.sync_outline();
   return std::exchange(tickets_, {});
 }
 
@@ -159,7 +158,7 @@ void Catalogue::finish_round() {
   obsolete_.clear();
   if (std::exchange(unsettled_, false)) log_.settle();
   log_.store_side_files();
-  witness_.advance(log_.durable_sequence());
+  if (!log_.outline_needs_room()) witness_.advance(log_.durable_sequence());
 }
 
 void Catalogue::scrub_one() {
@@ -196,7 +195,6 @@ void Catalogue::sync() {
   log_.store_side_files();
   witness_.advance(log_.durable_sequence());
   witness_.sync();
-  log_.sync_outline();
 }
 
 }  // namespace fdsm::storage

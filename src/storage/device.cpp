@@ -60,7 +60,11 @@ class File final : public Device {
 
   // Never tried twice: Linux reports a lost write once, and a second call would succeed without it.
   void sync() override {
-    if (::fdatasync(file_.get()) != 0) fail("sync");
+    if (::fdatasync(file_.get()) == 0) return;
+    const int error = errno;
+    empty_cache();
+    errno = error;
+    fail("sync");
   }
 
   bool punch(std::uint64_t offset, std::uint64_t bytes) override {

@@ -130,6 +130,7 @@ class DiskThread {
       return !stop.stop_requested();
     });
     try {
+      if (catalogue_.log().outline_needs_room()) catalogue_.sync();
       while (take_round(stop)) {
         if (!round_.empty()) do_round();
         tidy();

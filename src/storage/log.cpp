@@ -41,7 +41,7 @@ std::vector<Log::Found> Log::recover(std::uint64_t witnessed, Broken broken) {
   if (device_->size() != 0) device_->sync();
   Scan scan = scan_log(*device_, geometry_, witnessed, broken == Broken::rebuild ? &outline_ : nullptr);
   parity_.follow(*device_, geometry_, scan);
-  outline_.follow(*device_, scan);
+  outline_.follow(*device_, scan, witnessed);
   for (std::uint32_t segment = 0; segment < scan.segments.size(); ++segment) {
     if (scan.segments[segment].rebuilt) write_rebuilt(segment, scan.segments[segment]);
   }
@@ -242,12 +242,14 @@ bool Log::scrub(std::uint32_t segment) {
 }
 
 bool Log::fill_outline() {
-  const auto gap = outline_.take_gap();
+  const auto gap = outline_.first_gap();
+  if (!gap) return false;
   try {
-    return gap && (!segments_[*gap].in_use || scrub(*gap));
-  } catch (const Unreadable&) {
-    return true;  // The scrub comes back to it.
+    if (*gap < segments_.size() && segments_[*gap].in_use && !scrub(*gap)) return false;
+  } catch (const Unreadable&) {  // NOLINT(bugprone-empty-catch): the scrub comes back to it.
   }
+  outline_.forget_gap(*gap);
+  return true;
 }
 
 void Log::rescue() {
@@ -299,10 +301,12 @@ EntryId Log::take_up(const Spot& spot) {
 
 void Log::sync() {
   write_frame();
-  if (durable_ + 1 == frame_.sequence) return;
-  device_->sync();
-  durable_ = frame_.sequence - 1;
-  for (const std::uint32_t segment : std::exchange(released_, {})) make_free(segment);
+  if (durable_ + 1 != frame_.sequence) {
+    device_->sync();
+    durable_ = frame_.sequence - 1;
+    for (const std::uint32_t segment : std::exchange(released_, {})) make_free(segment);
+  }
+  sync_outline();
 }
 
 void Log::store_side_files() {
@@ -310,9 +314,17 @@ void Log::store_side_files() {
   outline_.store(await_room_);
 }
 
+// The next frame will say that those before it are durable, and then only the outline can make up for them.
 void Log::sync_outline() {
   outline_.store(await_room_);
   outline_.sync();
+  while (outline_.needs_room()) {
+    while (outline_.needs_room() && fill_outline()) {
+    }
+    outline_.sync();
+    if (outline_.needs_room() && !(await_room_ && await_room_(outline_.lack_of_room())))
+      throw outline_.lack_of_room();
+  }
 }
 
 std::optional<std::uint32_t> Log::cheapest(auto cost) const {

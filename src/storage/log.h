@@ -51,10 +51,11 @@ class Log {
   [[nodiscard]] std::vector<std::vector<std::byte>> read(std::span<const EntryId> ids);
   /// Hands what has been appended to the device, so that the next sync has less to wait for.
   void write_frame();
+  /// With the outline. After a start on a full disk it must come before any append.
   void sync();
   /// The parity and the outline.
   void store_side_files();
-  void sync_outline();
+  [[nodiscard]] bool outline_needs_room() const { return outline_.needs_room(); }
   /// Fills one of the outline's gaps. False if it has none, or still cannot be written.
   bool fill_outline();
 
@@ -112,6 +113,7 @@ class Log {
 
   void write_rebuilt(std::uint32_t segment, ScannedSegment& scanned);
   [[nodiscard]] std::vector<Found> assemble(std::vector<ScannedPiece> pieces);
+  void sync_outline();
   /// Checks the outline too. False if that cannot be written.
   bool scrub(std::uint32_t segment);
   [[nodiscard]] Segment& segment_at(std::uint64_t position);

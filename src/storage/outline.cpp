@@ -55,31 +55,31 @@ void Outline::sketch(std::span<const std::byte> frame, std::vector<std::byte>& t
   stamp_checksum(bytes, geometry_.salt);
 }
 
-bool Outline::write(std::uint64_t offset, std::vector<std::byte>& sketches, const AwaitRoom& await_room) {
+void Outline::write(std::uint64_t offset, std::vector<std::byte> sketches, const AwaitRoom& await_room) {
   sketches.resize(sketches.size() + sizeof(Prefix));
-  bool written = true;
-  try {
-    device_->write_patiently(offset, sketches, await_room);
-  } catch (const std::system_error& error) {
-    if (await_room && lacks_room(error)) throw;
-    written = false;
-  }
-  sketches.resize(sketches.size() - sizeof(Prefix));
-  unsynced_ = unsynced_ || written;
-  return written;
+  device_->write_patiently(offset, sketches, await_room);
+  unsynced_.insert(offset / slot_size());
 }
 
-void Outline::store(const AwaitRoom& await_room) {
-  if (unstored_.empty() || !write(end_, unstored_, await_room)) return;
+void Outline::store(const AwaitRoom& await_room) try {
+  if (unstored_.empty()) return;
+  write(end_, unstored_, await_room);
   end_ += unstored_.size();
   unstored_.clear();
+} catch (const std::system_error& error) {
+  if (await_room && lacks_room(error)) throw;
 }
 
 void Outline::sync() {
-  if (std::exchange(unsynced_, false)) attempt([&] { device_->sync(); });
+  try {
+    if (!unsynced_.empty()) device_->sync();
+  } catch (const std::system_error& error) {
+    for (const std::uint32_t segment : unsynced_) note_gap(segment, error, true);
+  }
+  unsynced_.clear();
 }
 
-bool Outline::cover(std::uint32_t segment, std::span<const std::byte> frames) {
+bool Outline::cover(std::uint32_t segment, std::span<const std::byte> frames, bool urgent) try {
   if (!device_) return true;
   std::vector<std::byte> wanted;
   for (; !frames.empty();
@@ -87,14 +87,32 @@ bool Outline::cover(std::uint32_t segment, std::span<const std::byte> frames) {
     sketch(frames, wanted);
   std::vector<std::byte> found(wanted.size());
   const std::uint64_t slot = segment * slot_size();
-  if ((attempt([&] { device_->read(slot, found); }) && found == wanted) || write(slot, wanted)) return true;
-  gaps_.insert(segment);
+  if (gaps_.contains(segment) || !attempt([&] { device_->read(slot, found); }) || found != wanted)
+    write(slot, std::move(wanted));
+  forget_gap(segment);
+  return true;
+} catch (const std::system_error& error) {
+  note_gap(segment, error, urgent);
   return false;
 }
 
-std::optional<std::uint32_t> Outline::take_gap() {
-  if (gaps_.empty()) return std::nullopt;
-  return gaps_.extract(gaps_.begin()).value();
+void Outline::note_gap(std::uint32_t segment, const std::system_error& error, bool urgent) {
+  gaps_.insert(segment);
+  if (!lacks_room(error)) {
+    urgent_.erase(segment);
+  } else if (urgent) {
+    urgent_.emplace(segment, error);
+  }
+}
+
+void Outline::forget_gap(std::uint32_t segment) {
+  gaps_.erase(segment);
+  urgent_.erase(segment);
+}
+
+std::optional<std::uint32_t> Outline::first_gap() const {
+  if (needs_room()) return urgent_.begin()->first;
+  return gaps_.empty() ? std::nullopt : std::optional{*gaps_.begin()};
 }
 
 void Outline::discard(std::uint32_t segment) {
@@ -137,7 +155,7 @@ std::vector<Outline::Sketch> Outline::read(std::uint32_t segment) {
   return sketches;
 }
 
-void Outline::follow(Device& log, const Scan& scan) {
+void Outline::follow(Device& log, const Scan& scan, std::uint64_t witnessed) {
   if (!device_) return;
   AlignedBuffer buffer(geometry_.segment_size);
   const std::size_t count = std::max<std::size_t>(segments(), scan.segments.size());
@@ -145,15 +163,23 @@ void Outline::follow(Device& log, const Scan& scan) {
     const bool in_use = segment < scan.segments.size() && scan.segments[segment].in_use;
     const std::vector<Sketch> sketches = read(segment);
     const std::uint64_t last_checksum = sketches.empty() ? 0 : sketches.back().header.checksum;
+    // A process that was killed may have written it, and not synced it.
+    if (!sketches.empty()) unsynced_.insert(segment);
     if (last_checksum == (in_use ? scan.segments[segment].last_checksum : 0)) continue;
-    unsynced_ = true;
+    if (!in_use) {
+      discard(segment);
+      continue;
+    }
     // Frames that were rebuilt are known from nowhere else.
-    if (in_use && scan.segments[segment].rebuilt) continue;
-    if (!sketches.empty()) discard(segment);
-    if (!in_use) continue;
+    if (scan.segments[segment].rebuilt) continue;
     const std::uint64_t start = geometry_.start_of(segment);
     log.read_patiently(start, buffer.bytes());
-    cover(segment, buffer.bytes().first(end_of_frames(buffer.bytes(), start, geometry_.salt).offset));
+    const auto frames = buffer.bytes().first(end_of_frames(buffer.bytes(), start, geometry_.salt).offset);
+    // New frames will take the numbers of those that the log has lost.
+    const bool ahead = !sketches.empty() && sketches.back().header.sequence > scan.last_sequence;
+    gaps_.insert(segment);
+    const bool covered = cover(segment, frames, ahead || scan.segments[segment].last_sequence > witnessed);
+    if (!covered && ahead && !urgent_.contains(segment)) discard(segment);
   }
   sync();
 }

@@ -3,6 +3,7 @@
 // missing: what it gives must pass the checks of a start.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -25,14 +26,20 @@ class Outline {
   /// Writes what has been added, and does not wait for the disk, except for room. Throws if that wait is
   /// given up, so that no commit and no witness counts on those frames.
   void store(const AwaitRoom& await_room);
+  /// If that fails, the segments that it was for become gaps.
   void sync();
   void discard(std::uint32_t segment);
   /// Makes it cover a segment's `frames`, which must be sound and all that it has. False if its file fails.
-  bool cover(std::uint32_t segment, std::span<const std::byte> frames);
-  /// A segment with frames that it could not store, as on a full disk. The caller must have it covered.
-  [[nodiscard]] std::optional<std::uint32_t> take_gap();
+  bool cover(std::uint32_t segment, std::span<const std::byte> frames, bool urgent = false);
+  /// A segment with frames that it could not store. The caller must have it covered, or forget it.
+  [[nodiscard]] std::optional<std::uint32_t> first_gap() const;
+  void forget_gap(std::uint32_t segment);
+  /// A full disk has left a gap that is urgent: nothing may count on its frames until it is filled.
+  [[nodiscard]] bool needs_room() const { return !urgent_.empty(); }
+  /// Only then.
+  [[nodiscard]] std::system_error lack_of_room() const { return urgent_.begin()->second; }
   /// Makes it cover just what a start has found.
-  void follow(Device& log, const Scan& scan);
+  void follow(Device& log, const Scan& scan, std::uint64_t witnessed);
 
   [[nodiscard]] std::uint32_t segments();
   /// Makes each broken frame in a segment's `bytes` again, with a stand-in for every version that reads
@@ -50,8 +57,8 @@ class Outline {
     return geometry_.segment_size + round_up(geometry_.segment_size / 128, block_size);
   }
   void sketch(std::span<const std::byte> frame, std::vector<std::byte>& to) const;
-  [[nodiscard]] bool write(std::uint64_t offset, std::vector<std::byte>& sketches,
-                           const AwaitRoom& await_room = {});
+  void write(std::uint64_t offset, std::vector<std::byte> sketches, const AwaitRoom& await_room = {});
+  void note_gap(std::uint32_t segment, const std::system_error& error, bool urgent);
   /// Those that follow one another from the segment's start.
   [[nodiscard]] std::vector<Sketch> read(std::uint32_t segment);
   void redraw(const Sketch& sketch, std::span<std::byte> frame) const;
@@ -61,7 +68,8 @@ class Outline {
   std::uint64_t end_ = 0;  ///< Of what is stored for the segment in hand.
   std::vector<std::byte> unstored_;
   std::set<std::uint32_t> gaps_;
-  bool unsynced_ = false;
+  std::map<std::uint32_t, std::system_error> urgent_;  ///< Some of those.
+  std::set<std::uint32_t> unsynced_;
 };
 
 }  // namespace fdsm::storage

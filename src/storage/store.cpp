@@ -170,7 +170,7 @@ Result<Opened> open(const fs::path& path, const Identity& identity, Durability d
   Result<Opened> opened = durability == Durability::disk ? open_on_disk(*folder, *label, first_start)
                                                          : open_in_memory(*folder, *label, first_start);
   FDSM_TRY(opened);
-  if (opened->store->failure().empty()) FDSM_TRY(folder->mark_started());
+  if (!opened->store->left_alone()) FDSM_TRY(folder->mark_started());
   opened->recovered.first_start = first_start && opened->recovered.intact;
   opened->store->keep_locked(std::move(*folder).take_lock());
   return opened;

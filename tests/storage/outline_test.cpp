@@ -1,5 +1,6 @@
 // Wide damage to a log whose outline has met a full disk, damage of its own, or a power cut.
-#include "../support/known_issue.h"
+#include <thread>
+
 #include "samples.h"
 #include "simulated_disk.h"
 #include "storage/disk_store.h"
@@ -50,6 +51,28 @@ class Outlined : public testing::Test {
     for (const auto& [offset, bytes] : outline.history) write_into(outline.image, offset, bytes);
   }
 
+  /// The log has one page more than those `committed`, and the disk stays full.
+  void stop_during_a_wait_for_room(std::uint32_t committed) {
+    auto store = start_disk_store(catalogue(), {.chore_period = std::chrono::hours{1}}).store;
+    for (std::uint32_t page = 0; page < committed; ++page) {
+      put(*store, PageId{page}, version_of(1), full_page(page));
+      commit(*store);
+    }
+    error = ENOSPC;
+    put(*store, PageId{committed}, version_of(1), full_page(committed));
+    store->commit(committed + 1);
+  }
+
+  /// Each drops the writes that it was for.
+  void fail_syncs_with(int code) {
+    sync_error = code;
+    outline.before = [this](SimulatedDisk::Call call) {
+      if (sync_error == 0 || call != SimulatedDisk::Call::sync) return;
+      lose_the_outlines_unsynced_writes();
+      throw std::system_error(sync_error, std::generic_category());
+    };
+  }
+
   /// Empty if a start refuses the log.
   std::optional<Recovered> rebuilt() try {
     return catalogue().recover(Broken::rebuild);
@@ -67,6 +90,7 @@ class Outlined : public testing::Test {
   SimulatedFolder folder;
   SimulatedDisk outline;
   std::atomic<int> error = 0;  ///< Of writes to the outline.
+  std::atomic<int> sync_error = 0;
 };
 
 TEST_F(Outlined, TheScrubFillsWhatAFullDiskLeftOut) {
@@ -158,15 +182,108 @@ TEST_F(Outlined, AStopThatEndsAWaitForRoomInItLeavesTheWitnessBehind) {
 }
 
 TEST_F(Outlined, AStartOnAFullDiskLeavesNoGapInIt) {
-  auto store = start_disk_store(catalogue(), {.chore_period = std::chrono::hours{1}}).store;
-  error = ENOSPC;
-  put(*store, PageId{0}, version_of(1), full_page(0));
-  store->commit(1);
-  store.reset();
+  stop_during_a_wait_for_room(0);
   ASSERT_EQ(catalogue().recover().versions.size(), 1);
   error = 0;
   write_into(folder.log.image, 0, Image(2 * block_size, std::byte{0xff}));
-  KNOWN_ISSUE("start-on-full-disk-leaves-gap", rebuilt().has_value());
+  EXPECT_TRUE(rebuilt().has_value());
+}
+
+TEST_F(Outlined, AStartOnAFullDiskKeepsWhatItHas) {
+  stop_during_a_wait_for_room(3);
+  ASSERT_EQ(catalogue().recover().versions.size(), 4);
+  error = 0;
+  std::ranges::fill(folder.log.image, std::byte{0xff});
+  EXPECT_EQ(rebuilt().value_or(Recovered{}).versions.size(), 3);
+}
+
+TEST_F(Outlined, AfterAStartOnAFullDiskNothingIsWrittenOrCommittedUntilItHasRoom) {
+  stop_during_a_wait_for_room(0);
+  const Image before = folder.log.image;
+  auto store = start_disk_store(catalogue(), {.chore_period = std::chrono::hours{1}}).store;
+  put(*store, PageId{1}, version_of(1), full_page(1));
+  store->commit(1);
+  while (store->failure().empty()) std::this_thread::yield();
+  EXPECT_TRUE(store->take_completions().tickets.empty());
+  EXPECT_TRUE(folder.log.image == before);
+  error = 0;
+  while (store->take_completions().tickets.empty()) std::this_thread::yield();
+  store.reset();
+  std::ranges::fill(folder.log.image, std::byte{0xff});
+  EXPECT_EQ(rebuilt().value_or(Recovered{}).versions.size(), 2);
+}
+
+TEST_F(Outlined, AStartDoesNotWaitForRoomForFramesThatTheWitnessHas) {
+  write_pages(0);
+  outline.image.clear();
+  error = ENOSPC;
+  Catalogue started = catalogue();
+  ASSERT_EQ(started.recover().versions.size(), pages);
+  started.when_full([](const std::system_error&) { return false; });
+  EXPECT_NO_THROW(started.sync());
+}
+
+TEST_F(Outlined, AStartSyncsWhatAKilledProcessWroteToIt) {
+  write_pages(0);
+  std::erase_if(outline.history, [](const SimulatedDisk::Event& event) { return event.bytes.empty(); });
+  ASSERT_EQ(catalogue().recover().versions.size(), pages);
+  lose_the_outlines_unsynced_writes();
+  EXPECT_TRUE(survives_wide_damage());
+}
+
+TEST_F(Outlined, AStartCutsOffFramesThatTheLogLost) {
+  {
+    Catalogue written = catalogue();
+    ASSERT_TRUE(written.recover().versions.empty());
+    for (std::uint32_t page = 0; page < 2; ++page) {
+      written.apply(request::Put{Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))});
+      page == 0 ? written.sync() : written.log().write_frame();
+    }
+    written.finish_round();
+  }
+  write_into(folder.log.image, 2 * block_size, Image(2 * block_size));
+  ASSERT_EQ(catalogue().recover().versions.size(), 1);
+  EXPECT_EQ(rebuilt().value_or(Recovered{}).versions.size(), 1);
+}
+
+TEST_F(Outlined, NoFrameVouchesForOneThatItLacks) {
+  Catalogue written = write_pages(0);
+  for (std::uint32_t page = 0; page < pages; ++page) written.apply(request::Erase{Handle{page + 1}});
+  written.finish_round();
+  written.apply(request::Put{Handle{1}, {PageId{0}, version_of(2)}, packed(full_page(0))});
+  written.log().write_frame();
+  const auto [position, frame] = folder.log.history.back();
+  written.when_full([](const std::system_error&) { return false; });
+  error = ENOSPC;
+  EXPECT_THROW((written.log().settle(), written.sync()), std::system_error);
+  error = 0;
+  write_into(folder.log.image, position, Image(block_size, std::byte{0xff}));
+  EXPECT_TRUE(rebuilt().has_value());
+}
+
+TEST_F(Outlined, WhatAFailedSyncDroppedIsWrittenAgain) {
+  fail_syncs_with(EIO);
+  Catalogue written = write_pages(0);
+  sync_error = 0;
+  while (written.log().fill_outline()) {
+  }
+  written.sync();
+  EXPECT_TRUE(survives_wide_damage());
+}
+
+TEST_F(Outlined, ACommitWaitsForRoomThatOnlyItsSyncLacks) {
+  Catalogue written = catalogue();
+  ASSERT_TRUE(written.recover().versions.empty());
+  written.when_full([this](const std::system_error&) { return sync_error.exchange(0) != 0; });
+  for (std::uint32_t page = 0; page < pages; ++page) {
+    fail_syncs_with(ENOSPC);
+    written.apply(request::Put{Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))});
+    written.apply(request::Commit{page});
+    ASSERT_EQ(written.commit().size(), 1);
+    written.finish_round();
+  }
+  lose_the_outlines_unsynced_writes();
+  EXPECT_TRUE(survives_wide_damage());
 }
 
 }  // namespace
