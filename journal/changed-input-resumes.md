@@ -53,3 +53,7 @@ These would name the process, and were set aside unbuilt:
 
 Keeping a file whose digest is unchanged would cover `touch`, and was set aside too. An output that is written through a mapping gets a new time only at
 its first store, which may change no sampled byte, and would then pass for an input.
+
+Refusing whenever a file that was read has changed under the job would close the gap. But every job that reads its own log or state file and then
+writes to it would need `--resume`. Sparing files that only grow, or that change more than once, is again a guess: an editor saves twice, and a state file may
+be written once.

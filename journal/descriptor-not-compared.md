@@ -22,7 +22,8 @@
 - **Test:** `launch.input`: `test_nor_with_a_file_that_it_maps_for_a_moment_*` and the three after it.
 - **Cost:** Up to 80 MB of each inherited file are read at a run's start. A job that resumes waits up to 2 s for a pipe that had ended the first time.
 - **Left:** Of a longer or slower pipe that others may share, the bytes cannot be seen without taking them. Refusing every such resume would refuse the
-  same command with the same input. Under mpirun, the end of standard input cannot be told from the start of a stop for 3 s.
+  same command with the same input. Comparing only what such a pipe holds at the start would depend on how fast its writer is, and would refuse jobs that
+  take their work from a queue. Under mpirun, the end of standard input cannot be told from the start of a stop for 3 s.
 
 ## Bugs of the glances
 
@@ -38,7 +39,7 @@
 | A second wrong standard input passed | A change to the refused one erased the glance | Changes to a refused input do not count | `test_a_refused_standard_input_*` |
 
 - **Cost:** Every host reads up to 80 MB of each inherited file when a job resumes, and rank 0's does so twice.
-- **Left:** `stand-in-locked`: a trap is another file, so a lock on it excludes nobody else. No fix was tried. Where a file cannot be mapped, or
+- **Left:** A trap is another file, so a lock on it excludes nobody else: see [stand-in-locked.md](stand-in-locked.md). Where a file cannot be mapped, or
   `process_vm_readv` is forbidden, a glance is still an ordinary read.
 
 ## One changed descriptor made a takeover refuse the others

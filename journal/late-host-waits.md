@@ -13,4 +13,10 @@
 ## After a failure
 
 An independent tester of the launcher found that a host which misses the end of a failed job waits until it gives up, even with a shared folder.
-Only a finished run leaves a note. No fix was tried, and this is the known issue `late-host-after-failure`.
+Only a finished run left a note.
+
+- **Fix:** A failed run leaves one too, with its status. A launcher that had joined that very run ends with it.
+- **Test:** `launch.elsewhere`: `test_a_launcher_that_sleeps_through_a_failure_ends_with_its_status`.
+- **Cost:** A small file after a failure or a stop.
+- **Left:** `late-host-after-failure`. The same command resumes a failed job, so a launcher that starts after the failure has the same command, disk
+  and note as the first host of the next run. Ending it would break every resume whose hosts arrive more than 5 s apart.

@@ -20,5 +20,7 @@
 - **Cost:** Such a restart ends the job with 1, where a replay of the end would let it go on. Nothing tells when a rank has seen an end.
 - **Tried:** Binding each attempt to the last end. That stops a rank which follows one writer after another whenever one writes during a restart. So
   `replay-joins-writers` is left.
+- **Set aside:** Replaying each end as a pause. A read that finds the end raises no event, so the length of the pause would be a guess. A slow rank
+  would still miss an end that it had seen, and could see one that it had missed.
 - **Left:** `several-writers-cannot-resume`. The list of inputs does not say where a writer ended, so a launcher that waited for another would hang on a
   shorter input. No fix was tried.

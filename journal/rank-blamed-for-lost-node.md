@@ -23,3 +23,6 @@
 - **Cost.** None.
 - **Left.** `failure-beside-lost-node`. A node's death makes other ranks' workers die, and the launcher may see those ranks fail first, so the
   order of its news does not tell the two cases apart.
+- **Set aside,** for both open issues: blaming a rank only if its node has fenced no process during the attempt. A worker that attaches to an attempt
+  that has ended kills itself, and a rank may fail because a connection of its own to another rank broke. Neither is a fence, so jobs that have only
+  lost a node would end. And a rank that really fails gets its own workers fenced, so it would be restarted.

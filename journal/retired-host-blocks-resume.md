@@ -5,7 +5,15 @@
 - **Cause:** The launcher refused before it started the nodes, which still kept pages.
 - **Fix:** It runs them until the cluster is healthy without them, or has stopped, and says which. A first version took any serving shard for a
   sign of life, and never ended where three retired hosts kept some by themselves. A second left while a late host kept some
-  shards from serving. Only service by all shards now shortens its wait, so it stays until it gives up if it has never seen that. This is the known issue `retired-host-stays`: a launcher that has
-  missed the others' visit sees what one sees whose others are late, and leaving early would make those wait.
+  shards from serving. Only service by all shards now shortens its wait, so it stayed until it gave up if it had never seen that.
 - **Test:** `launch.retired`.
 - **Cost:** Given alone on a retired host, the command waits for the others as on any host.
+
+## It stayed after a visit that it had missed
+
+- **Cause:** A launcher that has missed the others' visit sees what one sees whose others are late, and leaving early would make those wait.
+- **Fix:** In a cluster with retired hosts, a launcher that has been served changes a note as it leaves. If the note changes while a retired host
+  waits, and no working host answers, that shortens its wait as service does.
+- **Test:** `launch.retired`: `test_nor_does_one_stay_that_has_missed_the_others_short_visit`.
+- **Cost:** A small file, which a retired host reads four times in a lease.
+- **Left:** `retired-host-stays`, where hosts share no folder for notes.

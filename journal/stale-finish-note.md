@@ -8,5 +8,12 @@
 - **Fix.** A launcher that joins an active run removes a note that says that this run has finished.
 - **Test.** `test_a_finish_is_forgotten_when_a_backup_has_that_run_again` in `tests/launch/test_moves.py`.
 - **Cost.** None.
-- **Still open.** A tester of this change delayed the reading of the note by 25 s. The run finished meanwhile, and the launcher removed the true note, since its job record was older.
-  Reading the note before the record should mend that. It has no test.
+
+## A launcher that was held up removed a true note
+
+- **Found by** an independent tester of that fix, who delayed the reading of the note by 25 s.
+- **Showed as** a host that waited until it gave up, although the job had finished meanwhile.
+- **Cause.** The launcher judged the note by a job record that was older than the note. The removal at the start of the ranks did the same.
+- **Fix.** In both places, a launcher that finds a note reads the record again, and removes the note only if a run is still active.
+- **Test.** `launch.elsewhere`: `test_so_is_one_that_is_held_up_as_it_joins_until_the_others_have_gone`.
+- **Cost.** One more read of the record where there is a note.

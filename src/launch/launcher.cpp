@@ -77,7 +77,7 @@ Result<Ending> Launcher::run() {
       if (advanced.error() == Outcome::invalid) result_ = fail(last_error());
       waiting_for_ = connection_ != nullptr ? "the cluster to serve" : wait_for_own_nodes();
       pause_ = retry_pause;
-      if (!result_) look_for_missed_finish();
+      if (!result_) look_for_missed_end();
     }
     // A success counts only once the record has it, so that is waited for like anything else.
     if (!result_ && own_ending_ && own_ending_->status != 0 && boot_time() > own_ending_deadline_)
@@ -167,11 +167,17 @@ void Launcher::note_wait() {
     result_ = fail(patient.error());
 }
 
-void Launcher::look_for_missed_finish() {
+void Launcher::look_for_missed_end() {
   if (boot_time() - served_at_ < time_to_serve || told_of_finish_) return;
   served_at_ = boot_time();
-  const std::optional<std::uint32_t> run = whereabouts_.finished_run(site_);
-  if (!run || (run_ != 0 && run != run_) || 2 * reports_from(site_, hosts_).size() > hosts_.size()) return;
+  const auto end = whereabouts_.noted_end(site_);
+  // A launcher that has joined no run may be the first to resume one that has failed.
+  if (!end || (run_ != 0 ? end->run != run_ : end->status != 0)) return;
+  if (2 * reports_from(site_, hosts_).size() > hosts_.size()) return;
+  if (end->status != 0) {
+    result_ = Ending{end->status, "it failed while this host was away; see the other hosts for the cause"};
+    return;
+  }
   // With these options the command may as well mean the next run, whose other hosts are late.
   told_of_finish_ = run_ == 0 && (order_.fresh || order_.resume);
   if (told_of_finish_)
@@ -231,18 +237,29 @@ Tried<> Launcher::advance() {
 Tried<> Launcher::seek_admission() {
   const auto verdict = admission_.seek(*connection_, record_);
   JOB_TRY(verdict);
-  std::visit(Overloaded{[&](Admission::Join) { join_run(); },
+  Tried<> joined;
+  std::visit(Overloaded{[&](Admission::Join) { joined = join_run(); },
                         [&](Admission::AskAgain later) { pause_ = later.after; },
                         [&](Admission::Ended) { result_ = Ending{record_.status, record_.reason.get()}; },
                         [&](const Error& refusal) { result_ = fail(refusal); }},
              *verdict);
+  return joined;
+}
+
+// Only a record that is read after the note shows that the note is not of this run's end.
+Tried<> Launcher::forget_earlier_end() {
+  if (!whereabouts_.has_noted_end(site_)) return {};
+  const auto latest = job::read_record(*connection_, call_timeout_);
+  JOB_TRY(latest);
+  if (latest->active()) whereabouts_.forget_end(site_);
   return {};
 }
 
-void Launcher::join_run() {
-  run_ = record_.run;
+Tried<> Launcher::join_run() {
   // A folder that is put back from a backup uses the numbers of runs again.
-  if (record_.active() && whereabouts_.finished_run(site_) == run_) whereabouts_.forget_finish(site_);
+  if (const auto end = whereabouts_.noted_end(site_); end && end->run == record_.run)
+    JOB_TRY(forget_earlier_end());
+  run_ = record_.run;
   auto presence = job::show_presence_here(site_.folder.root, run_);
   if (presence) {
     presence_ = std::move(*presence);
@@ -257,6 +274,7 @@ void Launcher::join_run() {
     attempt_.emplace(supervisor_, record_.attempt, call_timeout_);
     attempt_->lose(fmt::format("host {} was restarted", site_.config.hosts[raw(self_)].address));
   }
+  return {};
 }
 
 Tried<> Launcher::follow_newer_run() {
@@ -268,7 +286,7 @@ Tried<> Launcher::follow_newer_run() {
   } else if (next && is_same_run(record_, order_) && !record_.unlaunched) {
     attempt_.reset();
     input_watch_.reset();
-    join_run();
+    return join_run();
   } else {
     result_ = fail("another run has taken over the cluster while this host was out of touch");
   }
@@ -357,6 +375,7 @@ Tried<> Launcher::take_up_attempt() {
   }
   pause_ = {};
   const std::uint32_t attempt = record_.attempt;
+  JOB_TRY(forget_earlier_end());
   const bool has_rank_zero = own_nodes_[raw(placement.front())];
   if (has_rank_zero) JOB_TRY(agree_on_input());
   if (!record_.runs(attempt)) return {};
@@ -371,7 +390,6 @@ Tried<> Launcher::take_up_attempt() {
     return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
   };
   attempt_.emplace(supervisor_, attempt, call_timeout_);
-  whereabouts_.forget_finish(site_);
   if (record_.attempts == 1) whereabouts_.note_visit(site_);
   if (const job::NodeSet missing = needed & ~situation_.up; missing.any()) {
     attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
@@ -471,9 +489,11 @@ void Launcher::take_leave() {
   const bool seen_the_end = run_ != 0 && record_.run == run_ && !record_.active();
   if (record_.last_job.finished || (seen_the_end && !record_.has_checkpoint)) whereabouts_.forget_hosts();
   depart({}, seen_the_end ? 2 * call_timeout_ : Duration{});
-  if (seen_the_end && record_.state == State::finished &&
+  if (seen_the_end && record_.state != State::abandoned &&
       (all_departed_ == false || record_.launchers.count() < hosts_.size()))
-    whereabouts_.note_finish(site_, run_);
+    whereabouts_.note_end(site_,
+                          {run_, record_.state == State::finished ? 0 : std::max<int>(record_.status, 1)});
+  if (record_.run != 0) whereabouts_.note_leave(site_);
   if (run_ != 0 && hosts_.size() > 1 && (situation_.up & ~situation_.adopted).any())
     std::this_thread::sleep_for(time_to_linger);
 }

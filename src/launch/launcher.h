@@ -55,11 +55,12 @@ class Launcher {
   void depart(Duration time_for_ranks, Duration time_for_hosts);
   [[nodiscard]] std::string wait_for_own_nodes() const;
   void note_wait();
-  void look_for_missed_finish();
+  void look_for_missed_end();
 
   job::Tried<> advance();
   job::Tried<> seek_admission();
-  void join_run();
+  job::Tried<> join_run();
+  job::Tried<> forget_earlier_end();
   job::Tried<> follow_newer_run();
   job::Tried<> offer_own_nodes();
   job::Tried<> start_attempt();

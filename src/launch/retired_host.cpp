@@ -1,6 +1,8 @@
 #include "launch/retired_host.h"
 
+#include "launch/deadlock_check.h"
 #include "launch/link.h"
+#include "launch/story.h"
 #include "system/clock.h"
 
 namespace fdsm::launch {
@@ -12,8 +14,13 @@ constexpr int leases_without_service = 15;
 
 }  // namespace
 
-bool keep_until_relieved(Supervisor& supervisor, Duration patience) {
-  const ClusterConfig& config = supervisor.site().config;
+bool keep_until_relieved(Supervisor& supervisor, const Whereabouts& whereabouts, Duration patience) {
+  const Site& site = supervisor.site();
+  const ClusterConfig& config = site.config;
+  const Duration grace = leases_without_service * config.lease;
+  std::string last_leave = whereabouts.last_leave(site);
+  say("{} is retired, so it takes no ranks. Its nodes run until their pages have moved",
+      config.hosts[raw(site.host())].address);
   Link link{supervisor};
   for (Time deadline = boot_time() + patience; boot_time() < deadline;) {
     const std::uint64_t seen = supervisor.wakeup().count();
@@ -23,7 +30,13 @@ bool keep_until_relieved(Supervisor& supervisor, Duration patience) {
     const Answer answer = node != nullptr ? node->call(call::Survey{}, call_timeout_for(config)) : Answer{};
     if (const auto* health = std::get_if<Health>(&answer.report)) {
       if (is_healthy(*health)) return true;
-      if (health->serving == health->shards) deadline = boot_time() + leases_without_service * config.lease;
+      if (health->serving == health->shards) deadline = boot_time() + grace;
+    }
+    // The others may have come and gone between two looks.
+    if (std::string leave = whereabouts.last_leave(site);
+        leave != last_leave && reports_from(site, working_hosts(config)).empty()) {
+      last_leave = std::move(leave);
+      deadline = std::min(deadline, boot_time() + grace);
     }
     supervisor.wakeup().await(seen, config.lease / 4);
   }

@@ -2,11 +2,13 @@
 #pragma once
 
 #include "launch/supervisor.h"
+#include "launch/whereabouts.h"
 
 namespace fdsm::launch {
 
 /// True once the cluster no longer needs this host's nodes. False if it has stopped first, has not begun to
 /// serve within `patience`, or a signal has come.
-[[nodiscard]] bool keep_until_relieved(Supervisor& supervisor, Duration patience);
+[[nodiscard]] bool keep_until_relieved(Supervisor& supervisor, const Whereabouts& whereabouts,
+                                       Duration patience);
 
 }  // namespace fdsm::launch

@@ -63,9 +63,7 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   const auto supervisor = Supervisor::start(site, program, !options.keep_nodes_down, **guardian);
   FDSM_TRY(supervisor);
   if (std::ranges::count(working_hosts(site.config), site.host()) == 0) {
-    say("{} is retired, so it takes no ranks. Its nodes run until their pages have moved",
-        site.config.hosts[raw(site.host())].address);
-    return fail(keep_until_relieved(**supervisor, options.limits.give_up_after)
+    return fail(keep_until_relieved(**supervisor, whereabouts, options.limits.give_up_after)
                     ? "the cluster no longer needs this host"
                     : "the cluster may still need this host; start it with the others until `fdsm status` "
                       "says healthy");

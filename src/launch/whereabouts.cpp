@@ -1,5 +1,6 @@
 #include "launch/whereabouts.h"
 
+#include <random>
 #include <set>
 #include <sstream>
 
@@ -117,27 +118,45 @@ void Whereabouts::note_visit(const Site& site) const {
   }
 }
 
-void Whereabouts::note_finish(const Site& site, std::uint32_t run) const {
-  if (!place_.empty()) (void)write_private_file(finish_note(site), fmt::format("{} {}\n", job_, run));
+void Whereabouts::note_end(const Site& site, RunEnd end) const {
+  if (!place_.empty())
+    (void)write_private_file(end_note(site), fmt::format("{} {} {}\n", job_, end.run, end.status));
 }
 
-void Whereabouts::forget_finish(const Site& site) const {
-  if (!place_.empty()) ::unlink(finish_note(site).c_str());
+void Whereabouts::forget_end(const Site& site) const {
+  if (!place_.empty()) ::unlink(end_note(site).c_str());
 }
 
-std::optional<std::uint32_t> Whereabouts::finished_run(const Site& site) const {
+bool Whereabouts::has_noted_end(const Site& site) const {
+  return !place_.empty() && ::access(end_note(site).c_str(), F_OK) == 0;
+}
+
+std::optional<Whereabouts::RunEnd> Whereabouts::noted_end(const Site& site) const {
   if (place_.empty()) return std::nullopt;
-  std::istringstream note{read_file(finish_note(site)).value_or("")};
+  std::istringstream note{read_file(end_note(site)).value_or("")};
   std::string job;
-  std::uint32_t run = 0;
-  return note >> job >> run && job == job_ ? std::optional{run} : std::nullopt;
+  RunEnd end;
+  return note >> job >> end.run >> end.status && job == job_ ? std::optional{end} : std::nullopt;
+}
+
+void Whereabouts::note_leave(const Site& site) const {
+  if (!place_.empty() && std::ranges::any_of(site.config.hosts, &HostConfig::retired))
+    (void)write_private_file(leave_note(site), fmt::format("{:x}\n", std::random_device{}()));
+}
+
+std::string Whereabouts::last_leave(const Site& site) const {
+  return place_.empty() ? "" : read_file(leave_note(site)).value_or("");
 }
 
 fs::path Whereabouts::hosts_note() const {
   return place_ / fmt::format(".fdsm-unfinished-{:016x}", digest_of({job_, name_}));
 }
 
-fs::path Whereabouts::finish_note(const Site& site) const {
+fs::path Whereabouts::leave_note(const Site& site) const {
+  return place_ / fmt::format(".fdsm-left-{:016x}", site.config.id);
+}
+
+fs::path Whereabouts::end_note(const Site& site) const {
   return place_ / fmt::format(".fdsm-finished-{:016x}", site.config.id);
 }
 

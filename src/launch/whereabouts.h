@@ -23,16 +23,28 @@ class Whereabouts {
   /// The job runs. Such notes show later whether hosts share their folder, and which tries have been here.
   void note_visit(const Site& site) const;
 
-  /// Some host has not seen that run finish.
-  void note_finish(const Site& site, std::uint32_t run) const;
-  void forget_finish(const Site& site) const;
-  /// That run, if it was of this job.
-  [[nodiscard]] std::optional<std::uint32_t> finished_run(const Site& site) const;
+  struct RunEnd {
+    std::uint32_t run = 0;
+    int status = 0;
+  };
+  /// Some host has not seen that run end.
+  void note_end(const Site& site, RunEnd end) const;
+  void forget_end(const Site& site) const;
+  /// Of whichever job.
+  [[nodiscard]] bool has_noted_end(const Site& site) const;
+  /// If it was of this job.
+  [[nodiscard]] std::optional<RunEnd> noted_end(const Site& site) const;
+
+  /// For retired hosts, if there are any: a launcher that the cluster has served is leaving.
+  void note_leave(const Site& site) const;
+  /// It changes with each such leave.
+  [[nodiscard]] std::string last_leave(const Site& site) const;
 
  private:
   [[nodiscard]] std::filesystem::path hosts_note() const;
   [[nodiscard]] std::filesystem::path visitors_note() const { return place_ / ".fdsm-visitors"; }
-  [[nodiscard]] std::filesystem::path finish_note(const Site& site) const;
+  [[nodiscard]] std::filesystem::path end_note(const Site& site) const;
+  [[nodiscard]] std::filesystem::path leave_note(const Site& site) const;
 
   const Order& order_;
   std::filesystem::path place_;  ///< Empty if no notes are kept.

@@ -396,12 +396,31 @@ class Streams(HostsTest):
         feeds = [f"mkdir -p work; echo {text} >lock; exec 9<lock; cd work; exec @" for text in "12"]
         self.assertEqual(self.resume_with(*feeds, script, self.command(1)[:-1]), 0)
 
-    def test_a_rank_locks_an_inherited_file_whose_contents_have_changed(self) -> None:
-        script = f"flock 9; ls -l /dev/fd/9 >.locked; {DEAF}"
+    def file_behind(self, lock: str) -> str:
+        """What a rank locks, if the job resumes after the file has changed."""
+        script = f"{lock}; ls -l /dev/fd/9 >.locked; {DEAF}"
         feeds = [f"mkdir -p work; echo {text} >lock; exec 9<lock; cd work; exec @" for text in "12"]
         self.assertEqual(self.resume_with(*feeds, script, self.command(1)[:-1]), 0)
+        return (self.folder / "work/.locked").read_text()
+
+    def test_a_rank_locks_an_inherited_file_whose_contents_have_changed(self) -> None:
+        self.assertRegex(self.file_behind("flock 9"), "/lock$")
+
+    def test_even_if_it_has_not_locked_it_before(self) -> None:
+        file = self.file_behind('test ! -e "$1" || flock 9')
         with known_issue("stand-in-locked"):
-            self.assertRegex((self.folder / "work/.locked").read_text(), "/lock$")
+            self.assertRegex(file, "/lock$")
+
+    def test_a_locked_file_that_is_read_or_locked_for_reading_is_still_compared(self) -> None:
+        mapper = f'{sys.executable} -c "import mmap; mmap.mmap(7, 0, prot=mmap.PROT_READ)[0]"'
+        for feed, reader in [
+            ("seq 3 >in; exec 7<in; head -n # <&7; exec @", "flock 7; sleep 0.2; cksum <&7"),
+            ("echo # >in; exec @ 7<in", f"flock -s 7; {mapper}"),
+            ("echo # >in; exec 7<in; flock 7; exec @", mapper),
+        ]:
+            with self.subTest(feed=feed, reader=reader):
+                feeds = feed.replace("#", "1"), feed.replace("#", "2")
+                self.assert_resumes_only_with(*feeds, f"{reader}; {DEAF}", self.command(1)[:-1])
 
     def test_a_job_resumes_if_it_has_written_to_a_file_that_it_reads_through_a_descriptor(self) -> None:
         (self.folder / "log").write_text("1\n")

@@ -7,6 +7,7 @@ import signal
 import sys
 import tempfile
 import time
+import tomllib
 import unittest
 from unittest import mock
 
@@ -222,6 +223,22 @@ class Elsewhere(HostsTest):
         self.miss_the_end()
         self.assertIn("job has finished", self.launch(4, 2, "--give-up-after", "20s").finish()[1])
 
+    def test_so_is_one_that_is_held_up_as_it_joins_until_the_others_have_gone(self) -> None:
+        self.list_hosts(5)
+        hosts = [self.launch(host, 2) for host in range(5)]
+        hosts[0].await_line("passed")
+        hosts[4].process.kill()
+        hosts[3].await_line("was lost")
+        settings = tomllib.loads((self.dir_of(0) / "cluster.toml").read_text())
+        note = self.folder / f".fdsm-finished-{settings['id']}"
+        os.mkfifo(note)
+        late = self.launch(4, 2, "--give-up-after", "20s")
+        with open(note, "w") as slow_disk:
+            self.finish(*hosts[:4])
+            self.assertTrue(note.is_file())
+            slow_disk.write(note.read_text())
+        self.assertIn("job has finished", late.finish()[1])
+
     def test_the_next_job_waits_for_its_hosts_although_the_last_had_lost_one(self) -> None:
         self.list_hosts(5)
         self.miss_the_end()
@@ -238,6 +255,20 @@ class Elsewhere(HostsTest):
         self.assertEqual(status, 1, output)
         with known_issue("late-host-without-shared-key-folder"):
             self.assertIn("job has finished", output)
+
+    def test_a_launcher_that_sleeps_through_a_failure_ends_with_its_status(self) -> None:
+        self.list_hosts(5)
+        hosts = [self.launch(host, 2, "--give-up-after", "20s") for host in range(5)]
+        hosts[0].await_line("passed")
+        eventually((self.dir_of(4) / "launcher-4.session").exists, "it had joined")
+        hosts[4].process.send_signal(signal.SIGSTOP)
+        try:
+            os.kill(rank_pid(self.dir_of(0), 0), signal.SIGUSR1)
+            self.assertEqual([host.finish()[0] for host in hosts[:4]], [128 + signal.SIGUSR1] * 4)
+        finally:
+            hosts[4].process.send_signal(signal.SIGCONT)
+        status, output = hosts[4].finish()
+        self.assertEqual(status, 128 + signal.SIGUSR1, output)
 
     def test_and_if_the_job_has_failed(self) -> None:
         self.list_hosts(5)
