@@ -17,6 +17,7 @@ and the column [like a transposed row of components](fortran-transposed-componen
 | `write` | A strided section of a polymorphic array comes as a copy of the declared type's parts, just like a section of that type. Only `bytes` beyond that copy could be refused |
 
 `write` is the nearest to a gain: the descriptors of some 40 forms were compared, and no other was unclear. A compiler's temporary has lower bounds of 0, and its elements lie in a row whatever its strides say.
+But the compiler would then copy every strided section that is written, and with `-Ofast` a large one would overrun the stack. That is commoner than a pointer to a component.
 
 **Tried:** taking a descriptor that is not on the thread's stack for a whole pointer, or a whole array. That helped no form: the caller builds a new one on its stack for those too.
 A pointer argument would get the pointer's own, but a generic name cannot choose between that and an ordinary argument.

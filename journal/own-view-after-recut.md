@@ -13,6 +13,9 @@ one, since the block has one address. Refusing the opening would break programs 
 Turning each array that was handed out into a read-only private copy, with `__setstate__`, left its slices on the block, where they showed other cells: NumPy has no list of them.
 A second address for the new tile was not built. The node would need a map of addresses for each process, and a cell's offset would no longer be its distance from the block's start.
 
+**Considered:** refusing only a second cut by a handle that has a tile of the array. No call closes a tile, so that would refuse every program that changes its halo, which 0.2.0's manual allows,
+and the pointers to a plain array would still be wrong.
+
 **Test.** `test_a_process_own_earlier_tile_shows_no_other_cells`, whose last check is expected to fail.
 
 **Cost.** None.
