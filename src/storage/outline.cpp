@@ -16,6 +16,9 @@ struct Prefix {
 
 /// Enough for a segment of whole pages.
 constexpr std::size_t first_read = 32 << 10;
+/// After these no read is tried again, or a file that is unreadable throughout would hold up a start for
+/// long.
+constexpr std::uint32_t most_failed_reads = 8;
 
 /// How much of a piece is kept. It looks at no more than that.
 std::size_t kept_of(std::span<const std::byte> piece) {
@@ -126,6 +129,14 @@ std::uint32_t Outline::segments() {
   return round_up(size, slot_size()) / slot_size();
 }
 
+bool Outline::read_bytes(std::uint64_t offset, std::span<std::byte> bytes) {
+  const bool patient = failed_reads_ < most_failed_reads;
+  if (attempt([&] { patient ? device_->read_patiently(offset, bytes) : device_->read(offset, bytes); }))
+    return true;
+  ++failed_reads_;
+  return false;
+}
+
 std::vector<Outline::Sketch> Outline::read(std::uint32_t segment) {
   std::vector<std::byte> slot;
   const auto read_up_to = [&](std::uint64_t end) {
@@ -133,7 +144,7 @@ std::vector<Outline::Sketch> Outline::read(std::uint32_t segment) {
     if (end <= known) return true;
     if (end > slot_size()) return false;
     slot.resize(std::min(slot_size(), std::max({end, 2 * known, first_read})));
-    return attempt([&] { device_->read(segment * slot_size() + known, std::span(slot).subspan(known)); });
+    return read_bytes(segment * slot_size() + known, std::span(slot).subspan(known));
   };
   std::vector<Sketch> sketches;
   std::uint64_t position = geometry_.start_of(segment);

@@ -59,6 +59,7 @@ class Outline {
   void sketch(std::span<const std::byte> frame, std::vector<std::byte>& to) const;
   void write(std::uint64_t offset, std::vector<std::byte> sketches, const AwaitRoom& await_room = {});
   void note_gap(std::uint32_t segment, const std::system_error& error, bool urgent);
+  [[nodiscard]] bool read_bytes(std::uint64_t offset, std::span<std::byte> bytes);
   /// Those that follow one another from the segment's start.
   [[nodiscard]] std::vector<Sketch> read(std::uint32_t segment);
   void redraw(const Sketch& sketch, std::span<std::byte> frame) const;
@@ -70,6 +71,7 @@ class Outline {
   std::set<std::uint32_t> gaps_;
   std::map<std::uint32_t, std::system_error> urgent_;  ///< Some of those.
   std::set<std::uint32_t> unsynced_;
+  std::uint32_t failed_reads_ = 0;
 };
 
 }  // namespace fdsm::storage

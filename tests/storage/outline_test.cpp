@@ -261,6 +261,19 @@ TEST_F(Outlined, NoFrameVouchesForOneThatItLacks) {
   EXPECT_TRUE(rebuilt().has_value());
 }
 
+TEST_F(Outlined, AReadErrorThatPassesDoesNotCostTheLog) {
+  write_pages(0);
+  const Image sound = folder.log.image;
+  for (int failing = 0; failing < 4; ++failing) {
+    folder.log.image = sound;
+    outline.before = [left = failing](SimulatedDisk::Call call) mutable {
+      if (call == SimulatedDisk::Call::read && left-- == 0)
+        throw std::system_error(EIO, std::generic_category());
+    };
+    EXPECT_TRUE(survives_wide_damage()) << failing;
+  }
+}
+
 TEST_F(Outlined, WhatAFailedSyncDroppedIsWrittenAgain) {
   fail_syncs_with(EIO);
   Catalogue written = write_pages(0);
