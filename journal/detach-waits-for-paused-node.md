@@ -2,7 +2,8 @@
 
 - **Found by:** A run of `FailedDetach.*` on a loaded machine, which hung once. 2,000 repeats did not.
 - **How it showed:** The test pauses the node just after a store, and resumes it once the detach has timed out. The node was found still paused.
-- **Cause:** By reading only. `Reach::revoke` waits until the node has left the call that it is making on the mapping, or that call could reach the next mapping at this address. The node can be paused there just after it has woken a thread.
-- **Fix:** None. The wait could move to the next `fdsm_map`, if the address stayed reserved until then. The test now makes one round trip before the pause, since it is about what follows a failed detach.
-- **Test:** None: nothing can pause a node at that point on purpose.
-- **Cost:** None.
+- **Cause:** The detach waited until the node had left the call that it was making on the mapping, or that call could reach the next mapping at this address. A map that timed out waited likewise.
+- **Fix:** After 0.1 s the wait moves to the next `fdsm_map`, under that call's timeout. The library sends the node one byte and keeps a copy of the socket.
+  The kernel counts the byte until the node has read it or died, even after the link is shut down. Meanwhile the node's call finds no watched mapping, and fails.
+- **Test:** `HandlesOfANodeStoppedInAChange.*` stops the node at that system call with `ptrace`, and hangs every time without the fix. `FailedDetach.*` no longer makes a round trip to avoid that point.
+- **Cost:** Such a detach leaves one descriptor until the next map, which is refused if the program has closed it.

@@ -16,4 +16,5 @@
 - **Fix:** Each restore of its own excuses one more restore number. Taking the last number could excuse another's restore that is under way. A handle on the mapping's node saves through its own link.
 - **Test:** `FailedDetach.IsMadeGoodAfterARestoreOfItsOwn`, `FailedDetach.TellsALaterRestoreFromItsOwn` and `FailedDetachWithNoNewLink.*`.
 - **Cost:** None.
-- **Open:** `failed-detach-fences-without-loss`. With no new link, another's restore before the stores still fences, since the node's account went with the old link. So does a sync through another node when the socket cannot be opened.
+- **Open:** `failed-detach-fences-without-loss`. A sync through another node fences when the first one's socket cannot be opened, since nothing can be learnt of the stores.
+  Counting restores in the library is gone: [the node's account outlasts the link](accounts-ended-with-links.md).

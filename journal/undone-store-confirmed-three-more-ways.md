@@ -6,7 +6,7 @@
 - **Fix:** Only a save that goes to keepers vouches. Giving up a shard notes its dirty pages. A forebear that comes later gets an account of what is saved from then on, and the sibling found by reading, a handle that outlasts the mapping's, inherits it.
 - **Test:** `Unconfirmed.NorIfItsNode*`, `NorBecause*`, `NotByAParentThatHasAttachedLater` and `NotByAHandleThatOutlasts*`.
 - **Cost:** None.
-- **Still open:** `sync-after-exec-and-restore`. The account ends with the process's last handle. Keeping it under the process id would fence a stranger that gets that id, and keeping it for a parent that may never attach has no end.
+- **Left open then:** A sync after an `exec`, which [accounts-ended-with-links.md](accounts-ended-with-links.md) closes.
 - **Tried and taken back:** Giving a late forebear a copy of the child's account. A tester showed that this fenced a parent, on each new handle, for stores that it had synced or been fenced for,
-  since the child's own account outlasts both. So `parent-attaches-after-store` is open. A fenced handle's account is no longer asked or inherited either, and the sync that finds the loss gives `FDSM_FENCED`
+  since the child's own account outlasts both. A fenced handle's account is no longer asked or inherited either, and the sync that finds the loss gives `FDSM_FENCED`
   (`AParentsNewHandle*`, `AProcessThatWasFenced*`).

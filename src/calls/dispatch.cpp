@@ -177,11 +177,11 @@ bool Processes::confirms_stores(const Call& call) const {
 }
 
 Fate Processes::fate_of_stores(ProcessId id, Time called_at) {
+  // The fence has closed its accounts.
+  if (const auto entry = processes_.find(id); entry != processes_.end() && entry->second.fenced)
+    return Fate::undone;
   Fate fate = Fate::kept;
-  for (const ProcessId handle : kinship_.of(id)) {
-    if (handle == id || !processes_.at(handle).fenced)
-      fate = std::max(fate, unconfirmed_.fate(handle, called_at));
-  }
+  for (const ProcessId handle : kinship_.of(id)) fate = std::max(fate, unconfirmed_.fate(handle, called_at));
   // A restore of its own gives them up when it ends.
   const auto own_restore = [&](ProcessId handle) { return checkpoints_.restores_for(handle); };
   if (fate != Fate::undone) return fate;
@@ -230,8 +230,7 @@ bool Processes::advance() {
     locks_.abandon(id);
     static_cast<void>(sections_.end(id));
     if (process.gone) {
-      // A fence has told the process of its loss.
-      unconfirmed_.remove(id, process.fenced ? Kinship::Handles{} : kinship_.of(id));
+      unconfirmed_.remove(id);
       kinship_.forget(id);
       processes_.erase(id);
     }

@@ -43,6 +43,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
 
   void attach(ProcessId id);
   void relate(ProcessId id, std::uint64_t name, const Forebears& forebears, int pid);
+  void forget_pid(int pid, bool exited);
   void join(ProcessId id, const Membership& membership);
   void map(ProcessId id);
   void detach(ProcessId id);

@@ -6,17 +6,13 @@ void UnconfirmedStores::add(ProcessId process) {
   if (storers_[process].through != Storer::any) context_.ports.memory.hold_stores(process, true);
 }
 
-void UnconfirmedStores::remove(ProcessId process, const Kinship::Handles& heirs) {
+void UnconfirmedStores::remove(ProcessId process) {
   const auto gone = storers_.extract(process);
   if (gone.empty()) return;
   context_.ports.memory.hold_stores(process, false);
-  for (const ProcessId heir : heirs) {
-    if (heir == process) continue;
-    for (const auto& [maker, account] : gone.mapped().accounts) storers_[heir].accounts[maker].add(account);
-  }
-  for (auto& [forebear, storer] : storers_) {
-    const auto left = storer.accounts.extract(process);
-    if (!left.empty()) storer.accounts[forebear].add(left.mapped());
+  for (const auto& [who, account] : gone.mapped().accounts) {
+    if ((account.undone || !account.saved.empty()) && !kinship_.ends_with(who, process))
+      left_[who].fold(account);
   }
 }
 
@@ -59,21 +55,20 @@ void UnconfirmedStores::Account::add(ShardId shard, Saved next) {
   last.interval = std::max(last.interval, next.interval);
 }
 
-void UnconfirmedStores::Account::add(const Account& other) {
+// A restore reaches every shard, so one can stand for all.
+void UnconfirmedStores::Account::fold(const Account& other) {
   undone = undone || other.undone;
-  for (const auto& [shard, last] : other.saved) add(shard, last);
+  for (const auto& [shard, last] : other.saved) add(saved.empty() ? shard : saved.begin()->first, last);
 }
 
 void UnconfirmedStores::saving(const Page& page, Version version, bool to_keepers) {
   const ShardId shard = context_.layout.shard_of(page.id);
   if (version.interval < context_.era.checkpoint) return;
-  for (const auto& [process, storer] : storers_) {
+  for (auto& [process, storer] : storers_) {
     if (page.dirty > storer.through || !may_have_used(process, page)) continue;
     const Saved next{tenancies_.last_restore(shard), version.interval, context_.now, to_keepers};
-    for (auto& [other, answerable] : storers_) {
-      if (other == process || kinship_.descends(process, other))
-        answerable.accounts[process].add(shard, next);
-    }
+    for (const Kinship::Identity& who : kinship_.answerable_for(process))
+      storer.accounts[who].add(shard, next);
   }
 }
 
@@ -111,42 +106,60 @@ bool UnconfirmedStores::check(Account& account, ShardId shard, const Saved& save
 }
 
 Fate UnconfirmedStores::fate(ProcessId process, Time called_at) {
-  const auto found = storers_.find(process);
-  if (found == storers_.end()) return Fate::kept;
   bool known = true;
-  for (auto& [maker, account] : found->second.accounts) {
+  for (Account* account : accounts_of(process)) {
     // Keepers have taken a later save only if no restore had ended before the call.
-    for (const auto& [shard, saved] : account.saved)
-      known = ((saved.to_keepers && saved.at >= called_at) || check(account, shard, saved)) && known;
-    if (account.undone) return Fate::undone;
+    for (const auto& [shard, saved] : account->saved)
+      known = ((saved.to_keepers && saved.at >= called_at) || check(*account, shard, saved)) && known;
+    if (account->undone) return Fate::undone;
   }
   return known ? Fate::kept : Fate::not_known_yet;
 }
 
-bool UnconfirmedStores::has_any(ProcessId process) const {
-  const auto found = storers_.find(process);
-  return found != storers_.end() && std::ranges::any_of(found->second.accounts, [](const auto& entry) {
-           return !entry.second.saved.empty();
-         });
+bool UnconfirmedStores::has_any(ProcessId process) {
+  return std::ranges::any_of(accounts_of(process),
+                             [](const Account* account) { return !account->saved.empty(); });
 }
 
-std::vector<UnconfirmedStores::Account*> UnconfirmedStores::accounts_of(ProcessId process) {
+std::vector<UnconfirmedStores::Account*> UnconfirmedStores::accounts_of(ProcessId process,
+                                                                        bool of_its_stores) {
   std::vector<Account*> accounts;
-  for (auto& [holder, storer] : storers_) {
-    for (auto& [maker, account] : storer.accounts) {
-      if (holder == process || maker == process) accounts.push_back(&account);
+  const Kinship::Identities own = kinship_.identities(process);
+  for (const Kinship::Identity& who : own) {
+    if (const auto left = left_.find(who); left != left_.end()) accounts.push_back(&left->second);
+  }
+  for (auto& [maker, storer] : storers_) {
+    for (auto& [who, account] : storer.accounts) {
+      if (Kinship::includes(own, who) || (of_its_stores && maker == process)) accounts.push_back(&account);
     }
   }
   return accounts;
 }
 
 void UnconfirmedStores::confirmed(ProcessId process, Time by) {
-  for (Account* account : accounts_of(process))
+  for (Account* account : accounts_of(process, true))
     std::erase_if(account->saved, [by](const auto& entry) { return entry.second.at <= by; });
 }
 
 void UnconfirmedStores::given_up(ProcessId process) {
+  for (Account* account : accounts_of(process, true)) *account = {};
+}
+
+void UnconfirmedStores::fenced(ProcessId process) {
   for (Account* account : accounts_of(process)) *account = {};
+}
+
+void UnconfirmedStores::drop_checkpointed(Accounts& accounts) {
+  for (auto& entry : accounts) {
+    std::erase_if(entry.second.saved, [&](const auto& last) {
+      if (last.second.interval >= context_.era.checkpoint) return false;
+      if (check(entry.second, last.first, last.second)) return true;
+      reviewed_checkpoint_ = 0;
+      return false;
+    });
+  }
+  std::erase_if(accounts,
+                [](const auto& entry) { return !entry.second.undone && entry.second.saved.empty(); });
 }
 
 // No checkpoint is committed before every shard has run the last restore.
@@ -155,15 +168,9 @@ void UnconfirmedStores::advance() {
   if (std::exchange(reviewed_checkpoint_, checkpoint) == checkpoint) return;
   for (auto& [process, storer] : storers_) {
     tell_apart(process);
-    for (auto& entry : storer.accounts) {
-      std::erase_if(entry.second.saved, [&](const auto& last) {
-        if (last.second.interval >= checkpoint) return false;
-        if (check(entry.second, last.first, last.second)) return true;
-        reviewed_checkpoint_ = 0;
-        return false;
-      });
-    }
+    drop_checkpointed(storer.accounts);
   }
+  drop_checkpointed(left_);
 }
 
 }  // namespace fdsm

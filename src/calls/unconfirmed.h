@@ -1,6 +1,7 @@
 // The stores of processes outside the job that have been saved, but not yet confirmed to them. Another
 // process's restore may undo those, and they must then never be confirmed. Nor may they be to the
-// processes that it was forked from, whose calls answer for its stores too.
+// processes that it was forked from, whose calls answer for its stores too. So the accounts go by who must
+// answer, and not by handle: that process may have none yet, or none between two of its programs.
 #pragma once
 
 #include <map>
@@ -17,10 +18,10 @@ class UnconfirmedStores {
 
   /// The process maps the block, and has stored nothing yet.
   void add(ProcessId process);
-  /// From now on it answers for one that does, although it may not map the block itself.
-  void add_forebear(ProcessId process) { storers_.try_emplace(process); }
-  /// Those handles answer for its stores from now on.
-  void remove(ProcessId process, const Kinship::Handles& heirs = {});
+  /// Its accounts stay for those that answer for them.
+  void remove(ProcessId process);
+  /// The process of that name has exited.
+  void forget(std::uint64_t name) { left_.erase(name); }
   /// From now on it may have made any store of this node.
   void will_store(ProcessId process);
   /// It and its descendants must say when they store again. A page that is only writable shows nothing.
@@ -35,11 +36,13 @@ class UnconfirmedStores {
   [[nodiscard]] bool has_stored(ProcessId process) const {
     return storers_.contains(process) && storers_.at(process).through != 0;
   }
-  [[nodiscard]] bool has_any(ProcessId process) const;
+  [[nodiscard]] bool has_any(ProcessId process);
   /// A call has confirmed those that were saved by then.
   void confirmed(ProcessId process, Time by);
   /// It has asked for a restore itself.
   void given_up(ProcessId process);
+  /// That tells it of any loss so far.
+  void fenced(ProcessId process);
 
   /// Drops those that a checkpoint has taken in, while it can still be told that no restore came first.
   void advance();
@@ -57,20 +60,22 @@ class UnconfirmedStores {
     std::map<ShardId, Saved> saved;
 
     void add(ShardId shard, Saved next);
-    void add(const Account& other);
+    /// Keeps it small, since the one that answers for it may never come.
+    void fold(const Account& other);
   };
+  using Accounts = std::map<Kinship::Identity, Account>;  ///< By who answers for them.
   struct Storer {
     static constexpr std::uint64_t any = UINT64_MAX;
 
     std::uint64_t through = 0;  ///< Pages that became dirty later have none of its stores.
-    /// By the process that stored. Its own has also the stores of descendants that have gone.
-    std::map<ProcessId, Account> accounts;
+    Accounts accounts;
   };
 
   void tell_apart(ProcessId process);
   [[nodiscard]] bool may_have_used(ProcessId process, const Page& page) const;
-  /// Those that it answers for, and those that others hold of its stores.
-  [[nodiscard]] std::vector<Account*> accounts_of(ProcessId process);
+  /// Those that it answers for. With `of_its_stores`, also those that others hold of its process's stores.
+  [[nodiscard]] std::vector<Account*> accounts_of(ProcessId process, bool of_its_stores = false);
+  void drop_checkpointed(Accounts& accounts);
   [[nodiscard]] static bool undoes(const Rewind& last, const Saved& saved);
   /// No later one has ended. Nothing until a lease on some shard shows that.
   [[nodiscard]] std::optional<Rewind> last_restore();
@@ -82,6 +87,7 @@ class UnconfirmedStores {
   Coherence& coherence_;
   const Kinship& kinship_;
   std::map<ProcessId, Storer> storers_;
+  Accounts left_;  ///< By storers that have gone.
   std::uint32_t reviewed_checkpoint_ = 0;
 };
 

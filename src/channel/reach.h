@@ -22,7 +22,7 @@ class Reach {
   /// For the process, before it sends its userfaultfd.
   void grant(int userfault) { granted_ = name_of(userfault); }
   /// For the process, once it cannot touch the mapping. Returns when the node has finished what it had begun,
-  /// or when `wait`, which lets some time pass, says that the node is gone.
+  /// or when `wait`, which lets some time pass, returns false.
   template <class Wait>
   void revoke(Wait&& wait) {
     granted_ = 0;

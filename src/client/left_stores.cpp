@@ -1,7 +1,6 @@
 #include "client/left_stores.h"
 
 #include "client/caller.h"
-#include "core/job_record.h"
 
 namespace fdsm {
 namespace {
@@ -10,11 +9,10 @@ constexpr Timeout patience{200};
 
 }  // namespace
 
-LeftStores::LeftStores(const NodeLink& mapping, std::uint32_t restore)
+LeftStores::LeftStores(const NodeLink& mapping)
     : socket_(mapping.socket_path()),
       node_(mapping.node()),
-      safe_since_(mapping.channel().stores_safe_since),
-      restore_(restore) {
+      safe_since_(mapping.channel().stores_safe_since) {
   Outcome ignored{};
   heir_ = NodeLink::open(socket_.c_str(), ignored, patience);
   // The node learns from the first request whose link it is.
@@ -44,15 +42,9 @@ tl::expected<Era, Outcome> LeftStores::save(NodeLink& asker) const {
 
 tl::expected<Era, Outcome> LeftStores::save_through(NodeLink& link) const {
   // The node no longer knows that this process has mapped the block.
-  Answer answer = link.call(call::Sync{.whole_node = true});
-  bool restored = false;
-  if (answer.outcome == Outcome::ok && !heir_) {
-    answer = link.call(call::Read{link.layout().control_page(job::record_page)});
-    const auto record = answer.bytes ? job::JobRecord::from(*answer.bytes) : job::JobRecord{};
-    restored = !record || record->restore > restore_;
-  }
+  const Answer answer = link.call(call::Sync{.whole_node = true});
   const std::optional<Era> era = answer.outcome == Outcome::ok ? link.era() : std::nullopt;
-  if (restored || !link.usable() || Time{link.channel().stores_safe_since} != safe_since_)
+  if (!link.usable() || Time{link.channel().stores_safe_since} != safe_since_)
     return tl::unexpected{Outcome::fenced};
   if (!era) return tl::unexpected{Outcome::unavailable};
   return *era;

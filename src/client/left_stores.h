@@ -9,8 +9,8 @@ namespace fdsm {
 /// Thread-safe.
 class LeftStores {
  public:
-  /// While the mapping's link is still open. The restores up to `restore` came before the stores.
-  LeftStores(const NodeLink& mapping, std::uint32_t restore);
+  /// While the mapping's link is still open.
+  explicit LeftStores(const NodeLink& mapping);
   LeftStores(const LeftStores&) = delete;
   LeftStores& operator=(const LeftStores&) = delete;
   ~LeftStores();
@@ -27,9 +27,7 @@ class LeftStores {
   std::filesystem::path socket_;
   NodeId node_;
   Time safe_since_;
-  std::uint32_t restore_;
-  /// The node keeps its account of the stores while the process has a link. Null if it was stalled, and then
-  /// any restore may have undone them.
+  /// The socket may be out of reach later. Null if the node was stalled.
   std::unique_ptr<NodeLink> heir_;
 };
 

@@ -1,7 +1,6 @@
 #include "client/mapping.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/mman.h>
 
 #include <cstdlib>
@@ -11,6 +10,7 @@
 #include "client/interposed.h"
 #include "client/mapped_range.h"
 #include "client/sibling.h"
+#include "client/straggler.h"
 
 namespace fdsm {
 namespace {
@@ -80,6 +80,7 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
                 " bytes from 0x300000000000, is taken; a process can map through one handle at a time");
   }
   FDSM_TRY(region);
+  FDSM_TRY(straggler::outwait(in_time));
   region_ = std::move(*region);
   auto nameplate = Nameplate::of(link_).show();
   FDSM_TRY(nameplate);
@@ -133,10 +134,7 @@ Mapping::~Mapping() {
   (void)region_.set_protection(PROT_NONE);
   if (userfault_.fd() < 0) return;
   link_.channel().mapped = false;
-  link_.channel().unmaps.reach.revoke([&] {
-    pollfd node_ended{.fd = link_.socket(), .events = POLLIN};
-    return ::poll(&node_ended, 1, 1) <= 0;
-  });
+  straggler::shut_out(link_);
   userfault_.stop_watching(region_);
 }
 

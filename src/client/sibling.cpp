@@ -26,7 +26,6 @@ struct Family {
   std::atomic<NodeLink*> mapper{nullptr};
   std::atomic<std::size_t> mapper_node{0};  ///< Zero if there is none.
   std::atomic<std::size_t> mapper_cluster{0};
-  std::atomic<std::uint32_t> harmless_restore{0};  ///< The mapping has lost no store by those up to it.
 };
 
 Family family;
@@ -201,7 +200,7 @@ std::optional<Sibling::Passage> Sibling::borrow_mapping() const {
 }
 
 void Sibling::leave_stores() const {
-  auto stores = std::make_shared<const LeftStores>(link_, family.harmless_restore);
+  auto stores = std::make_shared<const LeftStores>(link_);
   const std::lock_guard lock{family.mutex};
   if (family.left == nullptr) family.left = new std::remove_pointer_t<decltype(family.left.load())>;
   family.left.load()->emplace(cluster_, std::move(stores));
@@ -368,9 +367,6 @@ void Sibling::forget_locks() const {
   for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
     if (other->cluster_ == cluster_) last = std::max(last, other->link_.channel().last_restore.load());
   }
-  // It has given up the mapping's stores so far. That excuses one restore, since the last may be another's.
-  if (std::uint32_t before = family.harmless_restore; family.mapper_cluster == cluster_ && before < last)
-    family.harmless_restore.compare_exchange_strong(before, before + 1);
   // The last may be another's, which has cut a section that began after this process's own.
   show_section();
   for (Sibling* other = family.first; other != nullptr; other = other->next_) {
@@ -397,7 +393,6 @@ void Sibling::set_mapper(NodeLink* link) {
   // Locks that were lost before there was a mapping do not stop it.
   share_fencing();
   family.mapper = link;
-  if (link != nullptr) family.harmless_restore = link->channel().last_restore.load();
   family.mapper_cluster = link == nullptr ? 0 : cluster_of(*link);
   family.mapper_node = link == nullptr ? 0 : node_of(*link);
 }

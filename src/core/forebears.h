@@ -13,9 +13,10 @@ struct Forebears {
   std::uint64_t count = 0;
 
   void add(std::uint64_t name) { names[count++ % names.size()] = name; }
+  [[nodiscard]] bool all_known() const { return count <= names.size(); }
   /// Once there are too many to remember, anyone may be among them.
   [[nodiscard]] bool include(std::uint64_t name) const {
-    return count > names.size() || std::ranges::count(names, name) != 0;
+    return !all_known() || std::ranges::count(names, name) != 0;
   }
 };
 

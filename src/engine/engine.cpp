@@ -296,6 +296,10 @@ void Engine::relate(ProcessId process, std::uint64_t name, const Forebears& fore
       [this, process, name, forebears, pid] { parts_->processes.relate(process, name, forebears, pid); });
 }
 
+void Engine::forget_pid(int pid, bool exited) {
+  parts_->inputs.emplace_back([this, pid, exited] { parts_->processes.forget_pid(pid, exited); });
+}
+
 void Engine::join(ProcessId process, Membership membership) {
   parts_->inputs.emplace_back(
       [this, process, membership = std::move(membership)] { parts_->processes.join(process, membership); });

@@ -59,6 +59,9 @@ class Engine {
   /// Those with one name are handles of one process: they share its stores and locks, and are fenced
   /// together.
   void relate(ProcessId process, std::uint64_t name, const Forebears& forebears, int pid = 0);
+  /// That pid may be another process's from now on. Until its process is known to have `exited`, it may
+  /// attach again, and answers for its stores then.
+  void forget_pid(int pid, bool exited);
   /// Makes an attached process a rank.
   void join(ProcessId process, Membership membership);
   /// The process is about to map the block.

@@ -1,7 +1,9 @@
 // Stores, locks and fencing are a process's, whichever of its handles it uses, and its children's too.
 #include <link.h>
+#include <sys/ptrace.h>
 #include <sys/random.h>
 #include <sys/syscall.h>
+#include <sys/user.h>
 
 #include <csignal>
 #include <latch>
@@ -93,7 +95,7 @@ class FailedDetach : public testing::TestWithParam<Aftermath> {
     Program::check(fdsm_checkpoint(Program{cluster, 2}, 1));
     Child program{[&] {
       std::optional<Program> other;
-      if (GetParam().attached_before) other.emplace(cluster, GetParam().node);
+      if (GetParam().attached_before) other.emplace(cluster, syncs_on.value_or(GetParam().node));
       fdsm_t* mapping = nullptr;
       void* base = nullptr;
       Program::check(fdsm_attach(cluster.socket(0).c_str(), &mapping));
@@ -101,9 +103,6 @@ class FailedDetach : public testing::TestWithParam<Aftermath> {
       after_map(mapping);
       auto* const word = static_cast<volatile std::uint64_t*>(base);
       *word = GetParam().node_stalled ? 42 : 41;
-      // A detach waits for a node that is paused while it serves that fault.
-      std::uint64_t saves = 0;
-      Program::check(fdsm_counter(mapping, "saves", &saves));
       reach(1);
       // The first may have been saved already.
       if (!GetParam().node_stalled) *word = 42;
@@ -135,6 +134,7 @@ class FailedDetach : public testing::TestWithParam<Aftermath> {
 
   LocalCluster cluster{5, "1M", {"--lease", "10s"}};
   std::function<void(fdsm_t*)> after_map = [](fdsm_t*) {};
+  std::optional<int> syncs_on;
 };
 
 void restore_through(fdsm_t* dsm) { Program::check(fdsm_restore(dsm, nullptr)); }
@@ -195,7 +195,16 @@ TEST_P(FailedDetachWithNoNewLink, IsNotFencedByARestoreBeforeItsStores) {
     Child other{[&] { restore_through(Program{cluster, 2}); }};
     wait_until([&] { return !other.running(); });
   };
+  EXPECT_EQ(sync_after([] {}), FDSM_OK);
+  EXPECT_EQ(Program(cluster, 2).read(0), 42);
+}
+
+TEST_P(FailedDetachWithNoNewLink, IsMadeGoodThroughAnotherNodeToo) {
+  const std::string socket = cluster.socket(0);
+  after_map = [&](fdsm_t*) { std::filesystem::rename(socket, socket + "-away"); };
+  syncs_on = 1;
   KNOWN_ISSUE("failed-detach-fences-without-loss", sync_after([] {}) == FDSM_OK);
+  std::filesystem::rename(socket + "-away", socket);
 }
 
 INSTANTIATE_TEST_SUITE_P(Handles, FailedDetachWithNoNewLink,
@@ -793,6 +802,78 @@ TEST(Handles, AProgramIsNotEndedAfterExecWhileItsOldMemoryLingers) {
   EXPECT_EQ(fdsm_lock(next, 7), FDSM_HOLDER_DIED);
   EXPECT_EQ(next.read(0), 4);
 }
+
+/// Lets a traced node run until it is about to write-protect a page of a program's.
+void run_to_protection(pid_t node) {
+  constexpr unsigned write_protect = 0xc018aa06;
+  constexpr std::size_t offset_of_mode = 16;
+  for (;;) {
+    int status = 0;
+    user_regs_struct registers{};
+    ASSERT_EQ(::waitpid(node, &status, __WALL), node);
+    ASSERT_EQ(::ptrace(PTRACE_GETREGS, node, nullptr, &registers), 0);
+    if (registers.orig_rax == SYS_ioctl && static_cast<unsigned>(registers.rsi) == write_protect &&
+        static_cast<long>(registers.rax) == -ENOSYS &&
+        ::ptrace(PTRACE_PEEKDATA, node, registers.rdx + offset_of_mode, nullptr) != 0)
+      return;
+    ASSERT_EQ(::ptrace(PTRACE_SYSCALL, node, nullptr, nullptr), 0);
+  }
+}
+
+/// The parameter says whether the node then dies.
+class HandlesOfANodeStoppedInAChange : public testing::TestWithParam<bool> {};
+
+TEST_P(HandlesOfANodeStoppedInAChange, DetachInTimeAndTheNextMappingWaits) {
+  const LocalCluster cluster{5, "1M", {"--lease", "30s"}};
+  Shared<std::atomic<int>> stage;
+  const auto reach = [&](int reached) {
+    *stage = reached;
+    wait_until([&] { return *stage == reached + 1; });
+  };
+  Child program{[&] {
+    const Program other{cluster, 1};
+    fdsm_t* mapping = nullptr;
+    void* base = nullptr;
+    Program::check(fdsm_attach(cluster.socket(0).c_str(), &mapping));
+    Program::check(fdsm_map(mapping, &base));
+    *static_cast<volatile std::uint64_t*>(base) = 42;
+    reach(1);
+    fdsm_set_timeout(mapping, 50);
+    while (*stage != 3) {
+      *static_cast<volatile std::uint64_t*>(base) = 42;
+      std::ignore = fdsm_sync(mapping);
+    }
+    REQUIRE(fdsm_detach(mapping) != FDSM_OK);
+    fdsm_set_timeout(other, 50);
+    REQUIRE(fdsm_map(other, &base) == FDSM_UNAVAILABLE);
+    reach(4);
+    fdsm_set_timeout(other, 0);
+    Program::check(fdsm_map(other, &base));
+    REQUIRE(GetParam() || *static_cast<volatile std::uint64_t*>(base) == 42);
+    ::_exit(0);
+  }};
+  const auto await = [&](int due) {
+    const auto limit = std::chrono::steady_clock::now() + 20s;
+    wait_until(
+        [&] { return *stage == due || !program.running() || std::chrono::steady_clock::now() > limit; });
+    return *stage == due;
+  };
+  ASSERT_TRUE(await(1)) << program.errors();
+  const pid_t node = std::stoi(read_file(cluster.folder() / "node-0" / "pid").value());
+  if (::ptrace(PTRACE_SEIZE, node, nullptr, nullptr) != 0) GTEST_SKIP() << "this user may not trace a node";
+  ::ptrace(PTRACE_INTERRUPT, node, nullptr, nullptr);
+  *stage = 2;
+  run_to_protection(node);
+  *stage = 3;
+  EXPECT_TRUE(await(4)) << program.errors();
+  if (GetParam()) ::kill(node, SIGKILL);
+  ::ptrace(PTRACE_DETACH, node, nullptr, nullptr);
+  if (GetParam()) ::waitpid(node, nullptr, __WALL);
+  ASSERT_EQ(stage->exchange(5), 4);
+  EXPECT_SUCCEEDS(program);
+}
+
+INSTANTIATE_TEST_SUITE_P(Handles, HandlesOfANodeStoppedInAChange, testing::Bool());
 
 class Children : public testing::Test {
  protected:

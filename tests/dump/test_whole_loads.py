@@ -166,6 +166,47 @@ print('confirmed', wind[0])
         self.assertNotIn("confirmed", output)
         self.assertIn("undone by a restore", output)
 
+    def expect_one_fence_after(self, store: str) -> None:
+        """`store` must go on to run `later` with no handle left."""
+        self.fdsm("load", "--array", "wind", "wind.npy")
+        later = """
+import fdsm, os, signal, sys
+print('stored')
+os.kill(os.getpid(), signal.SIGSTOP)
+for turn in 'first', 'second':
+    try:
+        with fdsm.attach(sys.argv[1]) as again:
+            again.sync()
+        print(turn, 'confirmed')
+    except fdsm.Fenced:
+        print(turn, 'fenced')
+"""
+        with python_on(self.cluster, 3, f"later = {later!r}\n{store}") as program:
+            program.await_line("stored")
+            os.waitid(os.P_PID, program.process.pid, os.WSTOPPED | os.WNOWAIT)
+            self.image("--restore")
+            output = self.go_on(program)[1]
+        self.assertIn("first fenced", output)
+        self.assertIn("second confirmed", output)
+
+    def test_nor_those_from_before_an_exec(self) -> None:
+        self.expect_one_fence_after("""
+block['wind'][0] = 5
+os.execv(sys.executable, [sys.executable, '-u', '-c', later, sys.argv[1]])
+""")
+
+    def test_nor_those_of_a_child_that_went_before_its_parent_attached(self) -> None:
+        self.expect_one_fence_after("""
+with block:
+    pass
+if os.fork() == 0:
+    own = fdsm.attach(sys.argv[1])
+    own['wind'][0] = 5
+    os._exit(0)
+os.wait()
+exec(later)
+""")
+
     def test_a_restore_fences_neither_a_reader_nor_one_that_has_synced_on_the_same_node(self) -> None:
         self.fdsm("load", "--array", "wind", "wind.npy")
         stop = "print('ready'); os.kill(os.getpid(), signal.SIGSTOP); block.sync()"

@@ -227,7 +227,59 @@ TEST_F(Unconfirmed, NorIfTheStoreWasSavedBeforeThat) {
   ASSERT_EQ(story.read(story.outside()), 7U);
   storer = &handle_named(1);
   by_another(restore());
-  KNOWN_ISSUE("parent-attaches-after-store", !confirms());
+  EXPECT_FALSE(confirms());
+}
+
+class LateParent : public Unconfirmed {
+ protected:
+  void SetUp() override {
+    Unconfirmed::SetUp();
+    Forebears forebears;
+    forebears.add(1);
+    node = storer->machine().id();
+    storer->machine().input().relate(storer->id(), 2, forebears);
+  }
+  bool a_new_handle_confirms() {
+    storer = &story.attach(node);
+    storer->machine().input().relate(storer->id(), 1, {});
+    const bool confirmed = confirms();
+    end_storer();
+    return confirmed;
+  }
+  void end_storer() {
+    storer->kill();
+    story.wait(1s);
+  }
+
+  NodeId node{};
+};
+
+TEST_F(LateParent, IsFencedOnceIfItsChildHadEnded) {
+  end_storer();
+  by_another(restore());
+  EXPECT_FALSE(a_new_handle_confirms());
+  EXPECT_TRUE(a_new_handle_confirms());
+}
+
+TEST_F(LateParent, GoesOnIfItsChildHadSynced) {
+  ASSERT_TRUE(confirms());
+  end_storer();
+  by_another(restore());
+  EXPECT_TRUE(a_new_handle_confirms());
+}
+
+TEST_F(LateParent, GoesOnIfItHadSyncedOnAnEarlierHandle) {
+  end_storer();
+  ASSERT_TRUE(a_new_handle_confirms());
+  by_another(restore());
+  EXPECT_TRUE(a_new_handle_confirms());
+}
+
+TEST_F(LateParent, GoesOnIfACheckpointHasKeptTheStore) {
+  end_storer();
+  by_another(checkpoint(2));
+  for (int times = 0; times < 3; ++times) by_another(restore());
+  EXPECT_TRUE(a_new_handle_confirms());
 }
 
 TEST_F(Unconfirmed, AParentsNewHandleIsNotFencedForWhatItHasSynced) {
@@ -275,7 +327,30 @@ TEST_F(Unconfirmed, NotAfterAnExec) {
   storer = &story.attach(machine.id());
   machine.input().relate(storer->id(), 2, {}, pid);
   by_another(restore());
-  KNOWN_ISSUE("sync-after-exec-and-restore", !confirms());
+  EXPECT_FALSE(confirms());
+}
+
+TEST_F(Unconfirmed, NorThroughAnotherNodeOfItsMachine) {
+  constexpr int pid = 77;
+  storer->machine().input().relate(storer->id(), 1, {}, pid);
+  storer->kill();
+  story.wait(1s);
+  storer = &story.attach(story.bystanders()[1]);
+  storer->machine().input().relate(storer->id(), 2, {}, pid);
+  by_another(restore());
+  KNOWN_ISSUE("exec-then-another-node", !confirms());
+}
+
+TEST_F(Unconfirmed, AStrangerThatGetsThePidGoesOn) {
+  constexpr int pid = 77;
+  Machine& machine = storer->machine();
+  machine.input().relate(storer->id(), 1, {}, pid);
+  storer->kill();
+  machine.input().forget_pid(pid, true);
+  storer = &story.attach(machine.id());
+  machine.input().relate(storer->id(), 2, {}, pid);
+  by_another(restore());
+  EXPECT_TRUE(confirms());
 }
 
 TEST_F(Unconfirmed, AParentGoesOnIfItsChildHadSynced) {
