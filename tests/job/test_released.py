@@ -1,7 +1,7 @@
 """Folders that each release left behind.
 
-In each but the last, three ranks of the stepper were killed with their launcher and nodes, in the middle of
-step 13.
+In those with a plain name, three ranks of the stepper were killed with their launcher and nodes, in the
+middle of step 13.
 """
 
 import re
@@ -13,6 +13,14 @@ from known_issue import known_issue
 from user import BUILD, FDSM, UserTest, attempt, cluster, own_subnet, python_on, run
 
 GOLDEN = Path(__file__).parent / "golden"
+# The folders named "written" know this program by its bytes.
+FAILS_ONCE = """import fdsm, sys
+block = fdsm.attach()
+step = block.restore()
+print("begins at step", step)
+block.checkpoint(step + 1)
+sys.exit(0 if step else 3)
+"""
 
 
 class Released(UserTest):
@@ -72,3 +80,32 @@ class Released(UserTest):
         repairs = self.repairs_after("block.restore()")
         with known_issue("released-checkpoint-hides-dead-holder"):
             self.assertEqual(repairs, 1)
+
+    def start_written(self, how):
+        """The job ended so, and another process then wrote a byte. Returns the job's command."""
+        (self.folder / "job.py").write_text(FAILS_ONCE)
+        self.dir = self.enterContext(cluster(self.unpack(f"release-3-written-{how}")))
+        self.assertTrue(self.has_the_byte())
+        run_here, program = [FDSM, "run", "-n", 1, "--dir", self.dir], ["--", "/usr/bin/python3", "job.py"]
+        return lambda *options: attempt(*run_here, *options, *program, cwd=self.folder)
+
+    def has_the_byte(self):
+        with python_on(self.dir, 0, "print(block.read(1 << 19, 1))") as reader:
+            status, output = reader.finish()
+        if status != 0:
+            raise RuntimeError(output)
+        return "b'x'" in output
+
+    def test_a_job_that_was_given_up_does_not_undo_a_later_write_unasked(self):
+        job = self.start_written("given-up")
+        self.assertIn("its restore would undo that", job()[1])
+        self.assertTrue(self.has_the_byte())
+        status, output = job("--resume")
+        self.assertEqual(status, 0, output)
+        self.assertIn("begins at step 1", output)
+
+    def test_nor_does_one_that_had_only_failed(self):
+        self.start_written("failed")()
+        kept = self.has_the_byte()
+        with known_issue("write-under-release-undone"):
+            self.assertTrue(kept)
