@@ -39,6 +39,7 @@ int main(int argc, char** argv) try {
               << " double sixes\n";
   }
   block.detach();
+  if (!std::cout.flush()) throw std::runtime_error("the output cannot be written");
 } catch (const std::exception& error) {
   std::cerr << "histogram: " << error.what() << '\n';
   return 1;

@@ -68,4 +68,7 @@ int main(int argc, char** argv) {
   if (leads) printf("heat=%" PRId64 " seconds=%.4f\n", heat, now() - began);
   free(next);
   check(fdsm_detach(dsm));
+  if (fflush(stdout) == 0) return 0;
+  perror("tiled_heat: standard output");
+  return 1;
 }

@@ -4,6 +4,8 @@
 #include <sstream>
 #include <vector>
 
+#include "harness/failure.h"
+
 namespace fdsm::bench {
 
 Figures& Figures::add_waits(const Histogram& waits, double batch) {
@@ -16,7 +18,7 @@ Figures& Figures::add_waits(const Histogram& waits, double batch) {
 
 void Figures::print() const {
   fmt::print("{}\n", line_);
-  std::fflush(stdout);
+  if (std::fflush(stdout) != 0) give_up("the output cannot be written");
 }
 
 std::string Figures::text(double value) {

@@ -71,6 +71,8 @@ int run_command(CLI::App& app, int argc, char** argv, const std::function<void(c
   omp_set_num_threads(1);
   try {
     run(options);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+      throw std::runtime_error("the output cannot be written");
     return 0;
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}: {}\n", app.get_name(), error.what());

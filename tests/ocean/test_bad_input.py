@@ -82,5 +82,10 @@ class BadOptions(OceanTest):
         self.assert_refused(result, "cannot write the map")
         self.assertNotIn("step", result.stderr)
 
+    def test_a_result_that_cannot_be_written_is_a_failure(self) -> None:
+        for options in (("--serial", *SHORT), ("--print-size", "4")):
+            result = run("sh", "-c", 'exec "$@" >/dev/full', "sh", OCEAN, *options)
+            self.assert_refused(result, "output cannot be written")
+
     def test_outside_a_cluster(self) -> None:
         self.assert_refused(run("env", "-u", "FDSM_SOCKET", OCEAN, *SHORT), "fdsm run", "--serial")
