@@ -31,11 +31,7 @@ went through `Release::share`, which gave it the mark that allows lending. The m
 It now goes through `Release::settle`, which differs only in setting no new mark. That costs nothing, since the next save took the mark off.
 `Lending.HoldersWriteMakesNoPageLosable*` fails without this.
 
-**A load that needs two pages starves (open).** Two holders each wrote a page in a loop, and a third process on their node loaded 8 bytes across both.
+**A load that needs two pages starves (fixed).** Two holders each wrote a page in a loop, and a third process on their node loaded 8 bytes across both.
 With syncs of 10 to 30 ms it waited 10 to 15 s, at worst until the writers stopped. At 7 ms the slowest load took 0.17 s. Puts do the same.
 Each page is hidden during its save, and `Frames::held` keeps the lower one for at most 20 ms. The disk's batches keep the two saves in opposite phases.
-A store across two such pages starved before the fix too. `KnownWaits.HoldersWritesInARowStarveNoLoadOfTwoPages` shows it.
-
-No fix has been tried. The 20 ms could stand still while the thread waits for a higher page that its own node is saving. `Memory::awaited` would have to
-name that page, and a hung disk would then hold up the lower page too. The simulator's memory holds no page for a thread that waits for another,
-as `Faulter::awaits` does, so it must learn that before the test can show such a fix.
+A store across two such pages starved before the fix too. See [load-of-two-pages-starved.md](load-of-two-pages-starved.md).

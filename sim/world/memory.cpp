@@ -156,6 +156,7 @@ Awaited FakeMemory::awaited(PageId page) {
   const auto seen = seen_running_until_.find(page);
   Awaited furthest = seen != seen_running_until_.end() && now < seen->second ? Awaited::running : Awaited::no;
   for (const Waiter& waiter : waiters_) {
+    if (waiter.lower == page) furthest = Awaited::later;
     if (waiter.page != page || !waiter.woken) continue;
     // One that is overdue has been paused.
     const bool on_its_way = now < waiter.runs_at;
@@ -206,7 +207,8 @@ const FakeMemory::Page* FakeMemory::usable(PageId id, Access access) const {
   return &page->second;
 }
 
-void FakeMemory::when_usable(Process& process, PageId page, Access access, World::Action then) {
+void FakeMemory::when_usable(Process& process, PageId page, Access access, World::Action then,
+                             std::optional<PageId> lower) {
   if (usable(process, page, access) != nullptr) {
     pages_.at(page).users.insert(&process);
     return then();
@@ -214,7 +216,7 @@ void FakeMemory::when_usable(Process& process, PageId page, Access access, World
   const bool parked = stopped(process);
   machine_.trace("process {} {} p{} access {}", raw(process.id()), parked ? "parks at" : "faults on",
                  raw(page), raw(access));
-  waiters_.push_back({&process, page, access, std::move(then), parked});
+  waiters_.push_back({&process, page, access, std::move(then), lower, parked});
   if (parked) {
     world_.count("threads parked by the deadline");
   } else {
@@ -232,7 +234,7 @@ void FakeMemory::wake(std::list<Waiter>::iterator waiter) {
     waiters_.erase(waiter);
     // The node cannot see the instruction end, and takes the thread to be running for a while longer.
     if (!woken.parked) seen_running_until_[woken.page] = world_.now() + world_.random.scaled(400us);
-    when_usable(*woken.process, woken.page, woken.access, std::move(woken.then));
+    when_usable(*woken.process, woken.page, woken.access, std::move(woken.then), woken.lower);
   });
 }
 

@@ -48,7 +48,9 @@ class FakeMemory final : public Memory {
   /// The same for one process, whose locks may stop it sooner.
   [[nodiscard]] const Page* usable(const Process& process, PageId page, Access access) const;
   /// Runs `then` in the process at an instant when the page is usable, faulting as often as it takes.
-  void when_usable(Process& process, PageId page, Access access, World::Action then);
+  /// `lower` is a page that the same instruction needs.
+  void when_usable(Process& process, PageId page, Access access, World::Action then,
+                   std::optional<PageId> lower = {});
   void store(const Process& process, Address address, std::uint64_t value);
   void forget(const Process& process);
 
@@ -62,6 +64,7 @@ class FakeMemory final : public Memory {
     PageId page;
     Access access;
     World::Action then;
+    std::optional<PageId> lower;
     bool parked = false;  ///< It waits for the deadline to rise, not for the page.
     bool woken = false;
     bool has_idle_core = false;

@@ -149,8 +149,8 @@ Eventual<Answer> Process::compare_swap(Address address, std::uint64_t expected, 
               timeout);
 }
 
-Eventual<Mapped> Process::touch(PageId page, Access access) {
-  return Eventual<Mapped>{[this, page, access](const Eventual<Mapped>::Deliver& deliver) {
+Eventual<Mapped> Process::touch(PageId page, Access access, std::optional<PageId> lower) {
+  return Eventual<Mapped>{[this, page, access, lower](const Eventual<Mapped>::Deliver& deliver) {
     const auto use = [this, page, access, deliver, since = world_.now()] {
       machine_.trace("process {} uses p{} access {}", raw(id_), raw(page), raw(access));
       machine_.cluster().require_exclusive(machine_, page, access);
@@ -158,7 +158,9 @@ Eventual<Mapped> Process::touch(PageId page, Access access) {
       const FakeMemory::Page& held = *machine_.memory().usable(page, access);
       deliver({held.bytes, held.saved});
     };
-    later(100ns, [this, page, access, use] { machine_.memory().when_usable(*this, page, access, use); });
+    later(100ns, [this, page, access, use, lower] {
+      machine_.memory().when_usable(*this, page, access, use, lower);
+    });
   }};
 }
 

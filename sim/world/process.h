@@ -53,7 +53,8 @@ class Process {
   Eventual<Answer> compare_swap(Address address, std::uint64_t expected, std::uint64_t desired,
                                 Duration timeout = {});
   /// Resumes at an instant when the access is allowed. With write access, store() may follow at once.
-  Eventual<Mapped> touch(PageId page, Access access);
+  /// `lower` is a page that the same instruction needs.
+  Eventual<Mapped> touch(PageId page, Access access, std::optional<PageId> lower = {});
   void store(Address address, std::uint64_t value);
   Eventual<bool> sleep(Duration time);
 

@@ -18,34 +18,45 @@ Task write_often(Process& process, PageId page) {
 }
 
 /// One instruction, which faults until it has both pages at once.
-Task load_across(Process& process, PageId low, PageId high, bool& loaded) {
+Task use_both(Process& process, std::array<PageId, 2> pages, Access access, bool& done) {
   do {
-    co_await process.touch(low, Access::read);
-    co_await process.touch(high, Access::read);
-  } while (process.machine().memory().usable(low, Access::read) == nullptr);
-  loaded = true;
+    co_await process.touch(pages[0], access);
+    co_await process.touch(pages[1], access, pages[0]);
+  } while (process.machine().memory().usable(pages[0], access) == nullptr);
+  done = true;
 }
 
-/// The pages' saves are slow, and go to different keepers, so they do not end together.
-bool loads_across_written_pages(bool under_lock) {
-  bool loaded = false;
+/// Two pages are written without a gap. Their saves are slow, and do not end together.
+struct WrittenPages {
+  /// Each page's writer is on the first or the second bystander.
+  WrittenPages(std::array<std::size_t, 2> places, bool under_lock, Duration latency) {
+    std::vector<Process*> writers;
+    for (std::uint32_t index = 0; index < 2; ++index) {
+      Process& writer = *writers.emplace_back(&story.attach(hosts[places.at(index)]));
+      if (under_lock) {
+        EXPECT_EQ(story.outcome(writer.call(call::Lock{{LockSpace::program, index}})), Outcome::ok);
+      }
+      EXPECT_EQ(story.outcome(writer.write({pages.at(index), 0}, 1)), Outcome::ok);
+    }
+    for (Machine& machine : story.cluster().machines()) machine.disk().latency = latency;
+    for (std::size_t index = 0; index < 2; ++index) {
+      writers[index]->start_thread(write_often(*writers[index], pages.at(index)));
+      story.wait(latency / 2);
+    }
+  }
+
+  bool used_within(Access access, Duration limit) {
+    done = false;
+    Process& user = story.map(hosts[0]);
+    user.start_thread(use_both(user, pages, access, done));
+    return story.wait_until([&] { return done; }, limit);
+  }
+
+  bool done = false;
   Story story{24, 1, 4};
-  const NodeId host = story.bystanders()[0];
-  Process& writer = story.attach(host);
-  if (under_lock) {
-    EXPECT_EQ(story.outcome(writer.call(call::Lock{{LockSpace::program, 7}})), Outcome::ok);
-  }
-  const std::array pages{PageId{0}, PageId{2 * story.cluster().layout().shard_pages()}};
-  for (const PageId page : pages) EXPECT_EQ(story.outcome(writer.write({page, 0}, 1)), Outcome::ok);
-  for (Machine& machine : story.cluster().machines()) machine.disk().latency = 50ms;
-  for (const PageId page : pages) {
-    writer.start_thread(write_often(writer, page));
-    story.wait(25ms);
-  }
-  Process& reader = story.map(host);
-  reader.start_thread(load_across(reader, pages[0], pages[1], loaded));
-  return story.wait_until([&] { return loaded; }, 10s);
-}
+  const std::vector<NodeId> hosts = story.bystanders();
+  const std::array<PageId, 2> pages{PageId{0}, PageId{2 * story.cluster().layout().shard_pages()}};
+};
 
 Task store_once(Process& process, std::uint64_t& stored) {
   co_await process.touch(Story::word.page, Access::write);
@@ -105,9 +116,42 @@ TEST(KnownWaits, StoreKeepsItsTurnWhileItsThreadHasNoProcessor) {
   KNOWN_ISSUE("store-served-out-of-turn", word_of(seen.value_or(Mapped{}).bytes, Story::word.word) != 3);
 }
 
+void expect_no_starving(Access access, std::array<std::size_t, 2> places) {
+  for (const Duration latency : {10ms, 30ms, 50ms, 100ms}) {
+    SCOPED_TRACE(fmt::format("writers on {} and {}, {} ms", places[0], places[1], latency / 1ms));
+    WrittenPages written{places, true, latency};
+    for (int round = 0; round < 10; ++round) {
+      ASSERT_TRUE(written.used_within(access, Story::bound));
+      written.story.wait(round * 37ms);
+    }
+  }
+}
+
 TEST(KnownWaits, HoldersWritesInARowStarveNoLoadOfTwoPages) {
-  EXPECT_TRUE(loads_across_written_pages(false));
-  KNOWN_ISSUE("load-of-two-pages-starves", loads_across_written_pages(true));
+  EXPECT_TRUE(WrittenPages({0, 0}, false, 50ms).used_within(Access::read, 10s));
+  expect_no_starving(Access::read, {0, 0});
+  expect_no_starving(Access::read, {0, 1});
+  expect_no_starving(Access::read, {1, 0});
+}
+
+TEST(KnownWaits, HoldersWritesInARowStarveNoStoreToTwoPages) { expect_no_starving(Access::write, {0, 0}); }
+
+TEST(KnownWaits, LoadOfTwoPagesKeepsTheLowerOnlyBrieflyIfTheHigherNeverComes) {
+  WrittenPages written{{0, 0}, true, 50ms};
+  Story& story = written.story;
+  ASSERT_TRUE(written.used_within(Access::read, Story::bound));
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    const auto seat = [&](PageId page) {
+      const View view = story.cluster().witness().view(story.cluster().layout().shard_of(page));
+      return std::ranges::count(view.seats, to, &Seat::node) != 0;
+    };
+    return from == written.hosts[0] && carries<msg::Save>(batch) && seat(written.pages[1]) &&
+           !seat(written.pages[0]);
+  });
+  story.wait(200ms);
+  ASSERT_FALSE(written.used_within(Access::read, 100ms));
+  EXPECT_EQ(story.outcome(story.attach(written.hosts[1]).write({written.pages[0], 1}, 1), Story::lease),
+            Outcome::ok);
 }
 
 // Each store is saved before the next host sees it. The bound is the one that seeds have in calm weather.
