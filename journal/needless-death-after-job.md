@@ -28,4 +28,19 @@ A later checkpoint that comes first, or more than 255 changes, can only report a
 
 **Cost.** Four bytes in a view and a record. The reason why an attempt ended is cut at 251 letters.
 
-**Still open** (`needless-death-after-two-restores`): a table that stays unread through a checkpoint and a second restore is judged by the second. A restore could wait for every table, but one unreadable lock page would then hold up every restore.
+## After two restores
+
+**Found by** reading the fix above.
+
+**How it showed.** In the simulator: the table could not be read at the first restore, and a checkpoint and a second restore followed. It also showed if the table was read between those two, since it was then stored too late for that checkpoint.
+
+**Cause.** A table was judged by the shard's last restore, and not by the first since it was stored.
+
+**Fix.** A steward remembers the restores of its shard's last eight restored checkpoints, and judges a table by the first that followed it.
+
+**Test.** `HeldAtAJobsCheckpoint.NorIfThatOneIsRestored*` and `NorIfItsTableIsLoadedBetween*` fail without it. `ButIfALaterHolder*` checks that a real cut is still reported.
+
+**Cost.** At most 128 bytes for each shard at its steward.
+
+**Still open** (`needless-death-after-two-restores`): a steward that did not serve the first restore judges by a later one, which can only report a death too many. The shard's record would need that list.
+A restore could wait for every table, but one unreadable lock page would then hold up every restore.

@@ -25,6 +25,7 @@ constexpr std::uint8_t cuttable_flag = 2;
 /// Further ones go in the version's receipts, which a lock page has no other use for.
 constexpr std::size_t entries_per_page = page_size / sizeof(Entry);
 constexpr std::size_t deaths_offset = entries_per_page * sizeof(Entry);
+constexpr std::size_t restores_remembered = 8;
 
 }  // namespace
 
@@ -92,6 +93,14 @@ void LockTables::free_all(Table& table, const Rewind& restore) {
   table.changed = std::erase_if(table.holders, uncut) != 0;
   for (auto& [id, holder] : table.holders) holder = {.after_death = true, .cuttable = true};
   table.deaths = {};
+}
+
+// That one freed the locks, even if the table could not be read, or stored again, before the next checkpoint.
+Rewind LockTables::first_restore_after(const Table& table, ShardId shard, const Rewind& last) const {
+  const auto known = restores_.find(shard);
+  if (known == restores_.end()) return last;
+  const auto first = std::ranges::upper_bound(known->second, table.restore, {}, &Rewind::number);
+  return first == known->second.end() ? last : *first;
 }
 
 void LockTables::on(Peer from, const msg::LockRequest& request) {
@@ -241,7 +250,7 @@ void LockTables::step(PageId page, Table& table) {
         decode(body, table);
         if (context_.layout.holds_program_locks(page) && table.version.interval != 0 &&
             table.restore != last.number)
-          free_all(table, last);
+          free_all(table, first_restore_after(table, context_.layout.shard_of(page), last));
         table.busy = false;
         ready_.insert(page);
       });
@@ -298,7 +307,11 @@ void LockTables::look_after_restore(ShardId shard) {
       tenancy->view.steward != context_.self)
     return;
   const View& view = tenancy->view;
-  if (std::exchange(last_restores_[shard], view.rewind.number) == view.rewind.number) return;
+  std::vector<Rewind>& restores = restores_[shard];
+  if (view.rewind.number <= (restores.empty() ? 0 : restores.back().number)) return;
+  if (!restores.empty() && restores.back().checkpoint == view.rewind.checkpoint) restores.pop_back();
+  if (restores.size() == restores_remembered) restores.erase(restores.begin());
+  restores.push_back(view.rewind);
   const Layout& layout = context_.layout;
   for (PageId page{layout.block_pages() + raw(shard)}; layout.holds_program_locks(page);
        page = PageId{raw(page) + layout.shards()}) {

@@ -83,6 +83,8 @@ class LockTables final : public Occupant {
   void make_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const;
   /// A restore has brought the table back as it was at the checkpoint.
   static void free_all(Table& table, const Rewind& restore);
+  /// The earliest since that table was stored, as far as this node knows.
+  [[nodiscard]] Rewind first_restore_after(const Table& table, ShardId shard, const Rewind& last) const;
   /// Loads the shard's tables once after each restore.
   void look_after_restore(ShardId shard);
   void follow_block(PageId page, Table& table) const;
@@ -97,7 +99,8 @@ class LockTables final : public Occupant {
   Keeper& keeper_;
   std::map<PageId, Table> tables_;
   boost::container::flat_set<PageId> ready_;
-  std::map<ShardId, std::uint32_t> last_restores_;
+  /// The last few that this node has served, oldest first, and only the last of each checkpoint.
+  std::map<ShardId, std::vector<Rewind>> restores_;
 };
 
 }  // namespace fdsm

@@ -244,6 +244,34 @@ TEST_F(HeldAtAJobsCheckpoint, NorIfThatOneIsRestoredBeforeThenToo) {
   for (const NodeId keeper : story.keepers()) story.host(keeper).disk().rot(table);
   for (const Call& call : {restore(), checkpoint(2), restore()}) ASSERT_EQ(outcome_of(call), Outcome::ok);
   for (const NodeId keeper : story.keepers()) story.host(keeper).disk().heal();
+  EXPECT_EQ(story.outcome(story.attach(story.outside()).call(call::Lock{lock}), 20s), Outcome::ok);
+}
+
+TEST_F(HeldAtAJobsCheckpoint, NorIfItsTableIsLoadedBetweenThatCheckpointAndItsRestore) {
+  const PageId table = story.cluster().layout().lock_page(lock);
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().rot(table);
+  for (const Call& call : {restore(), checkpoint(2)}) ASSERT_EQ(outcome_of(call), Outcome::ok);
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().heal();
+  story.wait(10s);
+  ASSERT_EQ(outcome_of(restore()), Outcome::ok);
+  EXPECT_EQ(outcome_of(call::Lock{lock}), Outcome::ok);
+}
+
+TEST_F(HeldAtAJobsCheckpoint, ButIfALaterHolderIsCutByTheSecondCheckpoint) {
+  ASSERT_EQ(outcome_of(restore()), Outcome::ok);
+  ASSERT_EQ(story.outcome(story.attach(story.outside()).call(call::Lock{lock})), Outcome::ok);
+  for (const Call& call : {checkpoint(2), restore()}) ASSERT_EQ(outcome_of(call), Outcome::ok);
+  EXPECT_EQ(outcome_of(call::Lock{lock}), Outcome::holder_died);
+}
+
+TEST_F(HeldAtAJobsCheckpoint, NorIfItsStewardIsLostAfterBothRestores) {
+  const Layout layout = story.cluster().layout();
+  const PageId table = layout.lock_page(lock);
+  const NodeId steward = story.cluster().witness().view(layout.shard_of(table)).steward.node;
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().rot(table);
+  for (const Call& call : {restore(), checkpoint(2), restore()}) ASSERT_EQ(outcome_of(call), Outcome::ok);
+  story.destroy(steward);
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().heal();
   const auto outcome = story.outcome(story.attach(story.outside()).call(call::Lock{lock}), 20s);
   ASSERT_TRUE(outcome == Outcome::ok || outcome == Outcome::holder_died);
   KNOWN_ISSUE("needless-death-after-two-restores", outcome == Outcome::ok);
