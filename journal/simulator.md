@@ -212,6 +212,7 @@ Seed 82287 at f8aa209 stalls for 0.181 s in calm weather, where 0.179 s are allo
 The page changes hands 140 times in it, with at most 4.4 ms between two, and more than 50 of those wait for a save. No pause is as long as a timer for failures.
 The bound does not grow with the ranks. It was left as it is. `KnownWaits.SixtyHosts*` shows the same with slower disks (`long-round-counts-as-stall`):
 each store must be saved before the next host sees it, so the round lasts at least 60 saves.
+Seeds 1074878, 1077348 and 2058747 are of that kind, with 0.19 to 0.21 s on 44 to 64 hosts. One page moves or is saved at least every 11 ms throughout, and no host saves it more than three times.
 
 ## Wrong guesses
 
