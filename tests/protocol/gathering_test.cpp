@@ -587,6 +587,32 @@ TEST_F(Gathering, AWriteGetsItsTurnAmongOverlappingCheckpointsOfItsNode) {
   EXPECT_TRUE(written->has_value());
 }
 
+TEST(CompetingCheckpoints, OneThatIsOvertakenHasItsStoresInTheOtherUnlessARestoreCameBetween) {
+  for (const bool restored : {false, true}) {
+    JobStory story;
+    const NodeId slow = story.bystanders()[0];
+    Process& rival = story.attach(story.bystanders()[1]);
+    ASSERT_EQ(story.outcome(rival.call(checkpoint(0))), Outcome::ok);
+    Process& taker = story.map(slow);
+    ASSERT_TRUE(story.store(story.map(restored ? story.bystanders()[2] : slow), 5));
+    story.lose(
+        [=](NodeId, NodeId to, const Batch& batch) { return to == slow && carries<msg::Flushed>(batch); });
+    const Pending<Answer> taken = story.begin(taker.call(checkpoint(1)));
+    ASSERT_TRUE(
+        story.wait_until([&] { return story.host(slow).engine().era().block.now == Block::keeping; }, 1s));
+    ASSERT_EQ(story.outcome(rival.call(checkpoint(2))), Outcome::ok);
+    if (restored) {
+      ASSERT_EQ(story.outcome(rival.call(restore())), Outcome::ok);
+    }
+    ASSERT_FALSE(taken->has_value());
+    story.lose_nothing();
+    ASSERT_EQ(story.outcome(taken), Outcome::ok);
+    ASSERT_TRUE(story.write(slow, 6));
+    EXPECT_EQ(story.call_from_outside(restore()).value().value, restored ? 1U : 2U);
+    EXPECT_EQ(story.read(story.outside()), 5U);
+  }
+}
+
 // Each flush of the slow node's is held up for just long enough that a later checkpoint can overtake it.
 TEST(CompetingCheckpoints, LetTheSlowerNodeWrite) {
   JobStory story;
@@ -611,7 +637,7 @@ TEST(CompetingCheckpoints, LetTheSlowerNodeWrite) {
     ASSERT_TRUE(await(Block::keeping));
   }
   if (taken->has_value()) story.finish(written, 100ms);
-  KNOWN_ISSUE("competing-checkpoints-hold-writes", written->has_value());
+  EXPECT_TRUE(written->has_value());
   EXPECT_EQ(story.outcome(taken), Outcome::ok);
   EXPECT_EQ(story.outcome(written), Outcome::ok);
 }
