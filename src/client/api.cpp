@@ -6,6 +6,7 @@
 #include "client/caller.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
+#include "client/offspring.h"
 
 namespace fdsm {
 namespace {
@@ -56,6 +57,7 @@ int fdsm_detach(fdsm_t* dsm) {
       }
       return int{raw(self.sibling.save_through_mapping())};
     });
+    if (code == FDSM_OK && self.mapping) offspring::note_confirmed();
     if (code != FDSM_OK && self.mapping) {
       const std::string cause = last_error();
       self.sibling.leave_stores();

@@ -15,6 +15,7 @@
 #include "client/inheritance.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
+#include "client/offspring.h"
 #include "client/thread_timers.h"
 
 namespace fdsm {
@@ -112,6 +113,7 @@ int epoll_pwait2(int poller, epoll_event* events, int room, const timespec* limi
 }
 
 pid_t _Fork() noexcept {  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*)
+  offspring::expect();
   const pid_t child = next_fork();
   if (child == 0) begin_child();
   return child;

@@ -10,6 +10,7 @@
 
 #include "client/interposed.h"
 #include "client/mapped_range.h"
+#include "client/offspring.h"
 #include "client/process.h"
 #include "client/thread_timers.h"
 
@@ -78,6 +79,7 @@ long checked(long number, const Arguments& arguments) {
   if (number == SYS_process_vm_readv || number == SYS_process_vm_writev)
     return copy_between_processes(number, arguments);
   if (forks(number, arguments)) {
+    offspring::expect();
     const long child = call();
     if (child == 0) begin_child();
     return child;
@@ -119,8 +121,10 @@ __attribute__((no_sanitize("address"))) int clone(int (*body)(void*), void* stac
   std::array<void*, 3> more{};
   for (void*& pointer : more) pointer = va_arg(rest, void*);
   va_end(rest);
-  if (ForkedStart start{body, argument}; body != nullptr && shares_nothing(static_cast<unsigned>(flags)))
+  if (ForkedStart start{body, argument}; body != nullptr && shares_nothing(static_cast<unsigned>(flags))) {
+    offspring::expect();
     return next_clone(ForkedStart::run, stack, flags, &start, more[0], more[1], more[2]);
+  }
   return static_cast<int>(clone_guarded(static_cast<unsigned>(flags), [&] {
     return next_clone(body, stack, flags, argument, more[0], more[1], more[2]);
   }));

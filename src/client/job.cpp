@@ -25,9 +25,9 @@ int code_of(const job::Tried<T>& tried) {
 }
 
 template <class Body>
-int by_itself(Attachment& self, JobPlace& place, Body body) {
+int by_itself(Attachment& self, JobPlace& place, bool confirms, Body body) {
   const Caller::Changes before = Caller::changes();
-  const auto passage = self.sibling.prepare_gathering();
+  const auto passage = self.sibling.prepare_gathering(confirms);
   if (!passage) return raw(passage.error());
   job::Participant alone{passage->link};
   if (place.given_up != before.of_process) alone.begin_anew();
@@ -42,14 +42,14 @@ int by_itself(Attachment& self, JobPlace& place, Body body) {
 }
 
 template <class Body>
-int as_participant(fdsm_t* dsm, Body body) {
+int as_participant(fdsm_t* dsm, bool confirms, Body body) {
   return as_one_call(dsm, [&](Attachment& self) -> int {
     auto& place = static_cast<JobPlace&>(*dsm->place);
     const std::lock_guard guard{place.one_thread};
     if (place.in_job && job::used_refused_input())
       end_process("it has read an input that its launcher refuses");
     // All handles of a rank are on one node.
-    return place.in_job ? code_of(body(place.participant)) : by_itself(self, place, body);
+    return place.in_job ? code_of(body(place.participant)) : by_itself(self, place, confirms, body);
   });
 }
 
@@ -100,12 +100,13 @@ int check_loaded(fdsm_t* dsm) {
 }  // namespace fdsm
 
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step) {
-  return fdsm::as_participant(
-      dsm, [&](fdsm::job::Participant& participant) { return participant.checkpoint(step, dsm->timeout()); });
+  return fdsm::as_participant(dsm, true, [&](fdsm::job::Participant& participant) {
+    return participant.checkpoint(step, dsm->timeout());
+  });
 }
 
 int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
-  return fdsm::as_participant(dsm, [&](fdsm::job::Participant& participant) {
+  return fdsm::as_participant(dsm, true, [&](fdsm::job::Participant& participant) {
     return participant.start_checkpoint(step, dsm->timeout());
   });
 }
@@ -118,7 +119,7 @@ int fdsm_checkpoint_wait(fdsm_t* dsm) {
 }
 
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
-  const int code = fdsm::as_participant(dsm, [&](fdsm::job::Participant& participant) {
+  const int code = fdsm::as_participant(dsm, false, [&](fdsm::job::Participant& participant) {
     const fdsm::Sibling& sibling = static_cast<fdsm::Attachment*>(dsm)->sibling;
     sibling.set_all_leaving(true);
     const auto restored = participant.restore(dsm->timeout());

@@ -10,11 +10,9 @@ constexpr Timeout patience{200};
 }  // namespace
 
 LeftStores::LeftStores(const NodeLink& mapping)
-    : socket_(mapping.socket_path()),
-      node_(mapping.node()),
-      safe_since_(mapping.channel().stores_safe_since) {
+    : place_{mapping.socket_path(), mapping.node(), mapping.channel().stores_safe_since} {
   Outcome ignored{};
-  heir_ = NodeLink::open(socket_.c_str(), ignored, patience);
+  heir_ = NodeLink::open(place_.socket.c_str(), ignored, patience);
   // The node learns from the first request whose link it is.
   if (heir_ && !heir_->era()) heir_.reset();
   if (heir_) heir_->wait_for_stalls();
@@ -28,14 +26,14 @@ tl::expected<Era, Outcome> LeftStores::save(NodeLink& asker) const {
   if (heir_) return save_through(*heir_);
   for (Outcome outcome{};;) {
     const Time begun = boot_time();
-    if (const auto link = NodeLink::open(socket_.c_str(), outcome, patience)) {
+    if (const auto link = NodeLink::open(place_.socket.c_str(), outcome, patience)) {
       link->wait_for_stalls();
       return save_through(*link);
     }
     // Only a node that does not answer uses up the patience. After setuid, a live one can be out of reach
     // too.
     if (boot_time() - begun < patience / 2)
-      return asker.node() == node_ ? save_through(asker) : tl::unexpected{Outcome::fenced};
+      return asker.node() == place_.node ? save_through(asker) : tl::unexpected{Outcome::fenced};
     if (outcome = Caller{asker, {}}.standing(); outcome != Outcome::ok) return tl::unexpected{outcome};
   }
 }
@@ -44,8 +42,9 @@ tl::expected<Era, Outcome> LeftStores::save_through(NodeLink& link) const {
   // The node no longer knows that this process has mapped the block.
   const Answer answer = link.call(call::Sync{.whole_node = true});
   const std::optional<Era> era = answer.outcome == Outcome::ok ? link.era() : std::nullopt;
-  if (!link.usable() || Time{link.channel().stores_safe_since} != safe_since_)
-    return tl::unexpected{Outcome::fenced};
+  const bool ended = Time{link.channel().stores_safe_since} != place_.safe_since;
+  if (ended) place_.ended();
+  if (ended || !link.usable()) return tl::unexpected{Outcome::fenced};
   if (!era) return tl::unexpected{Outcome::unavailable};
   return *era;
 }

@@ -1,6 +1,9 @@
 // The stores of a mapping whose detach failed to save them. Its node goes on saving them, and the process's
-// next call that confirms stores answers for them, on whichever handle.
+// next call that confirms stores answers for them, on whichever handle. The same serves for a forked
+// child's stores on another node, after a restore.
 #pragma once
+
+#include <functional>
 
 #include "client/node_link.h"
 
@@ -9,6 +12,15 @@ namespace fdsm {
 /// Thread-safe.
 class LeftStores {
  public:
+  struct Place {
+    std::filesystem::path socket;
+    NodeId node;
+    Time safe_since;
+    /// Called if the node has restarted or lost stores since.
+    std::function<void()> ended = [] {};
+  };
+
+  explicit LeftStores(Place place) : place_(std::move(place)) {}
   /// While the mapping's link is still open.
   explicit LeftStores(const NodeLink& mapping);
   LeftStores(const LeftStores&) = delete;
@@ -24,9 +36,7 @@ class LeftStores {
  private:
   [[nodiscard]] tl::expected<Era, Outcome> save_through(NodeLink& link) const;
 
-  std::filesystem::path socket_;
-  NodeId node_;
-  Time safe_since_;
+  Place place_;
   /// The socket may be out of reach later. Null if the node was stalled.
   std::unique_ptr<NodeLink> heir_;
 };

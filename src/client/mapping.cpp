@@ -9,6 +9,7 @@
 #include "client/caller.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
+#include "client/offspring.h"
 #include "client/sibling.h"
 #include "client/straggler.h"
 
@@ -120,6 +121,7 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
     outcome = static_cast<Outcome>(arrays::report(watched.error()));
     return fail("no views");
   }
+  offspring::note_mapping(link_);
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
   latest = this;
   inheritance::bequeath(link_);

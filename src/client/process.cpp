@@ -31,10 +31,7 @@ std::atomic<std::uint64_t> own_name{0};
 constinit Forebears own_forebears;
 constinit std::array<void (*)(), 16> child_handlers{};
 
-// A parent may attach only after the fork.
-void name_parent() { static_cast<void>(process_name()); }
-
-[[maybe_unused]] const int sees_forks = ::pthread_atfork(name_parent, nullptr, begin_child);
+[[maybe_unused]] const int sees_forks = ::pthread_atfork(nullptr, nullptr, begin_child);
 
 // libc takes the program's thread-local data out of each stack. Only this tells how much that is.
 const auto least_stack =
