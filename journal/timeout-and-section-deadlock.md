@@ -11,4 +11,5 @@
 **Test.** `Gathering.ASectionThatBeganBeforeATimeout*`.
 
 **Cost.** A page that is writable for the section's thread is so for all threads of its process, and a store to it shows no fault. While the section lasts, a store that the timed-out thread makes against the rules is part of the checkpoint.
-Holding back the timeout until the section has ended would prevent that, but hangs a section that waits for the caller. It has not been built (`store-after-timeout-beside-section`).
+Holding back the timeout until the section has ended would prevent that, but hangs a section that waits for the caller. It would also break the timeouts of programs that keep the rules. Holding only that thread's faults misses every page that the section has touched,
+and waiting for the repeat still puts the store in. None of these has been built (`store-after-timeout-beside-section`).

@@ -12,23 +12,26 @@ constexpr Timeout patience{200};
 LeftStores::LeftStores(const NodeLink& mapping)
     : place_{mapping.socket_path(), mapping.node(), mapping.channel().stores_safe_since} {
   Outcome ignored{};
-  heir_ = NodeLink::open(place_.socket.c_str(), ignored, patience);
+  auto link = NodeLink::open(place_.socket.c_str(), ignored, patience);
   // The node learns from the first request whose link it is.
-  if (heir_ && !heir_->era()) heir_.reset();
-  if (heir_) heir_->wait_for_stalls();
+  if (!link || !link->era()) return;
+  link->wait_for_stalls();
+  heir_ = link.release();
 }
 
 LeftStores::~LeftStores() {
-  if (heir_ && !heir_->has_its_files()) std::ignore = heir_.release();
+  if (const NodeLink* const heir = heir_; heir != nullptr && heir->has_its_files()) delete heir;
 }
 
 tl::expected<Era, Outcome> LeftStores::save(NodeLink& asker) const {
-  if (heir_) return save_through(*heir_);
   for (Outcome outcome{};;) {
+    if (NodeLink* const heir = heir_) return save_through(*heir);
     const Time begun = boot_time();
-    if (const auto link = NodeLink::open(place_.socket.c_str(), outcome, patience)) {
+    if (auto link = NodeLink::open(place_.socket.c_str(), outcome, patience)) {
       link->wait_for_stalls();
-      return save_through(*link);
+      if (NodeLink* none = nullptr; heir_.compare_exchange_strong(none, link.get()))
+        std::ignore = link.release();
+      continue;
     }
     // Only a node that does not answer uses up the patience. After setuid, a live one can be out of reach
     // too.

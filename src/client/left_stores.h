@@ -31,14 +31,15 @@ class LeftStores {
   /// the Caller::Whole around it, which is that of `asker`.
   [[nodiscard]] tl::expected<Era, Outcome> save(NodeLink& asker) const;
   /// If so, save() does not wait.
-  [[nodiscard]] bool known_lost() const { return heir_ && !heir_->usable(); }
+  [[nodiscard]] bool known_lost() const { return heir_ != nullptr && !heir_.load()->usable(); }
 
  private:
   [[nodiscard]] tl::expected<Era, Outcome> save_through(NodeLink& link) const;
 
   Place place_;
-  /// The socket may be out of reach later. Null if the node was stalled.
-  std::unique_ptr<NodeLink> heir_;
+  /// Owned. Null until the node has given one. It is kept, since the socket may be out of reach later, and
+  /// the node tells of a loss only once, even to a call that has timed out.
+  mutable std::atomic<NodeLink*> heir_{nullptr};
 };
 
 }  // namespace fdsm
