@@ -38,3 +38,30 @@ So taking the scouting back is not enough. A round that fails makes over 10,000 
 - Before the cut, the nodes already used more processor time than those of 0.2.0 in every pair of rounds, by about a tenth, and nearly all that there was.
 
 At 3,000 packets a second for each host, the simulated bridge is still flooded, as it is with 0.2.0.
+
+## The bridge starves, and datagrams take its time
+
+**Method.** 132 nodes with memory durability run on four cores, each on its own loopback address in one network namespace. Each of 24 writers stores to a page of its own every 20 ms, and
+syncs every fifth time. Then nft drops all packets between a random group of 45 to 65 and the rest, but for one host. Writers are counted after 4.5 s, and `/proc/net/snmp` gives dials and datagrams.
+
+**What happens.** In traced rounds the bridge was found within 0.4 s. But once the cores are full it gets one node's share, and is held up for 0.3 to 0.5 s at a time. It asks for grace, which the nodes behind
+it do not get: their deputies are out of reach, so they count as gone. So all work just after the cut counts. In the first half second the nodes sent 50,000 datagrams a second, and 0.2.0's 8,000 to 12,000.
+
+**Fixes.**
+
+- The look for packet loss sends one volley a tick until one comes back in part, and ends after three whole ones. It sent at least twenty.
+- A stuck stream whose peer answers no size is asked about once a lease. If that peer's deputy has answered before, the first doubt brings no dial.
+- Late answers to scouts count, and a new tip puts the scouts off.
+
+| in turns | rounds of each | writers ended | datagrams a second, at first |
+| --- | --- | --- | --- |
+| A block of 16M: 0.2.0, before, and with a first form of these fixes | 3 | 0, 5 and 0 of 72 | 8,000, 50,000 and 21,000 |
+| 32M: 0.2.0, and with these fixes: **kept** | 5 | 3 and 20 of 120 | 9,000 and 24,000 |
+| 32M: 0.2.0, and with no scouts for 0.75 leases from a node that hears six others | 4 | 11 and 25 of 96 | 10,000 and 21,000 |
+| 16M, on a busier machine: 0.2.0, before, and with no scouts, volleys, sized questions or dials beside a stream | 2 | 17, 20 and 10 of 48 | 13,000, 51,000 and 3,000 |
+
+**Tests.** `Cuts.ASplitCostsEachHostFewDatagrams` (81 a lease before) and `PacketLimits.CutCostsTwoRounds*`. The change to the scouts has none of its own.
+
+**Cost.** Packet loss may be noticed a tick or two later, and rarely a lease later. A path that begins to lose large packets and UDP at once stalls for one more lease.
+
+**Still open,** with no test: it takes real nodes that are short of processors. Not tried: giving a peer the grace of the relay that it is reached through, and fewer sized questions in their first round.

@@ -8,6 +8,7 @@ namespace {
 constexpr int questions_a_volley = 4;
 constexpr std::size_t volleys_a_tick = 5;
 constexpr std::size_t volleys_a_verdict = 20;
+constexpr std::ptrdiff_t volleys_an_acquittal = 3;
 /// Per cent. Where every host loses enough to stand aside, each is sure to say that it loses some.
 constexpr int some_loss = 15;
 constexpr int heavy_loss = 40;
@@ -57,9 +58,17 @@ void PacketLoss::review(std::span<const Contact> contacts) {
   if (stands_aside_ && (!troubled || now - lossy_at_ > context_.timing.stranded)) stand_aside(false);
 }
 
+// A cut takes whole volleys, and loss takes parts. In a large split every host asks at once, so few go until
+// then.
+bool PacketLoss::suspicious() const {
+  return stands_aside_ || loses_packets() || std::ranges::any_of(volleys_, [](const Volley& volley) {
+           return volley.answers > 0 && volley.answers < questions_a_volley;
+         });
+}
+
 void PacketLoss::ask(std::span<const Contact> contacts) {
   const std::size_t first = context_.random() % contacts.size();
-  const std::size_t count = std::min(volleys_a_tick, contacts.size());
+  const std::size_t count = std::min(suspicious() ? volleys_a_tick : 1, contacts.size());
   for (std::size_t index = 0; index < count; ++index) {
     const Contact& contact = contacts[(first + index * contacts.size() / count) % contacts.size()];
     volleys_.push_back({contact, context_.now});
@@ -81,6 +90,12 @@ void PacketLoss::take_answer(const DeputyAnswer& answer) {
 
 void PacketLoss::judge() {
   const Time now = context_.now;
+  const auto whole = [](const Volley& volley) { return volley.answers >= questions_a_volley; };
+  if (!suspicious() && std::ranges::count_if(volleys_, whole) >= volleys_an_acquittal) {
+    rest_until_ = now + context_.settings.lease;
+    return;
+  }
+
   const auto due = [&](const Volley& volley) {
     return now - volley.sent_at >= context_.timing.ordinary_delay;
   };

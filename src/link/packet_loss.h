@@ -38,6 +38,7 @@ class PacketLoss {
   };
   struct Tally;
 
+  [[nodiscard]] bool suspicious() const;
   void ask(std::span<const Contact> contacts);
   void judge();
   void stand_aside(bool aside);

@@ -270,7 +270,9 @@ void Routes::take_arrival(const Batch& batch) {
   // Where one host joins two halves, the first to find it spare the rest the search.
   if (batch.tip != route.peer && batch.tip != context_.self.node && searches_ > 0 &&
       now >= recommend_until_ && now >= next_tip_at_) {
-    good_relay_ = batch.tip;
+    // A new tip gets its try before the scouts go.
+    if (std::exchange(good_relay_, batch.tip) != batch.tip)
+      scouts_rest_until_ = std::max(scouts_rest_until_, now + context_.timing.suspect);
     next_tip_at_ = now + context_.timing.resend;
   }
   if (batch.prompt && (batch.way != Way::direct || !route.way_back))

@@ -185,8 +185,10 @@ void Routes::scout() {
 }
 
 void Routes::take_answer(const DeputyAnswer& answer) {
-  if (answer.asked_at != scouted_at_ || context_.same_machine(answer.node) ||
-      std::ranges::count(in_reach_, answer.node) != 0)
+  // A slow node has sent the next scouts by now, and must not take a large part for a small one.
+  const bool timely =
+      answer.asked_at <= scouted_at_ && scouted_at_ - answer.asked_at < context_.timing.suspect;
+  if (!timely || context_.same_machine(answer.node) || std::ranges::count(in_reach_, answer.node) != 0)
     return;
   in_reach_.push_back(answer.node);
   if (in_reach_.size() <= most_in_reach) return;

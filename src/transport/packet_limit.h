@@ -27,7 +27,7 @@ class PacketLimit {
     if (now >= guessed_until_) forget();
     if ((!stuck && bytes_ == 0) || now < next_question_) return false;
     unanswered_ += stuck ? 1 : 0;
-    next_question_ = now + (bytes_ == 0 ? lease / 5 : lease);
+    next_question_ = now + (bytes_ == 0 && !in_doubt() ? lease / 5 : lease);
     rounds_ = 0;
     passed_ = 0;
     return true;
@@ -36,6 +36,12 @@ class PacketLimit {
   /// The stream is stuck and no size is answered: the peer is out of reach, or UDP is blocked too. Only in
   /// the second case can a new stream be opened.
   [[nodiscard]] bool in_doubt() const { return bytes_ == 0 && unanswered_ > 1; }
+
+  /// Call it with each round of questions. Where UDP has passed, the first doubt is put down to a cut: in a
+  /// large split, thousands of dials would take the time that the way round needs.
+  [[nodiscard]] bool worth_a_dial() { return in_doubt() && !std::exchange(udp_passes_, false); }
+  /// The peer's deputy has answered a question of any kind.
+  void note_answer() { udp_passes_ = true; }
 
   /// A new stream has opened while it was in doubt. With no answers to go by, large packets get another try
   /// later.
@@ -78,6 +84,7 @@ class PacketLimit {
   int rounds_ = 0;
   int unanswered_ = 0;  ///< Rounds in a row, the last included.
   bool stuck_ = false;
+  bool udp_passes_ = false;
   Time guessed_until_ = never;
   Time next_question_{};
 };

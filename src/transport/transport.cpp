@@ -117,8 +117,10 @@ Result<> Transport::start_deputy(const Address& address, const ClusterKey& key) 
   FDSM_TRY(deputy);
   deputy_ = std::move(*deputy);
   return context_.poller.watch(deputy_->answers_fd(), EPOLLIN, [this](std::uint32_t) {
-    for (const auto& [answer, size] : deputy_->take_answers())
+    for (const auto& [answer, size] : deputy_->take_answers()) {
+      if (raw(answer.node) < remotes_.size()) remotes_[raw(answer.node)].packet_limit.note_answer();
       size == 0 ? hooks_.deputy_answered(answer) : take_sized_answer(answer.node, size);
+    }
   });
 }
 
@@ -466,7 +468,7 @@ void Transport::look_for_lost_packets(Time now) {
     if (!asks) continue;
     const auto node = static_cast<NodeId>(last_asked_ = index);
     ask_in_sizes(node, now);
-    if (remote.packet_limit.in_doubt() && remote.dialling == nullptr) dial_by_tcp(node, now);
+    if (remote.packet_limit.worth_a_dial() && remote.dialling == nullptr) dial_by_tcp(node, now);
     ++asked;
   }
 }

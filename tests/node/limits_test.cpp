@@ -73,6 +73,21 @@ TEST(PacketLimits, GuessLastsUntilALargePacketIsAnsweredOrItsTimeIsUp) {
   }
 }
 
+TEST(PacketLimits, CutCostsTwoRoundsALeaseAndNoDialWhereUdpHasPassed) {
+  net::PacketLimit limit;
+  limit.note_answer();
+  int rounds = 0;
+  for (Time now = lease; now < 2 * lease; now += lease / 20) {
+    if (!limit.review(now, true, lease)) continue;
+    ++rounds;
+    EXPECT_FALSE(limit.worth_a_dial());
+  }
+  EXPECT_EQ(rounds, 2);
+  // UDP may have been blocked since.
+  ASSERT_TRUE(limit.review(3 * lease, true, lease));
+  EXPECT_TRUE(limit.worth_a_dial());
+}
+
 TEST(PacketLimits, FullQueueThatLetsOneLargePacketThroughIsNoWrongMtu) {
   net::PacketLimit limit;
   ASSERT_TRUE(limit.review(1s, true, lease));

@@ -229,6 +229,26 @@ TEST(Cuts, SearchesOfALargeSplitDoNotFloodItsOnlyBridge) {
   EXPECT_EQ(story.cluster().total(&Counters::lapses), 0U);
 }
 
+// Every host has late peers, and so looks for packet loss.
+TEST(Cuts, ASplitCostsEachHostFewDatagrams) {
+  static constexpr std::uint64_t hosts = 13;
+  static constexpr int leases = 8;
+  const auto packets = [](bool blocks_deputies) {
+    Story story{hosts, 1, 64};
+    std::set<NodeId> group;
+    for (std::uint64_t node = 0; node < hosts / 2; ++node) group.insert(static_cast<NodeId>(2 * node));
+    story.fabric().isolate(group);
+    group.insert(static_cast<NodeId>(hosts - 1));
+    story.fabric().heal_within(group);
+    story.wait(2 * Story::lease);
+    story.fabric().conditions.blocks_deputies = blocks_deputies;
+    Uplinks& uplinks = story.fabric().limit({.packets_a_second = 1'000'000});
+    story.wait(leases * Story::lease);
+    return static_cast<double>(uplinks.take_totals().packets);
+  };
+  EXPECT_LT((packets(false) - packets(true)) / hosts / leases, 40);
+}
+
 // Two keepers have restarted. The first of them is heard by all, but hears only one of the three that count.
 TEST(Cuts, StewardThatCannotFinishItsRecallLetsAnotherTakeOver) {
   Story story{6};
