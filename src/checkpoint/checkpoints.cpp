@@ -166,7 +166,7 @@ void Checkpoints::advance() {
   for (auto& [process, party] : alone_) party.agent.advance();
   std::erase_if(alone_,
                 [](const auto& entry) { return entry.second.orphaned && !entry.second.agent.busy(); });
-  const bool awaited = coherence_.local().waits_for_record() ||
+  const bool awaited = coherence_.local().waits_for_record() != Access::none ||
                        ((context_.restoring() || context_.job_restoring()) && users_.sections_wait());
   if (awaited && !opening_.agent.busy()) opening_.agent.start(open_block());
   opening_.agent.advance();
@@ -474,6 +474,7 @@ Task Checkpoints::finish_restore(Party& party) {
 }
 
 Task Checkpoints::open_block() {
+  const bool for_write = coherence_.local().waits_for_record() == Access::write;
   // A job that is alive finishes its own restore, and the record is not read without a pause.
   for (const Time until = context_.now + context_.settings.lease;
        context_.job_restoring() && context_.now < until;)
@@ -493,6 +494,7 @@ Task Checkpoints::open_block() {
     if (record.runs(attempt)) return record.note_change() || overdue;
     if (overdue) return true;
     if (record.block.now != Block::resumable) return call_off_restore(record, found);
+    if (!for_write) return false;
     record.overwritten = true;
     record.set_block(Block::settled);
     return true;

@@ -21,11 +21,11 @@ bool LocalWork::serve_readers(Page& page) {
   // Installed for reading, it would count as saved.
   if (!page.resident() && page.withheld()) return true;
   if (frames_.under_load(page) && !page.resident()) {
-    if (demand.read || !demand.waiters.empty()) stall(page);
+    if (demand.read || !demand.waiters.empty()) stall(page, Access::read);
     answer_reads(page);
     return false;
   }
-  if (half_restored(page)) return stall(page), false;
+  if (half_restored(page)) return stall(page, Access::read), false;
   // Programs read a resident page without asking, so a second explicit read leaves it in memory too.
   const bool first_read = !demand.read && !demand.reads.empty() && page.role == Role::reader &&
                           !page.resident() && !std::exchange(page.read_once, true);
@@ -105,7 +105,7 @@ bool LocalWork::may_store(Page& page) {
   const bool crowded = page.dirty == 0 && frames_.crowded();
   if (!crowded && !closed_to_stores(page)) return true;
   was_crowded_ = was_crowded_ || crowded;
-  stall(page);
+  stall(page, Access::write);
   return false;
 }
 
@@ -132,7 +132,7 @@ Verdict LocalWork::next_bundle(Page& page) {
       return true;
     });
     if (bundle.operations.empty()) {
-      if (!demand.operations.empty()) stall(page);
+      if (!demand.operations.empty()) stall(page, Access::write);
       return Verdict::later;
     }
     bundles_.insert(bundles_.end(), next_bundle_++);
@@ -276,13 +276,14 @@ bool LocalWork::catching_up() {
   return !stalled_at_thaw_.empty();
 }
 
-void LocalWork::stall(Page& page) {
-  waits_for_record_ = waits_for_record_ || (context_.layout.in_block(page.id) && record_comes_first());
+void LocalWork::stall(Page& page, Access wanted) {
+  if (context_.layout.in_block(page.id) && record_comes_first())
+    waits_for_record_ = std::max(waits_for_record_, wanted);
   if (!std::exchange(page.traffic().stalled, true)) stalled_.push_back(page.id);
 }
 
 void LocalWork::retry_stalled() {
-  waits_for_record_ = false;
+  waits_for_record_ = Access::none;
   for (const PageId id : std::exchange(stalled_, {})) {
     if (Page* page = table_.find(id)) {
       page->traffic().stalled = false;

@@ -357,6 +357,29 @@ TEST(WholeBlock, AReadAfterARestoreThatWasCutShortFinishesIt) {
     EXPECT_EQ(word_of(story.call_from_outside(call::Read{word_in(shard).page}).value().bytes, 0), 1U);
 }
 
+TEST(WholeBlock, ReadsThatWaitedForARestoreAreNotNotedAsWrites) {
+  JobStory story;
+  record_of(story);
+  ASSERT_EQ(ask(story, story.outside(), checkpoint(1)), Outcome::ok);
+  story.change_record([](JobRecord& record) {
+    record.restores = true;
+    record.last_job.ranks = 1;
+    record.set_block(Block::restoring);
+  });
+  // Its node is gone. One reader's node calls it off, and the others find that done.
+  const Era era = record_of(story).era();
+  std::vector<Pending<Answer>> reads;
+  for (const NodeId node : story.bystanders()) story.host(node).input().raise_era(era);
+  story.wait(4 * Story::lease);
+  for (const NodeId node : story.bystanders())
+    reads.push_back(story.begin(story.attach(node).call(call::Read{Story::word.page})));
+  for (const Pending<Answer>& read : reads) ASSERT_EQ(story.outcome(read, 20s), Outcome::ok);
+  story.wait(Story::lease);
+  EXPECT_FALSE(record_of(story).overwritten);
+  ASSERT_EQ(try_write(story, story.outside(), 5), Outcome::ok);
+  EXPECT_TRUE(record_of(story).overwritten);
+}
+
 TEST(WholeBlock, NoSectionBeginsOnAHalfRestoredBlock) {
   JobStory story{9, Settings{}.resident_limit, three_shards};
   cut_restore_short(story);
