@@ -25,6 +25,10 @@ Cells::Cells(const Reach& reach, const Premises& premises, const Heading& headin
   }
 }
 
+void Cells::keep_within(const Box& box) {
+  for (Holder& holder : holders_) holder.patch.box = holder.patch.box.within(box);
+}
+
 Checked<void> Cells::in_batches(const Box& box,
                                 const std::function<Checked<void>(std::span<const Piece>)>& take) const {
   Checked<void> result;

@@ -12,6 +12,8 @@ class Cells {
 
   /// The memory holds exactly the box. Cells of it that lie beyond the array and its outer halos are skipped.
   [[nodiscard]] Checked<void> get(const Box& box, std::byte* to) const;
+  /// From now on, so are those outside this box.
+  void keep_within(const Box& box);
   /// How far a put has come, so that it can go on in another cut and write no cell twice.
   struct Progress {
     std::vector<bool> written;

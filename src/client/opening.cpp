@@ -250,8 +250,17 @@ Checked<void> Opening::carry_out(const Plan& plan, const Premises& premises) {
     return {};
   }
 
+  // Cells that had wrapped around are no boundary values.
+  arrays::Box lasting = frame;
+  for (std::size_t axis = 0; axis < frame.dimensions; ++axis) {
+    if (plan.before.cut.periodic[axis] == 0 || heading_.cut.periodic[axis] != 0) continue;
+    lasting.first[axis] = 0;
+    lasting.end[axis] = arrays::box_of(premises.array()).end[axis];
+  }
+  arrays::Cells before{reach_, premises, plan.before};
+  before.keep_within(lasting);
   std::vector<std::byte> cells(bytes);
-  ARRAYS_TRY(arrays::Cells{reach_, premises, plan.before}.get(frame, cells.data()));
+  ARRAYS_TRY(before.get(frame, cells.data()));
   if (plan.way == Way::by_spare) {
     const Heading staged{Heading::State::staged, berth_.frame_bytes(), heading_.cut, plan.staged_at};
     const std::uint64_t own = staged.staged_at + rank_ * staged.berth_bytes;

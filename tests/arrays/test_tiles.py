@@ -101,6 +101,17 @@ class Halos(TileTest):
             """,
         )
 
+    def test_wrapped_cells_stay_in_a_new_cut_only_along_axes_that_still_wrap(self):
+        code = """
+            whole = numbered((6, 8))
+            tile = block.tile("a", whole.shape, halo=1, periodic=True)
+            tile.inner[...] = whole[tile.where]
+            tile.refresh()
+            tile = block.tile("a", whole.shape, halo=1, periodic=(False, True))
+            assert np.array_equal(tile.data, with_halos(whole, tile, (1, 1), (False, True))), tile.data
+            """
+        self.job(4, code)
+
     def test_a_refresh_goes_on_after_a_timeout(self):
         self.job(
             2,
