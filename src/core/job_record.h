@@ -365,8 +365,9 @@ inline std::optional<JobRecord> JobRecord::from(std::span<const std::byte, page_
     record.mid_step = record.has_checkpoint && ((unfinished && record.restores) || record.unsettled());
     record.rewinding = record.rewinding && record.mid_step;
     if (erasing || record.mid_step) record.block = {1, erasing ? Block::erasing : Block::held};
-    // Only giving it up settled the last attempt of a job that lent, and writes after that left no note.
-    record.overwritten = record.mid_step && record.lender != 0 && record.settled == record.attempt;
+    // Only giving its job up settled a last attempt that had lent, and writes after that left no note.
+    record.overwritten =
+        record.mid_step && record.lender != 0 && record.lender == record.attempt && !record.unsettled();
     if (record.overwritten) record.block = {1, Block::settled};
   }
   if (record.revision != 0 && record.format != current_format) return std::nullopt;

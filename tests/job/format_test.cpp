@@ -1,6 +1,7 @@
 // Job records as earlier versions stored them.
 #include <gtest/gtest.h>
 
+#include <bit>
 #include <cstring>
 
 #include "job/record.h"
@@ -76,6 +77,24 @@ TEST_F(FirstFormat, AnErasureThatWasCutShortIsStillDue) {
   const JobRecord record = JobRecord::from(page).value();
   EXPECT_TRUE(record.erasing());
   EXPECT_EQ(record.rewind_due(), Rewind{.number = 4});
+}
+
+TEST(SecondFormat, OnlyAJobWhoseLastAttemptLentAndWasSettledHasBeenGivenUp) {
+  const auto read = [](std::uint32_t lender, std::uint32_t settled) {
+    JobRecord stored{.revision = 1, .format = JobRecord::second_format, .attempt = 2};
+    stored.restores = stored.has_checkpoint = true;
+    stored.last_job.ranks = 1;
+    stored.lender = lender;
+    stored.settled = settled;
+    return JobRecord::from(std::bit_cast<std::array<std::byte, page_size>>(stored)).value();
+  };
+  EXPECT_TRUE(read(2, 2).overwritten);
+  EXPECT_EQ(read(2, 2).block.now, Block::settled);
+  // The restore of an attempt that did not lend settled it too.
+  for (const JobRecord& held : {read(2, 1), read(1, 2), read(0, 2)}) {
+    EXPECT_FALSE(held.overwritten);
+    EXPECT_EQ(held.block.now, Block::held);
+  }
 }
 
 TEST_F(FirstFormat, ALaterOneIsRefused) {
