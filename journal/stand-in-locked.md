@@ -4,12 +4,10 @@
 - **How it showed:** A job had a lock file on `9<lock`, whose contents changed between two runs. After the resume, a rank's `flock 9` excluded nobody.
   0.2.0 passed the file on as it was.
 - **Cause:** An inherited file with other bytes is replaced by a trap, which is another file.
-- **Fix:** The launcher shares the descriptor, so it sees the ranks' `flock` in its own `/proc/self/fdinfo`. A file that they have locked exclusively, and whose
-  offset stands where it stood, is not compared as a descriptor, and so gets no trap. It is still an input file if it is read during the start.
-- **Test:** `launch.input`: `test_a_rank_locks_an_inherited_file_whose_contents_have_changed` and the two after it.
-- **Cost:** A look at each inherited file every 0.1 s. A file that ranks lock exclusively is compared only as other input files are, if they
-  read it without moving its offset, or only after a restart.
-- **Left:** `stand-in-locked`, for a lock that is shared, is too brief to be seen, or is first taken after the resume.
+- **Tried, and taken back:** The launcher saw the ranks' `flock` in its own `/proc/self/fdinfo`, and gave no trap for a file that they had locked exclusively
+  with its offset unmoved. An independent tester then had a job lock its input and map it, or `pread` it late. It resumed with a changed file, and ended
+  with status 0 and a mixed result, which is worse.
+- **Open:** `stand-in-locked`.
 
 | Set aside | Why |
 | --- | --- |

@@ -15,3 +15,12 @@
 - **Fix:** It is always rewound, which does nothing where its offset has not moved.
 - **Test:** `launch.input`: `test_so_it_does_if_another_rank_has_read_that_*`.
 - **Cost:** None.
+
+## That moved the caller's place in a file
+
+- **Found by:** An independent tester of that fix.
+- **How it showed:** A `while read` loop started jobs in the background, under a user who could not open the loop's list. It read some lines twice, with no fault.
+- **Cause:** A file that cannot be opened anew is rewound through the offset that the caller shares, and that was now done at the first start too.
+- **Fix:** It is rewound only once ranks have run on this host.
+- **Test:** `launch.input`: `test_a_caller_that_reads_on_*`.
+- **Left:** `restart-moves-callers-place`: a restart still rewinds such a file. Rank 0 may have read it, and nothing tells its reads from the caller's.

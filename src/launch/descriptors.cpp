@@ -15,8 +15,6 @@
 #include <array>
 #include <utility>
 
-#include "system/files.h"
-
 namespace fdsm::launch {
 
 Result<Pipe> make_pipe() {
@@ -64,11 +62,6 @@ ssize_t read_unnoticed(int file, std::string& bytes, off_t at) {
     }
   }
   return ::pread(file, bytes.data(), bytes.size(), at);
-}
-
-bool holds_lock(int fd) {
-  const std::string about = read_file("/proc/self/fdinfo/" + std::to_string(fd)).value_or("");
-  return about.find("FLOCK") != std::string::npos && about.find(" WRITE ") != std::string::npos;
 }
 
 bool are_twins(int one, int other) {

@@ -29,8 +29,6 @@ struct Pipe {
 [[nodiscard]] Fd watch_for_reads(int fd);
 /// As pread(), but where it can, in a way that no watch reports: another launcher may have one on that file.
 [[nodiscard]] ssize_t read_unnoticed(int file, std::string& bytes, off_t at);
-/// Whether flock() holds its file exclusively, through it or a descriptor that shares its offset.
-[[nodiscard]] bool holds_lock(int fd);
 /// Whether both have one offset. False also if the kernel does not tell.
 [[nodiscard]] bool are_twins(int one, int other);
 /// Of all of a small file, and of pieces throughout a large one.

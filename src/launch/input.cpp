@@ -24,8 +24,8 @@ constexpr Duration longest_pause = 10ms;
 
 }  // namespace
 
-Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std::uint32_t> agreed,
-                                  bool other) {
+Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std::uint32_t> agreed, bool other,
+                                  bool again) {
   stop();
   expected_ = expected;
   held_ = accepted_ = may_go_on_ = false;
@@ -50,8 +50,8 @@ Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std:
     sample_ = source_.sample();
     accepted_ = true;
     given_ = given_ || !nothing;
-    // Even the first time, other ranks may have moved its offset through another descriptor.
-    if (!nothing) source_.rewind();
+    // Even if it was never given, other ranks may have moved its offset through another descriptor.
+    if (!nothing && again) source_.rewind();
     return Opened{nothing ? null_device() : source_.fd()};
   }
 

@@ -31,10 +31,10 @@ class Input {
   };
   /// For an attempt, when no rank runs. The job has had what is `expected` before, so it must not read
   /// anything else. `agreed` is the run's mark if it keeps one, or zero while it has none: a pipe's bytes are
-  /// then held back until release(). `other` says that it is known to be another input. The descriptors are
-  /// valid until the next call.
+  /// then held back until release(). `other` says that it is known to be another input, and `again` that
+  /// ranks have run on this host. The descriptors are valid until the next call.
   [[nodiscard]] Result<Opened> open(const InputStart& expected, std::optional<std::uint32_t> agreed,
-                                    bool other = false);
+                                    bool other, bool again);
   /// The ranks have started. They get nothing from a stream until then.
   void begin();
   [[nodiscard]] bool held() const { return held_; }

@@ -35,11 +35,7 @@ InputWatch::InputWatch(const job::JobRecord& record, const Order& order, InputsR
       now_.glances[fd] = glance;
   }
   for (const auto& [fd, glance] : now_.glances) {
-    if (inputs.is_other(fd)) continue;
-    glance_stamps_[fd] = stamp_of(path_of_descriptor(fd));
-    // A lock of the caller's holds whatever the ranks get.
-    if (fd != STDIN_FILENO && Source{fd}.kind() == Source::Kind::file && !holds_lock(fd))
-      lockables_[fd] = {glance, offset_of(fd)};
+    if (!inputs.is_other(fd)) glance_stamps_[fd] = stamp_of(path_of_descriptor(fd));
   }
   work_ =
       std::async(std::launch::async, [this, dismissed = dismissal_.get_future()] { keep_watch(dismissed); });
@@ -74,7 +70,6 @@ void InputWatch::keep_watch(const std::future<void>& dismissed) {
       }
       if (!starts) folders_.reset();
     }
-    set_locks_aside();
     drop_changed();
     note_streams();
   }
@@ -110,18 +105,6 @@ void InputWatch::take_in(const std::string& path) {
 
 void InputWatch::drop(const std::string& path) {
   if (now_.files.erase(path) != 0) now_.shrunk = true;
-}
-
-// With no glance it never gets a stand-in, on which a lock would exclude nobody.
-void InputWatch::set_locks_aside() {
-  for (auto& [fd, file] : lockables_) {
-    file.locked = file.locked || holds_lock(fd);
-    if (file.locked && offset_of(fd) == file.start) {
-      now_.glances.erase(fd);
-    } else if (file.locked) {
-      now_.glances[fd] = file.glance;
-    }
-  }
 }
 
 void InputWatch::drop_changed() {

@@ -27,18 +27,11 @@ class InputWatch {
  private:
   /// Any write changes it.
   using Stamp = std::tuple<std::uint64_t, std::int64_t, std::int64_t, std::int64_t>;
-  /// An inherited file that the ranks may use only as a lock.
-  struct Lockable {
-    std::uint64_t glance = 0;
-    off_t start = 0;
-    bool locked = false;  ///< It has been seen so.
-  };
 
   void keep_watch(const std::future<void>& dismissed);
   [[nodiscard]] bool still_starts();
   void take_in(const std::string& path);
   void drop(const std::string& path);
-  void set_locks_aside();
   void drop_changed();
   void note_streams();
   void store();
@@ -61,7 +54,6 @@ class InputWatch {
   std::map<std::string, std::string> displaced_;
   std::map<std::string, Stamp> stamps_;  ///< Of `now_.files`.
   std::map<int, Stamp> glance_stamps_;
-  std::map<int, Lockable> lockables_;
   std::set<std::string> judged_;
   std::optional<FolderWatch> folders_;  ///< Until the start is over.
   std::unique_ptr<Connection> connection_;

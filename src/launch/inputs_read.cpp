@@ -81,13 +81,13 @@ job::Tried<> InputsRead::drop_if_void(Connection& connection, const job::JobReco
 }
 
 job::Tried<> InputsRead::confirm(Connection& connection, const job::JobRecord& record, Timeout timeout) {
-  if (record.attempts != 1 || !other_descriptor(false).empty()) return {};
+  if (record.attempts != 1) return {};
   if (streams.size() <= 1 && glances.size() == glances.count(STDIN_FILENO)) return {};
   unconfirmed.clear();
   for (const auto& [fd, glance] : glances) {
     if (fd != STDIN_FILENO && glance_at(fd, Source::time_to_end) != glance) unconfirmed.insert(fd);
   }
-  attempt = record.attempt;
+  if (other_descriptor(false).empty()) attempt = record.attempt;
   return store(connection, timeout);
 }
 

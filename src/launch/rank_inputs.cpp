@@ -110,9 +110,9 @@ Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRea
       refused.push_back(fmt::format("{}:/proc/{}/fd/{}", path_of_descriptor(fd), ::getpid(), opened.fd));
   };
   // Each host may have its own, so they are compared only until a job that resumes has confirmed the list or
-  // made a checkpoint.
-  const bool early = read != nullptr && record.stalls + 1 >= record.attempts;
-  const bool resumes = early && read->attempt + record.attempts <= record.attempt;
+  // made a checkpoint. Neither vouches for one that was found to differ.
+  const bool resumes = read != nullptr && read->attempt + record.attempts <= record.attempt &&
+                       record.stalls + 1 >= record.attempts;
   const bool first = !std::exchange(opened_, true);
   if (read != nullptr && record.attempts == 1) {
     compare_glances(*read);
@@ -121,13 +121,13 @@ Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRea
     for (const auto& [fd, shared] : shared_) first_glances_[fd] = glance_at(fd, {});
   }
   for (const auto& [fd, glance] : first_glances_) {
-    const bool compared = resumes || (early && read->unconfirmed.contains(fd));
+    const bool compared = resumes || (read != nullptr && read->unconfirmed.contains(fd));
     if (compared && read->glances.contains(fd) && read->glances.at(fd) != glance) others_.insert(fd);
   }
   if (read != nullptr) {
     const auto opened = standard_.open(read->stream(STDIN_FILENO),
                                        record.unlaunched ? std::nullopt : std::optional{record.input},
-                                       others_.contains(STDIN_FILENO));
+                                       others_.contains(STDIN_FILENO), !first);
     FDSM_TRY(opened);
     given.standard = opened->fd;
     note(STDIN_FILENO, *opened);
@@ -138,7 +138,7 @@ Result<RankInput> RankInputs::open(const job::JobRecord& record, const InputsRea
       own.listed = true;
     }
     if (read != nullptr) own.in_list = read->stream(fd);
-    const auto opened = own.input.open(own.expected, std::nullopt, others_.contains(fd));
+    const auto opened = own.input.open(own.expected, std::nullopt, others_.contains(fd), !first);
     FDSM_TRY(opened);
     FDSM_TRY(put_in_place(fd, opened->fd));
     note(fd, *opened);
