@@ -6,15 +6,18 @@
 - **Fix:** The greeting has a digest of the addresses that its sender lists for both ends, and they must agree.
 - **Test:** `Transports.ANodeOfAMovedCopy*`.
 - **Cost:** A node whose address has changed cannot connect to a host until that has the new list. It was refused after two leases before.
+- **Left:** If the two list several hosts in common, and one of those runs a node of each, these two still hear each other until their lists are compared (`copies-share-several-hosts`).
 
-## They still mixed on hosts that both list
+## Tried, and taken back: hearing a peer only once its list has agreed
 
-- **Found by:** A reading of that fix.
-- **How it showed:** Where the two list several hosts in common, the greetings of two nodes there agree. A node of the copy read the original's values and wrote over them.
-- **Cause:** A peer was heard until its list had been shown to differ, which took two leases, and then only the entries that differed were refused.
-- **Fix:** A start of a peer is heard only once its list has agreed with this node's: by its digest, or else entry by entry, as far as both lists go. This holds for
-  relayed batches too. A start that has agreed stays known, so an address that is changed in a running cluster splits nothing.
-- **Tests:** `Finding.ANodeOfAMovedCopy*`, which replaces a test of the transport alone, and `Finding.ANodeWhoseListIsOnlyNewer*`.
-- **Cost:** While a host that was added or marked is spreading, two nodes that first meet lose their first batch. While lists have different addresses under one number,
-  nodes that have not met since one of them started wait until the lists agree. Before, only that number was refused.
-- A copy whose list has the same addresses is no moved one. Its nodes count as the original's with other disks: see [diverged-copy-takes-over](diverged-copy-takes-over.md).
+A start of a peer was heard only after its list had agreed with this node's, by its digest or else entry by entry. That ended the mixing. An independent tester
+then broke it twice, in ordinary operation:
+
+| What was done | What happened |
+| --- | --- |
+| `cluster add` had not yet been given on one host | That host and the new node can talk only through a relay, and the lists were exchanged directly. Their calls took 0.46 s for 0.01, and the new node got 6 turns at a lock for 280 |
+| One host had missed a change of address, and two nodes restarted | No node served until the lists agreed |
+
+The first could be mended. The second could not, since a list with one outdated address looks just like that of a copy with one host moved. Differing lists are part of every
+change of hosts, while the mixing takes two copies of one cluster that run at once, each on some of the same hosts. A mark that a move leaves in the description
+would tell them apart, but a host that has missed a move would not have it. That was not built.

@@ -119,11 +119,9 @@ void Links::receive(Batch batch) {
   if (batch.to.node != context_.self.node) return pass_on(std::move(batch));
   Link& link = this->link(batch.from.node);
   if (&link == &self_) return;
-  auto [admitted, reply] = disputes_.take(batch, self_.host_list);
-  const bool current = admitted && meet(batch.from, link);
-  if (reply) post(link.node, std::move(*reply));  // Meeting a new start empties the queue.
-  if (!admitted) return;
-  if (!current) return ping(link.node);  // Tells it of its successor.
+  if (auto names = disputes_.take(batch, self_.host_list)) post(link.node, std::move(*names));
+  if (disputes_.disputed(link.node)) return;
+  if (!meet(batch.from, link)) return ping(link.node);  // Tells it of its successor.
 
   // Nobody waits for a lost host to hear of a checkpoint or a restore, so it must have no part in anything.
   disowned_ = disowned_ || batch.disowns;

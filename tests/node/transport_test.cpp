@@ -14,6 +14,7 @@
 #include <fstream>
 #include <future>
 
+#include "../support/known_issue.h"
 #include "../wire/samples.h"
 #include "channel/handshake.h"
 #include "scratch.h"
@@ -474,6 +475,15 @@ TEST_P(Transports, ANodeOfAMovedCopyThatListsThisHostIsRefused) {
   EXPECT_TRUE(a.received.empty());
   EXPECT_THAT(a.log, HasSubstr("another address"));
   EXPECT_THAT(b.log, HasSubstr("another address"));
+}
+
+TEST_P(Transports, SoIsOneOnAHostThatBothList) {
+  Endpoint& a = start(0);
+  for (std::size_t other = 2; other < config.hosts.size(); ++other) config.hosts[other].port = unused_port();
+  Endpoint& b = start(1);
+  b.transport->send(NodeId{0}, batch_from(1, 1));
+  ASSERT_TRUE(eventually([&] { return !a.received.empty() || !a.log.empty(); }));
+  KNOWN_ISSUE("copies-share-several-hosts", a.received.empty());
 }
 
 TEST_P(Transports, AWrongVersionIsNamedAtBothEnds) {

@@ -166,43 +166,6 @@ TEST(Finding, ANodeThatHostsListDifferentlyIsRefusedUntilTheyAgree) {
   EXPECT_EQ(story.read(disputed), 7U);
 }
 
-/// It has heard no peer yet.
-void restart_with_list(Story& story, NodeId node, const std::vector<Host>& list) {
-  story.host(node).crash();
-  story.wait(3 * Story::lease);
-  story.host(node).start();
-  story.host(node).input().set_hosts(list);
-}
-
-TEST(Finding, ANodeOfAMovedCopyGetsNothingAndGivesNothingOnAHostThatBothList) {
-  for (const bool marked_lost : {false, true}) {
-    Story story{7};
-    const NodeId keeper = story.keepers()[0];
-    const NodeId stranger = story.bystanders()[0];
-    ASSERT_TRUE(story.write(keeper, 7));
-    std::vector<Host> moved = story.cluster().hosts();
-    moved[raw(story.bystanders()[1])].name = 1;
-    moved[raw(story.bystanders()[1])].lost = marked_lost;
-    restart_with_list(story, stranger, moved);
-    EXPECT_EQ(story.read(stranger, Story::lease), std::nullopt);
-    EXPECT_FALSE(story.write(stranger, 8, 10s));
-    EXPECT_EQ(story.read(keeper), 7U);
-
-    story.host(stranger).input().set_hosts(story.cluster().hosts());
-    EXPECT_TRUE(story.write(stranger, 9, 2 * Story::bound));
-  }
-}
-
-TEST(Finding, ANodeWhoseListIsOnlyNewerIsServedAtOnce) {
-  Story story{7};
-  ASSERT_TRUE(story.write(story.keepers()[0], 7));
-  const NodeId node = story.bystanders()[0];
-  std::vector<Host> newer = story.cluster().hosts();
-  newer[raw(story.bystanders()[1])].retired = true;
-  restart_with_list(story, node, newer);
-  EXPECT_EQ(story.read(node, Story::lease / 2), 7U);
-}
-
 TEST(Finding, AnAddressThatChangesEverywhereWithinASecondCostsNoReset) {
   Story story{5};
   std::vector<Host> other = story.cluster().hosts();

@@ -43,12 +43,9 @@ struct Ended {
   Generation generation{};
 };
 
-/// To a peer whose host list differs: the sender's `Host::name`s.
+/// To a peer whose host list has long differed: the sender's `Host::name`s.
 struct HostNames {
   std::vector<std::uint32_t> names;
-  std::vector<NodeId> lost;
-  bool asks = false;     ///< The sender takes nothing else from the receiver until their names agree.
-  bool lasting = false;  ///< The lists have differed for longer than a change takes to spread.
 };
 
 /// Do you know of keepers of these shards that took their seats after those generations?
