@@ -111,9 +111,25 @@ Result<Opened> replace_log(const Folder& folder, std::string warning) {
   return opened;
 }
 
+bool has_own_witness(const Folder& folder) try {
+  if (!holds_bytes(folder.witness())) return false;
+  std::ignore = read_witness(folder);
+  return true;
+} catch (const Damage&) {
+  return false;
+}
+
 Result<Opened> open_on_disk(const Folder& folder, std::optional<Label> label, bool first_start) {
-  if (!label && !(folder.has_label() && fs::exists(folder.witness())))
+  if (!folder.has_label() && holds_bytes(folder.log())) {
+    if (!has_own_witness(folder)) {
+      return fail(fmt::format(
+          "{} holds a log, but no identity file, and nothing shows that it is this node's; put that file back, "
+          "or empty the folder",
+          folder.log().parent_path().string()));
+    }
+  } else if (!label && !(folder.has_label() && fs::exists(folder.witness()))) {
     return replace_log(folder, "the data folder is blank, or its identity file is missing or damaged");
+  }
   // The witness shows whose log it is. Only the origin is lost, and each shard's record makes up for that.
   if (!label) label = {.origin = Origin::replacement, .outdated = true};
   // An older fdsm must refuse the folder from now on. It would take the new entries for damage.
@@ -124,7 +140,7 @@ Result<Opened> open_on_disk(const Folder& folder, std::optional<Label> label, bo
     opened.recovered.intact = label->origin == Origin::founder;
     if (!opened.recovered.intact)
       opened.warning =
-          "the data folder took the place of one that was lost, or its identity file was damaged";
+          "the data folder took the place of one that was lost, or its identity file was missing or damaged";
     return opened;
   } catch (const Damage& damage) {
     return replace_log(folder, damage.what());

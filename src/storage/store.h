@@ -101,7 +101,7 @@ void discard(const std::filesystem::path& folder);
 
 /// Blocks while it reads the store. A missing, blank or damaged folder opens as not intact, and so does a
 /// memory store after its first start. One that cannot be read is left alone, and opens as a store that has
-/// failed. Another node's folder, one in use and a newer format are errors.
+/// failed. Another node's folder, a log of unknown owner, a folder in use and a newer format are errors.
 [[nodiscard]] Result<Opened> open(const std::filesystem::path& path, const Identity& identity,
                                   Durability durability);
 

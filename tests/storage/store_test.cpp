@@ -444,6 +444,24 @@ TEST_F(InFolder, ADamagedIdentityCostsNoVersionAndNoRecord) {
   expect_samples_in(opened);
 }
 
+TEST_F(InFolder, AnIdentityThatIsPutBackAfterAStartFindsItsLog) {
+  write_samples();
+  fs::rename(folder / "identity", root / "identity");
+  start();
+  fs::rename(root / "identity", folder / "identity");
+  expect_samples();
+}
+
+TEST_F(InFolder, ALogOfUnknownOwnerIsRefusedAndLeftAlone) {
+  write_samples();
+  fs::rename(folder / "identity", root / "identity");
+  EXPECT_NE(refusal({me.cluster, NodeId{4}}).find("no identity file"), std::string::npos);
+  fs::rename(folder / "witness", root / "witness");
+  EXPECT_NE(refusal(me).find("no identity file"), std::string::npos);
+  for (const char* name : {"identity", "witness"}) fs::rename(root / name, folder / name);
+  expect_samples();
+}
+
 // The start of a process's memory is not mapped, so reading it is an I/O error.
 TEST_F(InFolder, AFolderThatCannotBeReadIsLeftForTheNextStart) {
   write_samples();
@@ -462,7 +480,11 @@ TEST_F(InFolder, AFolderThatCannotBeReadIsLeftForTheNextStart) {
 TEST_P(EachFile, ItsLossIsNoticed) {
   write_samples();
   fs::remove(folder / GetParam());
-  expect_lost();
+  if (GetParam() != std::string_view{"identity"}) return expect_lost();
+  const Opened opened = start();
+  EXPECT_FALSE(opened.recovered.intact);
+  EXPECT_NE(opened.warning, "");
+  expect_samples_in(opened);
 }
 
 TEST_P(EachFile, IsPrivate) {
