@@ -1,7 +1,10 @@
 #include "launch/nodes.h"
 
+#include <sys/stat.h>
+
 #include <boost/algorithm/string/trim.hpp>
 #include <csignal>
+#include <mutex>
 
 #include "config/disks.h"
 #include "launch/address_space.h"
@@ -84,6 +87,119 @@ void await_other_hosts_stores(const ClusterFolder& folder, std::span<const NodeI
     }
     return;
   }
+}
+
+struct Saving {
+  bool complete = true;         ///< On the nodes that were asked.
+  std::vector<NodeId> unasked;  ///< They run, but cannot be attached to.
+};
+
+Saving ask_to_save(const ClusterFolder& folder, std::span<const NodeId> nodes) {
+  std::atomic<Time> deadline = boot_time() + time_to_save;
+  std::mutex mutex;
+  Saving saving;
+  const auto time_left = [&] {
+    return std::max(std::chrono::ceil<Timeout>(deadline.load() - boot_time()), 1ms);
+  };
+  const auto save = [&](std::size_t i) {
+    const std::optional<Process> process = Process::find(running_pid(folder, nodes[i]));
+    if (!process) return;
+    const auto connection = process->stopped()
+                                ? nullptr
+                                : Connection::attach(folder.socket(nodes[i]).c_str(), nullptr, time_left());
+    if (!connection) {
+      const std::scoped_lock lock{mutex};
+      saving.unasked.push_back(nodes[i]);
+      return;
+    }
+    for (auto saves = connection->counter("saves");
+         connection->call(call::Sync{.whole_node = true}, time_left()).outcome != Outcome::ok;) {
+      const auto before = std::exchange(saves, connection->counter("saves"));
+      if (saves <= before) {
+        const std::scoped_lock lock{mutex};
+        saving.complete = false;
+        return;
+      }
+      deadline = boot_time() + time_to_save;
+    }
+  };
+  in_parallel(nodes.size(), save, connections_at_once());
+  return saving;
+}
+
+std::optional<Process> process_of(const ClusterFolder& folder, NodeId node) {
+  std::optional<Process> process = Process::find(running_pid(folder, node));
+  // The lock shows that the pid was not given to another process in between.
+  if (process && running_pid(folder, node) != process->pid()) process.reset();
+  return process;
+}
+
+/// It opens even if an upgrade has replaced the file.
+std::filesystem::path program_of(int pid) { return fmt::format("/proc/{}/exe", pid); }
+
+bool same_program(int pid, int other) {
+  std::error_code ignored;
+  return std::filesystem::equivalent(program_of(pid), program_of(other), ignored);
+}
+
+/// Only the fdsm that a node runs can ask it to save, if that is another version. False unless that has
+/// stopped all such nodes and lost nothing.
+bool stop_with_their_programs(const ClusterFolder& folder, std::span<const NodeId> nodes) {
+  bool saved = true;
+  for (const NodeId node : nodes) {
+    const int pid = running_pid(folder, node);
+    // A node that is dying has no program any more.
+    if (same_program(pid, ::getpid()) || ::access(program_of(pid).c_str(), F_OK) != 0) continue;
+    // Root must not run what another user has chosen.
+    struct stat link{};
+    if (::lstat(program_of(pid).c_str(), &link) != 0 || link.st_uid != ::geteuid()) return false;
+    Command command{.program = program_of(pid),
+                    .arguments = {"fdsm", "cluster", "down", "--dir", folder.root, "--node"},
+                    .input = null_device(),
+                    .errors = null_device()};
+    for (const NodeId other : nodes) {
+      if (same_program(pid, running_pid(folder, other)))
+        command.arguments.push_back(std::to_string(raw(other)));
+    }
+    const auto down = Process::start(command);
+    while (down && !down->ends_within(time_to_save)) {
+    }
+    saved = down && down->reap().value_or(Exit{.code = 1}).status() == 0 && saved;
+  }
+  return saved;
+}
+
+/// A node that is told once saves by itself. False if one has lost stores, or may have.
+bool let_save_and_stop(const ClusterFolder& folder, std::span<const NodeId> nodes) {
+  struct Leaver {
+    Process process;
+    bool has_started;
+    Fd log;
+  };
+  std::map<NodeId, Leaver> leavers;
+  for (const NodeId node : nodes) {
+    std::optional<Process> process = process_of(folder, node);
+    if (!process) continue;
+    Leaver leaver{std::move(*process), accepts_programs(folder.socket(node)),
+                  Fd{::open(folder.log(node).c_str(), O_RDONLY | O_CLOEXEC)}};
+    ::lseek(leaver.log.get(), 0, SEEK_END);
+    leaver.process.signal(SIGTERM);
+    leavers.emplace(node, std::move(leaver));
+  }
+  const Time heard_by = boot_time() + time_to_save;
+  bool saved = true;
+  for (const auto& [node, leaver] : leavers) {
+    const auto news = [&] { return read_all(leaver.log.get(), folder.log(node)).value_or(""); };
+    bool ended = leaver.process.ends_within(heard_by - boot_time());
+    std::string said = news();
+    const bool heard = said.find(stopping_note) != std::string::npos;
+    if (heard) ended = leaver.process.ends_within(heard_by + longest_wait_for_others - boot_time());
+    said += news();
+    // One that is still reading its store hears nothing, and has nothing to save.
+    if (!ended && (heard || leaver.has_started)) saved = false;
+    if (said.find(lost_stores_note) != std::string::npos) saved = false;
+  }
+  return saved;
 }
 
 }  // namespace
@@ -257,43 +373,22 @@ std::optional<std::uint64_t> save_stores(const ClusterFolder& folder, NodeId nod
 }
 
 bool save_all_stores(const ClusterFolder& folder, std::span<const NodeId> nodes) {
-  std::atomic<Time> deadline = boot_time() + time_to_save;
-  std::atomic<bool> complete = true;
-  const auto time_left = [&] {
-    return std::max(std::chrono::ceil<Timeout>(deadline.load() - boot_time()), 1ms);
-  };
-  const auto save = [&](std::size_t i) {
-    const std::optional<Process> process = Process::find(running_pid(folder, nodes[i]));
-    if (!process || process->stopped()) return;
-    const auto connection = Connection::attach(folder.socket(nodes[i]).c_str(), nullptr, time_left());
-    if (!connection) return;
-    for (auto saves = connection->counter("saves");
-         connection->call(call::Sync{.whole_node = true}, time_left()).outcome != Outcome::ok;) {
-      const auto before = std::exchange(saves, connection->counter("saves"));
-      if (saves <= before) {
-        complete = false;
-        return;
-      }
-      deadline = boot_time() + time_to_save;
-    }
-  };
-  in_parallel(nodes.size(), save, connections_at_once());
-  return complete;
+  return ask_to_save(folder, nodes).complete;
 }
 
 bool stop_nodes(const ClusterFolder& folder, std::span<const NodeId> nodes) {
   std::vector<Process> running;
   for (const NodeId id : nodes) {
-    std::optional<Process> process = Process::find(running_pid(folder, id));
-    // The lock shows that the pid was not given to another process in between.
-    if (process && running_pid(folder, id) == process->pid()) running.push_back(std::move(*process));
+    if (std::optional<Process> process = process_of(folder, id)) running.push_back(std::move(*process));
   }
   for (const Process& process : running) {
     if (process.stopped()) process.signal(SIGCONT);
   }
   // All before any stops, since each is a keeper for the others.
-  const bool saved = save_all_stores(folder, nodes);
+  const Saving saving = ask_to_save(folder, nodes);
   await_other_hosts_stores(folder, nodes);
+  const bool others_saved = stop_with_their_programs(folder, saving.unasked);
+  const bool saved = let_save_and_stop(folder, saving.unasked) && others_saved && saving.complete;
   // A node that is told twice does not ask all others again.
   for (const Process& process : running) {
     process.signal(SIGINT);

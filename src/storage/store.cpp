@@ -122,10 +122,11 @@ bool has_own_witness(const Folder& folder) try {
 Result<Opened> open_on_disk(const Folder& folder, std::optional<Label> label, bool first_start) {
   if (!folder.has_label() && holds_bytes(folder.log())) {
     if (!has_own_witness(folder)) {
-      return fail(fmt::format(
-          "{} holds a log, but no identity file, and nothing shows that it is this node's; put that file back, "
-          "or empty the folder",
-          folder.log().parent_path().string()));
+      return fail(
+          fmt::format("{} holds a log, but no identity file, and nothing shows that it is this node's; put "
+                      "that file back, "
+                      "or empty the folder",
+                      folder.log().parent_path().string()));
     }
   } else if (!label && !(folder.has_label() && fs::exists(folder.witness()))) {
     return replace_log(folder, "the data folder is blank, or its identity file is missing or damaged");

@@ -1,11 +1,13 @@
 """Nodes that are stopped in good order first save the stores of programs that have gone."""
 
 import os
+import shutil
 import signal
 import sys
+from pathlib import Path
 
 from jobs import HostsTest, eventually, node_pid
-from user import FDSM, Background, attempt, cluster, python_on, run
+from user import FDSM, Background, attempt, cluster, python_on, run, socket_of
 
 CELLS = 1_900_000
 STORES_AND_STAYS = """
@@ -66,6 +68,33 @@ class Stopping(HostsTest):
         run(FDSM, "cluster", "down", "--dir", self.dir)
         run(FDSM, "cluster", "up", "--dir", self.dir)
         self.assert_whole(self.dir, 1)
+
+    def test_down_lets_a_node_without_a_socket_save(self):
+        self.enterContext(cluster(self.dir, 5))
+        self.store(self.dir)
+        socket_of(self.dir).unlink()
+        run(FDSM, "cluster", "down", "--dir", self.dir, "--node", 0)
+        self.assert_whole(self.dir, 1)
+
+    def test_so_does_it_if_the_nodes_run_a_program_that_is_gone(self):
+        program = Path(shutil.copy(FDSM, self.folder))
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.dir)
+        run(program, "cluster", "up", "-n", 5, "--size", "16M", "--dir", self.dir)
+        program.unlink()
+        self.store(self.dir)
+        for node in range(5):
+            socket_of(self.dir, node).unlink()
+        run(FDSM, "cluster", "down", "--dir", self.dir)
+        run(FDSM, "cluster", "up", "--dir", self.dir)
+        self.assert_whole(self.dir, 1)
+
+    def test_down_says_so_if_a_node_without_a_socket_loses_stores(self):
+        self.enterContext(cluster(self.dir, 5))
+        self.store(self.dir)
+        socket_of(self.dir).unlink()
+        for node in 2, 3, 4:
+            os.kill(node_pid(self.dir, node), signal.SIGKILL)
+        self.assert_fails(1, "could not be saved", FDSM, "cluster", "down", "--dir", self.dir)
 
     def test_down_says_so_if_it_loses_stores(self):
         self.enterContext(cluster(self.dir, 5))

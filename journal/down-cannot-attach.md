@@ -1,0 +1,11 @@
+# `cluster down` dropped the stores of a node that it could not attach to
+
+- **Found by:** An independent tester of the operator's tools.
+- **How it showed:** On running nodes of 0.2.0, or on a node whose socket had been removed, `down` exited with 0, and every unsynced store was gone.
+- **Cause:** A failed attach counted as nothing to save. The node then got two signals, which tell it not to save by itself.
+- **Fix:** Such a node gets one SIGTERM while the others still run, and its log says whether it saved. If it runs another program file, `down` first runs that file's
+  `cluster down` through `/proc/PID/exe`, since 0.2.0's nodes do not save at a signal. It never runs another user's, and exits with 1 then.
+  A node that has no socket and does not hear the signal is still starting, and has no stores.
+- **Tests:** Those in `tests/launch/test_stopping.py` that remove a socket. Nodes of 0.2.0 were tried by hand.
+- **Cost:** `down` waits up to 5 s longer for a node that is starting or hung.
+- For nodes of 0.2.0, the result is that of 0.2.0's `down`, which does not report a loss.
