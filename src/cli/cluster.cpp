@@ -174,6 +174,7 @@ void add_cluster(CLI::App& app) {
       ->transform(without_leading_zeros)
       ->type_name("I");
   down_command.add_option("--host", options->site.host, "Stop only the nodes of this listed host")
+      ->check(not_empty)
       ->type_name("NAME");
 
   CLI::App& add_command = verb("add", "Add hosts, or nodes on this machine, while the cluster runs", add);
@@ -184,17 +185,22 @@ void add_cluster(CLI::App& app) {
                     ->type_name("NODES")
                     ->check(CLI::Range(std::size_t{1}, job::most_nodes).description(""));
   add_command.add_option("hosts", options->names, "As in a host file: n017, n017:4 or n[017-020]")
+      ->check(not_empty)
       ->excludes(count);
   add_command.footer(every_folder);
 
   CLI::App& retire_command =
       verb("retire", "Move the pages of healthy nodes to others, so that they can be stopped", retire);
-  retire_command.add_option("nodes", options->names, "Node numbers or host names")->required();
+  retire_command.add_option("nodes", options->names, "Node numbers or host names")
+      ->check(not_empty)
+      ->required();
   retire_command.footer(every_folder);
 
   CLI::App& forget_command =
       verb("forget", "Declare nodes and their disks gone for good, when the cluster waits for them", forget);
-  forget_command.add_option("nodes", options->names, "Node numbers or host names")->required();
+  forget_command.add_option("nodes", options->names, "Node numbers or host names")
+      ->check(not_empty)
+      ->required();
   forget_command.add_flag("--yes", options->sure, "Accept what is assumed below");
   forget_command.footer(fmt::format("{}\n{}", assumptions, every_folder));
   cluster.footer("Example: fdsm cluster up -n 5 --size 1G --dir c");

@@ -41,8 +41,11 @@ CLI::Option* add_duration(CLI::App& command, const std::string& name, Duration& 
   return duration.count() == 0 ? option : option->default_str(format_duration(duration));
 }
 
+std::string not_empty(const std::string& value) { return value.empty() ? "the value is empty" : ""; }
+
 std::string without_leading_zeros(const std::string& number) {
-  if (number.empty() || number.find_first_not_of("0123456789") != std::string::npos) return number;
+  if (number.empty()) throw CLI::ValidationError{not_empty(number)};
+  if (number.find_first_not_of("0123456789") != std::string::npos) return number;
   return number.substr(std::min(number.find_first_not_of('0'), number.size() - 1));
 }
 
@@ -50,6 +53,7 @@ CLI::Option* add_dir(CLI::App& command, std::string& dir) {
   return command.add_option("--dir", dir, "The cluster's folder")
       ->type_name("DIR")
       ->envname("FDSM_DIR")
+      ->check(not_empty)
       ->required();
 }
 

@@ -18,7 +18,9 @@ CLI::Option* add_size(CLI::App& command, const std::string& name, std::uint64_t&
                       const std::string& help);
 CLI::Option* add_duration(CLI::App& command, const std::string& name, Duration& duration,
                           const std::string& help);
-/// For the transform() of a whole number. The parser would take a leading zero for octal.
+/// For the check() of a value that chooses something. An empty one is most likely an unset shell variable.
+[[nodiscard]] std::string not_empty(const std::string& value);
+/// For the transform() of a whole number. The parser would take a leading zero for octal, and nothing for 0.
 [[nodiscard]] std::string without_leading_zeros(const std::string& number);
 /// The required --dir of a command that works on an existing cluster.
 CLI::Option* add_dir(CLI::App& command, std::string& dir);

@@ -10,6 +10,7 @@ void add_join(CLI::App& app) {
   const auto options = std::make_shared<launch::JoinOptions>();
   add_dir(command, options->site.dir);
   command.add_option("--host", options->site.host, "Which of the cluster's hosts this is [found by name]")
+      ->check(not_empty)
       ->type_name("NAME");
   add_duration(command, "--give-up-after", options->site.patience,
                "The longest wait for other ranks, or a cluster that does not serve; if given, also while all "

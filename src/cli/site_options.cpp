@@ -20,6 +20,7 @@ void add_site_options(CLI::App& command, launch::SiteOptions& options, CLI::Opti
   command
       .add_option("--durability", options.durability,
                   "disk syncs each save; memory survives any two crashes, but no power cut [disk]")
+      ->check(not_empty)
       ->type_name("disk|memory");
   add_duration(command, "--lease", options.lease, "How long a silent host is waited for [1.25s]")
       ->check(above_zero(parse_duration));
@@ -47,6 +48,7 @@ void add_site_options(CLI::App& command, launch::SiteOptions& options, CLI::Opti
       ->type_name("N")
       ->check(CLI::Range(std::size_t{1}, job::most_nodes).description(""));
   command.add_option("--host", options.host, "Which of them this is [found by name, then by address]")
+      ->check(not_empty)
       ->type_name("NAME");
   command
       .add_option("--port", options.port,

@@ -10,7 +10,7 @@ import tomllib
 import unittest
 
 from jobs import HostsTest, JobTest, from_outside, node_pid, steps
-from user import FDSM, SOURCE, Argument, cluster, run
+from user import FDSM, SOURCE, Argument, attempt, cluster, run
 
 
 class Cluster(JobTest):
@@ -32,6 +32,15 @@ class Cluster(JobTest):
         kept = node_pid(self.dir, 8)
         run(*self.verb("down", "--node", "010"))
         self.assertEqual((len(self.survivors()), kept in self.survivors()), (10, True))
+
+    def test_an_empty_value_chooses_nothing(self) -> None:
+        self.enterContext(cluster(self.dir, 5))
+        commands = "cluster down --node", "cluster down --node 1", "cluster down --host", "cluster up --node"
+        for command in *commands, "cluster up --host", "cluster retire", "node --node", "top --once --rows":
+            with self.subTest(command):
+                status, output = attempt(FDSM, *command.split(), "", "--dir", self.dir)
+                self.assertEqual((status != 0, "the value is empty" in output), (True, True), output)
+        self.assertEqual(len(self.survivors()), 5)
 
     def test_two_dots_after_a_link_mean_what_they_do_to_other_commands(self) -> None:
         (self.folder / "scratch" / "work").mkdir(parents=True)
