@@ -9,6 +9,7 @@
 #include "cli/json.h"
 #include "cli/local_node.h"
 #include "cli/lost_shards.h"
+#include "core/context.h"
 #include "system/text.h"
 #include "transport/observer.h"
 
@@ -29,7 +30,7 @@ std::size_t count_machines(const ClusterConfig& config) {
   return machines.size();
 }
 
-/// What the nodes say of the disks under them.
+/// What the nodes say of themselves, above all of the disks under them.
 struct Disks {
   bool known = false;  ///< Every node has answered.
   bool outlast_reboot = true;
@@ -37,18 +38,26 @@ struct Disks {
   std::string file_system;        ///< A network file system that several nodes share.
   std::size_t on_file_system = 0;
   std::map<NodeId, std::string> troubles;
+  std::set<NodeId> running;        ///< Of those that were asked about troubles.
+  std::vector<NodeId> other_list;  ///< They go by another host list than this folder's.
 };
 
 /// Nodes that are missing may not answer, so it asks only briefly.
 Disks ask_about_troubles(const ClusterFolder& folder, const ClusterConfig& config, const Health& health) {
   const auto reports = load_key(folder.key()).and_then([&](const ClusterKey& key) {
-    return observe(config, key, {}, std::chrono::seconds{1},
-                   [&](NodeId node) { return std::ranges::count(health.missing, node) != 0; });
+    return observe(config, key, {}, std::chrono::seconds{1}, [&](NodeId node) {
+      return health.lists_differ || std::ranges::count(health.missing, node) != 0;
+    });
   });
   Disks disks;
-  for (std::size_t node = 0; reports && node < reports->size(); ++node) {
-    if (const auto& report = (*reports)[node]; report && !report->disk_trouble.empty())
-      disks.troubles[static_cast<NodeId>(node)] = report->disk_trouble;
+  const std::uint32_t own_list = digest_of(config.core_hosts());
+  for (std::size_t index = 0; reports && index < reports->size(); ++index) {
+    const auto& report = (*reports)[index];
+    if (!report) continue;
+    const auto node = static_cast<NodeId>(index);
+    disks.running.insert(node);
+    if (!report->disk_trouble.empty()) disks.troubles[node] = report->disk_trouble;
+    if (report->host_list != own_list) disks.other_list.push_back(node);
   }
   return disks;
 }
@@ -143,12 +152,19 @@ void print_text(const Health& health, const Disks& disks, const ClusterConfig& c
                health.most_in_one_domain);
   if (disks.known && !disks.outlast_reboot && config.durability == Durability::disk)
     fmt::print("disks     some nodes' folders are in memory, so a power cut loses their copies\n");
-  if (health.lists_differ) {
+  const bool lists_differ = health.lists_differ || !disks.other_list.empty();
+  if (lists_differ) {
     fmt::print(
         "hosts     nodes go by different host lists; if that lasts, give every host the same cluster.toml\n");
   }
+  if (!disks.other_list.empty())
+    fmt::print("          this folder's list is not that of {}\n", names_of(disks.other_list, config));
   for (const NodeId node : health.missing) {
     const auto trouble = disks.troubles.find(node);
+    if (lists_differ && trouble == disks.troubles.end() && disks.running.contains(node)) {
+      fmt::print("unheard   {}: it runs, but may be refused until the lists agree\n", config.name(node));
+      continue;
+    }
     fmt::print("missing   {}{}\n", config.name(node),
                trouble == disks.troubles.end() ? "" : ": " + printable(trouble->second));
   }
@@ -200,6 +216,7 @@ nlohmann::ordered_json to_json(const Health& health, const Disks& disks, const C
           {"serving", health.serving},
           {"whole", health.whole},
           {"missing", numbers_of(health.missing)},
+          {"other_host_list", numbers_of(disks.other_list)},
           {"disk_troubles", troubles},
           {"without_data", numbers_of(health.diskless)},
           {"diverged", numbers_of(health.diverged)},

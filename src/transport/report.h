@@ -40,7 +40,8 @@ struct NodeReport {
   std::string disk_trouble;  ///< Why it keeps no pages now, and what will mend that. Empty if its disk works.
   Backing backing;
   Profile profile;
-  std::string folder;  ///< The cluster's, on the node's host. Absolute.
+  std::string folder;           ///< The cluster's, on the node's host. Absolute.
+  std::uint32_t host_list = 0;  ///< The digest of the one that it goes by.
 
   /// Zero if the node has no such counter.
   [[nodiscard]] std::uint64_t operator[](std::string_view name) const {

@@ -9,7 +9,7 @@ import socket
 import tomllib
 import unittest
 
-from jobs import HostsTest, JobTest, from_outside, node_pid, steps
+from jobs import HostsTest, JobTest, eventually, from_outside, node_pid, steps
 from user import FDSM, SOURCE, Argument, attempt, cluster, run
 
 
@@ -135,6 +135,20 @@ class Racks(HostsTest):
         for offset in range(0, 16 << 20, 1 << 20):
             keepers = json.loads(run(FDSM, "where", offset, "--json", "--dir", self.dir_of(0)))["keepers"]
             self.assertEqual(len({keeper // 3 for keeper in keepers}), 5)
+
+
+class Lists(HostsTest):
+    def test_status_names_the_host_whose_list_differs_and_the_node_that_this_shuts_out(self) -> None:
+        self.list_hosts(5)
+        self.bring_up(5)
+        description = self.dir_of(0) / "cluster.toml"
+        description.write_text(description.read_text().replace(f'"{self.prefix}5"', f'"{self.prefix}20"'))
+
+        def named() -> bool:
+            said = attempt(FDSM, "status", "--dir", self.dir_of(1))[1]
+            return bool(re.search(r"(?s)list is not that of node 0 [^,\n]*\n.*unheard +node 4 ", said))
+
+        eventually(named, "status named the cause")
 
 
 if __name__ == "__main__":
