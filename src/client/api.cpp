@@ -63,6 +63,9 @@ int fdsm_detach(fdsm_t* dsm) {
       self.sibling.leave_stores();
       fail(static_cast<Outcome>(code), cause);
     }
+    // A handler that used the block now would map it anew, which needs the locks that this takes.
+    std::optional<thread_timers::HeldSignals> signals;
+    if (inheritance::is_heir()) signals.emplace();
     delete &self;
     return code;
   });

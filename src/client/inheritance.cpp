@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <mutex>
+#include <tuple>
 
 #include "channel/futex.h"
 #include "client/attachment.h"
@@ -33,7 +34,7 @@ constinit Attachment* claimed = nullptr;
 /// Rises when a thread that claims is done, or is left behind by a fork.
 constinit std::atomic<std::uint32_t> claim_news{0};
 thread_local bool claiming = false;
-thread_local std::pair<void*, unsigned> retried{};
+thread_local std::tuple<void*, unsigned, void*> retried{};
 
 /// Where the dynamic loader's code starts and ends.
 const auto loader_code = [] {
@@ -64,11 +65,13 @@ void on_fault(int signal, siginfo_t* info, void* context) {
   if (faulted && word(info->si_addr) - block_address < inherited_bytes &&
       in_loader(*static_cast<ucontext_t*>(context)))
     claim_by(claim_on_this_thread);
-  // A second fault at one address is a jump into the block.
+  // A second fault at one address is a jump into the block. That of a handler which has interrupted this one
+  // is another, and lies deeper in the stack.
   if (faulted && in_block(info->si_addr)) {
-    const std::pair fault{info->si_addr, resumptions.load()};
+    const std::tuple fault{info->si_addr, resumptions.load(), __builtin_frame_address(0)};
     if (std::exchange(retried, fault) != fault) return;
   }
+  thread_timers::change_mask(SIG_BLOCK, thread_timers::bit(SIGSEGV));
   if ((earlier_action.sa_flags & SA_SIGINFO) != 0) return earlier_action.sa_sigaction(signal, info, context);
   if (earlier_action.sa_handler != SIG_DFL && earlier_action.sa_handler != SIG_IGN)
     return earlier_action.sa_handler(signal);
@@ -91,7 +94,7 @@ void become_heir() {
   retried = {};
   struct sigaction ours{};
   ours.sa_sigaction = on_fault;
-  ours.sa_flags = SA_SIGINFO;
+  ours.sa_flags = SA_SIGINFO | SA_NODEFER;  // A handler of the program's may interrupt it, and fault too.
   struct sigaction before{};
   ::sigaction(SIGSEGV, &ours, &before);
   if (before.sa_sigaction != on_fault) earlier_action = before;
@@ -187,8 +190,11 @@ bool claim_inheritance() { return claim_by(claim_on_another_thread); }
 
 namespace inheritance {
 
-Transition::Transition() : outermost_(is_heir() && !std::exchange(claiming, true)) {
-  if (outermost_) claim_mutex.lock();
+Transition::Transition() : outermost_(is_heir() && !claiming) {
+  if (!outermost_) return;
+  if (mapped_bytes != 0) signals_.emplace();
+  claiming = true;
+  claim_mutex.lock();
 }
 
 Transition::~Transition() {
@@ -200,9 +206,7 @@ Transition::~Transition() {
 bool is_heir() { return inherited.plate.block_bytes != 0; }
 
 void admit_faults() {
-  if (!is_heir()) return;
-  const thread_timers::SignalMask faults = thread_timers::bit(SIGSEGV);
-  unchecked_syscall(SYS_rt_sigprocmask, {SIG_UNBLOCK, word(&faults), 0, sizeof faults});
+  if (is_heir()) thread_timers::change_mask(SIG_UNBLOCK, thread_timers::bit(SIGSEGV));
 }
 
 Result<> make_room(const NodeLink& link) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/nameplate.h"
+#include "client/thread_timers.h"
 
 namespace fdsm::inheritance {
 
@@ -16,6 +17,9 @@ class Transition {
 
  private:
   Uncancellable whole_;
+  /// A handler on this thread could not wait for the block. But a first mapping may wait long for its node,
+  /// and a handler must be able to interrupt that.
+  std::optional<thread_timers::HeldSignals> signals_;
   bool outermost_;
 };
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 #include <mutex>
 #include <span>
 
@@ -19,6 +20,9 @@ namespace {
 
 constexpr std::size_t most_threads = 32768;
 constexpr int no_timer = -1;
+constexpr int cancel_signal = 32;
+constexpr SignalMask never_held = bit(SIGSEGV) | bit(SIGBUS) | bit(SIGILL) | bit(SIGFPE) | bit(SIGTRAP) |
+                                  bit(SIGSYS) | bit(cancel_signal) | bit(park_signal);
 
 using Handler = void (*)(int, siginfo_t*, void*);
 
@@ -57,13 +61,6 @@ constinit std::atomic<Handler> libc_handler{nullptr};
 // A child of fork has neither the timers nor the block.
 [[maybe_unused]] const bool resets_in_child = run_in_children([] { new (&state) State; });
 
-SignalMask change_mask(int how, SignalMask mask) {
-  SignalMask before = 0;
-  unchecked_syscall(SYS_rt_sigprocmask,
-                    {static_cast<unsigned>(how), word(&mask), word(&before), sizeof mask});
-  return before;
-}
-
 // glibc installs its handler for the signal once, with the first thread, and refuses to change it.
 bool change_action(int signal, const KernelAction* next, KernelAction* before) {
   return ::syscall(SYS_rt_sigaction, signal, next, before, sizeof(SignalMask)) == 0;
@@ -85,17 +82,21 @@ class Locked {
   SignalMask before_;
 };
 
-// The program's own handlers must not run in a parked thread, but Ctrl-C should still work.
-void admit_plain_signals(const ucontext_t& context) {
+/// Those that end or stop a program from outside, if it has no handler for them.
+SignalMask plain_signals() {
   SignalMask plain = 0;
   for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP}) {
-    KernelAction action;
-    if (change_action(signal, nullptr, &action) && action.handler == nullptr &&
-        ::sigismember(&context.uc_sigmask, signal) == 0) {
+    if (KernelAction action; change_action(signal, nullptr, &action) && action.handler == nullptr)
       plain |= bit(signal);
-    }
   }
-  change_mask(SIG_UNBLOCK, plain);
+  return plain;
+}
+
+// The program's own handlers must not run in a parked thread, but Ctrl-C should still work.
+void admit_plain_signals(const ucontext_t& context) {
+  SignalMask blocked = 0;
+  std::memcpy(&blocked, &context.uc_sigmask, sizeof blocked);
+  change_mask(SIG_UNBLOCK, plain_signals() & ~blocked);
 }
 
 void on_signal(int signal, siginfo_t* info, void* context) {
@@ -191,6 +192,18 @@ void publish(Time until) {
 }
 
 }  // namespace
+
+SignalMask change_mask(int how, SignalMask mask) {
+  SignalMask before = 0;
+  unchecked_syscall(SYS_rt_sigprocmask,
+                    {static_cast<unsigned>(how), word(&mask), word(&before), sizeof mask});
+  return before;
+}
+
+HeldSignals::HeldSignals() : added_(~(never_held | plain_signals())) {
+  added_ &= ~change_mask(SIG_BLOCK, added_);
+}
+HeldSignals::~HeldSignals() { change_mask(SIG_UNBLOCK, added_); }
 
 bool open() {
   const Locked locked;

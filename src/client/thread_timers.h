@@ -17,6 +17,25 @@ inline constexpr int park_signal = 33;
 using SignalMask = std::uint64_t;
 constexpr SignalMask bit(int signal) { return SignalMask{1} << (signal - 1); }
 
+/// As the system call, for the calling thread. Returns the mask that it had.
+SignalMask change_mask(int how, SignalMask mask);
+
+/// Keeps the program's handlers off the calling thread while it lives. Faults, and a Ctrl-C that has no
+/// handler, still come through.
+class HeldSignals {
+ public:
+  HeldSignals();
+  HeldSignals(const HeldSignals&) = delete;
+  HeldSignals& operator=(const HeldSignals&) = delete;
+  ~HeldSignals();
+
+  /// Those that the thread had not blocked itself.
+  [[nodiscard]] SignalMask added() const { return added_; }
+
+ private:
+  SignalMask added_;
+};
+
 /// Call it on the thread that will move the timers, which gets none. False if threads cannot be parked.
 bool open();
 /// Deletes all timers and lets parked threads go.

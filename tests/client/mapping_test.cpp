@@ -7,6 +7,7 @@
 #include <sys/select.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/uio.h>
 
 #include <forward_list>
@@ -100,7 +101,95 @@ TEST(Mapping, AChildOfForkMayFirstUseTheBlockWhileItPollsForOneSignal) {
   }
 }
 
+/// Runs `body` in many children, whose timer's handler loads the first word. Returns the first bad status.
+int beside_a_handler(void (*body)(const LocalCluster&, Program&)) {
+  const LocalCluster cluster;
+  Child parent{[&] {
+    static Program dsm{cluster, 0};
+    dsm.word(0) = 42;
+    for (int round = 0; round < 100; ++round) {
+      Child child{[&] {
+        REQUIRE(::signal(SIGALRM, [](int) { REQUIRE(dsm.word(0) == 42); }) != SIG_ERR);
+        const itimerval often{.it_interval = {.tv_usec = 1000}, .it_value = {.tv_usec = 1 + 3 * round}};
+        REQUIRE(::setitimer(ITIMER_REAL, &often, nullptr) == 0);
+        body(cluster, dsm);
+      }};
+      if (child.wait() != 0) ::_exit(child.wait());
+    }
+  }};
+  return parent.wait();
+}
+
+TEST(Mapping, AChildOfForkAndItsHandlerMayFirstUseTheBlockAtOnce) {
+  EXPECT_EQ(beside_a_handler([](const LocalCluster&, Program& dsm) { REQUIRE(dsm.word(0) == 42); }), 0);
+}
+
+enum class Use : std::uint8_t { before, first_in_handler };
+
+/// The status of a child whose handler uses the block while its fdsm_map waits for the node.
+int handler_during_map(Use use) {
+  LocalCluster cluster{5, "1M", {"--lease", "60s"}};
+  Child parent{[&] {
+    static Program dsm{cluster, 0};
+    dsm.word(0) = 42;
+    Program::check(fdsm_sync(dsm));
+    Shared<std::atomic<pid_t>> attached;
+    Shared<std::atomic<bool>> paused;
+    Child child{[&] {
+      static std::atomic<std::uint64_t> seen{0};
+      REQUIRE(::signal(SIGUSR1, [](int) { seen = dsm.word(0); }) != SIG_ERR);
+      Program own{cluster, 1};
+      if (use == Use::before) REQUIRE(dsm.word(0) == 42);
+      *attached = ::getpid();
+      wait_until([&] { return paused->load(); });
+      own.map();
+      wait_until([] { return seen == 42; });
+    }};
+    wait_until([&] { return *attached != 0; });
+    cluster.pause(1);
+    *paused = true;
+    const std::string maps = "/proc/" + std::to_string(*attached) + "/maps";
+    const auto is_closed = [&] {
+      return read_file(maps).value_or("").find("-300000100000 ---s") != std::string::npos;
+    };
+    wait_until([&] { return is_closed() || !child.running(); });
+    child.signal(SIGUSR1);
+    cluster.resume(1);
+    ::_exit(child.wait());
+  }};
+  return parent.wait();
+}
+
+TEST(Mapping, AHandlerMayUseTheBlockWhileAChildOfForkMapsItAnew) {
+  EXPECT_EQ(handler_during_map(Use::before), 0);
+}
+
+TEST(Mapping, AHandlerMayFirstUseTheBlockWhileAChildOfForkMapsIt) {
+  KNOWN_ISSUE("child-first-use-in-map", handler_during_map(Use::first_in_handler) == 0);
+}
+
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They have a malloc of their own.
+TEST(Mapping, AHandlerMayUseTheBlockWhileAChildOfForkDetaches) {
+  EXPECT_EQ(beside_a_handler([](const LocalCluster& cluster, Program& dsm) {
+              for (int count = 0; count < 3; ++count) {
+                REQUIRE(dsm.word(0) == 42);
+                Program{cluster, 0}.map();
+              }
+            }),
+            0);
+}
+
+TEST(Mapping, AChildOfForkMayFirstUseTheBlockInAHandlerWhileItStartsThreads) {
+  EXPECT_EQ(beside_a_handler([](const LocalCluster&, Program& dsm) {
+              const auto leave = [](void*) -> void* { return nullptr; };
+              pthread_t thread{};
+              for (int count = 0; count < 20; ++count)
+                REQUIRE(::pthread_create(&thread, nullptr, leave, nullptr) == 0);
+              REQUIRE(dsm.word(0) == 42);
+            }),
+            0);
+}
+
 /// The status of a child that runs `prepare`, and first uses the block in a handler that has interrupted
 /// malloc.
 int first_use_inside_malloc(void (*prepare)(), void (*prepare_parent)() = [] {}) {

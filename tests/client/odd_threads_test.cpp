@@ -121,6 +121,57 @@ int pause_and_load(void*) {
   load_for_ever();
 }
 
+void pause_and_load_on_signal() {
+  REQUIRE(::signal(SIGUSR1, [](int) { pause_and_load(nullptr); }) != SIG_ERR);
+}
+
+/// It waits for the first thread that lets it in.
+void leave_signal_pending() {
+  pause_and_load_on_signal();
+  sigset_t one{};
+  REQUIRE(::sigaddset(&one, SIGUSR1) == 0 && ::pthread_sigmask(SIG_BLOCK, &one, nullptr) == 0 &&
+          ::kill(::getpid(), SIGUSR1) == 0);
+}
+
+void* idle(void*) {
+  for (;;) ::pause();
+}
+
+/// On one processor, the signal is there before the thread has run.
+void signal_new_thread(pthread_t (*start)()) {
+  pause_and_load_on_signal();
+  cpu_set_t one{};
+  CPU_SET(::sched_getcpu(), &one);
+  const sched_param none{};
+  REQUIRE(::sched_setaffinity(0, sizeof one, &one) == 0 && ::sched_setscheduler(0, SCHED_BATCH, &none) == 0);
+  REQUIRE(::pthread_kill(start(), SIGUSR1) == 0);
+}
+
+void start_signalled() {
+  signal_new_thread([] {
+    pthread_t thread{};
+    REQUIRE(::pthread_create(&thread, nullptr, idle, nullptr) == 0);
+    return thread;
+  });
+}
+
+void start_signalled_c11() {
+  signal_new_thread([] {
+    thrd_t thread{};
+    REQUIRE(::thrd_create(&thread, [](void*) { return idle(nullptr), 0; }, nullptr) == thrd_success);
+    return thread;
+  });
+}
+
+void start_signalled_with_own_mask() {
+  leave_signal_pending();
+  pthread_attr_t attributes{};
+  const sigset_t none{};
+  pthread_t thread{};
+  REQUIRE(::pthread_attr_init(&attributes) == 0 && ::pthread_attr_setsigmask_np(&attributes, &none) == 0 &&
+          ::pthread_create(&thread, &attributes, idle, nullptr) == 0);
+}
+
 class OddThread {
  public:
   explicit OddThread(
@@ -187,7 +238,9 @@ INSTANTIATE_TEST_SUITE_P(Threads, OddThreads,
                          testing::Values(Kind{"c11", start_c11}, Kind{"timer", start_timer},
                                          Kind{"aio", start_aio}, Kind{"queue", start_queue},
                                          Kind{"lookup", start_lookup}, Kind{"clone", start_clone},
-                                         Kind{"masked", start_masked}),
+                                         Kind{"masked", start_masked}, Kind{"signalled", start_signalled},
+                                         Kind{"signalled_c11", start_signalled_c11},
+                                         Kind{"signalled_with_own_mask", start_signalled_with_own_mask}),
                          [](const auto& info) { return info.param.name; });
 
 TEST(Threads, OneThatNoCallAnnouncedIsFoundWhenTheNodeStalls) {
@@ -241,6 +294,80 @@ TEST(Threads, OneThatNoCallAnnouncedIsParkedEvenIfItsProcessIsPausedAtOnce) {
     stale = thread.stale_loads(true);
   }
   KNOWN_ISSUE("unseen-thread-paused", stale == 0);
+}
+
+TEST(Threads, AHandlerThatComesBeforeANotificationsFunctionIsParked) {
+  // The guard wins the race after the pause now and then.
+  std::uint64_t stale = 0;
+  for (int trial = 0; trial < 20 && stale == 0; ++trial) {
+    OddThread thread{[] {
+      leave_signal_pending();
+      start_aio();
+    }};
+    stale = thread.stale_loads(true);
+  }
+  KNOWN_ISSUE("handler-before-callback", stale == 0);
+}
+
+std::uint64_t current_mask() {
+  std::uint64_t mask = 0;
+  bare_syscall(SYS_rt_sigprocmask, SIG_BLOCK, nullptr, &mask, 8);
+  return mask;
+}
+
+TEST(Threads, NewOnesHaveTheMaskAndAttributesThatWereAskedFor) {
+  Child program{[] {
+    static std::uint64_t mask = 0;
+    static cpu_set_t processors{};
+    static char* frame = nullptr;
+    static const auto look = [](void*) -> void* {
+      mask = current_mask();
+      frame = static_cast<char*>(__builtin_frame_address(0));
+      REQUIRE(::sched_getaffinity(0, sizeof processors, &processors) == 0);
+      return nullptr;
+    };
+    sigset_t creators{};
+    sigset_t other{};
+    ::sigaddset(&creators, SIGUSR1);
+    ::sigaddset(&creators, SIGFPE);
+    ::sigaddset(&other, SIGTERM);
+    REQUIRE(::pthread_sigmask(SIG_SETMASK, &creators, nullptr) == 0);
+    const std::uint64_t inherited = current_mask();
+    const std::uint64_t asked = 1U << (SIGTERM - 1);
+    const auto mask_with = [&](const pthread_attr_t* attributes) {
+      pthread_t thread{};
+      REQUIRE(::pthread_create(&thread, attributes, look, nullptr) == 0 &&
+              ::pthread_join(thread, nullptr) == 0);
+      REQUIRE(current_mask() == inherited);
+      return mask;
+    };
+    const auto mask_of_c11 = [&] {
+      thrd_t thread{};
+      REQUIRE(::thrd_create(
+                  &thread, [](void*) { return look(nullptr), 0; }, nullptr) == thrd_success &&
+              ::thrd_join(thread, nullptr) == thrd_success);
+      return mask;
+    };
+    pthread_attr_t attributes{};
+    REQUIRE(::pthread_attr_init(&attributes) == 0);
+    REQUIRE(mask_with(nullptr) == inherited && mask_with(&attributes) == inherited);
+    REQUIRE(mask_of_c11() == inherited);
+#pragma omp parallel num_threads(3)
+    REQUIRE(current_mask() == inherited);
+
+    cpu_set_t all = processors;
+    cpu_set_t one{};
+    CPU_SET(::sched_getcpu(), &one);
+    REQUIRE(::sched_setaffinity(0, sizeof one, &one) == 0);
+    REQUIRE(::pthread_attr_setsigmask_np(&attributes, &other) == 0);
+    REQUIRE(mask_with(&attributes) == asked && CPU_EQUAL(&processors, &one));
+    REQUIRE(::pthread_setattr_default_np(&attributes) == 0 && mask_with(nullptr) == asked);
+    REQUIRE(::pthread_attr_setaffinity_np(&attributes, sizeof all, &all) == 0 &&
+            ::pthread_attr_setstack(&attributes, stack.data(), stack.size()) == 0);
+    REQUIRE(mask_with(&attributes) == asked && CPU_EQUAL(&processors, &all));
+    REQUIRE(frame > stack.begin() && frame < stack.end());
+  }};
+  EXPECT_SUCCEEDS(program);
 }
 
 TEST(Threads, OneThatSleepsOnAFutexInTheBlockUnseenIsWokenFromAnotherNode) {
