@@ -164,6 +164,7 @@ void Machine::ask_deputy(NodeId node, Time now) { cluster_.fabric().ask_deputy(i
 void Machine::answer(CallId call, Answer answer) {
   if (!survives_effect()) return;
   if (world_.tracing()) trace("answers call {:x}: {}", raw(call), show(answer));
+  if (const auto by = engine_->confirmable()) engine_->confirm(Process::caller_of(call), *by);
   processes_.at(raw(Process::caller_of(call)) - 1).answer(call, std::move(answer));
 }
 

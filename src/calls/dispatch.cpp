@@ -117,9 +117,7 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
   if (auto* modify = std::get_if<call::Modify>(&pending.call)) {
     process.operations.insert(id);
     pending.mark.reset();
-    const auto has_stores = [&](ProcessId handle) { return unconfirmed_.has_any(handle); };
-    const bool follows_stores =
-        pending.confirms && std::ranges::any_of(kinship_.of(pending.process), has_stores);
+    const bool follows_stores = pending.confirms && has_unconfirmed_stores(pending.process);
     coherence_.demand(modify->page)
         .operations.push_back({.call = id,
                                .process = pending.process,
@@ -195,9 +193,12 @@ Fate Processes::check_stores(Pending& pending, Process& process) {
   return fate;
 }
 
-void Processes::note_success(const Pending& made) {
-  if (!made.confirms) return;
-  for (const ProcessId handle : kinship_.of(made.process)) unconfirmed_.confirmed(handle, *made.confirms);
+bool Processes::has_unconfirmed_stores(ProcessId id) {
+  return std::ranges::any_of(kinship_.of(id), [&](ProcessId handle) { return unconfirmed_.has_any(handle); });
+}
+
+void Processes::confirm(ProcessId id, Time by) {
+  for (const ProcessId handle : kinship_.of(id)) unconfirmed_.confirmed(handle, by);
 }
 
 bool Processes::advance() {
@@ -261,7 +262,6 @@ void Processes::finish(CallId call, Answer answer) {
   if (read != nullptr && answer.outcome == Outcome::ok && context_.era.block.now == Block::loading &&
       context_.layout.in_block(read->page) && kinship_.is_programs(made.process))
     answer = refusal(std::string{why_not(BlockUse::copy, Block::loading)});
-  if (answer.outcome == Outcome::ok) note_success(made);
   if (answer.outcome == Outcome::ok && withholds(made)) {
     made.withheld = std::move(answer);
     return blocked_.push_back(call);
@@ -282,8 +282,11 @@ void Processes::finish(CallId call, Answer answer) {
     advisor_.leave_meeting(made.process, meetings_.reached(), barrier != nullptr ? barrier->site : 0);
   }
   const bool gone = processes_.at(made.process).gone;
+  if (answer.outcome == Outcome::ok && made.confirms && has_unconfirmed_stores(made.process))
+    confirmable_ = made.confirms;
   calls_.erase(pending);
   if (!gone) context_.ports.programs.answer(call, std::move(answer));
+  confirmable_.reset();
 }
 
 void Processes::operation_ended(const PendingOperation& operation, Outcome outcome, std::uint64_t result) {

@@ -51,6 +51,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void prefetch(ProcessId id, PageId first, std::uint64_t pages, Access access);
   void call(ProcessId id, CallId call_id, Call call);
   void cancel(CallId id) override;
+  [[nodiscard]] std::optional<Time> confirmable() const { return confirmable_; }
+  void confirm(ProcessId id, Time by);
 
   /// Ends what waits for a shard that has lost three keepers' disks. A restore passes over one whose keepers
   /// were `forgotten`, because those cannot come back.
@@ -122,7 +124,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
     std::optional<Answer> withheld;  ///< Until its locks are known to be its own, and its exchange is over.
     std::optional<Answer>* own = nullptr;  ///< Where the answer goes, if the node made the call itself.
     Time made_at{};
-    std::optional<Time> confirms;  ///< Its success confirms the stores that were saved by then.
+    std::optional<Time> confirms;  ///< Its success can confirm the stores that were saved by then.
   };
 
   // dispatch.cpp
@@ -133,10 +135,9 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   /// For such a call. Fences the process if they were undone.
   [[nodiscard]] Fate fate_of_stores(ProcessId id, Time called_at);
   [[nodiscard]] Fate check_stores(Pending& pending, Process& process);
+  [[nodiscard]] bool has_unconfirmed_stores(ProcessId id);
   /// Some write or atomic of its process, up to that call, may yet be applied.
   [[nodiscard]] bool writes_linger(ProcessId id, CallId last) const;
-  /// Tells `unconfirmed_` of a call that has succeeded.
-  void note_success(const Pending& made);
   /// The call has an answer, which its process may not have yet.
   [[nodiscard]] bool withholds(const Pending& pending);
   /// Takes the call out of whatever it waits in, and says what may have become of it.
@@ -208,7 +209,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Era era_;
   std::uint32_t lost_stores_of_ = 0;  ///< The highest such attempt.
 
-  CallId last_call_{};  ///< Of any program.
+  std::optional<Time> confirmable_;  ///< By the answer that is being given.
+  CallId last_call_{};               ///< Of any program.
   std::uint64_t last_own_call_ = std::uint64_t{1} << 63;
   bool in_checkpoint_ = false;  ///< The ranks last gathered for one, or for a restore.
   bool answered_own_ = false;

@@ -111,6 +111,7 @@ int write_pages(Attachment& self, Range range, const std::byte* from) {
   bool some_effect = false;
   std::optional<std::uint64_t> last_restore;
   const Caller::Whole whole{*self.link, self.timeout()};
+  Confirmation confirmation;
   const auto passage = self.sibling.prepare_change();
   if (!passage) return raw(passage.error());
   const Outcome stopped = Caller{passage->link, {}}.many(
@@ -136,14 +137,16 @@ int write_pages(Attachment& self, Range range, const std::byte* from) {
       });
   const Outcome outcome = failed != Outcome::ok ? failed : stopped;
   // The other codes all promise that nothing happened.
-  if (outcome == Outcome::ok || outcome == Outcome::unknown || !some_effect) return raw(outcome);
+  if (outcome == Outcome::ok || outcome == Outcome::unknown || !some_effect)
+    return confirmation.end_with(raw(outcome));
   return fail(Outcome::unknown, std::string(last_error()) + "; some pages may have been written");
 }
 
 int apply_atomic(fdsm_t* dsm, std::uint64_t offset, Operation::Kind kind, std::uint64_t operand,
                  std::uint64_t desired, std::uint64_t* before) {
-  return with_word(dsm, offset, [&](Attachment& self, const Piece& word) {
+  return with_word(dsm, offset, [&](Attachment& self, const Piece& word) -> int {
     const Caller::Whole whole{*self.link, self.timeout()};
+    Confirmation confirmation;
     const auto passage = self.sibling.prepare_change();
     if (!passage) return raw(passage.error());
     const Reply reply = Caller{passage->link, {}}.one([&](Channel::Payload& payload) {
@@ -156,7 +159,7 @@ int apply_atomic(fdsm_t* dsm, std::uint64_t offset, Operation::Kind kind, std::u
                      .value = operand};
     });
     if (reply.outcome == Outcome::ok && before != nullptr) *before = reply.value;
-    return raw(reply.outcome);
+    return confirmation.end_with(raw(reply.outcome));
   });
 }
 

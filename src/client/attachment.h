@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "client/caller.h"
+#include "client/confirmation.h"
 #include "client/handle.h"
 #include "client/listing.h"
 #include "client/mapping.h"
@@ -51,7 +52,8 @@ template <class Body>
 int as_one_call(fdsm_t* dsm, Body&& body) noexcept {
   return with_attachment(dsm, [&](Attachment& self) -> int {
     const Caller::Whole whole{*self.link, self.timeout()};
-    return body(self);
+    Confirmation confirmation;
+    return confirmation.end_with(body(self));
   });
 }
 

@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "channel/encoding.h"
+#include "client/confirmation.h"
 #include "client/process.h"
 #include "system/spin.h"
 
@@ -275,6 +276,7 @@ Reply Caller::await() {
   count_change(flight.kind);
   ++collected_;
   last_value_ = reply.value;
+  if (reply.vouches) Confirmation::note(link_, link_.channel().vouched[flight.slot]);
   if (reply.outcome != Outcome::ok) {
     const bool has_cause = reply.length != 0;
     explain(reply.outcome, flight.kind,

@@ -27,6 +27,7 @@ int code_of(const job::Tried<T>& tried) {
 template <class Body>
 int by_itself(Attachment& self, JobPlace& place, bool confirms, Body body) {
   const Caller::Changes before = Caller::changes();
+  if (!confirms) Confirmation::tell_at_once();
   const auto passage = self.sibling.prepare_gathering(confirms);
   if (!passage) return raw(passage.error());
   job::Participant alone{passage->link};

@@ -120,7 +120,7 @@ Result<> NodeLink::map_files(std::vector<Fd> files, bool with_view) {
   auto channel = Region::map(files[Welcome::channel].get(), sizeof(Channel), PROT_READ | PROT_WRITE);
   FDSM_TRY(channel);
   table_region_ = std::move(*table);
-  channel_ = std::move(*channel);
+  *channel_ = std::move(*channel);
   table_ = Holdings{table_region_.data()};
   block_file_ = std::move(files[Welcome::block]);
   doorbell_ = std::move(files[Welcome::doorbell]);

@@ -84,7 +84,9 @@ class NodeLink final : public Connection {
 
   /// In a child of fork, which has none of the mappings and must leave the socket alone.
   [[nodiscard]] bool inherited() const { return fork_depth() != fork_depth_; }
-  [[nodiscard]] Channel& channel() const { return *reinterpret_cast<Channel*>(channel_.data()); }
+  [[nodiscard]] Channel& channel() const { return *reinterpret_cast<Channel*>(channel_->data()); }
+  /// It stays mapped when the link is gone.
+  [[nodiscard]] std::shared_ptr<Channel> keep_channel() const { return {channel_, &channel()}; }
   [[nodiscard]] const Holdings& table() const { return table_; }
   [[nodiscard]] int socket() const { return socket_.get(); }
   [[nodiscard]] const std::filesystem::path& socket_path() const override { return socket_path_; }
@@ -129,7 +131,7 @@ class NodeLink final : public Connection {
   FileMark doorbell_mark_;
   std::array<FileMark, 4> other_marks_;
   Region table_region_;
-  Region channel_;
+  std::shared_ptr<Region> channel_ = std::make_shared<Region>();
   Holdings table_;
   Unmapper unmapper_{block_address};
 

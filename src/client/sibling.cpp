@@ -1,5 +1,7 @@
 #include "client/sibling.h"
 
+#include <set>
+
 #include "client/attachment.h"
 #include "client/left_stores.h"
 #include "client/offspring.h"
@@ -230,11 +232,14 @@ Outcome Sibling::check_children() const {
 Outcome Sibling::settle_left_stores(bool wait) const {
   auto* const left = family.left.load();
   if (left == nullptr || link_.inherited()) return Outcome::ok;
-  for (;;) {
+  const auto entry_of = [left](const std::shared_ptr<const LeftStores>& stores) {
+    return std::ranges::find_if(*left, [&](const auto& one) { return one.second == stores; });
+  };
+  for (std::set<std::shared_ptr<const LeftStores>> saved;;) {
     std::shared_ptr<const LeftStores> stores;
     std::unique_lock lock{family.mutex};
     for (const auto& [cluster, some] : *left) {
-      if (cluster == cluster_ && (wait || some->known_lost())) stores = some;
+      if (cluster == cluster_ && !saved.contains(some) && (wait || some->known_lost())) stores = some;
     }
     lock.unlock();
     if (!stores) return Outcome::ok;
@@ -243,18 +248,25 @@ Outcome Sibling::settle_left_stores(bool wait) const {
     if (const Outcome told = era ? tell_holder([&] { return std::optional{*era}; }, 0) : Outcome::ok;
         told != Outcome::ok)
       return told;
-    lock.lock();
-    const auto entry = std::ranges::find_if(*left, [&](const auto& one) { return one.second == stores; });
-    if (entry != left->end()) {
-      for (const Sibling* other = family.first; !era && other != nullptr; other = other->next_) {
-        if (other->cluster_ == cluster_)
-          other->link_.fence(
-              "unsynced stores of an earlier mapping, or of a forked child, may have been lost");
+    if (era) {
+      saved.insert(stores);
+      // If this call fails, the next must answer for them.
+      Confirmation::then([=] {
+        const std::lock_guard again{family.mutex};
+        if (const auto entry = entry_of(stores); entry != left->end()) left->erase(entry);
+      });
+    } else {
+      const std::lock_guard again{family.mutex};
+      if (const auto entry = entry_of(stores); entry != left->end()) {
+        for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
+          if (other->cluster_ == cluster_)
+            other->link_.fence(
+                "unsynced stores of an earlier mapping, or of a forked child, may have been lost");
+        }
+        // A handle that has lost its node cannot tell the program.
+        if (link_.channel().fenced) left->erase(entry);
       }
-      // A handle that has lost its node cannot tell the program.
-      if (era || link_.channel().fenced) left->erase(entry);
     }
-    lock.unlock();
     if (!link_.usable()) return Caller{link_, {}}.standing();
   }
 }

@@ -329,6 +329,12 @@ void Engine::cancel(CallId id) {
   parts_->inputs.emplace_back([this, id] { parts_->processes.cancel(id); });
 }
 
+std::optional<Time> Engine::confirmable() const { return parts_->processes.confirmable(); }
+
+void Engine::confirm(ProcessId process, Time by) {
+  parts_->inputs.emplace_back([this, process, by] { parts_->processes.confirm(process, by); });
+}
+
 void Engine::raise_era(Era era) {
   Context& context = parts_->context;
   const Era before = context.era;

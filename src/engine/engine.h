@@ -76,6 +76,10 @@ class Engine {
   void call(ProcessId process, CallId id, Call call);
   /// The caller has timed out. Unless it was answered already, it gets `unavailable` or `unknown`.
   void cancel(CallId id);
+  /// Only inside Programs::answer, and only for an answer that vouches for the stores saved by that time.
+  [[nodiscard]] std::optional<Time> confirmable() const;
+  /// The program has been told so. Until then, a restore that undoes those stores gets it fenced.
+  void confirm(ProcessId process, Time by);
   /// Tells the core what the job record says. Changes other than a checkpoint are announced to all nodes.
   void raise_era(Era era);
 

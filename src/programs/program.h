@@ -41,6 +41,7 @@ struct Program {
   bool ending = false;
   bool hung_up = false;               ///< With the block still mapped.
   std::uint64_t name_of_process = 0;  ///< As the engine was told.
+  Time confirmed{};                   ///< Likewise.
   std::vector<std::size_t> put_off;   ///< Slots that wait until its locks are as it was told.
   /// A collective call ended after its caller had given up, so the next one must be that same call.
   std::optional<std::pair<Purpose, Answer>> unclaimed;

@@ -32,7 +32,15 @@ Delay delay_by(const Call& call, Kind kind) {
 }  // namespace
 
 bool Requests::collect(Program& program) {
-  return program.channel().posted.collect([&](std::size_t slot) { look_at(program, slot); });
+  const bool any = program.channel().posted.collect([&](std::size_t slot) { look_at(program, slot); });
+  // Afterwards, so that it covers the calls that had returned before these were made.
+  note_confirmed(program);
+  return any;
+}
+
+void Requests::note_confirmed(Program& program) {
+  const Time by = program.channel().confirmed;
+  if (by > program.confirmed) engine_->confirm(program.id, program.confirmed = by);
 }
 
 void Requests::look_at(Program& program, std::size_t index) {
@@ -210,6 +218,7 @@ Result<Reply> Requests::counter(const std::string& wanted) const {
 // had left for those who wait for them.
 void Requests::answer(CallId id, const Answer& answer) {
   const auto found = calls_.find(id);
+  if (found != calls_.end()) found->second.vouched = engine_->confirmable();
   if (found == calls_.end() || !found->second.meets()) return deliver(id, answer);
   ended_meetings_.emplace_back(id, answer);
 }
@@ -217,12 +226,15 @@ void Requests::answer(CallId id, const Answer& answer) {
 void Requests::deliver(CallId id, const Answer& answer) {
   const auto found = calls_.find(id);
   if (found == calls_.end()) return void(freeing_.erase(id));
-  const auto [program, slot, request, lock, purpose, delay] = found->second;
+  const auto [program, slot, request, lock, purpose, delay, vouched] = found->second;
   if (found->second.meets()) program->stints.begin(boot_time());
   calls_.erase(found);
   program->calls.erase(slot);
   if (program->timed && delay.since != Time{}) timesheet_.charge(*program->rank, delay, boot_time());
-  if (reply(*program, slot, encode_answer(request, answer, program->channel().payloads[slot]))) return;
+  Reply encoded = encode_answer(request, answer, program->channel().payloads[slot]);
+  encoded.vouches = vouched.has_value();
+  if (vouched) program->channel().vouched[slot] = *vouched;
+  if (reply(*program, slot, encoded)) return;
   // The caller was told `unknown` while this node was stalled. Make that true.
   const bool succeeded = answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died;
   const bool granted = succeeded && request.kind == Kind::lock;
@@ -260,7 +272,8 @@ void Requests::wake_callers() {
   to_wake_.clear();
 }
 
-void Requests::forget(const Program& program) {
+void Requests::forget(Program& program) {
+  note_confirmed(program);
   const Time now = boot_time();
   for (const auto& [slot, call] : program.calls) {
     const Delay delay = calls_.extract(call).mapped().delay;

@@ -38,7 +38,7 @@ class Requests {
   void take_up(Program& program) const;
   [[nodiscard]] std::optional<RankWait> wait_of(const Program& program) const;
   /// Call it before the program is destroyed.
-  void forget(const Program& program);
+  void forget(Program& program);
 
  private:
   struct OpenCall {
@@ -48,10 +48,12 @@ class Requests {
     LockName lock;
     std::optional<Purpose> purpose;
     Delay delay;
+    std::optional<Time> vouched{};
 
     [[nodiscard]] bool meets() const { return purpose || request.kind == Request::Kind::wait; }
   };
 
+  void note_confirmed(Program& program);
   void look_at(Program& program, std::size_t index);
   /// It was told that it does not hold a lock which the engine may still count as its own.
   [[nodiscard]] bool has_unwanted_lock(const Program& program) const;

@@ -111,6 +111,7 @@ class FailedDetach : public testing::TestWithParam<Aftermath> {
       REQUIRE(detached == FDSM_UNKNOWN || detached == FDSM_UNAVAILABLE);
       reach(3);
       if (!other) other.emplace(cluster, GetParam().node);
+      before_sync(*other);
       *code = fdsm_sync(*other);
       other.reset();
       Program::check(fdsm_sync(Program{cluster, 2}));
@@ -134,6 +135,7 @@ class FailedDetach : public testing::TestWithParam<Aftermath> {
 
   LocalCluster cluster{5, "1M", {"--lease", "10s"}};
   std::function<void(fdsm_t*)> after_map = [](fdsm_t*) {};
+  std::function<void(fdsm_t*)> before_sync = [](fdsm_t*) {};
   std::optional<int> syncs_on;
 };
 
@@ -163,6 +165,14 @@ TEST_P(FailedDetach, LetsNoSyncConfirmAStoreThatARestoreHasUndone) {
     EXPECT_EQ(other.read(0), 0);
   };
   EXPECT_EQ(sync_after(restore), FDSM_FENCED);
+}
+
+TEST_P(FailedDetach, IsNotMadeGoodByACallThatFails) {
+  before_sync = [&](fdsm_t* dsm) {
+    REQUIRE(fdsm_unlock(dsm, 7) == FDSM_INVALID);
+    run_in_child([&] { restore_through(Program{cluster, 2}); });
+  };
+  EXPECT_EQ(sync_after([] {}), FDSM_FENCED);
 }
 
 TEST_P(FailedDetach, LetsNoSyncConfirmAStoreWhoseNodeHasDied) {

@@ -118,5 +118,87 @@ TEST_F(RestoreRaces, AStoreThatChangesNothingAfterAPrefetchIsNotConfirmed) {
   EXPECT_EQ(*stage, 2);
 }
 
+/// A process stores and makes a call. Then another restores, and the process syncs.
+class RestoreRacesAfterACall : public RestoreRaces {
+ protected:
+  bool sync_succeeds_after(
+      const std::function<void(Program& mapping, Program& other)>& call,
+      const std::function<void()>& fault = [] {}) {
+    Program::check(fdsm_checkpoint(restorer, 1));
+    Shared<std::atomic<int>> stage;
+    const auto reach = [&](int reached) {
+      *stage = reached;
+      wait_until([&] { return *stage == reached + 1; });
+    };
+    Child storer{[&] {
+      Program mapping{cluster, 2};
+      Program other{cluster, 3};
+      reach(1);
+      mapping.word((pages + 100) * page) = 42;
+      call(mapping, other);
+      reach(3);
+      if (fdsm_sync(mapping) == FDSM_OK) *stage = 5;
+      ::_exit(0);
+    }};
+    wait_until([&] { return *stage == 1 || !storer.running(); });
+    fault();
+    *stage = 2;
+    wait_until([&] { return *stage == 3 || !storer.running(); });
+    EXPECT_EQ(*stage, 3) << storer.errors();
+    EXPECT_EQ(fdsm_restore(restorer, nullptr), FDSM_OK);
+    *stage = 4;
+    storer.wait();
+    return *stage == 5;
+  }
+
+  /// A call on that handle is interrupted when it comes near the end of this buffer.
+  static const void* interrupting_buffer(fdsm_t* dsm) {
+    static fdsm_t* handle = nullptr;
+    static std::byte* gate = nullptr;
+    void* const buffer =
+        ::mmap(nullptr, pages * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    handle = dsm;
+    gate = static_cast<std::byte*>(buffer) + (pages - 2) * page;
+    const auto interrupt = [](int) {
+      fdsm_interrupt(handle);
+      ::mprotect(gate, page, PROT_READ);
+    };
+    REQUIRE(std::signal(SIGSEGV, interrupt) != SIG_ERR && ::mprotect(gate, page, PROT_NONE) == 0);
+    return buffer;
+  }
+};
+
+TEST_F(RestoreRacesAfterACall, AWriteThatFailsHalfWayHasConfirmedNoStore) {
+  EXPECT_FALSE(sync_succeeds_after([](Program& dsm, Program&) {
+    REQUIRE(fdsm_write(dsm, 0, interrupting_buffer(dsm), pages * page) == FDSM_UNKNOWN);
+  }));
+}
+
+TEST_F(RestoreRacesAfterACall, NorHasSuchAPut) {
+  static constexpr std::uint64_t cells = pages * page;
+  fdsm_array_t array;
+  ASSERT_EQ(fdsm_array_create(restorer, "a", FDSM_UINT8, 1, &cells, &array), FDSM_OK);
+  EXPECT_FALSE(sync_succeeds_after([](Program& dsm, Program&) {
+    const std::int64_t first = 0;
+    const std::int64_t count = cells;
+    REQUIRE(fdsm_array_put(dsm, "a", FDSM_UINT8, 1, &first, &count, interrupting_buffer(dsm)) ==
+            FDSM_UNKNOWN);
+  }));
+}
+
+TEST_F(RestoreRacesAfterACall, NorHasASyncThatFailsOnAnotherNode) {
+  EXPECT_FALSE(sync_succeeds_after([](Program&, Program& other) { REQUIRE(fdsm_sync(other) != FDSM_OK); },
+                                   [&] { cluster.kill(3); }));
+}
+
+TEST_F(RestoreRacesAfterACall, OneThatSucceedsHasConfirmedIt) {
+  EXPECT_TRUE(sync_succeeds_after([](Program&, Program& other) { Program::check(fdsm_sync(other)); }));
+  EXPECT_TRUE(sync_succeeds_after([](Program& dsm, Program&) { dsm.add(0, 1); }));
+  EXPECT_TRUE(sync_succeeds_after([](Program&, Program& other) {
+    const std::vector<std::byte> bytes(3 * page);
+    Program::check(fdsm_write(other, 0, bytes.data(), bytes.size()));
+  }));
+}
+
 }  // namespace
 }  // namespace fdsm::test
