@@ -49,6 +49,9 @@ int as_participant(fdsm_t* dsm, bool confirms, Body body) {
     const std::lock_guard guard{place.one_thread};
     if (place.in_job && job::used_refused_input())
       end_process("it has read an input that its launcher refuses");
+    if (confirms && self.sibling.maps_another_cluster()) {
+      if (const Outcome saved = self.sibling.save_through_mapping(); saved != Outcome::ok) return raw(saved);
+    }
     // All handles of a rank are on one node.
     return place.in_job ? code_of(body(place.participant)) : by_itself(self, place, confirms, body);
   });

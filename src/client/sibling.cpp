@@ -82,6 +82,11 @@ Sibling::~Sibling() {
 
 bool Sibling::apart() const { return apart_from_mapping(node_, cluster_); }
 
+bool Sibling::maps_another_cluster() const {
+  const std::size_t mappers = family.mapper_cluster;
+  return mappers != 0 && mappers != cluster_;
+}
+
 bool Sibling::maps_elsewhere(const NodeLink& link) {
   return apart_from_mapping(node_of(link), cluster_of(link));
 }
@@ -200,12 +205,12 @@ Outcome Sibling::open_detour(const std::filesystem::path& socket) {
   return Outcome::ok;
 }
 
-std::optional<Sibling::Passage> Sibling::borrow_mapping() const {
+std::optional<Sibling::Passage> Sibling::borrow_mapping() {
   // The mutex favours those that share it, so they keep out once the mapping is about to go.
   if (family.mapper == nullptr) return std::nullopt;
   std::shared_lock lock{family.mapper_mutex};
   NodeLink* const mapper = family.mapper;
-  if (mapper == nullptr || family.mapper_cluster != cluster_) return std::nullopt;
+  if (mapper == nullptr) return std::nullopt;
   return Passage{*mapper, std::move(lock)};
 }
 
@@ -273,7 +278,7 @@ Outcome Sibling::settle_left_stores(bool wait) const {
 
 Outcome Sibling::save_stores() const {
   if (const Outcome childrens = check_children(); childrens != Outcome::ok) return childrens;
-  return apart() ? save_through_mapping() : settle_left_stores();
+  return apart() || maps_another_cluster() ? save_through_mapping() : settle_left_stores();
 }
 
 Outcome Sibling::save_through_mapping() const {
@@ -286,7 +291,7 @@ Outcome Sibling::save_through_mapping() const {
 
 Outcome Sibling::pass_on_era() const {
   const std::optional<Passage> mapping = family.spread ? borrow_mapping() : std::nullopt;
-  if (!mapping || link_.inherited()) return Outcome::ok;
+  if (!mapping || link_.inherited() || maps_another_cluster()) return Outcome::ok;
   return tell_holder([&] { return mapping->link.era(); }, node_of(mapping->link));
 }
 

@@ -61,6 +61,8 @@ class Sibling {
   /// The handle is being detached, which waits for the calls that have borrowed its links.
   void end_loans_after(Timeout timeout) const;
 
+  /// The process does, through some other handle.
+  [[nodiscard]] bool maps_another_cluster() const;
   /// The link leads to the mapping's cluster, by another node.
   [[nodiscard]] static bool maps_elsewhere(const NodeLink& link);
   /// Before each call. Fences the handles of a cluster if a lock was lost on one of them.
@@ -89,8 +91,8 @@ class Sibling {
   [[nodiscard]] bool apart() const;
   /// Fences the cluster's handles if a restore may have undone stores of a forked child on another node.
   [[nodiscard]] Outcome check_children() const;
-  /// Nothing unless the process maps this cluster's block.
-  [[nodiscard]] std::optional<Passage> borrow_mapping() const;
+  /// Nothing unless the process maps a block, of whichever cluster.
+  [[nodiscard]] static std::optional<Passage> borrow_mapping();
   /// This one, or its detour to the node of leader(), or for a change with no detour that leader. For a lock,
   /// counts the request there.
   [[nodiscard]] tl::expected<Way, Outcome> way(Need need);

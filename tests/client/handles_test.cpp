@@ -489,6 +489,33 @@ TEST(Handles, OneWhoseNodeHasDiedStillSavesTheStoresWhenItIsDetached) {
   EXPECT_EQ(Program(cluster, 2).read(0), 42);
 }
 
+TEST(Handles, OneOnAnotherClusterSavesTheStoresToo) {
+  LocalCluster mapped{5, "1M", {"--lease", "1s"}};
+  const LocalCluster second;
+  using Call = int (*)(fdsm_t*);
+  std::uint64_t offset = 0;
+  for (const Call call : {+[](fdsm_t* dsm) { return fdsm_sync(dsm); },
+                          +[](fdsm_t* dsm) { return fdsm_fetch_add(dsm, 0, 1, nullptr); },
+                          +[](fdsm_t* dsm) { return fdsm_checkpoint(dsm, 1); },
+                          +[](fdsm_t* dsm) { return fdsm_lock(dsm, 7) | fdsm_unlock(dsm, 7); }}) {
+    offset += 16 * page;
+    Shared<std::atomic<bool>> confirmed;
+    Child program{[&] {
+      Program mapping{mapped, 0};
+      const Program other{second, 0};
+      mapping.word(offset) = 42;
+      Program::check(call(other));
+      for (*confirmed = true;;) ::pause();
+    }};
+    wait_until([&] { return *confirmed || !program.running(); });
+    ASSERT_TRUE(*confirmed) << program.errors();
+    mapped.kill(0);
+    program.wait();
+    mapped.up();
+    EXPECT_EQ(Program(mapped, 2).read(offset), 42) << "at " << offset;
+  }
+}
+
 // As in a container that is given one socket of each.
 TEST(Handles, OfTwoClustersStayApartAlthoughTheirSocketsLieSideBySide) {
   const LocalCluster first;
