@@ -35,6 +35,8 @@ int by_itself(Attachment& self, JobPlace& place, bool confirms, Body body) {
   if (Sibling::maps_elsewhere(passage->link))
     alone.maps_elsewhere([&] { return self.sibling.save_through_mapping(); });
   const int code = code_of(body(alone));
+  // What other handles have given up has been made good, so their next call is a new one.
+  if (code == FDSM_OK) Caller::note_change();
   const bool goes_on = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && !alone.begins_anew());
   // The call may itself change the job record.
   const std::uint64_t own = Caller::changes().of_thread - before.of_thread;

@@ -650,6 +650,32 @@ TEST(Handles, OneGetsNoAnswerOfAnothersCheckpointThatTimedOut) {
   EXPECT_SUCCEEDS(program);
 }
 
+TEST(Handles, OneGetsNoAnswerOfItsOwnOldRestoreOnceAnothersHasSucceeded) {
+  LocalCluster cluster{5, "1M", {"--lease", "10s"}};
+  const Program first{cluster, 0};
+  const Program second{cluster, 0};
+  Program::check(fdsm_checkpoint(first, 1));
+  Program(cluster, 4).write(2 * page, 1);  // So that a restore waits for that node.
+  cluster.pause(4);
+  for (const Program* dsm : {&first, &second}) {
+    fdsm_set_timeout(*dsm, 300);
+    std::ignore = fdsm_restore(*dsm, nullptr);
+    fdsm_set_timeout(*dsm, 0);
+  }
+  {
+    const std::jthread later{[&] {
+      std::this_thread::sleep_for(200ms);
+      cluster.resume(4);
+    }};
+    ASSERT_EQ(fdsm_restore(first, nullptr), FDSM_OK);
+  }
+  std::this_thread::sleep_for(1s);
+  Child writer{[&] { Program(cluster, 3).write(page, 7); }};
+  EXPECT_SUCCEEDS(writer);
+  ASSERT_EQ(fdsm_restore(second, nullptr), FDSM_OK);
+  EXPECT_EQ(second.read(page), 0);
+}
+
 TEST(Handles, TwoTakeCheckpointsAtOnceBesideAMapping) {
   const LocalCluster cluster;
   Child program{[&] {
