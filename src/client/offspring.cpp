@@ -113,6 +113,11 @@ void note_confirmed() {
   }
 }
 
+bool any(const NodeLink& link) {
+  return std::ranges::any_of(own_notes(link),
+                             [&](const Note& note) { return note.is_of(link) && note.mappings != 0; });
+}
+
 bool elsewhere(const NodeLink& link, NodeId also_asked) {
   return std::ranges::any_of(own_notes(link),
                              [&](const Note& note) { return note.is_elsewhere(link, also_asked); });

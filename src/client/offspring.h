@@ -17,7 +17,9 @@ void note_mapping(const NodeLink& link);
 /// All the stores of that mapping have been confirmed.
 void note_confirmed();
 
-/// Whether some may have unconfirmed stores in that link's cluster, on neither its node nor `also_asked`.
+/// Whether some may have unconfirmed stores in that link's cluster.
+[[nodiscard]] bool any(const NodeLink& link);
+/// The same, on neither its node nor `also_asked`.
 [[nodiscard]] bool elsewhere(const NodeLink& link, NodeId also_asked);
 /// Those of them that the restores up to that one may have undone. Gives each once for each restore.
 [[nodiscard]] std::vector<LeftStores::Place> in_doubt(const NodeLink& link, NodeId also_asked,

@@ -1,0 +1,52 @@
+"""A detach answers for the stores that a process made before an exec, and for its children's."""
+
+import subprocess
+import sys
+import unittest
+
+import fdsm
+from user import UserTest, cluster, socket_of
+
+PROGRAM = """
+import ctypes, os, sys, fdsm
+socket, how = sys.argv[1:]
+if how == "exec" or (how == "fork" and os.fork() == 0):
+    block = fdsm.attach(socket)
+    words = block.map()
+    words[0] = 42
+    if how == "fork":
+        os._exit(0)
+    os.execv(sys.executable, [*sys.orig_argv[:-1], "again"])
+if how == "fork":
+    os.wait()
+library, handle = ctypes.CDLL("libfdsm.so.0"), ctypes.c_void_p()  # Block.close would sync first.
+assert library.fdsm_attach(socket.encode(), ctypes.byref(handle)) == 0
+print("stored", flush=True)
+input()
+print({0: "confirmed", 4: "fenced"}[library.fdsm_detach(handle)])
+"""
+
+
+class Detach(UserTest):
+    def detach(self, how: str, restore: bool) -> str:
+        with cluster(self.folder / f"cluster-{restore}", nodes=5) as nodes:
+            with fdsm.attach(socket_of(nodes, 1)) as other:
+                other.checkpoint(1)
+                command = sys.executable, "-c", PROGRAM, str(socket_of(nodes, 0)), how
+                pipe = subprocess.PIPE
+                with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as program:
+                    assert program.stdout is not None
+                    self.assertEqual(program.stdout.readline(), "stored\n")
+                    if restore:
+                        other.restore()
+                    return program.communicate("\n")[0].strip()
+
+    def test_after_an_exec(self) -> None:
+        self.assertEqual([self.detach("exec", restore) for restore in (False, True)], ["confirmed", "fenced"])
+
+    def test_in_a_parent_with_no_mapping(self) -> None:
+        self.assertEqual([self.detach("fork", restore) for restore in (False, True)], ["confirmed", "fenced"])
+
+
+if __name__ == "__main__":
+    unittest.main()
