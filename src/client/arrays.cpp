@@ -250,6 +250,8 @@ int fdsm_array_put(fdsm_t* dsm, const char* name, int type, int dimensions, cons
   return as_one_call(dsm, [&](Attachment& self) {
     arrays::Cells::Progress progress;
     const auto done = put(self, {name, type, dimensions, first, count, from}, progress);
+    // As a write of nothing does.
+    if (done && !progress.begun) return fdsm_sync(dsm);
     if (done || !progress.begun) return code_of(done);
     // The other codes all promise that nothing happened.
     return code_of(arrays::refuse(done.error().cause + "; some pages may have been written", FDSM_UNKNOWN));

@@ -191,6 +191,16 @@ TEST_F(RestoreRacesAfterACall, NorHasASyncThatFailsOnAnotherNode) {
                                    [&] { cluster.kill(3); }));
 }
 
+TEST_F(RestoreRacesAfterACall, APutOfNothingHasConfirmedIt) {
+  static constexpr std::uint64_t cells = 8;
+  fdsm_array_t array;
+  ASSERT_EQ(fdsm_array_create(restorer, "a", FDSM_UINT8, 1, &cells, &array), FDSM_OK);
+  EXPECT_TRUE(sync_succeeds_after([](Program& dsm, Program&) {
+    const std::int64_t zero = 0;
+    Program::check(fdsm_array_put(dsm, "a", FDSM_UINT8, 1, &zero, &zero, nullptr));
+  }));
+}
+
 TEST_F(RestoreRacesAfterACall, OneThatSucceedsHasConfirmedIt) {
   EXPECT_TRUE(sync_succeeds_after([](Program&, Program& other) { Program::check(fdsm_sync(other)); }));
   EXPECT_TRUE(sync_succeeds_after([](Program& dsm, Program&) { dsm.add(0, 1); }));
