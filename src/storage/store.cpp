@@ -123,9 +123,8 @@ Result<Opened> open_on_disk(const Folder& folder, std::optional<Label> label, bo
   if (!folder.has_label() && holds_bytes(folder.log())) {
     if (!has_own_witness(folder)) {
       return fail(
-          fmt::format("{} holds a log, but no identity file, and nothing shows that it is this node's; put "
-                      "that file back, "
-                      "or empty the folder",
+          fmt::format("{} holds a log, but no identity file, and nothing shows that it is this node's; "
+                      "put that file back, or empty the folder",
                       folder.log().parent_path().string()));
     }
   } else if (!label && !(folder.has_label() && fs::exists(folder.witness()))) {

@@ -7,6 +7,7 @@ import tempfile
 import threading
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import fdsm
 import numpy as np
@@ -83,6 +84,21 @@ print(again.sum(), again[1500:].ctypes.data == address)
         self.block.set_timeout(0.05)
         self.assertRaises((fdsm.Unavailable, fdsm.Unknown), self.block.wait_at_least, offset, 10)
         self.block.set_timeout(None)
+
+    def test_a_close_that_has_timed_out_saves_when_it_is_repeated(self) -> None:
+        answers = [fdsm.Unavailable, fdsm.Unknown, None]
+        with mock.patch.object(self.block, "sync", side_effect=answers) as sync:
+            self.assertRaises(fdsm.Unavailable, self.block.close)
+            self.assertRaises(fdsm.Unknown, self.block.close)
+            self.block.close()
+            self.block.close()
+        self.assertEqual(sync.call_count, 3)
+
+    def test_but_leaving_a_with_statement_always_closes(self) -> None:
+        with mock.patch.object(self.block, "sync", side_effect=fdsm.Unavailable):
+            with self.assertRaises(fdsm.Unavailable), self.block:
+                pass
+        self.assertRaisesRegex(fdsm.Invalid, "closed", self.block.sync)
 
     def test_a_dead_holder_is_reported_or_repaired(self) -> None:
         self.elsewhere("block.lock(1).acquire(); block.lock(2).acquire(); os._exit(0)")

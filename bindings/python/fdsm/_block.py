@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from ._arguments import DTYPES, text, type_code, unsigned
 from ._attachment import Attachment
-from ._errors import Invalid, NotFound, check
+from ._errors import Invalid, NotFound, Unavailable, Unknown, check
 from ._library import ArrayEntry, c
 from ._lock import Lock
 from ._tiles import Box, Numbers, Tile, Where, tiling_of
@@ -95,17 +95,25 @@ class Block:
         return self._attachment
 
     def close(self) -> None:
-        """Saves this process's stores. Views stay valid: the process detaches when the last has gone."""
-        if self._attachment is not None:
-            try:
-                self.sync()
-            finally:
+        """Saves this process's stores. Views stay valid: the process detaches when the last has gone.
+
+        After Unavailable or Unknown the block is still open, so that the call can be repeated.
+        """
+        if self._attachment is None:
+            return
+        try:
+            self.sync()
+        except BaseException as error:
+            if not isinstance(error, (Unavailable, Unknown)):
                 self._abandon()
+            raise
+        self._abandon()
 
     def _abandon(self) -> None:
-        # Nothing can interrupt the detach, so it must not wait for ever on a cluster that is gone.
-        c.fdsm_set_timeout(self._open.handle, _DETACH_LIMIT_MS)
-        self._attachment = None
+        if self._attachment is not None:
+            # Nothing can interrupt the detach, so it must not wait for ever on a cluster that is gone.
+            c.fdsm_set_timeout(self._attachment.handle, _DETACH_LIMIT_MS)
+            self._attachment = None
 
     def __copy__(self) -> Block:
         return self
@@ -117,9 +125,11 @@ class Block:
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        if kind is KeyboardInterrupt and self._attachment is not None:
+        try:
+            if kind is not KeyboardInterrupt:
+                self.close()
+        finally:
             self._abandon()
-        self.close()
 
     def set_timeout(self, seconds: float | None) -> None:
         """Limits how long each later call waits. None, the default, waits for ever."""
