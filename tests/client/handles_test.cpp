@@ -339,6 +339,16 @@ TEST_F(HandlesOnTwoNodes, AreFencedByTheDeathOfTheLocksNodeButANewHandleIsNot) {
   EXPECT_EQ(Program(cluster, 1).add(0, 1), 2);
 }
 
+TEST_F(HandlesOnTwoNodes, AreFencedWithOneOnAnotherCluster) {
+  const LocalCluster second;
+  const Program apart{second, 0};
+  apart.write(0, 1);
+  cluster.kill(0);
+  pass_lock_on();
+  ASSERT_EQ(fdsm_write(other, 0, &late, sizeof late), FDSM_FENCED);
+  KNOWN_ISSUE("lock-guards-another-cluster", fdsm_write(apart, 0, &late, sizeof late) == FDSM_FENCED);
+}
+
 TEST_F(HandlesOnTwoNodes, NeedOnlyTheirOwnNodeOnceEitherHasUnlocked) {
   ASSERT_EQ(fdsm_unlock(other, 7), FDSM_OK);
   pass_lock_on(FDSM_OK);
