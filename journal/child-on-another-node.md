@@ -1,11 +1,16 @@
-# A parent's sync did not answer for a child on another node
+# A parent's sync does not answer for a child on another node
 
 - **Found by:** An independent tester of the core's locks and writes.
 - **How it showed:** A forked child attached to another node of the machine, mapped the block and stored. Another process restored, and the parent's sync succeeded.
-- **Cause:** Only the child's node had an account of the stores, and the parent could not know which node that was.
-- **Fix:** A child that maps notes its node in memory that it shares with each forebear (`client/offspring`), until it has detached. While a forebear has such a note, its confirming calls read the job record.
-  After a restore that was not its own it syncs once through that node, where [its account has waited](accounts-ended-with-links.md). If that node is gone or has restarted, it cannot know, and is fenced.
-- **Rejected:** Syncing there at every call would make the parent wait for, and fail with, a node that it does not use. Judging by restore numbers alone would fence it for children that only read.
-- **Test:** `ChildrenOnAnotherNode.*`. The first was expected to fail.
-- **Cost:** 256 KB of untouched memory in a process that forks. With such a note, one more request to its own node for each confirming call, which then needs the first shard.
-  A process has room for 2,048 notes, one for each start of a node that its children have used, and 128 KB of socket paths; it does not ask nodes beyond those. Its notes do not outlast an `exec` (`exec-then-another-node`).
+- **Cause:** Only the child's node has an account of the stores, and the parent does not know which node that is.
+- **Still open:** `child-on-another-node`. 0.2.0 promised a sync only for a process's own stores. A child that uses its parent's pointers is on the parent's node, and is covered. So is the child's own sync.
+- **Tried, and taken back:** A child that mapped noted its node in memory shared with its forebears, until it detached. After another's restore, a forebear synced once through each noted node, and was fenced if that had restarted.
+  Workers exit without a detach, so the notes never ended. An independent tester of recent fixes showed that programs which had lost nothing hung or were killed, some with plain `multiprocessing`:
+  - A paused node through which a child had only read blocked the parent's writes and restores without bound.
+  - Stores that the parent's own restore had given up fenced it at the next restore, since the child's node never heard whose the first was.
+  - A parent that had synced and checkpointed its workers' stores was killed after a restart of the cluster and a restore, if it then mapped through another node.
+  - After a restore of its own had timed out, the parent skipped the notes for good, and the wrong answer was back.
+
+  A fix needs notes that begin at the first store and end at any sync, checkpoint or own restore, on whichever node. What remains is a count of mappings (`client/offspring`), for [a parent's detach](detach-without-mapping-confirms.md).
+- **Rejected:** Syncing through the child's node at every call would make the parent wait for, and fail with, a node that it does not use. Judging by restore numbers alone would fence it for children that only read.
+- **Test:** `Children.OnAnotherNodeHaveNoUndoneStoreConfirmedByTheirParent`, expected to fail.

@@ -52,7 +52,7 @@ int fdsm_detach(fdsm_t* dsm) {
       const int committed = self.place->in_job ? fdsm_checkpoint_wait(dsm) : FDSM_OK;
       if (committed != FDSM_OK) return committed;
       const bool has_stores =
-          mapped_bytes != 0 || self.link->channel().mapped_before_exec || offspring::any(*self.link);
+          mapped_bytes != 0 || self.link->channel().mapped_before_exec || offspring::any();
       if (self.mapping || (has_stores && self.link->usable())) {
         const int saved = fdsm_sync(dsm);
         return saved == FDSM_OK && self.mapping ? int{raw(self.sibling.pass_on_era())} : saved;

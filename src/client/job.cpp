@@ -28,7 +28,7 @@ template <class Body>
 int by_itself(Attachment& self, JobPlace& place, bool confirms, Body body) {
   const Caller::Changes before = Caller::changes();
   if (!confirms) Confirmation::tell_at_once();
-  const auto passage = self.sibling.prepare_gathering(confirms);
+  const auto passage = self.sibling.prepare_gathering();
   if (!passage) return raw(passage.error());
   job::Participant alone{passage->link};
   if (place.given_up != before.of_process) alone.begin_anew();

@@ -1,9 +1,6 @@
 // The stores of a mapping whose detach failed to save them. Its node goes on saving them, and the process's
-// next call that confirms stores answers for them, on whichever handle. The same serves for a forked
-// child's stores on another node, after a restore.
+// next call that confirms stores answers for them, on whichever handle.
 #pragma once
-
-#include <functional>
 
 #include "client/node_link.h"
 
@@ -12,15 +9,6 @@ namespace fdsm {
 /// Thread-safe.
 class LeftStores {
  public:
-  struct Place {
-    std::filesystem::path socket;
-    NodeId node;
-    Time safe_since;
-    /// Called if the node has restarted or lost stores since.
-    std::function<void()> ended = [] {};
-  };
-
-  explicit LeftStores(Place place) : place_(std::move(place)) {}
   /// While the mapping's link is still open.
   explicit LeftStores(const NodeLink& mapping);
   LeftStores(const LeftStores&) = delete;
@@ -36,7 +24,9 @@ class LeftStores {
  private:
   [[nodiscard]] tl::expected<Era, Outcome> save_through(NodeLink& link) const;
 
-  Place place_;
+  std::filesystem::path socket_;
+  NodeId node_;
+  Time safe_since_;
   /// Owned. Null until the node has given one. It is kept, since the socket may be out of reach later, and
   /// the node tells of a loss only once, even to a call that has timed out.
   mutable std::atomic<NodeLink*> heir_{nullptr};

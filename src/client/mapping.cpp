@@ -121,7 +121,7 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
     outcome = static_cast<Outcome>(arrays::report(watched.error()));
     return fail("no views");
   }
-  offspring::note_mapping(link_);
+  offspring::note_mapping();
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
   latest = this;
   inheritance::bequeath(link_);

@@ -4,9 +4,7 @@
 
 #include "client/attachment.h"
 #include "client/left_stores.h"
-#include "client/offspring.h"
 #include "client/thread_timers.h"
-#include "job/record.h"
 
 namespace fdsm {
 namespace {
@@ -46,12 +44,6 @@ std::size_t cluster_of(const NodeLink& link) {
 bool apart_from_mapping(std::size_t node, std::size_t cluster) {
   const std::size_t mappers = family.mapper_node;
   return mappers != 0 && mappers != node && family.mapper_cluster == cluster;
-}
-
-/// Under the family's mutex.
-void leave(std::size_t cluster, std::shared_ptr<const LeftStores> stores) {
-  if (family.left == nullptr) family.left = new std::remove_pointer_t<decltype(family.left.load())>;
-  family.left.load()->emplace(cluster, std::move(stores));
 }
 
 }  // namespace
@@ -217,21 +209,8 @@ std::optional<Sibling::Passage> Sibling::borrow_mapping() {
 void Sibling::leave_stores() const {
   auto stores = std::make_shared<const LeftStores>(link_);
   const std::lock_guard lock{family.mutex};
-  leave(cluster_, std::move(stores));
-}
-
-Outcome Sibling::check_children() const {
-  const std::size_t mappers = family.mapper_node;
-  const NodeId also_asked = apart() && mappers != 0 ? static_cast<NodeId>(mappers - 1) : link_.node();
-  if (!offspring::elsewhere(link_, also_asked)) return Outcome::ok;
-  // Their nodes are asked only after a restore, so that their failures do not concern this process.
-  const auto record = job::read_record(link_);
-  if (!record) return record.error();
-  std::unique_lock lock{family.mutex};
-  for (LeftStores::Place& place : offspring::in_doubt(link_, also_asked, record->restore))
-    leave(cluster_, std::make_shared<const LeftStores>(std::move(place)));
-  lock.unlock();
-  return settle_left_stores();
+  if (family.left == nullptr) family.left = new std::remove_pointer_t<decltype(family.left.load())>;
+  family.left.load()->emplace(cluster_, std::move(stores));
 }
 
 Outcome Sibling::settle_left_stores(bool wait) const {
@@ -265,8 +244,7 @@ Outcome Sibling::settle_left_stores(bool wait) const {
       if (const auto entry = entry_of(stores); entry != left->end()) {
         for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
           if (other->cluster_ == cluster_)
-            other->link_.fence(
-                "unsynced stores of an earlier mapping, or of a forked child, may have been lost");
+            other->link_.fence("stores that an earlier detach failed to save may have been lost");
         }
         // A handle that has lost its node cannot tell the program.
         if (link_.channel().fenced) left->erase(entry);
@@ -277,7 +255,6 @@ Outcome Sibling::settle_left_stores(bool wait) const {
 }
 
 Outcome Sibling::save_stores() const {
-  if (const Outcome childrens = check_children(); childrens != Outcome::ok) return childrens;
   return apart() || maps_another_cluster() ? save_through_mapping() : settle_left_stores();
 }
 
@@ -307,13 +284,9 @@ Outcome Sibling::tell_holder(const std::function<std::optional<Era>()>& find_era
   return outcome == Outcome::unknown ? Outcome::unavailable : outcome;
 }
 
-tl::expected<Sibling::Passage, Outcome> Sibling::prepare_gathering(bool confirms) {
+tl::expected<Sibling::Passage, Outcome> Sibling::prepare_gathering() {
   if (const Outcome earlier = settle_left_stores(); earlier != Outcome::ok) return tl::unexpected{earlier};
-  return way(Need::gathering).and_then([confirms](Way way) -> tl::expected<Passage, Outcome> {
-    const Outcome childrens = confirms ? way.sibling.check_children() : Outcome::ok;
-    if (childrens != Outcome::ok) return tl::unexpected{childrens};
-    return Passage{way.sibling.link_};
-  });
+  return way(Need::gathering).map([](Way way) { return Passage{way.sibling.link_}; });
 }
 
 tl::expected<Sibling::Passage, Outcome> Sibling::prepare_change() {
@@ -398,7 +371,6 @@ std::pair<Sibling*, Sibling::Grants::iterator> Sibling::earliest_grant(LockName 
 }
 
 void Sibling::set_all_leaving(bool leaving) const {
-  offspring::set_restoring(link_, leaving);
   const std::lock_guard lock{family.mutex};
   for (Sibling* other = family.first; other != nullptr; other = other->next_) {
     if (other->cluster_ != cluster_) continue;
@@ -414,7 +386,6 @@ void Sibling::forget_locks() const {
   for (const Sibling* other = family.first; other != nullptr; other = other->next_) {
     if (other->cluster_ == cluster_) last = std::max(last, other->link_.channel().last_restore.load());
   }
-  offspring::give_up(link_, last);
   // The last may be another's, which has cut a section that began after this process's own.
   show_section();
   for (Sibling* other = family.first; other != nullptr; other = other->next_) {

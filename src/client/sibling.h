@@ -49,8 +49,8 @@ class Sibling {
   /// and gives the link that it must go through.
   [[nodiscard]] tl::expected<Passage, Outcome> prepare_change();
   /// The link for a checkpoint or a restore. It is never another handle's, since a node has room for one such
-  /// call on each, and keeps its answer there for a repeat. A checkpoint `confirms` stores.
-  [[nodiscard]] tl::expected<Passage, Outcome> prepare_gathering(bool confirms);
+  /// call on each, and keeps its answer there for a repeat.
+  [[nodiscard]] tl::expected<Passage, Outcome> prepare_gathering();
   /// The guard follows the deadline of the lock's node too, for as long as it has a lock.
   [[nodiscard]] Outcome lock(LockName name);
   [[nodiscard]] Outcome unlock(LockName name);
@@ -89,8 +89,6 @@ class Sibling {
 
   /// As maps_elsewhere(), for its own link.
   [[nodiscard]] bool apart() const;
-  /// Fences the cluster's handles if a restore may have undone stores of a forked child on another node.
-  [[nodiscard]] Outcome check_children() const;
   /// Nothing unless the process maps a block, of whichever cluster.
   [[nodiscard]] static std::optional<Passage> borrow_mapping();
   /// This one, or its detour to the node of leader(), or for a change with no detour that leader. For a lock,
