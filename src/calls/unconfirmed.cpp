@@ -10,9 +10,27 @@ void UnconfirmedStores::remove(ProcessId process) {
   const auto gone = storers_.extract(process);
   if (gone.empty()) return;
   context_.ports.memory.hold_stores(process, false);
-  for (const auto& [who, account] : gone.mapped().accounts) {
-    if ((account.undone || !account.saved.empty()) && !kinship_.ends_with(who, process))
-      left_[who].fold(account);
+  const Accounts& accounts = gone.mapped().accounts;
+  Line line;
+  for (const auto& [who, account] : accounts) {
+    if (!account.empty() && !kinship_.ends_with(who, process)) line.insert(who);
+  }
+  for (const Kinship::Identity& who : line) left_[who][line].fold(accounts.at(who));
+}
+
+// Its forebears' accounts join those of its siblings, or there would be one for each child that they ever
+// had.
+void UnconfirmedStores::forget(std::uint64_t name) {
+  const auto gone = left_.extract(name);
+  if (gone.empty()) return;
+  for (const auto& entry : gone.mapped()) {
+    Line rest = entry.first;
+    rest.erase(name);
+    for (const Kinship::Identity& who : rest) {
+      const auto left = left_.find(who);
+      if (left == left_.end()) continue;
+      if (const auto old = left->second.extract(entry.first)) left->second[rest].fold(old.mapped());
+    }
   }
 }
 
@@ -59,6 +77,11 @@ void UnconfirmedStores::Account::add(ShardId shard, Saved next) {
 void UnconfirmedStores::Account::fold(const Account& other) {
   undone = undone || other.undone;
   for (const auto& [shard, last] : other.saved) add(saved.empty() ? shard : saved.begin()->first, last);
+}
+
+void UnconfirmedStores::Account::confirm(const Account& copy, Time by) {
+  std::erase_if(saved,
+                [&](const auto& entry) { return entry.second.at <= by && copy.saved.contains(entry.first); });
 }
 
 void UnconfirmedStores::saving(const Page& page, Version version, bool to_keepers) {
@@ -126,7 +149,9 @@ std::vector<UnconfirmedStores::Account*> UnconfirmedStores::accounts_of(ProcessI
   std::vector<Account*> accounts;
   const Kinship::Identities own = kinship_.identities(process);
   for (const Kinship::Identity& who : own) {
-    if (const auto left = left_.find(who); left != left_.end()) accounts.push_back(&left->second);
+    const auto left = left_.find(who);
+    if (left == left_.end()) continue;
+    for (auto& [line, account] : left->second) accounts.push_back(&account);
   }
   for (auto& [maker, storer] : storers_) {
     for (auto& [who, account] : storer.accounts) {
@@ -136,9 +161,36 @@ std::vector<UnconfirmedStores::Account*> UnconfirmedStores::accounts_of(ProcessI
   return accounts;
 }
 
+// Only as far as its own copy goes: a fence has emptied that, and has told the forebears nothing.
+void UnconfirmedStores::confirm_for(const Kinship::Identity& forebear, const Kinship::Identity& who,
+                                    Time by) {
+  for (auto& [maker, storer] : storers_) {
+    if (storer.accounts.contains(forebear) && storer.accounts.contains(who))
+      storer.accounts.at(forebear).confirm(storer.accounts.at(who), by);
+  }
+  if (!left_.contains(forebear) || !left_.contains(who)) return;
+  auto& lines = left_.at(forebear);
+  for (const auto& [line, copy] : left_.at(who)) {
+    const auto same = lines.find(line);
+    if (same == lines.end()) continue;
+    same->second.confirm(copy, by);
+    if (same->second.empty()) lines.erase(same);
+  }
+  if (lines.empty()) left_.erase(forebear);
+}
+
 void UnconfirmedStores::confirmed(ProcessId process, Time by) {
+  const Kinship::Identities own = kinship_.identities(process);
+  for (const Kinship::Identity& forebear : kinship_.answerable_for(process)) {
+    if (Kinship::includes(own, forebear)) continue;
+    for (const Kinship::Identity& who : own) confirm_for(forebear, who, by);
+  }
   for (Account* account : accounts_of(process, true))
     std::erase_if(account->saved, [by](const auto& entry) { return entry.second.at <= by; });
+  for (const Kinship::Identity& who : own) {
+    if (const auto left = left_.find(who); left != left_.end())
+      std::erase_if(left->second, [](const auto& entry) { return entry.second.empty(); });
+  }
 }
 
 void UnconfirmedStores::given_up(ProcessId process) {
@@ -149,7 +201,8 @@ void UnconfirmedStores::fenced(ProcessId process) {
   for (Account* account : accounts_of(process)) *account = {};
 }
 
-void UnconfirmedStores::drop_checkpointed(Accounts& accounts) {
+template <class Key>
+void UnconfirmedStores::drop_checkpointed(std::map<Key, Account>& accounts) {
   for (auto& entry : accounts) {
     std::erase_if(entry.second.saved, [&](const auto& last) {
       if (last.second.interval >= context_.era.checkpoint) return false;
@@ -158,8 +211,7 @@ void UnconfirmedStores::drop_checkpointed(Accounts& accounts) {
       return false;
     });
   }
-  std::erase_if(accounts,
-                [](const auto& entry) { return !entry.second.undone && entry.second.saved.empty(); });
+  std::erase_if(accounts, [](const auto& entry) { return entry.second.empty(); });
 }
 
 // No checkpoint is committed before every shard has run the last restore.
@@ -170,7 +222,8 @@ void UnconfirmedStores::advance() {
     tell_apart(process);
     drop_checkpointed(storer.accounts);
   }
-  drop_checkpointed(left_);
+  for (auto& [who, lines] : left_) drop_checkpointed(lines);
+  std::erase_if(left_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 }  // namespace fdsm

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "calls/kinship.h"
 #include "coherence/coherence.h"
@@ -21,7 +22,7 @@ class UnconfirmedStores {
   /// Its accounts stay for those that answer for them.
   void remove(ProcessId process);
   /// The process of that name has exited.
-  void forget(std::uint64_t name) { left_.erase(name); }
+  void forget(std::uint64_t name);
   /// From now on it may have made any store of this node.
   void will_store(ProcessId process);
   /// It and its descendants must say when they store again. A page that is only writable shows nothing.
@@ -37,7 +38,7 @@ class UnconfirmedStores {
     return storers_.contains(process) && storers_.at(process).through != 0;
   }
   [[nodiscard]] bool has_any(ProcessId process);
-  /// A call has confirmed those that were saved by then.
+  /// A call has confirmed those that were saved by then. Its forebears need not answer for them either.
   void confirmed(ProcessId process, Time by);
   /// It has asked for a restore itself.
   void given_up(ProcessId process);
@@ -59,11 +60,15 @@ class UnconfirmedStores {
     bool undone = false;
     std::map<ShardId, Saved> saved;
 
+    [[nodiscard]] bool empty() const { return !undone && saved.empty(); }
     void add(ShardId shard, Saved next);
     /// Keeps it small, since the one that answers for it may never come.
     void fold(const Account& other);
+    /// Drops what `copy`, an account of the same stores, has of those that were saved by then.
+    void confirm(const Account& copy, Time by);
   };
   using Accounts = std::map<Kinship::Identity, Account>;  ///< By who answers for them.
+  using Line = std::set<Kinship::Identity>;               ///< All who answer for the same stores.
   struct Storer {
     static constexpr std::uint64_t any = UINT64_MAX;
 
@@ -75,7 +80,9 @@ class UnconfirmedStores {
   [[nodiscard]] bool may_have_used(ProcessId process, const Page& page) const;
   /// Those that it answers for. With `of_its_stores`, also those that others hold of its process's stores.
   [[nodiscard]] std::vector<Account*> accounts_of(ProcessId process, bool of_its_stores = false);
-  void drop_checkpointed(Accounts& accounts);
+  void confirm_for(const Kinship::Identity& forebear, const Kinship::Identity& who, Time by);
+  template <class Key>
+  void drop_checkpointed(std::map<Key, Account>& accounts);
   [[nodiscard]] static bool undoes(const Rewind& last, const Saved& saved);
   /// No later one has ended. Nothing until a lease on some shard shows that.
   [[nodiscard]] std::optional<Rewind> last_restore();
@@ -87,7 +94,7 @@ class UnconfirmedStores {
   Coherence& coherence_;
   const Kinship& kinship_;
   std::map<ProcessId, Storer> storers_;
-  Accounts left_;  ///< By storers that have gone.
+  std::map<Kinship::Identity, std::map<Line, Account>> left_;  ///< By storers that have gone.
   std::uint32_t reviewed_checkpoint_ = 0;
 };
 

@@ -282,6 +282,69 @@ TEST_F(LateParent, GoesOnIfACheckpointHasKeptTheStore) {
   EXPECT_TRUE(a_new_handle_confirms());
 }
 
+/// Process 1 has forked 2 and 3, and 2 has forked 4, which has stored.
+class Grandparent : public Unconfirmed {
+ protected:
+  void SetUp() override {
+    Unconfirmed::SetUp();
+    node = storer->machine().id();
+    worker = storer;
+    relate(*worker, 4, {1, 2});
+  }
+  static void relate(Process& handle, std::uint64_t name, std::initializer_list<std::uint64_t> names) {
+    Forebears forebears;
+    for (const std::uint64_t forebear : names) forebears.add(forebear);
+    handle.machine().input().relate(handle.id(), name, forebears);
+  }
+  bool confirms_as(std::uint64_t name, std::initializer_list<std::uint64_t> forebears = {}) {
+    storer = &story.attach(node);
+    relate(*storer, name, forebears);
+    const bool confirmed = confirms();
+    end(*storer);
+    return confirmed;
+  }
+  void end(Process& process) {
+    process.kill();
+    story.wait(1s);
+  }
+
+  NodeId node{};
+  Process* worker = nullptr;
+};
+
+TEST_F(Grandparent, GoesOnIfTheParentHasSynced) {
+  end(*worker);
+  ASSERT_TRUE(confirms_as(2, {1}));
+  by_another(restore());
+  EXPECT_TRUE(confirms_as(1));
+}
+
+TEST_F(Grandparent, AlsoWhileTheWorkerLives) {
+  ASSERT_TRUE(confirms_as(2, {1}));
+  by_another(restore());
+  EXPECT_TRUE(confirms_as(1));
+}
+
+TEST_F(Grandparent, IsFencedForWhatTheParentsSyncDidNotCover) {
+  end(*worker);
+  Process& uncle = story.attach(node);
+  relate(uncle, 3, {1});
+  uncle.map();
+  ASSERT_TRUE(story.store(uncle, 8));
+  end(uncle);
+  ASSERT_TRUE(confirms_as(2, {1}));
+  by_another(restore());
+  EXPECT_FALSE(confirms_as(1));
+}
+
+TEST_F(Grandparent, IsFencedIfTheParentHasSyncedOnlyAfterItsOwnFence) {
+  end(*worker);
+  by_another(restore());
+  ASSERT_FALSE(confirms_as(2, {1}));
+  ASSERT_TRUE(confirms_as(2, {1}));
+  EXPECT_FALSE(confirms_as(1));
+}
+
 TEST_F(Unconfirmed, AParentsNewHandleIsNotFencedForWhatItHasSynced) {
   child_that_has_stored();
   ASSERT_TRUE(confirms());
