@@ -1237,6 +1237,26 @@ TEST_F(Children, OnAnotherNodeHaveNoUndoneStoreConfirmedByTheirParent) {
   KNOWN_ISSUE("child-on-another-node", *code == FDSM_FENCED);
 }
 
+TEST_F(Children, OnAnotherNodeDoNotFenceTheirParentForItsOwnRestore) {
+  Program::check(fdsm_checkpoint(Program{cluster, 2}, 1));
+  Shared<std::atomic<int>> code;
+  Child parent{[&] {
+    Program dsm{cluster, 0};
+    run_in_child([&] {
+      Program own{cluster, 1};
+      own.word(0) = 7;
+      ::_exit(0);
+    });
+    REQUIRE(dsm.read(0) == 7);
+    restore_through(dsm);
+    *code = fdsm_sync(Program{cluster, 1});
+    ::_exit(0);
+  }};
+  EXPECT_SUCCEEDS(parent);
+  EXPECT_TRUE(*code == FDSM_OK || *code == FDSM_FENCED) << *code;
+  KNOWN_ISSUE("own-restore-fences-on-childs-node", *code == FDSM_OK);
+}
+
 TEST_F(Children, MayFirstUseTheBlockInAnySystemCall) {
   if (::geteuid() != 0) GTEST_SKIP() << "only root's userfaultfd is sure to serve the kernel";
   Shared<std::atomic<bool>> worked;
