@@ -28,7 +28,7 @@ Task use_both(Process& process, std::array<PageId, 2> pages, Access access, bool
 
 /// Two pages are written without a gap. Their saves are slow, and do not end together.
 struct WrittenPages {
-  /// Each page's writer is on the first or the second bystander.
+  /// Each page's writer is on the bystander with that index.
   WrittenPages(std::array<std::size_t, 2> places, bool under_lock, Duration latency) {
     std::vector<Process*> writers;
     for (std::uint32_t index = 0; index < 2; ++index) {
@@ -135,6 +135,30 @@ TEST(KnownWaits, HoldersWritesInARowStarveNoLoadOfTwoPages) {
 }
 
 TEST(KnownWaits, HoldersWritesInARowStarveNoStoreToTwoPages) { expect_no_starving(Access::write, {0, 0}); }
+
+TEST(KnownWaits, WritesOnOtherNodesStarveNoLoadOfTwoPages) {
+  expect_no_starving(Access::read, {1, 1});
+  expect_no_starving(Access::read, {1, 2});
+}
+
+TEST(KnownWaits, WritesOnOtherNodesStarveNoStoreToTwoPages) {
+  expect_no_starving(Access::write, {1, 0});
+  expect_no_starving(Access::write, {0, 1});
+  expect_no_starving(Access::write, {1, 1});
+  expect_no_starving(Access::write, {1, 2});
+}
+
+TEST(KnownWaits, WritesOnVerySlowDisksStarveNoLoadOfTwoPages) {
+  bool loaded = true;
+  for (const int percent : {90, 120, 150}) {
+    WrittenPages written{{1, 2}, true, Story::lease * percent / 100};
+    for (int round = 0; round < 10 && loaded; ++round) {
+      loaded = written.used_within(Access::read, 20s);
+      written.story.wait(round * 137ms);
+    }
+  }
+  KNOWN_ISSUE("load-of-two-pages-starves", loaded);
+}
 
 TEST(KnownWaits, LoadOfTwoPagesKeepsTheLowerOnlyBrieflyIfTheHigherNeverComes) {
   WrittenPages written{{0, 0}, true, 50ms};

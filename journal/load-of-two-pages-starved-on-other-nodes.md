@@ -1,0 +1,17 @@
+# A load or store that needs two pages starved behind other nodes' writes
+
+- **Found by:** an independent tester of [the fix for writes on the same node](load-of-two-pages-starved.md). 0.2.0 has it too.
+- **How it showed:** Two processes each wrote a page in a loop, with or without locks, and syncs took 10 ms or more. A load of 8 bytes
+  across both pages, on a third node, waited until they stopped. So did a store.
+- **Cause:** A node kept the lower page beyond 20 ms only if it had itself hidden a page for a save. And it kept a writable one that long
+  only against operations, while a holder on another node asks for the page itself.
+- **Fix:** A node also holds longer for a lease after it has seen the miss: a hold ran out while a thread needed the page, and a higher page
+  that was awaited then has come since. A writable page is kept against all of other nodes' requests, but still not against recalls and checkpoints.
+  A reader keeps a copy for at most a quarter of a lease more, since its owner would evict it after half of one.
+  Only the lengths of holds change. Holding longer always was rejected: every node with a thread that waits for a failed shard would keep a healthy page.
+- **Test:** `KnownWaits.WritesOnOtherNodesStarveNo*TwoPages` fail without it. The reader's bound comes from reading `Invalidation::evict_silent`; no scenario reached an eviction without it.
+  On real processes the slowest single load or store took 0.3, 0.5 and 1.6 s with syncs of 10, 30 and 100 ms.
+- **Cost:** Requests for the lower page wait for such an instruction. With four nodes that store across both pages without a pause, and syncs of 30 ms,
+  the lower page took a third as many writes as the higher, and the slowest took 0.6 s.
+- **Still open:** The hold is bounded, so the instruction can starve where the higher page takes longer than that to come.
+  `KnownWaits.WritesOnVerySlowDisksStarveNoLoadOfTwoPages` shows it, with syncs of nearly a lease; at 0.7 of one the load still ended. A much longer hold would have healthy readers evicted.
