@@ -50,7 +50,7 @@ it do not get: their deputies are out of reach, so they count as gone. So all wo
 **Fixes.**
 
 - The look for packet loss sends one volley a tick until one comes back in part, and ends after three whole ones. It sent at least twenty.
-- A stuck stream whose peer answers no size is asked about once a lease. If that peer's deputy has answered before, the first doubt brings no dial.
+- A stuck stream whose peer answers no size is asked about once a lease.
 - Late answers to scouts count, and a new tip puts the scouts off.
 
 | in turns | rounds of each | writers ended | datagrams a second, at first |
@@ -62,6 +62,9 @@ it do not get: their deputies are out of reach, so they count as gone. So all wo
 
 **Tests.** `Cuts.ASplitCostsEachHostFewDatagrams` (81 a lease before) and `PacketLimits.CutCostsTwoRounds*`. The change to the scouts has none of its own.
 
-**Cost.** Packet loss may be noticed a tick or two later, and rarely a lease later. A path that begins to lose large packets and UDP at once stalls for one more lease.
+**Cost.** Packet loss may be noticed a tick or two later, and rarely a lease later.
+
+**Taken back.** The measured builds also left out the first dial to a peer whose deputy had answered before. An independent tester then blocked UDP in a running cluster and gave one host a wrong MTU.
+Its stall outlasted the lease, and its writer was fenced in 8 of 14 runs, against none before. Dials are dear only where many nodes share few cores, so that dial is made again.
 
 **Still open,** with no test: it takes real nodes that are short of processors. Not tried: giving a peer the grace of the relay that it is reached through, and fewer sized questions in their first round.

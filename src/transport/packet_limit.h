@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <utility>
 
 #include "core/types.h"
 
@@ -36,12 +35,6 @@ class PacketLimit {
   /// The stream is stuck and no size is answered: the peer is out of reach, or UDP is blocked too. Only in
   /// the second case can a new stream be opened.
   [[nodiscard]] bool in_doubt() const { return bytes_ == 0 && unanswered_ > 1; }
-
-  /// Call it with each round of questions. Where UDP has passed, the first doubt is put down to a cut: in a
-  /// large split, thousands of dials would take the time that the way round needs.
-  [[nodiscard]] bool worth_a_dial() { return in_doubt() && !std::exchange(udp_passes_, false); }
-  /// The peer's deputy has answered a question of any kind.
-  void note_answer() { udp_passes_ = true; }
 
   /// A new stream has opened while it was in doubt. With no answers to go by, large packets get another try
   /// later.
@@ -84,7 +77,6 @@ class PacketLimit {
   int rounds_ = 0;
   int unanswered_ = 0;  ///< Rounds in a row, the last included.
   bool stuck_ = false;
-  bool udp_passes_ = false;
   Time guessed_until_ = never;
   Time next_question_{};
 };

@@ -117,10 +117,8 @@ Result<> Transport::start_deputy(const Address& address, const ClusterKey& key) 
   FDSM_TRY(deputy);
   deputy_ = std::move(*deputy);
   return context_.poller.watch(deputy_->answers_fd(), EPOLLIN, [this](std::uint32_t) {
-    for (const auto& [answer, size] : deputy_->take_answers()) {
-      if (raw(answer.node) < remotes_.size()) remotes_[raw(answer.node)].packet_limit.note_answer();
+    for (const auto& [answer, size] : deputy_->take_answers())
       size == 0 ? hooks_.deputy_answered(answer) : take_sized_answer(answer.node, size);
-    }
   });
 }
 
@@ -468,7 +466,7 @@ void Transport::look_for_lost_packets(Time now) {
     if (!asks) continue;
     const auto node = static_cast<NodeId>(last_asked_ = index);
     ask_in_sizes(node, now);
-    if (remote.packet_limit.worth_a_dial() && remote.dialling == nullptr) dial_by_tcp(node, now);
+    if (remote.packet_limit.in_doubt() && remote.dialling == nullptr) dial_by_tcp(node, now);
     ++asked;
   }
 }

@@ -73,19 +73,13 @@ TEST(PacketLimits, GuessLastsUntilALargePacketIsAnsweredOrItsTimeIsUp) {
   }
 }
 
-TEST(PacketLimits, CutCostsTwoRoundsALeaseAndNoDialWhereUdpHasPassed) {
+TEST(PacketLimits, CutCostsTwoRoundsALeaseAndTheSecondBringsADial) {
   net::PacketLimit limit;
-  limit.note_answer();
-  int rounds = 0;
+  std::vector<bool> doubts;
   for (Time now = lease; now < 2 * lease; now += lease / 20) {
-    if (!limit.review(now, true, lease)) continue;
-    ++rounds;
-    EXPECT_FALSE(limit.worth_a_dial());
+    if (limit.review(now, true, lease)) doubts.push_back(limit.in_doubt());
   }
-  EXPECT_EQ(rounds, 2);
-  // UDP may have been blocked since.
-  ASSERT_TRUE(limit.review(3 * lease, true, lease));
-  EXPECT_TRUE(limit.worth_a_dial());
+  EXPECT_EQ(doubts, (std::vector{false, true}));
 }
 
 TEST(PacketLimits, FullQueueThatLetsOneLargePacketThroughIsNoWrongMtu) {
