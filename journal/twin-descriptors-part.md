@@ -21,6 +21,7 @@
 - **Found by:** An independent tester of that fix.
 - **How it showed:** A `while read` loop started jobs in the background, under a user who could not open the loop's list. It read some lines twice, with no fault.
 - **Cause:** A file that cannot be opened anew is rewound through the offset that the caller shares, and that was now done at the first start too.
-- **Fix:** It is rewound only once ranks have run on this host.
-- **Test:** `launch.input`: `test_a_caller_that_reads_on_*`.
+- **Fix:** Such a file is rewound only once ranks have run on this host. At first that held for every file, and another tester showed that rank 0's first attempt then missed a line
+  that the caller had read, while its second got it.
+- **Test:** `launch.input`: `test_a_caller_that_reads_on_*` and `test_rank_zero_gets_all_of_a_file_*`.
 - **Left:** `restart-moves-callers-place`: a restart still rewinds such a file. Rank 0 may have read it, and nothing tells its reads from the caller's.

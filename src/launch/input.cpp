@@ -50,8 +50,8 @@ Result<Input::Opened> Input::open(const InputStart& expected, std::optional<std:
     sample_ = source_.sample();
     accepted_ = true;
     given_ = given_ || !nothing;
-    // Even if it was never given, other ranks may have moved its offset through another descriptor.
-    if (!nothing && again) source_.rewind();
+    // Even the first time, the caller may have moved its offset, or other ranks through another descriptor.
+    if (!nothing) source_.rewind(again);
     return Opened{nothing ? null_device() : source_.fd()};
   }
 

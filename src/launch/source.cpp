@@ -44,8 +44,9 @@ std::uint64_t Source::size() const {
 
 std::uint64_t Source::sample() const { return size() > most_kept ? digest_of_pieces(fd_).value_or(0) : 0; }
 
-void Source::rewind() {
-  if (kind_ == Kind::file && !callers_offset_.rewind(fd_, start_)) ::lseek(fd_, start_, SEEK_SET);
+void Source::rewind(bool with_caller) {
+  if (kind_ == Kind::file && !callers_offset_.rewind(fd_, start_) && with_caller)
+    ::lseek(fd_, start_, SEEK_SET);
 }
 
 std::optional<std::uint32_t> Source::mark(Duration patience) {

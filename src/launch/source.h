@@ -37,8 +37,9 @@ class Source {
   [[nodiscard]] std::uint64_t size() const;
   /// A digest of pieces throughout a file that is longer than `most_kept`, and otherwise zero.
   [[nodiscard]] std::uint64_t sample() const;
-  /// Puts a file back to its start. If it can be opened anew, that moves no other process that shares it.
-  void rewind();
+  /// Puts a file back to its start. If it cannot be opened anew, that moves every process that shares it, and
+  /// is done only `with_caller`.
+  void rewind(bool with_caller);
 
   /// Nothing while a pipe is open and silent. One that has not ended after `patience` gets a mark of its own.
   /// The first answer for a stream stands, so ask before taking from it.

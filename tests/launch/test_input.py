@@ -135,19 +135,26 @@ class Streams(HostsTest):
         job = self.fed("seq 3 | { @; cat; }", *self.command(1, "-q"), "sh", "-c", "read -r one; sleep 0.2")
         self.assertEqual(job.finish(), (0, "2\n3\n"))
 
-    def test_a_caller_that_reads_on_in_a_file_that_the_launcher_may_not_open_keeps_its_place(self) -> None:
+    def numbers_after_an_early_read(self, prefix: str, program: str) -> list[str]:
+        """What the program and then the caller print, if that reads a line while the hosts gather."""
         self.list_hosts(5)
         self.bring_up(5)
-        commands = [[FDSM, "run", "-n", 1, *self.where(host), "--", "true"] for host in range(5)]
+        commands = [[FDSM, "run", "-n", 1, *self.where(host), "--", program] for host in range(5)]
         os.mkfifo(self.folder / "go")
-        feed = f"seq 3 >in; exec <in; chmod 0 in; {AS_USER} @ <&0 & read <go; read; echo took; wait; cat"
+        feed = f"seq 3 >in; exec <in; {prefix} @ <&0 & read <go; read; echo took; wait; cat"
         first = self.fed(feed, *commands[0])
         first.await_line("waiting for")
         (self.folder / "go").write_text("\n")
         first.await_line("took")
         others = [self.fed("exec @ </dev/null", *command) for command in commands[1:]]
         self.assertEqual([host.finish()[0] for host in others], [0] * 4)
-        self.assertEqual([line for line in first.finish()[1].splitlines() if line.isdigit()], ["2", "3"])
+        return [line for line in first.finish()[1].splitlines() if line.isdigit()]
+
+    def test_rank_zero_gets_all_of_a_file_in_which_the_caller_has_read_on(self) -> None:
+        self.assertEqual(self.numbers_after_an_early_read("", "cat")[:3], ["1", "2", "3"])
+
+    def test_a_caller_that_reads_on_in_a_file_that_the_launcher_may_not_open_keeps_its_place(self) -> None:
+        self.assertEqual(self.numbers_after_an_early_read(f"chmod 0 in; {AS_USER}", "true"), ["2", "3"])
 
     def test_so_it_does_through_a_restart(self) -> None:
         os.mkfifo(self.folder / "go")
