@@ -499,6 +499,25 @@ TEST(Handles, OneWhoseNodeHasDiedStillSavesTheStoresWhenItIsDetached) {
   EXPECT_EQ(Program(cluster, 2).read(0), 42);
 }
 
+TEST(Handles, ADetachWithATimeoutEndsWhileItsNodeIsPaused) {
+  LocalCluster cluster{5, "1M", {"--lease", "400ms"}};
+  Shared<std::atomic<bool>> returned;
+  Child program{[&] {
+    fdsm_t* dsm = nullptr;
+    void* base = nullptr;
+    Program::check(fdsm_attach(cluster.socket(0).c_str(), &dsm));
+    Program::check(fdsm_map(dsm, &base));
+    *static_cast<volatile std::uint64_t*>(base) = 42;
+    fdsm_set_timeout(dsm, 10);
+    cluster.pause(0);
+    REQUIRE(fdsm_detach(dsm) != FDSM_OK);
+    *returned = true;
+  }};
+  std::this_thread::sleep_for(3s);
+  KNOWN_ISSUE("detach-stopped-with-its-node", *returned);
+  cluster.resume(0);
+}
+
 TEST(Handles, OneOnAnotherClusterSavesTheStoresToo) {
   LocalCluster mapped{5, "1M", {"--lease", "1s"}};
   const LocalCluster second;
