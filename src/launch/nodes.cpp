@@ -1,7 +1,5 @@
 #include "launch/nodes.h"
 
-#include <sys/stat.h>
-
 #include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 #include <mutex>
@@ -142,6 +140,12 @@ bool same_program(int pid, int other) {
   return std::filesystem::equivalent(program_of(pid), program_of(other), ignored);
 }
 
+/// The owner of its files in /proc does not tell: that is root for any process that hides its memory.
+bool is_ours(int pid) {
+  const std::string status = read_file(fmt::format("/proc/{}/status", pid)).value_or("");
+  return status.find(fmt::format("\nUid:\t{0}\t{0}\t{0}\t{0}\n", ::geteuid())) != std::string::npos;
+}
+
 /// Only the fdsm that a node runs can ask it to save, if that is another version. False unless that has
 /// stopped all such nodes and lost nothing.
 bool stop_with_their_programs(const ClusterFolder& folder, std::span<const NodeId> nodes) {
@@ -151,14 +155,14 @@ bool stop_with_their_programs(const ClusterFolder& folder, std::span<const NodeI
     // A node that is dying has no program any more.
     if (same_program(pid, ::getpid()) || ::access(program_of(pid).c_str(), F_OK) != 0) continue;
     // Root must not run what another user has chosen.
-    struct stat link{};
-    if (::lstat(program_of(pid).c_str(), &link) != 0 || link.st_uid != ::geteuid()) return false;
+    if (!is_ours(pid)) return false;
     Command command{.program = program_of(pid),
                     .arguments = {"fdsm", "cluster", "down", "--dir", folder.root, "--node"},
                     .input = null_device(),
                     .errors = null_device()};
+    // All at once, whichever copy of it they run, since each is a keeper for the others.
     for (const NodeId other : nodes) {
-      if (same_program(pid, running_pid(folder, other)))
+      if (!same_program(::getpid(), running_pid(folder, other)))
         command.arguments.push_back(std::to_string(raw(other)));
     }
     const auto down = Process::start(command);

@@ -4,9 +4,11 @@ import os
 import shutil
 import signal
 import sys
+import unittest
 from pathlib import Path
 
 from jobs import HostsTest, eventually, node_pid
+from known_issue import known_issue
 from user import FDSM, Background, attempt, cluster, python_on, run, socket_of
 
 CELLS = 1_900_000
@@ -87,6 +89,36 @@ class Stopping(HostsTest):
         run(FDSM, "cluster", "down", "--dir", self.dir)
         run(FDSM, "cluster", "up", "--dir", self.dir)
         self.assert_whole(self.dir, 1)
+
+    @unittest.skipUnless(os.geteuid() == 0, "it needs root")
+    def test_root_does_not_run_another_users_program_although_the_kernel_hides_its_owner(self):
+        program = shutil.copy(FDSM, self.folder)
+        os.chown(self.folder, 65534, 65534)
+        # Through env, which has lost the capability to read any file.
+        as_user = "setpriv", "--reuid", 65534, "--regid", 65534, "--clear-groups", "env"
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.dir)
+        run(*as_user, program, "cluster", "up", "-n", 5, "--size", "16M", "--dir", self.dir)
+        run(FDSM, "cluster", "down", "--dir", self.dir, "--node", 0)
+        os.chmod(program, 0o111)
+        node = self.enterContext(Background(*as_user, program, "node", "--dir", self.dir, "--node", 0))
+        node.await_line("started as node 0")
+        run(FDSM, "status", "--dir", self.dir, "--wait", 60)
+        socket_of(self.dir).unlink()
+        self.assert_fails(1, "could not be saved", FDSM, "cluster", "down", "--dir", self.dir, "--node", 0)
+
+    def test_down_says_so_if_a_node_without_a_socket_or_a_log_loses_stores(self):
+        self.enterContext(cluster(self.dir, 5))
+        run(FDSM, "cluster", "down", "--dir", self.dir, "--node", 0)
+        (self.dir / "node-0/log").unlink()
+        (self.dir / "node-0/log").symlink_to("/dev/null")
+        run(FDSM, "cluster", "up", "--dir", self.dir)
+        self.store(self.dir)
+        socket_of(self.dir).unlink()
+        for node in 2, 3, 4:
+            os.kill(node_pid(self.dir, node), signal.SIGKILL)
+        status, output = attempt(FDSM, "cluster", "down", "--dir", self.dir)
+        with known_issue("down-without-socket-or-log"):
+            self.assertEqual(status, 1, output)
 
     def test_down_says_so_if_a_node_without_a_socket_loses_stores(self):
         self.enterContext(cluster(self.dir, 5))
