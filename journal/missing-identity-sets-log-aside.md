@@ -7,3 +7,11 @@
 - **Tests:** `InFolder.AnIdentityThatIsPutBack*` and `InFolder.ALogOfUnknownOwner*`. `EachFile.ItsLossIsNoticed` now wants the log kept when `identity` is lost.
 - **Cost:** A folder that has lost both `identity` and `witness` must be emptied by hand.
 - A founder's `identity` that is copied by itself into a folder that has since started blank still makes that look like a disk that has gone back in time.
+
+## With the log missing too
+
+- **Found by:** An independent tester of that fix.
+- **How it showed:** `identity` and `log` were missing on all five nodes for one start, and were then put back. A dump gave zeros, with status 0.
+- **Cause:** The start wrote a new witness, under whose salt the log read as empty.
+- **Fix:** A folder with its own witness and neither of those files is refused, and left alone.
+- **Test:** `InFolder.AWitnessByItselfIsRefusedAndLeftAlone`.

@@ -127,6 +127,12 @@ Result<Opened> open_on_disk(const Folder& folder, std::optional<Label> label, bo
                       "put that file back, or empty the folder",
                       folder.log().parent_path().string()));
     }
+  } else if (!folder.has_label() && has_own_witness(folder)) {
+    // A new witness would have another salt, under which that log would read as empty once it is back.
+    return fail(
+        fmt::format("{} holds this node's witness, but neither its log nor its identity file; "
+                    "put them back, or empty the folder",
+                    folder.log().parent_path().string()));
   } else if (!label && !(folder.has_label() && fs::exists(folder.witness()))) {
     return replace_log(folder, "the data folder is blank, or its identity file is missing or damaged");
   }

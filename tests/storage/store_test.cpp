@@ -452,6 +452,14 @@ TEST_F(InFolder, AnIdentityThatIsPutBackAfterAStartFindsItsLog) {
   expect_samples();
 }
 
+TEST_F(InFolder, AWitnessByItselfIsRefusedAndLeftAlone) {
+  write_samples();
+  for (const char* name : {"identity", "log"}) fs::rename(folder / name, root / name);
+  EXPECT_NE(refusal(me).find("neither its log nor"), std::string::npos);
+  for (const char* name : {"identity", "log"}) fs::rename(root / name, folder / name);
+  expect_samples();
+}
+
 TEST_F(InFolder, ALogOfUnknownOwnerIsRefusedAndLeftAlone) {
   write_samples();
   fs::rename(folder / "identity", root / "identity");
