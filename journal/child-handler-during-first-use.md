@@ -18,4 +18,5 @@
   `Mapping.AHandlerMayUseTheBlockWhileAChildOfForkDetaches`,
   `Mapping.AChildOfForkMayFirstUseTheBlockInAHandlerWhileItStartsThreads`. Each failed without the fix.
 - **Cost:** In a child that has used the block, the handlers of the thread that calls `fdsm_map` wait until it returns. So they
-  cannot interrupt it if the node stalls; its timeout still ends it.
+  cannot interrupt it if the node stalls; its timeout still ends it. Nor can `alarm`. An independent tester showed that, and it is
+  `child-map-holds-signals`. The block is gone during those waits, so letting handlers in would bring the crash back.

@@ -6,7 +6,7 @@
 - **Cause:** An inherited file with other bytes is replaced by a trap, which is another file.
 - **Tried, and taken back:** The launcher saw the ranks' `flock` in its own `/proc/self/fdinfo`, and gave no trap for a file that they had locked exclusively
   with its offset unmoved. An independent tester then had a job lock its input and map it, or `pread` it late. It resumed with a changed file, and ended
-  with status 0 and a mixed result, which is worse.
+  with status 0 and a mixed result, which is worse. `test_a_file_that_ranks_lock_and_map_is_still_compared` shows that.
 - **Open:** `stand-in-locked`.
 
 | Set aside | Why |

@@ -518,6 +518,30 @@ TEST(Handles, ADetachWithATimeoutEndsWhileItsNodeIsPaused) {
   cluster.resume(0);
 }
 
+TEST(Handles, OneOnAnotherClusterAwaitsStoresWhoseDetachHasFailed) {
+  const LocalCluster mapped{5, "1M", {"--lease", "10s"}};
+  const LocalCluster second;
+  Shared<std::atomic<int>> synced;
+  Child program{[&] {
+    const Program other{second, 0};
+    fdsm_t* dsm = nullptr;
+    void* base = nullptr;
+    Program::check(fdsm_attach(mapped.socket(0).c_str(), &dsm));
+    Program::check(fdsm_map(dsm, &base));
+    auto* const word = static_cast<volatile std::uint64_t*>(base);
+    *word = 41;
+    for (const int node : {1, 2, 3, 4}) mapped.pause(node);
+    *word = 42;
+    fdsm_set_timeout(dsm, 20);
+    REQUIRE(fdsm_detach(dsm) != FDSM_OK);
+    fdsm_set_timeout(other, 5000);
+    *synced = fdsm_sync(other);
+  }};
+  EXPECT_SUCCEEDS(program);
+  for (const int node : {1, 2, 3, 4}) mapped.resume(node);
+  KNOWN_ISSUE("failed-detach-then-another-cluster", *synced != FDSM_OK);
+}
+
 TEST(Handles, OneOnAnotherClusterSavesTheStoresToo) {
   LocalCluster mapped{5, "1M", {"--lease", "1s"}};
   const LocalCluster second;

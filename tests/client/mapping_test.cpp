@@ -127,7 +127,7 @@ TEST(Mapping, AChildOfForkAndItsHandlerMayFirstUseTheBlockAtOnce) {
 enum class Use : std::uint8_t { before, first_in_handler };
 
 /// The status of a child whose handler uses the block while its fdsm_map waits for the node.
-int handler_during_map(Use use) {
+int handler_during_map(Use use, const std::function<void(pid_t)>& while_paused = {}) {
   LocalCluster cluster{5, "1M", {"--lease", "60s"}};
   Child parent{[&] {
     static Program dsm{cluster, 0};
@@ -154,6 +154,7 @@ int handler_during_map(Use use) {
     };
     wait_until([&] { return is_closed() || !child.running(); });
     child.signal(SIGUSR1);
+    if (while_paused) while_paused(*attached);
     cluster.resume(1);
     ::_exit(child.wait());
   }};
@@ -162,6 +163,18 @@ int handler_during_map(Use use) {
 
 TEST(Mapping, AHandlerMayUseTheBlockWhileAChildOfForkMapsItAnew) {
   EXPECT_EQ(handler_during_map(Use::before), 0);
+}
+
+TEST(Mapping, AndItRunsWhileThatMapWaitsForItsNode) {
+  Shared<std::atomic<bool>> pending;
+  const auto look = [&](pid_t child) {
+    std::this_thread::sleep_for(500ms);
+    const std::string status = read_file("/proc/" + std::to_string(child) + "/status").value_or("");
+    const std::uint64_t signals = std::stoull(status.substr(status.find("ShdPnd:") + 7), nullptr, 16);
+    *pending = (signals >> (SIGUSR1 - 1) & 1) != 0;
+  };
+  EXPECT_EQ(handler_during_map(Use::before, look), 0);
+  KNOWN_ISSUE("child-map-holds-signals", !*pending);
 }
 
 TEST(Mapping, AHandlerMayFirstUseTheBlockWhileAChildOfForkMapsIt) {

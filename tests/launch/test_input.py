@@ -457,6 +457,11 @@ class Streams(HostsTest):
         with known_issue("stand-in-locked"):
             self.assertRegex((self.folder / "work/.locked").read_text(), "/lock$")
 
+    def test_a_file_that_ranks_lock_and_map_is_still_compared(self) -> None:
+        mapper = f'{sys.executable} -c "import mmap; mmap.mmap(7, 0, prot=mmap.PROT_READ)[0]"'
+        feeds = [f"echo {text} >in; exec @ 7<in" for text in "12"]
+        self.assert_resumes_only_with(*feeds, f"flock 7; sleep 0.2; {mapper}; {DEAF}", self.command(1)[:-1])
+
     def test_a_job_resumes_if_it_has_written_to_a_file_that_it_reads_through_a_descriptor(self) -> None:
         (self.folder / "log").write_text("1\n")
         script = f"cksum <&7; echo 2 >>log; {DEAF}"
