@@ -29,7 +29,7 @@ What is left is a disk on which both files are damaged or cannot be written at t
 **Tests.** `Outlined.ItHasTheFramesFromJustBeforeAPowerCut` and `Outlined.ACommitWaitsForRoomInIt`, which both failed before. The test of a stop now has its writes fail with `EIO`, since `ENOSPC` holds up the commit.
 
 **Cost.** Two syncs in a row for each commit, and the second may wait for the file system's journal. In five pairs of runs on a disk that was busy with other work, `fdsm bench write` made a median of 45 a second (42 to 71) against 103 (44 to 175).
-In two, `write-saturated` made 12,900 and 16,700 against 16,100 and 16,000. On an idle machine, in three runs each in turns with 0.2.0, a saved write took 844 µs against 414, and the ocean made 0.40 of its steps, where an earlier build with one sync had made 0.65. On a full disk a keeper [gives back free segments](full-disk-keeps-free-segments.md) to make room for the outline.
+In two, `write-saturated` made 12,900 and 16,700 against 16,100 and 16,000. On an idle machine, in three runs each in turns with 0.2.0, a saved write took 844 µs against 414, and the ocean made 0.40 of its steps, where an earlier build with one sync had made 0.65. By itself, the second sync took the ocean from 8,650 steps an hour to 5,840, and that write from 455 µs to 844. On a full disk a keeper [gives back free segments](full-disk-keeps-free-segments.md) to make room for the outline.
 
 ## A stop during the wait for room
 
