@@ -94,11 +94,17 @@ print(again.sum(), again[1500:].ctypes.data == address)
             self.block.close()
         self.assertEqual(sync.call_count, 3)
 
-    def test_but_leaving_a_with_statement_always_closes(self) -> None:
+    def test_but_leaving_a_with_statement_always_closes_and_a_later_close_then_fails(self) -> None:
         with mock.patch.object(self.block, "sync", side_effect=fdsm.Unavailable):
             with self.assertRaises(fdsm.Unavailable), self.block:
                 pass
         self.assertRaisesRegex(fdsm.Invalid, "closed", self.block.sync)
+        self.assertRaisesRegex(fdsm.Invalid, "without saving", self.block.close)
+
+    def test_so_does_one_after_ctrl_c(self) -> None:
+        with mock.patch.object(self.block, "sync", side_effect=KeyboardInterrupt):
+            self.assertRaises(KeyboardInterrupt, self.block.close)
+        self.assertRaisesRegex(fdsm.Invalid, "without saving", self.block.close)
 
     def test_a_dead_holder_is_reported_or_repaired(self) -> None:
         self.elsewhere("block.lock(1).acquire(); block.lock(2).acquire(); os._exit(0)")

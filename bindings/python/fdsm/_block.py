@@ -84,6 +84,7 @@ class Block:
         handle = c_void_p()
         check(c.fdsm_attach(None if socket is None else text(socket), handle))
         self._attachment: Attachment | None = Attachment(handle.value or 0)
+        self._saved = False
         self.size: int = c.fdsm_size(handle)
         self.rank: int = c.fdsm_rank(handle)
         self.ranks: int = c.fdsm_ranks(handle)
@@ -100,9 +101,12 @@ class Block:
         After Unavailable or Unknown the block is still open, so that the call can be repeated.
         """
         if self._attachment is None:
+            if not self._saved:
+                raise Invalid("the block has been closed without saving this process's stores")
             return
         try:
             self.sync()
+            self._saved = True
         except BaseException as error:
             if not isinstance(error, (Unavailable, Unknown)):
                 self._abandon()
@@ -126,7 +130,7 @@ class Block:
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         try:
-            if kind is not KeyboardInterrupt:
+            if kind is not KeyboardInterrupt and self._attachment is not None:
                 self.close()
         finally:
             self._abandon()
