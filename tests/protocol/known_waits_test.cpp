@@ -1,6 +1,7 @@
 // Waits that could outlast their bound although the page's keepers are healthy.
 #include "../support/known_issue.h"
 #include "story.h"
+#include "trial.h"
 
 namespace fdsm::sim {
 namespace {
@@ -192,6 +193,13 @@ TEST(KnownWaits, SixtyHostsTakeTheirTurnsAtOnePageWithoutAStall) {
   for (Process* writer : writers) writer->start_thread(store_once(*writer, stored));
   ASSERT_TRUE(story.wait_until([&] { return stored == writers.size(); }, Story::bound));
   KNOWN_ISSUE("long-round-counts-as-stall", story.now() - began < Story::lease / 7);
+}
+
+// Any change to the engine gives this seed another course. The journal says what to look for then.
+TEST(KnownWaits, AKeeperThatHasMissedItsAdmissionServesWithTwoOthers) {
+  const Verdict verdict = run_trial(7489790, {});
+  ASSERT_TRUE(verdict.violation.value_or("three healthy").find("three healthy") != std::string::npos);
+  KNOWN_ISSUE("keeper-misses-its-admission", !verdict.violation);
 }
 
 // The reset needs one of those two, which cannot know by itself that the writer's lease has run out.
