@@ -312,17 +312,17 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
     // Their stores wait meanwhile, or one could be in it without an earlier one. A restore has stopped them.
     const bool closes = others_write && !restores;
     BlockState closed;
-    Milestones last;
+    std::uint32_t last = 0;
     const std::function<void(JobRecord&)> close = [&](JobRecord& record) {
       if (record.block.now == Block::settled) party.close(record, Block::keeping);
       closed = record.block;
-      last = record.milestones();
+      last = record.checkpoint;
     };
     bool committed = false;
     const std::function<void(JobRecord&)> edit = [&](JobRecord& record) {
       // A shard that ran the restore later would drop this checkpoint's versions.
       committed = (!party.alone || !record.rewinding) && (!closes || record.block == closed);
-      if (!committed) return void(committed = party.overtaken(last, record.milestones()));
+      if (!committed) return;
       record.commit(step, lent ? 1 : numbers_unless_lent);
       record.rewinding = restores;
       if (party.alone && record.block.now != Block::restoring) record.release_block();
@@ -335,7 +335,7 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
       // A restore may have come just before the closing. Any later one makes the commit fail.
       co_await check_stores(party);
       if (party.going()) co_await change(party, edit);
-      if (!committed) party.tried(record_.checkpoint == last.checkpoint);
+      if (!committed) party.tried(record_.checkpoint == last);
       if (party.going() && !committed && party.alone) co_await finish_restore(party);
     }
     // This node knows of the commit, and need not wait until all do.
@@ -533,18 +533,15 @@ Task Checkpoints::poll(Party& party, bool& ready) {
 Task Checkpoints::change(Party& party, std::function<void(JobRecord&)> edit) {
   party.binding = true;
   std::optional<Answer> refused;
-  // A swap that changes nothing would only make those of competing checkpoints fail.
-  const bool competes = party.alone && party.purpose.kind != Purpose::Kind::restore;
   const std::function<bool(JobRecord&)> if_entitled = [&](JobRecord& record) {
     if (party.alone) refused = refusal_by(record, party);
-    if (party.alone ? refused.has_value() : !record.runs(context_.attempt)) return false;
-    const auto before = job::bytes_of(record);
-    edit(record);
-    return !competes || job::bytes_of(record) != before;
+    const bool entitled = party.alone ? !refused : record.runs(context_.attempt);
+    if (entitled) edit(record);
+    return entitled;
   };
   bool changed = false;
   co_await party.agent.change_record(if_entitled, changed);
-  if (refused) party.answer = std::move(*refused);
+  if (party.alone && !changed) party.answer = std::move(*refused);
   // The record has told this node that its attempt is over, and so it will be stopped.
   while (!party.alone && !changed) co_await party.agent.pause();
 }

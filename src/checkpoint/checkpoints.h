@@ -130,13 +130,6 @@ class Checkpoints {
 
     /// It has failed. Unless it was `too_slow`, another of its kind came first.
     void tried(bool too_slow) { tries += too_slow && tries < most_doublings ? 1 : 0; }
-    /// Since this checkpoint found the block closed, another has been committed, and nothing else has
-    /// happened. That one has all that this would have, so this counts as taken just before it. Not so after
-    /// a timeout, since the other may have ended before the call was repeated.
-    [[nodiscard]] bool overtaken(const Milestones& then, const Milestones& now) const {
-      return alone && left_at == Time{} && now.checkpoint > then.checkpoint && now.restore == then.restore &&
-             now.attempt == then.attempt;
-    }
     /// Has others wait in that state.
     void close(job::JobRecord& record, Block state) const {
       if (record.block.now == state) return;

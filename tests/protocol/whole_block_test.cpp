@@ -185,8 +185,6 @@ TEST(WholeBlock, NorDoCheckpointsThatWereInEachOthersWay) {
   };
   withhold();
   Process& caller = story.attach(slow);
-  // Only one that has been repeated starts again when another overtakes it.
-  ASSERT_EQ(story.outcome(caller.call(checkpoint(1), 50ms)), Outcome::unknown);
   story.begin(caller.call(checkpoint(1)));
   for (int round = 0; round < 3; ++round) {
     ASSERT_TRUE(
