@@ -13,4 +13,4 @@
 
   A fix needs notes that begin at the first store and end at any sync, checkpoint or own restore, on whichever node. What remains is a count of mappings (`client/offspring`), for [a parent's detach](detach-without-mapping-confirms.md).
 - **Rejected:** Syncing through the child's node at every call would make the parent wait for, and fail with, a node that it does not use. Judging by restore numbers alone would fence it for children that only read.
-- **Test:** `Children.OnAnotherNodeHaveNoUndoneStoreConfirmedByTheirParent`, expected to fail.
+- **Test:** `ChildrenOnAnotherNode.HaveNoUndoneStoreConfirmedByTheirParent`, expected to fail for a sync, a write and a checkpoint. The others of that suite pass, and guard a fix against needless fences.

@@ -1253,31 +1253,81 @@ TEST_F(Children, OfCloneWithNothingSharedAreHeirsToo) {
   EXPECT_SUCCEEDS(parent);
 }
 
-TEST_F(Children, OnAnotherNodeHaveNoUndoneStoreConfirmedByTheirParent) {
-  Program::check(fdsm_checkpoint(Program{cluster, 2}, 1));
-  Shared<std::atomic<int>> stage;
-  Shared<std::atomic<int>> code;
-  Child parent{[&] {
-    const Program dsm{cluster, 0};
-    run_in_child([&] {
-      Program own{cluster, 1};
-      own.word(0) = 7;
+class ChildrenOnAnotherNode : public testing::Test {
+ protected:
+  using Step = std::function<void(Program&)>;
+
+  /// The code of the parent's `call`, after its child has stored and `meanwhile` has run elsewhere.
+  int code_after(const std::function<void()>& meanwhile) {
+    Program::check(fdsm_checkpoint(Program{cluster, 2}, 1));
+    Shared<std::atomic<int>> stage;
+    Shared<std::atomic<int>> code;
+    Child parent{[&] {
+      Program dsm{cluster, 0};
+      run_in_child([&] {
+        Program own{cluster, 1};
+        own.word(0) = 7;
+        child_ends(own);
+      });
+      REQUIRE(dsm.read(0) == 7);
+      *stage = 1;
+      wait_until([&] { return *stage == 2; });
+      *code = call(dsm);
+      Program::check(fdsm_sync(Program{cluster, 0}));
       ::_exit(0);
-    });
-    *stage = 1;
-    wait_until([&] { return *stage == 2; });
-    *code = fdsm_sync(dsm);
-    ::_exit(0);
-  }};
-  wait_until([&] { return *stage == 1 || !parent.running(); });
-  const Program other{cluster, 2};
-  EXPECT_EQ(other.read(0), 7);
-  std::uint64_t step = 0;
-  EXPECT_EQ(fdsm_restore(other, &step), FDSM_OK);
-  EXPECT_EQ(other.read(0), 0);
-  *stage = 2;
-  EXPECT_SUCCEEDS(parent);
-  KNOWN_ISSUE("child-on-another-node", *code == FDSM_FENCED);
+    }};
+    wait_until([&] { return *stage == 1 || !parent.running(); });
+    meanwhile();
+    *stage = 2;
+    EXPECT_SUCCEEDS(parent);
+    return *code;
+  }
+  void restore() const { restore_through(Program{cluster, 2}); }
+  void restart_its_node() const {
+    cluster.kill(1);
+    cluster.up();
+  }
+
+  LocalCluster cluster{5, "1M", {"--lease", "10s"}};
+  Step child_ends = [](Program&) { ::_exit(0); };
+  std::function<int(Program&)> call = [](Program& dsm) { return fdsm_sync(dsm); };
+};
+
+TEST_F(ChildrenOnAnotherNode, HaveNoUndoneStoreConfirmedByTheirParent) {
+  using Call = int (*)(Program&);
+  for (const Call confirm : {+[](Program& dsm) { return fdsm_sync(dsm); },
+                             +[](Program& dsm) { return fdsm_write(dsm, page, "", 1); },
+                             +[](Program& dsm) { return fdsm_checkpoint(dsm, 2); }}) {
+    call = confirm;
+    const int code = code_after([&] { restore(); });
+    EXPECT_TRUE(code == FDSM_OK || code == FDSM_FENCED) << code;
+    KNOWN_ISSUE("child-on-another-node", code == FDSM_FENCED);
+    EXPECT_EQ(Program(cluster, 2).read(0), 0);
+  }
+}
+
+TEST_F(ChildrenOnAnotherNode, DoNotTieTheirParentToItWithoutARestore) {
+  Program::check(fdsm_checkpoint(Program{cluster, 2}, 1));
+  restore();
+  EXPECT_EQ(code_after([&] { restart_its_node(); }), FDSM_OK);
+}
+
+TEST_F(ChildrenOnAnotherNode, NorOnceTheyHaveDetached) {
+  child_ends = [](Program&) {};
+  EXPECT_EQ(code_after([&] { restore(), restart_its_node(); }), FDSM_OK);
+}
+
+TEST_F(ChildrenOnAnotherNode, DoNotFenceTheirParentForWhatWasSyncedOrKept) {
+  const auto keep = [&] { Program::check(fdsm_checkpoint(Program{cluster, 2}, 2)); };
+  EXPECT_EQ(code_after([&] { keep(), restore(); }), FDSM_OK);
+  Program(cluster, 2).write(0, 0);
+  child_ends = [](Program& own) { ::_exit(fdsm_sync(own)); };
+  EXPECT_EQ(code_after([&] { restore(); }), FDSM_OK);
+}
+
+TEST_F(ChildrenOnAnotherNode, NorForItsOwnRestore) {
+  call = [](Program& dsm) { return restore_through(dsm), fdsm_sync(dsm); };
+  EXPECT_EQ(code_after([] {}), FDSM_OK);
 }
 
 TEST_F(Children, OnAnotherNodeDoNotFenceTheirParentForItsOwnRestore) {

@@ -430,6 +430,17 @@ TEST_F(Unconfirmed, AParentGoesOnIfItHadSyncedForItsChild) {
   EXPECT_TRUE(confirms());
 }
 
+TEST_F(Unconfirmed, AChildGoesOnIfItsParentHadSyncedForIt) {
+  Process& child = child_that_has_stored();
+  ASSERT_TRUE(confirms());
+  by_another(restore());
+  ASSERT_TRUE(confirms());
+  storer = &child;
+  const bool confirmed = confirms();
+  EXPECT_NE(confirmed, child.fenced());
+  KNOWN_ISSUE("fenced-for-what-parent-synced", confirmed);
+}
+
 TEST_F(Unconfirmed, AParentGoesOnIfACheckpointHasKeptItsChildsStores) {
   child_that_has_stored().kill();
   story.wait(1s);
