@@ -9,6 +9,7 @@ include(cmake/Toolchain.cmake)
 include(cmake/Dependencies.cmake)
 include(cmake/Languages.cmake)
 include(cmake/Fuzzing.cmake)
+include(cmake/Unity.cmake)
 
 if(FDSM_TESTS)
   enable_testing()

@@ -7,6 +7,7 @@ add_library(fdsm_sim STATIC
   world/show.cpp world/uplinks.cpp world/world.cpp)
 target_include_directories(fdsm_sim PUBLIC .)
 target_link_libraries(fdsm_sim PUBLIC fdsm_core)
+fdsm_unity(fdsm_sim)
 
 add_library(fdsm_sim_main OBJECT main.cpp)
 target_link_libraries(fdsm_sim_main PUBLIC fdsm_sim CLI11::CLI11)

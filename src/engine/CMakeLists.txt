@@ -1,6 +1,7 @@
 # The protocol: everything that the simulator runs as well as the daemon.
 set(folders link routes keeping coherence exchange prefetch collective checkpoint calls engine)
-list(TRANSFORM folders REPLACE "(.+)" "../\\1/*.cpp")
+list(TRANSFORM folders REPLACE "(.+)" "${PROJECT_SOURCE_DIR}/src/\\1/*.cpp")
 file(GLOB sources CONFIGURE_DEPENDS ${folders})
 add_library(fdsm_core STATIC ${sources})
 target_link_libraries(fdsm_core PUBLIC fdsm_packing Boost::headers fmt::fmt PkgConfig::xxhash)
+fdsm_unity(fdsm_core)

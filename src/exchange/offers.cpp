@@ -7,7 +7,7 @@ constexpr std::size_t most_offers = 65536;
 constexpr std::size_t most_first_reads = 16384;
 /// Enough to bridge the few beats between one loop and the next.
 constexpr std::uint32_t first_test = 3;
-constexpr std::uint32_t rarest_test = 1024;
+constexpr std::uint32_t rarest_trial = 1024;
 /// Bounds what a calendar holds for beats that may never come.
 constexpr std::uint64_t longest_gap = 65536;
 
@@ -211,7 +211,7 @@ bool Offers::learn(Page& page, Offer& offer, std::uint64_t count) {
     offer.gap = std::min(gap, offer.last_gap != 0 ? offer.last_gap : gap);
     offer.last_gap = std::exchange(offer.guessed, false) ? 0 : gap;
   }
-  if (offer.on_trial()) offer.test_after = std::min(4 * offer.test_after, rarest_test);
+  if (offer.on_trial()) offer.test_after = std::min(4 * offer.test_after, rarest_trial);
   offer.presumed = 0;
   offer.written_at = count;
   return true;

@@ -5,8 +5,6 @@
 
 namespace fdsm {
 
-using State = Registration::State;
-
 namespace {
 
 constexpr std::size_t most_dead_tenants = 32;
@@ -28,7 +26,7 @@ void KeptShard::release(const Tenant& tenant) {
   Registration& registration = tenants[tenant.peer];
   if (tenant.number < registration.number) return;
   registration.number = tenant.number;
-  registration.state = State::released;
+  registration.state = Registration::State::released;
 }
 
 Keeper::Keeper(Context& context, Links& links, Directory& directory, const Recovered& recovered)
@@ -74,12 +72,13 @@ void Keeper::follow_view(ShardId id) {
   if (!view.opened) return;
 
   for (const auto& [tenant, registration] : kept.tenants) {
-    if (registration.state != State::released || (registration.writer && view.steward == context_.self))
+    if (registration.state != Registration::State::released ||
+        (registration.writer && view.steward == context_.self))
       kept.waiting.insert(tenant.node);
     // One whose end was proved has cost no lease, and does harm only by leaving no generation time to age.
     const bool costly =
         !links_.outlived(tenant) || context_.now < kept.served_since + 2 * context_.settings.lease;
-    if (registration.writer && registration.state == State::run_out && costly)
+    if (registration.writer && registration.state == Registration::State::run_out && costly)
       kept.bars.strike(tenant.node, context_.now, context_.settings.lease);
   }
   kept.tenants.clear();
@@ -161,13 +160,13 @@ void Keeper::on(Peer from, const msg::Register& request) {
   if (request.number < registration.number) return;
   if (request.number > registration.number) {
     // A writer that was given up on stays so until the reset that this calls for.
-    if (registration.writer && registration.state == State::run_out) {
+    if (registration.writer && registration.state == Registration::State::run_out) {
       shard(request.shard).reset_demanded = true;
       return;
     }
     registration = {.number = request.number, .writer = from == view.steward};
   }
-  const bool accepted = registration.state == State::live;
+  const bool accepted = registration.state == Registration::State::live;
   if (accepted) {
     registration.session = links_.session(from);
     registration.writer = registration.writer || request.writer;
@@ -236,26 +235,27 @@ void Keeper::on(Peer from, const msg::Release& release) {
 }
 
 bool Keeper::over(Peer tenant, Registration& registration) {
-  if (registration.state == State::live && links_.session_end(tenant, registration.session) < context_.now) {
+  if (registration.state == Registration::State::live &&
+      links_.session_end(tenant, registration.session) < context_.now) {
     links_.close_session(tenant, registration.session);
-    registration.state = State::run_out;
+    registration.state = Registration::State::run_out;
   }
-  return registration.state != State::live;
+  return registration.state != Registration::State::live;
 }
 
 void Keeper::on(Peer from, const msg::Evict& evict) {
   if (!counts(evict.shard) || shard(evict.shard).served.generation != evict.generation) return;
   Registration& registration = shard(evict.shard).tenants[evict.tenant.peer];
   if (from == evict.tenant.peer) {
-    if (registration.number <= evict.tenant.number && registration.state == State::live) {
+    if (registration.number <= evict.tenant.number && registration.state == Registration::State::live) {
       registration.number = evict.tenant.number;
-      registration.state = State::run_out;
+      registration.state = Registration::State::run_out;
     }
     return;
   }
   if (registration.number < evict.tenant.number && !registration.writer) {
     // Its registration may be on its way, and must now be refused.
-    registration = {.number = evict.tenant.number, .state = State::run_out};
+    registration = {.number = evict.tenant.number, .state = Registration::State::run_out};
   }
   if (registration.number > evict.tenant.number || over(evict.tenant.peer, registration)) {
     links_.post(from.node, msg::Evicted{evict.shard, evict.generation, evict.tenant});
@@ -268,7 +268,8 @@ void Keeper::on(Peer from, const msg::Unreachable& report) {
   // A node that has stopped, or cannot hear anyone, is dealt with when its lease runs out.
   const auto thrives = [&](Peer peer) {
     const auto entry = kept.tenants.find(peer);
-    return entry != kept.tenants.end() && entry->second.state == State::live && links_.heard_lately(peer);
+    return entry != kept.tenants.end() && entry->second.state == Registration::State::live &&
+           links_.heard_lately(peer);
   };
   if (!thrives(from) || !thrives(report.tenant)) return;
   kept.reset_demanded = true;
@@ -285,7 +286,7 @@ bool Keeper::outlived_a_writer(const KeptShard& kept) const {
 bool Keeper::misses_a_writer(const KeptShard& kept) const {
   return std::ranges::any_of(kept.tenants, [&](const auto& entry) {
     const Registration& registration = entry.second;
-    return registration.writer && (registration.state == State::run_out ||
+    return registration.writer && (registration.state == Registration::State::run_out ||
                                    links_.session_end(entry.first, registration.session) < context_.now ||
                                    (crowded(kept) && links_.fading(entry.first)));
   });

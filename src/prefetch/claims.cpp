@@ -8,14 +8,14 @@ using namespace std::chrono_literals;
 /// A loop may be working on this many pages at once.
 constexpr std::size_t pages_in_use = 8;
 /// A page that has not changed while the process ran for so long is finished with.
-constexpr Duration idle = 15us;
+constexpr Duration claim_idle = 15us;
 /// A rival that needs a page waits about as long as it would take to get the page back.
-constexpr Duration patience = 50us;
+constexpr Duration claim_patience = 50us;
 constexpr Duration longest_wait = 400us;
 /// The process will not reach a page soon that is further ahead of it.
 constexpr std::size_t near = 32;
 /// A rival that wants more pages than this is sweeping them too, and the two must keep to one order.
-constexpr std::uint32_t few_pages = 8;
+constexpr std::uint32_t few_claims = 8;
 constexpr std::size_t largest_concession = 256;
 constexpr std::uint8_t most_concessions = 16;
 
@@ -170,11 +170,11 @@ Time Claims::keep_until(PageId page, const Rival& rival, bool ahead) {
       rival.urge.needed() && now - claim.needed_since > longest_wait + 2 * advice_.context().round_trip;
   const Duration waited = !rival.urge.needed() ? Duration{} : pace_.ran() - claim.needed_at;
 
-  const bool sweeping = wanted_by_.at(number) > few_pages;
+  const bool sweeping = wanted_by_.at(number) > few_claims;
 
   if (claim.position < tracks_[claim.track].reached) {
-    if (pace_.ran() - claim.changed_at >= idle) glance(page, claim);
-    const bool finished = pace_.ran() - claim.changed_at >= idle;
+    if (pace_.ran() - claim.changed_at >= claim_idle) glance(page, claim);
+    const bool finished = pace_.ran() - claim.changed_at >= claim_idle;
     if (pace_.blocked() && !claim.used) glance(page, claim);
     // A loop may need this page together with the one that it waits for. Keeping only lower ones cannot
     // deadlock.
@@ -189,7 +189,7 @@ Time Claims::keep_until(PageId page, const Rival& rival, bool ahead) {
   if (!claim.conceded) {
     if (!rival.urge.needed()) return never;
     const bool soon = claim.position < tracks_[claim.track].reached + near && !overdue;
-    if (soon && (pace_.blocked() ? sweeping && !ahead : waited < patience)) return pace_.next_look();
+    if (soon && (pace_.blocked() ? sweeping && !ahead : waited < claim_patience)) return pace_.next_look();
     concede(claim, number, !(pace_.blocked() && sweeping && ahead));
   }
   // The process may have used it since the last look.

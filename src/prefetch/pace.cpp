@@ -5,7 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration shortest_look = 15us;
+constexpr Duration quickest_look = 15us;
 constexpr Duration usual_look = 200us;
 constexpr std::uint64_t least_array_pages = 16;
 constexpr Duration usual_fault = 150us;
@@ -60,7 +60,7 @@ Time Pace::next_look() const {
   const Time now = advice_.context().now;
   const Duration since = now - std::max(woken_at_, blocked_at_);
   return now +
-         std::max(std::clamp<Duration>(since / 2, blocked() ? usual_fault / 2 : shortest_look, usual_look),
+         std::max(std::clamp<Duration>(since / 2, blocked() ? usual_fault / 2 : quickest_look, usual_look),
                   since / 16);
 }
 

@@ -15,10 +15,10 @@ constexpr std::size_t most_ranks = 32;
 constexpr Duration round_time = 1ms;
 constexpr Duration round_time_a_page = 50us;
 /// A page that has not changed while the process ran for so long is no longer in use.
-constexpr Duration idle = 15us;
+constexpr Duration turn_idle = 15us;
 constexpr Duration idle_a_page = 4us;
 /// For a rival that is not taking turns.
-constexpr Duration patience = 50us;
+constexpr Duration turn_patience = 50us;
 
 }  // namespace
 
@@ -83,7 +83,7 @@ Time Turns::keep_until(PageId page, const Rival& rival, bool ahead) {
   if (pace_.ran() - began_ >= slice) return end_turn(), Time{};
 
   kept.changed_at = std::min(kept.changed_at, pace_.ran());
-  if (pace_.ran() - kept.changed_at >= idle + count * idle_a_page) {
+  if (pace_.ran() - kept.changed_at >= turn_idle + count * idle_a_page) {
     if (!glance(page, kept)) {
       pages_.erase(page);
       if (pages_.empty()) end_turn();
@@ -94,7 +94,7 @@ Time Turns::keep_until(PageId page, const Rival& rival, bool ahead) {
 
   if (rival.urge.ticket == 0 && rival.urge.needed()) {
     kept.needed_at = std::min(kept.needed_at, pace_.ran());
-    ahead = pace_.blocked() || pace_.ran() - kept.needed_at >= patience;
+    ahead = pace_.blocked() || pace_.ran() - kept.needed_at >= turn_patience;
   } else if (rival.urge.ticket == 0) {
     ahead = false;
   }

@@ -5,14 +5,14 @@ namespace {
 
 constexpr int habitual = 4;
 constexpr int habitual_on_a_page = 2;
-constexpr std::size_t most_pages = 16384;
+constexpr std::size_t most_updates = 16384;
 
 }  // namespace
 
 PageId Updates::confirm() {
   const PageId page = *std::exchange(loaded_, std::nullopt);
   streak_ = std::min(streak_ + 1, habitual);
-  if (pages_.size() >= most_pages) pages_.clear();
+  if (pages_.size() >= most_updates) pages_.clear();
   int& streak = pages_[page];
   streak = std::min(streak + 1, habitual_on_a_page);
   return page;

@@ -1,6 +1,7 @@
 file(GLOB scenarios CONFIGURE_DEPENDS *.cpp)
 add_library(protocol_scenarios OBJECT ${scenarios})
 target_link_libraries(protocol_scenarios PUBLIC fdsm_sim GTest::gtest_main)
+fdsm_unity(protocol_scenarios PARTS 8)
 add_executable(protocol_test)
 target_link_libraries(protocol_test PRIVATE protocol_scenarios)
 foreach(part RANGE 3)

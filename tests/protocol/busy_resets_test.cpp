@@ -4,7 +4,7 @@
 namespace fdsm::sim {
 namespace {
 
-constexpr call::Lock lock{{LockSpace::program, 42}};
+constexpr call::Lock take_lock{{LockSpace::program, 42}};
 
 enum class Busy : std::uint8_t { holder, steward, other_keepers };
 
@@ -14,8 +14,8 @@ TEST_P(BusyAfterAReset, LiveHolderKeepsItsLock) {
   Story story{7};
   const std::vector<NodeId> hosts = story.bystanders();
   Process& holder = story.attach(hosts[0]);
-  ASSERT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
-  const Pending<Answer> waiting = story.begin(story.attach(hosts[1]).call(lock));
+  ASSERT_EQ(story.outcome(holder.call(take_lock)), Outcome::ok);
+  const Pending<Answer> waiting = story.begin(story.attach(hosts[1]).call(take_lock));
   story.lose([&](NodeId from, NodeId, const Batch& batch) {
     return from == hosts[0] && carries<msg::LockRequest>(batch);
   });
@@ -43,7 +43,7 @@ TEST_P(BusyAfterAReset, LiveHolderKeepsItsLock) {
   for (const NodeId node : busy) story.host(node).input().set_strain({});
 
   EXPECT_FALSE(waiting->has_value());
-  EXPECT_EQ(story.outcome(holder.call(call::Unlock{lock.name}), 10s), Outcome::ok);
+  EXPECT_EQ(story.outcome(holder.call(call::Unlock{take_lock.name}), 10s), Outcome::ok);
   EXPECT_EQ(story.outcome(waiting), Outcome::ok);
 }
 

@@ -4,7 +4,7 @@
 namespace fdsm::sim {
 namespace {
 
-constexpr LockName lock{LockSpace::program, 42};
+constexpr LockName sought_lock{LockSpace::program, 42};
 
 Task store_for_ever(Process& process, Address word) {
   for (std::uint64_t value = 1;; ++value) {
@@ -18,7 +18,7 @@ TEST(Starvation, UnlockWaitsForEarlierWritesButNotForOtherThreadsLaterOnes) {
   Story story{8};
   const NodeId host = story.bystanders()[0];
   Process& holder = story.attach(host);
-  ASSERT_EQ(story.outcome(holder.call(call::Lock{lock})), Outcome::ok);
+  ASSERT_EQ(story.outcome(holder.call(call::Lock{sought_lock})), Outcome::ok);
   ASSERT_EQ(story.outcome(holder.write(Story::word, 1)), Outcome::ok);
 
   // The later write is to a page whose owner has stopped. The earlier one's save is merely late.
@@ -31,7 +31,7 @@ TEST(Starvation, UnlockWaitsForEarlierWritesButNotForOtherThreadsLaterOnes) {
       [&](NodeId from, NodeId, const Batch& batch) { return from == host && carries<msg::Save>(batch); });
   const Pending<Answer> earlier = story.begin(holder.write(Story::word, 2));
   story.wait(1ms);
-  const Pending<Answer> unlock = story.begin(holder.call(call::Unlock{lock}));
+  const Pending<Answer> unlock = story.begin(holder.call(call::Unlock{sought_lock}));
   ASSERT_EQ(story.outcome(unlock, 10ms), std::nullopt);
 
   const Pending<Answer> later = story.begin(holder.write(stuck, 3));
@@ -50,7 +50,7 @@ TEST(Starvation, HoldersWriteGetsItsTurnAmongItsOwnNodesStores) {
     process.start_thread(store_for_ever(process, {Story::word.page, 1}));
   }
   Process& holder = story.attach(story.bystanders()[0]);
-  ASSERT_EQ(story.outcome(holder.call(call::Lock{lock})), Outcome::ok);
+  ASSERT_EQ(story.outcome(holder.call(call::Lock{sought_lock})), Outcome::ok);
   story.wait(100ms);
   for (std::uint64_t value = 1; value <= 10; ++value)
     ASSERT_EQ(story.outcome(holder.write(Story::word, value)), Outcome::ok);

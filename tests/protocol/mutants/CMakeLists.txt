@@ -10,8 +10,13 @@ list(TRANSFORM files PREPEND ${CMAKE_CURRENT_BINARY_DIR}/ OUTPUT_VARIABLE copies
 add_custom_command(OUTPUT ${copies} COMMAND ${mutants} plant ${CMAKE_CURRENT_BINARY_DIR}
                    DEPENDS mutants.py ${lists} ${originals})
 
-add_library(planted_core OBJECT ${copies})
+# The library's objects hold whole folders, so none of those may be linked beside the copies.
+get_target_property(sources fdsm_core SOURCES)
+list(REMOVE_ITEM sources ${originals})
+add_library(planted_core OBJECT ${copies} ${sources})
 target_link_libraries(planted_core PUBLIC fdsm_sim)
+target_include_directories(planted_core PRIVATE .)
+fdsm_unity(planted_core)
 target_compile_options(planted_core PRIVATE -Wno-misleading-indentation)
 set_target_properties(planted_core PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 add_executable(fdsm-sim-mutants)

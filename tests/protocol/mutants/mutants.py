@@ -64,8 +64,10 @@ def plant(bugs: dict[str, Bug], folder: Path) -> None:
             for edit in bug.edits:
                 if edit.file == file and edit.applies():
                     text = edit.apply(name, text)
-        (folder / file).parent.mkdir(parents=True, exist_ok=True)
-        (folder / file).write_text(f'#include "{HERE / "planted.h"}"\n{text}')
+        copy, text = folder / file, f'#include "planted.h"\n{text}'
+        if not copy.exists() or copy.read_text() != text:  # A copy that is left alone is not compiled again.
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            copy.write_text(text)
 
 
 def run(command: list[str], bug: str) -> subprocess.CompletedProcess[str]:
