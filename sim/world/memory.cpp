@@ -25,8 +25,9 @@ void FakeMemory::require_sorted(std::span<const PageId> pages) {
 void FakeMemory::install(std::span<const Frame> frames) {
   world_.require(std::ranges::is_sorted(frames, {}, &Frame::page), "contract: frames are not sorted");
   for (const Frame& frame : frames) {
-    machine_.trace("memory install p{} access {}", raw(frame.page), raw(frame.access));
-    const auto [page, fresh] = pages_.try_emplace(frame.page, Page{.bytes = frame.bytes});
+    machine_.trace("memory install p{} access {}{}", raw(frame.page), raw(frame.access),
+                   frame.lent ? " lent" : "");
+    const auto [page, fresh] = pages_.try_emplace(frame.page, Page{.bytes = frame.bytes, .lent = frame.lent});
     world_.require(fresh, "contract: installed page {}, which is held", raw(frame.page));
     aside_.erase(frame.page);
     machine_.cluster().note_holder(frame.page, machine_.id());
@@ -45,7 +46,7 @@ void FakeMemory::allow(std::span<const PageId> pages, Access access) {
 }
 
 void FakeMemory::raise(PageId id, Page& page, Access access) {
-  if (access != page.access) page.saved = access == Access::read;
+  if (access != page.access) page.saved = access == Access::read && !page.lent;
   page.access = access;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end(); ++waiter) {
     if (waiter->page == id && waiter->access <= access && !waiter->parked) wake(waiter);
@@ -149,6 +150,30 @@ void FakeMemory::mark_saved(PageId id) {
   Page& page = held(id, "mark_saved");
   world_.require(page.access != Access::write, "contract: page {} is marked saved while writable", raw(id));
   page.saved = true;
+  if (!std::exchange(page.lent, false)) return;
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end(); ++waiter) {
+    if (waiter->page == id && !waiter->parked && !borrowers_.contains(waiter->process->id())) wake(waiter);
+  }
+}
+
+void FakeMemory::mark_lent(std::span<const PageId> pages) {
+  require_sorted(pages);
+  for (const PageId id : pages) {
+    machine_.trace("memory lent p{}", raw(id));
+    Page& page = held(id, "mark_lent");
+    page.lent = true;
+    page.saved = false;
+  }
+}
+
+void FakeMemory::set_borrower(ProcessId process, bool borrows) {
+  if (!borrows) return void(borrowers_.erase(process));
+  borrowers_.insert(process);
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end(); ++waiter) {
+    if (waiter->process->id() == process && !waiter->parked &&
+        usable(waiter->page, waiter->access) != nullptr)
+      wake(waiter);
+  }
 }
 
 Awaited FakeMemory::awaited(PageId page) {
@@ -198,7 +223,8 @@ void FakeMemory::unpark() {
 
 const FakeMemory::Page* FakeMemory::usable(const Process& process, PageId id, Access access) const {
   const bool held_back = access == Access::write && stores_held_.contains(process.id());
-  return stopped(process) || held_back ? nullptr : usable(id, access);
+  const Page* page = stopped(process) || held_back ? nullptr : usable(id, access);
+  return page != nullptr && page->lent && !borrowers_.contains(process.id()) ? nullptr : page;
 }
 
 const FakeMemory::Page* FakeMemory::usable(PageId id, Access access) const {

@@ -19,6 +19,7 @@ class FakeMemory final : public Memory {
     SharedBytes bytes;
     Access access = Access::none;
     bool saved = false;
+    bool lent = false;
     std::set<const Process*> users;
   };
 
@@ -39,13 +40,15 @@ class FakeMemory final : public Memory {
   void update(PageId page, const SharedBytes& bytes) override;
   const PageBytes& bytes(PageId page) override;
   void mark_saved(PageId page) override;
+  void mark_lent(std::span<const PageId> pages) override;
+  void set_borrower(ProcessId process, bool borrows) override;
   Awaited awaited(PageId page) override;
   void set_deadline(Time deadline) override;
   void hold_back(std::vector<LockLimit> limits);
 
   /// The page, if a program that tried now would get that access without waiting.
   [[nodiscard]] const Page* usable(PageId page, Access access) const;
-  /// The same for one process, whose locks may stop it sooner.
+  /// The same for one process, whose locks may stop it sooner, and which may not borrow.
   [[nodiscard]] const Page* usable(const Process& process, PageId page, Access access) const;
   /// Runs `then` in the process at an instant when the page is usable, faulting as often as it takes.
   /// `lower` is a page that the same instruction needs.
@@ -86,6 +89,7 @@ class FakeMemory final : public Memory {
   std::map<PageId, Time> seen_running_until_;
   std::map<ProcessId, std::uint64_t> looks_left_;
   std::set<ProcessId> stores_held_;
+  std::set<ProcessId> borrowers_;
   Time deadline_{};
   std::vector<LockLimit> limits_;
 };

@@ -156,7 +156,7 @@ Eventual<Mapped> Process::touch(PageId page, Access access, std::optional<PageId
       machine_.cluster().require_exclusive(machine_, page, access);
       report_wait(since, false);
       const FakeMemory::Page& held = *machine_.memory().usable(page, access);
-      deliver({held.bytes, held.saved});
+      deliver({held.bytes, held.saved, held.lent});
     };
     later(100ns, [this, page, access, use, lower] {
       machine_.memory().when_usable(*this, page, access, use, lower);

@@ -16,6 +16,7 @@ struct Mapped {
   SharedBytes bytes;
   /// Otherwise the bytes may yet be lost, together with this process.
   bool saved = false;
+  bool lent = false;
 };
 
 /// The reasons for a fence that need no failure of the process's own host.

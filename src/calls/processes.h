@@ -106,7 +106,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
     std::uint32_t attempt = 0;  ///< Zero outside a job.
     std::uint32_t rank = 0;
     bool maps = false;
-    bool peeks = false;  ///< Its waits may have been answered with words that were not saved.
+    bool peeks = false;    ///< Its waits may have been answered with words that were not saved.
+    bool borrows = false;  ///< As the Memory was last told.
     bool fenced = false;
     bool gone = false;
     bool held = false;  ///< Its rank is one of `absent_`.
@@ -163,6 +164,9 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   // processes.cpp
   void fence(ProcessId id, Process& process, std::string_view reason);
   void retire(ProcessId id, Process& process);
+  /// It is a rank of the attempt that lends, or a rank's child, and has not been stopped.
+  [[nodiscard]] bool borrows(ProcessId id) const { return processes_.at(id).borrows; }
+  void review_borrower(ProcessId id, Process& process);
   [[nodiscard]] bool may_write(ProcessId id, PageId page) const;
   [[nodiscard]] bool may_lock(const Process& process, LockName name) const;
   [[nodiscard]] bool waits_for_lost_page(const Process& process);

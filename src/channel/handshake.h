@@ -35,7 +35,7 @@ struct Surroundings {
 struct Welcome {
   static constexpr std::uint64_t expected_magic = 0x6664736d'70726f67;
   /// Of everything in this folder. The library and the node must agree on it.
-  static constexpr std::uint32_t current_version = 4;
+  static constexpr std::uint32_t current_version = 5;
   /// The descriptors that come with it, in order.
   enum File : std::uint8_t { block, table, channel, doorbell, token, file_count };
 

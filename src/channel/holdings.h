@@ -14,10 +14,14 @@ struct PageState {
     saved,    ///< Readable, by explicit reads too.
     unsaved,  ///< Readable through the mapping only.
     writable,
+    lent,  ///< Readable through borrowers' mappings only.
+    lent_writable,
   };
 
+  [[nodiscard]] static constexpr bool is_lent(Value state) { return state == lent || state == lent_writable; }
+
   [[nodiscard]] static constexpr Access access(Value state) {
-    if (state == writable) return Access::write;
+    if (state == writable || state == lent_writable) return Access::write;
     return state == absent ? Access::none : Access::read;
   }
 };

@@ -36,6 +36,7 @@ struct Frame {
   PageId page{};
   SharedBytes bytes;
   Access access = Access::read;  ///< What programs may do with it from now on. Never `none`.
+  bool lent = false;             ///< See Memory::mark_lent.
 };
 
 /// How far a thread that was woken for a page is from using it.
@@ -91,9 +92,16 @@ class Memory {
   virtual void update(PageId page, const SharedBytes& bytes) = 0;
   /// A held page's bytes. Stores may race with the reader if the page is writable.
   [[nodiscard]] virtual const PageBytes& bytes(PageId page) = 0;
-  /// The bytes are saved or lent, so explicit reads may use them without asking the core, up to the deadline.
-  /// True of a page installed or raised to read access; false from write access until this call.
+  /// The bytes are saved, so explicit reads may use them without asking the core, up to the deadline.
+  /// True of a page installed for reading and not lent; false from write access or mark_lent until this call,
+  /// which wakes the threads that wait because the page was lent.
   virtual void mark_saved(PageId page) = 0;
+  /// These held pages have, or are about to get, unsaved stores of an attempt that lends. Until each is saved
+  /// or discarded only borrowers can use it. Others lose it now, and their faults on it come to Engine::fault
+  /// whatever the access, once more each time that it is installed or allowed while they wait.
+  virtual void mark_lent(std::span<const PageId> pages) = 0;
+  /// No process borrows at first. One that stops keeps its lent pages until they are marked again.
+  virtual void set_borrower(ProcessId process, bool borrows) = 0;
   /// For the thread that is furthest from using the page. Asked only while another node wants it.
   [[nodiscard]] virtual Awaited awaited(PageId page) = 0;
   /// No process may use any page at or after this time, until a later one is set. It never falls.

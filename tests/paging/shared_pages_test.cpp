@@ -77,7 +77,8 @@ class Paging : public testing::TestWithParam<bool> {
             layout, GetParam(),
             {.fault = [this](ProcessId id, PageId at, Access access) { asked.push_back({id, at, access}); },
              .escaped = [this](ProcessId id, const std::string&) { escaped.push_back(id); },
-             .trespassed = [this](ProcessId id) { trespassers.push_back(id); }})
+             .trespassed = [this](ProcessId id) { trespassers.push_back(id); },
+             .borrows = [](ProcessId, bool) {}})
             .value();
     if (GetParam()) (void)pages->allow_unmapping(most_spare);
     attach(first, ProcessId{1});
@@ -242,6 +243,113 @@ TEST_P(PagesAside, TakeNoMemoryOnceFreed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Kernels, PagesAside, testing::Bool());
+
+/// The first process is a rank of an attempt that lends. The second is a monitor on its node.
+class LentPages : public Paging {
+ protected:
+  void SetUp() override {
+    Paging::SetUp();
+    if (!IsSkipped()) pages->set_borrower(first.id, true);
+  }
+
+  void install_lent(std::uint64_t word, Access access, PageId at = page) {
+    pages->install(std::array{Frame{at, holding(word), access, true}});
+  }
+
+  /// Starts a load that only the core can answer.
+  std::future<std::uint64_t> refused_load(const Process& process, PageId at = page) {
+    asked.clear();
+    auto load = process.load(at);
+    serve_until([&] { return !asked.empty() || load.wait_for(0s) == std::future_status::ready; });
+    EXPECT_EQ(std::exchange(asked, {}), (std::vector<Asked>{{process.id, at, Access::read}}));
+    return load;
+  }
+};
+
+TEST_P(LentPages, AMonitorLosesAPageBeforeARankStoresToItAndGetsItOnceThatIsSaved) {
+  install(1, Access::read);
+  EXPECT_EQ(finish(first.load()), 1);
+  EXPECT_EQ(finish(second.load()), 1);
+  auto store = first.store(2);
+  EXPECT_EQ(next_fault(), (Asked{first.id, page, Access::write}));
+  pages->mark_lent(just_page);
+  pages->allow(just_page, Access::write);
+  finish(std::move(store));
+  auto load = refused_load(second);
+  finish(first.store(3));
+  pages->protect(just_page);
+  EXPECT_FALSE(pages->table().read_saved(page, [] {}));
+  pages->mark_saved(page);
+  EXPECT_EQ(finish(std::move(load)), 3);
+  EXPECT_TRUE(pages->table().read_saved(page, [] {}));
+}
+
+TEST_P(LentPages, ACopyThatComesWhileAMonitorWaitsIsOnlyTheRanks) {
+  auto load = refused_load(second);
+  install_lent(2, Access::read);
+  EXPECT_FALSE(pages->table().read_saved(page, [] {}));
+  EXPECT_EQ(finish(first.load()), 2);
+  serve_until([&] { return !asked.empty() || load.wait_for(0s) == std::future_status::ready; });
+  EXPECT_EQ(asked, (std::vector<Asked>{{second.id, page, Access::read}}));
+  pages->discard(just_page);
+  install(3, Access::read);
+  EXPECT_EQ(finish(std::move(load)), 3);
+}
+
+TEST_P(LentPages, AMonitorGetsNoneAlongWithASavedNeighbour) {
+  constexpr PageId before{raw(page) - 1};
+  pages->set_read_only(second.id, true);
+  pages->install(
+      std::array{Frame{before, holding(1), Access::read}, Frame{page, holding(2), Access::read, true}});
+  EXPECT_EQ(finish(second.load(before)), 1);
+  auto load = refused_load(second);
+  pages->mark_saved(page);
+  EXPECT_EQ(finish(std::move(load)), 2);
+}
+
+TEST_P(LentPages, AMonitorLosesWhatWasWritableBeforeLendingBeganAndNoStoreIsLost) {
+  install(1, Access::write);
+  finish(second.store(2));
+  finish(first.store(3));
+  pages->mark_lent(just_page);
+  EXPECT_EQ(finish(first.load()), 3);
+  finish(first.store(4));
+  auto load = refused_load(second);
+  pages->protect(just_page);
+  pages->mark_saved(page);
+  EXPECT_EQ(finish(std::move(load)), 4);
+}
+
+TEST_P(LentPages, TheNextAttemptStoresBeforeItsRestoreAndSeesNoLeftover) {
+  install_lent(1, Access::write);
+  finish(first.store(2));
+  pages->set_borrower(first.id, false);
+  pages->protect(just_page);
+  install(0, Access::write, PageId{100});
+  finish(second.store(5, PageId{100}));
+  auto load = refused_load(second);
+  pages->discard(just_page);
+  install(1, Access::read);
+  EXPECT_EQ(finish(std::move(load)), 1);
+}
+
+TEST_P(LentPages, AThreadThatWaitsGoesOnWhenItsProcessBeginsToBorrow) {
+  install_lent(2, Access::read);
+  auto load = refused_load(second);
+  pages->set_borrower(second.id, true);
+  EXPECT_EQ(finish(std::move(load)), 2);
+}
+
+TEST_P(LentPages, RanksKeepTheirPagesWhileNoMonitorHasThem) {
+  install(1, Access::write);
+  finish(first.store(2));
+  pages->protect(just_page);
+  pages->mark_saved(page);
+  pages->mark_lent(just_page);
+  EXPECT_TRUE(pages->mapped(page));
+}
+
+INSTANTIATE_TEST_SUITE_P(Kernels, LentPages, testing::Bool());
 
 TEST_P(Paging, NoStoreIsLostWhenAPageIsHandedOnUnderRunningWriters) {
   std::atomic<bool> stop{false};
