@@ -14,4 +14,5 @@
 
 It counted as taken just before the winner, which has all its bytes. With 15 real nodes, the slowest write fell from 6.9 s to 0.22 s, and an independent tester's 280 checked rounds found nothing.
 The simulator did, in seed 7577642, one of 600,000. A process began a checkpoint of step 4 and was killed. The next took one of step 5, which the first overtook, and was told that it was saved.
-A restore then gave step 4, with the bytes of step 5. A wrong step is worse than a late write. `CompetingCheckpoints.OneThatHasReturnedIsNotReplacedByADeadCallers` replays that seed.
+A restore then gave step 4, with the bytes of step 5. A wrong step is worse than a late write. `CompetingCheckpoints.OneThatHasReturnedIsNotReplacedByADeadCallers` tells that story, and gives step 4 when the trick is planted again.
+It needs both callers on one node, whose swap of the record is still being saved.

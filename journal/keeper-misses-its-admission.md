@@ -8,3 +8,14 @@
 - **Test:** `keeper-misses-its-admission` replays the seed. If a change to the engine makes it pass, look for that message in a million seeds before taking the bug for gone.
 
 Seed 7193306 ends with the same message. There a replacement that was sealed 0.5 s after the healing unseated one of the three, and was cut short: that is `replacement-cut-short-waits`.
+
+## Closed: the checker was wrong
+
+The steward's disk was full, so `Reset::remind` rightly skipped its own `Open`, and it was never admitted. The simulator counted it as caught up because it had
+*sent* an `Open` that named it. So only two of the three were healthy. The checker now takes that evidence only from a batch that says its sender can keep, which is
+the condition that `remind` tests. `Witness.DoesNotCountASteward*` replaces the test that replayed the seed.
+
+Two other false alarms went with it:
+
+- Seed 8271635. `writers_seated` counted seatings that were begun and `replacements` those that were completed, so their difference could wrap, or hide a real lapse. Both now count in `Reset::open`.
+- `long-round-counts-as-stall`. A round at one page takes a turn of each writer, so the bound for calm weather now allows 5 ms a host. It is as it was up to 35 hosts, but for time that random advice has asked for.

@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 #include <charconv>
+#include <random>
 #include <thread>
 
 #include "campaign.h"
@@ -25,6 +26,13 @@ void parse_range(const std::string& text, Campaign& campaign) {
   throw CLI::ValidationError{"--seeds", "expected a rising range such as 1..1000, not " + text};
 }
 
+void draw_range(std::uint32_t count, Campaign& campaign) {
+  std::random_device device;
+  campaign.first_seed =
+      std::uniform_int_distribution<std::uint64_t>{1'000'000'000, 1'000'000'000'000}(device);
+  campaign.last_seed = campaign.first_seed + count - 1;
+}
+
 int run(int argc, char** argv) {
   CLI::App app{
       "Runs fdsm's protocol through simulated faults, and checks its promises. A seed replays exactly."};
@@ -37,13 +45,19 @@ int run(int argc, char** argv) {
   auto* seeds = app.add_option_function<std::string>(
       "--seeds", [&](const std::string& text) { parse_range(text, campaign); },
       "Run a range, such as 1..1000");
+  auto* fresh = app.add_option_function<std::uint32_t>(
+      "--fresh", [&](std::uint32_t count) { draw_range(count, campaign); },
+      "Run so many seeds from a random one on, and print their range");
+  fresh->check(CLI::PositiveNumber)->excludes(seed)->excludes(seeds);
   seeds->excludes(seed);
   app.add_option("--jobs", campaign.jobs, "Seeds at a time (default: one a core)")
       ->check(CLI::Range(1, 1024));
   app.add_option("--most-failures", campaign.most_failures, "Stop after this many seeds have failed")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  app.add_flag("--trace", options.trace, "Print every message, call and fault")->excludes(seeds);
+  app.add_flag("--trace", options.trace, "Print every message, call and fault")
+      ->excludes(seeds)
+      ->excludes(fresh);
   app.add_flag("--paths", show_paths, "Print in how many seeds each rare path ran");
   app.add_option_function<std::size_t>(
          "--hosts",
@@ -72,7 +86,8 @@ int run(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   Findings findings;
-  if (*seeds) {
+  if (*fresh) fmt::print("seeds {}..{}\n", campaign.first_seed, campaign.last_seed);
+  if (*seeds || *fresh) {
     findings = run_campaign(campaign);
   } else {
     // A broken invariant aborts, and the trace must have been written by then.

@@ -5,7 +5,7 @@
 namespace fdsm::sim {
 
 void Witness::sent(const Batch& batch) {
-  for (const Message& message : batch.casual) learn(batch.from, message);
+  for (const Message& message : batch.casual) learn(batch, message);
   const auto granted = [&](Subject subject, std::uint64_t epoch) {
     const std::pair handoff{batch.from, batch.to};
     const auto first = grants_.try_emplace({subject.page, subject.generation, epoch}, handoff).first;
@@ -21,7 +21,8 @@ void Witness::sent(const Batch& batch) {
   }
 }
 
-void Witness::learn(Peer sender, const Message& message) {
+void Witness::learn(const Batch& batch, const Message& message) {
+  const Peer sender = batch.from;
   const auto admit = [&](ShardId shard, Generation generation) {
     Generation& admitted = shards_[shard].admitted[sender.incarnation];
     admitted = std::max(admitted, generation);
@@ -29,7 +30,8 @@ void Witness::learn(Peer sender, const Message& message) {
   if (const auto* open = std::get_if<msg::Open>(&message)) {
     View& opened = shards_[open->shard].opened;
     if (open->view.generation > opened.generation) opened = open->view;
-    if (std::ranges::count(open->admitted, sender.incarnation) != 0)
+    // A steward whose disk has failed admits the others, and passes itself over.
+    if (batch.keeping && std::ranges::count(open->admitted, sender.incarnation) != 0)
       admit(open->shard, open->view.generation);
   } else if (const auto* accepted = std::get_if<msg::Accepted>(&message);
              accepted != nullptr && accepted->counts) {

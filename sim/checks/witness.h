@@ -39,7 +39,7 @@ class Witness {
     std::map<Incarnation, Generation> admitted;
   };
 
-  void learn(Peer sender, const Message& message);
+  void learn(const Batch& batch, const Message& message);
 
   World& world_;
   std::map<ShardId, Shard> shards_;

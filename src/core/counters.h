@@ -28,7 +28,6 @@ namespace fdsm {
   X(operations_repeated, "Bundles answered from a receipt after a reset")                          \
   X(versions_lent, "Page versions let out before they were saved")                                 \
   X(keepers_spread, "Resets begun to put a shard's keepers further apart")                         \
-  X(writers_seated, "Resets begun to give an empty shard's first writer a seat")                   \
   X(debts_excused, "Versions that a checkpoint skipped for another node's later one")              \
   X(versions_written_off, "Dirty pages and debts of an ended attempt that a restore left unsaved") \
   X(saves, "Page versions saved")                                                                  \
@@ -41,6 +40,7 @@ namespace fdsm {
   X(resets, "Resets completed as the steward")                                                     \
   X(cold_resets, "Those of them that needed all five keepers")                                     \
   X(replacements, "Those of them that replaced a keeper")                                          \
+  X(writers_seated, "Replacements that gave an empty shard's first writer a seat")                 \
   X(joint_resets, "Those of them that took up a replacement cut short")                            \
   X(recalls, "Tenancies given up for a reset")                                                     \
   X(lapses, "Leases that ran out")                                                                 \

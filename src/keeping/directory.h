@@ -26,6 +26,7 @@ namespace fdsm {
 struct Replacement {
   std::size_t seat = 0;
   NodeId by{};
+  bool for_writer = false;  ///< Nothing is wrong with the keeper that leaves.
 };
 
 class Directory {

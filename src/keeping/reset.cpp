@@ -445,6 +445,7 @@ void Reset::open() {
                   raw(shard_), spent_ms_[0], spent_ms_[1], spent_ms_[2], spent_ms_[3]);
   if (outgoing_) {
     ++context_.counters.replacements;
+    if (replacement_->for_writer) ++context_.counters.writers_seated;
     what +=
         fmt::format(", with node {} as keeper in place of node {}", raw(replacement_->by), raw(*outgoing_));
   }

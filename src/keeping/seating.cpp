@@ -64,7 +64,7 @@ std::optional<Replacement> seat_for_writer(const Context& context, const Directo
     best = std::max(best, {domain == host.domain ? keeper_count + 1 : together, seat});
   }
   if (seats[best.second].node == context.self.node) return std::nullopt;
-  return Replacement{best.second, *writer};
+  return Replacement{best.second, *writer, true};
 }
 
 }  // namespace fdsm

@@ -179,7 +179,6 @@ void Steward::consider_seating(ShardId shard, const KeptShard& kept, Watch& watc
     return notice(shard);
   }
   watch.seated_for = context_.era.lender;
-  ++context_.counters.writers_seated;
   start(shard, kept, watch, change);
   watch.seating = true;
 }

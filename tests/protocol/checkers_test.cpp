@@ -2,6 +2,7 @@
 
 #include "checks/counter_history.h"
 #include "checks/register_history.h"
+#include "checks/witness.h"
 #include "trial.h"
 
 namespace fdsm::sim {
@@ -56,6 +57,18 @@ TEST(CounterChecker, FindsRepeatedLostAndForkedAdditions) {
     EXPECT_FALSE(world.violation());
     counter.saw(world.moment(), wrong);
     EXPECT_TRUE(world.violation()) << wrong;
+  }
+}
+
+TEST(Witness, DoesNotCountAStewardThatOpenedAShardWhileItsDiskHadFailed) {
+  for (const bool keeping : {true, false}) {
+    World world{1, false};
+    Witness witness{world};
+    const Peer steward{NodeId{1}, Incarnation{7}};
+    msg::Open open{.shard = ShardId{0}, .view = {.generation = Generation{5}}};
+    open.admitted.push_back(steward.incarnation);
+    witness.sent({.from = steward, .keeping = keeping, .casual = {open}});
+    EXPECT_EQ(witness.caught_up(open.shard, steward), keeping);
   }
 }
 

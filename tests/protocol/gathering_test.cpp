@@ -1,7 +1,6 @@
 // What happens on a node between its ranks' call for a checkpoint and the moment that the block is kept.
 #include "../support/known_issue.h"
 #include "job_story.h"
-#include "trial.h"
 
 namespace fdsm::sim {
 namespace {
@@ -588,9 +587,29 @@ TEST_F(Gathering, AWriteGetsItsTurnAmongOverlappingCheckpointsOfItsNode) {
   EXPECT_TRUE(written->has_value());
 }
 
-// A process is killed in a checkpoint of step 4, the next takes one of step 5, and a job restores.
+// A process is killed at each moment of a checkpoint of step 4. What its node has sent for it arrives while
+// the next process there takes one of step 5.
 TEST(CompetingCheckpoints, OneThatHasReturnedIsNotReplacedByADeadCallers) {
-  EXPECT_EQ(run_trial(7577642, {}).violation, std::nullopt);
+  bool was_taken = false;
+  for (Duration life{}; !was_taken; life += 50us) {
+    JobStory story;
+    const NodeId first = story.bystanders()[0];
+    ASSERT_EQ(story.call_from_outside(checkpoint(0)).value().outcome, Outcome::ok);
+    ASSERT_TRUE(story.write(story.outside(), 1));
+    Process& doomed = story.attach(first);
+    was_taken = story.finish(story.begin(doomed.call(checkpoint(4))), life).has_value();
+    story.lose([=](NodeId from, NodeId, const Batch&) { return from == first; });
+    story.wait(1ms);
+    doomed.kill();
+    const Pending<Answer> taken = story.begin(story.attach(first).call(checkpoint(5)));
+    story.wait(50ms);
+    story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Flushed>(batch); });
+    story.wait(300ms);
+    story.lose_nothing();
+    ASSERT_EQ(story.outcome(taken), Outcome::ok) << life.count();
+    story.wait(100ms);
+    ASSERT_EQ(story.call_from_outside(restore()).value().value, 5U) << life.count();
+  }
 }
 
 // Each flush of the slow node's is held up for just long enough that a later checkpoint can overtake it.

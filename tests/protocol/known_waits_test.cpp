@@ -1,7 +1,6 @@
 // Waits that could outlast their bound although the page's keepers are healthy.
 #include "../support/known_issue.h"
 #include "story.h"
-#include "trial.h"
 
 namespace fdsm::sim {
 namespace {
@@ -180,26 +179,20 @@ TEST(KnownWaits, LoadOfTwoPagesKeepsTheLowerOnlyBrieflyIfTheHigherNeverComes) {
 }
 
 // Each store is saved before the next host sees it. The bound is the one that seeds have in calm weather.
-TEST(KnownWaits, SixtyHostsTakeTheirTurnsAtOnePageWithoutAStall) {
+TEST(KnownWaits, SixtyHostsTakeTheirTurnsAtOnePageInAboutASaveEach) {
   Story story{60};
   std::vector<Process*> writers;
   for (std::uint16_t host = 0; host < 60; ++host) {
     writers.push_back(&story.map(NodeId{host}));
     ASSERT_TRUE(story.store(*writers.back(), 0));
   }
-  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().latency = 6ms;
+  constexpr Duration save = 6ms;
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().latency = save;
   const Time began = story.now();
   std::uint64_t stored = 0;
   for (Process* writer : writers) writer->start_thread(store_once(*writer, stored));
   ASSERT_TRUE(story.wait_until([&] { return stored == writers.size(); }, Story::bound));
-  KNOWN_ISSUE("long-round-counts-as-stall", story.now() - began < Story::lease / 7);
-}
-
-// Any change to the engine gives this seed another course. The journal says what to look for then.
-TEST(KnownWaits, AKeeperThatHasMissedItsAdmissionServesWithTwoOthers) {
-  const Verdict verdict = run_trial(7489790, {});
-  ASSERT_TRUE(verdict.violation.value_or("three healthy").find("three healthy") != std::string::npos);
-  KNOWN_ISSUE("keeper-misses-its-admission", !verdict.violation);
+  EXPECT_LT(story.now() - began, 60 * 2 * save);
 }
 
 // The reset needs one of those two, which cannot know by itself that the writer's lease has run out.
