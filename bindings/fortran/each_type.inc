@@ -48,104 +48,6 @@ subroutine array_complex64(dsm, name, view, shape, stat)
   include 'point_at_array.inc'
 end subroutine
 
-subroutine allreduce_int8(dsm, values, op, stat)
-  integer(int8), target, contiguous, intent(inout) :: values(..)
-  integer(c_int), parameter :: element = FDSM_INT8
-  include 'allreduce.inc'
-end subroutine
-
-subroutine allreduce_int16(dsm, values, op, stat)
-  integer(int16), target, contiguous, intent(inout) :: values(..)
-  integer(c_int), parameter :: element = FDSM_INT16
-  include 'allreduce.inc'
-end subroutine
-
-subroutine allreduce_int32(dsm, values, op, stat)
-  integer(int32), target, contiguous, intent(inout) :: values(..)
-  integer(c_int), parameter :: element = FDSM_INT32
-  include 'allreduce.inc'
-end subroutine
-
-subroutine allreduce_int64(dsm, values, op, stat)
-  integer(int64), target, contiguous, intent(inout) :: values(..)
-  integer(c_int), parameter :: element = FDSM_INT64
-  include 'allreduce.inc'
-end subroutine
-
-subroutine allreduce_real32(dsm, values, op, stat)
-  real(real32), target, contiguous, intent(inout) :: values(..)
-  integer(c_int), parameter :: element = FDSM_FLOAT32
-  include 'allreduce.inc'
-end subroutine
-
-subroutine allreduce_real64(dsm, values, op, stat)
-  real(real64), target, contiguous, intent(inout) :: values(..)
-  integer(c_int), parameter :: element = FDSM_FLOAT64
-  include 'allreduce.inc'
-end subroutine
-
-subroutine allreduce_complex32(dsm, values, op, stat)
-  complex(real32), target, contiguous, intent(inout) :: values(..)
-  integer(c_int), parameter :: element = FDSM_COMPLEX64
-  include 'allreduce.inc'
-end subroutine
-
-subroutine allreduce_complex64(dsm, values, op, stat)
-  complex(real64), target, contiguous, intent(inout) :: values(..)
-  integer(c_int), parameter :: element = FDSM_COMPLEX128
-  include 'allreduce.inc'
-end subroutine
-
-subroutine broadcast_int8(dsm, data, root, stat)
-  integer(int8), target, intent(inout) :: data(..)
-  include 'broadcast.inc'
-end subroutine
-
-subroutine broadcast_int16(dsm, data, root, stat)
-  integer(int16), target, intent(inout) :: data(..)
-  include 'broadcast.inc'
-end subroutine
-
-subroutine broadcast_int32(dsm, data, root, stat)
-  integer(int32), target, intent(inout) :: data(..)
-  include 'broadcast.inc'
-end subroutine
-
-subroutine broadcast_int64(dsm, data, root, stat)
-  integer(int64), target, intent(inout) :: data(..)
-  include 'broadcast.inc'
-end subroutine
-
-subroutine broadcast_real32(dsm, data, root, stat)
-  real(real32), target, intent(inout) :: data(..)
-  include 'broadcast.inc'
-end subroutine
-
-subroutine broadcast_real64(dsm, data, root, stat)
-  real(real64), target, intent(inout) :: data(..)
-  include 'broadcast.inc'
-end subroutine
-
-subroutine broadcast_complex32(dsm, data, root, stat)
-  complex(real32), target, intent(inout) :: data(..)
-  include 'broadcast.inc'
-end subroutine
-
-subroutine broadcast_complex64(dsm, data, root, stat)
-  complex(real64), target, intent(inout) :: data(..)
-  include 'broadcast.inc'
-end subroutine
-
-subroutine broadcast_logical(dsm, data, root, stat)
-  logical, target, intent(inout) :: data(..)
-  include 'broadcast.inc'
-end subroutine
-
-subroutine broadcast_text(dsm, data, root, stat)
-  character(*), target, intent(inout) :: data(..)
-  include 'broadcast.inc'
-end subroutine
-
 subroutine tile_int8(dsm, name, view, tile, shape, halo, parts, periodic, corners, stat)
   integer(int8), pointer, intent(inout) :: view(..)
   integer(c_int), parameter :: element = FDSM_INT8
@@ -194,114 +96,50 @@ subroutine tile_complex64(dsm, name, view, tile, shape, halo, parts, periodic, c
   include 'point_at_tile.inc'
 end subroutine
 
-subroutine get_int8(dsm, name, cells, first, stat)
-  integer(int8), target, contiguous, intent(inout) :: cells(..)
-  integer(c_int), parameter :: element = FDSM_INT8
-  logical, parameter :: writes = .false.
-  include 'copy_box.inc'
-end subroutine
-
-subroutine get_int16(dsm, name, cells, first, stat)
-  integer(int16), target, contiguous, intent(inout) :: cells(..)
-  integer(c_int), parameter :: element = FDSM_INT16
-  logical, parameter :: writes = .false.
-  include 'copy_box.inc'
-end subroutine
-
-subroutine get_int32(dsm, name, cells, first, stat)
-  integer(int32), target, contiguous, intent(inout) :: cells(..)
-  integer(c_int), parameter :: element = FDSM_INT32
-  logical, parameter :: writes = .false.
-  include 'copy_box.inc'
-end subroutine
-
-subroutine get_int64(dsm, name, cells, first, stat)
-  integer(int64), target, contiguous, intent(inout) :: cells(..)
-  integer(c_int), parameter :: element = FDSM_INT64
-  logical, parameter :: writes = .false.
-  include 'copy_box.inc'
-end subroutine
-
-subroutine get_real32(dsm, name, cells, first, stat)
-  real(real32), target, contiguous, intent(inout) :: cells(..)
-  integer(c_int), parameter :: element = FDSM_FLOAT32
-  logical, parameter :: writes = .false.
-  include 'copy_box.inc'
-end subroutine
-
-subroutine get_real64(dsm, name, cells, first, stat)
-  real(real64), target, contiguous, intent(inout) :: cells(..)
-  integer(c_int), parameter :: element = FDSM_FLOAT64
-  logical, parameter :: writes = .false.
-  include 'copy_box.inc'
-end subroutine
-
-subroutine get_complex32(dsm, name, cells, first, stat)
-  complex(real32), target, contiguous, intent(inout) :: cells(..)
-  integer(c_int), parameter :: element = FDSM_COMPLEX64
-  logical, parameter :: writes = .false.
-  include 'copy_box.inc'
-end subroutine
-
-subroutine get_complex64(dsm, name, cells, first, stat)
-  complex(real64), target, contiguous, intent(inout) :: cells(..)
-  integer(c_int), parameter :: element = FDSM_COMPLEX128
-  logical, parameter :: writes = .false.
-  include 'copy_box.inc'
-end subroutine
-
 subroutine put_int8(dsm, name, cells, first, stat)
   integer(int8), target, intent(in) :: cells(..)
   integer(c_int), parameter :: element = FDSM_INT8
-  logical, parameter :: writes = .true.
-  include 'copy_box.inc'
+  include 'put_box.inc'
 end subroutine
 
 subroutine put_int16(dsm, name, cells, first, stat)
   integer(int16), target, intent(in) :: cells(..)
   integer(c_int), parameter :: element = FDSM_INT16
-  logical, parameter :: writes = .true.
-  include 'copy_box.inc'
+  include 'put_box.inc'
 end subroutine
 
 subroutine put_int32(dsm, name, cells, first, stat)
   integer(int32), target, intent(in) :: cells(..)
   integer(c_int), parameter :: element = FDSM_INT32
-  logical, parameter :: writes = .true.
-  include 'copy_box.inc'
+  include 'put_box.inc'
 end subroutine
 
 subroutine put_int64(dsm, name, cells, first, stat)
   integer(int64), target, intent(in) :: cells(..)
   integer(c_int), parameter :: element = FDSM_INT64
-  logical, parameter :: writes = .true.
-  include 'copy_box.inc'
+  include 'put_box.inc'
 end subroutine
 
 subroutine put_real32(dsm, name, cells, first, stat)
   real(real32), target, intent(in) :: cells(..)
   integer(c_int), parameter :: element = FDSM_FLOAT32
-  logical, parameter :: writes = .true.
-  include 'copy_box.inc'
+  include 'put_box.inc'
 end subroutine
 
 subroutine put_real64(dsm, name, cells, first, stat)
   real(real64), target, intent(in) :: cells(..)
   integer(c_int), parameter :: element = FDSM_FLOAT64
-  logical, parameter :: writes = .true.
-  include 'copy_box.inc'
+  include 'put_box.inc'
 end subroutine
 
 subroutine put_complex32(dsm, name, cells, first, stat)
   complex(real32), target, intent(in) :: cells(..)
   integer(c_int), parameter :: element = FDSM_COMPLEX64
-  logical, parameter :: writes = .true.
-  include 'copy_box.inc'
+  include 'put_box.inc'
 end subroutine
 
 subroutine put_complex64(dsm, name, cells, first, stat)
   complex(real64), target, intent(in) :: cells(..)
   integer(c_int), parameter :: element = FDSM_COMPLEX128
-  logical, parameter :: writes = .true.
-  include 'copy_box.inc'
+  include 'put_box.inc'
 end subroutine

@@ -26,16 +26,7 @@ module fdsm
       array_complex32, array_complex64
     ! call dsm%allreduce(values [, op]) and dsm%broadcast(data [, root]) work in place, on a scalar or any array.
     ! By default they take the sum, and the data of rank 0.
-    generic :: allreduce => allreduce_int8, allreduce_int16, allreduce_int32, allreduce_int64, &
-      allreduce_real32, allreduce_real64, allreduce_complex32, allreduce_complex64
-    procedure, private :: allreduce_int8, allreduce_int16, allreduce_int32, allreduce_int64, &
-      allreduce_real32, allreduce_real64, allreduce_complex32, allreduce_complex64
-    generic :: broadcast => broadcast_int8, broadcast_int16, broadcast_int32, broadcast_int64, &
-      broadcast_real32, broadcast_real64, broadcast_complex32, broadcast_complex64, &
-      broadcast_logical, broadcast_text
-    procedure, private :: broadcast_int8, broadcast_int16, broadcast_int32, broadcast_int64, &
-      broadcast_real32, broadcast_real64, broadcast_complex32, broadcast_complex64, &
-      broadcast_logical, broadcast_text
+    procedure :: allreduce, broadcast
     ! call dsm%tile(name, pointer, tile, shape [, halo, parts, periodic, corners]) points at this rank's part of a
     ! tiled array. The pointer's bounds are indices of the whole array, and include the halos.
     generic :: tile => tile_int8, tile_int16, tile_int32, tile_int64, &
@@ -44,10 +35,7 @@ module fdsm
       tile_real32, tile_real64, tile_complex32, tile_complex64
     ! call dsm%get(name, cells [, first]) and dsm%put copy a box of any array, with the shape of `cells`. A scalar
     ! is the one cell at `first`.
-    generic :: get => get_int8, get_int16, get_int32, get_int64, &
-      get_real32, get_real64, get_complex32, get_complex64
-    procedure, private :: get_int8, get_int16, get_int32, get_int64, &
-      get_real32, get_real64, get_complex32, get_complex64
+    procedure :: get
     generic :: put => put_int8, put_int16, put_int32, put_int64, &
       put_real32, put_real64, put_complex32, put_complex64
     procedure, private :: put_int8, put_int16, put_int32, put_int64, &
@@ -76,10 +64,23 @@ module fdsm
 
   type :: gfortran_descriptor
     sequence
-    integer(c_intptr_t) :: head(4)
+    integer(c_intptr_t) :: first, offset, element_bytes
+    integer(c_int) :: version
+    integer(c_int8_t) :: rank, type, attribute(2)
     integer(c_intptr_t) :: span         ! The size of what each element lies in.
     integer(c_intptr_t) :: axes(3, 15)  ! The stride and the bounds of each.
   end type
+
+  ! An argument of class(*) and of any rank.
+  type :: gfortran_class
+    sequence
+    type(gfortran_descriptor) :: data
+    integer(c_intptr_t) :: methods, length
+  end type
+
+  logical, parameter :: is_gfortran = index(compiler_version(), 'GCC') == 1
+  integer, parameter :: integer_type = 1, complex_type = 4  ! Logical and real lie between.
+  integer, parameter :: character_type = 6                  ! In gfortran's own descriptor. In C's it is 5.
 
   ! Every compiler's C descriptor begins with the first three. The others are in gfortran's order.
   type, bind(c) :: descriptor_head
@@ -166,14 +167,15 @@ contains
   subroutine read(dsm, offset, to, bytes, stat)
     class(fdsm_block), intent(in) :: dsm
     integer(int64), intent(in) :: offset, bytes
-    type(*), target, intent(inout) :: to(..)
+    class(*), target, intent(inout) :: to(..)
     integer, intent(out), optional :: stat
     type(array_layout) :: layout
     integer(int8), allocatable, target :: copy(:)
     integer(c_int) :: code
-    if (.not. lay_out_bytes(to, bytes, .false., layout, stat)) return
+    if (.not. lay_out_variable(to, layout, stat)) return
+    if (.not. holds_bytes(layout, bytes, stat)) return
     code = fdsm_read(dsm%handle, offset, packed(layout, copy, bytes), bytes)
-    call unpack_after(code, layout, copy)
+    if (code == FDSM_OK) call put_back(layout, copy)
     call check(code, stat)
   end subroutine
 
@@ -184,7 +186,7 @@ contains
     integer, intent(out), optional :: stat
     type(array_layout) :: layout
     integer(int8), allocatable, target :: copy(:)
-    if (.not. lay_out_bytes(from, bytes, .true., layout, stat)) return
+    if (.not. lay_out_bytes(from, bytes, layout, stat)) return
     call check(fdsm_write(dsm%handle, offset, packed(layout, copy, bytes), bytes), stat)
   end subroutine
 
@@ -232,6 +234,53 @@ contains
     call check(fdsm_barrier(dsm%handle), stat)
   end subroutine
 
+  subroutine allreduce(dsm, values, op, stat)
+    class(fdsm_block), intent(in) :: dsm
+    class(*), target, intent(inout) :: values(..)
+    integer, intent(in), optional :: op
+    integer, intent(out), optional :: stat
+    type(array_layout) :: layout
+    integer(int8), allocatable, target :: copy(:)
+    integer(c_int) :: code
+    if (.not. lay_out_numbers(values, layout, stat)) return
+    code = fdsm_allreduce(dsm%handle, packed(layout, copy), product(layout%extents), element_of(values), &
+                          or_else(op, FDSM_SUM))
+    ! One that has timed out has changed a part, and goes on from there.
+    if (code /= FDSM_INVALID) call put_back(layout, copy)
+    call check(code, stat)
+  end subroutine
+
+  subroutine broadcast(dsm, data, root, stat)
+    class(fdsm_block), intent(in) :: dsm
+    class(*), target, intent(inout) :: data(..)
+    integer, intent(in), optional :: root
+    integer, intent(out), optional :: stat
+    type(array_layout) :: layout
+    integer(int8), allocatable, target :: copy(:)
+    integer(c_int) :: code
+    if (element_of(data) == 0 .and. .not. (has_type_of(data, .true.) .or. has_type_of(data, 'a'))) then
+      call refuse('broadcast takes the numbers that allreduce takes, and logical and character of the default kinds', stat)
+      return
+    end if
+    if (.not. lay_out_variable(data, layout, stat)) return
+    code = fdsm_broadcast(dsm%handle, packed(layout, copy), product(layout%extents) * layout%element_bytes, &
+                          or_else(root, 0))
+    ! The others go on before the root does, and a copy that it put back would undo their stores.
+    if (code /= FDSM_INVALID .and. or_else(root, 0) /= dsm%rank) call put_back(layout, copy)
+    call check(code, stat)
+  end subroutine
+
+  subroutine get(dsm, name, cells, first, stat)
+    class(fdsm_block), intent(in) :: dsm
+    character(*), intent(in) :: name
+    class(*), target, intent(inout) :: cells(..)
+    integer, intent(in), optional :: first(:)
+    integer, intent(out), optional :: stat
+    type(array_layout) :: layout
+    if (.not. lay_out_numbers(cells, layout, stat)) return
+    call copy_box(dsm, name, element_of(cells), .false., layout, int(layout%extents(:rank(cells))), first, stat)
+  end subroutine
+
   subroutine checkpoint(dsm, step, stat)
     class(fdsm_block), intent(in) :: dsm
     integer(int64), intent(in) :: step
@@ -275,6 +324,7 @@ contains
 
   include 'each_type.inc'
   include 'packing.inc'
+  include 'variables.inc'
 
   logical function open_tile(dsm, name, element, dimensions, tile, shape, halo, parts, periodic, corners, stat)
     class(fdsm_block), intent(in) :: dsm
@@ -328,7 +378,7 @@ contains
       code = fdsm_array_put(dsm%handle, trim(name)//c_null_char, element, n, from, count, packed(cells, copy))
     else
       code = fdsm_array_get(dsm%handle, trim(name)//c_null_char, element, n, from, count, packed(cells, copy))
-      call unpack_after(code, cells, copy)
+      if (code == FDSM_OK) call put_back(cells, copy)
     end if
     call check(code, stat)
   end subroutine
@@ -389,6 +439,13 @@ contains
     else if (code /= FDSM_OK) then
       call give_up(fdsm_message())
     end if
+  end subroutine
+
+  subroutine refuse(cause, stat)
+    character(*), intent(in) :: cause
+    integer, intent(out), optional :: stat
+    if (.not. present(stat)) call give_up(cause)
+    stat = FDSM_INVALID
   end subroutine
 
   subroutine give_up(cause)

@@ -1,14 +1,13 @@
 ! Copies of arrays whose elements do not follow each other. The compiler cannot be left to make them for a `contiguous`
 ! argument: gfortran 12 takes a name from ASSOCIATE or SELECT RANK to be contiguous already, gives a transposed
-! expression the wrong shape, and would copy the root of a broadcast back. It does make them for allreduce and get,
-! which take no expression and define every element.
+! expression the wrong shape, and puts its copy back whatever the call has done.
 
 ! Asks the array's C descriptor. Fortran has no element of an array of any type, and gfortran 12 misplaces those of a
 ! pointer to a component.
 subroutine lay_out(x, layout)
   type(*), target, intent(in) :: x(..)
   type(array_layout), intent(out) :: layout
-  integer, parameter :: first_intrinsic_type = 1, complex_type = 4, derived_type = 6
+  integer, parameter :: derived_type = 6
   interface
     type(c_ptr) function element_address(array, subscripts) bind(c, name='CFI_address')
       import
@@ -37,9 +36,9 @@ subroutine lay_out(x, layout)
     i(axis) = 1
     layout%strides(axis) = transfer(element_address(x, i), i(1)) - transfer(layout%first, i(1))
   end do
-  if (index(compiler_version(), 'GCC') /= 1) return
+  if (.not. is_gfortran) return
   layout%may_be_extended = head%type == derived_type .and. is_contiguous(x)
-  layout%has_no_size = head%type < first_intrinsic_type .or. head%type > derived_type
+  layout%has_no_size = head%type < integer_type .or. head%type > derived_type
   if (rank(x) == 0) return
   own = own_descriptor(x)
   if (.not. may_be_assumed_size(own%axes(:, :rank(x)))) layout%extents = max(layout%extents, 0_int64)
@@ -72,23 +71,21 @@ type(gfortran_descriptor) function own_descriptor(x) result(own)
   end interface
   procedure(copy_unconverted), pointer :: copy
   call c_f_procpointer(c_funloc(copy_head), copy)
-  call copy(own, x, (size(own%head) + 1 + size(own%axes(:, :rank(x)))) * c_sizeof(own%span))
+  call copy(own, x, storage_size(own, c_size_t) / 8 - size(own%axes(:, rank(x) + 1:)) * c_sizeof(own%span))
 end function
 
 ! For transpose(g%depth), gfortran 12 passes transpose(g), and does not say which component was meant.
 subroutine refuse_transposed_component(stat)
   integer, intent(out), optional :: stat
-  if (.not. present(stat)) call give_up('gfortran misplaces the transpose of a component, and this array may be one; '// &
-                                        'write (transpose(g%depth)) in parentheses, or a single column as g(:, 1)')
-  stat = FDSM_INVALID
+  call refuse('gfortran misplaces the transpose of a component, and this array may be one; '// &
+              'write (transpose(g%depth)) in parentheses, or a single column as g(:, 1)', stat)
 end subroutine
 
 ! After `field => p%y`, gfortran 12 gives field(2:) a wrong address, and describes it like field itself.
 subroutine refuse_part(stat)
   integer, intent(out), optional :: stat
-  if (.not. present(stat)) call give_up('gfortran may misplace a pointer to a component, or a part of a polymorphic '// &
-                                        'array; give a copy, or use select type')
-  stat = FDSM_INVALID
+  call refuse('gfortran may misplace a pointer to a component, or a part of a polymorphic array; '// &
+              'give a copy, or use select type', stat)
 end subroutine
 
 logical function has_gaps(layout)
@@ -100,36 +97,38 @@ logical function has_gaps(layout)
                    layout%strides(axis) /= layout%element_bytes * product(layout%extents(:axis - 1)), axis=1, 15)])
 end function
 
-! As lay_out, for the first `bytes` of data of any type. False, with `stat` set, if it is not clear where those lie.
-logical function lay_out_bytes(x, bytes, writes, layout, stat)
+! As lay_out, for a write of the first `bytes` of any type. False, with `stat` set, if it is not clear where those lie.
+logical function lay_out_bytes(x, bytes, layout, stat) result(known)
   type(*), target, intent(in) :: x(..)
   integer(int64), intent(in) :: bytes
-  logical, intent(in) :: writes
   type(array_layout), intent(out) :: layout
   integer, intent(out), optional :: stat
-  logical :: in_a_row, beyond
+  integer(int64) :: described
+  known = .false.
   call lay_out(x, layout)
-  if (writes .and. layout%may_be_component .and. bytes > 0 .and. bytes < layout%element_bytes * product(layout%extents)) then
-    lay_out_bytes = .false.
+  described = layout%element_bytes * product(layout%extents)
+  if (layout%may_be_component .and. bytes > 0 .and. bytes < described) then
     call refuse_transposed_component(stat)
-    return
-  end if
-  beyond = bytes > layout%element_bytes * product(layout%extents)
-  if (layout%is_part .and. bytes > 0 .and. .not. (layout%has_no_size .or. (beyond .and. layout%may_be_extended))) then
-    lay_out_bytes = .false.
+  else if (layout%has_no_size .and. .not. is_contiguous(x)) then
+    call refuse('write cannot tell the size of these elements; use select type', stat)
+  else if (layout%has_no_size .or. (bytes > described .and. layout%may_be_extended)) then
+    layout = array_layout(layout%first, bytes)
+    known = .true.
+  else if (layout%is_part .and. bytes > 0) then
     call refuse_part(stat)
-    return
+  else
+    known = holds_bytes(layout, bytes, stat)
   end if
-  in_a_row = .not. has_gaps(layout) .or. bytes <= layout%element_bytes .or. (beyond .and. layout%may_be_extended)
-  if (layout%has_no_size) in_a_row = is_contiguous(x)
-  if (in_a_row) layout = array_layout(layout%first, bytes)
-  lay_out_bytes = in_a_row .or. .not. (beyond .or. layout%has_no_size)
-  if (lay_out_bytes) return
-  if (.not. present(stat)) then
-    if (beyond) call give_up('the section has fewer bytes than are to be read or written')
-    call give_up('read and write cannot tell the size of these elements; use select type')
-  end if
-  stat = FDSM_INVALID
+end function
+
+! Where there is no gap, the bytes may go on beyond the elements, as from the first one of an array.
+logical function holds_bytes(layout, bytes, stat)
+  type(array_layout), intent(inout) :: layout
+  integer(int64), intent(in) :: bytes
+  integer, intent(out), optional :: stat
+  if (.not. has_gaps(layout) .or. bytes <= layout%element_bytes) layout = array_layout(layout%first, bytes)
+  holds_bytes = bytes <= layout%element_bytes * product(layout%extents)
+  if (.not. holds_bytes) call refuse('the section has fewer bytes than are to be read or written', stat)
 end function
 
 ! Where the elements lie in a row: in the array itself, or in a `copy` that this makes, of all or of the first `bytes`.
@@ -147,12 +146,10 @@ type(c_ptr) function packed(layout, copy, bytes)
   packed = c_loc(copy)
 end function
 
-! After a call that gave `code`, and may have changed the copy. One that timed out has changed a part.
-subroutine unpack_after(code, layout, copy)
-  integer(c_int), intent(in) :: code
+subroutine put_back(layout, copy)
   type(array_layout), intent(in) :: layout
   integer(int8), allocatable, intent(inout) :: copy(:)
-  if (allocated(copy) .and. code /= FDSM_INVALID) call move_elements(layout, copy, back=.true.)
+  if (allocated(copy)) call move_elements(layout, copy, back=.true.)
 end subroutine
 
 subroutine move_elements(layout, copy, back)

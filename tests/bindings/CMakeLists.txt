@@ -27,8 +27,6 @@ if(TARGET fdsm::fortran)
   add_test(NAME bindings.fortran_arguments COMMAND fdsm_cli run -n 2 --size 16M -- $<TARGET_FILE:fortran_arguments_test>)
   set_tests_properties(bindings.fortran bindings.fortran_ranks bindings.fortran_lending bindings.fortran_arguments
                        PROPERTIES PROCESSORS 2 TIMEOUT 120)
-  add_executable(fortran_pointer_section_test fortran_pointer_section_test.f90)
-  target_link_libraries(fortran_pointer_section_test PRIVATE fdsm::fortran)
   add_executable(fortran_component_test fortran_component_test.f90)
   target_link_libraries(fortran_component_test PRIVATE fdsm::fortran)
   add_executable(fortran_unclear_test fortran_unclear_test.f90)

@@ -15,55 +15,128 @@ module argument_forms
 
 contains
 
-  subroutine pointers_to_components()
+  subroutine components()
     type(point), target :: p(4), grid(3, 2)
+    class(point), allocatable :: any_points(:)
+    class(*), allocatable :: anything(:)
+    complex :: waves(3)
+    character(4) :: words(3)
     real(real64), pointer :: to_x(:)
-    complex(real64), pointer :: to_waves(:)
-    integer, pointer :: to_counts(:, :)
-    character(3), pointer :: to_labels(:)
+    real(real64) :: copy(4)
+    integer :: stat
     p = point(-1, (1, 2), 7, achar(iachar('0') + dsm%rank)//'ab')
     grid = p(1)
+    waves = (1, 2)
+    words = 'abcd'
+    allocate (any_points, source=p)
+    allocate (anything, source=[1_int64, 2_int64])
     to_x => p%x
-    to_waves => p%wave
-    to_counts => grid%count
-    to_labels => p%label
-    call sum_pointers(to_x, to_waves, to_counts, to_labels)
-    call expect(all(nint(p%x) == [-4, -2, -4, -2]), 'the sums of a component, and of its section')
-    call dsm%broadcast(p%label, 1)
-    call expect(all(nint(p%wave%im) == 4) .and. all(p%label == '1ab'), 'complex numbers and text')
-    call expect(all(grid%count == 14), 'two dimensions')
-    call expect(all(p%count == 7) .and. all(nint(grid%x) == -1), 'the other components stay')
+    call dsm%allreduce(p%count, stat=stat)
+    call refused('a sum of a component')
+    call dsm%allreduce(p(2:2)%count, stat=stat)
+    call refused('that of one element')
+    call dsm%allreduce(grid%wave, stat=stat)
+    call refused('that of two dimensions')
+    call dsm%allreduce(any_points%count, stat=stat)
+    call refused('that of a polymorphic array')
+    call dsm%allreduce(waves%im, stat=stat)
+    call refused('a sum of imaginary parts')
+    call dsm%allreduce(to_x, stat=stat)
+    call refused('a sum through a pointer')
+    call dsm%allreduce(to_x(2:), stat=stat)
+    call refused('that of its section')
+    associate (named => p%count)
+      call dsm%allreduce(named, stat=stat)
+    end associate
+    call refused('a sum of an associated component')
+    call dsm%broadcast(p%label, 1, stat)
+    call refused('a broadcast of a component')
+    call dsm%broadcast(words(:) (2:3), 1, stat)
+    call refused('that of substrings')
+    call dsm%get('scratch', p%count, stat=stat)
+    call refused('a get into a component')
+    call dsm%read(at, p%count, 4_int64, stat)
+    call refused('a read into one')
+    call dsm%read(at, p, 4_int64, stat)
+    call refused('a read into an array of a derived type')
+    call dsm%read(at, anything, 4_int64, stat)
+    call refused('a read into an array of any class')
+    call dsm%allreduce(words, stat=stat)
+    call refused('a sum of text')
+    call dsm%broadcast(p(1), 1, stat)
+    call refused('a broadcast of a derived type')
+
+    copy = p%x
+    call dsm%allreduce(copy)
+    call dsm%allreduce(p(2)%wave)
+    call dsm%allreduce(waves(2)%im)
+    call dsm%broadcast(p(3)%label, 1)
+    call expect(all(nint(copy) == -2) .and. all(nint(p%wave%im) == [2, 4, 2, 2]), 'a copy, and one component')
+    call expect(all(nint(waves%im) == [2, 4, 2]) .and. all(nint(waves%re) == 1), 'one imaginary part')
+    call expect(p(3)%label == '1ab' .and. p(4)%label == p(1)%label, 'one label')
+  contains
+    subroutine refused(what)
+      character(*), intent(in) :: what
+      call expect(stat == FDSM_INVALID .and. all(p%count == 7) .and. all(nint(p%x) == -1), what)
+    end subroutine
   end subroutine
 
-  subroutine sum_pointers(to_x, to_waves, to_counts, to_labels)
-    real(real64), pointer, intent(in) :: to_x(:)
-    complex(real64), pointer, intent(in) :: to_waves(:)
-    integer, pointer, intent(in) :: to_counts(:, :)
-    character(3), pointer, intent(in) :: to_labels(:)
-    integer :: stat
-    call dsm%allreduce(to_x)
-    call dsm%allreduce(to_x(1::2))
-    call dsm%allreduce(to_waves)
-    call dsm%allreduce(to_counts)
-    call dsm%broadcast(to_labels(2:), 1, stat)
-    call expect(stat == FDSM_INVALID, 'a broadcast, which may be given other memory')
+  subroutine each_kind_of_variable()
+    type holder
+      integer(int16), allocatable :: cells(:, :)
+      real(real32) :: fixed(3)
+    end type
+    type(holder) :: h(2)
+    integer(int8) :: small
+    integer(int64), allocatable :: assigned(:), moved(:)
+    complex(real32) :: wave(2)
+    logical :: flags(3)
+    character(5) :: word
+    character(:), allocatable :: text
+    small = 1
+    allocate (assigned(1))
+    assigned = [1, 2, 3]
+    h(2)%cells = reshape([1_int16, 2_int16, 3_int16, 4_int16], [2, 2])
+    h(2)%fixed = 1
+    wave = (1, 2)
+    call dsm%allreduce(small)
+    call dsm%allreduce(assigned)
+    call move_alloc(assigned, moved)
+    call sum_any_shape(moved(3:1:-2))
+    call dsm%allreduce(h(2)%cells)
+    call dsm%allreduce(h(2)%cells(2, :))
+    call dsm%allreduce(h(2)%fixed(2:))
+    call dsm%allreduce(wave)
+    call expect(small == 2 .and. all(moved == [4, 4, 12]) .and. all([h(2)%cells] == [2, 8, 6, 16]), 'integers')
+    call expect(all(nint(h(2)%fixed) == [1, 2, 2]) .and. all(nint(wave%im) == 4), 'real and complex numbers')
+    flags = dsm%rank == 1
+    word = repeat(achar(iachar('0') + dsm%rank), 5)
+    text = word
+    call dsm%broadcast(flags(::2), 1)
+    call dsm%broadcast(word(2:3), 1)
+    call dsm%broadcast(word(2:1), 1)
+    call dsm%broadcast(text, 1)
+    call expect(dsm%rank == 1 .or. all(flags .eqv. [.true., .false., .true.]), 'every other flag')
+    call expect(word == merge('11111', '01100', dsm%rank == 1) .and. text == '11111', 'a substring, and all of a text')
+  end subroutine
+
+  subroutine sum_any_shape(values)
+    integer(int64), intent(inout) :: values(..)
+    call dsm%allreduce(values)
   end subroutine
 
   subroutine copies_through_pointer(field)
     integer, pointer, intent(in) :: field(:)
     integer, pointer :: shared(:)
     character(5) :: name
-    integer :: refusals(3)
+    integer :: refusals(4)
     name = 'copy'//achar(iachar('0') + dsm%rank)
     call dsm%array(name, shared, [3])
     field = [1, 2, 3]
     call dsm%put(name, (field))
     call expect(all(shared == field), 'a put through a pointer')
-    shared = [4, 5, 6]
-    call dsm%get(name, field)
-    call expect(all(shared == field), 'a get through a pointer')
-    call dsm%get(name, field(2:))
-    call expect(all(field == [4, 4, 5]), 'a get of its section')
+    shared = [0, 0, 6]
+    field = [4, 4, 5]
     call dsm%put(name, (field(2:)))
     call expect(all(shared == [4, 5, 6]), 'a put of its section')
     field = [7, 8, 9]
@@ -72,6 +145,7 @@ contains
     call dsm%put(name, field(2:), stat=refusals(1))
     call dsm%write(dsm%offset_of(shared(1)), field(2:), 8_int64, refusals(2))
     call dsm%read(dsm%offset_of(shared(1)), field(2:), 4_int64, refusals(3))
+    call dsm%get(name, field(2:), stat=refusals(4))
     call expect(all(refusals == FDSM_INVALID), 'the calls that may be given other memory')
   end subroutine
 
@@ -124,14 +198,14 @@ contains
     integer :: n, got(2)
     p = [(point(n, n, n, 'abc'), n=1, 4)]
     call dsm%write(at, p(4:1:-2), 2*point_bytes)
-    call dsm%read(at, q, 2*point_bytes)
+    call dsm%read(at, q(1), 2*point_bytes)
     call expect(all(q%count == [4, 2]), 'a section of a derived type')
     call dsm%write(at, p(3), point_bytes)
     call dsm%read(at, q(2), point_bytes)
     call expect(all(q%count == [4, 3]), 'a scalar of a derived type')
     call dsm%write(at, p%count, 8_int64)
-    call dsm%read(at, q%count, 8_int64)
-    call expect(all(q%count == [1, 2]) .and. all(nint(q%x) == [4, 3]), 'a component')
+    call dsm%read(at, got, 8_int64)
+    call expect(all(got == [1, 2]), 'a component')
 
     a = reshape([(n, n=1, 8)], shape(a))
     allocate (h%cells, source=a)
@@ -243,7 +317,7 @@ contains
     call expect(stat == FDSM_INVALID, 'a write of one element of it')
     call dsm%write(at, grid(1:1, :), storage_size(grid, int64)/8)
     call dsm%write(at, transpose(grid), storage_size(grid, int64)/2)
-    call dsm%read(at, back, storage_size(grid, int64)/2)
+    call dsm%read(at, back(1, 1), storage_size(grid, int64)/2)
     call expect(all([back%count] == [1, 3, 2, 4]), 'the transpose of whole elements')
   contains
     logical function right_or_refused()
@@ -279,7 +353,11 @@ contains
   subroutine sum_nothing(values, last)
     integer, intent(inout) :: values(:)
     integer, intent(in) :: last
-    call dsm%allreduce(values(3:last))
+    integer :: stat
+    call dsm%allreduce(values(2:last))
+    call dsm%allreduce(values(4:last))
+    call dsm%allreduce(values(3:last), stat=stat)
+    call expect(stat == FDSM_INVALID, 'an empty section that is described like an assumed size')
   end subroutine
 
   subroutine sum_assumed_columns(values, rows)
@@ -334,7 +412,8 @@ program fortran_arguments_test
   call dsm%attach()
   call dsm%array('scratch', scratch, [256, 2])
   at = dsm%offset_of(scratch(1, dsm%rank + 1))
-  call pointers_to_components()
+  call components()
+  call each_kind_of_variable()
   counts => points%count
   call copies_through_pointer(counts)
   call read_stores_only_its_bytes()

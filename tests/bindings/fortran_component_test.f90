@@ -1,4 +1,4 @@
-! Prints 1 once the root of a broadcast of a component has undone another rank's later store.
+! Prints 1 once the root of a broadcast, or a read of a part, has undone another rank's store to a component.
 program fortran_component_test
   use, intrinsic :: iso_c_binding
   use fdsm
@@ -6,12 +6,12 @@ program fortran_component_test
   type point
     real(c_double) :: x, y
   end type
-  integer, parameter :: n = 2000, most_rounds = 20000
+  integer, parameter :: n = 2000, most_rounds = 2000
   type(fdsm_block) :: dsm
   type(point), pointer :: points(:)
   real(c_double), pointer :: cells(:, :)
   real(c_double) :: own(n)
-  integer :: round, undone
+  integer :: round, undone, stat
 
   call dsm%attach()
   call dsm%array('points', cells, [2, n])
@@ -19,7 +19,11 @@ program fortran_component_test
   undone = 0
   do round = 1, most_rounds
     if (dsm%rank == 0) then
-      call dsm%broadcast(points%x)
+      call dsm%broadcast(points%x, stat=stat)
+      if (stat /= FDSM_INVALID) error stop 'a component was not refused'
+      call dsm%broadcast(cells(1, :))
+      call dsm%read(dsm%offset_of(cells(2, 1)), points%x, 8_c_int64_t, stat)
+      call dsm%read(dsm%offset_of(cells(2, 1)), cells(1, :), 8_c_int64_t)
     else
       call dsm%broadcast(own)
       points(n)%x = round

@@ -1,4 +1,4 @@
-! A get that fails must store nothing. Its section lies in memory that can only be read.
+! A get or a read that fails must store nothing. Its section lies in memory that can only be read.
 program fortran_failed_get_test
   use, intrinsic :: iso_c_binding
   use fdsm
@@ -23,5 +23,6 @@ program fortran_failed_get_test
   print '(a, l1)', 'whole columns ', code /= 0
   flush (6)
   call dsm%get('none', cells(1:2, 1:2), stat=code)
+  call dsm%read(dsm%size, cells(1:2, 1:2), 32_c_int64_t, code)
   call dsm%detach()
 end program

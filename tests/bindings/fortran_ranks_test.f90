@@ -41,12 +41,8 @@ contains
   end subroutine
 
   subroutine layouts()
-    type :: pair
-      integer :: used, spare
-    end type
     integer, target :: a(0:3, 0:3)
-    type(pair), target :: pairs(3)
-    integer, pointer :: shared(:, :), used(:)
+    integer, pointer :: shared(:, :)
     character(3) :: words(4)
     integer :: stat
     a = 1
@@ -85,17 +81,6 @@ contains
       call dsm%broadcast(odd, 1)
     end associate
     call expect(words(3) == '1ab' .and. words(2) == achar(iachar('0') + dsm%rank)//'ab', 'every other word')
-
-    pairs = pair(1, 2)
-    call dsm%allreduce(pairs%used)
-    call expect(all(pairs%used == 4) .and. all(pairs%spare == 2), 'a sum of a component')
-    used => pairs%used
-    call dsm%allreduce(used)
-    call expect(all(pairs%used == 16) .and. all(pairs%spare == 2), 'a sum through a pointer to a component')
-    associate (named => pairs%used)
-      call dsm%allreduce(named)
-    end associate
-    call expect(all(pairs%used == 64) .and. all(pairs%spare == 2), 'a sum of an associated component')
   end subroutine
 
   subroutine sum_selected(values)

@@ -1,4 +1,4 @@
-! Sound arguments whose descriptors are those of misplaced ones. Prints for each call whether it is right or refused,
+! Arguments whose descriptors are those of misplaced ones. Prints for each call whether it is right or refused,
 ! and then the same for three copies. Runs as the two ranks of a job.
 program fortran_refused_test
   use, intrinsic :: iso_fortran_env

@@ -1,4 +1,4 @@
-! The rest of each specific procedure of fdsm_block%get and put, which has declared `cells`, `element` and `writes`.
+! The rest of each specific procedure of fdsm_block%put, which has declared `cells` and `element`.
 class(fdsm_block), intent(in) :: dsm
 character(*), intent(in) :: name
 integer, intent(in), optional :: first(:)
@@ -11,5 +11,5 @@ if (rank(cells) == 2 .and. layout%element_bytes > storage_size(cells) / 8 .and. 
 else if (layout%is_part) then
   call refuse_part(stat)
 else
-  call copy_box(dsm, name, element, writes, layout, int(layout%extents(:rank(cells))), first, stat)
+  call copy_box(dsm, name, element, .true., layout, int(layout%extents(:rank(cells))), first, stat)
 end if

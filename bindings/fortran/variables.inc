@@ -1,0 +1,76 @@
+! The arguments that a call stores to. They are class(*), since gfortran passes some arrays to any other kind of
+! argument as a copy, which it puts back whole whatever the call has done, and so undoes other ranks' stores.
+
+! False, with `stat` set, if the compiler does not say where the elements lie.
+logical function lay_out_variable(x, layout, stat) result(known)
+  class(*), target, intent(in) :: x(..)
+  type(array_layout), intent(out) :: layout
+  integer, intent(out), optional :: stat
+  type(gfortran_class) :: own
+  known = .true.
+  call lay_out(x, layout)
+  layout = array_layout(layout%first, layout%element_bytes, layout%extents, layout%strides)
+  if (.not. is_gfortran) return
+  if (rank(x) == 0) then
+    layout%element_bytes = storage_size(x) / 8
+    if (.not. has_type_of(x, 'a')) return
+    ! A substring's descriptor has the length of the whole.
+    own = own_class(x)
+    layout%element_bytes = own%length
+  else if (all(layout%extents /= 0)) then
+    ! p%x comes as p, z%im as z, and after `field => p%y`, field(2:) at a wrong address but otherwise like field.
+    own = own_class(x)
+    known = own%data%span == own%data%element_bytes .and. &
+            (own%data%type == character_type .or. &
+             (own%data%type >= integer_type .and. own%data%type <= complex_type .and. &
+              own%data%element_bytes == storage_size(x) / 8))
+    if (.not. known) call refuse('gfortran misplaces an array of components such as p%x, and one of a derived type '// &
+                                 'or a class; give a copy, or give `read` the first of whole elements', stat)
+  end if
+end function
+
+type(gfortran_class) function own_class(x) result(own)
+  class(*), intent(in) :: x(..)
+  abstract interface
+    subroutine copy_unconverted(own, array, bytes)
+      import
+      type(gfortran_class), intent(out) :: own
+      class(*), intent(in) :: array(..)
+      integer(c_size_t), value :: bytes
+    end subroutine
+  end interface
+  procedure(copy_unconverted), pointer :: copy
+  call c_f_procpointer(c_funloc(copy_head), copy)
+  call copy(own, x, storage_size(own, c_size_t) / 8)
+end function
+
+logical function has_type_of(x, sample)
+  class(*), intent(in) :: x(..), sample
+  has_type_of = same_type_as(x, sample)
+end function
+
+! FDSM_INT8 or the like. Zero for any other type.
+integer(c_int) function element_of(x) result(element)
+  class(*), intent(in) :: x(..)
+  element = 0
+  if (has_type_of(x, 0_int8)) element = FDSM_INT8
+  if (has_type_of(x, 0_int16)) element = FDSM_INT16
+  if (has_type_of(x, 0_int32)) element = FDSM_INT32
+  if (has_type_of(x, 0_int64)) element = FDSM_INT64
+  if (has_type_of(x, 0.0_real32)) element = FDSM_FLOAT32
+  if (has_type_of(x, 0.0_real64)) element = FDSM_FLOAT64
+  if (has_type_of(x, (0.0_real32, 0.0_real32))) element = FDSM_COMPLEX64
+  if (has_type_of(x, (0.0_real64, 0.0_real64))) element = FDSM_COMPLEX128
+end function
+
+logical function lay_out_numbers(x, layout, stat) result(known)
+  class(*), target, intent(in) :: x(..)
+  type(array_layout), intent(out) :: layout
+  integer, intent(out), optional :: stat
+  known = element_of(x) /= 0
+  if (known) then
+    known = lay_out_variable(x, layout, stat)
+  else
+    call refuse('this call takes integers of 8 to 64 bits, and real or complex numbers of 32 or 64', stat)
+  end if
+end function
