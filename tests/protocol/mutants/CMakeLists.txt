@@ -27,3 +27,4 @@ target_link_libraries(protocol_test_mutants PRIVATE protocol_scenarios planted_c
 foreach(bug IN LISTS bugs)
   add_test(NAME protocol.planted.${bug} COMMAND ${mutants} catch ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${bug})
 endforeach()
+set_property(DIRECTORY PROPERTY LABELS simulated)
