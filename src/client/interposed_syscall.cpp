@@ -31,8 +31,6 @@ long clone_guarded(std::uint64_t flags, Create&& create) {
     refuse(EPERM, "clone", " of a process that would share the block, since no timer could stop it");
     return -1;
   }
-  const thread_timers::Tripwire tripwire;
-  if (!tripwire.set()) return -1;
   const long thread = create();
   if (thread > 0) thread_timers::cover_new_thread(static_cast<int>(thread));
   return thread;

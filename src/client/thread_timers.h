@@ -14,6 +14,9 @@ namespace fdsm::thread_timers {
 /// pthread_sigmask, sigwait or handler's mask can hold it back.
 inline constexpr int park_signal = 33;
 
+/// So many threads that have no timer yet are parked by spare ones.
+inline constexpr std::size_t most_unseen_threads = 64;
+
 using SignalMask = std::uint64_t;
 constexpr SignalMask bit(int signal) { return SignalMask{1} << (signal - 1); }
 
@@ -46,20 +49,6 @@ void exclusively(const std::function<void()>& body);
 
 /// Does nothing unless open. May park the caller.
 void cover_this_thread();
-/// Kills the process if its time runs out while this lives. For starting a thread that cannot cover itself.
-class Tripwire {
- public:
-  Tripwire();
-  Tripwire(const Tripwire&) = delete;
-  Tripwire& operator=(const Tripwire&) = delete;
-  ~Tripwire();
-
-  /// False if the process has no timer to spare.
-  [[nodiscard]] bool set() const;
-
- private:
-  int timer_;
-};
 void cover_new_thread(int thread);
 /// For a thread whose timer is new: one that is set in the past takes a moment to fire.
 void wait_while_expired();

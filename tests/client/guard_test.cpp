@@ -128,10 +128,15 @@ TEST(Guard, AHealthyProgramSeesNoSignalAndLeaksNoTimers) {
   Child program{[&] {
     Program dsm{cluster, 0};
     dsm.map();
+    const auto timer_lines = [] {
+      return std::ranges::count(read_file("/proc/self/timers").value_or(""), '\n');
+    };
+    const auto at_first = timer_lines();
     for (int count = 0; count < 1000; ++count) std::jthread{[&] { ++dsm.word(0); }};
     const std::jthread sleeper{[] { REQUIRE(::poll(nullptr, 0, 1500) == 0); }};
     REQUIRE(::poll(nullptr, 0, 1500) == 0);
-    REQUIRE(std::ranges::count(read_file("/proc/self/timers").value_or(""), '\n') < 40);
+    // Only the sleeper's two have been added, at four lines each.
+    REQUIRE(timer_lines() <= at_first + 8);
   }};
   EXPECT_SUCCEEDS(program);
 }

@@ -10,7 +10,6 @@
 
 #include "bare_syscall.h"
 #include "program.h"
-#include "support/known_issue.h"
 
 namespace fdsm::test {
 namespace {
@@ -286,27 +285,38 @@ TEST(Threads, AProcessThatClosesAndReusesTheLibrarysDescriptorsIsEnded) {
   EXPECT_EQ(thread.reader().wait(), Child::killed);
 }
 
-TEST(Threads, OneThatNoCallAnnouncedIsParkedEvenIfItsProcessIsPausedAtOnce) {
-  // The guard wins the race after the pause now and then.
-  std::uint64_t stale = 0;
-  for (int trial = 0; trial < 20 && stale == 0; ++trial) {
-    OddThread thread{[] { REQUIRE(hidden_clone(pause_and_load, stack.end(), as_thread, nullptr) > 0); }};
-    stale = thread.stale_loads(true);
+/// Without a timer for the thread, the guard would still win the race after a pause now and then.
+void expect_parked_in_every_pause(void (*start)()) {
+  for (int trial = 0; trial < 5; ++trial) {
+    OddThread thread{start};
+    thread.rewrite(true);
+    EXPECT_TRUE(thread.reader().running()) << thread.reader().errors();
   }
-  KNOWN_ISSUE("unseen-thread-paused", stale == 0);
+}
+
+TEST(Threads, OneThatNoCallAnnouncedIsParkedEvenIfItsProcessIsPausedAtOnce) {
+  expect_parked_in_every_pause(
+      [] { REQUIRE(hidden_clone(pause_and_load, stack.end(), as_thread, nullptr) > 0); });
+}
+
+TEST(Threads, SixtyFourThatNoCallAnnouncedAreAllParked) {
+  expect_parked_in_every_pause([] {
+    alignas(16) static std::array<std::array<char, 1 << 16>, 64> stacks;
+    static std::atomic<std::size_t> started = 0;
+    const auto body = [](void*) {
+      if (++started == stacks.size()) pause_and_load(nullptr);
+      while (board->acknowledged == 0) bare_syscall(SYS_sched_yield);
+      return thread_body(nullptr);
+    };
+    for (auto& own : stacks) REQUIRE(hidden_clone(body, own.end(), as_thread, nullptr) > 0);
+  });
 }
 
 TEST(Threads, AHandlerThatComesBeforeANotificationsFunctionIsParked) {
-  // The guard wins the race after the pause now and then.
-  std::uint64_t stale = 0;
-  for (int trial = 0; trial < 20 && stale == 0; ++trial) {
-    OddThread thread{[] {
-      leave_signal_pending();
-      start_aio();
-    }};
-    stale = thread.stale_loads(true);
-  }
-  KNOWN_ISSUE("handler-before-callback", stale == 0);
+  expect_parked_in_every_pause([] {
+    leave_signal_pending();
+    start_aio();
+  });
 }
 
 std::uint64_t current_mask() {
