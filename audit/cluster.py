@@ -60,6 +60,10 @@ class Cluster(Hosts):
             return ["--lending"] if self.layout.lends else []
         return [] if self.layout.lends else ["--no-lending"]
 
+    def continuing_options(self) -> list[Word]:
+        """Builds that have no --continue go on unasked."""
+        return ["--continue"] if "--continue" in attempt(self.fdsm, "run", "--help")[1] else []
+
     def log(self, name: str) -> Path:
         return self.folder / f"{name}.log"
 
@@ -115,7 +119,8 @@ class Cluster(Hosts):
         for its in grouped(nodes, self.network.address).values():
             if self.is_job:
                 launcher = self.launch(its[0], self.log(f"host-{its[0]}"), "-n", self.ranks, *options,
-                                       *self.lending_options(), "--no-bind", "--", *self.program())
+                                       *self.continuing_options(), *self.lending_options(), "--no-bind",
+                                       "--", *self.program())
                 self.programs.update(dict.fromkeys(its, launcher))
             else:
                 self.bring_up(its[0], self.log("commands"), "--no-wait")

@@ -43,7 +43,7 @@ class Promise(Enum):
     NAMED = "Plain arrays hold what stores, puts, file calls and timers' threads wrote"
     REPEATED = "A call that is made again after a timeout or an interrupt gives the same result"
     LOADED = "A load is whole and saved, or leaves the block as it was, or closed"
-    JOINED = "A failure ends a job of `fdsm join` with an error, and the same command resumes it"
+    JOINED = "A failure ends a job of `fdsm join` with an error, and `--continue` takes it up"
     FORK = "A forked child cannot use its parent's handle"
     ESCAPES = "Calls that would remap or empty the block are refused, or do nothing"
     CRASHES = "No client crashes"

@@ -333,7 +333,7 @@ class Scenario:
             time.sleep(seconds)
             cluster.ask("cluster", "forget", *nodes, "--yes")
         else:
-            cluster.start(down)
+            cluster.start(down, *["--resume"] * (kind == "upgrade"))  # A job of 0.2.0 needs that once.
 
     def disturb(self, kind: str, nodes: list[int], seconds: float) -> None:
         cluster, others = self.cluster, [node for node in self.nodes if node not in nodes]

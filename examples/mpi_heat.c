@@ -2,7 +2,7 @@
  * checkpoint. Its halos, its sum and its parallel output are still MPI's. Heat spreads along a ring.
  *
  *   fdsm cluster up -n 5 --dir c
- *   mpirun -n 4 fdsm join --dir c -- example-mpi-heat 2000 heat.bin
+ *   mpirun -n 4 fdsm join --dir c --continue -- example-mpi-heat 2000 heat.bin
  */
 #include <fdsm.h>
 #include <inttypes.h>

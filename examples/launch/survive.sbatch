@@ -1,19 +1,40 @@
 #!/bin/bash
 # A Slurm job that goes on when a host is lost:   sbatch --nodes=17 survive.sbatch 16 ./model --steps 1000
 # The first argument is the number of ranks. Hosts beyond that are spares.
+# Submit it again to go on after a time limit. Before the ranks, one of these may be given:
+#   --continue, --resume, --fresh   as for fdsm run
+#   --chain                         the members of a job array (--array=1-9%1) are one job, and each goes on from the last
 #SBATCH --no-kill
 #SBATCH --exclusive
 #SBATCH --mem=0
 #SBATCH --requeue
 #SBATCH --open-mode=append
 set -euo pipefail
+options=()
+member=${SLURM_ARRAY_TASK_ID:+-$SLURM_ARRAY_TASK_ID}
+as_one_job=()
+while [[ $1 == -* ]]; do
+  if [[ $1 == --chain ]]; then member='' as_one_job=(env -u SLURM_ARRAY_TASK_ID); else options+=("$1"); fi
+  shift
+done
 ranks=$1
 shift
 
-# The folder is named after the command, so the job resumes after a requeue and when it is submitted again. From a folder
-# that the hosts share it does so on whichever hosts it gets. A local disk is faster and keeps the copies apart, but
-# needs the same hosts (--nodelist).
-folder=${FDSM_DIR:-$SLURM_SUBMIT_DIR/fdsm-$(printf '%s\0' "$ranks" "$@" | sha256sum | cut -c-12)}
+# The folder is named after the command and the array's index. From a folder that the hosts share, the job goes on on
+# whichever hosts it gets. A local disk is faster and keeps the copies apart, but needs the same hosts (--nodelist).
+folder=${FDSM_DIR:-$SLURM_SUBMIT_DIR/fdsm-$(printf '%s\0' "$ranks" "$@" | sha256sum | cut -c-12)$member}
+
+# A submission with another environment may be another experiment, so from then on only an option lets the job go on.
+varying='^(SLURM|SRUN|SBATCH|SSH_|XDG_|DBUS_|KRB5|TERM|TMUX|WINDOW|(CUDA|ROCR)_VISIBLE|GPU_DEVICE|(HOSTNAME|DISPLAY|STY|TMPDIR|OLDPWD|SHLVL|_)=)'
+environment=$(env -0 | grep -zEv "$varying" | LC_ALL=C sort -z | sha256sum)
+(umask 077; mkdir -p "$folder")
+if ((${#options[@]} != 0)); then : >"$folder/submissions"; fi
+echo "$environment" >>"$folder/submissions"
+if grep -qvxF "$environment" "$folder/submissions"; then
+  echo "$folder was submitted with another environment. If that does not matter, give --continue before the ranks." >&2
+elif ((${#options[@]} == 0)) && [[ -e $folder/cluster.toml ]]; then
+  options=(--continue)
+fi
 
 # At a time limit this script and its log stay until the ranks have had their time.
 trap : TERM
@@ -25,8 +46,8 @@ keep_log() { trap '' TERM; tee "$log" >&2; }
 # end all launchers when one exits. Losing the host that runs this script requeues the job in any case.
 status=0
 {
-  srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 --cpu-bind=none \
-    fdsm run --slurm -n "$ranks" --size "${FDSM_SIZE:-64G}" --dir "$folder" --label -- "$@" 2>&1 >&3 | keep_log
+  srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 --cpu-bind=none "${as_one_job[@]}" \
+    fdsm run --slurm "${options[@]}" -n "$ranks" --size "${FDSM_SIZE:-64G}" --dir "$folder" --label -- "$@" 2>&1 >&3 | keep_log
 } 3>&1 || status=$?
 
 # srun reports a lost host as a failure, so the last word is with the launchers that saw the job finish.

@@ -38,7 +38,7 @@ class Job(Cluster):
                 "FDSM_PACER_TRAP": self.trap,
             }
             lending = "--no-lending" if self.setup.no_lending else "--lending"
-            job: list[Word] = ["-n", self.ranks, lending, "--", *self.command]
+            job: list[Word] = ["-n", self.ranks, lending, "--continue", "--", *self.command]
             environment = {name: str(path) for name, path in pacer.items()}
             self.running[node] = self.launch(node, self.output, *job, env=environment)
 

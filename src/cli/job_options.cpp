@@ -5,6 +5,8 @@
 namespace fdsm::cli {
 
 void add_job(CLI::App& command, launch::Order& order, std::function<Result<int>()> start) {
+  auto* go_on = command.add_flag("--continue", order.continues,
+                                 "Go on with DIR's job if it has stopped, or start it if there is none");
   auto* resume = command.add_flag("--resume", order.resume,
                                   "Carry on from DIR's block although its job has finished, or differs");
   auto* accept_loss =
@@ -12,7 +14,7 @@ void add_job(CLI::App& command, launch::Order& order, std::function<Result<int>(
                        "Resume, and take pages that a failed job lost as they were last saved");
   command
       .add_flag("--fresh", order.fresh, "Erase DIR's block, checkpoint and array names when the job starts")
-      ->excludes(resume, accept_loss);
+      ->excludes(go_on, resume, accept_loss);
   command.add_flag(
       "--no-lending,!--lending", order.strict,
       "With --lending, a job that restores shows stores before they are saved. It is faster, but "

@@ -32,7 +32,7 @@ Result<int> run(NodeArguments& arguments) {
   options.folder = {arguments.dir};
   options.node = NodeId{arguments.node};
   options.log.to_terminal = !arguments.quiet;
-  if (const char* above = std::getenv(above_variable))
+  if (const char* above = std::getenv(above_variable); above != nullptr && *above != 0)
     options.above = Incarnation{std::strtoull(above, nullptr, 10)};
   const auto superseded = run_node(options);
   FDSM_TRY(superseded);

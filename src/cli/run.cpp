@@ -22,7 +22,7 @@ void add_run(CLI::App& app) {
                     ->type_name("N");
   command
       .add_option("--dir", options->site.dir,
-                  "The cluster's folder; a job resumes from it [temporary, removed after a success]")
+                  "The cluster's folder; a job continues from it [temporary, removed after a success]")
       ->type_name("DIR")
       ->envname("FDSM_DIR")
       ->check([](const std::string& path) { return path.empty() ? "the folder's name is empty" : ""; });

@@ -7,6 +7,7 @@
 #include "client/interposed.h"
 #include "client/mapped_range.h"
 #include "client/offspring.h"
+#include "system/environment.h"
 
 namespace fdsm {
 namespace {
@@ -22,7 +23,7 @@ int attach(const char* socket, fdsm_t** out) {
   Outcome outcome{};
   auto link = NodeLink::open(socket, outcome, Timeout{});
   if (!link) {
-    const bool is_rank = socket == nullptr && std::getenv("FDSM_ATTEMPT") != nullptr;
+    const bool is_rank = socket == nullptr && !environment_variable("FDSM_ATTEMPT").empty();
     if (is_rank && outcome == Outcome::unavailable) end_process(last_error());
     return raw(outcome);
   }

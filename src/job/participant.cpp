@@ -9,6 +9,7 @@
 
 #include "job/loading.h"
 #include "job/presence.h"
+#include "system/environment.h"
 
 namespace fdsm::job {
 namespace {
@@ -83,7 +84,7 @@ Tried<> Participant::enter(const std::optional<Ticket>& ticket) {
 }
 
 Tried<> Participant::check_environment() const {
-  const auto claims = [](const char* name) { return std::getenv(name) != nullptr; };
+  const auto claims = [](const char* name) { return !environment_variable(name).empty(); };
   if (!ticket_ && (claims("FDSM_RANK") || claims("FDSM_RANKS"))) {
     return refuse(
         "FDSM_RANK or FDSM_RANKS is set, but this process is no rank of a job on this cluster, and its "

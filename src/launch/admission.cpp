@@ -2,7 +2,6 @@
 
 #include "job/placement.h"
 #include "job/presence.h"
-#include "launch/predecessor.h"
 #include "launch/story.h"
 #include "system/clock.h"
 
@@ -19,8 +18,8 @@ Error describe_rival(const JobRecord& record, const Order& order, const ClusterC
   if (record.unlaunched) return {"a job that was started with `fdsm join` is running on this cluster"};
   if (is_same_job(record, order) && !is_same_run(record, order)) {
     return {
-        "this cluster's other hosts run this command in another working folder or Slurm step, with other "
-        "libraries or modules, or with another choice of --lending"};
+        "this cluster's other hosts run this command in another working folder or Slurm step, or with "
+        "another choice of --lending"};
   }
   if (is_same_job(record, order) && !has_same_hosts(record, config))
     return {"the job's other hosts go by another host list; give the same `fdsm cluster` commands on each"};
@@ -48,7 +47,10 @@ Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, Job
       is_same_run(record, order_) && !record.unlaunched && record.homes <= site_.config.hosts.size();
   // The launchers of a run that gathers may all have given up, so joining it is as good as beginning it.
   const bool agreed = record.fresh == (record.begun ? order_.fresh : erases(record, order_));
-  if (same && agreed && has_same_hosts(record, site_.config) && record.attempts == 0 && hosts.size() != 1) {
+  // But only a launcher that lives can vouch for a job that it has begun from a checkpoint.
+  const bool unasked = record.begun && record.has_checkpoint && !asks_to_continue(record, order_);
+  if (same && agreed && !unasked && has_same_hosts(record, site_.config) && record.attempts == 0 &&
+      hosts.size() != 1) {
     const Result<> allowed = record.begun ? Result<>{} : check_may_follow(record, order_);
     if (!allowed) return allowed.error();
     return record.begun ? join_job(connection, record) : join_gathering(connection, record);
@@ -63,32 +65,44 @@ Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, Job
   if (!record.active()) {
     // It ended while this host was coming back. Starting it again would find the other hosts gone.
     if (!same || !record.begun || record.state == job::State::abandoned) return AskAgain{};
-    return sign_of_next_run(connection, record, site_, order_, call_timeout_)
-        .map([](const std::string& sign) { return sign.empty() ? Verdict{Ended{}} : AskAgain{}; });
+    return may_mean_next_run(connection, record).map([](bool next) {
+      return next ? Verdict{AskAgain{}} : Ended{};
+    });
   }
   if (same && record.begun) return join_job(connection, record);
   if (same && agreed && check_may_follow(record, order_)) return Join{};
   return describe_rival(record, order_, site_.config);
 }
 
+// A script whose launcher was lost goes on to its next run, which may differ only in its inputs.
+Tried<bool> Admission::may_mean_next_run(Connection& connection, const JobRecord& record) const {
+  if ((!order_.fresh && !order_.resume) || order_.is_unit) return false;
+  return has_arrived(connection, record);
+}
+
+Tried<bool> Admission::has_arrived(Connection& connection, const JobRecord& record) const {
+  return job::await_answer(connection, job::Roll::arrived, site_.host(), 0, call_timeout_)
+      .map([&](std::uint64_t answer) { return answer >= job::arrival(record.run); });
+}
+
 Tried<Admission::Verdict> Admission::join_job(Connection& connection, const JobRecord& record) const {
-  const auto sign = sign_of_next_run(connection, record, site_, order_, call_timeout_);
-  JOB_TRY(sign);
-  if (sign->empty()) return Join{};
-  return Error{fmt::format(
-      "a job with this command still runs on this cluster, but {}. To join it all the same, leave out {}",
-      *sign,
-      order_.fresh         ? "--fresh"
-      : order_.accept_loss ? "--accept-loss"
-                           : "--resume")};
+  const auto next = may_mean_next_run(connection, record);
+  JOB_TRY(next);
+  if (!*next) return Join{};
+  return Error{
+      fmt::format("a job with this command still runs on this cluster, and this host has taken part in it. "
+                  "To rejoin it, leave out {}",
+                  order_.fresh         ? "--fresh"
+                  : order_.accept_loss ? "--accept-loss"
+                                       : "--resume")};
 }
 
 // A run that has lost this host may have lost them all. It would not wait for those that have left, and would
 // count on those that were killed. So all must arrive again: launchers that live follow to the next run.
 Tried<Admission::Verdict> Admission::join_gathering(Connection& connection, JobRecord& record) const {
-  const auto answer = job::await_answer(connection, job::Roll::arrived, site_.host(), 0, call_timeout_);
-  JOB_TRY(answer);
-  if (*answer < job::arrival(record.run) && record.launchers[raw(site_.host())]) return Join{};
+  const auto arrived = has_arrived(connection, record);
+  JOB_TRY(arrived);
+  if (!*arrived && record.launchers[raw(site_.host())]) return Join{};
   const auto gather_again = [&, run = record.run](JobRecord& now) {
     if (now.run != run || !now.active() || now.begun) return false;
     now.close(job::State::abandoned, 1, "its hosts gathered again");

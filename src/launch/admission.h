@@ -30,6 +30,9 @@ class Admission {
   job::Tried<Verdict> join_job(Connection& connection, const job::JobRecord& record) const;
   job::Tried<Verdict> join_gathering(Connection& connection, job::JobRecord& record) const;
   job::Tried<Verdict> begin_next_run(Connection& connection, job::JobRecord& record) const;
+  job::Tried<bool> may_mean_next_run(Connection& connection, const job::JobRecord& record) const;
+  /// Whether an earlier launcher of this host has joined the record's run.
+  job::Tried<bool> has_arrived(Connection& connection, const job::JobRecord& record) const;
   /// The record, closed as abandoned if no other launcher of its run lives.
   job::Tried<job::JobRecord> inquire(Connection& connection, const job::JobRecord& record) const;
 

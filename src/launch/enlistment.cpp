@@ -2,7 +2,6 @@
 
 #include "job/placement.h"
 #include "job/presence.h"
-#include "launch/inputs_read.h"
 #include "launch/story.h"
 #include "launch/transitions.h"
 
@@ -57,17 +56,15 @@ Tried<std::string> Enlistment::lead() {
     (void)job::await_answer(connection_, Roll::arrived, late.back(), job::arrival(run_), call_timeout_);
     std::vector<std::string> names;
     for (const NodeId rank : late) names.push_back(fmt::format("rank {}", raw(rank)));
-    return some_of(names) + " to join, with the same command, build and working folder";
+    return some_of(names) +
+           " to join, from the same launch and with the same command, build and working folder";
   }
   JOB_TRY(preparation_.prepare_block(connection_, record_));
   const std::optional<Era> era = connection_.era();
   if (!era) return tl::unexpected{Outcome::unavailable};
   const auto history = record_.begun ? History{} : look_back(connection_, record_, order_, call_timeout_);
   JOB_TRY(history);
-  if (const std::string how = describe_start(record_, order_);
-      !record_.begun && !how.empty() && history->changed_input.empty())
-    say("{}", how);
-  if (record_.begun) JOB_TRY(InputsRead::drop_if_void(connection_, record_, order_.resume, call_timeout_));
+  if (const std::string how = describe_start(record_, order_); !record_.begun && !how.empty()) say("{}", how);
   JOB_TRY(change([&, begun = record_.begun](JobRecord& now) {
     if (now.run != run_ || now.state != State::starting || now.begun != begun) return false;
     // What begin_job() decides on, such as an erasure, is done in the next round.

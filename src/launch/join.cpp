@@ -8,7 +8,6 @@
 #include "launch/address_space.h"
 #include "launch/departure.h"
 #include "launch/enlistment.h"
-#include "launch/input_watch.h"
 #include "launch/lookout.h"
 #include "launch/mpi_place.h"
 #include "launch/narrator.h"
@@ -90,53 +89,31 @@ class Member {
     auto spare_connection = Connection::attach(connection_.socket_path().c_str());
     if (!spare_connection) return fail(last_error());
     neighbours_.emplace(std::move(spare_connection), enlistment_.record(), rank_);
-    const Result<RankInput> input = rank_ == 0 ? watch_inputs() : RankInput{};
-    FDSM_TRY(input);
-    std::ranges::copy(input->environment, std::back_inserter(environment_));
     const auto process = Process::start({.program = path,
                                          .arguments = order_.command,
                                          .environment = environment_,
-                                         .input = input->standard,
-                                         .wires = input->wires,
+                                         // Reading a terminal from another process group would stop the rank.
+                                         .input = ::isatty(STDIN_FILENO) != 0 ? null_device() : STDIN_FILENO,
                                          .rank = true});
     FDSM_TRY(process);
-    if (inputs_) inputs_->begin();
     std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals_.get(), POLLIN}}};
     Result<> patient;
     while (patient && events[0].revents == 0) {
       const int ready = ::poll(events.data(), events.size(), static_cast<int>(Lookout::interval / 1ms));
       if (const int number = take_signal(); number != 0) {
-        if (inputs_ && stop_signal_ != 0) inputs_->note_stop();
         process->signal_group(number);
         if (stop_signal_ != 0 && !departure_) {
           departure_.emplace([&] { return &connection_; }, run_, static_cast<NodeId>(rank_),
                              enlistment_.record().launchers, call_timeout_);
         }
       }
-      if (const std::string story = inputs_ ? inputs_->misread() : ""; !story.empty()) patient = fail(story);
-      if (ready != 0 || !patient) continue;
+      if (ready != 0) continue;
       patient = enlistment_.still_runs() == false ? fail("its other ranks have ended it")
                                                   : look_around(describe_stopped({{rank_, process->pid()}}));
     }
     process->signal_group(SIGKILL);
     const Exit exit = process->reap().value_or(Exit{.signal = SIGKILL});
     return patient.map([&] { return exit; });
-  }
-
-  /// Gives what rank zero reads.
-  Result<RankInput> watch_inputs() {
-    InputsRead read;
-    FDSM_TRY(keep_trying([&] {
-      return InputsRead::load(connection_, call_timeout_).map([&](InputsRead stored) {
-        read = std::move(stored);
-        return std::string{};
-      });
-    }));
-    RankInputs& inputs = inputs_.emplace(order_, wakeup_, under_mpi_);
-    Result<RankInput> input = inputs.open(enlistment_.record(), &read);
-    input_watch_.emplace(enlistment_.record(), order_, read, inputs, connection_.socket_path(),
-                         call_timeout_);
-    return input;
   }
 
   /// The job's status is this rank's, so it stays for that if it may.
@@ -232,9 +209,6 @@ class Member {
   std::uint32_t run_ = 0;
   std::vector<std::string> environment_;
   std::optional<NeighbourWatch> neighbours_;
-  Wakeup wakeup_;
-  std::optional<RankInputs> inputs_;
-  std::optional<InputWatch> input_watch_;
   Fd signals_;
   int stop_signal_ = 0;
   std::optional<Departure> departure_;
@@ -250,13 +224,11 @@ Result<int> join_job(JoinOptions options) {
     return fail(fmt::format("at most {} ranks can join a job", job::most_nodes));
   const auto path = find_program(options.order.command.front());
   FDSM_TRY(path);
-  options.order.inherited = inherited_inputs();
+  options.order.batch_job = slurm::batch_job();
   options.order.ranks = place->ranks;
   options.order.program_digest = digest_of_program(*path, options.order.command);
-  options.order.compiled_modules = compiled_modules(*path, options.order.command);
-  options.order.surroundings = digest_of_surroundings(*path, options.order.command);
+  options.order.surroundings = digest_of_surroundings(options.order.batch_job.array_index);
   options.order.step = place->step;
-  options.order.batch_job = slurm::batch_job();
 
   const auto site = open_site(options.site);
   FDSM_TRY(site);

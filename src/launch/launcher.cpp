@@ -7,7 +7,6 @@
 #include "job/placement.h"
 #include "job/presence.h"
 #include "launch/departure.h"
-#include "launch/predecessor.h"
 #include "launch/program_digest.h"
 #include "launch/story.h"
 
@@ -24,6 +23,8 @@ constexpr Duration idle_pause = 10s;
 constexpr Duration retry_pause = 20ms;
 // For the last hosts to learn that everybody is leaving.
 constexpr Duration time_to_linger = 200ms;
+// For them to read the record that has made us refuse the job.
+constexpr Duration time_to_share_refusal = 1s;
 // Before a host asks itself whether the others have finished and gone.
 constexpr Duration time_to_serve = 5s;
 constexpr std::string_view same_command = "the same command on";
@@ -50,10 +51,7 @@ Launcher::Launcher(Supervisor& supervisor, Order order, const Whereabouts& where
       link_(supervisor),
       bell_(supervisor,
             [this](Connection& connection) { return listen_for_bell(connection, supervisor_.wakeup()); }) {
-  supervisor.on_stop([this] {
-    inputs_.note_stop();
-    link_.interrupt();
-  });
+  supervisor.on_stop([this] { link_.interrupt(); });
 }
 
 Result<Ending> Launcher::run() {
@@ -171,11 +169,22 @@ void Launcher::look_for_missed_end() {
   if (boot_time() - served_at_ < time_to_serve || told_of_finish_) return;
   served_at_ = boot_time();
   const auto end = whereabouts_.noted_end(site_);
-  // A launcher that has joined no run may be the first to resume one that has failed.
-  if (!end || (run_ != 0 ? end->run != run_ : end->status != 0)) return;
+  // A launcher that has joined no run may be the first of the next, unless its plain command cannot begin
+  // one.
+  const bool only_rejoins = run_ == 0 && !order_.fresh && !order_.resume && !order_.continues &&
+                            order_.batch_job.requeues == 0 && has_taken_part(site_);
+  if (!only_rejoins && (!end || (run_ != 0 ? end->run != run_ : end->status != 0))) return;
   if (2 * reports_from(site_, hosts_).size() > hosts_.size()) return;
+  if (!end) {
+    result_ = fail(
+        "this cluster's job has finished or stopped, since most of its hosts do not run it. To wait for them "
+        "and go on with it, add --continue");
+    return;
+  }
   if (end->status != 0) {
-    result_ = Ending{end->status, "it failed while this host was away; see the other hosts for the cause"};
+    result_ = Ending{end->status,
+                     "it failed while this host was away; see the other hosts for the cause. To go on with "
+                     "it, add --continue on every host"};
     return;
   }
   // With these options the command may as well mean the next run, whose other hosts are late.
@@ -201,14 +210,11 @@ Tried<> Launcher::advance() {
   if (attempt_ && !record_.runs(attempt_->number())) {
     if (!attempt_->casualty() && situation_.ranks_running) stop_ranks();
     attempt_.reset();
-    input_watch_.reset();
   }
   if (own_ending_) {
     const Ending& ending = *own_ending_;
     JOB_TRY(change_if([](const JobRecord&) { return true; },
                       [&](JobRecord& now) {
-                        // The input that was refused must not become the one that the next run has to match.
-                        if (named_input_ && now.attempts == 1 && inputs_.standard().misread()) now.input = 0;
                         now.close(ending.status == 0 ? State::finished : State::failed, ending.status,
                                   ending.reason);
                       }));
@@ -266,7 +272,6 @@ Tried<> Launcher::join_run() {
   } else {
     result_ = fail(presence.error());
   }
-  if (hosts_.size() > 1) note_launcher(site_, run_);
   ring_.emplace(supervisor_, order_, run_, limits_.wait_for_hosts);
   pause_ = {};
   narrator_.join(record_);
@@ -285,7 +290,7 @@ Tried<> Launcher::follow_newer_run() {
                      record_.previous_status == 0 ? "" : "see the other hosts for the cause"};
   } else if (next && is_same_run(record_, order_) && !record_.unlaunched) {
     attempt_.reset();
-    input_watch_.reset();
+    order_.continues = true;  // That run was let in, and may be ours to lead.
     return join_run();
   } else {
     result_ = fail("another run has taken over the cluster while this host was out of touch");
@@ -329,13 +334,13 @@ Tried<> Launcher::start_attempt() {
   if (!record_.begun) {
     const auto history = look_back(*connection_, record_, order_, call_timeout_);
     JOB_TRY(history);
-    if (history->changed_input.empty()) narrator_.tell_start(describe_start(record_, order_));
+    if (order_.missing_work.empty()) order_.missing_work = whereabouts_.doubt_when_gathered(site_);
+    if (check_may_follow(record_, order_)) narrator_.tell_start(describe_start(record_, order_));
     JOB_TRY(change_if([](const JobRecord& now) { return now.state == State::starting && !now.begun; },
                       [&](JobRecord& now) { begin_job(now, order_, *history); }));
     if (record_.erasing() || record_.rewinding || !record_.begun || record_.state != State::starting)
       return {};
   }
-  JOB_TRY(InputsRead::drop_if_void(*connection_, record_, order_.resume, call_timeout_));
   const auto latest = job::read_record(*connection_, call_timeout_);
   JOB_TRY(latest);
   const job::NodeSet suspects = preparation_.suspects(*latest);
@@ -352,18 +357,11 @@ Tried<> Launcher::start_attempt() {
 }
 
 // The record learns of the input before rank zero can read any of it.
-Tried<> Launcher::agree_on_input() {
-  const Time due = boot_time() + Source::time_to_repeat;
-  const bool expected = Source::outlasts_run(record_.input);
-  std::optional<std::uint32_t> mark;
-  while (
-      !(mark = inputs_.standard().source().mark(expected ? Source::time_to_repeat : Source::time_to_end)) &&
-      expected && boot_time() < due)
-    std::this_thread::sleep_for(retry_pause);
-  if (!mark) return {};
-  named_input_ = named_input_ || record_.input == 0;
-  return change_if([&](const JobRecord& now) { return now.input == 0 && now.runs(record_.attempt); },
-                   [&](JobRecord& now) { now.input = *mark; });
+Tried<> Launcher::note_input() {
+  input_noted_in_ = record_.attempt;
+  const InputMark mark = inputs_.mark_of_standard();
+  return change_if([&](const JobRecord& now) { return now.input == 0 && now.runs(input_noted_in_); },
+                   [&](JobRecord& now) { now.input = raw(mark); });
 }
 
 Tried<> Launcher::take_up_attempt() {
@@ -377,33 +375,25 @@ Tried<> Launcher::take_up_attempt() {
   const std::uint32_t attempt = record_.attempt;
   JOB_TRY(forget_earlier_end());
   const bool has_rank_zero = own_nodes_[raw(placement.front())];
-  if (has_rank_zero) JOB_TRY(agree_on_input());
+  if (has_rank_zero && record_.input == 0) JOB_TRY(note_input());
   if (!record_.runs(attempt)) return {};
-  auto read = has_rank_zero ? InputsRead::load(*connection_, call_timeout_) : InputsRead{};
-  JOB_TRY(read);
-  JOB_TRY(read->confirm(*connection_, record_, call_timeout_));
+  const RankInputs::Share share{
+      needed.any(), has_rank_zero,
+      input_noted_in_ == attempt ? std::nullopt : std::optional{InputMark{record_.input}}};
   const auto start_ranks = [&](const RankInput& input) {
-    if (has_rank_zero) {
-      input_watch_.emplace(record_, order_, *read, inputs_, site_.folder.socket(placement.front()),
-                           call_timeout_);
-    }
     return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
   };
   attempt_.emplace(supervisor_, attempt, call_timeout_);
   if (record_.attempts == 1) whereabouts_.note_visit(site_);
+  if (leads() && !std::exchange(hosts_noted_, true)) whereabouts_.note_hosts(site_);
+  if (hosts_.size() > 1 && !has_taken_part(site_)) note_taking_part(site_, true);
   if (const job::NodeSet missing = needed & ~situation_.up; missing.any()) {
     attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
-  } else if (const std::string& path = supervisor_.program().path;
-             digest_of_program(path, order_.command) != order_.program_digest ||
-             (record_.attempts > 1 && digest_of_surroundings(path, order_.command) != order_.surroundings)) {
+  } else if (digest_of_program(supervisor_.program().path, order_.command) != order_.program_digest) {
     end_run({1, "the program has changed since the job started; --resume carries on with the new one"});
-  } else if (const Result<> started =
-                 inputs_.open(record_, has_rank_zero ? &*read : nullptr).and_then(start_ranks);
-             !started) {
+  } else if (const Result<> started = inputs_.open(share).and_then(start_ranks); !started) {
     supervisor_.kill_ranks();
     end_run({started.error().code == ENOENT ? 127 : 126, started.error().message});
-  } else {
-    inputs_.begin();
   }
   return {};
 }
@@ -418,10 +408,6 @@ Tried<> Launcher::attend_attempt() {
     const std::string why =
         bystander ? "the nodes ended the attempt, because a rank or host was lost" : casualty->story;
     return change_state([&](JobRecord& now) { lose_attempt(now, order_, casualty->status, why); });
-  }
-  if (inputs_.standard().held() && own_nodes_[raw(job::placement(record_).front())]) {
-    JOB_TRY(agree_on_input());
-    if (record_.input != 0 && record_.runs(attempt_->number())) inputs_.standard().release();
   }
   if (attempt_->saving(situation_)) {
     waiting_for_ = "the ranks' last stores to be saved";
@@ -470,7 +456,6 @@ void Launcher::depart(Duration time_for_ranks, Duration time_for_hosts) {
   Departure departure{[this] { return link_.get(); }, run_, self_, hosts, call_timeout_};
   supervisor_.await_no_ranks(ranks_due - boot_time());
   supervisor_.kill_ranks();
-  input_watch_.reset();
 
   // Nodes that stay go on saving by themselves, but their keepers on other hosts may not stay.
   const Situation now = supervisor_.situation();
@@ -488,14 +473,16 @@ void Launcher::take_leave() {
   ring_.reset();
   const bool seen_the_end = run_ != 0 && record_.run == run_ && !record_.active();
   if (record_.last_job.finished || (seen_the_end && !record_.has_checkpoint)) whereabouts_.forget_hosts();
+  if (seen_the_end && !record_.has_checkpoint && !record_.last_job.finished) note_taking_part(site_, false);
   depart({}, seen_the_end ? 2 * call_timeout_ : Duration{});
   if (seen_the_end && record_.state != State::abandoned &&
       (all_departed_ == false || record_.launchers.count() < hosts_.size()))
     whereabouts_.note_end(site_,
                           {run_, record_.state == State::finished ? 0 : std::max<int>(record_.status, 1)});
   if (record_.run != 0) whereabouts_.note_leave(site_);
-  if (run_ != 0 && hosts_.size() > 1 && (situation_.up & ~situation_.adopted).any())
-    std::this_thread::sleep_for(time_to_linger);
+  if ((run_ != 0 || connection_ != nullptr) && hosts_.size() > 1 &&
+      (situation_.up & ~situation_.adopted).any())
+    std::this_thread::sleep_for(run_ != 0 ? time_to_linger : time_to_share_refusal);
 }
 
 }  // namespace fdsm::launch

@@ -4,10 +4,10 @@
 
 #include "launch/admission.h"
 #include "launch/attempt.h"
-#include "launch/input_watch.h"
 #include "launch/lookout.h"
 #include "launch/narrator.h"
 #include "launch/preparation.h"
+#include "launch/rank_inputs.h"
 #include "launch/ring.h"
 #include "launch/whereabouts.h"
 
@@ -65,7 +65,7 @@ class Launcher {
   job::Tried<> offer_own_nodes();
   job::Tried<> start_attempt();
   job::Tried<> take_up_attempt();
-  job::Tried<> agree_on_input();
+  job::Tried<> note_input();
   job::Tried<> attend_attempt();
 
   /// Edits the record while our run is active and `holds` is true of it.
@@ -76,7 +76,7 @@ class Launcher {
 
   Supervisor& supervisor_;
   const Site& site_;
-  const Order order_;
+  Order order_;
   const Whereabouts& whereabouts_;
   const Limits limits_;
   const NodeId self_;
@@ -88,8 +88,7 @@ class Launcher {
   Preparation preparation_{site_, call_timeout_, limits_.give_up_after};
   Narrator narrator_;
   Lookout lookout_{supervisor_, call_timeout_};
-  RankInputs inputs_{order_, supervisor_.wakeup()};
-  std::optional<InputWatch> input_watch_;
+  RankInputs inputs_{order_.inherited};
   Link link_;
   Errand bell_;
   std::optional<Ring> ring_;
@@ -105,8 +104,8 @@ class Launcher {
   Fd presence_;
   /// The attempt whose ranks we started, or should have but for an earlier launcher on this host.
   std::optional<Attempt> attempt_;
-  bool named_input_ = false;  ///< The record had no mark of the input, and has ours.
-  bool owes_ring_ = false;    ///< A change timed out, so it may have been made and not announced.
+  std::uint32_t input_noted_in_ = 0;  ///< The last attempt for which we gave the record our input's mark.
+  bool owes_ring_ = false;            ///< A change timed out, so it may have been made and not announced.
 
   /// Known here, but perhaps not yet in the record. We try to put it there until the deadline.
   std::optional<Ending> own_ending_;
@@ -114,6 +113,7 @@ class Launcher {
   std::optional<Result<Ending>> result_;
   std::optional<bool> all_departed_;  ///< Set once this host has departed.
   bool told_of_finish_ = false;
+  bool hosts_noted_ = false;
   Time served_at_ = boot_time();  ///< When the cluster last did, or we last asked why not.
 };
 

@@ -2,8 +2,6 @@
 
 #include <xxhash.h>
 
-#include "launch/inputs_read.h"
-#include "launch/source.h"
 #include "launch/story.h"
 
 namespace fdsm::launch {
@@ -22,7 +20,7 @@ bool same_program(const Job& job, const Order& order) {
 }
 
 bool same_surroundings(const JobRecord& record, const Order& order) {
-  return record.surroundings == 0 || record.surroundings == order.surroundings;
+  return record.surroundings == order.surroundings;
 }
 
 /// The order asks for the very job that the block holds, and that has work left.
@@ -62,6 +60,11 @@ void note_erasures(JobRecord& record, const Order& order, bool repeats) {
     erasures = {.batch_job = order.batch_job.id, .count = another ? erasures.count + 1 : 1};
     const bool twice = another && (repeats || (record.erased_for & ~erased_twice) == erasure_mark(order));
     record.erased_for = erasure_mark(order) | (twice ? erased_twice : 0);
+  }
+  // A batch job that was not told to continue does so only with what it has itself begun.
+  if (!record.fresh && !asks_to_continue(record, order) && !in_same_batch_job(record, order)) {
+    erasures = {.batch_job = order.batch_job.id};
+    record.erased_for = 0;
   }
   if (in_same_batch_job(record, order)) erasures.requeues = order.batch_job.requeues;
 }
@@ -119,6 +122,10 @@ bool is_same_run(const JobRecord& record, const Order& order) {
   return is_same_job(record, order) && record.terms == terms_of(order);
 }
 
+bool asks_to_continue(const JobRecord& record, const Order& order) {
+  return order.continues || order.resume || first_since_requeue(record, order);
+}
+
 bool erases(const JobRecord& record, const Order& order) {
   // A script that makes several runs erases each once it has finished. One that makes a single run does not.
   const bool only_run =
@@ -133,13 +140,8 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
   if (erases(record, order)) return {};
   if (const std::string_view why = why_not(BlockUse::job, record.block.now); !why.empty())
     return fail(std::string{why});
-  if (last.ranks == 0 && order.may_be_elsewhere && !record.has_checkpoint) {
-    return fail(
-        "this batch job was requeued, and these hosts have none of its work, nor a folder in common with its "
-        "earlier hosts to ask. To resume it, ask for those hosts, or carry its checkpoint over. To begin "
-        "here, "
-        "add --resume, which resumes if it can, or --fresh");
-  }
+  if (last.ranks == 0 && !record.has_checkpoint && !order.missing_work.empty())
+    return fail(order.missing_work);
   if (record.block.now == Block::held && record.overwritten && !order.accept_loss &&
       !(same_command(last, order) && same_program(last, order))) {
     return fail(
@@ -162,10 +164,17 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
   if (!same_program(last, order))
     return fail(fmt::format("the program has changed since this cluster ran {}. {}", job, choice));
   if (last.finished) return fail(fmt::format("this cluster's job has finished: {}. {}", job, choice));
-  if (!same_surroundings(record, order))
+  if (record.surroundings == 0) {
     return fail(
-        fmt::format("the working folder, or a library or module, has changed since this cluster ran {}. {}",
+        fmt::format("an earlier version of fdsm ran {}, and did not record whether others have written to "
+                    "the block since. A restore would undo that. {}",
                     job, choice));
+  }
+  if (!same_surroundings(record, order)) {
+    return fail(fmt::format(
+        "the working folder or the index in a job array has changed since this cluster ran {}. {}", job,
+        choice));
+  }
   if (order.fresh && is_series(record))
     return fail(fmt::format("this cluster holds one of several runs of {}, and this may be another. {}", job,
                             choice));
@@ -187,6 +196,12 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
     return fail(fmt::format("{} needed --resume, and ended before it had restored or made a checkpoint. {}",
                             job, choice));
   }
+  if (record.has_checkpoint && !asks_to_continue(record, order)) {
+    return fail(
+        fmt::format("this cluster's job has stopped at step {}. Add --continue to go on from there with the "
+                    "same inputs, or --fresh to erase it. It is {}",
+                    record.step, job));
+  }
   return {};
 }
 
@@ -206,13 +221,8 @@ void plan_rewind(JobRecord& record) {
 
 job::Tried<History> look_back(Connection& connection, const JobRecord& record, const Order& order,
                               Timeout timeout) {
-  const auto repeats = repeats_erasure(connection, record, order, timeout);
-  JOB_TRY(repeats);
-  if (record.fresh || !record.has_checkpoint) return History{*repeats};
-  return InputsRead::load(connection, timeout).map([&](const InputsRead& inputs) {
-    const std::string changed = inputs.changed_file();
-    return order.resume ? History{*repeats, "", !changed.empty() || !inputs.has_same_streams()}
-                        : History{*repeats, changed};
+  return repeats_erasure(connection, record, order, timeout).map([](bool repeats) {
+    return History{repeats};
   });
 }
 
@@ -220,17 +230,9 @@ void begin_job(JobRecord& record, const Order& order, const History& history) {
   // The block may have been loaded or written while the hosts gathered.
   if (const Result<> allowed = check_may_follow(record, order); !allowed)
     return record.close(job::State::failed, 1, allowed.error().message);
-  if (!history.changed_input.empty()) {
-    return record.close(job::State::failed, 1,
-                        fmt::format("an input has changed since the checkpoint at step {} was made. Give "
-                                    "--resume to carry on with it, or "
-                                    "--fresh to start over. It is {}",
-                                    record.step, history.changed_input));
-  }
   const job::LastJob& last = record.last_job;
   // A run that ends before it has done anything must not lift a refusal.
-  const bool needs_resume =
-      !record.fresh && last.ranks != 0 && (history.input_waived || !continues(record, order));
+  const bool needs_resume = !record.fresh && last.ranks != 0 && !continues(record, order);
   if (record.fresh || !record.left_unrestorable()) record.beyond_recall = record.wrote_unrestored = false;
   const bool alike = last.command_digest == digest_of(order.command) ||
                      (last.ranks == order.ranks && same_program(last, order));
@@ -259,8 +261,7 @@ void begin_job(JobRecord& record, const Order& order, const History& history) {
   record.overwritten = still_held ? record.overwritten : took_over && record.block.now == Block::settled;
   plan_rewind(record);
   note_erasures(record, order, history.repeats_erasure);
-  const bool goes_on = record.last_job.ranks != 0 && record.has_checkpoint && !order.resume;
-  if (!goes_on || !Source::outlasts_run(record.input)) record.input = 0;
+  record.input = 0;
   record.surroundings = order.surroundings;
   record.last_job = {.command_digest = record.command_digest,
                      .program_digest = record.program_digest,

@@ -10,6 +10,7 @@ namespace fdsm::launch {
 struct BatchJob {
   std::uint64_t id = 0;  ///< Zero outside one.
   std::uint32_t requeues = 0;
+  std::string array_index;  ///< Empty outside a job array.
 };
 
 /// It is the same on every host.
@@ -18,11 +19,12 @@ struct Order {
   std::uint64_t program_digest = 0;
   std::uint32_t surroundings = 0;  ///< See digest_of_surroundings().
   std::string step;                ///< What srun or mpirun calls this start of the job. Empty if unknown.
-  std::string host_file;           ///< No input of the job's, whoever reads it.
-  std::vector<std::filesystem::path> compiled_modules;  ///< Inputs, whether or not they are seen to be read.
-  std::vector<int> inherited;  ///< See inherited_inputs(). Hosts may differ in these.
+  std::vector<int> inherited;      ///< See inherited_inputs(). Hosts may differ in these.
   std::uint32_t ranks = 0;
-  bool resume = false;
+  bool continues = false;  ///< The same job may go on from its checkpoint.
+  /// A systemd unit gives this command, again at each boot. It implies `continues`.
+  bool is_unit = false;
+  bool resume = false;  ///< Whatever job the block holds may go on.
   bool fresh = false;
   bool accept_loss = false;  ///< Implies `resume`.
   /// No lending. Lending makes a job that exchanges pages 1.4 to 3.4 times as fast. It is off because a
@@ -31,7 +33,8 @@ struct Order {
   bool strict = true;
   bool blank = false;  ///< This launcher has just formatted the whole cluster, so there is nothing to erase.
   BatchJob batch_job;
-  bool may_be_elsewhere = false;  ///< See Whereabouts. Hosts may differ in this.
+  /// Why the job must not start on a cluster that has had none: see Whereabouts. Hosts may differ in this.
+  std::string missing_work;
   std::uint32_t most_stalls = 10;
 };
 
@@ -45,6 +48,8 @@ struct Order {
 /// And the same surroundings, step and options, so that its launchers may work together.
 [[nodiscard]] bool is_same_run(const job::JobRecord& record, const Order& order);
 
+/// By --continue or --resume, as a systemd unit, or as the requeued batch job that began the record's.
+[[nodiscard]] bool asks_to_continue(const job::JobRecord& record, const Order& order);
 /// True with --fresh, unless a requeued script would erase its own progress.
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);
 /// Refuses to let a job build on the block's last one by accident.
@@ -57,8 +62,6 @@ void plan_rewind(job::JobRecord& record);
 /// What begin_job() needs beside the record.
 struct History {
   bool repeats_erasure = false;  ///< The batch job may have erased the block for the same command before.
-  std::string changed_input;     ///< A file from which the checkpoint was made, if the job goes on from that.
-  bool input_waived = false;     ///< An input may have changed, but --resume goes on regardless.
 };
 /// For a run whose job is about to begin.
 [[nodiscard]] job::Tried<History> look_back(Connection& connection, const job::JobRecord& record,

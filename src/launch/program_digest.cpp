@@ -1,13 +1,14 @@
 #include "launch/program_digest.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
 
-#include "launch/dependencies.h"
 #include "launch/process.h"
+#include "system/environment.h"
 
 namespace fdsm::launch {
 namespace {
@@ -56,24 +57,17 @@ std::uint64_t digest_of_program(const std::string& path, const std::vector<std::
   return digest | 1;
 }
 
-std::uint32_t digest_of_surroundings(const std::string& path, const std::vector<std::string>& command) {
-  const std::string folder = working_folder();
-  std::uint64_t digest = XXH3_64bits(folder.data(), folder.size());
-  for (const fs::path& file : own_dependencies(code_in(path, command), command).fixed)
-    digest = digest_of_file(file, digest);
-  return static_cast<std::uint32_t>(digest) | 1;
-}
-
-std::vector<fs::path> compiled_modules(const std::string& path, const std::vector<std::string>& command) {
-  return own_dependencies(code_in(path, command), command).compiled;
+std::uint32_t digest_of_surroundings(std::string_view array_index) {
+  const std::string words =
+      array_index.empty() ? working_folder() : fmt::format("{}\n{}", working_folder(), array_index);
+  return static_cast<std::uint32_t>(XXH3_64bits(words.data(), words.size())) | 1;
 }
 
 std::string working_folder() {
   static const std::string name = [] {
     std::error_code ignored;
-    const char* entered = std::getenv("PWD");
-    return entered != nullptr && fs::equivalent(entered, ".", ignored) ? entered
-                                                                       : fs::current_path(ignored).string();
+    const fs::path entered = environment_variable("PWD");
+    return (fs::equivalent(entered, ".", ignored) ? entered : fs::current_path(ignored)).string();
   }();
   return name;
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -14,13 +13,8 @@ namespace fdsm::launch {
 [[nodiscard]] std::uint64_t digest_of_program(const std::string& path,
                                               const std::vector<std::string>& command);
 
-/// Covers the working folder's name, the user's own shared libraries that those programs are linked with, and
-/// the Python modules that those scripts import from beside them or from $PYTHONPATH. Never zero.
-[[nodiscard]] std::uint32_t digest_of_surroundings(const std::string& path,
-                                                   const std::vector<std::string>& command);
-/// Those are left to InputWatch, since the job may build them by itself.
-[[nodiscard]] std::vector<std::filesystem::path> compiled_modules(const std::string& path,
-                                                                  const std::vector<std::string>& command);
+/// Covers the working folder's name, and the job's index if it is a member of a job array. Never zero.
+[[nodiscard]] std::uint32_t digest_of_surroundings(std::string_view array_index);
 /// By the name under which the user entered it, since hosts may resolve links differently. It stays
 /// as it was at the first call: ranks start in the same folder, whatever becomes of its name.
 [[nodiscard]] std::string working_folder();

@@ -9,6 +9,7 @@
 #include "launch/story.h"
 #include "launch/tally.h"
 #include "launch/time_split.h"
+#include "system/environment.h"
 #include "system/files.h"
 
 namespace fdsm::launch {
@@ -17,10 +18,9 @@ namespace {
 namespace fs = std::filesystem;
 
 Result<std::string> make_temporary_folder() {
-  const char* parent = std::getenv("TMPDIR");
+  const std::string_view parent = environment_variable("TMPDIR");
   // /tmp is often memory, where nothing survives a power cut and a large block does not fit.
-  std::string path =
-      fmt::format("{}/fdsm-XXXXXX", parent != nullptr && *parent != '\0' ? parent : "/var/tmp");
+  std::string path = fmt::format("{}/fdsm-XXXXXX", parent.empty() ? "/var/tmp" : parent);
   if (::mkdtemp(path.data()) == nullptr)
     return fail_errno("cannot make a folder like " + path + "; set TMPDIR or give --dir");
   return path;
@@ -74,11 +74,11 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   const bool alone = working_hosts(site.config).size() == 1;
   Order order = options.order;
   order.blank = alone && site.just_formatted;
-  order.may_be_elsewhere = !order.fresh && !order.resume && whereabouts.may_be_elsewhere(site);
-  if (options.site.slurm && site.just_formatted && site.host() == NodeId{} && !order.may_be_elsewhere &&
+  order.missing_work = whereabouts.missing_work(site);
+  if (options.site.slurm && site.just_formatted && site.host() == NodeId{} && order.missing_work.empty() &&
       (!options.quiet || order.batch_job.requeues != 0))
     say("these hosts had no cluster in {}, so the job starts from the beginning", site.folder.root.string());
-  if (!order.may_be_elsewhere) whereabouts.note_hosts(site);
+  const auto announcement = whereabouts.announce(site);
   Launcher launcher{**supervisor, order, whereabouts, options.limits, options.quiet};
   const auto ending = launcher.run();
   if (!ending) launcher.take_leave();
@@ -112,12 +112,12 @@ Result<> complete_from_slurm(RunOptions& options) {
 }
 
 /// systemd gives a unit's command again at each boot, also after a power cut and after the job has finished.
-Result<> refuse_fresh_in_unit(const RunOptions& options) {
-  const char* main_process = std::getenv("SYSTEMD_EXEC_PID");
-  if (!options.order.fresh || options.site.dir.empty() || options.site.durability == "memory" ||
-      main_process == nullptr || main_process != std::to_string(::getpid())) {
+Result<> complete_from_systemd(RunOptions& options) {
+  Order& order = options.order;
+  order.is_unit = environment_variable("SYSTEMD_EXEC_PID") == std::to_string(::getpid());
+  order.continues = order.continues || order.is_unit;
+  if (!order.is_unit || !order.fresh || options.site.dir.empty() || options.site.durability == "memory")
     return {};
-  }
   return fail(
       "--fresh in a systemd unit would erase the job's checkpoint at every restart and boot; leave it out, "
       "and "
@@ -131,7 +131,7 @@ Result<int> run_job(RunOptions options) {
   ignore_user_signals();
   if (!options.site.acts_for_host()) return 0;
   FDSM_TRY(complete_from_slurm(options));
-  FDSM_TRY(refuse_fresh_in_unit(options));
+  FDSM_TRY(complete_from_systemd(options));
   const auto path = find_program(options.order.command.front());
   if (!path) {
     fmt::print(stderr, "fdsm: {}\n", path.error().message);
@@ -139,10 +139,8 @@ Result<int> run_job(RunOptions options) {
   }
   const Program program{*path, options.order.command, options.order.ranks, options.label, !options.unbound};
   options.order.program_digest = digest_of_program(*path, options.order.command);
-  options.order.host_file = options.site.host_file;
   options.order.inherited = inherited_inputs();
-  options.order.compiled_modules = compiled_modules(*path, options.order.command);
-  options.order.surroundings = digest_of_surroundings(*path, options.order.command);
+  options.order.surroundings = digest_of_surroundings(options.order.batch_job.array_index);
   raise_file_limit();
   const Whereabouts whereabouts{options.site, options.order};
 

@@ -13,6 +13,7 @@
 #include "launch/story.h"
 #include "launch/this_host.h"
 #include "storage/store.h"
+#include "system/environment.h"
 #include "system/files.h"
 #include "system/parallel.h"
 
@@ -226,11 +227,12 @@ Result<> format_again_if_due(Site& site, const SiteOptions& options) {
 }
 
 Result<fs::path> default_key_file() {
-  const char* settings = std::getenv("XDG_CONFIG_HOME");
-  const char* home = std::getenv("HOME");
-  if (settings == nullptr && home == nullptr)
-    return fail("$HOME is not set, so name the cluster key with --key");
-  const fs::path folder = (settings != nullptr ? fs::path{settings} : fs::path{home} / ".config") / "fdsm";
+  // A relative path would put the secret in the working folder. The XDG specification has it ignored.
+  fs::path settings = environment_variable("XDG_CONFIG_HOME");
+  if (!settings.is_absolute()) settings = fs::path{environment_variable("HOME")} / ".config";
+  if (!settings.is_absolute())
+    return fail("$HOME is not set to a full path, so name the cluster key with --key");
+  const fs::path folder = settings / "fdsm";
   FDSM_TRY(make_private_folder(folder));
   return folder / "key";
 }

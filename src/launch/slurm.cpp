@@ -7,12 +7,14 @@
 #include <charconv>
 #include <cstring>
 
+#include "system/environment.h"
+
 namespace fdsm::launch::slurm {
 namespace {
 
 std::string_view first_set(std::initializer_list<const char*> names) {
   for (const char* name : names) {
-    if (const char* value = std::getenv(name)) return value;
+    if (const std::string_view value = environment_variable(name); !value.empty()) return value;
   }
   return "";
 }
@@ -55,7 +57,8 @@ Result<HostList> hosts(unsigned slots, std::size_t nodes_needed) {
 std::uint32_t tasks() { return number_at(first_set({"SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"})); }
 
 BatchJob batch_job() {
-  return {number_at(first_set({"SLURM_JOB_ID"})), number_at(first_set({"SLURM_RESTART_COUNT"}))};
+  return {number_at(first_set({"SLURM_JOB_ID"})), number_at(first_set({"SLURM_RESTART_COUNT"})),
+          std::string{first_set({"SLURM_ARRAY_TASK_ID"})}};
 }
 
 std::string step() { return fmt::format("{}.{}", first_set({"SLURM_JOB_ID"}), first_set({"SLURM_STEP_ID"})); }

@@ -1,116 +1,131 @@
 #include "launch/source.h"
 
+#include <linux/kcmp.h>
+#include <linux/magic.h>
 #include <poll.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/vfs.h>
 #include <xxhash.h>
 
-#include <random>
+#include <algorithm>
+#include <utility>
 
 #include "launch/descriptors.h"
 #include "launch/process.h"
-#include "system/clock.h"
 
 namespace fdsm::launch {
 namespace {
 
-std::uint32_t mark_of(std::string_view start, std::uint64_t size) {
-  return size == 0 ? Source::empty
-                   : static_cast<std::uint32_t>(XXH3_64bits_withSeed(start.data(), start.size(), size)) | 1;
+// For the writer of a short input to close it.
+constexpr int milliseconds_to_end = 200;
+// Of a file, beside its size.
+constexpr std::size_t most_marked = std::size_t{64} << 20;
+
+// The low bits of a mark that is a digest.
+constexpr std::uint32_t of_bytes = 1;
+constexpr std::uint32_t of_file = 2;
+
+struct stat status_of(int fd) {
+  struct stat status{};
+  ::fstat(fd, &status);
+  return status;
+}
+
+Fd duplicate(int fd) { return Fd{::fcntl(fd, F_DUPFD_CLOEXEC, STDERR_FILENO + 1)}; }
+
+/// A named pipe has no end, since anyone can open it at any time.
+bool has_ended(int fd) {
+  struct statfs system{};
+  pollfd end{.fd = fd};
+  return ::fstatfs(fd, &system) == 0 && system.f_type == PIPEFS_MAGIC &&
+         ::poll(&end, 1, bytes_waiting(fd) != 0 ? milliseconds_to_end : 0) > 0;
+}
+
+Result<Pipe> make_pipe_like(int fd) {
+  Result<Pipe> pipe = make_pipe();
+  if (pipe) ::fcntl(pipe->inlet.get(), F_SETPIPE_SZ, ::fcntl(fd, F_GETPIPE_SZ));
+  return pipe;
+}
+
+std::optional<std::string> copy_of_pipe(int fd) {
+  std::string bytes(bytes_waiting(fd), '\0');
+  if (bytes.empty()) return bytes;
+  const Result<Pipe> copy = make_pipe_like(fd);
+  if (!copy || ::tee(fd, copy->inlet.get(), bytes.size(), SPLICE_F_NONBLOCK) != std::ssize(bytes))
+    return std::nullopt;
+  for (std::size_t have = 0; have < bytes.size();) {
+    const ssize_t count = ::read(copy->outlet.get(), &bytes[have], bytes.size() - have);
+    if (count <= 0) return std::nullopt;
+    have += static_cast<std::size_t>(count);
+  }
+  return bytes;
+}
+
+InputMark mark_of(std::string_view bytes, std::uint64_t size, std::uint32_t kind) {
+  if (bytes.empty()) return InputMark::empty;
+  const auto digest = static_cast<std::uint32_t>(XXH3_64bits_withSeed(bytes.data(), bytes.size(), size));
+  return InputMark{(digest & ~of_file) | of_bytes | kind};
 }
 
 }  // namespace
 
-Source::Source(int fd) : fd_(fd), start_(offset_of(fd)) {
-  struct stat status{};
-  struct stat null{};
-  ::fstat(null_device(), &null);
-  // Reading a terminal from another process group would stop the rank.
-  if (::fstat(fd, &status) != 0 || ::isatty(fd) != 0) return;
+// A program that has had a file may ask for its size, and then read nothing from a pipe.
+bool can_stand_for(InputMark offered, InputMark had) {
+  return had != InputMark::unrepeatable && (offered == had || raw(offered) == (raw(had) | of_file));
+}
+
+bool is_of_file(InputMark mark) { return (raw(mark) & of_file) != 0; }
+
+Source::Source(int fd) : fd_(duplicate(fd)), start_(::lseek(fd, 0, SEEK_CUR)) {
+  const struct stat status = status_of(fd);
+  if (!fd_ || ::isatty(fd) != 0) return;
   if (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode)) {
     kind_ = Kind::stream;
-  } else if (S_ISREG(status.st_mode)) {
+    if (has_ended(fd)) copy_ = copy_of_pipe(fd);
+  } else if (S_ISREG(status.st_mode) || S_ISBLK(status.st_mode)) {
     kind_ = Kind::file;
-  } else if (status.st_rdev != null.st_rdev) {
+  } else if (status.st_rdev != status_of(null_device()).st_rdev) {
     kind_ = Kind::device;
   }
 }
 
-std::uint64_t Source::size() const {
-  struct stat status{};
-  if (kind_ != Kind::file || ::fstat(fd_, &status) != 0) return 0;
-  return static_cast<std::uint64_t>(std::max<off_t>(status.st_size - start_, 0));
-}
-
-std::uint64_t Source::sample() const { return size() > most_kept ? digest_of_pieces(fd_).value_or(0) : 0; }
-
-void Source::rewind(bool with_caller) {
-  if (kind_ == Kind::file && !callers_offset_.rewind(fd_, start_) && with_caller)
-    ::lseek(fd_, start_, SEEK_SET);
-}
-
-std::optional<std::uint32_t> Source::mark(Duration patience) {
-  if (kind_ == Kind::none) return empty;
-  if (kind_ == Kind::device) return mark_of("", 1);
-  if (kind_ == Kind::file) {
-    const std::uint64_t whole = size();
-    std::string bytes(std::min<std::uint64_t>(whole, most_kept), '\0');
-    const ssize_t count = read_unnoticed(fd_, bytes, start_);
-    return mark_of(bytes, count > 0 ? whole : 0);
+Fd Source::from_start(bool used) const {
+  if (kind_ == Kind::none) return duplicate(null_device());
+  if (kind_ == Kind::file && ::lseek(fd_.get(), 0, SEEK_CUR) != start_) {
+    Fd anew = reopen(fd_.get());
+    return anew && ::lseek(anew.get(), start_, SEEK_SET) == start_ ? std::move(anew) : Fd{};
   }
-  if (stream_mark_ || !is_ready(POLLIN)) return stream_mark_;
-  const bool ended = is_ready(POLLRDHUP, patience);
-  const std::string bytes = peek();
-  if (!ended || bytes.size() < bytes_waiting(fd_)) return stream_mark_ = (std::random_device{}() | 4) & ~1U;
-  whole_stream_ = bytes;
-  return stream_mark_ = mark_of(bytes, bytes.size());
+  if (kind_ != Kind::stream || !used) return duplicate(fd_.get());
+  if (!copy_) return {};
+  Result<Pipe> pipe = make_pipe_like(fd_.get());
+  const bool filled = pipe && ::write(pipe->inlet.get(), copy_->data(), copy_->size()) == std::ssize(*copy_);
+  return filled ? std::move(pipe->outlet) : Fd{};
 }
 
-bool Source::surely_is(const InputStart& expected) {
-  if (expected.says_nothing()) return true;
-  InputDigest found;
-  if (kind_ == Kind::stream) {
-    if (!mark(time_to_end) || !whole_stream_) return false;
-    found.add(std::string_view{*whole_stream_}.substr(0, expected.length));
-  } else if (kind_ == Kind::file) {
-    found.extend(fd_, start_, expected.length);
-  }
-  const std::uint64_t whole = whole_stream_ ? whole_stream_->size() : size();
-  return kind_ != Kind::device && (expected.sample == 0 || expected.sample == sample()) &&
-         expected.size.value_or(whole) == whole && expected.begins_as(found.so_far());
-}
-
-bool Source::is_ready(short events, Duration patience) const {
-  pollfd input{.fd = fd_, .events = events};
-  const timespec limit = to_timespec(patience);
-  return ::ppoll(&input, 1, &limit, nullptr) > 0;
-}
-
-std::string Source::peek() const {
-  std::string bytes(most_peeked, '\0');
-  ssize_t count = ::recv(fd_, bytes.data(), bytes.size(), MSG_PEEK | MSG_DONTWAIT);
-  if (count < 0 && errno == ENOTSOCK) {
-    const Result<Pipe> copy = make_pipe();
-    if (copy && ::tee(fd_, copy->inlet.get(), bytes.size(), SPLICE_F_NONBLOCK) > 0)
-      count = ::read(copy->outlet.get(), bytes.data(), bytes.size());
-  }
+InputMark Source::mark() const {
+  if (kind_ == Kind::none) return InputMark::empty;
+  if (kind_ == Kind::device) return InputMark::device;
+  if (kind_ == Kind::stream) return copy_ ? mark_of(*copy_, copy_->size(), 0) : InputMark::unrepeatable;
+  // A file with the size zero may have bytes all the same, as those of /proc do.
+  std::string bytes(std::clamp<std::uint64_t>(size(), page_size, most_marked), '\0');
+  const ssize_t count = ::pread(fd_.get(), bytes.data(), bytes.size(), start_);
   bytes.resize(static_cast<std::size_t>(std::max<ssize_t>(count, 0)));
-  return bytes;
+  return mark_of(bytes, size(), of_file);
 }
 
-std::uint64_t glance_at(int fd, Duration patience) {
-  Source source{fd};
-  if (source.kind() == Source::Kind::file && source.size() == 0) {
-    std::string bytes(Source::most_peeked, '\0');
-    const ssize_t count = ::pread(fd, bytes.data(), bytes.size(), source.start());
-    if (count > 0) return XXH3_64bits(bytes.data(), static_cast<std::size_t>(count));
+std::uint64_t Source::size() const {
+  if (kind_ != Kind::file) return 0;
+  return static_cast<std::uint64_t>(std::max<off_t>(status_of(fd_.get()).st_size - start_, 0));
+}
+
+bool Source::is_twin_of(const Source& other) const {
+  if (kind_ == Kind::stream && other.kind_ == Kind::stream) {
+    const struct stat one = status_of(fd_.get());
+    const struct stat two = status_of(other.fd_.get());
+    return one.st_dev == two.st_dev && one.st_ino == two.st_ino;
   }
-  if (fd == STDIN_FILENO) return 0;
-  if (source.kind() == Source::Kind::stream && !source.is_ready(POLLRDHUP, patience)) return 0;
-  const std::uint32_t mark = source.mark({}).value_or(0);
-  // A named pipe's bytes may be yet to come.
-  if (mark == Source::empty && !is_named_pipe(fd)) return mark;
-  return Source::outlasts_run(mark) ? mark + source.sample() : 0;
+  return ::syscall(SYS_kcmp, ::getpid(), ::getpid(), KCMP_FILE, fd_.get(), other.fd_.get()) == 0;
 }
 
 }  // namespace fdsm::launch

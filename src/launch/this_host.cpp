@@ -6,6 +6,7 @@
 #include <set>
 
 #include "launch/story.h"
+#include "system/environment.h"
 
 namespace fdsm::launch {
 namespace {
@@ -60,9 +61,9 @@ Result<NodeId> this_host(const ClusterConfig& config, const ClusterFolder& folde
                             names_of(hosts)));
   }
   // Names come first, so that hundreds of hosts do not each look all the others up.
-  const char* slurm_name = std::getenv("SLURMD_NODENAME");
+  const std::string slurm_name{environment_variable("SLURMD_NODENAME")};
   const std::string machine = boost::asio::ip::host_name();
-  std::vector<NodeId> found = called(slurm_name != nullptr ? slurm_name : machine);
+  std::vector<NodeId> found = called(slurm_name.empty() ? machine : slurm_name);
   if (found.empty()) found = those(hosts, [&](NodeId host) { return is_own_address(address_of(host)); });
   if (found.size() == 1) return found.front();
   if (found.empty()) {

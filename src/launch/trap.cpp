@@ -34,14 +34,11 @@ Result<Trap> Trap::like_file(std::uint64_t size) {
 }
 
 Result<Trap> Trap::like_pipe() {
-  return make_pipe().and_then(
-      [](Pipe pipe) { return in_pipe(std::move(pipe.outlet), std::move(pipe.inlet)); });
-}
-
-Result<Trap> Trap::in_pipe(Fd outlet, Fd inlet) {
-  if (!arm(inlet) || ::write(inlet.get(), "", 1) != 1) return fail_errno(failure);
-  ::fchmod(inlet.get(), job::stand_in_mode);
-  return Trap{std::move(outlet), std::move(inlet), false};
+  Result<Pipe> pipe = make_pipe();
+  FDSM_TRY(pipe);
+  if (!arm(pipe->inlet) || ::write(pipe->inlet.get(), "", 1) != 1) return fail_errno(failure);
+  ::fchmod(pipe->inlet.get(), job::stand_in_mode);
+  return Trap{std::move(pipe->outlet), std::move(pipe->inlet), false};
 }
 
 bool Trap::touched() const {

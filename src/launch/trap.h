@@ -15,8 +15,6 @@ class Trap {
   /// job/refused_inputs.h.
   [[nodiscard]] static Result<Trap> like_file(std::uint64_t size);
   [[nodiscard]] static Result<Trap> like_pipe();
-  /// In an empty pipe that a rank has already. The inlet is the wire.
-  [[nodiscard]] static Result<Trap> in_pipe(Fd outlet, Fd inlet);
 
   /// What the rank gets.
   [[nodiscard]] int bait() const { return bait_.get(); }

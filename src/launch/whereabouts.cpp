@@ -52,21 +52,33 @@ struct Visitors {
   [[nodiscard]] std::uint32_t tries_of(const BatchJob& job) const { return batch_job == job.id ? tries : 0; }
 };
 
+fs::path part_note(const Site& site) {
+  return site.folder.root / fmt::format("launcher-{}.job", raw(site.host()));
+}
+
 }  // namespace
 
-Whereabouts::Whereabouts(const SiteOptions& options, const Order& order) : order_(order) {
+void note_taking_part(const Site& site, bool so) {
+  so ? (void)write_private_file(part_note(site), "") : (void)::unlink(part_note(site).c_str());
+}
+
+bool has_taken_part(const Site& site) { return ::access(part_note(site).c_str(), F_OK) == 0; }
+
+Whereabouts::Whereabouts(const SiteOptions& options, const Order& order)
+    : order_(order), slurm_(options.slurm) {
   if (!options.many_hosts() || options.dir.empty()) return;
   if (const auto key = key_source(options)) place_ = fs::absolute(*key).parent_path();
   std::error_code unknown;
   if (const fs::path here = fs::current_path(unknown);
       !unknown && !place_.empty() && !suits_notes(place_) && suits_notes(here))
     place_ = here;
-  job_ = fmt::format("{:016x}", digest_of({std::to_string(digest_of(order.command)), working_folder()}));
+  job_ = fmt::format("{:016x}", digest_of({std::to_string(digest_of(order.command)),
+                                           working_folder() + order.batch_job.array_index}));
   name_ = plain_path(options.dir).filename();
 }
 
 void Whereabouts::note_hosts(const Site& site) const {
-  if (place_.empty() || site.host() != working_hosts(site.config).front()) return;
+  if (place_.empty()) return;
   if (site.config.durability == Durability::memory || is_shared(site)) return forget_hosts();
   (void)write_private_file(hosts_note(), fmt::format("{} {}\n{}", order_.batch_job.id,
                                                      founders_of(site.config), site.folder.root.string()));
@@ -76,32 +88,66 @@ void Whereabouts::forget_hosts() const {
   if (!place_.empty()) ::unlink(hosts_note().c_str());
 }
 
-Result<> Whereabouts::check_may_begin(const Site& site) const {
-  if (place_.empty() || order_.fresh) return {};
+std::optional<Whereabouts::Unfinished> Whereabouts::unfinished(const Site& site) const {
+  if (place_.empty() || order_.fresh) return std::nullopt;
   std::istringstream note{read_file(hosts_note()).value_or("")};
   std::uint64_t batch_job = 0;
-  std::string hosts;
-  std::string folder;
-  if (!std::getline(note >> batch_job >> hosts >> std::ws, folder, '\0') || hosts == founders_of(site.config))
-    return {};
+  Unfinished job;
+  if (!std::getline(note >> batch_job >> job.hosts >> std::ws, job.folder, '\0')) return std::nullopt;
   const bool requeued = order_.batch_job.requeues != 0 && batch_job == order_.batch_job.id;
-  if (!requeued && folder != site.folder.root) return {};
-  return fail(
-      fmt::format("this job was left unfinished in {} on other hosts, and would start over here. To resume "
-                  "it, ask for {}, or carry its checkpoint over. "
-                  "To start over, add --fresh, or remove {}",
-                  folder, hosts, hosts_note().string()));
+  return requeued || job.folder == site.folder.root ? std::optional{job} : std::nullopt;
 }
 
-bool Whereabouts::may_be_elsewhere(const Site& site) const {
-  const BatchJob& job = order_.batch_job;
-  if (place_.empty() || job.requeues == 0 || site.config.durability == Durability::memory || is_shared(site))
+Result<> Whereabouts::check_may_begin(const Site& site) const {
+  const std::optional<Unfinished> job = unfinished(site);
+  if (!job || job->hosts == founders_of(site.config)) return {};
+  return fail(
+      fmt::format("this job was left unfinished in {} on other hosts, and would start over here. To continue "
+                  "it, ask for {}, or carry its checkpoint over. To start over, add --fresh, or remove {}",
+                  job->folder, job->hosts, hosts_note().string()));
+}
+
+bool Whereabouts::may_be_unread(const Site& site) const {
+  if (place_.empty() || order_.fresh || order_.resume || site.config.durability == Durability::memory ||
+      is_shared(site))
     return false;
-  const Visitors visitors = Visitors::from(visitors_note());
-  const bool others_came =
-      visitors.hosts.size() > visitors.hosts.count(site.config.hosts[raw(site.host())].address);
-  return backing_of(place_).kind != Backing::Kind::network && !others_came &&
-         visitors.tries_of(job) < job.requeues;
+  const std::set<std::string> visitors = Visitors::from(visitors_note()).hosts;
+  return backing_of(place_).kind != Backing::Kind::network &&
+         visitors.size() == visitors.count(site.config.hosts[raw(site.host())].address);
+}
+
+std::string Whereabouts::missing_work(const Site& site) const {
+  const BatchJob& job = order_.batch_job;
+  // Elsewhere, a user who has removed the folders gives the plain command to start over.
+  if ((order_.continues || order_.resume || job.id != 0) && unfinished(site)) {
+    return "this job was left unfinished on the hosts' own disks, and these have none of its work. To "
+           "continue it, ask for those hosts, or carry its checkpoint over. To start over, give --fresh";
+  }
+  if (may_be_unread(site) && Visitors::from(visitors_note()).tries_of(job) < job.requeues) {
+    return "this batch job was requeued, and these hosts have none of its work, nor a folder in common with "
+           "its earlier hosts to ask. To continue it, ask for those hosts, or carry its checkpoint over. To "
+           "begin here, give --resume or --fresh";
+  }
+  return "";
+}
+
+bool Whereabouts::may_have_moved(const Site& site) const {
+  return slurm_ && order_.continues && order_.batch_job.requeues == 0 && !place_.empty() &&
+         working_hosts(site.config).size() > 1;
+}
+
+std::shared_ptr<void> Whereabouts::announce(const Site& site) const {
+  if (!may_have_moved(site) || site.host() != working_hosts(site.config).back()) return nullptr;
+  (void)write_private_file(announcement(site), "");
+  return {nullptr, [note = announcement(site)](void*) { ::unlink(note.c_str()); }};
+}
+
+std::string Whereabouts::doubt_when_gathered(const Site& site) const {
+  if (!may_have_moved(site) || !may_be_unread(site) || ::access(announcement(site).c_str(), F_OK) == 0)
+    return "";
+  return "these hosts have no job to continue, and share no folder that would tell of one on others. To "
+         "continue one, ask for those hosts, or carry its checkpoint over. To begin here, leave out "
+         "--continue";
 }
 
 void Whereabouts::note_visit(const Site& site) const {
@@ -150,6 +196,10 @@ std::string Whereabouts::last_leave(const Site& site) const {
 
 fs::path Whereabouts::hosts_note() const {
   return place_ / fmt::format(".fdsm-unfinished-{:016x}", digest_of({job_, name_}));
+}
+
+fs::path Whereabouts::announcement(const Site& site) const {
+  return place_ / fmt::format(".fdsm-starting-{:016x}", site.config.id);
 }
 
 fs::path Whereabouts::leave_note(const Site& site) const {

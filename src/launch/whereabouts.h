@@ -12,14 +12,19 @@ class Whereabouts {
  public:
   Whereabouts(const SiteOptions& options, const Order& order);
 
-  /// The job's work is about to be on these hosts.
+  /// The job's work is on these hosts from now on.
   void note_hosts(const Site& site) const;
   /// There is nothing to resume.
   void forget_hosts() const;
   /// For a blank folder: refuses to begin anew a job that was left unfinished on other hosts.
   [[nodiscard]] Result<> check_may_begin(const Site& site) const;
-  /// Whether a requeued job may have left work on other hosts whose notes this one cannot see.
-  [[nodiscard]] bool may_be_elsewhere(const Site& site) const;
+  /// Why a job must not start from the beginning here, if the cluster turns out to have had none: its work
+  /// was on these hosts' disks, or may be on others whose notes this host cannot see. Empty if it may.
+  [[nodiscard]] std::string missing_work(const Site& site) const;
+  /// Before this host joins a run. The note lasts as long as the result does.
+  [[nodiscard]] std::shared_ptr<void> announce(const Site& site) const;
+  /// As missing_work(), for what shows only once all hosts have been announced.
+  [[nodiscard]] std::string doubt_when_gathered(const Site& site) const;
   /// The job runs. Such notes show later whether hosts share their folder, and which tries have been here.
   void note_visit(const Site& site) const;
 
@@ -41,15 +46,32 @@ class Whereabouts {
   [[nodiscard]] std::string last_leave(const Site& site) const;
 
  private:
+  struct Unfinished {
+    std::string hosts;
+    std::string folder;
+  };
+  /// What the notes say of this job.
+  [[nodiscard]] std::optional<Unfinished> unfinished(const Site& site) const;
+  /// The cluster is on the hosts' own disks, and nothing shows that other hosts have written where we read.
+  [[nodiscard]] bool may_be_unread(const Site& site) const;
+  /// Slurm has chosen the hosts for a job that is to go on.
+  [[nodiscard]] bool may_have_moved(const Site& site) const;
+
+  [[nodiscard]] std::filesystem::path announcement(const Site& site) const;
   [[nodiscard]] std::filesystem::path hosts_note() const;
   [[nodiscard]] std::filesystem::path visitors_note() const { return place_ / ".fdsm-visitors"; }
   [[nodiscard]] std::filesystem::path end_note(const Site& site) const;
   [[nodiscard]] std::filesystem::path leave_note(const Site& site) const;
 
   const Order& order_;
+  bool slurm_;
   std::filesystem::path place_;  ///< Empty if no notes are kept.
   std::string job_;
   std::string name_;  ///< Of the cluster's folder.
 };
+
+/// This host's own folder says whether it has been part of a job that the plain command cannot follow.
+void note_taking_part(const Site& site, bool so);
+[[nodiscard]] bool has_taken_part(const Site& site);
 
 }  // namespace fdsm::launch

@@ -27,7 +27,9 @@ class Orders : public testing::Test {
     const Result<> allowed = check_may_follow(record, order);
     return allowed ? "none" : allowed.error().message;
   }
-  static Order plain() { return {.command = {"model", "a b"}, .program_digest = 1, .ranks = 4}; }
+  static Order plain() {
+    return {.command = {"model", "a b"}, .program_digest = 1, .surroundings = 1, .ranks = 4};
+  }
   template <class T>
   static Order with(T Order::* field, std::type_identity_t<T> value, Order order = plain()) {
     order.*field = std::move(value);
@@ -41,16 +43,17 @@ class Orders : public testing::Test {
   bool erased = false;
 };
 
-TEST_F(Orders, OnlyTheSameUnfinishedJobResumesUnasked) {
+TEST_F(Orders, OnlyTheSameUnfinishedJobContinuesAndOnlyWhenAsked) {
   run(plain(), State::failed);
-  EXPECT_EQ(refusal(plain()), "none");
+  EXPECT_TRUE(refusal(plain()).starts_with("this cluster's job has stopped at step 20"));
+  EXPECT_EQ(refusal(with(&Order::continues, true)), "none");
   EXPECT_EQ(describe_start(record, plain()), "resuming from the checkpoint of step 20");
   for (const Order& other : {with(&Order::command, {"model", "a", "b"}), with(&Order::ranks, 5),
-                             with(&Order::program_digest, 3)}) {
-    EXPECT_NE(refusal(other), "none");
+                             with(&Order::program_digest, 3), with(&Order::surroundings, 3)}) {
+    EXPECT_NE(refusal(with(&Order::continues, true, other)), "none");
     EXPECT_EQ(refusal(with(&Order::resume, true, other)), "none");
   }
-  run(plain(), State::finished);
+  run(with(&Order::continues, true), State::finished);
   EXPECT_TRUE(refusal(plain()).starts_with("this cluster's job has finished"));
 }
 

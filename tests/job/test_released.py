@@ -98,14 +98,15 @@ class Released(UserTest):
 
     def test_a_job_that_was_given_up_does_not_undo_a_later_write_unasked(self):
         job = self.start_written("given-up")
-        self.assertIn("its restore would undo that", job()[1])
+        self.assertIn("restore would undo that", job("--continue")[1])
         self.assertTrue(self.has_the_byte())
         status, output = job("--resume")
         self.assertEqual(status, 0, output)
         self.assertIn("begins at step 1", output)
 
     def test_nor_does_one_that_had_only_failed(self):
-        self.start_written("failed")()
-        kept = self.has_the_byte()
-        with known_issue("write-under-release-undone"):
-            self.assertTrue(kept)
+        job = self.start_written("failed")
+        for options in (), ("--continue",):
+            self.assertIn("Add --resume", job(*options)[1])
+        self.assertTrue(self.has_the_byte())
+        self.assertIn("begins at step 1", job("--resume")[1])

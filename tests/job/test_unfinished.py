@@ -35,7 +35,7 @@ class Unfinished(UserTest):
 
     def command(self, code, *options: Argument, ranks=1):
         program = [sys.executable, "-c", PREAMBLE + code]
-        return [FDSM, "run", "-n", ranks, "--dir", self.dir, *options, "--", *program]
+        return [FDSM, "run", "-n", ranks, "--dir", self.dir, *(options or ["--continue"]), "--", *program]
 
     def job(self, code, *options: Argument, ranks=1):
         return attempt(*self.command(code, *options, ranks=ranks), cwd=self.folder)
@@ -147,45 +147,18 @@ print("total %d" % words[0])
     def test_a_changed_job_needs_resume_until_it_has_restored(self):
         code = """
 if os.path.exists('broken'): sys.exit(4)
-open('input').read()
 if block.restore() == 0: block.checkpoint(1)
 sys.exit(3)
 """
-        (self.folder / "input").write_text("old")
         self.assertEqual(self.job(code)[0], 3)
-        (self.folder / "input").write_text("new")
-        for changed, refusal in (code, "an input has changed"), (code + "pass", "another job"):
-            with self.subTest(refusal=refusal):
-                self.assert_refused(self.job(changed), refusal)
-                (self.folder / "broken").touch()
-                self.assertEqual(self.job(changed, "--resume")[0], 4)
-                (self.folder / "broken").unlink()
-                self.assert_refused(self.job(changed), "needed --resume")
-                self.assertEqual(self.job(changed, "--resume")[0], 3)
-                self.assertEqual(self.job(changed)[0], 3)
-
-    def test_so_does_a_job_whose_standard_input_has_changed(self):
-        code = """
-if os.path.exists('broken'): sys.exit(4)
-sys.stdin.read()
-if block.restore() == 0: block.checkpoint(1)
-sys.exit(3)
-"""
-
-        def job(source: str, *options: Argument) -> tuple[int, str]:
-            redirect = ["sh", "-c", f'exec "$@" < ../{source}', "sh"]
-            return attempt(*redirect, *self.command(code, *options), cwd=self.folder / "work")
-
-        (self.folder / "work").mkdir()
-        for name in "old", "new":
-            (self.folder / name).write_text(name)
-        self.assertEqual(job("old")[0], 3)
-        self.assert_refused(job("new"), "the one that the job began with")
-        (self.folder / "work" / "broken").touch()
-        self.assertEqual(job("new", "--resume")[0], 4)
-        (self.folder / "work" / "broken").unlink()
-        self.assert_refused(job("new"), "needed --resume")
-        self.assertEqual(job("new", "--resume")[0], 3)
+        changed = code + "pass"
+        self.assert_refused(self.job(changed), "another job")
+        (self.folder / "broken").touch()
+        self.assertEqual(self.job(changed, "--resume")[0], 4)
+        (self.folder / "broken").unlink()
+        self.assert_refused(self.job(changed), "needed --resume")
+        self.assertEqual(self.job(changed, "--resume")[0], 3)
+        self.assertEqual(self.job(changed)[0], 3)
 
     def test_a_resume_that_fails_at_once_does_not_lift_a_refusal(self):
         code = "if os.path.exists('tried'): sys.exit(4)\nblock.fetch_add(0, 1)\nonce()\ndie()"

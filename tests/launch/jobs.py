@@ -12,6 +12,8 @@ from user import BUILD, FDSM, Argument, Background, UserTest, attempt, own_subne
 
 STEPPER = BUILD / "bin" / "test-stepper"
 SMALL: list[Argument] = ["--size", "16M"]
+# Runs the command that follows as systemd runs a unit's.
+AS_UNIT = "sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"
 
 
 def eventually(condition: Callable[[], object], what: str) -> None:
@@ -54,22 +56,6 @@ def steps(word: str, output: str) -> list[int]:
 
 def from_outside(folder: Path, what: str, node: int = 0) -> str:
     return run(STEPPER, what, env={**os.environ, "FDSM_SOCKET": str(socket_of(folder, node))}).strip()
-
-
-def await_end_of_start(launcher: Background) -> None:
-    """Until it has listed the files that were read."""
-
-    def watches() -> bool:
-        for about in Path(f"/proc/{launcher.process.pid}/fdinfo").iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                # An inherited pipe is watched to the end, but for reads alone, which is the mask 1.
-                if re.search("^inotify .* mask:(?!1 )", about.read_text(), re.MULTILINE):
-                    return True
-        return False
-
-    launcher.await_line("passed")
-    eventually(lambda: not watches(), "the launcher had stopped watching folders")
-    time.sleep(0.05)  # Files are dated by a clock that lags by a tick.
 
 
 class JobTest(UserTest):

@@ -105,7 +105,7 @@ class Founding(HostsTest):
             host.process.terminate()
         passed = max(steps("passed", "".join(host.finish()[1] for host in hosts)))
         self.host_file.write_text(f"{self.prefix}[1-2]\n")
-        resumed = self.finish(*[self.launch(host, 2, "--give-up-after", "30s") for host in range(2)])
+        resumed = self.finish(*[self.launch(i, 2, "--continue", "--give-up-after", "30s") for i in range(2)])
         self.assertGreaterEqual(steps("begins", resumed)[0], passed)
 
     def test_an_empty_name_is_no_temporary_folder(self) -> None:

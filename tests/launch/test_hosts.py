@@ -57,7 +57,7 @@ class Hosts(HostsTest):
         self.await_restart(hosts[4])
         self.assertIn(f"host {self.prefix}1 was lost", self.finish(*hosts[1:]))
 
-    def test_the_same_command_resumes_after_every_host_was_killed(self) -> None:
+    def test_the_job_continues_after_every_host_was_killed(self) -> None:
         self.list_hosts(3)
         hosts = [self.launch(host, 3) for host in range(3)]
         hosts[0].await_line("passed")
@@ -65,7 +65,7 @@ class Hosts(HostsTest):
             host.process.kill()
         eventually(lambda: not self.survivors(), "all hosts had stopped")
         passed = max(steps("passed", hosts[0].finish()[1]))
-        hosts = [self.launch(host, 3) for host in range(3)]
+        hosts = [self.launch(host, 3, "--continue") for host in range(3)]
         hosts[0].await_line("passed")
         self.assertGreaterEqual(steps("begins", self.finish(*hosts))[0], passed)
 

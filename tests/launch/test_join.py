@@ -1,7 +1,9 @@
 """`fdsm join`: ranks that mpirun or srun starts form one job, on a cluster that stays up."""
 
 import os
+import re
 import signal
+import sys
 import unittest
 
 import numpy
@@ -33,7 +35,9 @@ class Join(HostsTest):
         for task in tasks:
             task.process.kill()
         passed = max(steps("passed", tasks[0].finish()[1]))
-        output = self.finish(*self.tasks([0, 0, 1, 1, 2, 2]))
+        for status, output in (task.finish() for task in self.tasks([0, 0, 1, 1, 2, 2])):
+            self.assertEqual((status, "Add --continue" in output), (1, True), output)
+        output = self.finish(*self.tasks([0, 0, 1, 1, 2, 2], "--continue"))
         self.assertIn("resuming from the checkpoint", output)
         self.assertGreaterEqual(steps("begins", output)[0], passed)
 
@@ -41,6 +45,32 @@ class Join(HostsTest):
             self.assertEqual(status, 1, output)
             self.assertIn("job has finished", output)
         self.assertEqual(steps("begins", self.finish(*self.tasks([1, 2], "--fresh"))), [0])
+
+    def test_ranks_of_launches_that_overlap_do_not_mix(self) -> None:
+        self.enterContext(cluster(self.dir, 5))
+        # As Hydra's proxy does, it makes the socket, and has mpiexec's address among its arguments.
+        proxy = "import os, socket, subprocess, sys; _, end = socket.socketpair(); fd = end.fileno()\n"
+        proxy += "os.environ['PMI_FD'] = str(fd); exit(subprocess.call(sys.argv[3:], pass_fds=[fd]))"
+        hydra = "env", "PMI_RANK=R", "PMI_SIZE=2", "MPI_LOCALRANKID=R"
+        srun = "env", "SLURM_PROCID=R", "SLURM_STEP_NUM_TASKS=2", "SLURM_STEP_ID=0", "SLURM_JOB_ID=L"
+        for launcher in [
+            (*hydra, "OWN=R", sys.executable, "-c", proxy, "--control-port", "head:400L"),
+            (*hydra, "MEMBER=L"),
+            (*hydra, "OWN=R", "FDSM_LAUNCH=L"),
+            srun,
+            (*srun, "PMI_RANK=R", "PMI_SIZE=2"),
+        ]:
+
+            def start(launch, rank, patience, launcher=launcher):
+                words = (re.sub("(?<=[=0])L$", launch, re.sub("=R$", f"={rank}", word)) for word in launcher)
+                options = "--dir", self.dir, "--fresh", "--give-up-after", patience
+                return self.enterContext(Background(*words, FDSM, "join", *options, "--", "echo", "ran"))
+
+            with self.subTest(launcher):
+                ends = [task.finish() for task in (start("1", 0, "1s"), start("2", 1, "1s"))]
+                self.assertEqual([status for status, _ in ends], [1, 1], ends)
+                ends = [task.finish() for task in (start("3", 0, "60s"), start("3", 1, "60s"))]
+                self.assertEqual([status for status, _ in ends], [0, 0], ends)
 
     def test_under_nohup_a_hang_up_does_not_fail_the_job(self) -> None:
         self.enterContext(cluster(self.dir, 5))
@@ -71,7 +101,8 @@ class Join(HostsTest):
             os.kill(pid, signal.SIGKILL)
         self.assertNotIn(0, [task.finish()[0] for task in tasks])
         run(FDSM, "cluster", "up", "--dir", self.dir)
-        self.assertGreaterEqual(steps("begins", self.finish(*self.tasks([0] * 5, program=program)))[0], 10)
+        output = self.finish(*self.tasks([0] * 5, "--continue", program=program))
+        self.assertGreaterEqual(steps("begins", output)[0], 10)
 
     def test_a_rank_that_is_lost_ends_the_others(self) -> None:
         self.shared = True
@@ -138,7 +169,7 @@ class Mpi(JobTest):
         mpirun = os.environ["MPIEXEC"], "--allow-run-as-root", "--oversubscribe", "--bind-to", "none"
         mpirun += "--mca", "btl", "self,vader", "--mca", "mpi_yield_when_idle", "1", "-n", "3"
         example = BUILD / "bin" / "example-mpi-heat", 2005, self.folder / "heat"
-        command = *mpirun, FDSM, "join", "--dir", self.dir, "--", *example
+        command = *mpirun, FDSM, "join", "--dir", self.dir, "--continue", "--", *example
         self.enterContext(cluster(self.dir, 5))
         with Background(*command) as job:
             job.await_line("passed 20")

@@ -150,7 +150,7 @@ class Restarts(JobTest):
         self.finish(job)
 
     def test_a_program_that_uses_the_block_before_it_restores_survives_too(self) -> None:
-        command = *self.command(5, "--lending"), STEPPER, self.stop_file, "early"
+        command = *self.command(5, "--lending", "--continue"), STEPPER, self.stop_file, "early"
         with Background(*command) as job:
             for node in 1, 3:
                 for _ in range(10):

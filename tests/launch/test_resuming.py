@@ -4,11 +4,72 @@ import os
 import signal
 import unittest
 
-from jobs import STEPPER, HostsTest, from_outside, rank_pid, steps
-from user import FDSM, Background, cluster, run
+from jobs import AS_UNIT, STEPPER, HostsTest, eventually, from_outside, rank_pid, steps
+from user import FDSM, Background, attempt, cluster, run
 
 
 class Resuming(HostsTest):
+    def stop_after_a_checkpoint(self, *words, options=()) -> int:
+        with Background(*words, *self.command(2, *options), STEPPER, self.stop_file) as job:
+            job.await_line("passed")
+            job.process.terminate()
+            return max(steps("passed", job.finish()[1]))
+
+    def assert_refused(self, why, *words, options=()) -> None:
+        self.stop_file.touch()
+        self.assertNotIn("begins", self.assert_fails(1, why, *words, *self.command(2, *options), STEPPER,
+                                                     self.stop_file))
+
+    def assert_goes_on(self, passed, *words, options=()) -> None:
+        self.stop_file.touch()
+        output = run(*words, *self.command(2, *options), STEPPER, self.stop_file)
+        self.assertGreaterEqual(steps("begins", output)[0], passed)
+
+    def test_a_stopped_job_goes_on_only_when_asked(self) -> None:
+        passed = self.stop_after_a_checkpoint(options=["--continue"])
+        for option in "--continue", "--fresh":
+            self.assert_refused(option)
+        self.assert_goes_on(passed, options=["--continue"])
+        self.assert_refused("job has finished", options=["--continue"])
+
+    def test_so_does_one_whose_hosts_have_all_lost_power(self) -> None:
+        self.list_hosts(5)
+        hosts = [self.launch(host, 2) for host in range(5)]
+        hosts[0].await_line("passed")
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            for host in hosts:
+                host.process.send_signal(number)
+        eventually(lambda: not self.survivors(), "the nodes had gone")
+        self.stop_file.touch()
+        for status, output in [host.finish() for host in [self.launch(host, 2) for host in range(5)]]:
+            self.assertEqual((status, "--continue" in output, "begins" in output), (1, True, False), output)
+        self.assertIn("resuming", self.finish(*[self.launch(host, 2, "--continue") for host in range(5)]))
+
+    def test_a_systemd_unit_asks_but_not_a_script_that_it_runs(self) -> None:
+        passed = self.stop_after_a_checkpoint(*AS_UNIT)
+        self.assert_refused("--continue", *AS_UNIT, "timeout", "60")
+        self.assert_goes_on(passed, *AS_UNIT)
+
+    def test_a_requeue_asks_once_and_only_for_that_batch_jobs_own_work(self) -> None:
+        def batch_job(number, requeues):
+            return "env", f"SLURM_JOB_ID={number}", f"SLURM_RESTART_COUNT={requeues}"
+
+        self.stop_after_a_checkpoint(*batch_job(7, 0))
+        self.assert_refused("--continue", *batch_job(7, 0))
+        self.assert_refused("--continue", *batch_job(8, 1))
+        self.stop_file.unlink()
+        passed = self.stop_after_a_checkpoint(*batch_job(7, 1))
+        self.assert_refused("--continue", *batch_job(7, 1))
+        self.assert_goes_on(passed, *batch_job(7, 3))
+
+    def test_a_member_of_a_job_array_continues_no_other_members_job(self) -> None:
+        passed = self.stop_after_a_checkpoint("env", "SLURM_ARRAY_TASK_ID=1")
+        self.assert_refused("job array", "env", "SLURM_ARRAY_TASK_ID=2", options=["--continue"])
+        self.assert_goes_on(passed, "env", "SLURM_ARRAY_TASK_ID=1", options=["--continue"])
+
+    def test_a_job_that_left_nothing_behind_starts_again_unasked(self) -> None:
+        self.assertEqual([attempt(*self.command(1), "sh", "-c", "exit 3")[0] for _ in range(2)], [3, 3])
+
     def test_a_finished_job_needs_resume_or_fresh(self) -> None:
         last = steps("ends", self.finish(self.start_stepper(2)))[0]
         self.assert_fails(1, "job has finished", *self.command(2), STEPPER, self.stop_file)
@@ -28,7 +89,7 @@ class Resuming(HostsTest):
         with cluster(self.dir):
             self.assertEqual(from_outside(self.dir, "poke"), "written")
         self.stop_file.touch()
-        self.assert_fails(1, "its restore would undo that", *self.command(2), *program)
+        self.assert_fails(1, "its restore would undo that", *self.command(2, "--continue"), *program)
 
     def test_a_rebuilt_program_neither_restarts_nor_resumes_unasked(self) -> None:
         model = self.folder / "model"
@@ -41,7 +102,8 @@ class Resuming(HostsTest):
             status, output = job.finish()
         self.assertEqual(status, 1, output)
         self.assertIn("the program has changed", output)
-        self.assert_fails(1, "the program has changed", *self.command(2), "env", model, self.stop_file)
+        again = *self.command(2, "--continue"), "env", model, self.stop_file
+        self.assert_fails(1, "the program has changed", *again)
         with Background(*self.command(2, "--resume"), model, self.stop_file) as job:
             resumed = self.finish(job)
         self.assertGreaterEqual(steps("begins", resumed)[0], max(steps("passed", output)))

@@ -23,7 +23,7 @@ class Retired(HostsTest):
         for host in hosts:
             host.finish()
         run(FDSM, "cluster", "retire", 5, "--dir", self.dir)
-        hosts = [self.launch(host, 2, "--give-up-after", "60s") for host in range(6)]
+        hosts = [self.launch(host, 2, "--continue", "--give-up-after", "60s") for host in range(6)]
         hosts[0].await_line("passed")
         self.assertIn("is retired", hosts[5].finish()[1])
         self.assertIn("resuming", self.finish(*hosts[:5]))

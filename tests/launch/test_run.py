@@ -36,7 +36,7 @@ class Run(JobTest):
             self.assert_fails(1, words, *self.command(2, *options), "true")
         self.assertFalse(self.dir.exists())
 
-    def test_signals_reach_the_ranks_and_the_same_command_resumes(self) -> None:
+    def test_signals_reach_the_ranks_and_the_job_continues(self) -> None:
         script = 'trap "echo got USR1" USR1; trap "echo got TERM; exit" TERM; echo ready'
         script += "; while :; do sleep 0.05; done"
         with Background(FDSM, "run", "-n", 1, *SMALL, "--", "sh", "-c", script) as job:
@@ -51,7 +51,7 @@ class Run(JobTest):
         first.process.send_signal(signal.SIGINT)
         status, output = first.finish()
         self.assertEqual(status, 130, output)
-        resumed = self.finish(self.start_stepper(6))
+        resumed = self.finish(self.start_stepper(6, "--continue"))
         self.assertGreaterEqual(steps("begins", resumed)[0], max(steps("passed", output)))
         self.assertRegex(resumed, r"finished in .* 6 ranks, 0 restarts; [1-9]\d* faults.* [1-9]\d* saves")
 
@@ -99,7 +99,7 @@ class Run(JobTest):
         job.process.kill()
         passed = max(steps("passed", job.finish()[1]))
         self.assertEqual(from_outside(self.dir, "poke"), "refused")
-        self.assertGreaterEqual(steps("begins", self.finish(self.start_stepper(2)))[0], passed)
+        self.assertGreaterEqual(steps("begins", self.finish(self.start_stepper(2, "--continue")))[0], passed)
         self.assertEqual(from_outside(self.dir, "poke"), "written")
 
     def test_a_block_in_memory_is_not_passed_off_as_resumed(self) -> None:

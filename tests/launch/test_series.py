@@ -1,7 +1,7 @@
 """A series of different jobs on the same hosts, with a fault at some moment of each.
 
-Whatever the moment, status 0 means the right answer and a finished job, any other status has a cause, and the
-same command then ends the job. A seed fixes the faults but not what they interrupt, so ctest has it only with
+Whatever the moment, status 0 means the right answer and a finished job, any other status has a cause, and
+--continue then ends the job. A seed fixes the faults but not what they interrupt, so ctest has it only with
 `-C Faults`. SERIES_SEEDS=1-50 tries more seeds.
 """
 
@@ -103,7 +103,7 @@ class Series(HostsTest):
         finished = self.judge(work, amount, tasks)
         if verb == "join":
             self.bring_up(HOSTS)
-        again = self.start(work, amount, verb)
+        again = self.start(work, amount, verb, "--continue")
         self.assertTrue(self.judge(work, amount, again), self.story)
         if finished:
             self.assertNotIn(0, [task.finish()[0] for task in again], self.story)

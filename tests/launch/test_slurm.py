@@ -75,7 +75,7 @@ class Slurm(JobTest):
         self.assertIn("0 restarts", self.finish(job))
 
     def test_a_requeued_script_with_fresh_keeps_its_progress(self) -> None:
-        line, tasks = LINE.replace("--slurm", "--slurm --fresh"), dict.fromkeys([1, 2, 3], 1)
+        line, tasks = LINE.replace("--continue", "--fresh"), dict.fromkeys([1, 2, 3], 1)
         first = self.reach_time_limit(self.submit(tasks, line, SLURM_JOB_ID="7"))
         again = self.reach_time_limit(self.submit(tasks, line, SLURM_JOB_ID="7", SLURM_RESTART_COUNT="1"))
         self.assertIn("resuming", again)
@@ -96,6 +96,31 @@ class Slurm(JobTest):
         os.kill(steps(f"{self.prefix}3 has pid", again.output)[0], signal.SIGKILL)
         self.await_restart(again)
         self.assertNotEqual(steps("begins", self.finish(again))[0], 0)
+
+    def submit_script(self, job: int, *options: str, **variables: str) -> Background:
+        line = f"bash {SOURCE}/examples/launch/survive.sbatch {' '.join(options)} 2 ./model"
+        slurm = {"SLURM_SUBMIT_DIR": str(self.folder), "FDSM_SIZE": "16M", "SLURM_JOB_ID": str(job)}
+        return self.submit({1: 1, 2: 1}, line, **slurm, **variables)
+
+    def first_step(self, job: Background) -> int:
+        """The job then reaches its time limit."""
+        job.await_line("passed")
+        for task in steps("has pid", job.output):
+            os.kill(task, signal.SIGTERM)
+        return steps("begins", job.finish()[1])[0]
+
+    def test_the_members_of_an_array_are_jobs_of_their_own_unless_they_are_a_chain(self) -> None:
+        for options, goes_on in ((), [False, False, True]), (("--chain",), [False, True, True]):
+            members = (self.submit_script(7 + i, *options, SLURM_ARRAY_TASK_ID="121"[i]) for i in range(3))
+            self.assertEqual([self.first_step(member) != 0 for member in members], goes_on)
+
+    def test_the_script_does_not_continue_with_another_environment_unasked(self) -> None:
+        self.first_step(self.submit_script(7, MEMBER="1", SSH_CLIENT="one login"))
+        self.assertNotEqual(self.first_step(self.submit_script(8, MEMBER="1", SSH_CLIENT="another")), 0)
+        self.stop_file.touch()
+        status, output = self.submit_script(9, MEMBER="2").finish()
+        self.assertEqual((status, "another environment" in output), (1, True), output)
+        self.assertIn("resuming", self.finish(self.submit_script(10, "--continue", MEMBER="2")))
 
     def test_without_a_folder_to_resume_from_nothing_starts(self) -> None:
         status, output = self.submit({1: 1}, LINE.replace("--dir run1", "")).finish()

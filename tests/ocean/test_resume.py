@@ -15,7 +15,7 @@ INTERRUPTED_AFTER = 3
 class Resume(OceanTest):
     def start_and_run_a_while(self, sync: str) -> subprocess.Popen[str]:
         self.cluster = self.folder / "cluster"
-        self.command = (FDSM, "run", "-n", "5", "--dir", str(self.cluster),
+        self.command = (FDSM, "run", "-n", "5", "--dir", str(self.cluster), "--continue",
                         "--", OCEAN, *LONG, "--verbose", "--sync", sync)
         job = self.enterContext(subprocess.Popen(self.command, stdout=subprocess.PIPE, text=True))
         self.addCleanup(job.terminate)
@@ -35,7 +35,7 @@ class Resume(OceanTest):
         self.assert_serial_digest(result, LONG)
         self.assertIn(int(figures(result)["resumed_from"]), range(INTERRUPTED_AFTER, STEPS))
 
-    def test_the_whole_cluster_is_killed_and_the_same_command_resumes(self) -> None:
+    def test_the_whole_cluster_is_killed_and_the_job_continues(self) -> None:
         job = self.start_and_run_a_while("barrier")
         pids = self.pids("node-*/pid", "rank-*.pid")
         self.assertEqual(len(pids), 10)
