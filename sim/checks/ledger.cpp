@@ -23,7 +23,6 @@ std::uint64_t Ledger::issue(const Actor& actor, Address address, bool stored) {
 
 std::uint64_t Ledger::store(const Actor& actor, Address address) {
   const std::uint64_t value = issue(actor, address, true);
-  pages_[address.page] = {value, true};
   applied(actor, value);
   return value;
 }
@@ -56,27 +55,22 @@ void Ledger::acknowledged(std::uint64_t value) {
   if (word.strays.erase(value) != 0) word.possible.insert(value);
 }
 
-void Ledger::acknowledged_at_owner(std::uint64_t value) {
-  acknowledged(value);
-  Exposure& page = pages_[changes_[value].address.page];
-  if (current(changes_[value]) && page.last_store <= value) page.may_be_marked = false;
-}
-
 std::uint64_t Ledger::least(const Actor& actor, const Word& word) const {
   const auto made = word.made.find(actor.attempt);
   return std::max({word.acknowledged, word.seen, made == word.made.end() ? 0 : made->second});
 }
 
 Ledger::Glance Ledger::begin_read(const Actor& actor, PageId page) const {
-  const auto exposure = pages_.find(page);
-  Glance glance{page, upheavals_, exposure != pages_.end() && exposure->second.may_be_marked};
-  for (auto word = words_.lower_bound({page}); word != words_.end() && word->first.page == page; ++word)
-    glance.least[word->first] = least(actor, word->second);
+  Glance glance{page, upheavals_};
+  for (auto entry = words_.lower_bound({page}); entry != words_.end() && entry->first.page == page; ++entry) {
+    const auto& [address, word] = *entry;
+    glance.least[address] = least(actor, word);
+    glance.latest[address] = word.made.empty() ? 0 : word.made.rbegin()->second;
+  }
   return glance;
 }
 
-void Ledger::saw(const Actor& actor, const Glance& glance, Address address, std::uint64_t value,
-                 bool let_out) {
+void Ledger::saw(const Actor& actor, const Glance& glance, Address address, std::uint64_t value, By by) {
   const auto require = [&](bool condition, std::string_view otherwise) {
     return world_.require(condition, "lending: node {}, in attempt {}, read {:x} from page {} word {}, {}",
                           raw(actor.node.node), actor.attempt, value, raw(address.page), address.word,
@@ -85,6 +79,16 @@ void Ledger::saw(const Actor& actor, const Glance& glance, Address address, std:
   if (!require(value == 0 || (value < changes_.size() && changes_[value].address == address),
                "which nobody wrote"))
     return;
+  const Change& change = changes_[value];
+  const bool borrowed = by != By::call && actor.lends && change.author.attempt == actor.attempt;
+  // Where nothing is lent, the processes of one node share its dirty pages.
+  const bool shared =
+      by == By::load_of_dirty_page && !change.author.lends && change.author.node == actor.node;
+  const auto disks = [&] {
+    return witness_.disks_with(address, [value](std::uint64_t found) { return found == value; });
+  };
+  if (value != 0 && !borrowed && !shared) require(disks() >= quorum, "which three keepers have not synced");
+  if (borrowed && change.author.node != actor.node && disks() == 0) world_.count("loads of a lent store");
   if (rewinding_ || glance.upheavals != upheavals_) return;
   Word& word = words_.at(address);
   if (word.strays.erase(value) != 0) word.possible.insert(value);
@@ -92,32 +96,11 @@ void Ledger::saw(const Actor& actor, const Glance& glance, Address address, std:
   const std::uint64_t least = glance.least.at(address);
   if (value < least) require(false, fmt::format("which is older than {:x}", least));
 
-  const Change& change = changes_[value];
-  const bool forgiven = change.stored && change.author.attempt != 0 && change.author.attempt <= forgiven_;
-  if (forgiven || (!let_out && change.stored && change.author.node == actor.node)) return;
-  word.seen = std::max(word.seen, value);
-  if (actor.attempt == 0 && change.stored &&
-      witness_.disks_with(address, [value](std::uint64_t found) { return found >= value; }) == 0)
-    world_.count("outsiders that read a store on no disk");
-}
-
-void Ledger::saw(const Actor& actor, const Glance& glance, const SharedBytes& bytes, bool let_out) {
-  for (const auto& [address, least] : glance.least)
-    saw(actor, glance, address, word_of(bytes, address.word), let_out);
-}
-
-void Ledger::was_lost(const Glance& glance, std::optional<std::uint64_t> settled_before) {
-  world_.count("lost pages met");
-  world_.require(!settled_before || settled_before != settlement(),
-                 "lending: page {} was refused, although no job has lost anything", raw(glance.page));
-  world_.require(
-      glance.upheavals != upheavals_ || rewinding_ || glance.marked || pages_[glance.page].may_be_marked,
-      "lending: page {} was refused, although its last write was acknowledged at its owner",
-      raw(glance.page));
-}
-
-std::optional<std::uint64_t> Ledger::settlement() const {
-  return may_be_lost_ ? std::nullopt : std::optional{lendings_};
+  const std::uint64_t latest = glance.latest.at(address);
+  if (value < latest && changes_[latest].author.attempt > actor.ended)
+    require(false, fmt::format("although the attempt that made {:x} goes on", latest));
+  if (borrowed) applied(actor, value);
+  if (!borrowed && !shared) word.seen = std::max(word.seen, value);
 }
 
 void Ledger::cut(const Actor& actor, std::uint64_t step) {
@@ -153,10 +136,8 @@ void Ledger::saw_pinned(std::uint64_t step, PageId page, const SharedBytes& byte
   }
 }
 
-std::uint64_t Ledger::begin_restore(bool lends) {
+std::uint64_t Ledger::begin_restore() {
   rewinding_ = true;
-  may_be_lost_ = may_be_lost_ || lends;
-  lendings_ += lends ? 1 : 0;
   ++upheavals_;
   return ++restores_;
 }
@@ -184,13 +165,6 @@ void Ledger::restored(std::uint64_t restore, std::uint64_t step, std::uint32_t e
     word.acknowledged = word.seen = word.possible.empty() ? 0 : *word.possible.begin();
     word.made.clear();
   }
-  for (auto& [id, page] : pages_) page.may_be_marked = page.last_store != 0;
-}
-
-void Ledger::accept_loss(std::uint32_t attempt) {
-  ++upheavals_;
-  forgiven_ = std::max(forgiven_, attempt);
-  for (auto& [address, word] : words_) word.seen = word.acknowledged;
 }
 
 }  // namespace fdsm::sim

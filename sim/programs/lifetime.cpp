@@ -22,9 +22,9 @@ Lifetime::Lifetime(Cluster& cluster, Duration beat, std::optional<std::set<NodeI
       meeting_mix_{Meant::barrier},
       sabotage_percent_(random_.one_of({0, 0, 10, 30})),
       outsiders_(random_.between(0, 3)) {
-  // Each run leaves some out. A sync takes the marks away, and with them most of the lending.
-  for (const Racer::Activity activity : {&Racer::read, &Racer::write, &Racer::sync, &Racer::store_and_sync,
-                                         &Racer::prefetch, &Racer::use_lock})
+  // Each run leaves some out. Acknowledgements leave little that is unsaved.
+  for (const Racer::Activity activity : {&Racer::read, &Racer::wait, &Racer::write, &Racer::sync,
+                                         &Racer::store_and_sync, &Racer::prefetch, &Racer::use_lock})
     rank_mix_.insert(rank_mix_.end(), random_.one_of({0, 0, 1, 2}), activity);
   meeting_mix_.insert(meeting_mix_.end(), random_.one_of({0, 2}), std::nullopt);
   meeting_mix_.insert(meeting_mix_.end(), random_.one_of({0, 1}), Meant::checkpoint);
@@ -40,6 +40,12 @@ bool Lifetime::finished() const {
 void Lifetime::supervise() {
   const auto revive = [this](Process*& process, Task (Lifetime::*program)(Process&)) {
     Machine* machine = cluster_.any_up();
+    // A monitor is most likely to see too much beside a rank.
+    if (program == &Lifetime::watch && !attempts_.empty() && !attempts_.back().ranks.empty() &&
+        random_.percent(50)) {
+      Machine& home = random_.pick(attempts_.back().ranks)->machine();
+      if (home.up()) machine = &home;
+    }
     if (alive(process) || machine == nullptr || machine->paused()) return;
     process = &machine->spawn();
     process->checks_refusals = true;
@@ -66,7 +72,6 @@ std::optional<std::uint64_t> Lifetime::freedom() const {
 
 // Each operator does one thing, and the next begins from the job record.
 Task Lifetime::operate(Process& process) {
-  const auto settlement = ledger_.settlement();
   const auto free = freedom();
   const auto may_have_been_held = [&] { return !free || free != freedom(); };
   JobRecord record;
@@ -78,7 +83,7 @@ Task Lifetime::operate(Process& process) {
   idle_ = winding_down_;
   if (idle_) co_return;
 
-  Racer racer{arena_, process, 0, settlement};
+  Racer racer{arena_, process, 0};
   for (const PageId page : arena_.pages) {
     if (random_.percent(50)) co_await racer.read(page);
   }
@@ -112,7 +117,6 @@ Task Lifetime::attend_to_job(Process& process, JobRecord& record) {
     record.close(job::State::finished, 0, "");
     co_await change(process, record);
     world_.count("jobs finished");
-    if (attempt->kind == Kind::lends) ledger_.settled();
     if (attempt->kind != Kind::never_restores) may_be_held_ = false;
     co_return;
   }
@@ -144,9 +148,7 @@ Task Lifetime::launch(Process& process, JobRecord& record) {
   world_.count("job attempts");
 
   Attempt& attempt = attempts_.emplace_back(Attempt{kind_, {.attempt = record.attempt}});
-  // It is ended if it meets a lost page.
   const bool starts_early = kind_ == Kind::never_restores || random_.percent(record.has_checkpoint ? 15 : 50);
-  attempt.doomed = starts_early && !ledger_.settlement();
   attempt.needs_first_checkpoint = attempt.membership.announces_changes = !record.has_checkpoint;
   attempt.finds_block_held = record.block.now == Block::held;
   if (starts_early) attempt.meetings = {{}, {.kind = Meant::barrier, .then_race = false}};
@@ -165,7 +167,7 @@ Task Lifetime::launch(Process& process, JobRecord& record) {
     attempt.ranks.push_back(&cluster_.machine(nodes[rank]).spawn());
     attempt.ranks.back()->start_thread(run(attempt, *attempt.ranks.back(), rank));
   }
-  // With no rank it cannot restore, and so settles nothing.
+  // With no rank it cannot restore.
   if (nodes.empty()) attempt.kind = Kind::never_restores;
 }
 
@@ -181,7 +183,7 @@ Task Lifetime::require_later_job(Process& process, const JobRecord& before, Outc
 
 Task Lifetime::restore_alone(Process& process, const JobRecord& record) {
   const bool rewinding = ledger_.rewinding();
-  const std::uint64_t number = ledger_.begin_restore(false);
+  const std::uint64_t number = ledger_.begin_restore();
   const Call call = call::Checkpoint{{.kind = Meant::restore}};
   const Answer answer = co_await process.call(call);
   if (answer.outcome != Outcome::ok) {
@@ -189,7 +191,6 @@ Task Lifetime::restore_alone(Process& process, const JobRecord& record) {
     co_return ledger_.restore_refused(number, rewinding);
   }
   ledger_.restored(number, answer.value, record.attempt);
-  ledger_.settled();
   may_be_held_ = false;
   world_.count("lone restores");
 }
@@ -202,38 +203,34 @@ Task Lifetime::checkpoint_alone(Process& process, Racer& racer, const JobRecord&
   co_await racer.make(call, answer);
   world_.count(answer.outcome == Outcome::ok ? "lone checkpoints" : "lone checkpoints refused");
   if (answer.outcome == Outcome::ok) ledger_.saved(step);
-  if (answer.outcome == Outcome::ok || !ledger_.settlement() || record.block.now == Block::held) co_return;
+  if (answer.outcome == Outcome::ok || record.block.now == Block::held) co_return;
   co_await require_later_job(process, record, answer.outcome,
-                             "checkpoint: one was refused, although no job has lost anything");
+                             "checkpoint: one was refused, although no job is unfinished");
 }
 
 Task Lifetime::accept_loss(Process& process, JobRecord& record) {
-  if (ledger_.settlement() && record.block.now != Block::held) co_return;
-  if (!ledger_.settlement()) ledger_.accept_loss(record.attempt);
+  if (record.block.now != Block::held) co_return;
   record.accept_loss();
   co_await change(process, record);
-  ledger_.settled();
   may_be_held_ = false;
   world_.count("losses accepted");
 }
 
 Task Lifetime::run(Attempt& attempt, Process& process, std::uint32_t rank) {
-  const auto settlement = ledger_.settlement();
   Membership membership = attempt.membership;
   membership.rank = rank;
   JobRecord record;
   co_await read_record(process, record);
   if (!record.runs(membership.attempt)) co_return;
-  // Its racer checks that a page was rightly called lost.
   process.deserves = [this, &attempt](Fence fence) {
-    return fence == Fence::page_lost || (fence == Fence::attempt_ended && (attempt.doomed || !spares_));
+    return fence == Fence::attempt_ended && (attempt.doomed || !spares_);
   };
   process.join(membership);
   // The library waits for its node here, so no rank touches the block before the node knows of it.
   if (const Answer joined = co_await process.call(call::AwaitCommit{}); joined.outcome != Outcome::ok)
     co_return;
   process.map();
-  Racer racer{arena_, process, membership.attempt, settlement};
+  Racer racer{arena_, process, membership.attempt};
   std::optional<std::uint64_t> started;
   for (std::size_t round = 0; round < attempt.meetings.size(); ++round) {
     co_await meet(attempt, attempt.meetings[round], racer, started);
@@ -260,7 +257,7 @@ Task Lifetime::meet(Attempt& attempt, Meeting& meeting, Racer& racer, std::optio
     if (restores && number > ended_ && std::exchange(attempt.needs_first_checkpoint, false))
       ledger_.cut(racer.actor(), 0);
     if (restores && number > ended_) {
-      meeting.number = ledger_.begin_restore(attempt.kind == Kind::lends);
+      meeting.number = ledger_.begin_restore();
       may_be_held_ = true;
       ++holds_;
     }
@@ -274,9 +271,8 @@ Task Lifetime::meet(Attempt& attempt, Meeting& meeting, Racer& racer, std::optio
   Answer answer;
   co_await racer.make(call, answer);
   if (answer.outcome != Outcome::ok) {
-    world_.require(
-        cuts && attempt.kind == Kind::never_restores && (attempt.doomed || attempt.finds_block_held),
-        "job: a meeting of attempt {} was refused", number);
+    world_.require(cuts && attempt.kind == Kind::never_restores && attempt.finds_block_held,
+                   "job: a meeting of attempt {} was refused", number);
     co_return world_.count("checkpoints refused to a job that had not restored");
   }
   if (!cuts && !restores) co_return;
@@ -285,7 +281,6 @@ Task Lifetime::meet(Attempt& attempt, Meeting& meeting, Racer& racer, std::optio
     racer.restored(attempt.kind == Kind::lends);
     if (number <= ended_) co_return;
     ledger_.restored(meeting.number, answer.value, number - 1);
-    if (attempt.kind == Kind::strict) ledger_.settled();
     co_return;
   }
   if (meeting.kind == Meant::checkpoint_start && attempt.kind == Kind::lends) {
@@ -305,18 +300,16 @@ Task Lifetime::race(Racer& racer, Process& process, const std::vector<Racer::Act
 }
 
 Task Lifetime::watch(Process& process) {
-  const auto settlement = ledger_.settlement();
   JobRecord record;
   co_await read_record(process, record);
   if (random_.percent(50)) process.map();
   process.deserves = [this, upheavals = ledger_.upheavals(), rewinding = ledger_.rewinding()](Fence fence) {
-    return fence == Fence::page_lost ||
-           (fence == Fence::lock_restored && (rewinding || upheavals != ledger_.upheavals()));
+    return fence == Fence::lock_restored && (rewinding || upheavals != ledger_.upheavals());
   };
   const Racer::Activity look = process.maps() ? &Racer::load : &Racer::read;
   const std::vector<Racer::Activity> mix{&Racer::read, look, look, look,
-                                         random_.one_of({&Racer::prefetch, &Racer::read, &Racer::use_lock})};
-  Racer racer{arena_, process, 0, settlement};
+                                         random_.one_of({&Racer::prefetch, &Racer::wait, &Racer::use_lock})};
+  Racer racer{arena_, process, 0};
   for (std::uint64_t rounds = random_.between(1, 4); rounds > 0; --rounds) {
     co_await process.sleep(until_next_beat(world_, beat_));
     for (int bursts = 0; bursts < 2; ++bursts) co_await race(racer, process, mix);
@@ -354,7 +347,7 @@ Task Lifetime::audit(Process& auditor) {
       co_await change(auditor, record);
     }
     if (restores && record.has_checkpoint) co_await restore_alone(auditor, record);
-    Racer racer{arena_, auditor, 0, ledger_.settlement()};
+    Racer racer{arena_, auditor, 0};
     for (const PageId page : arena_.pages) co_await racer.read(page);
   }
 }

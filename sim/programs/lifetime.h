@@ -1,5 +1,5 @@
 // A cluster's life with racy jobs. They finish, fail and are started again, or fail for good. Between them an
-// operator restores, checkpoints, writes or accepts a loss, and outsiders read and dump all the time.
+// operator restores, checkpoints, writes or gives a job up, and outsiders read and dump all the time.
 #pragma once
 
 #include "programs/job_record.h"

@@ -33,17 +33,16 @@ Arena::Arena(Cluster& home)
       ledger(home.world(), home.witness(), words_of(pages)),
       timeout_percent(home.world().random.one_of({0, 0, 0, 40})) {}
 
-Racer::Racer(Arena& arena, Process& process, std::uint32_t attempt, std::optional<std::uint64_t> settlement)
+Racer::Racer(Arena& arena, Process& process, std::uint32_t attempt)
     : arena_(arena),
       ledger_(arena.ledger),
       world_(arena.cluster.world()),
       process_(process),
-      actor_{process.machine().peer(), attempt},
-      settlement_(settlement) {}
+      actor_{process.machine().peer(), attempt} {}
 
 void Racer::restored(bool lends) {
   actor_.restored = true;
-  lends_ = lends;
+  actor_.lends = lends;
   unacknowledged_.clear();
 }
 
@@ -55,37 +54,34 @@ Task Racer::make(Call call, Answer& answer) {
   if (answer.outcome == Outcome::fenced || process_.fenced()) co_await exit_now(process_);
 }
 
-Ledger::Glance Racer::begin_use(PageId page) {
-  const Ledger::Glance glance = ledger_.begin_read(actor_, page);
-  process_.on_page_lost = [this, glance] { check_loss(glance); };
-  return glance;
+void Racer::saw(const Ledger::Glance& glance, Address address, std::uint64_t value, Ledger::By by) {
+  actor_.ended = process_.machine().engine().era().ended;
+  ledger_.saw(actor_, glance, address, value, by);
+  if (by != Ledger::By::call && actor_.attempt != 0 && value != 0) unacknowledged_.push_back(value);
 }
 
-void Racer::check_loss(const Ledger::Glance& glance) {
-  world_.require(!actor_.restored, "lending: page {} was refused to a rank that had restored",
-                 raw(glance.page));
-  ledger_.was_lost(glance, settlement_);
-}
-
-Task Racer::check_refusal(const Ledger::Glance& glance, const Answer& answer) {
-  const auto* refusal = std::get_if<Refusal>(&answer.report);
-  if (answer.outcome == Outcome::ok || refusal == nullptr) co_return;
-  if (answer.outcome == Outcome::invalid) {
-    world_.require(actor_.attempt == 0, "job: a rank's write was refused");
-    was_refused_ = true;
-    co_return world_.count("writes refused to outsiders");
-  }
-  check_loss(glance);
-  if (refusal->effect == Refusal::Effect::ends_job) co_await exit_now(process_);
+void Racer::saw(const Ledger::Glance& glance, const SharedBytes& bytes, Ledger::By by) {
+  for (const auto& [address, least] : glance.least) saw(glance, address, word_of(bytes, address.word), by);
 }
 
 Task Racer::fetch(PageId page, Answer& answer) {
-  const Ledger::Glance glance = begin_use(page);
+  const Ledger::Glance glance = ledger_.begin_read(actor_, page);
   answer = co_await process_.read(page);
   if (process_.fenced()) co_await exit_now(process_);
-  if (answer.outcome == Outcome::ok) ledger_.saw(actor_, glance, answer.bytes, true);
-  world_.require(answer.outcome != Outcome::invalid, "job: a read was refused as invalid");
-  co_await check_refusal(glance, answer);
+  if (world_.require(answer.outcome == Outcome::ok, "lending: page {} was refused", raw(page)))
+    saw(glance, answer.bytes, Ledger::By::call);
+}
+
+// Only the wait of a rank counts as a load.
+Task Racer::wait(PageId page) {
+  const Address address{page, world_.random.below(Arena::words_a_page)};
+  const Ledger::Glance glance = ledger_.begin_read(actor_, page);
+  const Call call = call::Wait{page, address.offset(), ledger_.newest(address) + world_.random.below(2)};
+  const Answer answer = co_await process_.call(call, 1us + world_.random.scaled(20ms));
+  if (process_.fenced()) co_await exit_now(process_);
+  if (answer.outcome == Outcome::ok)
+    saw(glance, address, answer.value,
+        actor_.attempt != 0 ? Ledger::By::load_of_dirty_page : Ledger::By::call);
 }
 
 Task Racer::read(PageId page) {
@@ -94,9 +90,9 @@ Task Racer::read(PageId page) {
 }
 
 Task Racer::touch(PageId page, Access access) {
-  begin_use(page);
   const Mapped mapped = co_await process_.touch(page, access);
-  ledger_.saw(actor_, ledger_.begin_read(actor_, page), mapped.bytes, mapped.saved);
+  saw(ledger_.begin_read(actor_, page), mapped.bytes,
+      mapped.saved ? Ledger::By::load : Ledger::By::load_of_dirty_page);
 }
 
 Task Racer::load(PageId page) { return touch(page, Access::read); }
@@ -112,7 +108,7 @@ Task Racer::store(PageId page) {
   store_now(page);
 }
 
-void Racer::acknowledge_stores() {
+void Racer::acknowledge() {
   for (const std::uint64_t value : std::exchange(unacknowledged_, {})) ledger_.acknowledged(value);
 }
 
@@ -122,43 +118,44 @@ Task Racer::write(PageId page) {
   if (answer.outcome != Outcome::ok) co_return;
   const Address address{page, world_.random.below(Arena::words_a_page)};
   const std::uint64_t expected = word_of(answer.bytes, address.word);
-  const Ledger::Glance glance = begin_use(page);
+  const Ledger::Glance glance = ledger_.begin_read(actor_, page);
   const std::uint64_t value = ledger_.propose(actor_, address);
   const Duration timeout =
       world_.random.percent(arena_.timeout_percent) ? 1us + world_.random.scaled(2ms) : 0ns;
   answer = co_await process_.compare_swap(address, expected, value, timeout);
   if (answer.outcome == Outcome::ok) {
-    acknowledge_stores();
-    ledger_.saw(actor_, glance, address, answer.value, true);
+    acknowledge();
+    saw(glance, address, answer.value, Ledger::By::call);
   }
   if (answer.outcome == Outcome::ok && answer.value == expected) {
     ledger_.applied(actor_, value);
-    ledger_.acknowledged_at_owner(value);
+    ledger_.acknowledged(value);
   } else if (answer.outcome != Outcome::unknown) {
     ledger_.refused(value);
   }
   if (process_.fenced()) co_await exit_now(process_);
-  co_await check_refusal(glance, answer);
+  if (answer.outcome != Outcome::invalid || !std::holds_alternative<Refusal>(answer.report)) co_return;
+  world_.require(actor_.attempt == 0, "job: a rank's write was refused");
+  was_refused_ = true;
+  world_.count("writes refused to outsiders");
 }
 
 Task Racer::sync(PageId /*page*/) {
   Answer answer;
   co_await make(call::Sync{}, answer);
-  acknowledge_stores();
+  acknowledge();
 }
 
 Task Racer::store_and_sync(PageId page) {
   co_await store(page);
-  const std::uint64_t value = unacknowledged_.back();
   co_await sync(page);
-  ledger_.acknowledged_at_owner(value);
 }
 
 Task Racer::sync_node(bool& whole) {
   Answer answer;
   co_await make(call::Sync{.whole_node = true}, answer);
   whole = answer.value < actor_.attempt;
-  if (whole) acknowledge_stores();
+  if (whole) acknowledge();
 }
 
 Task Racer::prefetch(PageId page) {
@@ -184,17 +181,11 @@ Task Racer::use_lock(PageId page) {
     arena_.restores_spent = std::max(*arena_.restores_spent + 1, restores);
     ++arena_.cluster.sections_restored;
   }
-  if (answer.outcome == Outcome::invalid) {
-    world_.count("locks refused to outsiders");
-    world_.require(actor_.attempt == 0 && (!settlement_ || settlement_ != ledger_.settlement()),
-                   "locks: one was refused, although no job lends");
-    co_return;
-  }
+  world_.require(answer.outcome != Outcome::invalid, "locks: one was refused");
   // A process that was paused since the grant may have lost the lock. Its first access tells.
   if (actor_.attempt != 0) co_await load(page);
   const auto in_force = [&] { return !ledger_.rewinding() && arena_.section_open == ledger_.upheavals(); };
-  // The table of a lost attempt is made good only by a restore.
-  const bool entitled = actor_.attempt == 0 ? arena_.sections == earlier : actor_.restored || settlement_;
+  const bool entitled = actor_.attempt != 0 || arena_.sections == earlier;
   world_.require(!entitled || !in_force() || answer.outcome == Outcome::holder_died,
                  "locks: node {} and another held one with no word that a holder was lost",
                  raw(actor_.node.node));
@@ -206,13 +197,13 @@ Task Racer::use_lock(PageId page) {
     co_await store(page);
     co_await process_.sleep(world_.random.scaled(world_.random.percent(10) ? 200ms : 1ms));
     co_await store(world_.random.pick(arena_.pages));
-    world_.require(arena_.sections == section || !entitled, "locks: a former holder ran on");
+    world_.require(arena_.sections == section, "locks: a former holder ran on");
     arena_.section_open.reset();
   }
   co_await make(call::Unlock{name}, answer);
   if (actor_.attempt == 0 && arena_.open_checkpoints_begun > checkpoints && !arena_.restores_spent)
     arena_.restores_spent = restores;
-  if (answer.outcome == Outcome::ok && actor_.restored && !lends_) acknowledge_stores();
+  if (answer.outcome == Outcome::ok) acknowledge();
 }
 
 }  // namespace fdsm::sim

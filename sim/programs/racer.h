@@ -30,8 +30,7 @@ class Racer {
  public:
   using Activity = Task (Racer::*)(PageId);
 
-  /// The process must have read the job record since the ledger's settlement was `settlement`.
-  Racer(Arena& arena, Process& process, std::uint32_t attempt, std::optional<std::uint64_t> settlement);
+  Racer(Arena& arena, Process& process, std::uint32_t attempt);
 
   [[nodiscard]] const Ledger::Actor& actor() const { return actor_; }
   /// Whether a write was refused because it is an outsider's.
@@ -41,6 +40,7 @@ class Racer {
   Task make(Call call, Answer& answer);
 
   Task read(PageId page);
+  Task wait(PageId page);
   Task load(PageId page);
   Task store(PageId page);
   Task write(PageId page);
@@ -52,23 +52,19 @@ class Racer {
   Task sync_node(bool& whole);
 
  private:
-  /// For a use of the page that begins now, and may end in a fence.
-  Ledger::Glance begin_use(PageId page);
+  void saw(const Ledger::Glance& glance, Address address, std::uint64_t value, Ledger::By by);
+  void saw(const Ledger::Glance& glance, const SharedBytes& bytes, Ledger::By by);
   Task fetch(PageId page, Answer& answer);
   Task touch(PageId page, Access access);
-  void check_loss(const Ledger::Glance& glance);
-  Task check_refusal(const Ledger::Glance& glance, const Answer& answer);
   void store_now(PageId page);
-  void acknowledge_stores();
+  void acknowledge();
 
   Arena& arena_;
   Ledger& ledger_;
   World& world_;
   Process& process_;
   Ledger::Actor actor_;
-  std::optional<std::uint64_t> settlement_;
-  std::vector<std::uint64_t> unacknowledged_;
-  bool lends_ = false;
+  std::vector<std::uint64_t> unacknowledged_;  ///< What it has stored or loaded.
   bool was_refused_ = false;
 };
 

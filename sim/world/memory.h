@@ -46,6 +46,8 @@ class FakeMemory final : public Memory {
   void set_deadline(Time deadline) override;
   void hold_back(std::vector<LockLimit> limits);
 
+  /// Its deadline has passed.
+  [[nodiscard]] bool stopped(const Process& process) const;
   /// The page, if a program that tried now would get that access without waiting.
   [[nodiscard]] const Page* usable(PageId page, Access access) const;
   /// The same for one process, whose locks may stop it sooner, and which may not borrow.
@@ -74,7 +76,6 @@ class FakeMemory final : public Memory {
     Time runs_at{};  ///< By the world's clock, once it is woken.
   };
 
-  [[nodiscard]] bool stopped(const Process& process) const;
   void unpark();
   Page& held(PageId page, const char* action);
   void require_sorted(std::span<const PageId> pages);

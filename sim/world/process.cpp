@@ -8,7 +8,6 @@ namespace {
 
 std::optional<Fence> kind_of(std::string_view reason) {
   if (reason.starts_with("attempt ")) return Fence::attempt_ended;
-  if (reason.starts_with("the page at offset ")) return Fence::page_lost;
   if (reason.ends_with(" by a restore")) return Fence::lock_restored;
   return std::nullopt;
 }
@@ -67,7 +66,6 @@ void Process::later(Duration delay, World::Action action) {
 
 void Process::fence(std::string_view reason) {
   const std::optional<Fence> kind = kind_of(reason);
-  if (kind == Fence::page_lost && alive_ && on_page_lost) on_page_lost();
   if (!kind || !deserves(*kind)) machine_.undeserved_fence = reason;
   if (locks_ > 0) machine_.cluster().lock_abandoned = true;
   fenced_ = true;

@@ -20,7 +20,7 @@ struct Mapped {
 };
 
 /// The reasons for a fence that need no failure of the process's own host.
-enum class Fence : std::uint8_t { attempt_ended, page_lost, lock_restored };
+enum class Fence : std::uint8_t { attempt_ended, lock_restored };
 
 class Process {
  public:
@@ -66,12 +66,10 @@ class Process {
   void answer(CallId call, Answer answer);
   void fence(std::string_view reason);
 
-  /// Its program checks for itself that a page was rightly refused as lost.
+  /// Its program checks for itself that a call was rightly refused.
   bool checks_refusals = false;
   /// Says whether the program has brought such a fence on itself.
   std::function<bool(Fence)> deserves = [](Fence) { return false; };
-  /// Told if it is fenced because the page that it waits for is lost.
-  std::function<void()> on_page_lost;
   /// Told how long each read, write, sync, lock or mapped access took.
   std::function<void(Duration waited, bool for_lock)> on_wait;
 

@@ -9,9 +9,6 @@ namespace {
 
 constexpr std::string_view stores_undone = "stores that it had not synced were undone by a restore";
 
-constexpr std::string_view locks_are_closed =
-    "only its ranks may take locks from a job's fdsm_restore until it has finished, or the block is restored";
-
 bool meets(const Call& call) {
   return std::holds_alternative<call::Barrier>(call) || std::holds_alternative<call::Checkpoint>(call);
 }
@@ -67,16 +64,11 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
             after_stores();
             if (sync.whole_node) pending.mark = coherence_.frames().save_all();
           },
-          [&](const call::Lock& lock) {
-            if (!may_lock(process, lock.name)) return finish(id, refusal(std::string{locks_are_closed}));
-            locks_.acquire(pending.process, id, lock);
-          },
+          [&](const call::Lock& lock) { locks_.acquire(pending.process, id, lock); },
           [&](const call::Unlock& unlock) {
             if (!holder_of(pending.process, unlock.name)) return finish(id, {Outcome::invalid});
             if (unlock.unused) return blocked_.push_back(id);
             if (process.maps) sections_.note_stores(pending.process);
-            // The death of a holder ends a lending attempt anyway.
-            if (context_.lending() && process.attempt == context_.attempt) return blocked_.push_back(id);
             after_stores();
           },
           [&](call::Barrier& barrier) {
@@ -268,10 +260,6 @@ void Processes::finish(CallId call, Answer answer) {
   }
   const auto* lock = std::get_if<call::Lock>(&made.call);
   const bool granted = answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died;
-  if (lock != nullptr && granted && !may_lock(processes_.at(made.process), lock->name)) {
-    locks_.release(made.process, call, {.name = lock->name, .unused = true}, {});
-    answer = refusal(std::string{locks_are_closed});
-  }
   if (answer.outcome == Outcome::holder_died) ++context_.counters.locks_broken;
   // Pages are closed for a checkpoint one by one, and a section must not begin on the last of them.
   if (lock != nullptr && granted && coherence_.local().frozen()) coherence_.frames().protect_all();
@@ -310,50 +298,53 @@ void Processes::operation_ended(const PendingOperation& operation, Outcome outco
 Outcome Processes::withdraw(CallId id, Pending& pending) {
   Process& process = processes_.at(pending.process);
   const auto mine = [&](const auto& entry) { return entry.call == id; };
-  const bool left = std::visit(
-      Overloaded{
-          [&](const call::Read& read) { return std::erase(coherence_.demand(read.page).reads, id), false; },
-          [&](const call::Wait& wait) {
-            return std::erase_if(coherence_.demand(wait.page).waiters, mine), false;
-          },
-          [&](const call::Where& where) {
-            return std::erase(coherence_.demand(where.page).locates, id), false;
-          },
-          [&](const call::Modify& modify) {
-            if (pending.mark) return false;
-            Demand& demand = coherence_.demand(modify.page);
-            // It may have been applied. Sent again after a restore's reset, it would change the restored
-            // block.
-            if (demand.bundle) {
-              for (PendingOperation& sent : demand.bundle->operations | std::views::filter(mine))
-                sent.operation = {};
-            }
-            const std::size_t unsent = std::erase_if(demand.operations, mine);
-            if (unsent != 0) process.operations.erase(id);
-            return unsent == 0;
-          },
-          [&](const call::Lock&) { return locks_.cancel(id); },
-          [&](const call::Unlock&) { return locks_.cancel(id); },
-          [&](const call::Barrier&) {
-            if (process.attempt == context_.attempt) attendance_.step_out(process.rank);
-            return true;
-          },
-          [&](const call::Checkpoint&) {
-            if (process.attempt == 0) return !checkpoints_.cancel(pending.process);
-            if (process.attempt == context_.attempt) attendance_.step_out(process.rank);
-            return true;
-          },
-          [&](const call::Sync&) { return !process.fenced; },
-          [&](const call::AwaitCommit&) { return false; },
-          [&](const call::ReadPinned&) { return recollection_.cancel(id), false; },
-          [&](const call::Restore&) { return inquiries_.cancel(id), true; },
-          [&](const call::Spread&) { return inquiries_.cancel(id), true; },
-          [&](const call::Flush&) { return flushes_.cancel(id), false; },
-          [&](const call::Survey&) { return inquiries_.cancel(id), false; },
-          [&](const call::Stocktake&) { return stocktaking_.cancel(id), false; },
-          [&](const auto&) { return true; },
-      },
-      pending.call);
+  const bool left =
+      std::visit(Overloaded{
+                     [&](const call::Read& read) {
+                       Demand& demand = coherence_.demand(read.page);
+                       return std::erase(demand.reads, id), std::erase(demand.firm_reads, id), false;
+                     },
+                     [&](const call::Wait& wait) {
+                       return std::erase_if(coherence_.demand(wait.page).waiters, mine), false;
+                     },
+                     [&](const call::Where& where) {
+                       return std::erase(coherence_.demand(where.page).locates, id), false;
+                     },
+                     [&](const call::Modify& modify) {
+                       if (pending.mark) return false;
+                       Demand& demand = coherence_.demand(modify.page);
+                       // It may have been applied. Sent again after a restore's reset, it would change the
+                       // restored block.
+                       if (demand.bundle) {
+                         for (PendingOperation& sent : demand.bundle->operations | std::views::filter(mine))
+                           sent.operation = {};
+                       }
+                       const std::size_t unsent = std::erase_if(demand.operations, mine);
+                       if (unsent != 0) process.operations.erase(id);
+                       return unsent == 0;
+                     },
+                     [&](const call::Lock&) { return locks_.cancel(id); },
+                     [&](const call::Unlock&) { return locks_.cancel(id); },
+                     [&](const call::Barrier&) {
+                       if (process.attempt == context_.attempt) attendance_.step_out(process.rank);
+                       return true;
+                     },
+                     [&](const call::Checkpoint&) {
+                       if (process.attempt == 0) return !checkpoints_.cancel(pending.process);
+                       if (process.attempt == context_.attempt) attendance_.step_out(process.rank);
+                       return true;
+                     },
+                     [&](const call::Sync&) { return !process.fenced; },
+                     [&](const call::AwaitCommit&) { return false; },
+                     [&](const call::ReadPinned&) { return recollection_.cancel(id), false; },
+                     [&](const call::Restore&) { return inquiries_.cancel(id), true; },
+                     [&](const call::Spread&) { return inquiries_.cancel(id), true; },
+                     [&](const call::Flush&) { return flushes_.cancel(id), false; },
+                     [&](const call::Survey&) { return inquiries_.cancel(id), false; },
+                     [&](const call::Stocktake&) { return stocktaking_.cancel(id), false; },
+                     [&](const auto&) { return true; },
+                 },
+                 pending.call);
   return left ? Outcome::unknown : Outcome::unavailable;
 }
 

@@ -14,7 +14,7 @@ bool Leftovers::review() {
   const Era& era = context_.era;
   if (era.lender == context_.attempt) lender_ = context_.attempt;
   // Only the attempt's ranks have been able to store since it restored, and the job goes on.
-  const bool between_attempts = era.exclusive % 2 == 1 && era.lender > era.settled;
+  const bool between_attempts = era.exclusive % 2 == 1;
   if (context_.attempt <= era.ended && std::exchange(ended_, context_.attempt) < context_.attempt &&
       between_attempts && era.lender == ended_) {
     coherence_.frames().abandon();

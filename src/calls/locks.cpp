@@ -12,11 +12,6 @@ ShardId Locks::shard_of(const Ticket& ticket) const {
   return context_.layout.shard_of(context_.layout.lock_page(ticket.name));
 }
 
-std::uint32_t Locks::lender_at(LockName name) const {
-  const Tenancy* tenancy = tenancies_.find(shard_of({.name = name}));
-  return tenancy != nullptr ? tenancy->view.rewind.attempt : 0;
-}
-
 void Locks::acquire(ProcessId process, CallId call, const call::Lock& lock) {
   line_up({process, lock.name, Ask::acquire, call, context_.now, lock.thread});
 }

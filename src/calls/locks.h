@@ -66,8 +66,6 @@ class Locks final : public Occupant {
   [[nodiscard]] bool holds_for(ProcessId process, std::uint32_t thread) const;
   /// Some table of programs' locks may name the process as a holder, now or on a request that is under way.
   [[nodiscard]] bool in_tables(ProcessId process) const;
-  /// The attempt that the last restore of the lock's shard lets lend, which the era tells only later.
-  [[nodiscard]] std::uint32_t lender_at(LockName name) const;
   /// Until when all of the process's locks are sure to be its own. `never` if it has none.
   [[nodiscard]] Time held_until(ProcessId process);
   /// The process holds a lock of that space which may have been given to another.

@@ -60,6 +60,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
 
   /// Acts on what has been learnt about the job. Must come before the messages that brought the news.
   void follow_era();
+  /// Adds the times from which processes may have seen stores that this node has lost.
+  void add_limits(std::vector<LockLimit>& limits);
   /// True if it did anything.
   bool advance();
   [[nodiscard]] std::string describe() const;
@@ -70,8 +72,6 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void saving_stores(const Page& page, Version version, bool to_keepers) override {
     unconfirmed_.saving(page, version, to_keepers);
   }
-  void page_lost(PageId page) override;
-  bool fault_refused(ProcessId process, PageId page) override;
   [[nodiscard]] std::vector<ProcessId> witnesses(std::span<const PageId> pages) override;
   void stores_lost(ShardId shard) override;
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
@@ -168,8 +168,6 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool borrows(ProcessId id) const { return processes_.at(id).borrows; }
   void review_borrower(ProcessId id, Process& process);
   [[nodiscard]] bool may_write(ProcessId id, PageId page) const;
-  [[nodiscard]] bool may_lock(const Process& process, LockName name) const;
-  [[nodiscard]] bool waits_for_lost_page(const Process& process);
   [[nodiscard]] std::uint64_t mark_stores(ProcessId id);
   /// All that its process may have made or seen, up to that mark.
   [[nodiscard]] bool stores_saved(ProcessId id, std::uint64_t mark) const;

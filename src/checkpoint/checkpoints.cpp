@@ -24,7 +24,6 @@ bool call_off_restore(JobRecord& record, BlockState closed) {
 void Checkpoints::begin(const Membership& membership) {
   stop(ranks_);
   stop(overlapped_);
-  stop(noting_);
   const std::set<NodeId> nodes(membership.nodes.begin(), membership.nodes.end());
   rank_ = static_cast<std::uint32_t>(std::ranges::find(membership.nodes, context_.self.node) -
                                      membership.nodes.begin());
@@ -147,17 +146,10 @@ void Checkpoints::hold_back_the_absent() {
   freeze(absence_, due);
 }
 
-bool Checkpoints::note_early_use() {
-  if (record_.runs(context_.attempt) && record_.uses_block_early) return true;
-  if (!noting_.agent.busy())
-    noting_.agent.start(change(noting_, [](JobRecord& record) { record.uses_block_early = true; }));
-  return false;
-}
-
 void Checkpoints::advance() {
   if (std::exchange(block_, context_.era.block) != context_.era.block) block_since_ = context_.now;
   // A debt that was lost has ended the attempt, and must not pass for one that was paid.
-  for (Party* party : {&overlapped_, &ranks_, &overlapped_, &noting_}) {
+  for (Party* party : {&overlapped_, &ranks_, &overlapped_}) {
     if (party->agent.busy() && context_.attempt <= context_.era.ended) stop(*party);
     party->agent.advance();
   }
@@ -217,9 +209,6 @@ std::optional<Answer> Checkpoints::refusal_by(const JobRecord& record, const Par
 std::optional<Answer> Checkpoints::refusal_of_checkpoint(const Party& party) const {
   if (context_.era.checkpoint >= job::most_checkpoints)
     return refusal("this cluster has used up its checkpoint numbers; `fdsm dump` it, and load a new one");
-  // It would take in a lost page's older bytes, and a restore would then serve them.
-  if (context_.era.settled < context_.era.lender && (party.alone || !context_.lending()))
-    return refusal("the last job did not finish, and some of its pages may be lost; restore first");
   const bool restored = restored_in_ == context_.attempt || party.purpose.kind == Purpose::Kind::restore;
   if (!party.alone && !restored && context_.era.block.now == Block::held)
     return refusal("the last job did not finish, and may have left a step half done; restore first");
@@ -396,7 +385,7 @@ Task Checkpoints::restore(Party& party) {
   if (first) co_await take(party, 0, false);
   if (!party.going()) co_return;
   // Even a first restore must free the locks, and void the writes that are still on their way.
-  const Call rewind = call::Restore{{number, context_.era.checkpoint, lender, changes}, part_, parts_};
+  const Call rewind = call::Restore{{number, context_.era.checkpoint, 0, changes}, part_, parts_};
   co_await party.agent.make(rewind);
   co_await meet(party, Lane::calls);
   if (leads(party)) {

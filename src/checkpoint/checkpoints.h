@@ -82,10 +82,6 @@ class Checkpoints {
   /// The ranks' does, or has stopped their stores since.
   [[nodiscard]] bool holds_ranks_back() const { return ranks_.draining || ranks_.frozen; }
 
-  /// A rank needs a lost page before its restore. True once the record says so, for the launchers to put the
-  /// block back before they start the ranks again.
-  [[nodiscard]] bool note_early_use();
-
   /// For a process outside the job. A second call takes up one that was cancelled, unless that has become
   /// outdated. Otherwise, the refusal.
   [[nodiscard]] std::optional<Answer> start_alone(ProcessId process, const call::Checkpoint& call);
@@ -187,7 +183,6 @@ class Checkpoints {
   bool hastened_ = false;
   Party ranks_{*this};
   Party overlapped_{*this};
-  Party noting_{*this};
   Party opening_{*this};
   Party absence_{*this};  ///< It only freezes.
   std::set<ProcessId> absent_;

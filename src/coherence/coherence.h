@@ -19,7 +19,8 @@ class Coherence final : public Occupant {
 
   /// Wakes the page, so that whatever the caller adds is seen.
   Demand& demand(PageId page);
-  void fault(ProcessId process, PageId page, Access access);
+  /// `borrows`: the process is a rank of the attempt that lends.
+  void fault(ProcessId process, PageId page, Access access, bool borrows);
   void listen_to(Advisor& advisor) { stays_.listen_to(advisor); }
   /// Gives up the page's copy, if it has one, once the frames are applied. Unless `serial` is zero, that then
   /// names a read which is under way. The caller must tell the page's hint. Empty if the page is busy.
@@ -41,6 +42,10 @@ class Coherence final : public Occupant {
   [[nodiscard]] std::vector<ProcessId> take_faulters(ShardId shard);
   /// Ends the writes that are on their way to that shard, but for those to one page.
   void give_up_bundles(ShardId shard, PageId spared);
+  /// An acknowledgement waits for a page of that shard that was borrowed.
+  [[nodiscard]] bool awaits_confirmation(ShardId shard);
+  /// Call it once the ranks of an ended attempt have been fenced.
+  void follow_era() { borrowed_.follow_era(); }
   [[nodiscard]] Frames& frames() { return frames_; }
   [[nodiscard]] Debts& debts() { return debts_; }
   [[nodiscard]] Exposure& exposure() { return exposure_; }
@@ -58,7 +63,7 @@ class Coherence final : public Occupant {
   void on(Peer from, const msg::Regained& answer);
   void on(Peer from, msg::Grant grant);
   void on(Peer /*from*/, const msg::Overtaken& overtaken) { debts_.on(overtaken); }
-  void on(Peer from, const msg::Lost& lost);
+  void on(Peer from, const msg::Firm& answer);
   void on(Peer /*from*/, const msg::Next& /*next*/) {
     context_.expect_input({});
     context_.ports.memory.expect_page();
@@ -96,7 +101,6 @@ class Coherence final : public Occupant {
   template <class Kind>
   void as_steward(Peer from, Kind& message);
   void pass_on(msg::Request bundle);
-  void refuse(Page& page, const msg::Request& request);
   void step(Page& page);
   void locate(Page& page, const Tenancy& tenancy);
   /// Takes all the shard's pages from programs, so that its lease stops only those who have to wait for it.
@@ -109,8 +113,9 @@ class Coherence final : public Occupant {
   PageUsers& users_;
   PageTable table_;
   Debts debts_;
+  Borrowed borrowed_{context_, table_};
   Snapshots snapshots_{context_, tenancies_};
-  Exposure exposure_{tenancies_, table_};
+  Exposure exposure_{context_.layout, tenancies_, table_};
   Frames frames_;
   Router router_;
   Invalidation invalidation_;
@@ -120,6 +125,7 @@ class Coherence final : public Occupant {
   Release release_;
   Stays stays_{context_, table_, router_};
   Sweep sweep_;
+  FirmReads firm_reads_;
   Owner owner_;
   Requester requester_;
   Reclaimer reclaimer_;

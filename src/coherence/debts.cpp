@@ -83,11 +83,13 @@ void Debts::call_in_oldest(std::size_t count) {
   call_in(std::next(debts_.begin(), static_cast<std::ptrdiff_t>(std::min(count, debts_.size() - 1)))->first);
 }
 
-void Debts::pay_now(const Page& page) {
+bool Debts::pay_now(const Page& page, std::function<void()> done) {
   const auto last = last_.find(page.id);
-  if (last == last_.end()) return;
+  if (last == last_.end()) return false;
   const Debt& debt = last->second->second;
-  if (debt.state <= State::due && debt.version == page.version) pay(last->second, false);
+  if (debt.state > State::due || debt.version != page.version) return false;
+  pay(last->second, false, std::move(done));
+  return true;
 }
 
 void Debts::call_in_unmoved() {
@@ -141,17 +143,14 @@ Debts::Entry Debts::erase(Entry entry) {
   return debts_.erase(entry);
 }
 
-void Debts::pay(Entry entry, bool in_background) {
+void Debts::pay(Entry entry, bool in_background, std::function<void()> then) {
   Debt& debt = entry->second;
   debt.state = State::paying;
   ++paying_;
-  const auto done = [this, entry] {
-    Page* page = table_.find(entry->second.page);
-    if (page != nullptr && page->role == Role::owner && page->version == entry->second.version) {
-      page->unsaved = false;
-      if (page->dirty == 0 && page->access == Access::read) context_.ports.memory.mark_saved(page->id);
-    }
+  const auto done = [this, entry, then = std::move(then)] {
+    on_paid(entry->second.page, entry->second.version);
     erase(entry);
+    if (then) then();
   };
   saver_.save(debt.page, debt.version, debt.epoch, std::move(debt.body), done,
               {.background = in_background, .tells_steward = false});

@@ -28,8 +28,11 @@ class Debts {
   void call_in(std::uint64_t mark);
   void call_in(ShardId shard);
   void call_in_oldest(std::size_t count);
-  /// Whether there is room or not.
-  void pay_now(const Page& page);
+  /// The page's version, whether there is room or not. False if that is no debt of this node's that is still
+  /// to be sent.
+  bool pay_now(const Page& page, std::function<void()> done = {});
+  /// Is told of each version that has been paid.
+  std::function<void(PageId, Version)> on_paid;
   [[nodiscard]] bool paying() const { return paying_ > 0; }
   [[nodiscard]] bool paid(std::uint64_t mark) const { return debts_.empty() || debts_.begin()->first > mark; }
 
@@ -68,7 +71,7 @@ class Debts {
   void make_due(Entry entry, std::deque<std::uint64_t>& line);
   template <class Wanted>
   void make_due_by_page(std::deque<std::uint64_t>& line, Wanted wanted);
-  void pay(Entry entry, bool in_background);
+  void pay(Entry entry, bool in_background, std::function<void()> then = {});
   void release_checkpoint(Debt& debt);
   Entry erase(Entry entry);
   void drop_excused();

@@ -12,7 +12,8 @@ namespace fdsm {
 
 class Exposure {
  public:
-  Exposure(const Tenancies& tenancies, PageTable& table) : tenancies_(tenancies), table_(table) {}
+  Exposure(const Layout& layout, const Tenancies& tenancies, PageTable& table)
+      : shard_count_(layout.shards()), tenancies_(tenancies), table_(table) {}
 
   void add(ShardId shard, std::span<const ProcessId> processes) {
     shards_[shard].insert(processes.begin(), processes.end());
@@ -22,6 +23,17 @@ class Exposure {
 
   [[nodiscard]] bool includes(ProcessId process) const {
     return std::ranges::any_of(shards_, [&](const auto& entry) { return entry.second.contains(process); });
+  }
+
+  /// From when a debt may be lost. Every rank may have seen it, and its page may have left long ago.
+  [[nodiscard]] Time debts_safe_until() const {
+    Time until = never;
+    for (std::uint32_t index = 0; index < shard_count_; ++index) {
+      const PageTable::Shard* shard = table_.find(ShardId{index});
+      if (shard != nullptr && shard->debts > 0)
+        until = std::min(until, tenancies_.find(ShardId{index})->expiry);
+    }
+    return until;
   }
 
   /// Adds the time from which each one's stores may be lost, and forgets the shards that have saved theirs.
@@ -41,6 +53,7 @@ class Exposure {
   }
 
  private:
+  std::uint32_t shard_count_;
   const Tenancies& tenancies_;
   PageTable& table_;
   std::map<ShardId, boost::container::flat_set<ProcessId>> shards_;

@@ -19,13 +19,17 @@ bool LocalWork::serve_readers(Page& page) {
     return false;
   }
   // Installed for reading, it would count as saved.
-  if (!page.resident() && page.withheld()) return true;
+  if (!page.resident() && page.dirty != 0) return true;
   if (frames_.under_load(page) && !page.resident()) {
-    if (demand.read || !demand.waiters.empty()) stall(page, Access::read);
-    answer_reads(page);
+    if (demand.read || demand.saved || !demand.waiters.empty()) stall(page, Access::read);
+    if (page.saved()) answer_reads(page);
     return false;
   }
   if (half_restored(page)) return stall(page, Access::read), false;
+  if (!page.lent() && std::exchange(demand.saved, false)) {
+    demand.read = true;
+    page.shown = context_.lending();
+  }
   // Programs read a resident page without asking, so a second explicit read leaves it in memory too.
   const bool first_read = !demand.read && !demand.reads.empty() && page.role == Role::reader &&
                           !page.resident() && !std::exchange(page.read_once, true);
@@ -38,20 +42,19 @@ bool LocalWork::serve_readers(Page& page) {
   const auto reached = [&](const Waiter& waiter) {
     return frames_.word(page, waiter.offset) >= waiter.value;
   };
+  bool needs_saving = !demand.reads.empty();
   std::erase_if(demand.waiters, [&](const Waiter& waiter) {
-    if (!reached(waiter) || (page.withheld() && !waiter.could_load)) return false;
+    if (!reached(waiter)) return false;
+    if (!page.saved() && !(waiter.could_load && open_to_ranks(page))) {
+      (page.lent() ? demand.saved : needs_saving) = true;
+      return false;
+    }
     users_.finish(waiter.call, {.value = frames_.word(page, waiter.offset)});
     return true;
   });
-  if (page.withheld()) {
-    if (!demand.reads.empty() || std::ranges::any_of(demand.waiters, [&](const Waiter& waiter) {
-          return !waiter.could_load && reached(waiter);
-        }))
-      return true;
-    if (!demand.waiters.empty()) table_.wake_at(page, context_.now + waiter_poll);
-    return false;
-  }
-  answer_reads(page);
+  if (page.saved()) return answer_reads(page), false;
+  if (needs_saving || demand.saved) return true;
+  if (page.dirty != 0 && !demand.waiters.empty()) table_.wake_at(page, context_.now + waiter_poll);
   return false;
 }
 
@@ -93,7 +96,7 @@ bool LocalWork::leased_as_writer(const Page& page) {
 }
 
 bool LocalWork::may_open(const Page& page) {
-  return leased_as_writer(page) && !frames_.crowded() && !closed_to_stores(page);
+  return leased_as_writer(page) && !frames_.crowded() && !closed_to_stores(page) && open_to_ranks(page);
 }
 
 bool LocalWork::may_store(Page& page) {
@@ -173,30 +176,10 @@ void LocalWork::unbundle(Page& page) {
   waiting.insert(waiting.begin(), bundle.operations.begin(), bundle.operations.end());
 }
 
-void LocalWork::bundle_refused(Page& page, std::uint64_t number) {
-  std::optional<Bundle>& bundle = page.demand().bundle;
-  if (!bundle || bundle->number != number || !std::exchange(bundle->sent, false)) return;
-  --bundle->sends;
-}
-
 void LocalWork::give_up_bundle(Page& page) {
   if (!page.demand().bundle) return;
   for (const PendingOperation& operation : end_bundle(page).operations) {
     if (operation.process != ProcessId{}) users_.operation_ended(operation, Outcome::unknown, 0);
-  }
-}
-
-void LocalWork::refuse(Page& page) {
-  Demand& demand = page.demand();
-  if (demand.bundle && demand.bundle->sends == 0) unbundle(page);
-  users_.page_lost(page.id);
-  for (const auto& faulter : std::exchange(demand.faulters, {})) {
-    if (!users_.fault_refused(faulter.first, page.id)) demand.faulters.push_back(faulter);
-  }
-  demand.subscription.reset();
-  if (demand.faulters.empty()) {
-    demand.read = demand.write = false;
-    demand.faulted_at = Time{};
   }
 }
 

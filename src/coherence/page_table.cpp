@@ -32,8 +32,7 @@ Page* PageTable::find(PageId id) {
   revived.epoch = dormant.epoch;
   if (dormant.owned) {
     revived.role = Role::owner;
-    revived.version = {Generation{dormant.generation_or_incarnation}, dormant.serial, dormant.interval,
-                       dormant.marked};
+    revived.version = {Generation{dormant.generation_or_incarnation}, dormant.serial, dormant.interval};
   } else {
     revived.hint = {dormant.node, Incarnation{dormant.generation_or_incarnation}};
   }
@@ -99,8 +98,7 @@ void PageTable::put_away(Page& page) {
          .generation_or_incarnation = owned ? raw(page.version.generation) : raw(page.hint.incarnation),
          .serial = page.version.serial,
          .interval = page.version.interval,
-         .node = page.hint.node,
-         .marked = page.version.marked});
+         .node = page.hint.node});
     ++dormant_;
   }
   erase(page);

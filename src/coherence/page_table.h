@@ -26,7 +26,6 @@ class PageTable {
     std::uint64_t serial = 0;
     std::uint32_t interval = 0;
     NodeId node{};
-    bool marked = false;
   };
   struct Reclaimed {
     Reader reader;

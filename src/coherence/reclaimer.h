@@ -56,7 +56,7 @@ class Reclaimer {
 
   /// The version that it would send to a reader now.
   [[nodiscard]] static bool offers(const Page& page, Version version);
-  /// At the steward: the reset chose that version, and it may be served.
+  /// At the steward: the reset chose that version.
   [[nodiscard]] bool chosen(PageId id, Version version, const View& view) const;
 
   /// Every version that this node could own again without fetching it, in order.

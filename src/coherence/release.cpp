@@ -10,15 +10,27 @@ void reopen(Page& page) {
 
 }  // namespace
 
-bool Release::let_out(Page& page, Aim aim, bool urgent) {
-  if (!page.withheld()) return true;
-  // If this node is lost, a reset finds the mark, and refuses the page in place of serving older bytes.
-  const bool lends = context_.lending() && page.version.marked;
-  if (!lends || frames_.wants_saving(page)) return save_changes(page, aim, urgent);
+bool Release::share(Page& page, bool borrows, bool urgent) {
+  if (!borrows || !may_lend(page)) return page.saved() || save_changes(page, true, urgent);
+  if (page.dirty == 0) return true;
   if (!protect(page)) return false;
   make_debt(page);
   context_.counters.versions_lent += page.unsaved ? 1 : 0;
   return true;
+}
+
+bool Release::sample(Page& page) { return page.dirty != 0 && may_lend(page) ? snapshot(page) : keep(page); }
+
+// If it is another node's debt, that node has no reason to pay. The same bytes are saved under the same name.
+void Release::save_version(Page& page, std::function<void()> done) {
+  context_.expect_input(saver_.usual_wait());
+  if (debts_.pay_now(page, done)) return;
+  const auto saved = [this, id = page.id, version = page.version, done = std::move(done)] {
+    debts_.on_paid(id, version);
+    done();
+  };
+  saver_.save(page.id, page.version, page.epoch, {frames_.snapshot(page), page.receipts}, saved,
+              {.tells_steward = false});
 }
 
 bool Release::snapshot(Page& page) {
@@ -38,7 +50,6 @@ void Release::make_debt(Page& page) {
   const Fingerprint fingerprint = frames_.fingerprint(frames_.snapshot(page));
   if (fingerprint == page.fingerprint) return found_unchanged(page);
   Version version = saver_.next_version(page.id, page.version);
-  version.marked = context_.lending() && page.version.marked;
   adopt(page, version, fingerprint);
   page.unsaved = true;
   debts_.incur(page);
@@ -52,12 +63,9 @@ void Release::adopt(Page& page, Version version, Fingerprint fingerprint) {
   page.fingerprint = fingerprint;
   page.author = context_.self.node;
   page.changed_in_epoch = true;
-  frames_.note_mark(page);
 }
 
-bool Release::save_changes(Page& page, Aim aim, bool urgent) {
-  const bool to_share = aim != Aim::keep;
-  if (page.dirty == 0 && !to_share) return true;
+bool Release::save_changes(Page& page, bool borrowed_too, bool urgent) {
   if (!protect(page)) return false;
   if (!urgent && saver_.room() == 0) {
     if (!std::exchange(page.traffic().backlogged, true))
@@ -68,20 +76,13 @@ bool Release::save_changes(Page& page, Aim aim, bool urgent) {
   const Fingerprint fingerprint = frames_.fingerprint(bytes);
   // A store of the value that was there lasts only as long as the version that has that value.
   if (fingerprint == page.fingerprint && page.dirty != 0) users_.saving_stores(page, page.version, false);
-  const bool unmark = frames_.wants_unmarking(page) || page.leaving;
-  const bool needs_keepers = page.unsaved && (page.leaving || (to_share && !page.version.marked));
-  if (fingerprint == page.fingerprint && !needs_keepers && !(unmark && page.version.marked)) {
+  if (fingerprint == page.fingerprint && !(page.unsaved && borrowed_too)) {
     found_unchanged(page);
     return true;
   }
   Version version = saver_.next_version(page.id, page.version);
   // It has not been written since the checkpoint just because it is saved again.
   if (fingerprint == page.fingerprint) version.interval = page.version.interval;
-  version.marked = context_.lending() && !unmark &&
-                   (page.version.marked ||
-                    (aim != Aim::settle && ((to_share && worth_marking(page)) || has_two_writers(page))));
-  if (version.marked && !page.version.marked && !frames_.synced_lately() && continues_read_run(page))
-    read_runs_.push_back(page.id);
   if (fingerprint != page.fingerprint) users_.saving_stores(page, version, true);
   save(page, version, {bytes, page.receipts}, fingerprint, worth_reopening(page) ? reopen : [](Page&) {});
   return false;
@@ -105,14 +106,13 @@ void Release::save(Page& page, Version version, Body body, Fingerprint fingerpri
   auto finish = [this, &page, version, fingerprint, body, done = std::move(done)] {
     page.traffic().saving = false;
     adopt(page, version, fingerprint);
-    page.unsaved = false;
     page.receipts = body.receipts;
     page.saved_in_epoch = true;
     debts_.covered(page.id);
     // Operations show only now, so that no load sees bytes which a reset could still take back.
     if (!page.stashed || page.bytes != body.bytes) frames_.fill(page, body.bytes);
-    // A sync that came meanwhile needs one more save, without the mark.
-    if (!version.marked || !frames_.wants_unmarking(page)) frames_.clean(page);
+    frames_.clean(page);
+    frames_.note_saved(page);
     done(page);
     table_.wake(page);
   };
@@ -142,25 +142,6 @@ void Release::resume_backlog() {
       table_.wake(*page);
     }
   }
-}
-
-// A mark costs a save at the next sync, so it is no use to a page that is shared once between syncs.
-bool Release::worth_marking(Page& page) const {
-  const auto round = static_cast<std::uint16_t>(frames_.syncs() | 0x8000U);
-  return std::exchange(page.shared_in, round) == round || !frames_.synced_lately();
-}
-
-// The first handoff of such a page needed no save if a checkpoint had just made one. The next would wait.
-bool Release::has_two_writers(const Page& page) const {
-  return page.epoch > 1 && page.version.serial != 0 && !page.changed_in_epoch &&
-         page.author != context_.self.node && !frames_.synced_lately();
-}
-
-bool Release::continues_read_run(Page& page) const {
-  const auto& queue = page.traffic().queue;
-  if (queue.empty() || queue.front().kind != msg::Request::Kind::read || raw(page.id) == 0) return false;
-  const Page* before = table_.find(PageId{raw(page.id) - 1});
-  return before != nullptr && before->version.marked && !before->copy_set.empty();
 }
 
 // A page that is written again after each sync would cost a fault each time.

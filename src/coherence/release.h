@@ -1,5 +1,5 @@
 // How an owner's changes become versions, and the one rule for letting a page's bytes out: a version is saved
-// first, unless a mark that is saved warns of it.
+// first, unless it goes to the ranks of an attempt that lends.
 #pragma once
 
 #include <deque>
@@ -15,12 +15,16 @@ class Release {
   Release(Context& context, Saver& saver, PageTable& table, Frames& frames, Debts& debts, PageUsers& users)
       : context_(context), saver_(saver), table_(table), frames_(frames), debts_(debts), users_(users) {}
 
-  /// For a copy, a grant or an explicit read. Afterwards the page is not `withheld`.
-  bool share(Page& page, bool urgent = true) { return let_out(page, Aim::share, urgent); }
-  /// The same before this node's own operations, which are no reason to give the page a mark.
-  bool settle(Page& page) { return let_out(page, Aim::settle, true); }
+  /// For a copy, a grant or an explicit read. Afterwards the page is saved, or at least clean if they borrow.
+  bool share(Page& page, bool borrows, bool urgent = true);
+  /// For a firm read. Afterwards the page is clean.
+  bool sample(Page& page);
+  /// Saves the `unsaved` version of a clean page, whoever made it, and leaves the page free meanwhile.
+  void save_version(Page& page, std::function<void()> done);
   /// Saves a dirty page, although nobody else wants it.
-  bool keep(Page& page, bool urgent = true) { return save_changes(page, Aim::keep, urgent); }
+  bool keep(Page& page, bool urgent = true) {
+    return page.dirty == 0 || save_changes(page, page.leaving, urgent);
+  }
   /// Turns a dirty page into a debt, for a checkpoint that is saved later.
   bool snapshot(Page& page);
   /// The same for one that is protected already, and is not to be opened again.
@@ -33,22 +37,17 @@ class Release {
   void vacate(Page& page);
   /// Takes up saves that were put off for want of room.
   void resume_backlog();
-  /// Pages that have begun to get their marks for a reader who has the page before them too.
-  [[nodiscard]] std::vector<PageId> take_read_runs() { return std::exchange(read_runs_, {}); }
-  /// A guess, about a dirty page: its last version was another node's, so its next save should mark it.
-  [[nodiscard]] bool has_two_writers(const Page& page) const;
 
  private:
-  enum class Aim : std::uint8_t { keep, share, settle };
-
-  bool let_out(Page& page, Aim aim, bool urgent);
-  bool save_changes(Page& page, Aim aim, bool urgent);
+  /// Whether a dirty page can become a debt.
+  [[nodiscard]] bool may_lend(const Page& page) const {
+    return context_.lending() && !frames_.wants_saving(page);
+  }
+  /// `borrowed_too`: even if the stores have changed nothing, and only the version before them is unsaved.
+  bool save_changes(Page& page, bool borrowed_too, bool urgent);
   void save(Page& page, Version version, Body body, Fingerprint fingerprint, std::function<void(Page&)> done);
   void adopt(Page& page, Version version, Fingerprint fingerprint);
 
-  /// Guesses, which only decide how soon a page is lent or can be written again.
-  [[nodiscard]] bool worth_marking(Page& page) const;
-  [[nodiscard]] bool continues_read_run(Page& page) const;
   [[nodiscard]] bool worth_reopening(const Page& page) const;
   void found_unchanged(Page& page);
 
@@ -59,7 +58,6 @@ class Release {
   Debts& debts_;
   PageUsers& users_;
   std::deque<PageId> backlog_;
-  std::vector<PageId> read_runs_;
 };
 
 }  // namespace fdsm

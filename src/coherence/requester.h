@@ -29,9 +29,6 @@ class Requester {
 
   /// True if the copy was taken.
   bool on(Page& page, msg::Copy copy);
-  void on(Page& page, const Tenancy& tenancy, const msg::Lost& lost);
-  /// The steward does not serve the page for now.
-  void refused(Page& page, const Tenancy& tenancy);
   /// Answers the invalidations and relay orders that have come, whatever the page's role is by now.
   void answer_others(Page& page, const Tenancy& tenancy);
   void advance(Page& page, const Tenancy& tenancy);
@@ -47,6 +44,8 @@ class Requester {
  private:
   [[nodiscard]] Gate gate_for(Page& page) const;
   [[nodiscard]] bool passes_by() const;
+  /// Whether its next read of the page may be answered with unsaved bytes.
+  [[nodiscard]] bool borrows(Page& page) const;
   void ship_bundle(Page& page, const Tenancy& tenancy);
   void ask_to_read(Page& page, const Tenancy& tenancy);
   void hasten_read(Page& page, const Tenancy& tenancy);

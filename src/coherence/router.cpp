@@ -12,11 +12,10 @@ constexpr Duration fresh_handoff = std::chrono::milliseconds{1};
 
 }  // namespace
 
-bool Router::claim_if_first_owner(Page& page, const Tenancy& tenancy) {
-  if (page.was_owner || tenancy.view.steward != context_.self) return true;
+void Router::claim_if_first_owner(Page& page, const Tenancy& tenancy) {
+  if (page.was_owner || tenancy.view.steward != context_.self) return;
   const auto version = keeper_.first_version(page.id, tenancy.view.generation);
-  if (!version) return true;
-  if (version->marked && marks_are_lost(tenancy.view)) return false;
+  if (!version) return;
   page.role = Role::owner;
   page.was_owner = true;
   page.epoch = 0;
@@ -26,7 +25,6 @@ bool Router::claim_if_first_owner(Page& page, const Tenancy& tenancy) {
     if (covers(reclaimed.pages, page.id)) page.copy_set.push_back(reclaimed.reader);
   }
   if (version->serial == 0) frames_.fill(page, nullptr);
-  return true;
 }
 
 void Router::send(const Page& page, const Tenancy& tenancy, msg::Request request, bool to_steward) {

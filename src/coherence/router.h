@@ -17,12 +17,8 @@ class Router {
   Router(Context& context, Links& links, Keeper& keeper, PageTable& table, Frames& frames)
       : context_(context), links_(links), keeper_(keeper), table_(table), frames_(frames) {}
 
-  /// The steward owns every page that it has not given away. False if that is one that was lost.
-  [[nodiscard]] bool claim_if_first_owner(Page& page, const Tenancy& tenancy);
-  /// Versions that came after the marked ones of that view may have been seen, and then gone with their node.
-  [[nodiscard]] bool marks_are_lost(const View& view) const {
-    return view.rewind.attempt <= context_.era.ended && view.rewind.attempt > context_.era.settled;
-  }
+  /// The steward owns every page that it has not given away.
+  void claim_if_first_owner(Page& page, const Tenancy& tenancy);
   /// Sends one of this node's own requests on its way.
   void start(Page& page, const Tenancy& tenancy, msg::Request request);
   /// The same for any request that has not been routed yet.

@@ -23,7 +23,6 @@ Page* Sweep::undisturbed(PageId id, Access access) {
 }
 
 bool Sweep::advance() {
-  for (const PageId page : release_.take_read_runs()) mark_after(page);
   if (!local_.frozen()) {
     ahead_.clear();
     if (to_reopen_.empty()) return false;
@@ -41,29 +40,11 @@ bool Sweep::advance() {
   return true;
 }
 
-void Sweep::mark_after(PageId last) {
-  std::vector<Page*> run;
-  for (PageId id{raw(last) + 1}; raw(id) - raw(last) <= std::min(run_pages, saver_.room());
-       id = PageId{raw(id) + 1}) {
-    const Page* page = context_.layout.in_block(id) ? table_.find(id) : nullptr;
-    if (page == nullptr || page->dirty == 0 || page->version.marked) break;
-    if (Page* next = undisturbed(id, Access::write)) run.push_back(next);
-  }
-  for (Page* page : run) frames_.protect_in_passing(*page);
-  frames_.apply();
-  for (Page* page : run) {
-    release_.share(*page);
-    table_.tidy(*page);
-  }
-}
-
 void Sweep::take_run() {
   std::vector<Page*> run;
   for (; !ahead_.empty() && run.size() < run_pages; ahead_.pop_back()) {
     Page* page = undisturbed(ahead_.back(), Access::write);
     if (page == nullptr || frames_.wants_saving(*page) || frames_.may_be_held(*page)) continue;
-    // A debt cannot carry a first mark.
-    if (pays_ == Pays::all && !page->version.marked && release_.has_two_writers(*page)) continue;
     frames_.protect_in_passing(*page);
     run.push_back(page);
   }

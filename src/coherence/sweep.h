@@ -1,6 +1,5 @@
 // Most pages of a checkpoint are their rank's own, and nobody else has asked for them. A sweep takes those in
 // order and in runs, which spares each of them seven steps. It leaves any other page to its steps.
-// It also marks the dirty pages ahead of a reader, who would otherwise wait for one save after another.
 #pragma once
 
 #include "coherence/local_work.h"
@@ -39,7 +38,6 @@ class Sweep {
   /// Null unless the page is this node's, with that access, and nothing else goes on with it.
   [[nodiscard]] Page* undisturbed(PageId id, Access access);
   void take_run();
-  void mark_after(PageId last);
   void reopen();
 
   Context& context_;

@@ -32,7 +32,7 @@ struct Milestones {
 /// changes nothing says `only_asks`. If some of its values are wrong, channel/encoding.cpp must refuse them.
 namespace call {
 
-/// Answers with the page's saved or lent bytes, all of them. For the block or a control page.
+/// Answers with the page's saved bytes, all of them. For the block or a control page.
 struct Read {
   PageId page{};
 };
@@ -62,7 +62,7 @@ struct Lock {
   LockName name;
   std::uint32_t thread = 0;  ///< Tells a nested lock from one that begins another section of the process.
 };
-/// Finishes the process's operations first, and saves its stores unless its job lends.
+/// Finishes the process's operations first, and saves all that it has stored or loaded.
 struct Unlock {
   LockName name;
   /// Nothing that the process did under the lock is still on its way, or has mended what a dead holder left.

@@ -27,6 +27,7 @@ namespace fdsm {
   X(operations_shipped, "Writes and atomics sent to an owner")                                     \
   X(operations_repeated, "Bundles answered from a receipt after a reset")                          \
   X(versions_lent, "Page versions let out before they were saved")                                 \
+  X(firm_reads, "Reads and acknowledgements answered with a saved version while ranks went on")    \
   X(keepers_spread, "Resets begun to put a shard's keepers further apart")                         \
   X(debts_excused, "Versions that a checkpoint skipped for another node's later one")              \
   X(versions_written_off, "Dirty pages and debts of an ended attempt that a restore left unsaved") \
@@ -65,7 +66,6 @@ namespace fdsm {
   X(dirty_pages, "Pages with unsaved stores now")                                                  \
   X(debts, "Versions that this node has yet to save now")                                          \
   X(snapshots, "Pages kept now as they were at the last checkpoint")                               \
-  X(lost_pages_refused, "Requests refused for pages that were lost with an attempt")               \
   X(tenancies, "Shards in use now")
 
 struct Counters {

@@ -247,8 +247,7 @@ inline Era JobRecord::era() const {
 
 inline Rewind JobRecord::rewind_due() const {
   if (erasing()) return {.number = restore};
-  const bool lends = state == State::running && block.now == Block::held && !strict;
-  return rewinding ? Rewind{restore, checkpoint, lends ? attempt : 0, changes_at_checkpoint} : Rewind{};
+  return rewinding ? Rewind{restore, checkpoint, 0, changes_at_checkpoint} : Rewind{};
 }
 
 inline void JobRecord::set_block(Block next) {

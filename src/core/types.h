@@ -53,8 +53,6 @@ struct Version {
   Generation generation{};
   std::uint64_t serial = 0;    ///< Zero: never written.
   std::uint32_t interval = 0;  ///< The last checkpoint before it.
-  /// Later versions may have been lent: seen by others without a save.
-  bool marked = false;
   auto operator<=>(const Version&) const = default;
 };
 

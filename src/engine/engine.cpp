@@ -200,7 +200,7 @@ struct Engine::Parts {
     exchange.end_turn();
     if (ticking) {
       std::vector<LockLimit> limits = locks.limits();
-      coherence.exposure().add_limits(limits);
+      processes.add_limits(limits);
       context.ports.programs.hold_back(std::move(limits));
       tenancies.extend_deadline();
     }

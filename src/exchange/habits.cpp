@@ -242,6 +242,7 @@ void Habits::send_subscriptions() {
   // They stay in runs, and the lowest go first.
   if (!std::exchange(sorted_, true)) std::ranges::sort(endings_, std::greater{}, &Ending::page);
   const std::uint64_t serial = coherence_.next_serial();
+  const msg::Subscribe empty{.serial = serial, .borrows = context_.lending()};
   std::map<Peer, msg::Subscribe> messages;
   for (; !endings_.empty() && endings_left_ > 0; endings_.pop_back(), --endings_left_) {
     const Ending ending = endings_.back();
@@ -254,7 +255,7 @@ void Habits::send_subscriptions() {
     if (!run) continue;
     const Habit& habit = found->second;
     run->seen = ending.renews ? habit.stamp.beat : 0;
-    auto& runs = messages.try_emplace(page->hint, msg::Subscribe{.serial = serial}).first->second.runs;
+    auto& runs = messages.try_emplace(page->hint, empty).first->second.runs;
     if (!runs.empty() && extends(runs.back(), *run)) {
       ++runs.back().count;
     } else {

@@ -121,7 +121,8 @@ void Offers::subscribe(Peer from, const msg::Subscribe& subscribe, const msg::Su
                        PageId id) {
   Page* page = coherence_.find(id);
   if (page != nullptr && run.dropped != 0) coherence_.copy_dropped(*page, from, run.dropped);
-  const Subscriber subscriber{run.subject.generation, {{from, run.tenancy}, subscribe.serial}, run.epoch};
+  const Subscriber subscriber{
+      run.subject.generation, {{from, run.tenancy}, subscribe.serial}, run.epoch, subscribe.borrows};
   const auto found = offers_.find(id);
   if (found == offers_.end() || found->second.due == 0 || page == nullptr || page->role != Role::owner) {
     if (run.renews) answer(id, subscriber);
@@ -184,7 +185,8 @@ void Offers::answer(PageId page, const Subscriber& subscriber, Gate gate) {
                                                             .serial = subscriber.reader.serial,
                                                             .epoch = subscriber.epoch,
                                                             .hops = 1,
-                                                            .gate = gate});
+                                                            .gate = gate,
+                                                            .borrows = subscriber.borrows});
 }
 
 void Offers::answer_all(PageId page, Offer& offer) {

@@ -44,6 +44,7 @@ class Offers {
     Generation generation{};
     Reader reader;
     std::uint64_t epoch = 0;
+    bool borrows = false;
   };
   /// Counts are of the writer's beats. A write belongs to the beat that follows it.
   struct Offer {

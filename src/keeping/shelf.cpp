@@ -43,7 +43,6 @@ Shelf::Kept& Shelf::entry(PageId page, Version version) {
   if (at != versions.end() && at->version() == version) return *at;
   const Kept fresh{.generation = version.generation,
                    .serial = version.serial,
-                   .marked = version.marked,
                    .listed = version.generation >= recorded_.generation,
                    .interval = version.interval};
   return pages_.insert(page, static_cast<std::size_t>(at - versions.begin()), fresh);

@@ -16,13 +16,12 @@ class Shelf {
     Generation generation{};
     std::uint64_t serial : 56 = 0;  ///< Enough for a million versions a second, for 2,000 years.
     std::uint64_t slot : page_slot_bits = 0;
-    bool marked : 1 = false;
     bool listed : 1 = false;     ///< In the record, or saved since. Otherwise it is held for a coming record.
     bool confirmed : 1 = false;  ///< Known to have been on three keepers.
     std::uint32_t interval = 0;
     Handle handle{};  ///< Zero if the record lists it and the bytes are elsewhere.
 
-    [[nodiscard]] Version version() const { return {generation, serial, interval, marked}; }
+    [[nodiscard]] Version version() const { return {generation, serial, interval}; }
   };
   static_assert(sizeof(Kept) == 24);
 

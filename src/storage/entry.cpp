@@ -28,16 +28,16 @@ constexpr std::array version_kinds{Kind::version, Kind::lz4_version, Kind::resid
 template <class Value, class Type>
 concept Is = std::is_same_v<std::remove_const_t<Value>, Type>;
 
+/// Formats 3 and 4 may have it set in a serial.
 constexpr std::uint64_t mark_bit = std::uint64_t{1} << 63;
 
 void fields(auto& archive, const Version& value) {
-  const auto& [generation, serial, interval, marked] = value;
-  archive(generation, serial | (marked ? mark_bit : 0), interval);
+  const auto& [generation, serial, interval] = value;
+  archive(generation, serial, interval);
 }
 void fields(auto& archive, Version& value) {
-  auto& [generation, serial, interval, marked] = value;
+  auto& [generation, serial, interval] = value;
   archive(generation, serial, interval);
-  marked = (serial & mark_bit) != 0;
   serial &= ~mark_bit;
 }
 void fields(auto& archive, Is<PageVersion> auto& value) {

@@ -189,18 +189,16 @@ TEST_F(Exchanges, OneLateRankMakesNoLaterRoundLate) {
   expect_steady_from(learning + 10);
 }
 
-TEST_F(WideExchanges, AStripIsSavedOnceAheadOfItsReaderAndInvalidatedOnce) {
+TEST_F(WideExchanges, AStripIsNeverSavedForItsReaderAndIsInvalidatedOnce) {
   start_wide();
   const std::uint64_t saves_before = total(&Counters::saves);
   const Counters& reader = story.host(nodes[1]).engine().counters();
-  ASSERT_TRUE(story.wait_until([&] { return reader.pages_fetched >= 8; }, 1s));
-  EXPECT_GE(total(&Counters::saves) - saves_before, wide_pages * 3 / 4);
   run_to(1);
   const std::uint64_t waits = reader.demand_faults;
   run_to(2);
   const std::uint64_t invalidations = total(&Counters::invalidations);
   run_to(4);
-  EXPECT_EQ(total(&Counters::saves) - saves_before, wide_pages);
+  EXPECT_EQ(total(&Counters::saves), saves_before);
   EXPECT_EQ(total(&Counters::invalidations), invalidations);
   EXPECT_EQ(reader.demand_faults, waits);
   EXPECT_LE(reader.local_faults, wide_pages / 2);

@@ -26,13 +26,9 @@ std::optional<std::uint64_t> JobStory::resume(std::vector<NodeId> nodes) {
 }
 
 void JobStory::lend(std::uint64_t value) {
-  // The page earns its mark by being shared again and again.
-  for (const std::uint64_t stored : {value + 1000, value + 2000, value}) {
-    ASSERT_TRUE(store(*ranks[0], stored));
-    ASSERT_EQ(load(*ranks[1]), stored);
-  }
-  ASSERT_EQ(cluster().witness().disks_with(word, [value](std::uint64_t found) { return found == value; }),
-            0U);
+  ASSERT_TRUE(store(*ranks[0], value));
+  ASSERT_EQ(load(*ranks[1]), value);
+  ASSERT_EQ(disks_with(value), 0U);
 }
 
 bool JobStory::store_at(Process& process, Address address, std::uint64_t value) {
@@ -58,9 +54,8 @@ std::optional<Answer> JobStory::call_from_outside(const Call& call) {
   return finish(begin(attach(outside()).call(call)), 10s);
 }
 
-bool JobStory::is_lost() {
-  const std::optional<Answer> answer = call_from_outside(call::Read{word.page});
-  return answer && answer->outcome == Outcome::unavailable && std::holds_alternative<Refusal>(answer->report);
+std::size_t JobStory::disks_with(std::uint64_t value) {
+  return cluster().witness().disks_with(word, [value](std::uint64_t found) { return found == value; });
 }
 
 void JobStory::rejoin_a_keeper() {

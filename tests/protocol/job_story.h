@@ -28,8 +28,8 @@ class JobStory : public Story {
   void change_record(const std::function<void(job::JobRecord&)>& edit);
   void end_job(job::State state);
   std::optional<Answer> call_from_outside(const Call& call);
-  /// An outsider's read is refused with a reason.
-  bool is_lost();
+  /// How many disks have had a version in which `word` has that value.
+  std::size_t disks_with(std::uint64_t value);
   /// Restarts a keeper that is not the steward, and waits for the reset that takes it back.
   void rejoin_a_keeper();
   void cut_power();

@@ -1,5 +1,4 @@
-// A value that anyone has read is never taken back, except by a restore.
-#include "../support/known_issue.h"
+// A job that has restored is one failure domain. Only its ranks' loads see stores that are not saved.
 #include "job_story.h"
 
 namespace fdsm::sim {
@@ -19,70 +18,189 @@ void lose_a_lent_store(JobStory& story) {
   story.end_job(State::failed);
 }
 
-TEST(Lending, LostPageIsRefusedAndKeptOutOfCheckpointsUntilARestore) {
-  JobStory story;
-  lose_a_lent_store(story);
-  EXPECT_TRUE(story.is_lost());
-  EXPECT_EQ(story.call_from_outside(checkpoint(2)).value().outcome, Outcome::invalid);
-  EXPECT_EQ(story.call_from_outside(restore()).value().value, 1U);
-  EXPECT_EQ(story.read(story.outside()), 1U);
+/// The second rank owns the page and has not changed it. Its version is the first rank's debt.
+void hand_on_a_lent_store(JobStory& story) {
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(2);
+  ASSERT_TRUE(story.finish(story.begin(story.ranks[1]->touch(Story::word.page, Access::write))));
+  ASSERT_EQ(story.disks_with(2), 0U);
 }
 
-TEST(Lending, ProcessWhoseLoadWasServedOutlivesTheLossOfThatPage) {
+void lose_saves(JobStory& story) {
+  story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Save>(batch); });
+}
+
+TEST(Lending, PageOfALostAttemptServesItsLastSavedVersion) {
+  JobStory story;
+  lose_a_lent_store(story);
+  EXPECT_EQ(story.read(story.outside(), 10s), 1U);
+  EXPECT_EQ(story.load(story.map(story.node_of(1))), 1U);
+  EXPECT_FALSE(story.ranks[1]->alive());
+}
+
+TEST(Lending, StoreIsSavedBeforeAnOutsiderOrACallSeesItOnAnyHost) {
+  using Look = std::function<std::optional<std::uint64_t>(JobStory&, NodeId)>;
+  const Look by_load = [](JobStory& story, NodeId node) { return story.load(story.map(node)); };
+  const Look by_call = [](JobStory& story, NodeId node) { return story.read(node); };
+  const Look by_wait = [](JobStory& story, NodeId node) {
+    return story.all_call({&story.map(node)}, call::Wait{Story::word.page, Story::word.offset(), 2});
+  };
+  for (const Look& look : {by_load, by_call, by_wait}) {
+    for (const bool handed_on : {false, true}) {
+      for (const std::size_t place : {0, 1, 2}) {
+        JobStory story;
+        if (handed_on) hand_on_a_lent_store(story);
+        if (!handed_on && story.resume()) story.lend(2);
+        EXPECT_EQ(look(story, story.bystanders()[place]), 2U);
+        EXPECT_GE(story.disks_with(2), quorum) << handed_on << place;
+      }
+    }
+  }
+}
+
+TEST(Lending, RanksReadByCallSavesWhatItHasOnlyLoaded) {
   JobStory story;
   ASSERT_EQ(story.resume(), 0U);
   story.lend(2);
-  story.end_job(State::failed);
-  // The write access that was asked for ahead of use waits for an old copy to go.
-  story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Invalidate>(batch); });
-  Process& outsider = story.map(story.outside());
-  story.host(story.outside()).input().prefetch(outsider.id(), Story::word.page, 1, Access::write);
-  ASSERT_EQ(story.load(outsider, 100ms), 2U);
-  story.rejoin_a_keeper();
-  ASSERT_TRUE(story.is_lost());
-  EXPECT_TRUE(outsider.alive());
+  ASSERT_EQ(story.outcome(story.ranks[1]->read(Story::word.page)), Outcome::ok);
+  EXPECT_GE(story.disks_with(2), quorum);
 }
 
-TEST(Lending, JobThatNeverRestoresUncoversNoLostPage) {
-  JobStory story;
-  lose_a_lent_store(story);
-  story.start_job({story.node_of(1)});
-  story.wait(100ms);
-  story.end_job(State::finished);
-  EXPECT_TRUE(story.is_lost());
-}
-
-TEST(Lending, FinishedJobLosesNoPageWithItsHosts) {
+TEST(Lending, MonitorLosesAPageBeforeItsHostsRankStoresToIt) {
   JobStory story;
   ASSERT_EQ(story.resume(), 0U);
-  story.lend(2);
-  // The page leaves with its mark and does not come back, so the sync cannot clear that.
-  story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Regain>(batch); });
-  story.rejoin_a_keeper();
-  ASSERT_EQ(story.read(story.outside()), 2U);
-  story.lose_nothing();
-  ASSERT_TRUE(story.all_call(story.ranks, call::Sync{.whole_node = true}));
-  story.end_job(State::finished);
-  const Generation before = story.view().generation;
-  story.destroy(story.node_of(0));
-  ASSERT_TRUE(story.wait_until([&] { return story.view().generation > before; }, 10s));
-  EXPECT_EQ(story.read(story.outside(), 10s), 2U);
+  Process& monitor = story.map(story.node_of(0));
+  for (std::uint64_t value = 1; value <= 3; ++value) {
+    ASSERT_TRUE(story.store(*story.ranks[0], value));
+    EXPECT_EQ(story.load(monitor), value);
+    EXPECT_GE(story.disks_with(value), quorum);
+  }
 }
 
-TEST(Lending, JobThatHasNotRestoredSavesAPageThatAnEarlierJobMarked) {
+TEST(Lending, NextAttemptSavesALeftoverBeforeItUsesItAheadOfItsRestore) {
+  for (const Access access : {Access::read, Access::write}) {
+    JobStory story;
+    hand_on_a_lent_store(story);
+    story.change_record([](job::JobRecord& record) { record.state = State::starting; });
+    story.ranks = story.start_job({story.node_of(0), story.node_of(1)});
+    const auto used = story.finish(story.begin(story.ranks[1]->touch(Story::word.page, access)));
+    EXPECT_EQ(word_of(used.value().bytes, Story::word.word), 2U);
+    EXPECT_GE(story.disks_with(2), quorum);
+  }
+}
+
+TEST(Lending, RanksUseAndMoveAPageWhileAReadOfItWaitsForItsSave) {
   JobStory story;
   ASSERT_EQ(story.resume(), 0U);
   story.lend(1);
-  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
-  story.end_job(State::failed);
-  ASSERT_EQ(story.call_from_outside(restore()).value().value, 1U);
+  lose_saves(story);
+  const auto read = story.begin(story.attach(story.outside()).read(Story::word.page));
+  story.wait(20ms);
+  ASSERT_TRUE(story.store(*story.ranks[0], 2, 20ms));
+  ASSERT_EQ(story.load(*story.ranks[1], 20ms), 2U);
+  ASSERT_TRUE(story.store(*story.ranks[1], 3, 20ms));
+  ASSERT_TRUE(story.store(*story.ranks[0], 4, 20ms));
+  ASSERT_EQ(story.load(*story.ranks[1], 20ms), 4U);
+  ASSERT_FALSE(read->has_value());
+  story.lose_nothing();
+  EXPECT_EQ(word_of(story.finish(read).value().bytes, Story::word.word), 1U);
+  EXPECT_GE(story.disks_with(1), quorum);
+}
 
-  story.ranks = story.start_job({story.node_of(0), story.node_of(1)});
+TEST(Lending, ReadWhoseSaveNeverEndsGetsTheLastSavedVersion) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(2);
+  const NodeId owner = story.node_of(0);
+  const std::vector<NodeId> keepers = story.keepers();
+  story.lose([&](NodeId from, NodeId to, const Batch&) {
+    return from == owner && std::ranges::count(keepers, to) != 0;
+  });
+  const auto read = story.begin(story.attach(owner).read(Story::word.page));
+  story.wait(4 * Story::lease);
+  story.lose_nothing();
+  EXPECT_EQ(word_of(story.finish(read, 10s).value().bytes, Story::word.word), 0U);
+}
+
+TEST(Lending, RepeatedReadsOfAPageAtRestNeedNoMessage) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(2);
+  for (int reads = 0; reads < 4; ++reads) ASSERT_EQ(story.read(story.outside()), 2U);
+  const Counters& counters = story.host(story.outside()).engine().counters();
+  const std::uint64_t requests = counters.requests;
+  ASSERT_EQ(story.read(story.outside()), 2U);
+  EXPECT_EQ(counters.requests, requests);
+}
+
+TEST(Lending, EachAcknowledgementSavesWhatItsRankHasOnlyLoaded) {
+  const Call write =
+      call::Modify{JobStory::other_word.page, {.kind = Operation::Kind::fetch_add, .operand = 1}};
+  for (const Call& call : {Call{call::Sync{}}, Call{call::Unlock{lock}}, write}) {
+    for (const Access access : {Access::read, Access::write}) {
+      JobStory story;
+      ASSERT_EQ(story.resume(), 0U);
+      Process& borrower = *story.ranks[1];
+      ASSERT_EQ(story.outcome(borrower.call(call::Lock{lock})), Outcome::ok);
+      ASSERT_TRUE(story.store(*story.ranks[0], 2));
+      ASSERT_TRUE(story.finish(story.begin(borrower.touch(Story::word.page, access))));
+      ASSERT_EQ(story.disks_with(2), 0U);
+      ASSERT_EQ(story.outcome(borrower.call(call)), Outcome::ok);
+      EXPECT_GE(story.disks_with(2), quorum) << call.index();
+    }
+  }
+}
+
+TEST(Lending, VersionThatIsLoadedDuringOneSyncIsSavedByTheNext) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(1);
+  lose_saves(story);
+  const auto synced = story.begin(story.ranks[1]->call(call::Sync{}));
+  story.wait(20ms);
+  story.lend(2);
+  story.lose_nothing();
+  ASSERT_EQ(story.outcome(synced), Outcome::ok);
+  ASSERT_EQ(story.outcome(story.ranks[1]->call(call::Sync{})), Outcome::ok);
+  EXPECT_GE(story.disks_with(2), quorum);
+}
+
+TEST(Lending, CommitSparesASyncOnlyTheLoadsFromBeforeItsCheckpoint) {
+  for (const bool loads_again : {false, true}) {
+    JobStory story;
+    ASSERT_EQ(story.resume(), 0U);
+    story.lend(1);
+    lose_saves(story);
+    ASSERT_TRUE(story.all_call(story.ranks, start_checkpoint(1)));
+    if (loads_again) story.lend(2);
+    story.lose_nothing();
+    ASSERT_TRUE(story.all_call(story.ranks, call::AwaitCommit{}));
+    ASSERT_EQ(story.outcome(story.ranks[1]->call(call::Sync{})), Outcome::ok);
+    EXPECT_GE(story.disks_with(loads_again ? 2 : 1), quorum);
+    EXPECT_EQ(story.host(story.node_of(0)).engine().counters().firm_reads, loads_again ? 1U : 0U);
+  }
+}
+
+TEST(Lending, RankStandsStillOnceItsDebtMayBeLostAlthoughThePageHasLeft) {
+  JobStory story;
+  hand_on_a_lent_store(story);
+  Process& debtor = *story.ranks[0];
+  const FakeMemory& memory = debtor.machine().memory();
+  ASSERT_EQ(memory.usable(Story::word.page, Access::read), nullptr);
+  ASSERT_FALSE(memory.stopped(debtor));
+  story.fabric().isolate({story.node_of(0)});
+  ASSERT_TRUE(story.wait_until([&] { return story.ranks[1]->fenced(); }, 10s));
+  EXPECT_TRUE(memory.stopped(debtor));
+  story.wait(Story::lease);
+  EXPECT_TRUE(memory.stopped(debtor));
+}
+
+TEST(Lending, JobThatHasNotRestoredSavesBeforeAnotherNodeSees) {
+  JobStory story;
+  story.ranks = story.start_job({story.bystanders()[0], story.bystanders()[1]});
   ASSERT_TRUE(story.store(*story.ranks[0], 2));
   ASSERT_EQ(story.load(*story.ranks[1]), 2U);
-  story.destroy(story.node_of(0));
-  story.end_job(State::failed);
-  EXPECT_EQ(story.read(story.outside(), 10s), 2U);
+  EXPECT_GE(story.disks_with(2), quorum);
 }
 
 TEST(Lending, AcknowledgedStoresAndWritesCanBeReadAfterTheJobHasFailed) {
@@ -152,7 +270,7 @@ TEST(Lending, RecallWhileASyncWaitsBehindADeadReaderEndsNoAttempt) {
   EXPECT_TRUE(story.all_call(story.ranks, call::Barrier{}));
 }
 
-TEST(Lending, OldCopyThatOutlastedAResetDoesNotStandInForALostPage) {
+TEST(Lending, OutsiderKeepsWhatItHasLoadedThroughTheLossOfALaterStore) {
   JobStory story;
   ASSERT_EQ(story.resume(), 0U);
   story.lend(1);
@@ -163,8 +281,7 @@ TEST(Lending, OldCopyThatOutlastedAResetDoesNotStandInForALostPage) {
   ASSERT_EQ(story.load(*story.ranks[1]), 2U);
   story.destroy(story.node_of(0));
   story.end_job(State::failed);
-  EXPECT_EQ(story.read(reader), std::nullopt);
-  EXPECT_TRUE(story.is_lost());
+  EXPECT_EQ(story.read(reader, 10s), 1U);
 }
 
 // Only the rank that was cut off knows of the attempt, until the shard serves again.
@@ -205,31 +322,15 @@ TEST(Lending, NextHolderAfterAnAcceptedLossIsToldOfTheRankThatDiedInside) {
   EXPECT_EQ(story.call_from_outside(call::Lock{lock}).value().outcome, Outcome::holder_died);
 }
 
-TEST(Lending, OutsiderGetsNoLockThatALostAttemptMayHaveHeld) {
+TEST(Lending, OutsiderTakesARanksLockAndFindsItsWholeSectionAfterACrash) {
   JobStory story;
-  const NodeId steward = story.view().steward.node;
-  ASSERT_EQ(story.resume({story.bystanders()[0], steward}), 0U);
-  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Lock{lock})), Outcome::ok);
-  story.destroy(story.node_of(0));
-  story.destroy(steward);
-  story.end_job(State::failed);
-  EXPECT_EQ(story.call_from_outside(call::Lock{lock}).value().outcome, Outcome::invalid);
-  ASSERT_EQ(story.call_from_outside(restore()).value().outcome, Outcome::ok);
-  EXPECT_EQ(story.call_from_outside(call::Lock{lock}).value().outcome, Outcome::ok);
-}
-
-TEST(Lending, OutsiderThatWaitsForALockAtTheFirstRestoreIsRefused) {
-  JobStory story;
-  story.end_job(State::finished);
-  Process& holder = story.attach(story.outside());
-  holder.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
-  ASSERT_EQ(story.outcome(holder.call(call::Lock{lock})), Outcome::ok);
-  const auto waiting = story.begin(story.attach(story.outside()).call(call::Lock{lock}));
-  story.wait(Story::lease);
   ASSERT_EQ(story.resume(), 0U);
-  ASSERT_TRUE(waiting->has_value());
-  EXPECT_EQ((*waiting)->outcome, Outcome::invalid);
-  EXPECT_EQ(story.outcome(story.ranks[0]->call(call::Lock{lock})), Outcome::holder_died);
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Lock{lock})), Outcome::ok);
+  story.lend(2);
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Unlock{lock})), Outcome::ok);
+  story.destroy(story.node_of(0));
+  EXPECT_EQ(story.call_from_outside(call::Lock{lock}).value().outcome, Outcome::ok);
+  EXPECT_EQ(story.read(story.outside(), 10s), 2U);
 }
 
 TEST(Lending, SyncedStoreOnAPageThatHasMovedOnOutlastsACrash) {
@@ -240,11 +341,10 @@ TEST(Lending, SyncedStoreOnAPageThatHasMovedOnOutlastsACrash) {
   ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Sync{})), Outcome::ok);
   story.destroy(story.node_of(1));
   story.end_job(State::failed);
-  KNOWN_ISSUE("lending-hides-synced-store", !story.is_lost());
+  EXPECT_EQ(story.read(story.outside(), 10s), 5U);
 }
 
-// The stores are saved first, and the host is lost before the save of the holder's write reaches a keeper.
-TEST(Lending, HoldersWriteMakesNoPageLosableThatOnlyItsNodeHasUsed) {
+TEST(Lending, HoldersWriteSavesTheStoresBesideIt) {
   JobStory story;
   const NodeId host = story.bystanders()[0];
   ASSERT_EQ(story.resume({host, host}), 0U);
@@ -252,17 +352,11 @@ TEST(Lending, HoldersWriteMakesNoPageLosableThatOnlyItsNodeHasUsed) {
   Process& holder = story.attach(host);
   holder.join({1, 1, {host, host}});
   ASSERT_EQ(story.outcome(holder.call(call::Lock{lock})), Outcome::ok);
-  const Address beside{Story::word.page, 1};
-  ASSERT_TRUE(story.store_at(*story.ranks[0], beside, 4));
-  ASSERT_EQ(story.outcome(holder.write(Story::word, 1)), Outcome::ok);
-  ASSERT_TRUE(story.store_at(*story.ranks[0], beside, 5));
-  story.begin(holder.write(Story::word, 2));
-  const auto stored = [](std::uint64_t found) { return found == 5; };
-  ASSERT_TRUE(
-      story.wait_until([&] { return story.cluster().witness().disks_with(beside, stored) >= quorum; }, 1s));
+  ASSERT_TRUE(story.store(*story.ranks[0], 4));
+  ASSERT_EQ(story.outcome(holder.write({Story::word.page, 1}, 1)), Outcome::ok);
   story.destroy(host);
   story.end_job(State::failed);
-  EXPECT_EQ(story.read(story.outside(), 10s), 1U);
+  EXPECT_EQ(story.read(story.outside(), 10s), 4U);
 }
 
 }  // namespace

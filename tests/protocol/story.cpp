@@ -68,11 +68,7 @@ std::vector<NodeId> Story::bystanders() {
   return nodes;
 }
 
-Process& Story::attach(NodeId node) {
-  Process& process = host(node).spawn();
-  process.checks_refusals = host(node).up() && host(node).engine().era().lender != 0;
-  return process;
-}
+Process& Story::attach(NodeId node) { return host(node).spawn(); }
 
 namespace {
 

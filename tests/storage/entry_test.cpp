@@ -41,11 +41,12 @@ TEST(Entries, VersionsAndSealsKeepTheirBytes) {
   EXPECT_EQ(of_format_2.era, Era{});
 }
 
-TEST(Entries, AMarkIsTheTopBitOfTheSerial) {
-  const PageVersion key{PageId{2}, {Generation{3}, 4, 5, true}};
+TEST(Entries, TheTopBitOfAnOlderFormatsSerialIsIgnored) {
+  const PageVersion key{PageId{2}, {Generation{3}, 4, 5}};
   std::vector<std::byte> entry;
   encode_version(key, {}, entry);
-  EXPECT_EQ(entry, stored({{1, 1}, {2, 8}, {3, 8}, {0x8000'0000'0000'0004, 8}, {5, 4}, {0, 4}}));
+  EXPECT_EQ(entry, stored({{1, 1}, {2, 8}, {3, 8}, {4, 8}, {5, 4}, {0, 4}}));
+  entry = stored({{1, 1}, {2, 8}, {3, 8}, {0x8000'0000'0000'0004, 8}, {5, 4}, {0, 4}});
   EXPECT_EQ(std::get<PageVersion>(decode_key(entry)), key);
 }
 

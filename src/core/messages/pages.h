@@ -57,7 +57,8 @@ namespace msg {
 
 struct Request {
   /// A `press` says that the sender's guess, which may be waiting at the owner, is needed now.
-  enum class Kind : std::uint8_t { read, own, operate, locate, press };
+  /// `firm` is a firm read, and `confirm` one that needs no bytes.
+  enum class Kind : std::uint8_t { read, own, operate, locate, press, firm, confirm };
   Subject subject;
   Kind kind = Kind::read;
   Tenant from;
@@ -81,6 +82,7 @@ struct Request {
   Urge urge;
   /// For `own`: it may wait at any writer that had its last turn earlier, and is waiting for the page too.
   bool in_line = false;
+  bool borrows = false;  ///< It is for ranks whose attempt lends, and so the answer need not be saved.
 };
 
 struct Copy {
@@ -93,8 +95,21 @@ struct Copy {
   SharedBytes bytes;
   Version version;
   Stamp stamp;
-  bool in_passing =
-      false;  ///< The receiver is not in the copy set. Good only for calls that came before it asked.
+  /// The receiver is not in the copy set. Good only for calls that came before it asked.
+  bool in_passing = false;
+  bool unsaved = false;  ///< The version may still be a debt.
+};
+
+/// Answers a firm read. Three keepers have synced the version.
+struct Firm {
+  Subject subject;
+  std::uint64_t serial = 0;
+  Peer owner;
+  std::uint64_t epoch = 0;
+  std::uint8_t hops = 0;
+  Version version;
+  SharedBytes bytes;
+  bool was_saved = false;  ///< Before the request came.
 };
 
 /// The owner has put `reader` in the copy set, and asks another reader to send it the bytes.
@@ -105,6 +120,7 @@ struct Relay {
   std::uint64_t epoch = 0;
   std::uint8_t hops = 0;
   Stamp stamp;
+  bool unsaved = false;
 };
 
 /// To the steward: a read of pages whose bytes the sender has from an earlier tenancy. Any one is the
@@ -135,6 +151,7 @@ struct Subscribe {
   };
   std::uint64_t serial = 0;  ///< Of all its reads.
   std::vector<Run> runs;
+  bool borrows = false;  ///< As in a Request.
 };
 
 /// A read that waits for a change is needed after all. It is to wait at this gate instead.
@@ -164,13 +181,6 @@ struct Grant {
 /// one. It may be lost.
 struct Overtaken {
   std::vector<PageVersion> by;
-};
-
-/// From the steward, which has dropped that request: the page was lost with an attempt.
-struct Lost {
-  Subject subject;
-  Request::Kind kind = Request::Kind::read;
-  std::uint64_t serial = 0;
 };
 
 struct Invalidate {
@@ -227,7 +237,7 @@ struct Moved {
 struct Next {};
 
 using Pages =
-    boost::mp11::mp_list<Request, Copy, Relay, Reclaim, Reclaimed, Subscribe, Hurry, Grant, Overtaken, Lost,
+    boost::mp11::mp_list<Request, Copy, Relay, Reclaim, Reclaimed, Subscribe, Hurry, Grant, Overtaken, Firm,
                          Invalidate, Invalidated, Dropped, Results, Located, Moved, Next>;
 
 }  // namespace msg
