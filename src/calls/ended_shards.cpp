@@ -1,4 +1,4 @@
-// What becomes of the calls and faults that wait for a shard which can never answer.
+// What becomes of the calls and faults that wait for a shard which can never answer, or must not.
 #include <fmt/format.h>
 
 #include "calls/processes.h"
@@ -38,7 +38,25 @@ void Processes::shard_ended(ShardId shard, bool forgotten) {
   coherence_.give_up_bundles(shard, context_.layout.control_page(job::record_page));
   std::vector<ProcessId> stuck = coherence_.take_faulters(shard);
   std::ranges::copy(locks_.holders_in(shard), std::back_inserter(stuck));
-  for (const ProcessId id : stuck) {
+  fence_all(stuck, cause);
+}
+
+void Processes::refuse(PageId page) {
+  const std::string cause =
+      "an unfinished job of an earlier fdsm has lent from this block, so others may have read later bytes "
+      "than "
+      "were saved. Resume it, or use `fdsm dump` with --restore or --accept-loss";
+  Demand& demand = coherence_.find(page)->demand();
+  std::vector<CallId> doomed = demand.reads;
+  std::ranges::copy(demand.firm_reads, std::back_inserter(doomed));
+  std::ranges::transform(demand.waiters, std::back_inserter(doomed), &Waiter::call);
+  std::ranges::transform(demand.operations, std::back_inserter(doomed), &PendingOperation::call);
+  for (const CallId id : doomed) fail(id, cause);
+  fence_all(demand.take_faulters(), cause);
+}
+
+void Processes::fence_all(std::span<const ProcessId> ids, std::string_view cause) {
+  for (const ProcessId id : ids) {
     if (const auto process = processes_.find(id); process != processes_.end())
       fence(id, process->second, cause);
   }

@@ -74,6 +74,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   }
   [[nodiscard]] std::vector<ProcessId> witnesses(std::span<const PageId> pages) override;
   void stores_lost(ShardId shard) override;
+  void refuse(PageId page) override;
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
   void restore_seen(std::uint32_t number) override;
   void lock_coming(ProcessId process, const msg::Upcoming& upcoming) override;
@@ -147,6 +148,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   // ended_shards.cpp
   /// For a call that can never be answered.
   void fail(CallId id, const std::string& cause);
+  void fence_all(std::span<const ProcessId> ids, std::string_view cause);
 
   // gatherings.cpp
   void reach_barrier(CallId id, ProcessId caller, call::Barrier barrier);

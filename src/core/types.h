@@ -137,7 +137,7 @@ struct Era {
   bool informed = false;         ///< Some node has read the job record since the whole cluster last stopped.
   std::uint32_t started = 0;     ///< The highest attempt that any node has had ranks of.
   std::uint32_t lender = 0;      ///< The last attempt that was allowed to lend.
-  std::uint32_t settled = 0;     ///< Nothing that this attempt or an earlier one has lent is missing.
+  std::uint32_t settled = 0;     ///< See Rewind::attempt.
   Pin pin;
   BlockState block;
   Arrangement arrangement{0, 0};  ///< Not stored, since it concerns only running programs.
@@ -153,7 +153,9 @@ struct Era {
 struct Rewind {
   std::uint32_t number = 0;
   std::uint32_t checkpoint = 0;
-  std::uint32_t attempt = 0;  ///< The one that may lend afterwards, if any.
+  /// Only from storage formats 3 and 4: the one that lent afterwards, to anybody. While it is above
+  /// Era::settled, the shard's pages may be older than an outsider has read, and are refused.
+  std::uint32_t attempt = 0;
   std::uint32_t changes = 0;  ///< As in BlockState, when the checkpoint was taken.
   bool operator==(const Rewind&) const = default;
 };

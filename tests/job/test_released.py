@@ -1,7 +1,7 @@
 """Folders that each release left behind.
 
 In those with a plain name, three ranks of the stepper were killed with their launcher and nodes, in the
-middle of step 13.
+middle of step 13. In "lent" only one node was killed there, which ended the job.
 """
 
 import re
@@ -40,8 +40,11 @@ class Released(UserTest):
         description.write_text(re.sub(r"127\.[0-9.]+", address, description.read_text()))
         return folder
 
+    def start(self, release):
+        return self.enterContext(cluster(self.unpack(release)))
+
     def resume(self, release):
-        folder = self.enterContext(cluster(self.unpack(release)))
+        folder = self.start(release)
         # The job passes for running until its launcher's lock has run out.
         status, output = attempt(FDSM, "dump", "--dir", folder, self.folder / "image")
         self.assertIn("half-done step" if status else "the checkpoint at step 12", output)
@@ -64,6 +67,41 @@ class Released(UserTest):
     def test_the_third(self):
         self.resume("release-3")
 
+    def test_the_fourth(self):
+        self.resume("release-4")
+
+    def test_a_job_that_lent_and_lost_a_host(self):
+        self.resume("release-4-lent")
+
+    def test_a_job_that_lent_and_lost_all(self):
+        self.resume("release-4-lent-killed")
+
+    def steps_seen(self, folder):
+        """By a call and by a load, or None for one that is refused."""
+        seen = []
+        for look in "block.read(0, 1)[0]", "block.map()[0]":
+            with python_on(folder, 4, f"print({look})") as reader:
+                status, output = reader.finish()
+            if status != 0:
+                self.assertIn("--accept-loss", output)
+            seen.append(None if status else int(output))
+        return seen
+
+    def test_others_may_have_read_more_than_such_a_job_saved_so_its_block_is_refused(self):
+        for release, way_out in ("release-4-lent", "--accept-loss"), ("release-4-lent-killed", "--restore"):
+            with self.subTest(release):
+                folder, image = self.start(release), self.folder / "image"
+                self.assertEqual(self.steps_seen(folder), [None, None])
+                self.assertIn("--accept-loss", attempt(FDSM, "dump", "--as-is", "--dir", folder, image)[1])
+                # The job passes for running until its launcher's lock has run out.
+                while "is running" in (dumped := attempt(FDSM, "dump", way_out, "--dir", folder, image))[1]:
+                    pass
+                self.assertEqual(dumped[0], 0, dumped[1])
+                self.assertIn(self.steps_seen(folder), ([12, 12], [13, 13]))
+
+    def test_the_block_of_one_that_finished_is_served(self):
+        self.assertEqual(self.steps_seen(self.start("release-4-lent-finished")), [13, 13])
+
     def repairs_after(self, calls):
         """A process died in a section of lock 7, and another then took a checkpoint."""
         folder = self.enterContext(cluster(self.unpack("release-3-dead-holder")))
@@ -85,7 +123,6 @@ class Released(UserTest):
         """The job ended so, and another process then wrote a byte. Returns the job's command."""
         (self.folder / "job.py").write_text(FAILS_ONCE)
         self.dir = self.enterContext(cluster(self.unpack(f"release-3-written-{how}")))
-        self.assertTrue(self.has_the_byte())
         run_here, program = [FDSM, "run", "-n", 1, "--dir", self.dir], ["--", "/usr/bin/python3", "job.py"]
         return lambda *options: attempt(*run_here, *options, *program, cwd=self.folder)
 
@@ -108,5 +145,6 @@ class Released(UserTest):
         job = self.start_written("failed")
         for options in (), ("--continue",):
             self.assertIn("Add --resume", job(*options)[1])
+        run(FDSM, "dump", "--accept-loss", "--dir", self.dir, self.folder / "image")  # It had lent.
         self.assertTrue(self.has_the_byte())
         self.assertIn("begins at step 1", job("--resume")[1])

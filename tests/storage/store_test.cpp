@@ -188,12 +188,13 @@ TEST_F(InFolder, EverythingCommittedIsThereAfterEachRestart) {
 }
 
 TEST_F(InFolder, AFolderOfEachFormatOpensWholeAndIsThenOfTheNewest) {
-  for (const char* name : {"format-1", "format-2", "format-3"}) {
-    const std::uint32_t started = std::string_view{name} == "format-3" ? 2 : 0;
+  for (const char* name : {"format-1", "format-2", "format-3", "format-4"}) {
+    // Every other version of format 4 has the top bit of its serial set.
+    const std::uint32_t started = std::string_view{name} >= "format-3" ? 2 : 0;
     fs::remove_all(folder);
     fs::copy(fs::path{GOLDEN_FOLDERS} / name, folder);
     expect_samples(started);
-    EXPECT_TRUE(read_file(folder / "identity").value().starts_with("fdsm store format 4\n"));
+    EXPECT_TRUE(read_file(folder / "identity").value().starts_with("fdsm store format 5\n"));
     expect_samples(started);
   }
 }
@@ -216,10 +217,10 @@ TEST_F(InFolder, ARefusedStartLeavesTheFolderToTheOlderVersion) {
 }
 
 TEST_F(InFolder, ANewerFormatIsRefused) {
-  const std::string text = "fdsm store format 5\nwhatever it needs\n";
+  const std::string text = "fdsm store format 6\nwhatever it needs\n";
   std::ofstream(folder / "identity") << fmt::format("{}checksum {:016x}\n", text,
                                                     XXH3_64bits(text.data(), text.size()));
-  EXPECT_NE(refusal(me).find("holds 'fdsm store format 5'"), std::string::npos);
+  EXPECT_NE(refusal(me).find("holds 'fdsm store format 6'"), std::string::npos);
 }
 
 TEST_F(InFolder, AChangeOfDurabilityCannotHideSavesThatTheLogLacks) {
