@@ -29,7 +29,7 @@ SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk
 LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks", "race-memory-watched")
 SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap", "start", "write", "lock", "cache",
             "sum", "refresh", "leftover", "recut", "get", "put", "repeat", "doubt", "load", "join",
-            "hidden-loss")  # See sabotage.cpp, and for the last aftermath.py.
+            "hidden-lending")  # See sabotage.cpp, and for the last scenario.py.
 CHECKING_SECONDS = 200
 # A scenario's packets and processes cannot leave its namespaces. The shell reaps orphans there.
 ISOLATED = ["unshare", *(["--map-root-user"] if os.geteuid() else []), "--net", "--pid", "--fork",
@@ -111,7 +111,7 @@ def main() -> int:
         parser.error("--inside is for the audit's own namespaces")
     options.inside.mkdir()
     scenario = Scenario(options.binaries.resolve(), options.inside, options.inside.name, options.seed,
-                        options.seconds, options.sabotage == "hidden-loss")
+                        options.seconds, options.sabotage == "hidden-lending")
     if options.sabotage:
         library = next(options.binaries.resolve().parent.rglob("libfdsm-sabotage.so"))
         scenario.cluster.environment.update(LD_PRELOAD=str(library), FDSM_AUDIT_SABOTAGE=options.sabotage)

@@ -16,7 +16,7 @@ from timing import check_timing
 RELEVANT = {Promise.NEVER_STALE: ISOLATING, Promise.IN_TURN: (),
             Promise.POWER_CUT: ("stop-all",), Promise.CORRUPT: ("corrupt", "fill"),
             Promise.HOSTS: ("retire",), Promise.UPGRADE: ("upgrade",), Promise.REJOIN: SPARING,
-            Promise.LOST: FAILING, Promise.SERVED: FAILING, Promise.KEPT: FAILING,
+            Promise.UNFINISHED: FAILING, Promise.SERVED: FAILING, Promise.KEPT: FAILING,
             Promise.LOADED: ("reload",), Promise.JOINED: ("join",), Promise.FORGET: ("forget",)}
 
 

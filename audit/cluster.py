@@ -40,8 +40,6 @@ class Cluster(Hosts):
         self.is_varied = is_varied
         if is_varied:
             self.environment["FDSM_AUDIT_VARIED"] = "1"
-        if not layout.lends:
-            self.environment["FDSM_AUDIT_UNLENT"] = "1"
         self.programs: dict[int, Process] = {}
         self.onlookers: dict[int, Process] = {}
         self.disks = [Disk(folder / f"disk-{node}", self.dir / f"node-{node}") for node in layout.nodes
@@ -55,9 +53,6 @@ class Cluster(Hosts):
             self.recorder = recorder_in(binaries)
 
     def lending_options(self) -> list[Word]:
-        """None for what the build does by default. Those that lend by default have no --lending."""
-        if "--lending" in attempt(self.fdsm, "run", "--help")[1]:
-            return ["--lending"] if self.layout.lends else []
         return [] if self.layout.lends else ["--no-lending"]
 
     def continuing_options(self) -> list[Word]:

@@ -24,11 +24,11 @@ IN_DOUBT = (UNKNOWN, NO_ANSWER)
  CHECKPOINT, RESTORE, STATE, INTRUSION, ROUND, IMAGE, INHERITED, ESCAPE, CHECKPOINT_START, CHECKPOINT_WAIT,
  SURVEY, INSPECT_BY_CALL, INSPECT_BY_LOAD, MEDDLING, COLLECTIVE, HALO, RECUT, NAMED, REPEATED, PEEK,
  # The rest are what the audit itself did or saw.
- LONE_RESTORE, ACCEPT_LOSS, FINISHED, LEFT_ALONE) = range(1, 39)
+ LONE_RESTORE, NO_LENDING, FINISHED, LEFT_ALONE) = range(1, 39)
 Kind = IntEnum("Kind", "read load write store add swap processor_add sync lock unlock quit ended sweep "
                        "barrier checkpoint restore state intrusion round image inherited escape "
                        "checkpoint_start checkpoint_wait survey inspect_by_call inspect_by_load meddling "
-                       "collective halo recut named repeated peek lone_restore accept_loss finished "
+                       "collective halo recut named repeated peek lone_restore no_lending finished "
                        "left_alone")
 CHECKPOINTS = (CHECKPOINT, CHECKPOINT_START)
 READS = (READ, LOAD, SWEEP)

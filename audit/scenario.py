@@ -14,7 +14,7 @@ from check import check_files, count_faults
 from cluster import Cluster
 from fdsm_rig.layout import Layout
 from fdsm_rig.system import IS_ROOT, Process, eventually, kill, send, starved
-from history import CHECKPOINTS, SECOND, Fault, read_history
+from history import CHECKPOINTS, NO_LENDING, SECOND, Fault, read_history
 from jobs import ENDING, FAILING, MOVING, OPENING, SPARING
 from moves import Moves
 from reach import Reach
@@ -48,7 +48,8 @@ EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, whic
 
 class Scenario:
     def __init__(self, binaries: Path, folder: Path, name: str, seed: int, seconds: int,
-                 hides_acceptance: bool) -> None:
+                 hides_lending: bool) -> None:
+        """`hides_lending` is sabotage: the checker is told that the job does not lend."""
         plain_name = name.removesuffix("-unlent").removesuffix("-varied")
         workload, self.durability, layout, *_ = *plain_name.split("-"), "apart"
         self.layout = replace(LAYOUTS[layout], lends=not name.endswith("-unlent"))
@@ -59,7 +60,8 @@ class Scenario:
         self.until = time.monotonic() + seconds
         self.faults: list[Fault] = []
         self.report, self.reach = Report(), Reach()
-        self.aftermath = Aftermath(self.cluster, self.report, self.chance, hides_acceptance)
+        self.aftermath = Aftermath(self.cluster, self.report, self.chance)
+        self.hides_lending = hides_lending
         self.moves = Moves(self.aftermath, self.chance)
 
     def run(self, allowed: list[str], released: Path | None) -> Report:
@@ -86,6 +88,8 @@ class Scenario:
                 cluster.record("intrude", node, f"intrude-{node}", cluster.folder / "stop")
         if cluster.workload == "race":
             self.await_work()
+            if self.hides_lending or not self.layout.lends:
+                self.aftermath.note(NO_LENDING, time.time())
             for node in self.nodes:
                 stop = cluster.folder / "stop"
                 cluster.onlookers[node] = cluster.record("onlook", node, f"onlook-{node}", stop)

@@ -4,13 +4,14 @@ import math
 from bisect import bisect_left
 from dataclasses import dataclass, replace
 from heapq import heappop, heappush
+from operator import itemgetter
 
 import history as h
 from history import Op
 from report import Promise, Report
 from safety import Span, clashes, highest_before
 
-FINAL_TICK, CALLED_ONLY = 255, (15, 16)
+FINAL_TICK = 255
 INSPECTIONS = (h.INSPECT_BY_CALL, h.INSPECT_BY_LOAD)
 LOADS = (h.LOAD, h.INSPECT_BY_LOAD)
 Level = tuple[int, int]  # An era's index, and a moment in it.
@@ -33,7 +34,6 @@ class Era:
     done: float  # From then on, nothing of an earlier era may be read.
     step: int | None  # That was restored. None if the restore was cut short.
     base: int | None = None  # The stamp of that checkpoint.
-    accepts_loss: bool = False  # It is the era before once more, and may lack what was not acknowledged.
 
     def has(self, stamp: int) -> bool:
         if stamp and attempt_of(stamp) == self.attempt:
@@ -55,9 +55,6 @@ def eras_of(ops: list[Op]) -> list[Era]:
         # Of the attempts that took a checkpoint of that step, a restore has erased all but the last.
         taker = max((op.process for op in takers.get(era.step or 0, []) if op.start < era.begun), default=0)
         era.base = taker << 48 | era.step << 8 | FINAL_TICK if era.step else 0
-    for op in (op for op in ops if op.kind == h.ACCEPT_LOSS):
-        index = sum(era.begun < op.start for era in eras)
-        eras.insert(index, replace(eras[index - 1], begun=op.start, done=math.inf, accepts_loss=True))
     return eras
 
 
@@ -85,6 +82,7 @@ class Stamps:
     def __init__(self, ops: list[Op], report: Report) -> None:
         self.ops, self.report, self.eras = ops, report, eras_of(ops)
         self.stores = {(op.key, op.value): op for op in ops if op.kind in (h.STORE, h.WRITE)}
+        self.lends = not any(op.kind == h.NO_LENDING for op in ops)
         self.beginnings = [era.begun for era in self.eras]
         self.sure = [min(era.done for era in self.eras[index:]) for index in range(len(self.eras))]
 
@@ -96,22 +94,28 @@ class Stamps:
         self.check_failures()
         self.check_locks()
 
-    def is_seen_elsewhere(self, read: Op) -> bool:
-        """A load on the writer's own node proves nothing: that store may be lost with the node."""
+    def bound_by(self, read: Op) -> int | None:
+        """The attempt whose ranks must read nothing older afterwards, 0 for everybody, or None for nobody."""
         store = self.stores.get((read.key, read.value))
-        return read.kind not in LOADS or store is None or store.node != read.node
+        if read.kind not in LOADS or store is None:
+            return 0
+        if self.lends:
+            return read.process
+        return 0 if store.node != read.node else None  # That store may be lost with the node.
 
     def check_cell(self, reads: list[Op], saved: list[Op]) -> None:
         """Puts each read in the earliest era that can explain it, which leaves the most room for the next."""
         saved_by = highest_before(saved, lambda op: op.value)
-        floor: Level = (0, 0)
-        witness = None
+        floors: dict[int, tuple[Level, Op | None]] = {}  # By the attempt that each binds, or 0 for all.
+        nothing: tuple[Level, Op | None] = ((0, 0), None)
         under_way: list[tuple[float, int, Level]] = []
         for number, read in enumerate(reads):
             while under_way and under_way[0][0] < read.start:
                 _, earlier, level = heappop(under_way)
-                if level > floor:
-                    floor, witness = level, reads[earlier]
+                bound = self.bound_by(reads[earlier])
+                if bound is not None and level > floors.get(bound, nothing)[0]:
+                    floors[bound] = level, reads[earlier]
+            floor, witness = max(floors.get(0, nothing), floors.get(read.process, nothing), key=itemgetter(0))
             promise = Promise.RANKS_FORWARD if read.process else Promise.OUTSIDERS_FORWARD
             store = self.stores.get((read.key, read.value))
             if read.value and not (store and store.start < read.end):
@@ -131,23 +135,16 @@ class Stamps:
                           or self.eras[index].attempt != attempt_of(write.value)]
                 self.report.expect(Promise.KEPT if read.kind in INSPECTIONS else Promise.STORES_IN_JOB,
                                    bool(levels), "it lacks what was acknowledged", read, write)
-            if levels and self.is_seen_elsewhere(read):
+            if levels:
                 heappush(under_way, (read.end, number, levels[0]))
 
     def check_failures(self) -> None:
         """Inspections take place in a healthy cluster with no job."""
-        changes = [op for op in self.ops if op.kind in (h.RESTORE, h.LONE_RESTORE, h.ACCEPT_LOSS, h.FINISHED)]
-        last_change = highest_before(changes, lambda op: int(op.start))
         for op in self.ops:
             if op.kind == h.MEDDLING:
-                self.report.expect(Promise.LOST, op.code == h.INVALID, "allowed before a restore", op)
+                self.report.expect(Promise.UNFINISHED, op.code == h.INVALID, "allowed before a restore", op)
             elif op.kind in INSPECTIONS:
-                change = last_change(op.start)
-                if op.key in CALLED_ONLY or not change or change.kind != h.RESTORE:
-                    self.report.expect(Promise.SERVED, op.code == h.OK, "it cannot be lost", op, change)
-                elif op.code != h.OK:
-                    self.report.expect(Promise.LOST, op.code == h.UNAVAILABLE and op.extra == 1,
-                                       "not refused with the reason", op)
+                self.report.expect(Promise.SERVED, op.code == h.OK, "it is refused", op)
 
     def check_locks(self) -> None:
         """A restore frees the lock, so each attempt is judged by itself."""

@@ -12,7 +12,7 @@ import history as h
 from check import check, check_files
 from history import Fault, Op
 from report import Promise
-from stamps import CALLED_ONLY, FINAL_TICK
+from stamps import FINAL_TICK
 
 WORD, GUARDED, COUNTER = h.FIRST_WORD, h.FIRST_GUARDED, h.FIRST_COUNTER
 
@@ -43,7 +43,7 @@ KEPT = [*STARTED, rank(0, 1, h.CHECKPOINT, 1), rank(1, 1, h.CHECKPOINT, 1)]
 CHECKPOINTED, LENT = 1 << 48 | 1 << 8 | FINAL_TICK, 1 << 48 | 2 << 8
 RACE = [*KEPT, rank(0, 0.5, h.STORE, CHECKPOINTED), rank(0, 2, h.STORE, LENT)]
 RESTARTED = replace(rank(0, 4, h.RESTORE, 1), process=2)
-REFUSAL = replace(outsider(1, 5, h.INSPECT_BY_CALL), code=h.UNAVAILABLE, extra=1)
+UNLENT = outsider(0, 0, h.NO_LENDING)
 
 
 class Planted(unittest.TestCase):
@@ -207,8 +207,7 @@ class Planted(unittest.TestCase):
         self.plant(Promise.RESTORE, before, call, replace(call, process=2))
 
     def test_store_is_lost_although_no_restore_came_for_24_leases(self) -> None:
-        before = [*RACE, outsider(0, 3, h.LEFT_ALONE), outsider(0, 4, h.ACCEPT_LOSS),
-                  replace(RESTARTED, start=6e6, end=7e6)]
+        before = [*RACE, outsider(0, 3, h.LEFT_ALONE), replace(RESTARTED, start=6e6, end=7e6)]
         self.misread(Promise.KEPT, before, outsider(1, 5, h.INSPECT_BY_CALL, LENT), CHECKPOINTED)
 
     def test_loss_of_a_spare_restarts_the_job(self) -> None:
@@ -221,16 +220,26 @@ class Planted(unittest.TestCase):
             self.misread(Promise.OUTSIDERS_FORWARD, before, outsider(2, 4, kind, LENT), CHECKPOINTED)
         self.misread(Promise.RANKS_FORWARD, before, op(2, 4, h.LOAD, LENT, key=0), CHECKPOINTED)
 
-    def test_store_may_be_lost_if_only_loads_of_its_own_node_saw_it(self) -> None:
-        self.plant(Promise.OUTSIDERS_FORWARD, [*RACE, outsider(2, 4, h.READ, CHECKPOINTED)],
-                   outsider(0, 3, h.LOAD, LENT), outsider(0, 3, h.READ, LENT))
+    def test_store_may_be_lost_if_only_ranks_loaded_it(self) -> None:
+        for bad in (op(1, 3, h.READ, LENT, key=0), outsider(0, 3, h.LOAD, LENT)):
+            self.plant(Promise.OUTSIDERS_FORWARD, [*RACE, outsider(2, 4, h.READ, CHECKPOINTED)],
+                       op(1, 3, h.LOAD, LENT, key=0), bad)
+
+    def test_attempt_runs_on_without_a_store_that_it_has_loaded(self) -> None:
+        before = [*RACE, op(1, 3, h.LOAD, LENT, key=0)]
+        self.misread(Promise.RANKS_FORWARD, before, op(2, 4, h.LOAD, LENT, key=0), CHECKPOINTED)
+
+    def test_with_no_lending_store_may_be_lost_if_only_loads_of_its_own_node_saw_it(self) -> None:
+        for bad in (outsider(0, 3, h.READ, LENT), op(1, 3, h.LOAD, LENT, key=0)):
+            self.plant(Promise.OUTSIDERS_FORWARD, [*RACE, UNLENT, outsider(2, 4, h.READ, CHECKPOINTED)],
+                       outsider(0, 3, h.LOAD, LENT), bad)
 
     def test_stamp_is_read_before_it_is_stored(self) -> None:
         self.misread(Promise.OUTSIDERS_FORWARD, RACE, outsider(1, 1.5, h.LOAD, CHECKPOINTED), LENT)
 
-    def test_only_a_restore_or_an_accepted_loss_takes_a_value_back(self) -> None:
+    def test_only_a_restore_takes_a_value_back(self) -> None:
         before = [*RACE, outsider(1, 3, h.LOAD, LENT), outsider(2, 5, h.READ, CHECKPOINTED)]
-        for cause in (RESTARTED, outsider(0, 4, h.LONE_RESTORE, 1), outsider(0, 4, h.ACCEPT_LOSS)):
+        for cause in (RESTARTED, outsider(0, 4, h.LONE_RESTORE, 1)):
             self.plant(Promise.OUTSIDERS_FORWARD, before, cause, replace(cause, start=6e6, end=7e6))
 
     def test_undone_store_outlives_the_restore(self) -> None:
@@ -244,23 +253,18 @@ class Planted(unittest.TestCase):
 
     def test_acknowledged_store_is_lost_with_its_job(self) -> None:
         for kind, promise in ((h.READ, Promise.STORES_IN_JOB), (h.INSPECT_BY_CALL, Promise.KEPT)):
-            before = [*RACE, outsider(0, 4, h.ACCEPT_LOSS), outsider(1, 5, kind, CHECKPOINTED)]
+            before = [*RACE, outsider(1, 5, kind, CHECKPOINTED)]
             self.plant(promise, before, rank(0, 3, h.SYNC, code=h.NO_ANSWER), rank(0, 3, h.SYNC))
         self.misread(Promise.KEPT, [*RACE, outsider(0, 4, h.FINISHED)],
                      outsider(1, 5, h.INSPECT_BY_LOAD, LENT), CHECKPOINTED)
 
-    def test_lost_page_is_refused_with_no_reason(self) -> None:
-        self.plant(Promise.LOST, RACE, REFUSAL, replace(REFUSAL, extra=0))
-        self.plant(Promise.LOST, RACE, REFUSAL, replace(REFUSAL, code=h.UNKNOWN))
-
     def test_failed_job_allows_a_checkpoint(self) -> None:
         meddling = outsider(1, 5, h.MEDDLING)
-        self.plant(Promise.LOST, RACE, replace(meddling, code=h.INVALID), meddling)
+        self.plant(Promise.UNFINISHED, RACE, replace(meddling, code=h.INVALID), meddling)
 
-    def test_page_is_refused_that_cannot_be_lost(self) -> None:
-        self.plant(Promise.SERVED, RACE, REFUSAL, replace(REFUSAL, key=CALLED_ONLY[0]))
-        for kind in (h.LONE_RESTORE, h.ACCEPT_LOSS, h.FINISHED):
-            self.plant(Promise.SERVED, [*RACE, REFUSAL], outsider(0, 6, kind, 1), outsider(0, 4, kind, 1))
+    def test_page_is_refused_after_a_failed_job(self) -> None:
+        inspection = outsider(1, 5, h.INSPECT_BY_CALL, LENT)
+        self.plant(Promise.SERVED, RACE, inspection, replace(inspection, code=h.UNAVAILABLE))
 
     def test_ranks_share_a_lock(self) -> None:
         other = [replace(rank(1, time, kind), source="other") for time, kind in ((4, h.LOCK), (5, h.UNLOCK))]

@@ -82,7 +82,6 @@ bool in_cluster_group(const CLI::Option* option) { return option->get_group() ==
 
 [[noreturn]] void start_job(const CLI::App& command, const Workload& workload, const Options& options) {
   Command run{fdsm_program(), "run", "--quiet", "-n", std::to_string(options.ranks)};
-  if (!options.strict) run.emplace_back("--lending");
   if (options.nodes != 0) run.insert(run.end(), {"--nodes", std::to_string(options.nodes)});
   std::ranges::copy(cluster_arguments(options, workload.pages_needed(options)), std::back_inserter(run));
   run.insert(run.end(), {"--", this_program(), workload.name});

@@ -52,13 +52,15 @@ const char* fdsm_last_error(void);
 
 /* The block as memory, at the same address in every process. */
 int fdsm_map(fdsm_t* dsm, void** base);
-/* Returns once every earlier store of this process is saved. */
+/* Returns once every earlier store of this process is saved. After fdsm_restore a job's ranks may load each
+ * other's unsaved stores, and this waits for what the rank has loaded too. So do an unlock, a write, an
+ * atomic, a checkpoint and a detach. */
 int fdsm_sync(fdsm_t* dsm);
 /* A hint that these bytes will be used soon. Does not wait. */
 int fdsm_prefetch(fdsm_t* dsm, uint64_t offset, size_t bytes, int for_writing);
 
-/* These need no mapping, and are linearizable a page at a time. A write returns once it is saved.
- * Atomics take 8-byte-aligned offsets and are applied once, whatever fails. */
+/* These need no mapping, and are linearizable a page at a time. A read gives only saved bytes, and a write
+ * returns once it is saved. Atomics take 8-byte-aligned offsets and are applied once, whatever fails. */
 int fdsm_read(fdsm_t* dsm, uint64_t offset, void* to, size_t bytes);
 int fdsm_write(fdsm_t* dsm, uint64_t offset, const void* from, size_t bytes);
 int fdsm_fetch_add(fdsm_t* dsm, uint64_t offset, uint64_t delta, uint64_t* before);
@@ -78,7 +80,8 @@ int fdsm_barrier(fdsm_t* dsm);
 /* A barrier that saves all stores and keeps the block as it stands. FDSM_INVALID with a lock held. */
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step);
 /* The same, but returns before the checkpoint is saved, having first waited for the one before. Until it is
- * saved, a failure goes back to that one. Outside a job that lends, it is fdsm_checkpoint. */
+ * saved, a failure goes back to that one. Before fdsm_restore, outside a job or with --no-lending,
+ * it is fdsm_checkpoint. */
 int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step);
 /* Returns once the last checkpoint that was started is saved. Any rank may call it alone. */
 int fdsm_checkpoint_wait(fdsm_t* dsm);

@@ -49,4 +49,4 @@ def heat_on_tiles(rig: Rig, side: int, program: str) -> Figures:
     with rig.folder() as folder:
         cluster = ["-n", str(rig.ranks(RANKS)), "--dir", str(folder / "cluster"), *rig.tuning()]
         unprotected = [rig.built(program), *plate(rig, side), "0"]
-        return heat(rig, [rig.built("fdsm"), "run", "--lending", *cluster, "--", *unprotected])
+        return heat(rig, [rig.built("fdsm"), "run", *cluster, "--", *unprotected])

@@ -33,7 +33,7 @@ def job(rig: Rig, folder: Path, arguments: list[str]) -> list[str]:
     ranks = str(rig.ranks(RANKS))
     size = rig.run([*program, "--print-size", ranks])[-1]
     cluster = ["-n", ranks, "--size", size, "--dir", str(folder), *rig.tuning()]
-    return [rig.built("fdsm"), "run", "--lending", *cluster, "--", *program]
+    return [rig.built("fdsm"), "run", *cluster, "--", *program]
 
 
 def on_fdsm(rig: Rig, steps: int, checkpoint_every: int, *options: str) -> Figures:

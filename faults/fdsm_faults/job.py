@@ -37,8 +37,8 @@ class Job(Cluster):
                 "FDSM_PACER_EVENTS": self._events,
                 "FDSM_PACER_TRAP": self.trap,
             }
-            lending = "--no-lending" if self.setup.no_lending else "--lending"
-            job: list[Word] = ["-n", self.ranks, lending, "--continue", "--", *self.command]
+            lending = ["--no-lending"] if self.setup.no_lending else []
+            job: list[Word] = ["-n", self.ranks, *lending, "--continue", "--", *self.command]
             environment = {name: str(path) for name, path in pacer.items()}
             self.running[node] = self.launch(node, self.output, *job, env=environment)
 

@@ -391,7 +391,8 @@ Task Checkpoints::restore(Party& party) {
   if (leads(party)) {
     const std::function<void(JobRecord&)> conclude = [lender](JobRecord& record) {
       record.rewinding = false;
-      lender != 0 ? void(record.lender = lender) : record.settle();
+      if (lender != 0) record.lender = lender;
+      record.settle();
     };
     co_await change(party, conclude);
   }

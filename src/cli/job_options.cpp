@@ -9,16 +9,15 @@ void add_job(CLI::App& command, launch::Order& order, std::function<Result<int>(
                                  "Go on with DIR's job if it has stopped, or start it if there is none");
   auto* resume = command.add_flag("--resume", order.resume,
                                   "Carry on from DIR's block although its job has finished, or differs");
-  auto* accept_loss =
-      command.add_flag("--accept-loss", order.accept_loss,
-                       "Resume, and take pages that a failed job lost as they were last saved");
+  auto* accept_loss = command.add_flag("--accept-loss", order.accept_loss,
+                                       "Give up an unfinished job, and start on the block as it stands");
   command
       .add_flag("--fresh", order.fresh, "Erase DIR's block, checkpoint and array names when the job starts")
       ->excludes(go_on, resume, accept_loss);
   command.add_flag(
       "--no-lending,!--lending", order.strict,
-      "With --lending, a job that restores shows stores before they are saved. It is faster, but "
-      "after a failure only its checkpoint is safe");
+      "Save each store before another node sees it, which is slower. By default, or with --lending, "
+      "the ranks of a job that restores may load each other's stores first");
   const auto* program =
       command.add_option("program", order.command, "The program and its arguments, after --")
           ->required()

@@ -27,10 +27,9 @@ struct Order {
   bool resume = false;  ///< Whatever job the block holds may go on.
   bool fresh = false;
   bool accept_loss = false;  ///< Implies `resume`.
-  /// No lending. Lending makes a job that exchanges pages 1.4 to 3.4 times as fast. It is off because a
-  /// failure can then put a confirmed store out of reach until a restore. It suits a job of which only the
-  /// checkpoints and the end matter. See journal/lending-weakens-promises.md.
-  bool strict = true;
+  /// No lending: no rank then loads another node's unsaved store. It is off because it makes a job that
+  /// exchanges pages up to four times as slow. See journal/lending.md.
+  bool strict = false;
   bool blank = false;  ///< This launcher has just formatted the whole cluster, so there is nothing to erase.
   BatchJob batch_job;
   /// Why the job must not start on a cluster that has had none: see Whereabouts. Hosts may differ in this.

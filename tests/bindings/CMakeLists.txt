@@ -3,10 +3,10 @@ target_link_libraries(cxx_binding_test PRIVATE fdsm GTest::gtest_main)
 add_test(NAME bindings.cxx COMMAND fdsm_cli run -n 1 --size 16M -- $<TARGET_FILE:cxx_binding_test>)
 add_test(NAME bindings.cxx_ranks COMMAND fdsm_cli run -n 3 --size 16M -- $<TARGET_FILE:cxx_binding_test>
                                          --gtest_filter=*Collective*)
-# Checkpoints overlap only in a job that lends.
-add_test(NAME bindings.cxx_lending COMMAND fdsm_cli run -n 3 --size 16M --lending -- $<TARGET_FILE:cxx_binding_test>
+# Checkpoints do not overlap in a job that does not lend.
+add_test(NAME bindings.cxx_unlent COMMAND fdsm_cli run -n 3 --size 16M --no-lending -- $<TARGET_FILE:cxx_binding_test>
                                            --gtest_filter=*Collective*)
-set_tests_properties(bindings.cxx bindings.cxx_ranks bindings.cxx_lending PROPERTIES PROCESSORS 2 TIMEOUT 120)
+set_tests_properties(bindings.cxx bindings.cxx_ranks bindings.cxx_unlent PROPERTIES PROCESSORS 2 TIMEOUT 120)
 
 fdsm_user_test(bindings.python test_python.py)
 fdsm_user_test(bindings.examples test_examples.py CLASS CxxAndPython)
@@ -20,12 +20,12 @@ if(TARGET fdsm::fortran)
   add_executable(fortran_ranks_test fortran_ranks_test.f90)
   target_link_libraries(fortran_ranks_test PRIVATE fdsm::fortran)
   add_test(NAME bindings.fortran_ranks COMMAND fdsm_cli run -n 4 --size 16M -- $<TARGET_FILE:fortran_ranks_test>)
-  add_test(NAME bindings.fortran_lending COMMAND fdsm_cli run -n 4 --size 16M --lending --
+  add_test(NAME bindings.fortran_unlent COMMAND fdsm_cli run -n 4 --size 16M --no-lending --
                                                  $<TARGET_FILE:fortran_ranks_test>)
   add_executable(fortran_arguments_test fortran_arguments_test.f90)
   target_link_libraries(fortran_arguments_test PRIVATE fdsm::fortran)
   add_test(NAME bindings.fortran_arguments COMMAND fdsm_cli run -n 2 --size 16M -- $<TARGET_FILE:fortran_arguments_test>)
-  set_tests_properties(bindings.fortran bindings.fortran_ranks bindings.fortran_lending bindings.fortran_arguments
+  set_tests_properties(bindings.fortran bindings.fortran_ranks bindings.fortran_unlent bindings.fortran_arguments
                        PROPERTIES PROCESSORS 2 TIMEOUT 120)
   add_executable(fortran_component_test fortran_component_test.f90)
   target_link_libraries(fortran_component_test PRIVATE fdsm::fortran)

@@ -1,5 +1,5 @@
 fdsm_user_test(dump.files test_files.py)
-fdsm_user_test(dump.jobs test_jobs.py ALSO_LENDING)
+fdsm_user_test(dump.jobs test_jobs.py ALSO_UNLENT)
 fdsm_user_test(dump.steps test_steps.py)
 fdsm_user_test(dump.losses test_losses.py)
 add_library(test-stop-at MODULE stop_at.cpp)

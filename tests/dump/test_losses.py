@@ -116,7 +116,7 @@ class Losses(UserTest):
     def salvage_after_a_job_that_lends(self, *nodes: int) -> None:
         """Ranks die with their nodes, and with stores that no keeper has."""
         self.load()
-        job: list[Argument] = [FDSM, "run", "-n", 8, "--lending", "--no-node-restart", "--dir", self.cluster]
+        job: list[Argument] = [FDSM, "run", "-n", 8, "--no-node-restart", "--dir", self.cluster]
         with Background(*job, "--", sys.executable, "-c", LENDER) as running:
             running.await_line("lent")
             running.process.send_signal(signal.SIGSTOP)
@@ -124,7 +124,7 @@ class Losses(UserTest):
                 lost = self.forget(*nodes)
             finally:
                 running.process.kill()
-        output = self.fdsm("dump", "--salvage", "--accept-loss", "--format", "raw", "out")[1]
+        output = self.fdsm("dump", "--salvage", "--format", "raw", "out")[1]
         self.assertIn("in place of", output)
         self.expect_the_rest(np.abs(np.fromfile(self.folder / "out")), lost)
 

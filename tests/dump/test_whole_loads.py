@@ -272,7 +272,7 @@ exec(later)
         self.assertNotIn("ice", self.fdsm("arrays"))
 
     def test_an_image_loads_after_a_job_that_failed(self) -> None:
-        for lending in [], ["--lending"]:
+        for lending in [], ["--no-lending"]:
             with self.subTest(lending):
                 self.assertIn("done 10.", self.job(10, "--fresh"))
                 backup = self.image()
@@ -283,10 +283,10 @@ exec(later)
 
     def test_one_array_loads_into_a_failed_jobs_block_as_it_stands(self) -> None:
         load = "load", "--array", "wind", "wind.npy"
-        self.job(25, "--lending", status=3)
-        self.refused("--accept-loss", *load, "--as-is", "--step", 25)
+        self.job(25, status=3)
+        self.refused("--as-is", *load, "--step", 25)
         self.refused("--step", *load, "--accept-loss")
-        self.refused("--accept-loss", *load, "--as-is", "--step", 25)
+        self.refused("--as-is", *load, "--step", 25)
         self.assertNotIn("wind", self.fdsm("arrays"))
         self.fdsm(*load, "--accept-loss", "--step", 25)
         self.assertIn("done 35.", self.job(35, status=3))

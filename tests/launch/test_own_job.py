@@ -82,14 +82,14 @@ class Company(HostsTest):
     def test_no_lending_holds_after_a_try_without_it_was_interrupted(self) -> None:
         self.list_hosts(3)
         self.bring_up(3)
-        first = self.launch(0, 2, "--lending")
+        first = self.launch(0, 2)
         first.await_line("waiting for the same command")
         first.process.terminate()
         first.finish()
         hosts = [self.launch(host, 2, "--no-lending") for host in range(3)]
-        hosts[0].await_line("passed")
-        with python_on(self.dir_of(0), 0, "with block.lock(2): pass") as outsider:
-            self.assertEqual(outsider.finish(), (0, ""))
+        hosts[0].await_line("passed 5")
+        with python_on(self.dir_of(0), 0, "print(block.counter('versions_lent'))") as outsider:
+            self.assertEqual(outsider.finish(), (0, "0\n"))
         self.finish(*hosts)
 
     def test_a_run_waits_for_all_hosts_after_one_was_stopped_while_it_gathered_them(self) -> None:

@@ -10,7 +10,7 @@ import unittest
 
 from jobs import STEPPER, JobTest, await_death, eventually, node_of_rank, node_pid, rank_pid, steps
 from known_issue import known_issue
-from user import Background, attempt, run
+from user import Background, run
 
 # It reads a page before its restore. In its first run, its ranks then pass that page round for ever.
 EARLY_READER = """
@@ -150,7 +150,7 @@ class Restarts(JobTest):
         self.finish(job)
 
     def test_a_program_that_uses_the_block_before_it_restores_survives_too(self) -> None:
-        command = *self.command(5, "--lending", "--continue"), STEPPER, self.stop_file, "early"
+        command = *self.command(5, "--continue"), STEPPER, self.stop_file, "early"
         with Background(*command) as job:
             for node in 1, 3:
                 for _ in range(10):
@@ -165,23 +165,21 @@ class Restarts(JobTest):
         with Background(*command) as job:
             self.assertGreaterEqual(steps("begins", self.finish(job))[0], passed)
 
-    def test_a_job_with_other_arguments_is_put_back_if_it_needs_a_lost_page(self) -> None:
-        job = self.start_stepper(5, "--lending")
+    def test_a_job_with_other_arguments_may_use_the_block_before_it_restores(self) -> None:
+        job = self.start_stepper(5)
         job.await_line("passed 10")
         job.process.kill()
         eventually(lambda: not self.survivors(), "the nodes had gone")
-        with Background(*self.command(5, "--lending", "--resume"), STEPPER, self.stop_file, "early") as job:
+        with Background(*self.command(5, "--resume"), STEPPER, self.stop_file, "early") as job:
             self.assertGreaterEqual(steps("begins", self.finish(job))[0], 10)
 
-    def test_another_program_gets_lost_pages_only_by_accepting_the_loss(self) -> None:
-        job = self.start_stepper(5, "--lending")
+    def test_another_program_gets_every_page_of_a_job_that_was_killed(self) -> None:
+        job = self.start_stepper(5)
         job.await_line("passed 10")
         job.process.kill()
         eventually(lambda: not self.survivors(), "the nodes had gone")
-        self.assert_fails(137, "--accept-loss", *self.command(1, "--resume"), STEPPER, "peek")
-        output = run(*self.command(1, "--accept-loss", "-q"), STEPPER, "peek")
-        self.assertIn("last saved bytes", output)
-        self.assertGreaterEqual(int(output.split()[-1]), 10)
+        for option in "--resume", "--accept-loss":
+            self.assertGreaterEqual(int(run(*self.command(1, option, "-q"), STEPPER, "peek").split()[-1]), 10)
 
     def test_a_job_that_never_restored_ends_with_an_error(self) -> None:
         with Background(*self.command(3), STEPPER, self.stop_file, "no-restore") as job:
@@ -211,25 +209,23 @@ class Restarts(JobTest):
 
 
 class EarlyReaders(JobTest):
-    def lose_pages(self, *program) -> None:
-        with Background(*self.command(5, "--lending"), *program) as job:
+    def kill_job(self, *program) -> None:
+        with Background(*self.command(5), *program) as job:
             job.await_line("passed 10")
             job.process.kill()
         eventually(lambda: not self.survivors(), "the nodes had gone")
 
-    def test_the_same_command_on_fewer_ranks_is_put_back(self) -> None:
+    def test_the_same_command_on_fewer_ranks_goes_on(self) -> None:
         program = sys.executable, "-c", EARLY_READER
-        self.lose_pages(*program)
+        self.kill_job(*program)
         self.assertGreaterEqual(steps("begins", run(*self.command(2, "--resume"), *program))[0], 10)
 
-    def test_so_is_another_program_that_restores(self) -> None:
-        self.lose_pages(sys.executable, "-c", EARLY_READER)
+    def test_so_does_another_program_that_restores(self) -> None:
+        self.kill_job(sys.executable, "-c", EARLY_READER)
         model = self.folder / "model.py"
         model.write_text(EARLY_READER)
-        status, output = attempt(*self.command(2, "--resume"), sys.executable, model)
-        self.assertTrue(status == 0 or "fdsm dump --restore" in output, output)
-        with known_issue("other-program-needs-restore-first"):
-            self.assertEqual(status, 0, output)
+        output = run(*self.command(2, "--resume"), sys.executable, model)
+        self.assertGreaterEqual(steps("begins", output)[0], 10)
 
 
 if __name__ == "__main__":

@@ -17,8 +17,8 @@ class Cluster(OceanTest):
 
     def test_overlapped_checkpoints_with_and_without_lending_give_the_serial_digest(self) -> None:
         self.assert_serial_digest(self.run_job("overlapped", 5, "1G", *SHORT, "--overlap"))
-        lent = run(FDSM, "run", "-n", "5", "--lending", "--", OCEAN, *SHORT, "--overlap")
-        self.assert_serial_digest(lent)
+        unlent = run(FDSM, "run", "-n", "5", "--no-lending", "--", OCEAN, *SHORT, "--overlap")
+        self.assert_serial_digest(unlent)
 
     def test_global_arrays_give_the_serial_digest_and_map(self) -> None:
         serial, shared = self.folder / "serial.png", self.folder / "shared.png"

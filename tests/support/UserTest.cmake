@@ -1,14 +1,14 @@
 # fdsm_user_test(NAME FILE [CLASS name] [PROCESSORS count] [TIMEOUT seconds] [ONLY_WITH configuration] [SANITIZED]
-#                [ALSO_LENDING])
+#                [ALSO_UNLENT])
 #
 # Registers a Python unittest file that uses the built product as a user would. See user.py. Neither Python nor
 # a user's own build can load a library with sanitizers, so only a test that just starts programs is SANITIZED.
-# ALSO_LENDING adds NAME.lending, in which every job is given --lending.
+# ALSO_UNLENT adds NAME.unlent, in which every job is given --no-lending.
 function(fdsm_user_test name file)
   if(NOT FDSM_PYTHON)
     message(FATAL_ERROR "The tests need Python with NumPy (Debian: python3-numpy), or -DFDSM_TESTS=OFF")
   endif()
-  cmake_parse_arguments(test "SANITIZED;ALSO_LENDING" "CLASS;PROCESSORS;TIMEOUT;ONLY_WITH" "" PROCESSORS 4 TIMEOUT 300 ${ARGN})
+  cmake_parse_arguments(test "SANITIZED;ALSO_UNLENT" "CLASS;PROCESSORS;TIMEOUT;ONLY_WITH" "" PROCESSORS 4 TIMEOUT 300 ${ARGN})
   get_filename_component(module ${file} NAME_WE)
   string(JOIN . tests ${module} ${test_CLASS})
   add_test(NAME ${name} COMMAND ${FDSM_PYTHON} -B -m unittest -v ${tests} CONFIGURATIONS ${test_ONLY_WITH})
@@ -19,9 +19,9 @@ function(fdsm_user_test name file)
   if(NOT test_SANITIZED)
     set_tests_properties(${name} PROPERTIES LABELS no-sanitizer)
   endif()
-  if(test_ALSO_LENDING)
-    list(REMOVE_ITEM ARGN SANITIZED ALSO_LENDING)
-    fdsm_user_test(${name}.lending ${file} ${ARGN})
-    set_property(TEST ${name}.lending APPEND PROPERTY ENVIRONMENT FDSM_TEST_LENDING=1)
+  if(test_ALSO_UNLENT)
+    list(REMOVE_ITEM ARGN SANITIZED ALSO_UNLENT)
+    fdsm_user_test(${name}.unlent ${file} ${ARGN})
+    set_property(TEST ${name}.unlent APPEND PROPERTY ENVIRONMENT FDSM_TEST_UNLENT=1)
   endif()
 endfunction()

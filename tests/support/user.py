@@ -33,8 +33,8 @@ def own_subnet() -> str:
 def words_of(command: tuple[Argument, ...]) -> list[str]:
     words = [str(word) for word in command]
     starts_job = words[:2] in ([str(FDSM), "run"], [str(FDSM), "join"])
-    if starts_job and "FDSM_TEST_LENDING" in os.environ and not {"--lending", "--no-lending"} & set(words):
-        words.insert(2, "--lending")
+    if starts_job and "FDSM_TEST_UNLENT" in os.environ and not {"--lending", "--no-lending"} & set(words):
+        words.insert(2, "--no-lending")
     return words
 
 

@@ -1,0 +1,6 @@
+add_library(test-old-kernel MODULE old_kernel.cpp)
+target_link_libraries(test-old-kernel PRIVATE ${CMAKE_DL_LIBS})
+fdsm_user_test(lending.onlookers test_contract.py CLASS Onlookers)
+fdsm_user_test(lending.onlookers.before_6_4 test_contract.py CLASS OnlookersBefore64)
+fdsm_user_test(lending.acknowledgements test_contract.py CLASS Acknowledgements)
+fdsm_user_test(lending.choice test_contract.py CLASS Choice)
