@@ -22,10 +22,10 @@ struct Entry {
 static_assert(sizeof(Entry) == 24 && std::endian::native == std::endian::little);
 constexpr std::uint8_t after_death_flag = 1;
 constexpr std::uint8_t cuttable_flag = 2;
+constexpr std::uint8_t repaired_flag = 4;
 /// Further ones go in the version's receipts, which a lock page has no other use for.
 constexpr std::size_t entries_per_page = page_size / sizeof(Entry);
 constexpr std::size_t deaths_offset = entries_per_page * sizeof(Entry);
-constexpr std::size_t restores_remembered = 8;
 
 }  // namespace
 
@@ -40,7 +40,8 @@ Body LockTables::encode(const Table& table) {
   std::size_t offset = 0;
   for (const auto& [id, holder] : table.holders) {
     const auto flags = static_cast<std::uint8_t>((holder.after_death ? after_death_flag : 0) |
-                                                 (holder.cuttable ? cuttable_flag : 0));
+                                                 (holder.cuttable ? cuttable_flag : 0) |
+                                                 (holder.repaired ? repaired_flag : 0));
     if (offset == deaths_offset) {
       body.receipts.push_back({holder.peer, holder.ticket, {id, flags}});
       continue;
@@ -58,7 +59,8 @@ void LockTables::decode(const Body& body, Table& table) {
     return Holder{.peer = peer,
                   .ticket = ticket,
                   .after_death = (flags & after_death_flag) != 0,
-                  .cuttable = (flags & cuttable_flag) != 0};
+                  .cuttable = (flags & cuttable_flag) != 0,
+                  .repaired = (flags & repaired_flag) != 0};
   };
   if (bytes) std::memcpy(&table.deaths, bytes->data() + deaths_offset, sizeof table.deaths);
   for (std::size_t index = 0; bytes && index < entries_per_page; ++index) {
@@ -89,18 +91,13 @@ void LockTables::follow_block(PageId page, Table& table) const {
 void LockTables::free_all(Table& table, const Rewind& restore) {
   // Unless the block had changed hands by then, the checkpoint was that of the job that had it at the grant.
   const bool jobs_own = restore.changes <= table.block_changes;
-  const auto uncut = [&](const auto& entry) { return jobs_own && !entry.second.cuttable; };
+  const auto uncut = [&](const auto& entry) {
+    return jobs_own && !entry.second.cuttable && !entry.second.repaired;
+  };
   table.changed = std::erase_if(table.holders, uncut) != 0;
-  for (auto& [id, holder] : table.holders) holder = {.after_death = true, .cuttable = true};
-  table.deaths = {};
-}
-
-// That one freed the locks, even if the table could not be read, or stored again, before the next checkpoint.
-Rewind LockTables::first_restore_after(const Table& table, ShardId shard, const Rewind& last) const {
-  const auto known = restores_.find(shard);
-  if (known == restores_.end()) return last;
-  const auto first = std::ranges::upper_bound(known->second, table.restore, {}, &Rewind::number);
-  return first == known->second.end() ? last : *first;
+  for (auto& [id, holder] : table.holders) {
+    if (!holder.repaired) holder = {.after_death = true, .cuttable = true};
+  }
 }
 
 void LockTables::on(Peer from, const msg::LockRequest& request) {
@@ -158,6 +155,8 @@ void LockTables::handle(Table& table, Peer from, const msg::LockRequest& request
     // A waiter that gave up never learnt of a death, so the next one must.
     if (request.kind == Ask::abandon || (request.kind != Ask::release && holder->second.after_death)) {
       holder->second = {.after_death = true, .cuttable = holder->second.cuttable};
+    } else if (table.deaths.may_have(request.name.id)) {
+      holder->second = {.repaired = true};
     } else {
       table.holders.erase(holder);
     }
@@ -224,9 +223,11 @@ void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& ten
     const bool dead = known ? is_dead(table, shard, tenancy, holder->second) : table.deaths.may_have(name.id);
     if ((dead || !known) && pick_next(line)) {
       if (!known) make_room(table, shard, tenancy, name.space);
-      const bool cuttable = context_.era.exclusive % 2 == 0 || (known && holder->second.cuttable);
+      const bool cuttable =
+          context_.era.exclusive % 2 == 0 || (known && holder->second.cuttable && !holder->second.repaired);
+      const bool died = dead && !(known && holder->second.repaired);
       tell_holder(table, name,
-                  table.holders[name.id] = {line.front().peer, line.front().ticket, dead, true, cuttable});
+                  table.holders[name.id] = {line.front().peer, line.front().ticket, died, true, cuttable});
       announce(table, name, line);
       line.erase(line.begin());
       table.changed = true;
@@ -250,7 +251,7 @@ void LockTables::step(PageId page, Table& table) {
         decode(body, table);
         if (context_.layout.holds_program_locks(page) && table.version.interval != 0 &&
             table.restore != last.number)
-          free_all(table, first_restore_after(table, context_.layout.shard_of(page), last));
+          free_all(table, last);
         table.busy = false;
         ready_.insert(page);
       });
@@ -307,11 +308,9 @@ void LockTables::look_after_restore(ShardId shard) {
       tenancy->view.steward != context_.self)
     return;
   const View& view = tenancy->view;
-  std::vector<Rewind>& restores = restores_[shard];
-  if (view.rewind.number <= (restores.empty() ? 0 : restores.back().number)) return;
-  if (!restores.empty() && restores.back().checkpoint == view.rewind.checkpoint) restores.pop_back();
-  if (restores.size() == restores_remembered) restores.erase(restores.begin());
-  restores.push_back(view.rewind);
+  std::uint32_t& last = last_restores_[shard];
+  if (view.rewind.number <= last) return;
+  last = view.rewind.number;
   const Layout& layout = context_.layout;
   for (PageId page{layout.block_pages() + raw(shard)}; layout.holds_program_locks(page);
        page = PageId{raw(page) + layout.shards()}) {

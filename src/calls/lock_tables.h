@@ -28,12 +28,13 @@ class LockTables final : public Occupant {
  private:
   struct Holder {
     Peer peer;
-    std::uint64_t ticket = 0;  ///< Zero: nobody, and the entry only remembers a death.
+    std::uint64_t ticket = 0;  ///< Zero: nobody, and the entry only remembers a death or its repair.
     bool after_death = false;
     bool reclaimed = false;  ///< Heard from in this generation.
     /// A checkpoint may cut its section, or that of a dead holder before it. There is no such checkpoint
     /// while a job that restores has the block.
     bool cuttable = false;
+    bool repaired = false;  ///< It is free, whatever `Deaths` says.
   };
   struct Waiter {
     Peer peer;
@@ -83,8 +84,6 @@ class LockTables final : public Occupant {
   void make_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const;
   /// A restore has brought the table back as it was at the checkpoint.
   static void free_all(Table& table, const Rewind& restore);
-  /// The earliest since that table was stored, as far as this node knows.
-  [[nodiscard]] Rewind first_restore_after(const Table& table, ShardId shard, const Rewind& last) const;
   /// Loads the shard's tables once after each restore.
   void look_after_restore(ShardId shard);
   void follow_block(PageId page, Table& table) const;
@@ -99,8 +98,7 @@ class LockTables final : public Occupant {
   Keeper& keeper_;
   std::map<PageId, Table> tables_;
   boost::container::flat_set<PageId> ready_;
-  /// The last few that this node has served, oldest first, and only the last of each checkpoint.
-  std::map<ShardId, std::vector<Rewind>> restores_;
+  std::map<ShardId, std::uint32_t> last_restores_;  ///< For which this node has loaded the tables.
 };
 
 }  // namespace fdsm

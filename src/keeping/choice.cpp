@@ -79,11 +79,8 @@ std::vector<Chosen> choose_versions(const Layout& layout, const Era& era,
   const Retention retention{era};
   for (const auto& [entry, candidate] : gather(reports, highest.generation)) {
     const bool locks = layout.holds_program_locks(entry.page);
-    // Formats 1 to 3 gave lock pages no interval, and checkpoints no count of changes. Such a page is older
-    // than any checkpoint that has a count.
-    const bool comparable = entry.version.interval != 0 || wanted.changes != 0;
-    const bool kept_locks = comparable && entry.version.interval < wanted.checkpoint;
-    if (!candidate || (rewinding && locks && !kept_locks)) continue;
+    // Formats 1 to 3 gave lock pages no interval. Such a page is kept, since its holders may have been cut.
+    if (!candidate || (rewinding && locks && entry.version.interval >= wanted.checkpoint)) continue;
     if (never_saved(entry, memories)) continue;
     if (rewinding && layout.in_block(entry.page) && entry.version.interval >= wanted.checkpoint) continue;
     if (!chosen.empty() && chosen.back().page == entry.page &&

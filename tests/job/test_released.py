@@ -115,9 +115,7 @@ class Released(UserTest):
         self.assertEqual(self.repairs_after("block.checkpoint(2); block.restore()"), 1)
 
     def test_and_after_a_restore_of_the_releases_checkpoint(self):
-        repairs = self.repairs_after("block.restore()")
-        with known_issue("released-checkpoint-hides-dead-holder"):
-            self.assertEqual(repairs, 1)
+        self.assertEqual(self.repairs_after("block.restore()"), 1)
 
     def start_written(self, how):
         """The job ended so, and another process then wrote a byte. Returns the job's command."""

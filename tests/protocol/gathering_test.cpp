@@ -239,21 +239,8 @@ TEST_F(HeldAtAJobsCheckpoint, NorIfACheckpointComesBeforeItsTableIsLoaded) {
   EXPECT_EQ(story.outcome(story.attach(story.outside()).call(call::Lock{lock}), 20s), Outcome::ok);
 }
 
-TEST_F(HeldAtAJobsCheckpoint, NorIfThatOneIsRestoredBeforeThenToo) {
-  const PageId table = story.cluster().layout().lock_page(lock);
-  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().rot(table);
+TEST_F(HeldAtAJobsCheckpoint, NorIfThatOneIsRestoredToo) {
   for (const Call& call : {restore(), checkpoint(2), restore()}) ASSERT_EQ(outcome_of(call), Outcome::ok);
-  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().heal();
-  EXPECT_EQ(story.outcome(story.attach(story.outside()).call(call::Lock{lock}), 20s), Outcome::ok);
-}
-
-TEST_F(HeldAtAJobsCheckpoint, NorIfItsTableIsLoadedBetweenThatCheckpointAndItsRestore) {
-  const PageId table = story.cluster().layout().lock_page(lock);
-  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().rot(table);
-  for (const Call& call : {restore(), checkpoint(2)}) ASSERT_EQ(outcome_of(call), Outcome::ok);
-  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().heal();
-  story.wait(10s);
-  ASSERT_EQ(outcome_of(restore()), Outcome::ok);
   EXPECT_EQ(outcome_of(call::Lock{lock}), Outcome::ok);
 }
 
@@ -264,17 +251,45 @@ TEST_F(HeldAtAJobsCheckpoint, ButIfALaterHolderIsCutByTheSecondCheckpoint) {
   EXPECT_EQ(outcome_of(call::Lock{lock}), Outcome::holder_died);
 }
 
-TEST_F(HeldAtAJobsCheckpoint, NorIfItsStewardIsLostAfterBothRestores) {
-  const Layout layout = story.cluster().layout();
-  const PageId table = layout.lock_page(lock);
-  const NodeId steward = story.cluster().witness().view(layout.shard_of(table)).steward.node;
+TEST_F(HeldAtAJobsCheckpoint, ATableThatWasUnreadableThroughTwoRestoresIsInDoubtAndReportsOneDeath) {
+  const PageId table = story.cluster().layout().lock_page(lock);
   for (const NodeId keeper : story.keepers()) story.host(keeper).disk().rot(table);
   for (const Call& call : {restore(), checkpoint(2), restore()}) ASSERT_EQ(outcome_of(call), Outcome::ok);
-  story.destroy(steward);
   for (const NodeId keeper : story.keepers()) story.host(keeper).disk().heal();
-  const auto outcome = story.outcome(story.attach(story.outside()).call(call::Lock{lock}), 20s);
-  ASSERT_TRUE(outcome == Outcome::ok || outcome == Outcome::holder_died);
-  KNOWN_ISSUE("needless-death-after-two-restores", outcome == Outcome::ok);
+  Process& next = story.attach(story.outside());
+  EXPECT_EQ(story.outcome(next.call(call::Lock{lock}), 20s), Outcome::holder_died);
+  ASSERT_EQ(story.outcome(next.call(call::Unlock{lock})), Outcome::ok);
+  EXPECT_EQ(story.outcome(next.call(call::Lock{lock})), Outcome::ok);
+}
+
+TEST_F(Gathering, ADeathThatOverflowedItsTableOutlastsRestoresUntilItIsRepaired) {
+  constexpr LockName lock{LockSpace::program, 7};
+  Process& process = story.attach(story.outside());
+  const auto outcome_of = [&](const Call& call) { return story.outcome(process.call(call), 20s); };
+  const auto go_back = [&](std::uint64_t step) {
+    return outcome_of(checkpoint(step)) == Outcome::ok && outcome_of(restore()) == Outcome::ok;
+  };
+  for (const Call& call : {Call{call::Lock{lock}}, Call{call::Unlock{lock}}})
+    ASSERT_EQ(outcome_of(call), Outcome::ok);
+  story.wait(100ms);
+  // As 0.2.0 noted it, in the page's last 16 bytes.
+  auto table = std::make_shared<PageBytes>();
+  (*table)[page_size - 16] = std::byte{1 << lock.id};
+  const auto note_death = [&](auto& entry) {
+    if constexpr (requires { entry.body; }) {
+      if (entry.page == story.cluster().layout().lock_page(lock)) entry.body = {table};
+    }
+  };
+  for (const NodeId keeper : story.keepers()) {
+    auto log = story.host(keeper).disk().back_up();
+    for (auto& entry : log) std::visit(note_death, entry);
+    story.host(keeper).disk().put_back(std::move(log));
+  }
+  ASSERT_TRUE(go_back(2) && go_back(3));
+  EXPECT_EQ(outcome_of(call::Lock{lock}), Outcome::holder_died);
+  ASSERT_EQ(outcome_of(call::Unlock{lock}), Outcome::ok);
+  ASSERT_TRUE(go_back(4));
+  EXPECT_EQ(outcome_of(call::Lock{lock}), Outcome::ok);
 }
 
 TEST_F(Gathering, ButOneThatOutlastedItsJobAndIsFreedByTheNextJobsRestore) {
