@@ -186,6 +186,17 @@ Result<Membership> decode_join(const Request& request, const Channel::Payload& p
   return membership;
 }
 
+std::uint32_t encode_report(const RankReport& report, Channel::Payload& payload) {
+  static_assert(std::is_trivially_copyable_v<RankReport>);
+  return put_bytes(std::as_bytes(std::span{&report, 1}), payload);
+}
+
+RankReport decode_report(const Channel::Payload& payload) {
+  RankReport report;
+  std::copy_n(payload.data(), sizeof report, reinterpret_cast<std::byte*>(&report));
+  return report;
+}
+
 std::uint32_t encode_era(Era era, Channel::Payload& payload) { return put(era, payload); }
 
 // The empty era raises nothing.

@@ -20,10 +20,12 @@ namespace fdsm {
 [[nodiscard]] Request encode_join(const Membership& membership, Channel::Payload& payload);
 [[nodiscard]] Result<Membership> decode_join(const Request& request, const Channel::Payload& payload);
 
-/// Both return the payload's length.
+/// These return the payload's length.
 std::uint32_t encode_era(Era era, Channel::Payload& payload);
+std::uint32_t encode_report(const RankReport& report, Channel::Payload& payload);
 std::uint32_t encode_text(std::string_view text, Channel::Payload& payload);
 [[nodiscard]] Era decode_era(const Channel::Payload& payload);
+[[nodiscard]] RankReport decode_report(const Channel::Payload& payload);
 [[nodiscard]] std::string decode_text(std::uint32_t length, const Channel::Payload& payload);
 
 }  // namespace fdsm

@@ -51,7 +51,7 @@ void count_change(Kind kind) {
 
 bool has_effects(Kind kind) {
   return kind != Kind::read && kind != Kind::wait && kind != Kind::inquiry && kind != Kind::era &&
-         kind != Kind::counter;
+         kind != Kind::counter && kind != Kind::report;
 }
 
 const char* why_invalid(Kind kind) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "channel/farewell.h"
 #include "core/calls.h"
 
 namespace fdsm {
@@ -56,6 +57,7 @@ class Connection {
   [[nodiscard]] virtual std::optional<Era> era() = 0;
   [[nodiscard]] virtual Outcome join(const Membership& membership) = 0;
   [[nodiscard]] virtual std::optional<std::uint64_t> counter(std::string_view name) = 0;
+  [[nodiscard]] virtual std::optional<RankReport> report(std::uint32_t attempt, std::uint32_t rank) = 0;
 };
 
 }  // namespace fdsm

@@ -20,6 +20,9 @@ namespace fdsm {
 /// For a library that was loaded after libc. False if some calls may still go straight to libc.
 [[nodiscard]] bool step_in_front_of_libc();
 
+/// Likewise for `_exit` and `kill`, which a rank needs even if it maps nothing.
+void step_in_front_of_exits();
+
 /// For the libraries that pin memory, which a program may have linked or loaded before this one.
 void step_in_front_of_pinners();
 /// For the object at `address`, which has just been loaded and may have brought its own copy of one.

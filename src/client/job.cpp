@@ -2,6 +2,7 @@
 #include <mutex>
 
 #include "client/attachment.h"
+#include "client/farewell.h"
 #include "client/thread_timers.h"
 #include "job/participant.h"
 #include "job/refused_inputs.h"
@@ -14,6 +15,7 @@ struct JobPlace : Place {
 
   std::mutex one_thread;
   job::Participant participant;
+  std::optional<RankHandle> rank_handle;
   /// Outside a job, if the last checkpoint or restore was given up: the count of the process's changes for as
   /// long as it has made none since that began.
   std::optional<std::uint64_t> given_up;
@@ -70,6 +72,7 @@ int join_with(const std::optional<job::Ticket>& ticket, bool checks_environment,
       code != FDSM_OK)
     return code;
   if (joined->participant.in_job()) thread_timers::exclusively([&] { used_ticket = ticket; });
+  if (joined->participant.in_job()) joined->rank_handle.emplace(static_cast<NodeLink&>(connection));
   joined->rank = static_cast<int>(joined->participant.rank());
   joined->ranks = static_cast<int>(joined->participant.ranks());
   joined->in_job = joined->participant.in_job();

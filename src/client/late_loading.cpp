@@ -281,6 +281,10 @@ void wait_for_loader() { ::dlclose(::dlopen(nullptr, RTLD_LAZY)); }
 
 bool divert(std::span<const Route> routes) { return divert(routes, {}); }
 
+void step_in_front_of_exits() {
+  [[maybe_unused]] static const bool done = divert_libc(std::array{"_exit", "kill"});
+}
+
 bool step_in_front_of_libc() {
   static const bool done = divert_libc(interposed) && divert_libc(calls_on_locks());
   return done;

@@ -259,6 +259,14 @@ Outcome NodeLink::join(const Membership& membership) {
   return reply.outcome;
 }
 
+std::optional<RankReport> NodeLink::report(std::uint32_t attempt, std::uint32_t rank) {
+  std::optional<RankReport> report;
+  Caller{*this, patience_}.one(
+      [&](Channel::Payload&) { return Request{.kind = Kind::report, .length = rank, .value = attempt}; },
+      [&](const Channel::Payload& payload) { report = decode_report(payload); });
+  return report;
+}
+
 Reply NodeLink::ask_counter(std::string_view name, Timeout timeout) {
   return Caller{*this, timeout}.one([&](Channel::Payload& payload) {
     return Request{.kind = Kind::counter, .length = encode_text(name, payload)};

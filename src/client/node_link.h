@@ -54,6 +54,7 @@ class NodeLink final : public Connection {
   [[nodiscard]] std::optional<Era> era() override;
   [[nodiscard]] Outcome join(const Membership& membership) override;
   [[nodiscard]] std::optional<std::uint64_t> counter(std::string_view name) override;
+  [[nodiscard]] std::optional<RankReport> report(std::uint32_t attempt, std::uint32_t rank) override;
 
   [[nodiscard]] Reply ask_counter(std::string_view name, Timeout timeout);
 

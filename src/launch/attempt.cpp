@@ -1,78 +1,152 @@
 #include "launch/attempt.h"
 
+#include <ranges>
+#include <set>
+
+#include "job/placement.h"
 #include "job/presence.h"
+#include "launch/deadlock_check.h"
 #include "launch/story.h"
 
 namespace fdsm::launch {
 namespace {
 
-// For ranks that are about to report the same error.
-constexpr Duration time_to_explain = std::chrono::milliseconds{250};
+using Cause = Casualty::Cause;
 
-/// The one that best explains the others. A lost node can make any rank fail; a real failure comes again.
-std::optional<Casualty> prime_casualty(const std::vector<Casualty>& all) {
-  if (all.empty()) return std::nullopt;
-  return std::ranges::max(all, {},
-                          [](const Casualty& one) { return std::pair{one.lost_its_node, one.own_fault()}; });
+// For ranks that are about to report the same error, and for wrappers to pass on the last output.
+constexpr Duration time_to_explain = std::chrono::milliseconds{250};
+constexpr Duration time_to_record_loss = std::chrono::milliseconds{500};
+
+bool has_failed(const RankExit& end) { return end.exit.status() != 0 && !end.exit.killed(); }
+
+Casualty lost_with_node(const RankExit& end) {
+  if (end.exit.status() != 0)
+    return {Cause::lost_node, end.exit.status(),
+            fmt::format("rank {} was lost with node {}", end.rank, raw(end.node))};
+  return {Cause::lost_node, 1,
+          fmt::format("node {} was lost before it had saved the last stores of rank {}", raw(end.node),
+                      end.rank)};
+}
+
+void keep_graver(std::optional<Casualty>& prime, std::optional<Casualty> other) {
+  if (other && (!prime || other->cause > prime->cause)) prime = std::move(other);
 }
 
 }  // namespace
 
-void Attempt::stop_ranks(const Situation& situation) {
-  if (std::ranges::any_of(situation.casualties, &Casualty::own_fault))
-    supervisor_.await_no_ranks(time_to_explain);
-  supervisor_.kill_ranks();
-  const std::optional<Casualty> stranded = find_stranded();
-  // Looked at afterwards, because an answer may be from a node that has been started again.
-  const std::vector<Casualty> all = supervisor_.situation().casualties;
-  casualty_ = prime_casualty(all);
-  if (stranded && casualty_ && casualty_->own_fault()) casualty_ = stranded;
-  if (!casualty_ || !casualty_->lost_its_node) return;
-  // The failure may be real. The status counts only if the job cannot start again.
-  for (const Casualty& one : all) {
-    if (!one.own_fault() || one.node == casualty_->node) continue;
-    casualty_->status = one.status;
-    casualty_->story += ", and " + one.story;
-    break;
+Attempt::Attempt(Supervisor& supervisor, const job::JobRecord& record, Timeout call_timeout)
+    : supervisor_(supervisor),
+      number_(record.attempt),
+      restores_(record.restores),
+      call_timeout_(call_timeout) {
+  const Site& site = supervisor.site();
+  std::set<std::string> hosts{site.config.hosts[raw(site.host())].address};
+  for (const NodeId node : job::placement(record)) {
+    if (raw(node) < site.config.hosts.size() && hosts.insert(site.config.hosts[raw(node)].address).second)
+      elsewhere_.push_back(node);
   }
 }
 
-// A rank can notice that its node has gone, and exit, before the supervisor does.
-std::optional<Casualty> Attempt::find_stranded() {
-  std::vector<Casualty> casualties = supervisor_.situation().casualties;
-  if (const auto prime = prime_casualty(casualties); !prime || !prime->own_fault()) return std::nullopt;
-  job::NodeSet asked;
-  for (Casualty& one : casualties) {
-    if (!one.own_fault() || asked[raw(one.node)]) continue;
-    asked.set(raw(one.node));
-    if (Connection::attach(supervisor_.site().folder.socket(one.node).c_str(), nullptr, call_timeout_))
-      continue;
-    one.lost_its_node = true;
-    one.story += fmt::format(", and node {} did not answer", raw(one.node));
-    return one;
-  }
-  return std::nullopt;
+std::unique_ptr<Connection> Attempt::reach(NodeId node) {
+  if (supervisor_.situation().paused[raw(node)]) return nullptr;
+  return Connection::attach(supervisor_.site().folder.socket(node).c_str(), nullptr, call_timeout_);
+}
+
+std::optional<RankReport> Attempt::report_on(const RankExit& end) {
+  const auto connection = reach(end.node);
+  return connection ? connection->report(number_, end.rank) : std::nullopt;
+}
+
+std::optional<Casualty> Attempt::judge(const RankExit& end) {
+  if (end.lost_its_node) return lost_with_node(end);
+  if (const auto report = report_on(end)) return judge_rank(end.rank, end.exit, *report, restores_);
+  if (end.exit.status() == 0) return lost_with_node(end);
+  // A rank can notice that its node has gone, and exit, before the supervisor does.
+  return Casualty{
+      Cause::lost_node, end.exit.status(),
+      fmt::format("rank {} {}, and node {} did not answer", end.rank, end.exit.describe(), raw(end.node))};
 }
 
 // A rank need not detach, and success must not be reported, nor a node stopped, over unsaved stores.
-void Attempt::settle_finishers(const Situation& situation) {
+void Attempt::review(const Situation& situation) {
+  const auto unsettled = std::span{situation.exits}.subspan(settled_);
+  if (std::ranges::any_of(unsettled, [](const RankExit& end) { return end.exit.status() != 0; }))
+    return stop_ranks();
   job::NodeSet saved;
-  for (; saving(situation); ++settled_) {
-    const NodeId node = situation.finishers[settled_].node;
-    if (saved[raw(node)]) continue;
-    const bool paused = situation.paused[raw(node)];
-    const auto lost_through =
-        paused ? std::nullopt : save_stores(supervisor_.site().folder, node, call_timeout_);
-    // Looked at afterwards, because the answer may be from a node that has been started again.
-    const Finisher finisher = supervisor_.situation().finishers[settled_];
-    if (paused || finisher.lost_its_node || lost_through >= number_) {
+  for (const RankExit& end : unsettled) {
+    if (end.lost_its_node || situation.paused[raw(end.node)]) return stop_ranks();
+    const auto connection = reach(end.node);
+    const auto report = connection ? connection->report(number_, end.rank) : std::nullopt;
+    if (!report) return;
+    if (judge_rank(end.rank, end.exit, *report, restores_)) return stop_ranks();
+    const Answer lost_through =
+        saved[raw(end.node)] ? Answer{} : connection->call(call::Sync{.whole_node = true}, call_timeout_);
+    if (lost_through.outcome != Outcome::ok) return;
+    // Looked at afterwards, because the answers may be from a node that has been started again.
+    if (lost_through.value >= number_ || supervisor_.situation().exits[settled_].lost_its_node) {
       supervisor_.kill_ranks();
-      return lose(fmt::format("node {} was lost before it had saved the last stores of rank {}", raw(node),
-                              finisher.rank));
+      casualty_ = lost_with_node(end);
+      return;
     }
-    if (!lost_through) return;
-    saved.set(raw(node));
+    saved.set(raw(end.node));
+    ++settled_;
   }
+}
+
+std::optional<Casualty> Attempt::prime_casualty(const std::vector<RankExit>& exits) {
+  std::optional<Casualty> prime;
+  for (const RankExit& end : std::span{exits}.subspan(settled_)) {
+    if (prime && prime->cause >= Cause::loss) break;
+    // There may be hundreds like it, and each takes a connection.
+    const bool alike = prime && (prime->cause == Cause::failure ? has_failed(end) : end.exit.killed());
+    if (!alike) keep_graver(prime, judge(end));
+  }
+  return prime;
+}
+
+std::optional<Casualty> Attempt::hear_other_hosts() {
+  std::this_thread::sleep_for(time_to_record_loss);
+  const auto reports = reports_from(supervisor_.site(), elsewhere_, {}, supervisor_.site().config.lease);
+  for (const NodeId node : elsewhere_) {
+    if (!reports.contains(node))
+      return Casualty{Cause::lost_node, 1, fmt::format("node {} did not answer", raw(node))};
+  }
+  return prime_casualty(supervisor_.situation().exits);
+}
+
+void Attempt::stop_ranks() {
+  std::vector<RankExit> exits = supervisor_.situation().exits;
+  const bool only_killed = exits.size() > settled_ && std::ranges::all_of(exits | std::views::drop(settled_),
+                                                                          &Exit::killed, &RankExit::exit);
+  if (!only_killed) supervisor_.await_no_ranks(time_to_explain);
+  // Before our kills, which end the attempt too if they hit the holder of a lock.
+  casualty_ = prime_casualty(exits = supervisor_.situation().exits);
+  if (casualty_ && casualty_->cause == Cause::failure && !elsewhere_.empty()) casualty_ = hear_other_hosts();
+  supervisor_.kill_ranks();
+
+  const std::vector<RankExit> all = supervisor_.situation().exits;
+  for (const RankExit& end : std::span{all}.subspan(exits.size())) {
+    if (casualty_ && casualty_->cause != Cause::bystander) break;
+    if (has_failed(end)) {
+      keep_graver(casualty_, judge(end));
+    } else if (!only_killed) {
+      keep_graver(casualty_, judge_running_rank(end.rank, report_on(end).value_or(RankReport{})));
+    }
+  }
+  // Looked at last, because an answer may be from a node that has been started again.
+  exits = supervisor_.situation().exits;
+  const auto unsettled = std::span{exits}.subspan(settled_);
+  const auto orphan = std::ranges::find_if(unsettled, &RankExit::lost_its_node);
+  if (orphan != unsettled.end()) casualty_ = lost_with_node(*orphan);
+  if (!casualty_) return lose(ended_by_nodes);
+
+  // A failure beside a loss may be real. Its status counts only if the job cannot start again.
+  const auto failed = std::ranges::find_if(
+      unsettled, [](const RankExit& end) { return has_failed(end) && !end.lost_its_node; });
+  if (casualty_->cause < Cause::loss || failed == unsettled.end()) return;
+  const std::string failure = fmt::format("rank {} {}", failed->rank, failed->exit.describe());
+  casualty_->status = failed->exit.status();
+  if (!casualty_->story.starts_with(failure)) casualty_->story += ", and " + failure;
 }
 
 Duration Attempt::stand_in_for_finishers(const Situation& situation, std::uint64_t cluster) {
@@ -80,7 +154,7 @@ Duration Attempt::stand_in_for_finishers(const Situation& situation, std::uint64
   stand_ins_due_ = stand_ins_due_.value_or(boot_time() + time_to_finish);
   if (const Duration left = *stand_ins_due_ - boot_time(); left > Duration{}) return left;
   for (stand_ins_due_.reset(); stood_in_for_ < settled_; ++stood_in_for_) {
-    const Finisher& finisher = situation.finishers[stood_in_for_];
+    const RankExit& finisher = situation.exits[stood_in_for_];
     supervisor_.start_stand_in({cluster, number_, finisher.rank}, finisher.node);
   }
   return Duration::max();

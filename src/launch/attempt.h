@@ -2,27 +2,27 @@
 #pragma once
 
 #include "launch/supervisor.h"
+#include "launch/verdict.h"
 
 namespace fdsm::launch {
 
 class Attempt {
  public:
-  Attempt(Supervisor& supervisor, std::uint32_t number, Timeout call_timeout)
-      : supervisor_(supervisor), number_(number), call_timeout_(call_timeout) {}
+  /// The record's current one.
+  Attempt(Supervisor& supervisor, const job::JobRecord& record, Timeout call_timeout);
 
   [[nodiscard]] std::uint32_t number() const { return number_; }
   /// Once there is one, no rank runs here.
   [[nodiscard]] const std::optional<Casualty>& casualty() const { return casualty_; }
   /// It has failed for a reason that no rank's exit shows.
-  void lose(std::string story) { casualty_ = Casualty{.status = 1, .story = std::move(story)}; }
-  /// Kills them, and picks the casualty that best explains the others, if any fell by itself.
-  void stop_ranks(const Situation& situation);
+  void lose(std::string story) { casualty_ = Casualty{.story = std::move(story)}; }
+  /// Judges the ranks that have exited, and saves the last stores of those that have ended well. At the first
+  /// that has not, it stops the others.
+  void review(const Situation& situation);
+  /// Kills them, and picks the casualty that best explains the others.
+  void stop_ranks();
 
-  /// Saves the last stores of the ranks that have exited with zero. If those are lost, so is the attempt.
-  void settle_finishers(const Situation& situation);
-  [[nodiscard]] bool saving(const Situation& situation) const {
-    return settled_ < situation.finishers.size();
-  }
+  [[nodiscard]] bool saving(const Situation& situation) const { return settled_ < situation.exits.size(); }
   [[nodiscard]] bool done_here(const Situation& situation) const {
     return !situation.ranks_running && !saving(situation);
   }
@@ -32,14 +32,22 @@ class Attempt {
   [[nodiscard]] job::Tried<bool> report_done(Connection& connection, const job::NodeSet& hosts);
 
  private:
-  /// Where a rank is about to be blamed: a failed one whose node does not answer.
-  [[nodiscard]] std::optional<Casualty> find_stranded();
+  /// Null if the node does not answer.
+  [[nodiscard]] std::unique_ptr<Connection> reach(NodeId node);
+  [[nodiscard]] std::optional<RankReport> report_on(const RankExit& end);
+  [[nodiscard]] std::optional<Casualty> judge(const RankExit& end);
+  /// Of the exits that are not settled.
+  [[nodiscard]] std::optional<Casualty> prime_casualty(const std::vector<RankExit>& exits);
+  /// Gives other hosts time to record a loss that may have caused a failure here. One that is lost cannot.
+  [[nodiscard]] std::optional<Casualty> hear_other_hosts();
 
   Supervisor& supervisor_;
   std::uint32_t number_;
+  bool restores_;
+  std::vector<NodeId> elsewhere_;  ///< A node with a rank, of each other host that has any.
   Timeout call_timeout_;
   std::optional<Casualty> casualty_;
-  std::size_t settled_ = 0;  ///< How many of the finishers are known to have their stores saved.
+  std::size_t settled_ = 0;  ///< How many of the exits are known to be good, with their stores saved.
   std::size_t stood_in_for_ = 0;
   std::optional<Time> stand_ins_due_;
   bool reported_done_ = false;

@@ -15,6 +15,7 @@
 #include "launch/program_digest.h"
 #include "launch/slurm.h"
 #include "launch/story.h"
+#include "launch/verdict.h"
 
 namespace fdsm::launch {
 namespace {
@@ -64,8 +65,8 @@ class Member {
     narrator_.join(record);
     const Result<Exit> exit = attend(path);
     const Result<> done = exit.and_then([&](const Exit& how) {
-      return how.status() == 0 && stop_signal_ == 0 ? finish().and_then([&] { return await_end(); })
-                                                    : fail(fmt::format("rank {} {}", rank_, how.describe()));
+      if (stop_signal_ != 0) return Result<>{fail(fmt::format("rank {} {}", rank_, how.describe()))};
+      return finish(how).and_then([&] { return await_end(); });
     });
     if (done) return enlistment_.status();
     // Closing the job would end the ranks that are still seeing to the same signal.
@@ -74,7 +75,8 @@ class Member {
       departure_->await_others(call_timeout_, [&] { return take_signal() != 0; });
     }
 
-    const int status = stop_signal_ != 0 ? 128 + stop_signal_ : std::max(exit.value_or(Exit{}).status(), 1);
+    const int status = stop_signal_ != 0 ? 128 + stop_signal_
+                                         : status_.value_or(std::max(exit.value_or(Exit{}).status(), 1));
     const std::string& why = done.error().message;
     const bool told = enlistment_.close(State::failed, status, why) && record.run == run_;
     // The first failure ends the other ranks, and is the one that counts.
@@ -110,6 +112,13 @@ class Member {
       if (ready != 0) continue;
       patient = enlistment_.still_runs() == false ? fail("its other ranks have ended it")
                                                   : look_around(describe_stopped({{rank_, process->pid()}}));
+      // A wrapper may go on for ever after the nodes have ended its program.
+      const std::uint32_t attempt = enlistment_.record().attempt;
+      if (patient && stop_signal_ == 0 && connection_.era().value_or(Era{}).ended >= attempt &&
+          !process->ends_within(time_to_finish)) {
+        const RankReport report = connection_.report(attempt, rank_).value_or(RankReport{});
+        patient = fail(blame(judge_running_rank(rank_, report).value_or(Casualty{.story = ended_by_nodes})));
+      }
     }
     process->signal_group(SIGKILL);
     const Exit exit = process->reap().value_or(Exit{.signal = SIGKILL});
@@ -166,15 +175,25 @@ class Member {
   }
 
   // Through the connection that we have had all along, so a node that was started again cannot vouch for it.
-  Result<> finish() {
+  Result<> finish(const Exit& exit) {
     return keep_trying([&]() -> Tried<std::string> {
+      const job::JobRecord& record = enlistment_.record();
+      const std::optional<RankReport> report = connection_.report(record.attempt, rank_);
+      if (!report && exit.status() == 0) return tl::unexpected{Outcome::unavailable};
+      if (const auto casualty = judge_rank(rank_, exit, report.value_or(RankReport{}), record.restores))
+        return job::refuse(blame(*casualty));
       const auto saved = job::ask(connection_, call::Sync{.whole_node = true}, call_timeout_);
       JOB_TRY(saved);
-      if (saved->value >= enlistment_.record().attempt)
+      if (saved->value >= record.attempt)
         return job::refuse(fmt::format("the last stores of rank {} were lost", rank_));
       JOB_TRY(enlistment_.report_done());
       return "";
     });
+  }
+
+  std::string blame(const Casualty& casualty) {
+    status_ = casualty.status;
+    return casualty.story;
   }
 
   /// Until the step has nothing more to wait for.
@@ -211,6 +230,7 @@ class Member {
   std::optional<NeighbourWatch> neighbours_;
   Fd signals_;
   int stop_signal_ = 0;
+  std::optional<int> status_;  ///< Of a rank that has not ended well.
   std::optional<Departure> departure_;
 };
 

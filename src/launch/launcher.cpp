@@ -94,6 +94,7 @@ void Launcher::rest(std::uint64_t seen) {
   for (Duration left = pause_; left > Duration{} && wakeup.count() == seen; left -= Lookout::interval) {
     wakeup.await(seen, std::min(left, Lookout::interval));
     if (connection_ != nullptr && !lookout_.obstacle(leads()).what.empty()) return;
+    if (wakeup.count() == seen && nodes_have_ended_attempt()) return;
   }
 }
 
@@ -107,17 +108,22 @@ void Launcher::look_at_ranks() {
     end_run({1, std::move(story)});
   }
   if (!attempt_ || attempt_->casualty() || own_ending_) return;
-  if (!situation_.casualties.empty()) return stop_ranks();
-  attempt_->settle_finishers(situation_);
+  attempt_->review(situation_);
+  if (attempt_->casualty()) return note_casualty();
   if (attempt_->done_here(situation_) && hosts_.size() == 1 && record_.launchers.count() == 1) end_run({});
 }
 
-void Launcher::stop_ranks() {
-  attempt_->stop_ranks(situation_);
+// A wrapper may go on for ever after that has cost it its program.
+bool Launcher::nodes_have_ended_attempt() {
+  return attempt_ && !attempt_->casualty() && situation_.ranks_running && connection_ != nullptr &&
+         connection_->era().value_or(Era{}).ended >= attempt_->number();
+}
+
+void Launcher::note_casualty() {
   situation_ = supervisor_.situation();
   narrator_.note_outage();
-  const std::optional<Casualty>& casualty = attempt_->casualty();
-  if (casualty && casualty->own_fault() && !own_ending_) end_run({casualty->status, casualty->story});
+  const Casualty& casualty = *attempt_->casualty();
+  if (casualty.cause == Casualty::Cause::failure && !own_ending_) end_run({casualty.status, casualty.story});
 }
 
 void Launcher::end_run(Ending ending) {
@@ -207,8 +213,12 @@ Tried<> Launcher::advance() {
   owes_ring_ = false;
   if (record_.run != run_) return follow_newer_run();
 
+  if (!own_ending_ && nodes_have_ended_attempt()) {
+    attempt_->stop_ranks();
+    note_casualty();
+  }
   if (attempt_ && !record_.runs(attempt_->number())) {
-    if (!attempt_->casualty() && situation_.ranks_running) stop_ranks();
+    supervisor_.kill_ranks();
     attempt_.reset();
   }
   if (own_ending_) {
@@ -276,7 +286,7 @@ Tried<> Launcher::join_run() {
   pause_ = {};
   narrator_.join(record_);
   if (record_.state == State::running && has_ranks_on(record_, own_nodes_)) {
-    attempt_.emplace(supervisor_, record_.attempt, call_timeout_);
+    attempt_.emplace(supervisor_, record_, call_timeout_);
     attempt_->lose(fmt::format("host {} was restarted", site_.config.hosts[raw(self_)].address));
   }
   return {};
@@ -383,7 +393,7 @@ Tried<> Launcher::take_up_attempt() {
   const auto start_ranks = [&](const RankInput& input) {
     return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
   };
-  attempt_.emplace(supervisor_, attempt, call_timeout_);
+  attempt_.emplace(supervisor_, record_, call_timeout_);
   if (record_.attempts == 1) whereabouts_.note_visit(site_);
   if (leads() && !std::exchange(hosts_noted_, true)) whereabouts_.note_hosts(site_);
   if (hosts_.size() > 1 && !has_taken_part(site_)) note_taking_part(site_, true);
@@ -402,11 +412,9 @@ Tried<> Launcher::attend_attempt() {
   if (!attempt_) return take_up_attempt();
   if (const std::optional<Casualty>& casualty = attempt_->casualty()) {
     // Nodes fence the bystanders with the same signal, and the cause may be out of our sight.
-    const bool bystander = casualty->killed && !casualty->lost_its_node &&
-                           (record_.launchers.count() > 1 || situation_.paused.any()) &&
-                           connection_->era().value_or(Era{}).ended >= attempt_->number();
-    const std::string why =
-        bystander ? "the nodes ended the attempt, because a rank or host was lost" : casualty->story;
+    const bool bystander = casualty->cause == Casualty::Cause::bystander &&
+                           (record_.launchers.count() > 1 || situation_.paused.any());
+    const std::string why = bystander ? ended_by_nodes : casualty->story;
     return change_state([&](JobRecord& now) { lose_attempt(now, order_, casualty->status, why); });
   }
   if (attempt_->saving(situation_)) {

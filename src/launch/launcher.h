@@ -49,7 +49,8 @@ class Launcher {
 
   void rest(std::uint64_t seen);
   void look_at_ranks();
-  void stop_ranks();
+  [[nodiscard]] bool nodes_have_ended_attempt();
+  void note_casualty();
   void end_run(Ending ending);
   void leave_on_signal();
   void depart(Duration time_for_ranks, Duration time_for_hosts);

@@ -10,6 +10,7 @@
 #include "launch/story.h"
 #include "system/files.h"
 #include "system/parallel.h"
+#include "system/pid_file.h"
 #include "system/stop_signals.h"
 #include "system/text.h"
 #include "system/unix_socket.h"
@@ -173,35 +174,32 @@ bool stop_with_their_programs(const ClusterFolder& folder, std::span<const NodeI
   return saved;
 }
 
-/// A node that is told once saves by itself. False if one has lost stores, or may have.
+/// A node that is told once saves by itself. False unless each has noted a clean stop, or had yet to serve.
 bool let_save_and_stop(const ClusterFolder& folder, std::span<const NodeId> nodes) {
+  using pid_file::Stage;
   struct Leaver {
     Process process;
-    bool has_started;
-    Fd log;
+    Fd file;
+    bool serves;
   };
-  std::map<NodeId, Leaver> leavers;
+  std::vector<Leaver> leavers;
   for (const NodeId node : nodes) {
+    Fd file{::open(folder.pid(node).c_str(), O_RDONLY | O_CLOEXEC)};
     std::optional<Process> process = process_of(folder, node);
     if (!process) continue;
-    Leaver leaver{std::move(*process), accepts_programs(folder.socket(node)),
-                  Fd{::open(folder.log(node).c_str(), O_RDONLY | O_CLOEXEC)}};
-    ::lseek(leaver.log.get(), 0, SEEK_END);
-    leaver.process.signal(SIGTERM);
-    leavers.emplace(node, std::move(leaver));
+    const bool serves = pid_file::has_reached(file.get(), Stage::serving);
+    process->signal(SIGTERM);
+    leavers.push_back({std::move(*process), std::move(file), serves});
   }
   const Time heard_by = boot_time() + time_to_save;
   bool saved = true;
-  for (const auto& [node, leaver] : leavers) {
-    const auto news = [&] { return read_all(leaver.log.get(), folder.log(node)).value_or(""); };
-    bool ended = leaver.process.ends_within(heard_by - boot_time());
-    std::string said = news();
-    const bool heard = said.find(stopping_note) != std::string::npos;
-    if (heard) ended = leaver.process.ends_within(heard_by + longest_wait_for_others - boot_time());
-    said += news();
+  for (const auto& [process, file, serves] : leavers) {
+    const bool ended = process.ends_within(heard_by - boot_time());
     // One that is still reading its store hears nothing, and has nothing to save.
-    if (!ended && (heard || leaver.has_started)) saved = false;
-    if (said.find(lost_stores_note) != std::string::npos) saved = false;
+    if (!serves && (ended || !pid_file::has_reached(file.get(), Stage::serving))) continue;
+    if (pid_file::has_reached(file.get(), Stage::stopping))
+      (void)process.ends_within(heard_by + longest_wait_for_others - boot_time());
+    saved = saved && pid_file::stopped_cleanly(file.get());
   }
   return saved;
 }
@@ -367,13 +365,6 @@ std::vector<NodeId> NodeGroup::adopted() const {
     if (node.adopted) found.push_back(id);
   }
   return found;
-}
-
-std::optional<std::uint64_t> save_stores(const ClusterFolder& folder, NodeId node, Timeout timeout) {
-  const auto connection = Connection::attach(folder.socket(node).c_str(), nullptr, timeout);
-  if (!connection) return std::nullopt;
-  const Answer answer = connection->call(call::Sync{.whole_node = true}, timeout);
-  return answer.outcome == Outcome::ok ? std::optional{answer.value} : std::nullopt;
 }
 
 bool save_all_stores(const ClusterFolder& folder, std::span<const NodeId> nodes) {

@@ -71,11 +71,6 @@ class NodeGroup {
   Time next_pause_check_{};
 };
 
-/// Has the node save every store that it holds, also of processes that went without detaching. Returns the
-/// highest attempt of which it has lost some, or nothing if it did not answer in time.
-[[nodiscard]] std::optional<std::uint64_t> save_stores(const ClusterFolder& folder, NodeId node,
-                                                       Timeout timeout);
-
 /// Has those of the nodes that run on this machine save their stores, for as long as they get on with it.
 /// False if some are left unsaved.
 bool save_all_stores(const ClusterFolder& folder, std::span<const NodeId> nodes);

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include <boost/algorithm/string/split.hpp>
+#include <charconv>
 #include <csignal>
 #include <cstring>
 
@@ -53,6 +54,7 @@ struct Birth {
   std::vector<char*> environment;
   rlimit files;
   int parent;
+  std::span<char> pid_digits;  ///< In the environment, for the child to fill in.
   int failure = 0;
 };
 
@@ -83,6 +85,7 @@ int become(void* data) {
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
   const Guardian* guardian = birth.command.guardian;
   if (guardian != nullptr) guardian->watch(::getpid());
+  std::to_chars(birth.pid_digits.data(), birth.pid_digits.data() + birth.pid_digits.size(), ::getpid());
   ::execve(birth.command.program.c_str(), birth.arguments.data(), birth.environment.data());
   birth.failure = errno;
   if (guardian != nullptr) guardian->forget(::getpid());
@@ -91,22 +94,17 @@ int become(void* data) {
 
 }  // namespace
 
-bool Exit::killed() const {
-  return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP ||
-         code == 128 + SIGKILL;
-}
-
-std::string Exit::describe() const {
-  if (signal == 0) return fmt::format("exited with status {}", code);
-  const char* name = ::sigabbrev_np(signal);
-  return fmt::format("{} {}", killed() ? "was killed by" : "crashed with",
-                     name != nullptr ? fmt::format("SIG{}", name) : fmt::format("signal {}", signal));
-}
-
 // posix_spawn cannot tie a child's life to ours, and fork copies page tables a thousand times over.
 Result<Process> Process::start(const Command& command) {
-  Birth birth{command, pointers_to(command.arguments), environment_with(command.environment),
-              first_file_limit(), ::getpid()};
+  constexpr std::size_t digits = 10;
+  std::vector<std::string> additions = command.environment;
+  if (command.rank) additions.push_back("FDSM_RANK_PID=" + std::string(digits, '\0'));
+  Birth birth{command,
+              pointers_to(command.arguments),
+              environment_with(additions),
+              first_file_limit(),
+              ::getpid(),
+              command.rank ? std::span{additions.back()}.last(digits) : std::span<char>{}};
   birth.arguments.push_back(nullptr);
   birth.environment.push_back(nullptr);
   std::vector<std::max_align_t> stack(2048);

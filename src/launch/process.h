@@ -9,25 +9,13 @@
 #include <vector>
 
 #include "core/types.h"
+#include "system/exit.h"
 #include "system/fd.h"
 #include "system/result.h"
 
 namespace fdsm::launch {
 
 class Guardian;
-
-/// How a process ended. Nothing is known of one that was not our child.
-struct Exit {
-  int code = 0;
-  int signal = 0;
-
-  /// As a shell gives it.
-  [[nodiscard]] int status() const { return signal != 0 ? 128 + signal : code; }
-  /// Ended from outside, and not by a fault of its own. A wrapper script reports SIGKILL as 137.
-  [[nodiscard]] bool killed() const;
-  /// "exited with status 3", "was killed by SIGKILL".
-  [[nodiscard]] std::string describe() const;
-};
 
 /// What a rank reads, beside the descriptors that it inherits.
 struct RankInput {
@@ -51,7 +39,7 @@ struct Command {
   bool detached = false;
   /// Told of the process group by the child itself, since we may be killed before we could.
   const Guardian* guardian = nullptr;
-  bool rank = false;               ///< Any other child goes on ignoring SIGUSR1 and SIGUSR2.
+  bool rank = false;  ///< It gets FDSM_RANK_PID. Any other child goes on ignoring SIGUSR1 and SIGUSR2.
   std::optional<cpu_set_t> cores;  ///< Empty for the same as ours.
   bool patient = false;            ///< Its threads do not interrupt others when they wake.
 };
@@ -72,7 +60,7 @@ class Process {
   /// By SIGSTOP or a debugger.
   [[nodiscard]] bool stopped() const;
   [[nodiscard]] bool ends_within(Duration patience) const;
-  /// Once it has ended.
+  /// Once it has ended. Nothing is known of one that was not our child.
   std::optional<Exit> reap() const;  // NOLINT(*-nodiscard): not every caller cares how.
 
  private:

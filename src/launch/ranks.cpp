@@ -111,7 +111,7 @@ void RankGroup::bury(std::uint32_t rank) {
     ::unlink(pid_file(rank).c_str());
   }
   const Exit exit = dead.process.reap().value_or(Exit{.signal = SIGKILL});
-  (exit.status() != 0 ? casualties_ : finishers_).push_back({rank, dead.node, exit});
+  exits_.push_back({rank, dead.node, exit});
 }
 
 std::filesystem::path RankGroup::pid_file(std::uint32_t rank) const {

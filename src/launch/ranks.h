@@ -22,6 +22,8 @@ struct RankExit {
   std::uint32_t rank = 0;
   NodeId node{};
   Exit exit;
+  bool lost_its_node = false;  ///< At any time since the rank started.
+  bool operator==(const RankExit&) const = default;
 };
 
 /// What tells a process that it is that rank, as NAME=value.
@@ -56,16 +58,11 @@ class RankGroup {
   [[nodiscard]] const Program& program() const { return program_; }
   [[nodiscard]] std::size_t running() const { return ranks_.size(); }
   [[nodiscard]] std::map<std::uint32_t, int> pids() const;
-  /// Those with a status other than zero, in the order of their ends.
-  [[nodiscard]] const std::vector<RankExit>& casualties() const { return casualties_; }
-  /// The others.
-  [[nodiscard]] const std::vector<RankExit>& finishers() const { return finishers_; }
+  /// In the order of their ends.
+  [[nodiscard]] const std::vector<RankExit>& exits() const { return exits_; }
   /// Why labelled output was lost, or zero.
   [[nodiscard]] int output_error() const { return output_error_; }
-  void forget_exits() {
-    casualties_.clear();
-    finishers_.clear();
-  }
+  void forget_exits() { exits_.clear(); }
 
  private:
   struct Rank {
@@ -84,8 +81,7 @@ class RankGroup {
   int output_error_ = 0;
   std::map<std::uint32_t, Rank> ranks_;
   std::vector<Process> stand_ins_;
-  std::vector<RankExit> casualties_;
-  std::vector<RankExit> finishers_;
+  std::vector<RankExit> exits_;
 };
 
 }  // namespace fdsm::launch

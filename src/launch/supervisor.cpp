@@ -100,20 +100,13 @@ void Supervisor::publish() {
                 .adopted = job::set_of(nodes_.adopted()),
                 .ranks_running = ranks_.running() != 0,
                 .rank_pids = ranks_.pids(),
+                .exits = ranks_.exits(),
                 .output_error = ranks_.output_error(),
                 .stop_signal = stop_signal_,
                 .hurried = hurried_,
                 .failure = nodes_.failure().value_or(Error{}).message};
-  for (const auto& [rank, node, exit] : ranks_.casualties()) {
-    const bool lost_its_node = nodes_.deaths(node) != deaths_before_ranks_[node];
-    now.casualties.push_back({exit.status(), exit.killed(), lost_its_node,
-                              lost_its_node ? fmt::format("rank {} was lost with node {}", rank, raw(node))
-                                            : fmt::format("rank {} {}", rank, exit.describe()),
-                              node});
-  }
-  for (const RankExit& end : ranks_.finishers()) {
-    now.finishers.push_back({end.rank, end.node, nodes_.deaths(end.node) != deaths_before_ranks_[end.node]});
-  }
+  for (RankExit& end : now.exits)
+    end.lost_its_node = nodes_.deaths(end.node) != deaths_before_ranks_[end.node];
   const std::lock_guard guard{mutex_};
   if (now == situation_) return;
   situation_ = std::move(now);

@@ -10,25 +10,6 @@
 
 namespace fdsm::launch {
 
-struct Casualty {
-  int status = 0;
-  bool killed = false;
-  bool lost_its_node = false;
-  std::string story;
-  NodeId node{};
-  bool operator==(const Casualty&) const = default;
-
-  [[nodiscard]] bool own_fault() const { return !killed && !lost_its_node; }
-};
-
-/// A rank that has exited with zero. Its last stores may still be on its node alone.
-struct Finisher {
-  std::uint32_t rank = 0;
-  NodeId node{};
-  bool lost_its_node = false;  ///< At any time since the rank started.
-  bool operator==(const Finisher&) const = default;
-};
-
 struct Situation {
   job::NodeSet up;
   job::NodeSet starting;
@@ -36,12 +17,11 @@ struct Situation {
   job::NodeSet adopted;
   bool ranks_running = false;
   std::map<std::uint32_t, int> rank_pids;
-  std::vector<Casualty> casualties;  ///< Since the ranks were last started.
-  std::vector<Finisher> finishers;   ///< Likewise, in the order of their ends.
-  int output_error = 0;              ///< Why some of the ranks' output could not be written.
-  int stop_signal = 0;               ///< It has been passed on to the ranks. A second one kills them.
-  bool hurried = false;              ///< That second one has come.
-  std::string failure;               ///< Why a node could not start in the first place.
+  std::vector<RankExit> exits;  ///< Since the ranks were last started, in the order of their ends.
+  int output_error = 0;         ///< Why some of the ranks' output could not be written.
+  int stop_signal = 0;          ///< It has been passed on to the ranks. A second one kills them.
+  bool hurried = false;         ///< That second one has come.
+  std::string failure;          ///< Why a node could not start in the first place.
   bool operator==(const Situation&) const = default;
 };
 

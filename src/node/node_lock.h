@@ -17,6 +17,8 @@ class NodeLock {
 
   /// The last holder was killed. The kernel frees its ports only after its lock.
   [[nodiscard]] bool follows_a_crash() const { return follows_a_crash_; }
+  /// For system/pid_file.h.
+  [[nodiscard]] int file() const { return file_.get(); }
 
  private:
   NodeLock(const ClusterFolder& folder, std::filesystem::path path, Fd file, bool follows_a_crash);

@@ -1,13 +1,42 @@
 #include "paging/process_handle.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
+#include <array>
+#include <charconv>
 #include <csignal>
+#include <cstdint>
 #include <string>
 
 namespace fdsm {
+namespace {
+
+/// The kernel's pidfd_info, which a system's headers may lack.
+struct PidInfo {
+  std::uint64_t mask = 0;
+  std::array<std::uint32_t, 13> others{};
+  std::int32_t wait_status = 0;
+};
+constexpr std::uint64_t info_on_exit = 1 << 3;
+constexpr unsigned long get_info = _IOWR(0xFF, 11, PidInfo);
+
+/// The last field of its line.
+std::optional<int> status_of_zombie(int pid) {
+  const Fd file{::open(("/proc/" + std::to_string(pid) + "/stat").c_str(), O_RDONLY | O_CLOEXEC)};
+  std::array<char, 2048> bytes{};
+  const ssize_t length = ::read(file.get(), bytes.data(), bytes.size());
+  if (length <= 0) return std::nullopt;
+  const std::string_view line{bytes.data(), static_cast<std::size_t>(length)};
+  int status = 0;
+  std::from_chars(line.data() + line.rfind(' ') + 1, line.data() + line.size(), status);
+  return status;
+}
+
+}  // namespace
 
 ProcessHandle::ProcessHandle(int pid)
     : pid_(pid), handle_(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))) {}
@@ -18,6 +47,17 @@ bool ProcessHandle::kill(std::string_view last_words) const {
   if (!handle_ || ::syscall(SYS_pidfd_send_signal, fd(), SIGKILL, nullptr, 0) != 0) return false;
   [[maybe_unused]] const ssize_t written = ::write(output.get(), last_words.data(), last_words.size());
   return true;
+}
+
+std::optional<Exit> ProcessHandle::exit() const {
+  std::optional<int> status = status_of_zombie(pid_);
+  // Once it has been reaped, that may have been another process's.
+  if (!status || ::syscall(SYS_pidfd_send_signal, fd(), 0, nullptr, 0) != 0) {
+    PidInfo info{.mask = info_on_exit};
+    if (::ioctl(fd(), get_info, &info) != 0 || (info.mask & info_on_exit) == 0) return std::nullopt;
+    status = info.wait_status;
+  }
+  return WIFSIGNALED(*status) ? Exit{.signal = WTERMSIG(*status)} : Exit{.code = WEXITSTATUS(*status)};
 }
 
 Fd ProcessHandle::open_standard_error() const {

@@ -36,6 +36,7 @@ struct Program {
   int userfault = -1;  ///< Owned by SharedPages.
   bool ever_mapped = false;
   std::optional<std::uint32_t> rank;
+  std::uint32_t attempt = 0;
   bool timed = false;      ///< It is on the timesheet, under its rank.
   bool stands_in = false;  ///< For a rank that has exited. It is meant to end with the attempt.
   bool ending = false;

@@ -111,6 +111,16 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
       return Reply{.length = encode_era(engine_->era(), payload)};
     case Kind::counter:
       return counter(decode_text(request.length, payload));
+    case Kind::watch:
+      if (!program.rank) return fail("only a rank's processes are watched");
+      endings_.watch(program);
+      return Reply{};
+    case Kind::report:
+      return Reply{.length = encode_report(
+                       endings_.report(static_cast<std::uint32_t>(request.value), request.length), payload)};
+    case Kind::modify:
+      program.channel().farewell.used_block.store(true, std::memory_order_relaxed);
+      break;
     case Kind::view:
       return view(program, request);
     default:
@@ -123,6 +133,7 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
     if (program.unclaimed->first != purpose) return fail(call_again(program.unclaimed->first));
     return encode_answer(request, std::exchange(program.unclaimed, std::nullopt)->second, payload);
   }
+  if (purpose) endings_.before_meeting(program);
   if (purpose || request.kind == Kind::wait) {
     program.stints.end(boot_time());
     hooks_.meeting(program);
@@ -197,6 +208,7 @@ Result<Reply> Requests::join(Program& program, Result<Membership> membership) {
                 ", but has attached to node " + std::to_string(raw(options_.node)));
   }
   program.rank = membership->rank;
+  program.attempt = membership->attempt;
   program.timed = true;
   timesheet_.join(*program.rank, program.process.pid(), boot_time());
   // The reply may go at once. The rank has yet to map, and faults are read only after the engine's next turn.

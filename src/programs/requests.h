@@ -1,6 +1,7 @@
 // A request's way from a program's channel to the engine, and its answer's way back.
 #pragma once
 
+#include "programs/endings.h"
 #include "programs/program.h"
 #include "programs/server.h"
 #include "programs/timesheet.h"
@@ -20,8 +21,13 @@ class Requests {
     std::function<void(const Program&)> viewed;
   };
 
-  Requests(const ProgramOptions& options, const Layout& layout, Timesheet& timesheet, Hooks hooks)
-      : options_(options), layout_(layout), timesheet_(timesheet), hooks_(std::move(hooks)) {}
+  Requests(const ProgramOptions& options, const Layout& layout, Timesheet& timesheet, Endings& endings,
+           Hooks hooks)
+      : options_(options),
+        layout_(layout),
+        timesheet_(timesheet),
+        endings_(endings),
+        hooks_(std::move(hooks)) {}
   void set_engine(Engine& engine) { engine_ = &engine; }
 
   /// Serves what the program has posted or cancelled. True if there was anything.
@@ -71,6 +77,7 @@ class Requests {
   const ProgramOptions& options_;
   const Layout& layout_;
   Timesheet& timesheet_;
+  Endings& endings_;
   Hooks hooks_;
   Engine* engine_ = nullptr;
   std::unordered_map<CallId, OpenCall> calls_;

@@ -8,17 +8,12 @@
 #include <algorithm>
 #include <chrono>
 #include <csignal>
-#include <string_view>
 #include <utility>
 
 namespace fdsm {
 
 /// From a launcher to its nodes: it has been told to stop, and will stop them itself.
 inline constexpr int stay_signal = SIGURG;
-
-/// From a node's log, where whoever stops it by a signal reads how that went.
-inline constexpr std::string_view stopping_note = "stopping on SIG";
-inline constexpr std::string_view lost_stores_note = "some stores could not be saved, and are lost";
 
 class StopSignals {
  public:

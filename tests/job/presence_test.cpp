@@ -34,6 +34,9 @@ class Overtaken final : public Connection {
   std::optional<Era> era() override { return real_.era(); }
   Outcome join(const Membership& membership) override { return real_.join(membership); }
   std::optional<std::uint64_t> counter(std::string_view name) override { return real_.counter(name); }
+  std::optional<RankReport> report(std::uint32_t attempt, std::uint32_t rank) override {
+    return real_.report(attempt, rank);
+  }
 
   Duration writes_take{};
 

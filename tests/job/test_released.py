@@ -9,7 +9,6 @@ import secrets
 import tarfile
 from pathlib import Path
 
-from known_issue import known_issue
 from user import BUILD, FDSM, UserTest, attempt, cluster, own_subnet, python_on, run
 
 GOLDEN = Path(__file__).parent / "golden"

@@ -6,7 +6,6 @@ import signal
 import unittest
 
 from jobs import STEPPER, HostsTest, await_death, eventually, from_outside, node_of_rank, rank_pid, steps
-from known_issue import known_issue
 from user import FDSM, Argument, Background, attempt, run
 
 
@@ -28,9 +27,7 @@ class Hosts(HostsTest):
             hosts[0].process.send_signal(signal.SIGCONT)
         self.stop_file.touch()
         status, output = [host.finish() for host in hosts][0]
-        self.assertTrue(status == 0 or "rank 0 exited with status 3" in output, output)
-        with known_issue("driver-blamed-for-lost-host"):
-            self.assertEqual(status, 0)
+        self.assertEqual(status, 0, output)
 
     def test_a_spare_then_a_survivor_take_over_and_a_wiped_host_rejoins(self) -> None:
         self.list_hosts(6)

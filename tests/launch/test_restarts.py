@@ -9,7 +9,6 @@ import time
 import unittest
 
 from jobs import STEPPER, JobTest, await_death, eventually, node_of_rank, node_pid, rank_pid, steps
-from known_issue import known_issue
 from user import Background, run
 
 # It reads a page before its restore. In its first run, its ranks then pass that page round for ever.
@@ -88,11 +87,9 @@ class Blame(JobTest):
         status, output = self.fail_beside_a_node(signal.SIGKILL, "plain")
         self.assertEqual(status, 3, output)
 
-    def test_so_has_one_that_can(self) -> None:
+    def test_one_that_can_is_restarted_and_names_the_failure(self) -> None:
         status, output = self.fail_beside_a_node(signal.SIGKILL, "restores")
-        self.assertIn(status, (0, 3), output)
-        with known_issue("failure-beside-lost-node"):
-            self.assertEqual(status, 3)
+        self.assertEqual((status, "1 restart" in output), (0, True), output)
 
     def test_a_rank_is_blamed_for_its_status_only_if_its_node_still_answers(self) -> None:
         program = sys.executable, "-c", FAILS_WITH_ITS_NODE, self.dir / "node-0" / "pid"

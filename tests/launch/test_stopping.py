@@ -8,7 +8,6 @@ import unittest
 from pathlib import Path
 
 from jobs import HostsTest, eventually, node_pid
-from known_issue import known_issue
 from user import FDSM, Background, attempt, cluster, python_on, run, socket_of
 
 CELLS = 1_900_000
@@ -116,9 +115,7 @@ class Stopping(HostsTest):
         socket_of(self.dir).unlink()
         for node in 2, 3, 4:
             os.kill(node_pid(self.dir, node), signal.SIGKILL)
-        status, output = attempt(FDSM, "cluster", "down", "--dir", self.dir)
-        with known_issue("down-without-socket-or-log"):
-            self.assertEqual(status, 1, output)
+        self.assert_fails(1, "could not be saved", FDSM, "cluster", "down", "--dir", self.dir)
 
     def test_down_says_so_if_a_node_without_a_socket_loses_stores(self):
         self.enterContext(cluster(self.dir, 5))

@@ -7,6 +7,7 @@ import ctypes
 import math
 import operator
 import os
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from ctypes import c_size_t, c_uint64, c_void_p
 from dataclasses import dataclass
@@ -81,6 +82,9 @@ class Block:
     """An attachment to this host's node. Thread-safe; calls release the GIL while they wait."""
 
     def __init__(self, socket: str | os.PathLike[str] | None = None) -> None:
+        # A pool ends its workers with SIGTERM.
+        if (pools := sys.modules.get("multiprocessing")) and pools.current_process().daemon:
+            os.environ["FDSM_WORKER"] = "1"
         handle = c_void_p()
         check(c.fdsm_attach(None if socket is None else text(socket), handle))
         self._attachment: Attachment | None = Attachment(handle.value or 0)

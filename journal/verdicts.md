@@ -1,0 +1,49 @@
+# Success needs a record from every process
+
+Status: current. It replaces rank-blamed-for-lost-node.md, and the reading of logs in down-cannot-attach.md.
+
+## The problem
+
+The launcher knew only the status of its own child, and `cluster down` took a silent log for a clean stop.
+
+| Case | Result |
+| --- | --- |
+| `fdsm run -- sh -c './model \| tee log'`, one model killed in mid-step | Status 0 and a finished job, with cells 6 and 5 for 10 and 10. 7 of 7 runs, on 1 and 4 ranks |
+| The library ends the job for mismatched collective calls, under the same wrapper | Only an exit status said so, which the wrapper dropped |
+| `./model \|\| exit 3`, and another host is lost | The job ended with 3, where it should have restarted |
+| A node with no socket and no log loses stores as it stops | `down` exited with 0 |
+
+## Options
+
+| Option | For | Against |
+| --- | --- | --- |
+| Tell users to `exec` | No code | It was in the manual already, and `\| tee` is what people write |
+| Each process writes to its launcher, by a socket or a file in the folder | Works with a dead node | A container that is given only `FDSM_SOCKET` would be unwatched, in silence. A full disk or a stopped launcher blocks it. It cannot tell who ended the attempt |
+| Ask the kernel alone | No library code | `PIDFD_GET_INFO` needs Linux 6.15. Before that the status is gone once the wrapper has waited |
+| **A few words in the channel, which the node reads when the process has gone** | Whatever can attach is watched. No system call at exit, and no descriptor | A rank keeps its first channel mapped after it detaches |
+| The same, with each node's verdict in the job record | One place | A write of one page for each node. Each launcher judges its own ranks already, and answers a roll |
+
+The kernel's word is used too, but only to make a verdict worse or more exact: a crash for a kill, or a kill after a detach. So a program that passes on a new kernel passes on an old one.
+
+## Choices within it
+
+- **Detaching is not enough.** Python and C++ detach while an exception unwinds, and then exit with 1. So the status is recorded after a detach too, and any but 0 fails the job.
+- **`_exit` is interposed.** The plan was to make programs detach before it. But every `multiprocessing` child leaves that way, and the break closed no wrong answer. It remains for `exec`, `quick_exit` and raw system calls.
+- **Workers.** A pool ends its workers with SIGTERM, and `timeout` ends a model the same way. No rule on signals tells them apart, so the program says which it is: by forking while attached, or by `FDSM_WORKER`.
+  A worker that has used the block and is killed still restarts a job that restores, unless its own rank sent the signal. That is why `kill` is interposed.
+- **A loss ends the attempt at once, and a failure only at that rank's next collective call.** Otherwise a checkpoint could keep the half-done step of a background process.
+  Ending it at once for failures too would race with other hosts, which would record 137 for the program's own status.
+- **A failure counts only if the attempt still stood.** A rank that fails with a lock ends the attempt itself, so the node remembers whose going did that.
+  An earlier idea, to blame a rank only if its node had fenced nobody, missed workers that end themselves.
+- **On several hosts a failure waits 0.5 s, and asks one node of each host with ranks.** A rank can see its peer's socket break a lease before anyone declares the host lost. Waiting on the era's spread was no use: it returns at once when a host has been away for a lease.
+- **A rank that never attaches** has only its bare status, since `fdsm run -- hostname` must work. In a job that has restored, every rank has attached before, so there it counts as lost.
+- **`down`** reads the pid file, which it opens first. The node frees one locked byte when it serves and one when it begins to stop, and empties the file after a clean stop. None of those needs room on the disk, and a failed truncation reads as a loss.
+
+## Cost
+
+One more request at a process's first attach, and one for each rank that exits. A restart under a wrapper waits up to 0.25 s for its last output. A real failure beside a loss costs one restart.
+
+## Not covered
+
+A program that dies before its first attach, under a wrapper that exits with 0, in a job that has never restored. Nothing tells that from a script that meant to start no program.
+Before Linux 6.15, a killed worker or a kill after a detach is seen only if the node looks before the parent waits.

@@ -1,0 +1,60 @@
+// How a rank's processes end. A launcher sees only the status of its own child, which may be a wrapper, so
+// each process that attaches tells its node, and the launcher asks the node.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <optional>
+
+#include "system/exit.h"
+
+namespace fdsm {
+
+/// In the channel with which a process first joins its job. Both sides keep that until the process has gone.
+struct Farewell {
+  enum class Role : std::uint8_t {
+    principal,  ///< Its rank ends well only if it does.
+    worker,     ///< Its parent judges its status, and may end it.
+  };
+
+  // Set before it asks to be watched.
+  std::atomic<Role> role;
+  std::atomic<int> pid;       ///< In its own namespace.
+  std::atomic<int> rank_pid;  ///< The launcher's own child.
+
+  std::atomic<std::uint32_t> handles;
+  std::atomic<bool> exited;
+  std::atomic<int> status;
+  /// Set by the node, at a fault or a write.
+  std::atomic<bool> used_block;
+  /// The last processes to which it has sent SIGKILL.
+  std::array<std::atomic<int>, 256> victims;
+  std::atomic<std::uint32_t> victim_count;
+
+  void note_victim(int victim) { victims[victim_count++ % victims.size()] = victim; }
+  [[nodiscard]] bool has_killed(int other) const {
+    return std::ranges::any_of(victims, [&](int victim) { return victim == other; });
+  }
+};
+
+/// A process that did not end well.
+struct BadEnd {
+  int pid = 0;
+  std::optional<Exit> exit;  ///< Empty if it went without a word, and the kernel does not tell how.
+  bool outlived_rank = false;
+
+  /// Another attempt may go better.
+  [[nodiscard]] bool is_loss() const { return !exit || exit->killed(); }
+};
+
+/// What a node knows of one rank in one attempt.
+struct RankReport {
+  bool attached = false;
+  /// The nodes have ended the attempt, and not because of this rank.
+  bool bystander = false;
+  std::optional<BadEnd> bad_end;  ///< The first. A process that still runs has outlived the rank.
+};
+
+}  // namespace fdsm

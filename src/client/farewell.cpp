@@ -1,0 +1,91 @@
+#include "client/farewell.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "client/caller.h"
+#include "client/interposed.h"
+#include "client/thread_timers.h"
+
+namespace fdsm {
+namespace {
+
+constinit std::atomic<Farewell*> own{nullptr};
+/// A child has its parent's `own`, but not the memory. One of vfork has both.
+constinit std::atomic<int> owner{0};
+
+// Under exclusively().
+constinit std::shared_ptr<Channel>* kept = nullptr;
+constinit std::uint32_t handles = 0;  ///< A child of fork begins with its parent's count.
+
+Farewell* own_farewell() { return owner == ::getpid() ? own.load() : nullptr; }
+
+void note_exit(int status) {
+  Farewell* farewell = own_farewell();
+  if (farewell == nullptr) return;
+  farewell->status = status & 0xff;
+  farewell->exited = true;
+}
+
+// Registered as the library is loaded, so that it runs after the program's own exit handlers.
+[[maybe_unused]] const int hears_exit = ::on_exit([](int status, void*) { note_exit(status); }, nullptr);
+
+Next<void(int)> next_exit{"_exit"};
+Next<int(pid_t, int)> next_kill{"kill"};
+[[maybe_unused]] const bool found_early = look_up_early(next_exit, next_kill);
+
+int number_in(const char* variable) {
+  const char* text = std::getenv(variable);
+  return text == nullptr ? 0 : static_cast<int>(std::strtol(text, nullptr, 10));
+}
+
+}  // namespace
+
+RankHandle::RankHandle(NodeLink& link) : link_(link) {
+  step_in_front_of_exits();
+  bool first = false;
+  thread_timers::exclusively([&] {
+    first = own_farewell() == nullptr;
+    if (first) {
+      const bool worker = std::exchange(handles, 0) != 0 || number_in("FDSM_WORKER") != 0;
+      // The channel stays mapped until the process has gone.
+      kept = new std::shared_ptr{link.keep_channel()};
+      Farewell& farewell = (*kept)->farewell;
+      farewell.role = worker ? Farewell::Role::worker : Farewell::Role::principal;
+      farewell.pid = ::getpid();
+      farewell.rank_pid = number_in("FDSM_RANK_PID");
+      own = &farewell;
+      owner = ::getpid();
+    }
+    own.load()->handles = ++handles;
+  });
+  // It fails only if the node is lost or has fenced the process, which ends a rank.
+  if (first) Caller{link, {}}.one([](Channel::Payload&) { return Request{.kind = Request::Kind::watch}; });
+}
+
+RankHandle::~RankHandle() {
+  if (!link_.inherited()) thread_timers::exclusively([] { own.load()->handles = --handles; });
+}
+
+// NOLINTBEGIN(*-reserved-identifier,*-identifier-naming,cert-dcl*,readability-inconsistent-declaration-parameter-name)
+extern "C" {
+
+void _exit(int status) {
+  note_exit(status);
+  next_exit(status);
+  __builtin_unreachable();
+}
+
+void _Exit(int status) noexcept { _exit(status); }
+
+int kill(pid_t victim, int signal) noexcept {
+  if (Farewell* farewell = signal == SIGKILL ? own_farewell() : nullptr) farewell->note_victim(victim);
+  return next_kill(victim, signal);
+}
+
+}  // extern "C"
+// NOLINTEND(*-reserved-identifier,*-identifier-naming,cert-dcl*,readability-inconsistent-declaration-parameter-name)
+
+}  // namespace fdsm

@@ -1,0 +1,20 @@
+// Tells the node how this process of a rank ends.
+#pragma once
+
+#include "client/node_link.h"
+
+namespace fdsm {
+
+/// One for each handle whose link has joined a job. Destroying the last says that the process has detached.
+class RankHandle {
+ public:
+  explicit RankHandle(NodeLink& link);
+  ~RankHandle();
+  RankHandle(const RankHandle&) = delete;
+  RankHandle& operator=(const RankHandle&) = delete;
+
+ private:
+  const NodeLink& link_;
+};
+
+}  // namespace fdsm

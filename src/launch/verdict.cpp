@@ -1,0 +1,43 @@
+#include "launch/verdict.h"
+
+#include <fmt/format.h>
+
+namespace fdsm::launch {
+namespace {
+
+using Cause = Casualty::Cause;
+
+Casualty casualty_of(std::uint32_t rank, const BadEnd& end) {
+  if (end.outlived_rank)
+    return {Cause::loss, 1, fmt::format("rank {} exited while its process {} was attached", rank, end.pid)};
+  const std::string how = end.exit ? end.exit->describe() : "went without exiting or detaching";
+  return {end.is_loss() ? Cause::loss : Cause::failure, end.exit.value_or(Exit{.signal = SIGKILL}).status(),
+          fmt::format("process {} of rank {} {}", end.pid, rank, how)};
+}
+
+}  // namespace
+
+std::optional<Casualty> judge_running_rank(std::uint32_t rank, const RankReport& report) {
+  if (!report.bad_end || report.bad_end->outlived_rank) return std::nullopt;
+  Casualty casualty = casualty_of(rank, *report.bad_end);
+  if (report.bystander) casualty.cause = Cause::bystander;
+  return casualty;
+}
+
+std::optional<Casualty> judge_rank(std::uint32_t rank, const Exit& exit, const RankReport& report,
+                                   bool restores) {
+  const std::optional<Casualty> inner = judge_running_rank(rank, report);
+  // A wrapper may give a failure another status.
+  if (inner && (inner->cause != Cause::failure || exit.status() == 0 || exit.killed())) return inner;
+  if (exit.status() != 0) {
+    const Cause cause = report.bystander ? Cause::bystander : exit.killed() ? Cause::loss : Cause::failure;
+    return Casualty{cause, exit.status(), fmt::format("rank {} {}", rank, exit.describe())};
+  }
+  if (report.bystander) return Casualty{Cause::bystander, 1, ended_by_nodes};
+  if (report.bad_end) return casualty_of(rank, *report.bad_end);
+  if (restores && !report.attached)
+    return Casualty{Cause::loss, 1, fmt::format("rank {} exited without attaching", rank)};
+  return std::nullopt;
+}
+
+}  // namespace fdsm::launch

@@ -1,0 +1,137 @@
+#include "programs/endings.h"
+
+namespace fdsm {
+
+using Role = Farewell::Role;
+
+std::optional<BadEnd> bad_end_of(int pid, const Farewell& farewell, std::optional<Exit> seen) {
+  if (seen && seen->status() != 0) return BadEnd{pid, seen};
+  if (farewell.exited) {
+    if (farewell.status == 0) return std::nullopt;
+    return BadEnd{pid, Exit{.code = farewell.status}};
+  }
+  return farewell.handles == 0 ? std::nullopt : std::optional{BadEnd{pid}};
+}
+
+void Endings::poll() {
+  while (poller_.poll({}) > 0) {
+  }
+}
+
+void Endings::watch(const Program& program) {
+  if (program.attempt < attempt_) return;
+  if (std::exchange(attempt_, program.attempt) != program.attempt) {
+    while (!watched_.empty()) forget(watched_.begin()->first);
+    for (const auto& [number, rank] : std::exchange(ranks_, {})) {
+      if (rank.launchers_child.fd() >= 0) poller_.forget(rank.launchers_child.fd());
+    }
+    hung_up_.clear();
+  }
+  poll();
+  // A pid that is still known has called exec, and this program answers for it now.
+  const int pid = program.process.pid();
+  const auto earlier =
+      std::ranges::find(watched_, pid, [](const auto& entry) { return entry.second.process.pid(); });
+  if (pid != 0 && earlier != watched_.end()) forget(earlier->first);
+
+  const Farewell& farewell = program.channel().farewell;
+  if (!ranks_.contains(*program.rank)) {
+    Rank& rank = ranks_.emplace(*program.rank, Rank{ProcessHandle{farewell.rank_pid}}).first->second;
+    (void)poller_.watch(rank.launchers_child.fd(), EPOLLIN, [this, &rank](std::uint32_t) {
+      rank.has_exited = rank.winds_up = true;
+      poller_.forget(rank.launchers_child.fd());
+    });
+  }
+  Watched fresh{.rank = *program.rank,
+                .process = ProcessHandle{pid},
+                .farewell = &farewell,
+                .role = farewell.role,
+                .is_launchers_child = pid != 0 && pid == farewell.rank_pid};
+  if (fresh.role == Role::principal) ranks_.at(fresh.rank).winds_up = false;
+  // One that cannot be watched is judged when the launcher asks.
+  (void)poller_.watch(fresh.process.fd(), EPOLLIN, [this, id = program.id](std::uint32_t) { on_death(id); });
+  watched_.emplace(program.id, std::move(fresh));
+}
+
+void Endings::forget(ProcessId id) {
+  const auto entry = watched_.extract(id);
+  if (entry.mapped().process.fd() >= 0) poller_.forget(entry.mapped().process.fd());
+}
+
+void Endings::note_hang_up(Program& program) {
+  if (!program.rank || program.attempt != attempt_) return;
+  if (attempt_stands() && ranks_.contains(*program.rank)) hung_up_.push_back(*program.rank);
+  if (const auto watched = watched_.find(program.id); watched != watched_.end())
+    watched->second.region = std::move(program.region);
+}
+
+void Endings::after_turn() {
+  if (hung_up_.empty()) return;
+  for (const std::uint32_t rank : std::exchange(hung_up_, {}))
+    ranks_.at(rank).ended_attempt |= !attempt_stands();
+}
+
+std::optional<BadEnd> Endings::judge(const Watched& dead) const {
+  if (dead.is_launchers_child) return std::nullopt;
+  const Farewell& farewell = *dead.farewell;
+  const std::optional<Exit> seen = dead.process.exit();
+  if (dead.role == Role::principal) return bad_end_of(dead.process.pid(), farewell, seen);
+
+  // Only a job that restores can make good what a worker has left half done. In another, its parent must.
+  const bool struck = seen && seen->signal != 0 && seen->signal != SIGTERM && seen->signal != SIGPIPE;
+  const bool dismissed = std::ranges::any_of(watched_, [&](const auto& entry) {
+    return entry.second.rank == dead.rank && entry.second.farewell->has_killed(farewell.pid) &&
+           &entry.second != &dead;
+  });
+  if (!struck || dismissed || !farewell.used_block || farewell.handles == 0 ||
+      ranks_.at(dead.rank).winds_up || !engine_->era().closed_to_outsiders())
+    return std::nullopt;
+  return BadEnd{dead.process.pid(), seen};
+}
+
+void Endings::on_death(ProcessId id) {
+  const Watched& dead = watched_.at(id);
+  const std::uint32_t number = dead.rank;
+  const Role role = dead.role;
+  Rank& rank = ranks_.at(number);
+  if (!rank.bad_end && (rank.bad_end = judge(dead))) {
+    rank.bad_end->outlived_rank = rank.has_exited;
+    // The other ranks would wait for as long as its wrapper goes on.
+    if (rank.bad_end->is_loss() && !rank.has_exited) end_attempt(rank);
+  }
+  forget(id);
+  if (role == Role::principal) {
+    rank.winds_up = std::ranges::none_of(watched_, [&](const auto& entry) {
+      return entry.second.rank == number && entry.second.role == Role::principal;
+    });
+  }
+}
+
+void Endings::before_meeting(const Program& program) {
+  const auto rank = program.rank && program.attempt == attempt_ ? ranks_.find(*program.rank) : ranks_.end();
+  if (rank != ranks_.end() && rank->second.bad_end) end_attempt(rank->second);
+}
+
+void Endings::end_attempt(Rank& cause) {
+  if (!attempt_stands()) return;
+  cause.ended_attempt = true;
+  engine_->raise_era({.ended = attempt_});
+}
+
+RankReport Endings::report(std::uint32_t attempt, std::uint32_t number) {
+  poll();
+  const bool ended = engine_->era().ended >= attempt;
+  const auto rank = attempt == attempt_ ? ranks_.find(number) : ranks_.end();
+  if (rank == ranks_.end()) return {.bystander = ended};
+  RankReport report{
+      .attached = true, .bystander = ended && !rank->second.ended_attempt, .bad_end = rank->second.bad_end};
+  for (const auto& [id, other] : watched_) {
+    if (report.bad_end || other.rank != number || other.role != Role::principal || other.is_launchers_child)
+      continue;
+    report.bad_end = bad_end_of(other.process.pid(), *other.farewell, std::nullopt);
+    if (report.bad_end) report.bad_end->outlived_rank = !report.bad_end->exit;
+  }
+  return report;
+}
+
+}  // namespace fdsm

@@ -1,0 +1,66 @@
+// Watches the processes of this node's ranks until they have gone, also after they have detached.
+#pragma once
+
+#include <map>
+
+#include "engine/engine.h"
+#include "programs/program.h"
+#include "system/poller.h"
+
+namespace fdsm {
+
+class Endings {
+ public:
+  explicit Endings(Poller poller) : poller_(std::move(poller)) {}
+  void set_engine(Engine& engine) { engine_ = &engine; }
+
+  /// Readable while poll() has work.
+  [[nodiscard]] int fd() const { return poller_.fd(); }
+  /// Judges the processes that have gone, in the order of their ends.
+  void poll();
+
+  /// For a rank's program whose Farewell is filled in.
+  void watch(const Program& program);
+  /// Call it before the engine hears that the program has gone. It may take the program's region.
+  void note_hang_up(Program& program);
+  /// Ends the attempt if the rank has had a bad end, since no checkpoint may keep what that left half done.
+  void before_meeting(const Program& program);
+  void after_turn();
+
+  [[nodiscard]] RankReport report(std::uint32_t attempt, std::uint32_t rank);
+
+ private:
+  struct Watched {
+    std::uint32_t rank = 0;
+    ProcessHandle process;
+    const Farewell* farewell = nullptr;
+    Region region{};  ///< Which has that, once its program has gone.
+    Farewell::Role role{};
+    bool is_launchers_child = false;  ///< Then the launcher judges its status.
+  };
+  struct Rank {
+    ProcessHandle launchers_child;
+    bool has_exited = false;
+    bool winds_up = false;  ///< Its last principal has gone, and its workers' deaths no longer count.
+    bool ended_attempt = false;
+    std::optional<BadEnd> bad_end{};
+  };
+
+  void forget(ProcessId id);
+  void on_death(ProcessId id);
+  [[nodiscard]] std::optional<BadEnd> judge(const Watched& dead) const;
+  [[nodiscard]] bool attempt_stands() const { return engine_->era().ended < attempt_; }
+  void end_attempt(Rank& cause);
+
+  Poller poller_;
+  Engine* engine_ = nullptr;
+  std::uint32_t attempt_ = 0;
+  std::map<std::uint32_t, Rank> ranks_;
+  std::map<ProcessId, Watched> watched_;
+  std::vector<std::uint32_t> hung_up_;  ///< Ranks, in this turn. One that held a lock ends the attempt.
+};
+
+/// The end of a principal, unless it is good. `seen` is what the kernel tells, which is never taken for good.
+[[nodiscard]] std::optional<BadEnd> bad_end_of(int pid, const Farewell& farewell, std::optional<Exit> seen);
+
+}  // namespace fdsm

@@ -1,0 +1,202 @@
+"""A rank has ended well only if its processes have, whatever the status of the script around them."""
+
+import os
+import sys
+import unittest
+
+from jobs import HostsTest, steps
+from user import FDSM, Background, attempt, cluster
+
+# Once, in the middle of step 5, its last rank runs its first argument. A half-done step fails its check.
+MODEL = """
+import ctypes, fdsm, os, signal, sys, time
+block = fdsm.attach()
+step = block.restore()
+cells = block.array("cells", (block.ranks, 512))[block.rank]
+def die(how=signal.SIGKILL):
+    os.kill(os.getpid(), how)
+def in_worker(work):
+    if os.fork() == 0:
+        cells[2] = 1
+        work()
+    os.wait()
+print("begins at step", step, flush=True)
+while step < 10:
+    cells[0] += 1
+    if step == 5 and block.rank == block.ranks - 1 and not os.path.exists("struck"):
+        open("struck", "w").close()
+        exec(sys.argv[1])
+    cells[1] += 1
+    block.checkpoint(step := step + 1)
+assert cells[0] == cells[1] == 10
+print("whole", flush=True)
+"""
+
+POOL = """
+import fdsm, multiprocessing, sys
+def attach():
+    global block
+    block = fdsm.attach()
+def fill(index):
+    block.array("cells", 8)[index] = 1
+if __name__ == "__main__":
+    with multiprocessing.get_context(sys.argv[1]).Pool(2, attach) as pool:
+        pool.map(fill, range(8))
+    print("sum", int(fdsm.attach().array("cells", 8).sum()))
+"""
+
+PIPE = '"$@" | cat'
+WRAPPERS = {
+    "a pipe": PIPE,
+    "no status": '"$@" || true',
+    "another status": '"$@" || exit 3',
+    "the background": '"$@" & wait',
+    "a driver": '"$1" -c "import subprocess, sys; subprocess.run(sys.argv[1:])" "$@"',
+    "one that goes on": '"$@" || exec sleep 600',
+}
+
+
+class Wrapped(HostsTest):
+    def program(self, wrapper, strike):
+        (self.folder / "struck").unlink(missing_ok=True)
+        return "sh", "-c", wrapper, "sh", sys.executable, "-c", MODEL, strike
+
+    def job(self, wrapper, strike, *options, ranks=2):
+        command = *self.command(ranks, "--fresh", *options), *self.program(wrapper, strike)
+        return attempt(*command, cwd=self.folder)
+
+    def assert_restarts(self, result, ranks=2):
+        status, output = result
+        self.assertEqual((status, output.count("whole")), (0, ranks), output)
+        self.assertIn(5, steps("begins", output), output)
+
+    def assert_ends(self, result, expected, words):
+        status, output = result
+        self.assertEqual((status, set(steps("begins", output))), (expected, {0}), output)
+        self.assertIn(words, output)
+
+
+class Wrappers(Wrapped):
+    def test_a_program_that_is_killed_is_restarted(self):
+        for name, wrapper in WRAPPERS.items():
+            with self.subTest(name):
+                self.assert_restarts(self.job(wrapper, "die()", ranks=1), 1)
+        self.assert_restarts(self.job(PIPE, "die(signal.SIGTERM)"))
+        self.assert_restarts(self.job(WRAPPERS["one that goes on"], "die()"))
+
+    def test_one_that_fails_ends_the_job_with_its_status(self):
+        for strike, status in ("sys.exit(4)", 4), ("os._exit(5)", 5), ("1 / 0", 1):
+            with self.subTest(strike):
+                self.assert_ends(self.job(PIPE, strike), status, f"of rank 1 exited with status {status}")
+
+    def test_so_it_does_after_it_has_detached_or_with_a_lock(self):
+        self.assert_ends(self.job(PIPE, "del cells; block.close(); sys.exit(4)"), 4, "status 4")
+        for wrapper in PIPE, WRAPPERS["one that goes on"]:
+            self.assert_ends(self.job(wrapper, "with block.lock(1): os._exit(4)"), 4, "status 4")
+
+    def test_and_if_the_library_ends_it(self):
+        self.assert_ends(self.job(PIPE, "block.barrier()"), 1, "ending the job")
+
+    def test_a_crash_is_no_success(self):
+        for strike in "os.abort()", "ctypes.string_at(0)":
+            # An older kernel may not tell a crash from a kill.
+            status, output = self.job("ulimit -c 0; " + PIPE, strike, "--max-restarts", 0)
+            self.assertGreater(status, 128, output)
+            self.assertIn("of rank 1", output)
+
+    def test_no_checkpoint_follows_a_failure(self):
+        wrapper = '"$@" || "$1" -c "import fdsm; fdsm.attach().checkpoint(6)"'
+        self.assert_ends(self.job(wrapper, "sys.exit(4)"), 4, "status 4")
+        command = *self.command(2, "--resume"), sys.executable, "-c", MODEL, ""
+        status, output = attempt(*command, cwd=self.folder)
+        self.assertEqual((status, steps("begins", output)), (0, [5, 5]), output)
+
+    def test_a_program_that_is_lost_before_it_attaches_again_is_restarted(self):
+        wrapper = 'if test -e struck && ! test -e skipped; then touch skipped; else "$@" | cat; fi'
+        result = self.job(wrapper, "die()", ranks=1)
+        self.assert_restarts(result, 1)
+        self.assertIn("rank 0 exited without attaching", result[1])
+
+    def test_one_that_is_left_running_is_no_success(self):
+        wrapper = 'mkfifo go; "$@" & cat go'
+        result = self.job(wrapper, "open('go', 'w').close(); time.sleep(600)", "--max-restarts", 0, ranks=1)
+        self.assert_ends(result, 1, "exited while its process")
+
+    def test_a_program_need_not_detach(self):
+        again = "os.execl(sys.executable, sys.executable, '-c', 'import fdsm; fdsm.attach()')"
+        for end in "os._exit(0)", "ctypes.CDLL(None).exit(0)", again:
+            program = sys.executable, "-c", f"import ctypes, fdsm, os, sys; block = fdsm.attach(); {end}"
+            status, output = attempt(*self.command(2, "--fresh"), "sh", "-c", PIPE, "sh", *program)
+            self.assertEqual(status, 0, output)
+
+    def test_one_that_vanishes_must_unless_it_is_the_launchers_child(self):
+        code = "import fdsm, os; block = fdsm.attach(); os.execlp('true', 'true')"
+        self.assertEqual(attempt(*self.command(1), sys.executable, "-c", code)[0], 0)
+        wrapped = *self.command(1, "--fresh"), "sh", "-c", PIPE, "sh", sys.executable, "-c", code
+        self.assert_fails(137, "went without exiting or detaching", *wrapped)
+
+
+class Workers(Wrapped):
+    def test_their_statuses_are_for_their_parent_who_may_end_them(self):
+        strike = "in_worker(lambda: os._exit(3)); in_worker(lambda: die(signal.SIGTERM))\n"
+        strike += "if (child := os.fork()) == 0: cells[3] = 1; time.sleep(600)\n"
+        strike += "while not cells[3]: time.sleep(0.01)\n"
+        strike += "os.kill(child, signal.SIGKILL); os.wait()"
+        self.assert_ends(self.job(PIPE, strike), 0, "0 restarts")
+
+    def test_one_that_is_killed_restarts_the_job(self):
+        # Its parent leaves it unreaped, so that any kernel tells how it ended.
+        strike = "if (child := os.fork()) == 0: cells[2] = 1; die()\n"
+        strike += "os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
+        self.assert_restarts(self.job('exec "$@"', strike))
+
+    def test_a_pool_may_end_those_that_attach_by_themselves(self):
+        (self.folder / "pool.py").write_text(POOL)
+        for method in "fork", "spawn":
+            program = sys.executable, self.folder / "pool.py", method
+            status, output = attempt(*self.command(1, "--fresh"), *program)
+            self.assertEqual((status, "sum 8" in output), (0, True), output)
+
+    def test_a_script_may_end_one_that_it_calls_so(self):
+        viewer = "import fdsm, time; block = fdsm.attach(); open('go', 'w').close(); time.sleep(600)"
+        wrapper = f'mkfifo go; FDSM_WORKER=1 "$1" -c "{viewer}" & cat go; "$@"; kill $!; wait'
+        self.assert_ends(self.job(wrapper, "pass", ranks=1), 0, "0 restarts")
+
+
+class Elsewhere(Wrapped):
+    def on_hosts(self, wrapper, strike):
+        program = self.program(wrapper, strike)
+        commands = ([FDSM, "run", "-n", 2, "--fresh", *self.where(host), "--", *program] for host in range(5))
+        return [self.enterContext(Background(*command, cwd=self.folder)) for command in commands]
+
+    def test_on_several_hosts_a_kill_restarts_the_job_and_a_failure_ends_it(self):
+        self.list_hosts(5)
+        for strike, expected, whole in ("die()", 0, 2), ("sys.exit(4)", 4, 0):
+            statuses, outputs = zip(*[host.finish() for host in self.on_hosts(PIPE, strike)])
+            self.assertEqual((statuses, "".join(outputs).count("whole")), ((expected,) * 5, whole), outputs)
+
+    def test_a_rank_that_fails_because_it_sees_another_host_die_is_restarted(self):
+        self.list_hosts(5)
+        os.mkfifo(self.folder / "line")
+        # Rank 1 holds the line open. Rank 0 fails when that breaks, long before any lease runs out.
+        watch = "import os; os.path.exists('broke') or (open('line').read(), open('broke', 'w'), os._exit(3))"
+        wrapper = f'test $FDSM_RANK = 1 && exec "$@"; "$@" & "$1" -c "{watch}" && wait'
+        connect = "line = open('line', 'w'); print('connected', flush=True); time.sleep(600)"
+        hosts = self.on_hosts(wrapper, connect)
+        hosts[1].await_line("connected")
+        hosts.pop(1).process.kill()
+        statuses, outputs = zip(*[host.finish() for host in hosts])
+        self.assertEqual((statuses, "".join(outputs).count("whole")), ((0,) * 4, 2), outputs)
+
+    def test_under_join_both_end_the_job(self):
+        self.enterContext(cluster(self.dir, 5))
+        goes_on = WRAPPERS["one that goes on"]
+        for wrapper, strike in (PIPE, "die()"), (PIPE, "sys.exit(4)"), (goes_on, "die()"):
+            command = FDSM, "join", "--dir", self.dir, "--fresh", "--", *self.program(wrapper, strike)
+            place = {"SLURM_PROCID": "0", "SLURM_STEP_NUM_TASKS": "1"}
+            result = attempt(*command, cwd=self.folder, env=os.environ | place)
+            self.assert_ends(result, 137 if strike == "die()" else 4, "of rank 0")
+
+
+if __name__ == "__main__":
+    unittest.main()
