@@ -76,7 +76,8 @@ def run_together(names: list[str], seconds: int, folder: Path, total: Report) ->
 
 
 def audit(options: argparse.Namespace) -> int:
-    folder = Path(tempfile.mkdtemp(prefix="fdsm-audit-", dir=os.environ.get("TMPDIR", "/var/tmp"))).resolve()
+    parent = os.environ.get("TMPDIR") or "/var/tmp"
+    folder = Path(tempfile.mkdtemp(prefix="fdsm-audit-", dir=parent)).resolve()
     total, names = Report(), options.only or list(SCENARIOS)
     groups = [names[turn::options.turns] for turn in range(min(options.turns, len(names)))]
     failed = not all([run_together(group, options.seconds, folder, total) for group in groups])

@@ -5,6 +5,7 @@
 #include "catalogue.h"
 #include "cli/command.h"
 #include "harness/launch.h"
+#include "system/environment.h"
 #include "tidewater/tidewater.h"
 #include "tidewater/timeline.h"
 
@@ -123,7 +124,8 @@ void run(const CLI::App& command, const Workload& workload, const Options& optio
   if (options.client_rank >= 0) {
     refuse_cluster_options(command, "--ranks");
     tidewater::run_client(options);
-  } else if (std::getenv("FDSM_RANK") != nullptr && std::getenv("FDSM_SOCKET") != nullptr) {
+  } else if (!fdsm::environment_variable("FDSM_RANK").empty() &&
+             !fdsm::environment_variable("FDSM_SOCKET").empty()) {
     refuse_cluster_options(command, {});
     run_as_rank(workload, options);
   } else if (workload.run == nullptr) {

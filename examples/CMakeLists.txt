@@ -17,3 +17,4 @@ if(MPI_C_FOUND)
 endif()
 install(FILES histogram.cpp false_sharing.c mpi_heat.c tiled_heat.c tiled_heat.f90 wave.f90 life.py
         DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+install(PROGRAMS launch/survive.sbatch DESTINATION ${CMAKE_INSTALL_DATADIR}/fdsm)

@@ -4,6 +4,7 @@
 #include "config/config.h"
 #include "harness/launch.h"
 #include "harness/usage.h"
+#include "system/environment.h"
 #include "tidewater/plan.h"
 #include "tidewater/tidewater.h"
 #include "tidewater/timeline.h"
@@ -27,7 +28,8 @@ class LocalCluster {
  public:
   explicit LocalCluster(Options options) : temporary_(options.dir.empty()) {
     if (temporary_) {
-      options.dir = std::filesystem::temp_directory_path() / "fdsm-failover-XXXXXX";
+      const std::string_view parent = environment_variable("TMPDIR");
+      options.dir = fmt::format("{}/fdsm-failover-XXXXXX", parent.empty() ? "/tmp" : parent);
       if (mkdtemp(options.dir.data()) == nullptr)
         give_up("cannot make {}: {}", options.dir, std::strerror(errno));
     }

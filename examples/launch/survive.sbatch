@@ -22,7 +22,7 @@ shift
 
 # The folder is named after the command and the array's index. From a folder that the hosts share, the job goes on on
 # whichever hosts it gets. A local disk is faster and keeps the copies apart, but needs the same hosts (--nodelist).
-folder=${FDSM_DIR:-$SLURM_SUBMIT_DIR/fdsm-$(printf '%s\0' "$ranks" "$@" | sha256sum | cut -c-12)$member}
+folder=${FDSM_DIR:-${SLURM_SUBMIT_DIR:-$PWD}/fdsm-$(printf '%s\0' "$ranks" "$@" | sha256sum | cut -c-12)$member}
 
 # A submission with another environment may be another experiment, so from then on only an option lets the job go on.
 varying='^(SLURM|SRUN|SBATCH|SSH_|XDG_|DBUS_|KRB5|TERM|TMUX|WINDOW|(CUDA|ROCR)_VISIBLE|GPU_DEVICE|(HOSTNAME|DISPLAY|STY|TMPDIR|OLDPWD|SHLVL|_)=)'

@@ -156,7 +156,7 @@ def parser() -> argparse.ArgumentParser:
     add("--layout", choices=["packed", "global"], default="packed", help="for the ocean [packed]")
     add("--overlap", action="store_true", help="the ocean's checkpoints are saved while it goes on")
     add("--no-lending", action="store_true", help="the ocean runs with that option")
-    add("--dir", type=Path, default=os.environ.get("TMPDIR", "/var/tmp"), help="for files, kept on failure")
+    add("--dir", type=Path, default=os.environ.get("TMPDIR") or "/var/tmp", help="for files, kept on failure")
     add("--keep", action="store_true", help="keep the files of scenarios that pass, too")
 
     checking = commands.add_parser("check", help="judge histories that fdsm-recorder wrote")

@@ -16,6 +16,7 @@
 #include "launch/slurm.h"
 #include "launch/story.h"
 #include "launch/verdict.h"
+#include "launch/whereabouts.h"
 
 namespace fdsm::launch {
 namespace {
@@ -55,11 +56,20 @@ class Member {
         patience_(options.site.patience),
         gives_up_on_ranks_(options.give_up_on_ranks) {}
 
-  Result<int> run(const std::string& path) {
+  Result<int> run(const std::string& path, const Whereabouts& whereabouts) {
+    Result<int> status = take_part(path, whereabouts);
+    const job::JobRecord& record = enlistment_.record();
+    whereabouts.forget_hosts_if_done(record, run_ != 0 && record.run == run_ && !record.active());
+    return status;
+  }
+
+ private:
+  Result<int> take_part(const std::string& path, const Whereabouts& whereabouts) {
     FDSM_TRY(keep_trying([&] { return enlistment_.advance(); }));
     const job::JobRecord& record = enlistment_.record();
     if (!record.active()) return record.status;
     run_ = record.run;
+    if (rank_ == 0) whereabouts.note_hosts(site_);
     environment_ = rank_environment({record.cluster, record.attempt, rank_}, order_.ranks,
                                     site_.folder.socket(connection_.node()));
     narrator_.join(record);
@@ -85,7 +95,6 @@ class Member {
     return status;
   }
 
- private:
   Result<Exit> attend(const std::string& path) {
     signals_ = take_signals();
     auto spare_connection = Connection::attach(connection_.socket_path().c_str());
@@ -257,7 +266,9 @@ Result<int> join_job(JoinOptions options) {
   FDSM_TRY(node);
   const auto connection = Connection::attach(site->folder.socket(*node).c_str());
   if (!connection) return fail(last_error());
-  return Member{*connection, *site, options, *place}.run(*path);
+  const Whereabouts whereabouts{options.site, options.order};
+  options.order.missing_work = whereabouts.missing_work(*site);
+  return Member{*connection, *site, options, *place}.run(*path, whereabouts);
 }
 
 }  // namespace fdsm::launch

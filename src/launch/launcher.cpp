@@ -480,7 +480,7 @@ void Launcher::depart(Duration time_for_ranks, Duration time_for_hosts) {
 void Launcher::take_leave() {
   ring_.reset();
   const bool seen_the_end = run_ != 0 && record_.run == run_ && !record_.active();
-  if (record_.last_job.finished || (seen_the_end && !record_.has_checkpoint)) whereabouts_.forget_hosts();
+  whereabouts_.forget_hosts_if_done(record_, seen_the_end);
   if (seen_the_end && !record_.has_checkpoint && !record_.last_job.finished) note_taking_part(site_, false);
   depart({}, seen_the_end ? 2 * call_timeout_ : Duration{});
   if (seen_the_end && record_.state != State::abandoned &&

@@ -65,8 +65,8 @@ void note_taking_part(const Site& site, bool so) {
 bool has_taken_part(const Site& site) { return ::access(part_note(site).c_str(), F_OK) == 0; }
 
 Whereabouts::Whereabouts(const SiteOptions& options, const Order& order)
-    : order_(order), slurm_(options.slurm) {
-  if (!options.many_hosts() || options.dir.empty()) return;
+    : order_(order), listed_(options.many_hosts()), slurm_(options.slurm) {
+  if (options.dir.empty() || (!listed_ && order.batch_job.id == 0)) return;
   if (const auto key = key_source(options)) place_ = fs::absolute(*key).parent_path();
   std::error_code unknown;
   if (const fs::path here = fs::current_path(unknown);
@@ -82,6 +82,10 @@ void Whereabouts::note_hosts(const Site& site) const {
   if (site.config.durability == Durability::memory || is_shared(site)) return forget_hosts();
   (void)write_private_file(hosts_note(), fmt::format("{} {}\n{}", order_.batch_job.id,
                                                      founders_of(site.config), site.folder.root.string()));
+}
+
+void Whereabouts::forget_hosts_if_done(const job::JobRecord& record, bool saw_end) const {
+  if (record.last_job.finished || (saw_end && !record.has_checkpoint)) forget_hosts();
 }
 
 void Whereabouts::forget_hosts() const {
@@ -108,8 +112,8 @@ Result<> Whereabouts::check_may_begin(const Site& site) const {
 }
 
 bool Whereabouts::may_be_unread(const Site& site) const {
-  if (place_.empty() || order_.fresh || order_.resume || site.config.durability == Durability::memory ||
-      is_shared(site))
+  if (place_.empty() || !listed_ || order_.fresh || order_.resume ||
+      site.config.durability == Durability::memory || is_shared(site))
     return false;
   const std::set<std::string> visitors = Visitors::from(visitors_note()).hosts;
   return backing_of(place_).kind != Backing::Kind::network &&
@@ -119,7 +123,7 @@ bool Whereabouts::may_be_unread(const Site& site) const {
 std::string Whereabouts::missing_work(const Site& site) const {
   const BatchJob& job = order_.batch_job;
   // Elsewhere, a user who has removed the folders gives the plain command to start over.
-  if ((order_.continues || order_.resume || job.id != 0) && unfinished(site)) {
+  if ((order_.continues || order_.resume || slurm_ || job.requeues != 0) && unfinished(site)) {
     return "this job was left unfinished on the hosts' own disks, and these have none of its work. To "
            "continue it, ask for those hosts, or carry its checkpoint over. To start over, give --fresh";
   }
@@ -152,7 +156,7 @@ std::string Whereabouts::doubt_when_gathered(const Site& site) const {
 
 void Whereabouts::note_visit(const Site& site) const {
   const BatchJob& job = order_.batch_job;
-  if (place_.empty() || job.id == 0 || backing_of(place_).kind == Backing::Kind::network) return;
+  if (place_.empty() || !listed_ || job.id == 0 || backing_of(place_).kind == Backing::Kind::network) return;
   const Visitors before = Visitors::from(visitors_note());
   if (before.hosts.size() >= 2) return;
   Visitors now = before;

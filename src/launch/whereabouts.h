@@ -14,8 +14,8 @@ class Whereabouts {
 
   /// The job's work is on these hosts from now on.
   void note_hosts(const Site& site) const;
-  /// There is nothing to resume.
-  void forget_hosts() const;
+  /// If there is nothing to continue. `saw_end` says that the record is of our run, which is over.
+  void forget_hosts_if_done(const job::JobRecord& record, bool saw_end) const;
   /// For a blank folder: refuses to begin anew a job that was left unfinished on other hosts.
   [[nodiscard]] Result<> check_may_begin(const Site& site) const;
   /// Why a job must not start from the beginning here, if the cluster turns out to have had none: its work
@@ -50,6 +50,7 @@ class Whereabouts {
     std::string hosts;
     std::string folder;
   };
+  void forget_hosts() const;
   /// What the notes say of this job.
   [[nodiscard]] std::optional<Unfinished> unfinished(const Site& site) const;
   /// The cluster is on the hosts' own disks, and nothing shows that other hosts have written where we read.
@@ -64,6 +65,7 @@ class Whereabouts {
   [[nodiscard]] std::filesystem::path leave_note(const Site& site) const;
 
   const Order& order_;
+  bool listed_;  ///< The command names the hosts. Otherwise only a batch job leaves a note, of its work.
   bool slurm_;
   std::filesystem::path place_;  ///< Empty if no notes are kept.
   std::string job_;

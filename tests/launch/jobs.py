@@ -66,6 +66,7 @@ class JobTest(UserTest):
         self.dir = self.folder / "a cluster"
         self.stop_file = self.folder / "stop"
         os.environ["FDSM_TEST_MARK"] = os.environ["TMPDIR"] = str(self.folder)
+        os.environ["XDG_CONFIG_HOME"] = str(self.folder / "home")
         self.addCleanup(self.check_nothing_is_left)
 
     def survivors(self) -> list[int]:

@@ -108,6 +108,26 @@ class Founding(HostsTest):
         resumed = self.finish(*[self.launch(i, 2, "--continue", "--give-up-after", "30s") for i in range(2)])
         self.assertGreaterEqual(steps("begins", resumed)[0], passed)
 
+    def test_an_empty_variable_is_as_good_as_none(self) -> None:
+        self.list_hosts(1)
+        work = self.folder / "work"
+        work.mkdir()
+        names = "FDSM_DIR FDSM_SPIN FDSM_VERBOSE SLURMD_NODENAME SLURM_STEP_NODELIST SLURM_STEP_NUM_TASKS PWD"
+        slurm = f"SLURM_JOB_NODELIST={self.prefix}1", "SLURM_NTASKS=1"
+
+        def job(home, settings):
+            variables = *(f"{name}=" for name in names.split()), f"HOME={home}", f"XDG_CONFIG_HOME={settings}"
+            shutil.rmtree(self.dir, ignore_errors=True)
+            command = FDSM, "run", "--slurm", *SMALL, "--dir", self.dir, "--", "true"
+            return attempt("env", *variables, *slurm, *command, cwd=work)
+
+        for settings in "", "relative":
+            self.assertIn("name the cluster key with --key", job("", settings)[1])
+            self.assertEqual(job(self.folder, settings)[0], 0)
+        self.assertTrue((self.folder / ".config/fdsm/key").exists())
+        self.assertEqual(list(work.iterdir()), [])
+        self.assertEqual(attempt("env", "FDSM_DIR=", "TMPDIR=", FDSM, "run", "-n", 1, *SMALL, "true")[0], 0)
+
     def test_an_empty_name_is_no_temporary_folder(self) -> None:
         status, output = attempt(FDSM, "run", "-n", 1, *SMALL, "--dir", "", "--", "true")
         self.assertNotEqual(status, 0, output)

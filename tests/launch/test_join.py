@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import sys
 import unittest
@@ -71,6 +72,23 @@ class Join(HostsTest):
                 self.assertEqual([status for status, _ in ends], [1, 1], ends)
                 ends = [task.finish() for task in (start("3", 0, "60s"), start("3", 1, "60s"))]
                 self.assertEqual([status for status, _ in ends], [0, 0], ends)
+
+    def test_a_batch_job_does_not_start_over_after_its_disks_were_cleaned(self) -> None:
+        def start():
+            slurm = "SLURM_PROCID=0", "SLURM_STEP_NUM_TASKS=1", "SLURM_JOB_ID=7"
+            words = FDSM, "join", "--dir", self.dir, "--continue", "--", STEPPER, self.stop_file
+            return self.enterContext(Background("env", *slurm, *words))
+
+        with cluster(self.dir, 5):
+            self.finish(start())
+        shutil.rmtree(self.dir)
+        with cluster(self.dir, 5), start() as task:
+            task.await_line("passed")
+        shutil.rmtree(self.dir)
+        self.stop_file.touch()
+        with cluster(self.dir, 5):
+            status, output = start().finish()
+        self.assertEqual((status, "none of its work" in output), (1, True), output)
 
     def test_under_nohup_a_hang_up_does_not_fail_the_job(self) -> None:
         self.enterContext(cluster(self.dir, 5))

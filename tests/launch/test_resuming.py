@@ -1,6 +1,7 @@
 """A job goes on only from the state that the user means."""
 
 import os
+import shutil
 import signal
 import unittest
 
@@ -61,6 +62,15 @@ class Resuming(HostsTest):
         passed = self.stop_after_a_checkpoint(*batch_job(7, 1))
         self.assert_refused("--continue", *batch_job(7, 1))
         self.assert_goes_on(passed, *batch_job(7, 3))
+
+    def test_a_batch_job_on_one_machine_does_not_start_over_after_its_disk_was_cleaned(self) -> None:
+        self.stop_after_a_checkpoint("env", "SLURM_JOB_ID=7")
+        shutil.rmtree(self.dir)
+        self.assert_refused("none of its work", "env", "SLURM_JOB_ID=7", "SLURM_RESTART_COUNT=1")
+        self.assert_refused("none of its work", "env", "SLURM_JOB_ID=8", options=["--continue"])
+        self.assert_goes_on(0, "env", "SLURM_JOB_ID=9")
+        shutil.rmtree(self.dir)
+        self.assert_goes_on(0, "env", "SLURM_JOB_ID=10", options=["--continue"])
 
     def test_a_member_of_a_job_array_continues_no_other_members_job(self) -> None:
         passed = self.stop_after_a_checkpoint("env", "SLURM_ARRAY_TASK_ID=1")
