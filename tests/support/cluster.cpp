@@ -35,7 +35,7 @@ Printed run_fdsm(const std::vector<std::string>& arguments) {
   const launch::Process process = must(launch::Process::start(command));
   while (!process.ends_within(1s)) {
   }
-  const int status = process.reap().value_or(launch::Exit{.code = -1}).status();
+  const int status = process.reap().value_or(Exit{.code = -1}).status();
   ::lseek(output.get(), 0, SEEK_SET);
   return {status, must(read_all(output.get(), "the command's output"))};
 }
