@@ -15,7 +15,7 @@ if(FDSM_TESTS)
   enable_testing()
 endif()
 
-set(parts src/packing src/engine src/system src/wire src/storage)
+set(parts src/packing src/record src/engine src/system src/wire src/storage)
 if(FDSM_FUZZ)
   list(APPEND parts tests/fuzz)
 else()

@@ -66,10 +66,8 @@ Task Job::conclude(Process& launcher, std::uint32_t attempt) {
   concluded_ = attempt;
   JobRecord record;
   co_await read_record(launcher, record);
-  if (record.runs(attempt)) {
-    record.close(job::State::finished, 0, "");
-    co_await write_record(launcher, record);
-  }
+  const job::Event finish = job::EndRun{record.run, 0};
+  if (record.runs(attempt)) co_await submit(launcher, record, finish);
   finished_ = record.state == job::State::finished;
   // A launcher that was slow has given the attempt up.
   if (!finished_ && attempt == attempt_) co_await launch(launcher);
@@ -79,13 +77,11 @@ Task Job::launch(Process& launcher) {
   JobRecord record;
   co_await read_record(launcher, record);
   if (record.state == job::State::finished) co_return;
-  if (record.state == job::State::running) {
-    record.state = job::State::starting;
-    co_await write_record(launcher, record);
-  }
-  const Answer serving = co_await launcher.call(call::Restore{record.rewind_due()});
-  if (serving.outcome != Outcome::ok) co_return;
-  record.strict = strict_;
+  const job::Event lose = attempt_lost(record);
+  if (record.state == job::State::running) co_await submit(launcher, record, lose);
+  if (!record.active()) co_await begin_run(launcher, record, strict_);
+  const job::Event begin = job_start(record, /*same_job=*/true);
+  if (!record.begun) co_await submit(launcher, record, begin);
   co_await begin_attempt(launcher, record);
   if (finished_ || record.attempt < attempt_) co_return;
 

@@ -104,8 +104,10 @@ Task Lifetime::operate(Process& process) {
   }
 }
 
-Task Lifetime::change(Process& process, JobRecord& record) {
-  co_await write_record(process, record);
+Task Lifetime::change(Process& process, JobRecord& record, job::Event event) {
+  const auto next = job::apply(record, event);
+  if (next && next->restore != record.restore) (void)ledger_.begin_restore();
+  co_await submit(process, record, event);
   ended_ = std::max(ended_, record.era().ended);
 }
 
@@ -114,8 +116,8 @@ Task Lifetime::attend_to_job(Process& process, JobRecord& record) {
       !attempts_.empty() && record.runs(attempts_.back().membership.attempt) ? &attempts_.back() : nullptr;
   if (attempt != nullptr && attempt->done == attempt->ranks.size()) {
     attempt->doomed = true;
-    record.close(job::State::finished, 0, "");
-    co_await change(process, record);
+    const job::Event finish = job::EndRun{record.run, 0};
+    co_await change(process, record, finish);
     world_.count("jobs finished");
     if (attempt->kind != Kind::never_restores) may_be_held_ = false;
     co_return;
@@ -129,27 +131,39 @@ Task Lifetime::attend_to_job(Process& process, JobRecord& record) {
   }
   if (attempt != nullptr)
     attempt->doomed = attempt->doomed || std::ranges::none_of(attempt->ranks, &Process::fenced);
-  if (kind_ == Kind::never_restores || random_.percent(40)) {
-    record.close(job::State::failed, 1, "");
-    co_await change(process, record);
-    co_return world_.count("jobs that failed for good");
-  }
-  record.state = job::State::starting;
-  co_await change(process, record);
+  const job::Event end = random_.percent(40) ? job::EndRun{record.run, 1} : attempt_lost(record);
+  co_await change(process, record, end);
+  if (!record.active()) co_return world_.count("jobs that failed for good");
   co_await launch(process, record);
 }
 
+// A launcher has put the checkpoint back, or finishes a restore that has been left.
+Task Lifetime::finish_restore(Process& process, JobRecord& record) {
+  const std::uint64_t number = ledger_.begin_restore();
+  const Answer served = co_await process.call(call::Restore{record.rewind_due()});
+  if (served.outcome != Outcome::ok) co_await exit_now(process);
+  const job::Event conclude = job::Rewound{record.restore};
+  co_await change(process, record, conclude);
+  ledger_.restored(number, record.step, record.attempt);
+  world_.count("launchers' restores");
+}
+
 Task Lifetime::launch(Process& process, JobRecord& record) {
-  const Answer serving = co_await process.call(call::Restore{record.rewind_due()});
-  if (serving.outcome != Outcome::ok) co_return;
-  record.strict = kind_ == Kind::strict;
+  if (!record.active()) co_await begin_run(process, record, kind_ == Kind::strict);
+  const job::Event begin =
+      job_start(record, /*same_job=*/kind_ != Kind::never_restores && random_.percent(50));
+  if (!record.begun) co_await change(process, record, begin);
+  if (record.rewinding) co_await finish_restore(process, record);
+  // A dead launcher may have begun the run for a job of another kind.
+  if (kind_ != Kind::never_restores || record.restores) kind_ = record.strict ? Kind::strict : Kind::lends;
   co_await begin_attempt(process, record);
   ended_ = std::max(ended_, record.era().ended);
   world_.count("job attempts");
 
   Attempt& attempt = attempts_.emplace_back(Attempt{kind_, {.attempt = record.attempt}});
   const bool starts_early = kind_ == Kind::never_restores || random_.percent(record.has_checkpoint ? 15 : 50);
-  attempt.needs_first_checkpoint = attempt.membership.announces_changes = !record.has_checkpoint;
+  attempt.needs_first_checkpoint = !record.has_checkpoint;
+  attempt.membership.announces_changes = record.awaits_change();
   attempt.finds_block_held = record.block.now == Block::held;
   if (starts_early) attempt.meetings = {{}, {.kind = Meant::barrier, .then_race = false}};
   if (kind_ != Kind::never_restores) attempt.meetings.push_back({Meant::restore});
@@ -209,9 +223,9 @@ Task Lifetime::checkpoint_alone(Process& process, Racer& racer, const JobRecord&
 }
 
 Task Lifetime::accept_loss(Process& process, JobRecord& record) {
-  if (record.block.now != Block::held) co_return;
-  record.accept_loss();
-  co_await change(process, record);
+  if (!record.held()) co_return;
+  const job::Event accept = job::AcceptLoss{};
+  co_await change(process, record, accept);
   may_be_held_ = false;
   world_.count("losses accepted");
 }
@@ -321,8 +335,9 @@ Task Lifetime::dump(Process& process) {
   JobRecord record;
   co_await read_record(process, record);
   if (!record.has_checkpoint || !record.active()) co_return;
-  record.pin(record.checkpoint);
-  co_await write_record(process, record);
+  const job::Event pin = job::PinCheckpoint{};
+  co_await submit(process, record, pin);
+  if (record.pinned.checkpoint == 0) co_return;
   for (std::uint64_t reads = random_.between(1, 4); reads > 0; --reads) {
     if (!winding_down_) co_await process.sleep(random_.scaled(8 * beat_));
     for (const PageId page : arena_.pages) {
@@ -331,9 +346,9 @@ Task Lifetime::dump(Process& process) {
       if (answer.outcome == Outcome::ok) ledger_.saw_pinned(record.step, page, answer.bytes);
     }
   }
+  const job::Event unpin = job::Unpin{record.pinned};
   co_await read_record(process, record);
-  record.pin(0);
-  co_await write_record(process, record);
+  co_await submit(process, record, unpin);
 }
 
 Task Lifetime::audit(Process& auditor) {
@@ -342,10 +357,8 @@ Task Lifetime::audit(Process& auditor) {
     JobRecord record;
     co_await read_record(auditor, record);
     // A dead launcher's attempt may have begun only after the last operator had looked.
-    if (record.active()) {
-      record.close(job::State::failed, 1, "");
-      co_await change(auditor, record);
-    }
+    const job::Event fail = job::EndRun{record.run, 1};
+    if (record.active()) co_await change(auditor, record, fail);
     if (restores && record.has_checkpoint) co_await restore_alone(auditor, record);
     Racer racer{arena_, auditor, 0};
     for (const PageId page : arena_.pages) co_await racer.read(page);

@@ -42,8 +42,9 @@ class Lifetime final : public Workload {
   /// Empty while a job that restores may be unfinished. Otherwise the same for as long as none can be.
   [[nodiscard]] std::optional<std::uint64_t> freedom() const;
   Task attend_to_job(Process& process, JobRecord& record);
-  Task change(Process& process, JobRecord& record);
+  Task change(Process& process, JobRecord& record, job::Event event);
   Task launch(Process& process, JobRecord& record);
+  Task finish_restore(Process& process, JobRecord& record);
   Task restore_alone(Process& process, const JobRecord& record);
   Task checkpoint_alone(Process& process, Racer& racer, const job::JobRecord& record);
   Task require_later_job(Process& process, const job::JobRecord& before, Outcome outcome,

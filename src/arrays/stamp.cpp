@@ -1,7 +1,7 @@
 #include "arrays/stamp.h"
 
 #include "arrays/connected.h"
-#include "core/job_record.h"
+#include "record/encoding.h"
 
 namespace fdsm::arrays {
 namespace {
@@ -36,8 +36,7 @@ Checked<void> name_opening(const Reach& reach, std::uint64_t known, std::uint64_
 Stamp::Job job_of(const job::JobRecord& record) {
   if (!record.active()) return Stamp::Job::none;
   if (!record.restores || !record.has_checkpoint) return Stamp::Job::running;
-  const bool restored = record.lender == record.attempt || record.settled == record.attempt;
-  return restored ? Stamp::Job::restored : Stamp::Job::yet_to_restore;
+  return record.attempt_restored() ? Stamp::Job::restored : Stamp::Job::yet_to_restore;
 }
 
 }  // namespace
@@ -48,7 +47,7 @@ Checked<Stamp> Stamp::read(const Reach& reach) {
                                   call::Read{layout.control_page(job::record_page)}};
   const auto pages = ask_all(reach.connection, reads, reach.timeout);
   ARRAYS_TRY(pages);
-  const auto record = job::JobRecord::from(*pages->back().bytes);
+  const auto record = job::decode(*pages->back().bytes);
   if (!record) return refuse("the job record was written by a later version of fdsm");
   Page page;
   std::memcpy(static_cast<void*>(&page), pages->front().bytes->data(), sizeof page);

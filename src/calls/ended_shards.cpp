@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "calls/processes.h"
-#include "core/job_record.h"
+#include "record/pages.h"
 
 namespace fdsm {
 namespace {

@@ -1,6 +1,8 @@
 #include "checkpoint/agent.h"
 
 #include "core/invariant.h"
+#include "record/encoding.h"
+#include "record/events.h"
 
 namespace fdsm {
 
@@ -37,20 +39,21 @@ void Agent::adopt(const job::JobRecord& record) {
 Task Agent::read_record() {
   const Call read = call::Read{context_.layout.control_page(job::record_page)};
   co_await make(read);
-  const auto record = answer_->bytes ? job::JobRecord::from(*answer_->bytes) : job::JobRecord{};
+  const auto record = answer_->bytes ? job::decode(*answer_->bytes) : job::JobRecord{};
   INVARIANT(record.has_value(), "the job record is of a later version of fdsm");
   adopt(*record);
 }
 
-Task Agent::change_record(const std::function<bool(job::JobRecord&)>& edit, bool& changed) {
+Task Agent::submit(const job::Event& event, job::Submitted& result, const std::function<bool()>* allowed) {
   for (bool current = false;; current = true) {
-    job::JobRecord next = record_;
-    changed = edit(next);
-    if (!changed && current) co_return;
-    if (changed) {
-      const Call swap = next.swap_in(context_.layout);
+    const auto next = job::apply(record_, event);
+    result.applied = (allowed == nullptr || (*allowed)()) && next;
+    result.record = result.applied ? *next : record_;
+    if (!result.applied && current) co_return;
+    if (result.applied) {
+      const Call swap = job::swap_in(*next, context_.layout);
       co_await make(swap);
-      if (answer_->value + 1 == next.revision) co_return adopt(next);
+      if (answer_->value + 1 == next->revision) co_return adopt(*next);
     }
     co_await read_record();
   }

@@ -5,10 +5,16 @@
 
 #include "core/calls.h"
 #include "core/context.h"
-#include "core/job_record.h"
 #include "core/task.h"
 
 namespace fdsm {
+
+// Only declared, so that a change to the record does not rebuild the engine.
+namespace job {
+struct Event;
+struct JobRecord;
+struct Submitted;
+}  // namespace job
 
 /// Takes the calls that the node makes for itself.
 class OwnCalls {
@@ -44,9 +50,10 @@ class Agent {
   }
   Task make(Call call);
   Task read_record();
-  /// Applies `edit` to the record, and again to a newer one if that was out of date. Changes nothing if
-  /// `edit` returns false for the current record, and `changed` says so.
-  Task change_record(const std::function<bool(job::JobRecord&)>& edit, bool& changed);
+  /// Applies the event to the record, and again to a newer one if that was out of date. It also counts as
+  /// refused if `allowed`, which is asked before each try, is false for the current record.
+  Task submit(const job::Event& event, job::Submitted& result,
+              const std::function<bool()>* allowed = nullptr);
 
  private:
   void adopt(const job::JobRecord& record);

@@ -3,23 +3,18 @@
 #include <fmt/format.h>
 
 #include "collective/tally.h"
+#include "record/events.h"
 
 namespace fdsm {
-namespace {
 
-using job::JobRecord;
+Checkpoints::Checkpoints(Context& context, Coherence& coherence, Meetings& meetings, CheckpointUsers& users)
+    : context_(context),
+      coherence_(coherence),
+      meetings_(meetings),
+      users_(users),
+      record_(std::make_unique<job::JobRecord>()) {}
 
-// Versions of the next interval may be left from a lending attempt that never committed its last checkpoint.
-constexpr std::uint32_t numbers_unless_lent = 2;
-
-/// Unless a shard may have heard of it.
-bool call_off_restore(JobRecord& record, BlockState closed) {
-  if (record.block != closed || closed.now != Block::restoring || record.rewinding) return false;
-  record.release_block();
-  return true;
-}
-
-}  // namespace
+Checkpoints::~Checkpoints() = default;
 
 void Checkpoints::begin(const Membership& membership) {
   stop(ranks_);
@@ -168,8 +163,8 @@ Task Checkpoints::carry_out(Party& party) {
   if (party.alone) {
     if (users_.loads(*party.alone)) party.load = context_.era.block;
     co_await party.agent.read_record();
-    if (!party.only_then) party.follows = record_.milestones();
-    if (auto refused = refusal_by(record_, party)) party.answer = std::move(*refused);
+    if (!party.only_then) party.follows = record_->milestones();
+    if (auto refused = refusal_by(*record_, party)) party.answer = std::move(*refused);
   }
   // A commit that came after a restore would name a checkpoint whose versions are gone.
   while (!party.alone && !await_commit()) co_await party.agent.pause();
@@ -177,7 +172,7 @@ Task Checkpoints::carry_out(Party& party) {
   const bool restores = party.purpose.kind == Purpose::Kind::restore;
   if (restores && party.alone) {
     co_await restore_alone(party);
-    party.reached = record_.milestones();
+    party.reached = record_->milestones();
     co_return;
   }
   const bool overlap =
@@ -185,12 +180,12 @@ Task Checkpoints::carry_out(Party& party) {
   if (restores) co_await restore(party);
   if (!restores) co_await take(party, party.purpose.argument, overlap);
   freeze(party, false);
-  party.reached = record_.milestones();
+  party.reached = record_->milestones();
   // Nothing has come of it, so a call that is made again starts afresh.
   party.orphaned = party.orphaned || (!party.awaited && !party.going());
 }
 
-std::optional<Answer> Checkpoints::refusal_by(const JobRecord& record, const Party& party) const {
+std::optional<Answer> Checkpoints::refusal_by(const job::JobRecord& record, const Party& party) const {
   if (record.active())
     return refusal("a job is running (" + record.command.get() +
                    "), and only its ranks may checkpoint or restore");
@@ -300,32 +295,20 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
     party.binding = true;
     // Their stores wait meanwhile, or one could be in it without an earlier one. A restore has stopped them.
     const bool closes = others_write && !restores;
-    BlockState closed;
-    std::uint32_t last = 0;
-    const std::function<void(JobRecord&)> close = [&](JobRecord& record) {
-      if (record.block.now == Block::settled) party.close(record, Block::keeping);
-      closed = record.block;
-      last = record.checkpoint;
-    };
-    bool committed = false;
-    const std::function<void(JobRecord&)> edit = [&](JobRecord& record) {
-      // A shard that ran the restore later would drop this checkpoint's versions.
-      committed = (!party.alone || !record.rewinding) && (!closes || record.block == closed);
-      if (!committed) return;
-      record.commit(step, lent ? 1 : numbers_unless_lent);
-      record.rewinding = restores;
-      if (party.alone && record.block.now != Block::restoring) record.release_block();
-      if (record.block.now == Block::keeping) record.set_block(Block::settled);
-    };
-    while (party.going() && !committed) {
+    job::Submitted closed;
+    job::Submitted committed;
+    while (party.going() && !committed.applied) {
       co_await check_stores(party);
-      if (party.going() && closes) co_await change(party, close);
+      const job::Event close = job::CloseBlock{attempt_of(party), Block::keeping, party.tries};
+      if (party.going() && closes) co_await change(party, close, closed);
       if (party.going() && others_write) co_await party.agent.make(flush);
       // A restore may have come just before the closing. Any later one makes the commit fail.
       co_await check_stores(party);
-      if (party.going()) co_await change(party, edit);
-      if (!committed) party.tried(record_.checkpoint == last);
-      if (party.going() && !committed && party.alone) co_await finish_restore(party);
+      const job::Event conclude = job::Commit{attempt_of(party), step, lent, restores,
+                                              closes ? std::optional{closed.record.block} : std::nullopt};
+      if (party.going()) co_await change(party, conclude, committed);
+      if (!committed.applied) party.tried(record_->checkpoint == closed.record.checkpoint);
+      if (party.going() && !committed.applied && party.alone) co_await finish_restore(party);
     }
     // This node knows of the commit, and need not wait until all do.
     if (party.alone) freeze(party, false);
@@ -347,39 +330,30 @@ Task Checkpoints::check_stores(Party& party) {
 // Nothing of the job's is under way any longer when the record orders the restore. So whoever finds it
 // unfinished can finish it.
 Task Checkpoints::restore(Party& party) {
-  bool opened_to_others = false;
+  job::Submitted changed;
   if (leads(party)) {
-    const std::function<void(JobRecord&)> announce = [&](JobRecord& record) {
-      opened_to_others = record.exclusive % 2 == 0 && record.has_checkpoint;
-      record.restores = record.mid_step = true;
-      record.set_exclusive(true);
-      record.set_block(Block::held);
-    };
-    co_await change(party, announce);
+    const job::Event hold = job::HoldBlock{context_.attempt};
+    const bool was_open = context_.era.exclusive % 2 == 0;
+    co_await change(party, hold, changed);
     // A first restore tells them with its flush.
     const Call spread = call::Spread{};
-    if (opened_to_others) co_await party.agent.make(spread);
+    if (was_open && changed.record.has_checkpoint) co_await party.agent.make(spread);
   }
   co_await come_to_rest(party);
   if (!party.going()) co_return;
   // Sent again after the restore, it would be applied a second time.
   while (users_.ranks_writes_under_way()) co_await party.agent.pause();
   co_await meet(party, Lane::calls);
-  const std::function<void(JobRecord&)> order = [](JobRecord& record) {
-    ++record.restore;
-    record.rewinding = record.has_checkpoint;
-    record.overwritten = record.last_job.needs_resume = false;
-  };
-  if (leads(party)) co_await change(party, order);
+  const job::Event order = job::OrderRestore{context_.attempt};
+  if (leads(party)) co_await change(party, order, changed);
   co_await meet(party, Lane::calls);
   if (!leads(party)) co_await party.agent.read_record();
   users_.forget_locks(std::nullopt);
 
-  const std::uint32_t number = record_.restore;
-  const std::uint32_t lender = record_.strict ? 0 : context_.attempt;
-  const bool first = !record_.has_checkpoint;
-  const std::uint64_t step = first ? 0 : record_.step;
-  const std::uint32_t changes = first ? record_.block.changes : record_.changes_at_checkpoint;
+  const std::uint32_t number = record_->restore;
+  const bool first = !record_->has_checkpoint;
+  const std::uint64_t step = first ? 0 : record_->step;
+  const std::uint32_t changes = first ? record_->block.changes : record_->changes_at_checkpoint;
   // Or step zero would pass for the middle of their sections.
   while (first && users_.forgetting_locks()) co_await party.agent.pause();
   if (first) co_await take(party, 0, false);
@@ -388,14 +362,8 @@ Task Checkpoints::restore(Party& party) {
   const Call rewind = call::Restore{{number, context_.era.checkpoint, 0, changes}, part_, parts_};
   co_await party.agent.make(rewind);
   co_await meet(party, Lane::calls);
-  if (leads(party)) {
-    const std::function<void(JobRecord&)> conclude = [lender](JobRecord& record) {
-      record.rewinding = false;
-      if (lender != 0) record.lender = lender;
-      record.settle();
-    };
-    co_await change(party, conclude);
-  }
+  const job::Event conclude = job::ConcludeRestore{context_.attempt};
+  if (leads(party)) co_await change(party, conclude, changed);
   co_await meet(party, Lane::calls);
   users_.ranks_restored(number);
   restore_ = number;
@@ -407,64 +375,48 @@ Task Checkpoints::restore(Party& party) {
 // Every node hears that the block is closed before any shard hears of the restore. So whoever finds it
 // unfinished can call it off, or finish it, and undoes no write that was acknowledged since.
 Task Checkpoints::restore_alone(Party& party) {
-  BlockState closed;
-  std::uint32_t last = 0;
-  const std::function<void(JobRecord&)> close = [&](JobRecord& record) {
-    if (why_not(BlockUse::write, record.block.now).empty()) party.close(record, Block::restoring);
-    last = record.restore;
-    closed = record.block;
-  };
-  bool ordered = false;
-  const std::function<void(JobRecord&)> order = [&](JobRecord& record) {
-    ordered = record.block == closed && !party.orphaned;
-    if (!ordered) return;
-    if (!record.has_checkpoint) record.commit(0, numbers_unless_lent);
-    party.answer.value = record.step;
-    ++record.restore;
-    record.rewinding = true;
-    if (record.block.now == Block::held) record.set_block(Block::restoring);
-  };
+  job::Submitted closed;
+  job::Submitted ordered;
+  BlockState closing;
   const Call flush = call::Flush{};
   do {
-    co_await change(party, close);
-    if (party.going() && closed.now != Block::held) co_await party.agent.make(flush);
-    if (party.going() && !record_.has_checkpoint) {
+    const job::Event close = job::CloseBlock{0, Block::restoring, party.tries};
+    co_await change(party, close, closed);
+    if (closed.applied) closing = closed.record.block;
+    if (party.going() && closing.now != Block::held) co_await party.agent.make(flush);
+    if (party.going() && !record_->has_checkpoint) {
       users_.forget_locks(party.alone);
       while (users_.forgetting_locks()) co_await party.agent.pause();
     }
-    if (party.going()) co_await change(party, order);
-    if (!ordered) party.tried(record_.restore == last);
-  } while (party.going() && !ordered && party.awaited);
+    const job::Event order = job::OrderLoneRestore{closing};
+    if (party.going()) co_await change(party, order, ordered);
+    if (!ordered.applied) party.tried(record_->restore == closed.record.restore);
+  } while (party.going() && !ordered.applied && party.awaited);
 
-  if (party.going() && ordered) {
+  if (party.going() && ordered.applied) {
+    party.answer.value = ordered.record.step;
     users_.forget_locks(party.alone);
     co_await finish_restore(party);
     co_return users_.stores_given_up(*party.alone);
   }
-  bool changed = false;
-  const std::function<bool(JobRecord&)> call_off = [&](JobRecord& record) {
-    return call_off_restore(record, closed);
-  };
-  co_await party.agent.change_record(call_off, changed);
+  const job::Event call_off = job::ReopenBlock{closing};
+  co_await party.agent.submit(call_off, closed);
   // Nothing has come of it, so a call that is made again starts afresh.
   if (party.going() && party.awaited) co_return co_await restore_alone(party);
   party.orphaned = party.orphaned || party.going();
 }
 
 Task Checkpoints::finish_restore(Party& party) {
-  if (!record_.rewinding) co_return;
-  const Rewind due = record_.rewind_due();
+  if (!record_->rewinding) co_return;
+  const Rewind due = record_->rewind_due();
   const Call rewind = call::Restore{due};
   co_await party.agent.make(rewind);
-  bool changed = false;
-  const std::function<bool(JobRecord&)> conclude = [&](JobRecord& record) {
-    return record.rewound(due.number);
-  };
-  co_await party.agent.change_record(conclude, changed);
+  const job::Event conclude = job::Rewound{due.number};
+  job::Submitted concluded;
+  co_await party.agent.submit(conclude, concluded);
 }
 
 Task Checkpoints::open_block() {
-  const bool for_write = coherence_.local().waits_for_record() == Access::write;
   // A job that is alive finishes its own restore, and the record is not read without a pause.
   for (const Time until = context_.now + context_.settings.lease;
        context_.job_restoring() && context_.now < until;)
@@ -477,23 +429,16 @@ Task Checkpoints::open_block() {
       (found == block_ ? block_since_ : context_.now) +
       (under_way ? 1 << std::min(found.tries, most_doublings) : 0) * context_.settings.lease;
   while (context_.era.block == found && context_.now < patience) co_await opening_.agent.pause();
-  bool changed = false;
-  const std::function<bool(JobRecord&)> edit = [&](JobRecord& record) {
-    const bool overdue = record.block == found && found.now == Block::keeping;
-    if (overdue) record.set_block(Block::settled);
-    if (record.runs(attempt)) return record.note_change() || overdue;
-    if (overdue) return true;
-    if (record.block.now != Block::resumable) return call_off_restore(record, found);
-    if (!for_write) return false;
-    record.overwritten = true;
-    record.set_block(Block::settled);
-    return true;
-  };
   if (context_.era.block == found) {
-    co_await opening_.agent.change_record(edit, changed);
-    if (context_.unannounced == attempt && record_.runs(attempt)) context_.unannounced = 0;
+    job::Submitted changed;
+    const job::Event reopen = job::ReopenBlock{found};
+    if (under_way) co_await opening_.agent.submit(reopen, changed);
+    // If it is refused, the record has been read.
+    const job::Event note = job::NoteChange{attempt};
+    if (!under_way || attempt != 0) co_await opening_.agent.submit(note, changed);
+    if (context_.unannounced == attempt && record_->runs(attempt)) context_.unannounced = 0;
     const bool left = found.now == Block::restoring || context_.job_restoring();
-    if (record_.block == found && left) co_await finish_restore(opening_);
+    if (record_->block == found && left) co_await finish_restore(opening_);
   }
   coherence_.local().retry_stalled();
 }
@@ -520,20 +465,18 @@ Task Checkpoints::poll(Party& party, bool& ready) {
   ready = ready && meetings_.passed()->agreed();
 }
 
-Task Checkpoints::change(Party& party, std::function<void(JobRecord&)> edit) {
+Task Checkpoints::change(Party& party, const job::Event& event, job::Submitted& result) {
   party.binding = true;
   std::optional<Answer> refused;
-  const std::function<bool(JobRecord&)> if_entitled = [&](JobRecord& record) {
-    if (party.alone) refused = refusal_by(record, party);
-    const bool entitled = party.alone ? !refused : record.runs(context_.attempt);
-    if (entitled) edit(record);
-    return entitled;
+  const std::function<bool()> allowed = [&] {
+    if (party.alone) refused = refusal_by(*record_, party);
+    // Nobody would learn that the restore has undone their writes.
+    return !refused && !(party.orphaned && std::holds_alternative<job::OrderLoneRestore>(event));
   };
-  bool changed = false;
-  co_await party.agent.change_record(if_entitled, changed);
-  if (party.alone && !changed) party.answer = std::move(*refused);
+  co_await party.agent.submit(event, result, &allowed);
+  if (refused) party.answer = std::move(*refused);
   // The record has told this node that its attempt is over, and so it will be stopped.
-  while (!party.alone && !changed) co_await party.agent.pause();
+  while (!party.alone && !result.record.runs(context_.attempt)) co_await party.agent.pause();
 }
 
 void Checkpoints::drain(Party& party, bool draining) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
 #include "checkpoint/agent.h"
@@ -44,8 +45,10 @@ class CheckpointUsers : public OwnCalls {
 class Checkpoints {
  public:
   /// The parts are only remembered here, so they may be built later.
-  Checkpoints(Context& context, Coherence& coherence, Meetings& meetings, CheckpointUsers& users)
-      : context_(context), coherence_(coherence), meetings_(meetings), users_(users) {}
+  Checkpoints(Context& context, Coherence& coherence, Meetings& meetings, CheckpointUsers& users);
+  ~Checkpoints();
+  Checkpoints(const Checkpoints&) = delete;
+  Checkpoints& operator=(const Checkpoints&) = delete;
 
   [[nodiscard]] static bool concerns(const Purpose& purpose) {
     return purpose.kind == Purpose::Kind::checkpoint || purpose.kind == Purpose::Kind::checkpoint_start ||
@@ -103,7 +106,7 @@ class Checkpoints {
   /// One checkpoint or restore, as far as this node has a part in it.
   struct Party {
     explicit Party(Checkpoints& all, std::optional<ProcessId> process = {})
-        : agent(all.context_, all.users_, all.record_), alone(process) {}
+        : agent(all.context_, all.users_, *all.record_), alone(process) {}
 
     Agent agent;
     std::optional<ProcessId> alone;
@@ -126,12 +129,6 @@ class Checkpoints {
 
     /// It has failed. Unless it was `too_slow`, another of its kind came first.
     void tried(bool too_slow) { tries += too_slow && tries < most_doublings ? 1 : 0; }
-    /// Has others wait in that state.
-    void close(job::JobRecord& record, Block state) const {
-      if (record.block.now == state) return;
-      record.set_block(state);
-      record.block.tries = tries;
-    }
     [[nodiscard]] bool going() const { return answer.outcome == Outcome::ok; }
   };
 
@@ -155,8 +152,12 @@ class Checkpoints {
   Task attend(Party& party, Tally& ours, Lane lane);
   /// A meeting that tells whether `ready` is true on every node.
   Task poll(Party& party, bool& ready);
-  /// Changes the record, if the party has the right to.
-  Task change(Party& party, std::function<void(job::JobRecord&)> edit);
+  /// Submits the event, if the party has the right to.
+  Task change(Party& party, const job::Event& event, job::Submitted& result);
+  /// Zero outside the job.
+  [[nodiscard]] std::uint32_t attempt_of(const Party& party) const {
+    return party.alone ? 0 : context_.attempt;
+  }
   /// For a process outside the job.
   [[nodiscard]] std::optional<Answer> refusal_by(const job::JobRecord& record, const Party& party) const;
   [[nodiscard]] std::optional<Answer> refusal_of_checkpoint(const Party& party) const;
@@ -171,9 +172,9 @@ class Checkpoints {
   Coherence& coherence_;
   Meetings& meetings_;
   CheckpointUsers& users_;
-  job::JobRecord record_;
-  std::uint32_t rank_ = 0;  ///< The lowest on this node.
-  std::uint32_t part_ = 0;  ///< This node's place among the job's.
+  const std::unique_ptr<job::JobRecord> record_;  ///< As this node last saw it.
+  std::uint32_t rank_ = 0;                        ///< The lowest on this node.
+  std::uint32_t part_ = 0;                        ///< This node's place among the job's.
   std::uint32_t parts_ = 1;
   std::uint32_t restore_ = 0;      ///< The number of the ranks' last.
   std::uint32_t restored_in_ = 0;  ///< The attempt that made it.

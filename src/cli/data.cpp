@@ -132,13 +132,7 @@ Result<job::JobRecord> DataSession::settle(const DataOptions& options, const job
   FDSM_TRY(check_may_copy(*record, options));
   if (options.restore) return go_back(*record);
   if (options.accept_loss) {
-    FDSM_TRY(record = in_words(job::change_record(
-                 *connection_, *record,
-                 [](job::JobRecord& now) {
-                   if (!now.active()) now.accept_loss();
-                   return !now.active();
-                 },
-                 timeout_)));
+    FDSM_TRY(record = in_words(job::change_record(*connection_, *record, job::AcceptLoss{}, timeout_)));
     if (record->active()) return fail("a job is running, and may yet restore what was lost");
     fmt::print(stderr, "{}\n", job::loss_accepted);
   }
@@ -151,7 +145,7 @@ Result<job::JobRecord> DataSession::settle(const DataOptions& options, const job
 }
 
 Result<> check_not_mid_step(const job::JobRecord& record, const DataOptions& options) {
-  if (!options.as_is && record.mid_step && record.has_checkpoint) {
+  if (!options.as_is && record.half_done()) {
     return fail(
         fmt::format("the last job did not finish, so the block may hold a half-done step. Pass --restore to "
                     "go back to its checkpoint at step {}, as the job itself would, or --as-is",

@@ -57,7 +57,7 @@ class Loader {
       if (!may_reopen)
         return fail(
             fmt::format("{}. Now {}", known.error().message, why_not(BlockUse::copy, Block::loading)));
-      FDSM_TRY(change([&](JobRecord& record) { record.set_block(found); }));
+      FDSM_TRY(change(job::CancelLoad{seen(), found}));
       return tl::unexpected{known.error()};
     }
     return carry_out().map_error([&](const Error& error) {
@@ -77,17 +77,14 @@ class Loader {
   }
 
   /// Unless another has taken the block since `record_`.
-  Result<> change(const std::function<void(JobRecord&)>& edit) {
-    bool undisturbed = false;
-    const auto checked = [&](JobRecord& record) {
-      undisturbed = nothing_ran(record_, record) && !record.rewinding;
-      if (undisturbed) edit(record);
-      return undisturbed;
-    };
-    const auto changed = job::change_record(session_.connection(), record_, checked, timeout());
-    if (changed && !undisturbed) return fail("a job, a checkpoint or a restore has started meanwhile");
-    return take(changed);
+  Result<> change(const job::Event& event) {
+    const auto changed = in_words(job::submit(session_.connection(), record_, event, timeout()));
+    FDSM_TRY(changed);
+    if (!changed->applied) return fail("a job, a checkpoint or a restore has started meanwhile");
+    record_ = changed->record;
+    return {};
   }
+  [[nodiscard]] job::Seen seen() const { return job::Seen::in(record_); }
 
   /// The same holds for this, however long the process or its node is paused.
   Result<> checkpoint(std::uint64_t step) {
@@ -165,7 +162,7 @@ class Loader {
       FDSM_TRY(in_words(job::ask(session_.connection(), call::Restore{record_.rewind_due()}, timeout())));
     } else if (options_.restore && !whole_) {
       FDSM_TRY(session_.go_back(record_).map([&](const JobRecord& record) { record_ = record; }));
-    } else if (!record_.has_checkpoint && !record_.loading() && !record_.beyond_recall) {
+    } else if (!record_.has_checkpoint && !record_.loading() && !record_.left_unrestorable()) {
       // Something to go back to, if this load is cut short.
       FDSM_TRY(checkpoint(0));
       FDSM_TRY(take(job::read_record(session_.connection(), timeout())));
@@ -175,7 +172,7 @@ class Loader {
 
   Result<> close_block() {
     const bool accepts_loss = record_.unsettled() && !whole_;
-    FDSM_TRY(change([&](JobRecord& record) { record.begin_load(target()); }));
+    FDSM_TRY(change(job::BeginLoad{seen(), target()}));
     if (accepts_loss) fmt::print(stderr, "{}\n", job::loss_accepted);
     FDSM_TRY(in_words(arrays::Stamp::note_load(session_.cluster())));
     // Every node has then heard, and has no write under way, not even an earlier load's.
@@ -195,7 +192,6 @@ class Loader {
     FDSM_TRY(dump::fill_with_zeros(cluster, plan_.erase, std::ref(progress)));
     FDSM_TRY(name_arrays());
     FDSM_TRY(in_words(arrays::Stamp::note_load(cluster)));
-    FDSM_TRY(change([&](JobRecord& record) { record.load.disowns = whole_ || options_.as_is; }));
     const std::uint64_t step = options_.step.value_or(plan_.step.value_or(0));
     FDSM_TRY(checkpoint(step));
     return fmt::format("loaded {}: {}, kept as the checkpoint at step {}", now_.file.name(),
@@ -225,12 +221,8 @@ class Loader {
       if (directory.list().map([&](const auto& all) { return all.size() != count; }).value_or(false))
         return fail("another program is creating arrays");
     }
-    return change([&](JobRecord& record) {
-      record.load.names = keeps ? Names::set_aside : Names::replaced;
-      record.load.names_before = static_cast<std::uint16_t>(keeps ? count : 0);
-      // A dump of the last job's checkpoint would give its bytes the new names.
-      if (record.pinned.checkpoint != 0) record.pin(0);
-    });
+    return change(job::NoteNames{seen(), keeps ? Names::set_aside : Names::replaced,
+                                 static_cast<std::uint16_t>(keeps ? count : 0)});
   }
 
   /// Last of all, because no restore puts names back.
@@ -243,10 +235,7 @@ class Loader {
     const auto is_new = [&](const Array& array) { return arrays::array_named(*all, array.name) == nullptr; };
     if (record_.load.names == Names::kept && std::ranges::any_of(plan_.names, is_new)) {
       if (all->size() != now_.arrays.size()) return fail("another program is creating arrays");
-      FDSM_TRY(change([&](JobRecord& record) {
-        record.load.names = Names::added;
-        record.load.names_before = static_cast<std::uint16_t>(all->size());
-      }));
+      FDSM_TRY(change(job::NoteNames{seen(), Names::added, static_cast<std::uint16_t>(all->size())}));
     }
     for (const Array& planned : plan_.names) {
       const auto made = in_words(directory.create(planned, session_.block_bytes()));

@@ -1,7 +1,7 @@
 # The link to a node. The command line uses it too.
 set(core_sources errors.cpp caller.cpp confirmation.cpp file_mark.cpp namesakes.cpp node_link.cpp process.cpp)
 add_library(fdsm_client_core STATIC ${core_sources})
-target_link_libraries(fdsm_client_core PUBLIC fdsm_channel fdsm_userfault Threads::Threads)
+target_link_libraries(fdsm_client_core PUBLIC fdsm_channel fdsm_record fdsm_userfault Threads::Threads)
 
 file(GLOB sources RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS *.cpp)
 list(REMOVE_ITEM sources ${core_sources})

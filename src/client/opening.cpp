@@ -172,11 +172,8 @@ Checked<void> Opening::give_notice(const Checked<Premises>& premises, const Head
 
 // Its launchers then put the block back before they start the ranks again.
 Checked<void> Opening::note_move() const {
-  const auto note = [](job::JobRecord& record) {
-    return record.active() && !std::exchange(record.moved_cells, true);
-  };
   const auto noted = job::read_record(self_.connection).and_then([&](const job::JobRecord& known) {
-    return job::change_record(self_.connection, known, note);
+    return job::change_record(self_.connection, known, job::NoteMove{});
   });
   if (!noted) return arrays::refuse(last_error(), raw(noted.error()));
   return {};

@@ -77,8 +77,8 @@ bool LocalWork::half_restored(const Page& page) const {
 
 bool LocalWork::record_comes_first() const {
   const Era& era = context_.era;
-  return era.block.now == Block::restoring || era.block.now == Block::resumable ||
-         era.block.now == Block::keeping || context_.unannounced > era.ended;
+  return era.block.now == Block::restoring || era.block.now == Block::keeping ||
+         context_.unannounced > era.ended;
 }
 
 // A version made before the node knows the last checkpoint would be taken for part of that checkpoint.

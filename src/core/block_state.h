@@ -13,9 +13,9 @@ enum class Block : std::uint8_t {
   settled,
   /// A job that restores is running or has not finished. Its next restore would undo any other write.
   held,
-  /// Such a job has been given up, but its command would resume it. The first write has that stopped.
-  resumable,
-  /// By a process outside any job. Other uses wait, and end the restore if nobody else does.
+  /// Only in what earlier versions have stored. It is as `settled`.
+  obsolete,
+  /// Outside any job's attempt. Other uses wait, and end the restore if nobody else does.
   restoring,
   erasing,
   /// Only the holder of `load_lock` may change it, and ends this state with a checkpoint or by going back.

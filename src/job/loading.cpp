@@ -7,10 +7,8 @@ Tried<> take_load_lock(Connection& connection, Timeout patience) {
   if (!taken && connection.usable())
     return refuse("a load is running, or the cluster is out of reach; try again later, or see `fdsm status`");
   JOB_TRY(taken);
-  // Writing the record voids any change of it that the last holder still has on its way.
-  const auto if_idle = [](const JobRecord& now) { return !now.active(); };
   const auto record = read_record(connection, patience).and_then([&](const JobRecord& found) {
-    return change_record(connection, found, if_idle, patience);
+    return change_record(connection, found, FenceLoader{}, patience);
   });
   if (!record) JOB_TRY(release_load_lock(connection, patience));
   JOB_TRY(record);
@@ -36,13 +34,7 @@ Tried<JobRecord> undo_load(Connection& connection, Timeout timeout, const MendNa
     JOB_TRY(ask(connection, call::Checkpoint{{.kind = Purpose::Kind::restore}}, timeout));
     JOB_TRY(record = read_record(connection, timeout));
     if (record->block == found.block && renamed) JOB_TRY(mend_names(found.load));
-    const auto open = [&](JobRecord& now) {
-      // The answer may have been that of an earlier call, which had timed out.
-      if (now.block != found.block || now.restore == found.restore || now.rewinding) return false;
-      now.release_block();
-      return true;
-    };
-    record = change_record(connection, *record, open, timeout);
+    record = change_record(connection, *record, UndoLoad{Seen::in(found)}, timeout);
   }
   return record;
 }

@@ -31,21 +31,9 @@ Tried<std::optional<Pinned>> pin(Connection& connection, Timeout timeout,
   }
   auto record = current_job(connection, timeout);
   JOB_TRY(record);
-  // Any other job has not asked for the checkpoint that it found, and may have left it far behind.
-  const auto is_its_own = [found = record->checkpoint](const JobRecord& now) {
-    return now.active() && now.begun && now.has_checkpoint && (now.restores || now.checkpoint > found);
-  };
+  const Event take = PinCheckpoint{record->checkpoint};
   while (true) {
-    record = change_record(
-        connection, *record,
-        [&](JobRecord& now) {
-          // An earlier dump may have died with its pin in place.
-          const std::uint32_t wanted = is_its_own(now) ? now.checkpoint : 0;
-          if (now.pinned.checkpoint == wanted) return false;
-          now.pin(wanted);
-          return true;
-        },
-        timeout);
+    record = change_record(connection, *record, take, timeout);
     JOB_TRY(record);
     if (record->pinned.checkpoint != 0) return Pinned{record->pinned, record->step};
     if (!record->active()) break;
@@ -58,17 +46,10 @@ Tried<std::optional<Pinned>> pin(Connection& connection, Timeout timeout,
 Tried<bool> unpin(Connection& connection, const Pinned& held, Timeout timeout) {
   const auto record = read_record(connection, timeout);
   JOB_TRY(record);
-  bool kept = false;
-  JOB_TRY(change_record(
-      connection, *record,
-      [&](JobRecord& now) {
-        kept = now.pinned == held.pin;
-        if (kept) now.pin(0);
-        return kept;
-      },
-      timeout));
+  const auto kept = submit(connection, *record, Unpin{held.pin}, timeout);
+  JOB_TRY(kept);
   JOB_TRY(ask(connection, call::Unlock{pin_lock}, timeout));
-  return kept;
+  return kept->applied;
 }
 
 }  // namespace fdsm::job

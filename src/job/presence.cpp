@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "job/placement.h"
+#include "record/placement.h"
 #include "system/clock.h"
 #include "system/files.h"
 
@@ -58,15 +58,7 @@ Timeout lock_patience(const Connection& connection) {
 }
 
 Tried<JobRecord> close_abandoned(Connection& connection, const JobRecord& record, Timeout timeout) {
-  const auto close = [&](JobRecord& now) {
-    if (!now.active() || now.run != record.run) return false;
-    // Locks are tried one after another. Hosts that restart in turn would each be found dead, but a survivor
-    // writes each loss in the record.
-    if (now.launchers != record.launchers || now.attempt != record.attempt) return false;
-    now.close(State::abandoned, 1, "its launchers were gone");
-    return true;
-  };
-  return change_record(connection, record, close, timeout);
+  return change_record(connection, record, Abandon{record.run, record.attempt, record.launchers}, timeout);
 }
 
 Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& record, Timeout patience,

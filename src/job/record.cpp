@@ -1,5 +1,7 @@
 #include "job/record.h"
 
+#include "record/encoding.h"
+
 namespace fdsm::job {
 namespace {
 
@@ -31,23 +33,22 @@ tl::unexpected<Outcome> refuse(std::string_view cause) {
 Tried<JobRecord> read_record(Connection& connection, Timeout timeout) {
   const auto page = ask(connection, call::Read{connection.layout().control_page(record_page)}, timeout);
   JOB_TRY(page);
-  const auto record = page->bytes ? JobRecord::from(*page->bytes) : JobRecord{};
+  const auto record = page->bytes ? decode(*page->bytes) : JobRecord{};
   if (!record) return refuse("the job record was written by another version of fdsm");
   return announce(connection, *record);
 }
 
-Tried<JobRecord> change_record(Connection& connection, JobRecord known,
-                               const std::function<bool(JobRecord&)>& edit, Timeout timeout) {
+Tried<Submitted> submit(Connection& connection, JobRecord known, const Event& event, Timeout timeout) {
   // A round is lost only to another change that went through, so the record as a whole always moves on.
   while (true) {
-    JobRecord next = known;
-    if (!edit(next)) return known;
-    const auto before = ask(connection, next.swap_in(connection.layout()), timeout);
+    const auto next = job::apply(known, event);
+    if (!next) return Submitted{known, false};
+    const auto before = ask(connection, swap_in(*next, connection.layout()), timeout);
     JOB_TRY(before);
     if (before->value == known.revision) {
-      JOB_TRY(announce(connection, next));
-      if (concerns_launchers(known, next)) JOB_TRY(ring_bell(connection, timeout));
-      return next;
+      JOB_TRY(announce(connection, *next));
+      if (concerns_launchers(known, *next)) JOB_TRY(ring_bell(connection, timeout));
+      return Submitted{*next, true};
     }
     const auto newer = read_record(connection, timeout);
     JOB_TRY(newer);
@@ -55,11 +56,15 @@ Tried<JobRecord> change_record(Connection& connection, JobRecord known,
   }
 }
 
+Tried<JobRecord> change_record(Connection& connection, const JobRecord& known, const Event& event,
+                               Timeout timeout) {
+  return submit(connection, known, event, timeout).map([](const Submitted& done) { return done.record; });
+}
+
 Tried<JobRecord> finish_restore(Connection& connection, const JobRecord& record, Timeout timeout) {
   if (!record.rewinding) return record;
   JOB_TRY(ask(connection, call::Restore{record.rewind_due()}, timeout));
-  return change_record(
-      connection, record, [&](JobRecord& now) { return now.rewound(record.restore); }, timeout);
+  return change_record(connection, record, Rewound{record.restore}, timeout);
 }
 
 Tried<std::uint64_t> await_bell(Connection& connection, std::uint64_t heard, Timeout timeout) {

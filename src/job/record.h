@@ -5,7 +5,7 @@
 #include <tl/expected.hpp>
 
 #include "client/connection.h"
-#include "core/job_record.h"
+#include "record/events.h"
 
 namespace fdsm::job {
 
@@ -15,11 +15,13 @@ using Tried = tl::expected<T, Outcome>;
 
 /// Both tell the node the era of what they return.
 [[nodiscard]] Tried<JobRecord> read_record(Connection& connection, Timeout timeout = {});
-/// Applies `edit` to `known`, and again to the newer record if that was out of date. `edit` returns false to
-/// change nothing. Returns the record as it then stands. Wakes the launchers if the change concerns them.
-[[nodiscard]] Tried<JobRecord> change_record(Connection& connection, JobRecord known,
-                                             const std::function<bool(JobRecord&)>& edit,
-                                             Timeout timeout = {});
+/// Applies the event to `known`, and again to the newer record if that was out of date. Wakes the launchers
+/// if the change concerns them.
+[[nodiscard]] Tried<Submitted> submit(Connection& connection, JobRecord known, const Event& event,
+                                      Timeout timeout = {});
+/// The same, for a caller that needs only the record as it then stands.
+[[nodiscard]] Tried<JobRecord> change_record(Connection& connection, const JobRecord& known,
+                                             const Event& event, Timeout timeout = {});
 
 /// Finishes the restore that `record` shows to be under way, if any. Returns the record as it then stands.
 [[nodiscard]] Tried<JobRecord> finish_restore(Connection& connection, const JobRecord& record,

@@ -1,8 +1,8 @@
 #include "launch/admission.h"
 
-#include "job/placement.h"
 #include "job/presence.h"
 #include "launch/story.h"
+#include "record/placement.h"
 #include "system/clock.h"
 
 namespace fdsm::launch {
@@ -103,13 +103,8 @@ Tried<Admission::Verdict> Admission::join_gathering(Connection& connection, JobR
   const auto arrived = has_arrived(connection, record);
   JOB_TRY(arrived);
   if (!*arrived && record.launchers[raw(site_.host())]) return Join{};
-  const auto gather_again = [&, run = record.run](JobRecord& now) {
-    if (now.run != run || !now.active() || now.begun) return false;
-    now.close(job::State::abandoned, 1, "its hosts gathered again");
-    begin_run(now, order_, site_.config);
-    return true;
-  };
-  const auto latest = job::change_record(connection, record, gather_again, call_timeout_);
+  const auto latest =
+      job::change_record(connection, record, run_start(record, order_, site_.config), call_timeout_);
   JOB_TRY(latest);
   record = *latest;
   return AskAgain{};
@@ -127,12 +122,8 @@ Tried<Admission::Verdict> Admission::begin_next_run(Connection& connection, JobR
   if (const Result<> allowed = check_may_follow(record, order_); !allowed) return allowed.error();
   const std::uint32_t last_run = record.run;
   const bool fresh = erases(record, order_);
-  const auto begin = [&](JobRecord& now) {
-    if (now.run != last_run || now.active()) return false;
-    begin_run(now, order_, site_.config);
-    return true;
-  };
-  const auto begun = job::change_record(connection, record, begin, call_timeout_);
+  const auto begun =
+      job::change_record(connection, record, run_start(record, order_, site_.config), call_timeout_);
   JOB_TRY(begun);
   record = *begun;
   const bool ours = record.run == last_run + 1 && is_same_run(record, order_) &&

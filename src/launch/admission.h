@@ -3,8 +3,8 @@
 
 #include <variant>
 
+#include "launch/order.h"
 #include "launch/site.h"
-#include "launch/transitions.h"
 
 namespace fdsm::launch {
 

@@ -3,10 +3,10 @@
 #include <ranges>
 #include <set>
 
-#include "job/placement.h"
 #include "job/presence.h"
 #include "launch/deadlock_check.h"
 #include "launch/story.h"
+#include "record/placement.h"
 
 namespace fdsm::launch {
 namespace {

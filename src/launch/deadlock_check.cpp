@@ -1,7 +1,7 @@
 #include "launch/deadlock_check.h"
 
-#include "job/placement.h"
 #include "launch/story.h"
+#include "record/placement.h"
 #include "transport/observer.h"
 
 namespace fdsm::launch {

@@ -1,9 +1,9 @@
 #include "launch/enlistment.h"
 
-#include "job/placement.h"
 #include "job/presence.h"
+#include "launch/order.h"
 #include "launch/story.h"
-#include "launch/transitions.h"
+#include "record/placement.h"
 
 namespace fdsm::launch {
 
@@ -38,13 +38,10 @@ Tried<> Enlistment::begin_next_run() {
   if (record_.active()) return job::refuse("another job is running on this cluster");
   JOB_TRY(check_order());
   JOB_TRY(hold_lock(record_.run + 1));
-  return change([&](JobRecord& now) {
-    if (now.run + 1 != run_ || now.active()) return false;
-    begin_run(now, order_, site_.config);
-    now.unlaunched = true;
-    now.launchers = 1;
-    return true;
-  });
+  job::BeginRun begin = run_start(record_, order_, site_.config);
+  begin.unlaunched = true;
+  begin.launchers = 1;
+  return submit(begin);
 }
 
 Tried<std::string> Enlistment::lead() {
@@ -65,17 +62,9 @@ Tried<std::string> Enlistment::lead() {
   const auto history = record_.begun ? History{} : look_back(connection_, record_, order_, call_timeout_);
   JOB_TRY(history);
   if (const std::string how = describe_start(record_, order_); !record_.begun && !how.empty()) say("{}", how);
-  JOB_TRY(change([&, begun = record_.begun](JobRecord& now) {
-    if (now.run != run_ || now.state != State::starting || now.begun != begun) return false;
-    // What begin_job() decides on, such as an erasure, is done in the next round.
-    if (begun) {
-      begin_attempt(now, era->ended);
-      now.launchers = everyone();
-    } else {
-      begin_job(now, order_, *history);
-    }
-    return true;
-  }));
+  // What the job's start decides on, such as an erasure, is done in the next round.
+  JOB_TRY(submit(record_.begun ? job::BeginAttempt{run_, record_.attempt, record_.restore, era->ended}
+                               : job_start(record_, order_, *history)));
   return "the job to start";
 }
 
@@ -128,19 +117,15 @@ Tried<> Enlistment::report_done() {
   JOB_TRY(job::answer_roll(connection_, Roll::done, self_, record_.attempt, call_timeout_));
   const auto busy = job::yet_to_answer(connection_, Roll::done, everyone(), record_.attempt, call_timeout_);
   JOB_TRY(busy);
-  return busy->none() ? close(State::finished, 0, "") : Tried<>{};
+  return busy->none() ? close(0, "") : Tried<>{};
 }
 
-Tried<> Enlistment::close(State state, int status, const std::string& why) {
-  return change([&](JobRecord& now) {
-    if (now.run != run_ || !now.active()) return false;
-    now.close(state, status, why);
-    return true;
-  });
+Tried<> Enlistment::close(int status, const std::string& why) {
+  return submit(job::EndRun{run_, status, why});
 }
 
-Tried<> Enlistment::change(const std::function<bool(JobRecord&)>& edit) {
-  return job::change_record(connection_, record_, edit, call_timeout_).map([&](const JobRecord& latest) {
+Tried<> Enlistment::submit(const job::Event& event) {
+  return job::change_record(connection_, record_, event, call_timeout_).map([&](const JobRecord& latest) {
     record_ = latest;
   });
 }

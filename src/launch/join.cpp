@@ -88,7 +88,7 @@ class Member {
     const int status = stop_signal_ != 0 ? 128 + stop_signal_
                                          : status_.value_or(std::max(exit.value_or(Exit{}).status(), 1));
     const std::string& why = done.error().message;
-    const bool told = enlistment_.close(State::failed, status, why) && record.run == run_;
+    const bool told = enlistment_.close(status, why) && record.run == run_;
     // The first failure ends the other ranks, and is the one that counts.
     if (told && record.state == State::failed && record.reason.get() != why) return record.status;
     if (stop_signal_ == 0) say("the job has ended: {}", why);

@@ -4,11 +4,11 @@
 #include <cstring>
 
 #include "core/overloaded.h"
-#include "job/placement.h"
 #include "job/presence.h"
 #include "launch/departure.h"
 #include "launch/program_digest.h"
 #include "launch/story.h"
+#include "record/placement.h"
 
 namespace fdsm::launch {
 namespace {
@@ -136,9 +136,7 @@ void Launcher::leave_on_signal() {
   const bool spare = record_.state == State::running && !has_ranks_on(record_, own_nodes_);
   connection_ = run_ != 0 && hosts_.size() > 1 ? link_.get() : nullptr;
   // Should the job start again meanwhile, it does so elsewhere.
-  if (connection_ != nullptr && !spare)
-    (void)change_if([](const JobRecord&) { return true; },
-                    [&](JobRecord& now) { now.usable &= ~own_nodes_; });
+  if (connection_ != nullptr && !spare) (void)submit(job::WithdrawNodes{run_, own_nodes_});
   depart(time_to_stop, spare ? time_to_stop : call_timeout_);
   const Ending ending{128 + situation_.stop_signal,
                       fmt::format("it was stopped by SIG{}", ::sigabbrev_np(situation_.stop_signal))};
@@ -147,9 +145,8 @@ void Launcher::leave_on_signal() {
   if (connection_ == nullptr) return;
   // If this fails, our lock tells the other hosts the same.
   const std::string why = fmt::format("host {} was told to stop", site_.config.hosts[raw(self_)].address);
-  (void)change_if(
-      [](const JobRecord&) { return true; },
-      [&](JobRecord& record) { remove_host(record, order_, self_, own_nodes_, ending.status, why); });
+  (void)submit(
+      job::RemoveHost{run_, self_, own_nodes_, {ending.status, why, order_.most_stalls}, /*by_itself=*/true});
 }
 
 std::string Launcher::wait_for_own_nodes() const {
@@ -223,11 +220,7 @@ Tried<> Launcher::advance() {
   }
   if (own_ending_) {
     const Ending& ending = *own_ending_;
-    JOB_TRY(change_if([](const JobRecord&) { return true; },
-                      [&](JobRecord& now) {
-                        now.close(ending.status == 0 ? State::finished : State::failed, ending.status,
-                                  ending.reason);
-                      }));
+    JOB_TRY(submit(job::EndRun{run_, ending.status, ending.reason}));
     result_ = ending.status != 0 ? ending : Ending{record_.status, record_.reason.get()};
     return {};
   }
@@ -236,8 +229,7 @@ Tried<> Launcher::advance() {
   ring_->follow(record_, situation_);
   switch (record_.state) {
     case State::abandoned:
-      return change_state(
-          [&](JobRecord& now) { lose_attempt(now, order_, 1, "the launchers were out of touch"); });
+      return lose_attempt(1, "the launchers were out of touch");
     case State::starting:
       JOB_TRY(offer_own_nodes());
       return record_.state == State::starting ? start_attempt() : Tried<>{};
@@ -312,12 +304,7 @@ Tried<> Launcher::offer_own_nodes() {
   job::NodeSet usable = situation_.up | situation_.starting;
   for (const NodeId node : site_.nodes)
     usable[raw(node)] = usable[raw(node)] && takes_ranks(site_.config.hosts[raw(node)]);
-  return change_if(
-      [&](const JobRecord& now) {
-        return now.launchers[raw(self_)] ? (now.usable & own_nodes_) != usable || could_spread(now, usable)
-                                         : ring_->holds_own_lock();
-      },
-      [&](JobRecord& now) { offer_nodes(now, self_, own_nodes_, usable); });
+  return submit(job::OfferNodes{run_, self_, own_nodes_, usable, ring_->holds_own_lock()});
 }
 
 Tried<> Launcher::start_attempt() {
@@ -346,8 +333,7 @@ Tried<> Launcher::start_attempt() {
     JOB_TRY(history);
     if (order_.missing_work.empty()) order_.missing_work = whereabouts_.doubt_when_gathered(site_);
     if (check_may_follow(record_, order_)) narrator_.tell_start(describe_start(record_, order_));
-    JOB_TRY(change_if([](const JobRecord& now) { return now.state == State::starting && !now.begun; },
-                      [&](JobRecord& now) { begin_job(now, order_, *history); }));
+    JOB_TRY(submit(job_start(record_, order_, *history)));
     if (record_.erasing() || record_.rewinding || !record_.begun || record_.state != State::starting)
       return {};
   }
@@ -358,20 +344,13 @@ Tried<> Launcher::start_attempt() {
   if (!era) return tl::unexpected{Outcome::unavailable};
   // A node may have died while we waited.
   if (supervisor_.situation().up != situation_.up) return {};
-  return change_if(
-      [&](const JobRecord& now) {
-        return now.state == State::starting && now.attempt == record_.attempt &&
-               now.restore == record_.restore;
-      },
-      [&](JobRecord& now) { begin_attempt(now, era->ended, suspects); });
+  return submit(job::BeginAttempt{run_, record_.attempt, record_.restore, era->ended, suspects});
 }
 
 // The record learns of the input before rank zero can read any of it.
 Tried<> Launcher::note_input() {
   input_noted_in_ = record_.attempt;
-  const InputMark mark = inputs_.mark_of_standard();
-  return change_if([&](const JobRecord& now) { return now.input == 0 && now.runs(input_noted_in_); },
-                   [&](JobRecord& now) { now.input = raw(mark); });
+  return submit(job::NoteInput{record_.attempt, raw(inputs_.mark_of_standard())});
 }
 
 Tried<> Launcher::take_up_attempt() {
@@ -415,7 +394,7 @@ Tried<> Launcher::attend_attempt() {
     const bool bystander = casualty->cause == Casualty::Cause::bystander &&
                            (record_.launchers.count() > 1 || situation_.paused.any());
     const std::string why = bystander ? ended_by_nodes : casualty->story;
-    return change_state([&](JobRecord& now) { lose_attempt(now, order_, casualty->status, why); });
+    return lose_attempt(casualty->status, why);
   }
   if (attempt_->saving(situation_)) {
     waiting_for_ = "the ranks' last stores to be saved";
@@ -425,19 +404,11 @@ Tried<> Launcher::attend_attempt() {
   if (!attempt_->done_here(situation_)) return {};
   const Tried<bool> finished = attempt_->report_done(*connection_, record_.launchers);
   JOB_TRY(finished);
-  return *finished ? change_state([](JobRecord& now) { now.close(State::finished, 0, ""); }) : Tried<>{};
+  return *finished ? submit(job::EndRun{run_, 0, "", stage()}) : Tried<>{};
 }
 
-Tried<> Launcher::change_if(const std::function<bool(const JobRecord&)>& holds, const Edit& edit) {
-  const auto changed = job::change_record(
-      *connection_, record_,
-      [&](JobRecord& now) {
-        const bool open = now.active() || now.state == State::abandoned;
-        if (now.run != run_ || !open || !holds(now)) return false;
-        edit(now);
-        return true;
-      },
-      call_timeout_);
+Tried<> Launcher::submit(const job::Event& event) {
+  const auto changed = job::change_record(*connection_, record_, event, call_timeout_);
   owes_ring_ = owes_ring_ || !changed;
   JOB_TRY(changed);
   if (changed->revision != record_.revision) pause_ = {};
@@ -446,10 +417,8 @@ Tried<> Launcher::change_if(const std::function<bool(const JobRecord&)>& holds, 
   return {};
 }
 
-Tried<> Launcher::change_state(const Edit& edit) {
-  return change_if(
-      [this](const JobRecord& now) { return now.state == record_.state && now.attempt == record_.attempt; },
-      edit);
+Tried<> Launcher::lose_attempt(int status, std::string why) {
+  return submit(job::LoseAttempt{run_, stage(), {status, std::move(why), order_.most_stalls}});
 }
 
 /// The first host in the record does what only one need do. If it is lost, the next is the first.

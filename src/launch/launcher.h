@@ -45,8 +45,6 @@ class Launcher {
   }
 
  private:
-  using Edit = std::function<void(job::JobRecord&)>;
-
   void rest(std::uint64_t seen);
   void look_at_ranks();
   [[nodiscard]] bool nodes_have_ended_attempt();
@@ -69,10 +67,9 @@ class Launcher {
   job::Tried<> note_input();
   job::Tried<> attend_attempt();
 
-  /// Edits the record while our run is active and `holds` is true of it.
-  job::Tried<> change_if(const std::function<bool(const job::JobRecord&)>& holds, const Edit& edit);
-  /// Edits the record unless its state or attempt has moved on since we read it.
-  job::Tried<> change_state(const Edit& edit);
+  job::Tried<> submit(const job::Event& event);
+  [[nodiscard]] job::Stage stage() const { return {record_.state, record_.attempt}; }
+  job::Tried<> lose_attempt(int status, std::string why);
   [[nodiscard]] bool leads() const;
 
   Supervisor& supervisor_;

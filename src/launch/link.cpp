@@ -1,6 +1,6 @@
 #include "launch/link.h"
 
-#include "job/placement.h"
+#include "record/placement.h"
 
 namespace fdsm::launch {
 

@@ -1,7 +1,7 @@
 #include "launch/narrator.h"
 
-#include "job/placement.h"
 #include "launch/story.h"
+#include "record/placement.h"
 #include "system/clock.h"
 
 namespace fdsm::launch {

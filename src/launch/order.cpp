@@ -2,11 +2,14 @@
 
 #include <xxhash.h>
 
+#include "launch/site.h"
 #include "launch/story.h"
+#include "record/placement.h"
 
 namespace fdsm::launch {
 namespace {
 
+using job::Contents;
 using job::JobRecord;
 
 template <class Job>
@@ -23,11 +26,13 @@ bool same_surroundings(const JobRecord& record, const Order& order) {
   return record.surroundings == order.surroundings;
 }
 
-/// The order asks for the very job that the block holds, and that has work left.
-bool continues(const JobRecord& record, const Order& order) {
-  const job::LastJob& last = record.last_job;
-  return same_command(last, order) && same_program(last, order) && same_surroundings(record, order) &&
-         !last.finished && !last.needs_resume;
+job::HostRuns host_runs_in(const ClusterConfig& config) {
+  std::vector<std::size_t> slots;
+  for (std::size_t node = 0; node < config.hosts.size(); ++node) {
+    if (node == 0 || config.hosts[node].address != config.hosts[node - 1].address) slots.push_back(0);
+    ++slots.back();
+  }
+  return job::host_runs_of(slots);
 }
 
 constexpr std::uint32_t erased_twice = 1U << 31;
@@ -53,20 +58,22 @@ bool follows_erasure(const JobRecord& record, const Order& order) {
   return record.fresh && in_same_batch_job(record, order) && !first_since_requeue(record, order);
 }
 
-void note_erasures(JobRecord& record, const Order& order, bool repeats) {
-  job::Erasures& erasures = record.erasures;
+void note_erasures(job::BeginJob& event, const JobRecord& record, const Order& order, bool repeats) {
+  job::Erasures& erasures = event.erasures = record.erasures;
+  event.erased_for = record.erased_for;
   if (record.fresh) {
     const bool another = follows_erasure(record, order);
     erasures = {.batch_job = order.batch_job.id, .count = another ? erasures.count + 1 : 1};
     const bool twice = another && (repeats || (record.erased_for & ~erased_twice) == erasure_mark(order));
-    record.erased_for = erasure_mark(order) | (twice ? erased_twice : 0);
+    event.erased_for = erasure_mark(order) | (twice ? erased_twice : 0);
   }
   // A batch job that was not told to continue does so only with what it has itself begun.
   if (!record.fresh && !asks_to_continue(record, order) && !in_same_batch_job(record, order)) {
     erasures = {.batch_job = order.batch_job.id};
-    record.erased_for = 0;
+    event.erased_for = 0;
   }
-  if (in_same_batch_job(record, order)) erasures.requeues = order.batch_job.requeues;
+  if (order.batch_job.id != 0 && erasures.batch_job == order.batch_job.id)
+    erasures.requeues = order.batch_job.requeues;
 }
 
 // The page lists the marks of the batch job's erasures in order, but for the last, which the record has.
@@ -90,6 +97,11 @@ std::string describe_source(const JobRecord& record, const Order& order) {
   if (record.fresh) return "";
   if (record.erasing())
     return "an earlier --fresh had begun to erase the block, so the job starts on an empty one";
+  const bool as_left = !record.starts_from_checkpoint() && (record.left_unrestorable() || record.half_done());
+  if (record.has_checkpoint && (order.accept_loss || as_left)) {
+    return fmt::format("resuming on the block as the last job left it; its checkpoint is of step {}",
+                       record.step);
+  }
   if (record.has_checkpoint) {
     return fmt::format("resuming from the checkpoint of step {}{}", record.step,
                        order.fresh ? "; --fresh erased the block before this batch job was requeued" : "");
@@ -142,7 +154,7 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
     return fail(std::string{why});
   if (last.ranks == 0 && !record.has_checkpoint && !order.missing_work.empty())
     return fail(order.missing_work);
-  if (record.block.now == Block::held && record.overwritten && !order.accept_loss &&
+  if (record.contents == Contents::overwritten && !order.accept_loss &&
       !(same_command(last, order) && same_program(last, order))) {
     return fail(
         fmt::format("`{}` has written to the block of an unfinished job without calling fdsm_restore, and a "
@@ -178,23 +190,19 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
   if (order.fresh && is_series(record))
     return fail(fmt::format("this cluster holds one of several runs of {}, and this may be another. {}", job,
                             choice));
-  if (record.beyond_recall)
+  if (record.contents == Contents::beyond_recall)
     return fail(
         fmt::format("the block was changed by {}, which has no checkpoint to go back to. {}", job, choice));
-  if (record.wrote_unrestored && !record.restores) {
+  if (record.left_unrestorable()) {
     return fail(fmt::format(
         "the block was changed by {}, which never called fdsm_restore, so nothing would undo that. {}", job,
         choice));
   }
-  if (record.overwritten && record.block.now != Block::held) {
+  if (record.contents == Contents::given_up) {
     return fail(
         fmt::format("other programs may have written to the block since {} was given up, and its restore "
                     "would undo that. {}",
                     job, choice));
-  }
-  if (last.needs_resume) {
-    return fail(fmt::format("{} needed --resume, and ended before it had restored or made a checkpoint. {}",
-                            job, choice));
   }
   if (record.has_checkpoint && !asks_to_continue(record, order)) {
     return fail(
@@ -210,15 +218,6 @@ std::string describe_start(const JobRecord& record, const Order& order) {
   return order.accept_loss && record.unsettled() ? fmt::format("{}; {}", source, job::loss_accepted) : source;
 }
 
-void plan_rewind(JobRecord& record) {
-  const bool meets_lost_pages = (record.restores || record.follows_restorer) &&
-                                (record.uses_block_early || record.unlaunched) && record.unsettled();
-  const bool meets_moved_cells = record.restores && record.moved_cells && record.block.now == Block::held;
-  if (!record.has_checkpoint || !(meets_lost_pages || meets_moved_cells)) return;
-  record.rewinding = true;
-  ++record.restore;
-}
-
 job::Tried<History> look_back(Connection& connection, const JobRecord& record, const Order& order,
                               Timeout timeout) {
   return repeats_erasure(connection, record, order, timeout).map([](bool repeats) {
@@ -226,50 +225,46 @@ job::Tried<History> look_back(Connection& connection, const JobRecord& record, c
   });
 }
 
-void begin_job(JobRecord& record, const Order& order, const History& history) {
+job::BeginRun run_start(const JobRecord& record, const Order& order, const ClusterConfig& config) {
+  job::NodeSet usable;
+  for (std::size_t node = 0; node < config.hosts.size(); ++node)
+    usable[node] = takes_ranks(config.hosts[node]);
+  return {.last_run = record.run,
+          .gathers_again = record.active(),
+          .cluster = config.id,
+          .command_digest = digest_of(order.command),
+          .program_digest = order.program_digest,
+          .terms = terms_of(order),
+          .ranks = order.ranks,
+          .homes = static_cast<std::uint32_t>(config.hosts.size()),
+          .host_runs = host_runs_in(config),
+          .launchers = job::set_of(working_hosts(config)),
+          .usable = usable,
+          .fresh = erases(record, order),
+          .strict = order.strict};
+}
+
+bool has_same_hosts(const JobRecord& record, const ClusterConfig& config) {
+  return record.homes == config.hosts.size() && record.host_runs == host_runs_in(config);
+}
+
+job::Event job_start(const JobRecord& record, const Order& order, const History& history) {
   // The block may have been loaded or written while the hosts gathered.
   if (const Result<> allowed = check_may_follow(record, order); !allowed)
-    return record.close(job::State::failed, 1, allowed.error().message);
+    return job::EndRun{record.run, 1, allowed.error().message, job::Stage{record.state, record.attempt}};
+  using Start = job::BeginJob::Start;
   const job::LastJob& last = record.last_job;
-  // A run that ends before it has done anything must not lift a refusal.
-  const bool needs_resume = !record.fresh && last.ranks != 0 && !continues(record, order);
-  if (record.fresh || !record.left_unrestorable()) record.beyond_recall = record.wrote_unrestored = false;
-  const bool alike = last.command_digest == digest_of(order.command) ||
-                     (last.ranks == order.ranks && same_program(last, order));
-  record.follows_restorer = (record.restores || record.follows_restorer) && !record.fresh && alike;
-  if (record.fresh || !same_command(last, order) || !same_program(last, order) ||
-      !same_surroundings(record, order))
-    record.restores = record.uses_block_early = false;
-  if (record.fresh && !order.blank) {
-    record.set_block(Block::erasing);
-    record.has_checkpoint = record.rewinding = record.mid_step = false;
-    record.step = 0;
-    ++record.restore;
-  }
-  if (record.pinned.checkpoint != 0 && record.erasing()) record.pin(0);
-  if (order.accept_loss) {
-    record.accept_loss();
-    record.mid_step = false;
-  }
-  record.kept_unrestored = record.kept_unrestored && same_command(record.last_job, order) &&
-                           !record.last_job.finished && !record.fresh;
-  const bool still_held = record.block.now == Block::held;
-  if (record.block.now == Block::resumable)
-    record.set_block(record.restores && !order.accept_loss ? Block::held : Block::settled);
-  // Until it restores, others' writes go unnoticed, so its leave to undo them must not pass to the next run.
-  const bool took_over = record.has_checkpoint && (order.resume || last.took_over);
-  record.overwritten = still_held ? record.overwritten : took_over && record.block.now == Block::settled;
-  plan_rewind(record);
-  note_erasures(record, order, history.repeats_erasure);
-  record.input = 0;
-  record.surroundings = order.surroundings;
-  record.last_job = {.command_digest = record.command_digest,
-                     .program_digest = record.program_digest,
-                     .ranks = record.ranks,
-                     .took_over = took_over,
-                     .needs_resume = needs_resume};
-  record.command.set(fmt::format("{}", fmt::join(order.command, " ")));
-  record.begun = true;
+  job::BeginJob event{
+      .revision = record.revision,
+      .start = record.fresh        ? (order.blank ? Start::blank : Start::erase)
+               : order.accept_loss ? Start::accept_loss
+               : order.resume      ? Start::resume
+                                   : Start::in_turn,
+      .same_job = same_command(last, order) && same_program(last, order) && same_surroundings(record, order),
+      .command = fmt::format("{}", fmt::join(order.command, " ")),
+      .surroundings = order.surroundings};
+  note_erasures(event, record, order, history.repeats_erasure);
+  return event;
 }
 
 }  // namespace fdsm::launch

@@ -1,6 +1,7 @@
 // What the user asked for, and what that lets a job do with the block that it finds.
 #pragma once
 
+#include "config/config.h"
 #include "job/record.h"
 #include "system/result.h"
 
@@ -53,20 +54,23 @@ struct Order {
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);
 /// Refuses to let a job build on the block's last one by accident.
 [[nodiscard]] Result<> check_may_follow(const job::JobRecord& record, const Order& order);
-/// What the user is told before begin_job(). Empty if the job takes over no earlier work.
+/// What the user is told before job_start(). Empty if the job takes over no earlier work.
 [[nodiscard]] std::string describe_start(const job::JobRecord& record, const Order& order);
-/// A program may use the block before it restores, and must not find pages that are lost. If it has done so,
-/// or no second attempt could follow, the launcher puts the block back first.
-void plan_rewind(job::JobRecord& record);
-/// What begin_job() needs beside the record.
+/// What job_start() needs beside the record.
 struct History {
   bool repeats_erasure = false;  ///< The batch job may have erased the block for the same command before.
 };
 /// For a run whose job is about to begin.
 [[nodiscard]] job::Tried<History> look_back(Connection& connection, const job::JobRecord& record,
                                             const Order& order, Timeout timeout);
-/// The block passes to the run's job, and an erasure can no longer be called off. For when the hosts have
-/// gathered and the cluster serves.
-void begin_job(job::JobRecord& record, const Order& order, const History& history = {});
+
+/// The event that begins this order's run after the record's.
+[[nodiscard]] job::BeginRun run_start(const job::JobRecord& record, const Order& order,
+                                      const ClusterConfig& config);
+/// Whether the run began with as many nodes on each host as that list has.
+[[nodiscard]] bool has_same_hosts(const job::JobRecord& record, const ClusterConfig& config);
+/// The event that begins its job, or else ends the run with a refusal.
+[[nodiscard]] job::Event job_start(const job::JobRecord& record, const Order& order,
+                                   const History& history = {});
 
 }  // namespace fdsm::launch

@@ -1,9 +1,9 @@
 #include "launch/preparation.h"
 
 #include "arrays/connected.h"
-#include "job/placement.h"
 #include "job/presence.h"
 #include "launch/spreading.h"
+#include "record/placement.h"
 #include "transport/observer.h"
 
 namespace fdsm::launch {

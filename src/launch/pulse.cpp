@@ -1,8 +1,8 @@
 #include "launch/pulse.h"
 
-#include "job/placement.h"
 #include "job/presence.h"
 #include "launch/deadlock_check.h"
+#include "record/placement.h"
 #include "system/clock.h"
 
 namespace fdsm::launch {

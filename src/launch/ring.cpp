@@ -1,8 +1,8 @@
 #include "launch/ring.h"
 
-#include "job/placement.h"
 #include "job/presence.h"
 #include "launch/story.h"
+#include "record/placement.h"
 
 namespace fdsm::launch {
 
@@ -86,14 +86,11 @@ Tried<> Ring::declare_gone(Connection& connection, NodeId other, std::string_vie
 
   const auto record = job::read_record(connection);
   JOB_TRY(record);
-  bool declared = false;
-  const auto changed = job::change_record(connection, *record, [&](job::JobRecord& now) {
-    declared = now.run == run_ && now.active() && now.launchers[raw(other)];
-    if (declared) remove_host(now, order_, other, nodes, 1, why);
-    return declared;
-  });
+  const job::Event removal = job::RemoveHost{run_, other, nodes, {1, why, order_.most_stalls}};
+  if (!job::apply(*record, removal)) return {};
+  const auto changed = job::submit(connection, *record, removal);
   // Also after a failure: the launcher interrupts this errand as soon as it sees the change.
-  if (declared) say("{}", why);
+  if (!changed || changed->applied) say("{}", why);
   JOB_TRY(changed);
   return {};
 }

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "launch/link.h"
-#include "launch/transitions.h"
+#include "launch/order.h"
 
 namespace fdsm::launch {
 

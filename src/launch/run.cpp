@@ -1,6 +1,5 @@
 #include "launch/run.h"
 
-#include "job/placement.h"
 #include "job/presence.h"
 #include "launch/address_space.h"
 #include "launch/program_digest.h"
@@ -9,6 +8,7 @@
 #include "launch/story.h"
 #include "launch/tally.h"
 #include "launch/time_split.h"
+#include "record/placement.h"
 #include "system/environment.h"
 #include "system/files.h"
 

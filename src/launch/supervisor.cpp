@@ -5,9 +5,9 @@
 
 #include <csignal>
 
-#include "job/placement.h"
 #include "launch/binding.h"
 #include "launch/story.h"
+#include "record/placement.h"
 
 namespace fdsm::launch {
 

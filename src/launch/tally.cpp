@@ -1,9 +1,9 @@
 #include "launch/tally.h"
 
-#include "job/placement.h"
 #include "launch/address_space.h"
 #include "launch/process.h"
 #include "launch/story.h"
+#include "record/placement.h"
 #include "system/parallel.h"
 
 namespace fdsm::launch {

@@ -1,10 +1,10 @@
 #include "launch/time_split.h"
 
 #include "arrays/connected.h"
-#include "job/placement.h"
 #include "launch/deadlock_check.h"
 #include "launch/hot_pages.h"
 #include "launch/story.h"
+#include "record/placement.h"
 
 namespace fdsm::launch {
 namespace {

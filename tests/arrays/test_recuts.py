@@ -504,12 +504,7 @@ class Restarts(RecutTest):
             block.tile("a", shape, halo=1)
         """
         self.assertEqual(self.attempt(2, textwrap.dedent(code) + "os._exit(3)")[0], 3)
-        status, output = self.attempt(2, code)
-        self.assertTrue(status == 0 or "fdsm dump --restore" in output, output)
-        with known_issue("changed-job-meets-tiles"):
-            self.assertEqual(status, 0)
-        run(FDSM, "dump", "--dir", self.dir, "--restore", self.folder / "image")
-        self.assertEqual(self.attempt(2, code)[0], 0)
+        self.job(2, code)
 
     def test_an_array_that_was_made_as_tiles_and_then_loaded_is_plain_again(self):
         self.job(2, FILL)
@@ -578,11 +573,6 @@ class Restarts(RecutTest):
             assert (tile.inner == whole[tile.where]).all()
         """
         self.assertEqual(self.attempt(2, code)[0], 3)
-        status, output = self.attempt(4, code)
-        self.assertTrue(status == 0 or "is being cut" in output, output)
-        with known_issue("cut-short-then-other-ranks"):
-            self.assertEqual(status, 0)
-        run(FDSM, "dump", "--dir", self.dir, "--restore", self.folder / "image")
         self.job(4, code)
 
     def test_a_finished_job_that_runs_again_gets_no_tiles_for_a_plain_array(self):

@@ -5,10 +5,19 @@
 
 #include "../support/known_issue.h"
 #include "job/record.h"
+#include "record/encoding.h"
 #include "support/cluster.h"
 
 namespace fdsm::test {
 namespace {
+
+/// Stores a record that no short series of events leads to.
+bool stage(Connection& connection, const std::function<void(job::JobRecord&)>& edit) {
+  job::JobRecord record = job::read_record(connection).value();
+  edit(record);
+  ++record.revision;
+  return job::ask(connection, job::swap_in(record, connection.layout())) && job::read_record(connection);
+}
 
 constexpr std::uint64_t far = 9 << 20;
 
@@ -60,10 +69,7 @@ TEST(Alone, ARestoreUndoesLaterWritesOnEveryNodeAgainAndAgain) {
 Attached near_the_last_checkpoint(const LocalCluster& cluster) {
   const auto connection = Connection::attach(cluster.socket(0).c_str());
   EXPECT_TRUE(
-      job::change_record(*connection, job::read_record(*connection).value(), [](job::JobRecord& record) {
-        record.checkpoint = job::most_checkpoints - 1;
-        return true;
-      }));
+      stage(*connection, [](job::JobRecord& record) { record.checkpoint = job::most_checkpoints - 1; }));
   return cluster.attach(0);
 }
 
@@ -91,12 +97,11 @@ TEST(Alone, ABlockWhoseErasureWasCutShortIsRefusedUntilAJobHasFinishedThat) {
   const Attached dsm = cluster.attach(0);
   put(dsm, far, 1);
   const auto connection = Connection::attach(cluster.socket(0).c_str());
-  ASSERT_TRUE(
-      job::change_record(*connection, job::read_record(*connection).value(), [](job::JobRecord& record) {
-        record.set_block(Block::erasing);
-        ++record.restore;
-        return true;
-      }));
+  ASSERT_TRUE(stage(*connection, [](job::JobRecord& record) {
+    record.block = record.block.followed_by(Block::erasing);
+    record.has_checkpoint = false;
+    ++record.restore;
+  }));
   const std::string folder = cluster.folder();
   const Printed dump = run_fdsm({"dump", "--dir", folder, folder + "/image"});
   EXPECT_NE(dump.status, 0);
@@ -113,9 +118,6 @@ TEST(Alone, ADumpThatFinishesARestoreIsRefusedIfALoadHasBegunMeanwhile) {
   const LocalCluster cluster;
   const Attached dsm = cluster.attach(0);
   const auto connection = Connection::attach(cluster.socket(0).c_str());
-  const auto change = [&](const std::function<bool(job::JobRecord&)>& edit) {
-    ASSERT_TRUE(job::change_record(*connection, job::read_record(*connection).value(), edit));
-  };
   const std::string folder = cluster.folder();
   ASSERT_EQ(fdsm_checkpoint(dsm.get(), 1), FDSM_OK);
   const auto restores_of_first_shard = [&] {
@@ -124,21 +126,27 @@ TEST(Alone, ADumpThatFinishesARestoreIsRefusedIfALoadHasBegunMeanwhile) {
   bool overtaken = false;
   for (int round = 0; round < 50 && !overtaken; ++round) {
     const std::uint32_t before = restores_of_first_shard();
-    change([](job::JobRecord& record) {
-      record.set_block(Block::restoring);
+    ASSERT_TRUE(stage(*connection, [](job::JobRecord& record) {
+      record.block = record.block.followed_by(Block::restoring);
       ++record.restore;
-      return record.rewinding = true;
-    });
+      record.rewinding = true;
+    }));
     auto dump = std::async(std::launch::async,
                            [&] { return run_fdsm({"dump", "--dir", folder, folder + "/image"}); });
     while (restores_of_first_shard() == before &&
            dump.wait_for(std::chrono::milliseconds{1}) != std::future_status::ready) {
     }
-    change([&](job::JobRecord& record) {
-      overtaken = record.rewound(record.restore);
-      if (overtaken) record.begin_load(0);
-      return overtaken;
+    // Both in one change of the record, unless the dump has concluded the restore.
+    const job::JobRecord found = job::read_record(*connection).value();
+    auto loading = job::apply(found, job::Rewound{found.restore}).and_then([](const job::JobRecord& open) {
+      return job::apply(open, job::BeginLoad{job::Seen::in(open)});
     });
+    if (loading) {
+      loading->revision = found.revision + 1;
+      overtaken =
+          job::ask(*connection, job::swap_in(*loading, connection->layout())).value().value == found.revision;
+      ASSERT_TRUE(job::read_record(*connection));
+    }
     const Printed printed = dump.get();
     EXPECT_EQ(printed.output.find("being loaded") != std::string::npos, overtaken) << printed.output;
     EXPECT_EQ(printed.status != 0, overtaken);

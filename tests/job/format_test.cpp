@@ -1,10 +1,9 @@
 // Job records as earlier versions stored them.
 #include <gtest/gtest.h>
 
-#include <bit>
 #include <cstring>
 
-#include "job/record.h"
+#include "record/encoding.h"
 
 namespace fdsm::job {
 namespace {
@@ -34,7 +33,7 @@ class FirstFormat : public testing::Test {
 };
 
 TEST_F(FirstFormat, KeepsEveryFieldAndNamesItsJobAsTheLast) {
-  const JobRecord record = JobRecord::from(page).value();
+  const JobRecord record = decode(page).value();
   EXPECT_EQ((std::array{record.revision, record.cluster, record.command_digest, record.step}),
             (std::array<std::uint64_t, 4>{12, 0xc1, 0xd1, 40}));
   EXPECT_EQ((std::array{record.run, record.attempt, record.checkpoint, record.restore, record.exclusive,
@@ -54,52 +53,109 @@ TEST_F(FirstFormat, KeepsEveryFieldAndNamesItsJobAsTheLast) {
 
 TEST_F(FirstFormat, AJobThatWasStoppedHasNotFinished) {
   put(77, State::failed);
-  EXPECT_FALSE(JobRecord::from(page).value().last_job.finished);
+  EXPECT_FALSE(decode(page).value().last_job.finished);
 }
 
 TEST_F(FirstFormat, AJobThatWasStoppedStillHoldsTheBlock) {
-  EXPECT_EQ(JobRecord::from(page).value().block.now, Block::settled);
+  EXPECT_EQ(decode(page).value().block.now, Block::settled);
   put(77, State::failed);
-  const JobRecord record = JobRecord::from(page).value();
+  const JobRecord record = decode(page).value();
   EXPECT_EQ(record.block.now, Block::held);
-  EXPECT_TRUE(record.mid_step && record.can_restart());
+  EXPECT_TRUE(record.half_done() && record.can_restart());
 }
 
 TEST_F(FirstFormat, AJobThatWasStoppedAndNeverRestoredMayHaveChangedTheBlock) {
   put(80, false);
-  EXPECT_FALSE(JobRecord::from(page).value().left_unrestorable());
+  EXPECT_FALSE(decode(page).value().left_unrestorable());
   put(77, State::failed);
-  EXPECT_TRUE(JobRecord::from(page).value().left_unrestorable());
+  EXPECT_TRUE(decode(page).value().left_unrestorable());
 }
 
 TEST_F(FirstFormat, AnErasureThatWasCutShortIsStillDue) {
   put(81, std::array{false, true});
-  const JobRecord record = JobRecord::from(page).value();
+  const JobRecord record = decode(page).value();
   EXPECT_TRUE(record.erasing());
   EXPECT_EQ(record.rewind_due(), Rewind{.number = 4});
 }
 
-TEST(SecondFormat, OnlyAJobWhoseLastAttemptLentAndWasSettledHasBeenGivenUp) {
-  const auto read = [](std::uint32_t lender, std::uint32_t settled) {
-    JobRecord stored{.revision = 1, .format = JobRecord::second_format, .attempt = 2};
-    stored.restores = stored.has_checkpoint = true;
-    stored.last_job.ranks = 1;
-    stored.lender = lender;
-    stored.settled = settled;
-    return JobRecord::from(std::bit_cast<std::array<std::byte, page_size>>(stored)).value();
+/// A job that restores has failed in its second attempt.
+class LaterFormats : public FirstFormat {
+ protected:
+  LaterFormats() {
+    put(44, std::uint32_t{2});
+    put(77, State::failed);
+    put(3952, std::uint32_t{7});
+  }
+};
+
+TEST_F(LaterFormats, InTheSecondOnlyAJobWhoseLastAttemptLentAndWasSettledHasBeenGivenUp) {
+  put_text(8, "fdsmjob2");
+  const auto read = [this](std::uint32_t lender, std::uint32_t settled) {
+    put(4040, std::array{lender, settled});
+    return decode(page).value();
   };
-  EXPECT_TRUE(read(2, 2).overwritten);
+  EXPECT_EQ(read(2, 2).contents, Contents::given_up);
   EXPECT_EQ(read(2, 2).block.now, Block::settled);
   // The restore of an attempt that did not lend settled it too.
   for (const JobRecord& held : {read(2, 1), read(1, 2), read(0, 2)}) {
-    EXPECT_FALSE(held.overwritten);
+    EXPECT_EQ(held.contents, Contents::mid_step);
     EXPECT_EQ(held.block.now, Block::held);
   }
 }
 
+TEST_F(LaterFormats, InTheThirdAJobThatCouldBeResumedUnaskedLeavesTheBlockOpenInALaterState) {
+  put_text(8, "fdsmjob3");
+  put(4060, std::uint32_t{9});
+  put(4064, std::uint8_t{2});
+  const JobRecord record = decode(page).value();
+  EXPECT_EQ(record.contents, Contents::given_up);
+  EXPECT_EQ(record.block, (BlockState{10, Block::settled}));
+}
+
+TEST_F(LaterFormats, InTheThirdALoadThatWasCutShortKeepsItsNotes) {
+  put_text(8, "fdsmjob3");
+  put(4064, std::uint8_t{5});
+  put(4068, true);
+  put(4072, std::uint32_t{77});
+  put(4076, std::uint16_t{3});
+  put(4078, std::uint8_t{3});
+  const JobRecord record = decode(page).value();
+  EXPECT_TRUE(record.loading() && record.half_done());
+  EXPECT_EQ(record.load.target, 77U);
+  EXPECT_EQ(record.load.names_before, 3);
+  EXPECT_EQ(record.load.names, Load::Names::set_aside);
+}
+
+TEST_F(FirstFormat, StoredAgainItLosesNothing) {
+  const auto stored = encode(decode(page).value());
+  EXPECT_EQ(std::memcmp(stored.data(), "\x0c\0\0\0\0\0\0\0fdsmjob4\2\0\0\0\3\0\0\0", 24), 0);
+  const JobRecord record = decode(stored).value();
+  EXPECT_EQ(encode(record), stored);
+  EXPECT_EQ(record.step, 40U);
+  EXPECT_TRUE(record.launchers == 1 && record.usable == 2 && record.placed == 4);
+  EXPECT_EQ(record.command.get(), "./model 40");
+}
+
+TEST(CurrentFormat, TheLargestClusterCostsOnlyTheEndOfTheCommand) {
+  JobRecord full{.revision = 1};
+  full.launchers = full.usable = full.placed = ~NodeSet{};
+  full.reason.set(std::string(300, 'r'));
+  full.command.set(std::string(600, 'c'));
+  const JobRecord record = decode(encode(full)).value();
+  EXPECT_TRUE(record.launchers.all() && record.usable.all() && record.placed.all());
+  EXPECT_EQ(record.reason.get(), full.reason.get());
+  EXPECT_EQ(record.command.get(), std::string(251, 'c'));
+}
+
+TEST(CurrentFormat, ALengthThatLeadsOutOfThePageIsRefused) {
+  auto page = encode({.revision = 1});
+  page[513] = std::byte{0xff};
+  EXPECT_FALSE(decode(page));
+}
+
 TEST_F(FirstFormat, ALaterOneIsRefused) {
   put_text(8, "fdsmjob9");
-  EXPECT_FALSE(JobRecord::from(page));
+  EXPECT_FALSE(decode(page));
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // Which state a job goes on from.
 #include <gtest/gtest.h>
 
-#include "launch/transitions.h"
+#include "launch/order.h"
 
 namespace fdsm::launch {
 namespace {
@@ -10,18 +10,21 @@ using job::State;
 
 class Orders : public testing::Test {
  protected:
-  void gather(const Order& order) { begin_run(record, order, {.hosts = {{.address = "a"}}}); }
+  void submit(const job::Event& event) { record = job::apply(record, event).value(); }
+  void gather(const Order& order) { submit(run_start(record, order, {.hosts = {{.address = "a"}}})); }
+  void begin_attempt() { submit(job::BeginAttempt{record.run, record.attempt, record.restore}); }
+  void abandon() { submit(job::Abandon{record.run, record.attempt, record.launchers}); }
   /// Starts the job, lets it reach step 20, and ends it.
   void run(const Order& order, State end) {
     ASSERT_TRUE(check_may_follow(record, order));
     gather(order);
-    begin_job(record, order);
+    submit(job_start(record, order));
     erased = record.erasing();
-    begin_attempt(record, 0);
-    record.restores = record.has_checkpoint = true;
-    record.step = 20;
-    ++record.checkpoint;
-    record.close(end, 0, "");
+    begin_attempt();
+    submit(job::HoldBlock{record.attempt});
+    submit(job::Commit{record.attempt, 20, /*lent=*/true});
+    submit(job::ConcludeRestore{record.attempt});
+    submit(job::EndRun{record.run, end == State::finished ? 0 : 1});
   }
   std::string refusal(const Order& order) const {
     const Result<> allowed = check_may_follow(record, order);
@@ -62,24 +65,24 @@ TEST_F(Orders, AChangedProgramIsNotTakenToRestore) {
     run(with(&Order::fresh, true, with(&Order::surroundings, 1)), State::finished);
     const Order order = with(&Order::resume, true, changed);
     gather(order);
-    begin_job(record, order);
-    begin_attempt(record, 0);
-    lose_attempt(record, order, 137, "killed");
+    submit(job_start(record, order));
+    begin_attempt();
+    submit(job::LoseAttempt{record.run, {record.state, record.attempt}, {137, "killed", 10}});
     EXPECT_EQ(record.state, State::failed);
   }
 }
 
 TEST_F(Orders, ARunThatWasTakenForAbandonedBeforeItsJobOutlastsAnotherProcessesCheckpoint) {
   gather(plain());
-  record.close(State::abandoned, 1, "");
-  record.set_block(Block::keeping);
+  abandon();
+  submit(job::CloseBlock{});
   EXPECT_EQ(record.state, State::abandoned);
 }
 
 TEST_F(Orders, AFreshJobForgetsTheCheckpointButNotItsNumber) {
   run(plain(), State::finished);
   gather(with(&Order::fresh, true));
-  begin_job(record, with(&Order::fresh, true));
+  submit(job_start(record, with(&Order::fresh, true)));
   EXPECT_TRUE(record.erasing());
   EXPECT_FALSE(record.has_checkpoint);
   EXPECT_EQ(record.checkpoint, 1U);
@@ -90,7 +93,7 @@ TEST_F(Orders, ARunWhoseJobNeverStartedLeavesNoTrace) {
   run(plain(), State::finished);
   const Order other = with(&Order::ranks, 9);
   gather(with(&Order::fresh, true, other));
-  record.close(State::abandoned, 1, "");
+  abandon();
   EXPECT_TRUE(record.restores && record.has_checkpoint);
   EXPECT_TRUE(refusal(plain()).starts_with("this cluster's job has finished"));
   EXPECT_TRUE(refusal(other).starts_with("this cluster holds another job: 4 ranks"));

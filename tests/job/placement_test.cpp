@@ -1,4 +1,4 @@
-#include "job/placement.h"
+#include "record/placement.h"
 
 #include <gtest/gtest.h>
 

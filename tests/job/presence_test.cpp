@@ -49,16 +49,20 @@ class Presence : public testing::Test {
  protected:
   static constexpr std::uint16_t hosts = 12;
 
-  job::JobRecord change(const std::function<void(job::JobRecord&)>& edit) {
-    const auto edited = [&](job::JobRecord& now) { return edit(now), true; };
-    return job::change_record(*launcher, job::read_record(*launcher).value(), edited).value();
+  job::JobRecord change(const job::Event& event) {
+    return job::change_record(*launcher, job::read_record(*launcher).value(), event).value();
+  }
+  job::JobRecord begin_run() {
+    const job::NodeSet all = (1U << hosts) - 1;
+    return change(job::BeginRun{.last_run = job::read_record(*launcher).value().run,
+                                .ranks = 1,
+                                .homes = hosts,
+                                .launchers = all,
+                                .usable = all});
   }
   job::JobRecord begin_job() {
-    return change([](job::JobRecord& record) {
-      record.state = job::State::running;
-      record.run = record.attempt = 1;
-      for (std::size_t host = 0; host < hosts; ++host) record.launchers.set(host);
-    });
+    change(job::BeginJob{begin_run().revision});
+    return change(job::BeginAttempt{.run = 1});
   }
   bool stays_active(const job::JobRecord& known) {
     return job::close_if_abandoned(*outsider, known, std::chrono::milliseconds{300}).value().active();
@@ -102,33 +106,29 @@ TEST_F(Presence, ClosingAJobMayTakeAsLongAsTheCallerAllows) {
 // Each lock is free when its turn comes, as when the hosts are restarted one after another.
 TEST_F(Presence, AJobThatWentOnWhileItsLocksWereTriedIsNotClosed) {
   const job::JobRecord first = begin_job();
-  const job::JobRecord newer = change([](job::JobRecord& record) { ++record.attempt; });
+  change(job::HoldBlock{1});
+  change(job::LoseAttempt{1, {job::State::running, 1}, {.most_stalls = 1}});
+  const job::JobRecord newer = change(job::BeginAttempt{.run = 1, .last_attempt = 1});
   EXPECT_TRUE(stays_active(first));
-  change([](job::JobRecord& record) { record.launchers.reset(0); });
+  change(job::RemoveHost{.run = 1, .host = NodeId{1}});
   EXPECT_TRUE(stays_active(newer));
 }
 
 TEST_F(Presence, ARunThatBeginsAfterItsLauncherHasDiedRefusesNoCheckpoint) {
-  const auto begin_run = [](job::JobRecord& record) {
-    record.state = job::State::starting;
-    ++record.run;
-    record.launchers.set(0);
-  };
-  Overtaken by_the_dead{*outsider, [&] { change(begin_run); }};
+  Overtaken by_the_dead{*outsider, [&] { begin_run(); }};
   EXPECT_TRUE(job::Participant{by_the_dead}.checkpoint(7)) << last_error();
   EXPECT_EQ(job::read_record(*outsider).value().step, 7U);
 
   const Fd presence = job::show_presence_here(outsider->folder(), 2).value();
-  Overtaken by_the_living{*outsider, [&] { change(begin_run); }};
+  Overtaken by_the_living{*outsider, [&] { begin_run(); }};
   EXPECT_EQ(job::Participant{by_the_living}.checkpoint(8), tl::unexpected{Outcome::invalid});
 }
 
 // A launcher begins its job with a second change, which must find the record as the first has left it.
 TEST_F(Presence, NoJobBeginsOnceItsRunWasFoundAbandoned) {
-  job::JobRecord gathering = change([](job::JobRecord& record) { record.state = job::State::starting; });
+  const job::JobRecord gathering = begin_run();
   EXPECT_FALSE(job::current_job(*outsider).value().active());
-  gathering.state = job::State::running;
-  ASSERT_TRUE(job::ask(*launcher, gathering.swap_in(launcher->layout())));
+  EXPECT_FALSE(job::submit(*launcher, gathering, job::BeginJob{gathering.revision}).value().applied);
   EXPECT_FALSE(job::read_record(*outsider).value().active());
 }
 

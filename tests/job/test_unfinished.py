@@ -4,7 +4,6 @@ import os
 import signal
 import sys
 
-from known_issue import known_issue
 from user import FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run
 
 PREAMBLE = """
@@ -96,7 +95,7 @@ print("total %d" % words[0])
         self.assert_done(self.job(code))
         self.assert_done(self.outsider(f"block.write({FAR}, b'x')"))
 
-    def test_a_job_that_was_given_up_resumes_unasked_only_if_nobody_has_written(self):
+    def test_a_job_that_was_given_up_needs_resume(self):
         for way_out in ("--restore", "--accept-loss"):
             for writes in (False, True):
                 with self.subTest(way_out=way_out, writes=writes):
@@ -105,10 +104,10 @@ print("total %d" % words[0])
                     self.assert_done(self.dump(way_out))
                     if writes:
                         self.assert_done(self.outsider(f"block.map()[{FAR}] = 1; block.sync()"))
-                        self.assert_refused(self.job(HALF_A_STEP), "its restore would undo that")
-                    self.assert_done(self.job(HALF_A_STEP, *(["--resume"] if writes else [])))
+                    self.assert_refused(self.job(HALF_A_STEP), "its restore would undo that")
+                    self.assert_done(self.job(HALF_A_STEP, "--resume"))
 
-    def test_nor_does_a_command_that_took_it_over_and_failed_before_its_restore(self):
+    def test_so_does_a_command_that_took_it_over_and_failed_before_its_restore(self):
         self.assertEqual(self.job(HALF_A_STEP)[0], 3)
         self.assertEqual(self.job(NEEDS_INPUT, "--resume")[0], 4)
         self.assert_done(self.dump("--restore"))
@@ -119,46 +118,17 @@ print("total %d" % words[0])
         (self.folder / "input").touch()
         self.assert_refused(self.job(NEEDS_INPUT), "its restore would undo that")
 
-    def fail_early_before_and_after_being_given_up(self):
+    def test_and_one_that_fails_before_its_restore_on_a_block_that_others_may_write(self):
         self.assert_done(self.outsider("block.checkpoint(1)"))
         self.assertEqual(self.job(NEEDS_INPUT, "--resume")[0], 4)
-        self.assert_done(self.dump("--restore"))
-        self.assertEqual(self.job(NEEDS_INPUT)[0], 4)
-
-    def test_nor_if_it_has_failed_so_again_since_it_was_given_up(self):
-        self.fail_early_before_and_after_being_given_up()
         self.assert_a_write_is_not_undone()
 
-    def test_it_resumes_after_that_if_nobody_has_written(self):
-        self.fail_early_before_and_after_being_given_up()
-        status, output = self.job(NEEDS_INPUT)
-        self.assertTrue(status == 4 or "other programs may have written" in output, output)
-        with known_issue("given-up-job-refused-with-no-write"):
-            self.assertEqual(status, 4)
-
-    def test_a_resume_that_fails_at_once_does_not_let_a_finished_job_run_again(self):
-        code = "if os.path.exists('broken'): sys.exit(4)\nblock.fetch_add(0, 1)"
-        self.assert_done(self.job(code))
-        (self.folder / "broken").touch()
-        for _ in range(2):
-            self.assertEqual(self.job(code, "--resume")[0], 4)
-            self.assert_refused(self.job(code), "needed --resume")
-
-    def test_a_changed_job_needs_resume_until_it_has_restored(self):
-        code = """
-if os.path.exists('broken'): sys.exit(4)
-if block.restore() == 0: block.checkpoint(1)
-sys.exit(3)
-"""
-        self.assertEqual(self.job(code)[0], 3)
-        changed = code + "pass"
-        self.assert_refused(self.job(changed), "another job")
-        (self.folder / "broken").touch()
-        self.assertEqual(self.job(changed, "--resume")[0], 4)
-        (self.folder / "broken").unlink()
-        self.assert_refused(self.job(changed), "needed --resume")
-        self.assertEqual(self.job(changed, "--resume")[0], 3)
-        self.assertEqual(self.job(changed)[0], 3)
+    def test_one_that_fails_so_on_an_unfinished_jobs_block_keeps_others_out_and_goes_on(self):
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        self.assertEqual(self.job(NEEDS_INPUT, "--resume")[0], 4)
+        self.assert_refused(self.outsider(f"block.write({FAR}, b'x')"), "Resume it")
+        (self.folder / "input").touch()
+        self.assert_done(self.job(NEEDS_INPUT))
 
     def test_a_resume_that_fails_at_once_does_not_lift_a_refusal(self):
         code = "if os.path.exists('tried'): sys.exit(4)\nblock.fetch_add(0, 1)\nonce()\ndie()"
@@ -187,14 +157,40 @@ time.sleep(600)
             self.assertNotEqual(job.finish()[0], 0)
         self.assertEqual(self.outsider(read), (0, "16 17\n"))
 
-    def test_another_command_does_not_hide_a_half_done_step(self):
+    def test_another_command_finds_the_checkpoint_and_no_half_done_step(self):
         self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        self.assert_refused(self.dump(), "half-done step")
         for status in (2, 0):
-            self.assertEqual(self.job(f"sys.exit({status})", "--resume")[0], status)
-            self.assert_refused(self.dump(), "half-done step")
+            result = self.job(f"print('word', words[0]); sys.exit({status})", "--resume")
+            self.assertEqual(result[0], status)
+            self.assertIn("word 1", result[1])
+            self.assert_done(self.dump())
+            self.assertEqual((self.folder / "out").read_bytes()[0], 1)
         self.assert_refused(self.job("block.checkpoint(9)", "--resume"), "restore first")
-        run(FDSM, "dump", "--dir", self.dir, "--format", "raw", "--restore", self.folder / "out")
-        self.assertEqual((self.folder / "out").read_bytes()[0], 1)
+
+    def test_unless_it_accepts_the_block_as_it_stands(self):
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        result = self.job("print('word', words[0])", "--accept-loss")
+        self.assertIn("word 2", result[1])
+        self.assertNotIn("from the checkpoint", result[1])
+
+    def test_its_own_half_done_work_is_undone_for_the_next_run_too(self):
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        self.assertEqual(self.job("words[0] = 7; block.sync(); sys.exit(4)", "--resume")[0], 4)
+        self.assert_refused(self.dump(), "half-done step")
+        self.assertIn("word 1", self.job("print('word', words[0])", "--resume")[1])
+
+    def test_so_is_that_of_a_job_that_never_restores_but_has_made_a_checkpoint(self):
+        code = "words[0] = 1; block.checkpoint(1); words[0] = 2; block.sync(); sys.exit(3)"
+        self.assertEqual(self.job(code)[0], 3)
+        self.assertIn("word 1", self.job("print('word', words[0]); block.checkpoint(2)", "--resume")[1])
+
+    def test_a_finished_jobs_result_is_not_undone_for_one_that_failed_after_it(self):
+        self.assert_done(self.job("block.restore(); block.checkpoint(1); words[0] = 5"))
+        self.assertEqual(self.job("words[1] = 7; block.sync(); sys.exit(4)", "--resume")[0], 4)
+        result = self.job("print('word', words[0])", "--resume")
+        self.assertIn("word 5", result[1])
+        self.assertNotIn("from the checkpoint", result[1])
 
     def test_a_checkpoint_does_not_let_a_job_that_never_restores_repeat_its_stores(self):
         (self.folder / "in").write_bytes((100).to_bytes(4096, "little"))
@@ -208,9 +204,9 @@ time.sleep(600)
                 self.assert_refused(self.job(code), "nothing would undo that")
                 self.assert_refused(attempt(*load), "would keep what it left")
                 run(*load, "--as-is")
-                self.assertIn("total 101", self.job(code)[1])
+                self.assertIn("total 101", self.job(code, "--resume")[1])
 
-    def test_a_restore_lets_such_a_job_start_again_only_if_it_undoes_all_its_stores(self):
+    def test_a_restore_does_not_let_such_a_job_start_again_unasked(self):
         for then in ("block.sync()", "block.checkpoint(5)"):
             with self.subTest(then=then):
                 (self.folder / "tried").unlink(missing_ok=True)
@@ -218,7 +214,8 @@ time.sleep(600)
                 code = f"words[0] += 1\n{then}\nif once(): die()\nprint('total', words[0])"
                 self.assert_refused(self.job(code, "--resume"), "cannot start again")
                 self.assert_done(self.dump("--restore"))
-                self.assertIn("total 1" if "sync" in then else "nothing would undo that", self.job(code)[1])
+                self.assert_refused(self.job(code), "was given up")
+                self.assertIn("total 1" if "sync" in then else "total 2", self.job(code, "--resume")[1])
 
     def test_a_resumed_job_does_not_undo_the_writes_of_one_that_never_restored(self):
         self.assertEqual(self.job(HALF_A_STEP)[0], 3)

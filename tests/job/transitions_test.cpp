@@ -1,33 +1,33 @@
-#include "launch/transitions.h"
-
+// What lost and returning hosts do to a run.
 #include <gtest/gtest.h>
 
-#include "job/placement.h"
+#include "record/events.h"
+#include "record/placement.h"
 
-namespace fdsm::launch {
+namespace fdsm::job {
 namespace {
-
-using job::State;
 
 /// Five hosts of one node each, with a job that has started.
 class Transitions : public testing::Test {
  protected:
+  void submit(const Event& event) { record = job::apply(record, event).value(); }
   void start(std::uint32_t ranks, bool restores) {
-    for (const char* name : {"a", "b", "c", "d", "e"}) config.hosts.push_back({.address = name, .port = 1});
-    order.ranks = ranks;
-    begin_run(record, order, config);
-    begin_job(record, order);
-    begin_attempt(record, 0);
-    record.restores = restores;
-    record.set_exclusive(restores);
+    submit(BeginRun{.ranks = ranks, .homes = 5, .launchers = 0b11111, .usable = 0b11111});
+    submit(BeginJob{record.revision});
+    begin_attempt(0);
+    if (!restores) return;
+    submit(HoldBlock{1});
+    submit(Commit{1});
   }
-  static job::NodeSet only(int node) { return job::NodeSet{}.set(node); }
-  void lose_host(int host) { remove_host(record, order, static_cast<NodeId>(host), only(host), 1, "lost"); }
-  void regain_host(int host) { offer_nodes(record, static_cast<NodeId>(host), only(host), only(host)); }
+  void begin_attempt(std::uint32_t ended, const NodeSet& suspects = {}) {
+    submit(BeginAttempt{1, record.attempt, record.restore, ended, suspects});
+  }
+  void lose_attempt() { submit(LoseAttempt{1, {record.state, record.attempt}, {137, "killed", 10}}); }
+  static NodeSet only(int node) { return NodeSet{}.set(node); }
+  void lose_host(int host) { submit(RemoveHost{1, static_cast<NodeId>(host), only(host), {1, "lost", 10}}); }
+  void regain_host(int host) { submit(OfferNodes{1, static_cast<NodeId>(host), only(host), only(host)}); }
 
-  ClusterConfig config;
-  Order order{.command = {"model", "a b"}};
-  job::JobRecord record;
+  JobRecord record;
 };
 
 TEST_F(Transitions, ALostHostEndsTheAttemptAndTheBlockStaysReadOnly) {
@@ -37,8 +37,8 @@ TEST_F(Transitions, ALostHostEndsTheAttemptAndTheBlockStaysReadOnly) {
   EXPECT_EQ(record.state, State::starting);
   EXPECT_EQ(record.era().ended, 1U);
   EXPECT_EQ(record.exclusive % 2, 1U);
-  begin_attempt(record, 1);
-  EXPECT_EQ(job::placement(record)[1], NodeId{4});
+  begin_attempt(1);
+  EXPECT_EQ(placement(record)[1], NodeId{4});
 }
 
 TEST_F(Transitions, ALostSpareDisturbsNobody) {
@@ -56,20 +56,20 @@ TEST_F(Transitions, AJobThatNeverRestoredFailsWithItsHost) {
 
 TEST_F(Transitions, AnAttemptIsNumberedAboveWhatTheNodesHaveEnded) {
   start(4, true);
-  lose_attempt(record, order, 137, "killed");
-  begin_attempt(record, 7);
+  lose_attempt();
+  begin_attempt(7);
   EXPECT_TRUE(record.runs(8));
   EXPECT_EQ(record.era().ended, 7U);
 }
 
-TEST_F(Transitions, TenFruitlessRestartsAreAllowedAndThenTheBlockIsWritable) {
+TEST_F(Transitions, TenFruitlessRestartsAreAllowedAndThenTheRunFails) {
   start(4, true);
   for (int restart = 0; restart < 10; ++restart) {
-    lose_attempt(record, order, 137, "killed");
+    lose_attempt();
     ASSERT_EQ(record.state, State::starting);
-    begin_attempt(record, 0);
+    begin_attempt(0);
   }
-  lose_attempt(record, order, 137, "killed");
+  lose_attempt();
   EXPECT_EQ(record.state, State::failed);
   EXPECT_EQ(record.status, 137);
   EXPECT_EQ(record.exclusive, 2U);
@@ -79,10 +79,10 @@ TEST_F(Transitions, AReturningHostRestartsTheJobOnlyToRelieveACrowdedNode) {
   start(4, true);
   lose_host(0);
   lose_host(1);
-  begin_attempt(record, 0);
+  begin_attempt(0);
   regain_host(0);
   EXPECT_EQ(record.state, State::starting);
-  begin_attempt(record, 0);
+  begin_attempt(0);
   regain_host(1);
   EXPECT_EQ(record.state, State::running);
   EXPECT_TRUE(record.launchers[1]);
@@ -90,8 +90,8 @@ TEST_F(Transitions, AReturningHostRestartsTheJobOnlyToRelieveACrowdedNode) {
 
 TEST_F(Transitions, ASuspectGetsNoRankSoItsLossCostsNoSecondRestart) {
   start(5, true);
-  lose_attempt(record, order, 137, "killed");
-  begin_attempt(record, 0, only(2));
+  lose_attempt();
+  begin_attempt(0, only(2));
   EXPECT_TRUE(could_spread(record, only(2)));
   EXPECT_FALSE(could_spread(record, only(3))) << "only the suspect itself can show that it lives";
   lose_host(2);
@@ -99,4 +99,4 @@ TEST_F(Transitions, ASuspectGetsNoRankSoItsLossCostsNoSecondRestart) {
 }
 
 }  // namespace
-}  // namespace fdsm::launch
+}  // namespace fdsm::job

@@ -155,7 +155,7 @@ TEST_F(Gathering, SoItDoesThatOfARankWhoseNodeDiedIfTheBlockWasKept) {
   ranks[0]->machine().crash();
   story.wait(3 * Story::lease);
   story.end_job(job::State::failed);
-  story.change_record([](job::JobRecord& record) { record.accept_loss(); });
+  story.submit(job::AcceptLoss{});
   for (const Call& call : {checkpoint(1), restore()})
     ASSERT_EQ(story.call_from_outside(call).value().outcome, Outcome::ok);
   EXPECT_EQ(story.call_from_outside(lock).value().outcome, Outcome::holder_died);
@@ -168,7 +168,7 @@ TEST_F(Gathering, SoItDoesIfThatJobLent) {
   story.ranks[0]->machine().crash();
   story.wait(3 * Story::lease);
   story.end_job(job::State::failed);
-  story.change_record([](job::JobRecord& record) { record.accept_loss(); });
+  story.submit(job::AcceptLoss{});
   for (const Call& call : {checkpoint(1), restore()})
     ASSERT_EQ(story.call_from_outside(call).value().outcome, Outcome::ok);
   const Outcome outcome = story.call_from_outside(lock).value().outcome;

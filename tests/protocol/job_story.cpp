@@ -8,7 +8,9 @@ namespace {
 Task edit_record(Process& process, std::function<void(JobRecord&)> edit) {
   JobRecord record;
   co_await read_record(process, record);
+  const std::uint64_t revision = record.revision;
   edit(record);
+  record.revision = revision + 1;
   co_await write_record(process, record);
 }
 
@@ -46,8 +48,18 @@ void JobStory::change_record(const std::function<void(JobRecord&)>& edit) {
   ASSERT_TRUE(wait_until([&process] { return process.exited(); }, 10s));
 }
 
+void JobStory::submit(const job::Event& event) {
+  change_record([&event](JobRecord& record) { record = job::apply(record, event).value(); });
+}
+
 void JobStory::end_job(job::State state) {
-  change_record([state](JobRecord& record) { record.close(state, 0, ""); });
+  change_record([state](JobRecord& record) {
+    const job::Event end = state == job::State::abandoned
+                               ? job::Event{job::Abandon{record.run, record.attempt}}
+                               : job::EndRun{record.run, state == job::State::finished ? 0 : 1};
+    // With no job, this only tells the outside host the era.
+    if (record.active()) record = job::apply(record, end).value();
+  });
 }
 
 std::optional<Answer> JobStory::call_from_outside(const Call& call) {

@@ -1,7 +1,7 @@
 // A story of a job that has restored, and so lends.
 #pragma once
 
-#include "core/job_record.h"
+#include "record/events.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -24,8 +24,9 @@ class JobStory : public Story {
   /// The first rank stores the value and the second loads it, while it is on no disk.
   void lend(std::uint64_t value);
   bool store_at(Process& process, Address address, std::uint64_t value);
-  /// Through a process on the `outside` host.
+  /// Both go through a process on the `outside` host. The first can stage any record.
   void change_record(const std::function<void(job::JobRecord&)>& edit);
+  void submit(const job::Event& event);
   void end_job(job::State state);
   std::optional<Answer> call_from_outside(const Call& call);
   /// How many disks have had a version in which `word` has that value.

@@ -12,7 +12,9 @@ TEST(LateLoad, ItsCheckpointIsNotCommittedOnceTheLoadHasBeenUndone) {
     JobStory story;
     const NodeId slow = story.bystanders()[0];
     Process& loader = story.attach(slow);
-    story.change_record([](JobRecord& record) { record.begin_load(0); });
+    story.change_record([](JobRecord& record) {
+      record = job::apply(record, job::BeginLoad{job::Seen::in(record)}).value();
+    });
     ASSERT_EQ(story.outcome(loader.call(call::Lock{load_lock})), Outcome::ok);
     ASSERT_EQ(story.outcome(loader.call(call::Flush{})), Outcome::ok);
     const Pending<Answer> taken = story.begin(loader.call(checkpoint(7)));
@@ -22,7 +24,7 @@ TEST(LateLoad, ItsCheckpointIsNotCommittedOnceTheLoadHasBeenUndone) {
     std::uint64_t before = 0;
     story.change_record([&before](JobRecord& record) {
       before = record.step;
-      record.release_block();
+      record.block = record.block.followed_by(Block::settled);
     });
     if (before == 7) break;
     ++undone;
@@ -77,7 +79,8 @@ TEST(LateLoad, AHostThatMissedItsBeginningIsKeptOutAfterAllOthersHaveRestarted) 
   story.host(away).input().raise_era(story.host(story.outside()).engine().era());
   story.wait(Story::lease);
   story.lose([away](NodeId from, NodeId to, const Batch&) { return from == away || to == away; });
-  story.change_record([](JobRecord& record) { record.begin_load(0); });
+  story.change_record(
+      [](JobRecord& record) { record = job::apply(record, job::BeginLoad{job::Seen::in(record)}).value(); });
   ASSERT_EQ(story.call_from_outside(call::Flush{}).value().outcome, Outcome::ok);
   for (const bool up : {false, true}) {
     for (Machine& machine : story.cluster().machines()) {

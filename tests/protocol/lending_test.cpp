@@ -318,7 +318,7 @@ TEST(Lending, NextHolderAfterAnAcceptedLossIsToldOfTheRankThatDiedInside) {
   ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Lock{lock})), Outcome::ok);
   story.cut_power();
   story.end_job(State::failed);
-  story.change_record([](job::JobRecord& record) { record.accept_loss(); });
+  story.submit(job::AcceptLoss{});
   EXPECT_EQ(story.call_from_outside(call::Lock{lock}).value().outcome, Outcome::holder_died);
 }
 

@@ -117,7 +117,7 @@ TEST(Overlap, LoneCheckpointHasTheWritesThatFollowedOneThatWasNeverSaved) {
   ASSERT_EQ(story.outcome(story.ranks[0]->write(Story::word, 3)), Outcome::ok);
   story.end_job(State::failed);
   story.lose_nothing();
-  story.change_record([](job::JobRecord& record) { record.accept_loss(); });
+  story.submit(job::AcceptLoss{});
   ASSERT_EQ(story.call_from_outside(checkpoint(5)).value().outcome, Outcome::ok);
   ASSERT_TRUE(story.write(story.outside(), 4));
   EXPECT_EQ(story.call_from_outside(restore()).value().value, 5U);
@@ -168,7 +168,7 @@ TEST(Overlap, PinnedCheckpointOutlastsLaterOnesAndARestartOfAllItsKeepers) {
     ASSERT_TRUE(story.all_call(story.ranks, call::AwaitCommit{}));
     if (step > 1) continue;
     story.change_record([&pin](job::JobRecord& record) {
-      record.pin(record.checkpoint);
+      record = job::apply(record, job::PinCheckpoint{}).value();
       pin = record.pinned;
     });
   }

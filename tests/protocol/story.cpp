@@ -74,10 +74,16 @@ namespace {
 
 Task launch(Process& launcher, JobRecord& record, bool strict) {
   co_await read_record(launcher, record);
+  // Whatever the record says, the ranks find the block as a restart within one run would leave it.
+  record.state = job::State::starting;
+  record.begun = true;
+  record.attempts = record.attempt;
+  record.strict = strict;
   const Call rewind = call::Restore{record.rewind_due()};
   if (record.rewinding) co_await launcher.call(rewind);
-  record.strict = strict;
-  co_await begin_attempt(launcher, record);
+  const job::Event begin =
+      job::BeginAttempt{record.run, record.attempt, record.restore, launcher.machine().engine().era().ended};
+  co_await submit(launcher, record, begin);
 }
 
 }  // namespace

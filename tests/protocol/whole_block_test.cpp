@@ -355,16 +355,12 @@ TEST(WholeBlock, AReadAfterARestoreThatWasCutShortFinishesIt) {
     EXPECT_EQ(word_of(story.call_from_outside(call::Read{word_in(shard).page}).value().bytes, 0), 1U);
 }
 
-TEST(WholeBlock, ReadsThatWaitedForARestoreAreNotNotedAsWrites) {
+TEST(WholeBlock, ReadsThatWaitForARestoreWhoseNodeIsGoneCallItOff) {
   JobStory story;
   record_of(story);
   ASSERT_EQ(ask(story, story.outside(), checkpoint(1)), Outcome::ok);
-  story.change_record([](JobRecord& record) {
-    record.restores = true;
-    record.last_job.ranks = 1;
-    record.set_block(Block::restoring);
-  });
-  // Its node is gone. One reader's node calls it off, and the others find that done.
+  story.submit(job::CloseBlock{.state = Block::restoring});
+  // One reader's node does, and the others find that done.
   const Era era = record_of(story).era();
   std::vector<Pending<Answer>> reads;
   for (const NodeId node : story.bystanders()) story.host(node).input().raise_era(era);
@@ -373,9 +369,8 @@ TEST(WholeBlock, ReadsThatWaitedForARestoreAreNotNotedAsWrites) {
     reads.push_back(story.begin(story.attach(node).call(call::Read{Story::word.page})));
   for (const Pending<Answer>& read : reads) ASSERT_EQ(story.outcome(read, 20s), Outcome::ok);
   story.wait(Story::lease);
-  EXPECT_FALSE(record_of(story).overwritten);
-  ASSERT_EQ(try_write(story, story.outside(), 5), Outcome::ok);
-  EXPECT_TRUE(record_of(story).overwritten);
+  EXPECT_EQ(record_of(story).block, era.block.followed_by(Block::settled));
+  EXPECT_EQ(try_write(story, story.outside(), 5), Outcome::ok);
 }
 
 TEST(WholeBlock, NoSectionBeginsOnAHalfRestoredBlock) {
@@ -466,7 +461,7 @@ TEST(WholeBlock, NobodyWritesWhatAnUnfinishedJobsRestoreWouldUndo) {
 TEST(WholeBlock, OnlyTheHolderOfTheLoadLockChangesABlockThatIsBeingLoaded) {
   JobStory story;
   Process& loader = story.attach(story.outside());
-  story.change_record([](JobRecord& record) { record.set_block(Block::loading); });
+  story.change_record([](JobRecord& record) { record.block = record.block.followed_by(Block::loading); });
   ASSERT_EQ(story.outcome(loader.call(call::Lock{load_lock})), Outcome::ok);
   ASSERT_EQ(story.outcome(loader.call(call::Flush{})), Outcome::ok);
   const NodeId other = story.bystanders()[0];

@@ -1,4 +1,4 @@
-#include "job/placement.h"
+#include "record/placement.h"
 
 #include <numeric>
 #include <set>
@@ -91,6 +91,16 @@ std::uint32_t crowding(std::span<const NodeId> placement) {
   std::vector<std::uint32_t> load(most_nodes);
   for (const NodeId node : placement) ++load[raw(node)];
   return std::ranges::max(load);
+}
+
+bool could_spread(const JobRecord& record, const NodeSet& nodes) {
+  if (record.state != State::running || !record.can_restart() || (nodes & ~record.placed).none())
+    return false;
+  return crowding(place_ranks(record, record.usable | nodes)) < crowding(placement(record));
+}
+
+bool has_ranks_on(const JobRecord& record, const NodeSet& nodes) {
+  return (set_of(placement(record)) & nodes).any();
 }
 
 std::vector<NodeId> members(const NodeSet& set) {

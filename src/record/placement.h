@@ -1,7 +1,7 @@
 // Which node each rank uses. It follows from the job record, so every launcher and rank finds the same.
 #pragma once
 
-#include "job/record.h"
+#include "record/record.h"
 
 namespace fdsm::job {
 
@@ -22,6 +22,10 @@ namespace fdsm::job {
 
 /// The most ranks that share one node.
 [[nodiscard]] std::uint32_t crowding(std::span<const NodeId> placement);
+
+/// Whether starting again would relieve nodes that have several ranks.
+[[nodiscard]] bool could_spread(const JobRecord& record, const NodeSet& nodes);
+[[nodiscard]] bool has_ranks_on(const JobRecord& record, const NodeSet& nodes);
 
 [[nodiscard]] std::vector<NodeId> members(const NodeSet& set);
 [[nodiscard]] NodeSet set_of(std::span<const NodeId> nodes);

@@ -1,0 +1,456 @@
+#include "core/invariant.h"
+#include "record/events.h"
+#include "record/placement.h"
+
+namespace fdsm::job {
+namespace {
+
+using Verdict = std::optional<Refused>;
+constexpr Verdict accepted;
+constexpr Verdict overtaken = Refused::overtaken;
+constexpr Verdict needless = Refused::needless;
+
+// Versions of the next interval may be left from a lending attempt that never committed its last checkpoint.
+constexpr std::uint32_t numbers_unless_lent = 2;
+
+// Who may.
+
+bool open_to_launchers(const JobRecord& record, std::uint32_t run) {
+  // Ranks that another program has started cannot start again.
+  return record.run == run && (record.active() || (record.state == State::abandoned && !record.unlaunched));
+}
+
+bool is_at(const JobRecord& record, Stage stage) { return Stage{record.state, record.attempt} == stage; }
+
+bool entitled(const JobRecord& record, std::uint32_t attempt) {
+  return attempt == 0 ? !record.active() : record.runs(attempt);
+}
+
+bool undisturbed(const JobRecord& record, const Seen& seen) {
+  return !record.active() && record.milestones() == seen.milestones && record.block == seen.block &&
+         !record.rewinding;
+}
+
+// What several events do.
+
+void set_block(JobRecord& record, Block next) {
+  if (record.block.now == next) return;
+  const bool has_job = record.begun || record.held();
+  record.block = record.block.followed_by(next);
+  // Its launchers may be alive after all, and must not take up a job whose block has gone to others.
+  // A run that still gathers has no job yet, and looks at the block before it begins one.
+  if (record.state == State::abandoned && has_job) record.state = State::failed;
+}
+
+void set_exclusive(JobRecord& record, bool wanted) {
+  if ((record.exclusive % 2 == 1) != wanted) ++record.exclusive;
+}
+
+/// No attempt so far has left anything out of the block.
+void settle(JobRecord& record) { record.settled = record.attempt; }
+
+void pin(JobRecord& record, std::uint32_t checkpoint) {
+  if (record.pinned.checkpoint != checkpoint) record.pinned = {record.pinned.number + 1, checkpoint};
+}
+
+void order_rewind(JobRecord& record) {
+  ++record.restore;
+  record.rewinding = record.has_checkpoint;
+}
+
+void note_checkpoint(JobRecord& record, std::uint64_t step, bool lent) {
+  record.checkpoint += lent ? 1 : numbers_unless_lent;
+  record.changes_at_checkpoint = record.block.changes;
+  record.step = step;
+  record.has_checkpoint = true;
+  record.stalls = 0;
+}
+
+/// The block no longer belongs to the last job.
+void give_up(JobRecord& record) {
+  if (!record.has_checkpoint) return;
+  const bool had_a_stake = record.contents != Contents::whole || record.restores;
+  record.contents = had_a_stake && !record.last_job.finished ? Contents::given_up : Contents::whole;
+}
+
+void accept_loss(JobRecord& record) {
+  settle(record);
+  if (record.loading()) return;
+  give_up(record);
+  if (record.held()) set_block(record, record.rewinding ? Block::restoring : Block::settled);
+}
+
+void finish_rewind(JobRecord& record) {
+  record.rewinding = record.moved_cells = false;
+  // A job may lend after its own restore, and its next attempt makes another.
+  const bool for_new_job = record.state == State::starting && record.begun && record.attempts == 0;
+  if (!record.held() || for_new_job) settle(record);
+  if (record.held() && for_new_job) record.contents = Contents::at_checkpoint;
+  if (record.block.now == Block::restoring) set_block(record, Block::settled);
+}
+
+void finish_job(JobRecord& record) {
+  record.last_job.finished = true;
+  record.moved_cells = false;
+  // An attempt that never restored has not finished the job that holds the block.
+  if (record.held() && record.has_checkpoint && !record.attempt_restored()) {
+    if (record.contents == Contents::unrestored) record.contents = Contents::overwritten;
+    return;
+  }
+  record.contents = Contents::whole;
+  if (record.held()) set_block(record, Block::settled);
+}
+
+/// Other processes may write again, unless the job's next restore would undo that.
+void end_run(JobRecord& record, State state, int status, std::string_view why) {
+  if (state == State::finished) finish_job(record);
+  if (record.held() && !record.has_checkpoint) set_block(record, Block::settled);
+  record.state = state;
+  record.status = static_cast<std::uint8_t>(status);
+  record.reason.set(why);
+  set_exclusive(record, false);
+}
+
+void restart(JobRecord& record, std::string_view why) {
+  record.state = State::starting;
+  record.reason.set(why);
+  // A program may use the block before it restores, and must not find cells that have moved.
+  if (record.begun && record.moved_cells && record.held() && record.starts_from_checkpoint())
+    order_rewind(record);
+}
+
+/// Why the job cannot start again, or nothing.
+std::string bar_to_restart(const JobRecord& record, std::uint32_t most_stalls) {
+  if (!record.restores) return "and the job cannot start again because it never called fdsm_restore";
+  if (!record.can_restart())
+    return "and the job cannot start again because it had changed the block before its first checkpoint was "
+           "saved";
+  if (record.stalls < most_stalls) return {};
+  return "after " + std::to_string(record.stalls) + (record.stalls == 1 ? " restart" : " restarts") +
+         " in a row that reached no new checkpoint";
+}
+
+void lose_attempt(JobRecord& record, const Loss& loss) {
+  if (record.attempts != 0) {
+    if (const std::string bar = bar_to_restart(record, loss.most_stalls); !bar.empty())
+      return end_run(record, State::failed, loss.status, loss.why + ", " + bar);
+    ++record.stalls;
+    record.after_loss = true;
+  }
+  restart(record, loss.why);
+}
+
+// Launchers' events.
+
+Verdict on(JobRecord& record, const BeginRun& event) {
+  if (record.run != event.last_run || record.active() != event.gathers_again) return overtaken;
+  if (event.gathers_again && record.begun) return overtaken;
+  record.previous_state = event.gathers_again ? State::abandoned : record.state;
+  record.previous_status = event.gathers_again ? 1 : record.status;
+  end_run(record, State::starting, 0, "");
+  ++record.run;
+  record.cluster = event.cluster;
+  record.command_digest = event.command_digest;
+  record.program_digest = event.program_digest;
+  record.terms = event.terms;
+  record.ranks = event.ranks;
+  record.homes = event.homes;
+  record.host_runs = event.host_runs;
+  record.launchers = event.launchers;
+  record.usable = event.usable;
+  record.fresh = event.fresh;
+  record.strict = event.strict;
+  record.unlaunched = event.unlaunched;
+  record.attempts = record.stalls = 0;
+  record.begun = record.after_loss = false;
+  return accepted;
+}
+
+void erase(JobRecord& record) {
+  set_block(record, Block::erasing);
+  record.contents = Contents::whole;
+  record.has_checkpoint = false;
+  record.step = 0;
+  order_rewind(record);
+  pin(record, 0);
+}
+
+Verdict on(JobRecord& record, const BeginJob& event) {
+  using Start = BeginJob::Start;
+  if (record.revision != event.revision || record.state != State::starting || record.begun) return overtaken;
+  if (record.loading() && event.start != Start::erase) return overtaken;
+  if (event.start == Start::erase) erase(record);
+  if (event.start == Start::accept_loss) accept_loss(record);
+  if (record.starts_from_checkpoint()) {
+    order_rewind(record);
+    if (!record.held()) set_block(record, Block::restoring);
+  }
+  // Until the job restores, others' writes go unnoticed, so its leave to undo them must not pass to the next
+  // run.
+  const bool has_leave = event.start == Start::resume || event.start == Start::accept_loss;
+  if (has_leave && record.has_checkpoint && record.contents == Contents::whole)
+    record.contents = Contents::given_up;
+  if (!event.same_job || event.start == Start::erase || event.start == Start::blank) record.restores = false;
+  record.last_job = {record.command_digest, record.program_digest, record.ranks};
+  record.command.set(event.command);
+  record.surroundings = event.surroundings;
+  record.input = 0;
+  record.erasures = event.erasures;
+  record.erased_for = event.erased_for;
+  record.begun = true;
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const BeginAttempt& event) {
+  if (record.run != event.run || !is_at(record, {State::starting, event.last_attempt})) return overtaken;
+  if (!record.begun || record.restore != event.restore) return overtaken;
+  if (record.erasing()) settle(record);
+  if (record.rewinding) finish_rewind(record);
+  if (!record.held()) set_block(record, Block::settled);
+  record.state = State::running;
+  record.attempt = std::max(record.attempt, event.ended) + 1;
+  ++record.attempts;
+  const NodeSet trusted = record.usable & ~event.suspects;
+  record.placed = trusted.any() ? trusted : record.usable;
+  record.after_loss = false;
+  // Each rank then stands for a host.
+  if (record.unlaunched) record.launchers = ~(~NodeSet{} << record.ranks);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const LoseAttempt& event) {
+  if (!open_to_launchers(record, event.run) || !is_at(record, event.at)) return overtaken;
+  lose_attempt(record, event.loss);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const OfferNodes& event) {
+  const bool listed = record.launchers[raw(event.host)];
+  if (!open_to_launchers(record, event.run) || (!listed && !event.may_rejoin)) return overtaken;
+  const bool known = listed && (record.usable & event.nodes) == event.usable;
+  record.launchers.set(raw(event.host));
+  record.usable = (record.usable & ~event.nodes) | event.usable;
+  if (!could_spread(record, event.usable)) return known ? needless : accepted;
+  record.after_loss = false;
+  restart(record, "a node has come back, so ranks need no longer share one");
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const WithdrawNodes& event) {
+  if (!open_to_launchers(record, event.run)) return overtaken;
+  record.usable &= ~event.nodes;
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const RemoveHost& event) {
+  if (!open_to_launchers(record, event.run)) return overtaken;
+  if (!event.by_itself && !(record.active() && record.launchers[raw(event.host)])) return overtaken;
+  record.launchers.reset(raw(event.host));
+  record.usable &= ~event.nodes;
+  if (record.launchers.none()) {
+    end_run(record, State::failed, event.loss.status, event.loss.why);
+  } else if (record.state == State::running && has_ranks_on(record, event.nodes)) {
+    lose_attempt(record, event.loss);
+  }
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const EndRun& event) {
+  if (!open_to_launchers(record, event.run) || (event.only_at && !is_at(record, *event.only_at)))
+    return overtaken;
+  if (event.status == 0 && record.attempts == 0) return overtaken;
+  if (event.status == 0 && record.rewinding) {
+    end_run(record, State::failed, 1, "its ranks left while the block was being restored");
+    return accepted;
+  }
+  end_run(record, event.status == 0 ? State::finished : State::failed, event.status, event.why);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const Abandon& event) {
+  if (!record.active() || record.run != event.run) return overtaken;
+  // Locks are tried one after another. Hosts that restart in turn would each be found dead, but a survivor
+  // writes each loss in the record.
+  if (record.launchers != event.launchers || record.attempt != event.attempt) return overtaken;
+  end_run(record, State::abandoned, 1, "its launchers were gone");
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const NoteInput& event) {
+  if (!record.runs(event.attempt) || record.input != 0) return overtaken;
+  record.input = event.mark;
+  return accepted;
+}
+
+// Ranks' events.
+
+Verdict on(JobRecord& record, const NoteChange& event) {
+  if (!record.runs(event.attempt)) return overtaken;
+  if (!record.awaits_change()) return needless;
+  record.contents = record.contents_once_changed();
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const NoteMove&) {
+  if (!record.active()) return overtaken;
+  if (record.moved_cells) return needless;
+  record.moved_cells = true;
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const HoldBlock& event) {
+  if (!record.runs(event.attempt)) return overtaken;
+  record.restores = true;
+  if (record.has_checkpoint) record.contents = Contents::mid_step;
+  set_exclusive(record, true);
+  set_block(record, Block::held);
+  return accepted;
+}
+
+bool has_block(const JobRecord& record, std::uint32_t attempt) {
+  return record.runs(attempt) && record.exclusive % 2 == 1;
+}
+
+Verdict on(JobRecord& record, const OrderRestore& event) {
+  if (!has_block(record, event.attempt)) return overtaken;
+  order_rewind(record);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const ConcludeRestore& event) {
+  if (!has_block(record, event.attempt) || !record.has_checkpoint) return overtaken;
+  record.rewinding = false;
+  settle(record);
+  if (!record.strict) record.lender = record.attempt;
+  return accepted;
+}
+
+// Any node's events.
+
+Verdict on(JobRecord& record, const CloseBlock& event) {
+  if (!entitled(record, event.attempt)) return overtaken;
+  const bool gives_way = record.block.now == Block::keeping && event.state == Block::restoring;
+  if (record.block.now != Block::settled && !gives_way) return accepted;
+  set_block(record, event.state);
+  record.block.tries = event.tries;
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const ReopenBlock& event) {
+  const bool for_a_call = record.block.now == Block::keeping || record.block.now == Block::restoring;
+  if (record.block != event.closed || !for_a_call || record.rewinding) return overtaken;
+  set_block(record, Block::settled);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const Commit& event) {
+  const bool alone = event.attempt == 0;
+  if (!entitled(record, event.attempt) || (event.closed && record.block != *event.closed)) return overtaken;
+  // A shard that ran the restore later would drop this checkpoint's versions.
+  if (alone && (record.rewinding || record.held() || record.erasing())) return overtaken;
+  note_checkpoint(record, event.step, event.lent);
+  record.rewinding = event.for_restore;
+  if (record.held()) {
+    record.contents = Contents::mid_step;
+  } else if (record.left_unrestorable() && !record.loading() && !(alone && record.restores)) {
+    record.contents = Contents::kept;
+  } else {
+    give_up(record);
+  }
+  if (record.loading() || record.block.now == Block::keeping) set_block(record, Block::settled);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const OrderLoneRestore& event) {
+  const bool closed = record.held() || record.loading() || record.block.now == Block::restoring;
+  if (record.active() || record.block != event.closed || !closed) return overtaken;
+  if (!record.has_checkpoint) note_checkpoint(record, 0, false);
+  order_rewind(record);
+  give_up(record);
+  if (record.held()) set_block(record, Block::restoring);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const Rewound& event) {
+  if (record.restore != event.restore) return overtaken;
+  if (!record.rewinding) return needless;
+  finish_rewind(record);
+  return accepted;
+}
+
+// Dumps' and loads' events.
+
+Verdict on(JobRecord& record, const AcceptLoss&) {
+  if (record.active()) return overtaken;
+  accept_loss(record);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const PinCheckpoint& event) {
+  // Any other job has not asked for the checkpoint that it found, and may have left it far behind.
+  const bool its_own = record.active() && record.begun && record.has_checkpoint &&
+                       (record.restores || record.checkpoint > event.found);
+  // An earlier dump may have died with its pin in place.
+  const std::uint32_t wanted = its_own ? record.checkpoint : 0;
+  if (record.pinned.checkpoint == wanted) return needless;
+  pin(record, wanted);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const Unpin& event) {
+  if (record.pinned != event.pin) return overtaken;
+  pin(record, 0);
+  return accepted;
+}
+
+Verdict on(const JobRecord& record, const FenceLoader&) { return record.active() ? overtaken : accepted; }
+
+Verdict on(JobRecord& record, const BeginLoad& event) {
+  if (!undisturbed(record, event.seen)) return overtaken;
+  if (!record.loading())
+    record.load = {.names = record.erasing() ? Load::Names::replaced : Load::Names::kept};
+  record.load.target = event.target;
+  settle(record);
+  set_block(record, Block::loading);
+  ++record.block.changes;  // Also after another load, whose last change may still be on its way.
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const CancelLoad& event) {
+  if (!undisturbed(record, event.seen) || !record.loading()) return overtaken;
+  set_block(record, event.found);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const NoteNames& event) {
+  if (!undisturbed(record, event.seen) || !record.loading()) return overtaken;
+  record.load.names = event.names;
+  record.load.names_before = event.names_before;
+  // A dump of the last job's checkpoint would give its bytes the new names.
+  if (event.names != Load::Names::added) pin(record, 0);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const UndoLoad& event) {
+  if (record.block != event.seen.block || !record.loading()) return overtaken;
+  // The restore's answer may have been that of an earlier call, which had timed out.
+  if (record.restore == event.seen.milestones.restore || record.rewinding) return overtaken;
+  set_block(record, Block::settled);
+  return accepted;
+}
+
+}  // namespace
+
+tl::expected<JobRecord, Refused> apply(const JobRecord& record, const Event& event) {
+  JobRecord next = record;
+  const Event::variant& which = event;
+  if (const Verdict refused = std::visit([&](const auto& one) { return on(next, one); }, which))
+    return tl::unexpected{*refused};
+  ++next.revision;
+  // An earlier version kept no invariant, and its records must not stop every node that reads them.
+  const std::string_view flaw = flaw_in(next);
+  INVARIANT(flaw.empty() || !flaw_in(record).empty(), flaw.data());
+  return next;
+}
+
+}  // namespace fdsm::job

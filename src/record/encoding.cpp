@@ -1,0 +1,136 @@
+#include "record/encoding.h"
+
+#include <climits>
+
+#include "core/invariant.h"
+#include "record/older_formats.h"
+
+namespace fdsm::job {
+namespace {
+
+constexpr std::uint64_t current_format = 0x3462'6f6a'6d73'6466;  // "fdsmjob4"
+/// The fields of fixed size end before here, and zeros follow them.
+constexpr std::size_t sets_at = 512;
+using Length = std::uint16_t;
+
+/// The stored order. A new field goes at the end, and is zero in the records from before it.
+template <class Record, class Visit>
+void for_each_field(Record& r, Visit&& visit) {
+  const auto all = [&](auto&... field) { (visit(field), ...); };
+  all(r.run, r.attempt, r.checkpoint, r.restore, r.exclusive, r.lender, r.settled, r.pinned.number,
+      r.pinned.checkpoint);
+  all(r.state, r.status, r.previous_state, r.previous_status, r.cluster, r.command_digest, r.program_digest,
+      r.terms, r.ranks, r.homes, r.attempts, r.stalls);
+  for (auto& hosts : r.host_runs) all(hosts.hosts, hosts.slots);
+  all(r.fresh, r.begun, r.unlaunched, r.strict, r.after_loss);
+  all(r.last_job.command_digest, r.last_job.program_digest, r.last_job.ranks, r.last_job.finished);
+  all(r.surroundings, r.input, r.erasures.batch_job, r.erasures.requeues, r.erasures.count, r.erased_for);
+  all(r.restores, r.moved_cells);
+  all(r.block.changes, r.block.now, r.block.tries, r.contents, r.has_checkpoint, r.step,
+      r.changes_at_checkpoint, r.rewinding, r.load.target, r.load.names_before, r.load.names);
+}
+
+/// A bit a node, without the zero bytes at the end.
+std::string bits_of(const NodeSet& set) {
+  std::string bits;
+  for (std::size_t node = 0, left = set.count(); left > 0; ++node) {
+    if (!set[node]) continue;
+    bits.resize(node / CHAR_BIT + 1);
+    bits.back() = static_cast<char>(bits.back() | 1 << node % CHAR_BIT);
+    --left;
+  }
+  return bits;
+}
+
+struct Writer {
+  std::array<std::byte, page_size> page{};
+  std::size_t at = 0;
+
+  template <class T>
+  void operator()(T value) {
+    for (std::size_t byte = 0; byte < sizeof value; ++byte)
+      page.at(at++) = static_cast<std::byte>(static_cast<std::uint64_t>(value) >> CHAR_BIT * byte);
+  }
+  /// As many as fit.
+  void bytes(std::string_view all) {
+    all = all.substr(0, page.size() - at - sizeof(Length));
+    (*this)(static_cast<Length>(all.size()));
+    for (const char one : all) (*this)(one);
+  }
+};
+
+struct Reader {
+  std::span<const std::byte> rest;
+  bool whole = true;
+
+  std::span<const std::byte> take(std::size_t count) {
+    whole = whole && count <= rest.size();
+    const auto taken = rest.first(whole ? count : 0);
+    rest = rest.subspan(taken.size());
+    return taken;
+  }
+  template <class T>
+  void operator()(T& value) {
+    std::uint64_t number = 0;
+    for (int shift = 0; const std::byte one : take(sizeof value)) {
+      number |= std::to_integer<std::uint64_t>(one) << shift;
+      shift += CHAR_BIT;
+    }
+    value = static_cast<T>(number);
+  }
+  std::string bytes() {
+    Length length = 0;
+    (*this)(length);
+    std::string all;
+    for (const std::byte one : take(length)) all.push_back(std::to_integer<char>(one));
+    return all;
+  }
+  NodeSet nodes() {
+    const std::string bits = bytes();
+    whole = whole && bits.size() * CHAR_BIT <= most_nodes;
+    NodeSet set;
+    for (std::size_t node = 0; whole && node < bits.size() * CHAR_BIT; ++node)
+      set[node] = (bits[node / CHAR_BIT] >> node % CHAR_BIT & 1) != 0;
+    return set;
+  }
+};
+
+}  // namespace
+
+std::array<std::byte, page_size> encode(const JobRecord& record) {
+  Writer writer;
+  writer(record.revision);
+  writer(current_format);
+  for_each_field(record, writer);
+  INVARIANT(writer.at <= sets_at, "the job record has too many fields");
+  writer.at = sets_at;
+  for (const NodeSet* set : {&record.launchers, &record.usable, &record.placed}) writer.bytes(bits_of(*set));
+  writer.bytes(record.reason.get());
+  writer.bytes(record.command.get());
+  return writer.page;
+}
+
+std::optional<JobRecord> decode(std::span<const std::byte, page_size> page) {
+  Reader reader{page};
+  JobRecord record;
+  std::uint64_t format = 0;
+  reader(record.revision);
+  reader(format);
+  if (record.revision == 0) return record;
+  if (format != current_format) return decode_older(page);
+  for_each_field(record, reader);
+  reader.rest = page.subspan(sets_at);
+  for (NodeSet* set : {&record.launchers, &record.usable, &record.placed}) *set = reader.nodes();
+  record.reason.set(reader.bytes());
+  record.command.set(reader.bytes());
+  return reader.whole ? std::optional{record} : std::nullopt;
+}
+
+call::Modify swap_in(const JobRecord& record, const Layout& layout) {
+  return {layout.control_page(record_page),
+          {.kind = Operation::Kind::compare_write,
+           .operand = record.revision - 1,
+           .data = bytes_of(encode(record))}};
+}
+
+}  // namespace fdsm::job

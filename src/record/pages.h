@@ -1,0 +1,14 @@
+// The control pages that belong to the job.
+#pragma once
+
+#include <cstdint>
+
+namespace fdsm::job {
+
+/// Indices for Layout::control_page. Those from 64 on hold the names of arrays.
+inline constexpr std::uint64_t record_page = 0;
+inline constexpr std::uint64_t bell_page = 1;
+inline constexpr std::uint64_t first_roll_page = 2;
+inline constexpr std::uint64_t erasures_page = 58;
+
+}  // namespace fdsm::job

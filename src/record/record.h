@@ -1,0 +1,208 @@
+// The job record: all that launchers, ranks and their nodes must agree on, in one control page. Only apply(),
+// in events.h, changes it.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bitset>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/calls.h"
+#include "record/pages.h"
+
+namespace fdsm::job {
+
+inline constexpr std::size_t most_nodes = 8192;
+inline constexpr std::uint32_t most_ranks = 65535;
+using NodeSet = std::bitset<most_nodes>;
+
+enum class State : std::uint8_t {
+  none,       ///< No job has run on this cluster.
+  starting,   ///< Before the first attempt, or between two.
+  running,    ///< The ranks of `attempt` may run.
+  abandoned,  ///< No launcher was found alive. One that is may take the job up again.
+  finished,
+  failed,
+};
+
+/// What the block holds, and so how the next run or dump may use it.
+enum class Contents : std::uint8_t {
+  /// Nothing half done, and nothing that an unfinished job would undo.
+  whole,
+  /// Others may have written since the checkpoint, and the unfinished job's restore would undo that.
+  given_up,
+  /// A job that restores has run since its checkpoint.
+  mid_step,
+  /// Such a job's checkpoint. It was put back for the next run, which has not changed it.
+  at_checkpoint,
+  /// That checkpoint, with the changes of a run that has finished without restoring.
+  overwritten,
+  /// The changes of an unfinished job that has not restored. The checkpoint is from before them.
+  unrestored,
+  /// The same, but some of them are in the checkpoint.
+  kept,
+  /// The changes of an unfinished job, and there is no checkpoint.
+  beyond_recall,
+};
+
+/// Text of a fixed size. What does not fit is cut off.
+template <std::size_t size>
+struct Text {
+  std::array<char, size> letters{};
+
+  void set(std::string_view text) {
+    letters.fill(0);
+    text.copy(letters.data(), size - 1);
+  }
+  [[nodiscard]] std::string get() const { return {letters.begin(), std::ranges::find(letters, '\0')}; }
+};
+
+/// The job whose work the block holds. A run changes it only when its job starts.
+struct LastJob {
+  std::uint64_t command_digest = 0;
+  std::uint64_t program_digest = 0;  ///< Zero if unknown.
+  std::uint32_t ranks = 0;           ///< Zero if there has been no job.
+  bool finished = false;
+};
+
+/// What one batch job, as Slurm numbers them, has erased with --fresh.
+struct Erasures {
+  std::uint64_t batch_job = 0;
+  std::uint32_t requeues = 0;  ///< How often it had been requeued at its last --fresh.
+  std::uint32_t count = 0;
+};
+
+/// What a load that has not finished may have changed.
+struct Load {
+  enum class Names : std::uint8_t {
+    kept,
+    added,
+    replaced,
+    set_aside,  ///< Replaced, and the directory has a copy of the old ones.
+  };
+
+  std::uint32_t target = 0;        ///< A digest of the range that it writes, or zero for the whole block.
+  std::uint16_t names_before = 0;  ///< Unless `kept`: how many old names still come first, or lie aside.
+  Names names = Names::kept;
+
+  /// Unless `kept`: how many of the directory's first names are the old ones.
+  [[nodiscard]] std::size_t names_left() const { return names == Names::set_aside ? 0 : names_before; }
+};
+
+/// So many hosts in a row, with so many nodes each.
+struct HostRun {
+  std::uint16_t hosts = 0;
+  std::uint16_t slots = 0;
+  bool operator==(const HostRun&) const = default;
+};
+using HostRuns = std::array<HostRun, 16>;
+
+/// The default is the record of a new cluster. A *run* is one `fdsm run`, on all its hosts. It has one
+/// *attempt* for each time that it starts the ranks. A new field must be listed in encoding.cpp too.
+struct JobRecord {
+  std::uint64_t revision = 0;  ///< Rises with each event.
+
+  // These never fall either, whatever job comes next.
+  std::uint32_t run = 0;
+  std::uint32_t attempt = 0;
+  std::uint32_t checkpoint = 0;
+  std::uint32_t restore = 0;
+  std::uint32_t exclusive = 0;  ///< These four are as in Era.
+  std::uint32_t lender = 0;
+  std::uint32_t settled = 0;
+  Pin pinned;
+
+  // The run.
+  State state = State::none;
+  std::uint8_t status = 0;  ///< Its exit status, once it has ended.
+  State previous_state = State::none;
+  std::uint8_t previous_status = 0;  ///< Of the run before, for a launcher that was slow to see its end.
+  std::uint64_t cluster = 0;         ///< Tells a rank's own cluster from another that it attaches to.
+  std::uint64_t command_digest = 0;
+  std::uint64_t program_digest = 0;
+  std::uint32_t terms = 0;  ///< A digest of what all its launchers must share, beside the job.
+  std::uint32_t ranks = 0;
+  std::uint32_t homes = 0;  ///< How many nodes the cluster had when it began.
+  HostRuns host_runs{};     ///< Which of those share a machine. See placement.h.
+  std::uint32_t attempts = 0;
+  std::uint32_t stalls = 0;  ///< Restarts since the last checkpoint.
+  bool fresh = false;        ///< It erases the block when its job starts.
+  bool begun = false;        ///< Its job has started. Until then it has changed nothing that lasts.
+  bool unlaunched = false;   ///< The ranks were started by another program, such as mpirun.
+  bool strict = false;       ///< Its job saves each store before another node sees it.
+  bool after_loss = false;   ///< The last attempt was ended by a failure, and not to spread the ranks.
+  NodeSet launchers;         ///< The hosts that take part, each named by its first node.
+  NodeSet usable;            ///< The nodes that could take ranks now.
+  NodeSet placed;            ///< Those that could when the attempt began. See placement.h.
+  Text<252> reason;          ///< Why the last attempt ended.
+
+  // The job.
+  LastJob last_job;
+  Text<512> command;
+  std::uint32_t surroundings = 0;  ///< A digest of its working folder, libraries and modules, or zero.
+  std::uint32_t input = 0;         ///< One of what rank 0 has been offered as its standard input.
+  Erasures erasures;
+  std::uint32_t erased_for = 0;  ///< Goes with `erasures`: the last one's job, and whether that came before.
+  bool restores = false;         ///< It has called fdsm_restore, so it can be started again.
+  /// It has tiled a plain array, or moved tiles in place. Its next attempt may use that array before its
+  /// restore.
+  bool moved_cells = false;
+
+  // The block.
+  BlockState block;
+  Contents contents = Contents::whole;
+  bool has_checkpoint = false;
+  std::uint64_t step = 0;                   ///< Of the last checkpoint.
+  std::uint32_t changes_at_checkpoint = 0;  ///< Of `block`.
+  bool rewinding = false;  ///< Shards may have heard of `restore`. All must run it before a write.
+  Load load;               ///< Only while the block is `loading`.
+
+  [[nodiscard]] bool active() const { return state == State::starting || state == State::running; }
+  [[nodiscard]] bool runs(std::uint32_t which) const { return state == State::running && attempt == which; }
+  [[nodiscard]] bool held() const { return block.now == Block::held; }
+  [[nodiscard]] bool erasing() const { return block.now == Block::erasing; }
+  [[nodiscard]] bool loading() const { return block.now == Block::loading; }
+  /// The job calls fdsm_restore, and that would undo all that its attempts have done.
+  [[nodiscard]] bool can_restart() const { return restores && contents != Contents::beyond_recall; }
+  /// A job has lent under an earlier version, and others may have seen stores that are on no keeper.
+  [[nodiscard]] bool unsettled() const { return settled < lender; }
+  /// The last attempt has finished a restore.
+  [[nodiscard]] bool attempt_restored() const { return settled == attempt; }
+  [[nodiscard]] Milestones milestones() const { return {attempt, checkpoint, restore}; }
+  [[nodiscard]] Era era() const;
+
+  /// What the block holds once the running job has changed it.
+  [[nodiscard]] Contents contents_once_changed() const;
+  /// The job's first change to the block would alter this record.
+  [[nodiscard]] bool awaits_change() const { return contents_once_changed() != contents; }
+  /// A job that restores has not finished, and the block may differ from its checkpoint.
+  [[nodiscard]] bool half_done() const;
+  /// The last job did not finish, and its next run would not undo all that it has changed.
+  [[nodiscard]] bool left_unrestorable() const;
+  /// The next run begins by putting the checkpoint back, unless it erases the block or accepts it as it is.
+  [[nodiscard]] bool starts_from_checkpoint() const;
+  /// What every shard must have run before the ranks go on, or the next attempt begins. Its number is zero if
+  /// there is nothing.
+  [[nodiscard]] Rewind rewind_due() const;
+};
+
+/// The invariant: what is wrong with the record, or nothing.
+[[nodiscard]] std::string_view flaw_in(const JobRecord& record);
+
+inline constexpr std::string_view loss_accepted =
+    "pages that were lost with the last job now give their last saved bytes. Those have every acknowledged "
+    "write, but may lack stores that other ranks had seen";
+
+/// In a cluster's life. Stored versions have 32 bits for the number, and after a wrap a restore would choose
+/// the wrong ones.
+inline constexpr std::uint32_t most_checkpoints = 4'290'000'000;
+
+template <class T>
+[[nodiscard]] std::vector<std::byte> bytes_of(const T& value) {
+  const auto bytes = std::as_bytes(std::span{&value, 1});
+  return {bytes.begin(), bytes.end()};
+}
+
+}  // namespace fdsm::job
