@@ -128,6 +128,10 @@ int fdsm_array_create(fdsm_t* dsm, const char* name, int type, int dimensions, c
 int fdsm_array_find(fdsm_t* dsm, const char* name, fdsm_array_t* out);
 /* The same, but FDSM_INVALID unless the array has that type and number of dimensions. */
 int fdsm_array_expect(fdsm_t* dsm, const char* name, int type, int dimensions, fdsm_array_t* out);
+/* Says that this handle's pointers and offsets into the array, or its tile, will not be used again. Until
+ * then the process cannot have the array in another cut. Does nothing if the handle has none. Not collective.
+ */
+int fdsm_array_release(fdsm_t* dsm, const char* name);
 /* Sets `count` to the number of arrays, and copies the first `capacity` of them, in the order of their
  * offsets. */
 int fdsm_array_list(fdsm_t* dsm, fdsm_array_t* to, size_t capacity, size_t* count);
@@ -164,8 +168,8 @@ typedef struct fdsm_tile {
 } fdsm_tile_t;
 
 /* Collective. Finds or makes the array, and gives this rank its tile, which lies in the block and so is part
- * of every checkpoint. An array that was plain, or cut in another way, is rearranged. Call it after
- * fdsm_restore. A timeout limits only the wait for the other ranks to call. */
+ * of every checkpoint. An array that was plain, or cut in another way, is rearranged, once every rank has
+ * released it. Call it after fdsm_restore. A timeout limits only the wait for the other ranks to call. */
 int fdsm_tile_open(fdsm_t* dsm, const char* name, const fdsm_tiling_t* tiling, fdsm_tile_t* out);
 /* Collective, but waits only for neighbours. Copies their cells into this tile's halos. */
 int fdsm_tile_refresh(fdsm_t* dsm, const fdsm_tile_t* tile);

@@ -61,7 +61,7 @@ consteval int type_code() {
 
 enum class Op : std::uint8_t { sum = FDSM_SUM, min = FDSM_MIN, max = FDSM_MAX };
 
-/// A span over a named array that also knows its shape. Valid until its Block is gone.
+/// A span over a named array that also knows its shape. Valid until it is released, or its Block is gone.
 template <class T, std::size_t Dimensions = 1>
 class Array : public std::span<T> {
  public:
@@ -96,7 +96,7 @@ struct Tiling {
   bool corners = true;
 };
 
-/// This rank's part of a tiled array, as a span that includes the halos. Valid until its Block is gone.
+/// This rank's part of a tiled array, as a span that includes the halos. Valid as long as an Array.
 template <class T, std::size_t Dimensions>
 class Tile : public std::span<T> {
  public:
@@ -199,6 +199,8 @@ class Block {
     check(fdsm_tile_open(handle(), name.c_str(), &tiling, &opened));
     return {handle(), opened};
   }
+  /// Ends this block's Arrays or Tiles of that name, so that the array can be cut anew.
+  void release(const std::string& name) { check(fdsm_array_release(handle(), name.c_str())); }
   /// A copy of a box of any array, as in `block.get<double, 2>("ice", {y, 0}, {1, columns})`.
   template <class T, std::size_t Dimensions>
   [[nodiscard]] std::vector<T> get(const std::string& name, const std::array<std::int64_t, Dimensions>& first,

@@ -33,6 +33,7 @@ module fdsm
       tile_real32, tile_real64, tile_complex32, tile_complex64
     procedure, private :: tile_int8, tile_int16, tile_int32, tile_int64, &
       tile_real32, tile_real64, tile_complex32, tile_complex64
+    procedure :: release
     ! call dsm%get(name, cells [, first]) and dsm%put copy a box of any array, with the shape of `cells`. A scalar
     ! is the one cell at `first`.
     procedure :: get
@@ -314,6 +315,14 @@ contains
     integer(int64), intent(out) :: count
     integer, intent(out), optional :: stat
     call check(fdsm_counter(dsm%handle, trim(name)//c_null_char, count), stat)
+  end subroutine
+
+  ! Pointers into the array or its tile are undefined afterwards, and it can be cut anew.
+  subroutine release(dsm, name, stat)
+    class(fdsm_block), intent(in) :: dsm
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: stat
+    call check(fdsm_array_release(dsm%handle, trim(name)//c_null_char), stat)
   end subroutine
 
   subroutine refresh(tile, stat)

@@ -173,6 +173,11 @@ module fdsm_c
       integer(c_int), value :: type, dimensions
       type(fdsm_array_t), intent(out) :: entry
     end function
+    integer(c_int) function fdsm_array_release(dsm, name) bind(c)
+      import
+      type(c_ptr), value :: dsm
+      character(kind=c_char), intent(in) :: name(*)
+    end function
     integer(c_int) function fdsm_array_list(dsm, to, capacity, count) bind(c)
       import
       type(c_ptr), value :: dsm

@@ -1,4 +1,5 @@
 // The C API's explicit reads, writes and atomics.
+#include "arrays/connected.h"
 #include "client/attachment.h"
 #include "client/caller.h"
 #include "client/mapped_range.h"
@@ -24,6 +25,8 @@ struct Range {
   [[nodiscard]] std::size_t pages() const {
     return bytes == 0 ? 0 : (offset + bytes - 1) / page_size - offset / page_size + 1;
   }
+
+  [[nodiscard]] PageRun run() const { return {PageId{offset / page_size}, pages()}; }
 
   /// If so, a call's first pages would change the bytes that its later ones are to copy. In the range itself,
   /// each page only takes its own.
@@ -68,6 +71,33 @@ int with_word(fdsm_t* dsm, std::uint64_t offset, Body&& body) {
   });
 }
 
+/// Runs `look()`, again if cells may have moved meanwhile. Refuses a range in a view whose cells have.
+template <class Look>
+int look_in_place(Attachment& self, Range range, Look&& look) {
+  if (const Arrangement all = self.views.oldest(); !self.views.outdated(all)) {
+    const int code = look();
+    if (code != FDSM_OK || !self.views.outdated(all)) return code;
+  }
+  const Caller::Whole whole{*self.link, self.timeout()};
+  for (;;) {
+    const auto arrangement = self.views.check(range.run());
+    if (!arrangement) return arrays::report(arrangement.error());
+    const int code = look();
+    if (code != FDSM_OK || !self.views.outdated(*arrangement)) return code;
+  }
+}
+
+/// Runs `change(arrangement)`, again if the node has refused it for that. Refuses as above.
+template <class Change>
+Outcome change_in_place(Attachment& self, Range range, Change&& change) {
+  for (;;) {
+    const auto arrangement = self.views.check(range.run());
+    if (!arrangement) return static_cast<Outcome>(arrays::report(arrangement.error()));
+    const Outcome outcome = change(*arrangement);
+    if (outcome != Outcome::invalid || !self.views.outdated(*arrangement)) return outcome;
+  }
+}
+
 // Nothing reaches the caller's buffer before it is known to be good: the buffer may lie in the block.
 bool read_cached(const NodeLink& link, const Piece& piece, std::byte* to) {
   if (std::uint64_t word = 0; piece.length == word_size) {
@@ -107,35 +137,41 @@ bool read_cached(const NodeLink& link, const Piece& piece, std::byte* to) {
 }
 
 int write_pages(Attachment& self, Range range, const std::byte* from) {
-  Outcome failed = Outcome::ok;
   bool some_effect = false;
   std::optional<std::uint64_t> last_restore;
   const Caller::Whole whole{*self.link, self.timeout()};
   Confirmation confirmation;
   const auto passage = self.sibling.prepare_change();
   if (!passage) return raw(passage.error());
-  const Outcome stopped = Caller{passage->link, {}}.many(
-      range.pages(), range.pages() == 1 ? Caller::Pool::all : Caller::Pool::common,
-      [](std::size_t) { return true; },
-      [&](std::size_t index, Channel::Payload& payload) {
-        const Piece piece = range.piece(index);
-        std::memcpy(payload.data(), from + piece.from_start, piece.length);
-        return Request{.kind = Kind::modify,
-                       .variety = raw(Operation::Kind::write),
-                       .offset = piece.offset,
-                       .length = piece.length,
-                       .page = piece.page};
-      },
-      [&](std::size_t, Kind, const Reply& reply, const Channel::Payload&) {
-        if (reply.outcome == Outcome::ok || reply.outcome == Outcome::unknown) some_effect = true;
-        if (reply.outcome != Outcome::ok) {
-          failed = reply.outcome;
-        } else if (std::exchange(last_restore, reply.value).value_or(reply.value) != reply.value) {
-          fail(failed = Outcome::unknown, "a restore has overtaken this write, and may have undone a part");
-        }
-        return failed == Outcome::ok;
-      });
-  const Outcome outcome = failed != Outcome::ok ? failed : stopped;
+  std::vector<bool> written(range.pages());
+  const Outcome outcome = change_in_place(self, range, [&](Arrangement arrangement) {
+    Outcome failed = Outcome::ok;
+    const Outcome stopped = Caller{passage->link, {}}.many(
+        range.pages(), range.pages() == 1 ? Caller::Pool::all : Caller::Pool::common,
+        [&](std::size_t index) { return !written[index]; },
+        [&](std::size_t index, Channel::Payload& payload) {
+          const Piece piece = range.piece(index);
+          std::memcpy(payload.data(), from + piece.from_start, piece.length);
+          return Request{.kind = Kind::modify,
+                         .variety = raw(Operation::Kind::write),
+                         .offset = piece.offset,
+                         .length = piece.length,
+                         .page = piece.page,
+                         .arrangement = arrangement};
+        },
+        [&](std::size_t index, Kind, const Reply& reply, const Channel::Payload&) {
+          if (reply.outcome == Outcome::ok || reply.outcome == Outcome::unknown) some_effect = true;
+          written[index] = reply.outcome == Outcome::ok;
+          if (reply.outcome != Outcome::ok) {
+            // A page whose write may have landed must not be written again.
+            if (failed != Outcome::unknown || reply.outcome != Outcome::invalid) failed = reply.outcome;
+          } else if (std::exchange(last_restore, reply.value).value_or(reply.value) != reply.value) {
+            fail(failed = Outcome::unknown, "a restore has overtaken this write, and may have undone a part");
+          }
+          return failed == Outcome::ok;
+        });
+    return failed != Outcome::ok ? failed : stopped;
+  });
   // The other codes all promise that nothing happened.
   if (outcome == Outcome::ok || outcome == Outcome::unknown || !some_effect)
     return confirmation.end_with(raw(outcome));
@@ -149,18 +185,32 @@ int apply_atomic(fdsm_t* dsm, std::uint64_t offset, Operation::Kind kind, std::u
     Confirmation confirmation;
     const auto passage = self.sibling.prepare_change();
     if (!passage) return raw(passage.error());
-    const Reply reply = Caller{passage->link, {}}.one([&](Channel::Payload& payload) {
-      std::memcpy(payload.data(), &desired, word_size);
-      return Request{.kind = Kind::modify,
-                     .variety = raw(kind),
-                     .offset = word.offset,
-                     .length = word.length,
-                     .page = word.page,
-                     .value = operand};
-    });
-    if (reply.outcome == Outcome::ok && before != nullptr) *before = reply.value;
-    return confirmation.end_with(raw(reply.outcome));
+    return confirmation.end_with(raw(change_in_place(self, {offset, word_size}, [&](Arrangement arrangement) {
+      const Reply reply = Caller{passage->link, {}}.one([&](Channel::Payload& payload) {
+        std::memcpy(payload.data(), &desired, word_size);
+        return Request{.kind = Kind::modify,
+                       .variety = raw(kind),
+                       .offset = word.offset,
+                       .length = word.length,
+                       .page = word.page,
+                       .value = operand,
+                       .arrangement = arrangement};
+      });
+      if (reply.outcome == Outcome::ok && before != nullptr) *before = reply.value;
+      return reply.outcome;
+    })));
   });
+}
+
+int wait_at_least(Attachment& self, const Piece& word, std::uint64_t value) {
+  // The last of its neighbours to arrive finds all their words ready. Its node must still hear of the
+  // round, or it would not send them what they are waiting for.
+  const auto now = self.link->peek(word.page, word.offset);
+  if (now && (*now > value || (*now == value && self.last_awaited == value))) return FDSM_OK;
+  if (self.last_awaited.exchange(value) != value) self.link->about_to_meet();
+  return raw(Caller{*self.link, self.timeout()}
+                 .ask({.kind = Kind::wait, .offset = word.offset, .page = word.page, .value = value})
+                 .outcome);
 }
 
 }  // namespace
@@ -174,10 +224,15 @@ int fdsm_read(fdsm_t* dsm, uint64_t offset, void* to, size_t bytes) {
     if (to == nullptr && bytes != 0) return fail(Outcome::invalid, "the buffer is NULL");
     if (const int code = check_loaded(dsm); code != FDSM_OK) return code;
     auto* const buffer = static_cast<std::byte*>(to);
-    if (range.pages() == 1 && read_cached(*self.link, range.piece(0), buffer)) return FDSM_OK;
-    if (!range.overlaps(buffer)) return read_pages(self, range, buffer);
+    const auto read_into = [&](std::byte* place) {
+      return look_in_place(self, range, [&]() -> int {
+        if (range.pages() == 1 && read_cached(*self.link, range.piece(0), place)) return FDSM_OK;
+        return read_pages(self, range, place);
+      });
+    };
+    if (!range.overlaps(buffer)) return read_into(buffer);
     std::vector<std::byte> aside(bytes);
-    const int code = read_pages(self, range, aside.data());
+    const int code = read_into(aside.data());
     if (code == FDSM_OK) std::ranges::copy(aside, buffer);
     return code;
   });
@@ -205,14 +260,7 @@ int fdsm_compare_swap(fdsm_t* dsm, uint64_t offset, uint64_t expected, uint64_t 
 
 int fdsm_wait_at_least(fdsm_t* dsm, uint64_t offset, uint64_t value) {
   return with_word(dsm, offset, [&](Attachment& self, const Piece& word) -> int {
-    // The last of its neighbours to arrive finds all their words ready. Its node must still hear of the
-    // round, or it would not send them what they are waiting for.
-    const auto now = self.link->peek(word.page, word.offset);
-    if (now && (*now > value || (*now == value && self.last_awaited == value))) return FDSM_OK;
-    if (self.last_awaited.exchange(value) != value) self.link->about_to_meet();
-    return raw(Caller{*self.link, self.timeout()}
-                   .ask({.kind = Kind::wait, .offset = word.offset, .page = word.page, .value = value})
-                   .outcome);
+    return look_in_place(self, {offset, word_size}, [&] { return wait_at_least(self, word, value); });
   });
 }
 

@@ -33,7 +33,7 @@ Checked<Array> plain(Attachment& self, const Array& array) {
         ". If an unfinished job has tiled it since its checkpoint, restore first, or use `fdsm dump "
         "--restore`";
   ARRAYS_TRY(in_order);
-  if (!self.place->in_job) ARRAYS_TRY(self.views.add(Views::View::plain(*location)));
+  ARRAYS_TRY(self.views.add(Views::View::plain(*location), self.place->in_job));
   return array;
 }
 
@@ -218,6 +218,16 @@ int fdsm_array_expect(fdsm_t* dsm, const char* name, int type, int dimensions, f
       return expect(std::move(found), type, dimensions);
     }),
                    out);
+  });
+}
+
+int fdsm_array_release(fdsm_t* dsm, const char* name) {
+  return as_one_call(dsm, [&](Attachment& self) -> int {
+    if (name == nullptr) return fail(Outcome::invalid, "fdsm_array_release was given a null pointer");
+    if (self.link->inherited()) return raw(Caller{*self.link, Timeout{}}.standing());
+    self.tiles.close(*self.link, name);
+    self.views.remove(name);
+    return FDSM_OK;
   });
 }
 

@@ -35,7 +35,32 @@ Opening::Opening(Attachment& self, const arrays::Array& wanted, const arrays::Cu
 
 Checked<Premises> Opening::run() {
   ARRAYS_TRY(meet());
+  ARRAYS_TRY(check_released());
   return move_in(false);
+}
+
+Checked<void> Opening::check_released() const {
+  const auto whole = Caller::Whole::to_the_end(*self_.link);
+  constexpr std::uint32_t nobody = UINT32_MAX;
+  std::uint32_t holder = nobody;
+  self_.listing->visit_all([&](Attachment& handle) {
+    if (handle.views.has_other_than(wanted_, heading_)) holder = rank_;
+  });
+  if (self_.place->ranks > 1) {
+    const call::Barrier meeting{.purpose = {.kind = Purpose::Kind::allreduce,
+                                            .element = Element::uint32,
+                                            .reduction = Reduction::min,
+                                            .argument = 1,
+                                            .bytes = sizeof holder},
+                                .values = job::bytes_of(holder)};
+    const auto answer = arrays::ask(self_.connection, meeting, {});
+    ARRAYS_TRY(answer);
+    const std::vector<std::byte>& values = std::get<Combined>(answer->report).values;
+    std::memcpy(&holder, values.data(), std::min(values.size(), sizeof holder));
+  }
+  if (holder == nobody) return {};
+  return Views::refuse_unreleased(wanted_,
+                                  holder == rank_ ? "this process" : "rank " + std::to_string(holder));
 }
 
 // The meeting keeps a rank that is slow to read the restored heading from finding the new one.
@@ -46,12 +71,12 @@ Checked<Premises> Opening::repeat() {
 
 Checked<Premises> Opening::move_in(bool repeated) {
   const auto whole = Caller::Whole::to_the_end(*self_.link);
-  const auto earlier = self_.views.remove(wanted_);
+  const auto earlier = self_.views.remove(arrays::name_of(wanted_));
   auto premises = follow_plan(repeated);
   while (!premises && premises.error().code == FDSM_INVALID && overtaken()) premises = follow_plan(repeated);
   if (notice_) ARRAYS_TRY(notice_->end_opening(reach_));
-  if (!premises && earlier) ARRAYS_TRY(self_.views.add(*earlier));
-  if (premises && !self_.place->in_job) ARRAYS_TRY(watch_tile(*premises));
+  if (!premises && earlier) ARRAYS_TRY(self_.views.add(*earlier, self_.place->in_job));
+  if (premises) ARRAYS_TRY(add_view(*premises));
   return premises;
 }
 
@@ -62,9 +87,10 @@ bool Opening::overtaken() {
   return now && now->arrangement != planned;
 }
 
-Checked<void> Opening::watch_tile(const Premises& premises) const {
-  const PageId berth{premises.berths(1, berth_.bytes()).at(0) / page_size};
-  return self_.views.add({premises.array(), heading_, {berth, berth_.bytes() / page_size}, arrangement_});
+Checked<void> Opening::add_view(const Premises& premises) const {
+  const PageId berth{premises.berths(rank_ + 1, berth_.bytes()).at(rank_) / page_size};
+  return self_.views.add({premises.array(), heading_, {berth, berth_.bytes() / page_size}, arrangement_},
+                         self_.place->in_job);
 }
 
 Checked<Premises> Opening::follow_plan(bool repeated) {

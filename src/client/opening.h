@@ -3,6 +3,7 @@
 
 #include "arrays/stamp.h"
 #include "client/array_locks.h"
+#include "client/views.h"
 
 namespace fdsm {
 
@@ -38,6 +39,8 @@ class Opening {
     std::array<char, 512> cause{};
   };
 
+  /// Refuses if any rank's process has a view of the array that this cut would outdate.
+  [[nodiscard]] arrays::Checked<void> check_released() const;
   [[nodiscard]] arrays::Checked<arrays::Premises> move_in(bool repeated);
   [[nodiscard]] arrays::Checked<arrays::Premises> follow_plan(bool repeated);
   /// A restore or a load has come since the plan was made, and has stopped its writes.
@@ -53,7 +56,7 @@ class Opening {
   [[nodiscard]] arrays::Checked<void> give_notice(const arrays::Checked<arrays::Premises>& premises,
                                                   const arrays::Heading& before);
   [[nodiscard]] arrays::Checked<Plan> plan_move(const arrays::Premises& premises, bool repeated);
-  [[nodiscard]] arrays::Checked<void> watch_tile(const arrays::Premises& premises) const;
+  [[nodiscard]] arrays::Checked<void> add_view(const arrays::Premises& premises) const;
   [[nodiscard]] arrays::Checked<void> check_no_job() const;
   [[nodiscard]] arrays::Checked<void> note_move() const;
   [[nodiscard]] arrays::Checked<Plan> share(const arrays::Checked<Plan>& plan) const;
@@ -81,7 +84,8 @@ class Opening {
   ArrayLocks locks_;
   Caller::Whole call_;
   std::optional<arrays::Stamp> notice_;  ///< Only in rank 0.
-  Arrangement arrangement_;              ///< Outside a job: one from before the heading was last read.
+  /// One from before the heading was last read.
+  Arrangement arrangement_ = Views::View::unknown;
 };
 
 }  // namespace fdsm

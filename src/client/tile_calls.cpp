@@ -79,7 +79,7 @@ int fdsm_tile_refresh(fdsm_t* dsm, const fdsm_tile_t* tile) {
     const std::shared_ptr<Tile> open = self.tiles.find(tile->id);
     if (!open || open->memory() != tile->data)
       return fail(Outcome::invalid,
-                  "the tile was not opened with this handle, or its array has been cut anew");
+                  "the tile was not opened with this handle, or its array has been released or cut anew");
     return open->refresh();
   });
 }

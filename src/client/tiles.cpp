@@ -83,7 +83,8 @@ int Tile::refresh() {
   if (!dsm_->place->in_job) {
     const auto stayed = in_place();
     if (!stayed) return arrays::report(stayed.error());
-    if (!*stayed) return fail(Outcome::invalid, "the tile's array has been cut anew; open it again");
+    if (!*stayed)
+      return fail(Outcome::invalid, "the tile's array has been cut anew; release it and open it again");
   }
   // They may hold an earlier run's numbers, or another cut's cells.
   if (!words_cleared_) {
@@ -126,6 +127,15 @@ std::uint64_t OpenTiles::add(std::shared_ptr<Tile> tile) {
   if (earlier != tiles_.end()) tiles_.erase(earlier);
   tiles_.emplace(id, std::move(tile));
   return id;
+}
+
+void OpenTiles::close(NodeLink& link, std::string_view name) {
+  const std::lock_guard guard{mutex_};
+  std::erase_if(tiles_, [&](const auto& entry) {
+    if (arrays::name_of(entry.second->array()) != name) return false;
+    viewers_.leave(link, entry.second->number());
+    return true;
+  });
 }
 
 std::shared_ptr<Tile> OpenTiles::find(std::uint64_t id) {

@@ -23,6 +23,7 @@ class Tile {
   [[nodiscard]] int refresh();
 
   [[nodiscard]] const arrays::Array& array() const { return premises_.array(); }
+  [[nodiscard]] std::size_t number() const { return premises_.number(); }
   [[nodiscard]] const arrays::Cut& cut() const { return heading_.cut; }
   [[nodiscard]] arrays::Patch patch() const { return {tiles_.inner(rank_), tiles_.frame(rank_)}; }
   [[nodiscard]] std::byte* memory() const { return block_ + berth_; }
@@ -58,8 +59,9 @@ class Tile {
 
 class OpenTiles {
  public:
-  /// Returns the tile's id. One of the same array that is cut otherwise is closed.
+  /// Returns the tile's id, which is that of an earlier one with the same cut.
   std::uint64_t add(std::shared_ptr<Tile> tile);
+  void close(NodeLink& link, std::string_view name);
   /// Null if it has been closed.
   [[nodiscard]] std::shared_ptr<Tile> find(std::uint64_t id);
   /// A restore may have brought back another cut. Returns a code of the C API.

@@ -43,7 +43,7 @@ Checked<std::size_t> sweep(NodeLink& link, Seats& seats, std::span<const std::ui
 }  // namespace
 
 Checked<void> Viewers::join(NodeLink& link, const arrays::Premises& premises, const Outlast& outlast) {
-  if (seats_.contains(premises.number())) return {};
+  if (seat_of(premises.number())) return {};
   auto seats = read_seats(link);
   ARRAYS_TRY(seats);
   if (std::ranges::count(*seats, 0) == 0) {
@@ -56,24 +56,38 @@ Checked<void> Viewers::join(NodeLink& link, const arrays::Premises& premises, co
     return arrays::refuse("processes outside a job have " + std::to_string(seat) + " tiles open already");
   (*seats)[seat] = static_cast<std::uint16_t>(premises.number() + 1);
   ARRAYS_TRY(write_seats(link, *seats));
-  return ArrayLocks::take(link, first_seat_lock + seat).map([&] { seats_[premises.number()] = seat; });
+  return ArrayLocks::take(link, first_seat_lock + seat).map([&] {
+    const std::lock_guard guard{mutex_};
+    seats_[premises.number()] = seat;
+  });
 }
 
-Checked<void> Viewers::check_alone(NodeLink& link, const arrays::Premises& premises,
-                                   const Outlast& outlast) const {
+void Viewers::leave(NodeLink& link, std::size_t number) {
+  const std::lock_guard guard{mutex_};
+  if (const auto own = seats_.extract(number))
+    link.let_go({LockSpace::control, first_seat_lock + own.mapped()});
+}
+
+std::optional<std::uint32_t> Viewers::seat_of(std::size_t number) {
+  const std::lock_guard guard{mutex_};
+  const auto own = seats_.find(number);
+  return own == seats_.end() ? std::nullopt : std::optional{own->second};
+}
+
+Checked<void> Viewers::check_alone(NodeLink& link, const arrays::Premises& premises, const Outlast& outlast) {
   auto seats = read_seats(link);
   ARRAYS_TRY(seats);
-  const auto own = seats_.find(premises.number());
+  const auto own = seat_of(premises.number());
   std::vector<std::uint32_t> others;
   for (std::uint32_t seat = 0; seat < seats->size(); ++seat) {
-    if ((*seats)[seat] == premises.number() + 1 && (own == seats_.end() || own->second != seat))
-      others.push_back(first_seat_lock + seat);
+    if ((*seats)[seat] == premises.number() + 1 && own != seat) others.push_back(first_seat_lock + seat);
   }
   const auto left = sweep(link, *seats, others, outlast);
   ARRAYS_TRY(left);
   if (*left == 0) return {};
-  return arrays::refuse("a process outside any job has a tile of " + arrays::label_of(premises.array().name) +
-                        " open, so it cannot be cut anew until that detaches; it could use fdsm_array_get");
+  return arrays::refuse(
+      "a process outside any job has a tile of " + arrays::label_of(premises.array().name) +
+      " open, so it cannot be cut anew until that releases it; it could use fdsm_array_get");
 }
 
 }  // namespace fdsm

@@ -1,17 +1,18 @@
 // Processes outside any job that have a tile open. Their loads and stores cannot follow a new cut.
 //
 // A control page has a seat for each such tile, which names the array. Its viewer holds the seat's lock until
-// it detaches or dies, so a seat whose lock can be had is empty.
+// it releases the tile, detaches or dies, so a seat whose lock can be had is empty.
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "arrays/tiled.h"
 #include "client/node_link.h"
 
 namespace fdsm {
 
-/// One handle's seats. Use it only under ArrayLocks::keep_out_openings().
+/// One handle's seats. Join and check only under ArrayLocks::keep_out_openings().
 class Viewers {
  public:
   /// Waits for those locks as long as a dead viewer's might take. Returns those that it could have.
@@ -22,9 +23,14 @@ class Viewers {
                                            const Outlast& outlast);
   /// Refuses if another handle has one.
   [[nodiscard]] arrays::Checked<void> check_alone(NodeLink& link, const arrays::Premises& premises,
-                                                  const Outlast& outlast) const;
+                                                  const Outlast& outlast);
+  /// Gives up its seat for the array of that number, if it has one.
+  void leave(NodeLink& link, std::size_t number);
 
  private:
+  [[nodiscard]] std::optional<std::uint32_t> seat_of(std::size_t number);
+
+  std::mutex mutex_;
   std::map<std::size_t, std::uint32_t> seats_;  ///< By the array's number.
 };
 

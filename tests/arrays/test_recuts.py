@@ -315,7 +315,7 @@ class StaleViews(RecutTest):
             for first in ("", "other.sum()\n", "block['b']\n")
             for use in self.USES
         ]
-        good = self.viewer(prepare, "assert (other == -whole).all()\n" + CHECK)
+        good = self.viewer(prepare, "assert (other == -whole).all()\ndel view\n" + CHECK)
         self.job(4, CHECK)
         for viewer in stale:
             self.assert_ended(viewer)
@@ -334,7 +334,7 @@ class StaleViews(RecutTest):
         viewer = self.viewer(
             self.PLAIN + "other = block.array('b', shape); other[...] = -whole\n",
             "assert (block.get('a') == whole).all() and (other == -whole).all()\nother += 1\n"
-            "assert (block.get('b') == 1 - whole).all()\n" + CHECK,
+            "assert (block.get('b') == 1 - whole).all()\ndel view\n" + CHECK,
             node=0,
         )
         self.job(4, CHECK)
@@ -361,27 +361,184 @@ class StaleViews(RecutTest):
                 self.assert_ended(viewer)
             self.succeeds(self.outsider("assert (block.get('a') == whole).all()"))
 
-    def test_a_process_own_earlier_tile_shows_no_other_cells(self):
-        code = """
-            kept = tile.inner
-            again = block.tile("a", shape, halo=1)
-            assert (tile.inner == again.inner).all()
-            block.tile("a", shape, halo=2)
-            for earlier in tile, again:
-                assert "cut anew" in refused(getattr, earlier, "inner")
-                assert "cut anew" in refused(earlier.refresh)
-            print("kept:", (kept == whole).all())
-        """
-        output = self.job(1, FILL + textwrap.dedent(code))
-        with known_issue("own-view-after-recut"):
-            self.assertIn("kept: True", output)
-
     def test_a_tile_outlasts_a_restore_that_keeps_its_cut(self):
         viewer = self.viewer(
             FILL + "block.checkpoint(1); tile.inner[...] = 0\n", "assert (tile.inner == whole).all()"
         )
         self.succeeds(self.outsider("block.restore()", 2))
         self.succeeds(self.go_on(viewer))
+
+
+class OwnViews(RecutTest):
+    def test_an_earlier_tile_is_ended_unless_a_view_of_it_is_kept(self):
+        code = """
+            kept = tile.inner[1:]
+            again = block.tile("a", shape, halo=1)
+            assert "delete its views" in refused(block.tile, "a", shape, halo=2)
+            assert "still alive" in refused(block.release, "a")
+            assert (kept == whole[tile.where][1:]).all() and (tile.inner == again.inner).all()
+            tile.refresh()
+            del kept
+            wider = block.tile("a", shape, halo=2)
+            assert (wider.inner == whole[wider.where]).all()
+            for earlier in tile, again:
+                assert "released" in refused(getattr, earlier, "inner")
+                assert "released" in refused(earlier.refresh)
+        """
+        self.job(2, FILL + textwrap.dedent(code))
+        self.succeeds(self.outsider(FILL + textwrap.dedent(code)))
+
+    def test_one_ranks_plain_view_refuses_every_ranks_opening(self):
+        code = """
+            if rank == 2:
+                view = block.array("a", shape)
+                view[...] = whole
+            cause = refused(block.tile, "a", shape, halo=1)
+            assert ("this process has" if rank == 2 else "rank 2 has") in cause, cause
+            assert list(block.arrays()) == ["a"]
+            if rank == 2:
+                assert (view == whole).all()
+                view = [view]
+                view.append(view)
+                del view
+        """
+        self.job(3, textwrap.dedent(code) + CHECK)
+
+    def test_another_handles_offset_counts_too(self):
+        code = """
+            from fdsm._library import ArrayEntry, c
+            block.array("a", shape)[...] = whole
+            other = fdsm.attach()
+            assert c.fdsm_array_find(other._open.handle, b"a", ArrayEntry()) == 0
+            assert "another cut" in refused(block.tile, "a", shape, halo=1)
+            other.release("a")
+        """
+        self.job(1, textwrap.dedent(code) + CHECK)
+
+    def test_a_view_that_others_have_outdated_is_not_revived(self):
+        viewer = self.outsider("""
+            view = block.array("a", shape)
+            print("ready")
+            await_file("tiled")
+            assert "delete its views" in refused(block.tile, "a", shape, halo=1)
+            del view
+            view = block.tile("a", shape, halo=1).inner
+            print("opened")
+            await_file("loaded")
+            assert "delete its views" in refused(block.array, "a", shape)
+            del view
+            assert (block["a"] == 1).all()
+        """)
+        viewer.await_line("ready")
+        self.job(1, FILL)
+        (self.folder / "tiled").touch()
+        viewer.await_line("opened")
+        np.save(self.folder / "in.npy", np.ones(SHAPE))
+        run(FDSM, "load", "--dir", self.dir, "--array", "a", "--step", 0, self.folder / "in.npy")
+        (self.folder / "loaded").touch()
+        self.succeeds(viewer)
+
+    def test_a_viewer_that_has_released_its_tile_lets_others_cut_the_array(self):
+        viewer = self.outsider(FILL + "block.release('a'); print('ready'); await_file('cut')\n" + CHECK)
+        viewer.await_line("ready")
+        self.job(4, CHECK)
+        (self.folder / "cut").touch()
+        self.succeeds(viewer)
+
+    def test_a_ranks_child_is_ended_if_it_uses_a_view_that_its_parent_has_cut(self):
+        code = """
+            view, other = block.array("a", shape), block.array("b", 9)
+            view[...] = whole
+            if (child := os.fork()) == 0:
+                assert view[300, 300] == whole[300, 300]
+                open("looked", "w").close()
+                await_file("cut")
+                print("other", other[0])
+                print("loaded", view[300, 300])
+                os._exit(0)
+            await_file("looked")
+            del view
+            block.tile("a", shape, halo=1)
+            open("cut", "w").close()
+            os.waitpid(child, 0)
+            os._exit(3)
+        """
+        _, output = self.attempt(1, code)
+        self.assertRegex(output, "other 0.0\n.*whose cells have moved")
+        self.assertNotIn("loaded", output)
+
+
+class OldOffsets(RecutTest):
+    PLAIN = "block.array('a', shape)[...] = whole; at = block.offset_of(block['a'][300, 300:])\n"
+    REFUSED = """
+for call in (block.read, 8), (block.write, bytes(9000)), (block.fetch_add, 1), (block.wait_at_least, 0):
+    assert "whose cells have moved" in refused(call[0], at, call[1])
+assert "whose cells have moved" in refused(block.compare_swap, at, 0, 1)
+"""
+
+    def test_calls_are_refused_while_the_array_is_tiled(self):
+        code = (
+            self.PLAIN + "block.checkpoint(1); block.read(at, 8); print('ready'); await_file('tiled')"
+            + self.REFUSED
+            + "assert (block.get('a') == whole).all(); block.restore()\n"
+            + "assert block.read(at, 8) == whole[300, 300].tobytes(); block.write(at, bytes(8))\n"
+            + "assert block.get('a', (300, 300)) == 0"
+        )
+        for node in 0, 4:
+            (self.folder / "tiled").unlink(missing_ok=True)
+            viewer = self.outsider(code, node)
+            viewer.await_line("ready")
+            self.job(4, CHECK)
+            (self.folder / "tiled").touch()
+            self.succeeds(viewer)
+
+    def test_so_are_those_into_a_tile_that_a_load_has_ended(self):
+        viewer = self.outsider(
+            FILL + "at = block.offset_of(tile.inner); block.sync(); print('ready'); await_file('loaded')"
+            + self.REFUSED
+        )
+        viewer.await_line("ready")
+        np.save(self.folder / "in.npy", np.ones(SHAPE))
+        run(FDSM, "load", "--dir", self.dir, "--array", "a", "--step", 0, self.folder / "in.npy")
+        (self.folder / "loaded").touch()
+        self.succeeds(viewer)
+
+    def test_each_addition_lands_once_in_its_own_cell_while_arrays_are_cut(self):
+        code = """
+            at = block.offset_of(block.array("a", shape, "u8")[300, rank_of_node:])
+            print("ready")
+            count = 0
+            try:
+                while True:
+                    assert block.fetch_add(at, 1) == count
+                    count += 1
+                    assert block.read(at, 8) == count.to_bytes(8, "little")
+            except fdsm.Invalid as error:
+                assert "whose cells have moved" in str(error), error
+            cells = block.get("a")
+            assert cells[300, rank_of_node] == count and cells.sum() == cells[300, :5].sum()
+        """
+        adders = [self.outsider(code.replace("rank_of_node", str(node)), node) for node in (0, 3, 4)]
+        for adder in adders:
+            adder.await_line("ready")
+        others = "for halo in range(1, 9): block.tile('b', 99, halo=halo)\n"
+        self.job(2, others + "block.tile('a', shape, 'u8', halo=1)")
+        for adder in adders:
+            self.succeeds(adder)
+
+    def test_a_long_write_goes_on_while_another_array_is_cut(self):
+        writer = self.outsider("""
+            at = block.offset_of(block.array("a", shape))
+            print("ready")
+            while not os.path.exists("stop"):
+                whole += 1
+                block.write(at, whole)
+                assert block.read(at, whole.nbytes) == whole.tobytes()
+        """)
+        writer.await_line("ready")
+        self.job(2, "for halo in range(1, 20): block.tile('b', 99, halo=halo)")
+        (self.folder / "stop").touch()
+        self.succeeds(writer)
 
 
 class Failures(RecutTest):
@@ -434,6 +591,7 @@ class Restarts(RecutTest):
                 block.restore()
                 cells = cells if {early} else block.array({name!r}, 4000)
                 cells[rank::2] += 1
+                del cells
                 tile = block.tile({name!r}, 4000, halo=1)
                 assert (tile.inner == 1).all() and "is tiled" in refused(block.array, {name!r}, 4000)
                 block.barrier()

@@ -97,6 +97,17 @@ TEST(CxxBinding, CollectivesTakeNumbersRangesAndPlainObjects) {
   EXPECT_EQ(code_of([&] { block().broadcast(news, ranks); }), FDSM_INVALID);
 }
 
+TEST(CxxBinding, ACollectiveOpeningIsRefusedUntilThePlainArrayIsReleased) {
+  const auto open = [] { return block().tile<int, 1>("filled", {.shape = {30}, .halo = {1}}); };
+  if (block().rank() == 0) std::ranges::fill(block().array<int>("filled", 30), 7);
+  EXPECT_EQ(code_of(open), FDSM_INVALID);
+  block().release("filled");
+  auto tile = open();
+  EXPECT_EQ(tile(tile.indices(0).back()), 7);
+  block().release("filled");
+  EXPECT_EQ(code_of([&] { tile.refresh(); }), FDSM_INVALID);
+}
+
 TEST(CxxBinding, ACollectiveTileTakesTheWholeArraysIndices) {
   auto ring = block().tile<int, 2>("ring", {.shape = {6, 9}, .halo = {0, 2}, .periodic = {false, true}});
   for (const auto y : ring.indices(0)) {

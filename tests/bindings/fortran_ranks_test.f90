@@ -136,6 +136,11 @@ contains
     call expect(all(pack(box, .true.) == [124, -1, 126, 224, 225, 226]), 'a box across two tiles')
     call dsm%get('t', cell, [9, 6, 2])
     call expect(cell == 269, 'one cell')
+    call dsm%tile('t', t, tile, [9, 6, 2], stat=stat)
+    call expect(stat == FDSM_INVALID, 'another cut while the tile is held')
+    call dsm%release('t')
+    call dsm%tile('t', t, tile, [9, 6, 2], parts=[4, 1, 1])
+    call expect(t(tile%first(1), 6, 2) == 260 + tile%first(1), 'another cut after the release')
   end subroutine
 
   subroutine overlap()

@@ -3,15 +3,18 @@
 from __future__ import annotations
 
 import ctypes
+import gc
 import os
 from collections.abc import Callable
 from ctypes import c_void_p
 from dataclasses import dataclass
 from typing import Any, NoReturn
+from weakref import WeakValueDictionary
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ._arguments import text
 from ._errors import check
 from ._interrupts import call_interruptibly
 from ._library import c
@@ -48,9 +51,23 @@ class Attachment:
             self._base = base.value
         return self._base or 0
 
-    def view(self, offset: int, shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
+    def view(
+        self, name: str | None, offset: int, shape: tuple[int, ...], dtype: np.dtype[Any]
+    ) -> NDArray[Any]:
+        """`name` is that of the array, if it is one."""
         interface = {"version": 3, "data": (self.base + offset, False), "shape": shape, "typestr": dtype.str}
-        return np.asarray(_Region(interface, self))
+        region = _Region(interface, self, name)
+        _regions[id(region)] = region
+        return np.asarray(region)
+
+    def release(self, name: str) -> bool:
+        """False, and nothing is done, while a view of the array is alive."""
+        if _has_view(name):
+            gc.collect()
+        if _has_view(name):
+            return False
+        self.call(c.fdsm_array_release, text(name))
+        return True
 
 
 @dataclass
@@ -59,3 +76,13 @@ class _Region:
 
     __array_interface__: dict[str, object]
     attachment: Attachment
+    name: str | None
+
+
+# Of all attachments, since a forked child has its parent's views.
+_regions: WeakValueDictionary[int, _Region] = WeakValueDictionary()
+
+
+def _has_view(name: str) -> bool:
+    regions = (reference() for reference in _regions.valuerefs())
+    return any(region is not None and region.name == name for region in regions)

@@ -21,7 +21,7 @@ from ._attachment import Attachment
 from ._errors import Invalid, NotFound, Unavailable, Unknown, check
 from ._library import ArrayEntry, c
 from ._lock import Lock
-from ._tiles import Box, Numbers, Tile, Where, tiling_of
+from ._tiles import Box, Numbers, Tile, Where, ask_for_cells, release, tiling_of
 
 _DETACH_LIMIT_MS = 1000
 _OPS = {"sum": 1, "min": 2, "max": 3}
@@ -153,15 +153,14 @@ class Block:
             unsigned("an extent", extent) for extent in (shape if isinstance(shape, Sequence) else [shape])
         ]
         entry = ArrayEntry()
-        self._open.call(
-            c.fdsm_array_create, text(name), code, len(extents), (c_uint64 * len(extents))(*extents), entry
-        )
+        numbers = (c_uint64 * len(extents))(*extents)
+        ask_for_cells(self._open, name, c.fdsm_array_create, code, len(extents), numbers, entry)
         return self._view(entry)
 
     def __getitem__(self, name: str) -> NDArray[Any]:
         """An array that exists already."""
         entry = ArrayEntry()
-        self._open.call(c.fdsm_array_find, text(name), entry)
+        ask_for_cells(self._open, name, c.fdsm_array_find, entry)
         return self._view(entry)
 
     def __contains__(self, name: str) -> bool:
@@ -169,7 +168,7 @@ class Block:
 
     def _view(self, entry: ArrayEntry) -> NDArray[Any]:
         info = ArrayInfo._of(entry)
-        return self._open.view(info.offset, info.shape, info.dtype)
+        return self._open.view(info.name, info.offset, info.shape, info.dtype)
 
     def tile(
         self,
@@ -188,6 +187,11 @@ class Block:
         `halo`, `parts` and `periodic` are for each axis, or one for all. A part of -1 is left to fdsm.
         """
         return Tile(self._open, name, tiling_of(shape, dtype, halo, parts, periodic, corners, order))
+
+    def release(self, name: str) -> None:
+        """Gives up the array, and ends its Tile, so that others can cut it anew. Delete its views first."""
+        if not release(self._open, name):
+            raise Invalid(f"a view of array '{name}' is still alive; delete it first")
 
     def get(self, name: str, where: Where = ()) -> Any:
         """A copy of any array, plain or tiled, or of a box such as `numpy.s_[3, 10:20]`."""
@@ -219,7 +223,7 @@ class Block:
 
     def map(self) -> NDArray[np.uint8]:
         """The whole block, as bytes."""
-        return self._open.view(0, (self.size,), np.dtype(np.uint8))
+        return self._open.view(None, 0, (self.size,), np.dtype(np.uint8))
 
     def offset_of(self, view: NDArray[Any]) -> int:
         """Where a view's first element lies, for the calls that take an offset: `offset_of(counts[3:])`."""

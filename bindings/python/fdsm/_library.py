@@ -82,6 +82,7 @@ _SIGNATURES: dict[str, tuple[type, list[type]]] = {
     "broadcast": (c_int, [c_void_p, c_void_p, c_size_t, c_int]),
     "array_create": (c_int, [c_void_p, c_char_p, c_int, c_int, _WORD, _ENTRY]),
     "array_find": (c_int, [c_void_p, c_char_p, _ENTRY]),
+    "array_release": (c_int, [c_void_p, c_char_p]),
     "array_list": (c_int, [c_void_p, _ENTRY, c_size_t, POINTER(c_size_t)]),
     "array_get": (c_int, _BOX),
     "array_put": (c_int, _BOX),

@@ -62,28 +62,30 @@ class Tile:
 
     def __init__(self, attachment: Attachment, name: str, tiling: Tiling) -> None:
         self._attachment = attachment
+        self._name = name
+        self._tiling = tiling
         self._entry = entry = TileEntry()
-        attachment.call(c.fdsm_tile_open, text(name), tiling, entry)
+        ask_for_cells(attachment, name, c.fdsm_tile_open, tiling, entry)
         axes = tiling.dimensions
-        order = -1 if tiling.flags & _FORTRAN_ORDER else 1
-        extents = tuple(entry.extent[:axes][::order])
-        memory = attachment.view(entry.data - attachment.base, extents, DTYPES[tiling.type])
-        self.data: NDArray[Any] = memory.transpose(range(axes)[::order])
-        self.inner: NDArray[Any] = self.data[_slices(tiling.halo[:axes], entry.count)]
         self.where: tuple[slice, ...] = _slices(entry.first[:axes], entry.count)
         self.parts: tuple[int, ...] = tuple(entry.parts[:axes])
-        self._name = name
-        for earlier in list(_usable):
-            if earlier._attachment is attachment and earlier._name == name and earlier._entry.id != entry.id:
-                _usable.discard(earlier)
-                del earlier.data, earlier.inner
+        self._make_views()
         _usable.add(self)
+
+    def _make_views(self) -> None:
+        entry, axes = self._entry, self._tiling.dimensions
+        order = -1 if self._tiling.flags & _FORTRAN_ORDER else 1
+        extents = tuple(entry.extent[:axes][::order])
+        offset = entry.data - self._attachment.base
+        memory = self._attachment.view(self._name, offset, extents, DTYPES[self._tiling.type])
+        self.data: NDArray[Any] = memory.transpose(range(axes)[::order])
+        self.inner: NDArray[Any] = self.data[_slices(self._tiling.halo[:axes], entry.count)]
 
     if not TYPE_CHECKING:
 
         def __getattr__(self, attribute: str) -> Any:
             if attribute in ("data", "inner"):
-                raise Invalid(f"array '{self._name}' has been cut anew; use the tile that was opened last")
+                raise Invalid(f"array '{self._name}' has been released or cut anew; use its latest tile")
             raise AttributeError(f"'Tile' object has no attribute {attribute!r}")
 
     def refresh(self) -> None:
@@ -92,6 +94,43 @@ class Tile:
 
 
 _usable: WeakSet[Tile] = WeakSet()
+
+
+def release(attachment: Attachment, name: str) -> bool:
+    """Ends the array's Tiles too. False, and nothing is done, if the program has kept a view."""
+    tiles = [tile for tile in _usable if tile._name == name]
+    for tile in tiles:
+        del tile.data, tile.inner
+    released = False
+    try:
+        released = attachment.release(name)
+    finally:
+        for tile in tiles:
+            if released:
+                _usable.discard(tile)
+            else:
+                tile._make_views()
+    return released
+
+
+def ask_for_cells(
+    attachment: Attachment, name: str, function: Callable[..., int], *arguments: object
+) -> None:
+    """Makes a call that gives the array's address, and releases the array if the call needs that.
+
+    Not sooner, since a release also ends the checks of the offsets that the program has kept.
+    """
+    for last_try in False, True:
+        try:
+            return attachment.call(function, text(name), *arguments)
+        except Invalid as error:
+            cause, advises_release, _ = str(error).partition("call fdsm_array_release")
+            if not advises_release:
+                raise
+            if last_try:
+                raise Invalid(f"{cause}delete its views first") from None
+        # All ranks have been refused, so all call again.
+        release(attachment, name)
 
 
 def _slices(firsts: Sequence[int], counts: Sequence[int]) -> tuple[slice, ...]:
