@@ -97,12 +97,45 @@ class Published(OceanTest):
             (WATER, "SALT", {"units": "kg/kg"}, lambda salt: salt / 1000),
             (WATER, "ZAXLEVITR", {"units": "cm", "positive": "up"}, lambda depth: depth * -100),
             (RELIEF, "ROSE", {"units": "m", "positive": "down"}, lambda height: -height),
+            (RELIEF, "ROSE", {"standard_name": "sea_floor_depth_below_geoid"}, lambda height: -height),
+            (RELIEF, "ROSE", {"standard_name": "depth", "positive": "DOWN"}, lambda height: -height),
+            (RELIEF, "ROSE", {"standard_name": "height_above_mean_sea_level"}, lambda height: height),
+            (WATER, "ZAXLEVITR", {"standard_name": "altitude"}, lambda depth: -depth),
+            (WATER, "ZAXLEVITR", {}, lambda depth: -depth),
+            (WINDS, "UWND", {"standard_name": "eastward_wind"}, lambda speed: speed),
         ):
             with self.subTest(key):
                 variables = load(name)
                 converted = convert(variables[key].values.astype(np.float64))
                 variables[key] = replace(variables[key], values=converted, attributes=attributes)
                 self.assert_serial_digest(self.run_with(name, variables))
+
+    def test_a_meaning_that_is_another_or_in_doubt_is_refused(self):
+        for name, key, attributes, factor, cause in (
+            (RELIEF, "ROSE", {}, -1, "may be a depth"),
+            (RELIEF, "ROSE", {"standard_name": "sea_floor_depth", "positive": "up"}, 1, "contradicts"),
+            (RELIEF, "ROSE", {"standard_name": "surface_altitude", "positive": "down"}, -1, "contradicts"),
+            (RELIEF, "ROSE", {"positive": "downwards"}, -1, "'up' or 'down'"),
+            (RELIEF, "ROSE", {"standard_name": "land_ice_thickness"}, 1, "standard name"),
+            (RELIEF, "ROSE", {"standard_name": "altitude standard_error"}, 1, "standard name"),
+            (WATER, "ZAXLEVITR", {"positive": "up"}, 1, "above the sea"),
+            (WATER, "ZAXLEVITR", {"standard_name": "model_level_number"}, 1, "standard name"),
+            (WATER, "SALT", {"units": "1"}, 0.001, "kg/kg"),
+            (AIR, "AIRT", {"standard_name": "air_temperature_anomaly"}, 1, "standard name"),
+            (WINDS, "UWND", {"standard_name": "northward_wind"}, 1, "'eastward_wind'"),
+            (WINDS, "FNOCX", {"units": "degrees_west"}, -1, "degrees_west"),
+            (WINDS, "FNOCY", {"standard_name": "grid_latitude", "units": "degrees"}, 1, "standard name"),
+        ):
+            with self.subTest(key=key, attributes=attributes):
+                variables = load(name)
+                variables[key] = Variable(variables[key].axes, variables[key].values * factor, attributes)
+                self.assert_refused(self.run_with(name, variables), name, cause)
+
+    def test_a_sea_floor_whose_land_is_missing_is_refused(self):
+        relief = load(RELIEF)
+        depths = np.where(relief["ROSE"].values < 0, -relief["ROSE"].values, np.nan)
+        relief["ROSE"] = Variable(relief["ROSE"].axes, depths, {"standard_name": "sea_floor_depth"})
+        self.assert_refused(self.run_with(RELIEF, relief), RELIEF, "gaps and no land")
 
     def test_axes_in_any_order_and_direction(self):
         water = load(WATER)

@@ -30,9 +30,9 @@ Air Forcing::at(double longitude, double latitude) const {
 
 Atmosphere::Atmosphere(const Grid& grid, const std::filesystem::path& data)
     : grid_(grid),
-      wind_east_(data / "monthly_navy_winds.cdf", "UWND", Quantity::speed, Layers::months),
-      wind_north_(data / "monthly_navy_winds.cdf", "VWND", Quantity::speed, Layers::months),
-      temperature_(data / "coads_climatology.cdf", "AIRT", Quantity::temperature, Layers::months),
+      wind_east_(data / "monthly_navy_winds.cdf", "UWND", Quantity::eastward_wind, Layers::months),
+      wind_north_(data / "monthly_navy_winds.cdf", "VWND", Quantity::northward_wind, Layers::months),
+      temperature_(data / "coads_climatology.cdf", "AIRT", Quantity::air_temperature, Layers::months),
       wet_columns_(grid.ny) {
   temperature_.fill_polar_gaps(62, -15);  // Ships took these temperatures, and ice keeps ships away.
   for (Dataset* dataset : {&wind_east_, &wind_north_, &temperature_}) dataset->fill_gaps();

@@ -53,7 +53,8 @@ Kind kind_of(const NetcdfFile& file, const std::string& name) {
   return sign != signs.end() ? sign->second : Kind::unknown;
 }
 
-std::vector<double> read_points(const NetcdfFile& file, const NetcdfFile::Dimension& dimension) {
+std::vector<double> read_points(const NetcdfFile& file, const NetcdfFile::Dimension& dimension,
+                                Quantity quantity) {
   const auto& [name, length] = dimension;
   if (length < 2 || length > max_axis_length) {
     file.refuse(fmt::format("axis {} has {} points, and should have 2 to {}", name, length, max_axis_length));
@@ -61,7 +62,15 @@ std::vector<double> read_points(const NetcdfFile& file, const NetcdfFile::Dimens
   const auto own = file.dimensions(name);
   if (own.size() != 1 || own[0].name != name)
     file.refuse(fmt::format("axis {} is not a list of points", name));
-  return file.read(name);
+  std::vector<double> points = file.read(name);
+  const Conversion convert(file, name, quantity);
+  std::ranges::transform(points, points.begin(), convert);
+  if (quantity != Quantity::depth) return points;
+  const auto [least, most] = std::ranges::minmax(points);
+  if (least < 0 && (convert.directed() || most > 0))
+    file.refuse(fmt::format("axis {} has points above the sea. Check its positive and standard_name", name));
+  for (double& point : points) point = std::abs(point);
+  return points;
 }
 
 Axis rising(const NetcdfFile& file, const std::string& name, std::size_t dimension,
@@ -171,13 +180,6 @@ Axis month_axis(const NetcdfFile& file, const NetcdfFile::Dimension& time, std::
   return axis;
 }
 
-Axis depth_axis(const NetcdfFile& file, const NetcdfFile::Dimension& depth, std::size_t dimension) {
-  std::vector<double> points = read_points(file, depth);
-  const Conversion metres(file, depth.name, Quantity::depth);
-  for (double& point : points) point = std::abs(metres(point));
-  return rising(file, depth.name, dimension, std::move(points));
-}
-
 }  // namespace
 
 Axes::Axes(const NetcdfFile& file, const std::string& variable, Layers wanted) {
@@ -209,12 +211,14 @@ Axes::Axes(const NetcdfFile& file, const std::string& variable, Layers wanted) {
   }
 
   const std::size_t x = found[Kind::longitude], y = found[Kind::latitude], z = found[needed.front()];
-  longitude = rising(file, dimensions[x].name, x, unwrapped(read_points(file, dimensions[x])));
-  latitude = rising(file, dimensions[y].name, y, read_points(file, dimensions[y]));
+  longitude =
+      rising(file, dimensions[x].name, x, unwrapped(read_points(file, dimensions[x], Quantity::longitude)));
+  latitude = rising(file, dimensions[y].name, y, read_points(file, dimensions[y], Quantity::latitude));
   if (latitude.points.front() < -90.01 || latitude.points.back() > 90.01)
     file.refuse(fmt::format("axis {} should be latitude, but goes beyond the poles", dimensions[y].name));
   if (wanted == Layers::months) layer = month_axis(file, dimensions[z], z);
-  if (wanted == Layers::depths) layer = depth_axis(file, dimensions[z], z);
+  if (wanted == Layers::depths)
+    layer = rising(file, dimensions[z].name, z, read_points(file, dimensions[z], Quantity::depth));
 }
 
 }  // namespace ocean

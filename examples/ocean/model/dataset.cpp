@@ -63,6 +63,7 @@ Dataset::Dataset(const std::filesystem::path& path, const std::string& name, Qua
         values_.push_back(static_cast<float>(convert(stored[by_rows ? j * width_ + i : i * height_ + j])));
     }
   }
+  convert.check_whole(values_);
 }
 
 void Dataset::fill_polar_gaps(double latitude, float value) {

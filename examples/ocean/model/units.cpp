@@ -5,46 +5,88 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
+#include <cmath>
+#include <optional>
+#include <sstream>
 #include <utility>
 
 namespace ocean {
 namespace {
 
+enum class Dimension : std::uint8_t { length, temperature, salinity, speed, longitude, latitude };
+
 struct Unit {
-  Quantity quantity;
+  Dimension dimension;
   std::string_view spellings;  // Plain, each between spaces.
   double scale = 1, offset = 0;
 };
 
 // UDUNITS would not do: it reads the "DEG C" of Ferret's files as degrees times coulombs.
 constexpr std::array units{
-    Unit{Quantity::height, " m meter meters metre metres "},
-    Unit{Quantity::height, " cm centimeter centimeters centimetre centimetres ", 0.01},
-    Unit{Quantity::height, " km kilometer kilometers kilometre kilometres ", 1000},
-    Unit{Quantity::height, " ft foot feet ", 0.3048},
-    Unit{Quantity::temperature, " c °c degc degreec degreesc celsius degreecelsius degreescelsius "},
-    Unit{Quantity::temperature, " k °k degk degreek degreesk kelvin kelvins degreekelvin degreeskelvin ", 1,
+    Unit{Dimension::length, " m meter meters metre metres "},
+    Unit{Dimension::length, " cm centimeter centimeters centimetre centimetres ", 0.01},
+    Unit{Dimension::length, " km kilometer kilometers kilometre kilometres ", 1000},
+    Unit{Dimension::length, " ft foot feet ", 0.3048},
+    Unit{Dimension::temperature, " c °c degc degreec degreesc celsius degreecelsius degreescelsius "},
+    Unit{Dimension::temperature, " k °k degk degreek degreesk kelvin kelvins degreekelvin degreeskelvin ", 1,
          -273.15},
-    Unit{Quantity::temperature, " f °f degf degreef degreesf fahrenheit degreefahrenheit degreesfahrenheit ",
+    Unit{Dimension::temperature, " f °f degf degreef degreesf fahrenheit degreefahrenheit degreesfahrenheit ",
          5.0 / 9, -160.0 / 9},
-    Unit{Quantity::salinity, " ppt psu pss pss-78 pss78 1 1e-3 0001 g/kg gkg-1 gram/kilogram "},
-    Unit{Quantity::salinity, " kg/kg kgkg-1 ", 1000},
-    Unit{Quantity::speed, " m/s ms-1 m/sec meter/second meters/second metre/second metres/second "},
-    Unit{Quantity::speed, " meterspersecond metrespersecond metersecond-1 "},
-    Unit{Quantity::speed, " cm/s cms-1 cm/sec centimeter/s ", 0.01},
-    Unit{Quantity::speed, " km/h kmh-1 km/hr ", 1 / 3.6},
-    Unit{Quantity::speed, " knot knots kt kts kn ", 1852 / 3600.0},
+    Unit{Dimension::salinity, " ppt psu pss pss-78 pss78 1 1e-3 0001 g/kg gkg-1 gram/kilogram "},
+    Unit{Dimension::salinity, " kg/kg kgkg-1 ", 1000},
+    Unit{Dimension::speed, " m/s ms-1 m/sec meter/second meters/second metre/second metres/second "},
+    Unit{Dimension::speed, " meterspersecond metrespersecond metersecond-1 "},
+    Unit{Dimension::speed, " cm/s cms-1 cm/sec centimeter/s ", 0.01},
+    Unit{Dimension::speed, " km/h kmh-1 km/hr ", 1 / 3.6},
+    Unit{Dimension::speed, " knot knots kt kts kn ", 1852 / 3600.0},
+    Unit{Dimension::longitude, " deg degree degrees dege degreee degreese degreeeast degreeseast "},
+    Unit{Dimension::latitude, " deg degree degrees degn degreen degreesn degreenorth degreesnorth "},
 };
+
+// CF's standard names and their aliases, each between spaces.
+constexpr std::string_view heights =
+    " altitude bedrock_altitude ground_level_altitude surface_altitude height height_above_mean_sea_level "
+    "height_above_reference_ellipsoid height_above_geopotential_datum ";
+constexpr std::string_view depths =
+    " depth depth_below_geoid sea_floor_depth sea_floor_depth_below_geoid sea_floor_depth_below_sea_level "
+    "sea_floor_depth_below_mean_sea_level sea_floor_depth_below_sea_surface "
+    "sea_floor_depth_below_reference_ellipsoid sea_floor_depth_below_geopotential_datum ";
 
 struct Measure {
+  Dimension dimension;
   const char* unit;  // The model's.
   double lowest, highest;
+  std::string_view names;           // The first is for messages.
+  std::string_view opposite_names;  // Of the same, counted the other way.
 };
 
-constexpr std::array measures{Measure{"m", -12'000, 9500}, Measure{"m", -12'000, 12'000},
-                              Measure{"degC", -95, 65}, Measure{"psu", -1, 70}, Measure{"m/s", -120, 120}};
+// In the order of Quantity.
+constexpr std::array measures{
+    Measure{Dimension::length, "m", -12'000, 9500, heights, depths},
+    Measure{Dimension::length, "m", -12'000, 12'000, depths, heights},
+    Measure{Dimension::temperature, "degC", -95, 65, " air_temperature surface_temperature ", ""},
+    Measure{Dimension::temperature, "degC", -95, 65,
+            " sea_water_temperature sea_water_potential_temperature sea_water_conservative_temperature ", ""},
+    Measure{Dimension::salinity, "psu", -1, 70,
+            " sea_water_salinity sea_water_practical_salinity sea_water_absolute_salinity "
+            "sea_water_reference_salinity sea_water_preformed_salinity sea_water_knudsen_salinity "
+            "sea_water_cox_salinity ",
+            ""},
+    Measure{Dimension::speed, "m/s", -120, 120, " eastward_wind x_wind ", ""},
+    Measure{Dimension::speed, "m/s", -120, 120, " northward_wind y_wind ", ""},
+    Measure{Dimension::longitude, "degrees_east", -HUGE_VAL, HUGE_VAL, " longitude ", ""},
+    Measure{Dimension::latitude, "degrees_north", -HUGE_VAL, HUGE_VAL, " latitude ", ""},
+};
 
 const Measure& measure(Quantity quantity) { return measures.at(static_cast<std::size_t>(quantity)); }
+
+bool lists(std::string_view list, const std::string& plain) {
+  std::istringstream words{std::string{list}};
+  for (std::string word; words >> word;) {
+    if (plain_spelling(word) == plain) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -59,30 +101,80 @@ std::string plain_spelling(std::string_view text) {
 
 Conversion::Conversion(const NetcdfFile& file, std::string variable, Quantity quantity)
     : file_(file), variable_(std::move(variable)), quantity_(quantity) {
-  const std::string named = file.text(variable_, "units"), plain = plain_spelling(named);
-  if (!plain.empty()) {
-    const Quantity like = quantity == Quantity::depth ? Quantity::height : quantity;
-    const auto* unit = std::ranges::find_if(units, [&](const Unit& known) {
-      return known.quantity == like && known.spellings.find(" " + plain + " ") != std::string_view::npos;
-    });
-    if (unit == units.end()) {
-      file.refuse(fmt::format("{} is in '{}', which this program cannot convert to {}", variable_, named,
-                              measure(quantity).unit));
-    }
-    scale_ = unit->scale;
-    offset_ = unit->offset;
+  read_unit();
+  read_meaning();
+}
+
+void Conversion::read_unit() {
+  const std::string named = file_.text(variable_, "units"), plain = plain_spelling(named);
+  if (plain.empty()) return;
+  const auto* unit = std::ranges::find_if(units, [&](const Unit& known) {
+    return known.dimension == measure(quantity_).dimension && lists(known.spellings, plain);
+  });
+  if (unit == units.end()) {
+    file_.refuse(fmt::format("{} is in '{}', which this program cannot convert to {}", variable_, named,
+                             measure(quantity_).unit));
   }
-  if (quantity == Quantity::height && plain_spelling(file.text(variable_, "positive")) == "down")
-    scale_ = -scale_;
+  scale_ = unit->scale;
+  offset_ = unit->offset;
+}
+
+void Conversion::read_meaning() {
+  const Measure& wanted = measure(quantity_);
+  const std::string named = file_.text(variable_, "standard_name"), name = plain_spelling(named);
+  std::optional<bool> opposite;
+  if (!name.empty()) {
+    opposite = lists(wanted.opposite_names, name);
+    if (!*opposite && !lists(wanted.names, name)) {
+      file_.refuse(fmt::format("{} has the standard name '{}', and should have one like '{}', or none",
+                               variable_, named, wanted.names.substr(1, wanted.names.find(' ', 1) - 1)));
+    }
+  }
+  const std::string given = file_.text(variable_, "positive"), positive = plain_spelling(given);
+  if (wanted.dimension == Dimension::length && !positive.empty()) {
+    if (positive != "up" && positive != "down")
+      file_.refuse(fmt::format("{} has positive = '{}', which should be 'up' or 'down'", variable_, given));
+    const bool reversed = (positive == "down") != (quantity_ == Quantity::depth);
+    if (opposite.value_or(reversed) != reversed) {
+      file_.refuse(fmt::format("{} has the standard name '{}', which contradicts positive = '{}'", variable_,
+                               named, given));
+    }
+    opposite = reversed;
+  }
+  directed_ = opposite.has_value();
+  if (opposite.value_or(false)) scale_ = -scale_;
+}
+
+void Conversion::check_whole(std::span<const float> values) const {
+  double sum = 0, highest = -HUGE_VAL;
+  std::size_t known = 0;
+  for (const double value : values) {
+    if (std::isnan(value)) continue;
+    sum += value;
+    highest = std::max(highest, value);
+    known++;
+  }
+  const double mean = sum / static_cast<double>(known);
+  // Gaps are filled from their neighbours, which would flood the continents.
+  if (quantity_ == Quantity::height && known < values.size() && highest <= 0)
+    file_.refuse(variable_ + " has gaps and no land, so the gaps may be the land. Give that a height");
+  if (quantity_ == Quantity::height && !directed_ && mean > 0) {
+    file_.refuse(fmt::format(
+        "{} is mostly above zero, so it may be a depth. Give it positive = 'up' or 'down'", variable_));
+  }
+  // The unit "1" may stand for parts per thousand, or for a fraction.
+  if (quantity_ == Quantity::salinity && mean < 1)
+    file_.refuse(fmt::format("{} has a mean of {:.3g} psu. If it is a fraction, give it the units kg/kg",
+                             variable_, mean));
 }
 
 double Conversion::operator()(double value) const {
   const double converted = value * scale_ + offset_;
-  const auto& [unit, lowest, highest] = measure(quantity_);
-  if (converted < lowest || converted > highest) {
+  const Measure& wanted = measure(quantity_);
+  if (converted < wanted.lowest || converted > wanted.highest) {
     file_.refuse(fmt::format(
         "{} has the value {:.6g} {}, outside {} to {}. Check its units, scale_factor and _FillValue",
-        variable_, converted, unit, lowest, highest));
+        variable_, converted, wanted.unit, wanted.lowest, wanted.highest));
   }
   return converted;
 }

@@ -78,7 +78,7 @@ Water::Mixing Water::mixing(double diffusivity) const {
 }
 
 void Water::start(const std::filesystem::path& data, const Forcing& forcing) {
-  Dataset measured_temperature(data / "levitus_climatology.cdf", "TEMP", Quantity::temperature,
+  Dataset measured_temperature(data / "levitus_climatology.cdf", "TEMP", Quantity::water_temperature,
                                Layers::depths);
   Dataset measured_salinity(data / "levitus_climatology.cdf", "SALT", Quantity::salinity, Layers::depths);
   measured_temperature.fill_gaps();
