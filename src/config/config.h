@@ -47,7 +47,9 @@ struct HostConfig {
 };
 
 struct ClusterConfig {
-  std::uint64_t id = 0;          ///< Random, and not zero.
+  std::uint64_t id = 0;  ///< Random, and not zero.
+  /// Drawn at each move to other hosts, so that a copy of the folder that has moved is another cluster.
+  std::uint32_t move = 0;
   std::uint64_t size = 1 << 30;  ///< Of the block, in bytes; a whole number of pages.
   Durability durability = Durability::disk;
   Duration lease = Settings{}.lease;

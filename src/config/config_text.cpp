@@ -62,6 +62,7 @@ Result<> set_host(HostConfig& host, std::string_view name, std::string_view valu
 
 Result<> set_cluster(ClusterConfig& config, std::string_view name, std::string_view value) {
   if (name == "id") return assign(config.id, parse_number(value, UINT64_MAX, 16));
+  if (name == "move") return assign(config.move, parse_number(value, UINT32_MAX));
   if (name == "size") return assign(config.size, parse_size(value));
   if (name == "durability") return assign(config.durability, parse_durability(value));
   if (name == "lease") return assign(config.lease, parse_duration(value));
@@ -70,7 +71,7 @@ Result<> set_cluster(ClusterConfig& config, std::string_view name, std::string_v
   if (name == "founders") return assign(config.founders, parse_number(value, most_hosts));
   return fail(
       "no such setting; there are id, size, durability, lease, replace_after, memory_limit, founders, "
-      "[[host]] and [tuning]");
+      "move, [[host]] and [tuning]");
 }
 
 // Clusters of 0.1.0 may name two switches that are gone.
@@ -230,6 +231,8 @@ std::string to_toml(const ClusterConfig& config) {
       "lease = \"{}\"\nreplace_after = \"{}\"\nmemory_limit = \"{}\"\n",
       config.id, format_size(config.size), name_of(config.durability), config.founders,
       format_duration(config.lease), format_duration(config.replace_after), format_size(config.memory_limit));
+  if (config.move != 0)
+    text += fmt::format("\n# Drawn at the last move to other hosts.\nmove = {}\n", config.move);
   if (const auto tuning = changed_tuning(config.tuning); !tuning.empty()) text += "\n[tuning]\n" + tuning;
   text += "\n# Append hosts, or set retired = true, at any time. Never remove or reorder them.";
   for (std::size_t i = 0; i < config.hosts.size(); ++i) {

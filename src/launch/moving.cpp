@@ -1,6 +1,7 @@
 #include "launch/moving.h"
 
 #include <map>
+#include <random>
 
 #include "config/disks.h"
 #include "launch/host_changes.h"
@@ -85,6 +86,21 @@ bool data_can_follow(const ClusterFolder& folder, NodeId node) {
 
 std::filesystem::path move_note(const ClusterFolder& folder) { return folder.root / "moved"; }
 
+// Where a file system's locks do not reach other hosts, several make the same move at once. All take the
+// first number that was drawn for it.
+Result<std::uint32_t> draw_move(const ClusterFolder& folder, std::uint32_t last) {
+  const std::filesystem::path draws = folder.root / "draws", draw = draws / fmt::to_string(last);
+  ::mkdir(draws.c_str(), 0700);
+  std::random_device random;
+  const std::uint32_t own = std::uniform_int_distribution<std::uint32_t>{1}(random);
+  FDSM_TRY(write_private_file(draw, fmt::format("{}\n", own), IfExists::keep));
+  const auto text = read_file(draw);
+  FDSM_TRY(text);
+  const auto first = static_cast<std::uint32_t>(std::strtoul(text->c_str(), nullptr, 10));
+  if (first == 0) return fail(draw.string() + " holds no number; remove it");
+  return first;
+}
+
 }  // namespace
 
 ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed) {
@@ -140,7 +156,7 @@ Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& confi
   }
   // They may be the nodes of quicker hosts, which have moved the cluster already.
   if (may_be_running(folder, config, key)) return {};
-  const ClusterConfig moved = moved_to(config, listed);
+  ClusterConfig moved = moved_to(config, listed);
   const bool all_new = std::ranges::none_of(listed, [&](const HostConfig& node) {
     return std::ranges::count(config.hosts, node.address, &HostConfig::address) != 0;
   });
@@ -155,6 +171,9 @@ Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& confi
   const auto now = load_cluster(folder);
   FDSM_TRY(now);
   if (to_toml(*now) != to_toml(config)) return {};
+  const auto number = moved.hosts == config.hosts ? config.move : draw_move(folder, config.move);
+  FDSM_TRY(number);
+  moved.move = *number;
   FDSM_TRY(write_private_file(move_note(folder), fmt::format("{}\n", moved.hosts.size())));
   return save_cluster(folder, moved);
 }

@@ -10,8 +10,8 @@ namespace fdsm::launch {
 [[nodiscard]] ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed);
 
 /// Does so to the folder's description, if the folder holds the files of every founder, the data of
-/// each node that moves can follow it, no node runs, and the description is still `config`.
-/// With `fresh`, hosts that are all new need no data, if they can found the cluster again.
+/// each node that moves can follow it, no node runs, and the description is still `config`. It draws a new
+/// `move`. With `fresh`, hosts that are all new need no data, if they can found the cluster again.
 [[nodiscard]] Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& config,
                                        const std::vector<HostConfig>& listed, const ClusterKey& key,
                                        bool fresh);

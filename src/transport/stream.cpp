@@ -53,7 +53,8 @@ StreamContext::StreamContext(Poller& poller, StreamListener& listener, TlsContex
       greeting{.from = self,
                .fingerprint = static_cast<std::uint32_t>(wire::batch_fingerprint()),
                .cluster = config.id,
-               .size = config.size,
+               .move = config.move,
+               .pages = static_cast<std::uint32_t>(config.size / page_size),
                .lease = config.lease,
                .founders = static_cast<std::uint32_t>(config.founders),
                .durability = raw(config.durability)} {}

@@ -15,10 +15,15 @@ Result<> check_greeting(const Greeting& ours, const Greeting& theirs) {
   if (theirs.cluster != ours.cluster && !asks(ours) && !asks(theirs)) {
     return fail(fmt::format("it belongs to cluster {:016x}, not {:016x}", theirs.cluster, ours.cluster));
   }
+  if (theirs.move != ours.move && !asks(ours) && !asks(theirs)) {
+    return fail(
+        "it belongs to a copy of this cluster, and one of the two has moved to other hosts since; if it does "
+        "not, give every host the cluster.toml of the last move");
+  }
   const auto differs = [](std::string_view what) {
     return fail(fmt::format("its cluster.toml has a different {}; give every host the same file", what));
   };
-  if (theirs.size != ours.size) return differs("size");
+  if (theirs.pages != ours.pages) return differs("size");
   if (theirs.lease != ours.lease) return differs("lease");
   if (theirs.founders != ours.founders) return differs("number of founders");
   if (theirs.durability != ours.durability) return differs("durability");

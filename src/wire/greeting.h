@@ -21,12 +21,13 @@ struct Greeting {
   std::uint16_t version = protocol_version;
   NodeId from{};
   std::uint32_t fingerprint = 0;
-  /// A digest of what the sender's host list has under both numbers, or zero if it lacks one. A copy of a
-  /// cluster has the same id and key, and must not be taken for it where the two list one host.
+  /// A digest of what the sender's host list has under both numbers, or zero if it lacks one. It tells a
+  /// copy whose addresses were edited from the cluster, where the two list one host.
   std::uint32_t addresses = 0;
   std::uint64_t cluster = 0;
+  std::uint32_t move = 0;  ///< As in cluster.toml. A copy that has moved has the same id and key.
   // The promises hold only if all nodes agree on these.
-  std::uint64_t size = 0;
+  std::uint32_t pages = 0;
   Duration lease{};
   std::uint32_t founders = 0;
   std::uint16_t durability = 0;

@@ -129,6 +129,36 @@ class Moves(HostsTest):
         ends = [job.finish() for job in jobs]
         self.assertEqual([status for status, _ in ends], [0] * 5, ends)
 
+    def test_a_copy_that_has_moved_is_refused_on_the_hosts_that_both_list(self) -> None:
+        self.serve(range(5))
+        self.stop()
+        original = self.folder / "original"
+        shutil.copytree(self.dir, original)
+        self.serve([0, 1, 2, 3, 5])
+        run(FDSM, "cluster", "down", "--dir", self.dir, "--node", 0)
+        with Background(FDSM, "node", "--dir", original, "--node", 0):
+            logs = original / "node-0" / "log", self.dir / "node-1" / "log"
+            eventually(lambda: all("a copy of this" in log.read_text() for log in logs), "both refuse")
+
+    def test_each_copy_draws_its_own_number_but_hosts_that_move_one_at_once_agree(self) -> None:
+        self.serve(range(5))
+        self.stop()
+        before = self.description()
+        shutil.copytree(self.dir, self.folder / "copy")
+
+        def moved():
+            self.serve(range(1, 6))
+            self.stop()
+            return self.description()
+
+        first = moved()
+        # As a host sees it whose lock did not reach the others.
+        (self.dir / "cluster.toml").write_text(before)
+        self.assertEqual(moved(), first)
+        shutil.rmtree(self.dir)
+        (self.folder / "copy").rename(self.dir)
+        self.assertNotEqual(moved(), first)
+
     def test_a_host_that_was_added_need_not_be_listed(self) -> None:
         for hosts in range(5), range(1, 6):
             self.serve(hosts)

@@ -14,7 +14,6 @@
 #include <fstream>
 #include <future>
 
-#include "../support/known_issue.h"
 #include "../wire/samples.h"
 #include "channel/handshake.h"
 #include "scratch.h"
@@ -480,10 +479,13 @@ TEST_P(Transports, ANodeOfAMovedCopyThatListsThisHostIsRefused) {
 TEST_P(Transports, SoIsOneOnAHostThatBothList) {
   Endpoint& a = start(0);
   for (std::size_t other = 2; other < config.hosts.size(); ++other) config.hosts[other].port = unused_port();
+  config.move = 7;
   Endpoint& b = start(1);
   b.transport->send(NodeId{0}, batch_from(1, 1));
-  ASSERT_TRUE(eventually([&] { return !a.received.empty() || !a.log.empty(); }));
-  KNOWN_ISSUE("copies-share-several-hosts", a.received.empty());
+  ASSERT_TRUE(eventually([&] { return !a.received.empty() || (!a.log.empty() && !b.log.empty()); }));
+  EXPECT_TRUE(a.received.empty());
+  EXPECT_THAT(a.log, HasSubstr("a copy of this cluster"));
+  EXPECT_THAT(b.log, HasSubstr("a copy of this cluster"));
 }
 
 TEST_P(Transports, AWrongVersionIsNamedAtBothEnds) {

@@ -202,7 +202,8 @@ TEST(Greetings, EachMismatchIsNamed) {
   EXPECT_THAT(cause([](Greeting& g) { g.fingerprint = 1; }), HasSubstr("same fdsm"));
   EXPECT_THAT(cause([](Greeting& g) { g.cluster = 1; }), HasSubstr("belongs to cluster"));
   EXPECT_THAT(cause([](Greeting& g) { g.cluster = any_cluster; }), HasSubstr("belongs to cluster"));
-  EXPECT_THAT(cause([](Greeting& g) { g.size = 1; }), HasSubstr("different size"));
+  EXPECT_THAT(cause([](Greeting& g) { g.pages = 1; }), HasSubstr("different size"));
+  EXPECT_THAT(cause([](Greeting& g) { g.move = 1; }), HasSubstr("a copy of this cluster"));
   EXPECT_THAT(cause([](Greeting& g) { g.lease = Duration{1}; }), HasSubstr("different lease"));
   EXPECT_THAT(cause([](Greeting& g) { g.to = NodeId{3}; }), HasSubstr("different host list"));
 }
