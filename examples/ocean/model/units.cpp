@@ -160,7 +160,7 @@ void Conversion::check_whole(std::span<const float> values) const {
     file_.refuse(variable_ + " has gaps and no land, so the gaps may be the land. Give that a height");
   if (quantity_ == Quantity::height && !directed_ && mean > 0) {
     file_.refuse(fmt::format(
-        "{} is mostly above zero, so it may be a depth. Give it positive = 'up' or 'down'", variable_));
+        "{} has little or no sea, so it may be a depth. Give it positive = 'up' or 'down'", variable_));
   }
   // The unit "1" may stand for parts per thousand, or for a fraction.
   if (quantity_ == Quantity::salinity && mean < 1)
