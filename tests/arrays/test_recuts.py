@@ -11,7 +11,6 @@ import unittest
 from unittest import mock
 
 import numpy as np
-from known_issue import known_issue
 from test_tiles import PREAMBLE, TileTest
 from user import FDSM, Background, attempt, cluster, run, socket_of
 
