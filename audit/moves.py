@@ -114,7 +114,8 @@ class Moves:
         """Stands in for mpiexec, which ends all ranks when one has failed."""
         cluster = self.cluster
         nodes = self.chance.sample(cluster.layout.nodes, self.chance.randint(2, 6))
-        for options in (["--resume"], cluster.continuing_options()):
+        runs: list[list[Word]] = [["--resume"], cluster.continuing_options()]
+        for options in runs:
             place = {"PMI_SIZE": str(len(nodes)), "MPI_LOCALRANKID": "0",
                      "PMI_KVSNAME": self.aftermath.name("world")}
             joins = [cluster.spawn(cluster.log(f"join-{rank}"),

@@ -66,6 +66,17 @@ class Slurm(JobTest):
             described = re.findall(r"127\.\d+\.\d+\.(\d+)", (self.folder / "run1/cluster.toml").read_text())
             self.assertEqual(set(map(int, described)), set(hosts))
 
+    def test_a_job_that_has_moved_from_six_hosts_to_five_survives_the_loss_of_two(self) -> None:
+        line = LINE.replace("--slurm", "--slurm -n 4")
+        self.reach_time_limit(self.submit(dict.fromkeys(range(1, 7), 1), line))
+        job = self.submit(dict.fromkeys(range(1, 6), 1), line)
+        job.await_line("passed")
+        for host in 1, 2:
+            os.kill(steps(f"{self.prefix}{host} has pid", job.output)[0], signal.SIGKILL)
+        self.await_restart(job)
+        self.stop_file.touch()
+        self.assertRegex(job.finish()[1], r"(?s)resuming.*ends at step.*finished in .* 4 ranks")
+
     def test_a_cluster_that_runs_stays_where_it_is(self) -> None:
         job = self.submit(dict.fromkeys([1, 2, 3], 1))
         job.await_line("passed")
