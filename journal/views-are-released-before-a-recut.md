@@ -29,4 +29,4 @@ Arrays of one element have no cut, and are exempt.
 A read needs no help from the node but its arrangement, which is now in the channel: a node learns of a move before it gets any page that shows it. The read compares that before and after, with no lock.
 
 Ranks' views are not watched, since their cells move only by their own opening. Watching them would cost each rank a thread, the shipping of its atomics, and a copy of its tile at each restore.
-Their forked children's are.
+Their forked children's and workers' are.

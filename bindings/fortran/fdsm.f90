@@ -173,6 +173,11 @@ contains
     type(array_layout) :: layout
     integer(int8), allocatable, target :: copy(:)
     integer(c_int) :: code
+    ! A cached read takes less time than a layout.
+    if (rank(to) == 0) then
+      call check(fdsm_read(dsm%handle, offset, address_of(to), bytes), stat)
+      return
+    end if
     if (.not. lay_out_variable(to, layout, stat)) return
     if (.not. holds_bytes(layout, bytes, stat)) return
     code = fdsm_read(dsm%handle, offset, packed(layout, copy, bytes), bytes)

@@ -44,6 +44,11 @@ type(gfortran_class) function own_class(x) result(own)
   call copy(own, x, storage_size(own, c_size_t) / 8)
 end function
 
+type(c_ptr) function address_of(x)
+  type(*), target, intent(in) :: x(..)
+  address_of = c_loc(x)
+end function
+
 logical function has_type_of(x, sample)
   class(*), intent(in) :: x(..), sample
   has_type_of = same_type_as(x, sample)

@@ -43,6 +43,11 @@ int number_in(const char* variable) {
 
 }  // namespace
 
+bool is_worker() {
+  const Farewell* farewell = own_farewell();
+  return farewell != nullptr && farewell->role == Farewell::Role::worker;
+}
+
 RankHandle::RankHandle(NodeLink& link) : link_(link) {
   step_in_front_of_exits();
   bool first = false;

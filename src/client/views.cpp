@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/caller.h"
+#include "client/farewell.h"
 #include "client/inheritance.h"
 
 namespace fdsm {
@@ -87,8 +88,8 @@ tl::unexpected<arrays::Refusal> Views::refuse_unreleased(const arrays::Array& ar
 }
 
 Checked<void> Views::add(View view, bool in_job) {
-  // A child of fork takes no part in its rank's openings.
-  if (in_job && fork_depth() == 0) view.arrangement = {};
+  // A child of fork or a worker may take no part in its rank's openings.
+  if (in_job && fork_depth() == 0 && !is_worker()) view.arrangement = {};
   const std::lock_guard guard{mutex_};
   for (const auto& [number, old] : views_) {
     if (!replaces(view, old)) continue;

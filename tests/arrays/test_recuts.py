@@ -466,6 +466,36 @@ class OwnViews(RecutTest):
         self.assertRegex(output, "other 0.0\n.*whose cells have moved")
         self.assertNotIn("loaded", output)
 
+    def test_a_workers_offset_is_refused_once_its_rank_has_cut_the_array(self):
+        worker = (
+            "import fdsm; block = fdsm.attach(); at = block.offset_of(block['a']); print(flush=True)\n"
+            "input(); block.read(at, 8)"
+        )
+        code = f"""
+            import subprocess, sys
+            block.array("a", shape)
+            pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+            environment = dict(os.environ, FDSM_WORKER="1")
+            worker = subprocess.Popen([sys.executable, "-c", {worker!r}], env=environment, **pipes)
+            worker.stdout.readline()
+            block.tile("a", shape, halo=1)
+            assert b"whose cells have moved" in worker.communicate(b"\\n")[1]
+        """
+        self.job(1, code)
+
+    def test_ranks_that_were_forked_before_they_attached_follow_their_own_cuts(self):
+        fork = "import os\nif child := os.fork(): os._exit(os.waitpid(child, 0)[1] != 0)\n"
+        code = """
+            block.checkpoint(1)
+            tile = block.tile("a", shape, halo=2)
+            tile.inner[...] = 0
+            block.restore()
+            tile.refresh()
+            assert (tile.inner == whole[tile.where]).all()
+        """
+        program = fork + PREAMBLE + HELPERS + "block.restore()\n" + FILL + textwrap.dedent(code)
+        run(*self.command(3), sys.executable, "-c", program)
+
 
 class OldOffsets(RecutTest):
     PLAIN = "block.array('a', shape)[...] = whole; at = block.offset_of(block['a'][300, 300:])\n"
