@@ -27,9 +27,9 @@ SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk
              "arrays-disk", "arrays-disk-unlent", "load-disk-varied", "race-disk-varied")
 # These run only when named.
 LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks", "race-memory-watched")
+# See sabotage.cpp.
 SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap", "start", "write", "lock", "cache",
-            "sum", "refresh", "leftover", "recut", "get", "put", "repeat", "doubt", "load", "join",
-            "hidden-lending")  # See sabotage.cpp, and for the last scenario.py.
+            "sum", "refresh", "leftover", "recut", "get", "put", "repeat", "doubt", "load", "join")
 CHECKING_SECONDS = 200
 # A scenario's packets and processes cannot leave its namespaces. The shell reaps orphans there.
 ISOLATED = ["unshare", *(["--map-root-user"] if os.geteuid() else []), "--net", "--pid", "--fork",
@@ -112,7 +112,7 @@ def main() -> int:
         parser.error("--inside is for the audit's own namespaces")
     options.inside.mkdir()
     scenario = Scenario(options.binaries.resolve(), options.inside, options.inside.name, options.seed,
-                        options.seconds, options.sabotage == "hidden-lending")
+                        options.seconds)
     if options.sabotage:
         library = next(options.binaries.resolve().parent.rglob("libfdsm-sabotage.so"))
         scenario.cluster.environment.update(LD_PRELOAD=str(library), FDSM_AUDIT_SABOTAGE=options.sabotage)

@@ -49,10 +49,6 @@ void look_on(History& history, const char* socket, bool maps) {
   if (!maps) fdsm_set_timeout(self.dsm, 10U << random() % 6);
   for (unsigned failures = 0; failures < 30;) {
     if (race::read_cell(history, self.dsm, self.words, random() % race::cells) != FDSM_OK) failures++;
-    if (!maps && random() % 20 == 0) {
-      const int code = fdsm_lock(self.dsm, race::lock);
-      if (code == FDSM_OK || code == FDSM_HOLDER_DIED) fdsm_unlock(self.dsm, race::lock);
-    }
     std::this_thread::sleep_for(std::chrono::microseconds(random() % slowest_us));
   }
 }

@@ -47,9 +47,7 @@ EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, whic
 
 
 class Scenario:
-    def __init__(self, binaries: Path, folder: Path, name: str, seed: int, seconds: int,
-                 hides_lending: bool) -> None:
-        """`hides_lending` is sabotage: the checker is told that the job does not lend."""
+    def __init__(self, binaries: Path, folder: Path, name: str, seed: int, seconds: int) -> None:
         plain_name = name.removesuffix("-unlent").removesuffix("-varied")
         workload, self.durability, layout, *_ = *plain_name.split("-"), "apart"
         self.layout = replace(LAYOUTS[layout], lends=not name.endswith("-unlent"))
@@ -61,7 +59,6 @@ class Scenario:
         self.faults: list[Fault] = []
         self.report, self.reach = Report(), Reach()
         self.aftermath = Aftermath(self.cluster, self.report, self.chance)
-        self.hides_lending = hides_lending
         self.moves = Moves(self.aftermath, self.chance)
 
     def run(self, allowed: list[str], released: Path | None) -> Report:
@@ -88,7 +85,7 @@ class Scenario:
                 cluster.record("intrude", node, f"intrude-{node}", cluster.folder / "stop")
         if cluster.workload == "race":
             self.await_work()
-            if self.hides_lending or not self.layout.lends:
+            if not self.layout.lends:
                 self.aftermath.note(NO_LENDING, time.time())
             for node in self.nodes:
                 stop = cluster.folder / "stop"

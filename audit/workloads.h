@@ -38,7 +38,7 @@ int peek(History& history, const char* socket, const std::string& stop);
 int rewinder(History& history, const std::string& folder);
 // One of five ranks that race, until FOLDER/stop exists. If FOLDER/fail does, one exits with 3.
 int run_race(History& history, const std::string& folder);
-// Reads that job's cells from outside, by calls and by loads, and takes its lock, until `stop` exists.
+// Reads that job's cells from outside, by calls and by loads, until `stop` exists.
 int onlook(History& history, const char* socket, const std::string& stop);
 // Reads each cell once in each way.
 int inspect(History& history, const char* socket);

@@ -33,7 +33,7 @@ void DataOptions::add_to(CLI::App& command, const std::string& file_help) {
   command
       .add_flag_callback(
           "--accept-loss", [this] { accept_loss = as_is = true; },
-          "As --as-is, and pages that were lost with a job give their last saved bytes from now on")
+          "As --as-is, and give up an unfinished job")
       ->excludes(restoring);
   add_duration(command, "--timeout", timeout,
                "How long to wait for pages that are out of reach; 0 is for ever");
@@ -133,8 +133,7 @@ Result<job::JobRecord> DataSession::settle(const DataOptions& options, const job
   if (options.restore) return go_back(*record);
   if (options.accept_loss) {
     FDSM_TRY(record = in_words(job::change_record(*connection_, *record, job::AcceptLoss{}, timeout_)));
-    if (record->active()) return fail("a job is running, and may yet restore what was lost");
-    fmt::print(stderr, "{}\n", job::loss_accepted);
+    if (record->active()) return fail("a job is running, and cannot be given up");
   }
   if (record->block.now == Block::restoring)
     FDSM_TRY(record = in_words(job::finish_restore(*connection_, *record, timeout_)));

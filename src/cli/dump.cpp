@@ -99,7 +99,7 @@ class Dump {
     if (options_.restore)
       FDSM_TRY(
           session_.job().and_then([&](const job::JobRecord& now) { return session_.settle(options_, now); }));
-    if (options_.accept_loss) FDSM_TRY(accept_loss_for_good(names_are_lost(*health)));
+    if (options_.accept_loss) FDSM_TRY(settle_without_record());
     FDSM_TRY(file->write(0, std::as_bytes(std::span{header})));
     Progress progress{"dumping", extent.bytes, options_.quiet};
     FDSM_TRY(salvage(session_.cluster(), *file, extent, lost, std::ref(progress)));
@@ -116,14 +116,12 @@ class Dump {
  private:
   void spend_options() { options_.restore = options_.accept_loss = false; }
 
-  /// No job can start on this block again, and its record may be gone, so the nodes are told directly.
-  Result<> accept_loss_for_good(bool record_is_lost) const {
-    if (!record_is_lost) FDSM_TRY(session_.job());
+  /// Lifts the refusal of Rewind::attempt. The job record may be gone, so the nodes are told directly.
+  Result<> settle_without_record() const {
     std::optional<Era> era = session_.connection().era();
     if (!era) return fail(last_error());
-    era->settled = std::max(era->settled, record_is_lost ? era->lender : std::min(era->lender, era->ended));
+    era->settled = std::max({era->settled, era->lender, era->ended});
     if (session_.connection().raise_era(*era) != Outcome::ok) return fail(last_error());
-    fmt::print(stderr, "{}\n", job::loss_accepted);
     return {};
   }
 

@@ -49,14 +49,9 @@ class Loader {
     FDSM_TRY(prepare());
     if (record_.attempt != planned.attempt) return fail("a job has started meanwhile");
     const Block found = record_.block.now;
-    // Closing it gives up the pages that the last job may have lost, which nobody has agreed to keep so.
-    const bool may_reopen = !whole_ || !record_.unsettled();
     FDSM_TRY(close_block());
     // Others could write, and create arrays, until now.
     if (const Result<> known = check_names().and_then([&] { return find_step(); }); !known) {
-      if (!may_reopen)
-        return fail(
-            fmt::format("{}. Now {}", known.error().message, why_not(BlockUse::copy, Block::loading)));
       FDSM_TRY(change(job::CancelLoad{seen(), found}));
       return tl::unexpected{known.error()};
     }
@@ -121,9 +116,6 @@ class Loader {
           "--as-is "
           "for that, or load an image, or erase the block with `fdsm run --fresh`");
     }
-    if (record_.unsettled() && !options_.accept_loss)
-      return fail(
-          "the last job did not finish, and some of its pages may be lost; pass --restore or --accept-loss");
     return find_step();
   }
 
@@ -146,8 +138,7 @@ class Loader {
     if (const auto premises = arrays::Premises::find(options_.array.value_or(""), now_.arrays);
         premises && premises->tiled())
       replaced.push_back({premises->heading_offset(), 0, page_size});
-    const auto step =
-        record_.unsettled() ? std::nullopt : dump::step_of_block(session_.cluster(), record_, replaced);
+    const auto step = dump::step_of_block(session_.cluster(), record_, replaced);
     FDSM_TRY(step);
     plan_.step = *step;
     if (plan_.step) return {};
@@ -171,9 +162,7 @@ class Loader {
   }
 
   Result<> close_block() {
-    const bool accepts_loss = record_.unsettled() && !whole_;
     FDSM_TRY(change(job::BeginLoad{seen(), target()}));
-    if (accepts_loss) fmt::print(stderr, "{}\n", job::loss_accepted);
     FDSM_TRY(in_words(arrays::Stamp::note_load(session_.cluster())));
     // Every node has then heard, and has no write under way, not even an earlier load's.
     FDSM_TRY(in_words(job::ask(session_.connection(), call::Flush{}, timeout())));

@@ -105,7 +105,7 @@ Tried<> Participant::enter_alone() {
     JOB_TRY(record);
     era = record->era();
   }
-  // A job whose launchers were killed would keep a reader of a lost page waiting. Its block stays held.
+  // A job whose launchers were killed would pass for running. Its block stays held.
   if (era->exclusive % 2 == 1)
     (void)current_job(connection_, std::chrono::ceil<Timeout>(connection_.lease()));
   return {};

@@ -47,7 +47,7 @@ Launcher::Launcher(Supervisor& supervisor, Order order, const Whereabouts& where
       own_nodes_(job::set_of(nodes_beside(site_.config, self_))),
       hosts_(working_hosts(site_.config)),
       call_timeout_(call_timeout_for(site_.config)),
-      narrator_(site_.config, quiet && order_.resume && !order_.accept_loss),
+      narrator_(site_.config, quiet && order_.resume),
       link_(supervisor),
       bell_(supervisor,
             [this](Connection& connection) { return listen_for_bell(connection, supervisor_.wakeup()); }) {

@@ -93,23 +93,6 @@ job::Tried<bool> repeats_erasure(Connection& connection, const JobRecord& record
   return std::ranges::count(std::span{marks}.first(last), erasure_mark(order)) != 0;
 }
 
-std::string describe_source(const JobRecord& record, const Order& order) {
-  if (record.fresh) return "";
-  if (record.erasing())
-    return "an earlier --fresh had begun to erase the block, so the job starts on an empty one";
-  const bool as_left = !record.starts_from_checkpoint() && (record.left_unrestorable() || record.half_done());
-  if (record.has_checkpoint && (order.accept_loss || as_left)) {
-    return fmt::format("resuming on the block as the last job left it; its checkpoint is of step {}",
-                       record.step);
-  }
-  if (record.has_checkpoint) {
-    return fmt::format("resuming from the checkpoint of step {}{}", record.step,
-                       order.fresh ? "; --fresh erased the block before this batch job was requeued" : "");
-  }
-  if (record.last_job.ranks != 0) return "resuming on the block as the last job left it, with no checkpoint";
-  return order.resume ? "there is no earlier job or checkpoint to resume, so this one starts at step 0" : "";
-}
-
 }  // namespace
 
 std::uint64_t digest_of(const std::vector<std::string>& command) {
@@ -214,8 +197,20 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
 }
 
 std::string describe_start(const JobRecord& record, const Order& order) {
-  const std::string source = describe_source(record, order);
-  return order.accept_loss && record.unsettled() ? fmt::format("{}; {}", source, job::loss_accepted) : source;
+  if (record.fresh) return "";
+  if (record.erasing())
+    return "an earlier --fresh had begun to erase the block, so the job starts on an empty one";
+  const bool as_left = !record.starts_from_checkpoint() && (record.left_unrestorable() || record.half_done());
+  if (record.has_checkpoint && (order.accept_loss || as_left)) {
+    return fmt::format("resuming on the block as the last job left it; its checkpoint is of step {}",
+                       record.step);
+  }
+  if (record.has_checkpoint) {
+    return fmt::format("resuming from the checkpoint of step {}{}", record.step,
+                       order.fresh ? "; --fresh erased the block before this batch job was requeued" : "");
+  }
+  if (record.last_job.ranks != 0) return "resuming on the block as the last job left it, with no checkpoint";
+  return order.resume ? "there is no earlier job or checkpoint to resume, so this one starts at step 0" : "";
 }
 
 job::Tried<History> look_back(Connection& connection, const JobRecord& record, const Order& order,

@@ -199,7 +199,7 @@ struct Seen {
   BlockState block;
   [[nodiscard]] static Seen in(const JobRecord& record) { return {record.milestones(), record.block}; }
 };
-/// Every shard has run rewind_due(). The load replaces any lost pages, or its user accepts their loss.
+/// Every shard has run rewind_due().
 struct BeginLoad {
   Seen seen;
   std::uint32_t target = 0;

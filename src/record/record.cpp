@@ -63,7 +63,7 @@ std::string_view flaw_in(const JobRecord& record) {
       {!record.last_job.finished || !holds(given_up, unrestored, kept, beyond_recall),
        "a finished job has left its work undone"},
       {closed || record.erasing() || record.rewinding || !record.unsettled(),
-       "lost pages are open to others"},
+       "a block that an earlier version lent from is open to others"},
       {!record.rewinding || (record.has_checkpoint && (closed || record.block.now == Block::restoring)),
        "a restore is due that has no checkpoint, or would undo others' writes"},
       {!record.erasing() || (!record.has_checkpoint && record.pinned.checkpoint == 0),

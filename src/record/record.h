@@ -191,10 +191,6 @@ struct JobRecord {
 /// The invariant: what is wrong with the record, or nothing.
 [[nodiscard]] std::string_view flaw_in(const JobRecord& record);
 
-inline constexpr std::string_view loss_accepted =
-    "pages that were lost with the last job now give their last saved bytes. Those have every acknowledged "
-    "write, but may lack stores that other ranks had seen";
-
 /// In a cluster's life. Stored versions have 32 bits for the number, and after a wrap a restore would choose
 /// the wrong ones.
 inline constexpr std::uint32_t most_checkpoints = 4'290'000'000;

@@ -12,6 +12,7 @@ from pathlib import Path
 from user import BUILD, FDSM, UserTest, attempt, cluster, own_subnet, python_on, run
 
 GOLDEN = Path(__file__).parent / "golden"
+STEPPER = BUILD / "bin" / "test-stepper"
 # The folders named "written" know this program by its bytes.
 FAILS_ONCE = """import fdsm, sys
 block = fdsm.attach()
@@ -51,8 +52,7 @@ class Released(UserTest):
             self.assertIn("Resume it", outsider.finish()[1])
 
         # The stepper compares the block with a serial run at each step. It stops, as its own file exists.
-        stepper = BUILD / "bin" / "test-stepper"
-        output = run(FDSM, "run", "-n", 3, "--dir", folder, "--resume", "--", stepper, stepper)
+        output = run(FDSM, "run", "-n", 3, "--dir", folder, "--resume", "--", STEPPER, STEPPER)
         self.assertIn("begins at step 12", output)
         self.assertIn("ends at step 13", output)
         self.assertIn("the checkpoint at step 13", run(FDSM, "dump", "--dir", folder, self.folder / "image"))
@@ -97,6 +97,14 @@ class Released(UserTest):
                     pass
                 self.assertEqual(dumped[0], 0, dumped[1])
                 self.assertIn(self.steps_seen(folder), ([12, 12], [13, 13]))
+
+    def test_such_a_job_may_use_the_block_before_its_restore(self):
+        job = FDSM, "run", "-n", 3, "--dir", self.start("release-4-lent"), "--resume"
+        self.assertIn("begins at step 12", run(*job, "--", STEPPER, STEPPER, "early"))
+
+    def test_another_job_may_give_it_up(self):
+        job = FDSM, "run", "-n", 1, "--dir", self.start("release-4-lent"), "--accept-loss", "-q"
+        self.assertIn(run(*job, "--", STEPPER, "peek").split()[-1], ("12", "13"))
 
     def test_the_block_of_one_that_finished_is_served(self):
         self.assertEqual(self.steps_seen(self.start("release-4-lent-finished")), [13, 13])
