@@ -165,6 +165,12 @@ std::vector<ShardId> Premises::shards(const Layout& layout, bool with_spare) con
   return {shards.begin(), shards.end()};
 }
 
+std::vector<Array> Premises::tile_room() const {
+  std::vector<Array> room = annexes_;
+  if (tiled()) room.insert(room.end(), spares_.begin(), spares_.end());
+  return room;
+}
+
 std::uint64_t Premises::spare_bytes() const {
   std::uint64_t bytes = 0;
   for (const Array& spare : spares_) bytes += end_of(spare) - spare.offset;

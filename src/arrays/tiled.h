@@ -92,6 +92,8 @@ class Premises {
   [[nodiscard]] bool made_tiled() const { return tiled() && annexes_[0].offset < array_.offset; }
   /// From its lowest byte to its highest, which may have other arrays between them.
   [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> bounds() const;
+  /// Where its cells may lie, beside its own place: its annexes, and if it has any, the spare.
+  [[nodiscard]] std::vector<Array> tile_room() const;
   /// Their offsets; fewer if the room runs out. A further annex moves none.
   [[nodiscard]] std::vector<std::uint64_t> berths(std::uint32_t tiles, std::uint64_t berth_bytes) const;
 

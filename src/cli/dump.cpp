@@ -8,12 +8,13 @@
 #include "dump/npy.h"
 #include "dump/step.h"
 #include "dump/tiled.h"
+#include "dump/versions.h"
 #include "job/pin.h"
 
 namespace fdsm::cli {
 namespace {
 
-/// A try is void if a job starts, or tiles are rearranged, while it reads.
+/// A try is void if a job starts, or what it reads is written or rearranged meanwhile.
 constexpr int most_tries = 5;
 
 class Dump {
@@ -47,14 +48,16 @@ class Dump {
     const bool restored = !*pin && step_;
     const auto stamp = in_words(arrays::Stamp::read(session_.cluster()));
     FDSM_TRY(stamp);
-    const auto size = write(*file, *pin ? (*pin)->pin : Pin{}, *before);
+    const auto size = *pin || options_.as_is ? write(*file, *pin ? (*pin)->pin : Pin{}, *before)
+                                             : write_one_moment(*file, *before);
     auto stood_still = *pin ? in_words(job::unpin(session_.connection(), **pin, session_.cluster().timeout))
                             : no_job_since(*before, *stamp, restored);
     if (!*pin && stood_still && *stood_still) stood_still = same_cuts_since(*stamp);
     if (stood_still && !*stood_still) return false;
     FDSM_TRY(size);
     FDSM_TRY(stood_still);
-    FDSM_TRY(file->commit(*size));
+    if (!*size) return false;
+    FDSM_TRY(file->commit(**size));
     say(fmt::format("wrote {}: {}{}", options_.file, outcome_, describe_step(*before)));
     return true;
   }
@@ -201,8 +204,26 @@ class Dump {
         record.step);
   }
 
+  /// Empty if a program has written meanwhile.
+  Result<std::optional<std::uint64_t>> write_one_moment(const dump::OutputFile& file,
+                                                        const job::JobRecord& record) {
+    const auto array = chosen_array();
+    FDSM_TRY(array);
+    std::vector<dump::Extent> places{extent_of(*array, "")};
+    for (const arrays::Array& part : *array ? (*array)->tile_room() : std::vector<arrays::Array>{})
+      places.push_back({.in_block = part.offset, .bytes = part.bytes});
+    const auto before = dump::digest_of_versions(session_.cluster(), places);
+    if (!before || !*before) return before;
+    const auto size = write(file, {}, record);
+    FDSM_TRY(size);
+    const auto after = dump::digest_of_versions(session_.cluster(), places);
+    FDSM_TRY(after);
+    return *after == *before ? *size : std::nullopt;
+  }
+
   /// Returns the file's size.
-  Result<std::uint64_t> write(const dump::OutputFile& file, Pin pin, const job::JobRecord& record) {
+  Result<std::optional<std::uint64_t>> write(const dump::OutputFile& file, Pin pin,
+                                             const job::JobRecord& record) {
     const auto array = chosen_array();
     FDSM_TRY(array);
     const std::string header = header_of(*array);
@@ -258,9 +279,12 @@ Result<int> run_dump(DataOptions options) {
     const auto done = dump.try_once();
     FDSM_TRY(done);
     if (*done) return 0;
-    dump.say("a job, a restore or a load came meanwhile, or tiles were rearranged, so it is read again");
+    if (tries + 1 < most_tries) dump.say("the block has changed meanwhile, so it is read again");
   }
-  return fail(fmt::format("gave up after {} tries: jobs, restores or loads keep coming", most_tries));
+  return fail(
+      fmt::format("the block changed during each of {} tries, so no file was written. Stop the programs that "
+                  "write to it, or pass --as-is to take each page as it comes",
+                  most_tries));
 }
 
 }  // namespace
@@ -273,7 +297,8 @@ void add_dump(CLI::App& app) {
       "--salvage", options->salvage,
       "Put bytes of 0xff in place of ranges that are lost for good. Without --restore, as --as-is");
   command.footer(
-      "A running job goes on, and the dump is exactly its last checkpoint.\n"
+      "A running job goes on, and the dump is exactly its last checkpoint. Otherwise it is one moment of the "
+      "block.\n"
       "  fdsm dump --dir cluster block.fdsm\n"
       "  fdsm dump --dir cluster --array ice ice.npy");
   on_run(command, [options] { return run_dump(*options); });

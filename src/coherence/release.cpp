@@ -151,6 +151,7 @@ bool Release::worth_reopening(const Page& page) const {
 
 void Release::found_unchanged(Page& page) {
   page.rewritten = false;
+  ++page.reverted;
   frames_.clean(page);
 }
 

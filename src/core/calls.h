@@ -147,6 +147,10 @@ struct Whereabouts {
   NodeId owner{};
   std::uint64_t epoch = 0;  ///< Handoffs in this generation.
   std::vector<NodeId> readers;
+  /// If two `steady` answers have the same, the page has not changed between them. Zero if it has never been
+  /// written.
+  std::uint64_t changes = 0;
+  bool steady = false;  ///< The page is not open for stores, and the answer is not out of date.
 };
 
 struct Health {

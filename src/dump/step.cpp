@@ -1,36 +1,8 @@
 #include "dump/step.h"
 
-#include "dump/stock.h"
+#include "dump/versions.h"
 
 namespace fdsm::dump {
-namespace {
-
-constexpr std::size_t pages_at_once = 2048;
-
-Result<bool> written_since(Cluster cluster, std::uint32_t checkpoint, std::span<const Extent> spared) {
-  const std::uint64_t pages = cluster.connection.layout().block_pages();
-  const auto stock = Stock::take(cluster, {.bytes = pages * page_size});
-  FDSM_TRY(stock);
-  for (std::uint64_t page = 0; page < pages;) {
-    const std::uint64_t first = page;
-    std::vector<Call> calls;
-    for (; page < pages && calls.size() < pages_at_once; ++page) {
-      const std::uint64_t at = page * page_size;
-      const bool counts = std::ranges::none_of(
-          spared, [at](const Extent& one) { return at >= one.in_block && at < one.in_block + one.bytes; });
-      if (counts && !stock->blank(PageId{page})) calls.emplace_back(call::Where{PageId{page}});
-    }
-    if (calls.empty()) break;
-    for (const Answer& answer : cluster.connection.call_all(calls, cluster.timeout)) {
-      if (answer.outcome != Outcome::ok)
-        return fail(out_of_reach({.in_block = first * page_size, .bytes = (page - first) * page_size}));
-      if (answer.value >= checkpoint) return true;
-    }
-  }
-  return false;
-}
-
-}  // namespace
 
 Result<std::optional<std::uint64_t>> step_of_block(Cluster cluster, const job::JobRecord& record,
                                                    std::span<const Extent> replaced) {

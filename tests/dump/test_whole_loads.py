@@ -567,7 +567,6 @@ class Meanwhile(Loads):
         with fdsm.attach(socket_of(self.cluster, 3)) as block:
             block.write(0, b"ice")
             with self.stopped("dump", "image", write=1) as dump:
-                block.write(0, b"sea")
                 block.checkpoint(5)
                 status, output = self.go_on(dump)
         self.assertEqual((status, "read again" in output), (0, False), output)

@@ -224,6 +224,8 @@ struct Located {
   /// The last checkpoint before the page's newest write, or the largest number if that is not saved yet. It
   /// is the value of the call's answer.
   std::uint32_t interval = 0;
+  std::uint64_t changes = 0;  ///< See Whereabouts.
+  bool saved = false;
 };
 
 /// Tells the steward of a handoff that no save will.
