@@ -23,4 +23,4 @@ copies the page back, as when a view is outdated, and the rank faults once more.
 **A wrong guess.** The table's `unsaved` seemed enough to tell what others must not map. But a job that never restores has such pages too, and its neighbours may load and store them as ever.
 
 **Test.** `LentPages.*` plays the engine against the kernel, with and without what 6.4 added. `lending.onlookers` has outsiders load, read and wait on the storing rank's node, the loading rank's and a spare,
-and then kills both ranks' nodes. It runs again with a preloaded library that refuses the newer call.
+and then kills both ranks' nodes. It runs again with a preloaded library that refuses the newer call. Four planted bugs each fail it: no check at a fault, no unmapping at an opening, a cached read of a lent page, and a wait that takes one without borrowing.

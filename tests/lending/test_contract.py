@@ -19,6 +19,8 @@ PUPPET = sys.executable, Path(__file__).parent / "puppet.py"
 # Each is in a shard of its own, so no save of one takes another along.
 PLACES = range(1 << 20, 16 << 20, 1 << 18)
 NODES = 0, 1, 4
+# Each gives the word at a place, which is 7. A wait for less than that may be answered inside the process.
+LOOKS = "load({})", "read({})", "block.wait_at_least({}, 6) or 7"
 
 
 class Puppet:
@@ -92,9 +94,8 @@ class Onlookers(LendingTest):
     def test_what_an_outsider_has_seen_outlasts_both_ranks_nodes(self):
         self.start_job()
         outsiders = {node: self.outsider(node) for node in NODES}
-        looks = "load({})", "read({})", "block.wait_at_least({}, 7) or 7"
         # It may have the page from before the store, and the other rank may have had the store first.
-        cases = dict(zip(PLACES, itertools.product(NODES, looks, (False, True), (False, True))))
+        cases = dict(zip(PLACES, itertools.product(NODES, LOOKS, (False, True), (False, True))))
         for place, (node, look, knew_it, borrowed) in cases.items():
             if knew_it:
                 self.assertEqual(outsiders[node](f"load({place}) + read({place}) + read({place})"), 0)
@@ -145,20 +146,24 @@ class Onlookers(LendingTest):
 
     def test_a_ranks_child_and_its_waits_borrow_as_it_does(self):
         self.start_job()
-        for place, look in zip(PLACES, ("load_in_child({})", "block.wait_at_least({}, 7) or 7")):
+        for place, look in zip(PLACES, ("load_in_child({})", LOOKS[2])):
             before = self.lent()
             self.author(f"store({place}, 7)")
             self.assertEqual(self.borrower(look.format(place)), 7)
             self.assertGreater(self.lent(), before)
 
-    def test_what_the_next_attempt_loads_before_its_restore_is_saved(self):
+    def test_what_the_next_attempt_sees_before_its_restore_is_saved(self):
         self.start_job(restarts=1)
-        for place in PLACES[:2]:
+        cases = dict(zip(PLACES, itertools.product((0, 1), LOOKS)))
+        for place in cases:
             self.lend(place, 7)
         self.borrower.start("os.kill(os.getpid(), 9)")
-        seen = [rank(f"load({place})") for rank, place in zip(self.next_ranks(), PLACES)]
+        ranks = self.next_ranks()
+        together(ranks, "block.map() is None")
+        for place, (rank, look) in cases.items():
+            self.assertEqual(ranks[rank](look.format(place)), 7)
         later = self.crash(0, 1)
-        self.assertEqual([later(f"read({place})") for place in PLACES[:2]], seen)
+        self.assertEqual([case for place, case in cases.items() if later(f"read({place})") != 7], [])
 
 
 class OnlookersBefore64(Onlookers):
