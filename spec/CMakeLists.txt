@@ -18,9 +18,8 @@ check_model(empty_disks "RESETS=1 RESTARTS=2 WRITES=1 HANDOFFS=0 COPIES=0"
             NO_DISTRUST_AFTER_RESTART NO_EARLY_RECALL NO_SAME_INCARNATION)
 check_model(two_stewards "RESETS=2 RESTARTS=0 WRITES=1 HANDOFFS=0 COPIES=0" NO_PROMISE NO_RESTAMP)
 
-foreach(pages 1 2)
-  add_test(NAME model.lending.${pages}_pages
-           COMMAND sh -c "./lending.sh ${pages} < lending-cases.txt" WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(model.lending.${pages}_pages PROPERTIES LABELS "model;no-sanitizer" COST 20)
-endforeach()
 set_property(DIRECTORY PROPERTY LABELS simulated)
+
+if(NOT FDSM_SANITIZE)
+  add_subdirectory(lending)
+endif()
