@@ -76,7 +76,7 @@ void Advice::withdraw(PageId id) {
 
 void Advice::give_up(PageId id) {
   Page* page = table_.find(id);
-  if (page != nullptr && (!page->activity || (page->demand().empty() && page->traffic().owning == 0)))
+  if (page != nullptr && (!page->activity || (!page->demand().uses_page() && page->traffic().owning == 0)))
     coherence_.relinquish(id);
 }
 

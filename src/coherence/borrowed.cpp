@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace fdsm {
+namespace {
+
+/// More would only stand in their owners' queues of saves, each with a page's entry here.
+constexpr std::size_t most_confirmations = 1024;
+
+}  // namespace
 
 void Borrowed::note(const Page& page) {
   if (!page.unsaved || !context_.lending()) return;
@@ -17,17 +23,27 @@ void Borrowed::call_in(std::uint64_t mark) {
   for (const auto& [id, shard] : std::exchange(shards_, {})) {
     for (std::size_t index = 0; index < shard.pages.size(); ++index) {
       if (!shard.pages[index]) continue;
-      Page& page = table_[PageId{raw(id) * context_.layout.shard_pages() + index}];
-      page.demand().confirmations.push_back(mark);
-      table_.wake(page);
+      unasked_.emplace_back(PageId{raw(id) * context_.layout.shard_pages() + index}, mark);
       ++awaited_[mark];
     }
+  }
+  ask_for_more();
+}
+
+void Borrowed::ask_for_more() {
+  for (; !unasked_.empty() && asked_ < most_confirmations; unasked_.pop_front(), ++asked_) {
+    Page& page = table_[unasked_.front().first];
+    page.demand().confirmations.push_back(unasked_.front().second);
+    table_.wake(page);
   }
 }
 
 void Borrowed::confirm(std::uint64_t mark) {
   const auto entry = awaited_.find(mark);
-  if (entry != awaited_.end() && --entry->second == 0) awaited_.erase(entry);
+  if (entry == awaited_.end()) return;
+  if (--entry->second == 0) awaited_.erase(entry);
+  --asked_;
+  ask_for_more();
 }
 
 void Borrowed::follow_era() {
@@ -35,6 +51,8 @@ void Borrowed::follow_era() {
   if (context_.lending()) return;
   shards_.clear();
   awaited_.clear();
+  unasked_.clear();
+  asked_ = 0;
 }
 
 }  // namespace fdsm

@@ -2,6 +2,7 @@
 // until each has a saved version that is at least as new.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "coherence/page_table.h"
@@ -32,10 +33,15 @@ class Borrowed {
     std::uint32_t interval = 0;  ///< The highest of the versions that came.
   };
 
+  void ask_for_more();
+
   Context& context_;
   PageTable& table_;
   std::map<ShardId, Shard> shards_;
   std::map<std::uint64_t, std::size_t> awaited_;  ///< How many pages each mark waits for.
+  std::deque<std::pair<PageId, std::uint64_t>>
+      unasked_;  ///< Those of them that wait for room, with their marks.
+  std::size_t asked_ = 0;
 };
 
 }  // namespace fdsm

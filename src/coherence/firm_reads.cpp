@@ -4,14 +4,13 @@
 
 namespace fdsm {
 
-// Only a guess if the page is elsewhere. An ordinary read is right as well, but holds the page up for its
-// save.
+// Only a guess if the page is elsewhere. An ordinary read leaves a copy, and is sent back if the page is
+// lent.
 bool FirmReads::may_be_lent(Page& page) const {
   if (page.loaded() || page.role == Role::owner) return page.lent();
   const Traffic& traffic = page.traffic();
   const bool subscribed = traffic.reading != 0 && traffic.read_gate.kind == Gate::Kind::change;
-  return context_.era.lender > context_.era.ended && context_.layout.in_block(page.id) &&
-         (subscribed || !page.at_rest);
+  return context_.job_lends() && context_.layout.in_block(page.id) && (subscribed || page.restless);
 }
 
 void FirmReads::ask(Page& page, const Tenancy& tenancy) {
@@ -38,12 +37,13 @@ void FirmReads::on(Page& page, const msg::Firm& answer) {
   const FirmRead read = *std::exchange(awaited, std::nullopt);
   if (answer.owner != context_.self) router_.answered(page, answer.owner, answer.epoch, answer.hops);
   if (page.version == answer.version) frames_.note_saved(page);
-  page.at_rest = answer.was_saved;
+  page.restless = !answer.was_saved;
 
-  const auto confirmed = demand.confirmations.begin() + static_cast<std::ptrdiff_t>(read.confirmations);
-  std::for_each(demand.confirmations.begin(), confirmed,
-                [&](std::uint64_t mark) { borrowed_.confirm(mark); });
-  demand.confirmations.erase(demand.confirmations.begin(), confirmed);
+  for (std::size_t index = 0; index < read.confirmations; ++index) {
+    const std::uint64_t mark = demand.confirmations.front();
+    demand.confirmations.erase(demand.confirmations.begin());
+    borrowed_.confirm(mark);
+  }
   for (const CallId call : read.calls) {
     if (std::erase(demand.firm_reads, call) > 0) demand.reads.push_back(call);
   }

@@ -29,6 +29,7 @@ bool LocalWork::serve_readers(Page& page) {
   if (!page.lent() && std::exchange(demand.saved, false)) {
     demand.read = true;
     page.shown = context_.lending();
+    if (demand.faulted_at != Time{}) onlookers_.served(page.id, context_.now - demand.faulted_at);
   }
   // Programs read a resident page without asking, so a second explicit read leaves it in memory too.
   const bool first_read = !demand.read && !demand.reads.empty() && page.role == Role::reader &&

@@ -4,7 +4,7 @@ namespace fdsm {
 namespace {
 
 void reopen(Page& page) {
-  if (page.copy_set.empty() && page.traffic().queue.empty() && page.demand().empty() && !page.leaving)
+  if (page.copy_set.empty() && page.traffic().queue.empty() && !page.demand().uses_page() && !page.leaving)
     page.demand().write = true;
 }
 

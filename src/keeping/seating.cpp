@@ -46,7 +46,7 @@ bool SeatSeeker::seeks(ShardId shard) {
 
 std::optional<Replacement> seat_for_writer(const Context& context, const Directory& directory, ShardId shard,
                                            const KeptShard& kept) {
-  if (context.era.lender <= context.era.ended || !kept.shelf.empty()) return std::nullopt;
+  if (!context.job_lends() || !kept.shelf.empty()) return std::nullopt;
   const auto writer = only_writing_rank(context, kept);
   if (!writer) return std::nullopt;
   const Host host = context.host(*writer);

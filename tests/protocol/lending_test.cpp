@@ -77,6 +77,48 @@ TEST(Lending, MonitorLosesAPageBeforeItsHostsRankStoresToIt) {
   }
 }
 
+Task exchange_words(Process& rank, std::size_t index, std::uint64_t& rounds) {
+  const std::array pages{Story::word.page, JobStory::other_word.page};
+  for (;; ++rounds) {
+    co_await rank.touch(pages.at(index), Access::write);
+    rank.store({pages.at(index), 0}, rounds + 1);
+    co_await rank.call(call::Barrier{});
+    co_await rank.touch(pages.at(1 - index), Access::read);
+    co_await rank.call(call::Barrier{});
+  }
+}
+
+Task keep_looking(Process& monitor, std::set<std::uint64_t>& seen) {
+  for (;;) {
+    SharedBytes bytes;
+    if (monitor.maps()) bytes = (co_await monitor.touch(Story::word.page, Access::read)).bytes;
+    if (!monitor.maps()) bytes = (co_await monitor.read(Story::word.page)).bytes;
+    seen.insert(word_of(bytes, Story::word.word));
+    co_await monitor.sleep(100us);
+  }
+}
+
+TEST(Lending, MonitorThatSpinsOnAHaloPageSeesItChangeAndHardlyHoldsTheRanksUp) {
+  for (const bool by_load : {false, true}) {
+    for (const std::size_t place : {0, 1, 2}) {
+      std::array<std::uint64_t, 2> rounds{};
+      std::set<std::uint64_t> seen;
+      JobStory story;
+      ASSERT_EQ(story.resume(), 0U);
+      for (const std::size_t rank : {0, 1})
+        story.ranks[rank]->start_thread(exchange_words(*story.ranks[rank], rank, rounds.at(rank)));
+      story.wait(2s);
+      const std::uint64_t alone = rounds[0];
+      const NodeId host = story.bystanders()[place];
+      Process& monitor = by_load ? story.map(host) : story.attach(host);
+      monitor.start_thread(keep_looking(monitor, seen));
+      story.wait(2s);
+      EXPECT_GT(rounds[0] - alone, alone * 9 / 10) << by_load << place;
+      EXPECT_GT(seen.size(), 20U) << by_load << place;
+    }
+  }
+}
+
 TEST(Lending, NextAttemptSavesALeftoverBeforeItUsesItAheadOfItsRestore) {
   for (const Access access : {Access::read, Access::write}) {
     JobStory story;
@@ -149,6 +191,21 @@ TEST(Lending, EachAcknowledgementSavesWhatItsRankHasOnlyLoaded) {
       EXPECT_GE(story.disks_with(2), quorum) << call.index();
     }
   }
+}
+
+TEST(Lending, SyncConfirmsMorePagesThanItAsksForAtOnce) {
+  constexpr std::uint64_t pages = 1500;
+  JobStory story{9, Settings{}.resident_limit, 128};
+  ASSERT_EQ(story.resume({NodeId{0}, NodeId{1}}), 0U);
+  for (std::uint64_t page = 0; page < pages; ++page) {
+    ASSERT_TRUE(story.store_at(*story.ranks[0], {PageId{page}, 0}, 2));
+    ASSERT_TRUE(story.finish(story.begin(story.ranks[1]->touch(PageId{page}, Access::read))));
+  }
+  ASSERT_EQ(story.outcome(story.ranks[1]->call(call::Sync{})), Outcome::ok);
+  for (std::uint64_t page = 0; page < pages; ++page)
+    ASSERT_GE(story.cluster().witness().disks_with({PageId{page}, 0},
+                                                   [](std::uint64_t found) { return found == 2; }),
+              quorum);
 }
 
 TEST(Lending, VersionThatIsLoadedDuringOneSyncIsSavedByTheNext) {

@@ -82,7 +82,8 @@ struct Request {
   Urge urge;
   /// For `own`: it may wait at any writer that had its last turn earlier, and is waiting for the page too.
   bool in_line = false;
-  bool borrows = false;  ///< It is for ranks whose attempt lends, and so the answer need not be saved.
+  bool borrows = false;    ///< It is for ranks whose attempt lends, and so the answer need not be saved.
+  bool for_calls = false;  ///< A read that is refused if the page is lent, and then made as a firm one.
 };
 
 struct Copy {
@@ -91,7 +92,8 @@ struct Copy {
   Peer owner;
   std::uint64_t epoch = 0;
   std::uint8_t hops = 0;
-  bool refused = false;  ///< The reader that was to relay the bytes no longer has them.
+  /// The reader that was to relay the bytes no longer has them. Or, with `unsaved`, the read was `for_calls`.
+  bool refused = false;
   SharedBytes bytes;
   Version version;
   Stamp stamp;
