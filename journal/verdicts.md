@@ -36,14 +36,16 @@ The kernel's word is used too, but only to make a verdict worse or more exact: a
 - **A failure counts only if the attempt still stood.** A rank that fails with a lock ends the attempt itself, so the node remembers whose going did that.
   An earlier idea, to blame a rank only if its node had fenced nobody, missed workers that end themselves.
 - **On several hosts a failure waits 0.5 s, and asks one node of each host with ranks.** A rank can see its peer's socket break a lease before anyone declares the host lost. Waiting on the era's spread was no use: it returns at once when a host has been away for a lease.
-- **A rank that never attaches** has only its bare status, since `fdsm run -- hostname` must work. In a job that has restored, every rank has attached before, so there it counts as lost.
+- **A rank that never attaches** may end well, since `fdsm run -- hostname` must work. In a job that has restored, every rank has attached before, so there it counts as lost.
+  The first version stopped there, and a model that failed on its input before `fdsm_attach` still gave 0. So under a wrapper the library announces itself as it is loaded, with no thread and no lasting descriptor.
+  Such a process counts only if its rank never attaches: a helper may be linked with the library, and fail on purpose.
 - **`down`** reads the pid file, which it opens first. The node frees one locked byte when it serves and one when it begins to stop, and empties the file after a clean stop. None of those needs room on the disk, and a failed truncation reads as a loss.
 
 ## Cost
 
-One more request at a process's first attach, and one for each rank that exits. A restart under a wrapper waits up to 0.25 s for its last output. A real failure beside a loss costs one restart.
+One more request at a process's first attach, one connection as a wrapped program loads the library, and a request for each rank that exits. A restart under a wrapper waits up to 0.25 s for its last output. A real failure beside a loss costs one restart.
 
 ## Not covered
 
-A program that dies before its first attach, under a wrapper that exits with 0, in a job that has never restored. Nothing tells that from a script that meant to start no program.
+A program that dies before it has loaded the library, or is not found, under a wrapper that exits with 0, in a job that has never restored. Nothing tells that from a script that meant to start no program.
 Before Linux 6.15, a killed worker or a kill after a detach is seen only if the node looks before the parent waits.

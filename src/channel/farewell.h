@@ -17,12 +17,17 @@ struct Farewell {
   enum class Role : std::uint8_t {
     principal,  ///< Its rank ends well only if it does.
     worker,     ///< Its parent judges its status, and may end it.
+    /// It has only loaded the library, and counts if no process of its rank ever attaches. It has a channel
+    /// for this alone, and hangs up at once.
+    starter,
   };
 
   // Set before it asks to be watched.
   std::atomic<Role> role;
   std::atomic<int> pid;       ///< In its own namespace.
   std::atomic<int> rank_pid;  ///< The launcher's own child.
+  std::atomic<std::uint32_t> attempt;
+  std::atomic<std::uint32_t> rank;
 
   std::atomic<std::uint32_t> handles;
   std::atomic<bool> exited;

@@ -1,6 +1,5 @@
 #include "client/farewell.h"
 
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -41,6 +40,28 @@ int number_in(const char* variable) {
   return text == nullptr ? 0 : static_cast<int>(std::strtol(text, nullptr, 10));
 }
 
+void take_up(Farewell& farewell, Farewell::Role role, const job::Ticket& ticket) {
+  farewell.pid = ::getpid();
+  farewell.rank_pid = number_in("FDSM_RANK_PID");
+  farewell.attempt = ticket.attempt;
+  farewell.rank = ticket.rank;
+  farewell.role = role;
+  own = &farewell;
+  owner = ::getpid();
+}
+
+// A program may be killed, or fail, while it reads its input and has yet to attach.
+[[maybe_unused]] const bool announced = [] {
+  const auto ticket = job::Ticket::from_environment();
+  if (!ticket || number_in("FDSM_RANK_PID") == ::getpid() || number_in("FDSM_WORKER") != 0) return false;
+  step_in_front_of_exits();
+  leave_farewell(ticket->cluster, [&](Farewell& farewell) {
+    farewell.handles = 1;
+    take_up(farewell, Farewell::Role::starter, *ticket);
+  });
+  return true;
+}();
+
 }  // namespace
 
 bool is_worker() {
@@ -48,21 +69,16 @@ bool is_worker() {
   return farewell != nullptr && farewell->role == Farewell::Role::worker;
 }
 
-RankHandle::RankHandle(NodeLink& link) : link_(link) {
+RankHandle::RankHandle(NodeLink& link, const job::Ticket& ticket) : link_(link) {
   step_in_front_of_exits();
   bool first = false;
   thread_timers::exclusively([&] {
-    first = own_farewell() == nullptr;
+    first = own_farewell() == nullptr || own.load()->role == Farewell::Role::starter;
     if (first) {
       const bool worker = std::exchange(handles, 0) != 0 || number_in("FDSM_WORKER") != 0;
       // The channel stays mapped until the process has gone.
       kept = new std::shared_ptr{link.keep_channel()};
-      Farewell& farewell = (*kept)->farewell;
-      farewell.role = worker ? Farewell::Role::worker : Farewell::Role::principal;
-      farewell.pid = ::getpid();
-      farewell.rank_pid = number_in("FDSM_RANK_PID");
-      own = &farewell;
-      owner = ::getpid();
+      take_up((*kept)->farewell, worker ? Farewell::Role::worker : Farewell::Role::principal, ticket);
     }
     own.load()->handles = ++handles;
   });

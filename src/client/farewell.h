@@ -2,13 +2,14 @@
 #pragma once
 
 #include "client/node_link.h"
+#include "job/participant.h"
 
 namespace fdsm {
 
 /// One for each handle whose link has joined a job. Destroying the last says that the process has detached.
 class RankHandle {
  public:
-  explicit RankHandle(NodeLink& link);
+  RankHandle(NodeLink& link, const job::Ticket& ticket);
   ~RankHandle();
   RankHandle(const RankHandle&) = delete;
   RankHandle& operator=(const RankHandle&) = delete;

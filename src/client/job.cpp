@@ -72,7 +72,7 @@ int join_with(const std::optional<job::Ticket>& ticket, bool checks_environment,
       code != FDSM_OK)
     return code;
   if (joined->participant.in_job()) thread_timers::exclusively([&] { used_ticket = ticket; });
-  if (joined->participant.in_job()) joined->rank_handle.emplace(static_cast<NodeLink&>(connection));
+  if (joined->participant.in_job()) joined->rank_handle.emplace(static_cast<NodeLink&>(connection), *ticket);
   joined->rank = static_cast<int>(joined->participant.rank());
   joined->ranks = static_cast<int>(joined->participant.ranks());
   joined->in_job = joined->participant.in_job();

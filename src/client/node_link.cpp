@@ -7,6 +7,7 @@
 
 #include "channel/encoding.h"
 #include "client/caller.h"
+#include "system/environment.h"
 #include "system/unix_socket.h"
 
 namespace fdsm {
@@ -62,6 +63,21 @@ Result<std::vector<Fd>> receive_welcome(int socket, const std::string& path, Tim
 }
 
 }  // namespace
+
+void leave_farewell(std::uint64_t cluster, const std::function<void(Farewell&)>& fill) {
+  constexpr Timeout patience = std::chrono::seconds{5};
+  const std::string path{environment_variable("FDSM_SOCKET")};
+  const auto socket = connect_to(path, patience);
+  if (!socket) return;
+  Welcome welcome;
+  const auto files = receive_welcome(socket->get(), path, patience, welcome);
+  if (!files || welcome.cluster.id != cluster) return;
+  auto head = Region::map((*files)[Welcome::channel].get(), sizeof(Channel) - sizeof(Channel::payloads),
+                          PROT_READ | PROT_WRITE);
+  if (!head) return;
+  static const Region* const kept = new Region{std::move(*head)};
+  fill(reinterpret_cast<Channel*>(kept->data())->farewell);
+}
 
 std::unique_ptr<Connection> Connection::attach(const char* socket, Outcome* outcome, Timeout patience) {
   Outcome ignored{};

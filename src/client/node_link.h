@@ -147,4 +147,8 @@ class NodeLink final : public Connection {
   Namesake namesake_{*this};
 };
 
+/// Has `fill` write in the Farewell of a new channel to $FDSM_SOCKET, and hangs up. It starts no thread, and
+/// the Farewell stays mapped. Does nothing unless a node of that cluster answers.
+void leave_farewell(std::uint64_t cluster, const std::function<void(Farewell&)>& fill);
+
 }  // namespace fdsm

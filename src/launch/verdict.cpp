@@ -9,7 +9,7 @@ using Cause = Casualty::Cause;
 
 Casualty casualty_of(std::uint32_t rank, const BadEnd& end) {
   if (end.outlived_rank)
-    return {Cause::loss, 1, fmt::format("rank {} exited while its process {} was attached", rank, end.pid)};
+    return {Cause::loss, 1, fmt::format("rank {} exited while its process {} still ran", rank, end.pid)};
   const std::string how = end.exit ? end.exit->describe() : "went without exiting or detaching";
   return {end.is_loss() ? Cause::loss : Cause::failure, end.exit.value_or(Exit{.signal = SIGKILL}).status(),
           fmt::format("process {} of rank {} {}", end.pid, rank, how)};

@@ -2,8 +2,11 @@
 
 namespace fdsm {
 
+namespace {
+
 using Role = Farewell::Role;
 
+/// Empty if it has ended well. `seen` is what the kernel tells, which is never taken for good news.
 std::optional<BadEnd> bad_end_of(int pid, const Farewell& farewell, std::optional<Exit> seen) {
   if (seen && seen->status() != 0) return BadEnd{pid, seen};
   if (farewell.exited) {
@@ -13,14 +16,19 @@ std::optional<BadEnd> bad_end_of(int pid, const Farewell& farewell, std::optiona
   return farewell.handles == 0 ? std::nullopt : std::optional{BadEnd{pid}};
 }
 
+}  // namespace
+
 void Endings::poll() {
   while (poller_.poll({}) > 0) {
   }
 }
 
 void Endings::watch(const Program& program) {
-  if (program.attempt < attempt_) return;
-  if (std::exchange(attempt_, program.attempt) != program.attempt) {
+  const Farewell& farewell = program.channel().farewell;
+  const std::uint32_t attempt = farewell.attempt;
+  const std::uint32_t number = farewell.rank;
+  if (attempt < attempt_) return;
+  if (std::exchange(attempt_, attempt) != attempt) {
     while (!watched_.empty()) forget(watched_.begin()->first);
     for (const auto& [number, rank] : std::exchange(ranks_, {})) {
       if (rank.launchers_child.fd() >= 0) poller_.forget(rank.launchers_child.fd());
@@ -28,26 +36,29 @@ void Endings::watch(const Program& program) {
     hung_up_.clear();
   }
   poll();
-  // A pid that is still known has called exec, and this program answers for it now.
+  const Role role = farewell.role;
+  // A pid that is still known has called exec, or was a starter. This program answers for it now.
   const int pid = program.process.pid();
   const auto earlier =
       std::ranges::find(watched_, pid, [](const auto& entry) { return entry.second.process.pid(); });
+  if (role == Role::starter && ranks_.contains(number) && ranks_.at(number).attached) return;
   if (pid != 0 && earlier != watched_.end()) forget(earlier->first);
 
-  const Farewell& farewell = program.channel().farewell;
-  if (!ranks_.contains(*program.rank)) {
-    Rank& rank = ranks_.emplace(*program.rank, Rank{ProcessHandle{farewell.rank_pid}}).first->second;
+  if (!ranks_.contains(number)) {
+    Rank& rank = ranks_.emplace(number, Rank{ProcessHandle{farewell.rank_pid}}).first->second;
     (void)poller_.watch(rank.launchers_child.fd(), EPOLLIN, [this, &rank](std::uint32_t) {
       rank.has_exited = rank.winds_up = true;
       poller_.forget(rank.launchers_child.fd());
     });
   }
-  Watched fresh{.rank = *program.rank,
+  Watched fresh{.rank = number,
                 .process = ProcessHandle{pid},
                 .farewell = &farewell,
-                .role = farewell.role,
+                .role = role,
                 .is_launchers_child = pid != 0 && pid == farewell.rank_pid};
-  if (fresh.role == Role::principal) ranks_.at(fresh.rank).winds_up = false;
+  Rank& rank = ranks_.at(number);
+  if (role == Role::principal) rank.winds_up = false;
+  if (role != Role::starter && !std::exchange(rank.attached, true)) rank.bad_end.reset();
   // One that cannot be watched is judged when the launcher asks.
   (void)poller_.watch(fresh.process.fd(), EPOLLIN, [this, id = program.id](std::uint32_t) { on_death(id); });
   watched_.emplace(program.id, std::move(fresh));
@@ -59,8 +70,9 @@ void Endings::forget(ProcessId id) {
 }
 
 void Endings::note_hang_up(Program& program) {
-  if (!program.rank || program.attempt != attempt_) return;
-  if (attempt_stands() && ranks_.contains(*program.rank)) hung_up_.push_back(*program.rank);
+  if (program.channel().farewell.role == Role::starter) watch(program);
+  if (program.rank && program.attempt == attempt_ && attempt_stands() && ranks_.contains(*program.rank))
+    hung_up_.push_back(*program.rank);
   if (const auto watched = watched_.find(program.id); watched != watched_.end())
     watched->second.region = std::move(program.region);
 }
@@ -71,11 +83,15 @@ void Endings::after_turn() {
     ranks_.at(rank).ended_attempt |= !attempt_stands();
 }
 
+bool Endings::answers_for_rank(const Watched& one) const {
+  return !one.is_launchers_child && (one.role == Role::principal || !ranks_.at(one.rank).attached);
+}
+
 std::optional<BadEnd> Endings::judge(const Watched& dead) const {
-  if (dead.is_launchers_child) return std::nullopt;
   const Farewell& farewell = *dead.farewell;
   const std::optional<Exit> seen = dead.process.exit();
-  if (dead.role == Role::principal) return bad_end_of(dead.process.pid(), farewell, seen);
+  if (answers_for_rank(dead)) return bad_end_of(dead.process.pid(), farewell, seen);
+  if (dead.role != Role::worker || dead.is_launchers_child) return std::nullopt;
 
   // Only a job that restores can make good what a worker has left half done. In another, its parent must.
   const bool struck = seen && seen->signal != 0 && seen->signal != SIGTERM && seen->signal != SIGPIPE;
@@ -97,7 +113,7 @@ void Endings::on_death(ProcessId id) {
   if (!rank.bad_end && (rank.bad_end = judge(dead))) {
     rank.bad_end->outlived_rank = rank.has_exited;
     // The other ranks would wait for as long as its wrapper goes on.
-    if (rank.bad_end->is_loss() && !rank.has_exited) end_attempt(rank);
+    if (rank.bad_end->is_loss() && rank.attached && !rank.has_exited) end_attempt(rank);
   }
   forget(id);
   if (role == Role::principal) {
@@ -109,7 +125,7 @@ void Endings::on_death(ProcessId id) {
 
 void Endings::before_meeting(const Program& program) {
   const auto rank = program.rank && program.attempt == attempt_ ? ranks_.find(*program.rank) : ranks_.end();
-  if (rank != ranks_.end() && rank->second.bad_end) end_attempt(rank->second);
+  if (rank != ranks_.end() && rank->second.attached && rank->second.bad_end) end_attempt(rank->second);
 }
 
 void Endings::end_attempt(Rank& cause) {
@@ -123,11 +139,11 @@ RankReport Endings::report(std::uint32_t attempt, std::uint32_t number) {
   const bool ended = engine_->era().ended >= attempt;
   const auto rank = attempt == attempt_ ? ranks_.find(number) : ranks_.end();
   if (rank == ranks_.end()) return {.bystander = ended};
-  RankReport report{
-      .attached = true, .bystander = ended && !rank->second.ended_attempt, .bad_end = rank->second.bad_end};
+  RankReport report{.attached = rank->second.attached,
+                    .bystander = ended && !rank->second.ended_attempt,
+                    .bad_end = rank->second.bad_end};
   for (const auto& [id, other] : watched_) {
-    if (report.bad_end || other.rank != number || other.role != Role::principal || other.is_launchers_child)
-      continue;
+    if (report.bad_end || other.rank != number || !answers_for_rank(other)) continue;
     report.bad_end = bad_end_of(other.process.pid(), *other.farewell, std::nullopt);
     if (report.bad_end) report.bad_end->outlived_rank = !report.bad_end->exit;
   }

@@ -19,7 +19,7 @@ class Endings {
   /// Judges the processes that have gone, in the order of their ends.
   void poll();
 
-  /// For a rank's program whose Farewell is filled in.
+  /// For a program whose Farewell is filled in.
   void watch(const Program& program);
   /// Call it before the engine hears that the program has gone. It may take the program's region.
   void note_hang_up(Program& program);
@@ -40,14 +40,16 @@ class Endings {
   };
   struct Rank {
     ProcessHandle launchers_child;
+    bool attached = false;
     bool has_exited = false;
     bool winds_up = false;  ///< Its last principal has gone, and its workers' deaths no longer count.
     bool ended_attempt = false;
-    std::optional<BadEnd> bad_end{};
+    std::optional<BadEnd> bad_end{};  ///< Of a starter, until another has attached.
   };
 
   void forget(ProcessId id);
   void on_death(ProcessId id);
+  [[nodiscard]] bool answers_for_rank(const Watched& one) const;
   [[nodiscard]] std::optional<BadEnd> judge(const Watched& dead) const;
   [[nodiscard]] bool attempt_stands() const { return engine_->era().ended < attempt_; }
   void end_attempt(Rank& cause);
@@ -59,8 +61,5 @@ class Endings {
   std::map<ProcessId, Watched> watched_;
   std::vector<std::uint32_t> hung_up_;  ///< Ranks, in this turn. One that held a lock ends the attempt.
 };
-
-/// The end of a principal, unless it is good. `seen` is what the kernel tells, which is never taken for good.
-[[nodiscard]] std::optional<BadEnd> bad_end_of(int pid, const Farewell& farewell, std::optional<Exit> seen);
 
 }  // namespace fdsm

@@ -117,6 +117,16 @@ class Wrappers(Wrapped):
         self.assert_restarts(result, 1)
         self.assertIn("rank 0 exited without attaching", result[1])
 
+    def test_one_that_dies_before_it_first_attaches_is_no_success(self):
+        for end, status in ("os.kill(os.getpid(), 9)", 137), ("exit(4)", 4), ("os._exit(0)", 0), ("pass", 0):
+            program = sys.executable, "-c", f"import fdsm, os; {end}"
+            result = attempt(*self.command(1, "--fresh"), "sh", "-c", PIPE, "sh", *program)
+            self.assertEqual(result[0], status, result[1])
+
+    def test_a_helper_that_never_attaches_may_fail_beside_a_program_that_does(self):
+        helper = '"$1" -c "import fdsm; exit(1)"'
+        self.assert_ends(self.job(f'{helper}; "$@"; {helper}; true', "pass"), 0, "0 restarts")
+
     def test_one_that_is_left_running_is_no_success(self):
         wrapper = 'mkfifo go; "$@" & cat go'
         result = self.job(wrapper, "open('go', 'w').close(); time.sleep(600)", "--max-restarts", 0, ranks=1)
