@@ -26,7 +26,7 @@ std::optional<Casualty> judge_running_rank(std::uint32_t rank, const RankReport&
 
 std::optional<Casualty> judge_rank(std::uint32_t rank, const Exit& exit, const RankReport& report,
                                    bool restores) {
-  const std::optional<Casualty> inner = judge_running_rank(rank, report);
+  std::optional<Casualty> inner = judge_running_rank(rank, report);
   // A wrapper may give a failure another status.
   if (inner && (inner->cause != Cause::failure || exit.status() == 0 || exit.killed())) return inner;
   if (exit.status() != 0) {

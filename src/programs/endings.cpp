@@ -110,7 +110,8 @@ void Endings::on_death(ProcessId id) {
   const std::uint32_t number = dead.rank;
   const Role role = dead.role;
   Rank& rank = ranks_.at(number);
-  if (!rank.bad_end && (rank.bad_end = judge(dead))) {
+  if (const std::optional<BadEnd> end = rank.bad_end ? std::nullopt : judge(dead)) {
+    rank.bad_end = end;
     rank.bad_end->outlived_rank = rank.has_exited;
     // The other ranks would wait for as long as its wrapper goes on.
     if (rank.bad_end->is_loss() && rank.attached && !rank.has_exited) end_attempt(rank);
