@@ -33,9 +33,11 @@ enum {
   FDSM_NOT_FOUND = 6    /* No array has that name. */
 };
 
-/* Connects to this host's node. A NULL socket means $FDSM_SOCKET. */
+/* Connects to this host's node. A NULL socket means $FDSM_SOCKET.
+ * A process and the children that it forks while attached are a family. One that maps or locks has all its
+ * handles on one node: an attach, map or lock that would break that is FDSM_INVALID. */
 int fdsm_attach(const char* socket, fdsm_t** out);
-/* Saves this process's stores, unmaps the block and frees the handle. */
+/* Saves the family's stores, unmaps the block and frees the handle. */
 int fdsm_detach(fdsm_t* dsm);
 /* The block's size in bytes. A new block reads as zeros. */
 uint64_t fdsm_size(const fdsm_t* dsm);
@@ -50,11 +52,11 @@ const char* fdsm_strerror(int code);
 /* The cause of this thread's last failed call, in words. Valid until the thread's next call. */
 const char* fdsm_last_error(void);
 
-/* The block as memory, at the same address in every process. */
+/* The block as memory, at the same address in every process. A child of fork has it mapped already. */
 int fdsm_map(fdsm_t* dsm, void** base);
-/* Returns once every earlier store of this process is saved. After fdsm_restore a job's ranks may load each
- * other's unsaved stores, and this waits for what the rank has loaded too. So do an unlock, a write, an
- * atomic, a checkpoint and a detach. */
+/* Returns once every earlier store of this process's family is saved. After fdsm_restore a job's ranks may
+ * load each other's unsaved stores, and this waits for what the rank has loaded too. So do an unlock, a
+ * write, an atomic, a checkpoint and a detach. */
 int fdsm_sync(fdsm_t* dsm);
 /* A hint that these bytes will be used soon. Does not wait. */
 int fdsm_prefetch(fdsm_t* dsm, uint64_t offset, size_t bytes, int for_writing);

@@ -7,7 +7,8 @@
 namespace fdsm {
 namespace {
 
-constexpr std::string_view stores_undone = "stores that it had not synced were undone by a restore";
+constexpr std::string_view stores_undone =
+    "stores that it had not synced were undone by a restore, or lost by its node";
 
 bool meets(const Call& call) {
   return std::holds_alternative<call::Barrier>(call) || std::holds_alternative<call::Checkpoint>(call);
@@ -31,14 +32,18 @@ void Processes::call(ProcessId id, CallId call_id, Call call) {
     return context_.ports.programs.answer(call_id, {Outcome::fenced});
   last_call_ = std::max(last_call_, call_id);
   auto& pending = calls_[call_id] =
-      std::make_unique<Pending>(Pending{.process = id, .call = std::move(call), .made_at = context_.now});
+      std::make_unique<Pending>(Pending{.process = id, .call = std::move(call)});
   start(call_id, *pending, entry->second);
+}
+
+void Processes::follow_stores(Pending& pending) {
+  pending.mark = mark_stores(pending.process);
+  pending.stored = families_.watch_stores(pending.process);
 }
 
 void Processes::start(CallId id, Pending& pending, Process& process) {
   const auto after_stores = [&] {
-    pending.mark = mark_stores(pending.process);
-    if (process.attempt == 0 && *pending.mark != 0) watch_stores(pending.process);
+    follow_stores(pending);
     blocked_.push_back(id);
   };
   if (synchronises(pending.call)) advisor_.pause(pending.process, meets(pending.call));
@@ -101,15 +106,18 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
     finish(id, *std::exchange(pending.withheld, std::nullopt));
     return true;
   }
-  // Also stores that the process has never seen, which may be those of its forked children.
-  if (pending.mark && !coherence_.frames().saved(*pending.mark)) return false;
+  // A job that lends does not keep track of those that have gone, whose stores may be among the stranded.
+  if (pending.mark &&
+      !(process.attempt != 0 && context_.lending() ? coherence_.frames().saved(*pending.mark)
+                                                   : stores_saved(pending.process, *pending.mark)))
+    return false;
   if (process.attempt == 0 && confirms_stores(pending.call)) {
-    if (const Fate fate = check_stores(pending, process); fate != Fate::kept) return fate == Fate::undone;
+    if (const Fate fate = check_stores(pending); fate != Fate::kept) return fate == Fate::undone;
   }
   if (auto* modify = std::get_if<call::Modify>(&pending.call)) {
     process.operations.insert(id);
     pending.mark.reset();
-    const bool follows_stores = pending.confirms && has_unconfirmed_stores(pending.process);
+    const bool follows_stores = pending.confirms && families_.has_unconfirmed(pending.process);
     coherence_.demand(modify->page)
         .operations.push_back({.call = id,
                                .process = pending.process,
@@ -147,7 +155,7 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
 }
 
 bool Processes::writes_linger(ProcessId id, CallId last) const {
-  return std::ranges::any_of(kinship_.of(id), [&](ProcessId handle) {
+  return std::ranges::any_of(families_.of_process(id), [&](ProcessId handle) {
     const auto& operations = processes_.at(handle).operations;
     return !operations.empty() && *operations.begin() <= last;
   });
@@ -166,31 +174,22 @@ bool Processes::confirms_stores(const Call& call) const {
                     call);
 }
 
-Fate Processes::fate_of_stores(ProcessId id, Time called_at) {
-  // The fence has closed its accounts.
-  if (const auto entry = processes_.find(id); entry != processes_.end() && entry->second.fenced)
-    return Fate::undone;
-  Fate fate = Fate::kept;
-  for (const ProcessId handle : kinship_.of(id)) fate = std::max(fate, unconfirmed_.fate(handle, called_at));
+Fate Processes::fate_of_stores(ProcessId process) {
+  // The fence may have closed its account.
+  if (const auto entry = processes_.find(process); entry == processes_.end() || entry->second.fenced)
+    return entry == processes_.end() ? Fate::kept : Fate::undone;
+  const Fate fate = families_.fate(process);
   // A restore of its own gives them up when it ends.
   const auto own_restore = [&](ProcessId handle) { return checkpoints_.restores_for(handle); };
   if (fate != Fate::undone) return fate;
-  return std::ranges::any_of(kinship_.of(id), own_restore) ? Fate::not_known_yet : fate;
+  return std::ranges::any_of(families_.of_family(process), own_restore) ? Fate::not_known_yet : fate;
 }
 
-Fate Processes::check_stores(Pending& pending, Process& process) {
-  const Fate fate = fate_of_stores(pending.process, pending.made_at);
-  if (fate == Fate::kept) pending.confirms = context_.now;
-  if (fate == Fate::undone) fence(pending.process, process, stores_undone);
+Fate Processes::check_stores(Pending& pending) {
+  const Fate fate = fate_of_stores(pending.process);
+  pending.confirms = fate == Fate::kept;
+  if (fate == Fate::undone) fence_family(pending.process, stores_undone);
   return fate;
-}
-
-bool Processes::has_unconfirmed_stores(ProcessId id) {
-  return std::ranges::any_of(kinship_.of(id), [&](ProcessId handle) { return unconfirmed_.has_any(handle); });
-}
-
-void Processes::confirm(ProcessId id, Time by) {
-  for (const ProcessId handle : kinship_.of(id)) unconfirmed_.confirmed(handle, by);
 }
 
 bool Processes::advance() {
@@ -198,10 +197,9 @@ bool Processes::advance() {
   checkpoints_.advance();
   follow_era();
   hold_back_the_absent();
-  unconfirmed_.advance();
+  families_.advance();
   for (const ProcessId id : std::exchange(to_fence_, {})) {
-    if (const auto entry = processes_.find(id); entry != processes_.end())
-      fence(id, entry->second, stores_undone);
+    if (processes_.contains(id) && !processes_.at(id).fenced) fence_family(id, stores_undone);
   }
   bool worked = false;
   std::erase_if(blocked_, [&](CallId id) {
@@ -223,8 +221,8 @@ bool Processes::advance() {
     locks_.abandon(id);
     static_cast<void>(sections_.end(id));
     if (process.gone) {
-      unconfirmed_.remove(id);
-      kinship_.forget(id);
+      families_.count_stores(id, false);
+      families_.forget(id);
       processes_.erase(id);
     }
     return worked = true;
@@ -252,7 +250,7 @@ void Processes::finish(CallId call, Answer answer) {
   }
   const auto* read = std::get_if<call::Read>(&made.call);
   if (read != nullptr && answer.outcome == Outcome::ok && context_.era.block.now == Block::loading &&
-      context_.layout.in_block(read->page) && kinship_.is_programs(made.process))
+      context_.layout.in_block(read->page) && families_.is_programs(made.process))
     answer = refusal(std::string{why_not(BlockUse::copy, Block::loading)});
   if (answer.outcome == Outcome::ok && withholds(made)) {
     made.withheld = std::move(answer);
@@ -270,8 +268,8 @@ void Processes::finish(CallId call, Answer answer) {
     advisor_.leave_meeting(made.process, meetings_.reached(), barrier != nullptr ? barrier->site : 0);
   }
   const bool gone = processes_.at(made.process).gone;
-  if (answer.outcome == Outcome::ok && made.confirms && has_unconfirmed_stores(made.process))
-    confirmable_ = made.confirms;
+  if (answer.outcome == Outcome::ok && made.confirms && families_.has_unconfirmed(made.process))
+    confirmable_ = made.stored;
   calls_.erase(pending);
   if (!gone) context_.ports.programs.answer(call, std::move(answer));
   confirmable_.reset();

@@ -34,29 +34,19 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
   if (process.attempt != 0) return reach_barrier(id, caller, {purpose});
   if (auto refused = checkpoints_.start_alone(caller, made)) return finish(id, std::move(*refused));
   // One that it takes up again may be past saving what other threads or its children have stored since.
-  if (purpose.kind != Purpose::Kind::restore) calls_.at(id)->mark = mark_stores(caller);
+  if (purpose.kind != Purpose::Kind::restore) follow_stores(*calls_.at(id));
   blocked_.push_back(id);
 }
 
 void Processes::note_store(ProcessId id) {
-  checkpoints_.note_store([&](ProcessId caller) {
-    return std::ranges::count(kinship_.of(id), caller) != 0 || kinship_.answers_for(caller, id);
-  });
-}
-
-void Processes::watch_stores(ProcessId process) {
-  for (const ProcessId handle : kinship_.of(process)) unconfirmed_.tell_family_apart(handle);
-}
-
-void Processes::stores_given_up(ProcessId process) {
-  for (const ProcessId handle : kinship_.of(process)) unconfirmed_.given_up(handle);
-  watch_stores(process);
+  checkpoints_.note_store(
+      [&](ProcessId caller) { return std::ranges::count(families_.of_family(id), caller) != 0; });
 }
 
 bool Processes::calls_restore(ProcessId id) const {
   const Process& process = processes_.at(id);
   return attendance_.purpose_of(process.rank).value_or(Purpose{}).kind == Purpose::Kind::restore &&
-         std::ranges::count(kinship_.of(id), attendees_.at(process.rank)) != 0;
+         std::ranges::count(families_.of_process(id), attendees_.at(process.rank)) != 0;
 }
 
 void Processes::note_absence(ProcessId id, bool absent) {
@@ -94,7 +84,7 @@ void Processes::thawed() {
 
 bool Processes::puts_sections_off(ProcessId id, std::uint32_t thread) const {
   const Process& process = processes_.at(id);
-  const Kinship::Handles handles = handles_of(id);
+  const Families::Handles handles = handles_of(id);
   const bool awaited = process.attempt != 0 ? checkpoints_.awaits_sections(std::nullopt)
                                             : std::ranges::any_of(handles, [&](ProcessId handle) {
                                                 return checkpoints_.awaits_sections(handle);

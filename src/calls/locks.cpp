@@ -257,7 +257,6 @@ void Locks::note_restore(std::uint32_t number) {
   if (number <= last_rewind_) return;
   last_rewind_ = number;
   take_back_restored();
-  users_.restore_seen(number);
 }
 
 void Locks::resume(ShardId shard) {

@@ -14,8 +14,6 @@ class LockUsers {
   virtual void finish(CallId call, Answer answer) = 0;
   /// `by_restore`: a restore freed it, as it frees all locks.
   virtual void lock_lost(ProcessId process, LockName name, bool by_restore) = 0;
-  /// Some shard has run that restore. This node's own holders have been told.
-  virtual void restore_seen(std::uint32_t number) = 0;
   /// The process is about to get a lock under which these pages are usually written.
   virtual void lock_coming(ProcessId process, const msg::Upcoming& upcoming) = 0;
   /// A checkpoint or restore of this node's lets that thread begin no section. See Locks::ask_again().

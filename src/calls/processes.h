@@ -5,13 +5,12 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "calls/families.h"
 #include "calls/inquiries.h"
-#include "calls/kinship.h"
 #include "calls/leftovers.h"
 #include "calls/locks.h"
 #include "calls/section_pages.h"
 #include "calls/stocktaking.h"
-#include "calls/unconfirmed.h"
 #include "checkpoint/checkpoints.h"
 #include "checkpoint/flushes.h"
 #include "checkpoint/recollection.h"
@@ -39,11 +38,12 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
         checkpoints_(checkpoints),
         recollection_(recollection),
         flushes_(flushes),
-        unconfirmed_(context, tenancies, coherence, kinship_) {}
+        families_(context, tenancies, coherence) {
+    attach(the_node);
+  }
 
   void attach(ProcessId id);
-  void relate(ProcessId id, std::uint64_t name, const Forebears& forebears, int pid);
-  void forget_pid(int pid, bool exited);
+  void relate(ProcessId id, const Kin& kin);
   void join(ProcessId id, const Membership& membership);
   void map(ProcessId id);
   void detach(ProcessId id);
@@ -52,7 +52,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void call(ProcessId id, CallId call_id, Call call);
   void cancel(CallId id) override;
   [[nodiscard]] std::optional<Time> confirmable() const { return confirmable_; }
-  void confirm(ProcessId id, Time by);
+  void confirm(ProcessId id, Time stored) { families_.confirmed(id, stored); }
 
   /// Ends what waits for a shard that has lost three keepers' disks. A restore passes over one whose keepers
   /// were `forgotten`, because those cannot come back.
@@ -69,14 +69,11 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] Verdict judge(const PendingOperation& operation, PageId page) override;
   void finish(CallId call, Answer answer) override;
   void operation_ended(const PendingOperation& operation, Outcome outcome, std::uint64_t result) override;
-  void saving_stores(const Page& page, Version version, bool to_keepers) override {
-    unconfirmed_.saving(page, version, to_keepers);
-  }
+  void saving_stores(const Page& page, Version version) override { families_.saving(page, version); }
   [[nodiscard]] std::vector<ProcessId> witnesses(std::span<const PageId> pages) override;
   void stores_lost(ShardId shard) override;
   void refuse(PageId page) override;
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
-  void restore_seen(std::uint32_t number) override;
   void lock_coming(ProcessId process, const msg::Upcoming& upcoming) override;
   [[nodiscard]] bool puts_sections_off(ProcessId id, std::uint32_t thread) const override;
   [[nodiscard]] bool restore_comes_first(ProcessId id) const override;
@@ -85,15 +82,15 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void lock_reclaimed() override;
   [[nodiscard]] CallId make(Call call, std::optional<Answer>& answer) override;
   void forget_locks(std::optional<ProcessId> alone) override;
-  [[nodiscard]] Fate fate_of_stores(ProcessId process) override { return fate_of_stores(process, never); }
+  [[nodiscard]] Fate fate_of_stores(ProcessId process) override;
   [[nodiscard]] bool forgetting_locks() const override { return locks_.forgetting(); }
   [[nodiscard]] bool use_locks(std::optional<ProcessId> alone) const override;
   void close_sections() override { locks_.put_off_waiters(); }
   void open_sections() override { locks_.ask_again(); }
   [[nodiscard]] bool ranks_writes_under_way() override;
   void ranks_restored(std::uint32_t number) override { locks_.note_restore(number); }
-  void watch_stores(ProcessId process) override;
-  void stores_given_up(ProcessId process) override;
+  void watch_stores(ProcessId process) override { families_.watch_stores(process); }
+  void stores_given_up(ProcessId process) override { families_.write_off(process); }
   [[nodiscard]] bool loads(ProcessId process) const override;
   void met_for_checkpoint() override;
   void thawed() override;
@@ -125,19 +122,19 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
     std::optional<std::uint64_t> mark;  ///< It goes on once these stores are saved.
     std::optional<Answer> withheld;  ///< Until its locks are known to be its own, and its exchange is over.
     std::optional<Answer>* own = nullptr;  ///< Where the answer goes, if the node made the call itself.
-    Time made_at{};
-    std::optional<Time> confirms;  ///< Its success can confirm the stores that were saved by then.
+    Time stored{};                         ///< Names its family's stores before it.
+    bool confirms = false;                 ///< Its success confirms those.
   };
 
   // dispatch.cpp
   void start(CallId id, Pending& pending, Process& process);
+  /// The call waits for the stores that its family has made so far.
+  void follow_stores(Pending& pending);
   /// For a call in `blocked_`. True once it has been answered or handed on.
   bool proceed(CallId id, Pending& pending, Process& process);
   [[nodiscard]] bool confirms_stores(const Call& call) const;
-  /// For such a call. Fences the process if they were undone.
-  [[nodiscard]] Fate fate_of_stores(ProcessId id, Time called_at);
-  [[nodiscard]] Fate check_stores(Pending& pending, Process& process);
-  [[nodiscard]] bool has_unconfirmed_stores(ProcessId id);
+  /// For such a call. Fences the family if they were undone.
+  [[nodiscard]] Fate check_stores(Pending& pending);
   /// Some write or atomic of its process, up to that call, may yet be applied.
   [[nodiscard]] bool writes_linger(ProcessId id, CallId last) const;
   /// The call has an answer, which its process may not have yet.
@@ -157,7 +154,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] std::optional<Answer> leave(ProcessId id, Process& process);
   /// Its process has called its rank's restore, and so given up its locks.
   [[nodiscard]] bool calls_restore(ProcessId id) const;
-  /// For all handles of its process and its forebears.
+  /// For all handles of its family.
   void note_store(ProcessId id);
   void note_absence(ProcessId id, bool absent);
   void hold_back_the_absent();
@@ -165,20 +162,22 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
 
   // processes.cpp
   void fence(ProcessId id, Process& process, std::string_view reason);
+  /// That tells it of the loss of its stores.
+  void fence_family(ProcessId id, std::string_view reason);
   void retire(ProcessId id, Process& process);
   /// It is a rank of the attempt that lends, or a rank's child, and has not been stopped.
   [[nodiscard]] bool borrows(ProcessId id) const { return processes_.at(id).borrows; }
   void review_borrower(ProcessId id, Process& process);
   [[nodiscard]] bool may_write(ProcessId id, PageId page) const;
   [[nodiscard]] std::uint64_t mark_stores(ProcessId id);
-  /// All that its process may have made or seen, up to that mark.
+  /// All that its family may have made or seen, up to that mark.
   [[nodiscard]] bool stores_saved(ProcessId id, std::uint64_t mark) const;
   /// Through any of its process's handles, even one that has gone and left stores to be saved.
   [[nodiscard]] bool maps(ProcessId id) const;
-  /// It maps, or a descendant or an earlier image of its process has stored.
+  /// It maps, or its family may have stored.
   [[nodiscard]] bool answers_for_stores(ProcessId id) const;
   /// It, and those of its process's other handles that are neither gone nor fenced.
-  [[nodiscard]] Kinship::Handles handles_of(ProcessId id) const;
+  [[nodiscard]] Families::Handles handles_of(ProcessId id) const;
   [[nodiscard]] bool in_doubt(ProcessId id, LockSpace space);
   [[nodiscard]] bool in_section(ProcessId id) const;
   [[nodiscard]] bool in_section(ProcessId id, std::uint32_t thread) const;
@@ -195,9 +194,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Checkpoints& checkpoints_;
   Recollection& recollection_;
   Flushes& flushes_;
-  Kinship kinship_;
-  UnconfirmedStores unconfirmed_;
-  std::map<ProcessId, Process> processes_{{the_node, {}}};
+  Families families_;
+  std::map<ProcessId, Process> processes_;
   Attendance attendance_;
   std::map<std::uint32_t, ProcessId> attendees_;  ///< Which process made each rank's last collective call.
   Leftovers leftovers_{context_, coherence_};

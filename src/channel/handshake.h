@@ -1,5 +1,5 @@
 // The little that crosses a program's socket: the node's welcome with its files, and later the program's
-// userfaultfd. After that, the socket only tells each side when the other has gone.
+// ledger and userfaultfd. After that, the socket only tells each side when the other has gone.
 #pragma once
 
 #include <span>
@@ -16,8 +16,6 @@ struct ClusterName {
   std::uint64_t id = 0;
   std::uint64_t first_host =
       0;  ///< A digest of its address and port, since a copy of the cluster has its id.
-  /// Zero in a welcome. Within one process, it tells apart running copies that have the same address too.
-  std::uint64_t namesake = 0;
   bool operator==(const ClusterName&) const = default;
 };
 
@@ -36,7 +34,8 @@ struct Welcome {
   static constexpr std::uint64_t expected_magic = 0x6664736d'70726f67;
   /// Of everything in this folder. The library and the node must agree on it.
   static constexpr std::uint32_t current_version = 5;
-  /// The descriptors that come with it, in order.
+  /// The descriptors that come with it, in order. One more is a ledger that the node has kept for the
+  /// process.
   enum File : std::uint8_t { block, table, channel, doorbell, token, file_count };
 
   std::uint64_t magic = expected_magic;
@@ -48,7 +47,11 @@ struct Welcome {
   Time sent_at{};
   ClusterName cluster{};
   Surroundings surroundings{};
+  std::uint64_t node_start = 0;  ///< Tells this start of this node from all others on the machine.
 };
+
+/// The one byte of a program's message, which says what files come with it.
+enum class Enclosure : std::uint8_t { userfault, ledger };
 
 /// Never blocks.
 [[nodiscard]] Result<> send_with_files(int socket, std::span<const std::byte> message,

@@ -1,5 +1,5 @@
 # The link to a node. The command line uses it too.
-set(core_sources errors.cpp caller.cpp confirmation.cpp file_mark.cpp namesakes.cpp node_link.cpp process.cpp)
+set(core_sources errors.cpp caller.cpp confirmation.cpp family.cpp file_mark.cpp node_link.cpp process.cpp)
 add_library(fdsm_client_core STATIC ${core_sources})
 target_link_libraries(fdsm_client_core PUBLIC fdsm_channel fdsm_record fdsm_userfault Threads::Threads)
 

@@ -141,12 +141,10 @@ int write_pages(Attachment& self, Range range, const std::byte* from) {
   std::optional<std::uint64_t> last_restore;
   const Caller::Whole whole{*self.link, self.timeout()};
   Confirmation confirmation;
-  const auto passage = self.sibling.prepare_change();
-  if (!passage) return raw(passage.error());
   std::vector<bool> written(range.pages());
   const Outcome outcome = change_in_place(self, range, [&](Arrangement arrangement) {
     Outcome failed = Outcome::ok;
-    const Outcome stopped = Caller{passage->link, {}}.many(
+    const Outcome stopped = Caller{*self.link, {}}.many(
         range.pages(), range.pages() == 1 ? Caller::Pool::all : Caller::Pool::common,
         [&](std::size_t index) { return !written[index]; },
         [&](std::size_t index, Channel::Payload& payload) {
@@ -183,10 +181,8 @@ int apply_atomic(fdsm_t* dsm, std::uint64_t offset, Operation::Kind kind, std::u
   return with_word(dsm, offset, [&](Attachment& self, const Piece& word) -> int {
     const Caller::Whole whole{*self.link, self.timeout()};
     Confirmation confirmation;
-    const auto passage = self.sibling.prepare_change();
-    if (!passage) return raw(passage.error());
     return confirmation.end_with(raw(change_in_place(self, {offset, word_size}, [&](Arrangement arrangement) {
-      const Reply reply = Caller{passage->link, {}}.one([&](Channel::Payload& payload) {
+      const Reply reply = Caller{*self.link, {}}.one([&](Channel::Payload& payload) {
         std::memcpy(payload.data(), &desired, word_size);
         return Request{.kind = Kind::modify,
                        .variety = raw(kind),

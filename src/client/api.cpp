@@ -6,7 +6,6 @@
 #include "client/caller.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
-#include "client/offspring.h"
 #include "system/environment.h"
 
 namespace fdsm {
@@ -15,6 +14,16 @@ namespace {
 int make(fdsm_t* dsm, const Call& call) {
   return with_attachment(
       dsm, [&](Attachment& self) -> int { return raw(Caller{*self.link, self.timeout()}.make(call)); });
+}
+
+/// For a call whose success confirms the family's stores.
+int confirm(fdsm_t* dsm, const Call& call) {
+  return as_one_call(dsm, [&](Attachment& self) -> int { return raw(Caller{*self.link, {}}.make(call)); });
+}
+
+int tie(const Attachment& self) {
+  const auto tied = self.link->member().tie();
+  return tied ? FDSM_OK : fail(Outcome::invalid, tied.error().message);
 }
 
 int attach(const char* socket, fdsm_t** out) {
@@ -48,27 +57,20 @@ int fdsm_detach(fdsm_t* dsm) {
   return with_attachment(dsm, [&](Attachment& self) {
     if (self.link->inherited())
       return fail(Outcome::invalid, "a child of fork cannot use its parent's handle");
-    self.sibling.end_loans_after(self.timeout());
-    const int code = as_one_call(dsm, [&](Attachment&) {
+    // A detach that waits for a stalled node must not be stopped by the mapping's guard.
+    const bool mapped = self.mapping != nullptr;
+    if (mapped && !self.place->in_job) {
+      self.views.stop();
+      self.mapping.reset();
+    }
+    const int code = as_one_call(dsm, [&](Attachment&) -> int {
       const int committed = self.place->in_job ? fdsm_checkpoint_wait(dsm) : FDSM_OK;
       if (committed != FDSM_OK) return committed;
-      const bool has_stores =
-          mapped_bytes != 0 || self.link->channel().mapped_before_exec || offspring::any();
-      if (self.mapping || (has_stores && self.link->usable())) {
-        const int saved = fdsm_sync(dsm);
-        return saved == FDSM_OK && self.mapping ? int{raw(self.sibling.pass_on_era())} : saved;
-      }
-      return int{raw(self.sibling.save_through_mapping())};
+      // With no stores to answer for, it does not wait for its node.
+      return mapped || mapped_bytes != 0 || family::has_stores() ? fdsm_sync(dsm) : FDSM_OK;
     });
-    if (code == FDSM_OK && self.mapping) offspring::note_confirmed();
-    if (code != FDSM_OK && self.mapping) {
-      const std::string cause = last_error();
-      self.sibling.leave_stores();
-      fail(static_cast<Outcome>(code), cause);
-    }
-    // A handler that used the block now would map it anew, which needs the locks that this takes.
-    std::optional<thread_timers::HeldSignals> signals;
-    if (inheritance::is_heir()) signals.emplace();
+    if (mapped && !self.link->usable()) self.link->end();
+    if (code == FDSM_OK) self.link->member().release_rank();
     delete &self;
     return code;
   });
@@ -122,32 +124,32 @@ int fdsm_map(fdsm_t* dsm, void** base) {
     if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
     if (const int code = check_loaded(dsm); code != FDSM_OK) return code;
     const std::lock_guard lock{self.mapping_mutex};
-    // Fencing ends a process that maps the block.
-    Outcome outcome = self.sibling.settle_left_stores(false);
-    if (!self.mapping && outcome == Outcome::ok)
-      self.mapping = Mapping::create(*self.link, self.views, self.timeout(), outcome);
-    *base = self.mapping ? self.mapping->base() : nullptr;
+    *base = nullptr;
+    const Attachment& owner = inheritance::handle() != nullptr ? *inheritance::handle() : self;
+    if (owner.mapping) return *base = owner.mapping->base(), FDSM_OK;
+    // Fencing would end the process once it maps the block.
+    if (const int code = self.link->member().came_after_loss() ? fdsm_sync(dsm) : FDSM_OK; code != FDSM_OK)
+      return code == FDSM_UNKNOWN ? FDSM_UNAVAILABLE : code;
+    Outcome outcome{};
+    self.mapping = Mapping::create(*self.link, self.views, self.timeout(), outcome);
+    if (self.mapping) *base = self.mapping->base();
     return raw(outcome);
   });
 }
 
-int fdsm_sync(fdsm_t* dsm) {
-  return as_one_call(dsm, [&](Attachment& self) -> int {
-    const Outcome elsewhere = self.sibling.save_stores();
-    return raw(elsewhere != Outcome::ok ? elsewhere : Caller{*self.link, {}}.make(call::Sync{}));
-  });
-}
+int fdsm_sync(fdsm_t* dsm) { return confirm(dsm, call::Sync{}); }
 
 int fdsm_barrier(fdsm_t* dsm) { return make(dsm, call::Barrier{.site = call_site()}); }
 
 int fdsm_lock(fdsm_t* dsm, uint32_t id) {
-  return as_one_call(dsm, [&](Attachment& self) { return raw(self.sibling.lock({LockSpace::program, id})); });
+  return with_attachment(dsm, [&](Attachment& self) {
+    const int code = tie(self);
+    if (code != FDSM_OK) return code;
+    return make(dsm, call::Lock{{LockSpace::program, id}, static_cast<std::uint32_t>(::gettid())});
+  });
 }
 
-int fdsm_unlock(fdsm_t* dsm, uint32_t id) {
-  return as_one_call(dsm,
-                     [&](Attachment& self) { return raw(self.sibling.unlock({LockSpace::program, id})); });
-}
+int fdsm_unlock(fdsm_t* dsm, uint32_t id) { return confirm(dsm, call::Unlock{{LockSpace::program, id}}); }
 
 int fdsm_counter(fdsm_t* dsm, const char* name, uint64_t* value) {
   return with_attachment(dsm, [&](Attachment& self) -> int {

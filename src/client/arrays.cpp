@@ -160,8 +160,6 @@ Checked<void> put_at(NodeLink& link, const Location& location, const Wish& wish,
 Checked<void> put(Attachment& self, const Wish& wish, arrays::Cells::Progress& progress) {
   ARRAYS_TRY(check_pointers(wish));
   if (const int code = check_loaded(&self); code != FDSM_OK) return arrays::refuse(last_error(), code);
-  const auto passage = self.sibling.prepare_change();
-  if (!passage) return arrays::refuse(last_error(), raw(passage.error()));
   std::uint32_t last_restore = 0;
   for (Aside aside;;) {
     const auto location = locate(*self.link, wish.name, self.place->in_job);
@@ -169,7 +167,7 @@ Checked<void> put(Attachment& self, const Wish& wish, arrays::Cells::Progress& p
     const std::uint32_t restore = location->stamp.arrangement.restores;
     if (std::exchange(last_restore, restore) != restore && progress.begun)
       return arrays::refuse("a restore has overtaken this put, and may have undone a part");
-    auto done = put_at(passage->link, *location, wish, aside, progress);
+    auto done = put_at(*self.link, *location, wish, aside, progress);
     if (done || done.error().code != FDSM_INVALID) return done;
     const auto now = Stamp::read({self.connection});
     ARRAYS_TRY(now);

@@ -6,9 +6,9 @@
 #include "client/caller.h"
 #include "client/confirmation.h"
 #include "client/handle.h"
+#include "client/inheritance.h"
 #include "client/listing.h"
 #include "client/mapping.h"
-#include "client/sibling.h"
 #include "client/tiles.h"
 #include "client/views.h"
 
@@ -20,17 +20,18 @@ struct Attachment : fdsm_handle {
   Attachment& operator=(const Attachment&) = delete;
   ~Attachment() {
     listing.reset();
-    views.stop();
+    own_views.stop();
     place.reset();
     if (!link->has_its_files()) std::ignore = link.release();
   }
 
   std::unique_ptr<NodeLink> link;
-  Sibling sibling{*link};
   std::mutex mapping_mutex;
   std::unique_ptr<Mapping> mapping;
   OpenTiles tiles;
-  Views views{*link};
+  Views own_views{*link};
+  /// In a child of fork, those of the mapping that it was born with.
+  Views& views = inheritance::handle() != nullptr ? inheritance::handle()->views : own_views;
   std::optional<Listing> listing;               ///< If the program has this handle.
   std::atomic<std::uint64_t> last_awaited = 0;  ///< The value of the last wait that went to the node.
 
@@ -41,10 +42,7 @@ struct Attachment : fdsm_handle {
 template <class Body>
 int with_attachment(fdsm_t* dsm, Body&& body) noexcept {
   if (dsm == nullptr) return fail(Outcome::invalid, "the handle is NULL");
-  return without_exceptions([&] {
-    Sibling::share_fencing();
-    return body(*static_cast<Attachment*>(dsm));
-  });
+  return without_exceptions([&] { return body(*static_cast<Attachment*>(dsm)); });
 }
 
 /// The same, for a call that makes several requests.

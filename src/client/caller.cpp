@@ -1,6 +1,5 @@
 #include "client/caller.h"
 
-#include <sys/eventfd.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -263,8 +262,7 @@ void Caller::post(std::size_t slot, std::size_t index, const Request& request) {
 }
 
 void Caller::ring() {
-  if (!std::exchange(rung_, true) && link_.table().node_asleep().load() && link_.doorbell_mark_.intact())
-    ::eventfd_write(link_.doorbell_.get(), 1);
+  if (!std::exchange(rung_, true) && link_.table().node_asleep().load()) link_.ring();
 }
 
 Reply Caller::await() {
@@ -275,7 +273,6 @@ Reply Caller::await() {
   const Reply reply = holds_slot_ ? slot.reply : give_up(flight);
   count_change(flight.kind);
   ++collected_;
-  last_value_ = reply.value;
   if (reply.vouches) Confirmation::note(link_, link_.channel().vouched[flight.slot]);
   if (reply.outcome != Outcome::ok) {
     const bool has_cause = reply.length != 0;

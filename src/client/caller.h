@@ -105,8 +105,6 @@ class Caller {
 
   /// How many of many()'s requests it has got to.
   [[nodiscard]] std::size_t started() const { return started_; }
-  /// That of the last reply.
-  [[nodiscard]] std::uint64_t last_value() const { return last_value_; }
   /// How often a write, an atomic or a lock has begun or ended, on any link.
   struct Changes {
     std::uint64_t of_process = 0;
@@ -140,9 +138,7 @@ class Caller {
   void release();
 
   [[nodiscard]] bool interrupted() const {
-    if (interrupter_ == nullptr) return false;
-    return interrupter_->interrupts_.load() != interrupts_before_ ||
-           (interrupter_ != &link_ && boot_time() >= link_.loans_end_.load());
+    return interrupter_ != nullptr && interrupter_->interrupts_.load() != interrupts_before_;
   }
   void wait_for_answer(Slot& slot, Request::Kind kind);
   /// True once the slot is answered; false when the time is up or the node is lost.
@@ -159,7 +155,6 @@ class Caller {
   std::size_t posted_ = 0;
   std::size_t collected_ = 0;
   std::size_t next_slot_;
-  std::uint64_t last_value_ = 0;
   bool rung_ = true;
   bool holds_slot_ = false;
   std::array<Flight, window> flights_;

@@ -1,5 +1,7 @@
 #include "client/confirmation.h"
 
+#include "channel/ledger.h"
+
 namespace fdsm {
 namespace {
 
@@ -11,42 +13,22 @@ Confirmation::Confirmation() : outer_(std::exchange(innermost, this)) {}
 
 Confirmation::~Confirmation() { innermost = outer_; }
 
-void Confirmation::note(const NodeLink& link, Time by) {
+void Confirmation::note(const NodeLink& link, Time stored) {
   if (innermost == nullptr) return;
-  innermost->add({link.keep_channel(), by});
-  if (innermost->at_once_) innermost->tell();
-}
-
-void Confirmation::then(std::function<void()> action) {
-  if (innermost == nullptr) return;
-  innermost->actions_.push_back(std::move(action));
-  if (innermost->at_once_) innermost->tell();
-}
-
-void Confirmation::tell_at_once() {
-  if (innermost != nullptr) innermost->at_once_ = true;
-}
-
-void Confirmation::add(Vouched next) {
-  const auto same = std::ranges::find(vouched_, next.channel, &Vouched::channel);
-  if (same == vouched_.end()) return vouched_.push_back(std::move(next));
-  same->by = std::max(same->by, next.by);
-}
-
-void Confirmation::tell() {
-  for (const auto& [channel, by] : std::exchange(vouched_, {})) {
-    for (Time before = channel->confirmed;
-         before < by && !channel->confirmed.compare_exchange_weak(before, by);) {
-    }
-  }
-  for (const auto& action : std::exchange(actions_, {})) action();
+  innermost->channel_ = link.keep_channel();
+  innermost->stored_ = std::max(innermost->stored_, stored);
 }
 
 int Confirmation::end_with(int code) {
-  if (code != raw(Outcome::ok)) return code;
-  if (outer_ == nullptr) return tell(), code;
-  for (const Vouched& one : vouched_) outer_->add(one);
-  std::ranges::move(actions_, std::back_inserter(outer_->actions_));
+  if (code != raw(Outcome::ok) || !channel_) return code;
+  if (outer_ != nullptr) {
+    outer_->channel_ = channel_;
+    outer_->stored_ = std::max(outer_->stored_, stored_);
+  } else {
+    // First, since a node takes an open ledger with no account for a loss.
+    family::note_confirmed(stored_);
+    raise_to(channel_->confirmed, stored_);
+  }
   return code;
 }
 

@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 
-#include "client/sibling.h"
 #include "client/thread_timers.h"
 
 namespace fdsm {
@@ -80,7 +79,7 @@ Time Guard::follow_deadline() {
   }
   // Parking comes well before the kill, so that there is time to see that it has worked.
   const Duration park_early = margin_ + (kills_ ? link_.lease() / 12 : Duration{});
-  const Time deadline = Sibling::deadline_of_mapping(link_);
+  const Time deadline = link_.channel().deadline;
   if (running_until_ == Time{} || deadline - park_early > std::max(now, running_until_)) {
     running_until_ = std::max(deadline - park_early, Time{1});
     if (kills_) thread_timers::kill_at(running_until_ + park_early - margin_);

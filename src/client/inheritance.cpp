@@ -1,252 +1,128 @@
 #include "client/inheritance.h"
 
-#include <link.h>
+#include <linux/close_range.h>
 #include <pthread.h>
-#include <sys/mman.h>
 #include <sys/syscall.h>
-#include <ucontext.h>
-
-#include <csignal>
-#include <mutex>
-#include <tuple>
 
 #include "channel/futex.h"
 #include "client/attachment.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
+#include "client/nameplate.h"
 #include "client/thread_timers.h"
 
-namespace fdsm {
+namespace fdsm::inheritance {
 namespace {
+
+using namespace std::chrono_literals;
 
 struct Estate {
   Nameplate plate;
+  std::uint64_t node_start = 0;
   Time stores_safe_since{};
+  bool of_rank = false;
 };
 
-constinit Estate own;        ///< Of this process's last mapping.
-constinit Estate inherited;  ///< Its block has no bytes if there is none.
-constinit bool told_of_loss = false;
-constinit std::atomic<unsigned> resumptions{0};
-constinit struct sigaction earlier_action{};
-constinit std::mutex claim_mutex;
-constinit Attachment* claimed = nullptr;
-/// Rises when a thread that claims is done, or is left behind by a fork.
-constinit std::atomic<std::uint32_t> claim_news{0};
-thread_local bool claiming = false;
-thread_local std::tuple<void*, unsigned, void*> retried{};
+constinit Estate estate;     ///< Of the last mapping, here or in a parent.
+constinit bool due = false;  ///< The parent had it when it forked.
+constinit bool heir = false;
+constinit std::atomic<Attachment*> claimed{nullptr};
+/// Until the child has the block, no handler of the program's may use it.
+thread_local std::optional<thread_timers::HeldSignals> signals;
 
-/// Where the dynamic loader's code starts and ends.
-const auto loader_code = [] {
-  std::pair<std::uintptr_t, std::uintptr_t> code{};
-  const auto look = [](dl_phdr_info* object, std::size_t, void* found) {
-    for (const auto& segment : std::span{object->dlpi_phdr, object->dlpi_phnum}) {
-      const std::uintptr_t start = object->dlpi_addr + segment.p_vaddr;
-      if (segment.p_type == PT_LOAD && _r_debug.r_brk - start < segment.p_memsz)
-        *static_cast<decltype(code)*>(found) = {start, start + segment.p_memsz};
-    }
-    return 0;
-  };
-  ::dl_iterate_phdr(look, &code);
-  return code;
-}();
-
-bool in_loader(const ucontext_t& context) {
-  const auto instruction = static_cast<std::uintptr_t>(context.uc_mcontext.gregs[REG_RIP]);
-  return instruction >= loader_code.first && instruction < loader_code.second;
-}
-
-void claim_on_this_thread();
-bool claim_by(void (*way)());
-
-void on_fault(int signal, siginfo_t* info, void* context) {
-  const bool faulted = info->si_code > 0;
-  // Inside dlopen, only this thread can start others. It may allocate there.
-  if (faulted && word(info->si_addr) - block_address < inherited_bytes &&
-      in_loader(*static_cast<ucontext_t*>(context)))
-    claim_by(claim_on_this_thread);
-  // A second fault at one address is a jump into the block. That of a handler which has interrupted this one
-  // is another, and lies deeper in the stack.
-  if (faulted && in_block(info->si_addr)) {
-    const std::tuple fault{info->si_addr, resumptions.load(), __builtin_frame_address(0)};
-    if (std::exchange(retried, fault) != fault) return;
-  }
-  thread_timers::change_mask(SIG_BLOCK, thread_timers::bit(SIGSEGV));
-  if ((earlier_action.sa_flags & SA_SIGINFO) != 0) return earlier_action.sa_sigaction(signal, info, context);
-  if (earlier_action.sa_handler != SIG_DFL && earlier_action.sa_handler != SIG_IGN)
-    return earlier_action.sa_handler(signal);
-  ::sigaction(signal, &earlier_action, nullptr);
-  (void)::raise(signal);
-}
-
-void become_heir() {
-  // After MADV_DOFORK it would have the pages, and no userfaultfd to protect them.
-  if (const std::uint64_t bytes = mapped_bytes.exchange(0)) {
-    unchecked_syscall(SYS_munmap, {block_address, bytes});
-    inherited = own;
-    told_of_loss = false;
-  }
-  inherited_bytes = inherited.plate.block_bytes;
-  if (inherited_bytes == 0) return;
-  new (&claim_mutex) std::mutex;
+// After MADV_DOFORK it would have the pages, and no userfaultfd to protect them.
+[[maybe_unused]] const bool drops_mapping = run_in_children([] {
   claimed = nullptr;
-  ++claim_news;
-  retried = {};
-  struct sigaction ours{};
-  ours.sa_sigaction = on_fault;
-  ours.sa_flags = SA_SIGINFO | SA_NODEFER;  // A handler of the program's may interrupt it, and fault too.
-  struct sigaction before{};
-  ::sigaction(SIGSEGV, &ours, &before);
-  if (before.sa_sigaction != on_fault) earlier_action = before;
-  inheritance::admit_faults();
-  // The library's sigaction takes SIGSEGV out of the masks of its parent's handlers.
-  for (int signal = 1; signal < NSIG; ++signal) {
-    struct sigaction action{};
-    if (::sigaction(signal, nullptr, &action) == 0 && ::sigismember(&action.sa_mask, SIGSEGV) == 1)
-      ::sigaction(signal, &action, nullptr);
-  }
-}
+  const std::uint64_t bytes = mapped_bytes.exchange(0);
+  due = bytes != 0;
+  heir = heir || due;
+  if (due) unchecked_syscall(SYS_munmap, {block_address, bytes});
+});
 
-[[maybe_unused]] const bool leaves_child_a_claim = run_in_children(become_heir);
-
-[[noreturn]] void give_up(std::string_view why) {
-  end_process("it is a child of fork that uses its parent's block, and cannot map it: ", why);
-}
-
-/// Zero if the parent's node does not answer while its lease lasts.
-Time parents_stores_safe_since(const NodeLink& link) {
-  if (link.socket_path() == inherited.plate.socket.data()) return link.channel().stores_safe_since;
-  Outcome ignored{};
-  const auto visit =
-      NodeLink::open(inherited.plate.socket.data(), ignored, std::chrono::ceil<Timeout>(link.lease()), false);
-  return visit ? visit->channel().stores_safe_since.load() : Time{};
-}
-
-void claim() {
-  const inheritance::Transition transition;
-  if (inherited_bytes == 0) return;
-  Outcome outcome{};
-  auto link = NodeLink::open(inherited.plate.socket.data(), outcome, Timeout{});
-  if (!link) give_up(last_error());
-  if (!inherited.plate.is_beside(*link)) give_up("the socket leads to another cluster now");
-  auto attachment = std::make_unique<Attachment>(std::move(link));
-  // The child of a rank is a part of that rank, so it may store, and it ends with the attempt.
-  if (join_parents_job(*attachment->link, attachment->place) != FDSM_OK) give_up(last_error());
-  told_of_loss = false;
-  attachment->mapping = Mapping::create(*attachment->link, attachment->views, {}, outcome);
-  if (!attachment->mapping) give_up(last_error());
-  claimed = attachment.release();
-}
-
-/// With a stack of its own, since the thread's may be small.
-void claim_on_this_thread() {
-  struct Detour {
-    std::array<std::byte, std::size_t{1} << 20> stack;
-    ucontext_t there, back;
+/// Many children close every descriptor. This thread, and those that it starts, get a table of their own,
+/// which holds none of the program's files open. False if the system forbids that.
+bool leave_descriptors() {
+  const auto close = [](unsigned first, unsigned last, unsigned flags) {
+    return unchecked_syscall(SYS_close_range, {first, last, flags}) == 0;
   };
-  void* const memory =
-      ::mmap(nullptr, sizeof(Detour), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
-  if (memory == MAP_FAILED) give_up("there is no memory for a stack");
-  auto& detour = *new (memory) Detour;
-  ::getcontext(&detour.there);
-  detour.there.uc_stack = {.ss_sp = detour.stack.data(), .ss_flags = 0, .ss_size = detour.stack.size()};
-  detour.there.uc_link = &detour.back;
-  ::makecontext(&detour.there, claim, 0);
-  ::swapcontext(&detour.back, &detour.there);
-  ::munmap(memory, sizeof(Detour));
-}
-
-/// This one's stack may be small, and it may be inside malloc or a call that has a timeout.
-void claim_on_another_thread() {
-  std::atomic<bool> done{false};
-  const unsigned depth = fork_depth();
-  LibraryThread claimant;
-  const auto started = claimant.start("fdsm-claim", [&done] {
-    ::pthread_detach(::pthread_self());  // A join may call free.
-    claim();
-    done = true;
-    ++claim_news;
-    futex_wake(claim_news);
-  });
-  if (!started) give_up(started.error().message);
-  for (std::uint32_t news = claim_news; !done && depth == fork_depth(); news = claim_news)
-    futex_wait(claim_news, news);
-}
-
-bool claim_by(void (*way)()) {
-  if (claiming) return false;
-  const Uncancellable whole;
-  const int before = errno;
-  // A handler of the program's may run while this thread waits, and use the block too.
-  inheritance::admit_faults();
-  way();
-  errno = before;
+  const int kept = family::descriptor();
+  if (!close(static_cast<unsigned>(kept + 1), UINT_MAX, CLOSE_RANGE_UNSHARE)) return false;
+  if (kept > 0) close(0, static_cast<unsigned>(kept - 1), 0);
   return true;
 }
 
+/// Null on failure, with the cause in last_error().
+Attachment* claim(NodeLink::Role role) {
+  Outcome outcome{};
+  auto link = NodeLink::open(estate.plate.socket.data(), outcome, Timeout{}, role);
+  if (!link) return nullptr;
+  // Its parent has been ended for that, and so would it have been a moment later.
+  if (link->node_start() != estate.node_start ||
+      link->channel().stores_safe_since.load() != estate.stores_safe_since)
+    end_process("it is a child of fork, and its parent's node has restarted or lost stores");
+  auto attachment = std::make_unique<Attachment>(std::move(link));
+  // The child of a rank is a part of that rank, so it may store, and it ends with the attempt.
+  attachment->place = std::make_unique<Place>();
+  if (estate.of_rank && join_parents_job(*attachment->link, attachment->place) != FDSM_OK) return nullptr;
+  attachment->mapping = Mapping::create(*attachment->link, attachment->views, {}, outcome);
+  return attachment->mapping ? attachment.release() : nullptr;
+}
+
+void warn(std::string_view why) {
+  say("this child of fork cannot use its parent's pointers into the block: ", why);
+}
+
+void map_in_child() {
+  const Uncancellable whole;
+  // Never freed, since they last as long as the process.
+  auto& claimant = *new LibraryThread;
+  auto& ender = *new LibraryThread;
+  const auto done = std::make_shared<std::atomic<std::uint32_t>>(0);
+  const auto started = claimant.start("fdsm-heir", [done] {
+    const bool apart = leave_descriptors();
+    const auto work = [&] {
+      claimed = claim(apart ? NodeLink::Role::heir : NodeLink::Role::member);
+      return claimed != nullptr ? FDSM_OK : FDSM_UNAVAILABLE;
+    };
+    // The child may never use the block, and only call exec.
+    if (without_exceptions(work) != FDSM_OK) warn(last_error());
+    const auto tell = [&] {
+      *done = 1;
+      futex_wake(*done);
+    };
+    apart&& claimed != nullptr ? claimed.load()->link->relay_rings(tell) : tell();
+  });
+  if (!started) return warn(started.error().message);
+  while (*done == 0) futex_wait(*done, 0);
+  // Exit handlers need the program's descriptors.
+  if (claimed == nullptr) return;
+  std::ignore = ender.start("fdsm-exit", [] {
+    for (;; std::this_thread::sleep_for(500ms)) exit_if_the_program_has_ended();
+  });
+}
+
+// libc runs the handler of process.cpp first, which is registered first.
+[[maybe_unused]] const int sees_forks = ::pthread_atfork(
+    [] {
+      if (mapped_bytes != 0) signals.emplace();
+    },
+    [] { signals.reset(); },
+    [] {
+      const int before = errno;
+      if (std::exchange(due, false)) map_in_child();
+      signals.reset();
+      errno = before;
+    });
+
 }  // namespace
 
-bool claim_inheritance() { return claim_by(claim_on_another_thread); }
+Attachment* handle() { return claimed; }
 
-namespace inheritance {
-
-Transition::Transition() : outermost_(is_heir() && !claiming) {
-  if (!outermost_) return;
-  if (mapped_bytes != 0) signals_.emplace();
-  claiming = true;
-  claim_mutex.lock();
-}
-
-Transition::~Transition() {
-  if (!outermost_) return;
-  claiming = false;
-  claim_mutex.unlock();
-}
-
-bool is_heir() { return inherited.plate.block_bytes != 0; }
-
-void admit_faults() {
-  if (is_heir()) thread_timers::change_mask(SIG_UNBLOCK, thread_timers::bit(SIGSEGV));
-}
-
-Result<> make_room(const NodeLink& link) {
-  const Result<bool> same =
-      is_heir() ? inherited.plate.shares_block(link, ::getpid(), std::chrono::ceil<Timeout>(link.lease()))
-                : true;
-  if (!same)
-    return fail("this is a child of fork, whose parent's pointers need their block: " + same.error().message);
-  if (!*same) {
-    return fail(
-        "this is a child of fork, whose parent's pointers lead to another cluster's block at the same "
-        "address; "
-        "use explicit calls, or fork while no block is mapped");
-  }
-  if (claimed != nullptr) fdsm_detach(std::exchange(claimed, nullptr));
-  return {};
-}
-
-Result<> check(const NodeLink& link) {
-  if (!is_heir()) return {};
-  const Time now_since = parents_stores_safe_since(link);
-  if (now_since != inherited.stores_safe_since && !std::exchange(told_of_loss, true))
-    return fail("its node has restarted or lost stores since its parent mapped the block");
-  inherited.stores_safe_since = now_since;
-  told_of_loss = false;
-  return {};
-}
+bool is_heir() { return heir; }
 
 void bequeath(const NodeLink& link) {
-  own = {Nameplate::of(link), link.channel().stores_safe_since};
-  mapped_bytes = own.plate.block_bytes;
-  inherited_bytes = 0;
+  estate = {Nameplate::of(link), link.node_start(), link.channel().stores_safe_since, link.is_rank()};
+  mapped_bytes = estate.plate.block_bytes;
 }
 
-void resume() {
-  ++resumptions;
-  inherited_bytes = inherited.plate.block_bytes;
-  mapped_bytes = 0;
-}
-
-}  // namespace inheritance
-
-}  // namespace fdsm
+}  // namespace fdsm::inheritance

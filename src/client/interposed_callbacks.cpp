@@ -7,7 +7,6 @@
 #include <ctime>
 #include <utility>
 
-#include "client/inheritance.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
 #include "client/thread_timers.h"
@@ -24,7 +23,6 @@ constinit std::array<std::atomic<Callback>, most_callbacks> callbacks{};
 template <std::size_t index>
 void relay(sigval value) {
   thread_timers::cover_this_thread();
-  inheritance::admit_faults();
   callbacks[index].load()(value);
 }
 

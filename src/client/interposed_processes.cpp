@@ -13,6 +13,7 @@
 #include "client/bounce.h"
 #include "client/caller.h"
 #include "client/interposed.h"
+#include "client/nameplate.h"
 
 namespace fdsm {
 namespace {
@@ -26,18 +27,20 @@ bool may_be_in_a_block(const iovec& buffer) {
 class TheirBlock {
  public:
   TheirBlock(const Nameplate& plate, pid_t process) : mapping_(Mapping::current()) {
-    const auto leads_there = [&](const NodeLink& link) {
+    const auto leads_there = [&](NodeLink& link) {
       const auto same = plate.shares_block(link, process, Timeout{});
       if (!same) give_up(same.error().message);
       return *same;
     };
     if (mapping_ != nullptr && leads_there(mapping_->link())) return;
     Outcome outcome{};
-    // A rank may write where others may not, but only through its own node.
-    if (std::getenv("FDSM_ATTEMPT") != nullptr) {
-      if (auto own = NodeLink::open(nullptr, outcome, Timeout{}); own && leads_there(*own)) {
+    // A rank may write where others may not, and a lock guards writes, but only through their own node.
+    const std::optional<std::string> home = family::home_socket();
+    if (const bool is_rank = std::getenv("FDSM_ATTEMPT") != nullptr; is_rank || home) {
+      auto own = NodeLink::open(home ? home->c_str() : nullptr, outcome, Timeout{});
+      if (own && leads_there(*own)) {
         visit_.emplace(std::move(own));
-        if (join_job(*visit_->link, false, visit_->place) != FDSM_OK) give_up(last_error());
+        if (is_rank && join_job(*visit_->link, false, visit_->place) != FDSM_OK) give_up(last_error());
         return;
       }
     }

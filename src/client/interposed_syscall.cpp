@@ -10,7 +10,6 @@
 
 #include "client/interposed.h"
 #include "client/mapped_range.h"
-#include "client/offspring.h"
 #include "client/process.h"
 #include "client/thread_timers.h"
 
@@ -19,8 +18,9 @@ namespace {
 
 constinit Next<long(long, ...)> next_syscall{"syscall"};
 constinit Next<int(int (*)(void*), void*, int, void*, ...)> next_clone{"clone"};
+constinit Next<pid_t()> next_fork{"_Fork"};
 
-[[maybe_unused]] const bool looked_up_early = look_up_early(next_syscall, next_clone);
+[[maybe_unused]] const bool looked_up_early = look_up_early(next_syscall, next_clone, next_fork);
 
 /// `create()` returns as clone does in the parent. A child that shares memory never comes back here.
 template <class Create>
@@ -77,7 +77,6 @@ long checked(long number, const Arguments& arguments) {
   if (number == SYS_process_vm_readv || number == SYS_process_vm_writev)
     return copy_between_processes(number, arguments);
   if (forks(number, arguments)) {
-    offspring::expect();
     const long child = call();
     if (child == 0) begin_child();
     return child;
@@ -120,12 +119,17 @@ __attribute__((no_sanitize("address"))) int clone(int (*body)(void*), void* stac
   for (void*& pointer : more) pointer = va_arg(rest, void*);
   va_end(rest);
   if (ForkedStart start{body, argument}; body != nullptr && shares_nothing(static_cast<unsigned>(flags))) {
-    offspring::expect();
     return next_clone(ForkedStart::run, stack, flags, &start, more[0], more[1], more[2]);
   }
   return static_cast<int>(clone_guarded(static_cast<unsigned>(flags), [&] {
     return next_clone(body, stack, flags, argument, more[0], more[1], more[2]);
   }));
+}
+
+pid_t _Fork() noexcept {  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*)
+  const pid_t child = next_fork();
+  if (child == 0) begin_child();
+  return child;
 }
 
 }  // extern "C"

@@ -27,15 +27,10 @@ int code_of(const job::Tried<T>& tried) {
 }
 
 template <class Body>
-int by_itself(Attachment& self, JobPlace& place, bool confirms, Body body) {
+int by_itself(Attachment& self, JobPlace& place, Body body) {
   const Caller::Changes before = Caller::changes();
-  if (!confirms) Confirmation::tell_at_once();
-  const auto passage = self.sibling.prepare_gathering();
-  if (!passage) return raw(passage.error());
-  job::Participant alone{passage->link};
+  job::Participant alone{*self.link};
   if (place.given_up != before.of_process) alone.begin_anew();
-  if (Sibling::maps_elsewhere(passage->link))
-    alone.maps_elsewhere([&] { return self.sibling.save_through_mapping(); });
   const int code = code_of(body(alone));
   // What other handles have given up has been made good, so their next call is a new one.
   if (code == FDSM_OK) Caller::note_change();
@@ -47,17 +42,13 @@ int by_itself(Attachment& self, JobPlace& place, bool confirms, Body body) {
 }
 
 template <class Body>
-int as_participant(fdsm_t* dsm, bool confirms, Body body) {
+int as_participant(fdsm_t* dsm, Body body) {
   return as_one_call(dsm, [&](Attachment& self) -> int {
     auto& place = static_cast<JobPlace&>(*dsm->place);
     const std::lock_guard guard{place.one_thread};
     if (place.in_job && job::used_refused_input())
       end_process("it has read an input that its launcher refuses");
-    if (confirms && self.sibling.maps_another_cluster()) {
-      if (const Outcome saved = self.sibling.save_through_mapping(); saved != Outcome::ok) return raw(saved);
-    }
-    // All handles of a rank are on one node.
-    return place.in_job ? code_of(body(place.participant)) : by_itself(self, place, confirms, body);
+    return place.in_job ? code_of(body(place.participant)) : by_itself(self, place, body);
   });
 }
 
@@ -109,13 +100,12 @@ int check_loaded(fdsm_t* dsm) {
 }  // namespace fdsm
 
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step) {
-  return fdsm::as_participant(dsm, true, [&](fdsm::job::Participant& participant) {
-    return participant.checkpoint(step, dsm->timeout());
-  });
+  return fdsm::as_participant(
+      dsm, [&](fdsm::job::Participant& participant) { return participant.checkpoint(step, dsm->timeout()); });
 }
 
 int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
-  return fdsm::as_participant(dsm, true, [&](fdsm::job::Participant& participant) {
+  return fdsm::as_participant(dsm, [&](fdsm::job::Participant& participant) {
     return participant.start_checkpoint(step, dsm->timeout());
   });
 }
@@ -128,19 +118,15 @@ int fdsm_checkpoint_wait(fdsm_t* dsm) {
 }
 
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
-  const int code = fdsm::as_participant(dsm, false, [&](fdsm::job::Participant& participant) {
-    const fdsm::Sibling& sibling = static_cast<fdsm::Attachment*>(dsm)->sibling;
-    sibling.set_all_leaving(true);
+  const int code = fdsm::as_participant(dsm, [&](fdsm::job::Participant& participant) {
     const auto restored = participant.restore(dsm->timeout());
     if (restored && step != nullptr) *step = *restored;
-    if (restored) sibling.forget_locks();
-    if (!restored && restored.error() != fdsm::Outcome::unknown) sibling.set_all_leaving(false);
     return restored;
   });
   if (code != FDSM_OK) return code;
-  return fdsm::with_attachment(dsm, [](fdsm::Attachment& self) {
+  return fdsm::with_attachment(dsm, [](fdsm::Attachment&) {
     int last_failure = FDSM_OK;
-    self.listing->visit_all([&](fdsm::Attachment& handle) {
+    fdsm::Listing::visit_all([&](fdsm::Attachment& handle) {
       if (const int result = handle.tiles.after_restore(handle); result != FDSM_OK) last_failure = result;
     });
     return last_failure;

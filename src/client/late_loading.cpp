@@ -27,15 +27,6 @@ using Address = ElfW(Addr);
 // The 64-bit twins share their addresses.
 // The calls that change mappings are left out, since dlsym would then find them: see interposed_memory.cpp.
 constexpr std::array interposed{"pthread_create",
-                                "sigprocmask",
-                                "pthread_sigmask",
-                                "sigaction",
-                                "sigsuspend",
-                                "ppoll",
-                                "__ppoll_chk",
-                                "pselect",
-                                "epoll_pwait",
-                                "epoll_pwait2",
                                 "_Fork",
                                 "thrd_create",
                                 "clone",

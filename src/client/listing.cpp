@@ -5,7 +5,6 @@
 namespace fdsm {
 
 struct Listing::Entry {
-  ClusterName cluster;
   std::mutex mutex;  ///< Held during a visit.
   Attachment* handle = nullptr;
 };
@@ -25,7 +24,6 @@ List* list = new List;
 }  // namespace
 
 Listing::Listing(Attachment& handle) : entry_(std::make_shared<Entry>()) {
-  entry_->cluster = handle.link->cluster();
   entry_->handle = &handle;
   const std::lock_guard lock{list->mutex};
   list->entries.push_back(entry_);
@@ -40,12 +38,11 @@ Listing::~Listing() {
   entry_->handle = nullptr;
 }
 
-void Listing::visit_all(const std::function<void(Attachment&)>& visit) const {
+void Listing::visit_all(const std::function<void(Attachment&)>& visit) {
   std::unique_lock listed{list->mutex};
   const auto entries = list->entries;
   listed.unlock();
   for (const auto& entry : entries) {
-    if (entry->cluster != entry_->cluster) continue;
     const std::lock_guard lock{entry->mutex};
     if (entry->handle != nullptr) visit(*entry->handle);
   }

@@ -16,8 +16,7 @@ class Listing {
   Listing& operator=(const Listing&) = delete;
   ~Listing();
 
-  /// Visits each handle of this process that leads to the same cluster, this one too.
-  void visit_all(const std::function<void(Attachment&)>& visit) const;
+  static void visit_all(const std::function<void(Attachment&)>& visit);
 
   struct Entry;
 

@@ -18,20 +18,9 @@ namespace fdsm {
 /// Zero while the block is not mapped.
 inline constinit std::atomic<std::uint64_t> mapped_bytes{0};
 
-/// Of the block that a child of fork has yet to map: see inheritance.h.
-inline constinit std::atomic<std::uint64_t> inherited_bytes{0};
+inline bool block_is_mapped() { return mapped_bytes != 0; }
 
-/// Maps that block, or ends the process. False for the calls that this itself makes.
-bool claim_inheritance();
-
-/// Or will be, when it is first used.
-inline bool block_is_mapped() { return inherited_bytes != 0 || mapped_bytes != 0; }
-
-inline bool in_block(std::uintptr_t address) {
-  const std::uint64_t offset = address - block_address;
-  if (offset >= Layout::max_block_bytes) return false;
-  return offset < inherited_bytes ? claim_inheritance() : offset < mapped_bytes;
-}
+inline bool in_block(std::uintptr_t address) { return address - block_address < mapped_bytes; }
 
 inline bool in_block(const void* buffer) { return in_block(reinterpret_cast<std::uintptr_t>(buffer)); }
 

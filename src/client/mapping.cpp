@@ -7,10 +7,10 @@
 
 #include "arrays/connected.h"
 #include "client/caller.h"
+#include "client/inheritance.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
-#include "client/offspring.h"
-#include "client/sibling.h"
+#include "client/nameplate.h"
 #include "client/straggler.h"
 
 namespace fdsm {
@@ -52,7 +52,6 @@ Result<> look_at_program() {
 const Mapping* Mapping::current() { return in_block(block_address) ? latest.load() : nullptr; }
 
 std::unique_ptr<Mapping> Mapping::create(NodeLink& link, Views& views, Timeout timeout, Outcome& outcome) {
-  const inheritance::Transition transition;
   std::unique_ptr<Mapping> mapping{new Mapping(link)};
   outcome = Outcome::ok;
   const auto established = mapping->establish(views, timeout, outcome);
@@ -70,7 +69,7 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
   // parent may have left it locked, or half way through a change.
   const bool uses_loader = !inheritance::is_heir();
   if (uses_loader) FDSM_TRY(look_at_program());
-  FDSM_TRY(inheritance::make_room(link_));
+  FDSM_TRY(link_.member().tie());
 
   // Closed to all access until it is watched and guarded.
   const std::uint64_t bytes = link_.layout().block_pages() * page_size;
@@ -92,7 +91,7 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
   userfault_ = std::move(*userfault);
   link_.channel().unmaps.reach.grant(userfault_.fd());
 
-  const std::array token{std::byte{}};
+  const std::array token{std::byte{raw(Enclosure::userfault)}};
   // A node in another PID namespace could not open it. The process's own reads as zeros once its main thread
   // has ended, but serves where /proc numbers the threads otherwise.
   const std::string thread = "/proc/self/task/" + std::to_string(link_.lasting_thread());
@@ -108,20 +107,15 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
 
   link_.channel().mapped = true;
   if (!in_time()) return fail("no node");
-  Sibling::set_mapper(&link_);
   auto guard = Guard::start(link_, userfault_.fd(), sees_threads, in_time);
   FDSM_TRY(guard);
   guard_ = std::move(*guard);
-  if (auto whole = inheritance::check(link_); !whole) {
-    fail(outcome = Outcome::fenced, whole.error().message);
-    return whole;
-  }
   if (uses_loader) follow_loading();
   if (const auto watched = views.start(); !watched) {
     outcome = static_cast<Outcome>(arrays::report(watched.error()));
     return fail("no views");
   }
-  offspring::note_mapping();
+  if (link_.is_rank()) family::keep_rank();
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
   latest = this;
   inheritance::bequeath(link_);
@@ -130,9 +124,8 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
 
 Mapping::~Mapping() {
   if (base() == nullptr) return;
-  transition_.emplace();
-  inheritance::resume();
-  Sibling::set_mapper(nullptr);
+  mapped_bytes = 0;
+  Caller::note_change();  // A checkpoint that is repeated must take in its stores.
   (void)region_.set_protection(PROT_NONE);
   if (userfault_.fd() < 0) return;
   link_.channel().mapped = false;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "client/guard.h"
-#include "client/inheritance.h"
 #include "client/views.h"
 #include "paging/userfault.h"
 
@@ -30,7 +29,6 @@ class Mapping {
   [[nodiscard]] Result<> establish(Views& views, Timeout timeout, Outcome& outcome);
 
   NodeLink& link_;
-  std::optional<inheritance::Transition> transition_;  ///< For the whole of its destruction.
   // In this order, so that the block is unmapped before it loses either protection.
   /// Kept open, because once the last copy is closed, as by the node's death, absent pages read as zeros.
   Userfault userfault_;

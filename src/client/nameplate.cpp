@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "client/caller.h"
 #include "client/interposed.h"
 #include "paging/userfault.h"
 
@@ -21,6 +22,25 @@ std::optional<T> read_from(pid_t process, std::uintptr_t address) {
   const long length = unchecked_syscall(SYS_process_vm_readv,
                                         {static_cast<unsigned>(process), word(&here), 1, word(&there), 1});
   return length == sizeof value ? std::optional{value} : std::nullopt;
+}
+
+/// No incarnation serves two clusters, and no cluster runs on two starts at once.
+std::optional<bool> one_cluster(NodeLink& first, NodeLink& second) {
+  constexpr int patience_in_leases = 8;
+  const Caller::Whole whole{first, std::chrono::ceil<Timeout>(patience_in_leases * first.lease())};
+  const auto view_of = [](NodeLink& link) {
+    const Answer answer = link.call(call::Where{link.layout().control_page(0)});
+    const auto* found = std::get_if<Whereabouts>(&answer.report);
+    return found != nullptr ? std::optional{found->view} : std::nullopt;
+  };
+  for (;;) {
+    const auto before = view_of(first);
+    const auto between = view_of(second);
+    const auto after = view_of(first);
+    if (!before || !between || !after) return std::nullopt;
+    if (before->steward == between->steward) return true;
+    if (before->unanimous == after->unanimous && between->unanimous != after->unanimous) return false;
+  }
 }
 
 }  // namespace
@@ -48,7 +68,7 @@ bool Nameplate::is_beside(const NodeLink& link) const {
 std::unique_ptr<NodeLink> Nameplate::visit(pid_t process, Timeout patience) const {
   const auto open = [&](const std::string& root) {
     Outcome outcome{};
-    auto link = NodeLink::open((root + socket.data()).c_str(), outcome, patience);
+    auto link = NodeLink::open((root + socket.data()).c_str(), outcome, patience, NodeLink::Role::visitor);
     if (!link || is_beside(*link)) return link;
     fail(Outcome::invalid, "its socket leads to another cluster here");
     return decltype(link){};
@@ -61,12 +81,15 @@ std::unique_ptr<NodeLink> Nameplate::visit(pid_t process, Timeout patience) cons
   return link;
 }
 
-Result<bool> Nameplate::shares_block(const NodeLink& link, pid_t process, Timeout patience) const {
+Result<bool> Nameplate::shares_block(NodeLink& link, pid_t process, Timeout patience) const {
   if (link.cluster_name() != cluster) return false;
   if (is_beside(link)) return true;
   const auto own = visit(process, patience);
   if (!own) return fail(std::string{"cannot tell its cluster from a running copy: "} + last_error());
-  return own->cluster() == link.cluster();
+  const std::optional<bool> same = one_cluster(*own, link);
+  if (!same)
+    return fail("cannot tell its cluster from a running copy, since its first shard does not answer");
+  return *same;
 }
 
 std::optional<Time> Nameplate::deadline(pid_t process) const {

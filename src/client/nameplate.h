@@ -31,7 +31,7 @@ struct Nameplate {
   /// Attaches to the plate's node, as `process` would. Null on failure, with the cause in last_error().
   [[nodiscard]] std::unique_ptr<NodeLink> visit(pid_t process, Timeout patience) const;
   /// Whether `link` leads to this block, and not to another cluster or a running copy. That may take a visit.
-  [[nodiscard]] Result<bool> shares_block(const NodeLink& link, pid_t process, Timeout patience) const;
+  [[nodiscard]] Result<bool> shares_block(NodeLink& link, pid_t process, Timeout patience) const;
 
   /// Until when the pages that `process` has now are current. Nothing once it has gone.
   [[nodiscard]] std::optional<Time> deadline(pid_t process) const;

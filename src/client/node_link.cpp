@@ -1,6 +1,7 @@
 #include "client/node_link.h"
 
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 
 #include <cstdlib>
@@ -56,7 +57,7 @@ Result<std::vector<Fd>> receive_welcome(int socket, const std::string& path, Tim
                 " to its programs, and this library version " + std::to_string(Welcome::current_version) +
                 "; use the library that was installed with it");
   }
-  if (received->files.size() != Welcome::file_count) {
+  if (received->files.size() < Welcome::file_count) {
     return fail_errno("cannot receive the node's files", EMFILE);
   }
   return std::move(received->files);
@@ -81,11 +82,10 @@ void leave_farewell(std::uint64_t cluster, const std::function<void(Farewell&)>&
 
 std::unique_ptr<Connection> Connection::attach(const char* socket, Outcome* outcome, Timeout patience) {
   Outcome ignored{};
-  return NodeLink::open(socket, outcome != nullptr ? *outcome : ignored, patience, false);
+  return NodeLink::open(socket, outcome != nullptr ? *outcome : ignored, patience, NodeLink::Role::command);
 }
 
-std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, Timeout patience,
-                                         bool with_view) {
+std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, Timeout patience, Role role) {
   auto link = [&]() -> Result<std::unique_ptr<NodeLink>> {
     const char* const path = socket != nullptr ? socket : std::getenv("FDSM_SOCKET");
     if (path == nullptr || *path == '\0') {
@@ -100,20 +100,15 @@ std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, T
     if (welcome.sent_at < before || welcome.sent_at > boot_time()) {
       return fail("the node's clock is not this process's; run both in one time namespace");
     }
-    std::unique_ptr<NodeLink> opened{new NodeLink(std::move(*connected), welcome, patience)};
+    std::unique_ptr<NodeLink> opened{new NodeLink(std::move(*connected), welcome, patience, role)};
     std::error_code ignored;
     opened->socket_path_ = std::filesystem::canonical(path, ignored);
-    FDSM_TRY(opened->map_files(std::move(*files), with_view));
+    FDSM_TRY(opened->map_files(*files));
     opened->doorbell_mark_ = FileMark{opened->doorbell_.get()};
     // Not the token: it lies in the cluster's folder, and the guard must never wait for a file server.
     opened->other_marks_ = {FileMark{opened->socket()}, FileMark{opened->block_file()},
                             FileMark{opened->view_.fd()}};
-    FDSM_TRY(opened->watcher_.start("fdsm-watch", [self = opened.get()] {
-      self->watcher_id_ = ::gettid();
-      self->watcher_id_.notify_all();
-      self->watch();
-    }));
-    if (with_view) FDSM_TRY(opened->namesake_.enter());
+    FDSM_TRY(opened->start_watching(files->size() > Welcome::file_count ? std::move(files->back()) : Fd{}));
     return opened;
   }();
   outcome = Outcome::ok;
@@ -124,13 +119,37 @@ std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, T
   return nullptr;
 }
 
-NodeLink::NodeLink(Fd socket, const Welcome& welcome, Timeout patience)
+NodeLink::NodeLink(Fd socket, const Welcome& welcome, Timeout patience, Role role)
     : socket_(std::move(socket)),
       welcome_(welcome),
       layout_(welcome.block_pages, welcome.founders),
-      patience_(patience) {}
+      patience_(patience),
+      role_(role) {}
 
-Result<> NodeLink::map_files(std::vector<Fd> files, bool with_view) {
+pid_t NodeLink::node_pid() const {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  ::getsockopt(socket(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  return peer.pid;
+}
+
+Result<> NodeLink::start_watching(Fd offered) {
+  Result<> entered;
+  FDSM_TRY(watcher_.start("fdsm-watch", [&] {
+    try {
+      if (role_ >= Role::member) entered = member_.enter(std::move(offered));
+    } catch (const std::exception& error) {
+      entered = fail(error.what());
+    }
+    watcher_id_ = ::gettid();
+    watcher_id_.notify_all();
+    watch();
+  }));
+  watcher_id_.wait(0);
+  return entered;
+}
+
+Result<> NodeLink::map_files(std::span<Fd> files) {
   auto table = Region::map(files[Welcome::table].get(), Holdings::bytes(layout_.pages()), PROT_READ);
   FDSM_TRY(table);
   auto channel = Region::map(files[Welcome::channel].get(), sizeof(Channel), PROT_READ | PROT_WRITE);
@@ -141,9 +160,7 @@ Result<> NodeLink::map_files(std::vector<Fd> files, bool with_view) {
   block_file_ = std::move(files[Welcome::block]);
   doorbell_ = std::move(files[Welcome::doorbell]);
   token_ = std::move(files[Welcome::token]);
-  if (!with_view) return {};
-  this->channel().forebears = forebears();
-  this->channel().process_name = process_name();
+  if (role_ == Role::command) return {};
   // A node that lets processes unmap pages hears of their holes only afterwards.
   return view_.open(block_file(), layout_.block_pages() * page_size, this->channel().unmaps.wanted);
 }
@@ -176,7 +193,6 @@ void NodeLink::about_to_make(const Call& call) {
 }
 
 NodeLink::~NodeLink() {
-  namesake_.leave();
   closing_ = true;
   // Unlike close, this reaches the node even while a child of fork has the socket too.
   ::shutdown(socket(), SHUT_RDWR);
@@ -184,7 +200,8 @@ NodeLink::~NodeLink() {
 }
 
 bool NodeLink::has_its_files() const {
-  return doorbell_mark_.intact() && std::ranges::all_of(other_marks_, &FileMark::intact);
+  return role_ == Role::heir ||
+         (doorbell_mark_.intact() && std::ranges::all_of(other_marks_, &FileMark::intact));
 }
 
 void NodeLink::watch() {
@@ -195,7 +212,8 @@ void NodeLink::watch() {
     const bool woken = ::poll(wanted.data(), wanted.size(), look_round_ms) > 0;
     has_files = has_its_files();
     if (!has_files || (woken && wanted[0].revents != 0)) break;
-    woken ? view_.serve() : exit_if_the_program_has_ended();
+    if (woken) view_.serve();
+    if (!woken && role_ != Role::heir) exit_if_the_program_has_ended();
   }
   if (closing_) return;
   lost_ = true;
@@ -204,13 +222,21 @@ void NodeLink::watch() {
   wake_all();
 }
 
-void NodeLink::fence(std::string_view reason) const {
-  if (!usable()) return;
-  reason.copy(channel().reason.data(), channel().reason.size() - 1);
-  channel().fenced = true;
-  channel().deadline = Time{};
-  if (must_end_on_loss()) end();
-  if (has_its_files()) ::shutdown(socket(), SHUT_RDWR);
+void NodeLink::ring() {
+  if (relayed_) {
+    rings_ = 1;
+    futex_wake(rings_);
+  } else if (doorbell_mark_.intact()) {
+    ::eventfd_write(doorbell_.get(), 1);
+  }
+}
+
+void NodeLink::relay_rings(const std::function<void()>& begun) {
+  relayed_ = true;
+  begun();
+  for (;; futex_wait(rings_, 0)) {
+    if (rings_.exchange(0) != 0) ::eventfd_write(doorbell_.get(), 1);
+  }
 }
 
 void NodeLink::end() const {

@@ -9,8 +9,8 @@
 #include "channel/holdings.h"
 #include "channel/region.h"
 #include "client/connection.h"
+#include "client/family.h"
 #include "client/file_mark.h"
-#include "client/namesakes.h"
 #include "client/process.h"
 #include "paging/block_view.h"
 #include "paging/unmapper.h"
@@ -20,10 +20,16 @@ namespace fdsm {
 
 class NodeLink final : public Connection {
  public:
-  /// As Connection::attach. Only read_cached() needs the view, which takes as much address space as the
-  /// block. Without it the link is the command's, which the node takes for a process of its own.
+  enum class Role : std::uint8_t {
+    command,  ///< The node takes it for a process of its own. It has no view of the block, for read_cached().
+    visitor,  ///< The same, with a view.
+    member,   ///< Of this process's family.
+    heir,     ///< The same, opened by a thread whose descriptors are not the program's.
+  };
+
+  /// As Connection::attach.
   [[nodiscard]] static std::unique_ptr<NodeLink> open(const char* socket, Outcome& outcome, Timeout patience,
-                                                      bool with_view = true);
+                                                      Role role = Role::member);
   NodeLink(const NodeLink&) = delete;
   NodeLink& operator=(const NodeLink&) = delete;
   ~NodeLink() override;
@@ -33,16 +39,16 @@ class NodeLink final : public Connection {
   /// As the node gives it, and so the same in every process.
   [[nodiscard]] ClusterName cluster_name() const { return welcome_.cluster; }
   [[nodiscard]] Surroundings surroundings() const { return welcome_.surroundings; }
-  /// For comparing this process's links.
-  [[nodiscard]] ClusterName cluster() const {
-    return {welcome_.cluster.id, welcome_.cluster.first_host, namesake_.number()};
-  }
-  /// Lifts the patience that it was opened with. Only before other threads have it.
-  void wait_for_stalls() { patience_ = {}; }
-  /// From then on, other handles' calls on it are interrupted.
-  void end_loans_at(Time end) { loans_end_ = end; }
+  [[nodiscard]] std::uint64_t node_start() const { return welcome_.node_start; }
+  /// Zero in another PID namespace.
+  [[nodiscard]] pid_t node_pid() const;
+  [[nodiscard]] Role role() const { return role_; }
+  [[nodiscard]] bool is_rank() const { return rank_; }
+  [[nodiscard]] family::Member& member() { return member_; }
+  /// For the thread that opened an heir's link. Wakes the node for the program's threads, and never returns.
+  [[noreturn]] void relay_rings(const std::function<void()>& begun);
   /// One that lives as long as the link.
-  [[nodiscard]] pid_t lasting_thread() const { return watcher_id_.wait(0), watcher_id_.load(); }
+  [[nodiscard]] pid_t lasting_thread() const { return watcher_id_; }
   [[nodiscard]] Duration lease() const override { return welcome_.lease; }
   [[nodiscard]] bool usable() const override { return !inherited() && !lost_ && !channel().fenced; }
 
@@ -96,8 +102,6 @@ class NodeLink final : public Connection {
   /// False once the program has closed one of its descriptors. Then it must not be destroyed.
   [[nodiscard]] bool has_its_files() const;
 
-  /// Does what the node does to fence a process, for a cause that it cannot know, and hangs up.
-  void fence(std::string_view reason) const;
   /// Says why the node is lost or has fenced the process, and dies. Takes no lock and allocates nothing.
   [[noreturn]] void end() const;
 
@@ -110,8 +114,10 @@ class NodeLink final : public Connection {
     std::timed_mutex front;
   };
 
-  NodeLink(Fd socket, const Welcome& welcome, Timeout patience);
-  [[nodiscard]] Result<> map_files(std::vector<Fd> files, bool with_view);
+  NodeLink(Fd socket, const Welcome& welcome, Timeout patience, Role role);
+  [[nodiscard]] Result<> map_files(std::span<Fd> files);
+  [[nodiscard]] Result<> start_watching(Fd offered);
+  void ring();
   void watch();
   void wake_all() const;
   /// A rank is never given an error that it did not ask for, and a mapping cannot give one.
@@ -123,6 +129,7 @@ class NodeLink final : public Connection {
   Welcome welcome_;
   Layout layout_;
   Timeout patience_;
+  Role role_;
   unsigned fork_depth_ = fork_depth();
   Fd block_file_;
   Fd doorbell_;
@@ -140,11 +147,12 @@ class NodeLink final : public Connection {
   std::atomic<bool> rank_{false};
   std::atomic<bool> closing_{false};
   std::atomic<std::uint32_t> interrupts_{0};
-  std::atomic<Time> loans_end_{never};
+  std::atomic<bool> relayed_{false};
+  std::atomic<std::uint32_t> rings_{0};  ///< Nonzero while one is to be relayed.
   std::array<Line, 5> lines_;
   LibraryThread watcher_;
   std::atomic<pid_t> watcher_id_{0};
-  Namesake namesake_{*this};
+  family::Member member_{*this};
 };
 
 /// Has `fill` write in the Farewell of a new channel to $FDSM_SOCKET, and hangs up. It starts no thread, and

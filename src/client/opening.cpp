@@ -304,7 +304,7 @@ Checked<void> Opening::store(std::span<const std::byte> cells,
     while (end < cells.size() && offset_of(end) == first + (end - done))
       end = std::min(cells.size(), end + page_size);
     (void)fdsm_prefetch(&self_, first, end - done, 1);
-    std::memcpy(static_cast<std::byte*>(self_.mapping->base()) + first, &cells[done], end - done);
+    std::memcpy(static_cast<std::byte*>(Mapping::current()->base()) + first, &cells[done], end - done);
   }
   return arrays::ask(self_.connection, call::Sync{}, {}).map([](const Answer&) {});
 }

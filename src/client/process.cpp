@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -16,7 +17,7 @@
 #include <utility>
 
 #include "system/clock.h"
-
+#include "system/fd.h"
 #include "system/scheduling.h"
 
 namespace fdsm {
@@ -28,10 +29,10 @@ std::atomic<unsigned> forks{0};
 std::atomic<unsigned> library_threads{0};
 std::atomic<bool> exiting{false};
 std::atomic<std::uint64_t> own_name{0};
-constinit Forebears own_forebears;
 constinit std::array<void (*)(), 16> child_handlers{};
 
-[[maybe_unused]] const int sees_forks = ::pthread_atfork(nullptr, nullptr, begin_child);
+// Before the library's other initializers, whose handlers rely on it.
+[[gnu::constructor(101)]] void see_forks() { ::pthread_atfork(nullptr, nullptr, begin_child); }
 
 // libc takes the program's thread-local data out of each stack. Only this tells how much that is.
 const auto least_stack =
@@ -44,15 +45,24 @@ void* exit_as_last_thread(void* /*nothing*/) {
   std::exit(0);
 }
 
+/// For a thread that has a table of descriptors of its own.
+Fd programs_standard_error() {
+  const Fd process{static_cast<int>(::syscall(SYS_pidfd_open, ::getpid(), 0))};
+  Fd shared{static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), STDERR_FILENO, 0))};
+  if (shared) return shared;
+  return Fd{::open("/proc/self/fd/2", O_WRONLY | O_APPEND | O_NONBLOCK | O_NOCTTY | O_CLOEXEC)};
+}
+
 }  // namespace
 
 void say(std::string_view first, std::string_view second, std::string_view third) {
   const Uncancellable whole;
   const auto part = [](std::string_view text) { return iovec{const_cast<char*>(text.data()), text.size()}; };
   const std::array parts{part("fdsm: "), part(first), part(second), part(third), part("\n")};
-  pollfd output{.fd = STDERR_FILENO, .events = POLLOUT};
+  const Fd borrowed = ::fcntl(STDERR_FILENO, F_GETFD) < 0 ? programs_standard_error() : Fd{};
+  pollfd output{.fd = borrowed ? borrowed.get() : STDERR_FILENO, .events = POLLOUT};
   if (::poll(&output, 1, 0) == 1 && output.revents == POLLOUT) {
-    [[maybe_unused]] const ssize_t written = ::writev(STDERR_FILENO, parts.data(), parts.size());
+    [[maybe_unused]] const ssize_t written = ::writev(output.fd, parts.data(), parts.size());
   }
 }
 
@@ -134,7 +144,7 @@ bool run_in_children(void (*handler)()) {
 
 void begin_child() {
   ++forks;
-  if (const std::uint64_t parent = own_name.exchange(0)) own_forebears.add(parent);
+  own_name = 0;
   library_threads = 0;
   exiting = false;
   for (const auto handler : child_handlers) {
@@ -142,16 +152,16 @@ void begin_child() {
   }
 }
 
-std::uint64_t process_name() {
-  if (std::uint64_t fresh = 0; own_name == 0) {
-    if (::getentropy(&fresh, sizeof fresh) != 0) end_process("the kernel gives no random numbers");
-    std::uint64_t none = 0;
-    own_name.compare_exchange_strong(none, fresh | 1);
-  }
-  return own_name;
+std::uint64_t random_name() {
+  std::uint64_t name = 0;
+  if (::getentropy(&name, sizeof name) != 0) end_process("the kernel gives no random numbers");
+  return name | 1;
 }
 
-const Forebears& forebears() { return own_forebears; }
+std::uint64_t process_name() {
+  if (std::uint64_t none = 0; own_name == 0) own_name.compare_exchange_strong(none, random_name());
+  return own_name;
+}
 
 unsigned fork_depth() { return forks.load(std::memory_order_relaxed); }
 

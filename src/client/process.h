@@ -3,11 +3,11 @@
 
 #include <pthread.h>
 
+#include <cstdint>
 #include <functional>
 #include <string_view>
 #include <thread>
 
-#include "core/forebears.h"
 #include "system/result.h"
 
 namespace fdsm {
@@ -60,9 +60,10 @@ bool run_in_children(void (*handler)());
 /// For the child of a fork that libc runs no handlers for.
 void begin_child();
 
-/// Random, and not zero. A child of fork has another.
+/// Never zero.
+[[nodiscard]] std::uint64_t random_name();
+/// One of those. A child of fork has another.
 [[nodiscard]] std::uint64_t process_name();
-[[nodiscard]] const Forebears& forebears();
 
 /// How many forks lie between this process and the one that loaded the library.
 [[nodiscard]] unsigned fork_depth();

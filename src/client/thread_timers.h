@@ -32,9 +32,6 @@ class HeldSignals {
   HeldSignals& operator=(const HeldSignals&) = delete;
   ~HeldSignals();
 
-  /// Those that the thread had not blocked itself.
-  [[nodiscard]] SignalMask added() const { return added_; }
-
  private:
   SignalMask added_;
 };

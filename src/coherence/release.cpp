@@ -75,7 +75,7 @@ bool Release::save_changes(Page& page, bool borrowed_too, bool urgent) {
   const SharedBytes& bytes = frames_.snapshot(page);
   const Fingerprint fingerprint = frames_.fingerprint(bytes);
   // A store of the value that was there lasts only as long as the version that has that value.
-  if (fingerprint == page.fingerprint && page.dirty != 0) users_.saving_stores(page, page.version, false);
+  if (fingerprint == page.fingerprint && page.dirty != 0) users_.saving_stores(page, page.version);
   if (fingerprint == page.fingerprint && !(page.unsaved && borrowed_too)) {
     found_unchanged(page);
     return true;
@@ -83,7 +83,7 @@ bool Release::save_changes(Page& page, bool borrowed_too, bool urgent) {
   Version version = saver_.next_version(page.id, page.version);
   // It has not been written since the checkpoint just because it is saved again.
   if (fingerprint == page.fingerprint) version.interval = page.version.interval;
-  if (fingerprint != page.fingerprint) users_.saving_stores(page, version, true);
+  if (fingerprint != page.fingerprint) users_.saving_stores(page, version);
   save(page, version, {bytes, page.receipts}, fingerprint, worth_reopening(page) ? reopen : [](Page&) {});
   return false;
 }
@@ -91,7 +91,7 @@ bool Release::save_changes(Page& page, bool borrowed_too, bool urgent) {
 void Release::save_applied(Page& page, Body body, std::uint32_t interval, std::function<void(Page&)> done) {
   Version version = saver_.next_version(page.id, page.version);
   version.interval = std::max(version.interval, interval);
-  if (page.dirty != 0) users_.saving_stores(page, version, true);
+  if (page.dirty != 0) users_.saving_stores(page, version);
   const Fingerprint fingerprint = frames_.fingerprint(body.bytes);
   save(page, version, std::move(body), fingerprint, std::move(done));
 }

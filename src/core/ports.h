@@ -192,9 +192,10 @@ class Programs {
   virtual void fence(ProcessId process, std::string_view reason) = 0;
   /// Stores made on this node are lost. It comes before the fences.
   virtual void stores_lost() {}
-  /// A shard has run that restore, and no page of it has been served since. Returns the processes that had a
-  /// lock through another node before it.
-  [[nodiscard]] virtual std::vector<ProcessId> note_restore(std::uint32_t /*number*/) { return {}; }
+  /// The process is about to open its family's account, or to add to it. `stored` names those stores.
+  virtual void note_stores(ProcessId /*process*/, Time /*stored*/) {}
+  /// That account has been closed.
+  virtual void note_settled(ProcessId /*process*/) {}
   /// The era has a later Arrangement. Nothing that came with that news has been acted on.
   virtual void rearranged() {}
   /// A line for the node's log.

@@ -291,13 +291,8 @@ void Engine::attach(ProcessId process) {
   parts_->inputs.emplace_back([this, process] { parts_->processes.attach(process); });
 }
 
-void Engine::relate(ProcessId process, std::uint64_t name, const Forebears& forebears, int pid) {
-  parts_->inputs.emplace_back(
-      [this, process, name, forebears, pid] { parts_->processes.relate(process, name, forebears, pid); });
-}
-
-void Engine::forget_pid(int pid, bool exited) {
-  parts_->inputs.emplace_back([this, pid, exited] { parts_->processes.forget_pid(pid, exited); });
+void Engine::relate(ProcessId process, const Kin& kin) {
+  parts_->inputs.emplace_back([this, process, kin] { parts_->processes.relate(process, kin); });
 }
 
 void Engine::join(ProcessId process, Membership membership) {
@@ -331,8 +326,8 @@ void Engine::cancel(CallId id) {
 
 std::optional<Time> Engine::confirmable() const { return parts_->processes.confirmable(); }
 
-void Engine::confirm(ProcessId process, Time by) {
-  parts_->inputs.emplace_back([this, process, by] { parts_->processes.confirm(process, by); });
+void Engine::confirm(ProcessId process, Time stored) {
+  parts_->inputs.emplace_back([this, process, stored] { parts_->processes.confirm(process, stored); });
 }
 
 void Engine::raise_era(Era era) {

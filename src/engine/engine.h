@@ -8,7 +8,7 @@
 #include "core/calls.h"
 #include "core/contention.h"
 #include "core/counters.h"
-#include "core/forebears.h"
+#include "core/kin.h"
 #include "core/ports.h"
 #include "core/settings.h"
 
@@ -56,12 +56,9 @@ class Engine {
   void disk_spoilt(Spoilt spoilt);
 
   void attach(ProcessId process);
-  /// Those with one name are handles of one process: they share its stores and locks, and are fenced
-  /// together.
-  void relate(ProcessId process, std::uint64_t name, const Forebears& forebears, int pid = 0);
-  /// That pid may be another process's from now on. Until its process is known to have `exited`, it may
-  /// attach again, and answers for its stores then.
-  void forget_pid(int pid, bool exited);
+  /// Before it maps the block. The handles of one process share its locks, and are fenced together. Those of
+  /// one family share its stores.
+  void relate(ProcessId process, const Kin& kin);
   /// Makes an attached process a rank.
   void join(ProcessId process, Membership membership);
   /// The process is about to map the block.
@@ -76,10 +73,10 @@ class Engine {
   void call(ProcessId process, CallId id, Call call);
   /// The caller has timed out. Unless it was answered already, it gets `unavailable` or `unknown`.
   void cancel(CallId id);
-  /// Only inside Programs::answer, and only for an answer that vouches for the stores saved by that time.
+  /// Only inside Programs::answer, and only for an answer that vouches for the stores of that name.
   [[nodiscard]] std::optional<Time> confirmable() const;
   /// The program has been told so. Until then, a restore that undoes those stores gets it fenced.
-  void confirm(ProcessId process, Time by);
+  void confirm(ProcessId process, Time stored);
   /// Tells the core what the job record says. Changes other than a checkpoint are announced to all nodes.
   void raise_era(Era era);
 

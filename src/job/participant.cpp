@@ -125,14 +125,12 @@ Tried<std::uint64_t> Participant::restore(Timeout timeout, std::optional<Milesto
 
 Tried<std::uint64_t> Participant::take_part(Purpose::Kind kind, std::uint64_t step, Timeout timeout,
                                             std::optional<Milestones> only_at) {
-  constexpr std::string_view restore_in_between =
-      "another restore has come first, or is unfinished, and may undo this process's stores; restore first";
   const auto call = [&] {
     return ask(connection_,
                call::Checkpoint{{.kind = kind, .argument = step},
                                 only_at.value_or(Milestones{}),
                                 only_at.has_value(),
-                                std::exchange(anew_, false) || save_ != nullptr},
+                                std::exchange(anew_, false)},
                timeout)
         .map([](const Answer& answer) { return answer.value; });
   };
@@ -141,11 +139,6 @@ Tried<std::uint64_t> Participant::take_part(Purpose::Kind kind, std::uint64_t st
   for (auto record = current_job(connection_, timeout);;) {
     JOB_TRY(record);
     if (kind == Purpose::Kind::restore && record->loading()) return restore_after_load(connection_, timeout);
-    if (const Outcome saved = save_ ? save_() : Outcome::ok; saved != Outcome::ok)
-      return tl::unexpected{saved};
-    const bool follows_save = save_ && kind != Purpose::Kind::restore && !record->active();
-    if (follows_save && record->rewinding) return refuse(restore_in_between);
-    if (follows_save) only_at = record->milestones();
     const auto result = call();
     if (result || result.error() != Outcome::invalid || record->active()) return result;
     // So would a run whose beginning was still on its way when its launcher died.
@@ -153,8 +146,7 @@ Tried<std::uint64_t> Participant::take_part(Purpose::Kind kind, std::uint64_t st
     const std::uint32_t last_run = record->run;
     record = current_job(connection_, timeout);
     if (!record || record->active()) return refuse(cause);
-    if (follows_save && record->restore != only_at->restore) return refuse(restore_in_between);
-    if (record->run == last_run && (!follows_save || record->milestones() == only_at)) return refuse(cause);
+    if (record->run == last_run) return refuse(cause);
   }
 }
 

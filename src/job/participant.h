@@ -1,8 +1,6 @@
 // A process's part in checkpoints and restores: as a rank of a job, or alone.
 #pragma once
 
-#include <functional>
-
 #include "job/record.h"
 
 namespace fdsm::job {
@@ -44,9 +42,6 @@ class Participant {
 
   /// Outside a job, the next checkpoint or restore then takes up none that was given up.
   void begin_anew() { anew_ = true; }
-  /// Outside a job, the process maps the block through another node, where `save` saves its stores. This one
-  /// sees neither those nor a restore that undoes them.
-  void maps_elsewhere(std::function<Outcome()> save) { save_ = std::move(save); }
   /// Until the node has been asked for one.
   [[nodiscard]] bool begins_anew() const { return anew_; }
 
@@ -57,7 +52,6 @@ class Participant {
 
   Connection& connection_;
   bool anew_ = false;
-  std::function<Outcome()> save_;
   std::optional<Ticket> ticket_;
   std::uint32_t ranks_ = 1;
 };

@@ -1,2 +1,2 @@
-add_library(fdsm_programs STATIC endings.cpp listener.cpp requests.cpp server.cpp timesheet.cpp)
+add_library(fdsm_programs STATIC endings.cpp ledgers.cpp listener.cpp requests.cpp server.cpp timesheet.cpp)
 target_link_libraries(fdsm_programs PUBLIC fdsm_paging fdsm_core)

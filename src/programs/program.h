@@ -2,10 +2,12 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <unordered_map>
 
 #include "channel/channel.h"
 #include "channel/handshake.h"
+#include "channel/ledger.h"
 #include "channel/region.h"
 #include "paging/process_handle.h"
 #include "programs/stints.h"
@@ -25,6 +27,13 @@ struct ArrayView {
   Arrangement arrangement;
 };
 
+struct LedgerFile {
+  Fd file;
+  Region region;
+
+  [[nodiscard]] Ledger& ledger() const { return *reinterpret_cast<Ledger*>(region.data()); }
+};
+
 struct Program {
   ProcessId id{};
   Fd socket;
@@ -33,6 +42,9 @@ struct Program {
   /// Sent ahead of a request to map, until that arrives.
   Fd offered_userfault;
   Fd offered_statm;
+  Fd offered_ledger;                   ///< Likewise, ahead of its first request.
+  std::shared_ptr<LedgerFile> ledger;  ///< Null if no handle of its family has given one.
+  bool has_stored = false;
   int userfault = -1;  ///< Owned by SharedPages.
   bool ever_mapped = false;
   std::optional<std::uint32_t> rank;
@@ -71,11 +83,12 @@ struct Program {
   /// False once the process has closed its end.
   bool read_socket() {
     for (;;) {
-      std::byte ignored{};
-      auto received = receive_with_files(socket.get(), {&ignored, 1});
+      Enclosure kind{};
+      auto received = receive_with_files(socket.get(), std::as_writable_bytes(std::span{&kind, 1}));
       if (!received) return received.error().code == EAGAIN;
       if (received->length == 0) return false;
-      if (!received->files.empty()) offered_userfault = std::move(received->files.front());
+      if (received->files.empty()) continue;
+      (kind == Enclosure::ledger ? offered_ledger : offered_userfault) = std::move(received->files.front());
       if (received->files.size() > 1) offered_statm = std::move(received->files[1]);
     }
   }

@@ -39,8 +39,8 @@ bool Requests::collect(Program& program) {
 }
 
 void Requests::note_confirmed(Program& program) {
-  const Time by = program.channel().confirmed;
-  if (by > program.confirmed) engine_->confirm(program.id, program.confirmed = by);
+  const Time stored = program.channel().confirmed;
+  if (stored > program.confirmed) engine_->confirm(program.id, program.confirmed = stored);
 }
 
 void Requests::look_at(Program& program, std::size_t index) {
@@ -52,8 +52,7 @@ void Requests::look_at(Program& program, std::size_t index) {
   }
   if (slot.state != State::posted) return;
   if (const std::uint64_t name = program.channel().process_name; name != 0 && program.name_of_process == 0) {
-    engine_->relate(program.id, program.name_of_process = name, program.channel().forebears,
-                    program.process.pid());
+    program.name_of_process = name;
     hooks_.named(program);
   }
   const Kind kind = slot.request.kind;

@@ -14,7 +14,7 @@ class Requests {
   struct Hooks {
     std::function<Result<>(Program&)> map;
     /// It has said which process it is.
-    std::function<void(const Program&)> named;
+    std::function<void(Program&)> named;
     /// It has called a barrier or a wait.
     std::function<void(const Program&)> meeting;
     /// Its views have changed.

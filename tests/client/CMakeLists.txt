@@ -12,6 +12,7 @@ target_link_libraries(secretive_reader PRIVATE OpenMP::OpenMP_CXX ${CMAKE_DL_LIB
 add_executable(
   client_tests
   calls_test.cpp
+  children_test.cpp
   descriptors_test.cpp
   escapes_test.cpp
   file_calls_test.cpp

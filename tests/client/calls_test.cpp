@@ -162,12 +162,15 @@ TEST(Calls, ACachedReadIsNeverTornOrOld) {
 
 TEST(Calls, ALockThatTimedOutIsNotHeld) {
   const LocalCluster cluster;
+  const Stranger impatient{[&] {
+    static const Program dsm{cluster, 1};
+    fdsm_set_timeout(dsm, 50);
+    const int code = fdsm_lock(dsm, 1);
+    REQUIRE(code == FDSM_UNAVAILABLE || code == FDSM_UNKNOWN);
+  }};
   const Program holder{cluster, 0};
-  const Program impatient{cluster, 1};
   ASSERT_EQ(fdsm_lock(holder, 1), FDSM_OK);
-  fdsm_set_timeout(impatient, 50);
-  const int code = fdsm_lock(impatient, 1);
-  EXPECT_TRUE(code == FDSM_UNAVAILABLE || code == FDSM_UNKNOWN) << code;
+  impatient.run();
   EXPECT_EQ(fdsm_unlock(holder, 1), FDSM_OK);
   EXPECT_EQ(fdsm_lock(holder, 1), FDSM_OK);
 }
@@ -241,7 +244,7 @@ TEST(Calls, ARestartedNodesLeaseIsCutShortOnlyOnceItsProgramsAreGone) {
   ASSERT_EQ(fdsm_lock(former.get(), 1), FDSM_OK);
   cluster.kill(4);
   cluster.restart(4);
-  // A handle from before the loss would be fenced by it.
+  wait_until([&] { return fdsm_sync(former.get()) != FDSM_OK && !is_refused(cluster, 1); });
   const Program next{cluster, 1};
   fdsm_set_timeout(next, 1500);
   EXPECT_EQ(fdsm_lock(next, 1), FDSM_UNKNOWN);
@@ -252,17 +255,19 @@ TEST(Calls, ARestartedNodesLeaseIsCutShortOnlyOnceItsProgramsAreGone) {
 
 TEST(Calls, ALockHolderWhoseNodeWasPausedIsFenced) {
   LocalCluster cluster;
-  const Program former{cluster, 0};
-  ASSERT_EQ(fdsm_lock(former, 1), FDSM_OK);
-  cluster.pause(0);
   Shared<std::atomic<int>> stage;
   Child next{[&] {
+    wait_until([&] { return *stage == -1; });
     const Program dsm{cluster, 1};
     REQUIRE(fdsm_lock(dsm, 1) == FDSM_HOLDER_DIED);
     *stage = 1;
     wait_until([&] { return *stage == 2; });
     REQUIRE(dsm.read(0) == 0);
   }};
+  const Program former{cluster, 0};
+  ASSERT_EQ(fdsm_lock(former, 1), FDSM_OK);
+  cluster.pause(0);
+  *stage = -1;
   wait_until([&] { return *stage == 1 || !next.running(); });
   cluster.resume(0);
   EXPECT_EQ(fdsm_fetch_add(former, 0, 1, nullptr), FDSM_FENCED);

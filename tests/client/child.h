@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <chrono>
 #include <csignal>
 #include <cstdio>
@@ -108,5 +109,43 @@ class Child {
   pid_t pid_;
   int status_ = -1;
 };
+
+/// Make it while no handle is attached. It is then of another family, and may use another node.
+class Stranger {
+ public:
+  explicit Stranger(const std::function<void()>& body)
+      : child_{[&, parent = ::getpid()] {
+          for (;; ++turns_->done) {
+            // A parent that has become another user sends it no signal at its end.
+            wait_until([&] { return turns_->asked > turns_->done || ::getppid() != parent; });
+            if (::getppid() != parent) return;
+            body();
+          }
+        }} {}
+
+  /// Has it run its body once more. Children that were forked since may call this too.
+  void run() const {
+    const int turn = ++turns_->asked;
+    wait_until([&] { return turns_->done >= turn || !child_.errors().empty(); });
+    if (turns_->done < turn) quit(child_.errors().c_str(), __LINE__);
+  }
+
+ private:
+  struct Turns {
+    std::atomic<int> asked;
+    std::atomic<int> done;
+  };
+
+  Shared<Turns> turns_;
+  Child child_;
+};
+
+/// For a child, which fails with this one.
+inline void run_in_child(const std::function<void()>& body) {
+  Child child{body};
+  const int status = child.wait();
+  std::fputs(child.errors().c_str(), stderr);
+  if (status != 0) ::_exit(status);
+}
 
 }  // namespace fdsm::test

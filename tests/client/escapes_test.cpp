@@ -163,8 +163,12 @@ TEST_F(Escapes, APageThatIsEmptiedBehindTheLibrarysBackIsNeverReadAsZeros) {
 }
 
 TEST_F(Escapes, AProcessThatEmptiesAPageHarmsNoOtherOnItsNode) {
+  Stranger culprit{[&] {
+    expect_ended([](char* at) { bare_syscall(SYS_madvise, at, page, MADV_REMOVE); });
+    REQUIRE(!HasFailure());
+  }};
   const Attached bystander = cluster.attach(0);
-  expect_ended([](char* at) { bare_syscall(SYS_madvise, at, page, MADV_REMOVE); });
+  culprit.run();
   std::uint64_t word = 0;
   KNOWN_ISSUE("madvise-stops-node", fdsm_read(bystander.get(), 2 * page, &word, sizeof word) == FDSM_OK);
 }
@@ -219,16 +223,18 @@ TEST_F(Escapes, PopulatingMuchMemoryDoesNotShutTheNodeOutOfTheAddressSpace) {
   EXPECT_SUCCEEDS(program);
 }
 
-TEST_F(Escapes, AChildOfForkNeverInheritsTheBlock) {
+TEST_F(Escapes, AChildOfForkNeverInheritsAnUnguardedBlock) {
   Child program = start([](char* at) {
     REQUIRE(bare_syscall(SYS_madvise, at, page, MADV_DOFORK) == 0);
-    Child heir{[&] {
-      (void)std::signal(SIGSEGV, SIG_DFL);
-      *static_cast<volatile char*>(at) = 9;
-    }};
-    REQUIRE(heir.wait() == 128 + SIGSEGV);
+    run_in_child([&] { at[24] = 9; });
+    REQUIRE(::signal(SIGSEGV, SIG_DFL) != SIG_ERR);
+    const pid_t bare = ::_Fork();
+    if (bare == 0) ::_exit(*static_cast<volatile char*>(at));
+    int status = 0;
+    REQUIRE(::waitpid(bare, &status, 0) == bare && WTERMSIG(status) == SIGSEGV);
   });
   EXPECT_SUCCEEDS(program);
+  EXPECT_EQ(Program(cluster, 1).read(page + 24), 9);
 }
 
 // MPI libraries overwrite the code that dlsym finds, to learn when malloc gives memory back.
@@ -330,6 +336,7 @@ TEST_F(Escapes, ARingNeitherRegistersTheBlockNorReadsIntoIt) {
 TEST_F(Escapes, AStoreToABufferThatWasPinnedBehindTheLibrarysBackIsKeptOrRefused) {
   enum Result : std::uint8_t { no_ring, kept_or_refused, lost };
   Shared<std::atomic<Result>> result;
+  const Stranger taker{[&] { Program{cluster, 1}.word(page + 24) = 1; }};
   Child program{[&] {
     Program dsm{cluster, 0};
     io_uring ring{};
@@ -341,8 +348,7 @@ TEST_F(Escapes, AStoreToABufferThatWasPinnedBehindTheLibrarysBackIsKeptOrRefused
     if (refused == -ENOMEM) return;  // The user's limit on locked memory is shared with other tests.
     *result = kept_or_refused;
     if (refused != 0) return;
-    Child taker{[&] { Program{cluster, 1}.word(page + 24) = 1; }};
-    REQUIRE(taker.wait() == 0);
+    taker.run();
     ::io_uring_prep_read_fixed(::io_uring_get_sqe(&ring), file_of_sevens(), whole.iov_base, 8, 0, 0);
     io_uring_cqe* done = nullptr;
     REQUIRE(::io_uring_submit(&ring) == 1);
@@ -363,12 +369,12 @@ TEST_F(Escapes, TheBlockIsNotRegisteredForRdma) {
 }
 
 TEST_F(Escapes, PagesThatAPipeHasPinnedKeepTheirBytes) {
+  const Stranger taker{[&] { Program{cluster, 1}.word(page + 24) = 1; }};
   Child program = start([&](char* at) {
     std::array<int, 2> ends{};
     const iovec first_word{.iov_base = at, .iov_len = 8};
     REQUIRE(::pipe(ends.data()) == 0 && ::vmsplice(ends[1], &first_word, 1, 0) == 8);
-    Child taker{[&] { Program{cluster, 1}.word(page + 24) = 1; }};
-    REQUIRE(taker.wait() == 0);
+    taker.run();
     std::uint64_t word = 0;
     REQUIRE(::read(ends[0], &word, 8) == 8 && word == 5);
   });

@@ -64,15 +64,20 @@ TEST_P(OtherProcesses, WhatIsPutIsSavedThoughARivalTakesThePages) {
   }};
   Shared<std::atomic<bool>> done;
   Child origin{[&] {
+    Shared<std::uint64_t> last;
+    const Stranger witness{[&] {
+      Words seen(count);
+      REQUIRE(fdsm_read(Program{cluster, 3}, 0, seen.data(), count * 8) == FDSM_OK);
+      REQUIRE(seen == numbered(count, *last << 32));
+    }};
     Program dsm{cluster, 1};
-    const Program witness{cluster, 3};
     become(GetParam());
     dsm.map();
     for (std::uint64_t round = 1; round <= rounds; ++round) {
       Words words = numbered(count, round << 32);
       REQUIRE(copy(::process_vm_writev, words.data(), 0, count * 8) == count * 8);
-      Words seen(count);
-      if (round < rounds) REQUIRE(fdsm_read(witness, 0, seen.data(), count * 8) == FDSM_OK && seen == words);
+      *last = round;
+      if (round < rounds) witness.run();
     }
     *done = true;
     for (;;) ::pause();

@@ -68,4 +68,12 @@ class Program {
   char* base_ = nullptr;
 };
 
+/// Whether the rule of one node keeps this process from that one.
+inline bool is_refused(const LocalCluster& cluster, int node) {
+  fdsm_t* dsm = nullptr;
+  const int code = fdsm_attach(cluster.socket(node).c_str(), &dsm);
+  if (code == FDSM_OK) return std::ignore = fdsm_detach(dsm), false;
+  return code == FDSM_INVALID && std::strstr(fdsm_last_error(), "on one node") != nullptr;
+}
+
 }  // namespace fdsm::test

@@ -7,27 +7,28 @@ namespace {
 class RestoreRaces : public testing::Test {
  protected:
   /// A process maps the block through node 2, stores, and then sets a flag while `restorer` restores.
-  void race_an_atomic(bool loses_socket);
+  void race_an_atomic();
   /// `restorer` restores while another process is in `write`, which fills the block's first pages from a
   /// buffer.
   void restore_during(const std::function<int(fdsm_t*, const void*)>& write);
 
+  /// No child is forked while it lives, so it is of another family.
+  [[nodiscard]] Program outsider() const { return {cluster, 1}; }
+
   static constexpr std::uint64_t pages = 2100;  // More than a put sends at once.
 
   LocalCluster cluster{5, "16M", {"--lease", "1s"}};
-  const Program restorer{cluster, 1};
 };
 
-void RestoreRaces::race_an_atomic(bool loses_socket) {
+void RestoreRaces::race_an_atomic() {
   constexpr std::uint64_t flag = 200 * page;
-  const std::string hidden = cluster.socket(2) + ".hidden";
   for (std::uint64_t round = 1; round <= 40; ++round) {
-    restorer.write(flag, 0);
-    ASSERT_EQ(fdsm_checkpoint(restorer, 1), FDSM_OK);
+    outsider().write(flag, 0);
+    ASSERT_EQ(fdsm_checkpoint(outsider(), 1), FDSM_OK);
     Shared<std::atomic<int>> stage;
     Child storer{[&] {
       Program dsm{cluster, 2};
-      const Program other{cluster, round % 2 == 0 ? 2 : 3};
+      const Program other{cluster, 2};
       dsm.word(0) = round;
       *stage = 1;
       while (*stage != 2) std::this_thread::yield();
@@ -36,18 +37,17 @@ void RestoreRaces::race_an_atomic(bool loses_socket) {
     }};
     wait_until([&] { return *stage == 1 || !storer.running(); });
     ASSERT_EQ(*stage, 1) << storer.errors();
-    if (loses_socket) std::filesystem::rename(cluster.socket(2), hidden);
+    const Program restorer = outsider();
     *stage = 2;
     ASSERT_EQ(fdsm_restore(restorer, nullptr), FDSM_OK);
     storer.wait();
-    if (loses_socket) std::filesystem::rename(hidden, cluster.socket(2));
     ASSERT_EQ(restorer.read(0), restorer.read(flag) == 1 ? round : 0);
     restorer.write(0, 0);
   }
 }
 
 void RestoreRaces::restore_during(const std::function<int(fdsm_t*, const void*)>& write) {
-  ASSERT_EQ(fdsm_checkpoint(restorer, 1), FDSM_OK);
+  ASSERT_EQ(fdsm_checkpoint(outsider(), 1), FDSM_OK);
   static Shared<std::atomic<int>> stage;
   static std::byte* gate = nullptr;
   *stage = 0;
@@ -68,6 +68,7 @@ void RestoreRaces::restore_during(const std::function<int(fdsm_t*, const void*)>
     REQUIRE(write(dsm, buffer) == FDSM_OK);
   }};
   wait_until([&] { return *stage == 1 || !writer.running(); });
+  const Program restorer = outsider();
   wait_until([&] { return restorer.read(0) != 0 || !writer.running(); });
   std::this_thread::sleep_for(300ms);
   ASSERT_EQ(fdsm_restore(restorer, nullptr), FDSM_OK);
@@ -82,7 +83,7 @@ TEST_F(RestoreRaces, AWriteOfManyPagesThatIsHalfUndoneDoesNotSucceed) {
 TEST_F(RestoreRaces, NorDoesSuchAPut) {
   static constexpr std::uint64_t cells = pages * page;
   fdsm_array_t array;
-  ASSERT_EQ(fdsm_array_create(restorer, "a", FDSM_UINT8, 1, &cells, &array), FDSM_OK);
+  ASSERT_EQ(fdsm_array_create(outsider(), "a", FDSM_UINT8, 1, &cells, &array), FDSM_OK);
   ASSERT_EQ(array.offset, 0U);
   restore_during([](fdsm_t* dsm, const void* from) {
     const std::int64_t first = 0;
@@ -91,12 +92,11 @@ TEST_F(RestoreRaces, NorDoesSuchAPut) {
   });
 }
 
-TEST_F(RestoreRaces, AnAtomicNeverOutlastsTheStoresBeforeIt) { race_an_atomic(false); }
-TEST_F(RestoreRaces, NorWhenTheMappingsSocketIsOutOfReach) { race_an_atomic(true); }
+TEST_F(RestoreRaces, AnAtomicNeverOutlastsTheStoresBeforeIt) { race_an_atomic(); }
 
 TEST_F(RestoreRaces, AStoreThatChangesNothingAfterAPrefetchIsNotConfirmed) {
-  ASSERT_EQ(fdsm_checkpoint(restorer, 1), FDSM_OK);
-  restorer.write(0, 5);
+  ASSERT_EQ(fdsm_checkpoint(outsider(), 1), FDSM_OK);
+  outsider().write(0, 5);
   Shared<std::atomic<int>> stage;
   Child storer{[&] {
     Program dsm{cluster, 2};
@@ -112,7 +112,7 @@ TEST_F(RestoreRaces, AStoreThatChangesNothingAfterAPrefetchIsNotConfirmed) {
   }};
   wait_until([&] { return *stage == 1 || !storer.running(); });
   ASSERT_EQ(*stage, 1) << storer.errors();
-  ASSERT_EQ(fdsm_restore(restorer, nullptr), FDSM_OK);
+  ASSERT_EQ(fdsm_restore(outsider(), nullptr), FDSM_OK);
   *stage = 2;
   storer.wait();
   EXPECT_EQ(*stage, 2);
@@ -121,10 +121,8 @@ TEST_F(RestoreRaces, AStoreThatChangesNothingAfterAPrefetchIsNotConfirmed) {
 /// A process stores and makes a call. Then another restores, and the process syncs.
 class RestoreRacesAfterACall : public RestoreRaces {
  protected:
-  bool sync_succeeds_after(
-      const std::function<void(Program& mapping, Program& other)>& call,
-      const std::function<void()>& fault = [] {}) {
-    Program::check(fdsm_checkpoint(restorer, 1));
+  bool sync_succeeds_after(const std::function<void(Program& mapping, Program& other)>& call) {
+    Program::check(fdsm_checkpoint(outsider(), 1));
     Shared<std::atomic<int>> stage;
     const auto reach = [&](int reached) {
       *stage = reached;
@@ -132,7 +130,7 @@ class RestoreRacesAfterACall : public RestoreRaces {
     };
     Child storer{[&] {
       Program mapping{cluster, 2};
-      Program other{cluster, 3};
+      Program other{cluster, 2};
       reach(1);
       mapping.word((pages + 100) * page) = 42;
       call(mapping, other);
@@ -141,11 +139,10 @@ class RestoreRacesAfterACall : public RestoreRaces {
       ::_exit(0);
     }};
     wait_until([&] { return *stage == 1 || !storer.running(); });
-    fault();
     *stage = 2;
     wait_until([&] { return *stage == 3 || !storer.running(); });
     EXPECT_EQ(*stage, 3) << storer.errors();
-    EXPECT_EQ(fdsm_restore(restorer, nullptr), FDSM_OK);
+    EXPECT_EQ(fdsm_restore(outsider(), nullptr), FDSM_OK);
     *stage = 4;
     storer.wait();
     return *stage == 5;
@@ -177,7 +174,7 @@ TEST_F(RestoreRacesAfterACall, AWriteThatFailsHalfWayHasConfirmedNoStore) {
 TEST_F(RestoreRacesAfterACall, NorHasSuchAPut) {
   static constexpr std::uint64_t cells = pages * page;
   fdsm_array_t array;
-  ASSERT_EQ(fdsm_array_create(restorer, "a", FDSM_UINT8, 1, &cells, &array), FDSM_OK);
+  ASSERT_EQ(fdsm_array_create(outsider(), "a", FDSM_UINT8, 1, &cells, &array), FDSM_OK);
   EXPECT_FALSE(sync_succeeds_after([](Program& dsm, Program&) {
     const std::int64_t first = 0;
     const std::int64_t count = cells;
@@ -186,15 +183,10 @@ TEST_F(RestoreRacesAfterACall, NorHasSuchAPut) {
   }));
 }
 
-TEST_F(RestoreRacesAfterACall, NorHasASyncThatFailsOnAnotherNode) {
-  EXPECT_FALSE(sync_succeeds_after([](Program&, Program& other) { REQUIRE(fdsm_sync(other) != FDSM_OK); },
-                                   [&] { cluster.kill(3); }));
-}
-
 TEST_F(RestoreRacesAfterACall, APutOfNothingHasConfirmedIt) {
   static constexpr std::uint64_t cells = 8;
   fdsm_array_t array;
-  ASSERT_EQ(fdsm_array_create(restorer, "a", FDSM_UINT8, 1, &cells, &array), FDSM_OK);
+  ASSERT_EQ(fdsm_array_create(outsider(), "a", FDSM_UINT8, 1, &cells, &array), FDSM_OK);
   EXPECT_TRUE(sync_succeeds_after([](Program& dsm, Program&) {
     const std::int64_t zero = 0;
     Program::check(fdsm_array_put(dsm, "a", FDSM_UINT8, 1, &zero, &zero, nullptr));

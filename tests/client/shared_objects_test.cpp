@@ -169,12 +169,12 @@ TEST_F(Locks, ConditionsAndAtomicWaitsPassATurnRound) {
 
 TEST_F(Locks, AWaitForAWideAtomicEndsThoughNobodyInItsProcessNotifies) {
   Child program{[&] {
+    const Stranger elsewhere{[&] { Program(cluster, 1).write(0, 1); }};
     Program dsm{cluster, 0};
     auto& wide = *new (dsm.map()) std::atomic<std::int64_t>{0};
-    const Program elsewhere{cluster, 1};
     const std::jthread writer{[&] {
       std::this_thread::sleep_for(100ms);  // So that the wait has begun.
-      elsewhere.write(0, 1);
+      elsewhere.run();
     }};
     wide.wait(0);
     REQUIRE(wide == 1);

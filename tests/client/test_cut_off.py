@@ -1,4 +1,4 @@
-"""A process with handles on two nodes, one of which is off the network for a moment."""
+"""A process that maps through one handle and locks through another, while its node is off the network."""
 
 import os
 import signal
@@ -71,7 +71,7 @@ class CutOff(UserTest):
             run("unshare", "-rn", "env", "FDSM_TEST_ISOLATED=1", *again)
             return
         folder = start_hosts(self)
-        sockets = socket_of(folder, 0), socket_of(folder, LOCKS_NODE)
+        sockets = 2 * [socket_of(folder, LOCKS_NODE)]
         taker = fdsm.attach(str(socket_of(folder, 2)))
         endings: set[str] = set()
         # Only a lock whose steward is the node that is cut off can show it.

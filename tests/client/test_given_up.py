@@ -7,22 +7,25 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import fdsm
-from user import UserTest, cluster, socket_of
+from user import UserTest, cluster, python_on, socket_of
 
 
 class GivenUp(UserTest):
     def setUp(self) -> None:
         super().setUp()
         self.cluster = self.enterContext(cluster(self.folder / "cluster", nodes=5))
-        self.block, self.other = (self.enterContext(fdsm.attach(socket_of(self.cluster, i))) for i in (0, 1))
+        self.block = self.attach(0)
         self.block.write(0, b"1")
         self.block.checkpoint(1)
+
+    def attach(self, node: int) -> fdsm.Block:
+        return self.enterContext(fdsm.attach(socket_of(self.cluster, node)))
 
     def checkpoint_in_vain(self) -> None:
         absent = int((self.cluster / "node-4" / "pid").read_text())
         for _ in range(20):
-            with fdsm.attach(socket_of(self.cluster, 4)) as writer:
-                writer.write(1 << 20, b"1")
+            with python_on(self.cluster, 4, "block.write(1 << 20, b'1')") as writer:
+                self.assertEqual(writer.finish(), (0, ""))
             os.kill(absent, signal.SIGSTOP)
             try:
                 self.block.set_timeout(0.2)
@@ -40,7 +43,7 @@ class GivenUp(UserTest):
     def test_it_has_what_its_thread_has_written_through_another_node_since(self) -> None:
         self.checkpoint_in_vain()
         time.sleep(1)  # It ends in the background.
-        self.other.write(0, b"2")
+        self.attach(1).write(0, b"2")
         self.block.checkpoint(2)
         self.assertEqual((self.block.restore(), self.block.read(0, 1)), (2, b"2"))
 
@@ -56,7 +59,7 @@ class GivenUp(UserTest):
         self.checkpoint_in_vain()
         time.sleep(1)
         with ThreadPoolExecutor(1) as pool:
-            pool.submit(self.other.write, 0, b"2").result()
+            pool.submit(self.attach(1).write, 0, b"2").result()
         self.block.checkpoint(2)
         self.assertEqual((self.block.restore(), self.block.read(0, 1)), (2, b"2"))
 
@@ -72,7 +75,7 @@ class GivenUp(UserTest):
     def test_it_has_a_store_of_a_mapping_that_has_gone(self) -> None:
         self.checkpoint_in_vain()
         time.sleep(1)
-        with fdsm.attach(socket_of(self.cluster, 2)) as mapper:
+        with fdsm.attach(socket_of(self.cluster, 0)) as mapper:
             mapper.map()[0] = 2
         self.block.checkpoint(2)
         self.assertEqual((self.block.restore(), self.block.read(0, 1)), (2, b"\2"))

@@ -1,8 +1,7 @@
-"""Which handles of a process lead to one cluster."""
+"""Which nodes of a machine are of one cluster."""
 
 import re
 import shutil
-import sys
 import time
 import unittest
 
@@ -17,26 +16,19 @@ def move_node_1(first, second):
 
 
 def expect_one_cluster(test, first, second):
-    code = f"""
-import fdsm, os, time
-block, other = fdsm.attach({str(socket_of(first))!r}), fdsm.attach({str(socket_of(second, 1))!r})
-block.array("a", 1, "u1")[0] = 42
-other.sync()
-os.kill({(first / "node-0/pid").read_text().split()[0]}, 9)
-time.sleep(60)
-"""
-    with Background(sys.executable, "-c", code) as program:
-        test.assertEqual(program.finish()[0], -9, program.output)
-    with python_on(first, 2, "print(block.get('a')[0])") as reader:
-        test.assertEqual(reader.finish(), (0, "42\n"))
+    test.assertEqual(copy_between_processes(test, (first, 0), (second, 1)), ("42", "42"))
 
 
 def expect_two_clusters(test, first, second):
+    """The same node of each."""
     code = f"""
-copy = fdsm.attach({str(socket_of(second, 1))!r})
-with block.lock(7):
-    copy.write(0, b"x")
-print(block.read(0, 1)[0], copy.read(0, 1)[0])
+with fdsm.attach({str(socket_of(second))!r}) as copy:
+    try:
+        with block.lock(7):
+            pass
+    except fdsm.Invalid:
+        copy.write(0, b"x")
+    print(block.read(0, 1)[0], copy.read(0, 1)[0])
 """
     with python_on(first, 0, code) as program:
         test.assertEqual(program.finish(), (0, "0 120\n"))
@@ -55,7 +47,6 @@ def copy_between_processes(test, writers, targets, hidden=False):
         code = f"""
 import ctypes
 from fdsm._library import c
-other = fdsm.attach({str(socket_of(*targets))!r})
 if {hidden}:
     new_mounts, all_private = 0x20000, ctypes.c_ulong(0x44000)
     assert c.unshare(new_mounts) == 0 and c.mount(None, b"/", None, all_private, None) == 0
@@ -64,12 +55,13 @@ here, byte = block.array("a", 1, "u1"), numpy.full(1, 42, "u1")
 lists = [(ctypes.c_size_t * 2)(array.ctypes.data, 1) for array in (byte, here)]
 one, none = ctypes.c_ulong(1), ctypes.c_ulong(0)
 assert c.process_vm_writev({target.process.pid}, lists[0], one, lists[1], one, none) == 1
-print(here[0], other.get("a")[0])
+print(here[0])
 """
         with python_on(*writers, code) as writer:
             status, output = writer.finish()
     test.assertEqual(status, 0, output)
-    return tuple(output.split())
+    with python_on(*targets, "print(block.get('a')[0])") as reader:
+        return output.strip(), reader.finish()[1].strip()
 
 
 def map_in_child(test, parents, childs):
@@ -160,34 +152,7 @@ class NetworksOfTheirOwn(UserTest):
 
         for hidden in False, True:
             self.assertEqual(copy_between_processes(self, (first, 0), (second, 0), hidden), ("0", "42"))
-        self.assertIn("another cluster's block", map_in_child(self, (first, 0), (second, 0)))
-
-    def test_an_attach_that_waits_to_tell_them_apart_holds_up_no_other_handle(self):
-        first, second = self.folder / "first", self.folder / "second"
-        self.format(first)
-        run("cp", "-a", first, second)
-        description = second / "cluster.toml"
-        text, found = re.subn(r"(?m)^lease = .*", 'lease = "10s"', description.read_text())
-        self.assertEqual(found, 1)
-        description.write_text(text)
-        for folder, nodes in (first, range(5)), (second, [0]):
-            network = self.network()
-            self.within(network, "ip", "address", "add", "10.0.0.1/32", "dev", "lo")
-            self.start(network, folder, *nodes)
-        code = f"""
-import threading, time
-block.read(0, 1)
-waiting = threading.Thread(target=fdsm.attach, args=[{str(socket_of(second))!r}])
-waiting.start()
-time.sleep(1)
-with fdsm.attach(sys.argv[1]) as other:
-    other.read(0, 1)
-    block.close()
-    print(waiting.is_alive())
-    os._exit(0)
-"""
-        with python_on(first, 0, code) as program:
-            self.assertEqual(program.finish(), (0, "True\n"))
+        self.assertIn("on one node", map_in_child(self, (first, 0), (second, 0)))
 
     def test_a_node_with_a_network_and_a_folder_of_its_own_belongs_to_the_cluster(self):
         first, second = self.folder / "first", self.folder / "second"
@@ -208,10 +173,7 @@ with fdsm.attach(sys.argv[1]) as other:
             self.assertEqual(reader.finish(), (0, ""))
         for hidden in False, True:
             self.assertEqual(copy_between_processes(self, (first, 0), (second, 1), hidden), ("42", "42"))
-        self.assertEqual(map_in_child(self, (first, 0), (second, 1)), "mapped\n")
-        with python_on(first, 0, "block.put('a', 0, (0,))") as eraser:
-            self.assertEqual(eraser.finish(), (0, ""))
-        expect_one_cluster(self, first, second)
+        self.assertIn("on one node", map_in_child(self, (first, 0), (second, 1)))
 
 
 if __name__ == "__main__":

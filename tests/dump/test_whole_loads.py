@@ -195,14 +195,16 @@ block['wind'][0] = 5
 os.execv(sys.executable, [sys.executable, '-u', '-c', later, sys.argv[1]])
 """)
 
-    def test_nor_those_of_a_child_that_went_before_its_parent_attached(self) -> None:
+    def test_nor_those_of_a_child_that_stored_while_its_parent_had_no_handle(self) -> None:
         self.expect_one_fence_after("""
-with block:
-    pass
+detached, tell = os.pipe()
 if os.fork() == 0:
+    os.read(detached, 1)
     own = fdsm.attach(sys.argv[1])
     own['wind'][0] = 5
     os._exit(0)
+block.close()
+os.write(tell, b"x")
 os.wait()
 exec(later)
 """)

@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "../client/child.h"
 #include "../support/known_issue.h"
 #include "job/record.h"
 #include "record/encoding.h"
@@ -172,6 +173,7 @@ TEST(Alone, AWriteOnAnyNodeRightAfterACheckpointIsNoPartOfIt) {
 
 TEST(Alone, ALockRefusesACheckpointAndARestoreFreesIt) {
   const LocalCluster cluster;
+  const Stranger next{[&] { REQUIRE(fdsm_lock(cluster.attach(2).get(), 5) == FDSM_OK); }};
   const Attached dsm = cluster.attach(1);
   ASSERT_EQ(fdsm_checkpoint(dsm.get(), 1), FDSM_OK);
   ASSERT_EQ(fdsm_lock(dsm.get(), 5), FDSM_OK);
@@ -179,7 +181,7 @@ TEST(Alone, ALockRefusesACheckpointAndARestoreFreesIt) {
   put(dsm, 0, 1);
   EXPECT_EQ(restore(dsm), 1U);
   EXPECT_EQ(fdsm_unlock(dsm.get(), 5), FDSM_INVALID);
-  EXPECT_EQ(fdsm_lock(cluster.attach(2).get(), 5), FDSM_OK);
+  next.run();
 }
 
 TEST(Alone, ACheckpointOutlivesTheCluster) {

@@ -176,9 +176,13 @@ class EveryWord : public testing::TestWithParam<Conditions> {
   void live(std::uint64_t own_seed) {
     std::mt19937_64 own{own_seed};
     std::list<Program> handles;
-    for (int count = 0; count < 3; ++count) handles.emplace_back(cluster, static_cast<int>(own() % nodes));
+    // Handles that live at once must be on one node, and another user could not attach later.
+    const bool moves = GetParam().user == User::same && own() % 2 == 0;
+    const auto home = static_cast<int>(own() % nodes);
+    while (!moves && handles.size() < 3) handles.emplace_back(cluster, home);
     become(GetParam().user);
-    for (; !handles.empty(); handles.pop_front()) {
+    for (int count = 0; count < 3; ++count, handles.pop_front()) {
+      if (moves) handles.emplace_back(cluster, static_cast<int>(own() % nodes));
       Program& dsm = handles.front();
       static_cast<void>(dsm.word(0));
       {

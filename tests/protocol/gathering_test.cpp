@@ -485,7 +485,7 @@ TEST_F(Gathering, AnOutsidersSectionGetsANestedLockOnAnotherHandle) {
   start({0, 1});
   Process& outer = story.attach(story.outside());
   Process& inner = story.attach(story.outside());
-  for (const Process* handle : {&outer, &inner}) outer.machine().input().relate(handle->id(), 1, {});
+  for (const Process* handle : {&outer, &inner}) outer.machine().input().relate(handle->id(), {1, 1});
   ASSERT_EQ(story.outcome(outer.call(call::Lock{{LockSpace::program, 1}})), Outcome::ok);
   begin_a_restore_that_stands_still();
   EXPECT_EQ(story.outcome(inner.call(call::Lock{{LockSpace::program, 2}})), Outcome::ok);

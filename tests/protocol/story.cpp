@@ -117,10 +117,7 @@ std::optional<std::uint64_t> Story::all_call(const std::vector<Process*>& ranks,
 Process& Story::fork(Process& parent) {
   Machine& machine = parent.machine();
   Process& child = attach(machine.id());
-  Forebears forebears;
-  machine.input().relate(parent.id(), raw(parent.id()), forebears);
-  forebears.add(raw(parent.id()));
-  machine.input().relate(child.id(), raw(child.id()), forebears);
+  machine.input().relate(child.id(), {raw(child.id()), Kin::alone(parent.id()).family});
   child.map();
   return child;
 }

@@ -1,5 +1,4 @@
 // A shard that cannot save must cost the others nothing.
-#include "../support/known_issue.h"
 #include "keeping/directory.h"
 #include "story.h"
 
@@ -134,21 +133,20 @@ TEST(StrandedStore, TheySyncAndWriteToo) {
   StrandedStore stranded;
   Story& story = stranded.story;
   for (Process* process : {&stranded.stranger, &story.map(stranded.node)}) {
-    for (const auto outcome :
-         {story.outcome(process->call(call::Sync{})), story.outcome(process->write(stranded.sound, 7))}) {
-      ASSERT_EQ(outcome.value_or(Outcome::ok), Outcome::ok);
-      KNOWN_ISSUE("unsaved-store-holds-syncs", outcome.has_value());
-    }
+    EXPECT_EQ(story.outcome(process->call(call::Sync{})), Outcome::ok);
+    EXPECT_EQ(story.outcome(process->write(stranded.sound, 7)), Outcome::ok);
   }
 }
 
-// As a parent's does, once its worker has ended.
-TEST(StrandedStore, NoSyncPassesOverItWhenThoseThatMadeOrSawItHaveGone) {
+TEST(StrandedStore, NoSyncOfItsFamilyPassesOverItWhenThoseThatMadeOrSawItHaveGone) {
   StrandedStore stranded;
   Story& story = stranded.story;
   stranded.writer.kill();
   stranded.witness.kill();
-  const Pending<Answer> sync = story.begin(stranded.stranger.call(call::Sync{}));
+  story.wait(100ms);
+  Process& parent = story.attach(stranded.node);
+  parent.machine().input().relate(parent.id(), {1, Kin::alone(stranded.writer.id()).family, true});
+  const Pending<Answer> sync = story.begin(parent.call(call::Sync{}));
   EXPECT_EQ(story.outcome(sync), std::nullopt);
   stranded.resume_keepers();
   EXPECT_EQ(story.outcome(sync), Outcome::ok);

@@ -1,5 +1,4 @@
 // A store that another process's restore has undone is never confirmed, and no other is refused.
-#include "../support/known_issue.h"
 #include "job_story.h"
 
 namespace fdsm::sim {
@@ -10,6 +9,7 @@ class Unconfirmed : public testing::Test {
   void SetUp() override {
     by_another(checkpoint(1));
     storer = &story.map(story.bystanders()[2]);
+    family = Kin::alone(storer->id()).family;
     ASSERT_TRUE(story.store(*storer, 7));
   }
   void by_another(const Call& call) {
@@ -20,23 +20,36 @@ class Unconfirmed : public testing::Test {
     return story.outcome(storer->call(call), 20s) == Outcome::ok;
   }
 
-  /// On the node of `storer`. Handles of one name are of one process.
-  Process& handle_named(std::uint64_t name) {
-    Process& handle = story.attach(storer->machine().id());
-    handle.machine().input().relate(handle.id(), name, {});
+  /// A new handle in the family of the first `storer`, with what the family's ledger would say.
+  Process& relative(bool has_stored, std::optional<NodeId> node = {}) {
+    Process& handle = story.attach(node.value_or(story.bystanders()[2]));
+    handle.machine().input().relate(handle.id(), {raw(handle.id()), family, has_stored});
+    handle.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
     return handle;
+  }
+  void end(Process& process) {
+    process.kill();
+    story.wait(1s);
+  }
+  bool a_new_handle_confirms(bool has_stored = true) {
+    storer = &relative(has_stored);
+    const bool confirmed = confirms();
+    end(*storer);
+    return confirmed;
   }
 
   /// Of `storer`, which has synced before.
   Process& child_that_has_stored() {
     EXPECT_TRUE(confirms());
     Process& child = story.fork(*storer);
+    child.deserves = storer->deserves;
     EXPECT_TRUE(story.store(child, 8));
     return child;
   }
 
   JobStory story;
   Process* storer = nullptr;
+  std::uint64_t family = 0;
 };
 
 TEST_F(Unconfirmed, NotByASync) {
@@ -130,8 +143,7 @@ TEST_F(Unconfirmed, NorBecauseTheCallFindsAPageUnchanged) {
   ASSERT_EQ(story.read(story.outside()), 7U);
   ASSERT_TRUE(story.finish(story.begin(storer->touch(Story::word.page, Access::write))));
   const NodeId node = storer->machine().id();
-  Process& handle = story.attach(node);
-  for (const Process* one : {storer, &handle}) story.host(node).input().relate(one->id(), 1, {});
+  Process& handle = relative(true);
   handle.deserves = storer->deserves = [](Fence) { return true; };
   story.lose([node](NodeId from, NodeId to, const Batch&) { return from == node || to == node; });
   story.pause(node);
@@ -143,13 +155,13 @@ TEST_F(Unconfirmed, NorBecauseTheCallFindsAPageUnchanged) {
   EXPECT_NE(story.outcome(sync, 20s), Outcome::ok);
 }
 
-TEST_F(Unconfirmed, ButItGoesOnIfTheCheckpointHeldThatToo) {
+TEST_F(Unconfirmed, SuchAStoreCountsEvenIfTheCheckpointHeldThatValue) {
   ASSERT_TRUE(confirms());
   ASSERT_TRUE(story.write(story.outside(), 5));
   by_another(checkpoint(2));
   ASSERT_TRUE(story.finish(story.begin(storer->touch(Story::word.page, Access::write))));
   by_another(restore());
-  EXPECT_TRUE(confirms());
+  EXPECT_FALSE(confirms());
 }
 
 TEST_F(Unconfirmed, NotAfterLaterStoresAndCheckpoints) {
@@ -211,208 +223,107 @@ TEST_F(Unconfirmed, NotByTheParentOfOneThatHasGone) {
   EXPECT_FALSE(confirms());
 }
 
-TEST_F(Unconfirmed, NotByAParentThatHasAttachedLater) {
-  Forebears forebears;
-  forebears.add(1);
-  storer->machine().input().relate(storer->id(), 2, forebears);
-  storer = &handle_named(1);
+TEST_F(Unconfirmed, NotByAMemberThatHasAttachedLater) {
+  storer->deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+  Process& first = *std::exchange(storer, &relative(true));
   by_another(restore());
   EXPECT_FALSE(confirms());
+  EXPECT_TRUE(first.fenced());
 }
 
 TEST_F(Unconfirmed, NorIfTheStoreWasSavedBeforeThat) {
-  Forebears forebears;
-  forebears.add(1);
-  storer->machine().input().relate(storer->id(), 2, forebears);
   ASSERT_EQ(story.read(story.outside()), 7U);
-  storer = &handle_named(1);
+  storer->deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+  storer = &relative(true);
   by_another(restore());
   EXPECT_FALSE(confirms());
 }
 
-class LateParent : public Unconfirmed {
- protected:
-  void SetUp() override {
-    Unconfirmed::SetUp();
-    Forebears forebears;
-    forebears.add(1);
-    node = storer->machine().id();
-    storer->machine().input().relate(storer->id(), 2, forebears);
-  }
-  bool a_new_handle_confirms() {
-    storer = &story.attach(node);
-    storer->machine().input().relate(storer->id(), 1, {});
-    const bool confirmed = confirms();
-    end_storer();
-    return confirmed;
-  }
-  void end_storer() {
-    storer->kill();
-    story.wait(1s);
-  }
+TEST_F(Unconfirmed, NotByAHandleThatOutlastsTheMapping) {
+  end(*std::exchange(storer, &relative(true)));
+  by_another(restore());
+  EXPECT_FALSE(confirms());
+}
 
-  NodeId node{};
-};
+/// As between two programs of one process, or after a detach that has failed.
+class FamilyWithNoHandle : public Unconfirmed {};
 
-TEST_F(LateParent, IsFencedOnceIfItsChildHadEnded) {
-  end_storer();
+TEST_F(FamilyWithNoHandle, IsFencedOnce) {
+  end(*storer);
   by_another(restore());
   EXPECT_FALSE(a_new_handle_confirms());
-  EXPECT_TRUE(a_new_handle_confirms());
+  EXPECT_TRUE(a_new_handle_confirms(false));
 }
 
-TEST_F(LateParent, GoesOnIfItsChildHadSynced) {
+TEST_F(FamilyWithNoHandle, GoesOnIfItHadSynced) {
   ASSERT_TRUE(confirms());
-  end_storer();
+  end(*storer);
   by_another(restore());
-  EXPECT_TRUE(a_new_handle_confirms());
+  EXPECT_TRUE(a_new_handle_confirms(false));
 }
 
-TEST_F(LateParent, GoesOnIfItHadSyncedOnAnEarlierHandle) {
-  end_storer();
+TEST_F(FamilyWithNoHandle, GoesOnIfItHadSyncedOnAnEarlierHandle) {
+  end(*storer);
   ASSERT_TRUE(a_new_handle_confirms());
   by_another(restore());
-  EXPECT_TRUE(a_new_handle_confirms());
+  EXPECT_TRUE(a_new_handle_confirms(false));
 }
 
-TEST_F(LateParent, GoesOnIfACheckpointHasKeptTheStore) {
-  end_storer();
+TEST_F(FamilyWithNoHandle, GoesOnIfACheckpointHasKeptTheStore) {
+  end(*storer);
   by_another(checkpoint(2));
   for (int times = 0; times < 3; ++times) by_another(restore());
   EXPECT_TRUE(a_new_handle_confirms());
 }
 
-/// Process 1 has forked 2 and 3, and 2 has forked 4, which has stored.
-class Grandparent : public Unconfirmed {
- protected:
-  void SetUp() override {
-    Unconfirmed::SetUp();
-    node = storer->machine().id();
-    worker = storer;
-    relate(*worker, 4, {1, 2});
-  }
-  static void relate(Process& handle, std::uint64_t name, std::initializer_list<std::uint64_t> names) {
-    Forebears forebears;
-    for (const std::uint64_t forebear : names) forebears.add(forebear);
-    handle.machine().input().relate(handle.id(), name, forebears);
-  }
-  bool confirms_as(std::uint64_t name, std::initializer_list<std::uint64_t> forebears = {}) {
-    storer = &story.attach(node);
-    relate(*storer, name, forebears);
-    const bool confirmed = confirms();
-    end(*storer);
-    return confirmed;
-  }
-  void end(Process& process) {
-    process.kill();
-    story.wait(1s);
-  }
-
-  NodeId node{};
-  Process* worker = nullptr;
-};
-
-TEST_F(Grandparent, GoesOnIfTheParentHasSynced) {
-  end(*worker);
-  ASSERT_TRUE(confirms_as(2, {1}));
-  by_another(restore());
-  EXPECT_TRUE(confirms_as(1));
+TEST_F(FamilyWithNoHandle, IsFencedIfItsNodeHasLostTheStoreMeanwhile) {
+  const NodeId node = storer->machine().id();
+  story.pause(node);
+  storer->kill();
+  ASSERT_TRUE(story.write(story.outside(), 3, 10s));
+  story.host(node).resume();
+  story.wait(2s);
+  EXPECT_FALSE(a_new_handle_confirms());
+  EXPECT_TRUE(a_new_handle_confirms(false));
 }
 
-TEST_F(Grandparent, AlsoWhileTheWorkerLives) {
-  ASSERT_TRUE(confirms_as(2, {1}));
-  by_another(restore());
-  EXPECT_TRUE(confirms_as(1));
-}
-
-TEST_F(Grandparent, IsFencedForWhatTheParentsSyncDidNotCover) {
-  end(*worker);
-  Process& uncle = story.attach(node);
-  relate(uncle, 3, {1});
-  uncle.map();
-  ASSERT_TRUE(story.store(uncle, 8));
-  end(uncle);
-  ASSERT_TRUE(confirms_as(2, {1}));
-  by_another(restore());
-  EXPECT_FALSE(confirms_as(1));
-}
-
-TEST_F(Grandparent, IsFencedIfTheParentHasSyncedOnlyAfterItsOwnFence) {
-  end(*worker);
-  by_another(restore());
-  ASSERT_FALSE(confirms_as(2, {1}));
-  ASSERT_TRUE(confirms_as(2, {1}));
-  EXPECT_FALSE(confirms_as(1));
-}
-
-TEST_F(Unconfirmed, AParentsNewHandleIsNotFencedForWhatItHasSynced) {
-  child_that_has_stored();
-  ASSERT_TRUE(confirms());
-  by_another(restore());
-  storer = &handle_named(raw(storer->id()));
+TEST_F(FamilyWithNoHandle, IsFencedByANodeThatHasNoAccountOfItsStores) {
+  story.destroy(storer->machine().id());
+  storer = &relative(true, story.bystanders()[1]);
+  EXPECT_FALSE(confirms());
+  storer = &relative(false, story.bystanders()[1]);
   EXPECT_TRUE(confirms());
 }
 
-TEST_F(Unconfirmed, AProcessThatWasFencedGoesOnWithANewHandle) {
-  Process& old = handle_named(1);
-  ASSERT_TRUE(confirms());
-  Forebears forebears;
-  forebears.add(1);
-  Process& child = story.attach(old.machine().id());
-  old.machine().input().relate(child.id(), 2, forebears);
-  child.map();
-  ASSERT_TRUE(story.store(child, 8));
+TEST_F(FamilyWithNoHandle, LeavesNoDebtToAStranger) {
+  end(*storer);
+  storer = &story.attach(story.bystanders()[2]);
   by_another(restore());
-  old.deserves = [](Fence) { return true; };
-  EXPECT_EQ(story.outcome(old.call(call::Sync{}), 20s), Outcome::fenced);
-  storer = &handle_named(1);
-  EXPECT_TRUE(confirms());
-  old.kill();
-  story.wait(1s);
   EXPECT_TRUE(confirms());
 }
 
-TEST_F(Unconfirmed, NotByAHandleThatOutlastsTheMappings) {
-  Process& handle = story.attach(storer->machine().id());
-  for (const Process* one : {storer, &handle}) handle.machine().input().relate(one->id(), 1, {});
-  std::exchange(storer, &handle)->kill();
-  story.wait(1s);
+TEST_F(Unconfirmed, OnesSyncDoesNotCoverAnothersLaterStore) {
+  Process& first = child_that_has_stored();
+  Process& second = story.fork(*storer);
+  second.deserves = first.deserves;
+  const Pending<Answer> sync = story.begin(first.call(call::Sync{}));
+  story.wait(10us);
+  ASSERT_FALSE(sync->has_value());
+  const auto stored = story.begin(second.touch(JobStory::other_word.page, Access::write));
+  ASSERT_EQ(story.outcome(sync), Outcome::ok);
+  ASSERT_TRUE(story.finish(stored));
   by_another(restore());
   EXPECT_FALSE(confirms());
 }
 
-TEST_F(Unconfirmed, NotAfterAnExec) {
-  constexpr int pid = 77;
-  Machine& machine = storer->machine();
-  machine.input().relate(storer->id(), 1, {}, pid);
-  storer->kill();
-  story.wait(1s);
-  storer = &story.attach(machine.id());
-  machine.input().relate(storer->id(), 2, {}, pid);
+TEST_F(Unconfirmed, AFamilyThatWasFencedGoesOnWithANewHandle) {
+  Process& child = child_that_has_stored();
   by_another(restore());
-  EXPECT_FALSE(confirms());
-}
-
-TEST_F(Unconfirmed, NorThroughAnotherNodeOfItsMachine) {
-  constexpr int pid = 77;
-  storer->machine().input().relate(storer->id(), 1, {}, pid);
-  storer->kill();
-  story.wait(1s);
-  storer = &story.attach(story.bystanders()[1]);
-  storer->machine().input().relate(storer->id(), 2, {}, pid);
-  by_another(restore());
-  KNOWN_ISSUE("exec-then-another-node", !confirms());
-}
-
-TEST_F(Unconfirmed, AStrangerThatGetsThePidGoesOn) {
-  constexpr int pid = 77;
-  Machine& machine = storer->machine();
-  machine.input().relate(storer->id(), 1, {}, pid);
-  storer->kill();
-  machine.input().forget_pid(pid, true);
-  storer = &story.attach(machine.id());
-  machine.input().relate(storer->id(), 2, {}, pid);
-  by_another(restore());
+  ASSERT_FALSE(confirms());
+  EXPECT_TRUE(child.fenced());
+  Process& old = *std::exchange(storer, &relative(false));
+  EXPECT_TRUE(confirms());
+  end(old);
   EXPECT_TRUE(confirms());
 }
 
@@ -436,9 +347,7 @@ TEST_F(Unconfirmed, AChildGoesOnIfItsParentHadSyncedForIt) {
   by_another(restore());
   ASSERT_TRUE(confirms());
   storer = &child;
-  const bool confirmed = confirms();
-  EXPECT_NE(confirmed, child.fenced());
-  KNOWN_ISSUE("fenced-for-what-parent-synced", confirmed);
+  EXPECT_TRUE(confirms());
 }
 
 TEST_F(Unconfirmed, AParentGoesOnIfACheckpointHasKeptItsChildsStores) {
@@ -447,16 +356,6 @@ TEST_F(Unconfirmed, AParentGoesOnIfACheckpointHasKeptItsChildsStores) {
   by_another(checkpoint(2));
   by_another(restore());
   EXPECT_TRUE(confirms());
-}
-
-TEST_F(Unconfirmed, AProcessThatHasLostNothingIsNotFencedForANeighboursStore) {
-  Process& neighbour = story.map(storer->machine().id());
-  by_another(checkpoint(2));
-  ASSERT_TRUE(story.finish(story.begin(storer->touch(Story::word.page, Access::write))));
-  ASSERT_TRUE(story.store_at(neighbour, JobStory::other_word, 9));
-  ASSERT_TRUE(story.finish(story.begin(storer->touch(JobStory::other_word.page, Access::read))));
-  by_another(restore());
-  KNOWN_ISSUE("fenced-for-neighbours-store", confirms());
 }
 
 TEST_F(Unconfirmed, OneThatACheckpointHasKeptIs) {
@@ -482,6 +381,13 @@ TEST_F(Unconfirmed, SoDoesOneThatHasOnlyLoadedSinceACheckpoint) {
   ASSERT_TRUE(story.store_at(neighbour, JobStory::other_word, 9));
   ASSERT_TRUE(story.finish(story.begin(storer->touch(JobStory::other_word.page, Access::read))));
   by_another(restore());
+  EXPECT_TRUE(confirms());
+}
+
+TEST_F(Unconfirmed, SoDoesAChildWhoseParentHasRestored) {
+  Process& child = child_that_has_stored();
+  ASSERT_TRUE(confirms(restore()));
+  storer = &child;
   EXPECT_TRUE(confirms());
 }
 

@@ -4,7 +4,7 @@
 namespace fdsm::sim {
 namespace {
 
-constexpr LockName lock{LockSpace::program, 1};
+constexpr LockName familys_lock{LockSpace::program, 1};
 
 /// The keepers' answers to that node's saves are lost, and nothing else.
 void lose_saves(Story& story, NodeId node) {
@@ -12,37 +12,35 @@ void lose_saves(Story& story, NodeId node) {
       [node](NodeId, NodeId to, const Batch& batch) { return to == node && carries<msg::Saved>(batch); });
 }
 
-TEST(Kinship, ADeadHoldersLockWaitsForAWriteOnItsOtherHandle) {
+TEST(Family, ADeadHoldersLockWaitsForAWriteOnItsOtherHandle) {
   Story story{7};
   const NodeId node = story.bystanders()[0];
   Process& locker = story.attach(node);
   Process& writer = story.attach(node);
-  for (const Process* handle : {&locker, &writer}) story.host(node).input().relate(handle->id(), 1, {});
+  for (const Process* handle : {&locker, &writer}) story.host(node).input().relate(handle->id(), {1, 1});
   ASSERT_TRUE(story.write(node, 1));
-  ASSERT_EQ(story.outcome(locker.call(call::Lock{lock})), Outcome::ok);
+  ASSERT_EQ(story.outcome(locker.call(call::Lock{familys_lock})), Outcome::ok);
   lose_saves(story, node);
   story.begin(writer.write(Story::word, 2));
   story.wait(10ms);
   for (Process* handle : {&locker, &writer}) handle->kill();
 
-  const Pending<Answer> next = story.begin(story.attach(node).call(call::Lock{lock}));
+  const Pending<Answer> next = story.begin(story.attach(node).call(call::Lock{familys_lock}));
   EXPECT_EQ(story.outcome(next, 100ms), std::nullopt);
   story.lose_nothing();
   EXPECT_EQ(story.outcome(next), Outcome::holder_died);
   EXPECT_EQ(story.read(node), 2U);
 }
 
-TEST(Kinship, ASyncAfterExecWaitsForTheStoresOfTheEarlierImage) {
-  constexpr int pid = 77;
+TEST(Family, ASyncAfterExecWaitsForTheStoresOfTheEarlierImage) {
   Story story{7};
   const NodeId node = story.bystanders()[0];
   Process& before = story.map(node);
-  story.host(node).input().relate(before.id(), 1, {}, pid);
   ASSERT_TRUE(story.store(before, 2));
   lose_saves(story, node);
   before.kill();
   Process& after = story.attach(node);
-  story.host(node).input().relate(after.id(), 2, {}, pid);
+  story.host(node).input().relate(after.id(), {2, Kin::alone(before.id()).family, true});
 
   const Pending<Answer> sync = story.begin(after.call(call::Sync{}));
   EXPECT_EQ(story.outcome(sync, 100ms), std::nullopt);
@@ -51,7 +49,7 @@ TEST(Kinship, ASyncAfterExecWaitsForTheStoresOfTheEarlierImage) {
   EXPECT_EQ(story.outcome(sync), Outcome::ok);
 }
 
-TEST(Kinship, AParentThatDoesNotMapSavesItsChildsStores) {
+TEST(Family, AParentThatDoesNotMapSavesItsChildsStores) {
   Story story{7};
   const NodeId node = story.bystanders()[0];
   Process& parent = story.attach(node);
@@ -61,7 +59,7 @@ TEST(Kinship, AParentThatDoesNotMapSavesItsChildsStores) {
   EXPECT_EQ(story.read(story.keepers()[0], 10s), 2U);
 }
 
-TEST(Kinship, AndIsFencedIfItsNodeHasLostThem) {
+TEST(Family, AndIsFencedIfItsNodeHasLostThem) {
   Story story{7};
   const NodeId node = story.bystanders()[0];
   Process& parent = story.attach(node);
@@ -74,7 +72,7 @@ TEST(Kinship, AndIsFencedIfItsNodeHasLostThem) {
   EXPECT_NE(story.outcome(parent.call(call::Sync{}), 10s), Outcome::ok);
 }
 
-TEST(Kinship, ButNotForAStrangersBesideAChildThatOnlyLoads) {
+TEST(Family, ButNotForAStrangersBesideAChildThatOnlyLoads) {
   Story story{7};
   const NodeId node = story.bystanders()[0];
   Process& parent = story.attach(node);
@@ -88,7 +86,7 @@ TEST(Kinship, ButNotForAStrangersBesideAChildThatOnlyLoads) {
   EXPECT_EQ(story.outcome(parent.call(call::Sync{}), 10s), Outcome::ok);
 }
 
-TEST(Kinship, AndIsFencedIfARestoreHasUndoneThem) {
+TEST(Family, AndIsFencedIfARestoreHasUndoneThem) {
   JobStory story;
   Process& restorer = story.attach(story.bystanders()[1]);
   ASSERT_EQ(story.outcome(restorer.call(checkpoint(1))), Outcome::ok);

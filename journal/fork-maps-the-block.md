@@ -1,0 +1,35 @@
+# `fork` returns with the block mapped
+
+Status: current.
+
+It replaces the designs in [child-first-use.md](child-first-use.md), [children-crash.md](children-crash.md), [child-first-use-in-malloc.md](child-first-use-in-malloc.md),
+[child-first-use-in-dlopen.md](child-first-use-in-dlopen.md), [child-first-use-in-dlsym.md](child-first-use-in-dlsym.md),
+[child-handler-during-first-use.md](child-handler-during-first-use.md) and [child-unreadable-mask.md](child-unreadable-mask.md).
+
+## The problem
+
+A child cannot share its parent's mapping, which no userfaultfd or timer would guard there. So it mapped the block in a handler of `SIGSEGV`, at its first use of a pointer.
+That handler could run inside `malloc`, `dlopen` or the library itself, and never ran for a system call. Nine calls were wrapped to keep the signal unblocked. Five known issues remained.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Map at the first use | Free for children that only call `exec`, and cannot be made safe |
+| `UFFD_FEATURE_EVENT_FORK` | `EPERM` for an ordinary user |
+| **Map in a handler of `pthread_atfork`** | COST |
+
+The last had been rejected because every `system` and `popen` would pay for it. That was wrong: they run no fork handlers, and nor does Python's `subprocess` unless it is given a `preexec_fn`.
+
+## Traps
+
+- **Children close all descriptors.** In a trial, 10 of 10 that did so and waited 0.1 s were killed, as any mapping process is. So the thread that attaches first takes a table of descriptors of its own
+  (`CLOSE_RANGE_UNSHARE`), and the link's other threads inherit that. A copy of the program's table would hold its pipes open, so it starts empty. Three things follow:
+  that thread rings the node's doorbell for the others, a last message borrows standard error through a pidfd, and the thread that calls `exit` after the program's last has ended stays in the program's table, or buffered output would be lost.
+- **A handler may use the block** between the system call and the mapping, so signals are held from before the fork. An unhandled Ctrl-C still works.
+- **A stalled node** keeps the child inside `fork`, as it stops the parent. If the node has lost stores meanwhile, the child ends like its parent.
+- **The socket may be out of reach,** as after `setuid`. The child may only want to call `exec`, so it says so and goes on without the block.
+
+## Cost
+
+A child has threads, so `unshare` of a user namespace fails. One that never uses the block still ends with its node, unless it has called `exec`. Children of `_Fork` and `clone` may not allocate, and have no block.

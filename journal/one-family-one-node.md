@@ -1,0 +1,51 @@
+# One family, one account, one node
+
+Status: current.
+
+It replaces the designs in [child-on-another-node.md](child-on-another-node.md), [parent-confirms-undone-store.md](parent-confirms-undone-store.md),
+[sync-after-exec.md](sync-after-exec.md), [exec-forgets-children.md](exec-forgets-children.md), [accounts-ended-with-links.md](accounts-ended-with-links.md),
+[sync-after-failed-detach.md](sync-after-failed-detach.md), [fenced-for-what-parent-synced.md](fenced-for-what-parent-synced.md),
+[fenced-for-neighbours-store.md](fenced-for-neighbours-store.md) and [own-restore-fences-on-childs-node.md](own-restore-fences-on-childs-node.md).
+
+## The problem
+
+A sync promises that the process's stores, and its children's, are saved and have not been undone. A lock promises that its former holder changes nothing more.
+Only the node that has the mapping or the lock can keep either promise. But a process could have handles on any nodes and clusters, so the library routed calls over
+detours, lent links and compared deadlines, while each node traced descent through 31 forebears and kept an account for each. That took 1,210 lines and had
+fourteen known issues, six of them wrong answers. Each fix had added a case.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Go on tracing kinship | An `exec` wipes the names, and a node cannot see another node's accounts. Two attempts had been taken back ([unsaved-store-stopped-its-node.md](unsaved-store-stopped-its-node.md)) |
+| Fence every mapper at each restore | In three of the failing tests the parent never maps, and each restart would kill viewers |
+| Let a child answer only for itself | A pool's parent that syncs after its workers have exited would confirm nothing |
+| **One family, on one node** | Closes all fourteen. It refuses some programs that worked: those that map or lock beside a handle on another node |
+
+## The design
+
+A family is a process and the children that it forks while attached. `client/family` keeps its record in a memory file.
+
+- **Who is where.** Each link has an entry with a robust mutex, held by the link's own thread. The kernel frees it at a detach, the node's loss, a kill or an `exec`, so nobody cleans up
+  and nobody waits for a stopped member. An attach and a first map or lock each show themselves before they look for the other.
+  Counts in the file would stay raised after a kill. POSIX record locks need the descriptor, which many children close.
+- **Who is a member after `exec`.** The descriptor is kept, and a record lock on the byte of its pid tells a member from a spawned program: `exec` keeps such a lock, and no child has it.
+  A child that closes its descriptors after storing gets the file back from its node.
+- **Whether there are stores.** The node writes a time in the file before it allows a first store, and a confirming call copies it. A flag would lose a store that came during the sync.
+  A node that is shown an open ledger and has no account takes the stores for lost. That one rule covers a restart, a move to another node after the first has died,
+  and the bound of 16,384 accounts without a handle.
+- **The account** (`calls/families`) is one restore and one interval. They are noted when the page is saved, under its shard's lease. At the fault, the node may not have heard of an earlier restore,
+  and would fence for it. A store of the value that was there counts.
+- A sync passes over stranded pages that no member has used. The earlier attempt at that failed only for want of a name that outlasts `exec`.
+- Outside a job, a detach unmaps first and saves afterwards. With the mapping in place, the pause guard stopped any detach that waited a third of a lease for a stalled node, whatever its timeout.
+
+## Wrong guesses
+
+- At first every child stayed a member through its `exec`. A driver that is attached and starts tools by `fork` and `exec` then had them refused on other nodes, which closed no wrong answer. Now only a child that has attached or stored stays, or a rank's.
+- "Has mapped" looked enough for the flag, and needs no help from the node. But it fences a parent after a node's restart although its workers had synced.
+
+## What it cannot do
+
+A child that was forked before the first attach answers for itself: the library may not have been loaded then. A restore by any member gives up the stores of all, and a loss is told once, to all handles that the family has then.
+`process_vm_writev` still has to tell a cluster from a running copy, so that question stays, in `client/nameplate`.

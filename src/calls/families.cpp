@@ -1,0 +1,187 @@
+#include "calls/families.h"
+
+namespace fdsm {
+
+void Families::relate(ProcessId handle, const Kin& kin) {
+  forget(handle);
+  if (auto absent = absent_.extract(kin.family)) {
+    departures_.erase(absent.mapped().left);
+    families_.insert(std::move(absent));
+  }
+  const auto [entry, unknown] = families_.try_emplace(kin.family);
+  Family& family = entry->second;
+  names_.emplace(handle, kin.family);
+  family.members.push_back({handle, kin.process});
+  if (!kin.has_stored || family.open()) return;
+  if (!unknown) return close(family);
+  open(family, handle);
+  family.lost = true;
+}
+
+void Families::forget(ProcessId handle) {
+  const auto name = names_.extract(handle);
+  if (name.empty()) return;
+  Family& family = families_.at(name.mapped());
+  family.members.erase(std::ranges::find(family.members, handle, &Member::handle));
+  if (!family.members.empty()) return;
+  auto gone = families_.extract(name.mapped());
+  if (!gone.mapped().open()) return;
+  departures_.emplace(gone.mapped().left = ++last_departure_, gone.key());
+  absent_.insert(std::move(gone));
+  if (absent_.size() > most_absent) absent_.erase(departures_.extract(departures_.begin()).mapped());
+}
+
+bool Families::is_programs(ProcessId handle) const { return names_.at(handle) != Kin::alone(handle).family; }
+
+Families::Handles Families::of_process(ProcessId handle) const {
+  const auto& members = family_of(handle).members;
+  const std::uint64_t process = std::ranges::find(members, handle, &Member::handle)->process;
+  Handles handles;
+  for (const Member& member : members) {
+    if (member.process == process) handles.push_back(member.handle);
+  }
+  return handles;
+}
+
+Families::Handles Families::of_family(ProcessId handle) const {
+  Handles handles;
+  for (const Member& member : family_of(handle).members) handles.push_back(member.handle);
+  return handles;
+}
+
+void Families::count_stores(ProcessId handle, bool counts) {
+  Member& member = *std::ranges::find(family_of(handle).members, handle, &Member::handle);
+  if (std::exchange(member.counts, counts) != counts) context_.ports.memory.hold_stores(handle, counts);
+}
+
+void Families::open(Family& family, ProcessId handle) {
+  family.stored = std::max(context_.now, family.stored + Duration{1});
+  family.interval = context_.era.checkpoint;
+  context_.ports.programs.note_stores(handle, family.stored);
+}
+
+void Families::close(Family& family) {
+  family.settled = family.stored;
+  family.through = 0;
+  family.last_save.reset();
+  family.lost = false;
+  for (const Member& member : family.members) context_.ports.programs.note_settled(member.handle);
+}
+
+void Families::will_store(ProcessId handle) {
+  Family& family = family_of(handle);
+  if (!std::ranges::find(family.members, handle, &Member::handle)->counts) return;
+  if (std::exchange(family.through, any_page) != any_page) open(family, handle);
+  context_.ports.memory.hold_stores(handle, false);
+}
+
+void Families::watch(Family& family) {
+  if (family.through != any_page) return;
+  family.through = coherence_.frames().last_dirty();
+  for (const Member& member : family.members) {
+    if (member.counts) context_.ports.memory.hold_stores(member.handle, true);
+  }
+}
+
+Time Families::watch_stores(ProcessId handle) {
+  Family& family = family_of(handle);
+  watch(family);
+  return family.stored;
+}
+
+bool Families::may_have_used(const Family& family, const Page& page) const {
+  const std::vector<ProcessId> strangers =
+      page.resident() ? context_.ports.memory.strangers_to({&page.id, 1}) : std::vector<ProcessId>{};
+  return std::ranges::any_of(family.members, [&](const Member& member) {
+    return member.counts && (page.resident() ? std::ranges::count(strangers, member.handle) == 0
+                                             : coherence_.exposure().includes(member.handle));
+  });
+}
+
+void Families::saving(const Page& page, Version version) {
+  for (auto& [name, family] : families_) {
+    // A store of the value that was there leaves the page its old version, and counts all the same.
+    const std::uint32_t interval = std::max(version.interval, family.interval);
+    if (page.dirty > family.through || interval < context_.era.checkpoint || !may_have_used(family, page))
+      continue;
+    Save next{tenancies_.last_restore(context_.layout.shard_of(page.id)), interval};
+    Save& last = family.last_save.emplace(family.last_save.value_or(next));
+    // A restore goes shard by shard, so a later save may not have seen it yet.
+    if (next.restore.number > last.restore.number) std::swap(last, next);
+    family.lost = family.lost || undoes(last.restore, next);
+    last.interval = std::max(last.interval, next.interval);
+  }
+}
+
+// Of a restore in between, nobody knows any longer how far it went back.
+bool Families::undoes(const Rewind& last, const Save& save) {
+  return last.number > save.restore.number &&
+         (last.checkpoint <= save.interval || last.number > save.restore.number + 1);
+}
+
+// A restore has not ended until every shard has run it, so any one can vouch for the others.
+std::optional<Rewind> Families::last_restore() {
+  const std::uint32_t shards = context_.layout.shards();
+  Rewind last;
+  bool vouched = false;
+  for (std::uint32_t index = 0; index < shards; ++index) {
+    const Tenancy* tenancy = tenancies_.find(ShardId{index});
+    if (tenancy == nullptr) continue;
+    if (tenancy->view.rewind.number > last.number) last = tenancy->view.rewind;
+    vouched = vouched || (tenancy->state == Tenancy::State::active && tenancy->expiry > context_.now);
+  }
+  if (vouched) return last;
+  // By turns, since that one may be out of reach too.
+  const auto turn = static_cast<std::uint64_t>((context_.now - context_.started) / context_.lease_over(8));
+  const ShardId next{static_cast<std::uint32_t>(scramble(turn) % shards)};
+  if (tenancies_.obtain(next, false) != nullptr) static_cast<void>(tenancies_.leased(next));
+  return std::nullopt;
+}
+
+Fate Families::fate(Family& family) {
+  if (!family.lost && family.last_save) {
+    const std::optional<Rewind> last = last_restore();
+    if (!last) return Fate::not_known_yet;
+    family.lost = undoes(*last, *family.last_save);
+  }
+  return family.lost ? Fate::undone : Fate::kept;
+}
+
+Fate Families::fate(ProcessId handle) { return fate(family_of(handle)); }
+
+void Families::confirmed(ProcessId handle, Time stored) {
+  if (!names_.contains(handle)) return;
+  if (Family& family = family_of(handle); family.open() && family.stored == stored) close(family);
+}
+
+void Families::write_off(ProcessId handle) {
+  Family& family = family_of(handle);
+  watch(family);
+  family.last_save.reset();
+  family.lost = false;
+  // Other threads may have stored since.
+  if (coherence_.frames().saved(family.through)) close(family);
+}
+
+void Families::stores_lost() {
+  for (auto& [name, family] : families_) family.lost = family.lost || (family.open() && family.through != 0);
+}
+
+// No checkpoint is committed before every shard has run the last restore.
+void Families::advance() {
+  const std::uint32_t checkpoint = context_.era.checkpoint;
+  if (std::exchange(reviewed_checkpoint_, checkpoint) == checkpoint) return;
+  const auto review = [&](Family& family) {
+    watch(family);
+    if (!family.open() || (family.last_save && family.last_save->interval >= checkpoint)) return;
+    const Fate known = fate(family);
+    if (known == Fate::not_known_yet) reviewed_checkpoint_ = 0;
+    if (known != Fate::kept) return;
+    family.last_save.reset();
+    if (family.members.empty() || coherence_.frames().saved(family.through)) close(family);
+  };
+  for (auto& [name, family] : families_) review(family);
+  for (auto& [name, family] : absent_) review(family);
+}
+
+}  // namespace fdsm

@@ -1,0 +1,105 @@
+// The handles of each family, and its one account of stores that no call has confirmed.
+//
+// A member's first store opens the account, and any member's sync closes it. If another's restore has undone
+// the stores in between, they must never be confirmed. Ranks keep no account, since they end before that.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <map>
+
+#include "coherence/coherence.h"
+#include "core/kin.h"
+
+namespace fdsm {
+
+class Families {
+ public:
+  using Handles = boost::container::small_vector<ProcessId, 4>;
+
+  Families(Context& context, Tenancies& tenancies, Coherence& coherence)
+      : context_(context), tenancies_(tenancies), coherence_(coherence) {}
+
+  /// Before the handle maps the block. It leaves any family that it had.
+  void relate(ProcessId handle, const Kin& kin);
+  void forget(ProcessId handle);
+
+  /// The handles of fdsm's own commands are not.
+  [[nodiscard]] bool is_programs(ProcessId handle) const;
+  /// Both have the handle itself, and those that have gone but are not forgotten.
+  [[nodiscard]] Handles of_process(ProcessId handle) const;
+  [[nodiscard]] Handles of_family(ProcessId handle) const;
+
+  /// Whether the handle's stores go on the account, as they do for a mapping outside the job.
+  void count_stores(ProcessId handle, bool counts);
+  void will_store(ProcessId handle);
+  /// Makes the family's next store come as a fault, since a page that is only writable shows nothing. Returns
+  /// the time that names its stores so far.
+  Time watch_stores(ProcessId handle);
+  /// As PageUsers::saving_stores.
+  void saving(const Page& page, Version version);
+
+  [[nodiscard]] bool has_unconfirmed(ProcessId handle) const { return family_of(handle).open(); }
+  [[nodiscard]] Fate fate(ProcessId handle);
+  /// A call has confirmed the stores of that name.
+  void confirmed(ProcessId handle, Time stored);
+  /// All its handles have been fenced for the loss of its stores.
+  void close(ProcessId handle) { close(family_of(handle)); }
+  /// The family has restored by itself.
+  void write_off(ProcessId handle);
+  /// The node has lost stores, so a family that still had some to save may have too.
+  void stores_lost();
+  /// Closes the accounts that a checkpoint has taken in, while it can still be told that no restore came
+  /// first.
+  void advance();
+
+ private:
+  /// Accounts kept for families with no handle. Beyond that, the oldest count as lost.
+  static constexpr std::size_t most_absent = 16384;
+  static constexpr std::uint64_t any_page = UINT64_MAX;
+
+  struct Member {
+    ProcessId handle{};
+    std::uint64_t process = 0;
+    bool counts = false;
+  };
+  /// The last save of a family's stores. No restore undoes an earlier one and leaves this.
+  struct Save {
+    Rewind restore;  ///< The last before it.
+    std::uint32_t interval = 0;
+  };
+  struct Family {
+    boost::container::small_vector<Member, 2> members;
+    Time stored{};               ///< When a member last began to store. It rises each time.
+    Time settled{};              ///< The `stored` that it last closed at.
+    std::uint32_t interval = 0;  ///< Of that store.
+    std::uint64_t through = 0;   ///< Pages that became dirty later have none of its stores.
+    std::optional<Save> last_save;
+    bool lost = false;
+    std::uint64_t left = 0;  ///< The number of its last departure.
+
+    [[nodiscard]] bool open() const { return stored != settled; }
+  };
+
+  [[nodiscard]] Family& family_of(ProcessId handle) { return families_.at(names_.at(handle)); }
+  [[nodiscard]] const Family& family_of(ProcessId handle) const { return families_.at(names_.at(handle)); }
+  void open(Family& family, ProcessId handle);
+  void close(Family& family);
+  void watch(Family& family);
+  [[nodiscard]] bool may_have_used(const Family& family, const Page& page) const;
+  [[nodiscard]] Fate fate(Family& family);
+  [[nodiscard]] static bool undoes(const Rewind& last, const Save& save);
+  /// No later one has ended. Nothing until a lease on some shard shows that.
+  [[nodiscard]] std::optional<Rewind> last_restore();
+
+  Context& context_;
+  Tenancies& tenancies_;
+  Coherence& coherence_;
+  std::map<ProcessId, std::uint64_t> names_;
+  std::map<std::uint64_t, Family> families_;
+  std::map<std::uint64_t, Family> absent_;  ///< With no handle, and stores that they may ask about.
+  std::map<std::uint64_t, std::uint64_t> departures_;  ///< Their names, oldest first.
+  std::uint64_t last_departure_ = 0;
+  std::uint32_t reviewed_checkpoint_ = 0;
+};
+
+}  // namespace fdsm

@@ -1,0 +1,66 @@
+// A family is a process with the children that it forks while it is attached. They answer for each other's
+// stores, and only one node can know whether those and their locks still stand. So a family that maps or
+// locks has all its handles on one node.
+//
+// What it must know of itself lies in a memory file, which fork shares. An exec keeps it, but a child
+// that had neither attached nor stored then starts a family of its own.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "core/types.h"
+#include "system/fd.h"
+#include "system/result.h"
+
+namespace fdsm {
+
+class NodeLink;
+
+namespace family {
+
+struct Entry;
+
+/// A link's place in the family.
+class Member {
+ public:
+  explicit Member(NodeLink& link) : link_(link) {}
+  Member(const Member&) = delete;
+  Member& operator=(const Member&) = delete;
+  ~Member();
+
+  /// Before the link's first request, and on its own thread: the link counts for as long as that lives.
+  /// `offered` is the file that the node has kept for this process, if any.
+  [[nodiscard]] Result<> enter(Fd offered);
+  /// Before a mapping or a lock. It keeps the family from other nodes for as long as the link counts.
+  [[nodiscard]] Result<> tie();
+  /// Once a rank's detach has saved its stores.
+  void release_rank() const;
+  /// When it entered, the family had unconfirmed stores on a node that has gone.
+  [[nodiscard]] bool came_after_loss() const { return after_loss_; }
+
+ private:
+  [[nodiscard]] Result<> check_others();
+
+  NodeLink& link_;
+  Entry* entry_ = nullptr;
+  std::mutex mutex_;
+  std::atomic<bool> tied_{false};
+  bool after_loss_ = false;
+};
+
+/// A rank's node does not see its every store. So once it maps, its family has stores until release_rank().
+void keep_rank();
+/// Some member may have stores that no call has confirmed.
+[[nodiscard]] bool has_stores();
+/// A call has confirmed the stores of that name.
+void note_confirmed(Time stored);
+/// That of the node where the family maps or locks.
+[[nodiscard]] std::optional<std::string> home_socket();
+/// The memory file. Negative if there is none, or the program has closed it.
+[[nodiscard]] int descriptor();
+
+}  // namespace family
+}  // namespace fdsm

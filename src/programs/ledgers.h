@@ -1,0 +1,33 @@
+// The memory files of the families that use this node.
+#pragma once
+
+#include <map>
+
+#include "programs/program.h"
+#include "system/poller.h"
+
+namespace fdsm {
+
+class Ledgers {
+ public:
+  explicit Ledgers(Poller& poller) : poller_(poller) {}
+
+  /// Null if that is no such file.
+  [[nodiscard]] static std::shared_ptr<LedgerFile> open(Fd file);
+  /// For its first. Its process may close its descriptors and call exec, so the file is kept for it until it
+  /// exits.
+  void note_store(const Program& program);
+  /// Null unless that process has stores to answer for.
+  [[nodiscard]] const LedgerFile* kept_for(int pid) const;
+
+ private:
+  struct Kept {
+    ProcessHandle process;
+    std::shared_ptr<LedgerFile> file;
+  };
+
+  Poller& poller_;
+  std::map<int, Kept> kept_;
+};
+
+}  // namespace fdsm
