@@ -278,10 +278,10 @@ TEST_F(FamilyWithNoHandle, GoesOnIfACheckpointHasKeptTheStore) {
 
 TEST_F(FamilyWithNoHandle, IsFencedIfItsNodeHasLostTheStoreMeanwhile) {
   const NodeId node = storer->machine().id();
-  story.pause(node);
-  storer->kill();
+  story.lose([node](NodeId from, NodeId to, const Batch&) { return from == node || to == node; });
+  end(*storer);
   ASSERT_TRUE(story.write(story.outside(), 3, 10s));
-  story.host(node).resume();
+  story.lose_nothing();
   story.wait(2s);
   EXPECT_FALSE(a_new_handle_confirms());
   EXPECT_TRUE(a_new_handle_confirms(false));
