@@ -124,7 +124,9 @@ void Endings::on_death(ProcessId id) {
   }
 }
 
-void Endings::before_meeting(const Program& program) {
+void Endings::before_meeting(const Program& program, const Purpose& purpose) {
+  // The caller may have heard of a death before this node has looked.
+  if (purpose.kind == Purpose::Kind::checkpoint || purpose.kind == Purpose::Kind::checkpoint_start) poll();
   const auto rank = program.rank && program.attempt == attempt_ ? ranks_.find(*program.rank) : ranks_.end();
   if (rank != ranks_.end() && rank->second.attached && rank->second.bad_end) end_attempt(rank->second);
 }

@@ -24,7 +24,7 @@ class Endings {
   /// Call it before the engine hears that the program has gone. It may take the program's region.
   void note_hang_up(Program& program);
   /// Ends the attempt if the rank has had a bad end, since no checkpoint may keep what that left half done.
-  void before_meeting(const Program& program);
+  void before_meeting(const Program& program, const Purpose& purpose);
   void after_turn();
 
   [[nodiscard]] RankReport report(std::uint32_t attempt, std::uint32_t rank);

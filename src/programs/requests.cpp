@@ -132,7 +132,7 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
     if (program.unclaimed->first != purpose) return fail(call_again(program.unclaimed->first));
     return encode_answer(request, std::exchange(program.unclaimed, std::nullopt)->second, payload);
   }
-  if (purpose) endings_.before_meeting(program);
+  if (purpose) endings_.before_meeting(program, *purpose);
   if (purpose || request.kind == Kind::wait) {
     program.stints.end(boot_time());
     hooks_.meeting(program);

@@ -83,7 +83,8 @@ class Block:
 
     def __init__(self, socket: str | os.PathLike[str] | None = None) -> None:
         # A pool ends its workers with SIGTERM.
-        if (pools := sys.modules.get("multiprocessing")) and pools.current_process().daemon:
+        pools = sys.modules.get("multiprocessing")
+        if pools and pools.current_process().daemon and "FDSM_RANK" in os.environ:
             os.environ["FDSM_WORKER"] = "1"
         handle = c_void_p()
         check(c.fdsm_attach(None if socket is None else text(socket), handle))
