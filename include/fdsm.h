@@ -79,7 +79,9 @@ int fdsm_unlock(fdsm_t* dsm, uint32_t id);
  * call again to finish it. */
 /* Waits for all ranks. Saves nothing. */
 int fdsm_barrier(fdsm_t* dsm);
-/* A barrier that saves all stores and keeps the block as it stands. FDSM_INVALID with a lock held. */
+/* A barrier that saves all stores and keeps the block as it stands. It first flushes the process's output:
+ * standard streams, FILEs, Fortran units, and NetCDF and HDF5 files. FDSM_INVALID if that fails, or with a
+ * lock held. */
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step);
 /* The same, but returns before the checkpoint is saved, having first waited for the one before. Until it is
  * saved, a failure goes back to that one. Before fdsm_restore, outside a job or with --no-lending,
@@ -87,6 +89,10 @@ int fdsm_checkpoint(fdsm_t* dsm, uint64_t step);
 int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step);
 /* Returns once the last checkpoint that was started is saved. Any rank may call it alone. */
 int fdsm_checkpoint_wait(fdsm_t* dsm);
+/* Has each of the process's checkpoints begin with function(argument), for output that it cannot flush
+ * itself. A result other than zero makes it FDSM_INVALID. NULL removes the functions with that argument. Not
+ * collective. */
+int fdsm_before_checkpoint(fdsm_t* dsm, int (*function)(void* argument), void* argument);
 /* Puts the block back to the last checkpoint and frees all locks. With none yet, takes one as step 0. */
 int fdsm_restore(fdsm_t* dsm, uint64_t* step);
 

@@ -11,8 +11,11 @@
 #include <complex>
 #include <concepts>
 #include <cstdint>
+#include <exception>
+#include <forward_list>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <numeric>
 #include <optional>
 #include <ranges>
@@ -279,8 +282,23 @@ class Block {
       broadcast(std::span{std::addressof(data), 1}, root);
     }
   }
-  void checkpoint(std::uint64_t step) { check(fdsm_checkpoint(handle(), step)); }
-  void checkpoint_start(std::uint64_t step) { check(fdsm_checkpoint_start(handle(), step)); }
+  void checkpoint(std::uint64_t step) { take(fdsm_checkpoint, step); }
+  void checkpoint_start(std::uint64_t step) { take(fdsm_checkpoint_start, step); }
+  /// Each checkpoint begins with `function`, until the Block is gone. What that throws, the checkpoint
+  /// throws.
+  void before_checkpoint(std::function<void()> function) {
+    static std::mutex mutex;
+    const std::lock_guard lock{mutex};
+    const auto call = [](void* kept) noexcept {
+      try {
+        return (*static_cast<std::function<void()>*>(kept))(), 0;
+      } catch (...) {
+        return thrown() = std::current_exception(), 1;
+      }
+    };
+    check(fdsm_before_checkpoint(handle(), call,
+                                 &dsm_.get_deleter().functions.emplace_front(std::move(function))));
+  }
   void checkpoint_wait() { check(fdsm_checkpoint_wait(handle())); }
   /// Returns the step of the checkpoint.
   std::uint64_t restore() {
@@ -306,8 +324,21 @@ class Block {
     return cells;
   }
 
+  static std::exception_ptr& thrown() {
+    thread_local std::exception_ptr last;
+    return last;
+  }
+
+  void take(int (*checkpoint)(fdsm_t*, std::uint64_t), std::uint64_t step) {
+    thrown() = nullptr;
+    const int code = checkpoint(handle(), step);
+    if (thrown()) std::rethrow_exception(std::exchange(thrown(), nullptr));
+    check(code);
+  }
+
   struct Detach {
     void operator()(fdsm_t* dsm) const noexcept { fdsm_detach(dsm); }
+    std::forward_list<std::function<void()>> functions;  ///< They must outlive the handle.
   };
   std::unique_ptr<fdsm_t, Detach> dsm_;
 };

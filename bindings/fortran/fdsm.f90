@@ -18,6 +18,8 @@ module fdsm
   contains
     procedure :: attach, detach, set_timeout, offset_of, sync, prefetch, read, write, fetch_add, compare_swap
     procedure :: wait_at_least, lock, unlock, barrier, checkpoint, checkpoint_start, checkpoint_wait, restore, counter
+    ! call dsm%before_checkpoint(prepare) has each checkpoint begin with a subroutine that takes no arguments.
+    procedure :: before_checkpoint
     ! call dsm%array(name, pointer [, shape]) points at a named array. With a shape, or a scalar pointer, it
     ! makes one that is missing. Other languages see the extents in reverse. A failure leaves the pointer as it was.
     generic :: array => array_int8, array_int16, array_int32, array_int64, array_real32, array_real64, &
@@ -90,6 +92,11 @@ module fdsm
     integer(c_int) :: version
     integer(c_int8_t) :: rank, attribute, type, kind
   end type
+
+  abstract interface
+    subroutine preparation()
+    end subroutine
+  end interface
 
   interface
     subroutine copy_head(head, array, bytes) bind(c, name='memmove')
@@ -300,6 +307,21 @@ contains
     integer, intent(out), optional :: stat
     call check(fdsm_checkpoint_start(dsm%handle, step), stat)
   end subroutine
+
+  subroutine before_checkpoint(dsm, prepare, stat)
+    class(fdsm_block), intent(in) :: dsm
+    procedure(preparation) :: prepare
+    integer, intent(out), optional :: stat
+    call check(fdsm_before_checkpoint(dsm%handle, c_funloc(call_preparation), transfer(c_funloc(prepare), c_null_ptr)), stat)
+  end subroutine
+
+  recursive integer(c_int) function call_preparation(address) bind(c, name='')
+    type(c_ptr), value :: address
+    procedure(preparation), pointer :: prepare
+    call c_f_procpointer(transfer(address, c_null_funptr), prepare)
+    call prepare()
+    call_preparation = 0
+  end function
 
   subroutine checkpoint_wait(dsm, stat)
     class(fdsm_block), intent(in) :: dsm

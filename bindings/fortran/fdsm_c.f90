@@ -135,6 +135,11 @@ module fdsm_c
       type(c_ptr), value :: dsm
       integer(c_int64_t), value :: step
     end function
+    integer(c_int) function fdsm_before_checkpoint(dsm, function, argument) bind(c)
+      import
+      type(c_ptr), value :: dsm, argument
+      type(c_funptr), value :: function
+    end function
     integer(c_int) function fdsm_restore(dsm, step) bind(c)
       import
       type(c_ptr), value :: dsm

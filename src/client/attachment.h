@@ -9,6 +9,7 @@
 #include "client/inheritance.h"
 #include "client/listing.h"
 #include "client/mapping.h"
+#include "client/preparation.h"
 #include "client/tiles.h"
 #include "client/views.h"
 
@@ -29,6 +30,7 @@ struct Attachment : fdsm_handle {
   std::mutex mapping_mutex;
   std::unique_ptr<Mapping> mapping;
   OpenTiles tiles;
+  Preparations preparations;
   Views own_views{*link};
   /// In a child of fork, those of the mapping that it was born with.
   Views& views = inheritance::handle() != nullptr ? inheritance::handle()->views : own_views;

@@ -19,6 +19,7 @@ struct JobPlace : Place {
   /// Outside a job, if the last checkpoint or restore was given up: the count of the process's changes for as
   /// long as it has made none since that began.
   std::optional<std::uint64_t> given_up;
+  std::optional<std::uint64_t> timed_out_at;  ///< The step of the last checkpoint, if it did.
 };
 
 template <class T>
@@ -49,6 +50,27 @@ int as_participant(fdsm_t* dsm, Body body) {
     if (place.in_job && job::used_refused_input())
       end_process("it has read an input that its launcher refuses");
     return place.in_job ? code_of(body(place.participant)) : by_itself(self, place, body);
+  });
+}
+
+/// `take(participant)` makes the call.
+template <class Take>
+int checkpoint(fdsm_t* dsm, std::uint64_t step, Take take) {
+  const int prepared = with_attachment(dsm, [&](Attachment& self) -> int {
+    if (self.link->inherited()) return FDSM_OK;  // It is refused next.
+    auto& place = static_cast<JobPlace&>(*dsm->place);
+    std::unique_lock guard{place.one_thread};
+    const bool goes_on = place.in_job || place.given_up == Caller::changes().of_process;
+    if (goes_on && place.timed_out_at == step) return FDSM_OK;
+    guard.unlock();
+    return prepare_checkpoint();
+  });
+  if (prepared != FDSM_OK) return prepared;
+  return as_participant(dsm, [&](job::Participant& participant) {
+    const job::Tried<> taken = take(participant);
+    const bool timed_out = code_of(taken) == FDSM_UNKNOWN || code_of(taken) == FDSM_UNAVAILABLE;
+    static_cast<JobPlace&>(*dsm->place).timed_out_at = timed_out ? std::optional{step} : std::nullopt;
+    return taken;
   });
 }
 
@@ -100,12 +122,13 @@ int check_loaded(fdsm_t* dsm) {
 }  // namespace fdsm
 
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step) {
-  return fdsm::as_participant(
-      dsm, [&](fdsm::job::Participant& participant) { return participant.checkpoint(step, dsm->timeout()); });
+  return fdsm::checkpoint(dsm, step, [&](fdsm::job::Participant& participant) {
+    return participant.checkpoint(step, dsm->timeout());
+  });
 }
 
 int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
-  return fdsm::as_participant(dsm, [&](fdsm::job::Participant& participant) {
+  return fdsm::checkpoint(dsm, step, [&](fdsm::job::Participant& participant) {
     return participant.start_checkpoint(step, dsm->timeout());
   });
 }

@@ -4,6 +4,7 @@
 #include <link.h>
 
 #include <array>
+#include <cstdint>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -17,6 +18,8 @@ class LoadedObject {
 
   [[nodiscard]] ElfW(Addr) base() const { return object_.dlpi_addr; }
   [[nodiscard]] std::string_view path() const { return object_.dlpi_name; }
+  /// By the whole process.
+  [[nodiscard]] std::uint64_t objects_ever_loaded() const { return object_.dlpi_adds; }
   [[nodiscard]] std::span<const ElfW(Phdr)> segments() const {
     return {object_.dlpi_phdr, object_.dlpi_phnum};
   }

@@ -90,6 +90,23 @@ std::optional<ThreadStatus> status_of(ListedThread thread) {
                       .pending = number_in<std::uint64_t>(status.after("\nSigPnd:\t"), 16)};
 }
 
+int most_descriptors_and_threads() {
+  constexpr int usual_limit = 1024;
+  const ThreadFile status{0, "status"};
+  const int descriptors = number_in<int>(status.after("\nFDSize:\t"), 10);
+  return descriptors == 0 ? usual_limit : descriptors + number_in<int>(status.after("\nThreads:\t"), 10);
+}
+
+bool waits_in_read(int id) {
+  static_assert(SYS_read == 0);
+  bool waits = false;
+  for_each_other_thread([&waits, id](ListedThread thread) {
+    if (thread.id != id || !status_of(thread).value_or(ThreadStatus{}).asleep) return;
+    waits = ThreadFile{thread.name, "syscall"}.text().starts_with("0 ");
+  });
+  return waits;
+}
+
 std::optional<FutexWait> futex_wait_of(ListedThread thread) {
   // The call's number, and then its arguments.
   const ThreadFile call{thread.name, "syscall"};

@@ -24,6 +24,12 @@ struct ThreadStatus {
 /// Nothing for a thread that has exited, or that runs no code of the program.
 [[nodiscard]] std::optional<ThreadStatus> status_of(ListedThread thread);
 
+/// The descriptors that the process has ever had room for, and its threads.
+[[nodiscard]] int most_descriptors_and_threads();
+
+/// For another thread, by its id.
+[[nodiscard]] bool waits_in_read(int id);
+
 struct FutexWait {
   std::uintptr_t address = 0;
   bool is_private = false;

@@ -46,6 +46,7 @@ add_test(NAME client_call_site COMMAND call_site_tests)
 
 fdsm_user_test(client_tools test_tools.py)
 fdsm_user_test(client_plugins test_plugins.py)
+fdsm_user_test(client_flushing test_flushing.py)
 fdsm_user_test(client_loading test_loading.py)
 fdsm_user_test(client_names test_names.py)
 fdsm_user_test(client_cut_off test_cut_off.py)

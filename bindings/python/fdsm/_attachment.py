@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._arguments import text
+from ._callbacks import Callbacks
 from ._errors import check
 from ._interrupts import call_interruptibly
 from ._library import c
@@ -27,6 +28,7 @@ class Attachment:
         self.handle = handle
         self._pid = os.getpid()
         self._base: int | None = None
+        self.callbacks = Callbacks(handle)
 
     def __del__(self, getpid: Callable[[], int] = os.getpid, library: ctypes.CDLL = c) -> None:
         # The defaults outlive this module at exit. A forked child does not own its parent's attachment.

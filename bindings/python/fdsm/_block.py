@@ -18,6 +18,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from ._arguments import DTYPES, text, type_code, unsigned
 from ._attachment import Attachment
+from ._callbacks import raising_theirs
 from ._errors import Invalid, NotFound, Unavailable, Unknown, check
 from ._library import ArrayEntry, c
 from ._lock import Lock
@@ -122,6 +123,7 @@ class Block:
         if self._attachment is not None:
             # Nothing can interrupt the detach, so it must not wait for ever on a cluster that is gone.
             c.fdsm_set_timeout(self._attachment.handle, _DETACH_LIMIT_MS)
+            self._attachment.callbacks.clear()
             self._attachment = None
 
     def __copy__(self) -> Block:
@@ -308,15 +310,23 @@ class Block:
 
     def checkpoint(self, step: int) -> None:
         """A barrier that saves all stores and keeps the block as it stands."""
-        self._open.call(c.fdsm_checkpoint, unsigned("a step", step))
+        with raising_theirs():
+            self._open.call(c.fdsm_checkpoint, unsigned("a step", step))
 
     def checkpoint_start(self, step: int) -> None:
         """The same, but returns before that is saved. Until then, a failure goes back to the one before."""
-        self._open.call(c.fdsm_checkpoint_start, unsigned("a step", step))
+        with raising_theirs():
+            self._open.call(c.fdsm_checkpoint_start, unsigned("a step", step))
 
     def checkpoint_wait(self) -> None:
         """Returns once the last checkpoint that was started is saved. Any rank may call it alone."""
         self._open.call(c.fdsm_checkpoint_wait)
+
+    def before_checkpoint(self, function: Callable[[], object]) -> None:
+        """Each checkpoint begins with `function`, such as a file's flush, and raises what that raises."""
+        if not callable(function):
+            raise Invalid(f"before_checkpoint takes a function, not {type(function).__name__}")
+        self._open.callbacks.add(function)
 
     def restore(self) -> int:
         """Puts the block back to the last checkpoint and returns its step. With none, takes one as step 0."""

@@ -50,6 +50,7 @@ class TileEntry(ctypes.Structure):
     ]
 
 
+Callback = ctypes.CFUNCTYPE(c_int, c_void_p)
 _WORD = POINTER(c_uint64)
 _ENTRY = POINTER(ArrayEntry)
 _BOX: list[type] = [c_void_p, c_char_p, c_int, c_int, POINTER(c_int64), POINTER(c_int64), c_void_p]
@@ -77,6 +78,7 @@ _SIGNATURES: dict[str, tuple[type, list[type]]] = {
     "checkpoint": (c_int, [c_void_p, c_uint64]),
     "checkpoint_start": (c_int, [c_void_p, c_uint64]),
     "checkpoint_wait": (c_int, [c_void_p]),
+    "before_checkpoint": (c_int, [c_void_p, Callback, c_void_p]),
     "restore": (c_int, [c_void_p, _WORD]),
     "allreduce": (c_int, [c_void_p, c_void_p, c_size_t, c_int, c_int]),
     "broadcast": (c_int, [c_void_p, c_void_p, c_size_t, c_int]),

@@ -1,0 +1,38 @@
+# A checkpoint first flushes the process's output
+
+Status: current.
+
+## The problem
+
+A restart kills healthy ranks with their buffers, and never repeats the steps before its checkpoint. With one node killed half way, a job ended with status 0 and
+20 of its 40 printed lines, or 20 of its 40 NetCDF records.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Tell users to flush | The default stays wrong, and silently |
+| End healthy ranks gently, so that they flush | The rank that died loses its output all the same |
+| `fflush(NULL)`, and gfortran's `flush()` | Both lock every stream, so they hang beside a thread that reads standard input. The second also hangs inside an I/O statement, and leaves out every `NEWUNIT` |
+| Weak references to each runtime's flush | They miss whatever is loaded later or with `RTLD_LOCAL`, as all of Python's packages are |
+| **Find each runtime among the loaded objects, and flush each stream that has output** | Chosen. The search is repeated only after a load. Weak references remain, to make a program export a NetCDF or HDF5 that is linked in |
+| `fsync` as well | Not done: it would add a disk's or a file server's time to each checkpoint. A function given to `fdsm_before_checkpoint` can |
+
+COST
+
+## What failed
+
+- `nc_inq_format_extended` does not say that a new file is writable. `nc_set_fill` with a bad mode does, and changes nothing.
+- `nc_sync` takes a NetCDF-4 file out of define mode, after which the program's own `nc_enddef` fails. Such files are flushed through HDF5.
+- A program with HDF5 linked in lacks `H5Iget_file_id`, so files are told apart by name.
+- gfortran keeps an internal unit in its table with no stream. `flush` of that number crashes, and so does `inquire` of its name. The library therefore looks at the unit's first two fields
+  while an empty `inquire` has it locked.
+- Python's `flush` runs signal handlers. What they raise is handed back through a pending call, or a Ctrl-C would be swallowed.
+
+A checkpoint that goes on after a timeout runs no function again: the rank's stores are held back by then, so one that stored would wait for the checkpoint.
+
+## What is left
+
+NetCDF is not thread-safe, so a thread that is inside it during another's checkpoint races with the flush. Nothing tells when a thread leaves the library, short of a gate on
+each of its functions. Stopping the other threads by a signal would give healthy programs `EINTR`, and could stop one inside `malloc`. Neither was built. Such a program must wait for its
+writer before a checkpoint in any case, or lose those records.

@@ -1,0 +1,83 @@
+#include "client/flushing.h"
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "client/loaded_object.h"
+
+// A program that has one of these libraries linked in then exports what a flush needs.
+asm(R"(.pushsection .data.rel.ro, "aw"
+       .irp name, nc_sync, nc_strerror, nc_inq_format_extended, nc_set_fill, count_NCList, H5Fflush
+         .weak \name; .quad \name
+       .endr
+       .irp name, H5Fget_obj_count, H5Fget_obj_ids, H5Fget_name, H5Fstart_swmr_write
+         .weak \name; .quad \name
+       .endr
+       .popsection)");
+
+namespace fdsm::flushing {
+namespace {
+
+struct Kind {
+  const char* function;  ///< Whatever defines it is such a runtime.
+  Flush (*bind)(Runtime);
+};
+
+// Each may write into the buffers of those after it. HDF5's identifiers have had 64 bits since that function.
+constexpr std::array kinds{Kind{"nc_sync", netcdf_files}, Kind{"H5Fstart_swmr_write", hdf5_files},
+                           Kind{"PySys_GetObject", python_streams}, Kind{"_gfortran_flush_i4", fortran_units},
+                           Kind{"_ZNSo5flushEv", cxx_streams}};
+
+struct Found {
+  std::uint64_t loads = 0;
+  std::vector<Flush> flushes;
+};
+
+std::uint64_t objects_ever_loaded() {
+  std::uint64_t loads = 0;
+  any_loaded_object([&](const LoadedObject& object) { return loads = object.objects_ever_loaded(), true; });
+  return loads;
+}
+
+/// A search by name would miss those that were loaded with RTLD_LOCAL, and a package's own copy.
+std::vector<Flush> find_runtimes() {
+  std::vector<Flush> flushes;
+  for (const Kind& kind : kinds) {
+    std::vector<std::string> paths;
+    any_loaded_object([&](const LoadedObject& object) {
+      if (object.function(kind.function) != nullptr) paths.emplace_back(object.path());
+      return false;
+    });
+    for (const std::string& path : paths) {
+      // This also waits for another thread that is still loading it.
+      void* const handle = ::dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
+      if (handle != nullptr) flushes.push_back(kind.bind(Runtime{handle}));
+    }
+  }
+  flushes.emplace_back(flush_c_files);
+  ::dlerror();  // Or the program would find the last name that was missing.
+  return flushes;
+}
+
+}  // namespace
+
+Result<> flush_each(const std::vector<Flush>& flushes) {
+  Result<> result;
+  for (const Flush& flush : flushes) {
+    if (Result<> flushed = flush(); result) result = std::move(flushed);
+  }
+  return result;
+}
+
+Result<> flush_output() {
+  // Never destroyed, since a checkpoint may be taken while the process exits.
+  static auto& latest = *new std::atomic<std::shared_ptr<const Found>>;
+  std::shared_ptr<const Found> found = latest;
+  if (const std::uint64_t loads = objects_ever_loaded(); found == nullptr || found->loads != loads)
+    latest = found = std::make_shared<const Found>(Found{loads, find_runtimes()});
+  return flush_each(found->flushes);
+}
+
+}  // namespace fdsm::flushing

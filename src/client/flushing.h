@@ -1,0 +1,56 @@
+// Writes out what the process has buffered. A restart kills healthy ranks too, and does not repeat the steps
+// before its checkpoint.
+#pragma once
+
+#include <dlfcn.h>
+
+#include <chrono>
+#include <functional>
+#include <vector>
+
+#include "system/result.h"
+
+namespace fdsm::flushing {
+
+/// Hands it all to the kernel, however long that takes.
+[[nodiscard]] Result<> flush_output();
+
+using Flush = std::function<Result<>()>;
+/// Goes on after a failure, and returns the first.
+[[nodiscard]] Result<> flush_each(const std::vector<Flush>& flushes);
+
+/// Output that is closed, or whose reader has gone, is wanted by nobody.
+[[nodiscard]] inline bool is_loss(int error) {
+  return error != 0 && error != EBADF && error != EPIPE && error != ECONNRESET;
+}
+[[nodiscard]] inline Result<> outcome_for(std::string_view stream, int error) {
+  return is_loss(error) ? fail_errno("cannot flush " + std::string{stream}, error) : Result<>{};
+}
+
+/// Between two looks at a stream that another thread is writing to.
+inline constexpr std::chrono::microseconds busy_stream_nap{200};
+
+/// A loaded object that keeps buffers. It stays loaded.
+class Runtime {
+ public:
+  explicit Runtime(void* handle) : handle_(handle) {}
+
+  /// As that object finds it. Null if there is none.
+  template <class Symbol>
+  [[nodiscard]] Symbol* find(const char* name) const {
+    return reinterpret_cast<Symbol*>(::dlsym(handle_, name));
+  }
+
+ private:
+  void* handle_;
+};
+
+// One for each kind of runtime.
+[[nodiscard]] Flush netcdf_files(Runtime runtime);
+[[nodiscard]] Flush hdf5_files(Runtime runtime);
+[[nodiscard]] Flush python_streams(Runtime runtime);
+[[nodiscard]] Flush fortran_units(Runtime runtime);
+[[nodiscard]] Flush cxx_streams(Runtime runtime);
+[[nodiscard]] Result<> flush_c_files();
+
+}  // namespace fdsm::flushing

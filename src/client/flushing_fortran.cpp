@@ -1,0 +1,110 @@
+// The units of libgfortran.
+#include <pthread.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "client/flushing.h"
+#include "client/interposed.h"
+#include "client/loaded_object.h"
+#include "client/thread_list.h"
+#include "system/clock.h"
+
+namespace fdsm::flushing {
+namespace {
+
+/// What gfortran 8 and later make of `inquire(unit, iostat=status)`, which only locks and unlocks the unit.
+struct Inquiry {
+  std::uint32_t given = 1U << 5;
+  int unit = 0;
+  std::array<std::uintptr_t, 4> source_and_message{};
+  int* status_at = &status;
+
+  int status = 0;
+  bool has_stream = false;
+};
+constinit thread_local Inquiry* under_way = nullptr;
+
+/// How the runtime's record of a unit begins. Its lock comes later.
+struct UnitHead {
+  int number;
+  void* stream;
+};
+
+__attribute__((no_sanitize("address"))) bool has_stream(int unit, const pthread_mutex_t* lock) {
+  constexpr std::size_t farthest = 512;
+  for (std::size_t back = sizeof(UnitHead); back <= farthest; back += alignof(UnitHead)) {
+    const auto* const head = at<const UnitHead>(word(lock) - back);
+    if (head->number == unit) return head->stream != nullptr;
+  }
+  return false;
+}
+
+// A flush locks each unit, and so would never
+// return beside a thread that waits for input, or inside a statement of this thread's. Neither holder is
+// changing the unit, so it is flushed under their lock.
+constinit thread_local bool flushes_units = false;
+constinit thread_local pthread_mutex_t* borrowed_unit = nullptr;
+
+int lock_unit(pthread_mutex_t* mutex) {
+  if (!flushes_units) return ::pthread_mutex_lock(mutex);
+  const int error = errno;
+  for (timespec until{}; ::pthread_mutex_timedlock(mutex, &until) != 0;) {
+    const int holder = __atomic_load_n(&mutex->__data.__owner, __ATOMIC_RELAXED);
+    if (holder == ::gettid() || waits_in_read(holder)) {
+      borrowed_unit = mutex;
+      break;
+    }
+    until = to_timespec(std::chrono::system_clock::now().time_since_epoch() + busy_stream_nap);
+  }
+  errno = error;
+  return 0;
+}
+
+int unlock_unit(pthread_mutex_t* mutex) {
+  if (under_way != nullptr) under_way->has_stream = has_stream(under_way->unit, mutex);
+  if (mutex != borrowed_unit) return ::pthread_mutex_unlock(mutex);
+  borrowed_unit = nullptr;
+  return 0;
+}
+
+}  // namespace
+
+Flush fortran_units(Runtime runtime) {
+  auto* const flush = runtime.find<void(const int*)>("_gfortran_flush_i4");
+  auto* const inquire = runtime.find<void(Inquiry*)>("_gfortran_st_inquire");
+  any_loaded_object([&](const LoadedObject& object) {
+    // A program's own table may be the way to libc for all.
+    if (!object.contains(word(flush)) || object.path().empty()) return false;
+    const auto bind = [&](const char* name, int (*function)(pthread_mutex_t*)) {
+      return std::ranges::all_of(object.slots_for(name),
+                                 [&](const auto* slot) { return bind_slot(slot, at<void>(word(function))); });
+    };
+    return bind("pthread_mutex_unlock", unlock_unit) && bind("pthread_mutex_lock", lock_unit);
+  });
+  return [flush, inquire] {
+    // The runtime's own flush of all units leaves out those of NEWUNIT. Each got the first number that was
+    // free, and those before it then had a descriptor or were some thread's internal unit.
+    constexpr int first_new_unit = -10;
+    const int last_new_unit = first_new_unit - most_descriptors_and_threads();
+    flushes_units = true;
+    errno = 0;
+    flush(nullptr);
+    int error = errno;
+    for (int unit = first_new_unit; inquire != nullptr && unit >= last_new_unit; --unit) {
+      // An internal unit stays in the table with no stream, and its flush would crash.
+      Inquiry inquiry{.unit = unit};
+      under_way = &inquiry;
+      inquire(&inquiry);
+      under_way = nullptr;
+      errno = 0;
+      if (inquiry.has_stream && inquiry.status == 0) flush(&unit);
+      if (errno != 0) error = errno;
+    }
+    flushes_units = false;
+    // It reports nothing, and goes on after these two.
+    return outcome_for("a Fortran unit", error == EINTR || error == ESPIPE ? 0 : error);
+  };
+}
+
+}  // namespace fdsm::flushing

@@ -1,0 +1,342 @@
+"""What a process has written before a checkpoint is there after it has been killed."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import unittest
+
+import fdsm
+from user import BUILD, FDSM, SOURCE, UserTest, attempt, cluster, run, socket_of
+
+C_HEAD = r"""
+#include <dlfcn.h>
+#include <fdsm.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+#define CHECK(it) ((it) ? (void)0 : (fprintf(stderr, "line %d: %s\n", __LINE__, fdsm_last_error()), exit(1)))
+static fdsm_t* dsm;
+__attribute__((constructor)) static void attach(void) { CHECK(fdsm_attach(NULL, &dsm) == FDSM_OK); }
+static void checkpoint_and_die(void) {
+  CHECK(fdsm_checkpoint(dsm, 1) == FDSM_OK);
+  raise(SIGKILL);
+}
+"""
+
+NETCDF = r"""
+#include <netcdf.h>
+int define(const char* name, int format) {
+  int file, time, variable;
+  if (nc_create(name, format, &file) || nc_def_dim(file, "time", NC_UNLIMITED, &time) ||
+      nc_def_var(file, "energy", NC_INT, 1, &time, &variable))
+    __builtin_abort();
+  return file;
+}
+void append(int file) {
+  if (nc_enddef(file) || nc_put_var1_int(file, 0, &(size_t){2}, &(int){42})) __builtin_abort();
+}
+"""
+
+NETCDF_READER = r"""
+#include <netcdf.h>
+int main(int, char** words) {
+  int file, value = 0;
+  size_t record = 2;
+  return nc_open(words[1], NC_NOWRITE, &file) || nc_get_var1_int(file, 0, &record, &value) || value != 42;
+}
+"""
+
+FORTRAN = """
+program writer
+  use fdsm
+  use omp_lib
+  use, intrinsic :: iso_fortran_env
+  implicit none
+  type(fdsm_block) :: dsm
+  integer :: log, input, others(200)
+  character(8) :: text
+  call dsm%attach()
+  call dsm%before_checkpoint(announce)
+  do input = 1, size(others)
+    open(newunit=others(input), status='scratch')
+  end do
+  open(newunit=log, file='new')
+  do input = 1, size(others)
+    close(others(input))
+  end do
+  write(text, '(i0)') log
+  open(1234, file='numbered', access='stream')
+  !$omp parallel num_threads(2)
+  if (omp_get_thread_num() == 1) read *, input
+  call sleep(1)
+  write(log, '(a)', advance='no') 'half a line'
+  write(1234) 'bytes'
+  print '(a)', 'printed'
+  write(error_unit, *) taken()
+  !$omp end parallel
+contains
+  subroutine announce()
+    print '(a)', 'announced'
+  end subroutine
+  integer function taken()
+    call dsm%checkpoint(1_int64)
+    call kill(getpid(), 9)
+    taken = 0
+  end function
+end program
+"""
+
+
+def flags_of(package):
+    return run("pkg-config", "--cflags", "--libs", package).split()
+
+
+class Flushing(UserTest):
+    def setUp(self):
+        super().setUp()
+        self.socket = socket_of(self.enterContext(cluster(self.folder / "cluster", nodes=5)))
+        self.environment = {**os.environ, "FDSM_SOCKET": str(self.socket)}
+        self.environment.pop("PYTHONUNBUFFERED", None)
+
+    def build(self, name, source, *flags):
+        path = self.folder / name
+        path.write_text(source)
+        compiler = {".c": "cc", ".cpp": "c++", ".f90": "gfortran"}[path.suffix]
+        libraries = [f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-lfdsm"]
+        run(compiler, path, "-o", path.stem, f"-I{SOURCE}/include", *flags, *libraries, cwd=self.folder)
+        return self.folder / path.stem
+
+    def output_of(self, *command, status=-signal.SIGKILL):
+        """Its standard input is a pipe that stays open and empty."""
+        outlet, inlet = os.pipe()
+        with open(self.folder / "out", "w") as out, open(outlet) as source, open(inlet, "w"):
+            ended = subprocess.run(
+                command, stdin=source, stdout=out, stderr=subprocess.PIPE, text=True, env=self.environment,
+                cwd=self.folder, timeout=60,
+            )
+        self.assertEqual(ended.returncode, status, ended.stderr)
+        return self.text_of("out")
+
+    def text_of(self, name):
+        return (self.folder / name).read_text()
+
+    def test_files_beside_a_thread_that_waits_for_input_and_one_that_floods_a_file(self):
+        program = self.build("files.c", C_HEAD + r"""
+            static void* await_input(void* same) { return getchar(), same; }
+            static void* flood(void* file) { for (;;) fputs("noise", file); }
+            int main(void) {
+              pthread_t thread;
+              pthread_create(&thread, NULL, await_input, NULL);
+              pthread_create(&thread, NULL, flood, fopen("/dev/null", "w"));
+              while (ftrylockfile(stdin) == 0) funlockfile(stdin), usleep(1000);
+              printf("printed");
+              fputs("logged", fopen("log", "w"));
+              checkpoint_and_die();
+            }""")
+        self.assertEqual((self.output_of(program), self.text_of("log")), ("printed", "logged"))
+
+    def test_a_flush_that_fails_takes_no_checkpoint_unless_nobody_wants_the_output(self):
+        program = self.build("full.c", C_HEAD + r"""
+            int main(void) {
+              int ends[2];
+              uint64_t step;
+              CHECK(signal(SIGPIPE, SIG_IGN) != SIG_ERR && pipe(ends) == 0 && close(ends[0]) == 0);
+              fputs("unread", fdopen(ends[1], "w"));
+              FILE* const closed = fopen("closed", "w");
+              CHECK(fputs("closed", closed) >= 0 && close(fileno(closed)) == 0);
+              CHECK(fdsm_checkpoint(dsm, 1) == FDSM_OK);
+              fputs("lost", fopen("/dev/full", "w"));
+              CHECK(fdsm_checkpoint_start(dsm, 2) == FDSM_INVALID);
+              puts(fdsm_last_error());
+              CHECK(fdsm_restore(dsm, &step) == FDSM_OK && step == 1);
+            }""")
+        self.assertIn("No space left on device", self.output_of(program, status=0))
+
+    def test_functions_run_in_order_for_every_handle_until_they_are_removed(self):
+        program = self.build("functions.c", C_HEAD + r"""
+            static int say(void* text) { return fputs(text, stdout) < 0; }
+            static int refuse(void* nothing) { return 7; }
+            static int nest(void* nothing) {
+              return fdsm_write(dsm, 0, "x", 1) != FDSM_OK || fdsm_checkpoint(dsm, 9) != FDSM_INVALID;
+            }
+            int main(void) {
+              fdsm_t *other, *gone;
+              CHECK(!fdsm_attach(NULL, &other) && !fdsm_attach(NULL, &gone));
+              CHECK(!fdsm_before_checkpoint(dsm, refuse, &other) && fdsm_checkpoint(dsm, 1) == FDSM_INVALID);
+              CHECK(strstr(fdsm_last_error(), "returned 7") && !fdsm_before_checkpoint(dsm, NULL, &other));
+              CHECK(!fdsm_before_checkpoint(gone, say, "gone") && !fdsm_detach(gone));
+              CHECK(!fdsm_before_checkpoint(other, say, "one "));
+              CHECK(!fdsm_before_checkpoint(other, say, "two"));
+              CHECK(!fdsm_before_checkpoint(dsm, nest, NULL));
+              checkpoint_and_die();
+            }""")
+        self.assertEqual(self.output_of(program), "one two")
+
+    def test_cxx_streams_and_functions(self):
+        program = self.build("streams.cpp", r"""
+            #include <csignal>
+            #include <fdsm.hpp>
+            #include <fstream>
+            #include <iostream>
+            int main() {
+              std::ios::sync_with_stdio(false);
+              std::ofstream log{"log"};
+              bool throws = true;
+              fdsm::Block first;
+              first.before_checkpoint([&] { std::exchange(throws, false) ? throw 7 : log.flush(); });
+              fdsm::Block block = std::move(first);
+              try {
+                block.checkpoint(1);
+              } catch (const int number) {
+                std::cout << number;
+              }
+              log << "logged";
+              block.checkpoint_start(1);
+              std::raise(SIGKILL);
+            }""", "-std=c++20")
+        self.assertEqual((self.output_of(program), self.text_of("log")), ("7", "logged"))
+
+    @unittest.skipUnless(shutil.which("gfortran"), "it needs gfortran")
+    def test_fortran_units_from_inside_a_statement_and_beside_a_thread_that_reads(self):
+        module, library = next(BUILD.rglob("fdsm.mod")).parent, next(BUILD.rglob("libfdsm_fortran.a"))
+        program = self.build("units.f90", FORTRAN, "-fopenmp", f"-I{module}", library)
+        self.assertEqual(self.output_of(program), "printed\nannounced\n")
+        self.assertEqual((self.text_of("new"), self.text_of("numbered")), ("half a line", "bytes"))
+
+    def test_python_with_runtimes_that_it_loads_later_and_locally(self):
+        plugin = self.build("plugin.cpp", r"""
+            #include <iostream>
+            extern "C" void say() { std::ios::sync_with_stdio(false), std::cout << "plugin"; }
+            """, "-shared", "-fPIC")
+        history = self.build("history.c", NETCDF, "-shared", "-fPIC", *flags_of("netcdf"))
+        output = self.output_of(sys.executable, "-c", f"""if True:
+            import ctypes, fdsm, os
+            block = fdsm.attach()
+            log = open("log", "w")
+            block.before_checkpoint(log.flush)
+            block.checkpoint(1)
+            print("printed", end=" ")
+            log.write("logged")
+            ctypes.CDLL({str(plugin)!r}).say()
+            history = ctypes.CDLL({str(history)!r})
+            history.append(history.define(b"history.nc", 0))
+            block.checkpoint(2)
+            os.kill(os.getpid(), 9)""")
+        self.assertEqual((output, self.text_of("log")), ("printed plugin", "logged"))
+        run(self.build("reader.cpp", NETCDF_READER, *flags_of("netcdf")), self.folder / "history.nc")
+
+    def test_python_hears_what_a_function_or_a_flush_raises_and_minds_no_closed_stream(self):
+        output = self.output_of(sys.executable, "-c", """if True:
+            import fdsm, os, sys
+            block = fdsm.attach()
+            def attempt():
+                try:
+                    block.checkpoint(1)
+                    os.write(1, b"taken ")
+                except BaseException as error:
+                    os.write(1, type(error).__name__.encode() + b" ")
+            class Interrupted:
+                def flush(self):
+                    raise KeyboardInterrupt
+            closed, full = open("closed", "w"), open("/dev/full", "w")
+            closed.close()
+            full.write("lost")
+            for sys.stdout in (None, closed, object(), full, Interrupted()):
+                attempt()
+            sys.stdout = None
+            block.before_checkpoint(lambda: 1 / 0)
+            attempt()
+            os._exit(0)""", status=0)
+        self.assertEqual(output, "taken taken taken Invalid KeyboardInterrupt ZeroDivisionError ")
+
+    def test_netcdf_files_of_each_format_and_none_leaves_define_mode(self):
+        program = self.build("formats.c", C_HEAD + NETCDF + r"""
+            int main(void) {
+              const int first = define("closed.nc", 0);
+              const int files[] = {define("0.nc", 0), define("1.nc", NC_64BIT_DATA),
+                                   define("2.nc", NC_NETCDF4), define("3.nc", NC_NETCDF4 | NC_CLASSIC_MODEL)};
+              CHECK(nc_close(first) == 0 && fdsm_checkpoint(dsm, 0) == FDSM_OK);
+              for (int index = 0; index < 4; ++index) append(files[index]);
+              checkpoint_and_die();
+            }""", *flags_of("netcdf"))
+        self.output_of(program)
+        reader = self.build("reader.cpp", NETCDF_READER, *flags_of("netcdf"))
+        for index in range(4):
+            run(reader, self.folder / f"{index}.nc")
+
+    def test_an_hdf5_file_that_only_a_dataset_keeps_open_however_the_library_is_linked(self):
+        source = C_HEAD + r"""
+            #include <hdf5.h>
+            int main(int count, char** words) {
+              int value = count == 1 ? 42 : 0;
+              if (count > 1) {
+                const hid_t data = H5Dopen2(H5Fopen("data.h5", H5F_ACC_RDONLY, 0), "energy", 0);
+                CHECK(H5Dread(data, H5T_NATIVE_INT, 0, 0, 0, &value) >= 0 && !fdsm_checkpoint(dsm, 2));
+                return printf("%d", value) < 0;
+              }
+              const hid_t file = H5Fcreate("data.h5", H5F_ACC_TRUNC, 0, 0);
+              const hid_t data = H5Dcreate2(file, "energy", H5T_NATIVE_INT, H5Screate(H5S_SCALAR), 0, 0, 0);
+              CHECK(H5Fclose(file) >= 0 && H5Dwrite(data, H5T_NATIVE_INT, 0, 0, 0, &value) >= 0);
+              checkpoint_and_die();
+            }"""
+        shared = flags_of("hdf5")
+        static = ["-Wl,-Bstatic", *shared, "-Wl,-Bdynamic", "-lcrypto", "-lcurl", "-lsz", "-lz", "-lm"]
+        for flags in (shared, static):
+            with self.subTest(flags[0]):
+                program = self.build("data.c", source, *flags)
+                self.output_of(program)
+                self.assertEqual(self.output_of(program, "read", status=0), "42")
+
+    def test_a_closed_blocks_functions_are_called_no_more(self):
+        calls = []
+        with fdsm.attach(self.socket) as block:
+            with fdsm.attach(self.socket) as other:
+                view = other.map()
+                other.before_checkpoint(lambda: calls.append(1))
+                block.checkpoint(1)
+            block.checkpoint(2)
+            del view
+        self.assertEqual(calls, [1])
+
+
+class InAJob(UserTest):
+    def test_every_step_is_printed_and_a_repeat_after_a_timeout_runs_no_function(self):
+        rank = """if True:
+            import fdsm, os
+            block = fdsm.attach()
+            cells = block.array("prepared", (2, 512), "int64")
+            step = block.restore()
+            def prepare():
+                cells[block.rank, 0] += 1
+            block.before_checkpoint(prepare)
+            while step < 6:
+                step += 1
+                print("step", step)
+                if block.rank == 1 and step == 4 and os.environ["FDSM_ATTEMPT"] == "1":
+                    os.kill(os.getpid(), 9)
+                if block.rank == 0 and step == 5:
+                    block.set_timeout(0.05)
+                    try:
+                        block.checkpoint(step)
+                    except fdsm.Unknown:
+                        block.set_timeout(None)
+                        open("timed-out", "w").close()
+                while step == 5 and not os.path.exists("timed-out"):
+                    pass
+                block.checkpoint_start(step) if step != 5 else block.checkpoint(step)
+            print("prepared", cells[block.rank, 0])
+            block.close()"""
+        environment = {name: value for name, value in os.environ.items() if name != "PYTHONUNBUFFERED"}
+        status, output = attempt(
+            FDSM, "run", "-n", 2, "--size", "4M", "--label", "--dir", "cluster", "--",
+            sys.executable, "-c", rank, env=environment, cwd=self.folder,
+        )
+        self.assertEqual(status, 0, output)
+        for rank in (0, 1):
+            for line in [*(f"step {step}" for step in range(1, 7)), "prepared 6"]:
+                self.assertIn(f"[{rank}] {line}\n", output)
