@@ -26,7 +26,7 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
   if (!Checkpoints::concerns(purpose))
     return finish(id, refusal("that is neither a checkpoint nor a restore"));
   const Process& process = processes_.at(caller);
-  // The lock is then another thread's, taken since the first call.
+  // The checkpoint is then over, and has let the lock in.
   const bool repeats = process.attempt != 0 && attendance_.purpose_of(process.rank) == purpose;
   if (purpose.kind != Purpose::Kind::restore && !repeats && in_section(caller))
     return finish(id, refusal("this process holds a lock"));
@@ -43,30 +43,46 @@ void Processes::note_store(ProcessId id) {
       [&](ProcessId caller) { return std::ranges::count(families_.of_family(id), caller) != 0; });
 }
 
+std::optional<Purpose> Processes::attends(ProcessId id) const {
+  const std::uint32_t rank = processes_.at(id).rank;
+  const std::optional<Purpose> purpose = attendance_.purpose_of(rank);
+  return purpose && std::ranges::count(families_.of_process(id), attendees_.at(rank)) != 0 ? purpose
+                                                                                           : std::nullopt;
+}
+
+bool Processes::gathers(std::uint32_t rank) const {
+  return attendance_.early(rank) || checkpoints_.under_way();
+}
+
 bool Processes::calls_restore(ProcessId id) const {
+  return attends(id).value_or(Purpose{}).kind == Purpose::Kind::restore;
+}
+
+bool Processes::takes_checkpoint(ProcessId id) const {
   const Process& process = processes_.at(id);
-  return attendance_.purpose_of(process.rank).value_or(Purpose{}).kind == Purpose::Kind::restore &&
-         std::ranges::count(families_.of_process(id), attendees_.at(process.rank)) != 0;
+  if (process.attempt == 0) {
+    return std::ranges::any_of(handles_of(id),
+                               [&](ProcessId handle) { return checkpoints_.takes_one_for(handle); });
+  }
+  return Checkpoints::concerns(attends(id).value_or(Purpose{})) && !calls_restore(id) &&
+         gathers(process.rank);
 }
 
 void Processes::note_absence(ProcessId id, bool absent) {
   const Process& process = processes_.at(id);
   if (process.attempt == 0 || process.attempt != context_.attempt) return;
-  checkpoints_.note_absence(id, absent);
   absent ? void(absent_.insert(process.rank)) : void(absent_.erase(process.rank));
   hold_back_the_absent();
 }
 
-// Once all have come and left their sections, the checkpoint itself holds back the stores of the whole node.
+// Until the checkpoint or restore is over, their stores would be taken for earlier ones.
 void Processes::hold_back_the_absent() {
-  std::erase_if(absent_, [&](std::uint32_t rank) {
-    return !attendance_.early(rank) && !checkpoints_.spares_the_absent();
-  });
+  std::erase_if(absent_, [&](std::uint32_t rank) { return !gathers(rank); });
   if (!std::exchange(holds_some_back_, !absent_.empty()) && absent_.empty()) return;
   for (auto& [id, process] : processes_) {
     const bool absent = process.attempt == context_.attempt && absent_.contains(process.rank);
-    // The checkpoint or restore will wait for the section to end.
-    const bool held = absent && (!in_section(id) || calls_restore(id));
+    // The checkpoint or restore will wait for the section of another of the rank's processes.
+    const bool held = absent && (attends(id) || !in_section(id));
     if (process.gone || process.fenced || std::exchange(process.held, held) == held) continue;
     context_.ports.memory.hold_stores(id, held);
     held ? coherence_.frames().protect_all() : coherence_.local().retry_stalled();
@@ -84,13 +100,9 @@ void Processes::thawed() {
 
 bool Processes::puts_sections_off(ProcessId id, std::uint32_t thread) const {
   const Process& process = processes_.at(id);
-  const Families::Handles handles = handles_of(id);
-  const bool awaited = process.attempt != 0 ? checkpoints_.awaits_sections(std::nullopt)
-                                            : std::ranges::any_of(handles, [&](ProcessId handle) {
-                                                return checkpoints_.awaits_sections(handle);
-                                              });
+  if (takes_checkpoint(id)) return true;
   // A nested lock is part of a section that has begun, on whichever handle.
-  if (awaited) return !in_section(id, thread);
+  if (process.attempt != 0 && checkpoints_.awaits_sections()) return !in_section(id, thread);
   return (coherence_.local().frozen() || process.held) && !in_section(id);
 }
 

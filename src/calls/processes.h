@@ -152,6 +152,12 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint made);
   /// For a rank that has entered a collective call, once it may go on.
   [[nodiscard]] std::optional<Answer> leave(ProcessId id, Process& process);
+  /// The collective call that its process has made for its rank, until it has had the answer.
+  [[nodiscard]] std::optional<Purpose> attends(ProcessId id) const;
+  /// The rank is in a collective call that some on this node have yet to make, or that is under way.
+  [[nodiscard]] bool gathers(std::uint32_t rank) const;
+  /// Its process has called a checkpoint that is not over, whether or not the call has timed out.
+  [[nodiscard]] bool takes_checkpoint(ProcessId id) const;
   /// Its process has called its rank's restore, and so given up its locks.
   [[nodiscard]] bool calls_restore(ProcessId id) const;
   /// For all handles of its family.
@@ -205,7 +211,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   std::vector<ProcessId> retiring_;
   /// For undone stores, once the page has done with the operation that showed it.
   std::set<ProcessId> to_fence_;
-  /// Ranks that have timed out in a checkpoint or a restore that does not yet hold back the whole node.
+  /// Ranks that have timed out in a checkpoint or a restore that is not over.
   std::set<std::uint32_t> absent_;
   bool holds_some_back_ = false;
   Era era_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "collective/tally.h"
 #include "record/events.h"
 
@@ -59,6 +61,7 @@ void Checkpoints::launch(Party& party, const Purpose& purpose) {
   party.answer = {};
   party.tries = 0;
   party.stored = false;
+  party.under_way = true;
   if (party.alone) users_.watch_stores(*party.alone);
   party.agent.start(carry_out(party));
 }
@@ -103,7 +106,6 @@ void Checkpoints::drop_the_forsaken() {
 }
 
 void Checkpoints::forget(ProcessId process) {
-  note_absence(process, false);
   const auto entry = alone_.find(process);
   if (entry == alone_.end()) return;
   Party& party = entry->second;
@@ -119,26 +121,13 @@ void Checkpoints::stop(Party& party) {
   party.agent.stop();
   party.answer = {Outcome::fenced};
   drain(party, false);
-  freeze(party, false);
+  let_go(party);
 }
 
 bool Checkpoints::await_commit() {
   if (!overlapped_.agent.busy()) return true;
   if (!std::exchange(hastened_, true)) coherence_.debts().pay_interval(false);
   return false;
-}
-
-void Checkpoints::note_absence(ProcessId rank, bool absent) {
-  absent ? void(absent_.insert(rank)) : void(absent_.erase(rank));
-  hold_back_the_absent();
-}
-
-void Checkpoints::hold_back_the_absent() {
-  // It waits for the ranks' sections, which must be able to store.
-  const bool due =
-      !absent_.empty() && ranks_.agent.busy() && (absence_.frozen || !users_.use_locks(std::nullopt));
-  if (due && !absence_.frozen) coherence_.frames().protect_all();
-  freeze(absence_, due);
 }
 
 void Checkpoints::advance() {
@@ -148,7 +137,6 @@ void Checkpoints::advance() {
     if (party->agent.busy() && context_.attempt <= context_.era.ended) stop(*party);
     party->agent.advance();
   }
-  hold_back_the_absent();
   drop_the_forsaken();
   for (auto& [process, party] : alone_) party.agent.advance();
   std::erase_if(alone_,
@@ -168,7 +156,7 @@ Task Checkpoints::carry_out(Party& party) {
   }
   // A commit that came after a restore would name a checkpoint whose versions are gone.
   while (!party.alone && !await_commit()) co_await party.agent.pause();
-  if (!party.going()) co_return;
+  if (!party.going()) co_return let_go(party);
   const bool restores = party.purpose.kind == Purpose::Kind::restore;
   if (restores && party.alone) {
     co_await restore_alone(party);
@@ -179,7 +167,7 @@ Task Checkpoints::carry_out(Party& party) {
       party.purpose.kind == Purpose::Kind::checkpoint_start && !party.alone && context_.lending();
   if (restores) co_await restore(party);
   if (!restores) co_await take(party, party.purpose.argument, overlap);
-  freeze(party, false);
+  let_go(party);
   party.reached = record_->milestones();
   // Nothing has come of it, so a call that is made again starts afresh.
   party.orphaned = party.orphaned || (!party.awaited && !party.going());
@@ -210,7 +198,7 @@ std::optional<Answer> Checkpoints::refusal_of_checkpoint(const Party& party) con
   return std::nullopt;
 }
 
-// A section that another thread or process has begun must end first: a restore would free its lock, or bring
+// A section that a rank's other process has begun must end first: a restore would free its lock, or bring
 // back half of it. New ones are put off, or there might never be a moment with none. But one that is under
 // way may be waiting for a new one, on any node. So they are let in again by turns, each twice as long as the
 // last.
@@ -311,7 +299,7 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
       if (party.going() && !committed.applied && party.alone) co_await finish_restore(party);
     }
     // This node knows of the commit, and need not wait until all do.
-    if (party.alone) freeze(party, false);
+    if (party.alone) let_go(party);
     const Call spread = call::Spread{};
     if (party.going() && closes) co_await party.agent.make(spread);
   }
@@ -489,6 +477,12 @@ void Checkpoints::freeze(Party& party, bool frozen) {
   frozen ? ++freezes_ : --freezes_;
   coherence_.local().freeze(freezes_ > 0);
   if (freezes_ == 0) users_.thawed();
+}
+
+void Checkpoints::let_go(Party& party) {
+  const bool held_locks_back = std::exchange(party.under_way, false);
+  freeze(party, false);
+  if (held_locks_back) users_.open_sections();
 }
 
 std::string Checkpoints::describe() const {

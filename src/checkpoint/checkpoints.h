@@ -4,7 +4,6 @@
 
 #include <map>
 #include <memory>
-#include <set>
 
 #include "checkpoint/agent.h"
 #include "coherence/coherence.h"
@@ -21,7 +20,7 @@ class CheckpointUsers : public OwnCalls {
   /// Whether they hold any, or have a request for one under way. Those that have called a restore do not
   /// count.
   [[nodiscard]] virtual bool use_locks(std::optional<ProcessId> alone) const = 0;
-  /// Checkpoints::awaits_sections() has become true for some, or false.
+  /// Some may begin no section from now on, or may again.
   virtual void close_sections() = 0;
   virtual void open_sections() = 0;
   /// Some write or atomic of theirs may have been applied, and has not been answered.
@@ -65,23 +64,22 @@ class Checkpoints {
   /// True if no checkpoint that the ranks have gone on from is still to be committed. Otherwise hastens it.
   [[nodiscard]] bool await_commit();
 
-  /// The process's call has timed out, and it has not made it again, or else it has. Until the checkpoint or
-  /// restore is over, its stores would be taken for earlier ones.
-  void note_absence(ProcessId rank, bool absent);
-  /// The ranks' checkpoint is under way, and has not stopped the node's stores for those that timed out.
-  [[nodiscard]] bool spares_the_absent() const { return ranks_.agent.busy() && !absence_.frozen; }
+  /// The ranks' checkpoint or restore, from when all on this node have called it until they may store again.
+  [[nodiscard]] bool under_way() const { return ranks_.under_way; }
+  /// The same for the checkpoint of that process outside the job.
+  [[nodiscard]] bool takes_one_for(ProcessId process) const {
+    const auto entry = alone_.find(process);
+    return entry != alone_.end() && entry->second.purpose.kind != Purpose::Kind::restore &&
+           entry->second.under_way;
+  }
   /// That process outside the job has asked for a restore, which is under way.
   [[nodiscard]] bool restores_for(ProcessId process) const {
     const auto entry = alone_.find(process);
     return entry != alone_.end() && entry->second.purpose.kind == Purpose::Kind::restore &&
            entry->second.agent.busy();
   }
-  /// The ranks' checkpoint or restore, or that process's checkpoint, waits for their sections to end.
-  [[nodiscard]] bool awaits_sections(std::optional<ProcessId> alone) const {
-    if (!alone) return ranks_.draining;
-    const auto entry = alone_.find(*alone);
-    return entry != alone_.end() && entry->second.draining;
-  }
+  /// The ranks' checkpoint or restore waits for their sections to end.
+  [[nodiscard]] bool awaits_sections() const { return ranks_.draining; }
   /// The ranks' does, or has stopped their stores since.
   [[nodiscard]] bool holds_ranks_back() const { return ranks_.draining || ranks_.frozen; }
 
@@ -117,6 +115,7 @@ class Checkpoints {
     std::optional<Tally> tally;  ///< For its first meeting.
     Answer answer;
     std::uint8_t tries = 0;
+    bool under_way = false;
     bool draining = false;
     bool frozen = false;
     bool binding = false;                         ///< It may have changed the record.
@@ -164,7 +163,8 @@ class Checkpoints {
   [[nodiscard]] bool leads(const Party& party) const { return party.alone || rank_ == 0; }
   void drain(Party& party, bool draining);
   void freeze(Party& party, bool frozen);
-  void hold_back_the_absent();
+  /// Its processes may store and lock again.
+  void let_go(Party& party);
   void stop(Party& party);
   void drop_the_forsaken();
 
@@ -185,8 +185,6 @@ class Checkpoints {
   Party ranks_{*this};
   Party overlapped_{*this};
   Party opening_{*this};
-  Party absence_{*this};  ///< It only freezes.
-  std::set<ProcessId> absent_;
   std::map<ProcessId, Party> alone_;
 };
 

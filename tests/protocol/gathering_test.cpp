@@ -14,6 +14,15 @@ class Gathering : public testing::Test {
     ranks = story.start_job(nodes, true);
     ASSERT_EQ(story.all_call(ranks, restore(), 10s), 0U);
   }
+  /// Another process of that rank.
+  Process& worker_of(std::uint32_t rank) {
+    std::vector<NodeId> nodes;
+    nodes.reserve(ranks.size());
+    for (Process* each : ranks) nodes.push_back(each->machine().id());
+    Process& worker = story.map(nodes[rank]);
+    worker.join({story.host(nodes[rank]).engine().era().ended + 1, rank, nodes});
+    return worker;
+  }
   /// Rank 0 times out in a checkpoint and stores. Gives the word that a restore then brings back.
   std::optional<std::uint64_t> kept_after_a_timeout() {
     EXPECT_TRUE(story.store(*ranks[0], 1));
@@ -57,17 +66,18 @@ TEST_F(Gathering, ARankThatIsKilledThereLeavesItsNodeOpenToWrites) {
   EXPECT_TRUE(story.write(node, 5));
 }
 
-TEST_F(Gathering, ACheckpointWaitsForASectionThatAnotherThreadHasBegunMeanwhile) {
+TEST_F(Gathering, ACheckpointWaitsForASectionThatAWorkerHasBegunMeanwhile) {
   constexpr LockName lock{LockSpace::program, 7};
   start({0, 0});
+  Process& worker = worker_of(0);
   const auto first = story.begin(ranks[0]->call(checkpoint(1)));
   story.wait(100ms);
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{lock})), Outcome::ok);
-  ASSERT_TRUE(story.store(*ranks[0], 1));
+  ASSERT_EQ(story.outcome(worker.call(call::Lock{lock})), Outcome::ok);
+  ASSERT_TRUE(story.store(worker, 1));
   const auto second = story.begin(ranks[1]->call(checkpoint(1)));
   story.wait(100ms);
-  ASSERT_TRUE(story.store(*ranks[0], 2));
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{lock})), Outcome::ok);
+  ASSERT_TRUE(story.store(worker, 2));
+  ASSERT_EQ(story.outcome(worker.call(call::Unlock{lock})), Outcome::ok);
   ASSERT_EQ(story.outcome(first), Outcome::ok);
   ASSERT_EQ(story.outcome(second), Outcome::ok);
   ASSERT_EQ(story.all_call(ranks, restore(), 10s), 1U);
@@ -78,17 +88,18 @@ TEST_F(Gathering, ASectionThatACheckpointWaitsForGetsASecondLock) {
   constexpr LockName outer{LockSpace::program, 1};
   constexpr LockName inner{LockSpace::program, 2};
   start({0, 1});
+  Process& worker = worker_of(0);
   const auto first = story.begin(ranks[0]->call(checkpoint(1)));
   story.wait(100ms);
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{outer})), Outcome::ok);
+  ASSERT_EQ(story.outcome(worker.call(call::Lock{outer})), Outcome::ok);
   const auto second = story.begin(ranks[1]->call(checkpoint(1)));
   story.wait(100ms);
   // Its node has stopped all stores, so it could not finish a section.
-  const auto other = story.begin(ranks[1]->call(call::Lock{inner}));
+  const auto other = story.begin(worker_of(1).call(call::Lock{inner}));
   story.wait(100ms);
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{inner})), Outcome::ok);
+  ASSERT_EQ(story.outcome(worker.call(call::Lock{inner})), Outcome::ok);
   for (const LockName lock : {inner, outer})
-    ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{lock})), Outcome::ok);
+    ASSERT_EQ(story.outcome(worker.call(call::Unlock{lock})), Outcome::ok);
   for (const auto& call : {first, second, other}) EXPECT_EQ(story.outcome(call), Outcome::ok);
 }
 
@@ -316,24 +327,55 @@ TEST_F(Gathering, AFirstRestoreReportsNoDeathForItsCallersOwnLock) {
   }
 }
 
-TEST_F(Gathering, ACheckpointEndsAlthoughASectionWaitsForIt) {
+TEST_F(Gathering, ALockWaitsFromItsProcesssCallForACheckpointToItsEnd) {
+  constexpr LockName lock{LockSpace::program, 7};
+  start({0, 0, 1});
+  std::vector calls{story.begin(ranks[0]->call(checkpoint(1)))};
+  story.wait(100ms);
+  const auto locked = story.begin(ranks[0]->call(call::Lock{lock}));
+  for (const std::size_t rank : {1, 2}) {
+    // It is in the way of no rank that has yet to come.
+    ASSERT_EQ(story.outcome(ranks[rank]->call(call::Lock{lock})), Outcome::ok);
+    ASSERT_EQ(story.outcome(ranks[rank]->call(call::Unlock{lock})), Outcome::ok);
+    ASSERT_FALSE(story.outcome(locked, 10s));
+    calls.push_back(story.begin(ranks[rank]->call(checkpoint(1))));
+  }
+  for (const auto& call : calls) EXPECT_EQ(story.outcome(call), Outcome::ok);
+  EXPECT_EQ(story.outcome(locked), Outcome::ok);
+}
+
+TEST_F(Gathering, SoDoesOneThatWasInLineBeforeTheCall) {
   constexpr LockName lock{LockSpace::program, 7};
   start({0, 1});
-  const auto first = story.begin(ranks[0]->call(checkpoint(1)));
+  ASSERT_EQ(story.outcome(ranks[1]->call(call::Lock{lock})), Outcome::ok);
+  const auto locked = story.begin(ranks[0]->call(call::Lock{lock}));
   story.wait(100ms);
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{lock})), Outcome::ok);
-  story.begin(ranks[1]->call(checkpoint(1)));
-  KNOWN_ISSUE("section-waits-for-checkpoint", story.outcome(first, 120s).has_value());
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{lock})), Outcome::ok);
-  EXPECT_EQ(story.outcome(first), Outcome::ok);
+  story.begin(ranks[0]->call(checkpoint(1)));
+  for (const Call& call : std::vector<Call>{call::Unlock{lock}, call::Lock{lock}, call::Unlock{lock}})
+    ASSERT_EQ(story.outcome(ranks[1]->call(call)), Outcome::ok);
+  ASSERT_FALSE(story.outcome(locked));
+  EXPECT_EQ(story.outcome(ranks[1]->call(checkpoint(1))), Outcome::ok);
+  EXPECT_EQ(story.outcome(locked), Outcome::ok);
+}
+
+TEST_F(Gathering, AndOneOutsideAJob) {
+  Process& process = story.attach(story.outside());
+  const Call lock = call::Lock{{LockSpace::program, 7}};
+  // The lock's shard is open, and so the lock would come before the job record has been read.
+  ASSERT_EQ(story.outcome(process.call(lock)), Outcome::ok);
+  ASSERT_EQ(story.outcome(process.call(call::Unlock{{LockSpace::program, 7}})), Outcome::ok);
+  ASSERT_EQ(story.call_from_outside(checkpoint(0)).value().outcome, Outcome::ok);
+  const auto taken = story.begin(process.call(checkpoint(1)));
+  const std::uint32_t before = process.machine().engine().era().checkpoint;
+  ASSERT_EQ(story.outcome(process.call(lock)), Outcome::ok);
+  EXPECT_GT(process.machine().engine().era().checkpoint, before);
+  EXPECT_EQ(story.outcome(taken), Outcome::ok);
 }
 
 TEST_F(Gathering, ARestoreWaitsForTheSectionOfARanksWorker) {
   constexpr LockName lock{LockSpace::program, 7};
   start({0, 1});
-  const std::vector<NodeId> nodes{ranks[0]->machine().id(), ranks[1]->machine().id()};
-  Process& worker = story.attach(nodes[0]);
-  worker.join({story.host(nodes[0]).engine().era().ended + 1, 0, nodes});
+  Process& worker = worker_of(0);
   ASSERT_EQ(story.outcome(worker.call(call::Lock{lock})), Outcome::ok);
   const auto second = story.begin(ranks[1]->call(restore()));
   ASSERT_EQ(story.outcome(ranks[0]->call(restore(), 3s), 10s), Outcome::unknown);
@@ -349,48 +391,50 @@ TEST_F(Gathering, ASectionThatACheckpointWaitsForMayWaitForOneThatHasYetToBegin)
   constexpr LockName early{LockSpace::program, 1};
   constexpr LockName late{LockSpace::program, 2};
   start({0, 0, 1});
+  const std::array workers{&worker_of(0), &worker_of(1), &worker_of(2)};
   for (const std::size_t helper : {0, 1, 2}) {
     std::vector calls{story.begin(ranks[0]->call(checkpoint(helper)))};
     story.wait(100ms);
-    ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{early, 1})), Outcome::ok);
+    ASSERT_EQ(story.outcome(workers[0]->call(call::Lock{early, 1})), Outcome::ok);
     for (const std::size_t rank : {1, 2}) calls.push_back(story.begin(ranks[rank]->call(checkpoint(helper))));
     story.wait(100ms);
-    ASSERT_EQ(story.outcome(ranks[helper]->call(call::Lock{late, 2}), 10s), Outcome::ok);
-    ASSERT_TRUE(story.store(*ranks[helper], helper + 1));
-    ASSERT_EQ(story.outcome(ranks[helper]->call(call::Unlock{late})), Outcome::ok);
-    ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{early})), Outcome::ok);
+    ASSERT_EQ(story.outcome(workers.at(helper)->call(call::Lock{late, 2}), 10s), Outcome::ok);
+    ASSERT_TRUE(story.store(*workers.at(helper), helper + 1));
+    ASSERT_EQ(story.outcome(workers.at(helper)->call(call::Unlock{late})), Outcome::ok);
+    ASSERT_EQ(story.outcome(workers[0]->call(call::Unlock{early})), Outcome::ok);
     for (const auto& call : calls) ASSERT_EQ(story.outcome(call, 10s), Outcome::ok);
   }
 }
 
-TEST_F(Gathering, ASectionThatBeganBeforeATimeoutGoesOnStoringAndTheCallCanBeRepeated) {
+TEST_F(Gathering, AWorkersSectionGoesOnStoringAfterItsRanksTimeout) {
   constexpr LockName lock{LockSpace::program, 7};
-  for (const std::size_t second_host : {0, 1}) {
-    JobStory fresh;
-    const auto both = fresh.start_job({fresh.bystanders()[0], fresh.bystanders()[second_host]}, true);
-    ASSERT_EQ(fresh.all_call(both, restore(), 10s), 0U);
-    const auto first = fresh.begin(both[0]->call(checkpoint(1), 100ms));
-    fresh.wait(10ms);
-    ASSERT_EQ(fresh.outcome(both[0]->call(call::Lock{lock})), Outcome::ok);
-    ASSERT_EQ(fresh.outcome(first), Outcome::unknown);
-    ASSERT_TRUE(fresh.store(*both[0], 1));
-    const auto again = fresh.begin(both[0]->call(checkpoint(1)));
-    const auto second = fresh.begin(both[1]->call(checkpoint(1)));
-    fresh.wait(100ms);
-    ASSERT_EQ(fresh.outcome(both[0]->call(call::Unlock{lock})), Outcome::ok);
-    for (const auto& call : {again, second}) EXPECT_EQ(fresh.outcome(call), Outcome::ok);
-  }
+  start({0, 1});
+  Process& worker = worker_of(0);
+  ASSERT_EQ(story.outcome(worker.call(call::Lock{lock})), Outcome::ok);
+  ASSERT_EQ(story.outcome(ranks[0]->call(checkpoint(1), 100ms)), Outcome::unknown);
+  ASSERT_TRUE(story.store(worker, 1));
+  const auto second = story.begin(ranks[1]->call(checkpoint(1)));
+  story.wait(100ms);
+  ASSERT_TRUE(story.store(worker, 2));
+  EXPECT_FALSE(story.store(*ranks[0], 3));
+  ASSERT_EQ(story.outcome(worker.call(call::Unlock{lock})), Outcome::ok);
+  EXPECT_EQ(story.outcome(second, 10s), Outcome::ok);
+  EXPECT_EQ(story.outcome(ranks[0]->call(checkpoint(1))), Outcome::ok);
 }
 
-TEST_F(Gathering, AStoreAfterATimeoutWaitsBesideSuchASectionToo) {
-  constexpr LockName lock{LockSpace::program, 7};
+TEST_F(Gathering, AfterATimeoutBothALockAndAStoreWaitAndTheCallCanBeRepeated) {
   start({0, 1});
   const auto first = story.begin(ranks[0]->call(checkpoint(1), 100ms));
   story.wait(10ms);
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{lock})), Outcome::ok);
+  const auto locked = story.begin(ranks[0]->call(call::Lock{{LockSpace::program, 7}}));
   ASSERT_EQ(story.outcome(first), Outcome::unknown);
-  // It is the caller's, outside the section. The node cannot tell.
-  KNOWN_ISSUE("store-after-timeout-beside-section", !story.store(*ranks[0], 1));
+  EXPECT_FALSE(story.store(*ranks[0], 1));
+  EXPECT_FALSE(locked->has_value());
+  ASSERT_EQ(story.outcome(ranks[1]->call(checkpoint(1))), Outcome::ok);
+  ASSERT_EQ(story.outcome(locked), Outcome::ok);
+  EXPECT_EQ(story.outcome(ranks[0]->call(checkpoint(1))), Outcome::ok);
+  ASSERT_EQ(story.all_call(ranks, restore(), 10s), 1U);
+  EXPECT_EQ(story.load(*ranks[1]), 0U);
 }
 
 TEST_F(Gathering, ACheckpointOutsideAJobDelaysItsNodesWritesByOneFailureOnlyOnce) {
@@ -410,28 +454,30 @@ TEST_F(Gathering, ACheckpointOutsideAJobDelaysItsNodesWritesByOneFailureOnlyOnce
 TEST_F(Gathering, NoSectionBeginsWhileACheckpointWaitsForOthersToEnd) {
   constexpr LockName early{LockSpace::program, 1};
   start({0, 0});
+  Process& worker = worker_of(0);
   const auto first = story.begin(ranks[0]->call(checkpoint(1)));
   story.wait(100ms);
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{early})), Outcome::ok);
+  ASSERT_EQ(story.outcome(worker.call(call::Lock{early})), Outcome::ok);
   const auto second = story.begin(ranks[1]->call(checkpoint(1)));
   story.wait(100ms);
-  const auto late = story.begin(ranks[1]->call(call::Lock{{LockSpace::program, 2}}));
+  const auto late = story.begin(worker_of(1).call(call::Lock{{LockSpace::program, 2}}));
   story.wait(100ms);
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{early})), Outcome::ok);
+  ASSERT_EQ(story.outcome(worker.call(call::Unlock{early})), Outcome::ok);
   for (const auto& call : {first, second, late}) EXPECT_EQ(story.outcome(call), Outcome::ok);
 }
 
 TEST_F(Gathering, NorOneOfAnotherThreadOfTheHolder) {
   const auto name = [](std::uint32_t id) { return LockName{LockSpace::program, id}; };
   start({0, 0});
+  Process& worker = worker_of(0);
   const auto first = story.begin(ranks[0]->call(checkpoint(1)));
   story.wait(100ms);
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{name(0)})), Outcome::ok);
+  ASSERT_EQ(story.outcome(worker.call(call::Lock{name(0)})), Outcome::ok);
   story.begin(ranks[1]->call(checkpoint(1)));
   for (std::uint32_t id = 1; id < 100 && !first->has_value(); ++id) {
-    story.begin(ranks[0]->call(call::Lock{name(id), id}));
+    story.begin(worker.call(call::Lock{name(id), id}));
     story.wait(100ms);
-    ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{name(id - 1)})), Outcome::ok);
+    ASSERT_EQ(story.outcome(worker.call(call::Unlock{name(id - 1)})), Outcome::ok);
     story.wait(100ms);
   }
   EXPECT_TRUE(first->has_value());
@@ -447,7 +493,7 @@ Task work_in_sections(Process& rank, std::uint32_t id, Duration length) {
   }
 }
 
-TEST_F(Gathering, LongSectionsDelayACheckpointByNoMoreThanOneOfThem) {
+TEST_F(Gathering, TheLongSectionsOfItsRanksOtherThreadsDoNotDelayACheckpoint) {
   constexpr Duration section = 3 * Story::lease;
   start({0, 1, 2});
   for (const std::uint32_t rank : {0U, 1U}) {
@@ -458,26 +504,27 @@ TEST_F(Gathering, LongSectionsDelayACheckpointByNoMoreThanOneOfThem) {
   }
   const Time began = story.now();
   ASSERT_EQ(story.outcome(ranks[2]->call(checkpoint(1)), 20 * section), Outcome::ok);
-  KNOWN_ISSUE("long-sections-delay-checkpoint", story.now() < began + section + Story::lease / 2);
+  EXPECT_LT(story.now(), began + Story::lease / 2);
 }
 
 TEST_F(Gathering, AnOutsiderCanEndASectionThatARankOfAnotherNodeWaitsFor) {
   constexpr LockName outer{LockSpace::program, 1};
   constexpr LockName inner{LockSpace::program, 2};
   ranks = story.start_job({story.bystanders()[0], story.bystanders()[1]}, true);
+  Process& worker = worker_of(1);
   Process& outsider = story.attach(ranks[0]->machine().id());
   ASSERT_EQ(story.outcome(outsider.call(call::Lock{inner})), Outcome::ok);
   const auto first = story.begin(ranks[1]->call(checkpoint(1)));
   story.wait(100ms);
-  ASSERT_EQ(story.outcome(ranks[1]->call(call::Lock{outer})), Outcome::ok);
-  const auto nested = story.begin(ranks[1]->call(call::Lock{inner}));
+  ASSERT_EQ(story.outcome(worker.call(call::Lock{outer})), Outcome::ok);
+  const auto nested = story.begin(worker.call(call::Lock{inner}));
   const auto second = story.begin(ranks[0]->call(checkpoint(1)));
   story.wait(100ms);
   ASSERT_EQ(story.outcome(outsider.write(Story::word, 1)), Outcome::ok);
   ASSERT_EQ(story.outcome(outsider.call(call::Unlock{inner})), Outcome::ok);
   ASSERT_EQ(story.outcome(nested), Outcome::ok);
   for (const LockName lock : {inner, outer})
-    ASSERT_EQ(story.outcome(ranks[1]->call(call::Unlock{lock})), Outcome::ok);
+    ASSERT_EQ(story.outcome(worker.call(call::Unlock{lock})), Outcome::ok);
   for (const auto& call : {first, second}) EXPECT_EQ(story.outcome(call, 10s), Outcome::ok);
 }
 
@@ -541,9 +588,10 @@ TEST_F(Gathering, ALockThatACheckpointHasPutOffKeepsItsPlace) {
   constexpr LockName lock{LockSpace::program, 7};
   constexpr LockName other{LockSpace::program, 8};
   start({0, 1});
+  Process& worker = worker_of(0);
   const auto first = story.begin(ranks[0]->call(checkpoint(1)));
   story.wait(100ms);
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{other})), Outcome::ok);
+  ASSERT_EQ(story.outcome(worker.call(call::Lock{other})), Outcome::ok);
   story.begin(ranks[1]->call(checkpoint(1)));
   story.wait(100ms);
   const auto early = story.begin(ranks[1]->call(call::Lock{lock}));
@@ -552,7 +600,7 @@ TEST_F(Gathering, ALockThatACheckpointHasPutOffKeepsItsPlace) {
   ASSERT_EQ(story.outcome(holder.call(call::Lock{lock})), Outcome::ok);
   story.begin(story.attach(story.outside()).call(call::Lock{lock}));
   story.wait(100ms);
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{other})), Outcome::ok);
+  ASSERT_EQ(story.outcome(worker.call(call::Unlock{other})), Outcome::ok);
   ASSERT_EQ(story.outcome(first), Outcome::ok);
   story.wait(100ms);
   ASSERT_EQ(story.outcome(holder.call(call::Unlock{lock})), Outcome::ok);
@@ -562,6 +610,7 @@ TEST_F(Gathering, ALockThatACheckpointHasPutOffKeepsItsPlace) {
 TEST_F(Gathering, SoItDoesIfTheLockIsFreeWhenALaterWaitersNodeGoesOnFirst) {
   constexpr LockName lock{LockSpace::program, 7};
   start({0, 1, 2});
+  Process& worker = worker_of(0);
   for (const std::size_t first : {0, 1, 2}) {
     Process& holder = story.attach(story.outside());
     ASSERT_EQ(story.outcome(holder.call(call::Lock{lock})), Outcome::ok);
@@ -573,11 +622,11 @@ TEST_F(Gathering, SoItDoesIfTheLockIsFreeWhenALaterWaitersNodeGoesOnFirst) {
     // It keeps the checkpoint waiting while the lock becomes free.
     constexpr LockName other{LockSpace::program, 8};
     std::vector calls{story.begin(ranks[0]->call(checkpoint(first)))};
-    ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{other, 1})), Outcome::ok);
+    ASSERT_EQ(story.outcome(worker.call(call::Lock{other, 1})), Outcome::ok);
     for (const std::size_t rank : {1, 2}) calls.push_back(story.begin(ranks[rank]->call(checkpoint(first))));
     story.wait(100ms);
     ASSERT_EQ(story.outcome(holder.call(call::Unlock{lock})), Outcome::ok);
-    ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{other})), Outcome::ok);
+    ASSERT_EQ(story.outcome(worker.call(call::Unlock{other})), Outcome::ok);
     for (const auto& call : calls) ASSERT_EQ(story.outcome(call), Outcome::ok);
     for (std::size_t index = 0; index < ranks.size(); ++index) {
       ASSERT_EQ(story.outcome(waits[index]), Outcome::ok) << first;
