@@ -21,6 +21,7 @@ void Machine::start() {
   if (engine_) return;
   const Incarnation last = std::exchange(peer_.incarnation, cluster_.next_incarnation());
   clock_offset_ = 1ns + world_.random.scaled(1000s) - world_.now() / 2;
+  time_lost_ = {};
   drift_ppm_ = world_.random.one_of<std::int64_t>({-most_drift_ppm, 0, most_drift_ppm});
   trace("starts as incarnation {} with drift {} ppm", raw(peer_.incarnation), drift_ppm_);
   memory_ = std::make_unique<FakeMemory>(world_, *this);
@@ -124,6 +125,12 @@ void Machine::take_turn() {
   if (dying_) return crash();
   world_.require(++idle_turns_ < most_idle_turns, "liveness: node {} spins", raw(id()));
   world_.require(!engine_->superseded_by(), "contract: node {} thinks that it is superseded", raw(id()));
+  if (const auto missed = engine_->missed_time()) {
+    world_.require(*missed <= time_lost_ + time_lost_ / 16,
+                   "contract: node {} thinks that its clock stood still", raw(id()));
+    crash();
+    return start();
+  }
   if (again == never) return;
   const Duration sleep = std::clamp<Duration>(again - now, 0ns, 100s);
   if (sleep > 1ms) idle_turns_ = 0;

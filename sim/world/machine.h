@@ -43,7 +43,7 @@ class Machine final : private Network, private Programs {
   void hold_up();
   void pause_programs();
   /// Its clock has missed that much time, as a suspended virtual machine's can.
-  void lose_time(Duration time) { clock_offset_ -= time; }
+  void lose_time(Duration time) { clock_offset_ -= time, time_lost_ += time; }
   /// Wakes the node and its programs.
   void resume();
 
@@ -90,6 +90,7 @@ class Machine final : private Network, private Programs {
   Cluster& cluster_;
   Peer peer_;
   Duration clock_offset_{};
+  Duration time_lost_{};
   std::int64_t drift_ppm_ = 0;
   FakeDisk disk_;
   std::unique_ptr<FakeMemory> memory_;

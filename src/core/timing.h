@@ -29,6 +29,8 @@ struct Timing {
   Duration silence = lease * 2 / 5;
   /// Heartbeats go on for this long after a node was last needed.
   Duration interest = lease / 2;
+  /// A clock that has missed so much against another, beyond any drift, has stood still.
+  Duration standstill = lease / 2;
   /// A tenant that has not been heard is probably gone.
   Duration fading = lease * 3 / 5;
   /// Messages that no way has delivered are reported to the keepers.
@@ -47,7 +49,8 @@ static_assert([] {
          2 * t.heartbeat + t.suspect + t.reply < t.lease && t.heartbeat + t.suspect < t.fading &&
          // A steward can repeat itself before it is replaced, and a needed node gets two heartbeats.
          t.resend + t.reply < t.takeover && 2 * t.heartbeat < t.interest && t.stranded < t.lease &&
-         t.lease < t.given_lease;
+         // Nobody who is in touch is given up for a standstill that goes unnoticed.
+         t.standstill + 2 * t.heartbeat < t.lease && t.lease < t.given_lease;
 }());
 
 }  // namespace fdsm

@@ -171,6 +171,7 @@ struct Engine::Parts {
     coherence.begin_turn();
     for (Batch& batch : batches) links.receive(std::move(batch));
     batches.clear();
+    if (links.missed_time()) return;
     processes.follow_era();
     deliver();
     for (auto& input : std::exchange(inputs, {})) {
@@ -360,6 +361,8 @@ std::vector<Contention> Engine::take_contention(std::size_t most) {
 }
 
 std::optional<Incarnation> Engine::superseded_by() const { return parts_->links.successor(); }
+
+std::optional<Duration> Engine::missed_time() const { return parts_->links.missed_time(); }
 
 bool Engine::disowned() const { return parts_->links.disowned(); }
 

@@ -99,6 +99,9 @@ class Engine {
   [[nodiscard]] std::optional<Incarnation> superseded_by() const;
   /// A peer's host list says that this node is lost.
   [[nodiscard]] bool disowned() const;
+  /// The host's clock has stood still for at least so long, so its programs may have used stale bytes. The
+  /// engine does nothing more. End them, with nothing saved, and start the node again.
+  [[nodiscard]] std::optional<Duration> missed_time() const;
   /// Pending work, in words, for a failing test or a stuck node.
   [[nodiscard]] std::string describe() const;
 

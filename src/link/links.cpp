@@ -38,6 +38,7 @@ bool Links::meet(Peer peer, Link& link) {
   link.settled = {};
   link.numbered.rewind();
   link.patience = {};
+  link.clocks = {};
   link.lease.meet(peer.incarnation);
   return true;
 }
@@ -134,12 +135,17 @@ void Links::receive(Batch batch) {
     if (batch.to.incarnation > context_.self.incarnation) successor_ = batch.to.incarnation;
     return ping(link.node);
   }
+  if (batch.to.incarnation == context_.self.incarnation && batch.echo <= context_.now) {
+    const Duration missed = link.clocks.missed_here(batch, context_.now);
+    if (missed > context_.timing.standstill) return void(missed_time_ = missed);
+  }
   context_.learn(batch.era);
   link.slow_disk = batch.slow_disk;
   link.settled.saves = std::max(link.settled.saves, batch.saves_settled);
   link.settled.bundles = std::max(link.settled.bundles, batch.bundles_settled);
   if (batch.to.incarnation == context_.self.incarnation && batch.echo <= context_.now)
     take_answer(batch, link);
+  if (!link.clocks.admits(batch, context_, grace(link) + routes_.slack(link.node))) return complain(link);
   for (Message& message : batch.casual) deliveries_.push_back({batch.from, std::move(message)});
   if (!batch.in_round) take_numbered(batch, link);
 }

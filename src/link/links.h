@@ -7,6 +7,7 @@
 #include "core/context.h"
 #include "core/messages.h"
 #include "link/bulk_window.h"
+#include "link/clocks.h"
 #include "link/congestion.h"
 #include "link/disputes.h"
 #include "link/lease.h"
@@ -104,6 +105,10 @@ class Links {
   /// Some peer's host list says that this node is lost.
   [[nodiscard]] bool disowned() const { return disowned_; }
 
+  /// What this node's clock has missed, if it has stood still. Nothing that the node holds can be trusted
+  /// then.
+  [[nodiscard]] std::optional<Duration> missed_time() const { return missed_time_; }
+
   /// This node loses too many packets to hold any rights, or to run a reset.
   [[nodiscard]] bool stands_aside() const { return packet_loss_.stands_aside(); }
 
@@ -133,6 +138,7 @@ class Links {
     Settled settled;
 
     Lease lease;
+    Clocks clocks;
     Patience patience;
     QueueDelay queue_delay;
     bool tenant = false;  ///< It has registered here, and its session may still be running.
@@ -228,6 +234,7 @@ class Links {
   Time consulted_at_{};
   Duration slowest_deputy_{};  ///< Lately.
   std::optional<Incarnation> successor_;
+  std::optional<Duration> missed_time_;
 };
 
 }  // namespace fdsm

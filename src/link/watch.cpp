@@ -23,6 +23,7 @@ void Links::begin_turn() {
     routes_.forgive(gap);
     for (Link& link : links_.all()) {
       link.lease.forgive(gap);
+      link.clocks.forgive(gap);
       link.patience.forgive(gap);
       link.able_at += gap;
     }

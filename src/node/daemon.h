@@ -20,7 +20,8 @@ struct NodeOptions {
 };
 
 /// Takes over the process and runs until SIGTERM or SIGINT. If peers turn out to know a higher incarnation of
-/// the node, it returns that one instead, and the caller must start a new process with it as `above`.
+/// the node, or its clock has stood still, it returns an incarnation instead, and the caller must start a new
+/// process with that as `above`.
 [[nodiscard]] Result<std::optional<Incarnation>> run_node(const NodeOptions& options);
 
 }  // namespace fdsm

@@ -54,6 +54,79 @@ TEST(Fencing, ReaderWhoseClockStoodStillNeverLoadsAnOldValue) {
   story.host(hosts[0]).crash();
 }
 
+/// Freezes the host, with its clock and with all that is sent to it, for as long as `meanwhile` takes.
+void freeze(Story& story, NodeId host, const std::function<void()>& meanwhile) {
+  const Time stopped = story.now();
+  story.lose([=](NodeId, NodeId to, const Batch&) { return to == host; });
+  story.pause(host);
+  meanwhile();
+  story.host(host).lose_time(story.now() - stopped);
+  story.lose_nothing();
+  story.host(host).resume();
+}
+
+TEST(StoppedClock, AHostLearnsOfItOnWakingAndItsProgramsEnd) {
+  Story story{8};
+  const std::vector<NodeId> hosts = story.bystanders();
+  Process& reader = story.map(hosts[0]);
+  ASSERT_TRUE(story.write(hosts[1], ice));
+  ASSERT_EQ(story.load(reader), ice);
+  freeze(story, hosts[0], [&] { ASSERT_TRUE(story.write(hosts[1], water)); });
+  EXPECT_TRUE(story.wait_until([&] { return !reader.alive(); }, Story::lease / 4));
+  EXPECT_EQ(story.read(hosts[0]), water);
+}
+
+TEST(StoppedClock, NothingThatItsProgramsHaveComputedSinceIsSavedOrAcknowledged) {
+  Story story{8};
+  const std::vector<NodeId> hosts = story.bystanders();
+  Process& program = story.map(hosts[0]);
+  ASSERT_TRUE(story.store(program, ice));
+  ASSERT_EQ(story.outcome(program.call(call::Sync{})), Outcome::ok);
+  // The keepers cannot reset the shard meanwhile, and so would still take its saves.
+  const Time stopped = story.now();
+  story.pause(hosts[0]);
+  story.lose([=](NodeId from, NodeId, const Batch&) { return from != hosts[0]; });
+  story.wait(Story::lease);
+  story.host(hosts[0]).lose_time(story.now() - stopped);
+  story.host(hosts[0]).resume();
+
+  // Its saves arrive before it has heard from anybody.
+  ASSERT_TRUE(story.store(program, slush));
+  const Pending<Answer> sync = story.begin(program.call(call::Sync{}));
+  story.wait(10ms);
+  story.lose_nothing();
+  EXPECT_NE(story.outcome(sync), Outcome::ok);
+  EXPECT_FALSE(program.alive());
+  EXPECT_EQ(story.read(hosts[1], 10s), ice);
+}
+
+TEST(StoppedClock, ItsRankPassesNoCheckpoint) {
+  Story story{8};
+  const std::vector<NodeId> hosts = story.bystanders();
+  const std::vector<Process*> ranks = story.start_job({hosts[0], hosts[1]}, true);
+  ASSERT_EQ(story.all_call(ranks, restore(), 10s), 0U);
+  const Pending<Answer> waiting = story.begin(ranks[0]->call(checkpoint(1)));
+  freeze(story, hosts[1], [&] { story.wait(2 * Story::lease); });
+  const Pending<Answer> late = story.begin(ranks[1]->call(checkpoint(1)));
+  EXPECT_NE(story.outcome(waiting, 10s), Outcome::ok);
+  EXPECT_NE(story.outcome(late), Outcome::ok);
+  EXPECT_FALSE(ranks[1]->alive());
+}
+
+TEST(StoppedClock, AShortStopEndsNobodyAndNorDoesALongPauseWithTheClockRunning) {
+  Story story{8};
+  const NodeId host = story.bystanders()[0];
+  Process& reader = story.map(host);
+  ASSERT_EQ(story.load(reader), 0U);
+  freeze(story, host, [&] { story.wait(Story::lease / 3); });
+  story.wait(Story::lease);
+  story.pause(host);
+  story.wait(20 * Story::lease);
+  story.host(host).resume();
+  EXPECT_EQ(story.load(reader), 0U);
+  EXPECT_TRUE(reader.alive());
+}
+
 TEST(Fencing, EvictedReaderThatIsThenGrantedThePageDoesNotBuildOnItsOldCopy) {
   Story story{8};
   const std::vector<NodeId> hosts = story.bystanders();

@@ -1,0 +1,38 @@
+#include "link/clocks.h"
+
+namespace fdsm {
+namespace {
+
+/// The longest that another clock can count meanwhile, with room to spare.
+Duration at_most(Duration counted) { return counted + counted / 16; }
+
+}  // namespace
+
+// Both of the peer's readings lie between ours, however long the batches took.
+Duration Clocks::missed_here(const Batch& batch, Time now) {
+  const Duration missed =
+      last_echoed_ ? batch.sent_at - last_echoed_->there - at_most(now - last_echoed_->here) : Duration{};
+  if (batch.echo != Time{} && (!last_echoed_ || batch.echo > last_echoed_->here))
+    last_echoed_ = {.here = batch.echo, .there = batch.sent_at - batch.held};
+  return missed;
+}
+
+bool Clocks::admits(const Batch& batch, const Context& context, Duration patience) {
+  const Time now = context.now;
+  if (last_heard_ && batch.echo < doubted_since_) {
+    const Duration silence = now - last_heard_->here;
+    const Duration missed = silence - at_most(batch.sent_at - last_heard_->there);
+    if (silence > context.timing.stranded + patience && missed > context.timing.standstill) {
+      doubted_since_ = std::min(doubted_since_, now);
+      return false;
+    }
+  }
+  // With an echo of this node's answer to its doubt, the sender has checked its clock.
+  if (!last_heard_ || batch.sent_at > last_heard_->there) {
+    last_heard_ = {.here = now, .there = batch.sent_at};
+    doubted_since_ = never;
+  }
+  return true;
+}
+
+}  // namespace fdsm
