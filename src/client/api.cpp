@@ -6,6 +6,7 @@
 #include "client/caller.h"
 #include "client/interposed.h"
 #include "client/mapped_range.h"
+#include "client/vouching.h"
 #include "system/environment.h"
 
 namespace fdsm {
@@ -57,6 +58,7 @@ int fdsm_detach(fdsm_t* dsm) {
   return with_attachment(dsm, [&](Attachment& self) {
     if (self.link->inherited())
       return fail(Outcome::invalid, "a child of fork cannot use its parent's handle");
+    vouching::vouch(vouching::Occasion::end);
     // A detach that waits for a stalled node must not be stopped by the mapping's guard.
     const bool mapped = self.mapping != nullptr;
     if (mapped && !self.place->in_job) {

@@ -7,6 +7,7 @@
 #include "client/caller.h"
 #include "client/interposed.h"
 #include "client/thread_timers.h"
+#include "client/vouching.h"
 
 namespace fdsm {
 namespace {
@@ -22,6 +23,7 @@ constinit std::uint32_t handles = 0;  ///< A child of fork begins with its paren
 Farewell* own_farewell() { return owner == ::getpid() ? own.load() : nullptr; }
 
 void note_exit(int status) {
+  if (status == 0) vouching::vouch(vouching::Occasion::end);
   Farewell* farewell = own_farewell();
   if (farewell == nullptr) return;
   farewell->status = status & 0xff;

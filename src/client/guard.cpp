@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include "client/thread_timers.h"
+#include "client/vouching.h"
 
 namespace fdsm {
 namespace {
@@ -35,6 +36,7 @@ Result<std::unique_ptr<Guard>> Guard::start(const NodeLink& link, int userfault,
     if (!keep_waiting()) return fail_errno("the node holds no lease yet", ETIMEDOUT);
     std::this_thread::sleep_for(parked_poll);
   }
+  vouching::begin(userfault);
   FDSM_TRY(guard->thread_.start("fdsm-guard", [self = guard.get()] { self->run(); }));
   guard->started_.wait(false);
   if (!guard->has_timers_) return fail("cannot create the timers that guard the mapping; raise `ulimit -i`");
@@ -72,6 +74,8 @@ void Guard::run() {
 Time Guard::follow_deadline() {
   const Time now = boot_time();
   look_for_escapes(now);
+  if (running_until_ != Time{} && !kills_ && now >= running_until_ + margin_) hear_stragglers();
+  thread_timers::set_doubt(hearing_.in_doubt());
   if (link_.channel().fenced) link_.end();
   if (const bool kills = always_kills_ || deaf_ || thread_timers::missed_a_thread();
       std::exchange(kills_, kills) != kills) {
@@ -86,10 +90,9 @@ Time Guard::follow_deadline() {
     thread_timers::run_until(running_until_);
   } else if (kills_ && now >= running_until_ + least_margin) {
     call_off_kill_if_parked();
-  } else if (now >= running_until_ + margin_) {
-    hear_stragglers();
   }
-  const Duration longest = std::min(has_sleepers_ ? look_every : scan_every, link_.lease() / 20);
+  const Duration longest =
+      std::min(has_sleepers_ || hearing_.in_doubt() ? look_every : scan_every, link_.lease() / 20);
   return std::clamp(running_until_, now + parked_poll, now + std::max(parked_poll, longest));
 }
 
@@ -118,10 +121,11 @@ void Guard::look_for_escapes(Time now) {
 }
 
 // Once for each stall of the node. Its leases last a good while longer, so a thread that has blocked the
-// signal since the last scan is still found in time.
+// signal since the last scan is still found in time, unless this process was paused too.
 void Guard::hear_stragglers() {
   if (std::exchange(heard_stall_of_, running_until_) == running_until_) return;
   for_each_other_thread([this](ListedThread thread) { hearing_.consider(thread); });
+  hearing_.note_lapse();
 }
 
 void Guard::call_off_kill_if_parked() {

@@ -76,14 +76,23 @@ bool Hearing::clears_itself(Suspect& suspect) {
                          boot_time() >= suspect.since + long_sleep;
   if (!has_slept && used < suspect.used + long_run) return false;
   if (suspect.pending) {
+    if (suspect.lapsed) end_process("a thread had signal 33 blocked when its node's deadline passed");
     suspect.deaf = true;
   } else {
     // It may have been caught at two such moments. A signal that it leaves waiting settles that.
     thread_timers::nudge(suspect.thread.id);
-    suspect = {suspect.thread, suspect.excuses, boot_time(), time_used_by(suspect.thread.id), true};
+    suspect.since = boot_time();
+    suspect.used = time_used_by(suspect.thread.id);
+    suspect.pending = true;
   }
   return false;
 }
+
+void Hearing::note_lapse() {
+  for (Suspect& suspect : suspects_) suspect.lapsed = true;
+}
+
+bool Hearing::in_doubt() const { return std::ranges::any_of(suspects_, &Suspect::lapsed); }
 
 bool Hearing::find_deaf_thread() {
   for (auto suspect = suspects_.begin(); suspect != suspects_.end();)

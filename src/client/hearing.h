@@ -29,7 +29,11 @@ class Hearing {
  public:
   /// Keeps an eye on the thread if it has the signal blocked now.
   void consider(ListedThread thread);
-  /// Looks at those again. True if one of them is deaf.
+  /// The deadline has passed, so those that it has an eye on may have used stale bytes.
+  void note_lapse();
+  /// Some of those has yet to be cleared.
+  [[nodiscard]] bool in_doubt() const;
+  /// Looks at all again. True if one of them is deaf. Ends the process if it was so at a lapse.
   [[nodiscard]] bool find_deaf_thread();
 
  private:
@@ -40,6 +44,7 @@ class Hearing {
     Duration used{};       ///< Its processor time then.
     bool pending = false;  ///< It had the signal waiting then.
     bool deaf = false;
+    bool lapsed = false;
   };
 
   [[nodiscard]] static bool clears_itself(Suspect& suspect);

@@ -4,6 +4,7 @@
 #include "client/attachment.h"
 #include "client/farewell.h"
 #include "client/thread_timers.h"
+#include "client/vouching.h"
 #include "job/participant.h"
 #include "job/refused_inputs.h"
 
@@ -66,6 +67,7 @@ int checkpoint(fdsm_t* dsm, std::uint64_t step, Take take) {
     return prepare_checkpoint();
   });
   if (prepared != FDSM_OK) return prepared;
+  vouching::vouch(vouching::Occasion::checkpoint);
   return as_participant(dsm, [&](job::Participant& participant) {
     const job::Tried<> taken = take(participant);
     const bool timed_out = code_of(taken) == FDSM_UNKNOWN || code_of(taken) == FDSM_UNAVAILABLE;

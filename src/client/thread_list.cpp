@@ -58,25 +58,66 @@ int id_of(int name) {
   return number_in<int>(ids.substr(ids.rfind('\t') + 1), 10);
 }
 
-}  // namespace
-
-bool for_each_other_thread(const std::function<void(ListedThread)>& visit) {
-  const bool outer = ThreadFile{0, "status"}.after(ids_label).find('\t') != std::string_view::npos;
-  const Fd folder{::open("/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  const int self = ::gettid();
-  bool saw_self = false;
+/// Calls `visit(folder, name)`.
+template <class Visit>
+void for_each_entry(const char* path, Visit visit) {
+  const Fd folder{::open(path, O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   alignas(dirent64) std::array<char, 4096> entries{};
   for (ssize_t length = 0; (length = ::getdents64(folder.get(), entries.data(), entries.size())) > 0;) {
     for (ssize_t at = 0; at < length;) {
       const auto& entry = *reinterpret_cast<const dirent64*>(entries.data() + at);
       at += entry.d_reclen;
-      const int name = number_in<int>(static_cast<const char*>(entry.d_name), 10);
-      const int id = outer && name != 0 ? id_of(name) : name;
-      saw_self = saw_self || id == self;
-      if (id != 0 && id != self) visit({id, name});
+      visit(folder.get(), static_cast<const char*>(entry.d_name));
     }
   }
+}
+
+/// The ring lists each on a line such as "    0: 0x7f0000000000/4096".
+bool any_buffer_of(const char* ring, bool (*matches)(std::uintptr_t, std::size_t)) {
+  std::array<char, 4096> room{};
+  std::ignore = std::snprintf(room.data(), room.size(), "/proc/self/fdinfo/%s", ring);
+  const Fd file{::open(room.data(), O_RDONLY | O_CLOEXEC)};
+  for (off_t place = 0;;) {
+    const ssize_t length = ::pread(file.get(), room.data(), room.size(), place);
+    std::string_view lines{room.data(), static_cast<std::size_t>(std::max<ssize_t>(length, 0))};
+    lines = lines.substr(0, lines.rfind('\n') + 1);
+    if (lines.empty()) return false;
+    place += static_cast<off_t>(lines.size());
+    constexpr std::string_view before = ": 0x";
+    for (std::size_t at = 0; (at = lines.find(before, at)) != std::string_view::npos;) {
+      const std::string_view rest = lines.substr(at += before.size());
+      if (matches(number_in<std::uintptr_t>(rest, 16),
+                  number_in<std::size_t>(rest.substr(rest.find('/') + 1), 10)))
+        return true;
+    }
+  }
+}
+
+}  // namespace
+
+bool for_each_other_thread(const std::function<void(ListedThread)>& visit) {
+  const bool outer = ThreadFile{0, "status"}.after(ids_label).find('\t') != std::string_view::npos;
+  const int self = ::gettid();
+  bool saw_self = false;
+  for_each_entry("/proc/self/task", [&](int, const char* entry) {
+    const int name = number_in<int>(entry, 10);
+    const int id = outer && name != 0 ? id_of(name) : name;
+    saw_self = saw_self || id == self;
+    if (id != 0 && id != self) visit({id, name});
+  });
   return saw_self;
+}
+
+Rings look_at_rings(bool (*matches)(std::uintptr_t, std::size_t)) {
+  Rings rings;
+  for_each_entry("/proc/self/fd", [&](int folder, const char* entry) {
+    std::array<char, 32> target{};
+    if (::readlinkat(folder, entry, target.data(), target.size() - 1) < 0 ||
+        std::string_view{target.data()} != "anon_inode:[io_uring]")
+      return;
+    rings = {.exist = true, .match = rings.match || any_buffer_of(entry, matches)};
+  });
+  return rings;
 }
 
 std::optional<ThreadStatus> status_of(ListedThread thread) {

@@ -1,4 +1,4 @@
-// The process's threads, as /proc shows them. Nothing here allocates or takes a lock of libc.
+// The process's threads and rings, as /proc shows them. Nothing here allocates or takes a lock of libc.
 #pragma once
 
 #include <cstdint>
@@ -29,6 +29,13 @@ struct ThreadStatus {
 
 /// For another thread, by its id.
 [[nodiscard]] bool waits_in_read(int id);
+
+struct Rings {
+  bool exist = false;
+  bool match = false;
+};
+/// The process's instances of io_uring, and whether `matches` is true of some buffer that one has registered.
+[[nodiscard]] Rings look_at_rings(bool (*matches)(std::uintptr_t start, std::size_t bytes));
 
 struct FutexWait {
   std::uintptr_t address = 0;

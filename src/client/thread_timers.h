@@ -49,6 +49,10 @@ void cover_this_thread();
 void cover_new_thread(int thread);
 /// For a thread whose timer is new: one that is set in the past takes a moment to fire.
 void wait_while_expired();
+/// For the moving thread, before it moves timers that have fired: whether some thread may have missed that.
+void set_doubt(bool in_doubt);
+/// As wait_while_expired, and then until there is no such doubt.
+void wait_until_all_are_heard();
 /// Gives a timer to each thread that has none. Returns how many threads should have one, if they can be
 /// listed. For the moving thread.
 std::optional<std::size_t> cover_all();

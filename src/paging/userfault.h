@@ -81,7 +81,8 @@ class Userfault {
   void wake(PageRun run) const;
 
   /// Whether a call of the process waits until read_faults has reported it as tampering.
-  [[nodiscard]] bool tampering_waits() const;
+  [[nodiscard]] bool tampering_waits() const { return tampering_waits(fd()); }
+  [[nodiscard]] static bool tampering_waits(int userfault);
   /// Fills `faults` with some of those that wait. Never blocks.
   [[nodiscard]] Tampering read_faults(std::vector<Fault>& faults) const;
 

@@ -133,14 +133,15 @@ TEST(EscapesOfThreads, OthersNeverSeeWhatOneHasMappedOverTheBlock) {
     const std::jthread other{[&] { bare_syscall(SYS_mmap, base, page, PROT_READ, fixed, -1, 0); }};
     wait_until([&] { return dsm.word(0) != 5; });
     *stage = 3;
+    ::_exit(0);
   }};
   wait_until([&] { return *stage == 1; });
   cluster.pause(0);
   *stage = 2;
-  for (int tries = 0; tries < 1000 && *stage != 3 && program.running(); ++tries)
-    std::this_thread::sleep_for(10ms);
+  const int status = program.wait();
   cluster.resume(0);
   KNOWN_ISSUE("remapped-under-threads", *stage != 3);
+  EXPECT_EQ(status, Child::killed) << "it came to a good end, with its node paused";
 }
 
 TEST_F(Escapes, PagesThatAreEmptiedBehindTheLibrarysBackAreNeverSaved) {
@@ -333,31 +334,77 @@ TEST_F(Escapes, ARingNeitherRegistersTheBlockNorReadsIntoIt) {
   }
 }
 
-TEST_F(Escapes, AStoreToABufferThatWasPinnedBehindTheLibrarysBackIsKeptOrRefused) {
+class EscapesByPins : public Escapes {
+ protected:
   enum Result : std::uint8_t { no_ring, kept_or_refused, lost };
+
+  /// Pins the second page, and has a read into it complete after another node has taken it. Gives the status.
+  int lose_a_store(const std::function<void(Program&, io_uring&)>& afterwards) {
+    Child program{[&] {
+      Program dsm{cluster, 0};
+      io_uring ring{};
+      if (::io_uring_queue_init(4, &ring, 0) != 0) return;
+      ++dsm.word(page + 8);
+      const iovec whole{.iov_base = dsm.map() + page, .iov_len = page};
+      const long refused =
+          bare_syscall(SYS_io_uring_register, ring.ring_fd, IORING_REGISTER_BUFFERS, &whole, 1);
+      if (refused == -ENOMEM) return;  // The user's limit on locked memory is shared with other tests.
+      *result = kept_or_refused;
+      if (refused != 0) return;
+      wait_until([&] { return taken->load(); });
+      ::io_uring_prep_read_fixed(::io_uring_get_sqe(&ring), file_of_sevens(), whole.iov_base, 8, 0, 0);
+      io_uring_cqe* done = nullptr;
+      REQUIRE(::io_uring_submit(&ring) == 1);
+      wait_until([&] { return ::io_uring_peek_cqe(&ring, &done) == 0; });
+      if (done->res == 8 && dsm.word(page) != 7) *result = lost;
+      afterwards(dsm, ring);
+    }};
+    wait_until([&] { return *result != no_ring || !program.running(); });
+    Child taker{[&] { Program{cluster, 1}.word(page + 24) = 1; }};
+    EXPECT_SUCCEEDS(taker);
+    *taken = true;
+    const int status = program.wait();
+    errors = program.errors();
+    return status;
+  }
+
+  void expect_ended_by(const std::function<void(Program&, io_uring&)>& afterwards) {
+    const int status = lose_a_store(afterwards);
+    if (*result == no_ring) GTEST_SKIP() << "io_uring is turned off, or has no memory";
+    EXPECT_EQ(status, Child::killed);
+    EXPECT_PRED_FORMAT2(IsSubstring, "with io_uring", errors);
+  }
+
   Shared<std::atomic<Result>> result;
-  const Stranger taker{[&] { Program{cluster, 1}.word(page + 24) = 1; }};
-  Child program{[&] {
-    Program dsm{cluster, 0};
-    io_uring ring{};
-    if (::io_uring_queue_init(4, &ring, 0) != 0) return;
-    ++dsm.word(page + 8);
-    const iovec whole{.iov_base = dsm.map() + page, .iov_len = page};
-    const long refused =
-        bare_syscall(SYS_io_uring_register, ring.ring_fd, IORING_REGISTER_BUFFERS, &whole, 1);
-    if (refused == -ENOMEM) return;  // The user's limit on locked memory is shared with other tests.
-    *result = kept_or_refused;
-    if (refused != 0) return;
-    taker.run();
-    ::io_uring_prep_read_fixed(::io_uring_get_sqe(&ring), file_of_sevens(), whole.iov_base, 8, 0, 0);
-    io_uring_cqe* done = nullptr;
-    REQUIRE(::io_uring_submit(&ring) == 1);
-    wait_until([&] { return ::io_uring_peek_cqe(&ring, &done) == 0; });
-    if (done->res == 8 && dsm.word(page) != 7) *result = lost;
-  }};
-  program.wait();
+  Shared<std::atomic<bool>> taken;
+  std::string errors;
+};
+
+TEST_F(EscapesByPins, AStoreToABufferThatWasPinnedBehindTheLibrarysBackIsKeptOrRefused) {
+  lose_a_store([](Program&, io_uring& ring) { ::io_uring_unregister_buffers(&ring); });
   if (*result == no_ring) GTEST_SKIP() << "io_uring is turned off, or has no memory";
   KNOWN_ISSUE("pinned-buffer", *result != lost);
+}
+
+TEST_F(EscapesByPins, AProcessThatKeepsOneTakesNoCheckpoint) {
+  expect_ended_by([](Program& dsm, io_uring&) { ::_exit(fdsm_checkpoint(dsm, 1) == FDSM_OK ? 3 : 4); });
+}
+
+TEST_F(EscapesByPins, NorDoesItDetachOrExitWell) {
+  expect_ended_by([](Program& dsm, io_uring&) { ::_exit(fdsm_detach(dsm) == FDSM_OK ? 3 : 4); });
+  *result = no_ring;
+  *taken = false;
+  expect_ended_by([](Program&, io_uring&) { ::_exit(0); });
+}
+
+TEST_F(EscapesByPins, OneOfOtherMemoryIsLeftAlone) {
+  Child program = start([](char*) {
+    io_uring ring{};
+    static std::array<char, page> other;
+    const iovec whole{.iov_base = other.data(), .iov_len = other.size()};
+    if (::io_uring_queue_init(4, &ring, 0) == 0) ::io_uring_register_buffers(&ring, &whole, 1);
+  });
+  EXPECT_SUCCEEDS(program);
 }
 
 TEST_F(Escapes, TheBlockIsNotRegisteredForRdma) {

@@ -10,6 +10,7 @@
 
 #include "bare_syscall.h"
 #include "program.h"
+#include "support/known_issue.h"
 
 namespace fdsm::test {
 namespace {
@@ -317,6 +318,23 @@ TEST(Threads, AHandlerThatComesBeforeANotificationsFunctionIsParked) {
     leave_signal_pending();
     start_aio();
   });
+}
+
+TEST(Threads, OneThatHasJustBlockedTheSignalLoadsNoStaleValueAfterAPauseAndComesToNoGoodEnd) {
+  // The guard's scan finds the thread in time now and then.
+  std::uint64_t stale = 0;
+  for (int trial = 0; trial < 20 && stale == 0; ++trial) {
+    OddThread thread{[] {
+      REQUIRE(bare_syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, nullptr, 8) == 0);
+      board->seen = *first_word;
+      bare_syscall(SYS_tgkill, bare_syscall(SYS_getpid), bare_syscall(SYS_gettid), SIGSTOP);
+      if (*first_word < board->acknowledged) ++board->stale;
+      ::_exit(0);
+    }};
+    stale = thread.stale_loads(true);
+    EXPECT_EQ(thread.reader().wait(), Child::killed) << thread.reader().errors();
+  }
+  KNOWN_ISSUE("deaf-thread-paused", stale == 0);
 }
 
 std::uint64_t current_mask() {
