@@ -239,7 +239,7 @@ class Trial {
     const bool served = finishes(
         *requester, [page](Process& process) { return write_and_read(process, {page, page_words - 1}); },
         bound);
-    // The known issue replacement-cut-short-waits. A replacement that is sealed later has no excuse.
+    // A known limit: a replacement was cut short. One that is sealed later has no excuse.
     const bool unseated = std::any_of(keepers.begin(), keepers.begin() + 3, [&](NodeId node) {
       return cluster_.witness().unseated(shard, node, in_force, under_way);
     });

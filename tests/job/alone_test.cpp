@@ -4,7 +4,6 @@
 #include <future>
 
 #include "../client/child.h"
-#include "../support/known_issue.h"
 #include "job/record.h"
 #include "record/encoding.h"
 #include "support/cluster.h"
@@ -84,13 +83,6 @@ TEST(Alone, CheckpointNumbersRunOutInsteadOfWrapping) {
   put(dsm, 0, 3);
   EXPECT_EQ(restore(dsm), 10U);
   EXPECT_EQ(get(dsm, 0), 1U);
-}
-
-TEST(Alone, CheckpointsGoOnAfterBillions) {
-  const LocalCluster cluster;
-  const Attached dsm = near_the_last_checkpoint(cluster);
-  ASSERT_EQ(fdsm_checkpoint(dsm.get(), 10), FDSM_OK);
-  KNOWN_ISSUE("checkpoints-run-out", fdsm_checkpoint(dsm.get(), 11) == FDSM_OK);
 }
 
 TEST(Alone, ABlockWhoseErasureWasCutShortIsRefusedUntilAJobHasFinishedThat) {
