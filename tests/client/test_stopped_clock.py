@@ -71,9 +71,8 @@ block.barrier()
 if block.rank == 1 and os.environ["FDSM_ATTEMPT"] == "1":
     print("ready", os.getpid(), flush=True)
     os.kill(os.getpid(), signal.SIGSTOP)
-    print("went on", cell[0], flush=True)
 block.checkpoint(1)
-print("attempt", os.environ["FDSM_ATTEMPT"], "finished", flush=True)
+os.write(1, f"attempt {os.environ['FDSM_ATTEMPT']} finished\\n".encode())
 block.close()
 """
 
@@ -125,8 +124,9 @@ class StoppedClock(UserTest):
             self.assertEqual(again.read(0, 8), struct.pack("Q", 5))
 
     def test_its_ranks_attempt_ends_and_a_later_one_finishes(self):
-        command = [FDSM, "run", "-n", 2, "--size", "16M", "--dir", self.dir, "--", sys.executable, "-c", RANK]
-        with Background(*command, env=self.env, cwd=self.folder) as job:
+        # A mere pause would end the attempt of a job that lends.
+        command = [FDSM, "run", "--no-lending", "-n", 2, "--size", "16M", "--dir", self.dir, "--"]
+        with Background(*command, sys.executable, "-c", RANK, env=self.env, cwd=self.folder) as job:
             job.await_line("ready")
             # Its own launcher would be frozen too, and must not hear of it first.
             job.process.send_signal(signal.SIGSTOP)
@@ -135,5 +135,6 @@ class StoppedClock(UserTest):
             job.process.send_signal(signal.SIGCONT)
             status, output = job.finish()
         self.assertEqual(status, 0, output)
+        self.assertIn("it has lost its node", output)
         self.assertNotIn("attempt 1 finished", output)
         self.assertEqual(len(re.findall(r"attempt \d+ finished", output)), 2, output)
