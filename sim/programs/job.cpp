@@ -55,7 +55,7 @@ void Job::supervise() {
     launcher_ = &machine->spawn();
     launcher_->start_thread(done == rank_count_ ? conclude(*launcher_, attempt_) : launch(*launcher_));
     launched_at_ = world_.now();
-  } else if (machine != nullptr && (outsider_ == nullptr || !outsider_->alive()) && random_.percent(10)) {
+  } else if (machine != nullptr && (outsider_ == nullptr || !outsider_->alive()) && random_.percent(50)) {
     outsider_ = &machine->spawn();
     outsider_->start_thread(watch(*outsider_));
   }
@@ -98,18 +98,25 @@ Task Job::launch(Process& launcher) {
   }
 }
 
-// A process outside the job may read at any time. It sees some moment of the serial run.
+// A process outside the job may read at any time. It sees some moment of the serial run, once that is
+// saved. Beside ranks that lend nothing, its loads would see their dirty pages.
 Task Job::watch(Process& outsider) {
   co_await learn_era(outsider);
-  for (int reads = 0; reads < 6; ++reads) {
-    if (reads % 3 == 0) co_await outsider.sleep(until_next_beat(world_, beat_));
+  if (!strict_ && random_.percent(50)) outsider.map();
+  for (int reads = 0; reads < 24; ++reads) {
+    if (reads % 12 == 0) co_await outsider.sleep(until_next_beat(world_, beat_));
     const std::size_t at = random_.below(cells_);
-    const Answer answer = co_await outsider.read(cell(at).page);
+    Answer answer;
+    if (outsider.maps()) answer.bytes = (co_await outsider.touch(cell(at).page, Access::read)).bytes;
+    if (!outsider.maps()) answer = co_await outsider.read(cell(at).page);
     if (answer.outcome != Outcome::ok) continue;
     const std::uint64_t value = word_of(answer.bytes, cell(at).word);
     world_.require(std::ranges::any_of(serial_, [&](const auto& cells) { return cells[at] == value; }),
                    "job: an outsider read {:x}, which cell {} never held", value, at);
-    co_await outsider.sleep(random_.scaled(5ms));
+    const auto is_it = [value](std::uint64_t found) { return found == value; };
+    world_.require(value == 0 || cluster_.witness().disks_with(cell(at), is_it) >= quorum,
+                   "job: an outsider read {:x} from cell {}, which three keepers have not synced", value, at);
+    co_await outsider.sleep(random_.scaled(2ms));
   }
 }
 

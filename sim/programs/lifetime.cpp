@@ -190,8 +190,9 @@ Task Lifetime::require_later_job(Process& process, const JobRecord& before, Outc
                                  std::string_view complaint) {
   JobRecord after;
   co_await read_record(process, after);
-  world_.require(outcome == Outcome::invalid && after.active() && after.attempt > before.attempt, "{}",
-                 complaint);
+  world_.require(outcome == Outcome::invalid && after.active() &&
+                     (after.run > before.run || after.attempt > before.attempt),
+                 "{}", complaint);
   world_.count("lone calls overtaken by a dead launcher");
 }
 
