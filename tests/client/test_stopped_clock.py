@@ -124,8 +124,7 @@ class StoppedClock(UserTest):
             self.assertEqual(again.read(0, 8), struct.pack("Q", 5))
 
     def test_its_ranks_attempt_ends_and_a_later_one_finishes(self):
-        # A mere pause would end the attempt of a job that lends.
-        command = [FDSM, "run", "--no-lending", "-n", 2, "--size", "16M", "--dir", self.dir, "--"]
+        command = [FDSM, "run", "-n", 2, "--size", "16M", "--dir", self.dir, "--"]
         with Background(*command, sys.executable, "-c", RANK, env=self.env, cwd=self.folder) as job:
             job.await_line("ready")
             # Its own launcher would be frozen too, and must not hear of it first.
@@ -135,6 +134,6 @@ class StoppedClock(UserTest):
             job.process.send_signal(signal.SIGCONT)
             status, output = job.finish()
         self.assertEqual(status, 0, output)
-        self.assertIn("it has lost its node", output)
+        self.assertIn("clock has missed", (self.dir / "node-1" / "log").read_text())
         self.assertNotIn("attempt 1 finished", output)
         self.assertEqual(len(re.findall(r"attempt \d+ finished", output)), 2, output)
