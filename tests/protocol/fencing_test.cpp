@@ -145,6 +145,12 @@ TEST(Fencing, EvictedReaderThatIsThenGrantedThePageDoesNotBuildOnItsOldCopy) {
   story.begin(sleeper.touch(neighbour.page, Access::write));
   ASSERT_TRUE(story.wait_until([&] { return request.has_value(); }, 1s));
   story.host(hosts[1]).pause();
+  // A heartbeat is delayed too. After a longer silence, the request would be dropped for its age.
+  Batch heartbeat = request.value_or(Batch{});
+  heartbeat.numbered.clear();
+  heartbeat.casual.clear();
+  Machine& receiver = story.host(heartbeat.to.node);
+  receiver.later(Story::lease / 2, [&] { receiver.input().receive(heartbeat); });
   ASSERT_TRUE(story.store(owner, water));
   const Pending<Answer> addition = story.begin(story.attach(hosts[1]).fetch_add(neighbour, 1));
   story.host(request->to.node).input().receive(*request);
