@@ -141,7 +141,7 @@ void Checkpoints::advance() {
   for (auto& [process, party] : alone_) party.agent.advance();
   std::erase_if(alone_,
                 [](const auto& entry) { return entry.second.orphaned && !entry.second.agent.busy(); });
-  const bool awaited = coherence_.local().waits_for_record() != Access::none ||
+  const bool awaited = coherence_.local().waits_for_record() ||
                        ((context_.restoring() || context_.job_restoring()) && users_.sections_wait());
   if (awaited && !opening_.agent.busy()) opening_.agent.start(open_block());
   opening_.agent.advance();

@@ -212,7 +212,7 @@ class Dump {
     std::vector<dump::Extent> places{extent_of(*array, "")};
     for (const arrays::Array& part : *array ? (*array)->tile_room() : std::vector<arrays::Array>{})
       places.push_back({.in_block = part.offset, .bytes = part.bytes});
-    const auto before = dump::digest_of_versions(session_.cluster(), places);
+    auto before = dump::digest_of_versions(session_.cluster(), places);
     if (!before || !*before) return before;
     const auto size = write(file, {}, record);
     FDSM_TRY(size);

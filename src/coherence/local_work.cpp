@@ -21,11 +21,11 @@ bool LocalWork::serve_readers(Page& page) {
   // Installed for reading, it would count as saved.
   if (!page.resident() && page.dirty != 0) return true;
   if (frames_.under_load(page) && !page.resident()) {
-    if (demand.read || demand.saved || !demand.waiters.empty()) stall(page, Access::read);
+    if (demand.read || demand.saved || !demand.waiters.empty()) stall(page);
     if (page.saved()) answer_reads(page);
     return false;
   }
-  if (half_restored(page)) return stall(page, Access::read), false;
+  if (half_restored(page)) return stall(page), false;
   if (!page.lent() && std::exchange(demand.saved, false)) {
     demand.read = true;
     page.shown = context_.lending();
@@ -109,7 +109,7 @@ bool LocalWork::may_store(Page& page) {
   const bool crowded = page.dirty == 0 && frames_.crowded();
   if (!crowded && !closed_to_stores(page)) return true;
   was_crowded_ = was_crowded_ || crowded;
-  stall(page, Access::write);
+  stall(page);
   return false;
 }
 
@@ -136,7 +136,7 @@ Verdict LocalWork::next_bundle(Page& page) {
       return true;
     });
     if (bundle.operations.empty()) {
-      if (!demand.operations.empty()) stall(page, Access::write);
+      if (!demand.operations.empty()) stall(page);
       return Verdict::later;
     }
     bundles_.insert(bundles_.end(), next_bundle_++);
@@ -260,14 +260,13 @@ bool LocalWork::catching_up() {
   return !stalled_at_thaw_.empty();
 }
 
-void LocalWork::stall(Page& page, Access wanted) {
-  if (context_.layout.in_block(page.id) && record_comes_first())
-    waits_for_record_ = std::max(waits_for_record_, wanted);
+void LocalWork::stall(Page& page) {
+  if (context_.layout.in_block(page.id) && record_comes_first()) waits_for_record_ = true;
   if (!std::exchange(page.traffic().stalled, true)) stalled_.push_back(page.id);
 }
 
 void LocalWork::retry_stalled() {
-  waits_for_record_ = Access::none;
+  waits_for_record_ = false;
   for (const PageId id : std::exchange(stalled_, {})) {
     if (Page* page = table_.find(id)) {
       page->traffic().stalled = false;

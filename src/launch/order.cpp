@@ -182,10 +182,10 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
         choice));
   }
   if (record.contents == Contents::given_up) {
-    return fail(
-        fmt::format("other programs may have written to the block since {} was given up, and its restore "
-                    "would undo that. {}",
-                    job, choice));
+    return fail(fmt::format(
+        "{} was given up, or has not restored since it was given --resume. Other programs may have "
+        "written to the block, and its restore would undo that. {}",
+        job, choice));
   }
   if (record.has_checkpoint && !asks_to_continue(record, order)) {
     return fail(

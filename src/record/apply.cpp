@@ -449,7 +449,7 @@ tl::expected<JobRecord, Refused> apply(const JobRecord& record, const Event& eve
   ++next.revision;
   // An earlier version kept no invariant, and its records must not stop every node that reads them.
   const std::string_view flaw = flaw_in(next);
-  INVARIANT(flaw.empty() || !flaw_in(record).empty(), flaw.data());
+  INVARIANT(flaw.empty() || !flaw_in(record).empty(), std::string{flaw}.c_str());
   return next;
 }
 

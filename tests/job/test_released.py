@@ -146,6 +146,16 @@ class Released(UserTest):
         self.assertEqual(status, 0, output)
         self.assertIn("begins at step 1", output)
 
+    def test_nor_does_one_that_the_fourth_would_have_resumed_until_the_first_write(self):
+        (self.folder / "job.py").write_text(FAILS_ONCE)
+        self.dir = self.start("release-4-given-up")
+        with python_on(self.dir, 4, "block.write(1 << 19, b'x')") as writer:
+            self.assertEqual(writer.finish(), (0, ""))
+        job, program = [FDSM, "run", "-n", 1, "--dir", self.dir], ["--", "/usr/bin/python3", "job.py"]
+        self.assertIn("Add --resume", attempt(*job, "--continue", *program, cwd=self.folder)[1])
+        self.assertTrue(self.has_the_byte())
+        self.assertIn("begins at step 1", run(*job, "--resume", *program, cwd=self.folder))
+
     def test_nor_does_one_that_had_only_failed(self):
         job = self.start_written("failed")
         for options in (), ("--continue",):
