@@ -17,7 +17,7 @@ That handler could run inside `malloc`, `dlopen` or the library itself, and neve
 | --- | --- |
 | Map at the first use | Free for children that only call `exec`, and cannot be made safe |
 | `UFFD_FEATURE_EVENT_FORK` | `EPERM` for an ordinary user |
-| **Map in a handler of `pthread_atfork`** | COST |
+| **Map in a handler of `pthread_atfork`** | A fork and exit takes 2.5 to 3.5 ms for 0.3 to 0.4, and with one load 2.4 to 3.0 ms for 1.7 to 2.3 (medians of 201, two runs each in turns, on a busy machine). All five issues close |
 
 The last had been rejected because every `system` and `popen` would pay for it. That was wrong: they run no fork handlers, and nor does Python's `subprocess` unless it is given a `preexec_fn`.
 
@@ -28,6 +28,7 @@ The last had been rejected because every `system` and `popen` would pay for it. 
   that thread rings the node's doorbell for the others, a last message borrows standard error through a pidfd, and the thread that calls `exit` after the program's last has ended stays in the program's table, or buffered output would be lost.
 - **A handler may use the block** between the system call and the mapping, so signals are held from before the fork. An unhandled Ctrl-C still works.
 - **A stalled node** keeps the child inside `fork`, as it stops the parent. If the node has lost stores meanwhile, the child ends like its parent.
+- **An idle child of a rank** would make its node think that the rank computes, and stop spinning for it. It counts only once it has used the block.
 - **The socket may be out of reach,** as after `setuid`. The child may only want to call `exec`, so it says so and goes on without the block.
 
 ## Cost

@@ -21,7 +21,7 @@ fourteen known issues, six of them wrong answers. Each fix had added a case.
 | Go on tracing kinship | An `exec` wipes the names, and a node cannot see another node's accounts. Two attempts had been taken back ([unsaved-store-stopped-its-node.md](unsaved-store-stopped-its-node.md)) |
 | Fence every mapper at each restore | In three of the failing tests the parent never maps, and each restart would kill viewers |
 | Let a child answer only for itself | A pool's parent that syncs after its workers have exited would confirm nothing |
-| **One family, on one node** | Closes all fourteen. It refuses some programs that worked: those that map or lock beside a handle on another node |
+| **One family, on one node** | Closes all fourteen. With the change to `fork`, `src` is 980 lines shorter. The new files have 745, where 250 had been hoped for. It refuses some programs that worked: those that map or lock beside a handle on another node |
 
 ## The design
 

@@ -160,7 +160,7 @@ Result<> NodeLink::map_files(std::span<Fd> files) {
   block_file_ = std::move(files[Welcome::block]);
   doorbell_ = std::move(files[Welcome::doorbell]);
   token_ = std::move(files[Welcome::token]);
-  if (role_ == Role::command) return {};
+  if (role_ == Role::command || role_ == Role::heir) return {};
   // A node that lets processes unmap pages hears of their holes only afterwards.
   return view_.open(block_file(), layout_.block_pages() * page_size, this->channel().unmaps.wanted);
 }

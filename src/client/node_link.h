@@ -24,7 +24,7 @@ class NodeLink final : public Connection {
     command,  ///< The node takes it for a process of its own. It has no view of the block, for read_cached().
     visitor,  ///< The same, with a view.
     member,   ///< Of this process's family.
-    heir,     ///< The same, opened by a thread whose descriptors are not the program's.
+    heir,     ///< The same with no view, for a thread whose descriptors are not the program's.
   };
 
   /// As Connection::attach.

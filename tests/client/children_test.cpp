@@ -188,6 +188,58 @@ TEST_F(Children, MayCallExecEvenIfTheyCannotReachTheNode) {
   EXPECT_PRED_FORMAT2(testing::IsSubstring, "this child of fork cannot use", parent.errors());
 }
 
+TEST(ChildrenBesideAWriter, ThatReadPrefetchAndMapLoadEveryAcknowledgedWrite) {
+  constexpr std::uint64_t pages = 512;
+  const LocalCluster cluster{5, "32M", {"--durability", "memory"}};
+  Shared<std::uint64_t> value;
+  const Stranger writer{[&] {
+    const std::vector words(pages * page / 8, ++*value);
+    Program::check(fdsm_write(Program{cluster, 1}, 0, words.data(), pages * page));
+  }};
+  Child parent{[&] {
+    Program dsm{cluster, 0};
+    std::ignore = dsm.word(0);
+    for (std::uint64_t round = 1; round <= 40; ++round) {
+      writer.run();
+      run_in_child([&] {
+        for (std::uint64_t at = 0; at < 5 * round; ++at) REQUIRE(dsm.word(at * page) == *value);
+        Program own{cluster, 0};
+        Program::check(fdsm_prefetch(own, 0, pages * page, 0));
+        std::this_thread::sleep_for(round * 37us);
+        own.map();
+        writer.run();
+        for (std::uint64_t at = 0; at < pages; ++at) REQUIRE(own.word(at * page) == *value);
+      });
+    }
+  }};
+  EXPECT_SUCCEEDS(parent);
+}
+
+TEST_F(Children, MayBeForkedByManyThreadsWhileOthersAttachAndSync) {
+  constexpr std::uint64_t forkers = 4;
+  constexpr std::uint64_t rounds = 25;
+  Child parent{[&] {
+    Program dsm{cluster, 0};
+    dsm.word(0) = 0;
+    const std::jthread busy{[&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) Program{cluster, 0}.add(page, 1);
+    }};
+    const auto work = [&] {
+      ++dsm.word(0);
+      Program::check(fdsm_sync(Program{cluster, 0}));
+    };
+    std::array<std::jthread, forkers> threads;
+    for (std::jthread& thread : threads) {
+      thread = std::jthread{[&] {
+        for (std::uint64_t round = 0; round < rounds; ++round) run_in_child(work);
+      }};
+    }
+    for (std::jthread& thread : threads) thread.join();
+  }};
+  EXPECT_SUCCEEDS(parent);
+  EXPECT_EQ(Program(cluster, 1).read(0), forkers * rounds);
+}
+
 TEST_F(Children, GetTheirMappingFromFdsmMapWithNoHelpFromTheNode) {
   expect_to_work([&](Program& parents) {
     Program own{cluster, 0};
