@@ -31,8 +31,14 @@ With nothing buffered, a flush takes 1 µs, or about 30 µs once libgfortran is 
 
 A checkpoint that goes on after a timeout runs no function again: the rank's stores are held back by then, so one that stored would wait for the checkpoint.
 
-## What is left
+## Other threads
 
-NetCDF is not thread-safe, so a thread that is inside it during another's checkpoint races with the flush. Nothing tells when a thread leaves the library, short of a gate on
-each of its functions. Stopping the other threads by a signal would give healthy programs `EINTR`, and could stop one inside `malloc`. Neither was built. Such a program must wait for its
-writer before a checkpoint in any case, or lose those records.
+NetCDF is not thread-safe, and a model may write its history on a thread of its own. The first version only said so in the manual. A test with such a thread then failed at once, where it had run before.
+
+| option | verdict |
+| --- | --- |
+| Stop the other threads by a signal | Gives healthy programs `EINTR`, and can stop one inside `malloc` |
+| Flush only if no other thread has used the library | Loses the records of programs that write from an OpenMP `single` |
+| **Rebind other objects' calls of `nc_` and `H5` functions to gates** | Chosen. Each call holds a read lock, and the flush the write lock |
+
+A library that is linked in has no calls to rebind, and a call that began before the gates were set up is not seen. So a restore sets them up too. C++'s unsynchronised streams have no gates, which would slow every stream of every program.

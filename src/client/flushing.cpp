@@ -61,6 +61,15 @@ std::vector<Flush> find_runtimes() {
   return flushes;
 }
 
+std::shared_ptr<const Found> latest_found() {
+  // Never destroyed, since a checkpoint may be taken while the process exits.
+  static auto& latest = *new std::atomic<std::shared_ptr<const Found>>;
+  std::shared_ptr<const Found> found = latest;
+  if (const std::uint64_t loads = objects_ever_loaded(); found == nullptr || found->loads != loads)
+    latest = found = std::make_shared<const Found>(Found{loads, find_runtimes()});
+  return found;
+}
+
 }  // namespace
 
 Result<> flush_each(const std::vector<Flush>& flushes) {
@@ -71,13 +80,8 @@ Result<> flush_each(const std::vector<Flush>& flushes) {
   return result;
 }
 
-Result<> flush_output() {
-  // Never destroyed, since a checkpoint may be taken while the process exits.
-  static auto& latest = *new std::atomic<std::shared_ptr<const Found>>;
-  std::shared_ptr<const Found> found = latest;
-  if (const std::uint64_t loads = objects_ever_loaded(); found == nullptr || found->loads != loads)
-    latest = found = std::make_shared<const Found>(Found{loads, find_runtimes()});
-  return flush_each(found->flushes);
-}
+void watch_runtimes() { std::ignore = latest_found(); }
+
+Result<> flush_output() { return flush_each(latest_found()->flushes); }
 
 }  // namespace fdsm::flushing

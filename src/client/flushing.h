@@ -14,6 +14,8 @@ namespace fdsm::flushing {
 
 /// Hands it all to the kernel, however long that takes.
 [[nodiscard]] Result<> flush_output();
+/// A flush waits only for those calls of other threads that began after this, or after an earlier flush.
+void watch_runtimes();
 
 using Flush = std::function<Result<>()>;
 /// Goes on after a failure, and returns the first.

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "client/flushing.h"
+#include "client/gates.h"
+#include "client/interposed.h"
 
 namespace fdsm::flushing {
 
@@ -17,12 +19,14 @@ Flush netcdf_files(Runtime runtime) {
   auto* const count_open = runtime.find<int()>("count_NCList");
   // nc_sync would take a NetCDF-4 file out of define mode, and the program's nc_enddef would then fail.
   const bool leaves_hdf5 = runtime.find<void()>("H5Fstart_swmr_write") != nullptr;
+  gates::set_up(word(sync), "nc_");
   return [=]() -> Result<> {
     constexpr int read_only = -37;
     constexpr int hdf5_format = 2;
     constexpr int in_define_mode = -39;
     constexpr unsigned slots = 1 << 16;
     if (inquire == nullptr || describe == nullptr || set_fill == nullptr) return {};
+    const gates::Closed to_other_threads;
     int failure = 0;
     // A file's id is its slot in the upper half. It gets the lowest that is free.
     int unseen = count_open != nullptr ? count_open() : int{slots};
@@ -53,9 +57,11 @@ Flush hdf5_files(Runtime runtime) {
     if (!ids.empty()) list_open(in_all_files, kinds, ids.size(), ids.data());
     return ids;
   };
+  gates::set_up(word(flush), "H5");
   return [=]() -> Result<> {
     constexpr unsigned files = 1;
     constexpr unsigned datasets_and_groups = 2 | 4;
+    const gates::Closed to_other_threads;
     Result<> result;
     std::set<std::string> flushed;
     // A file that the program has closed stays open for as long as something in it does.

@@ -3,6 +3,7 @@
 
 #include "client/attachment.h"
 #include "client/farewell.h"
+#include "client/flushing.h"
 #include "client/thread_timers.h"
 #include "client/vouching.h"
 #include "job/participant.h"
@@ -144,6 +145,7 @@ int fdsm_checkpoint_wait(fdsm_t* dsm) {
 
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
   const int code = fdsm::as_participant(dsm, [&](fdsm::job::Participant& participant) {
+    fdsm::flushing::watch_runtimes();
     const auto restored = participant.restore(dsm->timeout());
     if (restored && step != nullptr) *step = *restored;
     return restored;

@@ -269,6 +269,37 @@ class Flushing(UserTest):
         for index in range(4):
             run(reader, self.folder / f"{index}.nc")
 
+    def test_a_thread_that_writes_netcdf_throughout_the_checkpoints_is_not_disturbed(self):
+        source = C_HEAD + NETCDF + r"""
+            static _Atomic int stops;
+            static void* write_files(void* same) {
+              for (int round = 0; !stops; ++round) {
+                const int file = define("busy.nc", round % 2 ? NC_NETCDF4 : 0);
+                int values[500];
+                CHECK(nc_put_att_double(file, 0, "scale", NC_DOUBLE, 1, &(double){0.5}) == 0);
+                if (round % 2) {
+                  float share = 0;
+                  CHECK(!nc_set_var_chunk_cache(file, 0, 1 << 20, 101, 0.25f));
+                  CHECK(!nc_get_var_chunk_cache(file, 0, NULL, NULL, &share) && share == 0.25f);
+                }
+                append(file);
+                for (size_t at = 0; at < 500; ++at) CHECK(!nc_put_var1_int(file, 0, &at, &(int){at}));
+                CHECK(!nc_get_varm_int(file, 0, &(size_t){0}, &(size_t){500}, NULL, &(ptrdiff_t){1}, values));
+                for (int at = 0; at < 500; ++at) CHECK(values[at] == at);
+                CHECK(nc_close(file) == 0);
+              }
+              return same;
+            }
+            int main(void) {
+              pthread_t writer;
+              CHECK(!fdsm_restore(dsm, NULL) && !pthread_create(&writer, NULL, write_files, NULL));
+              for (int step = 1; step < 300; ++step) CHECK(fdsm_checkpoint(dsm, step) == FDSM_OK);
+              stops = 1;
+              return pthread_join(writer, NULL);
+            }"""
+        for binding in ("lazy", "now"):
+            self.output_of(self.build("busy.c", source, f"-Wl,-z,{binding}", *flags_of("netcdf")), status=0)
+
     def test_an_hdf5_file_that_only_a_dataset_keeps_open_however_the_library_is_linked(self):
         source = C_HEAD + r"""
             #include <hdf5.h>
