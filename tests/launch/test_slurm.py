@@ -13,7 +13,7 @@ LINE = next(line for line in (SOURCE / "README.md").read_text().splitlines() if 
 OCEAN = [str(BUILD / "bin" / "fdsm-ocean"), "--grid", "96x48x6", "--fields", "7", "--steps", "40"]
 
 
-class Slurm(JobTest):
+class SlurmTest(JobTest):
     def setUp(self) -> None:
         super().setUp()
         self.prefix = own_subnet()
@@ -38,6 +38,8 @@ class Slurm(JobTest):
         self.assertEqual(status, 143, output)
         return output
 
+
+class Ocean(SlurmTest):
     def test_the_ocean_resumes_after_a_time_limit_and_ends_with_the_serial_digest(self) -> None:
         self.use_model(" ".join([*OCEAN, "--verbose"]))
         tasks = {1: 2, 2: 1, 3: 1, 4: 1, 5: 1}
@@ -48,6 +50,8 @@ class Slurm(JobTest):
         self.assertGreaterEqual(steps("resuming from the checkpoint of step", output)[0], 2)
         self.assertIn(re.findall(r"digest=\w+", run(*OCEAN, "--serial"))[0], output)
 
+
+class Slurm(SlurmTest):
     def test_the_job_survives_a_host(self) -> None:
         job = self.submit(dict.fromkeys(range(1, 6), 2))
         job.await_line("passed")
