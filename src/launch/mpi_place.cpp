@@ -60,12 +60,15 @@ std::string digest_of_environment() {
   return std::to_string(digest_of(entries));
 }
 
+/// Any one variable may be inherited from a job in which several launches run.
 std::string name_of_pmi_launch() {
+  if (std::string port = hydra_control_port(); !port.empty()) return port;
+  std::string names;
   for (const char* name : {"PMI_KVSNAME", "PMI_JOBID", "I_MPI_HYDRA_UUID", "PALS_APID", "FLUX_JOB_ID"}) {
-    if (const std::string_view value = environment_variable(name); !value.empty()) return std::string{value};
+    if (const std::string_view value = environment_variable(name); !value.empty())
+      names += fmt::format("{} ", value);
   }
-  const std::string port = hydra_control_port();
-  return port.empty() ? digest_of_environment() : port;
+  return names.empty() ? digest_of_environment() : names;
 }
 
 Result<MpiPlace> place_as_launched() {

@@ -56,6 +56,8 @@ class Join(HostsTest):
         srun = "env", "SLURM_PROCID=R", "SLURM_STEP_NUM_TASKS=2", "SLURM_STEP_ID=0", "SLURM_JOB_ID=L"
         for launcher in [
             (*hydra, "OWN=R", sys.executable, "-c", proxy, "--control-port", "head:400L"),
+            (*hydra, "PMI_JOBID=outer", sys.executable, "-c", proxy, "--control-port", "head:400L"),
+            (*hydra, "PMI_JOBID=outer", "I_MPI_HYDRA_UUID=L"),
             (*hydra, "MEMBER=L"),
             (*hydra, "OWN=R", "FDSM_LAUNCH=L"),
             srun,
