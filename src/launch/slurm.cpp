@@ -26,6 +26,15 @@ std::uint32_t number_at(std::string_view text) {
   return number;
 }
 
+/// Also under the other batch systems whose host files we read.
+std::string_view array_index() {
+  const std::string_view index = first_set({"SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID"});
+  if (!index.empty()) return index;
+  // Grid Engine and LSF count from 1, and set theirs outside arrays too.
+  const std::string_view other = first_set({"SGE_TASK_ID", "LSB_JOBINDEX"});
+  return number_at(other) != 0 ? other : "";
+}
+
 /// "4(x2),3" gives 4, 4 and 3.
 std::vector<unsigned> tasks_by_host() {
   std::vector<std::string> parts;
@@ -58,7 +67,7 @@ std::uint32_t tasks() { return number_at(first_set({"SLURM_STEP_NUM_TASKS", "SLU
 
 BatchJob batch_job() {
   return {number_at(first_set({"SLURM_JOB_ID"})), number_at(first_set({"SLURM_RESTART_COUNT"})),
-          std::string{first_set({"SLURM_ARRAY_TASK_ID"})}};
+          std::string{array_index()}};
 }
 
 std::string step() { return fmt::format("{}.{}", first_set({"SLURM_JOB_ID"}), first_set({"SLURM_STEP_ID"})); }

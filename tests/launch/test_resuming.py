@@ -77,6 +77,12 @@ class Resuming(HostsTest):
         self.assert_refused("job array", "env", "SLURM_ARRAY_TASK_ID=2", options=["--continue"])
         self.assert_goes_on(passed, "env", "SLURM_ARRAY_TASK_ID=1", options=["--continue"])
 
+    def test_nor_under_another_batch_system(self) -> None:
+        passed = self.stop_after_a_checkpoint()
+        for name in "PBS_ARRAY_INDEX", "PBS_ARRAYID", "SGE_TASK_ID", "LSB_JOBINDEX":
+            self.assert_refused("job array", "env", f"{name}=2", options=["--continue"])
+        self.assert_goes_on(passed, "env", "SGE_TASK_ID=undefined", "LSB_JOBINDEX=0", options=["--continue"])
+
     def test_a_job_that_left_nothing_behind_starts_again_unasked(self) -> None:
         self.assertEqual([attempt(*self.command(1), "sh", "-c", "exit 3")[0] for _ in range(2)], [3, 3])
 
