@@ -66,8 +66,14 @@ another member's result. A chain says so by unsetting the index, which also keep
 `survive.sbatch` could have required an option on each resubmission, or always have continued. The first breaks its documented use, and the second gives
 `MEMBER=2 sbatch ...` the checkpoint of member 1. It continues while all submissions had the same environment. A variable that it wrongly compares costs a refusal.
 
+The first version of that had three faults. It ignored all names that begin with `TERM` or `WINDOW`, which parameters do too. It forgot the old environment at a `--fresh`,
+which may be refused and erase nothing. And one refused submission kept the right one from going on. Now each submission leaves a note, which only its own refusal or a `--continue`
+removes. The cost is one `--continue` after a `--fresh` in another environment. A digest of the environment in the job's identity would need no notes, but would refuse
+the resubmission that mends a missing module, and every requeue at a site that sets a variable for each host.
+
 ## Telling MPI launches apart
 
 `PMI_KVSNAME` was a wrong guess: neither Hydra 4.0.2 nor Slurm's PMI-2 sets it, so two overlapping launches swapped ranks. Asking through `PMI_FD` was set aside unbuilt,
 since Hydra is expected to take a process that has spoken PMI and exits without finalizing for a failure. The socket's peer is Hydra's proxy, whose `--control-port` names the launch. With two real
 overlapping `mpiexec` of Hydra 4.0.2 on one machine, one launch ran whole and the other was refused. A launch with no name at all is known by its environment.
+Taking the first variable that is set was wrong too: two real `mpiexec` that had inherited one `PMI_JOBID` or `FLUX_JOB_ID` swapped ranks, with status 0. The port comes first, and otherwise all variables count.

@@ -11,10 +11,15 @@
 #SBATCH --open-mode=append
 set -euo pipefail
 options=()
+start=''
 member=${SLURM_ARRAY_TASK_ID:+-$SLURM_ARRAY_TASK_ID}
 as_one_job=()
 while [[ $1 == -* ]]; do
-  if [[ $1 == --chain ]]; then member='' as_one_job=(env -u SLURM_ARRAY_TASK_ID); else options+=("$1"); fi
+  case $1 in
+    --chain) member='' as_one_job=(env -u SLURM_ARRAY_TASK_ID) ;;
+    --continue | --resume | --fresh) start=$1 options+=("$1") ;;
+    *) options+=("$1") ;;
+  esac
   shift
 done
 ranks=$1
@@ -24,16 +29,27 @@ shift
 # whichever hosts it gets. A local disk is faster and keeps the copies apart, but needs the same hosts (--nodelist).
 folder=${FDSM_DIR:-${SLURM_SUBMIT_DIR:-$PWD}/fdsm-$(printf '%s\0' "$ranks" "$@" | sha256sum | cut -c-12)$member}
 
-# A submission with another environment may be another experiment, so from then on only an option lets the job go on.
-varying='^(SLURM|SRUN|SBATCH|SSH_|XDG_|DBUS_|KRB5|TERM|TMUX|WINDOW|(CUDA|ROCR)_VISIBLE|GPU_DEVICE|(HOSTNAME|DISPLAY|STY|TMPDIR|OLDPWD|SHLVL|_)=)'
-environment=$(env -0 | grep -zEv "$varying" | LC_ALL=C sort -z | sha256sum)
+# A submission with another environment may be another experiment. So each that may have begun the job leaves a
+# note, and the job goes on without an option only while those agree. Even --fresh may end before it has erased anything.
+varying='^(SLURM|SRUN_|SBATCH_|SSH_|XDG_|DBUS_|KRB5|TERM_(PROGRAM|SESSION)|(CUDA|ROCR)_VISIBLE|GPU_DEVICE'
+varying+='|(HOSTNAME|DISPLAY|TERM|TERMCAP|TMUX|TMUX_PANE|STY|WINDOWID|TMPDIR|OLDPWD|SHLVL|_)=)'
 (umask 077; mkdir -p "$folder")
-if ((${#options[@]} != 0)); then : >"$folder/submissions"; fi
-echo "$environment" >>"$folder/submissions"
-if grep -qvxF "$environment" "$folder/submissions"; then
-  echo "$folder was submitted with another environment. If that does not matter, give --continue before the ranks." >&2
-elif ((${#options[@]} == 0)) && [[ -e $folder/cluster.toml ]]; then
-  options=(--continue)
+if [[ $start == --continue || $start == --resume ]]; then rm -f "$folder"/submission-*; fi
+submission=$folder/submission-${SLURM_ARRAY_JOB_ID:-${SLURM_JOB_ID:-}}
+earlier=$(sort -u "$folder"/submission-* 2>/dev/null) || true
+note=''
+# A requeue or a chain is one submission, whatever the site sets for each try or host.
+if [[ -z ${SLURM_RESTART_COUNT:-}${as_one_job[*]} ]] || ! environment=$(sort -u "$submission".* 2>/dev/null); then
+  environment=$(env -0 | grep -zEv "$varying" | LC_ALL=C sort -z | sha256sum)
+  note=$(mktemp "$submission.XXXXXX")
+  echo "$environment" >"$note"
+fi
+if [[ -z $start && -e $folder/cluster.toml ]]; then
+  if [[ $earlier == "$environment" ]]; then
+    options+=(--continue)
+  else
+    echo "$folder was submitted with another environment. If that does not matter, give --continue before the ranks." >&2
+  fi
 fi
 
 # At a time limit this script and its log stay until the ranks have had their time.
@@ -50,6 +66,7 @@ status=0
     fdsm run --slurm "${options[@]}" -n "$ranks" --size "${FDSM_SIZE:-64G}" --dir "$folder" --label -- "$@" 2>&1 >&3 | keep_log
 } 3>&1 || status=$?
 
+if grep -q "^fdsm: this cluster's job has stopped at step" "$log"; then rm -f "$note"; fi
 # srun reports a lost host as a failure, so the last word is with the launchers that saw the job finish.
 if grep -q '^fdsm: [0-9:.]* finished in ' "$log"; then exit 0; fi
 exit "$((status == 0 ? 1 : status))"

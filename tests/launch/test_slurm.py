@@ -132,10 +132,34 @@ class Slurm(SlurmTest):
     def test_the_script_does_not_continue_with_another_environment_unasked(self) -> None:
         self.first_step(self.submit_script(7, MEMBER="1", SSH_CLIENT="one login"))
         self.assertNotEqual(self.first_step(self.submit_script(8, MEMBER="1", SSH_CLIENT="another")), 0)
-        self.stop_file.touch()
-        status, output = self.submit_script(9, MEMBER="2").finish()
-        self.assertEqual((status, "another environment" in output), (1, True), output)
+        self.assert_script_is_refused(9, MEMBER="2")
         self.assertIn("resuming", self.finish(self.submit_script(10, "--continue", MEMBER="2")))
+
+    def assert_script_is_refused(self, job: int, *options: str, **variables: str) -> None:
+        self.stop_file.touch()
+        status, output = self.submit_script(job, *options, **variables).finish()
+        self.stop_file.unlink()
+        self.assertEqual((status, "another environment" in output), (1, True), output)
+
+    def test_a_refused_submission_does_not_keep_the_right_one_from_going_on(self) -> None:
+        self.first_step(self.submit_script(7))
+        for job, name in enumerate(["WINDOW", "TERMS", "TERM_COUNT"], 8):
+            self.assert_script_is_refused(job, **{name: "2"})
+        self.assertNotEqual(self.first_step(self.submit_script(11, "--label")), 0)
+
+    def test_a_submission_whose_fresh_erased_nothing_does_not_inherit_the_checkpoint(self) -> None:
+        first = self.submit_script(7, MEMBER="1")
+        first.await_line("passed")
+        self.assertEqual(self.submit_script(8, "--fresh", MEMBER="2").finish()[0], 1)
+        self.first_step(first)
+        self.assert_script_is_refused(9, MEMBER="2")
+
+    def test_a_requeue_or_a_chain_goes_on_although_the_site_sets_a_variable_for_each_try(self) -> None:
+        self.first_step(self.submit_script(7))
+        self.first_step(self.submit_script(8, "--chain", SLURM_ARRAY_JOB_ID="8"))
+        for job, slurm in (8, {"SLURM_RESTART_COUNT": "1"}), (9, {"SLURM_ARRAY_JOB_ID": "8"}):
+            again = self.submit_script(job, *["--chain"] * (job == 9), **slurm, SCRATCH=str(job))
+            self.assertNotEqual(self.first_step(again), 0)
 
     def test_without_a_folder_to_resume_from_nothing_starts(self) -> None:
         status, output = self.submit({1: 1}, LINE.replace("--dir run1", "")).finish()
