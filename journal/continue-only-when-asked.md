@@ -49,7 +49,8 @@ Passing on an open pipe that nobody had read was dropped. Only inotify could say
 
 "Starts a job if there is none" and "never starts over on blank hosts" conflict unless something outside the hosts' disks knows of the job. The note beside the
 key file does. It used to be written before the job began and was ignored on the same hosts, so a requeue on cleaned disks began at step 0. It is now written when ranks start, and
-counts once the cluster turns out to have had no job, so one blank host among others still catches up.
+counts once the cluster turns out to have had no job, so one blank host among others still catches up. The leader refuses for all, once they have gathered.
+When each host refused for itself, those whose folder had another path than the note's waited 30 s for the leader, and then began at step 0.
 
 | hosts, all blank | `--continue` |
 | --- | --- |

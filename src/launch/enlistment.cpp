@@ -61,10 +61,13 @@ Tried<std::string> Enlistment::lead() {
   if (!era) return tl::unexpected{Outcome::unavailable};
   const auto history = record_.begun ? History{} : look_back(connection_, record_, order_, call_timeout_);
   JOB_TRY(history);
-  if (const std::string how = describe_start(record_, order_); !record_.begun && !how.empty()) say("{}", how);
   // What the job's start decides on, such as an erasure, is done in the next round.
-  JOB_TRY(submit(record_.begun ? job::BeginAttempt{run_, record_.attempt, record_.restore, era->ended}
-                               : job_start(record_, order_, *history)));
+  const job::Event next = record_.begun
+                              ? job::BeginAttempt{run_, record_.attempt, record_.restore, era->ended}
+                              : job_start(record_, order_, *history);
+  const std::string how = describe_start(record_, order_);
+  if (std::holds_alternative<job::BeginJob>(next) && !how.empty()) say("{}", how);
+  JOB_TRY(submit(next));
   return "the job to start";
 }
 

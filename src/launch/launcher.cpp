@@ -332,8 +332,9 @@ Tried<> Launcher::start_attempt() {
     const auto history = look_back(*connection_, record_, order_, call_timeout_);
     JOB_TRY(history);
     if (order_.missing_work.empty()) order_.missing_work = whereabouts_.doubt_when_gathered(site_);
-    if (check_may_follow(record_, order_)) narrator_.tell_start(describe_start(record_, order_));
-    JOB_TRY(submit(job_start(record_, order_, *history)));
+    const job::Event start = job_start(record_, order_, *history);
+    if (std::holds_alternative<job::BeginJob>(start)) narrator_.tell_start(describe_start(record_, order_));
+    JOB_TRY(submit(start));
     if (record_.erasing() || record_.rewinding || !record_.begun || record_.state != State::starting)
       return {};
   }

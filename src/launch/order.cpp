@@ -135,8 +135,6 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
   if (erases(record, order)) return {};
   if (const std::string_view why = why_not(BlockUse::job, record.block.now); !why.empty())
     return fail(std::string{why});
-  if (last.ranks == 0 && !record.has_checkpoint && !order.missing_work.empty())
-    return fail(order.missing_work);
   if (record.contents == Contents::overwritten && !order.accept_loss &&
       !(same_command(last, order) && same_program(last, order))) {
     return fail(
@@ -245,10 +243,14 @@ bool has_same_hosts(const JobRecord& record, const ClusterConfig& config) {
 
 job::Event job_start(const JobRecord& record, const Order& order, const History& history) {
   // The block may have been loaded or written while the hosts gathered.
-  if (const Result<> allowed = check_may_follow(record, order); !allowed)
+  Result<> allowed = check_may_follow(record, order);
+  const job::LastJob& last = record.last_job;
+  // Had the leader been refused at its admission, hosts that know less would start without it.
+  if (last.ranks == 0 && !record.has_checkpoint && !order.missing_work.empty())
+    allowed = fail(order.missing_work);
+  if (!allowed)
     return job::EndRun{record.run, 1, allowed.error().message, job::Stage{record.state, record.attempt}};
   using Start = job::BeginJob::Start;
-  const job::LastJob& last = record.last_job;
   job::BeginJob event{
       .revision = record.revision,
       .start = record.fresh        ? (order.blank ? Start::blank : Start::erase)

@@ -85,7 +85,7 @@ void Whereabouts::note_hosts(const Site& site) const {
 }
 
 void Whereabouts::forget_hosts_if_done(const job::JobRecord& record, bool saw_end) const {
-  if (record.last_job.finished || (saw_end && !record.has_checkpoint)) forget_hosts();
+  if (record.last_job.finished || (saw_end && record.begun && !record.has_checkpoint)) forget_hosts();
 }
 
 void Whereabouts::forget_hosts() const {

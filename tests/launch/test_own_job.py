@@ -190,6 +190,10 @@ class Elsewhere(HostsTest):
             shutil.rmtree(self.dir_of(host))
         for requeues in "12":
             self.assert_refused(self.step([1, 2, 3], RESTART_COUNT=requeues), "have none of its work")
+        # Each host's folder has a path of its own.
+        for option in "--continue", "--resume":
+            tasks = self.step([1, 2, 3], option, "--wait-for-hosts", "1s", JOB_ID="8")
+            self.assert_refused(tasks, "have none of its work")
         self.assertIn("begins at step 0", self.finish(*self.step([1, 2, 3], "--fresh", JOB_ID="8")))
 
     def test_but_a_job_goes_on_if_only_one_disk_was(self) -> None:
