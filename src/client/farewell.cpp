@@ -17,7 +17,12 @@ constinit std::atomic<Farewell*> own{nullptr};
 constinit std::atomic<int> owner{0};
 
 // Under exclusively().
-constinit std::shared_ptr<Channel>* kept = nullptr;
+/// Never freed, and always within reach, or LeakSanitizer would make the program fail.
+struct Kept {
+  std::shared_ptr<Channel> channel;
+  const Kept* parents;
+};
+constinit const Kept* kept = nullptr;
 constinit std::uint32_t handles = 0;  ///< A child of fork begins with its parent's count.
 
 Farewell* own_farewell() { return owner == ::getpid() ? own.load() : nullptr; }
@@ -79,8 +84,8 @@ RankHandle::RankHandle(NodeLink& link, const job::Ticket& ticket) : link_(link) 
     if (first) {
       const bool worker = std::exchange(handles, 0) != 0 || number_in("FDSM_WORKER") != 0;
       // The channel stays mapped until the process has gone.
-      kept = new std::shared_ptr{link.keep_channel()};
-      take_up((*kept)->farewell, worker ? Farewell::Role::worker : Farewell::Role::principal, ticket);
+      kept = new Kept{link.keep_channel(), kept};
+      take_up(kept->channel->farewell, worker ? Farewell::Role::worker : Farewell::Role::principal, ticket);
     }
     own.load()->handles = ++handles;
   });

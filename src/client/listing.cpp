@@ -19,7 +19,13 @@ struct List {
 // Never destroyed, since a handle may be detached while the process exits.
 List* list = new List;
 
-[[maybe_unused]] const bool resets_in_child = run_in_children([] { new (list) List; });
+// The parent's entries stay within reach, or LeakSanitizer would make each child fail.
+[[gnu::used]] constinit std::array<const void*, 16> inherited{};
+
+[[maybe_unused]] const bool resets_in_child = run_in_children([] {
+  inherited[fork_depth() % inherited.size()] = list->entries.data();
+  new (list) List;
+});
 
 }  // namespace
 

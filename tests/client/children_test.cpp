@@ -216,6 +216,9 @@ TEST(ChildrenBesideAWriter, ThatReadPrefetchAndMapLoadEveryAcknowledgedWrite) {
 }
 
 TEST_F(Children, MayBeForkedByManyThreadsWhileOthersAttachAndSync) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer's malloc may stay locked in a child of fork";
+#endif
   constexpr std::uint64_t forkers = 4;
   constexpr std::uint64_t rounds = 25;
   Child parent{[&] {

@@ -8,11 +8,19 @@ from user import BUILD, FDSM, SOURCE, UserTest, attempt, run
 PROGRAM = r"""
 #include <fdsm.h>
 #include <stdio.h>
+#include <stdlib.h>
+#include <sys/wait.h>
+#include <unistd.h>
 int main(void) {
   fdsm_t* dsm;
   void* base;
   if (fdsm_attach(NULL, &dsm) || fdsm_write(dsm, 0, "ice", 3)) return 1;
   if (fdsm_map(dsm, &base) == FDSM_INVALID) puts(fdsm_last_error());
+#ifdef FORKS
+  int status = 0;
+  if (fork() == 0) exit(0);
+  if (wait(&status) < 0 || status != 0) return 2;
+#endif
   return fdsm_detach(dsm);
 }
 """
@@ -31,6 +39,9 @@ class Tools(UserTest):
 
     def test_thread_sanitizer_is_named(self):
         self.assertIn("under ThreadSanitizer", self.output(["-fsanitize=thread"], []))
+
+    def test_address_sanitizer_finds_no_leak_in_a_rank_or_its_child(self):
+        self.assertNotIn("detected memory leaks", self.output(["-fsanitize=address", "-DFORKS"], []))
 
     @unittest.skipUnless(shutil.which("valgrind"), "valgrind is not installed")
     def test_valgrind_is_named(self):
