@@ -208,6 +208,19 @@ TEST(Lending, SyncConfirmsMorePagesThanItAsksForAtOnce) {
               quorum);
 }
 
+TEST(Lending, SyncThatWaitsForABorrowedPageOfAShardThatIsGoneEndsItsRank) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(2);
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Sync{})), Outcome::ok);
+  story.destroy(story.node_of(0));
+  const std::vector<NodeId> keepers = story.keepers();
+  for (const NodeId keeper : std::span{keepers}.first(3)) story.destroy(keeper);
+  for (const NodeId keeper : std::span{keepers}.first(3)) story.cluster().declare_lost(keeper);
+  story.begin(story.ranks[1]->call(call::Sync{}));
+  EXPECT_TRUE(story.wait_until([&] { return story.ranks[1]->fenced(); }, 4 * Story::lease));
+}
+
 TEST(Lending, VersionThatIsLoadedDuringOneSyncIsSavedByTheNext) {
   JobStory story;
   ASSERT_EQ(story.resume(), 0U);
