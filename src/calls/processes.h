@@ -90,7 +90,9 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool ranks_writes_under_way() override;
   void ranks_restored(std::uint32_t number) override { locks_.note_restore(number); }
   void watch_stores(ProcessId process) override { families_.watch_stores(process); }
-  void stores_given_up(ProcessId process) override { families_.write_off(process); }
+  void stores_given_up(ProcessId process) override {
+    if (processes_.contains(process)) families_.write_off(process);
+  }
   [[nodiscard]] bool loads(ProcessId process) const override;
   void met_for_checkpoint() override;
   void thawed() override;

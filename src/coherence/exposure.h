@@ -26,12 +26,14 @@ class Exposure {
   }
 
   /// From when a debt may be lost. Every rank may have seen it, and its page may have left long ago.
-  [[nodiscard]] Time debts_safe_until() const {
+  /// Those from before that restore are void already.
+  [[nodiscard]] Time debts_safe_until(std::uint32_t restore) const {
     Time until = never;
     for (std::uint32_t index = 0; index < shard_count_; ++index) {
       const PageTable::Shard* shard = table_.find(ShardId{index});
-      if (shard != nullptr && shard->debts > 0)
-        until = std::min(until, tenancies_.find(ShardId{index})->expiry);
+      if (shard == nullptr || shard->debts == 0) continue;
+      const Tenancy& tenancy = *tenancies_.find(ShardId{index});
+      if (tenancy.view.rewind.number >= restore) until = std::min(until, tenancy.expiry);
     }
     return until;
   }

@@ -318,6 +318,23 @@ TEST(WholeBlock, ARestoreWhoseNodeDiesAtAnyStepIsWholeOrNothing) { survive_each_
 TEST(WholeBlock, ARestoreWhoseNodeIsPausedAtAnyStepUndoesNoLaterCheckpoint) {
   survive_each_cut(restore(), false);
 }
+TEST(WholeBlock, ARestoreWhoseCallerIsKilledAtAnyMomentIsWholeOrNothing) {
+  std::set<std::uint64_t> found;
+  for (Duration delay{}; delay < 10ms; delay += 100us) {
+    JobStory story;
+    record_of(story);
+    ASSERT_TRUE(story.write(story.outside(), 1));
+    ASSERT_EQ(ask(story, story.outside(), checkpoint(1)), Outcome::ok);
+    ASSERT_TRUE(story.write(story.outside(), 2));
+    Process& caller = story.attach(story.bystanders()[0]);
+    story.begin(caller.call(restore()));
+    story.wait(delay);
+    caller.kill();
+    story.wait(Story::lease);
+    found.insert(story.read(story.outside(), 10s).value());
+  }
+  EXPECT_EQ(found, (std::set<std::uint64_t>{1, 2}));
+}
 TEST(WholeBlock, ACheckpointWhoseNodeDiesAtAnyStepHarmsNothing) { survive_each_cut(checkpoint(2), true); }
 
 constexpr std::uint64_t three_shards = 3;
