@@ -1,5 +1,7 @@
 # Named arrays, bindings and dumps
 
+Status: current.
+
 ## The directory of arrays
 
 Hundreds of ranks create the same arrays at once, any of them may die while doing it, and names must outlive a restore.

@@ -1,5 +1,7 @@
 # What the code assumes of its surroundings
 
+Status: current.
+
 The simulator runs the core. This is a reading of everything else (paging, channel, client, node, storage, job,
 launch, dump) against the documents of what it stands on, and against the promises. The documents are Debian 12's:
 man-pages 6.03, OpenSSL 3.0.22 and Slurm 22.05.8. Tests ran on Linux 7.3.

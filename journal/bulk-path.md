@@ -1,5 +1,7 @@
 # The cost of a moved page and of a saved page
 
+Status: current.
+
 **The problem.** Tidewater's target is 25,000 faults a CPU-second at 64 nodes, or 40 µs a fault. The ocean saves 3,300 pages a rank at each
 checkpoint. At 681220a it made 19,300 on 16 quiet cores with its logs in memory, and 11,000 to 16,000 when other work shared them. So two builds are
 compared side by side, at the same time on the same cores, or by their shares of a profile.

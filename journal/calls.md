@@ -1,5 +1,7 @@
 # What an explicit call costs
 
+Status: current.
+
 **The problem.** A call's work is a few microseconds. Its cost is the threads that it wakes and the packets that it sends.
 
 Measured on 16 cores of an AMD EPYC guest that ran nothing else. Its host had other tenants, and the same run varied up to threefold with

@@ -1,5 +1,7 @@
 # When a keeper has caught up
 
+Status: current.
+
 **Problem.** Three healthy keepers must be able to serve any page of their shard. Seed 861485 at 47a9838 had three that
 counted, and none had one page's bytes. They were saved on nodes 0, 4 and 7. Node 7 was replaced, and its successor
 counted as soon as it had the list of versions. Then 0 and 4 went away before the background copying reached that page.

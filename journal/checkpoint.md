@@ -1,5 +1,7 @@
 # The bytes of a checkpoint
 
+Status: current.
+
 **The problem.** Each step, the ocean's 16 ranks save 3,200 pages each, three times: 630 MB. With a checkpoint every step it took
 250 ms longer than with none, while the MPI twin's whole protection takes 180 to 230 ms. All figures were measured on a 32-core virtual
 machine with one virtual disk, which all sixteen keepers share.

@@ -1,5 +1,7 @@
 # Meetings, sums and the barrier's shape
 
+Status: current.
+
 ## What a meeting carries
 
 A barrier only counted arrivals, so a checkpoint passed against another rank's plain barrier. Each arrival now carries its

@@ -2,7 +2,7 @@
 
 Status: current.
 
-It adds to [pinned-buffer.md](pinned-buffer.md), [remapped-under-threads.md](remapped-under-threads.md) and [madvise-stops-node.md](madvise-stops-node.md), which say why these calls cannot be refused.
+It adds to [pinned-buffer.md](bugs/library/pinned-buffer.md), [remapped-under-threads.md](bugs/library/remapped-under-threads.md) and [madvise-stops-node.md](bugs/library/madvise-stops-node.md), which say why these calls cannot be refused.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # 150 writers on one page
 
+Status: current.
+
 **The problem.** A page that moves for each write thrashes, and without one order some writers starve.
 
 Figures were measured with `fdsm bench NAME --durability memory --seconds 2` at 4cd3c86, on 16 cores of an otherwise idle AMD EPYC

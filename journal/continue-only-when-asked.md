@@ -2,11 +2,11 @@
 
 Status: current.
 
-It replaces [changed-input-resumes.md](changed-input-resumes.md), [changed-library-resumes.md](changed-library-resumes.md),
-[python-code-unnoticed.md](python-code-unnoticed.md), [descriptor-not-compared.md](descriptor-not-compared.md),
-[inherited-input-used-up.md](inherited-input-used-up.md), [launcher-rewinds-callers-input.md](launcher-rewinds-callers-input.md),
-[longer-input-resumes.md](longer-input-resumes.md), [partly-read-pipe-not-compared.md](partly-read-pipe-not-compared.md),
-[named-pipe-ends-early.md](named-pipe-ends-early.md) and [own-output-taken-for-input.md](own-output-taken-for-input.md).
+It replaces [changed-input-resumes.md](bugs/arrays/changed-input-resumes.md), [changed-library-resumes.md](bugs/launching/changed-library-resumes.md),
+[python-code-unnoticed.md](bugs/bindings/python-code-unnoticed.md), [descriptor-not-compared.md](bugs/launching/descriptor-not-compared.md),
+[inherited-input-used-up.md](bugs/arrays/inherited-input-used-up.md), [launcher-rewinds-callers-input.md](bugs/launching/launcher-rewinds-callers-input.md),
+[longer-input-resumes.md](bugs/arrays/longer-input-resumes.md), [partly-read-pipe-not-compared.md](bugs/launching/partly-read-pipe-not-compared.md),
+[named-pipe-ends-early.md](bugs/launching/named-pipe-ends-early.md) and [own-output-taken-for-input.md](bugs/arrays/own-output-taken-for-input.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Couriers
 
+Status: current.
+
 **The problem.** A program that reads all over the block makes every node a peer of every other. With 1,000 nodes on 100 machines that is
 half a million connections, each costing eight packets to make, and then lone packets of one request each. The machines' packets ran out
 within seconds of the start, and a rank was lost with no failure ([overload.md](overload.md)).

@@ -1,5 +1,7 @@
 # Resetting shards that everyone uses
 
+Status: current.
+
 **Problem.** With 400 tidewater clients at full load, a healthy client waited 3 to 8 s after one machine failed, where 2 s is
 promised and 16 nodes take 1.64 s. Tidewater's Zipf reads make every node a tenant of every shard, and its hot pages lie in three shards
 that everyone reads and writes. A machine of four nodes is, by count, the steward or a writer of about 330 shards.
@@ -60,5 +62,5 @@ So three quarters of the wait is the lease, and the rest is about one ordinary l
 
 It was not enough once the machines had slowed by a third. Eleven single failures then cost 1.39 to 2.35 s, and four of them over 2 s. Every shard still opened within 0.2 to 0.3 s of
 the lease's end, in the two that were looked at, apart from a few at a slow steward. The rest is the queue in front of that steward and on the hot pages. A lease of 1 s would
-take another quarter of a second off, but the job's rate may already have paid for 1.25 s ([real-machines.md](real-machines.md)). Spreading a dead
+take another quarter of a second off, but the job's rate may already have paid for 1.25 s ([real-machines.md](runs/real-machines.md)). Spreading a dead
 steward's shards over more than its four neighbours is the next thing to try.

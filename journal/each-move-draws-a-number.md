@@ -2,7 +2,7 @@
 
 Status: current.
 
-It replaces what [copy-shares-a-host.md](copy-shares-a-host.md) left open.
+It replaces what [copy-shares-a-host.md](bugs/launching/copy-shares-a-host.md) left open.
 
 **Problem.** A copy of a cluster's folder keeps its id and key. If it moved to hosts of which the original listed several, their nodes there took each other for their own, for the two leases until their lists were compared.
 

@@ -1,5 +1,7 @@
 # Ways round the mapping's protection
 
+Status: current.
+
 The manual listed calls that were "not supported". `client_escapes` and `client_threads` were written first, and showed
 what that meant:
 

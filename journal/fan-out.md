@@ -1,5 +1,7 @@
 # One node against 350
 
+Status: current.
+
 **The problem.** A write must invalidate every reader before it completes, and every reader then wants the page again. One thread cannot send 350 packets quickly.
 
 Measured on 16 cores of otherwise idle AMD EPYC guests with `--durability memory`, as medians of three runs with their range, unless said otherwise.

@@ -1,5 +1,7 @@
 # Testing the promises on real processes
 
+Status: current.
+
 The simulator covers the protocol, but not TCP, the kernel's paging, timers, real disks, the launcher or a shortage of
 processor time. The fault test covers those, from outside. It was written from the interface and the requirements, apart
 from the protocol, and shares no checking code with the simulator, so that one mistake cannot blind both.

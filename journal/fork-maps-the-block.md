@@ -2,9 +2,9 @@
 
 Status: current.
 
-It replaces the designs in [child-first-use.md](child-first-use.md), [children-crash.md](children-crash.md), [child-first-use-in-malloc.md](child-first-use-in-malloc.md),
-[child-first-use-in-dlopen.md](child-first-use-in-dlopen.md), [child-first-use-in-dlsym.md](child-first-use-in-dlsym.md),
-[child-handler-during-first-use.md](child-handler-during-first-use.md) and [child-unreadable-mask.md](child-unreadable-mask.md).
+It replaces the designs in [child-first-use.md](bugs/library/child-first-use.md), [children-crash.md](bugs/library/children-crash.md), [child-first-use-in-malloc.md](bugs/library/child-first-use-in-malloc.md),
+[child-first-use-in-dlopen.md](bugs/library/child-first-use-in-dlopen.md), [child-first-use-in-dlsym.md](bugs/library/child-first-use-in-dlsym.md),
+[child-handler-during-first-use.md](bugs/library/child-handler-during-first-use.md) and [child-unreadable-mask.md](bugs/library/child-unreadable-mask.md).
 
 ## The problem
 

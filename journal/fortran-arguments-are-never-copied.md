@@ -2,8 +2,8 @@
 
 Status: current.
 
-It replaces [fortran-ways-to-declare-an-argument.md](fortran-ways-to-declare-an-argument.md), [fortran-failed-get-copied-back.md](fortran-failed-get-copied-back.md) and
-[fortran-sound-arguments-refused.md](fortran-sound-arguments-refused.md).
+It replaces [fortran-ways-to-declare-an-argument.md](bugs/bindings/fortran-ways-to-declare-an-argument.md), [fortran-failed-get-copied-back.md](bugs/bindings/fortran-failed-get-copied-back.md) and
+[fortran-sound-arguments-refused.md](bugs/bindings/fortran-sound-arguments-refused.md).
 
 **Problem.** gfortran passed `p%x`, and any section of a `contiguous` argument, as a copy, and put all of it back after the call. In the block that undid other ranks' stores:
 at the root of a broadcast, beyond the bytes of a `read`, and after a `get` that failed. With `-Ofast` the copy lay on the stack.
@@ -30,5 +30,5 @@ A 16 MB strided section passed on a 4 MB stack. Three procedures replace 26.
 **Not changed.** `put` and `write` only read, so a compiler's copy is harmless there, and `class(*)` would refuse `p%x` for no gain.
 
 **A wrong guess.** In the trial, empty arrays came with an extent of 0 and an assumed size with -1. That holds only for constant bounds. With `n` = 1 at run time, `v(3:n)` has the descriptor
-of `y(*)` word for word, as [before](fortran-empty-sections.md). To take both for empty would leave out a sum silently, so `fortran-empty-taken-for-assumed-size` stays, as a refusal.
+of `y(*)` word for word, as [before](bugs/bindings/fortran-empty-sections.md). To take both for empty would leave out a sum silently, so `fortran-empty-taken-for-assumed-size` stays, as a refusal.
 It now also covers `allreduce` and `get` of such a section of an assumed-shape argument, which the compiler's copy used to describe otherwise.

@@ -1,5 +1,7 @@
 # Finding the owner after many migrations
 
+Status: current.
+
 **The problem.** A node's probable owner goes stale with every handoff, and a request follows the stale chain.
 
 Measured with `fdsm bench chains --durability memory --tune routing=...`: 64 nodes, 4,096 pages, every page moved once a round, one run each.

@@ -1,5 +1,7 @@
 # Lending at 400 hosts
 
+Status: current, but for marks: see [lending-without-marks.md](lending-without-marks.md).
+
 100 virtual machines of 4 cores, four nodes each, joined by tunnels that use those cores. Single runs, back to back. Compare only within a table.
 
 **The problem.** With lending, 400 hosts made 532 steps an hour beside 570 of 692ce8b. The first step took 10 to 24 s, and the first after a restart 22 to 48 s, so that

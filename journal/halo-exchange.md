@@ -1,5 +1,7 @@
 # The ocean's halo exchange
 
+Status: replaced by [exchange.md](exchange.md).
+
 This is the first design, in which readers timed the exchange and each one waited for a save. [exchange.md](exchange.md) has the present one.
 
 A step has 120 subcycles. In each, a rank stores into one page, meets the others, and loads that page of about six

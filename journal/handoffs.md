@@ -1,5 +1,7 @@
 # A contended handoff in a job
 
+Status: current.
+
 **The problem.** With lending, nothing is saved between two writers, yet 150 of them made 1,670 handoffs a second with plain stores and 2,100 sections
 under a lock. The target is 8,700, or 115 µs each. [contention.md](contention.md) has the earlier work, from when each handoff was saved.
 

@@ -2,8 +2,8 @@
 
 Status: current.
 
-It replaces [lending.md](lending.md), but for its part on cold resets, and [lending-weakens-promises.md](lending-weakens-promises.md),
-[outsider-gets-lock-of-lending-job.md](outsider-gets-lock-of-lending-job.md) and [salvage-after-lending.md](salvage-after-lending.md).
+It replaces [lending.md](lending.md), but for its part on cold resets, and [lending-weakens-promises.md](bugs/checkpoints/lending-weakens-promises.md),
+[outsider-gets-lock-of-lending-job.md](bugs/locks/outsider-gets-lock-of-lending-job.md) and [salvage-after-lending.md](bugs/dump-and-load/salvage-after-lending.md).
 Paging's side is in [lent-pages-and-the-mapping.md](lent-pages-and-the-mapping.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Lending
 
+Status: replaced by [lending-without-marks.md](lending-without-marks.md), but for its debts.
+
 **The problem.** A store was saved on three disks before another node saw it. The ocean has 120 halo exchanges a step, so each step waited
 120 times for the slowest of several syncs, and made 0.19 of the rate of its MPI twin. A throwaway build with no saves between ranks was 2.8 times
 as fast between checkpoints, which showed that the rule was the cost.

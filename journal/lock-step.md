@@ -1,5 +1,7 @@
 # Ranks in step, between machines
 
+Status: current.
+
 The ocean made 803 steps an hour on 400 machines, which were 80% idle, and neighbour waits gained nothing. Each of a step's 120
 subcycles waits for the slowest of all ranks, so averages say little, and one slow packet anywhere costs everybody.
 
@@ -56,7 +58,7 @@ Better compression was tried on a dump of four tiles. LZ4 leaves 70% at 5.6 GB/s
 
 ## 400 ranks on 100 machines
 
-These machines were about twice as fast as those of [real-machines.md](real-machines.md): the code that had made 855 steps an hour on
+These machines were about twice as fast as those of [real-machines.md](runs/real-machines.md): the code that had made 855 steps an hour on
 100 made 1,751, and the twin 9,706, in single runs of 15 steps. Those include the slow first steps, which the tables leave out. The machines also
 slowed by a tenth or more within the quarter of an hour. Each
 table is one run, and each row adds to the one above unless it says otherwise.

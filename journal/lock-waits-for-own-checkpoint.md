@@ -2,8 +2,8 @@
 
 Status: current.
 
-It replaces [timeout-and-section-deadlock.md](timeout-and-section-deadlock.md), [long-sections-delay-checkpoint.md](long-sections-delay-checkpoint.md) and, for a rank's own threads,
-[checkpoint-inside-section.md](checkpoint-inside-section.md).
+It replaces [timeout-and-section-deadlock.md](bugs/locks/timeout-and-section-deadlock.md), [long-sections-delay-checkpoint.md](bugs/locks/long-sections-delay-checkpoint.md) and, for a rank's own threads,
+[checkpoint-inside-section.md](bugs/locks/checkpoint-inside-section.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # A lost host: where its ranks go, and how soon they run
 
+Status: current.
+
 ## Placement
 
 A lost host's ranks went to the least loaded node with the lowest number. With four nodes a machine, the first

@@ -1,5 +1,7 @@
 # A node's memory
 
+Status: current.
+
 **The problem.** An idle node with a 64 GB block should take 25 MB, and a busy one its pages plus 10% and 50 MB, under the user's limit. All
 figures were measured, as the node's anonymous and file pages plus all of its shared files.
 

@@ -1,5 +1,7 @@
 # MPI, futexes and children of fork
 
+Status: current, but for children of `fork`: see [fork-maps-the-block.md](fork-maps-the-block.md).
+
 Three things reached the block without the library. As root, `MPI_Put` lost words after a successful `fdsm_sync`, and
 `MPI_Get` gave a stale one while the target's node was stalled; for an ordinary user both spun for ever. A pthread mutex hung
 between ranks. A forked Python worker died of `SIGSEGV`, and its pool waited in silence.

@@ -1,5 +1,7 @@
 # The ocean on one disk
 
+Status: current.
+
 **The problem.** With 16 ranks on one machine the ocean ran at under half the rate of its protected twin, and at a fifth of the
 unprotected one. [halo-exchange.md](halo-exchange.md) had removed the faults. What was left?
 

@@ -2,10 +2,10 @@
 
 Status: current.
 
-It replaces the designs in [child-on-another-node.md](child-on-another-node.md), [parent-confirms-undone-store.md](parent-confirms-undone-store.md),
-[sync-after-exec.md](sync-after-exec.md), [exec-forgets-children.md](exec-forgets-children.md), [accounts-ended-with-links.md](accounts-ended-with-links.md),
-[sync-after-failed-detach.md](sync-after-failed-detach.md), [fenced-for-what-parent-synced.md](fenced-for-what-parent-synced.md),
-[fenced-for-neighbours-store.md](fenced-for-neighbours-store.md) and [own-restore-fences-on-childs-node.md](own-restore-fences-on-childs-node.md).
+It replaces the designs in [child-on-another-node.md](bugs/library/child-on-another-node.md), [parent-confirms-undone-store.md](bugs/library/parent-confirms-undone-store.md),
+[sync-after-exec.md](bugs/library/sync-after-exec.md), [exec-forgets-children.md](bugs/library/exec-forgets-children.md), [accounts-ended-with-links.md](bugs/library/accounts-ended-with-links.md),
+[sync-after-failed-detach.md](bugs/library/sync-after-failed-detach.md), [fenced-for-what-parent-synced.md](bugs/library/fenced-for-what-parent-synced.md),
+[fenced-for-neighbours-store.md](bugs/library/fenced-for-neighbours-store.md) and [own-restore-fences-on-childs-node.md](bugs/library/own-restore-fences-on-childs-node.md).
 
 ## The problem
 
@@ -18,7 +18,7 @@ fourteen known issues, six of them wrong answers. Each fix had added a case.
 
 | option | result |
 | --- | --- |
-| Go on tracing kinship | An `exec` wipes the names, and a node cannot see another node's accounts. Two attempts had been taken back ([unsaved-store-stopped-its-node.md](unsaved-store-stopped-its-node.md)) |
+| Go on tracing kinship | An `exec` wipes the names, and a node cannot see another node's accounts. Two attempts had been taken back ([unsaved-store-stopped-its-node.md](bugs/protocol/unsaved-store-stopped-its-node.md)) |
 | Fence every mapper at each restore | In three of the failing tests the parent never maps, and each restart would kill viewers |
 | Let a child answer only for itself | A pool's parent that syncs after its workers have exited would confirm nothing |
 | **One family, on one node** | Closes all fourteen. With the change to `fork`, `src` is 980 lines shorter. The new files have 745, where 250 had been hoped for. It refuses some programs that worked: those that map or lock beside a handle on another node |

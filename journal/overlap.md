@@ -1,5 +1,7 @@
 # Checkpoints in the engine, and overlapped
 
+Status: current.
+
 **The problem.** A checkpoint was five to seven calls from the library, and the simulator had a second copy of them that had drifted. So no
 seed ran the real one. And once pages are lent, waiting for the checkpoint's bytes is most of the ocean's step.
 
@@ -57,7 +59,7 @@ Median ms a step for 16 ranks. The first two columns are of runs that took turns
 | | no checkpoints | one each step | by itself |
 | --- | --- | --- | --- |
 | The release (692ce8b) | 951, 318, 292 | 733, 532 | |
-| Lending (120f94d) | 117, 113, 127 | 384, 360 | Against `--no-lending` in one build: 2.8 times without checkpoints, 1.5 with ([figures.md](figures.md)) |
+| Lending (120f94d) | 117, 113, 127 | 384, 360 | Against `--no-lending` in one build: 2.8 times without checkpoints, 1.5 with ([figures.md](runs/figures.md)) |
 | The lean exchange | 84, 81, 72 | | With checkpoints 1.1 times: 349 ms to 300 ([parcels.md](parcels.md)) |
 | The cheap save | The same | 284, 304 | Parcels 364 to 349; the sweep and residues 300 to 279. A page went from 47 µs to 26 |
 | The overlap, which can lose two steps | | 233, 231 | 1.1 to 1.2 times before 5cc7337 |

@@ -1,5 +1,7 @@
 # Overload
 
+Status: current.
+
 **The problem.** A node has one thread, and its leases are renewed only between that thread's turns. On a crowded machine,
 `fdsm bench tidewater -n 40 --rank-size 4M` lost a rank with no fault injected. All figures here were measured, on a 32-core virtual
 machine that other work kept at a load of 60 to 200.

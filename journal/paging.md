@@ -1,5 +1,7 @@
 # Paging, calls and the pause guard
 
+Status: current.
+
 Figures marked *notes* are the founders'. The others were measured on Linux 7.3 in a 32-core KVM guest that was
 busy with other work (load 30 to 60), as medians, so they are on the high side.
 

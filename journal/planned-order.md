@@ -1,5 +1,7 @@
 # A planned order for shared pages
 
+Status: current.
+
 **The problem.** The ocean on global arrays took 522 ms a step on 16 ranks, and one thread 158. [Scripts](prefetch.md) knew which pages a rank would need, but not who should have them first.
 
 ## The count
@@ -60,7 +62,7 @@ The seven programs, as times 692ce8b's speed. Nobody had tuned on the second set
 
 | | split rows | scatter | pipeline | row halo | allgather | column halo | sum | geometric mean |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| The other sizes of [figures.md](figures.md), one run | 18.7 | 43 | 5.2 | 4.4 | 2.6 | 3.0 | 2.3 | 6.2 |
+| The other sizes of [figures.md](runs/figures.md), one run | 18.7 | 43 | 5.2 | 4.4 | 2.6 | 3.0 | 2.3 | 6.2 |
 | New sizes, 3 to 13 ranks | 9.1 | 81 | 3.2 | 5.2 | 2.9 | 3.1 | 2.7 | 6.0 |
 | The same again | 8.6 | 60 | 2.9 | 4.3 | 2.5 | 2.3 | 2.2 | 5.0 |
 

@@ -1,5 +1,7 @@
 # Programs as people write them
 
+Status: current.
+
 **The problem.** fdsm was fast only where a program packed its halos by hand. Lending alone did little for plain global arrays: read-ahead
 took pages from ranks that were still using them, and a page with several writers changed hands at nearly every store.
 

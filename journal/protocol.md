@@ -1,5 +1,7 @@
 # Where the protocol departs from the first design
 
+Status: current.
+
 These were argued before any code ran, and then checked by the simulator ([simulator.md](simulator.md)). None was
 built both ways, so none has a pair of numbers.
 

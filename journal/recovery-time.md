@@ -1,5 +1,7 @@
 # Shortening the wait after a failure
 
+Status: current.
+
 ## A killed node
 
 **Problem.** In the ocean, 1.69 s passed between a kill and the job's restore, although the launcher had the node running

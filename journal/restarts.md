@@ -1,5 +1,7 @@
 # The first step after a restart
 
+Status: current.
+
 **The problem.** At 400 hosts the ocean's first step after a restart took 22 to 31 s, where a normal one takes 5 ([four-hundred.md](four-hundred.md)). A restore took every page from
 every node. Each rank then fetched its state again, while the survivors saved a step that the restore was about to erase.
 

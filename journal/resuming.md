@@ -1,5 +1,7 @@
 # What a job goes on from, and what it waits for
 
+Status: partly replaced by [continue-only-when-asked.md](continue-only-when-asked.md) and [job-record-state-machine.md](job-record-state-machine.md).
+
 ## A run is not yet a job
 
 A run used to take the block over as soon as one launcher began it: it replaced the record's command, and `--fresh`

@@ -1,5 +1,7 @@
 # Shared memory between the nodes of one machine
 
+Status: current.
+
 **The problem.** On one machine, loopback TCP and its encryption took a quarter to a half of the processor time. [calls.md](calls.md) had put the limit
 for Zipf calls near 120,000 a second with a packet for each message, and had left shared memory aside because loopback stood in for the network. But a
 laptop, and a large machine with several nodes, are real uses.

@@ -1,5 +1,7 @@
 # One rule for routes, and the late answers
 
+Status: current.
+
 **The problem.** With 80 real nodes in two halves that only one could both reach, a dozen hosts waited from 9 to 20 s, until the healing. No shard was reset and
 no node was short of processor time. The first guess was that the bridge's own requests had no share, but it waited only 1.5 s. The starved hosts never tried it:
 a relay had to have answered directly of late, and with couriers that is one row and one column. Four of the seven late seeds of [simulator.md](simulator.md) were

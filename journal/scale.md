@@ -1,5 +1,7 @@
 # Growing the cluster
 
+Status: current.
+
 **The problem.** What a node sends, holds and scans should follow its own work, not the size of the cluster. Between small machines a lone
 packet costs 0.25 ms of processor time at each end (the founders' figure), so packets count most. The other figures were measured, in the
 simulator or on one 32-core machine at a load of 100 to 400, of which these runs got about six cores.

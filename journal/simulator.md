@@ -1,5 +1,7 @@
 # The simulator, and what it found
 
+Status: current.
+
 The design's model covered one page and safety only. Liveness, routing, locks, shipped operations, keeper
 replacement, first start and checkpoints were argued, not checked, and tests with real processes reach a
 given race once in thousands of slow runs. All figures here were measured, on a busy 32-core machine.

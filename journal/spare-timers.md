@@ -2,7 +2,7 @@
 
 Status: current.
 
-It replaces [unseen-thread-paused.md](unseen-thread-paused.md) and [handler-before-thread-start.md](handler-before-thread-start.md).
+It replaces [unseen-thread-paused.md](bugs/library/unseen-thread-paused.md) and [handler-before-thread-start.md](bugs/library/handler-before-thread-start.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # The starting point
 
+Status: current.
+
 Figures marked *(given)* come from the founders' notes. The rest were measured here.
 
 ## Li and Hudak's managers

@@ -2,7 +2,7 @@
 
 Status: current.
 
-It replaces [clock-stands-still.md](clock-stands-still.md), whose argument holds for the first load only.
+It replaces [clock-stands-still.md](bugs/locks/clock-stands-still.md), whose argument holds for the first load only.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # The keeper's store
 
+Status: current.
+
 ## Problem
 
 The ocean commits 1 to 20 pages on each of 120 subcycles a step, and tens of megabytes at a checkpoint. On one machine 16 or

@@ -1,5 +1,7 @@
 # Where a tiled array's cells lie
 
+Status: current.
+
 A rank wants its tile with halos as one piece of memory. Dumps and other numbers of ranks want the whole array.
 
 | option | a checkpoint | |

@@ -1,5 +1,7 @@
 # Where a run's time goes
 
+Status: current.
+
 A program on plain global arrays could be forty times slower than on one thread, and the last line of its run gave only
 a count of faults. The nodes' `wait_ns` is no share of anything: it adds up over threads and ranks.
 

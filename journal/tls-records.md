@@ -1,5 +1,7 @@
 # TLS records outside OpenSSL, and back in
 
+Status: current.
+
 **The problem.** In a profile of tidewater at 64 nodes, OpenSSL took 13.5% of all processor time, and under half of that was the cipher. The rest was its
 work for each record: parameters looked up by name, buffers allocated and freed, two copies. A node that shares its core runs all that from cold
 caches. With the cipher stubbed out, 150 writers on one word cost a third less.
@@ -26,7 +28,7 @@ The library's usual start, `init_mb_mgr_auto`, paged in 3 MB of other ciphers an
 The framing of 0a9c7e0 is gone again, and OpenSSL makes the records. Its gain was measured on one machine, and there the nodes now use
 shared memory and encrypt nothing. What was left was 380 lines of our own in the one place where a slip goes unseen, and a library that exists only for x86-64.
 
-Between machines that has a price: 13% of a node's processor time under tidewater, where it was 4% ([real-machines.md](real-machines.md)). A newer OpenSSL, which has VAES, or the
+Between machines that has a price: 13% of a node's processor time under tidewater, where it was 4% ([real-machines.md](runs/real-machines.md)). A newer OpenSSL, which has VAES, or the
 kernel's TLS would be the way to get it back. On one machine with the rings off, in three pairs of runs on 16 cores:
 
 | | our own records | OpenSSL's |

@@ -1,5 +1,7 @@
 # Knowing that a writable page was not written
 
+Status: current.
+
 Pages are made writable ahead of their stores, and stay so across syncs, so many dirty pages have not changed. Saving them all
 would cost three synced copies each. The owner compares a fingerprint instead, and skips the save if it is the same.
 

@@ -2,7 +2,7 @@
 
 Status: current.
 
-It replaces [own-view-after-recut.md](own-view-after-recut.md), and extends [views-after-cells-move.md](views-after-cells-move.md).
+It replaces [own-view-after-recut.md](bugs/arrays/own-view-after-recut.md), and extends [views-after-cells-move.md](bugs/arrays/views-after-cells-move.md).
 
 **Problem.** Cells move within the array's place. After its own opening, a process's earlier pointers showed other cells. After another process's, `fdsm_read` at an old offset gave `FDSM_OK` and 1000 for a cell that held 7.
 

@@ -1,6 +1,6 @@
 # One process's raw `madvise` stops its whole node (open)
 
-- **Found by:** the project's own review of ways round the mapping ([escapes.md](escapes.md)).
+- **Found by:** the project's own review of ways round the mapping ([escapes.md](../../escapes.md)).
 - **How it showed:** After a raw `MADV_REMOVE` on a page of the block, the node and all its programs end. Nothing saved is lost.
 - **Cause:** The call empties the node's only copy of the page. The node hears afterwards, and is told neither the pages nor the process.
 - **Fix:** None was made. The call cannot be refused: a seal would stop the node's own holes too. The node could find the holes with `SEEK_HOLE` and give up those

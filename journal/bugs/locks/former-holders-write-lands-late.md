@@ -12,7 +12,7 @@
   mapped. A thread that was just woken for the page gets to use it first, so writes in a row starve no load.
   A reset needs nothing more: it chooses one of the two versions for good, and operations that are sent again are judged again.
 
-  The same rule replaces the narrower one for [puts whose arrangement has ended](puts-wait-for-each-other.md), which left loads out.
+  The same rule replaces the narrower one for [puts whose arrangement has ended](../arrays/puts-wait-for-each-other.md), which left loads out.
   Hiding the page only once the lock is in doubt was considered. It would need a timer that is never late, even on a node that was paused.
 - **Test:** `Locks.SlowWriteOfAFormerHolder*` fail without the fix, for writes and atomics, in five ways of looking, with and without a reset.
   `Locks.ReadBehindAHoldersWrite*` and `Locks.HoldersWritesInARow*` check the waits. The planted bugs are `read-passes-a-holders-write` and
@@ -34,4 +34,4 @@ It now goes through `Release::settle`, which differs only in setting no new mark
 **A load that needs two pages starves (fixed).** Two holders each wrote a page in a loop, and a third process on their node loaded 8 bytes across both.
 With syncs of 10 to 30 ms it waited 10 to 15 s, at worst until the writers stopped. At 7 ms the slowest load took 0.17 s. Puts do the same.
 Each page is hidden during its save, and `Frames::held` keeps the lower one for at most 20 ms. The disk's batches keep the two saves in opposite phases.
-A store across two such pages starved before the fix too. See [load-of-two-pages-starved.md](load-of-two-pages-starved.md).
+A store across two such pages starved before the fix too. See [load-of-two-pages-starved.md](../protocol/load-of-two-pages-starved.md).

@@ -5,4 +5,4 @@
 - **Cause:** The founders are a new block's first keepers.
 - **Fix:** Formatting again brings lost founders back as retired nodes, which hand their seats over.
 - **Test:** `launch.cluster`, `test_a_block_in_memory_starts_afresh_*`.
-- **Cost:** Those nodes run again. Across hosts they cannot, so they are [dropped](fresh-memory-cluster-on-other-hosts.md).
+- **Cost:** Those nodes run again. Across hosts they cannot, so they are [dropped](../launching/fresh-memory-cluster-on-other-hosts.md).

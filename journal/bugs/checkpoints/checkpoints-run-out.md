@@ -1,6 +1,6 @@
 # A cluster takes at most 4,290 million checkpoints
 
-**Found by** a review of [what could wrap](soak.md#what-could-wrap). **Still open** (`checkpoints-run-out`); no fix has been tried.
+**Found by** a review of [what could wrap](../../runs/soak.md#what-could-wrap). **Still open** (`checkpoints-run-out`); no fix has been tried.
 
 **How it shows.** `fdsm_checkpoint` is `FDSM_INVALID`. The last checkpoint can still be restored, dumped, and loaded into a new cluster.
 

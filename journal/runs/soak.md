@@ -41,7 +41,7 @@ The first run's last third is 1.104 times its second, where 1.1 is allowed. Memo
 
 **The cause was a high-water mark, and no leak.** A profile of that node's live heap every 20 s, through 129 faults, had one call site that grew by more than 0.1 MB: the transport's shared buffers,
 from 0.6 to 2.7 MB. Each doubled when a larger batch than ever went through it, and was kept up to 4 MB. The largest batches need a rare coincidence of faults, so a step could come at any time. Batches are now
-limited by bytes, and a buffer of over 0.5 MB is freed ([memory.md](memory.md)).
+limited by bytes, and a buffer of over 0.5 MB is freed ([memory.md](../memory.md)).
 
 With that, two runs of an hour passed, on the same overloaded machine:
 
@@ -78,4 +78,4 @@ time, and the old cluster's 385 and 449.
 
 Every table of the core is emptied as its work ends, or has a bound, except three that gain an entry for each dead reader until the shard's next reset: the keeper's
 tenants, an owner's evictions, and the copy set of a page that is never written. That is about 200 bytes a shard and 32 a page, for each restart of a node that read them.
-They [now have a bound too](dead-readers-pile-up.md).
+They [now have a bound too](../bugs/protocol/dead-readers-pile-up.md).

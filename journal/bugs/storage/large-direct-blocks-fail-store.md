@@ -1,6 +1,6 @@
 # A file system with large direct blocks failed the store
 
-**Found by** a review of what the code assumes of the kernel ([assumptions.md](assumptions.md)).
+**Found by** a review of what the code assumes of the kernel ([assumptions.md](../../assumptions.md)).
 
 **How it showed.** Where `O_DIRECT` is accepted but needs more than 4 KiB of alignment, the first write gave `EINVAL`, and no node kept pages.
 

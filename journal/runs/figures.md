@@ -16,7 +16,7 @@ The ocean's figures are of steps 7 to 20, unless they say all 20.
 | No checkpoints | 2.85 times 692ce8b; 0.64 of the twin over TCP; 0.41 with both over TCP | 0.5: met after the first steps; **0.48 over all 20** | 0.85 and 0.6: missed |
 | Global arrays, no checkpoints | 2.15 times as long as one thread; 2.42 on 14 ranks with 12 fields | **Missed** | Missed |
 | Seven patterns, geometric mean | 6.6 times 692ce8b, or 4.4 without `scatter`. On new sizes 6.4 and 4.3. None is slower | 5: met | 20: missed |
-| Prefetch on, against off | Faster in all fourteen. But `tiles -n 16` took twice as long in [another run](planned-order.md#where-it-stands) | On any program: **missed** | Use of fetched pages was not measured here |
+| Prefetch on, against off | Faster in all fourteen. But `tiles -n 16` took twice as long in [another run](../planned-order.md#where-it-stands) | On any program: **missed** | Use of fetched pages was not measured here |
 | A sum over 16 ranks | 1.12 to 1.16 barriers, and 1.06 to 1.08 over TCP; over TCP 2.77 times MPI's time | 1.2: met | Half: missed |
 | Tiled stencil, order 5000, to MPI over TCP | C 1.09, and 1.26 over TCP; Fortran 1.29 and 1.17. The worst run took 1.48 | 1.2: **missed in two of four** | |
 | Order 1000 | C 1.73 and 2.39; Fortran 2.07 and 3.04 | 1.2: **missed** | |
@@ -32,13 +32,13 @@ The ocean's figures are of steps 7 to 20, unless they say all 20.
 
 | | 692ce8b | now | cause |
 | --- | --- | --- | --- |
-| Barrier of 400, ms | 2.98 | 4.16 | Partly what 400 nodes do on their timers ([collectives.md](collectives.md)) |
+| Barrier of 400, ms | 2.98 | 4.16 | Partly what 400 nodes do on their timers ([collectives.md](../collectives.md)) |
 | A lone write, memory, µs | 14.2 | 18.7 | Not traced |
 | A write to a page that 350 hold, ms | 2.52 | 3.31 | Not traced |
-| Barrier of 16, µs | 36.4 | 44.5 | Not traced; [other sittings](collectives.md) had them nearly level |
+| Barrier of 16, µs | 36.4 | 44.5 | Not traced; [other sittings](../collectives.md) had them nearly level |
 | `transpose` | 2.95 | 2.35 | Not traced |
 | Tidewater with `--strict`, faults a CPU-second | 21,000 | 17,000 | Not traced |
-| The ocean with no lending and no checkpoints, ms a step | 170 | 201 | Not traced; it was level once [syncs were held again](parcels.md). The best run took 181 |
+| The ocean with no lending and no checkpoints, ms a step | 170 | 201 | Not traced; it was level once [syncs were held again](../parcels.md). The best run took 181 |
 | A lone write, disk, µs | 422 | 487 | Within the noise |
 | Saturated writes, disk | 111,000 | 95,200 | Not traced |
 | `fetch-add`, memory | 93,600 | 82,400 | Not traced |
@@ -54,7 +54,7 @@ Three were then traced, in turns with 9c3d9d4 on a busy machine, and **none is m
 
 | a second | 9c3d9d4 | now | now, `replay=false` | cause |
 | --- | --- | --- | --- | --- |
-| `stencil` | 445, 482 | 286, 321 | 391, 379 | The [planned order](planned-order.md). It takes fewer faults, but a sweep is slower, probably since ranks wait for their turns at the pages that straddle two bands |
+| `stencil` | 445, 482 | 286, 321 | 391, 379 | The [planned order](../planned-order.md). It takes fewer faults, but a sweep is slower, probably since ranks wait for their turns at the pages that straddle two bands |
 | `red-black` | 424, 422 | 273, 266 | 477, 417 | The same |
 | Tidewater | 238,000, 276,000 | 237,000, 225,000 | 232,000, 213,000 | It fetches 1.3 pages for each fault in a run of 2 s, where it fetched 0.8. Without subscribing to a strip at its first invalidation (3984d77) that is 1.1. Five minutes at 400 hosts fetched 0.8 |
 

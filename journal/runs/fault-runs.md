@@ -25,7 +25,7 @@ from the end of one window that spanned the next freeze. The scenario now waits 
 
 ## The audit
 
-[The table](../audit/README.md#results) holds for **8a65a51**, with 692ce8b as the release: 559 faults and 6.4 million records. The same three
+[The table](../../audit/README.md#results) holds for **8a65a51**, with 692ce8b as the release: 559 faults and 6.4 million records. The same three
 runs had no violation of safety at c80e374 and 8b6d876 either, where all 14 kinds of sabotage failed their rows. Waits of over 1 s at the page that 72 nodes
 write come and go: six, none and five, with no change aimed at them. The late fence at 8a65a51 followed a `starve-and-cut` of its own node, and
 two other nodes were killed twice meanwhile. Why it was late was not traced; d0a1cf4 had one like it.
@@ -112,7 +112,7 @@ audit/audit.py build/bin --seed 2 --only load-memory-crowd --fault cut --fault d
 The seven timing violations are atomics on a page that 72 nodes write, with no fault in force: five by call and two by the
 processor. They waited 1.07 to 1.50 s, where 1 s is allowed. Each found 44 to 101 writes waiting, and 132 to 372 later ones finished
 first. Six came from the fourth command. Such waits are older than the
-[queue's present order](contention.md#two-rounds-for-one-store): run side by side twice at a load near 90, that command had 0 and 2 of them
+[queue's present order](../contention.md#two-rounds-for-one-store): run side by side twice at a load near 90, that command had 0 and 2 of them
 at this commit, and 1 and 3 at 5a6336a.
 
 The same four runs at d0a1cf4, which differs only in cold resets, had six such waits and one other timing violation. A process lost
@@ -137,7 +137,7 @@ Bugs planted in a copy of the source were caught, each in a run of a minute:
 
 For commit 8a65a51, every scenario, 559 faults: no safety violation.
 The five long waits are stores and a write on a page that 72 nodes write, with no fault in force. They took 1.05 to 1.71 s,
-where 1 s is allowed. It is a [known limit](../docs/guarantees.md#known-limits). The two fenced processes had unsaved stores on a node that was starved and
+where 1 s is allowed. It is a [known limit](../../docs/guarantees.md#known-limits). The two fenced processes had unsaved stores on a node that was starved and
 cut off, so the fence was due. But it came 2.24 and 2.26 s after the cluster was healthy again, where 2 s are allowed.
 
 In those runs, survivors regained 340,654 pages, restores wrote off 27,568 versions, 59 writers were seated, and 20 attempts went back

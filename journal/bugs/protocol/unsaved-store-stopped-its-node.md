@@ -23,7 +23,7 @@ If it is lost, all mapping processes of the node are fenced, as before.
 **Taken back.** At first the others' syncs passed over those pages too. An independent tester then had a parent's sync and detach succeed while its forked worker's stores were being lost.
 The node does not know who is whose child, so all syncs wait again (`StrandedStore.NoSyncPassesOver*`). What is left is `unsaved-store-holds-syncs`.
 
-**A second attempt** let a sync wait only for stores of its own process, its forked descendants and its rank, which the node [knows](parent-confirms-undone-store.md).
+**A second attempt** let a sync wait only for stores of its own process, its forked descendants and its rank, which the node [knows](../library/parent-confirms-undone-store.md).
 An independent tester then had a sync confirm stores that the process, or its worker, had made on the other side of an `exec`, which wipes that knowledge.
 It was taken back too. A fix needs a name for a process and its forebears that the kernel keeps.
 

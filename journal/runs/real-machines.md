@@ -21,7 +21,7 @@ for 400 hosts were never tried as written, and nothing was tuned at that scale.
 | 1,000 nodes | Tidewater was correct with `--lease 30s`. The ocean, with `--lease 10s`, restarted 2.2 s after a node was killed, and gave the serial digest |
 
 *Wrong guess:* that neighbour waits would halve the step, as the targets expect. They remove a barrier that was not on
-the critical path. A fault also hid their gain: see [lock-step.md](lock-step.md).
+the critical path. A fault also hid their gain: see [lock-step.md](../lock-step.md).
 
 ## 100 and 400 machines
 
@@ -46,12 +46,12 @@ moved 30 MB/s, and the plain program 25 MB/s in single pages, so by this rough m
 A tunnel carries half as much with four times the peers, the busiest keeper receives twice the median, and each of the 120 subcycles waits for the
 slowest of 400 saves. Spreading a rank's saves more evenly over keepers is the next thing to try.
 
-What broke at each size is in [scale.md](scale.md) and [overload.md](overload.md). Before [couriers.md](couriers.md), 1,002 tidewater clients on 334 machines did not
+What broke at each size is in [scale.md](../scale.md) and [overload.md](../overload.md). Before [couriers.md](../couriers.md), 1,002 tidewater clients on 334 machines did not
 recover in 90 s from a crash that came as they started. Resets kept following each other, with 1,000 tenants to recall in each.
 
 ## A quarter of tidewater's rate, lost and not found
 
-After the changes of [crowd-resets.md](crowd-resets.md) and [couriers.md](couriers.md), 400 ranks on 100 machines made 657,000 faults a second, and 870cbbc made 1,083,000
+After the changes of [crowd-resets.md](../crowd-resets.md) and [couriers.md](../couriers.md), 400 ranks on 100 machines made 657,000 faults a second, and 870cbbc made 1,083,000
 straight afterwards. Nobody had run the job: all the work had been on clients outside one. Each line below is one series of 7 s runs on a block of 16 GB, in thousands of
 faults a second. Compare only within a line.
 
@@ -68,7 +68,7 @@ The shorter lease may cost a tenth, by one run. The rest is within what the mach
 *Wrong guess:* that the rule for couriers had cost clients outside a job a third of their rate, since they fell from 550,000 to 350,000 when it came. In turns the two
 rules gave 380,000 and 390,000. The machines had slowed.
 
-Changing options at each checkpoint within one run, as [lock-step.md](lock-step.md) did, is the only method that told a tenth apart on these machines.
+Changing options at each checkpoint within one run, as [lock-step.md](../lock-step.md) did, is the only method that told a tenth apart on these machines.
 
 ## The baseline
 
@@ -83,7 +83,7 @@ an idle machine, against cbc4ea6:
 
 So nothing was gained on these two after the baseline, and tidewater lost 6%, for a cause that was not traced. The loss did
 not show on a busy machine: there 681220a, a little later, beat the baseline in eight pairs of nine, mostly by 10 to 20%. The gains
-before it are in [halo-exchange.md](halo-exchange.md) and [bulk-path.md](bulk-path.md).
+before it are in [halo-exchange.md](../halo-exchange.md) and [bulk-path.md](../bulk-path.md).
 
 Saving pages early, during the subcycles, was in doubt because it shortened only the checkpoint. In two pairs of runs of
 16 ranks on a shared machine it gave 3,395 and 3,089 steps an hour, against 2,554 and 2,415 without, so it stays. Binding

@@ -10,4 +10,4 @@
 - **Test:** `Unconfirmed.AnAtomicThatWasSeenBeforeTheRestoreIsNotAppliedAgain`.
 - **Cost:** A call with no timeout can give `FDSM_UNKNOWN`, as it could already at a job's start.
 
-For a rank's own atomics, see [ranks-atomic-applied-twice.md](ranks-atomic-applied-twice.md).
+For a rank's own atomics, see [ranks-atomic-applied-twice.md](../protocol/ranks-atomic-applied-twice.md).

@@ -12,7 +12,7 @@
   The first attempt gets every other as it is. At a restart, a file whose offset has moved is opened anew, and a
   pipe that has been read is replaced by a trap. Nothing is compared at a restart.
 - **Left:** A pipe that may be shared is not compared when a job resumes, since its bytes cannot be seen without taking them from
-  the other readers. Nothing tells of a brief mapping of a file that was open already. See [descriptor-not-compared.md](descriptor-not-compared.md).
+  the other readers. Nothing tells of a brief mapping of a file that was open already. See [descriptor-not-compared.md](../launching/descriptor-not-compared.md).
 - **Test:** `launch.input`: `test_a_restarted_rank_reads_other_descriptors_from_their_start_too`, the three after it, `test_jobs_that_share_a_descriptor_*` and
   `test_nor_with_another_that_it_opens_by_name`.
 - **Cost:** `<(command)` passes through the launcher, which keeps up to 64 MB of it. A job that reads on in a shared pipe after a

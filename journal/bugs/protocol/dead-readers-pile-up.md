@@ -1,6 +1,6 @@
 # Tables grew with each restart of a reader
 
-**Found by** a reading of the code for [the soak](soak.md).
+**Found by** a reading of the code for [the soak](../../runs/soak.md).
 
 **How it showed.** A keeper's tenants, an owner's evictions and the copy set of a page that is never written each kept an entry for every dead start of a reader.
 

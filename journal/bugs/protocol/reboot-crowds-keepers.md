@@ -7,7 +7,7 @@ A move from six hosts to five, and hosts that were added to a cluster of two, di
 
 **Cause.** A seat moved only when its node was away or retired, so nothing ever moved it to a better place.
 
-**Fix.** The spreading of [racks-share-a-machine.md](racks-share-a-machine.md). The survey pings the better hosts itself, since the steward may not
+**Fix.** The spreading of [racks-share-a-machine.md](../launching/racks-share-a-machine.md). The survey pings the better hosts itself, since the steward may not
 have noticed yet that one is back. While such a host is down, the cluster is healthy, and `status` says how many machines it survives.
 
 **Test.** `Placement.AMachineThatWasReplacedWhileItRebootedGetsItsSeatsBack`, `Placement.AddedMachinesTakeSeatsFromCrowdedOnes`.

@@ -9,4 +9,4 @@
   when the second link opens (`client/namesakes`). The same steward means one cluster. Another start, between two answers with the same one, means two.
 - **Test:** `NetworksOfTheirOwn` in `client_names`, for both answers.
 - **Cost:** In that case alone, attaching takes two or three calls, and fails if the first shard does not answer. The welcome is 24 bytes longer.
-- **Later:** Between processes the name still decided: see [process-vm-takes-copy-for-original.md](process-vm-takes-copy-for-original.md).
+- **Later:** Between processes the name still decided: see [process-vm-takes-copy-for-original.md](../library/process-vm-takes-copy-for-original.md).

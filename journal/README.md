@@ -1,0 +1,112 @@
+# The journal
+
+Why the design is as it is: each decision's problem, the options with their figures, and what failed. Figures are those of the day; [performance.md](../docs/performance.md) has today's.
+
+[bugs/](bugs) has a report for each bug, by area, and [runs/](runs) the logs of long runs and measurements.
+
+## The protocol
+
+| decision | status |
+| --- | --- |
+| [The starting point](starting-point.md) | current |
+| [Where the protocol departs from the first design](protocol.md) | current |
+| [When a keeper has caught up](catching-up.md) | current |
+| [Finding the owner after many migrations](forwarding.md) | current |
+| [150 writers on one page](contention.md) | current |
+| [A contended handoff in a job](handoffs.md) | current |
+| [One node against 350](fan-out.md) | current |
+| [What an explicit call costs](calls.md) | current |
+| [Knowing that a writable page was not written](unchanged-pages.md) | current |
+| [In doubt, a lock reports a death](locks-in-doubt.md) | current |
+| [A host whose clock stood still finds out from the first batch](stopped-clock.md) | current |
+
+## Lending and the exchange
+
+| decision | status |
+| --- | --- |
+| [Lending without marks](lending-without-marks.md) | current |
+| [Keeping lent pages from a node's other processes](lent-pages-and-the-mapping.md) | current |
+| [Opening the folder of a job that lent under formats 3 and 4](folders-of-jobs-that-lent.md) | current |
+| [Lending](lending.md) | replaced by [lending-without-marks.md](lending-without-marks.md), but for its debts |
+| [A lean exchange](exchange.md) | current |
+| [The ocean's halo exchange](halo-exchange.md) | replaced by [exchange.md](exchange.md) |
+| [Ranks in step, between machines](lock-step.md) | current |
+| [Meetings, sums and the barrier's shape](collectives.md) | current |
+| [Programs as people write them](prefetch.md) | current |
+| [A planned order for shared pages](planned-order.md) | current |
+| [The first steps of a job](first-steps.md) | current, but for marks: see [lending-without-marks.md](lending-without-marks.md) |
+
+## Saving
+
+| decision | status |
+| --- | --- |
+| [The keeper's store](storage.md) | current |
+| [The bytes of a checkpoint](checkpoint.md) | current |
+| [Checkpoints in the engine, and overlapped](overlap.md) | current |
+| [A cheaper saved page](parcels.md) | current |
+| [The cost of a moved page and of a saved page](bulk-path.md) | current |
+| [The ocean on one disk](one-disk.md) | current |
+| [A copy on the writer's machine](seating.md) | current |
+| [A process gets no lock while its checkpoint is under way](lock-waits-for-own-checkpoint.md) | current |
+| [A checkpoint first flushes the process's output](flushing.md) | current |
+
+## Scale and failures
+
+| decision | status |
+| --- | --- |
+| [Growing the cluster](scale.md) | current |
+| [Lending at 400 hosts](four-hundred.md) | current, but for marks: see [lending-without-marks.md](lending-without-marks.md) |
+| [The transport and the wire format](transport.md) | current |
+| [TLS records outside OpenSSL, and back in](tls-records.md) | current |
+| [Shared memory between the nodes of one machine](rings.md) | current |
+| [Couriers](couriers.md) | current |
+| [One rule for routes, and the late answers](routes.md) | current |
+| [Overload](overload.md) | current |
+| [Resetting shards that everyone uses](crowd-resets.md) | current |
+| [Shortening the wait after a failure](recovery-time.md) | current |
+| [A node's memory](memory.md) | current |
+
+## Jobs
+
+| decision | status |
+| --- | --- |
+| [Jobs without a manager](jobs.md) | current, but for how ranks end and the record changes: see [verdicts.md](verdicts.md) and [job-record-state-machine.md](job-record-state-machine.md) |
+| [The job record as a state machine](job-record-state-machine.md) | current |
+| [Success needs a record from every process](verdicts.md) | current |
+| [A stopped job goes on only when asked](continue-only-when-asked.md) | current |
+| [What a job goes on from, and what it waits for](resuming.md) | partly replaced by [continue-only-when-asked.md](continue-only-when-asked.md) and [job-record-state-machine.md](job-record-state-machine.md) |
+| [The first step after a restart](restarts.md) | current |
+| [A lost host: where its ranks go, and how soon they run](lost-host.md) | current |
+| [Each move draws a number, which greetings must share](each-move-draws-a-number.md) | current |
+| [Where a run's time goes](time-split.md) | current |
+
+## The library
+
+| decision | status |
+| --- | --- |
+| [Paging, calls and the pause guard](paging.md) | current |
+| [Ways round the mapping's protection](escapes.md) | current |
+| [A process that a raw call may have spoilt does not end well](containing-raw-calls.md) | current |
+| [Spare timers park the threads that have none yet](spare-timers.md) | current |
+| [MPI, futexes and children of fork](mpi-and-futexes.md) | current, but for children of `fork`: see [fork-maps-the-block.md](fork-maps-the-block.md) |
+| [One family, one account, one node](one-family-one-node.md) | current |
+| [`fork` returns with the block mapped](fork-maps-the-block.md) | current |
+| [Fortran calls that store take `class(*)`, and refuse components](fortran-arguments-are-never-copied.md) | current |
+
+## Arrays and dumps
+
+| decision | status |
+| --- | --- |
+| [Named arrays, bindings and dumps](arrays-and-dumps.md) | current |
+| [Where a tiled array's cells lie](tiles.md) | current |
+| [A process releases its views before an array is cut anew](views-are-released-before-a-recut.md) | current |
+| [A dump is one moment](dump-is-one-moment.md) | current |
+
+## Testing
+
+| decision | status |
+| --- | --- |
+| [The simulator, and what it found](simulator.md) | current |
+| [Testing the promises on real processes](fault-test.md) | current |
+| [What the code assumes of its surroundings](assumptions.md) | current |
+| [A quick loop](quick-loop.md) | current |
