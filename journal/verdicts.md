@@ -28,9 +28,14 @@ The kernel's word is used too, but only to make a verdict worse or more exact: a
 ## Choices within it
 
 - **Detaching is not enough.** Python and C++ detach while an exception unwinds, and then exit with 1. So the status is recorded after a detach too, and any but 0 fails the job.
+- **Onlookers.** At first that held for every process that attached. It broke `./viewer & ./model; kill $!` and `./probe || ./model`, and closed no wrong answer there: such a process leaves no step half done.
+  Ignoring all that have not worked would miss a model that fails on its input. So the bad end of one is a doubt, which a later good end of one that has worked removes.
+  `./model; ./check || true` still fails with the check's status, because the node sees the same as in `./setup; ./model | tee log` with a bad input.
+  A read fault on a page that the node may write used to map it writable, so the node could miss a store. A rank's process now gets no writable page until its first store.
 - **`_exit` is interposed.** The plan was to make programs detach before it. But every `multiprocessing` child leaves that way, and the break closed no wrong answer. It remains for `exec`, `quick_exit` and raw system calls.
 - **Workers.** A pool ends its workers with SIGTERM, and `timeout` ends a model the same way. No rule on signals tells them apart, so the program says which it is: by forking while attached, or by `FDSM_WORKER`.
-  A worker that has used the block and is killed still restarts a job that restores, unless its own rank sent the signal. That is why `kill` is interposed.
+  A worker that has changed the block and gets SIGKILL or crashes still restarts or ends a job that restores, unless its own rank sent the signal. That is why `kill` is interposed.
+  Counting every signal but SIGTERM restarted jobs whose parents end workers with SIGHUP or SIGUSR1. A spawned helper that the working program kills is let go too.
 - **A loss ends the attempt at once, and a failure only at that rank's next collective call.** Otherwise a checkpoint could keep the half-done step of a background process.
   Ending it at once for failures too would race with other hosts, which would record 137 for the program's own status.
 - **A failure counts only if the attempt still stood.** A rank that fails with a lock ends the attempt itself, so the node remembers whose going did that.
@@ -48,4 +53,6 @@ One more request at a process's first attach, one connection as a wrapped progra
 ## Not covered
 
 A program that dies before it has loaded the library, or is not found, under a wrapper that exits with 0, in a job that has never restored. Nothing tells that from a script that meant to start no program.
+Refusing every job in which nothing attaches breaks `fdsm run -- hostname`. Exporting `SHELLOPTS=pipefail` reaches only bash, and changes what `| head` gives.
+Watching the shell's children for 127, by ptrace or a preloaded `wait`, breaks gdb as a wrapper and scripts that try one command and fall back on another.
 Before Linux 6.15, a killed worker or a kill after a detach is seen only if the node looks before the parent waits.

@@ -2,7 +2,6 @@
 // each process that attaches tells its node, and the launcher asks the node.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -15,7 +14,7 @@ namespace fdsm {
 /// In the channel with which a process first joins its job. Both sides keep that until the process has gone.
 struct Farewell {
   enum class Role : std::uint8_t {
-    principal,  ///< Its rank ends well only if it does.
+    principal,  ///< Once it has begun to work, its rank ends well only if it does.
     worker,     ///< Its parent judges its status, and may end it.
     /// It has only loaded the library, and counts if no process of its rank ever attaches. It has a channel
     /// for this alone, and hangs up at once.
@@ -32,16 +31,11 @@ struct Farewell {
   std::atomic<std::uint32_t> handles;
   std::atomic<bool> exited;
   std::atomic<int> status;
-  /// Set by the node, at a fault or a write.
-  std::atomic<bool> used_block;
-  /// The last processes to which it has sent SIGKILL.
+  /// The last processes, or leaders of groups, that it has told to end. The node takes them out.
   std::array<std::atomic<int>, 256> victims;
   std::atomic<std::uint32_t> victim_count;
 
   void note_victim(int victim) { victims[victim_count++ % victims.size()] = victim; }
-  [[nodiscard]] bool has_killed(int other) const {
-    return std::ranges::any_of(victims, [&](int victim) { return victim == other; });
-  }
 };
 
 /// A process that did not end well.

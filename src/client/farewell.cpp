@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <cerrno>
 #include <cstdlib>
 
 #include "client/caller.h"
@@ -109,8 +110,15 @@ void _exit(int status) {
 void _Exit(int status) noexcept { _exit(status); }
 
 int kill(pid_t victim, int signal) noexcept {
-  if (Farewell* farewell = signal == SIGKILL ? own_farewell() : nullptr) farewell->note_victim(victim);
+  const bool ends = signal == SIGKILL || signal == SIGTERM || signal == SIGINT;
+  if (Farewell* farewell = ends ? own_farewell() : nullptr) farewell->note_victim(std::abs(victim));
   return next_kill(victim, signal);
+}
+
+int killpg(pid_t group, int signal) noexcept {
+  if (group >= 0) return kill(-group, signal);
+  errno = EINVAL;
+  return -1;
 }
 
 }  // extern "C"

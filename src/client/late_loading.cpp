@@ -273,7 +273,7 @@ void wait_for_loader() { ::dlclose(::dlopen(nullptr, RTLD_LAZY)); }
 bool divert(std::span<const Route> routes) { return divert(routes, {}); }
 
 void step_in_front_of_exits() {
-  [[maybe_unused]] static const bool done = divert_libc(std::array{"_exit", "kill"});
+  [[maybe_unused]] static const bool done = divert_libc(std::array{"_exit", "kill", "killpg"});
 }
 
 bool step_in_front_of_libc() {

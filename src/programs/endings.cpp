@@ -16,6 +16,13 @@ std::optional<BadEnd> bad_end_of(int pid, const Farewell& farewell, std::optiona
   return farewell.handles == 0 ? std::nullopt : std::optional{BadEnd{pid}};
 }
 
+/// By the kernel, or from outside. Other signals are how programs end their workers.
+bool is_struck(const Exit& exit) {
+  return std::ranges::count(
+             std::array{SIGKILL, SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGSYS, SIGXCPU, SIGXFSZ},
+             exit.signal) != 0;
+}
+
 }  // namespace
 
 void Endings::poll() {
@@ -24,7 +31,7 @@ void Endings::poll() {
 }
 
 void Endings::watch(const Program& program) {
-  const Farewell& farewell = program.channel().farewell;
+  Farewell& farewell = program.channel().farewell;
   const std::uint32_t attempt = farewell.attempt;
   const std::uint32_t number = farewell.rank;
   if (attempt < attempt_) return;
@@ -36,12 +43,16 @@ void Endings::watch(const Program& program) {
     hung_up_.clear();
   }
   poll();
+  note_dismissals(number);
   const Role role = farewell.role;
   // A pid that is still known has called exec, or was a starter. This program answers for it now.
   const int pid = program.process.pid();
   const auto earlier =
       std::ranges::find(watched_, pid, [](const auto& entry) { return entry.second.process.pid(); });
   if (role == Role::starter && ranks_.contains(number) && ranks_.at(number).attached) return;
+  // Without a pid, what its other handles do cannot be traced to it.
+  const bool has_worked =
+      pid == 0 ? role != Role::starter : earlier != watched_.end() && earlier->second.has_worked;
   if (pid != 0 && earlier != watched_.end()) forget(earlier->first);
 
   if (!ranks_.contains(number)) {
@@ -55,10 +66,11 @@ void Endings::watch(const Program& program) {
                 .process = ProcessHandle{pid},
                 .farewell = &farewell,
                 .role = role,
-                .is_launchers_child = pid != 0 && pid == farewell.rank_pid};
+                .is_launchers_child = pid != 0 && pid == farewell.rank_pid,
+                .has_worked = has_worked};
   Rank& rank = ranks_.at(number);
   if (role == Role::principal) rank.winds_up = false;
-  if (role != Role::starter && !std::exchange(rank.attached, true)) rank.bad_end.reset();
+  if (role != Role::starter && !std::exchange(rank.attached, true)) rank.doubt.reset();
   // One that cannot be watched is judged when the launcher asks.
   (void)poller_.watch(fresh.process.fd(), EPOLLIN, [this, id = program.id](std::uint32_t) { on_death(id); });
   watched_.emplace(program.id, std::move(fresh));
@@ -77,6 +89,27 @@ void Endings::note_hang_up(Program& program) {
     watched->second.region = std::move(program.region);
 }
 
+void Endings::note_work(Program& program) {
+  if (!program.rank || std::exchange(program.has_worked, true)) return;
+  for (auto& [id, one] : watched_)
+    one.has_worked |= one.process.pid() == program.process.pid() && one.role != Role::starter;
+}
+
+void Endings::note_dismissals(std::uint32_t rank) {
+  for (const auto& [id, killer] : watched_) {
+    if (killer.rank != rank || killer.farewell->victim_count == 0) continue;
+    for (std::atomic<int>& slot : killer.farewell->victims) {
+      const int pid = slot.exchange(0);
+      if (pid == 0) continue;
+      // A driver that only looks on may be passing on a signal that it got.
+      for (auto& [other, one] : watched_) {
+        one.dismissed |= other != id && one.rank == rank && one.farewell->pid == pid &&
+                         (killer.has_worked || one.role == Role::worker);
+      }
+    }
+  }
+}
+
 void Endings::after_turn() {
   if (hung_up_.empty()) return;
   for (const std::uint32_t rank : std::exchange(hung_up_, {}))
@@ -84,7 +117,8 @@ void Endings::after_turn() {
 }
 
 bool Endings::answers_for_rank(const Watched& one) const {
-  return !one.is_launchers_child && (one.role == Role::principal || !ranks_.at(one.rank).attached);
+  if (one.is_launchers_child || one.dismissed || (one.outlasts_work && !one.has_worked)) return false;
+  return (one.role == Role::principal || !ranks_.at(one.rank).attached);
 }
 
 std::optional<BadEnd> Endings::judge(const Watched& dead) const {
@@ -94,12 +128,7 @@ std::optional<BadEnd> Endings::judge(const Watched& dead) const {
   if (dead.role != Role::worker || dead.is_launchers_child) return std::nullopt;
 
   // Only a job that restores can make good what a worker has left half done. In another, its parent must.
-  const bool struck = seen && seen->signal != 0 && seen->signal != SIGTERM && seen->signal != SIGPIPE;
-  const bool dismissed = std::ranges::any_of(watched_, [&](const auto& entry) {
-    return entry.second.rank == dead.rank && entry.second.farewell->has_killed(farewell.pid) &&
-           &entry.second != &dead;
-  });
-  if (!struck || dismissed || !farewell.used_block || farewell.handles == 0 ||
+  if (!seen || !is_struck(*seen) || dead.dismissed || !dead.has_worked || farewell.handles == 0 ||
       ranks_.at(dead.rank).winds_up || !engine_->era().closed_to_outsiders())
     return std::nullopt;
   return BadEnd{dead.process.pid(), seen};
@@ -110,11 +139,17 @@ void Endings::on_death(ProcessId id) {
   const std::uint32_t number = dead.rank;
   const Role role = dead.role;
   Rank& rank = ranks_.at(number);
-  if (const std::optional<BadEnd> end = rank.bad_end ? std::nullopt : judge(dead)) {
-    rank.bad_end = end;
-    rank.bad_end->outlived_rank = rank.has_exited;
+  note_dismissals(number);
+  std::optional<BadEnd>& first = dead.has_worked ? rank.bad_end : rank.doubt;
+  if (const std::optional<BadEnd> end = first ? std::nullopt : judge(dead)) {
+    first = end;
+    first->outlived_rank = rank.has_exited;
     // The other ranks would wait for as long as its wrapper goes on.
-    if (rank.bad_end->is_loss() && rank.attached && !rank.has_exited) end_attempt(rank);
+    if (end->is_loss() && dead.has_worked && !rank.has_exited) end_attempt(rank);
+  }
+  if (role == Role::principal && dead.has_worked && !bad_end_of(0, *dead.farewell, dead.process.exit())) {
+    rank.doubt.reset();
+    for (auto& [other, one] : watched_) one.outlasts_work |= one.rank == number;
   }
   forget(id);
   if (role == Role::principal) {
@@ -124,11 +159,12 @@ void Endings::on_death(ProcessId id) {
   }
 }
 
-void Endings::before_meeting(const Program& program, const Purpose& purpose) {
+void Endings::before_meeting(Program& program, const Purpose& purpose) {
+  if (purpose.kind != Purpose::Kind::exit) note_work(program);
   // The caller may have heard of a death before this node has looked.
   if (purpose.kind == Purpose::Kind::checkpoint || purpose.kind == Purpose::Kind::checkpoint_start) poll();
   const auto rank = program.rank && program.attempt == attempt_ ? ranks_.find(*program.rank) : ranks_.end();
-  if (rank != ranks_.end() && rank->second.attached && rank->second.bad_end) end_attempt(rank->second);
+  if (rank != ranks_.end() && rank->second.bad_end) end_attempt(rank->second);
 }
 
 void Endings::end_attempt(Rank& cause) {
@@ -144,7 +180,8 @@ RankReport Endings::report(std::uint32_t attempt, std::uint32_t number) {
   if (rank == ranks_.end()) return {.bystander = ended};
   RankReport report{.attached = rank->second.attached,
                     .bystander = ended && !rank->second.ended_attempt,
-                    .bad_end = rank->second.bad_end};
+                    .bad_end = rank->second.bad_end ? rank->second.bad_end : rank->second.doubt};
+  note_dismissals(number);
   for (const auto& [id, other] : watched_) {
     if (report.bad_end || other.rank != number || !answers_for_rank(other)) continue;
     report.bad_end = bad_end_of(other.process.pid(), *other.farewell, std::nullopt);

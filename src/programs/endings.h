@@ -23,8 +23,10 @@ class Endings {
   void watch(const Program& program);
   /// Call it before the engine hears that the program has gone. It may take the program's region.
   void note_hang_up(Program& program);
+  /// It is about to change the block, or makes a collective call. Until then its process only looks on.
+  void note_work(Program& program);
   /// Ends the attempt if the rank has had a bad end, since no checkpoint may keep what that left half done.
-  void before_meeting(const Program& program, const Purpose& purpose);
+  void before_meeting(Program& program, const Purpose& purpose);
   void after_turn();
 
   [[nodiscard]] RankReport report(std::uint32_t attempt, std::uint32_t rank);
@@ -33,10 +35,13 @@ class Endings {
   struct Watched {
     std::uint32_t rank = 0;
     ProcessHandle process;
-    const Farewell* farewell = nullptr;
+    Farewell* farewell = nullptr;
     Region region{};  ///< Which has that, once its program has gone.
     Farewell::Role role{};
     bool is_launchers_child = false;  ///< Then the launcher judges its status.
+    bool has_worked = false;
+    bool dismissed = false;      ///< Another process of its rank has ended it on purpose.
+    bool outlasts_work = false;  ///< It ran when one that had worked ended well.
   };
   struct Rank {
     ProcessHandle launchers_child;
@@ -44,10 +49,14 @@ class Endings {
     bool has_exited = false;
     bool winds_up = false;  ///< Its last principal has gone, and its workers' deaths no longer count.
     bool ended_attempt = false;
-    std::optional<BadEnd> bad_end{};  ///< Of a starter, until another has attached.
+    std::optional<BadEnd> bad_end{};
+    /// Of a process that had yet to work. It may have been the rank's program, unless another does the work.
+    std::optional<BadEnd> doubt{};
   };
 
   void forget(ProcessId id);
+  /// Also before a process is watched, since it may have the pid of an earlier victim.
+  void note_dismissals(std::uint32_t rank);
   void on_death(ProcessId id);
   [[nodiscard]] bool answers_for_rank(const Watched& one) const;
   [[nodiscard]] std::optional<BadEnd> judge(const Watched& dead) const;

@@ -44,8 +44,10 @@ struct Program {
   Fd offered_statm;
   Fd offered_ledger;                   ///< Likewise, ahead of its first request.
   std::shared_ptr<LedgerFile> ledger;  ///< Null if no handle of its family has given one.
+  bool has_faulted = false;
   bool has_stored = false;
-  int userfault = -1;  ///< Owned by SharedPages.
+  bool has_worked = false;  ///< Endings knows that.
+  int userfault = -1;       ///< Owned by SharedPages.
   bool ever_mapped = false;
   std::optional<std::uint32_t> rank;
   std::uint32_t attempt = 0;

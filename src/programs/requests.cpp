@@ -118,7 +118,7 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
       return Reply{.length = encode_report(
                        endings_.report(static_cast<std::uint32_t>(request.value), request.length), payload)};
     case Kind::modify:
-      program.channel().farewell.used_block.store(true, std::memory_order_relaxed);
+      if (layout_.in_block(request.page)) endings_.note_work(program);
       break;
     case Kind::view:
       return view(program, request);

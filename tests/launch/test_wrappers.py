@@ -45,6 +45,9 @@ if __name__ == "__main__":
     print("sum", int(fdsm.attach().array("cells", 8).sum()))
 """
 
+OPENS = "import fdsm, time; block = fdsm.attach(); cells = block.array('cells', (1, 512))"
+LINGERS = "open('go', 'w').close(); time.sleep(600)"
+
 PIPE = '"$@" | cat'
 WRAPPERS = {
     "a pipe": PIPE,
@@ -168,9 +171,60 @@ class Workers(Wrapped):
             self.assertEqual((status, "sum 8" in output), (0, True), output)
 
     def test_a_script_may_end_one_that_it_calls_so(self):
-        viewer = "import fdsm, time; block = fdsm.attach(); open('go', 'w').close(); time.sleep(600)"
-        wrapper = f'mkfifo go; FDSM_WORKER=1 "$1" -c "{viewer}" & cat go; "$@"; kill $!; wait'
+        helper = f"{OPENS}; block.array('log', 1)[0] = 1; {LINGERS}"
+        wrapper = f'mkfifo go; "$@"; FDSM_WORKER=1 "$1" -c "{helper}" & cat go; kill $!; wait'
         self.assert_ends(self.job(wrapper, "pass", ranks=1), 0, "0 restarts")
+
+    def test_a_parent_may_end_them_with_any_signal_and_as_a_group(self):
+        strike = "for kill, how in (os.kill, 1), (os.kill, 10), (os.killpg, 9), (lambda g, n: os.kill(-g, n), 9):\n"
+        strike += "  cells[3] = 0\n"
+        strike += "  if (child := os.fork()) == 0: os.setsid(); signal.signal(1, signal.SIG_DFL); cells[3] = 1; time.sleep(600)\n"
+        strike += "  while not cells[3]: time.sleep(0.01)\n"
+        strike += "  kill(child, how); os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
+        self.assert_ends(self.job('exec "$@"', strike), 0, "0 restarts")
+
+    def test_one_that_has_only_loaded_may_die(self):
+        strike = "if (child := os.fork()) == 0: cells.sum(); die()\n"
+        strike += "os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
+        self.assert_ends(self.job('exec "$@"', strike), 0, "0 restarts")
+
+    def test_a_program_may_end_a_helper_that_it_has_spawned(self):
+        helper = f"{OPENS}; cells[0, 3] = 1; time.sleep(600)"
+        strike = f"import subprocess; child = subprocess.Popen([sys.executable, '-c', {helper!r}])\n"
+        strike += "while not cells[3]: time.sleep(0.01)\n"
+        strike += "child.terminate(); child.wait()"
+        self.assert_ends(self.job(PIPE, strike, ranks=1), 0, "0 restarts")
+
+
+class Onlookers(Wrapped):
+    """Processes that neither change the block nor make a collective call."""
+
+    def test_a_script_may_end_one_or_leave_it_behind(self):
+        viewer = f'mkfifo go on; (cat on; exec "$1" -c "{OPENS}; cells.sum(); {LINGERS}") &'
+        meet = "open('on', 'w').close(); open('go').read()"
+        for end in "kill $!; wait", "kill -9 $!; wait", "true":
+            with self.subTest(end):
+                self.assert_ends(self.job(f'rm -f go on; {viewer} "$@"; {end}', meet, ranks=1), 0, "0 restarts")
+
+    def test_one_may_fail_before_the_program_has_ended(self):
+        probe = '"$1" -c "import fdsm; exit(not fdsm.attach().arrays())"'
+        self.assert_ends(self.job(f'{probe} || "$@"', "pass", ranks=1), 0, "0 restarts")
+        strike = f"os.spawnl(os.P_WAIT, sys.executable, sys.executable, '-c', {OPENS + '; exit(3)'!r})"
+        self.assert_ends(self.job('exec "$@"', strike, ranks=1), 0, "0 restarts")
+
+    def test_a_program_that_fails_before_it_works_is_not_taken_for_one(self):
+        python = '"$1" -c "import fdsm; block = fdsm.attach(); {}"'.format
+        for wrapper in (
+            f"{python('block.barrier()')}; {python('exit(4)')}; true",
+            f"{python('exit(4)')}; {python('block.arrays()')}",
+        ):
+            self.assertEqual(self.job(wrapper, "", ranks=1)[0], 4, wrapper)
+
+    def test_nor_is_one_that_has_changed_a_page_that_its_node_could_write(self):
+        for change in "cells[0, 3] += 1", "fdsm.attach().write(block.arrays()['cells'].offset + 24, b'1')":
+            helper = f"{OPENS}; cells.sum(); {change}; exit(4)"
+            strike = f"os.spawnl(os.P_WAIT, sys.executable, sys.executable, '-c', {helper!r})"
+            self.assert_ends(self.job('exec "$@"', strike, ranks=1), 4, "status 4")
 
 
 class Elsewhere(Wrapped):
