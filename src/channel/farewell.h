@@ -16,6 +16,7 @@ struct Farewell {
   enum class Role : std::uint8_t {
     principal,  ///< Once it has begun to work, its rank ends well only if it does.
     worker,     ///< Its parent judges its status, and may end it.
+    child,  ///< Forked from an attached process. A worker until its first collective call, then a principal.
     /// It has only loaded the library, and counts if no process of its rank ever attaches. It has a channel
     /// for this alone, and hangs up at once.
     starter,
@@ -31,10 +32,11 @@ struct Farewell {
   std::atomic<std::uint32_t> handles;
   std::atomic<bool> exited;
   std::atomic<int> status;
-  /// The last processes, or leaders of groups, that it has told to end. The node takes them out.
+  /// The last processes, or negated groups, that it has told to end. The node takes them out.
   std::array<std::atomic<int>, 256> victims;
   std::atomic<std::uint32_t> victim_count;
 
+  [[nodiscard]] static bool serves_parent(Role role) { return role == Role::worker || role == Role::child; }
   void note_victim(int victim) { victims[victim_count++ % victims.size()] = victim; }
 };
 

@@ -74,7 +74,7 @@ void take_up(Farewell& farewell, Farewell::Role role, const job::Ticket& ticket)
 
 bool is_worker() {
   const Farewell* farewell = own_farewell();
-  return farewell != nullptr && farewell->role == Farewell::Role::worker;
+  return farewell != nullptr && Farewell::serves_parent(farewell->role);
 }
 
 RankHandle::RankHandle(NodeLink& link, const job::Ticket& ticket) : link_(link) {
@@ -83,10 +83,10 @@ RankHandle::RankHandle(NodeLink& link, const job::Ticket& ticket) : link_(link) 
   thread_timers::exclusively([&] {
     first = own_farewell() == nullptr || own.load()->role == Farewell::Role::starter;
     if (first) {
-      const bool worker = std::exchange(handles, 0) != 0 || number_in("FDSM_WORKER") != 0;
+      const auto role = std::exchange(handles, 0) != 0 ? Farewell::Role::child : Farewell::Role::principal;
       // The channel stays mapped until the process has gone.
       kept = new Kept{link.keep_channel(), kept};
-      take_up(kept->channel->farewell, worker ? Farewell::Role::worker : Farewell::Role::principal, ticket);
+      take_up(kept->channel->farewell, number_in("FDSM_WORKER") != 0 ? Farewell::Role::worker : role, ticket);
     }
     own.load()->handles = ++handles;
   });
@@ -111,7 +111,7 @@ void _Exit(int status) noexcept { _exit(status); }
 
 int kill(pid_t victim, int signal) noexcept {
   const bool ends = signal == SIGKILL || signal == SIGTERM || signal == SIGINT;
-  if (Farewell* farewell = ends ? own_farewell() : nullptr) farewell->note_victim(std::abs(victim));
+  if (Farewell* farewell = ends ? own_farewell() : nullptr) farewell->note_victim(victim);
   return next_kill(victim, signal);
 }
 

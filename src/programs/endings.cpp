@@ -89,10 +89,18 @@ void Endings::note_hang_up(Program& program) {
     watched->second.region = std::move(program.region);
 }
 
+Endings::Watched* Endings::find(int pid) {
+  const auto found =
+      std::ranges::find(watched_, pid, [](const auto& entry) { return entry.second.process.pid(); });
+  return pid != 0 && found != watched_.end() ? &found->second : nullptr;
+}
+
 void Endings::note_work(Program& program) {
   if (!program.rank || std::exchange(program.has_worked, true)) return;
-  for (auto& [id, one] : watched_)
-    one.has_worked |= one.process.pid() == program.process.pid() && one.role != Role::starter;
+  if (Watched* one = find(program.process.pid())) {
+    one->has_worked = true;
+    one->group = ::getpgid(one->process.pid());
+  }
 }
 
 void Endings::note_dismissals(std::uint32_t rank) {
@@ -103,8 +111,8 @@ void Endings::note_dismissals(std::uint32_t rank) {
       if (pid == 0) continue;
       // A driver that only looks on may be passing on a signal that it got.
       for (auto& [other, one] : watched_) {
-        one.dismissed |= other != id && one.rank == rank && one.farewell->pid == pid &&
-                         (killer.has_worked || one.role == Role::worker);
+        one.dismissed |= other != id && one.rank == rank && (one.farewell->pid == pid || one.group == -pid) &&
+                         (killer.has_worked || Farewell::serves_parent(one.role));
       }
     }
   }
@@ -125,7 +133,7 @@ std::optional<BadEnd> Endings::judge(const Watched& dead) const {
   const Farewell& farewell = *dead.farewell;
   const std::optional<Exit> seen = dead.process.exit();
   if (answers_for_rank(dead)) return bad_end_of(dead.process.pid(), farewell, seen);
-  if (dead.role != Role::worker || dead.is_launchers_child) return std::nullopt;
+  if (!Farewell::serves_parent(dead.role) || dead.is_launchers_child) return std::nullopt;
 
   // Only a job that restores can make good what a worker has left half done. In another, its parent must.
   if (!seen || !is_struck(*seen) || dead.dismissed || !dead.has_worked || farewell.handles == 0 ||
@@ -160,7 +168,11 @@ void Endings::on_death(ProcessId id) {
 }
 
 void Endings::before_meeting(Program& program, const Purpose& purpose) {
-  if (purpose.kind != Purpose::Kind::exit) note_work(program);
+  if (!std::exchange(program.has_met, true) && purpose.kind != Purpose::Kind::exit) {
+    note_work(program);
+    if (Watched* one = find(program.process.pid()); one != nullptr && one->role == Role::child)
+      one->role = Role::principal;
+  }
   // The caller may have heard of a death before this node has looked.
   if (purpose.kind == Purpose::Kind::checkpoint || purpose.kind == Purpose::Kind::checkpoint_start) poll();
   const auto rank = program.rank && program.attempt == attempt_ ? ranks_.find(*program.rank) : ranks_.end();

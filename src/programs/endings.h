@@ -40,6 +40,7 @@ class Endings {
     Farewell::Role role{};
     bool is_launchers_child = false;  ///< Then the launcher judges its status.
     bool has_worked = false;
+    int group = 0;               ///< When it began to work.
     bool dismissed = false;      ///< Another process of its rank has ended it on purpose.
     bool outlasts_work = false;  ///< It ran when one that had worked ended well.
   };
@@ -54,6 +55,8 @@ class Endings {
     std::optional<BadEnd> doubt{};
   };
 
+  /// Null for a process that is not watched, or whose pid this node cannot see.
+  [[nodiscard]] Watched* find(int pid);
   void forget(ProcessId id);
   /// Also before a process is watched, since it may have the pid of an earlier victim.
   void note_dismissals(std::uint32_t rank);

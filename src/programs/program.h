@@ -46,8 +46,10 @@ struct Program {
   std::shared_ptr<LedgerFile> ledger;  ///< Null if no handle of its family has given one.
   bool has_faulted = false;
   bool has_stored = false;
-  bool has_worked = false;  ///< Endings knows that.
-  int userfault = -1;       ///< Owned by SharedPages.
+  // What Endings has been told of it.
+  bool has_worked = false;
+  bool has_met = false;
+  int userfault = -1;  ///< Owned by SharedPages.
   bool ever_mapped = false;
   std::optional<std::uint32_t> rank;
   std::uint32_t attempt = 0;

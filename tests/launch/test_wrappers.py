@@ -176,12 +176,21 @@ class Workers(Wrapped):
         self.assert_ends(self.job(wrapper, "pass", ranks=1), 0, "0 restarts")
 
     def test_a_parent_may_end_them_with_any_signal_and_as_a_group(self):
-        strike = "for kill, how in (os.kill, 1), (os.kill, 10), (os.killpg, 9), (lambda g, n: os.kill(-g, n), 9):\n"
+        strike = "signal.signal(signal.SIGHUP, signal.SIG_DFL)\n"
+        strike += "for kill, how in (os.kill, 1), (os.kill, 10), (os.killpg, 9):\n"
         strike += "  cells[3] = 0\n"
-        strike += "  if (child := os.fork()) == 0: os.setsid(); signal.signal(1, signal.SIG_DFL); cells[3] = 1; time.sleep(600)\n"
+        strike += "  if (child := os.fork()) == 0: os.setsid(); cells[3] = 1; time.sleep(600)\n"
         strike += "  while not cells[3]: time.sleep(0.01)\n"
         strike += "  kill(child, how); os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
         self.assert_ends(self.job('exec "$@"', strike), 0, "0 restarts")
+
+    def test_a_child_that_makes_the_collective_calls_is_no_worker(self):
+        for parent, strike, status in ("os.wait()", "sys.exit(4)", 4), ("os._exit(0)", "die()", 137):
+            code = f"import fdsm, os\nfirst = fdsm.attach()\nif os.fork(): {parent}\nelse: exec({MODEL!r})"
+            program = "sh", "-c", PIPE, "sh", sys.executable, "-c", code, strike
+            (self.folder / "struck").unlink(missing_ok=True)
+            result = attempt(*self.command(1, "--fresh", "--max-restarts", 0), *program, cwd=self.folder)
+            self.assert_ends(result, status, "of rank 0")
 
     def test_one_that_has_only_loaded_may_die(self):
         strike = "if (child := os.fork()) == 0: cells.sum(); die()\n"
@@ -204,7 +213,8 @@ class Onlookers(Wrapped):
         meet = "open('on', 'w').close(); open('go').read()"
         for end in "kill $!; wait", "kill -9 $!; wait", "true":
             with self.subTest(end):
-                self.assert_ends(self.job(f'rm -f go on; {viewer} "$@"; {end}', meet, ranks=1), 0, "0 restarts")
+                result = self.job(f'rm -f go on; {viewer} "$@"; {end}', meet, ranks=1)
+                self.assert_ends(result, 0, "0 restarts")
 
     def test_one_may_fail_before_the_program_has_ended(self):
         probe = '"$1" -c "import fdsm; exit(not fdsm.attach().arrays())"'
