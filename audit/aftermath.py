@@ -1,17 +1,19 @@
-"""Ends the racing job for good, and then does what its user would, before the job is resumed."""
+"""Ends a job on stamped cells for good, and then does what its user would, before the job is resumed."""
 
 import random
 import signal
 import time
-from itertools import compress, cycle
+from collections.abc import Callable
+from itertools import compress, cycle, permutations
 
 import history as h
 from cluster import Cluster
-from fdsm_rig.system import Word, attempt, eventually, kill, require, send
+from fdsm_rig.system import Process, Word, attempt, eventually, kill, require, send
 from report import Promise, Report
 
 FAILURE_STATUS = 3  # Of the rank that finds the file `fail`.
 UNRESTORED_SECONDS = 24 * 1.25 + 5  # 24 leases, and time to save an ended attempt's stores.
+IN_THE_DARK = ("fail-in-the-dark", "fail-unrestored", "fail-early", "fail-apart")  # They end in a power cut.
 
 
 class Aftermath:
@@ -24,19 +26,26 @@ class Aftermath:
         self.count += 1
         return f"{what}-{self.count}"
 
-    def note(self, kind: int, start: float, value: int = 0) -> None:
-        wait = int((time.time() - start) * h.SECOND)
-        record = h.LAYOUT.pack(int(start * h.SECOND), value, wait, 0, 0, 0, 0, kind, h.OK)
-        (self.cluster.folder / f"{self.name('user')}.history").write_bytes(record)
-
-    def look(self, mode: str) -> None:
+    def look(self, mode: str, *more: Word) -> None:
         name = self.name(mode)
-        self.cluster.record(mode, self.chance.choice(self.cluster.layout.nodes), name).wait(name)
+        self.cluster.record(mode, self.chance.choice(self.cluster.layout.nodes), name, *more).wait(name)
+
+    def inspect(self) -> None:
+        self.look("inspect", self.cluster.workload)
+
+    def stray(self) -> None:
+        node, other = self.chance.sample(self.cluster.layout.nodes, 2)
+        name = self.name("stray")
+        self.cluster.record("stray", node, name, self.cluster.path(other, "socket")).wait(name)
 
     def dump(self, option: str, name: str = "scrap") -> tuple[int, str]:
         cluster = self.cluster
         words: list[Word] = [cluster.fdsm, "dump", "--dir", cluster.dir, option, cluster.folder / name]
         return attempt(*words, env=cluster.environment)
+
+    def expect_end(self, launchers: list[Process], status: int) -> None:
+        statuses = {launcher.wait("a launcher whose rank failed") for launcher in launchers}
+        self.report.expect(Promise.VERDICT, statuses == {status}, f"it ended with {statuses}, not {status}")
 
     def end_job(self, kind: str, victims: list[int]) -> None:
         """The victims lose their disks as well, so whatever is read afterwards was on three hosts."""
@@ -44,23 +53,28 @@ class Aftermath:
         launchers = list(cluster.programs.values())
         if kind == "fail-by-exit":
             (cluster.folder / "fail").touch()
-            statuses = {launcher.wait("a launcher whose rank failed") for launcher in launchers}
-            self.report.expect(Promise.RECOVERY, statuses == {FAILURE_STATUS}, f"it ended with {statuses}")
+            self.expect_end(launchers, FAILURE_STATUS)
         elif kind == "fail-by-restarts":
             def have_given_up() -> bool:
-                kill([rank for node in nodes for rank in cluster.ranks_on(node)][:1])
+                cluster.kill_a_program()
                 return all(launcher.has_ended() for launcher in launchers)
 
             eventually(have_given_up, "the job used up its restarts", interval=0.002)
+            self.expect_end(launchers, 128 + signal.SIGKILL)
         elif kind == "fail-abandoned":
             send([*launchers, *cluster.node_processes(victims)], signal.SIGSTOP)
             kill([*launchers, *cluster.below_programs(nodes)])
-        elif kind == "fail-unrestored":  # The next attempt never comes to its restore.
+        elif kind in ("fail-unrestored", "fail-early"):  # The next attempt never comes to its restore.
             (cluster.folder / "dawdle").touch()
-            kill([rank for node in nodes for rank in cluster.ranks_on(node)][:1])
-            time.sleep(UNRESTORED_SECONDS)
-            self.note(h.LEFT_ALONE, time.time())
-        cluster.kill(nodes if kind in ("fail-in-the-dark", "fail-unrestored") else victims)
+            cluster.kill_a_program()
+            time.sleep(UNRESTORED_SECONDS if kind == "fail-unrestored" else self.chance.uniform(0.5, 1.5))
+            if kind == "fail-unrestored":
+                cluster.note(h.LEFT_ALONE, time.time())
+        elif kind == "fail-apart":  # No save ends in the last moments, so no answer may rest on one.
+            cluster.network.cut_only(permutations(nodes, 2))
+            time.sleep(self.chance.uniform(0.2, 0.8))
+        cluster.kill(nodes if kind in IN_THE_DARK else victims)
+        cluster.network.cut_only([])
         (cluster.folder / "dawdle").unlink(missing_ok=True)
         for node in victims:
             cluster.wipe(node)
@@ -74,14 +88,30 @@ class Aftermath:
 
     def fail(self, kind: str, victims: list[int]) -> None:
         self.end_job(kind, victims)
-        self.look("meddle")
-        self.look("inspect")
-        accepts, restores = next(self.remedies)
-        for remedy in compress([self.accept_loss, self.restore], [accepts, restores]):
+        remedies: list[Callable[[], None]] = []
+        if self.cluster.restores:
+            self.look("meddle")
+            self.expect_refusal()
+            remedies += compress([self.accept_loss, self.restore], next(self.remedies))
+        self.inspect()
+        self.stray()
+        for remedy in remedies:
             remedy()
-            self.look("inspect")
-        options = ["--resume"] if accepts and self.cluster.is_varied else []  # Another command has run.
-        self.cluster.start(self.cluster.layout.nodes, *options)
+            self.expect_refusal("--continue")
+            self.inspect()
+        self.cluster.start(self.cluster.layout.nodes, resumes=bool(remedies) or not self.cluster.restores)
+
+    def expect_refusal(self, *options: str) -> None:
+        """The inspection that follows shows that it has put nothing back."""
+        cluster, pulse = self.cluster, self.cluster.folder / "pulse"
+        pulse.unlink(missing_ok=True)
+        hosts = h.grouped(cluster.layout.nodes, cluster.network.address).values()
+        launchers = [cluster.launch_job(nodes[0], *options) for nodes in hosts]
+        eventually(lambda: pulse.exists() or all(launcher.has_ended() for launcher in launchers),
+                   "the job's command was refused")
+        statuses = {launcher.status() for launcher in launchers}
+        self.report.expect(Promise.ASKED, statuses.isdisjoint({0, None}), f"{options} gave {statuses}")
+        kill([*launchers, *(rank for node in cluster.layout.nodes for rank in cluster.ranks_on(node))])
 
     def accept_loss(self) -> None:
         cluster = self.cluster
@@ -100,10 +130,10 @@ class Aftermath:
         require(status == 0, f"dump --restore ended with {status}: {output}")
         self.cluster.check_image(name, start).wait("the check of an image")
         (image,) = h.read_history(self.cluster.folder / f"{name}.history", 0)
-        self.note(h.LONE_RESTORE, start, image.extra)
+        self.cluster.note(h.LONE_RESTORE, start, image.extra)
 
     def finished(self) -> None:
         """A job that has finished loses nothing, even to a power cut."""
-        self.note(h.FINISHED, time.time())
+        self.cluster.note(h.FINISHED, time.time())
         self.end_job("fail-in-the-dark", self.cluster.layout.pick(self.chance, 2))
-        self.look("inspect")
+        self.inspect()

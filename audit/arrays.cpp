@@ -62,6 +62,13 @@ class Piece {
   }
 
   const char* name() const { return grid_.name; }
+  const Grid& grid() const { return grid_; }
+  bool has_halos_of(const Piece& other) const {
+    for (int axis = 0; axis < grid_.dimensions; axis++) {
+      if (tiling.halo[given(axis)] != other.tiling.halo[other.given(axis)]) return false;
+    }
+    return true;
+  }
 
   std::uint64_t wrong(std::uint64_t step, bool with_halos) const {
     std::uint64_t count = 0;
@@ -131,6 +138,7 @@ class Arranger : Rank {
         go_back();
         continue;
       }
+      if (whim(1) % 8 == 0) cut_anew(pieces_.at(whim(2) % pieces_.size()));
       last = std::filesystem::exists(folder_ / "stop") ? 1 : 0;
       require(Kind::barrier, insist([&] { return fdsm_allreduce(dsm, &last, 1, FDSM_INT32, FDSM_MAX); }));
       const bool overlaps = step_ / 5 % 2 == 1;
@@ -191,15 +199,29 @@ class Arranger : Rank {
   }
 
   // When one rank's opening is cut short, so may all the others' be.
-  void open() {
-    for (Piece& piece : pieces_) {
-      int code = FDSM_UNAVAILABLE;
-      while (code == FDSM_UNAVAILABLE) {
-        code = insist([&] { return fdsm_tile_open(dsm, piece.name(), &piece.tiling, &piece.tile); });
-      }
-      require(Kind::write, code);
+  int try_to_open(Piece& piece) {
+    int code = FDSM_UNAVAILABLE;
+    while (code == FDSM_UNAVAILABLE) {
+      code = insist([&] { return fdsm_tile_open(dsm, piece.name(), &piece.tiling, &piece.tile); });
     }
+    return code;
+  }
+
+  void open() {
+    for (Piece& piece : pieces_) require(Kind::write, try_to_open(piece));
     is_open_ = true;
+  }
+
+  // The new cut is refused while the last rank still has the old one.
+  void cut_anew(Piece& piece) {
+    Piece next(piece.grid(), whim(3));
+    if (next.has_halos_of(piece)) return;
+    if (number + 1 < ranks) require(Kind::write, fdsm_array_release(dsm, piece.name()));
+    note(Kind::unreleased, try_to_open(next) != FDSM_INVALID ? 1 : 0);
+    require(Kind::write, fdsm_array_release(dsm, piece.name()));
+    require(Kind::write, try_to_open(next));
+    piece = next;
+    note(Kind::recut, piece.wrong(step_, false));
   }
 
   void go_back() {

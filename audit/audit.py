@@ -24,7 +24,9 @@ SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk
              "race-disk-tight", "tiles-disk-six",
              "rewind-disk", "rewind-memory", "rewind-disk-local", "rewind-disk-snug", "rewind-memory-unlent",
              "job-disk-unlent", "stencil-disk-unlent", "race-disk-unlent", "tiles-disk-six-unlent",
-             "arrays-disk", "arrays-disk-unlent", "load-disk-varied", "race-disk-varied")
+             "arrays-disk", "arrays-disk-unlent", "load-disk-varied", "race-disk-varied",
+             "rumour-disk", "rumour-memory", "rumour-disk-local", "rumour-disk-tight", "rumour-disk-doubled",
+             "rumour-disk-varied", "rumour-disk-unlent", "rumour-disk-unrestored")
 # These run only when named.
 LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks", "race-memory-watched")
 # See sabotage.cpp.
@@ -100,10 +102,11 @@ def main() -> int:
     parser.add_argument("--only", choices=SCENARIOS + LARGE, action="append")
     parser.add_argument("--fault", choices=VICTIMS, action="append", help="inject only these kinds")
     parser.add_argument("--sabotage", choices=SABOTAGE, help="break the system, to see the audit fail")
+    parser.add_argument("--planted", metavar="BUG", help="run nodes with a bug of tests/protocol/mutants")
     parser.add_argument("--keep", action="store_true", help="keep the files even if nothing was found")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
-    for name in ("fdsm", "fdsm-recorder"):
+    for name in ("fdsm-mutants" if options.planted else "fdsm", "fdsm-recorder"):
         if not (options.binaries / name).is_file():
             parser.error(f"{options.binaries} has no {name}")
     if not options.inside:
@@ -116,8 +119,10 @@ def main() -> int:
     if options.sabotage:
         library = next(options.binaries.resolve().parent.rglob("libfdsm-sabotage.so"))
         scenario.cluster.environment.update(LD_PRELOAD=str(library), FDSM_AUDIT_SABOTAGE=options.sabotage)
+    if options.planted:
+        scenario.cluster.fdsm = options.binaries.resolve() / "fdsm-mutants"
+        scenario.cluster.environment["FDSM_PLANTED"] = options.planted
     released = options.released and options.released.resolve()
-    os.chdir(options.inside)  # A job takes what anyone reads in its working folder for its input.
     report = scenario.run(options.fault or list(VICTIMS), released)
     (options.inside / "report").write_bytes(pickle.dumps(report))
     return 0

@@ -16,7 +16,7 @@ from timing import check_timing
 RELEVANT = {Promise.NEVER_STALE: ISOLATING, Promise.IN_TURN: (),
             Promise.POWER_CUT: ("stop-all",), Promise.CORRUPT: ("corrupt", "fill"),
             Promise.HOSTS: ("retire",), Promise.UPGRADE: ("upgrade",), Promise.REJOIN: SPARING,
-            Promise.UNFINISHED: FAILING, Promise.SERVED: FAILING, Promise.KEPT: FAILING,
+            Promise.UNFINISHED: FAILING, Promise.ASKED: FAILING, Promise.VERDICT: FAILING, Promise.FAMILY: (),
             Promise.LOADED: ("reload",), Promise.JOINED: ("join",), Promise.FORGET: ("forget",)}
 
 
@@ -29,7 +29,7 @@ def count_faults(report: Report, faults: list[Fault]) -> None:
 def check(ops: list[Op], faults: list[Fault] | None, skew_us: float = 0, complete: bool = True) -> Report:
     """Without a list of faults, waits cannot be judged."""
     report = Report()
-    if any(op.kind == h.RESTORE for op in ops):
+    if any(op.kind in (h.RESTORE, h.NO_RESTORE) for op in ops):
         check_job(ops, faults or [], report)
     else:
         Safety(ops, faults or [], complete, report).check()

@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 from collections.abc import Iterable, Sequence
+from itertools import count
 from pathlib import Path
 
 from fdsm_rig.disk import Disk
@@ -13,23 +14,22 @@ from fdsm_rig.hosts import Hosts
 from fdsm_rig.layout import Layout
 from fdsm_rig.network import Network
 from fdsm_rig.system import IS_ROOT, Process, Word, attempt, eventually, kill, require, run, send
-from history import SECOND, grouped
+from history import LAYOUT, NEW_RUN, OK, SECOND, grouped
 
-ON_IMAGES = ("load", "race", "rewind", "arrays")  # Their hosts get file systems of their own.
+STAMPED = ("race", "rumour")  # See stamps.py.
+ON_IMAGES = ("load", *STAMPED, "rewind", "arrays")  # Their hosts get file systems of their own.
+WRAPPER = ("sh", "-c", '"$@" | cat', "sh")  # Its own status is 0, whatever becomes of the program.
 
 
 def recorder_in(binaries: Path) -> list[Word]:
-    """Builds of 0.1.0 have the audit's workloads in a program of their own."""
-    if "fdsm-recorder audit" in attempt(binaries / "fdsm-recorder", "audit")[1]:
-        return [binaries / "fdsm-recorder", "audit"]
-    return [binaries / "fdsm-record"]
+    return [binaries / "fdsm-recorder", "audit"]
 
 
 class Cluster(Hosts):
     """Each node has a program: the recorder, or for a job, its machine's launcher, which starts it."""
 
     def __init__(self, binaries: Path, folder: Path, durability: str, workload: str, layout: Layout,
-                 is_varied: bool) -> None:
+                 variant: str) -> None:
         run("ip", "link", "set", "lo", "up")
         limit = ["--memory", layout.memory] if layout.memory else []
         size = {"rewind": "256M", "arrays": "64M"}.get(workload, "16M")  # Only large shards seat writers.
@@ -37,9 +37,10 @@ class Cluster(Hosts):
                          len(layout.nodes), ["--size", size, "--durability", durability, *limit])
         self.recorder, self.layout, self.ranks = recorder_in(binaries), layout, layout.ranks
         self.workload, self.is_job = workload, workload != "load"
-        self.is_varied = is_varied
-        if is_varied:
-            self.environment["FDSM_AUDIT_VARIED"] = "1"
+        self.is_varied, self.restores = variant == "varied", variant != "unrestored"
+        if variant:
+            self.environment[f"FDSM_AUDIT_{variant.upper()}"] = "1"
+        self.notes = count()
         self.programs: dict[int, Process] = {}
         self.onlookers: dict[int, Process] = {}
         self.disks = [Disk(folder / f"disk-{node}", self.dir / f"node-{node}") for node in layout.nodes
@@ -61,6 +62,12 @@ class Cluster(Hosts):
 
     def log(self, name: str) -> Path:
         return self.folder / f"{name}.log"
+
+    def note(self, kind: int, start: float, value: int = 0) -> None:
+        """Puts on record what the audit itself has done from `start` until now."""
+        wait = int((time.time() - start) * SECOND)
+        record = LAYOUT.pack(int(start * SECOND), value, wait, 0, 0, 0, 0, kind, OK)
+        (self.folder / f"user-{next(self.notes)}.history").write_bytes(record)
 
     def record(self, mode: str, node: int, name: str, *more: Word, alias: int = 0) -> Process:
         return self.spawn(self.log(name), *self.recorder, mode, self.path(node, "socket"), node + alias,
@@ -97,26 +104,31 @@ class Cluster(Hosts):
             starter.wait("fdsm cluster up")
 
     def program(self) -> list[Word]:
-        return [*self.recorder, self.workload, self.folder]
+        wrapper = WRAPPER if self.is_varied and self.workload in STAMPED else ()
+        return [*wrapper, *self.recorder, self.workload, self.folder]
 
-    def await_pulse(self, programs: Sequence[Process] = ()) -> None:
-        """Returns once the job has taken a whole checkpoint from now on. Those programs must last."""
+    def await_pulse(self, programs: Sequence[Process] = (), times: int = 2) -> None:
+        """Waits for checkpoints, of which the second is taken whole from now on. The programs must last."""
         def has_come() -> bool:
             require(not any(program.has_ended() for program in programs), "a program ended by itself")
             return pulse.exists()
 
         pulse = self.folder / "pulse"
-        for _ in range(2):
+        for _ in range(times):
             pulse.unlink(missing_ok=True)
             eventually(has_come, "the job took a checkpoint")
 
-    def start(self, nodes: Iterable[int], *options: Word) -> None:
+    def launch_job(self, node: int, *options: Word) -> Process:
+        return self.launch(node, self.log(f"host-{node}"), "-n", self.ranks, *options,
+                           *self.lending_options(), "--no-bind", "--", *self.program())
+
+    def start(self, nodes: Iterable[int], resumes: bool = False) -> None:
+        if self.programs and self.is_job and all(launcher.has_ended() for launcher in self.programs.values()):
+            self.note(NEW_RUN, time.time())
+        options: list[Word] = ["--resume"] if resumes else self.continuing_options()
         for its in grouped(nodes, self.network.address).values():
             if self.is_job:
-                launcher = self.launch(its[0], self.log(f"host-{its[0]}"), "-n", self.ranks, *options,
-                                       *self.continuing_options(), *self.lending_options(), "--no-bind",
-                                       "--", *self.program())
-                self.programs.update(dict.fromkeys(its, launcher))
+                self.programs.update(dict.fromkeys(its, self.launch_job(its[0], *options)))
             else:
                 self.bring_up(its[0], self.log("commands"), "--no-wait")
 
@@ -147,6 +159,16 @@ class Cluster(Hosts):
             below = [rank for rank in below if any(map(rank.mentions, sockets))]
         not_clients = {process.pid for process in self.node_processes(nodes)}
         return [process for process in below if process.pid not in not_clients]
+
+    def kill_a_program(self) -> None:
+        """A rank, but not its wrapper."""
+        for rank in [rank for node in self.layout.nodes for rank in self.ranks_on(node)][:1]:
+            kill([program for program in (rank, *rank.descendants()) if self.is_program(program)][:1])
+
+    def is_program(self, process: Process) -> bool:
+        with contextlib.suppress(OSError):
+            return Path(f"/proc/{process.pid}/exe").readlink() == self.recorder[0]
+        return False
 
     def ranks_on(self, node: int) -> list[Process]:
         found = (Process.named_in(file, self.path(node, "socket")) for file in self.dir.glob("rank-*.pid"))

@@ -7,7 +7,6 @@
 #include <string_view>
 #include <vector>
 
-#include "race.h"
 #include "workloads.h"
 
 namespace audit {
@@ -25,9 +24,11 @@ constexpr const char* usage = R"(usage:
   fdsm-recorder audit peek SOCKET ID FILE STOP             gets that job's cells until STOP exists
   fdsm-recorder audit rewind FOLDER                        like `job`, with restores of its own; needs 256M
   fdsm-recorder audit race FOLDER                          like `job`, on five ranks that do not wait
-  fdsm-recorder audit onlook SOCKET ID FILE STOP           reads the race's cells until STOP exists
-  fdsm-recorder audit inspect SOCKET ID FILE               reads them once, when no job runs
-  fdsm-recorder audit meddle SOCKET ID FILE                tries a lock and a checkpoint after it has failed
+  fdsm-recorder audit rumour FOLDER                        like `race`, with many cells that stay unsaved
+  fdsm-recorder audit onlook SOCKET ID FILE JOB STOP       reads a race's or rumour's cells until STOP exists
+  fdsm-recorder audit inspect SOCKET ID FILE JOB           reads them once
+  fdsm-recorder audit meddle SOCKET ID FILE                tries a checkpoint after the job has failed
+  fdsm-recorder audit stray SOCKET ID FILE OTHER           maps the block, and tries another node's socket
   fdsm-recorder audit image JOB DUMP FILE BEGUN            checks a dump that began at that Unix microsecond
 ID is the node's number. Run one load a node. FILE must be new. A load's takes 2 MB at most.
 THINNING makes the load that many times lighter, for many nodes on one machine.
@@ -54,6 +55,11 @@ History history_of_rank(const std::string& folder) {
           static_cast<std::uint16_t>(number(attempt) + 1)};
 }
 
+const Cells& cells_of(std::string_view job) {
+  if (job != "race" && job != "rumour") throw std::invalid_argument("JOB must be race or rumour");
+  return job == "race" ? race_cells : rumour_cells;
+}
+
 Finding check_dump(std::string_view workload, const std::string& path) {
   constexpr std::size_t trailer_words = 6;  // The block's size comes first, and then the step.
   std::vector<std::uint64_t> words(std::filesystem::file_size(path) / 8);
@@ -64,7 +70,8 @@ Finding check_dump(std::string_view workload, const std::string& path) {
   const std::uint64_t size = words.at(words.size() - trailer_words),
                       step = words[words.size() - trailer_words + 1];
   if (step > UINT32_MAX) return {.step = 0, .wrong = garbage};
-  if (workload == "race") return {.step = step, .wrong = race::wrong_words(words.data(), step)};
+  if (workload == "race") return {.step = step, .wrong = wrong_in_race(words.data(), step)};
+  if (workload == "rumour") return {.step = step, .wrong = wrong_in_rumour(words.data(), step)};
   return {.step = step, .wrong = wrong_in_stencil({words.data(), size / 8}, step)};
 }
 
@@ -78,13 +85,22 @@ int run_command(int count, char** words) {
     History history(words[4], load_records, id);
     return load(history, words[2], id, seconds, seed, thinning);
   }
-  if ((mode == "sweep" || mode == "inspect" || mode == "meddle") && count == 5) {
+  if ((mode == "sweep" || mode == "meddle") && count == 5) {
     History history(words[4], sweep_records, number(words[3]));
-    return (mode == "sweep" ? sweep : mode == "inspect" ? inspect : meddle)(history, words[2]);
+    return (mode == "sweep" ? sweep : meddle)(history, words[2]);
   }
-  if ((mode == "intrude" || mode == "onlook" || mode == "peek") && count == 6) {
+  if ((mode == "inspect" || mode == "stray") && count == 6) {
+    History history(words[4], sweep_records, number(words[3]));
+    return mode == "stray" ? stray(history, words[2], words[5])
+                           : inspect(history, cells_of(words[5]), words[2]);
+  }
+  if (mode == "onlook" && count == 7) {
     History history(words[4], job_records, number(words[3]));
-    return (mode == "intrude" ? intrude : mode == "peek" ? peek : onlook)(history, words[2], words[5]);
+    return onlook(history, cells_of(words[5]), words[2], words[6]);
+  }
+  if ((mode == "intrude" || mode == "peek") && count == 6) {
+    History history(words[4], job_records, number(words[3]));
+    return (mode == "intrude" ? intrude : peek)(history, words[2], words[5]);
   }
   if (mode == "image" && count == 6) {
     History history(words[4], 1, 0);
@@ -94,11 +110,12 @@ int run_command(int count, char** words) {
     return History::end(record, FDSM_OK);
   }
   if ((mode == "job" || mode == "stencil" || mode == "tiles" || mode == "race" || mode == "rewind" ||
-       mode == "arrays") &&
+       mode == "rumour" || mode == "arrays") &&
       count == 3) {
     const std::string folder = words[2];
     History history = history_of_rank(folder);
-    if (mode == "race") return run_race(history, folder);
+    if (mode == "race") return race(history, folder);
+    if (mode == "rumour") return rumour(history, folder);
     if (mode == "arrays") return arrays(history, folder);
     if (mode == "rewind") return rewinder(history, folder);
     return (mode == "job" ? job : mode == "tiles" ? tiles : stencil)(history, folder + "/stop");

@@ -51,7 +51,11 @@ enum class Kind : std::uint8_t {
   recut,
   named,
   repeated,
-  peek
+  peek,
+  detach,
+  wait,
+  straying,
+  unreleased
 };
 
 constexpr std::uint8_t no_answer = 255;

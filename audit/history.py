@@ -23,13 +23,14 @@ IN_DOUBT = (UNKNOWN, NO_ANSWER)
 (READ, LOAD, WRITE, STORE, ADD, SWAP, PROCESSOR_ADD, SYNC, LOCK, UNLOCK, QUIT, ENDED, SWEEP, BARRIER,
  CHECKPOINT, RESTORE, STATE, INTRUSION, ROUND, IMAGE, INHERITED, ESCAPE, CHECKPOINT_START, CHECKPOINT_WAIT,
  SURVEY, INSPECT_BY_CALL, INSPECT_BY_LOAD, MEDDLING, COLLECTIVE, HALO, RECUT, NAMED, REPEATED, PEEK,
+ DETACH, WAIT, STRAYING, UNRELEASED,
  # The rest are what the audit itself did or saw.
- LONE_RESTORE, NO_LENDING, FINISHED, LEFT_ALONE) = range(1, 39)
+ LONE_RESTORE, NEW_RUN, NO_LENDING, NO_RESTORE, FINISHED, LEFT_ALONE) = range(1, 45)
 Kind = IntEnum("Kind", "read load write store add swap processor_add sync lock unlock quit ended sweep "
                        "barrier checkpoint restore state intrusion round image inherited escape "
                        "checkpoint_start checkpoint_wait survey inspect_by_call inspect_by_load meddling "
-                       "collective halo recut named repeated peek lone_restore no_lending finished "
-                       "left_alone")
+                       "collective halo recut named repeated peek detach wait straying unreleased "
+                       "lone_restore new_run no_lending no_restore finished left_alone")
 CHECKPOINTS = (CHECKPOINT, CHECKPOINT_START)
 READS = (READ, LOAD, SWEEP)
 SAVING = (WRITE, ADD, SWAP, SYNC, UNLOCK)

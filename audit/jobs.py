@@ -10,7 +10,8 @@ from safety import highest_before
 from stamps import Stamps
 
 # See aftermath.py.
-FAILING = ("fail-abandoned", "fail-by-exit", "fail-in-the-dark", "fail-by-restarts", "fail-unrestored")
+FAILING = ("fail-abandoned", "fail-by-exit", "fail-in-the-dark", "fail-by-restarts", "fail-unrestored",
+           "fail-apart", "fail-early")
 MOVING = ("resize", "reload", "solo", "join")  # See moves.py.
 # After these a job may have been given up, or closed by the last release.
 OPENING = ("upgrade", *FAILING, *MOVING)
@@ -18,7 +19,8 @@ ENDING = ("stop-all", "abandon", "forget", *OPENING)  # They end every launcher.
 SPARING = ("kill-spares", "wipe-spares", "cut-spares")  # They strike only hosts that have no rank.
 SETTLING = 2 * h.SECOND  # No fault follows another this soon.
 COMPARED = {h.SURVEY: Promise.RESTORE, h.COLLECTIVE: Promise.COLLECTIVES, h.HALO: Promise.TILES,
-            h.RECUT: Promise.RECUT, h.NAMED: Promise.NAMED, h.REPEATED: Promise.REPEATED}
+            h.RECUT: Promise.RECUT, h.NAMED: Promise.NAMED, h.REPEATED: Promise.REPEATED,
+            h.UNRELEASED: Promise.UNRELEASED}
 DYING = h.SECOND / 2  # The ranks are dead by then, and their hosts stay down for longer.
 
 

@@ -33,7 +33,7 @@ class Moves:
         elif kind == "join":
             self.join()
         cluster.ranks = self.chance.randint(1, MOST_RANKS)
-        cluster.start(cluster.layout.nodes, "--resume")
+        cluster.start(cluster.layout.nodes, resumes=True)
         cluster.await_pulse(list(cluster.programs.values()))
 
     def command(self, *words: Word) -> list[Word]:

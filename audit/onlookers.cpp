@@ -1,20 +1,20 @@
-// Processes outside the racing job that read its cells: while it runs, and after it has ended.
+// Processes outside a job that read its cells: while it runs, and after it has ended.
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <array>
 #include <csignal>
 #include <filesystem>
+#include <map>
 #include <random>
 #include <thread>
 
-#include "race.h"
+#include "cells.h"
 #include "workloads.h"
 
 namespace audit {
 namespace {
 
-constexpr unsigned patience_seconds = 30;
+constexpr unsigned patience_seconds = 60;
 
 struct Outsider {
   Outsider(const char* socket, bool maps) {
@@ -40,57 +40,56 @@ pid_t in_child(Action action) {
   return pid;
 }
 
+enum class Habit : std::uint8_t { loads, reads, waits };
+
 // A caller gives up on a page that does not serve, and so goes on to the others. Now and then it starts
 // afresh, which is the only way to tell that its node is gone.
-void look_on(History& history, const char* socket, bool maps) {
-  const Outsider self(socket, maps);
+void look_on(History& history, const Cells& cells, const char* socket, Habit habit) {
   std::mt19937_64 random(now_us());
-  const unsigned slowest_us = 2000U << random() % 5;
-  if (!maps) fdsm_set_timeout(self.dsm, 10U << random() % 6);
+  const Outsider self(socket, habit == Habit::loads || random() % 3 == 0);
+  const unsigned slowest_us = cells.pace_us << random() % 5;
+  fdsm_set_timeout(self.dsm, habit == Habit::waits ? 400 : 10U << random() % 6);
   for (unsigned failures = 0; failures < 30;) {
-    if (race::read_cell(history, self.dsm, self.words, random() % race::cells) != FDSM_OK) failures++;
+    const unsigned cell = random() % cells.count;
+    std::uint64_t value = 0;
+    if (habit == Habit::loads) {
+      cells.load(history, self.words, cell);
+    } else if (cells.read(history, self.dsm, cell, value) != FDSM_OK) {
+      failures++;
+    } else if (habit == Habit::waits) {
+      history.call(Kind::wait, cell, value + 1,
+                   [&](Record&) { return fdsm_wait_at_least(self.dsm, cells.word_of(cell) * 8, value + 1); });
+    }
     std::this_thread::sleep_for(std::chrono::microseconds(random() % slowest_us));
   }
 }
 
-void inspect_by_call(History& history, fdsm_t* dsm, unsigned cell) {
-  history.call(Kind::inspect_by_call, cell, 0, [&](Record& record) {
-    return fdsm_read(dsm, race::word_of(cell) * 8, &record.value, sizeof(record.value));
-  });
-}
-
-// A process that is killed counts as refused.
-void inspect_by_load(History& history, const char* socket, unsigned cell) {
-  Record& record = history.begin(Kind::inspect_by_load, cell);
-  const pid_t child = in_child([&] {
-    alarm(patience_seconds);
-    record.value = std::atomic_ref(Outsider(socket, true).words[race::word_of(cell)]).load();
-  });
-  int status = 0;
-  waitpid(child, &status, 0);
-  History::end(record, status == 0 ? FDSM_OK : status == SIGKILL ? FDSM_UNAVAILABLE : FDSM_UNKNOWN);
-}
-
 }  // namespace
 
-int onlook(History& history, const char* socket, const std::string& stop) {
-  std::array<pid_t, 2> children{};
+int onlook(History& history, const Cells& cells, const char* socket, const std::string& stop) {
+  std::map<Habit, pid_t> children{{Habit::loads, 0}, {Habit::reads, 0}, {Habit::waits, 0}};
   for (; !std::filesystem::exists(stop); std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
-    for (const bool maps : {false, true}) {
-      pid_t& child = children.at(maps ? 1 : 0);
-      if (child == 0 || waitpid(child, nullptr, WNOHANG) != 0) {
-        child = in_child([&] { look_on(history, socket, maps); });
+    for (auto& child : children) {
+      if (child.second == 0 || waitpid(child.second, nullptr, WNOHANG) != 0) {
+        child.second = in_child([&] { look_on(history, cells, socket, child.first); });
       }
     }
   }
   return 0;
 }
 
-int inspect(History& history, const char* socket) {
-  for (unsigned cell = 0; cell < race::cells; cell++) inspect_by_load(history, socket, cell);
-  const Outsider self(socket, false);
-  fdsm_set_timeout(self.dsm, patience_seconds * 1000);
-  for (unsigned cell = 0; cell < race::cells; cell++) inspect_by_call(history, self.dsm, cell);
+// If it is killed or hangs, its last record has no answer, which counts as a refusal.
+int inspect(History& history, const Cells& cells, const char* socket) {
+  alarm(patience_seconds);
+  const Outsider self(socket, true);
+  std::mt19937_64 random(now_us());
+  for (unsigned cell = 0; cell < cells.count; cell++) {
+    std::uint64_t value = 0;
+    const bool load_first = random() % 2 == 0;
+    if (load_first) cells.load(history, self.words, cell, Kind::inspect_by_load);
+    cells.read(history, self.dsm, cell, value, Kind::inspect_by_call);
+    if (!load_first) cells.load(history, self.words, cell, Kind::inspect_by_load);
+  }
   return fdsm_detach(self.dsm);
 }
 
@@ -98,6 +97,18 @@ int meddle(History& history, const char* socket) {
   const Outsider self(socket, false);
   fdsm_set_timeout(self.dsm, patience_seconds * 1000);
   history.call(Kind::meddling, 1, 0, [&](Record&) { return fdsm_checkpoint(self.dsm, 0); });
+  return fdsm_detach(self.dsm);
+}
+
+int stray(History& history, const char* socket, const char* other) {
+  alarm(patience_seconds);
+  const Outsider self(socket, true);
+  const auto attach = [&] {
+    fdsm_t* second = nullptr;
+    history.call(Kind::straying, 0, 0, [&](Record&) { return fdsm_attach(other, &second); });
+  };
+  waitpid(in_child(attach), nullptr, 0);
+  attach();
   return fdsm_detach(self.dsm);
 }
 

@@ -1,20 +1,35 @@
 // A job whose ranks store and read without waiting for each other, at uneven paces, between checkpoints of
 // both kinds. It is where pages are lent. Every access to a cell goes on record.
-#include "race.h"
-
 #include <filesystem>
 #include <fstream>
 #include <random>
 #include <thread>
 
+#include "cells.h"
 #include "workloads.h"
 
 namespace audit {
-namespace race {
 namespace {
 
+constexpr unsigned racers = 5, ticks = 16, ticks_a_lock = 4, lock = 7;
+// A cell for each rank: on a page of its own, on a page that all store to, and on one that a lock guards.
+constexpr unsigned own = 0, shared = racers, guarded = 2 * racers;
+// Cells that calls write: two on a page that nobody stores to, and one beside the shared cells.
+constexpr unsigned called_first = 3 * racers, called_last = called_first + 1,
+                   called_shared = called_first + 2;
+constexpr unsigned cells = called_first + 3;
+
+std::uint64_t word_of(unsigned cell) {
+  if (cell < shared) return (1 + cell) * page_words;
+  if (cell < guarded || cell == called_shared) return 10 * page_words + cell;
+  return (cell < called_first ? 12 : 14) * page_words + cell;
+}
+
+constexpr std::uint64_t last_step = 0, entries = 12 * page_words;
+// Pages that every step rewrites, so that saving a checkpoint takes a while. A dump comes to them late.
+constexpr std::uint64_t bulk = 3600 * page_words, bulk_pages = 400;
+
 constexpr std::uint64_t steps_a_phase = 6;
-constexpr int failure_status = 3;
 
 std::uint64_t bulk_word(std::uint64_t stamp, std::uint64_t word) { return stamp * (2 * mix(0, word) + 1); }
 
@@ -29,7 +44,7 @@ std::uint64_t wrong_in_page(const std::uint64_t* words, std::uint64_t page, std:
 class Racer : Rank {
  public:
   Racer(History& history, std::filesystem::path folder) : Rank(history), folder_(std::move(folder)) {
-    if (ranks != race::ranks) throw std::invalid_argument("the race is for five ranks");
+    if (ranks != racers) throw std::invalid_argument("the race is for five ranks");
   }
 
   int run() {
@@ -38,7 +53,7 @@ class Racer : Rank {
     while (std::filesystem::exists(folder_ / "dawdle"))
       std::this_thread::sleep_for(std::chrono::milliseconds(50));
     step_ = restore();
-    note(wrong_words(words, step_));
+    note(wrong_in_race(words, step_));
     previous_ = words[word_of(own)];
     bool last = words[last_step] != 0;
     require(Kind::barrier, fdsm_barrier(dsm));
@@ -55,7 +70,8 @@ class Racer : Rank {
     }
     // The job's end must save this step, whether a rank detaches or not.
     advance();
-    return number % 2 == 0 ? fdsm_detach(dsm) : 0;
+    return number % 2 == 0 ? history.call(Kind::detach, number, 0, [&](Record&) { return fdsm_detach(dsm); })
+                           : 0;
   }
 
  private:
@@ -117,19 +133,13 @@ class Racer : Rank {
     call(Kind::unlock, 0, [&](Record&) { return fdsm_unlock(dsm, lock); });
   }
 
-  void store(unsigned cell, std::uint64_t value) {
-    Record& record = history.begin(Kind::store, cell, value);
-    std::atomic_ref(words[word_of(cell)]).store(value);
-    History::end(record, FDSM_OK);
-  }
+  void store(unsigned cell, std::uint64_t value) { race_cells.store(history, words, cell, value); }
+  void write(unsigned cell) { race_cells.write(history, dsm, cell, now(true, 0)); }
 
-  void write(unsigned cell) {
-    const std::uint64_t value = now(true, 0);
-    history.call(Kind::write, cell, value,
-                 [&](Record&) { return fdsm_write(dsm, word_of(cell) * 8, &value, sizeof(value)); });
+  void look(unsigned cell) {
+    std::uint64_t value = 0;
+    below(5) == 0 ? race_cells.read(history, dsm, cell, value) : race_cells.load(history, words, cell);
   }
-
-  void look(unsigned cell) { read_cell(history, dsm, below(5) == 0 ? nullptr : words, cell); }
 
   std::filesystem::path folder_;
   std::mt19937_64 random_{now_us()};
@@ -138,24 +148,16 @@ class Racer : Rank {
 
 }  // namespace
 
-std::uint64_t wrong_words(const std::uint64_t* words, std::uint64_t step) {
+const Cells race_cells{.count = cells, .word_of = word_of, .pace_us = 2000};
+
+std::uint64_t wrong_in_race(const std::uint64_t* words, std::uint64_t step) {
   const std::uint64_t value = stamp(words[word_of(own)] >> 48, step, final_tick);
-  std::uint64_t wrong = words[entries] != step * ranks * (ticks / ticks_a_lock) ? 1 : 0;
+  std::uint64_t wrong = words[entries] != step * racers * (ticks / ticks_a_lock) ? 1 : 0;
   for (unsigned cell = 0; cell < cells; cell++) wrong += words[word_of(cell)] != value ? 1 : 0;
   for (std::uint64_t page = 0; page < bulk_pages; page++) wrong += wrong_in_page(words, page, value);
   return wrong;
 }
 
-int read_cell(History& history, fdsm_t* dsm, std::uint64_t* words, unsigned cell) {
-  return history.call(words != nullptr ? Kind::load : Kind::read, cell, 0, [&](Record& record) -> int {
-    if (words == nullptr) return fdsm_read(dsm, word_of(cell) * 8, &record.value, sizeof(record.value));
-    record.value = std::atomic_ref(words[word_of(cell)]).load();
-    return FDSM_OK;
-  });
-}
-
-}  // namespace race
-
-int run_race(History& history, const std::string& folder) { return race::Racer(history, folder).run(); }
+int race(History& history, const std::string& folder) { return Racer(history, folder).run(); }
 
 }  // namespace audit

@@ -18,7 +18,9 @@ inline std::uint64_t mix(std::uint64_t one, std::uint64_t other) {
 }
 
 struct Rank {
-  explicit Rank(History& history) : history(history) {
+  explicit Rank(History& history) : history(history) { attach(); }
+
+  void attach() {
     void* base = nullptr;
     if (fdsm_attach(nullptr, &dsm) != FDSM_OK || fdsm_map(dsm, &base) != FDSM_OK) {
       throw std::runtime_error(fdsm_last_error());

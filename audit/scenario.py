@@ -11,10 +11,10 @@ from pathlib import Path
 
 from aftermath import Aftermath
 from check import check_files, count_faults
-from cluster import Cluster
+from cluster import STAMPED, Cluster
 from fdsm_rig.layout import Layout
 from fdsm_rig.system import IS_ROOT, Process, eventually, kill, send, starved
-from history import CHECKPOINTS, NO_LENDING, SECOND, Fault, read_history
+from history import CHECKPOINTS, NO_LENDING, NO_RESTORE, SECOND, Fault, read_history
 from jobs import ENDING, FAILING, MOVING, OPENING, SPARING
 from moves import Moves
 from reach import Reach
@@ -23,7 +23,8 @@ from report import Promise, Report
 LAYOUTS = {"apart": Layout(7, 1), "local": Layout(1, 7), "crowd": Layout(72, 1, thinning=8),
            "packed": Layout(1, 72, thinning=8), "racks": Layout(7, 10, ranks=50),
            "six": Layout(7, 1, ranks=6), "tight": Layout(7, 1, memory="1M"), "watched": Layout(40, 1),
-           "snug": Layout(7, 1, memory="4M")}
+           "snug": Layout(7, 1, memory="4M"), "doubled": Layout(7, 1, ranks=11)}
+VARIANTS = ("unlent", "varied", "unrestored")
 # How many hosts each fault takes. No more than two lose anything, and the next waits for a healthy cluster.
 VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back": 2, "pause-host": 2,
            "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
@@ -39,7 +40,7 @@ UNDER_PAUSE = ("kill-under-pause", "kill-and-copy", "kill-twice")  # The program
 IN_TURN = {"wipe-in-turn": "wipe", "roll": "kill"}
 # A firewall does not come between the nodes of one address.
 CUTTING = ("cut", "deafen", "cut-link", "split", "cut-three", "starve-and-cut", "mute-and-kill", "fray",
-           "cut-spares")
+           "cut-spares", "fail-apart")
 ROLLING_BACK = ("roll-back", "stop-all")
 QUIET_SECONDS, FINALE_SECONDS, GRACE_SECONDS, REPLACE_SECONDS = 5, 20, 15, 10
 RELEASED = ("load", "job", "stencil")  # The workloads that the last release can run.
@@ -48,11 +49,12 @@ EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, whic
 
 class Scenario:
     def __init__(self, binaries: Path, folder: Path, name: str, seed: int, seconds: int) -> None:
-        plain_name = name.removesuffix("-unlent").removesuffix("-varied")
-        workload, self.durability, layout, *_ = *plain_name.split("-"), "apart"
-        self.layout = replace(LAYOUTS[layout], lends=not name.endswith("-unlent"))
+        words = name.split("-")
+        variant = words.pop() if words[-1] in VARIANTS else ""
+        workload, self.durability, layout, *_ = *words, "apart"
+        self.layout = replace(LAYOUTS[layout], lends=variant != "unlent")
         self.nodes = self.layout.nodes
-        self.cluster = Cluster(binaries, folder, self.durability, workload, self.layout, "-varied" in name)
+        self.cluster = Cluster(binaries, folder, self.durability, workload, self.layout, variant)
         self.binaries = binaries
         self.seed, self.chance = seed, random.Random(f"{name} {seed}")
         self.until = time.monotonic() + seconds
@@ -66,7 +68,7 @@ class Scenario:
         released = released if self.durability == "disk" and cluster.workload in RELEASED else None
         if released:
             cluster.install(released)
-        if cluster.workload in ("race", "rewind", "arrays"):
+        if cluster.workload in (*STAMPED, "rewind", "arrays"):
             cluster.start_nodes(self.nodes)
         cluster.start(self.nodes)
         if not cluster.becomes_healthy(self.until):
@@ -83,13 +85,13 @@ class Scenario:
             self.await_checkpoint()  # Until then, what outsiders write becomes the job's initial state.
             for node in self.nodes:
                 cluster.record("intrude", node, f"intrude-{node}", cluster.folder / "stop")
-        if cluster.workload == "race":
-            self.await_work()
-            if not self.layout.lends:
-                self.aftermath.note(NO_LENDING, time.time())
+        if cluster.workload in STAMPED:
+            cluster.await_pulse()
+            if not (self.layout.lends and cluster.restores):
+                cluster.note(NO_LENDING if cluster.restores else NO_RESTORE, time.time())
             for node in self.nodes:
-                stop = cluster.folder / "stop"
-                cluster.onlookers[node] = cluster.record("onlook", node, f"onlook-{node}", stop)
+                cluster.onlookers[node] = cluster.record("onlook", node, f"onlook-{node}", cluster.workload,
+                                                         cluster.folder / "stop")
         if cluster.workload == "arrays":
             cluster.await_pulse()
             for node in self.nodes[::2]:
@@ -117,7 +119,7 @@ class Scenario:
             time.sleep(0.2)
 
     def await_work(self) -> list[int]:
-        """Returns the nodes that have no rank, once the race takes checkpoints with a node for each."""
+        """Returns the nodes that have no rank, once the job takes checkpoints with a node for each."""
         def spares() -> list[int] | None:
             self.cluster.await_pulse()
             idle = [node for node in self.nodes if not self.cluster.ranks_on(node)]
@@ -144,10 +146,13 @@ class Scenario:
                     "starve": IS_ROOT, "starve-and-cut": IS_ROOT, "kill-in-restart": self.cluster.is_job,
                     "relapse": self.cluster.is_job, "kill-in-checkpoint": self.cluster.workload == "rewind",
                     "abandon": self.cluster.workload == "rewind" and self.durability == "disk"}
-        races = self.cluster.workload == "race"
-        possible |= dict.fromkeys(SPARING, races)
-        possible |= dict.fromkeys(FAILING, races and self.durability == "disk")
+        stamped = self.cluster.workload in STAMPED
+        possible |= dict.fromkeys(SPARING, stamped and len(self.nodes) >= self.layout.ranks + 2)
+        possible |= dict.fromkeys(FAILING, stamped and self.durability == "disk")
         possible["fail-unrestored"] &= self.cluster.is_varied
+        possible["fail-early"] &= self.cluster.workload == "rumour" and self.cluster.restores
+        if not self.cluster.restores:  # Any loss of a rank ends it.
+            possible |= {kind: False for kind in VICTIMS if kind not in FAILING}
         possible |= dict.fromkeys(MOVING, self.cluster.workload == "arrays")
         if self.layout.machines == 1:  # And a job's only launcher restarts every node, or dies with them all.
             possible |= dict.fromkeys([*CUTTING, *SPARING], False)
@@ -155,7 +160,7 @@ class Scenario:
         kinds = [kind for kind in allowed if possible.get(kind, True)]
         # Without disks a job can fail only at first, while no node would end with its launcher.
         opening = FAILING[:2] if self.durability != "disk" else [kind for kind in FAILING if possible[kind]]
-        plan = [kind for kind in [*SPARING, *opening] if races and kind in allowed
+        plan = [kind for kind in [*SPARING, *opening] if stamped and kind in allowed
                 and (kind in FAILING or possible[kind])]
         while (plan or kinds) and time.monotonic() < self.until - FINALE_SECONDS:
             plan = plan or self.shuffled(kinds)
@@ -189,12 +194,17 @@ class Scenario:
         witness = self.chance.choice([node for node in self.nodes if node not in nodes] or nodes)
         witness = len(self.nodes) if kind == "retire" else witness  # The host that comes in their place.
         seconds = self.chance.choice([0.7, 1.6, 2.5, 3.5, 4.5])
-        if kind in FAILING or kind in SPARING:
-            spares = self.await_work()
-            time.sleep(self.chance.uniform(0, 0.3))
-            nodes = self.chance.sample(spares, 2) if kind in SPARING else nodes
+        if kind in SPARING:
+            nodes = self.chance.sample(self.await_work(), 2)
         if kind != "upgrade":
             self.reach.add(cluster.counters())
+        if kind in FAILING or cluster.workload == "rumour":
+            cluster.await_pulse(times=1)
+            time.sleep(self.chance.uniform(0, 0.9))
+        # A restore would hide what the fault has taken back, so the next attempt waits for an inspection.
+        inspects = cluster.workload == "rumour" and kind not in ENDING
+        if inspects:
+            (cluster.folder / "dawdle").touch()
         if kind in ROLLING_BACK:
             start = time.time()
             for node in nodes:
@@ -228,7 +238,11 @@ class Scenario:
         healthy = cluster.becomes_healthy(self.until + GRACE_SECONDS)
         self.note(kind, self.nodes if kind in ENDING else nodes, start)
         self.report.expect(Promise.RECOVERY, healthy, "never healthy again", self.faults[-1])
-        if cluster.is_job:
+        if inspects:
+            if healthy:
+                self.aftermath.inspect()
+            (cluster.folder / "dawdle").unlink()
+        elif cluster.is_job:
             time.sleep(2)  # So that the next fault finds the job at work.
             send(frozen, signal.SIGCONT)
             if dump and kind in ("kill-client", "pause-client"):
@@ -334,7 +348,7 @@ class Scenario:
             time.sleep(seconds)
             cluster.ask("cluster", "forget", *nodes, "--yes")
         else:
-            cluster.start(down, *["--resume"] * (kind == "upgrade"))  # A job of 0.2.0 needs that once.
+            cluster.start(down)
 
     def disturb(self, kind: str, nodes: list[int], seconds: float) -> None:
         cluster, others = self.cluster, [node for node in self.nodes if node not in nodes]
@@ -375,6 +389,6 @@ class Scenario:
             time.sleep(0.2)
         statuses = [program.status() for program in cluster.programs.values()]
         self.report.expect(Promise.RECOVERY, set(statuses) == {0}, f"the programs ended with {statuses}")
-        if cluster.workload == "race" and self.durability == "disk" and set(statuses) == {0}:
+        if cluster.workload in STAMPED and self.durability == "disk" and set(statuses) == {0}:
             self.aftermath.finished()
         send(cluster.host_processes(self.nodes), signal.SIGKILL)

@@ -31,6 +31,12 @@ def rank(number: int, time: float, kind: int, value: int = 0, code: int = h.OK) 
     return op(0, time, kind, value, key=number, code=code, extra=2)
 
 
+def neighbour(time: float, kind: int, value: int = 0, code: int = h.OK) -> Op:
+    """Rank 1, on node 1. It makes accesses to cell 0."""
+    key = 0 if kind in (h.LOAD, h.READ) else 1
+    return replace(op(1, time, kind, value, key, code, extra=2), source="neighbour")
+
+
 def outsider(node: int, time: float, kind: int, value: int = 0) -> Op:
     return replace(op(node, time, kind, value, key=0), process=0)
 
@@ -41,9 +47,11 @@ STARTED = [rank(0, 0, h.RESTORE), rank(1, 0, h.RESTORE)]
 KEPT = [*STARTED, rank(0, 1, h.CHECKPOINT, 1), rank(1, 1, h.CHECKPOINT, 1)]
 # Attempt 1 stores to cell 0 on node 0: once for checkpoint 1, and once after it.
 CHECKPOINTED, LENT = 1 << 48 | 1 << 8 | FINAL_TICK, 1 << 48 | 2 << 8
-RACE = [*KEPT, rank(0, 0.5, h.STORE, CHECKPOINTED), rank(0, 2, h.STORE, LENT)]
+RACE = [rank(0, 0, h.RESTORE), neighbour(0, h.RESTORE), rank(0, 0.5, h.STORE, CHECKPOINTED),
+        rank(0, 1, h.CHECKPOINT, 1), neighbour(1, h.CHECKPOINT, 1), rank(0, 2, h.STORE, LENT)]
 RESTARTED = replace(rank(0, 4, h.RESTORE, 1), process=2)
 UNLENT = outsider(0, 0, h.NO_LENDING)
+LOST = outsider(2, 5, h.READ, CHECKPOINTED)
 
 
 class Planted(unittest.TestCase):
@@ -195,7 +203,8 @@ class Planted(unittest.TestCase):
     def test_rank_finds_wrong_words(self) -> None:
         for kind, promise in ((h.SURVEY, Promise.RESTORE), (h.HALO, Promise.TILES),
                               (h.COLLECTIVE, Promise.COLLECTIVES), (h.RECUT, Promise.RECUT),
-                              (h.NAMED, Promise.NAMED), (h.REPEATED, Promise.REPEATED)):
+                              (h.NAMED, Promise.NAMED), (h.REPEATED, Promise.REPEATED),
+                              (h.UNRELEASED, Promise.UNRELEASED)):
             self.misread(promise, STARTED, rank(0, 1, kind), 1)
 
     def test_outsider_gets_another_places_cell(self) -> None:
@@ -208,55 +217,82 @@ class Planted(unittest.TestCase):
 
     def test_store_is_lost_although_no_restore_came_for_24_leases(self) -> None:
         before = [*RACE, outsider(0, 3, h.LEFT_ALONE), replace(RESTARTED, start=6e6, end=7e6)]
-        self.misread(Promise.KEPT, before, outsider(1, 5, h.INSPECT_BY_CALL, LENT), CHECKPOINTED)
+        self.misread(Promise.STORES_COVERED, before, outsider(1, 5, h.INSPECT_BY_CALL, LENT), CHECKPOINTED)
 
     def test_loss_of_a_spare_restarts_the_job(self) -> None:
         self.plant(Promise.REJOIN, STARTED, rank(0, 9, h.RESTORE), rank(0, 3, h.RESTORE),
                    [fault("wipe-spares", 2, 4)])
 
-    def test_lent_value_is_taken_back(self) -> None:
-        before = [*RACE, outsider(1, 3, h.LOAD, LENT)]
-        for kind in (h.READ, h.LOAD, h.INSPECT_BY_CALL, h.INSPECT_BY_LOAD):
-            self.misread(Promise.OUTSIDERS_FORWARD, before, outsider(2, 4, kind, LENT), CHECKPOINTED)
-        self.misread(Promise.RANKS_FORWARD, before, op(2, 4, h.LOAD, LENT, key=0), CHECKPOINTED)
+    def test_what_an_outsider_has_loaded_is_taken_back(self) -> None:
+        for node in (0, 1):
+            before = [*RACE, outsider(node, 3, h.LOAD, LENT)]
+            for kind in (h.READ, h.LOAD, h.INSPECT_BY_CALL, h.INSPECT_BY_LOAD):
+                self.misread(Promise.OUTSIDERS_STAY, before, outsider(2, 4, kind, LENT), CHECKPOINTED)
+            self.misread(Promise.OUTSIDERS_STAY, before, neighbour(4, h.LOAD, LENT), CHECKPOINTED)
 
-    def test_store_may_be_lost_if_only_ranks_loaded_it(self) -> None:
-        for bad in (op(1, 3, h.READ, LENT, key=0), outsider(0, 3, h.LOAD, LENT)):
-            self.plant(Promise.OUTSIDERS_FORWARD, [*RACE, outsider(2, 4, h.READ, CHECKPOINTED)],
-                       op(1, 3, h.LOAD, LENT, key=0), bad)
+    def test_next_attempt_is_an_outsider_until_its_restore(self) -> None:
+        load = neighbour(3, h.LOAD, LENT)
+        self.plant(Promise.OUTSIDERS_STAY, [*RACE, LOST], load, replace(load, process=2))
 
-    def test_attempt_runs_on_without_a_store_that_it_has_loaded(self) -> None:
-        before = [*RACE, op(1, 3, h.LOAD, LENT, key=0)]
-        self.misread(Promise.RANKS_FORWARD, before, op(2, 4, h.LOAD, LENT, key=0), CHECKPOINTED)
+    def test_what_a_call_has_read_is_taken_back(self) -> None:
+        calls = [replace(neighbour(3, kind, LENT), key=0) for kind in (h.READ, h.ADD, h.SWAP)]
+        for call in (*calls, outsider(0, 3, h.READ, LENT), outsider(0, 3, h.WAIT, CHECKPOINTED + 1)):
+            self.plant(Promise.CALLS_STAY, [*RACE, LOST], neighbour(3, h.LOAD, LENT), call)
 
-    def test_with_no_lending_store_may_be_lost_if_only_loads_of_its_own_node_saw_it(self) -> None:
-        for bad in (outsider(0, 3, h.READ, LENT), op(1, 3, h.LOAD, LENT, key=0)):
-            self.plant(Promise.OUTSIDERS_FORWARD, [*RACE, UNLENT, outsider(2, 4, h.READ, CHECKPOINTED)],
-                       outsider(0, 3, h.LOAD, LENT), bad)
+    def test_acknowledgement_leaves_out_a_store_or_a_load(self) -> None:
+        for kind in (h.SYNC, h.UNLOCK, h.DETACH, h.WRITE, h.ADD, h.SWAP):
+            call = replace(rank(0, 4, kind), key=1)
+            self.plant(Promise.STORES_COVERED, [*RACE, LOST], replace(call, code=h.NO_ANSWER), call)
+            call = neighbour(4, kind)
+            self.plant(Promise.LOADS_COVERED, [*RACE, neighbour(3, h.LOAD, LENT), LOST],
+                       replace(call, code=h.NO_ANSWER), call)
+            self.plant(Promise.LOADS_COVERED, [*RACE, call, LOST], neighbour(4.5, h.LOAD, LENT),
+                       neighbour(3, h.LOAD, LENT))
+
+    def test_checkpoint_leaves_out_a_store(self) -> None:
+        meeting = [*RACE, rank(0, 3, h.CHECKPOINT, 2), neighbour(3, h.CHECKPOINT, 2)]
+        self.misread(Promise.STORES_COVERED, meeting, replace(LOST, value=LENT), CHECKPOINTED)
+        started = [*RACE, rank(0, 3, h.CHECKPOINT_START, 2), neighbour(3, h.CHECKPOINT_START, 2), LOST]
+        wait = rank(0, 4, h.CHECKPOINT_WAIT, 2)
+        self.plant(Promise.STORES_COVERED, started, replace(wait, code=h.NO_ANSWER), wait)
+
+    def test_finished_job_loses_a_store(self) -> None:
+        self.misread(Promise.STORES_COVERED, [*RACE, outsider(0, 4, h.FINISHED)],
+                     outsider(1, 5, h.INSPECT_BY_LOAD, LENT), CHECKPOINTED)
+
+    def test_attempt_runs_on_without_a_lost_store(self) -> None:
+        for kind in (h.LOAD, h.READ):
+            self.misread(Promise.ONE_DOMAIN, RACE, neighbour(4, kind, LENT), CHECKPOINTED)
+
+    def test_outsider_misses_a_store_that_was_not_lost(self) -> None:
+        for later in (rank(0, 6, h.SYNC), outsider(1, 6, h.LOAD, LENT)):
+            self.plant(Promise.FRESH, [*RACE, LOST], replace(later, code=h.NO_ANSWER), later)
+
+    def test_without_lending_a_store_may_be_lost_only_if_no_other_node_loaded_it(self) -> None:
+        unrestored = [outsider(0, 0, h.NO_RESTORE), *(op for op in RACE if op.kind == h.STORE)]
+        for before in ([*RACE, UNLENT], unrestored):
+            for bad in (outsider(1, 3, h.LOAD, LENT), neighbour(3, h.LOAD, LENT)):
+                self.plant(Promise.UNLENT, [*before, LOST], outsider(0, 3, h.LOAD, LENT), bad)
 
     def test_stamp_is_read_before_it_is_stored(self) -> None:
-        self.misread(Promise.OUTSIDERS_FORWARD, RACE, outsider(1, 1.5, h.LOAD, CHECKPOINTED), LENT)
+        self.misread(Promise.FRESH, RACE, outsider(1, 1.5, h.LOAD, CHECKPOINTED), LENT)
 
     def test_only_a_restore_takes_a_value_back(self) -> None:
-        before = [*RACE, outsider(1, 3, h.LOAD, LENT), outsider(2, 5, h.READ, CHECKPOINTED)]
-        for cause in (RESTARTED, outsider(0, 4, h.LONE_RESTORE, 1)):
-            self.plant(Promise.OUTSIDERS_FORWARD, before, cause, replace(cause, start=6e6, end=7e6))
+        before = [*RACE, outsider(1, 3, h.LOAD, LENT), LOST]
+        for cause in (RESTARTED, outsider(0, 4, h.LONE_RESTORE, 1), outsider(0, 4, h.NEW_RUN)):
+            self.plant(Promise.OUTSIDERS_STAY, before, cause, replace(cause, start=6e6, end=7e6))
 
     def test_undone_store_outlives_the_restore(self) -> None:
         for value in (LENT, 0):
             self.misread(Promise.UNDONE, [*RACE, RESTARTED], outsider(1, 5, h.LOAD, CHECKPOINTED), value)
 
     def test_undone_store_returns_while_the_restore_goes_on(self) -> None:
-        before = [*RACE, outsider(1, 3, h.LOAD, LENT), replace(RESTARTED, end=9e6),
-                  outsider(2, 5, h.READ, CHECKPOINTED)]
-        self.misread(Promise.OUTSIDERS_FORWARD, before, outsider(1, 6, h.LOAD, CHECKPOINTED), LENT)
+        before = [*RACE, outsider(1, 3, h.LOAD, LENT), replace(RESTARTED, end=9e6), LOST]
+        self.misread(Promise.CALLS_STAY, before, outsider(1, 6, h.LOAD, CHECKPOINTED), LENT)
 
-    def test_acknowledged_store_is_lost_with_its_job(self) -> None:
-        for kind, promise in ((h.READ, Promise.STORES_IN_JOB), (h.INSPECT_BY_CALL, Promise.KEPT)):
-            before = [*RACE, outsider(1, 5, kind, CHECKPOINTED)]
-            self.plant(promise, before, rank(0, 3, h.SYNC, code=h.NO_ANSWER), rank(0, 3, h.SYNC))
-        self.misread(Promise.KEPT, [*RACE, outsider(0, 4, h.FINISHED)],
-                     outsider(1, 5, h.INSPECT_BY_LOAD, LENT), CHECKPOINTED)
+    def test_mapping_process_attaches_to_another_node(self) -> None:
+        straying = outsider(1, 5, h.STRAYING)
+        self.plant(Promise.FAMILY, RACE, replace(straying, code=h.INVALID), straying)
 
     def test_failed_job_allows_a_checkpoint(self) -> None:
         meddling = outsider(1, 5, h.MEDDLING)
@@ -264,7 +300,10 @@ class Planted(unittest.TestCase):
 
     def test_page_is_refused_after_a_failed_job(self) -> None:
         inspection = outsider(1, 5, h.INSPECT_BY_CALL, LENT)
-        self.plant(Promise.SERVED, RACE, inspection, replace(inspection, code=h.UNAVAILABLE))
+        for code in (h.UNAVAILABLE, h.NO_ANSWER):
+            self.plant(Promise.SERVED, RACE, inspection, replace(inspection, code=code))
+        read = replace(LOST, code=h.UNAVAILABLE)
+        self.plant(Promise.SERVED, RACE, read, replace(read, code=h.INVALID))
 
     def test_ranks_share_a_lock(self) -> None:
         other = [replace(rank(1, time, kind), source="other") for time, kind in ((4, h.LOCK), (5, h.UNLOCK))]

@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "history.h"
+#include "cells.h"
 
 namespace audit {
 
@@ -37,12 +37,16 @@ int peek(History& history, const char* socket, const std::string& stop);
 // One rank of a job that tries its steps in ever new ways, until FOLDER/stop exists. It needs 256M.
 int rewinder(History& history, const std::string& folder);
 // One of five ranks that race, until FOLDER/stop exists. If FOLDER/fail does, one exits with 3.
-int run_race(History& history, const std::string& folder);
-// Reads that job's cells from outside, by calls and by loads, until `stop` exists.
-int onlook(History& history, const char* socket, const std::string& stop);
+int race(History& history, const std::string& folder);
+// The same, on three or more ranks that seldom touch a cell. They do not restore while FOLDER/dawdle exists.
+int rumour(History& history, const std::string& folder);
+// Reads such a job's cells from outside, by loads, reads and waits, until `stop` exists.
+int onlook(History& history, const Cells& cells, const char* socket, const std::string& stop);
 // Reads each cell once in each way.
-int inspect(History& history, const char* socket);
+int inspect(History& history, const Cells& cells, const char* socket);
 // Tries a checkpoint, which a job that has failed forbids.
 int meddle(History& history, const char* socket);
+// Maps the block, and tries to attach to another node, as does its child.
+int stray(History& history, const char* socket, const char* other);
 
 }  // namespace audit

@@ -1,4 +1,4 @@
-# Patched copies of some of the core's files take the place of the library's own, in two test programs only.
+# Patched copies of some of the core's files take the place of the library's own, in three test programs only.
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 set(mutants ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/mutants.py)
 file(GLOB lists CONFIGURE_DEPENDS bugs/*.toml)
@@ -23,6 +23,10 @@ add_executable(fdsm-sim-mutants)
 target_link_libraries(fdsm-sim-mutants PRIVATE fdsm_sim_main planted_core)
 add_executable(protocol_test_mutants)
 target_link_libraries(protocol_test_mutants PRIVATE protocol_scenarios planted_core)
+# The `fdsm` command and its nodes, for `audit/audit.py --planted`.
+add_executable(fdsm-mutants $<TARGET_OBJECTS:fdsm_cli>)
+get_target_property(libraries fdsm_cli LINK_LIBRARIES)
+target_link_libraries(fdsm-mutants PRIVATE planted_core ${libraries})
 
 foreach(bug IN LISTS bugs)
   add_test(NAME protocol.planted.${bug} COMMAND ${mutants} catch ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${bug})
