@@ -4,7 +4,7 @@ import random
 import signal
 import time
 from collections.abc import Callable
-from itertools import compress, cycle, permutations
+from itertools import compress, cycle
 
 import history as h
 from cluster import Cluster
@@ -71,7 +71,7 @@ class Aftermath:
             if kind == "fail-unrestored":
                 cluster.note(h.LEFT_ALONE, time.time())
         elif kind == "fail-apart":  # No save ends in the last moments, so no answer may rest on one.
-            cluster.network.cut_only(permutations(nodes, 2))
+            cluster.network.cut_only((one, other) for one in nodes for other in nodes if one != other)
             time.sleep(self.chance.uniform(0.2, 0.8))
         cluster.kill(nodes if kind in IN_THE_DARK else victims)
         cluster.network.cut_only([])

@@ -32,6 +32,7 @@ LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks", "race-
 # See sabotage.cpp.
 SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap", "start", "write", "lock", "cache",
             "sum", "refresh", "leftover", "recut", "get", "put", "repeat", "doubt", "load", "join")
+BUGS = Path(__file__).resolve().parents[1] / "tests/protocol/mutants/bugs"
 CHECKING_SECONDS = 200
 # A scenario's packets and processes cannot leave its namespaces. The shell reaps orphans there.
 ISOLATED = ["unshare", *(["--map-root-user"] if os.geteuid() else []), "--net", "--pid", "--fork",
@@ -109,6 +110,9 @@ def main() -> int:
     for name in ("fdsm-mutants" if options.planted else "fdsm", "fdsm-recorder"):
         if not (options.binaries / name).is_file():
             parser.error(f"{options.binaries} has no {name}")
+    if options.planted and not any(f"[{options.planted}]" in path.read_text().splitlines()
+                                   for path in BUGS.glob("*.toml")):
+        parser.error(f"{BUGS} has no bug named {options.planted}")
     if not options.inside:
         return audit(options)
     if os.getppid() != 1 or os.environ.get("FDSM_AUDIT_OUTSIDE", network()) == network():

@@ -19,6 +19,13 @@ struct Cells {
   std::uint64_t (*word_of)(unsigned cell);
   unsigned pace_us;  // Outsiders pause for 1 to 16 times this long at most.
 
+  // A node's ranks often use the cell in fashion there, and its outsiders the one before. So an outsider
+  // meets pages that its node has just borrowed.
+  unsigned in_fashion(const History& history, unsigned seasons_ago) const {
+    constexpr std::uint64_t season_us = 10'000;
+    return mix(history.node(), now_us() / season_us - seasons_ago) % count;
+  }
+
   int load(History& history, std::uint64_t* words, unsigned cell, Kind kind = Kind::load) const {
     return history.call(kind, cell, 0, [&](Record& record) {
       record.value = std::atomic_ref(words[word_of(cell)]).load();

@@ -88,6 +88,7 @@ class History {
   std::uint32_t used() const { return *used_; }
   std::uint32_t capacity() const { return capacity_; }
   std::uint16_t process() const { return process_; }
+  std::uint16_t node() const { return node_; }
   void speak_for(std::uint16_t process) { process_ = process; }
   // Never zero, and never given twice, here or on another node.
   std::uint64_t unique_value() {

@@ -48,17 +48,25 @@ void look_on(History& history, const Cells& cells, const char* socket, Habit hab
   std::mt19937_64 random(now_us());
   const Outsider self(socket, habit == Habit::loads || random() % 3 == 0);
   const unsigned slowest_us = cells.pace_us << random() % 5;
-  fdsm_set_timeout(self.dsm, habit == Habit::waits ? 400 : 10U << random() % 6);
+  fdsm_set_timeout(self.dsm, 10U << random() % 6);
+  const auto pick = [&] { return random() % 3 != 0 ? cells.in_fashion(history, 1) : random() % cells.count; };
+  const auto wait = [&](unsigned cell, std::uint64_t least) {
+    history.call(Kind::wait, cell, least,
+                 [&](Record&) { return fdsm_wait_at_least(self.dsm, cells.word_of(cell) * 8, least); });
+  };
+  std::uint64_t newest = 0;
   for (unsigned failures = 0; failures < 30;) {
-    const unsigned cell = random() % cells.count;
+    const unsigned cell = pick();
     std::uint64_t value = 0;
     if (habit == Habit::loads) {
       cells.load(history, self.words, cell);
+    } else if (habit == Habit::waits && random() % 4 != 0) {
+      wait(cell, (newest + 1) & ~final_tick);  // For any store of the step under way.
     } else if (cells.read(history, self.dsm, cell, value) != FDSM_OK) {
       failures++;
     } else if (habit == Habit::waits) {
-      history.call(Kind::wait, cell, value + 1,
-                   [&](Record&) { return fdsm_wait_at_least(self.dsm, cells.word_of(cell) * 8, value + 1); });
+      newest = std::max(newest, value);
+      if (random() % 2 == 0) wait(cell, value + 1);
     }
     std::this_thread::sleep_for(std::chrono::microseconds(random() % slowest_us));
   }

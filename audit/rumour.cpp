@@ -58,6 +58,7 @@ class Gossip : Rank {
 
  private:
   unsigned below(std::size_t limit) { return random_() % limit; }
+  unsigned any_cell() { return below(3) == 0 ? rumour_cells.in_fashion(history, 0) : below(cells); }
   unsigned own_cell() { return own_[below(own_.size())]; }
   std::uint64_t next_stamp(unsigned cell) { return stamp(attempt(), step_, ticks_.at(cell)++); }
 
@@ -94,11 +95,11 @@ class Gossip : Rank {
     if (dice < 400) {
       store(own_cell());
     } else if (dice < 830) {
-      rumour_cells.load(history, words, below(cells));
+      rumour_cells.load(history, words, any_cell());
     } else if (dice < 930) {
-      load_for_writing(below(cells));
+      load_for_writing(any_cell());
     } else if (dice < 965) {
-      rumour_cells.read(history, dsm, dice < 945 ? own_cell() : below(cells), value);
+      rumour_cells.read(history, dsm, dice < 945 ? own_cell() : rumour_cells.in_fashion(history, 1), value);
     } else if (dice < 970) {
       load_in_child();
     } else {

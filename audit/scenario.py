@@ -31,7 +31,7 @@ VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back
            "pause-and-kill": 2, "stop-all": 2, "fill": 2, "kill-node": 2, "kill-under-pause": 2,
            "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6, "kill-twice": 2,
            "mute-and-kill": 1, "roll": 7, "fray": 1, "stay-away": 2, "kill-in-restart": 2,
-           "relapse": 2, "abandon": 2, "kill-in-checkpoint": 2,
+           "relapse": 2, "abandon": 2, "kill-in-checkpoint": 2, "stand-still": 2,
            **dict.fromkeys([*FAILING, *SPARING, *MOVING], 2)}
 LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill",
           "wipe-in-turn", "mute-and-kill", "roll", "upgrade", "stay-away", "kill-in-restart", "forget")
@@ -151,6 +151,7 @@ class Scenario:
         possible |= dict.fromkeys(FAILING, stamped and self.durability == "disk")
         possible["fail-unrestored"] &= self.cluster.is_varied
         possible["fail-early"] &= self.cluster.workload == "rumour" and self.cluster.restores
+        possible["stand-still"] = self.cluster.workload == "rumour"
         if not self.cluster.restores:  # Any loss of a rank ends it.
             possible |= {kind: False for kind in VICTIMS if kind not in FAILING}
         possible |= dict.fromkeys(MOVING, self.cluster.workload == "arrays")
@@ -228,6 +229,11 @@ class Scenario:
             self.relapse(nodes)
         elif kind == "kill-in-checkpoint":
             self.kill_in_checkpoints(nodes)
+        elif kind == "stand-still":  # No program will save a page, so the inspection must have that done.
+            clients = cluster.clients(self.nodes)
+            send(clients, signal.SIGSTOP)
+            self.aftermath.inspect()
+            send(clients, signal.SIGCONT)
         elif kind == "abandon":
             self.abandon(seconds)
         elif harm in LOSING:
