@@ -43,9 +43,10 @@ class Aftermath:
         words: list[Word] = [cluster.fdsm, "dump", "--dir", cluster.dir, option, cluster.folder / name]
         return attempt(*words, env=cluster.environment)
 
-    def expect_end(self, launchers: list[Process], status: int) -> None:
+    def expect_end(self, launchers: list[Process], *allowed: int) -> None:
         statuses = {launcher.wait("a launcher whose rank failed") for launcher in launchers}
-        self.report.expect(Promise.VERDICT, statuses == {status}, f"it ended with {statuses}, not {status}")
+        self.report.expect(Promise.VERDICT, any(statuses == {status} for status in allowed),
+                           f"it ended with {statuses}, and not with one of {allowed}")
 
     def end_job(self, kind: str, victims: list[int]) -> None:
         """The victims lose their disks as well, so whatever is read afterwards was on three hosts."""
@@ -60,7 +61,8 @@ class Aftermath:
                 return all(launcher.has_ended() for launcher in launchers)
 
             eventually(have_given_up, "the job used up its restarts", interval=0.002)
-            self.expect_end(launchers, 128 + signal.SIGKILL)
+            # Only its wrapper knows what ended a program that had not yet loaded the library.
+            self.expect_end(launchers, 128 + signal.SIGKILL, *[1] * cluster.is_wrapped)
         elif kind == "fail-abandoned":
             send([*launchers, *cluster.node_processes(victims)], signal.SIGSTOP)
             kill([*launchers, *cluster.below_programs(nodes)])

@@ -38,6 +38,7 @@ class Cluster(Hosts):
         self.recorder, self.layout, self.ranks = recorder_in(binaries), layout, layout.ranks
         self.workload, self.is_job = workload, workload != "load"
         self.is_varied, self.restores = variant == "varied", variant != "unrestored"
+        self.is_wrapped = self.is_varied and workload in STAMPED
         if variant:
             self.environment[f"FDSM_AUDIT_{variant.upper()}"] = "1"
         self.notes = count()
@@ -104,8 +105,7 @@ class Cluster(Hosts):
             starter.wait("fdsm cluster up")
 
     def program(self) -> list[Word]:
-        wrapper = WRAPPER if self.is_varied and self.workload in STAMPED else ()
-        return [*wrapper, *self.recorder, self.workload, self.folder]
+        return [*(WRAPPER if self.is_wrapped else ()), *self.recorder, self.workload, self.folder]
 
     def await_pulse(self, programs: Sequence[Process] = (), times: int = 2) -> None:
         """Waits for checkpoints, of which the second is taken whole from now on. The programs must last."""

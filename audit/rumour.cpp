@@ -28,7 +28,7 @@ std::uint64_t word_of(unsigned cell) {
 }
 
 // A rank has one way for a whole step, so that no other makes up for it.
-enum class Way : std::uint8_t { sync, unlock, write, add, swap, detach, none };
+enum class Way : std::uint8_t { sync, childs_sync, unlock, write, add, swap, detach, none };
 constexpr unsigned most_talkers = 2;  // In one step. The other ranks have `none`.
 
 class Gossip : Rank {
@@ -101,7 +101,7 @@ class Gossip : Rank {
     } else if (dice < 965) {
       rumour_cells.read(history, dsm, dice < 945 ? own_cell() : rumour_cells.in_fashion(history, 1), value);
     } else if (dice < 970) {
-      load_in_child();
+      send_child();
     } else {
       acknowledge(way);
     }
@@ -121,16 +121,30 @@ class Gossip : Rank {
   }
 
   // The child is a part of the rank. If it is killed, so is the rank.
-  void load_in_child() {
+  static void in_child(const std::function<void()>& action) {
     const pid_t child = fork();
     require_system(child >= 0, "fork");
     if (child == 0) {
-      for (int i = 0; i < 6; i++) rumour_cells.load(history, words, below(cells));
+      action();
       _exit(0);
     }
     int status = 0;
     require_system(waitpid(child, &status, 0) == child, "waitpid");
     if (WIFSIGNALED(status)) raise(WTERMSIG(status));
+    if (status != 0) throw std::runtime_error("a child has failed");
+  }
+
+  void send_child() {
+    const unsigned cell = own_cell();
+    const std::uint64_t value = next_stamp(cell);
+    in_child([&] {
+      rumour_cells.store(history, words, cell, value);
+      for (int i = 0; i < 6; i++) rumour_cells.load(history, words, below(cells));
+    });
+  }
+
+  void sync() {
+    call(Kind::sync, 0, [&](Record&) { return fdsm_sync(dsm); });
   }
 
   void acknowledge(Way way) {
@@ -138,7 +152,13 @@ class Gossip : Rank {
     const std::uint64_t offset = word_of(cell) * 8;
     switch (way) {
       case Way::sync:
-        call(Kind::sync, 0, [&](Record&) { return fdsm_sync(dsm); });
+        sync();
+        break;
+      case Way::childs_sync:
+        in_child([&] {
+          require(Kind::sync, fdsm_attach(nullptr, &dsm));
+          sync();
+        });
         break;
       case Way::unlock:
         require(Kind::lock, fdsm_lock(dsm, first_lock + number));
