@@ -26,7 +26,7 @@ SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk
              "job-disk-unlent", "stencil-disk-unlent", "race-disk-unlent", "tiles-disk-six-unlent",
              "arrays-disk", "arrays-disk-unlent", "load-disk-varied", "race-disk-varied",
              "rumour-disk", "rumour-memory", "rumour-disk-local", "rumour-disk-tight", "rumour-disk-doubled",
-             "rumour-disk-varied", "rumour-disk-unlent", "rumour-disk-unrestored")
+             "rumour-disk-sparse", "rumour-disk-varied", "rumour-disk-unlent", "rumour-disk-unrestored")
 # These run only when named.
 LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks", "race-memory-watched")
 # See sabotage.cpp.

@@ -23,18 +23,22 @@ from report import Promise, Report
 LAYOUTS = {"apart": Layout(7, 1), "local": Layout(1, 7), "crowd": Layout(72, 1, thinning=8),
            "packed": Layout(1, 72, thinning=8), "racks": Layout(7, 10, ranks=50),
            "six": Layout(7, 1, ranks=6), "tight": Layout(7, 1, memory="1M"), "watched": Layout(40, 1),
-           "snug": Layout(7, 1, memory="4M"), "doubled": Layout(7, 1, ranks=11)}
+           "snug": Layout(7, 1, memory="4M"), "doubled": Layout(7, 1, ranks=11),
+           "sparse": Layout(12, 1, ranks=3)}
 VARIANTS = ("unlent", "varied", "unrestored")
+# These take five hosts that have no rank, and no disk. Some shards stop while all the ranks' nodes are well.
+LAPSING = {"pause-keepers": "pause-node", "split-keepers": "split", "kill-keepers": "kill-node"}
 # How many hosts each fault takes. No more than two lose anything, and the next waits for a healthy cluster.
 VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back": 2, "pause-host": 2,
-           "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
+           "kill-one": 1, "pause-node": 1, "cut": 2, "deafen": 1, "cut-link": 2, "split": 3, "cut-three": 3,
            "pause-and-kill": 2, "stop-all": 2, "fill": 2, "kill-node": 2, "kill-under-pause": 2,
            "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6, "kill-twice": 2,
            "mute-and-kill": 1, "roll": 7, "fray": 1, "stay-away": 2, "kill-in-restart": 2,
            "relapse": 2, "abandon": 2, "kill-in-checkpoint": 2, "stand-still": 2,
-           **dict.fromkeys([*FAILING, *SPARING, *MOVING], 2)}
+           **dict.fromkeys([*FAILING, *SPARING, *MOVING], 2), **dict.fromkeys(LAPSING, 5)}
 LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill",
-          "wipe-in-turn", "mute-and-kill", "roll", "upgrade", "stay-away", "kill-in-restart", "forget")
+          "wipe-in-turn", "mute-and-kill", "roll", "upgrade", "stay-away", "kill-in-restart", "forget",
+          "kill-one")
 UNDER_PAUSE = ("kill-under-pause", "kill-and-copy", "kill-twice")  # The programs outlive their node.
 # Two hosts at a time, as soon as the cluster is healthy. If it said so too early, the last copies would go.
 IN_TURN = {"wipe-in-turn": "wipe", "roll": "kill"}
@@ -51,8 +55,8 @@ class Scenario:
     def __init__(self, binaries: Path, folder: Path, name: str, seed: int, seconds: int) -> None:
         words = name.split("-")
         variant = words.pop() if words[-1] in VARIANTS else ""
-        workload, self.durability, layout, *_ = *words, "apart"
-        self.layout = replace(LAYOUTS[layout], lends=variant != "unlent")
+        workload, self.durability, self.layout_name, *_ = *words, "apart"
+        self.layout = replace(LAYOUTS[self.layout_name], lends=variant != "unlent")
         self.nodes = self.layout.nodes
         self.cluster = Cluster(binaries, folder, self.durability, workload, self.layout, variant)
         self.binaries = binaries
@@ -148,6 +152,7 @@ class Scenario:
                     "abandon": self.cluster.workload == "rewind" and self.durability == "disk"}
         stamped = self.cluster.workload in STAMPED
         possible |= dict.fromkeys(SPARING, stamped and len(self.nodes) >= self.layout.ranks + 2)
+        possible |= dict.fromkeys(LAPSING, self.layout_name == "sparse")
         possible |= dict.fromkeys(FAILING, stamped and self.durability == "disk")
         possible["fail-unrestored"] &= self.cluster.is_varied
         possible["fail-early"] &= self.cluster.workload == "rumour" and self.cluster.restores
@@ -160,9 +165,11 @@ class Scenario:
             possible |= {kind: False for kind in LOSING if self.cluster.is_job and kind not in ENDING}
         kinds = [kind for kind in allowed if possible.get(kind, True)]
         # Without disks a job can fail only at first, while no node would end with its launcher.
-        opening = FAILING[:2] if self.durability != "disk" else [kind for kind in FAILING if possible[kind]]
-        plan = [kind for kind in [*SPARING, *opening] if stamped and kind in allowed
-                and (kind in FAILING or possible[kind])]
+        failing = FAILING[:2] if self.durability != "disk" else [kind for kind in FAILING if possible[kind]]
+        opening = [*(kind for kind in SPARING if possible[kind]), *failing] if stamped else []
+        if self.cluster.workload == "rumour" and self.layout_name != "apart":  # Other faults get the time.
+            opening = [kind for kind in [*LAPSING, *LAPSING] if possible[kind]]
+        plan = [kind for kind in opening if kind in allowed]
         while (plan or kinds) and time.monotonic() < self.until - FINALE_SECONDS:
             plan = plan or self.shuffled(kinds)
             kind = plan.pop()
@@ -195,8 +202,8 @@ class Scenario:
         witness = self.chance.choice([node for node in self.nodes if node not in nodes] or nodes)
         witness = len(self.nodes) if kind == "retire" else witness  # The host that comes in their place.
         seconds = self.chance.choice([0.7, 1.6, 2.5, 3.5, 4.5])
-        if kind in SPARING:
-            nodes = self.chance.sample(self.await_work(), 2)
+        if kind in SPARING or kind in LAPSING:
+            nodes = self.chance.sample(self.await_work(), VICTIMS[kind])
         if kind != "upgrade":
             self.reach.add(cluster.counters())
         if kind in FAILING or cluster.workload == "rumour":
@@ -212,7 +219,7 @@ class Scenario:
                 cluster.snapshot(node)
             self.note("snapshot", nodes, start)
             time.sleep(2)
-        harm = kind.removesuffix("-spares")
+        harm = LAPSING.get(kind, kind.removesuffix("-spares"))
         dump, frozen = None, []
         if cluster.workload in ("stencil", "tiles", "race", "arrays") and kind not in OPENING:
             dump = cluster.dump(f"dump-{len(self.faults)}")
