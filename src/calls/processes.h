@@ -182,7 +182,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool stores_saved(ProcessId id, std::uint64_t mark) const;
   /// Through any of its process's handles, even one that has gone and left stores to be saved.
   [[nodiscard]] bool maps(ProcessId id) const;
-  /// It maps, or its family may have stored.
+  /// It maps, or its family may have stored. A lending rank always does: its processes that have gone leave
+  /// their stores and loads unsaved, and no account of them.
   [[nodiscard]] bool answers_for_stores(ProcessId id) const;
   /// It, and those of its process's other handles that are neither gone nor fenced.
   [[nodiscard]] Families::Handles handles_of(ProcessId id) const;

@@ -28,6 +28,15 @@ def load_in_child(offset):
     return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
 
 
+def in_child(line):
+    """The child attaches by itself, and exits with no detach."""
+    global block
+    if (child := os.fork()) == 0:
+        block = fdsm.attach()
+        os._exit(eval(line) or 0)
+    return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+
+
 def count_up(offset):
     """For ever."""
     words = block.map().view(np.uint64)

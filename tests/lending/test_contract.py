@@ -204,6 +204,28 @@ class Acknowledgements(LendingTest):
     def test_a_detach(self):
         self.covers_loads_and_stores("block.close()")
 
+    def exec_in(self, rank):
+        """Returns the rank's next program, which has not mapped the block."""
+        rank.start("os.execv(sys.executable, [sys.executable, *sys.argv])")
+        return self.next_puppet()
+
+    def test_a_sync_after_an_exec(self):
+        self.start_job()
+        self.lend(PLACES[0], 7)
+        self.borrower(f"store({PLACES[1]}, 8)")
+        self.exec_in(self.borrower)("block.sync()")
+        later = self.crash(0, 1)
+        self.assertEqual([later(f"read({place})") for place in PLACES[:2]], [7, 8])
+
+    def test_a_detach_by_a_parent_that_does_not_map_after_its_child_has_gone(self):
+        self.start_job()
+        parent = self.exec_in(self.borrower)
+        self.author(f"store({PLACES[0]}, 7)")
+        self.assertEqual(parent(f"in_child('store({PLACES[1]}, 8) or load({PLACES[0]})')"), 7)
+        parent("block.close()")
+        later = self.crash(0, 1)
+        self.assertEqual([later(f"read({place})") for place in PLACES[:2]], [7, 8])
+
     def test_a_synced_store_is_served_although_later_ones_to_its_page_are_lost(self):
         self.start_job()
         first, second = PLACES[0], PLACES[0] + 8
