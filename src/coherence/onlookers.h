@@ -5,7 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
-#include "core/context.h"
+#include "coherence/page_table.h"
 
 namespace fdsm {
 
@@ -18,37 +18,19 @@ class Onlookers {
     auto operator<=>(const Fault&) const = default;
   };
 
-  explicit Onlookers(Context& context) : context_(context) {}
+  Onlookers(Context& context, PageTable& table) : context_(context), table_(table) {}
 
-  void served(PageId page, Duration waited) {
-    if (resting_.size() >= most_resting) resting_.clear();
-    resting_[page] = context_.now + std::min(pause_ratio * waited, context_.lease_over(4));
-  }
-
+  void served(PageId page, Duration waited);
   /// If so, the fault comes back from take_due().
-  [[nodiscard]] bool puts_off(ProcessId process, PageId page) {
-    const auto rest = resting_.find(page);
-    if (rest == resting_.end() || rest->second <= context_.now) return false;
-    put_off_.insert({rest->second, page, process});
-    return true;
-  }
-
-  [[nodiscard]] std::vector<Fault> take_due() {
-    std::vector<Fault> due;
-    while (!put_off_.empty() && put_off_.begin()->due <= context_.now)
-      due.push_back(put_off_.extract(put_off_.begin()).value());
-    if (!put_off_.empty()) context_.wake_at(put_off_.begin()->due);
-    return due;
-  }
+  [[nodiscard]] bool puts_off(ProcessId process, PageId page);
+  [[nodiscard]] std::vector<Fault> take_due();
 
  private:
-  /// The page is then held up for a seventeenth of the time at most.
-  static constexpr int pause_ratio = 16;
-  /// A process that goes through more pages than this is long in coming back to one.
-  static constexpr std::size_t most_resting = 4096;
-
   Context& context_;
+  PageTable& table_;
   boost::unordered_flat_map<PageId, Time> resting_;
+  PageId last_served_{};
+  PageId served_before_{};
   std::set<Fault> put_off_;
 };
 

@@ -119,6 +119,52 @@ TEST(Lending, MonitorThatSpinsOnAHaloPageSeesItChangeAndHardlyHoldsTheRanksUp) {
   }
 }
 
+Task load_across_both(Process& monitor, std::uint64_t& loads) {
+  for (;;) {
+    co_await monitor.touch(Story::word.page, Access::read);
+    co_await monitor.touch(JobStory::other_word.page, Access::read, Story::word.page);
+    const FakeMemory::Page* lower = monitor.machine().memory().usable(Story::word.page, Access::read);
+    loads += lower != nullptr && !lower->lent ? 1 : 0;
+    co_await monitor.sleep(100us);
+  }
+}
+
+TEST(Lending, MonitorsLoadAcrossTwoBusyPagesKeepsTheLowerOnlyForTheSaveOfTheHigher) {
+  for (const std::size_t place : {0, 1, 2}) {
+    std::array<std::uint64_t, 2> rounds{};
+    std::uint64_t loads = 0;
+    JobStory story;
+    for (const NodeId keeper : story.keepers()) story.host(keeper).disk().latency = 3ms;
+    ASSERT_EQ(story.resume(), 0U);
+    for (const std::size_t rank : {0, 1})
+      story.ranks[rank]->start_thread(exchange_words(*story.ranks[rank], rank, rounds.at(rank)));
+    story.wait(2s);
+    const std::uint64_t alone = rounds[0];
+    Process& monitor = story.map(story.bystanders()[place]);
+    monitor.start_thread(load_across_both(monitor, loads));
+    story.wait(2s);
+    EXPECT_GT(rounds[0] - alone, alone * 8 / 10) << place;
+    EXPECT_GT(loads, 20U) << place;
+  }
+}
+
+TEST(Lending, RanksSyncCoversWhatItsProcessThatHasGoneStoredAndLoaded) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(2);
+  ASSERT_TRUE(story.store_at(*story.ranks[1], JobStory::other_word, 3));
+  Process& heir = story.attach(story.node_of(1));
+  heir.join({1, 1, {story.node_of(0), story.node_of(1)}});
+  story.ranks[1]->kill();
+  story.wait(10ms);
+  lose_saves(story);
+  const Pending<Answer> sync = story.begin(heir.call(call::Sync{}));
+  EXPECT_EQ(story.outcome(sync, 100ms), std::nullopt);
+  story.lose_nothing();
+  EXPECT_EQ(story.outcome(sync), Outcome::ok);
+  EXPECT_GE(story.disks_with(2), quorum);
+}
+
 TEST(Lending, NextAttemptSavesALeftoverBeforeItUsesItAheadOfItsRestore) {
   for (const Access access : {Access::read, Access::write}) {
     JobStory story;
