@@ -29,7 +29,7 @@ std::uint64_t word_of(unsigned cell) {
 
 // A rank has one way for a whole step, so that no other makes up for it.
 enum class Way : std::uint8_t { sync, childs_sync, unlock, write, add, swap, detach, none };
-constexpr unsigned most_talkers = 2;  // In one step. The other ranks have `none`.
+constexpr unsigned most_talkers = 3;  // In one step. The other ranks have `none`.
 
 class Gossip : Rank {
  public:
@@ -77,8 +77,10 @@ class Gossip : Rank {
   void advance() {
     step_++;
     const std::uint64_t whim = mix(attempt(), step_);
-    const bool talks = (whim / 8 + number) % ranks < whim % (most_talkers + 1);
-    const Way way = talks ? static_cast<Way>(below(static_cast<unsigned>(Way::none))) : Way::none;
+    const std::uint64_t place = (whim / 8 + number) % ranks;
+    // In turn, so that a few attempts end with every way in use.
+    const auto turn = static_cast<Way>((attempt() + place) % static_cast<unsigned>(Way::none));
+    const Way way = place < whim % (most_talkers + 1) ? turn : Way::none;
     ticks_.fill(0);
     for (unsigned i = 0; i < moves_a_step; i++) {
       move(way);
