@@ -31,7 +31,8 @@ arguments. None of the pages read mentions comparing inputs.
 
 - **The plain command is refused only if there is a checkpoint.** A job that failed before it had changed anything starts again, since refusing that prevents nothing.
 - **A requeue asks once**, and only for the job that an earlier try of that batch job began. A restart count alone is not enough: a job can be requeued
-  before it has run, and a script can give one command twice with other inputs.
+  before it has run, and a script can give one command twice with other inputs. If the second time was with `--fresh`, the first line took up
+  the second's checkpoint after a requeue, so a plain start is now noted like an erasure.
 - **A host that has taken part cannot rejoin with `--fresh` or `--resume`.** It may be a script that has gone on to its next run. The roll of arrivals tells it from a
   host that is merely late, which replaces a comparison of environments.
 - **A plain command on a folder that has had a job can only rejoin.** So if most hosts do not answer in 5 s it ends, with no shared folder needed. The cost: after the loss of most hosts, those that

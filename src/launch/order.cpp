@@ -70,7 +70,7 @@ void note_erasures(job::BeginJob& event, const JobRecord& record, const Order& o
   // A batch job that was not told to continue does so only with what it has itself begun.
   if (!record.fresh && !asks_to_continue(record, order) && !in_same_batch_job(record, order)) {
     erasures = {.batch_job = order.batch_job.id};
-    event.erased_for = 0;
+    event.erased_for = erasure_mark(order);
   }
   if (order.batch_job.id != 0 && erasures.batch_job == order.batch_job.id)
     erasures.requeues = order.batch_job.requeues;
@@ -168,7 +168,8 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
         "the working folder or the index in a job array has changed since this cluster ran {}. {}", job,
         choice));
   }
-  if (order.fresh && is_series(record))
+  const bool only_requeued = !order.fresh && !order.continues && first_since_requeue(record, order);
+  if (((order.fresh || only_requeued) && is_series(record)) || (only_requeued && record.erasures.count > 1))
     return fail(fmt::format("this cluster holds one of several runs of {}, and this may be another. {}", job,
                             choice));
   if (record.contents == Contents::beyond_recall)

@@ -63,6 +63,18 @@ class Resuming(HostsTest):
         self.assert_refused("--continue", *batch_job(7, 1))
         self.assert_goes_on(passed, *batch_job(7, 3))
 
+    def test_nor_for_a_later_run_of_the_same_command_in_its_script(self) -> None:
+        first, requeued = (("env", "SLURM_JOB_ID=7", f"SLURM_RESTART_COUNT={count}") for count in "01")
+        self.assert_goes_on(0, *first, "MEMBER=1")
+        self.stop_file.unlink()
+        passed = self.stop_after_a_checkpoint(*first, "MEMBER=2", options=["--fresh"])
+        self.assert_refused("one of several runs", *requeued, "MEMBER=1")
+        self.assert_goes_on(passed, *requeued, "MEMBER=2", options=["--continue"])
+
+    def test_a_script_may_give_fresh_only_at_its_first_try(self) -> None:
+        passed = self.stop_after_a_checkpoint("env", "SLURM_JOB_ID=7", options=["--fresh"])
+        self.assert_goes_on(passed, "env", "SLURM_JOB_ID=7", "SLURM_RESTART_COUNT=1")
+
     def test_a_batch_job_on_one_machine_does_not_start_over_after_its_disk_was_cleaned(self) -> None:
         self.stop_after_a_checkpoint("env", "SLURM_JOB_ID=7")
         shutil.rmtree(self.dir)
