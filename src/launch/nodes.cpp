@@ -90,7 +90,7 @@ void await_other_hosts_stores(const ClusterFolder& folder, std::span<const NodeI
 
 struct Saving {
   bool complete = true;         ///< On the nodes that were asked.
-  std::vector<NodeId> unasked;  ///< They run, but cannot be attached to.
+  std::vector<NodeId> unasked;  ///< They cannot be attached to.
 };
 
 Saving ask_to_save(const ClusterFolder& folder, std::span<const NodeId> nodes) {
@@ -102,8 +102,7 @@ Saving ask_to_save(const ClusterFolder& folder, std::span<const NodeId> nodes) {
   };
   const auto save = [&](std::size_t i) {
     const std::optional<Process> process = Process::find(running_pid(folder, nodes[i]));
-    if (!process) return;
-    const auto connection = process->stopped()
+    const auto connection = !process || process->stopped()
                                 ? nullptr
                                 : Connection::attach(folder.socket(nodes[i]).c_str(), nullptr, time_left());
     if (!connection) {
@@ -163,7 +162,7 @@ bool stop_with_their_programs(const ClusterFolder& folder, std::span<const NodeI
                     .errors = null_device()};
     // All at once, whichever copy of it they run, since each is a keeper for the others.
     for (const NodeId other : nodes) {
-      if (!same_program(::getpid(), running_pid(folder, other)))
+      if (const int its = running_pid(folder, other); its != 0 && !same_program(::getpid(), its))
         command.arguments.push_back(std::to_string(raw(other)));
     }
     const auto down = Process::start(command);
@@ -174,26 +173,31 @@ bool stop_with_their_programs(const ClusterFolder& folder, std::span<const NodeI
   return saved;
 }
 
+/// Found before anything is waited for, so that a node which dies meanwhile is still asked how it ended.
+struct Leaver {
+  NodeId node;
+  Process process;
+  Fd file;
+  bool serves;
+  bool runs_this_program;
+};
+
 /// A node that is told once saves by itself. False unless each has noted a clean stop, or had yet to serve.
-bool let_save_and_stop(const ClusterFolder& folder, std::span<const NodeId> nodes) {
+bool let_save_and_stop(std::vector<Leaver>& leavers, std::span<const NodeId> nodes) {
   using pid_file::Stage;
-  struct Leaver {
-    Process process;
-    Fd file;
-    bool serves;
-  };
-  std::vector<Leaver> leavers;
-  for (const NodeId node : nodes) {
-    Fd file{::open(folder.pid(node).c_str(), O_RDONLY | O_CLOEXEC)};
-    std::optional<Process> process = process_of(folder, node);
-    if (!process) continue;
-    const bool serves = pid_file::has_reached(file.get(), Stage::serving);
-    process->signal(SIGTERM);
-    leavers.push_back({std::move(*process), std::move(file), serves});
+  std::vector<Leaver*> told;
+  for (Leaver& leaver : leavers) {
+    const bool gone = leaver.process.ends_within({});
+    // Another program's `down` has answered for its own.
+    if (std::ranges::count(nodes, leaver.node) == 0 || (gone && !leaver.runs_this_program)) continue;
+    leaver.serves |= !gone && pid_file::has_reached(leaver.file.get(), Stage::serving);
+    leaver.process.signal(SIGTERM);
+    told.push_back(&leaver);
   }
   const Time heard_by = boot_time() + time_to_save;
   bool saved = true;
-  for (const auto& [process, file, serves] : leavers) {
+  for (const Leaver* leaver : told) {
+    const auto& [node, process, file, serves, ours] = *leaver;
     const bool ended = process.ends_within(heard_by - boot_time());
     // One that is still reading its store hears nothing, and has nothing to save.
     if (!serves && (ended || !pid_file::has_reached(file.get(), Stage::serving))) continue;
@@ -372,22 +376,27 @@ bool save_all_stores(const ClusterFolder& folder, std::span<const NodeId> nodes)
 }
 
 bool stop_nodes(const ClusterFolder& folder, std::span<const NodeId> nodes) {
-  std::vector<Process> running;
+  std::vector<Leaver> leavers;
   for (const NodeId id : nodes) {
-    if (std::optional<Process> process = process_of(folder, id)) running.push_back(std::move(*process));
-  }
-  for (const Process& process : running) {
-    if (process.stopped()) process.signal(SIGCONT);
+    Fd file{::open(folder.pid(id).c_str(), O_RDONLY | O_CLOEXEC)};
+    std::optional<Process> process = process_of(folder, id);
+    if (!process) continue;
+    if (process->stopped()) process->signal(SIGCONT);
+    const bool serves = pid_file::has_reached(file.get(), pid_file::Stage::serving);
+    const bool ours = same_program(process->pid(), ::getpid());
+    leavers.push_back({id, std::move(*process), std::move(file), serves, ours});
   }
   // All before any stops, since each is a keeper for the others.
   const Saving saving = ask_to_save(folder, nodes);
   await_other_hosts_stores(folder, nodes);
   const bool others_saved = stop_with_their_programs(folder, saving.unasked);
-  const bool saved = let_save_and_stop(folder, saving.unasked) && others_saved && saving.complete;
+  const bool saved = let_save_and_stop(leavers, saving.unasked) && others_saved && saving.complete;
   // A node that is told twice does not ask all others again.
-  for (const Process& process : running) {
-    process.signal(SIGINT);
-    process.signal(SIGTERM);
+  std::vector<Process> running;
+  for (Leaver& leaver : leavers) {
+    leaver.process.signal(SIGINT);
+    leaver.process.signal(SIGTERM);
+    running.push_back(std::move(leaver.process));
   }
   terminate(running);
   return saved;

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import socket
 import sys
 import unittest
 from pathlib import Path
@@ -124,6 +125,22 @@ class Stopping(HostsTest):
         for node in 2, 3, 4:
             os.kill(node_pid(self.dir, node), signal.SIGKILL)
         self.assert_fails(1, "could not be saved", FDSM, "cluster", "down", "--dir", self.dir)
+
+    def test_down_says_so_if_such_a_node_dies_while_it_waits_for_another(self):
+        self.enterContext(cluster(self.dir, 5))
+        self.store(self.dir)
+        socket_of(self.dir).unlink()
+        socket_of(self.dir, 1).unlink()
+        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as slow_node:
+            slow_node.bind(str(socket_of(self.dir, 1)))
+            slow_node.listen()
+            down = self.enterContext(Background(FDSM, "cluster", "down", "--dir", self.dir))
+            with slow_node.accept()[0]:
+                victim = node_pid(self.dir, 0)
+                os.kill(victim, signal.SIGKILL)
+                eventually(lambda: victim not in self.survivors(), "the node had gone")
+        status, output = down.finish()
+        self.assertEqual((status, "could not be saved" in output), (1, True), output)
 
     def test_down_says_so_if_it_loses_stores(self):
         self.enterContext(cluster(self.dir, 5))
