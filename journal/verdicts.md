@@ -42,6 +42,7 @@ The kernel's word is used too, but only to make a verdict worse or more exact: a
   An earlier idea, to blame a rank only if its node had fenced nobody, missed workers that end themselves.
 - **On several hosts a failure waits 0.5 s, and asks one node of each host with ranks.** A rank can see its peer's socket break a lease before anyone declares the host lost. Waiting on the era's spread was no use: it returns at once when a host has been away for a lease.
 - **A rank that never attaches** may end well, since `fdsm run -- hostname` must work. In a job that has restored, every rank has attached before, so there it counts as lost.
+  So it does in any run that goes on from an unfinished job's checkpoint: `--resume` with a mistyped program under `| tee` gave 0, and the block of the checkpoint for a result.
   The first version stopped there, and a model that failed on its input before `fdsm_attach` still gave 0. So under a wrapper the library announces itself as it is loaded, with no thread and no lasting descriptor.
   Such a process counts only if its rank never attaches: a helper may be linked with the library, and fail on purpose.
 - **`down`** reads the pid file, which it opens first. The node frees one locked byte when it serves and one when it begins to stop, and empties the file after a clean stop. None of those needs room on the disk, and a failed truncation reads as a loss.
@@ -52,7 +53,7 @@ One more request at a process's first attach, one connection as a wrapped progra
 
 ## Not covered
 
-A program that dies before it has loaded the library, or is not found, under a wrapper that exits with 0, in a job that has never restored. Nothing tells that from a script that meant to start no program.
+A program that dies before it has loaded the library, or is not found, under a wrapper that exits with 0, in a new job that has never restored. Nothing tells that from a script that meant to start no program.
 Refusing every job in which nothing attaches breaks `fdsm run -- hostname`. Exporting `SHELLOPTS=pipefail` reaches only bash, and changes what `| head` gives.
 Watching the shell's children for 127, by ptrace or a preloaded `wait`, breaks gdb as a wrapper and scripts that try one command and fall back on another.
 Before Linux 6.15, a killed worker or a kill after a detach is seen only if the node looks before the parent waits.

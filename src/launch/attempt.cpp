@@ -37,7 +37,7 @@ void keep_graver(std::optional<Casualty>& prime, std::optional<Casualty> other) 
 Attempt::Attempt(Supervisor& supervisor, const job::JobRecord& record, Timeout call_timeout)
     : supervisor_(supervisor),
       number_(record.attempt),
-      restores_(record.restores),
+      must_attach_(must_attach(record)),
       call_timeout_(call_timeout) {
   const Site& site = supervisor.site();
   std::set<std::string> hosts{site.config.hosts[raw(site.host())].address};
@@ -59,7 +59,7 @@ std::optional<RankReport> Attempt::report_on(const RankExit& end) {
 
 std::optional<Casualty> Attempt::judge(const RankExit& end) {
   if (end.lost_its_node) return lost_with_node(end);
-  if (const auto report = report_on(end)) return judge_rank(end.rank, end.exit, *report, restores_);
+  if (const auto report = report_on(end)) return judge_rank(end.rank, end.exit, *report, must_attach_);
   if (end.exit.status() == 0) return lost_with_node(end);
   // A rank can notice that its node has gone, and exit, before the supervisor does.
   return Casualty{
@@ -78,7 +78,7 @@ void Attempt::review(const Situation& situation) {
     const auto connection = reach(end.node);
     const auto report = connection ? connection->report(number_, end.rank) : std::nullopt;
     if (!report) return;
-    if (judge_rank(end.rank, end.exit, *report, restores_)) return stop_ranks();
+    if (judge_rank(end.rank, end.exit, *report, must_attach_)) return stop_ranks();
     const Answer lost_through =
         saved[raw(end.node)] ? Answer{} : connection->call(call::Sync{.whole_node = true}, call_timeout_);
     if (lost_through.outcome != Outcome::ok) return;

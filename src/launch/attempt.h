@@ -43,7 +43,7 @@ class Attempt {
 
   Supervisor& supervisor_;
   std::uint32_t number_;
-  bool restores_;
+  bool must_attach_;
   std::vector<NodeId> elsewhere_;  ///< A node with a rank, of each other host that has any.
   Timeout call_timeout_;
   std::optional<Casualty> casualty_;

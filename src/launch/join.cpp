@@ -189,7 +189,7 @@ class Member {
       const job::JobRecord& record = enlistment_.record();
       const std::optional<RankReport> report = connection_.report(record.attempt, rank_);
       if (!report && exit.status() == 0) return tl::unexpected{Outcome::unavailable};
-      if (const auto casualty = judge_rank(rank_, exit, report.value_or(RankReport{}), record.restores))
+      if (const auto casualty = judge_rank(rank_, exit, report.value_or(RankReport{}), must_attach(record)))
         return job::refuse(blame(*casualty));
       const auto saved = job::ask(connection_, call::Sync{.whole_node = true}, call_timeout_);
       JOB_TRY(saved);
@@ -202,7 +202,7 @@ class Member {
 
   std::string blame(const Casualty& casualty) {
     status_ = casualty.status;
-    return casualty.story;
+    return casualty.cause == Casualty::Cause::bystander ? ended_by_nodes : casualty.story;
   }
 
   /// Until the step has nothing more to wait for.

@@ -17,6 +17,11 @@ Casualty casualty_of(std::uint32_t rank, const BadEnd& end) {
 
 }  // namespace
 
+bool must_attach(const job::JobRecord& record) {
+  return record.restores || record.contents == job::Contents::at_checkpoint ||
+         record.contents == job::Contents::kept;
+}
+
 std::optional<Casualty> judge_running_rank(std::uint32_t rank, const RankReport& report) {
   if (!report.bad_end || report.bad_end->outlived_rank) return std::nullopt;
   Casualty casualty = casualty_of(rank, *report.bad_end);
@@ -25,7 +30,7 @@ std::optional<Casualty> judge_running_rank(std::uint32_t rank, const RankReport&
 }
 
 std::optional<Casualty> judge_rank(std::uint32_t rank, const Exit& exit, const RankReport& report,
-                                   bool restores) {
+                                   bool needed) {
   std::optional<Casualty> inner = judge_running_rank(rank, report);
   // A wrapper may give a failure another status.
   if (inner && (inner->cause != Cause::failure || exit.status() == 0 || exit.killed())) return inner;
@@ -35,7 +40,7 @@ std::optional<Casualty> judge_rank(std::uint32_t rank, const Exit& exit, const R
   }
   if (report.bystander) return Casualty{Cause::bystander, 1, ended_by_nodes};
   if (report.bad_end) return casualty_of(rank, *report.bad_end);
-  if (restores && !report.attached)
+  if (needed && !report.attached)
     return Casualty{Cause::loss, 1, fmt::format("rank {} exited without attaching", rank)};
   return std::nullopt;
 }

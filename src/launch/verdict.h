@@ -6,6 +6,7 @@
 #include <string>
 
 #include "channel/farewell.h"
+#include "record/record.h"
 
 namespace fdsm::launch {
 
@@ -22,10 +23,12 @@ struct Casualty {
   std::string story;
 };
 
-/// Empty if it has ended well. A job that `restores` has needed every rank to attach before, so one that has
-/// not was lost on its way.
+/// The run goes on with work for which every rank has attached before, so one that does not was lost on its
+/// way.
+[[nodiscard]] bool must_attach(const job::JobRecord& record);
+/// Empty if it has ended well.
 [[nodiscard]] std::optional<Casualty> judge_rank(std::uint32_t rank, const Exit& exit,
-                                                 const RankReport& report, bool restores);
+                                                 const RankReport& report, bool needed);
 /// For a rank that has not exited: the process that it has lost, if any.
 [[nodiscard]] std::optional<Casualty> judge_running_rank(std::uint32_t rank, const RankReport& report);
 

@@ -120,6 +120,13 @@ class Wrappers(Wrapped):
         self.assert_restarts(result, 1)
         self.assertIn("rank 0 exited without attaching", result[1])
 
+    def test_one_that_is_not_found_does_not_finish_an_unfinished_job(self):
+        saves = f"{OPENS}; cells[0] = 1; block.checkpoint(1); exit(4)"
+        for program in self.program(PIPE, "sys.exit(4)"), (sys.executable, "-c", saves):
+            self.assertEqual(attempt(*self.command(1, "--fresh"), *program, cwd=self.folder)[0], 4)
+            mistyped = *self.command(1, "--resume"), "sh", "-c", PIPE, "sh", "./no-such-model"
+            self.assert_fails(1, "exited without attaching", *mistyped)
+
     def test_one_that_dies_before_it_first_attaches_is_no_success(self):
         for end, status in ("os.kill(os.getpid(), 9)", 137), ("exit(4)", 4), ("os._exit(0)", 0), ("pass", 0):
             program = sys.executable, "-c", f"import fdsm, os; {end}"
