@@ -31,10 +31,13 @@ A family is a process and the children that it forks while attached. `client/fam
   and nobody waits for a stopped member. An attach and a first map or lock each show themselves before they look for the other.
   Counts in the file would stay raised after a kill. POSIX record locks need the descriptor, which many children close.
 - **Who is a member after `exec`.** The descriptor is kept, and a record lock on the byte of its pid tells a member from a spawned program: `exec` keeps such a lock, and no child has it.
-  A child that closes its descriptors after storing gets the file back from its node.
+  A member that closes its descriptors gets the file back from its node. For any other node, or a restarted one, it has a *stake*: its pid and a part of the family's name, in its soft `RLIMIT_LOCKS`.
+  A process with a stake and no file starts a family whose stores count as lost. The node sets a child's stake at its first store, so that a child which only closes and calls `exec` has none.
+  The stake needs the hard limit unlimited, as it is by default, so the record lock stays beside it. The environment does not pass an `execve` that names its own, wrappers of `close` miss a shell in between,
+  and files in `/dev/shm` would need sweeping after each fork.
 - **Whether there are stores.** The node writes a time in the file before it allows a first store, and a confirming call copies it. A flag would lose a store that came during the sync.
   A node that is shown an open ledger and has no account takes the stores for lost. That one rule covers a restart, a move to another node after the first has died,
-  and the bound of 16,384 accounts without a handle.
+  and the bound of 16,384 accounts without a handle. If no member can give the node the file, a mapping counts as stores until a detach, as a rank's does.
 - **The account** (`calls/families`) is one restore and one interval. They are noted when the page is saved, under its shard's lease. At the fault, the node may not have heard of an earlier restore,
   and would fence for it. A store of the value that was there counts.
 - A sync passes over stranded pages that no member has used. The earlier attempt at that failed only for want of a name that outlasts `exec`.
@@ -44,8 +47,10 @@ A family is a process and the children that it forks while attached. `client/fam
 
 - At first every child stayed a member through its `exec`. A driver that is attached and starts tools by `fork` and `exec` then had them refused on other nodes, which closed no wrong answer. Now only a child that has attached or stored stays, or a rank's.
 - "Has mapped" looked enough for the flag, and needs no help from the node. But it fences a parent after a node's restart although its workers had synced.
+- The node kept the file only for processes that had stored. A parent that closed its descriptors and called `exec` then confirmed its child's undone store, on the same node.
+- Any fence counted as telling the family of a loss. But it kills a child that maps, and a parent between two programs then confirmed its own undone store.
 
 ## What it cannot do
 
-A child that was forked before the first attach answers for itself: the library may not have been loaded then. A restore by any member gives up the stores of all, and a loss is told once, to all handles that the family has then.
+A child that was forked before the first attach answers for itself: the library may not have been loaded then. A restore by any member gives up the stores of all, and a loss is told once, to all handles that the family has when one of them lives on to hear it.
 `process_vm_writev` still has to tell a cluster from a running copy, so that question stays, in `client/nameplate`.

@@ -72,7 +72,7 @@ int fdsm_detach(fdsm_t* dsm) {
       return mapped || mapped_bytes != 0 || family::has_stores() ? fdsm_sync(dsm) : FDSM_OK;
     });
     if (mapped && !self.link->usable()) self.link->end();
-    if (code == FDSM_OK) self.link->member().release_rank();
+    if (code == FDSM_OK) self.link->member().detached();
     delete &self;
     return code;
   });
@@ -130,7 +130,7 @@ int fdsm_map(fdsm_t* dsm, void** base) {
     const Attachment& owner = inheritance::handle() != nullptr ? *inheritance::handle() : self;
     if (owner.mapping) return *base = owner.mapping->base(), FDSM_OK;
     // Fencing would end the process once it maps the block.
-    if (const int code = self.link->member().came_after_loss() ? fdsm_sync(dsm) : FDSM_OK; code != FDSM_OK)
+    if (const int code = self.link->channel().came_after_loss ? fdsm_sync(dsm) : FDSM_OK; code != FDSM_OK)
       return code == FDSM_UNKNOWN ? FDSM_UNAVAILABLE : code;
     Outcome outcome{};
     self.mapping = Mapping::create(*self.link, self.views, self.timeout(), outcome);

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "channel/ledger.h"
+#include "channel/stake.h"
 #include "client/node_link.h"
 #include "system/unix_socket.h"
 
@@ -41,7 +42,7 @@ struct Home {
 struct Record {
   Ledger ledger;
   std::uint64_t name;
-  std::atomic<bool> rank_has_mapped;
+  std::atomic<bool> stores_unseen;  ///< Some member's stores are not in the ledger.
   Home home;
   std::atomic<std::size_t> used;
   std::array<Entry, 16384> entries;
@@ -109,20 +110,33 @@ Result<> adopt(Fd found) {
   return {};
 }
 
+/// It stays a member through an exec.
+void activate(Record& family) {
+  family.ledger.is_active(::getpid()) = true;
+  stake::set(0, stake::of(::getpid(), family.name));
+}
+
 Result<> find(Fd offered) {
   const std::lock_guard lock{finding};
   // A program that has closed the descriptor can have a new family, if the old one has nothing at stake.
-  if (record != nullptr && (links != 0 || descriptor() >= 0 || record.load()->ledger.open())) return {};
-  if (const int kept = kept_by_exec(); kept >= 0) {
-    FDSM_TRY(adopt(Fd{kept}));
-    if (record.load()->ledger.is_active(::getpid())) return {};
+  if (record != nullptr && (links != 0 || descriptor() >= 0 || has_stores())) return {};
+  const bool at_stake = record == nullptr && stake::is_of(::getpid(), stake::own());
+  std::array files{Fd{kept_by_exec()}, std::move(offered)};
+  for (Fd& found : files) {
+    if (!found) continue;
+    FDSM_TRY(adopt(std::move(found)));
+    Record& family = *record;
+    if (at_stake ? stake::own() == stake::of(::getpid(), family.name)
+                 : family.ledger.is_active(::getpid()).load())
+      return {};
     leave();
   }
-  if (offered) return adopt(std::move(offered));
   auto fresh = create_memory_file(file_name, sizeof(Record));
   FDSM_TRY(fresh);
   FDSM_TRY(adopt(std::move(*fresh)));
   record.load()->name = random_name();
+  // What became of the old family's stores cannot be told. To a node with no account of them, they are lost.
+  if (at_stake) record.load()->ledger.stored = Time{1};
   return {};
 }
 
@@ -169,7 +183,11 @@ tl::unexpected<Error> refuse(const std::string& cause, const std::string& remedy
 }  // namespace
 
 Member::~Member() {
-  if (entry_ != nullptr) --links;
+  if (entry_ == nullptr) return;
+  --links;
+  const std::lock_guard lock{finding};
+  if (!has_stores() && std::ranges::none_of(record.load()->in_use(), &Entry::counts))
+    stake::set(0, stake::none);
 }
 
 Result<> Member::enter(Fd offered) {
@@ -187,15 +205,16 @@ Result<> Member::enter(Fd offered) {
   entry_->node = raw(link_.node());
   entry_->thread = ::gettid();
   FDSM_TRY(check_others());
-  if (after_loss_) {
-    family.rank_has_mapped = false;
-    move_home(family.home, link_);
-  }
+  if (link_.channel().came_after_loss) move_home(family.home, link_);
+  stored_before_ = family.ledger.stored;
   const std::array token{Enclosure::ledger};
   if (const std::array files{descriptor()}; files[0] >= 0)
     FDSM_TRY(send_with_files(link_.socket(), std::as_bytes(std::span{token}), files));
-  // A child has its hidden handle whether or not it has any use for the block.
-  if (link_.role() != NodeLink::Role::heir) family.ledger.is_active(::getpid()) = true;
+  // A child has its hidden handle whether or not it has any use for the block. If it stores, its node
+  // activates it.
+  if (const std::lock_guard lock{finding};
+      link_.role() != NodeLink::Role::heir || !link_.channel().seen_by_node)
+    activate(family);
   link_.channel().pid = ::getpid();
   link_.channel().family_name = family.name;
   link_.channel().process_name = process_name();
@@ -212,8 +231,7 @@ Result<> Member::check_others() {
   }
   // Afterwards, since a member's stores are noted before it ends.
   if (!has_stores() || family.home.node_start == link_.node_start()) return {};
-  after_loss_ = has_ended(family.home, link_);
-  if (after_loss_) return {};
+  if (has_ended(family.home, link_)) return link_.channel().came_after_loss = true, Result<>{};
   return refuse("this process or its family has unconfirmed stores on the node at " +
                     std::string{family.home.socket.data()},
                 "attach there and detach first");
@@ -238,19 +256,21 @@ Result<> Member::tie() {
   return {};
 }
 
-void keep_rank() {
-  record.load()->rank_has_mapped = true;
-  record.load()->ledger.is_active(::getpid()) = true;
+void Member::will_map() const {
+  if (!link_.is_rank() && link_.channel().has_ledger) return;
+  record.load()->stores_unseen = true;
+  if (link_.is_rank()) activate(*record);
 }
 
-void Member::release_rank() const {
+void Member::detached() const {
+  note_confirmed(stored_before_);
   const auto ties = [this](Entry& other) { return &other != entry_ && other.counts() && other.tied; };
-  if (std::ranges::none_of(record.load()->in_use(), ties)) record.load()->rank_has_mapped = false;
+  if (std::ranges::none_of(record.load()->in_use(), ties)) record.load()->stores_unseen = false;
 }
 
 bool has_stores() {
   const Record* const family = record;
-  return family != nullptr && (family->ledger.open() || family->rank_has_mapped);
+  return family != nullptr && (family->ledger.open() || family->stores_unseen);
 }
 
 void note_confirmed(Time stored) {

@@ -36,10 +36,11 @@ class Member {
   [[nodiscard]] Result<> enter(Fd offered);
   /// Before a mapping or a lock. It keeps the family from other nodes for as long as the link counts.
   [[nodiscard]] Result<> tie();
-  /// Once a rank's detach has saved its stores.
-  void release_rank() const;
-  /// When it entered, the family had unconfirmed stores on a node that has gone.
-  [[nodiscard]] bool came_after_loss() const { return after_loss_; }
+  /// The node notes neither a rank's stores, nor those of a family that could not give it the file. Such a
+  /// family then has stores until detached().
+  void will_map() const;
+  /// Once a detach has saved the family's stores.
+  void detached() const;
 
  private:
   [[nodiscard]] Result<> check_others();
@@ -48,11 +49,9 @@ class Member {
   Entry* entry_ = nullptr;
   std::mutex mutex_;
   std::atomic<bool> tied_{false};
-  bool after_loss_ = false;
+  Time stored_before_{};  ///< Names the family's stores when it entered.
 };
 
-/// A rank's node does not see its every store. So once it maps, its family has stores until release_rank().
-void keep_rank();
 /// Some member may have stores that no call has confirmed.
 [[nodiscard]] bool has_stores();
 /// A call has confirmed the stores of that name.

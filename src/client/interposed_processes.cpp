@@ -6,7 +6,6 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
-#include <cstdlib>
 #include <cstring>
 
 #include "client/attachment.h"
@@ -14,6 +13,7 @@
 #include "client/caller.h"
 #include "client/interposed.h"
 #include "client/nameplate.h"
+#include "system/environment.h"
 
 namespace fdsm {
 namespace {
@@ -36,7 +36,7 @@ class TheirBlock {
     Outcome outcome{};
     // A rank may write where others may not, and a lock guards writes, but only through their own node.
     const std::optional<std::string> home = family::home_socket();
-    if (const bool is_rank = std::getenv("FDSM_ATTEMPT") != nullptr; is_rank || home) {
+    if (const bool is_rank = !environment_variable("FDSM_ATTEMPT").empty(); is_rank || home) {
       auto own = NodeLink::open(home ? home->c_str() : nullptr, outcome, Timeout{});
       if (own && leads_there(*own)) {
         visit_.emplace(std::move(own));

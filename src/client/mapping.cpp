@@ -115,7 +115,7 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
     outcome = static_cast<Outcome>(arrays::report(watched.error()));
     return fail("no views");
   }
-  if (link_.is_rank()) family::keep_rank();
+  link_.member().will_map();
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
   latest = this;
   inheritance::bequeath(link_);

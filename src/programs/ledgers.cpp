@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "channel/stake.h"
+
 namespace fdsm {
 
 std::shared_ptr<LedgerFile> Ledgers::open(Fd file) {
@@ -15,10 +17,15 @@ std::shared_ptr<LedgerFile> Ledgers::open(Fd file) {
 }
 
 void Ledgers::note_store(const Program& program) {
+  const Channel& channel = program.channel();
+  if (program.ledger) program.ledger->ledger().is_active(channel.pid) = true;
+  if (const int pid = program.process.pid(); pid != 0)
+    stake::set(pid, stake::of(channel.pid, channel.family_name));
+}
+
+void Ledgers::keep(const Program& program) {
   const int pid = program.process.pid();
-  if (!program.ledger) return;
-  program.ledger->ledger().is_active(program.channel().pid) = true;
-  if (pid == 0) return;
+  if (!program.ledger || pid == 0) return;
   if (const auto known = kept_.find(pid); known != kept_.end())
     return void(known->second.file = program.ledger);
   ProcessHandle process{pid};
@@ -31,7 +38,7 @@ void Ledgers::note_store(const Program& program) {
 
 const LedgerFile* Ledgers::kept_for(int pid) const {
   const auto kept = kept_.find(pid);
-  return kept != kept_.end() && kept->second.file->ledger().open() ? kept->second.file.get() : nullptr;
+  return kept != kept_.end() ? kept->second.file.get() : nullptr;
 }
 
 }  // namespace fdsm

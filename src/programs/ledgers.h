@@ -14,10 +14,10 @@ class Ledgers {
 
   /// Null if that is no such file.
   [[nodiscard]] static std::shared_ptr<LedgerFile> open(Fd file);
-  /// For its first. Its process may close its descriptors and call exec, so the file is kept for it until it
-  /// exits.
-  void note_store(const Program& program);
-  /// Null unless that process has stores to answer for.
+  /// Its process may close its descriptors and call exec, so the file is kept for it until it exits.
+  void keep(const Program& program);
+  /// For its first, which a child of fork makes with no call.
+  static void note_store(const Program& program);
   [[nodiscard]] const LedgerFile* kept_for(int pid) const;
 
  private:

@@ -1,14 +1,18 @@
-"""A detach answers for the stores that a process made before an exec, and for its children's."""
+"""A sync or detach answers for the stores that a process made before an exec, and for its children's."""
 
+import os
+import select
+import signal
 import subprocess
 import sys
 import unittest
+from pathlib import Path
 
 import fdsm
-from user import UserTest, cluster, socket_of
+from user import FDSM, UserTest, cluster, run, socket_of
 
 PROGRAM = """
-import ctypes, os, subprocess, sys, fdsm
+import ctypes, os, sys, time, fdsm
 socket, *steps = sys.argv[1:]
 library, handle = ctypes.CDLL("libfdsm.so.0"), ctypes.c_void_p()  # Block.close would sync first.
 def store():
@@ -29,42 +33,79 @@ for done, step in enumerate(steps, 1):
     elif step == "in-child":
         if os.fork() != 0:
             os._exit(os.wait()[1])
+    elif step == "as-daemon":
+        if (parent := os.getpid()) and os.fork() != 0:
+            os._exit(0)
+        while os.getppid() == parent:
+            time.sleep(0.01)
+    elif step == "worker":
+        order, orders = os.pipe()
+        os.dup2(orders, 200)
+        if os.fork() == 0:
+            os.read(order, 1)
+            fdsm.attach(socket).sync()
+    elif step == "worker-syncs":
+        os.write(200, b"!")
+        assert os.WIFSIGNALED(os.wait()[1])
     elif step == "store-again":
         words[0] = 43
+    elif step == "leave":
+        assert library.fdsm_detach(handle) == 0
     elif step == "close":
         os.closerange(3, 1000)
     elif step == "exec":
         os.execv(sys.executable, rest)
     elif step == "spawn":
         os._exit(os.waitpid(os.posix_spawn(sys.executable, rest, os.environ), 0)[1])
-    else:
+    elif step == "move":
+        socket = socket.replace("node-0", "node-2")
+    elif step == "pause":
         print("stored", flush=True)
         input()
-        if step == "elsewhere":
-            code = library.fdsm_attach(socket.replace("node-0", "node-2").encode(), ctypes.byref(handle))
-            print({0: "attached", 1: "refused"}[code], flush=True)
-        else:
-            print({0: "confirmed", 4: "fenced"}[getattr(library, f"fdsm_{step}")(handle)], flush=True)
-        os._exit(0)
+    elif step == "elsewhere":
+        code = library.fdsm_attach(socket.replace("node-0", "node-2").encode(), ctypes.byref(handle))
+        print({0: "attached", 1: "refused"}[code], flush=True)
+    else:
+        print({0: "confirmed", 4: "fenced"}[getattr(library, f"fdsm_{step}")(handle)], flush=True)
+os._exit(0)
 """
 
 
+def nothing(nodes: Path) -> None:
+    pass
+
+
+def restore(nodes: Path) -> None:
+    with fdsm.attach(socket_of(nodes, 1)) as other:
+        other.restore()
+
+
+def restart(nodes: Path) -> None:
+    node = os.pidfd_open(int((nodes / "node-0" / "pid").read_text().split()[0]))
+    signal.pidfd_send_signal(node, signal.SIGKILL)
+    select.select([node], [], [])
+    os.close(node)
+    run(FDSM, "cluster", "up", "--dir", nodes)
+
+
 class Detach(UserTest):
-    def answer(self, steps: str, restore: bool = True) -> str:
+    def answer(self, steps: str, meanwhile=restore) -> str:
+        """`meanwhile` runs at the pause, or else before the last step."""
+        *first, last = steps.split()
+        words = [*first, last] if "pause" in first else [*first, "pause", last]
         with cluster(self.folder / f"cluster-{len(list(self.folder.iterdir()))}", nodes=5) as nodes:
             with fdsm.attach(socket_of(nodes, 1)) as other:
                 other.checkpoint(1)
-                command = sys.executable, "-c", PROGRAM, str(socket_of(nodes, 0)), *steps.split()
-                pipe = subprocess.PIPE
-                with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as program:
-                    assert program.stdout is not None
-                    self.assertEqual(program.stdout.readline(), "stored\n")
-                    if restore:
-                        other.restore()
-                    return program.communicate("\n")[0].strip()
+            command = sys.executable, "-c", PROGRAM, str(socket_of(nodes, 0)), *words
+            pipe = subprocess.PIPE
+            with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as program:
+                assert program.stdout is not None
+                self.assertEqual(program.stdout.readline(), "stored\n")
+                meanwhile(nodes)
+                return " ".join(program.communicate("\n")[0].split())
 
     def expect_answered_for(self, steps: str) -> None:
-        self.assertEqual([self.answer(steps, restore) for restore in (False, True)], ["confirmed", "fenced"])
+        self.assertEqual([self.answer(steps, act) for act in (nothing, restore)], ["confirmed", "fenced"])
 
     def test_after_an_exec(self) -> None:
         self.expect_answered_for("store exec attach detach")
@@ -79,10 +120,31 @@ class Detach(UserTest):
     def test_in_a_child_that_closes_its_descriptors_before_an_exec(self) -> None:
         self.expect_answered_for("store in-child store-again close exec attach detach")
 
+    def test_in_a_parent_that_does_so(self) -> None:
+        self.expect_answered_for("attach fork close exec attach sync")
+
+    def test_a_node_that_does_not_know_such_a_process_fences_it_once(self) -> None:
+        for steps in "store in-child store-again", "attach fork":
+            steps += " close exec pause"
+            self.assertEqual(self.answer(f"{steps} move attach sync attach sync"), "fenced confirmed")
+            self.assertEqual(self.answer(f"{steps} attach sync attach sync", restart), "fenced confirmed")
+
+    def test_unless_it_answers_for_nobody(self) -> None:
+        for steps in "attach leave", "store in-child", "attach fork leave":
+            self.assertEqual(self.answer(f"{steps} close exec move attach sync"), "confirmed")
+        self.assertEqual(self.answer("store in-child close exec attach sync"), "confirmed")
+
+    def test_a_restart_is_told_in_a_family_that_has_closed_its_file(self) -> None:
+        steps = "attach as-daemon close attach fork pause attach sync attach detach elsewhere"
+        self.assertEqual(self.answer(steps, restart), "fenced confirmed attached")
+
+    def test_a_loss_is_not_told_by_ending_a_child_that_maps(self) -> None:
+        self.assertEqual(self.answer("store worker exec pause worker-syncs attach sync"), "fenced")
+
     def test_another_node_is_refused_after_an_exec(self) -> None:
-        self.assertEqual(self.answer("store exec elsewhere", False), "refused")
-        self.assertEqual(self.answer("attach fork exec elsewhere", False), "refused")
-        self.assertEqual(self.answer("attach exec elsewhere", False), "attached")
+        self.assertEqual(self.answer("store exec elsewhere", nothing), "refused")
+        self.assertEqual(self.answer("attach fork exec elsewhere", nothing), "refused")
+        self.assertEqual(self.answer("attach exec elsewhere", nothing), "attached")
 
     def test_a_spawned_program_is_of_no_family(self) -> None:
         self.assertEqual(self.answer("store spawn elsewhere"), "attached")

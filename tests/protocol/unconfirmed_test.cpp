@@ -318,13 +318,22 @@ TEST_F(Unconfirmed, OnesSyncDoesNotCoverAnothersLaterStore) {
 
 TEST_F(Unconfirmed, AFamilyThatWasFencedGoesOnWithANewHandle) {
   Process& child = child_that_has_stored();
+  const Process& survivor = relative(true);
   by_another(restore());
   ASSERT_FALSE(confirms());
-  EXPECT_TRUE(child.fenced());
+  EXPECT_TRUE(child.fenced() && survivor.fenced());
   Process& old = *std::exchange(storer, &relative(false));
   EXPECT_TRUE(confirms());
   end(old);
   EXPECT_TRUE(confirms());
+}
+
+TEST_F(Unconfirmed, ButNotIfAllThatWereToldHaveBeenEndedForIt) {
+  by_another(restore());
+  ASSERT_FALSE(confirms());
+  end(*storer);
+  EXPECT_FALSE(a_new_handle_confirms(false));
+  EXPECT_TRUE(a_new_handle_confirms(false));
 }
 
 TEST_F(Unconfirmed, AParentGoesOnIfItsChildHadSynced) {
