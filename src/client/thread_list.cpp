@@ -138,6 +138,13 @@ int most_descriptors_and_threads() {
   return descriptors == 0 ? usual_limit : descriptors + number_in<int>(status.after("\nThreads:\t"), 10);
 }
 
+bool timers_are_scarce() {
+  const ThreadFile status{0, "status"};
+  const std::string_view queue = status.after("\nSigQ:\t");
+  const auto limit = number_in<std::uint64_t>(queue.substr(queue.find('/') + 1), 10);
+  return number_in<std::uint64_t>(queue, 10) > limit - limit / 4;
+}
+
 bool waits_in_read(int id) {
   static_assert(SYS_read == 0);
   bool waits = false;

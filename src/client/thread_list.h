@@ -27,6 +27,9 @@ struct ThreadStatus {
 /// The descriptors that the process has ever had room for, and its threads.
 [[nodiscard]] int most_descriptors_and_threads();
 
+/// All the user's processes share a limit on timers. This is true once they have used up most of it.
+[[nodiscard]] bool timers_are_scarce();
+
 /// For another thread, by its id.
 [[nodiscard]] bool waits_in_read(int id);
 

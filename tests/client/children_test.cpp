@@ -2,9 +2,11 @@
 #include <fcntl.h>
 #include <link.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <deque>
 
 #include "program.h"
 
@@ -241,6 +243,29 @@ TEST_F(Children, MayBeForkedByManyThreadsWhileOthersAttachAndSync) {
   }};
   EXPECT_SUCCEEDS(parent);
   EXPECT_EQ(Program(cluster, 1).read(0), forkers * rounds);
+}
+
+TEST_F(Children, LeaveEachOtherEnoughTimers) {
+  constexpr int no_namespace = 77;
+  constexpr std::uint64_t count = 60;
+  Child parent{[&] {
+    // There it is the only one to count towards the limit.
+    if (::unshare(CLONE_NEWUSER) != 0) ::_exit(no_namespace);
+    const rlimit few{4096, 4096};
+    REQUIRE(::setrlimit(RLIMIT_SIGPENDING, &few) == 0);
+    Program dsm{cluster, 0};
+    dsm.word(0) = 0;
+    std::deque<Child> children;
+    while (children.size() < count) {
+      const Child& child = children.emplace_back([&] {
+        for (++dsm.word(0);;) ::pause();
+      });
+      wait_until([&] { return dsm.word(0) == children.size() || !child.running(); });
+      if (!child.running()) quit(child.errors().c_str(), __LINE__);
+    }
+  }};
+  if (parent.wait() == no_namespace) GTEST_SKIP() << "no user namespaces";
+  EXPECT_SUCCEEDS(parent);
 }
 
 TEST_F(Children, GetTheirMappingFromFdsmMapWithNoHelpFromTheNode) {
