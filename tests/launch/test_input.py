@@ -96,6 +96,18 @@ class Streams(HostsTest):
                 self.assertEqual((status, "standard input" in output), (1, True), output)
                 self.assertNotIn("ends at step", output)
 
+    def test_nor_from_a_refused_pipe(self) -> None:
+        program = shlex.quote('head -c 1 >/dev/null; "$0" "$1"; kill -CONT $2')
+        wrapper = f'touch "$1"; kill -STOP $PPID; setsid -w sh -c {program} "$0" "$1" $PPID'
+        script = f"test $FDSM_ATTEMPT = 1 && {DEAF}; {wrapper}"
+        command = *self.command(1), "sh", "-c", script, STEPPER, self.stop_file
+        job = self.fed("exec @ < <(seq 50000)", *command)
+        job.await_line("passed")
+        os.kill(rank_pid(self.dir, 0), signal.SIGKILL)
+        status, output = job.finish()
+        self.assertEqual((status, "standard input" in output), (1, True), output)
+        self.assertNotIn("ends at step", output)
+
     def test_a_job_that_continues_gets_its_new_launchers_descriptors_untouched(self) -> None:
         self.enterContext(cluster(self.dir, 5))
         script = f"flock 9; readlink /dev/fd/9 /dev/fd/0 /proc/$PPID/fd/0; {DEAF}"
