@@ -28,7 +28,10 @@ module fdsm
       array_complex32, array_complex64
     ! call dsm%allreduce(values [, op]) and dsm%broadcast(data [, root]) work in place, on a scalar or any array.
     ! By default they take the sum, and the data of rank 0.
-    procedure :: allreduce, broadcast
+    ! They and `get` are generic, so that the compiler refuses an array of assumed size.
+    generic :: allreduce => allreduce_any
+    generic :: broadcast => broadcast_any
+    procedure, private :: allreduce_any, broadcast_any, get_any
     ! call dsm%tile(name, pointer, tile, shape [, halo, parts, periodic, corners]) points at this rank's part of a
     ! tiled array. The pointer's bounds are indices of the whole array, and include the halos.
     generic :: tile => tile_int8, tile_int16, tile_int32, tile_int64, &
@@ -38,7 +41,7 @@ module fdsm
     procedure :: release
     ! call dsm%get(name, cells [, first]) and dsm%put copy a box of any array, with the shape of `cells`. A scalar
     ! is the one cell at `first`.
-    procedure :: get
+    generic :: get => get_any
     generic :: put => put_int8, put_int16, put_int32, put_int64, &
       put_real32, put_real64, put_complex32, put_complex64
     procedure, private :: put_int8, put_int16, put_int32, put_int64, &
@@ -247,7 +250,7 @@ contains
     call check(fdsm_barrier(dsm%handle), stat)
   end subroutine
 
-  subroutine allreduce(dsm, values, op, stat)
+  subroutine allreduce_any(dsm, values, op, stat)
     class(fdsm_block), intent(in) :: dsm
     class(*), target, intent(inout) :: values(..)
     integer, intent(in), optional :: op
@@ -263,7 +266,7 @@ contains
     call check(code, stat)
   end subroutine
 
-  subroutine broadcast(dsm, data, root, stat)
+  subroutine broadcast_any(dsm, data, root, stat)
     class(fdsm_block), intent(in) :: dsm
     class(*), target, intent(inout) :: data(..)
     integer, intent(in), optional :: root
@@ -276,6 +279,7 @@ contains
       return
     end if
     if (.not. lay_out_variable(data, layout, stat)) return
+    if (.not. has_size(layout, stat)) return
     code = fdsm_broadcast(dsm%handle, packed(layout, copy), product(layout%extents) * layout%element_bytes, &
                           or_else(root, 0))
     ! The others go on before the root does, and a copy that it put back would undo their stores.
@@ -283,7 +287,7 @@ contains
     call check(code, stat)
   end subroutine
 
-  subroutine get(dsm, name, cells, first, stat)
+  subroutine get_any(dsm, name, cells, first, stat)
     class(fdsm_block), intent(in) :: dsm
     character(*), intent(in) :: name
     class(*), target, intent(inout) :: cells(..)

@@ -23,9 +23,12 @@ subroutine lay_out(x, layout)
   call copy_head(head, x, c_sizeof(head))
   layout%first = head%first
   layout%element_bytes = head%element_bytes
-  ! gfortran 12 gives an empty section such as 3:0 a negative extent. A last one of -1 may also be an assumed size,
-  ! which must not pass for empty.
   given(:rank(x)) = shape(x, int64)
+  if (is_gfortran .and. rank(x) > 0) then
+    own = own_descriptor(x)
+    given(:rank(x)) = extents_in(own%axes(:, :rank(x)))
+  end if
+  ! A last extent of -1 is an assumed size, which must not pass for empty.
   layout%extents(:rank(x)) = max(given(:rank(x)), 0_int64)
   if (rank(x) > 0 .and. c_associated(layout%first)) then
     if (given(rank(x)) == -1 .and. all(layout%extents(:rank(x) - 1) > 0)) layout%extents(rank(x)) = -1
@@ -39,23 +42,32 @@ subroutine lay_out(x, layout)
   if (.not. is_gfortran) return
   layout%may_be_extended = head%type == derived_type .and. is_contiguous(x)
   layout%has_no_size = head%type < integer_type .or. head%type > derived_type
-  if (rank(x) == 0) return
-  own = own_descriptor(x)
-  if (.not. may_be_assumed_size(own%axes(:, :rank(x)))) layout%extents = max(layout%extents, 0_int64)
-  if (any(layout%extents < 1)) return
+  if (rank(x) == 0 .or. any(layout%extents < 1)) return
   layout%is_part = own%span > layout%element_bytes
   if (rank(x) /= 2 .or. all(head%type /= [complex_type, derived_type])) return
   ! An axis of one element may have any stride.
   layout%may_be_component = layout%extents(2) == 1 .or. abs(own%axes(1, 1)) > abs(own%axes(1, 2))
 end subroutine
 
-! gfortran gives such an array a last upper bound of -1, and it has no gaps.
-logical function may_be_assumed_size(axes)
+! gfortran marks an assumed size by a last upper bound of -1, and its `shape` looks no further. But a class(*) keeps its
+! own bounds, so a(-4:-1) has that mark too. An array with gaps is not of assumed size; of the others nothing is known.
+function extents_in(axes) result(extents)
   integer(c_intptr_t), intent(in) :: axes(:, :)
+  integer(int64) :: extents(size(axes, 2))
   integer :: n
   n = size(axes, 2)
-  may_be_assumed_size = axes(3, n) == -1 .and. axes(1, 1) == 1 .and. &
-                        all(axes(1, 2:) == axes(1, :n - 1) * (axes(3, :n - 1) - axes(2, :n - 1) + 1))
+  extents = max(axes(3, :) - axes(2, :) + 1, 0_c_intptr_t)
+  if (axes(3, n) == -1 .and. axes(1, 1) == 1 .and. &
+      all(axes(1, 2:) == axes(1, :n - 1) * extents(:n - 1))) extents(n) = -1
+end function
+
+! False, with `stat` set, if the array may be of assumed size.
+logical function has_size(layout, stat)
+  type(array_layout), intent(in) :: layout
+  integer, intent(out), optional :: stat
+  has_size = all(layout%extents >= 0)
+  if (.not. has_size) call refuse('gfortran describes this array like one of assumed size; give one that ends at -1 '// &
+                                  'with its bounds, as a(0:n - 1), and an empty section as v(i:max(j, i - 1))', stat)
 end function
 
 ! A bind(c) call would convert it.

@@ -10,6 +10,6 @@ if (rank(cells) == 2 .and. layout%element_bytes > storage_size(cells) / 8 .and. 
   call refuse_transposed_component(stat)
 else if (layout%is_part) then
   call refuse_part(stat)
-else
+else if (has_size(layout, stat)) then
   call copy_box(dsm, name, element, .true., layout, int(layout%extents(:rank(cells))), first, stat)
 end if

@@ -75,6 +75,7 @@ logical function lay_out_numbers(x, layout, stat) result(known)
   known = element_of(x) /= 0
   if (known) then
     known = lay_out_variable(x, layout, stat)
+    if (known) known = has_size(layout, stat)
   else
     call refuse('this call takes integers of 8 to 64 bits, and real or complex numbers of 32 or 64', stat)
   end if

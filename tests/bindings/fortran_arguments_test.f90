@@ -348,6 +348,43 @@ contains
     call expect(all(a == dsm%rank + 1) .and. all(shared == 0), 'empty sections')
     call sum_assumed_size(a)
     call sum_assumed_columns(a, 2)
+    call share_assumed_columns(a)
+  end subroutine
+
+  ! gfortran marks an assumed size with that bound too.
+  subroutine upper_bounds_of_minus_one()
+    integer, target :: a(4), west(-4:-1), south(2, -2:-1)
+    integer, allocatable :: share(:)
+    integer, pointer :: odd(:), shared(:) => null()
+    type(point), target :: p(2)
+    integer :: stat
+    west = [1, 2, 3, 4]
+    south = 1
+    call dsm%allreduce(west, stat=stat)
+    call expect(stat == FDSM_INVALID, 'an array that is described like an assumed size')
+    call dsm%allreduce(west(-4:-1))
+    call dsm%allreduce(south(:, -2:-1))
+    call expect(all(west == [2, 4, 6, 8]) .and. all(south == 2), 'sums of arrays that end at -1')
+    allocate (share(0:-1))
+    call dsm%allreduce(share(0:-1))
+    call dsm%broadcast(share(0:-1))
+    a = dsm%rank
+    odd(-2:) => a(::2)
+    call dsm%broadcast(odd, 1)
+    call dsm%allreduce(odd)
+    call expect(all(a == [2, dsm%rank, 2, dsm%rank]), 'collectives of one with gaps')
+    call dsm%array('ends'//achar(iachar('0') + dsm%rank), shared, [2])
+    shared = [5, 6]
+    a = 0
+    call dsm%get('ends'//achar(iachar('0') + dsm%rank), share(0:-1))
+    call dsm%get('ends'//achar(iachar('0') + dsm%rank), odd)
+    call expect(all(a == [5, 0, 6, 0]), 'a get into it')
+    a = 0
+    call dsm%read(dsm%offset_of(shared(1)), odd, 8_int64)
+    call expect(all(a == [5, 0, 6, 0]), 'a read into it')
+    odd(-2:) => p%count
+    call dsm%read(dsm%offset_of(shared(1)), odd, 8_int64, stat)
+    call expect(stat == FDSM_INVALID, 'a read into components')
   end subroutine
 
   subroutine sum_nothing(values, last)
@@ -366,9 +403,23 @@ contains
     call sum_any_rank(values)
   end subroutine
 
+  subroutine share_assumed_columns(values)
+    integer, intent(inout) :: values(4, -2:*)
+    call share_any_rank(values)
+  end subroutine
+
   subroutine sum_assumed_size(values)
     integer, intent(inout) :: values(0:*)
     call sum_any_rank(values)
+  end subroutine
+
+  subroutine share_any_rank(values)
+    integer, intent(inout) :: values(..)
+    integer :: refusals(3)
+    call dsm%broadcast(values, stat=refusals(1))
+    call dsm%get('empty', values, stat=refusals(2))
+    call dsm%put('empty', values, stat=refusals(3))
+    call expect(all(refusals == FDSM_INVALID), 'nor is it by the other calls')
   end subroutine
 
   subroutine sum_any_rank(values)
@@ -421,5 +472,6 @@ program fortran_arguments_test
   call polymorphic()
   call transposed_components()
   call empty_sections(1)
+  call upper_bounds_of_minus_one()
   call dsm%detach()
 end program
