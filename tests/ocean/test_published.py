@@ -112,13 +112,14 @@ class Published(OceanTest):
 
     def test_a_meaning_that_is_another_or_in_doubt_is_refused(self):
         for name, key, attributes, factor, cause in (
-            (RELIEF, "ROSE", {}, -1, "may be a depth"),
+            (RELIEF, "ROSE", {}, -1, "upside down"),
+            (RELIEF, "ROSE", {"standard_name": "sea_floor_depth"}, 1, "upside down"),
+            (RELIEF, "ROSE", {"standard_name": "altitude"}, -1, "upside down"),
             (RELIEF, "ROSE", {"standard_name": "sea_floor_depth", "positive": "up"}, 1, "contradicts"),
             (RELIEF, "ROSE", {"standard_name": "surface_altitude", "positive": "down"}, -1, "contradicts"),
             (RELIEF, "ROSE", {"positive": "downwards"}, -1, "'up' or 'down'"),
             (RELIEF, "ROSE", {"standard_name": "land_ice_thickness"}, 1, "standard name"),
             (RELIEF, "ROSE", {"standard_name": "altitude standard_error"}, 1, "standard name"),
-            (WATER, "ZAXLEVITR", {"positive": "up"}, 1, "above the sea"),
             (WATER, "ZAXLEVITR", {"standard_name": "model_level_number"}, 1, "standard name"),
             (WATER, "SALT", {"units": "1"}, 0.001, "kg/kg"),
             (AIR, "AIRT", {"standard_name": "air_temperature_anomaly"}, 1, "standard name"),
@@ -133,9 +134,55 @@ class Published(OceanTest):
 
     def test_a_sea_floor_whose_land_is_missing_is_refused(self):
         relief = load(RELIEF)
-        depths = np.where(relief["ROSE"].values < 0, -relief["ROSE"].values, np.nan)
-        relief["ROSE"] = Variable(relief["ROSE"].axes, depths, {"standard_name": "sea_floor_depth"})
-        self.assert_refused(self.run_with(RELIEF, relief), RELIEF, "gaps and no land")
+        heights = relief["ROSE"].values
+        for shore in 0, 5:
+            depths = np.where(heights < shore, -heights, np.nan)
+            relief["ROSE"] = Variable(relief["ROSE"].axes, depths, {"standard_name": "sea_floor_depth"})
+            self.assert_refused(self.run_with(RELIEF, relief), RELIEF, "more gaps than land")
+
+    def test_levels_that_are_no_depths_are_refused(self):
+        water = load(WATER)
+        levels = water["ZAXLEVITR"]
+        for points, cause in (levels.values - 15, "above the sea"), (np.arange(1.0, 21), "levels' numbers"):
+            water["ZAXLEVITR"] = Variable(levels.axes, points)
+            self.assert_refused(self.run_with(WATER, water), WATER, cause)
+
+    def test_land_that_passes_for_fresh_water_is_refused(self):
+        water = load(WATER)
+        water["SALT"].values = np.nan_to_num(water["SALT"].values)
+        self.assert_refused(self.run_with(WATER, water), WATER, "missing_value")
+
+    def test_the_attributes_of_data_centres(self):
+        def named(name, units, **others):
+            return {"standard_name": name, "units": units, **others}
+
+        grib = named("unknown", "m s**-1")
+        for source, name, changes, flipped in (
+            ("GEBCO 2014", RELIEF, {"ROSE": named("height_above_reference_ellipsoid", "m")}, None),
+            ("ETOPO 2022", RELIEF, {"ROSE": named("height", "meters", positive="up")}, None),
+            ("GMT", RELIEF, {"ROSE": named("elevation", "m"), "ETOPO20Y": {"units": "degrees"}}, None),
+            (
+                "World Ocean Atlas",
+                WATER,
+                {
+                    "TEMP": named("sea_water_temperature", "degrees_celsius"),
+                    "SALT": named("sea_water_salinity", "1e-3"),
+                    "ZAXLEVITR": named("depth", "meters", positive="down"),
+                },
+                None,
+            ),
+            ("ECCO", WATER, {"ZAXLEVITR": named("depth", "m", positive="up")}, "ZAXLEVITR"),
+            ("MITgcm", WATER, {"ZAXLEVITR": {"units": "m", "positive": "down"}}, "ZAXLEVITR"),
+            ("ERA5", WINDS, {"UWND": grib, "VWND": grib}, None),
+            ("MERRA-2", AIR, {"AIRT": named("2-meter_air_temperature", "degC")}, None),
+        ):
+            with self.subTest(source):
+                variables = load(name)
+                for key, attributes in changes.items():
+                    variables[key].attributes = attributes
+                if flipped:
+                    variables[flipped].values = -variables[flipped].values
+                self.assert_serial_digest(self.run_with(name, variables))
 
     def test_axes_in_any_order_and_direction(self):
         water = load(WATER)

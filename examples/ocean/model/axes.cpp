@@ -67,8 +67,9 @@ std::vector<double> read_points(const NetcdfFile& file, const NetcdfFile::Dimens
   std::ranges::transform(points, points.begin(), convert);
   if (quantity != Quantity::depth) return points;
   const auto [least, most] = std::ranges::minmax(points);
-  if (least < 0 && (convert.directed() || most > 0))
-    file.refuse(fmt::format("axis {} has points above the sea. Check its positive and standard_name", name));
+  if (least < 0 && most > 0) file.refuse(fmt::format("axis {} has points above the sea", name));
+  if (most - least == static_cast<double>(length - 1) && file.text(name, "units").empty())
+    file.refuse(fmt::format("axis {} may be the levels' numbers. Give it their depths, with units", name));
   for (double& point : points) point = std::abs(point);
   return points;
 }

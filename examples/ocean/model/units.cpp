@@ -21,6 +21,8 @@ struct Unit {
   double scale = 1, offset = 0;
 };
 
+constexpr std::string_view degrees = " ° deg degree degrees decimaldegrees ";
+
 // UDUNITS would not do: it reads the "DEG C" of Ferret's files as degrees times coulombs.
 constexpr std::array units{
     Unit{Dimension::length, " m meter meters metre metres "},
@@ -39,14 +41,16 @@ constexpr std::array units{
     Unit{Dimension::speed, " cm/s cms-1 cm/sec centimeter/s ", 0.01},
     Unit{Dimension::speed, " km/h kmh-1 km/hr ", 1 / 3.6},
     Unit{Dimension::speed, " knot knots kt kts kn ", 1852 / 3600.0},
-    Unit{Dimension::longitude, " deg degree degrees dege degreee degreese degreeeast degreeseast "},
-    Unit{Dimension::latitude, " deg degree degrees degn degreen degreesn degreenorth degreesnorth "},
+    Unit{Dimension::longitude, degrees},
+    Unit{Dimension::longitude, " °e dege degreee degreese degeast degreeeast degreeseast "},
+    Unit{Dimension::latitude, degrees},
+    Unit{Dimension::latitude, " °n degn degreen degreesn degnorth degreenorth degreesnorth "},
 };
 
-// CF's standard names and their aliases, each between spaces.
+// CF's standard names, their aliases, and what data centres write in their place, each between spaces.
 constexpr std::string_view heights =
     " altitude bedrock_altitude ground_level_altitude surface_altitude height height_above_mean_sea_level "
-    "height_above_reference_ellipsoid height_above_geopotential_datum ";
+    "height_above_reference_ellipsoid height_above_geopotential_datum elevation topography ";
 constexpr std::string_view depths =
     " depth depth_below_geoid sea_floor_depth sea_floor_depth_below_geoid sea_floor_depth_below_sea_level "
     "sea_floor_depth_below_mean_sea_level sea_floor_depth_below_sea_surface "
@@ -64,18 +68,21 @@ struct Measure {
 constexpr std::array measures{
     Measure{Dimension::length, "m", -12'000, 9500, heights, depths},
     Measure{Dimension::length, "m", -12'000, 12'000, depths, heights},
-    Measure{Dimension::temperature, "degC", -95, 65, " air_temperature surface_temperature ", ""},
     Measure{Dimension::temperature, "degC", -95, 65,
-            " sea_water_temperature sea_water_potential_temperature sea_water_conservative_temperature ", ""},
+            " air_temperature surface_temperature 2-meter_air_temperature 10-meter_air_temperature ", ""},
+    Measure{Dimension::temperature, "degC", -95, 65,
+            " sea_water_temperature sea_water_potential_temperature sea_water_conservative_temperature "
+            "temperature ",
+            ""},
     Measure{Dimension::salinity, "psu", -1, 70,
             " sea_water_salinity sea_water_practical_salinity sea_water_absolute_salinity "
             "sea_water_reference_salinity sea_water_preformed_salinity sea_water_knudsen_salinity "
-            "sea_water_cox_salinity ",
+            "sea_water_cox_salinity salinity ",
             ""},
-    Measure{Dimension::speed, "m/s", -120, 120, " eastward_wind x_wind ", ""},
-    Measure{Dimension::speed, "m/s", -120, 120, " northward_wind y_wind ", ""},
-    Measure{Dimension::longitude, "degrees_east", -HUGE_VAL, HUGE_VAL, " longitude ", ""},
-    Measure{Dimension::latitude, "degrees_north", -HUGE_VAL, HUGE_VAL, " latitude ", ""},
+    Measure{Dimension::speed, "m/s", -120, 120, " eastward_wind x_wind 10-meter_eastward_wind ", ""},
+    Measure{Dimension::speed, "m/s", -120, 120, " northward_wind y_wind 10-meter_northward_wind ", ""},
+    Measure{Dimension::longitude, "degrees_east", -HUGE_VAL, HUGE_VAL, " longitude lon ", ""},
+    Measure{Dimension::latitude, "degrees_north", -HUGE_VAL, HUGE_VAL, " latitude lat ", ""},
 };
 
 const Measure& measure(Quantity quantity) { return measures.at(static_cast<std::size_t>(quantity)); }
@@ -123,49 +130,55 @@ void Conversion::read_meaning() {
   const Measure& wanted = measure(quantity_);
   const std::string named = file_.text(variable_, "standard_name"), name = plain_spelling(named);
   std::optional<bool> opposite;
-  if (!name.empty()) {
+  // Files that were made from GRIB, as ERA5's are, write "unknown" for none.
+  if (!name.empty() && name != "unknown") {
     opposite = lists(wanted.opposite_names, name);
     if (!*opposite && !lists(wanted.names, name)) {
       file_.refuse(fmt::format("{} has the standard name '{}', and should have one like '{}', or none",
                                variable_, named, wanted.names.substr(1, wanted.names.find(' ', 1) - 1)));
     }
   }
+  // The sea's levels lie below its surface whatever they say, and ECCO's are a "depth" that is positive "up".
+  if (quantity_ != Quantity::height) return;
   const std::string given = file_.text(variable_, "positive"), positive = plain_spelling(given);
-  if (wanted.dimension == Dimension::length && !positive.empty()) {
+  has_positive_ = !positive.empty();
+  if (has_positive_) {
     if (positive != "up" && positive != "down")
       file_.refuse(fmt::format("{} has positive = '{}', which should be 'up' or 'down'", variable_, given));
-    const bool reversed = (positive == "down") != (quantity_ == Quantity::depth);
+    const bool reversed = positive == "down";
     if (opposite.value_or(reversed) != reversed) {
       file_.refuse(fmt::format("{} has the standard name '{}', which contradicts positive = '{}'", variable_,
                                named, given));
     }
     opposite = reversed;
   }
-  directed_ = opposite.has_value();
   if (opposite.value_or(false)) scale_ = -scale_;
 }
 
 void Conversion::check_whole(std::span<const float> values) const {
-  double sum = 0, highest = -HUGE_VAL;
-  std::size_t known = 0;
-  for (const double value : values) {
-    if (std::isnan(value)) continue;
-    sum += value;
-    highest = std::max(highest, value);
-    known++;
-  }
+  if (quantity_ != Quantity::height && quantity_ != Quantity::salinity) return;
+  double sum = 0;
+  for (const double value : values) sum += std::isnan(value) ? 0 : value;
+  const auto gaps = std::ranges::count_if(values, [](float value) { return std::isnan(value); });
+  const auto known = std::ssize(values) - gaps;
   const double mean = sum / static_cast<double>(known);
-  // Gaps are filled from their neighbours, which would flood the continents.
-  if (quantity_ == Quantity::height && known < values.size() && highest <= 0)
-    file_.refuse(variable_ + " has gaps and no land, so the gaps may be the land. Give that a height");
-  if (quantity_ == Quantity::height && !directed_ && mean > 0) {
-    file_.refuse(fmt::format(
-        "{} has little or no sea, so it may be a depth. Give it positive = 'up' or 'down'", variable_));
+  if (quantity_ == Quantity::height) {
+    // Gaps are filled from their neighbours, which would flood the continents.
+    if (gaps > std::ranges::count_if(values, [](float value) { return value >= 0; }))
+      file_.refuse(variable_ + " has more gaps than land, so the gaps may be the land. Give that a height");
+    // Files call a height a sea_floor_depth too, so that name alone does not make a dry world.
+    if (!has_positive_ && mean > 0) {
+      file_.refuse(fmt::format(
+          "{} has little or no sea, so it may be upside down. Give it positive = 'up' or 'down'", variable_));
+    }
+    return;
   }
   // The unit "1" may stand for parts per thousand, or for a fraction.
-  if (quantity_ == Quantity::salinity && mean < 1)
+  if (mean < 1)
     file_.refuse(fmt::format("{} has a mean of {:.3g} psu. If it is a fraction, give it the units kg/kg",
                              variable_, mean));
+  if (std::ranges::count(values, 0.0F) > known / 20)
+    file_.refuse(variable_ + " is zero in many places. If those are land, give it missing_value = 0");
 }
 
 double Conversion::operator()(double value) const {

@@ -10,8 +10,8 @@
 
 namespace ocean {
 
-// The model has them in metres upwards, metres downwards, degrees Celsius, parts per thousand, metres a
-// second and degrees.
+// The model has them in metres upwards, metres from the surface with either sign, degrees Celsius, parts per
+// thousand, metres a second and degrees.
 enum class Quantity : std::uint8_t {
   height,
   depth,
@@ -37,8 +37,6 @@ class Conversion {
   double operator()(double value) const;
   // Takes all the converted values. Throws if together they leave their meaning in doubt.
   void check_whole(std::span<const float> values) const;
-  // The variable says whether it counts upwards or downwards.
-  bool directed() const { return directed_; }
 
  private:
   void read_unit();
@@ -48,7 +46,7 @@ class Conversion {
   std::string variable_;
   Quantity quantity_;
   double scale_ = 1, offset_ = 0;
-  bool directed_ = false;
+  bool has_positive_ = false;
 };
 
 }  // namespace ocean
