@@ -4,6 +4,7 @@
 #include <random>
 
 #include "config/disks.h"
+#include "core/hashing.h"
 #include "launch/host_changes.h"
 #include "launch/site.h"
 #include "launch/story.h"
@@ -87,9 +88,12 @@ bool data_can_follow(const ClusterFolder& folder, NodeId node) {
 std::filesystem::path move_note(const ClusterFolder& folder) { return folder.root / "moved"; }
 
 // Where a file system's locks do not reach other hosts, several make the same move at once. All take the
-// first number that was drawn for it.
-Result<std::uint32_t> draw_move(const ClusterFolder& folder, std::uint32_t last) {
-  const std::filesystem::path draws = folder.root / "draws", draw = draws / fmt::to_string(last);
+// first number that was drawn for it. A move to other hosts takes another, since a draw outlasts a move that
+// was cut short or undone, and goes into each copy of the folder.
+Result<std::uint32_t> draw_move(const ClusterFolder& folder, const ClusterConfig& moved) {
+  const std::string move = to_toml(moved);  // It still has the last number.
+  const std::filesystem::path draws = folder.root / "draws",
+                              draw = draws / fmt::format("{:016x}", XXH3_64bits(move.data(), move.size()));
   ::mkdir(draws.c_str(), 0700);
   std::random_device random;
   const std::uint32_t own = std::uniform_int_distribution<std::uint32_t>{1}(random);
@@ -171,7 +175,7 @@ Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& confi
   const auto now = load_cluster(folder);
   FDSM_TRY(now);
   if (to_toml(*now) != to_toml(config)) return {};
-  const auto number = moved.hosts == config.hosts ? config.move : draw_move(folder, config.move);
+  const auto number = moved.hosts == config.hosts ? config.move : draw_move(folder, moved);
   FDSM_TRY(number);
   moved.move = *number;
   FDSM_TRY(write_private_file(move_note(folder), fmt::format("{}\n", moved.hosts.size())));

@@ -159,6 +159,21 @@ class Moves(HostsTest):
         (self.folder / "copy").rename(self.dir)
         self.assertNotEqual(moved(), first)
 
+    def test_copies_of_a_cluster_whose_move_was_cut_short_refuse_each_other(self) -> None:
+        self.serve(range(5))
+        self.stop()
+        before = self.description()
+        self.serve([0, 1, 2, 3, 5])
+        self.stop()
+        other = self.folder / "other"
+        shutil.copytree(self.dir, other)
+        (self.dir / "cluster.toml").write_text(before)
+        self.serve([0, 1, 2, 4, 5])
+        run(FDSM, "cluster", "down", "--dir", self.dir, "--node", 0)
+        with Background(FDSM, "node", "--dir", other, "--node", 0):
+            logs = other / "node-0" / "log", self.dir / "node-1" / "log"
+            eventually(lambda: all("a copy of this" in log.read_text() for log in logs), "both refuse")
+
     def test_a_host_that_was_added_need_not_be_listed(self) -> None:
         for hosts in range(5), range(1, 6):
             self.serve(hosts)
