@@ -110,3 +110,4 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Testing the promises on real processes](fault-test.md) | current |
 | [What the code assumes of its surroundings](assumptions.md) | current |
 | [A quick loop](quick-loop.md) | current |
+| [Auditing lending](auditing-lending.md) | current |
