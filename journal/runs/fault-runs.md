@@ -27,7 +27,7 @@ from the end of one window that spanned the next freeze. The scenario now waits 
 
 [The table](../../audit/README.md#results) is of the latest run. Since lending became the default, a whole run of 150 s at a load of 140 had no fault of safety. It had seven atomics that waited
 over 1 s, up to 1.4 s in the three that were printed, with no fault, at the page that all nodes of `load-disk-varied` write. It also had [one mistake of the checker's](../auditing-lending.md#wrong-guesses).
-A whole run at 73cbc6e (782 faults), and 230 more faults on `rumour` alone with default settings, had no violation.
+A whole run at 73cbc6e (782 faults), and 229 more faults on `rumour` alone with default settings, had no violation.
 
 An earlier table held for **8a65a51**, with 692ce8b as the release: 559 faults and 6.4 million records. The same three
 runs had no violation of safety at c80e374 and 8b6d876 either, where all 14 kinds of sabotage failed their rows. Waits of over 1 s at the page that 72 nodes
