@@ -27,10 +27,19 @@ The node then starts again, as after a crash. Fencing its programs would not do:
 **Its peers.** Its saves may arrive before it has heard anybody. So after a silence of three quarters of a lease, a peer drops the messages of any batch whose stamp is half a lease too old, until one echoes something newer. Heartbeats still count.
 That also drops true stragglers, which are sent again if they matter. A batch from a node whose clock has run passes at once.
 
+**Strangers.** A peer that the node has not heard for two leases has no stamps to compare, or allows too much for drift. The first version acknowledged a write through only such keepers.
+
+| option | verdict |
+| --- | --- |
+| Ask a witness, a peer in touch throughout, beside the first batch to a stranger | Only a race |
+| Hold back all messages to or from strangers | Each keeper would also delay its new tenants, for up to a lease if its witnesses were dead |
+| **A stranger's promise counts once a witness has echoed a later batch** | Chosen. A tenancy among strangers takes one more round trip. A node with fewer than two witnesses has no lease, and does not wait |
+
 ## What is left
 
 - The loads and reads before the first contact, and whatever the program prints meanwhile.
-- A peer that the node has not heard lately has no stamps to compare, or allows a sixteenth of the time since for drift. A first write through only such peers can be acknowledged in the fifth of a lease before the next heartbeat.
+- A node that is cut off from all its witnesses until those leases run out then trusts strangers. It could only wait for ever.
+- A tenancy that is already active may save to itself and two keepers that have just come back, in a race with its witnesses' answers.
 - A peer whose clock leaps ahead by half a lease looks the same, and restarts the nodes that hear it.
 
-Each side has a planted bug. `client_stopped_clock` freezes a real node and its program, with a clock that a preloaded library sets back.
+Each rule has a planted bug. `client_stopped_clock` freezes a real node and its program, with a clock that a preloaded library sets back.

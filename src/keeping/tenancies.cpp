@@ -194,6 +194,11 @@ void Tenancies::review(ShardId shard, Tenancy& tenancy) {
   std::array<std::int64_t, keeper_count> rights{};
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     if (!supported(tenancy, seat)) continue;
+    // It would take saves of what programs have computed under leases that only look good.
+    if (!links_.obtain_witness(tenancy.view.seats[seat].node)) {
+      unwitnessed_.insert(shard);
+      continue;
+    }
     until[seat] = links_.promise(tenancy.view.seats[seat].node).until;
     rights[seat] = tenancy.support[seat].writer ? std::int64_t{1} + tenancy.support[seat].attempt : 0;
   }
@@ -253,6 +258,13 @@ void Tenancies::ask_again(ShardId shard, NodeId keeper) {
 
 bool Tenancies::advance() {
   bool worked = false;
+  if (std::exchange(clock_ran_until_, links_.clock_ran_until()) != links_.clock_ran_until()) {
+    for (const ShardId shard : std::exchange(unwitnessed_, {})) {
+      Tenancy* tenancy = tenancies_[raw(shard)].get();
+      if (tenancy != nullptr && tenancy->state != State::released) review(shard, *tenancy);
+      worked = true;
+    }
+  }
   for (std::size_t index = 0; index < vacating_.size();) {
     const ShardId shard = *vacating_.nth(index);
     if (holdings(shard).unsaved) {

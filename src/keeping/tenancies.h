@@ -137,6 +137,8 @@ class Tenancies {
   Rewind ending_after_;  ///< Of the tenancy that is being forfeited.
   boost::container::flat_set<ShardId> shards_;
   boost::container::flat_set<ShardId> vacating_;
+  boost::container::flat_set<ShardId> unwitnessed_;  ///< Some keeper's promise did not count yet.
+  Time clock_ran_until_{};                           ///< When those were last reviewed.
   std::uint64_t last_number_ = 0;
   Time roamed_at_{};  ///< When a shard was last needed that had long been idle.
   Time deadline_{};

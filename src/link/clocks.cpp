@@ -9,9 +9,13 @@ Duration at_most(Duration counted) { return counted + counted / 16; }
 }  // namespace
 
 // Both of the peer's readings lie between ours, however long the batches took.
-Duration Clocks::missed_here(const Batch& batch, Time now) {
+Duration Clocks::missed_here(const Batch& batch, const Context& context) {
+  const Time now = context.now;
+  // Over a longer one, the allowance for drift could hide a standstill.
+  const Duration longest_gap = 2 * context.timing.lease;
   const Duration missed =
       last_echoed_ ? batch.sent_at - last_echoed_->there - at_most(now - last_echoed_->here) : Duration{};
+  if (!last_echoed_ || now - last_echoed_->here > longest_gap) compared_since_ = now;
   if (batch.echo != Time{} && (!last_echoed_ || batch.echo > last_echoed_->here))
     last_echoed_ = {.here = batch.echo, .there = batch.sent_at - batch.held};
   return missed;

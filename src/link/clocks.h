@@ -14,7 +14,9 @@ class Clocks {
  public:
   /// For each batch that is meant for this start of this node. How much time this node's clock has missed
   /// for certain, since it sent the last batch that the peer had echoed.
-  [[nodiscard]] Duration missed_here(const Batch& batch, Time now);
+  [[nodiscard]] Duration missed_here(const Batch& batch, const Context& context);
+  /// This peer can tell nothing of a standstill before then.
+  [[nodiscard]] Time compared_since() const { return compared_since_; }
 
   /// For each batch. False for one that by its stamp is from the start of a long silence. It is a straggler,
   /// or its sender has yet to learn that it has missed that time.
@@ -33,6 +35,7 @@ class Clocks {
 
   std::optional<Readings> last_echoed_;  ///< Ours was taken first.
   std::optional<Readings> last_heard_;   ///< The peer's was, for the newest batch that was admitted.
+  Time compared_since_ = never;
   Time doubted_since_ = never;
 };
 

@@ -136,8 +136,9 @@ void Links::receive(Batch batch) {
     return ping(link.node);
   }
   if (batch.to.incarnation == context_.self.incarnation && batch.echo <= context_.now) {
-    const Duration missed = link.clocks.missed_here(batch, context_.now);
+    const Duration missed = link.clocks.missed_here(batch, context_);
     if (missed > context_.timing.standstill) return void(missed_time_ = missed);
+    if (is_witness(link)) clock_ran_until_ = std::max(clock_ran_until_, batch.echo);
   }
   context_.learn(batch.era);
   link.slow_disk = batch.slow_disk;

@@ -114,6 +114,10 @@ class Links {
 
   /// As a tenant.
   [[nodiscard]] Promise promise(NodeId keeper) const;
+  /// Whether that keeper would show any standstill of this node's clock that has yet to be found. If not, its
+  /// promise must not count, and one that would is asked. Try again once clock_ran_until() has changed.
+  [[nodiscard]] bool obtain_witness(NodeId keeper);
+  [[nodiscard]] Time clock_ran_until() const { return clock_ran_until_; }
 
   /// As a keeper: the session that a registration made now belongs to, and when one's leases run out.
   [[nodiscard]] std::uint64_t session(Peer tenant);
@@ -170,6 +174,9 @@ class Links {
   [[nodiscard]] Leeway leeway(const Link& link) const { return {grace(link), routes_.slack(link.node)}; }
   [[nodiscard]] bool overdue(const Link& link, Time since) const {
     return link.lease.overdue(since, leeway(link));
+  }
+  [[nodiscard]] bool is_witness(const Link& link) const {
+    return link.clocks.compared_since() <= clock_ran_until_;
   }
 
   // links.cpp
@@ -235,6 +242,8 @@ class Links {
   Duration slowest_deputy_{};  ///< Lately.
   std::optional<Incarnation> successor_;
   std::optional<Duration> missed_time_;
+  Time clock_ran_until_{};
+  Time witness_asked_at_{};
 };
 
 }  // namespace fdsm

@@ -40,6 +40,24 @@ void Links::connection_lost(NodeId node) {
     complain(link);
 }
 
+bool Links::obtain_witness(NodeId keeper) {
+  if (keeper == context_.self.node || is_witness(link(keeper))) return true;
+  if (std::exchange(witness_asked_at_, context_.now) == context_.now) return false;
+  std::vector<const Link*> witnesses;
+  for (const Link& link : links_.all()) {
+    if (is_witness(link) && wanted(link) && link.lease.promise().until > context_.now)
+      witnesses.push_back(&link);
+  }
+  // With this node they are no quorum, so it has no lease that a standstill could have stretched.
+  if (witnesses.size() + 1 < quorum) {
+    clock_ran_until_ = context_.now;
+    witness_asked_at_ = {};
+    return true;
+  }
+  ping(std::ranges::max(witnesses, {}, [](const Link* link) { return link->lease.waiting_since(); })->node);
+  return false;
+}
+
 std::vector<Links::Link*> Links::ration(std::size_t most, auto due, auto last) {
   std::vector<Link*> links;
   for (Link& link : links_.all()) {

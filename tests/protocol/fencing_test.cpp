@@ -100,6 +100,47 @@ TEST(StoppedClock, NothingThatItsProgramsHaveComputedSinceIsSavedOrAcknowledged)
   EXPECT_EQ(story.read(hosts[1], 10s), ice);
 }
 
+TEST(StoppedClock, NorIsAWriteThroughKeepersThatItHasNotHeardLately) {
+  Story story{32, 1, 4};
+  const std::vector<NodeId> keepers = story.keepers();
+  const Layout& layout = story.cluster().layout();
+  const auto keeps = [&](NodeId node, PageId page) {
+    const Seats seats = story.cluster().witness().view(layout.shard_of(page)).seats;
+    return std::ranges::count(seats, node, &Seat::node) != 0;
+  };
+  PageId far{};
+  while (std::ranges::count_if(keepers, [&](NodeId node) { return keeps(node, far); }) > 1) {
+    far = PageId{raw(far) + 1};
+    ASSERT_TRUE(layout.in_block(far));
+  }
+  const std::vector<NodeId> hosts = story.bystanders();
+  const NodeId frozen = hosts[0];
+  story.wait(200s);
+
+  Process& program = story.map(frozen);
+  ASSERT_TRUE(story.write(hosts[1], ice));
+  ASSERT_EQ(story.load(program), ice);
+  freeze(story, frozen, [&] { ASSERT_TRUE(story.write(hosts[1], water)); });
+  // Those that could tell are slower than the strangers.
+  story.lose([&](NodeId from, NodeId to, const Batch&) {
+    return (from == frozen && keeps(to, Story::word.page)) || (to == frozen && keeps(from, Story::word.page));
+  });
+  const Pending<Answer> write = story.begin(program.write({far, 0}, ice));
+  story.wait(Story::lease / 10);
+  story.lose_nothing();
+  EXPECT_NE(story.outcome(write), Outcome::ok);
+  EXPECT_FALSE(program.alive());
+}
+
+TEST(StoppedClock, NewKeepersServeAtOnceAndNotOnlyWithTheNextHeartbeat) {
+  Story story{32, 1, 4};
+  const NodeId host = story.bystanders()[0];
+  Process& program = story.attach(host);
+  story.wait(10 * Story::lease);
+  for (std::uint64_t page = 0; page < story.cluster().layout().block_pages(); page += 16)
+    EXPECT_EQ(story.outcome(program.write({PageId{page}, 0}, ice), Story::lease / 40), Outcome::ok) << page;
+}
+
 TEST(StoppedClock, ItsRankPassesNoCheckpoint) {
   Story story{8};
   const std::vector<NodeId> hosts = story.bystanders();
