@@ -41,4 +41,18 @@ NetCDF is not thread-safe, and a model may write its history on a thread of its 
 | Flush only if no other thread has used the library | Loses the records of programs that write from an OpenMP `single` |
 | **Rebind other objects' calls of `nc_` and `H5` functions to gates** | Chosen. Each call holds a read lock, and the flush the write lock |
 
-A library that is linked in has no calls to rebind, and a call that began before the gates were set up is not seen. So a restore sets them up too. C++'s unsynchronised streams have no gates, which would slow every stream of every program.
+A library that is linked in has no calls to rebind, and a call that began before the gates were set up is not seen. So a restore sets them up too, and from then on so does each load. C++'s unsynchronised streams have no gates, which would slow every stream of every program.
+
+## What a flush broke
+
+Each of these programs ran well with no flush.
+
+| program | what happened | now |
+| --- | --- | --- |
+| Asynchronous Fortran writes | 60,476 wrong words in a file, with status 0: the runtime's thread works without the unit's lock | The flush takes that lock, and asks until nothing is pending. A `WAIT` would take the program's errors from it |
+| A forked child takes a checkpoint | It wrote old metadata over its parent's HDF5 file | Files that came through the fork are left alone. Asking which the parent has open fails once it has closed them |
+| Four threads, each writing a `FILE` | No pass found all free at once | Each is flushed once, and after 20 passes it is queued for |
+| h5py on a Python object, in another thread | The flush needed the interpreter's lock, whose holder stood at a gate | A file whose driver has no handle is left alone |
+| Parallel HDF5, and one process takes the checkpoint | `H5Fflush` waited for the others | Only if all of MPI's processes are ranks. Asking for the file's driver is itself collective |
+| `\| head` | `SIGPIPE` in the middle of the run | The signal is blocked, and discarded |
+| A full pipe, with a signal or `O_NONBLOCK` | glibc dropped the buffer | Handlers wait, and so does the flush, for room |

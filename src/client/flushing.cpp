@@ -2,17 +2,22 @@
 
 #include <array>
 #include <atomic>
+#include <csignal>
 #include <memory>
 #include <string>
 
+#include "client/gates.h"
 #include "client/loaded_object.h"
 
 // A program that has one of these libraries linked in then exports what a flush needs.
 asm(R"(.pushsection .data.rel.ro, "aw"
-       .irp name, nc_sync, nc_strerror, nc_inq_format_extended, nc_set_fill, count_NCList, H5Fflush
+       .irp name, nc_sync, nc_strerror, nc_inq_format_extended, nc_set_fill, count_NCList, nc_inq_path
          .weak \name; .quad \name
        .endr
-       .irp name, H5Fget_obj_count, H5Fget_obj_ids, H5Fget_name, H5Fstart_swmr_write
+       .irp name, H5Fget_obj_count, H5Fget_obj_ids, H5Fget_name, H5Fstart_swmr_write, H5Fflush
+         .weak \name; .quad \name
+       .endr
+       .irp name, H5Fget_vfd_handle, H5Fget_mpi_atomicity, H5Eget_auto2, H5Eset_auto2
          .weak \name; .quad \name
        .endr
        .popsection)");
@@ -31,15 +36,9 @@ constexpr std::array kinds{Kind{"nc_sync", netcdf_files}, Kind{"H5Fstart_swmr_wr
                            Kind{"_ZNSo5flushEv", cxx_streams}};
 
 struct Found {
-  std::uint64_t loads = 0;
+  int loads = 0;
   std::vector<Flush> flushes;
 };
-
-std::uint64_t objects_ever_loaded() {
-  std::uint64_t loads = 0;
-  any_loaded_object([&](const LoadedObject& object) { return loads = object.objects_ever_loaded(), true; });
-  return loads;
-}
 
 /// A search by name would miss those that were loaded with RTLD_LOCAL, and a package's own copy.
 std::vector<Flush> find_runtimes() {
@@ -56,7 +55,8 @@ std::vector<Flush> find_runtimes() {
       if (handle != nullptr) flushes.push_back(kind.bind(Runtime{handle}));
     }
   }
-  flushes.emplace_back(flush_c_files);
+  flushes.emplace_back([](std::size_t) { return flush_c_files(); });
+  gates::set_up();
   ::dlerror();  // Or the program would find the last name that was missing.
   return flushes;
 }
@@ -65,23 +65,37 @@ std::shared_ptr<const Found> latest_found() {
   // Never destroyed, since a checkpoint may be taken while the process exits.
   static auto& latest = *new std::atomic<std::shared_ptr<const Found>>;
   std::shared_ptr<const Found> found = latest;
-  if (const std::uint64_t loads = objects_ever_loaded(); found == nullptr || found->loads != loads)
+  if (const int loads = objects_ever_loaded(); found == nullptr || found->loads != loads)
     latest = found = std::make_shared<const Found>(Found{loads, find_runtimes()});
   return found;
 }
 
 }  // namespace
 
-Result<> flush_each(const std::vector<Flush>& flushes) {
+Result<> flush_each(const std::vector<Flush>& flushes, std::size_t processes) {
   Result<> result;
   for (const Flush& flush : flushes) {
-    if (Result<> flushed = flush(); result) result = std::move(flushed);
+    if (Result<> flushed = flush(processes); result) result = std::move(flushed);
   }
   return result;
 }
 
 void watch_runtimes() { std::ignore = latest_found(); }
 
-Result<> flush_output() { return flush_each(latest_found()->flushes); }
+Result<> flush_output(std::size_t processes) {
+  // A reader that has gone must not end a program which would not have written yet.
+  sigset_t broken_pipe;
+  ::sigemptyset(&broken_pipe);
+  ::sigaddset(&broken_pipe, SIGPIPE);
+  sigset_t before;
+  ::pthread_sigmask(SIG_BLOCK, &broken_pipe, &before);
+  Result<> result = flush_each(latest_found()->flushes, processes);
+  if (::sigismember(&before, SIGPIPE) == 0) {
+    const timespec at_once{};
+    ::sigtimedwait(&broken_pipe, nullptr, &at_once);
+    ::pthread_sigmask(SIG_UNBLOCK, &broken_pipe, nullptr);
+  }
+  return result;
+}
 
 }  // namespace fdsm::flushing

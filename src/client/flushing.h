@@ -12,14 +12,14 @@
 
 namespace fdsm::flushing {
 
-/// Hands it all to the kernel, however long that takes.
-[[nodiscard]] Result<> flush_output();
+/// Hands it all to the kernel, however long that takes. So many processes take the checkpoint together.
+[[nodiscard]] Result<> flush_output(std::size_t processes);
 /// A flush waits only for those calls of other threads that began after this, or after an earlier flush.
 void watch_runtimes();
 
-using Flush = std::function<Result<>()>;
+using Flush = std::function<Result<>(std::size_t processes)>;
 /// Goes on after a failure, and returns the first.
-[[nodiscard]] Result<> flush_each(const std::vector<Flush>& flushes);
+[[nodiscard]] Result<> flush_each(const std::vector<Flush>& flushes, std::size_t processes);
 
 /// Output that is closed, or whose reader has gone, is wanted by nobody.
 [[nodiscard]] inline bool is_loss(int error) {

@@ -13,7 +13,7 @@ class Python {
  public:
   explicit Python(Runtime runtime) : runtime_(runtime) {}
 
-  Result<> operator()() const {
+  Result<> operator()(std::size_t /*processes*/) const {
     // Any other thread might wait for the interpreter's lock while its holder waits for that thread.
     if (is_running_() == 0 || own_thread_() == nullptr) return {};
     const int state = enter_();

@@ -1,15 +1,17 @@
 // C's FILEs, and C++'s standard streams.
+#include <poll.h>
 #include <stdio_ext.h>
 
 #include <ostream>
+#include <set>
 #include <thread>
 
 #include "client/flushing.h"
 #include "client/interposed.h"
+#include "client/thread_timers.h"
 
 // NOLINTBEGIN(*-reserved-identifier,*-identifier-naming,cert-dcl*): glibc exports these, with no header.
 extern "C" {
-extern FILE _IO_2_1_stdout_;
 extern FILE* _IO_iter_begin();
 extern FILE* _IO_iter_next(FILE* file);
 extern void _IO_list_lock();
@@ -19,6 +21,8 @@ extern void _IO_list_unlock();
 
 namespace fdsm::flushing {
 namespace {
+
+constexpr int rounds_before_queueing = 20;
 
 template <class Letter>
 struct Buffer : std::basic_streambuf<Letter> {
@@ -44,7 +48,7 @@ Flush cxx_streams(Runtime runtime) {
   // A program that names a stream has it in its own data, and the runtime's is then never constructed.
   for (const Runtime home : {Runtime{RTLD_DEFAULT}, runtime}) {
     const auto add = [&]<class Stream>(const char* name, Stream* stream) {
-      streams.emplace_back([=] { return flush_stream(name, stream); });
+      streams.emplace_back([=](std::size_t) { return flush_stream(name, stream); });
     };
     add("std::cout", home.find<std::ostream>("_ZSt4cout"));
     add("std::cerr", home.find<std::ostream>("_ZSt4cerr"));
@@ -53,39 +57,39 @@ Flush cxx_streams(Runtime runtime) {
     add("std::wcerr", home.find<std::wostream>("_ZSt5wcerr"));
     add("std::wclog", home.find<std::wostream>("_ZSt5wclog"));
   }
-  return [streams] { return flush_each(streams); };
+  return [streams](std::size_t processes) { return flush_each(streams, processes); };
 }
 
 // fflush(NULL) locks every FILE, and so would wait for a thread that reads standard input.
 Result<> flush_c_files() {
-  int descriptor = 0;
-  int error = 0;
-  const auto flush = [&](FILE* file) {
-    errno = 0;
-    if (::__fpending(file) == 0 || std::fflush(file) == 0 || !is_loss(errno)) return;
-    error = errno;
-    descriptor = ::fileno(file);
-  };
-  // A thread that floods a slow pipe is hardly ever without its lock, so this one queues for it.
-  FILE* const output = &_IO_2_1_stdout_;  // `stdout` may be another, and closed.
-  flush(output);
-  for (bool busy = true; busy;) {
-    busy = false;
+  // A write that is interrupted, or finds no room, makes libc drop the buffer.
+  const thread_timers::HeldSignals uninterrupted;
+  Result<> result;
+  std::set<FILE*> flushed;
+  for (int round = 0;; ++round) {
+    bool busy = false;
     _IO_list_lock();
     for (FILE* file = _IO_iter_begin(); file != nullptr; file = _IO_iter_next(file)) {
-      if (file == output || ::__fpending(file) == 0) continue;
-      // Its holder may be waiting for the list.
-      if (::ftrylockfile(file) != 0) {
+      if (::__fpending(file) == 0 || flushed.contains(file)) continue;
+      // Its holder may be waiting for the list. But one that floods a slow pipe is hardly ever without it.
+      if (round >= rounds_before_queueing) {
+        ::flockfile(file);
+      } else if (::ftrylockfile(file) != 0) {
         busy = true;
         continue;
       }
-      flush(file);
+      pollfd room{.fd = ::fileno(file), .events = POLLOUT};
+      if (room.fd >= 0) ::poll(&room, 1, -1);
+      errno = 0;
+      if (const int error = std::fflush(file) == 0 ? 0 : errno; is_loss(error))
+        result = outcome_for("the FILE of descriptor " + std::to_string(room.fd), error);
       ::funlockfile(file);
+      flushed.insert(file);
     }
     _IO_list_unlock();
-    if (busy) std::this_thread::sleep_for(busy_stream_nap);
+    if (!busy) return result;
+    std::this_thread::sleep_for(busy_stream_nap);
   }
-  return error == 0 ? Result<>{} : outcome_for("the FILE of descriptor " + std::to_string(descriptor), error);
 }
 
 }  // namespace fdsm::flushing

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 
 #include "client/interposed.h"
@@ -19,6 +20,7 @@ constexpr std::size_t gate_bytes = 32;
 constexpr pthread_rwlock_t all_open = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
 constinit pthread_rwlock_t passage = all_open;
 constinit thread_local unsigned depth = 0;
+constinit std::atomic<bool> in_use{false};
 
 [[maybe_unused]] const bool resets_in_child = run_in_children([] { passage = all_open; });
 
@@ -106,15 +108,26 @@ void set_up_for(const LoadedObject& caller, const LoadedObject& library, std::st
 
 }  // namespace
 
-void set_up(std::uintptr_t function, std::string_view prefix) {
-  any_loaded_object([&](const LoadedObject& library) {
-    if (!library.contains(function)) return false;
-    any_loaded_object([&](const LoadedObject& caller) {
-      if (!caller.contains(function) && !caller.contains(word(&passage))) set_up_for(caller, library, prefix);
-      return false;
-    });
-    return true;
+void set_up() {
+  in_use = true;
+  any_loaded_object([](const LoadedObject& library) {
+    for (const auto& [function, prefix] : {std::pair{"nc_sync", "nc_"}, {"H5Fflush", "H5"}}) {
+      if (library.function(function) == nullptr) continue;
+      any_loaded_object([&](const LoadedObject& caller) {
+        if (caller.base() != library.base() && !caller.contains(word(&passage)))
+          set_up_for(caller, library, prefix);
+        return false;
+      });
+    }
+    return false;
   });
+}
+
+void follow_loading() {
+  static int loads = 0;  // The loader's lock is held.
+  if (!in_use || loads == objects_ever_loaded()) return;
+  loads = objects_ever_loaded();
+  set_up();
 }
 
 Closed::Closed() { enter(::pthread_rwlock_wrlock); }

@@ -2,13 +2,12 @@
 // program's calls to them pass a gate, which the flush can close.
 #pragma once
 
-#include <cstdint>
-#include <string_view>
-
 namespace fdsm::gates {
 
-/// For the functions with that prefix in the object that has `function`, as other objects call them.
-void set_up(std::uintptr_t function, std::string_view prefix);
+/// For the calls that the loaded objects make to each other.
+void set_up();
+/// For an object that is being loaded, before its code runs. Does nothing before the first set_up.
+void follow_loading();
 
 /// Waits for other threads' calls to return, and lets no new one begin while it lives.
 class Closed {

@@ -65,7 +65,7 @@ int checkpoint(fdsm_t* dsm, std::uint64_t step, Take take) {
     const bool goes_on = place.in_job || place.given_up == Caller::changes().of_process;
     if (goes_on && place.timed_out_at == step) return FDSM_OK;
     guard.unlock();
-    return prepare_checkpoint();
+    return prepare_checkpoint(place.in_job ? static_cast<std::size_t>(place.ranks) : 1);
   });
   if (prepared != FDSM_OK) return prepared;
   vouching::vouch(vouching::Occasion::checkpoint);

@@ -14,6 +14,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/gates.h"
 #include "client/interposed.h"
 #include "client/loaded_object.h"
 #include "core/types.h"
@@ -263,6 +264,7 @@ void follow_loading() {
 // searches.
 extern "C" void __gmon_start__() {  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*)
   if (constructed) bind_to_own_pinners(word(__builtin_return_address(0)));
+  gates::follow_loading();
   if (follows_loading) step_in_front_of_openmp();
 }
 

@@ -18,8 +18,6 @@ class LoadedObject {
 
   [[nodiscard]] ElfW(Addr) base() const { return object_.dlpi_addr; }
   [[nodiscard]] std::string_view path() const { return object_.dlpi_name; }
-  /// By the whole process.
-  [[nodiscard]] std::uint64_t objects_ever_loaded() const { return object_.dlpi_adds; }
   [[nodiscard]] std::span<const ElfW(Phdr)> segments() const {
     return {object_.dlpi_phdr, object_.dlpi_phnum};
   }
@@ -59,6 +57,11 @@ bool any_loaded_object(Visit visit) {
     return (*static_cast<Visit*>(state))(LoadedObject{*object});
   };
   return ::dl_iterate_phdr(call, &visit) != 0;
+}
+
+[[nodiscard]] inline int objects_ever_loaded() {
+  return ::dl_iterate_phdr(
+      [](dl_phdr_info* first, std::size_t, void*) { return static_cast<int>(first->dlpi_adds); }, nullptr);
 }
 
 }  // namespace fdsm

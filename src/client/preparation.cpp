@@ -8,7 +8,7 @@ namespace {
 
 constinit thread_local bool prepares = false;
 
-Result<> call_and_flush() {
+Result<> call_and_flush(std::size_t processes) {
   std::vector<Preparations::Callback> callbacks;
   Listing::visit_all([&](Attachment& other) {
     const std::lock_guard lock{other.preparations.mutex};
@@ -18,12 +18,12 @@ Result<> call_and_flush() {
     if (const int status = function(argument); status != 0)
       return fail("a function that fdsm_before_checkpoint was given returned " + std::to_string(status));
   }
-  return flushing::flush_output();
+  return flushing::flush_output(processes);
 }
 
 }  // namespace
 
-int prepare_checkpoint() {
+int prepare_checkpoint(std::size_t processes) {
   if (prepares) return fail(Outcome::invalid, "a function that runs before a checkpoint cannot take one");
   struct Preparing {
     Preparing() { prepares = true; }
@@ -31,7 +31,7 @@ int prepare_checkpoint() {
     Preparing& operator=(const Preparing&) = delete;
     ~Preparing() { prepares = false; }
   } const preparing;
-  const Result<> done = call_and_flush();
+  const Result<> done = call_and_flush(processes);
   return done ? int{FDSM_OK} : fail(Outcome::invalid, "no checkpoint was taken: " + done.error().message);
 }
 

@@ -19,6 +19,6 @@ struct Preparations {
 /// Calls the functions of all the process's handles, and flushes its output. Those may call
 /// the library, so hold nothing. Do not repeat it for a checkpoint that has timed out, which holds back their
 /// stores. Returns a code of the C API.
-[[nodiscard]] int prepare_checkpoint();
+[[nodiscard]] int prepare_checkpoint(std::size_t processes);
 
 }  // namespace fdsm

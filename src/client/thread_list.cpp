@@ -108,6 +108,20 @@ bool for_each_other_thread(const std::function<void(ListedThread)>& visit) {
   return saw_self;
 }
 
+void for_each_descriptor(const std::function<void(int)>& visit) {
+  for_each_entry("/proc/thread-self/fd", [&](int folder, const char* entry) {
+    if (const int number = number_in<int>(entry, 10); *entry != '.' && number != folder) visit(number);
+  });
+}
+
+bool has_forked_without_exec() {
+  constexpr unsigned forked_without_exec = 0x40;
+  const ThreadFile stat{0, "../../stat"};  // A thread has that flag in any case.
+  std::string_view rest = stat.text().substr(stat.text().rfind(')') + 1);
+  for (int field = 2; field < 9; ++field) rest.remove_prefix(rest.find(' ') + 1);
+  return (number_in<unsigned>(rest, 10) & forked_without_exec) != 0;
+}
+
 Rings look_at_rings(bool (*matches)(std::uintptr_t, std::size_t)) {
   Rings rings;
   for_each_entry("/proc/self/fd", [&](int folder, const char* entry) {

@@ -1,4 +1,4 @@
-// The process's threads and rings, as /proc shows them. Nothing here allocates or takes a lock of libc.
+// The process's threads and descriptors, as /proc shows them. Nothing here allocates or takes a lock of libc.
 #pragma once
 
 #include <cstdint>
@@ -32,6 +32,9 @@ struct ThreadStatus {
 
 /// For another thread, by its id.
 [[nodiscard]] bool waits_in_read(int id);
+
+void for_each_descriptor(const std::function<void(int)>& visit);
+[[nodiscard]] bool has_forked_without_exec();
 
 struct Rings {
   bool exist = false;

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import struct
 import subprocess
 import sys
 import unittest
@@ -91,6 +92,30 @@ contains
 end program
 """
 
+ASYNCHRONOUS = """
+program writer
+  use fdsm
+  use omp_lib
+  use, intrinsic :: iso_fortran_env
+  implicit none
+  type(fdsm_block) :: dsm
+  integer :: units(0:1) = 1234, step, at
+  integer, asynchronous :: field(20000, 100)
+  field = spread([(step, step = 1, 100)], 1, 20000)
+  call dsm%attach()
+  open(units(0), file='own', access='stream', asynchronous='yes')
+  open(newunit=units(1), file='other', access='stream', asynchronous='yes')
+  !$omp parallel num_threads(2) private(step, at)
+  do step = 1, 100
+    write(units(omp_get_thread_num()), asynchronous='yes') (field(at, step), at = 1, 20000)
+    if (omp_get_thread_num() == 0 .and. step < 100) call dsm%checkpoint(int(step, int64))
+  end do
+  !$omp end parallel
+  call dsm%checkpoint(100_int64)
+  call kill(getpid(), 9)
+end program
+"""
+
 
 def flags_of(package):
     return run("pkg-config", "--cflags", "--libs", package).split()
@@ -125,14 +150,18 @@ class Flushing(UserTest):
     def text_of(self, name):
         return (self.folder / name).read_text()
 
-    def test_files_beside_a_thread_that_waits_for_input_and_one_that_floods_a_file(self):
+    def test_files_beside_a_thread_that_waits_for_input_and_others_that_flood_files(self):
         program = self.build("files.c", C_HEAD + r"""
             static void* await_input(void* same) { return getchar(), same; }
-            static void* flood(void* file) { for (;;) fputs("noise", file); }
+            static _Atomic int floods;
+            static void* flood(void* file) { for (++floods;;) fprintf(file, "%f %f\n", 0.5, 3e10); }
             int main(void) {
               pthread_t thread;
               pthread_create(&thread, NULL, await_input, NULL);
-              pthread_create(&thread, NULL, flood, fopen("/dev/null", "w"));
+              pthread_create(&thread, NULL, flood, popen("while read -r line; do :; done", "w"));
+              for (int count = 0; count < 16; ++count)
+                pthread_create(&thread, NULL, flood, fopen("/dev/null", "w"));
+              while (floods < 17) usleep(1000);
               while (ftrylockfile(stdin) == 0) funlockfile(stdin), usleep(1000);
               printf("printed");
               fputs("logged", fopen("log", "w"));
@@ -145,7 +174,7 @@ class Flushing(UserTest):
             int main(void) {
               int ends[2];
               uint64_t step;
-              CHECK(signal(SIGPIPE, SIG_IGN) != SIG_ERR && pipe(ends) == 0 && close(ends[0]) == 0);
+              CHECK(pipe(ends) == 0 && close(ends[0]) == 0);
               fputs("unread", fdopen(ends[1], "w"));
               FILE* const closed = fopen("closed", "w");
               CHECK(fputs("closed", closed) >= 0 && close(fileno(closed)) == 0);
@@ -156,6 +185,31 @@ class Flushing(UserTest):
               CHECK(fdsm_restore(dsm, &step) == FDSM_OK && step == 1);
             }""")
         self.assertIn("No space left on device", self.output_of(program, status=0))
+
+    def test_a_full_pipe_loses_nothing_to_a_signal_or_for_not_blocking(self):
+        program = self.build("pipe.c", C_HEAD + r"""
+            #include <fcntl.h>
+            static int ends[2];
+            static pthread_t first;
+            static void ignore(int number) {}
+            static void* drain(void* same) {
+              for (int count = 0; count < 100; ++count) pthread_kill(first, SIGUSR1), usleep(1000);
+              for (char letter = 0; letter != '!';) CHECK(read(ends[0], &letter, 1) == 1);
+              return same;
+            }
+            int main(int count, char** words) {
+              pthread_t reader;
+              first = pthread_self();
+              CHECK(!sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, NULL) && !pipe(ends));
+              fcntl(ends[1], F_SETFL, O_NONBLOCK);
+              while (write(ends[1], "filling.", 8) > 0) {}
+              if (count == 1) fcntl(ends[1], F_SETFL, 0);
+              fputs("!", fdopen(ends[1], "w"));
+              CHECK(!pthread_create(&reader, NULL, drain, NULL) && fdsm_checkpoint(dsm, 1) == FDSM_OK);
+              return pthread_join(reader, NULL);
+            }""")
+        self.output_of(program, status=0)
+        self.output_of(program, "without blocking", status=0)
 
     def test_functions_run_in_order_for_every_handle_until_they_are_removed(self):
         program = self.build("functions.c", C_HEAD + r"""
@@ -207,6 +261,14 @@ class Flushing(UserTest):
         program = self.build("units.f90", FORTRAN, "-fopenmp", f"-I{module}", library)
         self.assertEqual(self.output_of(program), "printed\nannounced\n")
         self.assertEqual((self.text_of("new"), self.text_of("numbered")), ("half a line", "bytes"))
+
+    @unittest.skipUnless(shutil.which("gfortran"), "it needs gfortran")
+    def test_asynchronous_fortran_writes_of_any_thread_come_out_whole(self):
+        module, library = next(BUILD.rglob("fdsm.mod")).parent, next(BUILD.rglob("libfdsm_fortran.a"))
+        self.output_of(self.build("later.f90", ASYNCHRONOUS, "-fopenmp", f"-I{module}", library))
+        expected = b"".join(struct.pack("i", step) * 20000 for step in range(1, 101))
+        for name in ("own", "other"):
+            self.assertTrue((self.folder / name).read_bytes() == expected, name)
 
     def test_python_with_runtimes_that_it_loads_later_and_locally(self):
         plugin = self.build("plugin.cpp", r"""
@@ -322,6 +384,101 @@ class Flushing(UserTest):
                 program = self.build("data.c", source, *flags)
                 self.output_of(program)
                 self.assertEqual(self.output_of(program, "read", status=0), "42")
+
+    def test_a_forked_child_flushes_its_own_files_and_leaves_its_parents_alone(self):
+        program = self.build("child.c", C_HEAD + NETCDF + r"""
+            #include <sys/wait.h>
+            int main(void) {
+              const int files[] = {define("0.nc", 0), define("1.nc", NC_NETCDF4)};
+              int ends[2], status;
+              for (int at = 0; at < 2; ++at)
+                CHECK(!nc_enddef(files[at]) && !nc_put_var1_int(files[at], 0, &(size_t){0}, &at));
+              CHECK(pipe(ends) == 0 && fopen("2.nc", "w+"));
+              if (fork() == 0) {
+                CHECK(read(ends[0], &status, 1) == 1 && fdsm_attach(NULL, &dsm) == FDSM_OK);
+                append(define("2.nc", 0));
+                checkpoint_and_die();
+              }
+              for (int at = 0; at < 2; ++at)
+                CHECK(!nc_put_var1_int(files[at], 0, &(size_t){2}, &(int){42}) && !nc_close(files[at]));
+              return write(ends[1], "", 1) != 1 || wait(&status) < 0 || status != SIGKILL;
+            }""", *flags_of("netcdf"))
+        self.output_of(program, status=0)
+        reader = self.build("reader.cpp", NETCDF_READER, *flags_of("netcdf"))
+        for index in range(3):
+            run(reader, self.folder / f"{index}.nc")
+
+    def test_a_flush_waits_for_a_call_to_a_library_that_was_loaded_since_the_restore(self):
+        self.build("slow.c", r"""
+            #include <hdf5.h>
+            #include <unistd.h>
+            static herr_t linger(hid_t group, const char* name, const H5L_info_t* link, void* stage) {
+              *(_Atomic int*)stage = 1;
+              usleep(500000);
+              *(_Atomic int*)stage = 2;
+              return 0;
+            }
+            void* visit(void* stage) {
+              const hid_t file = H5Fcreate("slow.h5", H5F_ACC_TRUNC, 0, 0);
+              H5Gcreate2(file, "group", 0, 0, 0);
+              H5Literate(file, H5_INDEX_NAME, H5_ITER_INC, NULL, linger, stage);
+              return NULL;
+            }""", "-shared", "-fPIC", *flags_of("hdf5"))
+        # It tells a flush that has overtaken the call, as a thread-safe HDF5 would hide that.
+        program = self.build("loads.c", C_HEAD + r"""
+            static _Atomic int stage;
+            int nc_sync(int file) { return 0; }
+            int nc_set_fill(int file, int mode, int* old) { return 0; }
+            int nc_inq_path(int file, size_t* length, char* path) { return 0; }
+            const char* nc_strerror(int code) { return ""; }
+            int nc_inq_format_extended(int file, int* format, int* mode) { return CHECK(stage == 2), -1; }
+            int main(void) {
+              pthread_t visitor;
+              CHECK(fdsm_restore(dsm, NULL) == FDSM_OK);
+              pthread_create(&visitor, NULL, dlsym(dlopen("./slow", RTLD_NOW), "visit"), &stage);
+              while (stage == 0) usleep(1000);
+              checkpoint_and_die();
+            }""")
+        self.output_of(program)
+
+    @unittest.skipIf(attempt("/usr/bin/python3", "-c", "import h5py")[0], "it needs Debian's h5py")
+    def test_h5py_beside_a_thread_that_writes_to_a_python_object(self):
+        self.output_of("/usr/bin/python3", "-c", """if True:
+            import fdsm, h5py, io, os, threading
+            block = fdsm.attach()
+            block.restore()
+            def write():
+                while True:
+                    with h5py.File(io.BytesIO(), "w") as file:
+                        file.update({str(name): range(100) for name in range(20)})
+            threading.Thread(target=write).start()
+            history = h5py.File("history.h5", "w")
+            for step in range(1, 300):
+                history[str(step)] = step
+                block.checkpoint(step)
+            os.kill(os.getpid(), 9)""")
+        check = "import h5py; assert len(h5py.File('history.h5')) == 299"
+        run("/usr/bin/python3", "-c", check, cwd=self.folder)
+
+    @unittest.skipIf(attempt("pkg-config", "hdf5-openmpi")[0], "it needs parallel HDF5")
+    def test_a_file_that_mpi_processes_share_is_flushed_only_if_all_take_the_checkpoint(self):
+        program = self.build("shared.c", C_HEAD + r"""
+            #include <hdf5.h>
+            int main(int count, char** words) {
+              int rank;
+              CHECK(!MPI_Init(NULL, NULL) && !MPI_Comm_rank(MPI_COMM_WORLD, &rank));
+              const hid_t access = H5Pcreate(H5P_FILE_ACCESS);
+              H5Pset_fapl_mpio(access, MPI_COMM_WORLD, MPI_INFO_NULL);
+              H5Gclose(H5Gcreate2(H5Fcreate("shared.h5", H5F_ACC_TRUNC, 0, access), "energy", 0, 0, 0));
+              if (rank == 0 || count > 1) CHECK(fdsm_checkpoint(dsm, 1) == FDSM_OK);
+              MPI_Barrier(MPI_COMM_WORLD);
+              if (rank == 0) CHECK(system("cp shared.h5 seen.h5") == 0);
+              return H5close() < 0 || MPI_Finalize();
+            }""", *flags_of("hdf5-openmpi"))
+        mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "-n", "2"]
+        self.output_of(*mpirun, program, status=0)
+        self.output_of(*mpirun, FDSM, "join", "--dir", "cluster", "--fresh", "--", program, "all", status=0)
+        self.assertIn(b"energy", (self.folder / "seen.h5").read_bytes())
 
     def test_a_closed_blocks_functions_are_called_no_more(self):
         calls = []
