@@ -68,8 +68,9 @@ int fdsm_detach(fdsm_t* dsm) {
     const int code = as_one_call(dsm, [&](Attachment&) -> int {
       const int committed = self.place->in_job ? fdsm_checkpoint_wait(dsm) : FDSM_OK;
       if (committed != FDSM_OK) return committed;
-      // With no stores to answer for, it does not wait for its node.
-      return mapped || mapped_bytes != 0 || family::has_stores() ? fdsm_sync(dsm) : FDSM_OK;
+      // With no stores to answer for, it does not wait for its node. Only that knows what a rank answers for.
+      const bool answers = self.place->in_job || mapped || mapped_bytes != 0 || family::has_stores();
+      return answers ? fdsm_sync(dsm) : FDSM_OK;
     });
     if (mapped && !self.link->usable()) self.link->end();
     if (code == FDSM_OK) self.link->member().detached();

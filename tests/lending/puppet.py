@@ -1,6 +1,8 @@
 """A rank or an outsider that evaluates what its test sends: puppet.py TEST_SOCKET [NODE_SOCKET]."""
 
+import ctypes
 import os
+import subprocess
 import sys
 from multiprocessing.connection import Client
 
@@ -35,6 +37,19 @@ def in_child(line):
         block = fdsm.attach()
         os._exit(eval(line) or 0)
     return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+
+
+def store_in_worker(offset, value):
+    """It is of another family, and exits with no detach."""
+    code = f"import fdsm, os; block = fdsm.attach(); block.map()[{offset}] = {value}; os._exit(0)"
+    subprocess.run([sys.executable, "-c", code], check=True)
+
+
+def detach_another_handle():
+    """Python's close would sync first."""
+    library, handle = ctypes.CDLL("libfdsm.so.0"), ctypes.c_void_p()
+    assert library.fdsm_attach(None, ctypes.byref(handle)) == 0
+    assert library.fdsm_detach(handle) == 0
 
 
 def count_up(offset):

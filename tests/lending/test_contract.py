@@ -60,11 +60,12 @@ class LendingTest(UserTest):
     def next_ranks(self, count=2):
         return sorted((self.next_puppet() for _ in range(count)), key=lambda puppet: puppet.rank)
 
-    def start_job(self, *options, restarts=0):
+    def start_job(self, *options, restarts=0, maps=True):
         command = FDSM, "run", "-n", 2, "--max-restarts", restarts, "--no-node-restart", "--dir", self.dir
         self.job = self.enterContext(Background(*command, *options, "--", *PUPPET, self.listener.address))
         self.author, self.borrower = ranks = self.next_ranks()
-        together(ranks, "block.map() is None")
+        if maps:
+            together(ranks, "block.map() is None")
         together(ranks, "block.restore()")
 
     def outsider(self, node):
@@ -201,30 +202,34 @@ class Acknowledgements(LendingTest):
     def test_an_atomic(self):
         self.covers_loads_and_stores(f"block.fetch_add({PLACES[-1]}, 1)")
 
-    def test_a_detach(self):
+    def test_a_close(self):
         self.covers_loads_and_stores("block.close()")
 
-    def exec_in(self, rank):
-        """Returns the rank's next program, which has not mapped the block."""
-        rank.start("os.execv(sys.executable, [sys.executable, *sys.argv])")
-        return self.next_puppet()
+    def test_a_detach(self):
+        self.covers_loads_and_stores("detach_another_handle()")
 
     def test_a_sync_after_an_exec(self):
         self.start_job()
         self.lend(PLACES[0], 7)
         self.borrower(f"store({PLACES[1]}, 8)")
-        self.exec_in(self.borrower)("block.sync()")
+        self.borrower.start("os.execv(sys.executable, [sys.executable, *sys.argv])")
+        self.next_puppet()("block.sync()")
         later = self.crash(0, 1)
         self.assertEqual([later(f"read({place})") for place in PLACES[:2]], [7, 8])
 
     def test_a_detach_by_a_parent_that_does_not_map_after_its_child_has_gone(self):
-        self.start_job()
-        parent = self.exec_in(self.borrower)
+        self.start_job(maps=False)
         self.author(f"store({PLACES[0]}, 7)")
-        self.assertEqual(parent(f"in_child('store({PLACES[1]}, 8) or load({PLACES[0]})')"), 7)
-        parent("block.close()")
+        self.assertEqual(self.borrower(f"in_child('store({PLACES[1]}, 8) or load({PLACES[0]})')"), 7)
+        self.borrower("detach_another_handle()")
         later = self.crash(0, 1)
         self.assertEqual([later(f"read({place})") for place in PLACES[:2]], [7, 8])
+
+    def test_a_detach_after_a_spawned_worker_has_gone(self):
+        self.start_job(maps=False)
+        self.borrower(f"store_in_worker({PLACES[0]}, 7)")
+        self.borrower("detach_another_handle()")
+        self.assertEqual(self.crash(0, 1)(f"read({PLACES[0]})"), 7)
 
     def test_a_synced_store_is_served_although_later_ones_to_its_page_are_lost(self):
         self.start_job()
