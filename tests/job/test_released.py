@@ -4,8 +4,11 @@ In those with a plain name, three ranks of the stepper were killed with their la
 middle of step 13. In "lent" only one node was killed there, which ended the job.
 """
 
+import json
+import os
 import re
 import secrets
+import signal
 import tarfile
 from pathlib import Path
 
@@ -105,6 +108,22 @@ class Released(UserTest):
     def test_another_job_may_give_it_up(self):
         job = FDSM, "run", "-n", 1, "--dir", self.start("release-4-lent"), "--accept-loss", "-q"
         self.assertIn(run(*job, "--", STEPPER, "peek").split()[-1], ("12", "13"))
+
+    def test_what_three_lost_keepers_leave_of_its_block_is_salvaged_once_it_is_given_up(self):
+        """On eight nodes, its checkpoint has 1 in every byte, and it has lent 2. The job record goes too."""
+        folder, out = self.start("release-4-lent-eight"), self.folder / "out"
+        for node in 0, 1, 2:
+            os.kill(int((folder / f"node-{node}" / "pid").read_text()), signal.SIGKILL)
+        # Until they have died.
+        while attempt(FDSM, "cluster", "forget", 0, 1, 2, "--yes", "--dir", folder)[0] != 0:
+            pass
+        salvage = FDSM, "dump", "--salvage", "--format", "raw", "--dir", folder, out
+        self.assertIn("--accept-loss", attempt(*salvage)[1])
+        run(*salvage, "--accept-loss")
+        lost = json.loads(attempt(FDSM, "status", "--json", "--dir", folder)[1])["lost"]
+        salvaged = out.read_bytes()
+        self.assertEqual(salvaged.count(0xFF), sum(part["bytes"] for part in lost))
+        self.assertIn(set(salvaged) - {0xFF}, ({1}, {2}, {1, 2}))
 
     def test_the_block_of_one_that_finished_is_served(self):
         self.assertEqual(self.steps_seen(self.start("release-4-lent-finished")), [13, 13])

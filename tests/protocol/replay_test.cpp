@@ -118,7 +118,7 @@ TEST_F(Replays, PagesThatMoveToAnotherArrayEachRoundAreForeseen) {
   std::ranges::sort(faults);
   KNOWN_ISSUE("moving-pages-foreseen-late", faults.back() < unforeseen / 6);
   EXPECT_LT(faults[3], unforeseen / 6);
-  EXPECT_LT(faults[29], unforeseen / 3);
+  EXPECT_LT(faults[30], unforeseen / 3);
 }
 
 constexpr std::uint64_t rows = 100;
