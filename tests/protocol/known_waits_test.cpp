@@ -178,7 +178,7 @@ TEST(KnownWaits, LoadOfTwoPagesKeepsTheLowerOnlyBrieflyIfTheHigherNeverComes) {
             Outcome::ok);
 }
 
-// Each store is saved before the next host sees it. The bound is the one that seeds have in calm weather.
+// Each store is saved before the next host sees it.
 TEST(KnownWaits, SixtyHostsTakeTheirTurnsAtOnePageInAboutASaveEach) {
   Story story{60};
   std::vector<Process*> writers;
@@ -192,7 +192,7 @@ TEST(KnownWaits, SixtyHostsTakeTheirTurnsAtOnePageInAboutASaveEach) {
   std::uint64_t stored = 0;
   for (Process* writer : writers) writer->start_thread(store_once(*writer, stored));
   ASSERT_TRUE(story.wait_until([&] { return stored == writers.size(); }, Story::bound));
-  EXPECT_LT(story.now() - began, 60 * 2 * save);
+  EXPECT_LT(story.now() - began, 60 * save * 3 / 2);
 }
 
 // The reset needs one of those two, which cannot know by itself that the writer's lease has run out.

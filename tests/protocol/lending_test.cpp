@@ -36,6 +36,24 @@ TEST(Lending, PageOfALostAttemptServesItsLastSavedVersion) {
   EXPECT_EQ(story.read(story.outside(), 10s), 1U);
   EXPECT_EQ(story.load(story.map(story.node_of(1))), 1U);
   EXPECT_FALSE(story.ranks[1]->alive());
+  EXPECT_EQ(story.call_from_outside(restore()).value().value, 1U);
+  EXPECT_EQ(story.read(story.outside()), 1U);
+}
+
+TEST(Lending, OutsiderThatHasAskedAheadToWriteOutlivesAResetOfThePage) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  story.lend(2);
+  story.end_job(State::failed);
+  // The write access waits for an old copy to go.
+  story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Invalidate>(batch); });
+  Process& outsider = story.map(story.outside());
+  story.host(story.outside()).input().prefetch(outsider.id(), Story::word.page, 1, Access::write);
+  ASSERT_EQ(story.load(outsider, 100ms), 2U);
+  story.rejoin_a_keeper();
+  story.lose_nothing();
+  EXPECT_EQ(story.load(outsider, 10s), 2U);
+  EXPECT_TRUE(outsider.alive());
 }
 
 TEST(Lending, StoreIsSavedBeforeAnOutsiderOrACallSeesItOnAnyHost) {
@@ -391,13 +409,15 @@ TEST(Lending, OutsiderKeepsWhatItHasLoadedThroughTheLossOfALaterStore) {
   ASSERT_EQ(story.resume(), 0U);
   story.lend(1);
   const NodeId reader = story.bystanders()[2];
-  ASSERT_EQ(story.load(story.map(reader)), 1U);
+  Process& outsider = story.map(reader);
+  ASSERT_EQ(story.load(outsider), 1U);
   story.rejoin_a_keeper();
   ASSERT_TRUE(story.store(*story.ranks[0], 2));
   ASSERT_EQ(story.load(*story.ranks[1]), 2U);
   story.destroy(story.node_of(0));
   story.end_job(State::failed);
   EXPECT_EQ(story.read(reader, 10s), 1U);
+  EXPECT_EQ(story.load(outsider, 10s), 1U);
 }
 
 // Only the rank that was cut off knows of the attempt, until the shard serves again.
@@ -449,6 +469,18 @@ TEST(Lending, OutsiderTakesARanksLockAndFindsItsWholeSectionAfterACrash) {
   EXPECT_EQ(story.read(story.outside(), 10s), 2U);
 }
 
+TEST(Lending, OutsiderThatWaitsForALockAtTheFirstRestoreIsToldOfItsHolder) {
+  JobStory story;
+  story.end_job(State::finished);
+  Process& holder = story.attach(story.outside());
+  holder.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+  ASSERT_EQ(story.outcome(holder.call(call::Lock{lock})), Outcome::ok);
+  const auto waiting = story.begin(story.attach(story.outside()).call(call::Lock{lock}));
+  story.wait(Story::lease);
+  ASSERT_EQ(story.resume(), 0U);
+  EXPECT_EQ(story.outcome(waiting), Outcome::holder_died);
+}
+
 TEST(Lending, SyncedStoreOnAPageThatHasMovedOnOutlastsACrash) {
   JobStory story;
   ASSERT_EQ(story.resume(), 0U);
@@ -473,6 +505,7 @@ TEST(Lending, HoldersWriteSavesTheStoresBesideIt) {
   story.destroy(host);
   story.end_job(State::failed);
   EXPECT_EQ(story.read(story.outside(), 10s), 4U);
+  EXPECT_EQ(word_of(story.call_from_outside(call::Read{Story::word.page}).value().bytes, 1), 1U);
 }
 
 }  // namespace

@@ -113,12 +113,13 @@ TEST_F(Replays, PagesThatMoveToAnotherArrayEachRoundAreForeseen) {
   constexpr std::uint64_t unforeseen = rounds * ranks * edge_pages;
   // How soon the pattern is found depends on the order of messages.
   std::vector<std::uint64_t> faults;
-  for (std::uint64_t seed = 1; seed <= 32; ++seed)
+  for (std::uint64_t seed = 1; seed <= 64; ++seed)
     faults.push_back(run(take_arrays_in_turn, 4, rounds, seed).demand_faults);
   std::ranges::sort(faults);
   KNOWN_ISSUE("moving-pages-foreseen-late", faults.back() < unforeseen / 6);
-  EXPECT_LT(faults[3], unforeseen / 6);
-  EXPECT_LT(faults[30], unforeseen / 3);
+  EXPECT_LT(faults[21], unforeseen / 6);
+  EXPECT_LT(faults[60], unforeseen / 3);
+  EXPECT_LT(faults.back(), unforeseen * 2 / 3);
 }
 
 constexpr std::uint64_t rows = 100;
@@ -141,12 +142,14 @@ Task pass_rows_along(Process& process, std::uint32_t rank, std::uint64_t rounds,
 
 TEST_F(Replays, RanksThatSpinOnEachOthersFlagsFindTheirOrder) {
   constexpr std::uint64_t rounds = 20;
-  // How soon the order is found depends on the order of messages.
+  constexpr std::uint64_t unforeseen = rounds * ranks * rows;
+  // How soon the order is found depends on the order of messages. About one seed in seven is late.
   std::vector<std::uint64_t> faults;
-  for (std::uint64_t seed = 1; seed <= 11; ++seed)
+  for (std::uint64_t seed = 1; seed <= 32; ++seed)
     faults.push_back(run(pass_rows_along, 10, rounds, seed).demand_faults);
   std::ranges::sort(faults);
-  EXPECT_LT(faults[5], rounds * ranks * rows / 5);
+  EXPECT_LT(faults[15], unforeseen / 10);
+  EXPECT_LT(faults[21], unforeseen / 5);
 }
 
 TEST(Drift, TheDistanceIsFoundAmongStraysAndNotAmongScatteredPages) {
