@@ -115,6 +115,8 @@ class Published(OceanTest):
             (RELIEF, "ROSE", {}, -1, "upside down"),
             (RELIEF, "ROSE", {"standard_name": "sea_floor_depth"}, 1, "upside down"),
             (RELIEF, "ROSE", {"standard_name": "altitude"}, -1, "upside down"),
+            (RELIEF, "ROSE", {"positive": "down"}, 1, "upside down"),
+            (WATER, "TEMP", {"cell_methods": "area: mean time: standard_deviation"}, 1, "a spread"),
             (RELIEF, "ROSE", {"standard_name": "sea_floor_depth", "positive": "up"}, 1, "contradicts"),
             (RELIEF, "ROSE", {"standard_name": "surface_altitude", "positive": "down"}, -1, "contradicts"),
             (RELIEF, "ROSE", {"positive": "downwards"}, -1, "'up' or 'down'"),
@@ -143,14 +145,35 @@ class Published(OceanTest):
     def test_levels_that_are_no_depths_are_refused(self):
         water = load(WATER)
         levels = water["ZAXLEVITR"]
-        for points, cause in (levels.values - 15, "above the sea"), (np.arange(1.0, 21), "levels' numbers"):
+        for points, cause in (
+            (levels.values - 15, "above the sea"),
+            (np.arange(1.0, 21), "no units"),
+            (levels.values / -5000, "no units"),
+        ):
             water["ZAXLEVITR"] = Variable(levels.axes, points)
             self.assert_refused(self.run_with(WATER, water), WATER, cause)
 
-    def test_land_that_passes_for_fresh_water_is_refused(self):
-        water = load(WATER)
-        water["SALT"].values = np.nan_to_num(water["SALT"].values)
-        self.assert_refused(self.run_with(WATER, water), WATER, "missing_value")
+    def test_gaps_that_are_not_declared_are_refused(self):
+        for name, key, mark, cause in (
+            (WATER, "SALT", 0, "missing_value"),
+            (WATER, "TEMP", 0, "missing_value"),
+            (WATER, "TEMP", -9.99, "_FillValue"),
+            (AIR, "AIRT", 0, "missing_value"),
+            (RELIEF, "ROSE", -9999, "missing_value"),
+        ):
+            with self.subTest(key=key, mark=mark):
+                variables = load(name)
+                values = variables[key].values
+                values[values > 0 if name == RELIEF else np.isnan(values)] = mark
+                self.assert_refused(self.run_with(name, variables), name, cause)
+
+    def test_only_a_plain_grid_is_read(self):
+        air = load(AIR)
+        air["AIRT"].attributes["grid_mapping"] = "crs"
+        air["crs"] = Variable([], np.array(0), {"grid_mapping_name": "latitude_longitude"})
+        self.assert_serial_digest(self.run_with(AIR, air))
+        air["crs"].attributes["grid_mapping_name"] = "rotated_latitude_longitude"
+        self.assert_refused(self.run_with(AIR, air), AIR, "rotated_latitude_longitude")
 
     def test_the_attributes_of_data_centres(self):
         def named(name, units, **others):

@@ -68,8 +68,9 @@ std::vector<double> read_points(const NetcdfFile& file, const NetcdfFile::Dimens
   if (quantity != Quantity::depth) return points;
   const auto [least, most] = std::ranges::minmax(points);
   if (least < 0 && most > 0) file.refuse(fmt::format("axis {} has points above the sea", name));
-  if (most - least == static_cast<double>(length - 1) && file.text(name, "units").empty())
-    file.refuse(fmt::format("axis {} may be the levels' numbers. Give it their depths, with units", name));
+  if (most - least <= static_cast<double>(length) && file.text(name, "units").empty())
+    file.refuse(fmt::format(
+        "axis {} has no units, and is too shallow for metres. Give it the levels' depths, with units", name));
   for (double& point : points) point = std::abs(point);
   return points;
 }
@@ -184,6 +185,11 @@ Axis month_axis(const NetcdfFile& file, const NetcdfFile::Dimension& time, std::
 }  // namespace
 
 Axes::Axes(const NetcdfFile& file, const std::string& variable, Layers wanted) {
+  const std::string mapping = file.text(variable, "grid_mapping");
+  const std::string projection = file.has(mapping) ? file.text(mapping, "grid_mapping_name") : "";
+  if (!projection.empty() && projection != "latitude_longitude")
+    file.refuse(
+        fmt::format("{} is on the grid '{}', and should be on 'latitude_longitude'", variable, projection));
   const auto dimensions = file.dimensions(variable);
   std::vector<Kind> needed{Kind::latitude, Kind::longitude};
   if (wanted != Layers::none)

@@ -70,7 +70,7 @@ constexpr std::array measures{
     Measure{Dimension::length, "m", -12'000, 12'000, depths, heights},
     Measure{Dimension::temperature, "degC", -95, 65,
             " air_temperature surface_temperature 2-meter_air_temperature 10-meter_air_temperature ", ""},
-    Measure{Dimension::temperature, "degC", -95, 65,
+    Measure{Dimension::temperature, "degC", -6, 65,
             " sea_water_temperature sea_water_potential_temperature sea_water_conservative_temperature "
             "temperature ",
             ""},
@@ -138,11 +138,14 @@ void Conversion::read_meaning() {
                                variable_, named, wanted.names.substr(1, wanted.names.find(' ', 1) - 1)));
     }
   }
+  // The spread of a quantity has that quantity's standard name.
+  const std::string methods = file_.text(variable_, "cell_methods");
+  if (lists(methods, "variance") || lists(methods, "standarddeviation"))
+    file_.refuse(fmt::format("{} is a spread, by its cell_methods '{}'", variable_, methods));
   // The sea's levels lie below its surface whatever they say, and ECCO's are a "depth" that is positive "up".
   if (quantity_ != Quantity::height) return;
   const std::string given = file_.text(variable_, "positive"), positive = plain_spelling(given);
-  has_positive_ = !positive.empty();
-  if (has_positive_) {
+  if (!positive.empty()) {
     if (positive != "up" && positive != "down")
       file_.refuse(fmt::format("{} has positive = '{}', which should be 'up' or 'down'", variable_, given));
     const bool reversed = positive == "down";
@@ -156,29 +159,32 @@ void Conversion::read_meaning() {
 }
 
 void Conversion::check_whole(std::span<const float> values) const {
-  if (quantity_ != Quantity::height && quantity_ != Quantity::salinity) return;
+  if (measure(quantity_).dimension == Dimension::speed) return;
   double sum = 0;
   for (const double value : values) sum += std::isnan(value) ? 0 : value;
   const auto gaps = std::ranges::count_if(values, [](float value) { return std::isnan(value); });
   const auto known = std::ssize(values) - gaps;
   const double mean = sum / static_cast<double>(known);
-  if (quantity_ == Quantity::height) {
-    // Gaps are filled from their neighbours, which would flood the continents.
-    if (gaps > std::ranges::count_if(values, [](float value) { return value >= 0; }))
-      file_.refuse(variable_ + " has more gaps than land, so the gaps may be the land. Give that a height");
-    // Files call a height a sea_floor_depth too, so that name alone does not make a dry world.
-    if (!has_positive_ && mean > 0) {
-      file_.refuse(fmt::format(
-          "{} has little or no sea, so it may be upside down. Give it positive = 'up' or 'down'", variable_));
-    }
-    return;
+  // The usual mark of a gap that lies within the Earth's values.
+  const float mark = quantity_ == Quantity::height ? -9999 : 0;
+  if (std::ranges::count(values, mark) > known / 10) {
+    file_.refuse(fmt::format("{0} is {1} in many places. If those are gaps, give it missing_value = {1}",
+                             variable_, mark));
   }
   // The unit "1" may stand for parts per thousand, or for a fraction.
-  if (mean < 1)
+  if (quantity_ == Quantity::salinity && mean < 1)
     file_.refuse(fmt::format("{} has a mean of {:.3g} psu. If it is a fraction, give it the units kg/kg",
                              variable_, mean));
-  if (std::ranges::count(values, 0.0F) > known / 20)
-    file_.refuse(variable_ + " is zero in many places. If those are land, give it missing_value = 0");
+  if (quantity_ != Quantity::height) return;
+  // Gaps are filled from their neighbours, which would flood the continents.
+  if (gaps > std::ranges::count_if(values, [](float value) { return value >= 0; }))
+    file_.refuse(variable_ + " has more gaps than land, so the gaps may be the land. Give that a height");
+  // Files label a height as a depth too, and the reverse.
+  if (mean > 0 && plain_spelling(file_.text(variable_, "positive")) != "up") {
+    file_.refuse(variable_ +
+                 " has little or no sea, so it may be upside down. Give a depth positive = 'down', "
+                 "and a height positive = 'up'");
+  }
 }
 
 double Conversion::operator()(double value) const {

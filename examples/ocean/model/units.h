@@ -46,7 +46,6 @@ class Conversion {
   std::string variable_;
   Quantity quantity_;
   double scale_ = 1, offset_ = 0;
-  bool has_positive_ = false;
 };
 
 }  // namespace ocean
