@@ -100,7 +100,7 @@ class OtherProcesses(RecutTest):
             if status == 0:
                 np.testing.assert_array_equal(np.load(out), expected)
             else:
-                self.assertIn("gave up after", output)
+                self.assertIn("no file was written", output)
         self.succeeds(other)
         run(FDSM, "dump", "--dir", self.dir, "--array", "a", out)
         np.testing.assert_array_equal(np.load(out), expected)
