@@ -25,7 +25,8 @@ That is all of its 511 bytes up to about 7,400 nodes, and 251 at 8,192.
 | --- | --- |
 | Put it back if the program is likely to restore, as before | Wrong both ways: another build met tiles or lost pages, and a viewer saw half a step |
 | Always, if the last job did not finish | A job finishes at step 25 with its checkpoint at 20. A post-processor writes a little and fails. Its second run would undo steps 21 to 25, and read step 20 with status 0 |
-| **Always, if the checkpoint is the unfinished job's own**: it has restored, has made one, or began on one that was put back | Chosen. In the remaining case `--resume` keeps the block, and says so |
+| Always, if the checkpoint is the unfinished job's own: it has restored, has made one, or began on one that was put back | A job that only makes checkpoints leaves the block open. A write that another process made after its failure was acknowledged, and then undone by `--resume` with status 0 |
+| **Always, if the block has been held** since the checkpoint | Chosen. A job that never restored is refused if it has a checkpoint of its own, since both ways lose something. With none, `--resume` keeps the block, and says so |
 
 A restart within a run still puts it back only if cells have moved, since the job's own restore then finds its snapshots.
 

@@ -26,6 +26,11 @@ bool same_surroundings(const JobRecord& record, const Order& order) {
   return record.surroundings == order.surroundings;
 }
 
+/// It has changes that are in no checkpoint, and the launcher would not undo them.
+bool stays_as_left(const JobRecord& record) {
+  return !record.starts_from_checkpoint() && (record.left_unrestorable() || record.half_done());
+}
+
 job::HostRuns host_runs_in(const ClusterConfig& config) {
   std::vector<std::size_t> slots;
   for (std::size_t node = 0; node < config.hosts.size(); ++node) {
@@ -144,14 +149,24 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
                     "dump --restore`",
                     record.command.get()));
   }
-  if (last.ranks == 0 || order.resume) return {};
   const std::string job = fmt::format("{} of `{}`", counted(last.ranks, "rank"), record.command.get());
+  if (record.contents == Contents::kept && !order.accept_loss) {
+    return fail(fmt::format(
+        "the block was changed by {}, which never called fdsm_restore, so nothing would undo that. Others "
+        "may "
+        "have written too. To go back to its checkpoint at step {}, run `fdsm dump --restore` and then give "
+        "--resume. Add --accept-loss to keep the block as it stands, or --fresh to erase it",
+        job, record.step));
+  }
+  if (last.ranks == 0 || order.resume) return {};
   const std::string choice =
       order.fresh
           ? "This batch job did that work before it was requeued, so its --fresh erases nothing. Submit it "
             "anew to erase the block, or give --resume in place of --fresh to carry on from it"
           : fmt::format("Add --resume to carry on from its {}, or --fresh to erase it",
-                        record.has_checkpoint ? fmt::format("checkpoint at step {}", record.step) : "block");
+                        stays_as_left(record)   ? "block as it stands"
+                        : record.has_checkpoint ? fmt::format("checkpoint at step {}", record.step)
+                                                : "block");
   if (!same_command(last, order))
     return fail(fmt::format("this cluster holds another job: {}. {}", job, choice));
   if (!same_program(last, order))
@@ -180,6 +195,8 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
         "the block was changed by {}, which never called fdsm_restore, so nothing would undo that. {}", job,
         choice));
   }
+  if (record.contents == Contents::given_up && !record.has_checkpoint)
+    return fail(fmt::format("{} needed --resume, and stopped before it changed the block. {}", job, choice));
   if (record.contents == Contents::given_up) {
     return fail(fmt::format(
         "{} was given up, or has not restored since it was given --resume. Other programs may have "
@@ -199,8 +216,7 @@ std::string describe_start(const JobRecord& record, const Order& order) {
   if (record.fresh) return "";
   if (record.erasing())
     return "an earlier --fresh had begun to erase the block, so the job starts on an empty one";
-  const bool as_left = !record.starts_from_checkpoint() && (record.left_unrestorable() || record.half_done());
-  if (record.has_checkpoint && (order.accept_loss || as_left)) {
+  if (record.has_checkpoint && (order.accept_loss || stays_as_left(record))) {
     return fmt::format("resuming on the block as the last job left it; its checkpoint is of step {}",
                        record.step);
   }

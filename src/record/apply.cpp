@@ -181,14 +181,12 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   if (record.loading() && event.start != Start::erase) return overtaken;
   if (event.start == Start::erase) erase(record);
   if (event.start == Start::accept_loss) accept_loss(record);
-  if (record.starts_from_checkpoint()) {
-    order_rewind(record);
-    if (!record.held()) set_block(record, Block::restoring);
-  }
-  // Until the job restores, others' writes go unnoticed, so its leave to undo them must not pass to the next
-  // run.
+  if (record.contents == Contents::kept) return overtaken;
+  if (record.starts_from_checkpoint()) order_rewind(record);
+  // Leave to undo others' writes, or to build on the last job's, must not pass to the next run.
   const bool has_leave = event.start == Start::resume || event.start == Start::accept_loss;
-  if (has_leave && record.has_checkpoint && record.contents == Contents::whole)
+  const bool follows_another = record.last_job.ranks != 0 && (record.last_job.finished || !event.same_job);
+  if (has_leave && (record.has_checkpoint || follows_another) && record.contents == Contents::whole)
     record.contents = Contents::given_up;
   if (!event.same_job || event.start == Start::erase || event.start == Start::blank) record.restores = false;
   record.last_job = {record.command_digest, record.program_digest, record.ranks};
@@ -353,7 +351,7 @@ Verdict on(JobRecord& record, const Commit& event) {
   if (record.held()) {
     record.contents = Contents::mid_step;
   } else if (record.left_unrestorable() && !record.loading() && !(alone && record.restores)) {
-    record.contents = Contents::kept;
+    if (record.contents != Contents::kept) record.contents = alone ? Contents::unrestored : Contents::kept;
   } else {
     give_up(record);
   }

@@ -29,13 +29,12 @@ bool JobRecord::half_done() const {
 
 bool JobRecord::left_unrestorable() const {
   return (contents == Contents::unrestored && !held()) || contents == Contents::kept ||
-         contents == Contents::beyond_recall;
+         contents == Contents::beyond_recall || (contents == Contents::overwritten && !last_job.finished);
 }
 
-// A checkpoint that is not the unfinished job's own may lack the results of one that has finished.
+// Only on a block that has been held. Any other may have others' writes, or a finished job's results.
 bool JobRecord::starts_from_checkpoint() const {
-  return contents == Contents::mid_step || contents == Contents::kept ||
-         (contents == Contents::unrestored && held());
+  return contents == Contents::mid_step || (contents == Contents::unrestored && held());
 }
 
 Rewind JobRecord::rewind_due() const {
@@ -55,7 +54,7 @@ std::string_view flaw_in(const JobRecord& record) {
        "ranks run on a block that is being replaced"},
       {!exclusive || (record.active() && record.restores && record.held()),
        "others are shut out, but no job that restores is running"},
-      {record.has_checkpoint ? !holds(beyond_recall) : holds(whole, beyond_recall),
+      {record.has_checkpoint ? !holds(beyond_recall) : holds(whole, given_up, beyond_recall),
        "the contents are at odds with the checkpoint"},
       {closed || !holds(mid_step, at_checkpoint, overwritten), "an unfinished job's block is open to others"},
       {!record.held() || !record.has_checkpoint || !holds(whole, given_up, kept),

@@ -31,7 +31,8 @@ enum class State : std::uint8_t {
 enum class Contents : std::uint8_t {
   /// Nothing half done, and nothing that an unfinished job would undo.
   whole,
-  /// Others may have written since the checkpoint, and the unfinished job's restore would undo that.
+  /// The unfinished job needs leave to go on. Its restore would undo what others may have written, or it had
+  /// leave for one run only.
   given_up,
   /// A job that restores has run since its checkpoint.
   mid_step,
@@ -39,9 +40,9 @@ enum class Contents : std::uint8_t {
   at_checkpoint,
   /// That checkpoint, with the changes of a run that has finished without restoring.
   overwritten,
-  /// The changes of an unfinished job that has not restored. The checkpoint is from before them.
+  /// The changes of an unfinished job that has not restored. It has put none of them in a checkpoint.
   unrestored,
-  /// The same, but some of them are in the checkpoint.
+  /// The same, but it has. Others may have written since, so only the user can say whether to go back.
   kept,
   /// The changes of an unfinished job, and there is no checkpoint.
   beyond_recall,

@@ -17,6 +17,7 @@ using Start = BeginJob::Start;
 struct Truth {
   bool half_step = false;     ///< A job that restores has stored since its checkpoint, and has not finished.
   bool others_wrote = false;  ///< A process outside the job has, while a job that restores was unfinished.
+  bool foreign = false;       ///< Any process outside a job has, since the checkpoint.
   bool result = false;        ///< A finished job has left stores that are in no checkpoint.
   bool stored = false;        ///< The last job has made any of those.
   bool ordered = false;       ///< Its attempt is in the middle of a restore.
@@ -52,6 +53,7 @@ std::vector<int> key_of(const World& world) {
           r.pinned.checkpoint != 0,
           truth.half_step,
           truth.others_wrote,
+          truth.foreign,
           truth.result,
           truth.stored,
           truth.ordered,
@@ -140,6 +142,7 @@ World after(World world, const Event& event, const JobRecord& next) {
   }
   if (begin != nullptr && begin->start != Start::erase && goes_back) {
     EXPECT_FALSE(truth.result) << "a launcher undoes the result of a job that has finished";
+    EXPECT_FALSE(truth.foreign) << "a launcher undoes other processes' acknowledged writes";
   }
   if (is<BeginAttempt>(event) && next.attempts == 1) {
     EXPECT_FALSE(truth.half_step) << "a run begins in the middle of a step";
@@ -148,10 +151,11 @@ World after(World world, const Event& event, const JobRecord& next) {
   if (is<BeginLoad>(event) && !before.loading()) world.before_load = before.block.now;
   if (goes_back) world.before_load = Block::loading;
   if (goes_back || next.checkpoint != before.checkpoint)
-    truth.half_step = truth.others_wrote = truth.result = truth.stored = false;
+    truth.half_step = truth.others_wrote = truth.foreign = truth.result = truth.stored = false;
   if (takes_it_as_it_is(event) && !next.loading()) truth.half_step = false;
   // The user, or the program, has then agreed to a restore.
-  if (is<HoldBlock>(event)) truth.others_wrote = truth.result = truth.stored = truth.announced = false;
+  if (is<HoldBlock>(event))
+    truth.others_wrote = truth.foreign = truth.result = truth.stored = truth.announced = false;
   if (begin != nullptr) truth.stored = false;
   if (is<OrderRestore, ConcludeRestore>(event)) {
     truth.ordered = is<OrderRestore>(event);
@@ -180,6 +184,7 @@ std::vector<World> writes_in(const World& world) {
   if (record.block.now == Block::settled && record.restores && record.has_checkpoint &&
       !record.last_job.finished)
     worlds.emplace_back(world).truth.others_wrote = true;
+  if (record.block.now == Block::settled) worlds.emplace_back(world).truth.foreign = true;
   return worlds;
 }
 

@@ -180,14 +180,44 @@ time.sleep(600)
         self.assert_refused(self.dump(), "half-done step")
         self.assertIn("word 1", self.job("print('word', words[0])", "--resume")[1])
 
-    def test_so_is_that_of_a_job_that_never_restores_but_has_made_a_checkpoint(self):
+    def test_a_job_that_made_a_checkpoint_but_never_restored_undoes_no_write_unasked(self):
         code = "words[0] = 1; block.checkpoint(1); words[0] = 2; block.sync(); sys.exit(3)"
-        self.assertEqual(self.job(code)[0], 3)
-        self.assertIn("word 1", self.job("print('word', words[0]); block.checkpoint(2)", "--resume")[1])
+        show = "print('words', words[0], words[1])"
+        for goes_back in False, True:
+            with self.subTest(goes_back=goes_back):
+                self.assertEqual(self.job(code, "--fresh")[0], 3)
+                self.assert_done(self.outsider("block.fetch_add(8, 7)"))
+                self.assert_refused(self.job(show, "--resume"), "--accept-loss to keep the block")
+                if goes_back:
+                    self.assert_done(self.dump("--restore"))
+                result = self.job(show, "--resume" if goes_back else "--accept-loss")
+                self.assertIn("words 1 0" if goes_back else "words 2 7", result[1])
+
+    def test_a_checkpoint_of_another_process_is_not_the_failed_jobs_own(self):
+        self.assertEqual(self.job("words[0] = 1; block.sync(); sys.exit(3)")[0], 3)
+        self.assert_done(self.outsider("block.checkpoint(1); block.fetch_add(8, 7)"))
+        self.assertIn("words 1 7", self.job("print('words', words[0], words[1])", "--resume")[1])
+
+    def test_a_job_that_has_overwritten_an_unfinished_one_does_not_repeat_its_stores_unasked(self):
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        code = "block.fetch_add(8, 1)\nif os.path.exists('broken'): sys.exit(4)"
+        self.assert_done(self.job(code, "--resume"))
+        (self.folder / "broken").touch()
+        self.assertEqual(self.job(code, "--resume")[0], 4)
+        self.assert_refused(self.job(code), "nothing would undo that")
+
+    def test_a_resume_that_fails_at_once_does_not_let_a_finished_job_run_again(self):
+        code = "if os.path.exists('broken'): sys.exit(4)\nblock.fetch_add(0, 1)"
+        self.assert_done(self.job(code))
+        (self.folder / "broken").touch()
+        for _ in range(2):
+            self.assertEqual(self.job(code, "--resume")[0], 4)
+            self.assert_refused(self.job(code), "needed --resume")
 
     def test_a_finished_jobs_result_is_not_undone_for_one_that_failed_after_it(self):
         self.assert_done(self.job("block.restore(); block.checkpoint(1); words[0] = 5"))
         self.assertEqual(self.job("words[1] = 7; block.sync(); sys.exit(4)", "--resume")[0], 4)
+        self.assert_refused(self.job("pass"), "--resume to carry on from its block as it stands")
         result = self.job("print('word', words[0])", "--resume")
         self.assertIn("word 5", result[1])
         self.assertNotIn("from the checkpoint", result[1])
