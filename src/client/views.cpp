@@ -33,15 +33,11 @@ constinit const List* inherited = nullptr;
 
 // Without an annex, no checkpoint has the cells in another order.
 Arrangement arrangement_of(const Location& location) {
-  // A single element has no cut, and its atomics need not bring the page.
+  // A single element has no cut.
   if (location.premises.array().dimensions == 0) return {};
   Arrangement arrangement = location.stamp.arrangement;
   if (!location.premises.tiled()) arrangement.restores = Arrangement::any;
   return arrangement;
-}
-
-Arrangement earliest(Arrangement one, Arrangement other) {
-  return {std::min(one.recuts, other.recuts), std::min(one.restores, other.restores)};
 }
 
 std::string whose_cells_have_moved(const Views::View& view) {
@@ -131,7 +127,7 @@ Checked<Arrangement> Views::check(PageRun pages) {
     std::unique_lock lock{mutex_};
     for (const auto& [number, view] : views_) {
       if (!view.pages.overlaps(pages)) continue;
-      all = earliest(all, view.arrangement);
+      all = all.with(view.arrangement);
       if (outdated(view.arrangement)) doubted = number;
     }
     lock.unlock();
@@ -174,7 +170,7 @@ Checked<void> Views::start() {
 
 void Views::publish() {
   Arrangement all;
-  for (const auto& [number, view] : views_) all = earliest(all, view.arrangement);
+  for (const auto& [number, view] : views_) all = all.with(view.arrangement);
   oldest_ = all;
   if (!mapped_) return;
   auto list = std::make_unique<List>();

@@ -211,7 +211,8 @@ msg::Request LocalWork::send_bundle(Page& page, const Tenancy& tenancy) {
   msg::Request request{.subject = {page.id, tenancy.view.generation},
                        .kind = msg::Request::Kind::operate,
                        .from = {context_.self, tenancy.number},
-                       .serial = bundle.number};
+                       .serial = bundle.number,
+                       .arrangement = bundle.arrangement()};
   if (context_.layout.in_block(page.id)) request.interval = context_.interval(tenancy.view);
   request.operations.reserve(bundle.operations.size());
   for (const PendingOperation& pending : bundle.operations) {
@@ -240,6 +241,12 @@ void LocalWork::bundle_applied(Page& page, std::uint64_t number, const Words& re
       waiting.insert(waiting.begin() + put_back++, std::move(operation));
     }
   }
+}
+
+void LocalWork::bundle_refused(Page& page, std::uint64_t number) {
+  auto& bundle = page.demand().bundle;
+  table_.wake(page);
+  if (bundle && bundle->number == number && std::exchange(bundle->sent, false)) --bundle->sends;
 }
 
 void LocalWork::freeze(bool frozen) {

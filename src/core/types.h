@@ -1,6 +1,7 @@
 // The protocol's vocabulary.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/container/small_vector.hpp>
 #include <chrono>
@@ -125,6 +126,10 @@ struct Arrangement {
 
   [[nodiscard]] bool outdated_by(const Arrangement& now) const {
     return now.recuts > recuts || now.restores > restores;
+  }
+  /// The one that goes out of date when either does.
+  [[nodiscard]] Arrangement with(const Arrangement& other) const {
+    return {std::min(recuts, other.recuts), std::min(restores, other.restores)};
   }
 };
 

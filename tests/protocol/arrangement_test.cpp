@@ -60,5 +60,52 @@ TEST(Arrangement, AWriteThatWaitedOnANodeThatWasCutOffNeverLands) {
   EXPECT_EQ(first_byte(story, begin_read(story, nodes[2])), std::byte{1});
 }
 
+/// Its owner is the first of the bystanders, and the others' writes are shipped there.
+struct ShippedWrite : testing::Test {
+  Story story{9};
+  const std::vector<NodeId> nodes = story.bystanders();
+
+  void SetUp() override {
+    ASSERT_EQ(story.outcome(story.attach(nodes[0]).call(aimed_write(story, std::byte{1}))), Outcome::ok);
+    story.wait(50ms);
+  }
+  std::uint64_t shipped() { return story.host(nodes[1]).engine().counters().operations_shipped; }
+};
+
+TEST_F(ShippedWrite, IsSeenByTheReadsThatFollowTheNewsWhileItIsSaved) {
+  ASSERT_EQ(first_byte(story, begin_read(story, nodes[2])), std::byte{1});
+  story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Save>(batch); });
+  const Pending<Answer> write = story.begin(story.attach(nodes[1]).call(aimed_write(story, std::byte{2})));
+  story.wait(50ms);
+  ASSERT_EQ(shipped(), 1U);
+  story.host(nodes[0]).input().raise_era(rearranged);
+  const Pending<Answer> read = begin_read(story, nodes[0]);
+  story.wait(50ms);
+  ASSERT_FALSE(write->has_value());
+  story.lose_nothing();
+  EXPECT_EQ(story.outcome(write), Outcome::ok);
+  EXPECT_EQ(first_byte(story, read), std::byte{2});
+}
+
+TEST_F(ShippedWrite, ThatTheNewsOvertakesIsRefusedAndSparesTheRestOfItsBundle) {
+  story.lose([&](NodeId from, NodeId, const Batch& batch) {
+    return from == nodes[1] && carries<msg::Request>(batch);
+  });
+  const Call add =
+      call::Modify{page_of(story), {.kind = Operation::Kind::fetch_add, .offset = 8, .operand = 1}};
+  Process& putter = story.attach(nodes[1]);
+  Process& adder = story.attach(nodes[1]);
+  const Pending<Answer> write = story.begin(putter.call(aimed_write(story, std::byte{2})));
+  const Pending<Answer> sum = story.begin(adder.call(add));
+  story.wait(50ms);
+  ASSERT_EQ(shipped(), 2U);
+  story.host(nodes[0]).input().raise_era(rearranged);
+  story.lose_nothing();
+  EXPECT_EQ(story.outcome(write), Outcome::invalid);
+  EXPECT_EQ(story.outcome(sum), Outcome::ok);
+  EXPECT_EQ(first_byte(story, begin_read(story, nodes[2])), std::byte{1});
+  EXPECT_EQ(story.finish(story.begin(adder.call(add)), Story::bound).value().value, 1U);
+}
+
 }  // namespace
 }  // namespace fdsm::sim

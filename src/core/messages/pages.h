@@ -82,8 +82,9 @@ struct Request {
   Urge urge;
   /// For `own`: it may wait at any writer that had its last turn earlier, and is waiting for the page too.
   bool in_line = false;
-  bool borrows = false;    ///< It is for ranks whose attempt lends, and so the answer need not be saved.
-  bool for_calls = false;  ///< A read that is refused if the page is lent, and then made as a firm one.
+  bool borrows = false;       ///< It is for ranks whose attempt lends, and so the answer need not be saved.
+  bool for_calls = false;     ///< A read that is refused if the page is lent, and then made as a firm one.
+  Arrangement arrangement{};  ///< For `operate`: the bundle is refused once that is out of date.
 };
 
 struct Copy {
@@ -216,7 +217,8 @@ struct Results {
   std::uint64_t version = 0;  ///< The serial of the version that they made.
   Peer writer;
   Peer owner;
-  Peer next_via;  ///< The delegate for the writer's next bundle, if any.
+  Peer next_via;         ///< The delegate for the writer's next bundle, if any.
+  bool refused = false;  ///< For its arrangement. Only the subject, the bundle and the writer are then given.
 };
 
 struct Located {
