@@ -23,10 +23,14 @@ Python could release an array when its last view dies. But `at = block.offset_of
 ## Offsets
 
 A write or atomic in a watched view names the view's arrangement, as a put does, and the node refuses it once that is outdated. The library then looks where the cells lie, and repeats the pages that were refused or fails.
-A check in the library alone would leave a window in which the write lands in another cell. The price is that such an operation brings the page to its node, and is not shipped to the owner.
+A check in the library alone would leave a window in which the write lands in another cell.
+
+At first such an operation brought the page to its node, since the owner would not have known its arrangement. With 32 processes on 16 nodes adding to one word, on three busy cores, that gave 454, 204 and 646
+a second, where shipping had given 4,144, 1,520 and 6,336. So a bundle now names its earliest arrangement. An owner that knows a later one refuses the whole bundle, and the sender, who has learnt that from the answer,
+sends the rest again. Otherwise the owner invalidates first and holds reads back until the save has ended, as it did for its own programs. An opening waits until all tenants have heard, and so every owner has.
 Arrays of one element have no cut, and are exempt.
 
 A read needs no help from the node but its arrangement, which is now in the channel: a node learns of a move before it gets any page that shows it. The read compares that before and after, with no lock.
 
-Ranks' views are not watched, since their cells move only by their own opening. Watching them would cost each rank a thread, the shipping of its atomics, and a copy of its tile at each restore.
-Their forked children's and workers' are.
+Ranks' views are not watched, since their cells move only by their own opening. Watching them would cost each rank a copy of its tile at each restore, and its atomics would wait for invalidations before their saves.
+Their forked children's and workers' are. A program that a rank had started with `subprocess` was taken for the rank, and read outdated cells, so a process's views are now watched until its first collective call.

@@ -142,7 +142,13 @@ int fdsm_map(fdsm_t* dsm, void** base) {
 
 int fdsm_sync(fdsm_t* dsm) { return confirm(dsm, call::Sync{}); }
 
-int fdsm_barrier(fdsm_t* dsm) { return make(dsm, call::Barrier{.site = call_site()}); }
+int fdsm_barrier(fdsm_t* dsm) {
+  const Call barrier = call::Barrier{.site = call_site()};
+  return with_attachment(dsm, [&](Attachment& self) -> int {
+    Views::note_meeting(self);
+    return raw(Caller{*self.link, self.timeout()}.make(barrier));
+  });
+}
 
 int fdsm_lock(fdsm_t* dsm, uint32_t id) {
   return with_attachment(dsm, [&](Attachment& self) {

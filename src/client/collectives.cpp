@@ -33,6 +33,7 @@ int carry(fdsm_t* dsm, const Purpose& whole, std::span<std::byte> data) {
   const bool broadcasts = whole.kind == Purpose::Kind::broadcast;
   const bool is_root = broadcasts && std::cmp_equal(whole.root, dsm->place->rank);
   const std::size_t step = piece_bytes(whole, static_cast<std::size_t>(dsm->place->ranks));
+  Views::note_meeting(static_cast<Attachment&>(*dsm));
   do {
     const std::span rest = data.subspan(dsm->pieces_done * step);
     const std::span piece = rest.first(std::min(step, rest.size()));

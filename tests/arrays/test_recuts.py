@@ -467,6 +467,12 @@ class OwnViews(RecutTest):
         self.assertNotIn("loaded", output)
 
     def test_a_workers_offset_is_refused_once_its_rank_has_cut_the_array(self):
+        self.assert_offset_is_refused_to_helper("dict(os.environ, FDSM_WORKER='1')")
+
+    def test_so_is_that_of_any_other_process_of_the_rank(self):
+        self.assert_offset_is_refused_to_helper("os.environ")
+
+    def assert_offset_is_refused_to_helper(self, environment):
         worker = (
             "import fdsm; block = fdsm.attach(); at = block.offset_of(block['a']); print(flush=True)\n"
             "input(); block.read(at, 8)"
@@ -475,8 +481,7 @@ class OwnViews(RecutTest):
             import subprocess, sys
             block.array("a", shape)
             pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-            environment = dict(os.environ, FDSM_WORKER="1")
-            worker = subprocess.Popen([sys.executable, "-c", {worker!r}], env=environment, **pipes)
+            worker = subprocess.Popen([sys.executable, "-c", {worker!r}], env={environment}, **pipes)
             worker.stdout.readline()
             block.tile("a", shape, halo=1)
             assert b"whose cells have moved" in worker.communicate(b"\\n")[1]
