@@ -18,7 +18,7 @@ A restart kills healthy ranks with their buffers, and never repeats the steps be
 | **Find each runtime among the loaded objects, and flush each stream that has output** | Chosen. The search is repeated only after a load. Weak references remain, to make a program export a NetCDF or HDF5 that is linked in |
 | `fsync` as well | Not done: it would add a disk's or a file server's time to each checkpoint. A function given to `fdsm_before_checkpoint` can |
 
-With nothing buffered, a flush takes 1 µs, or about 30 µs once libgfortran is loaded, most of it to ask for each possible `NEWUNIT`. The smallest checkpoint beside it, of one rank on nodes that keep pages in memory, took 264 µs.
+With nothing buffered, a flush takes 1 µs, or about 30 µs once libgfortran is loaded, most of it to ask for each possible `NEWUNIT`. The search for asynchronous units adds 5 to 8 µs for each open file. The smallest checkpoint beside it, of one rank on nodes that keep pages in memory, took 264 µs.
 
 ## What failed
 

@@ -31,9 +31,9 @@ That also drops true stragglers, which are sent again if they matter. A batch fr
 
 | option | verdict |
 | --- | --- |
-| Ask a witness, a peer in touch throughout, beside the first batch to a stranger | Only a race |
+| Ask a witness, a peer on another machine that was in touch throughout, beside the first batch to a stranger | Only a race |
 | Hold back all messages to or from strangers | Each keeper would also delay its new tenants, for up to a lease if its witnesses were dead |
-| **A stranger's promise counts once a witness has echoed a later batch** | Chosen. A tenancy among strangers takes one more round trip. A node with fewer than two witnesses has no lease, and does not wait |
+| **A stranger's promise counts once a witness has echoed a later batch** | Chosen. A tenancy among strangers takes one more round trip. A node whose witnesses make no quorum with its machine has no lease, and does not wait |
 
 ## What is left
 

@@ -138,7 +138,9 @@ void Links::receive(Batch batch) {
   if (batch.to.incarnation == context_.self.incarnation && batch.echo <= context_.now) {
     const Duration missed = link.clocks.missed_here(batch, context_);
     if (missed > context_.timing.standstill) return void(missed_time_ = missed);
-    if (is_witness(link)) clock_ran_until_ = std::max(clock_ran_until_, batch.echo);
+    // A node of this machine would have been frozen too.
+    if (is_witness(link) && !context_.same_machine(link.node))
+      clock_ran_until_ = std::max(clock_ran_until_, batch.echo);
   }
   context_.learn(batch.era);
   link.slow_disk = batch.slow_disk;

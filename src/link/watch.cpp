@@ -41,15 +41,20 @@ void Links::connection_lost(NodeId node) {
 }
 
 bool Links::obtain_witness(NodeId keeper) {
-  if (keeper == context_.self.node || is_witness(link(keeper))) return true;
+  if (context_.same_machine(keeper) || is_witness(link(keeper))) return true;
   if (std::exchange(witness_asked_at_, context_.now) == context_.now) return false;
   std::vector<const Link*> witnesses;
+  std::size_t here = 1;
   for (const Link& link : links_.all()) {
-    if (is_witness(link) && wanted(link) && link.lease.promise().until > context_.now)
+    if (!wanted(link) || link.lease.promise().until <= context_.now) continue;
+    if (context_.same_machine(link.node)) {
+      ++here;
+    } else if (is_witness(link)) {
       witnesses.push_back(&link);
+    }
   }
-  // With this node they are no quorum, so it has no lease that a standstill could have stretched.
-  if (witnesses.size() + 1 < quorum) {
+  // It then has no lease that others could have ended during a standstill.
+  if (witnesses.empty() || witnesses.size() + here < quorum) {
     clock_ran_until_ = context_.now;
     witness_asked_at_ = {};
     return true;

@@ -101,7 +101,11 @@ TEST(StoppedClock, NothingThatItsProgramsHaveComputedSinceIsSavedOrAcknowledged)
 }
 
 TEST(StoppedClock, NorIsAWriteThroughKeepersThatItHasNotHeardLately) {
-  Story story{32, 1, 4};
+  // Each machine has two nodes.
+  std::vector<Host> founders;
+  for (std::uint32_t node = 0; node < 48; ++node)
+    founders.push_back({.domain = node / 2, .machine = node / 2});
+  Story story{founders, 1, 4};
   const std::vector<NodeId> keepers = story.keepers();
   const Layout& layout = story.cluster().layout();
   const auto keeps = [&](NodeId node, PageId page) {
@@ -114,19 +118,34 @@ TEST(StoppedClock, NorIsAWriteThroughKeepersThatItHasNotHeardLately) {
     ASSERT_TRUE(layout.in_block(far));
   }
   const std::vector<NodeId> hosts = story.bystanders();
-  const NodeId frozen = hosts[0];
+  const auto twin_of = [](NodeId node) { return static_cast<NodeId>(raw(node) ^ 1); };
+  const auto found =
+      std::ranges::find_if(hosts, [&](NodeId node) { return keeps(twin_of(node), Story::word.page); });
+  ASSERT_NE(found, hosts.end());
+  const NodeId frozen = *found;
+  const NodeId twin = twin_of(frozen);
+  const NodeId writer = frozen == hosts.back() ? hosts.front() : hosts.back();
   story.wait(200s);
 
   Process& program = story.map(frozen);
-  ASSERT_TRUE(story.write(hosts[1], ice));
+  ASSERT_TRUE(story.write(writer, ice));
   ASSERT_EQ(story.load(program), ice);
-  freeze(story, frozen, [&] { ASSERT_TRUE(story.write(hosts[1], water)); });
-  // Those that could tell are slower than the strangers.
+  freeze(story, twin, [&] {
+    freeze(story, frozen, [&] {
+      story.lose([=](NodeId, NodeId to, const Batch&) { return to == frozen || to == twin; });
+      ASSERT_TRUE(story.write(writer, water));
+    });
+  });
+  // Those that could tell are slower than the strangers, and than the keeper that was frozen with it.
   story.lose([&](NodeId from, NodeId to, const Batch&) {
-    return (from == frozen && keeps(to, Story::word.page)) || (to == frozen && keeps(from, Story::word.page));
+    const auto parts = [&](NodeId one, NodeId other) {
+      return (one == frozen && other != twin && keeps(other, Story::word.page)) ||
+             (one == twin && other != frozen);
+    };
+    return parts(from, to) || parts(to, from);
   });
   const Pending<Answer> write = story.begin(program.write({far, 0}, ice));
-  story.wait(Story::lease / 10);
+  story.wait(Story::lease / 3);
   story.lose_nothing();
   EXPECT_NE(story.outcome(write), Outcome::ok);
   EXPECT_FALSE(program.alive());
