@@ -49,8 +49,11 @@ A family is a process and the children that it forks while attached. `client/fam
 - "Has mapped" looked enough for the flag, and needs no help from the node. But it fences a parent after a node's restart although its workers had synced.
 - The node kept the file only for processes that had stored. A parent that closed its descriptors and called `exec` then confirmed its child's undone store, on the same node.
 - Any fence counted as telling the family of a loss. But it kills a child that maps, and a parent between two programs then confirmed its own undone store.
+  Nor is it enough that a fenced handle lives on: random walks over fork, exec, close, restores and restarts found a parent whose next call was a detach, which saw nothing to answer for.
+  So the library settles a loss as it does a success, when a call returns it. Until then `fdsm_map` gives `FDSM_FENCED`, or each new worker would be killed at its first sync.
+- Telling one member was thought to tell all. But then a process between two programs got success for its own undone store. The file now says who has stored, and such a process's next handle starts fenced.
 
 ## What it cannot do
 
-A child that was forked before the first attach answers for itself: the library may not have been loaded then. A restore by any member gives up the stores of all, and a loss is told once, to all handles that the family has when one of them lives on to hear it.
+A child that was forked before the first attach answers for itself: the library may not have been loaded then. A restore by any member gives up the stores of all, and a member that has not stored and has no handle may miss a loss that another was told of.
 `process_vm_writev` still has to tell a cluster from a running copy, so that question stays, in `client/nameplate`.

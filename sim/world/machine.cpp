@@ -172,7 +172,14 @@ void Machine::answer(CallId call, Answer answer) {
   if (!survives_effect()) return;
   if (world_.tracing()) trace("answers call {:x}: {}", raw(call), show(answer));
   if (const auto by = engine_->confirmable()) engine_->confirm(Process::caller_of(call), *by);
-  processes_.at(raw(Process::caller_of(call)) - 1).answer(call, std::move(answer));
+  Process& caller = processes_.at(raw(Process::caller_of(call)) - 1);
+  if (answer.outcome == Outcome::fenced && caller.lost_stores)
+    engine_->confirm(caller.id(), *caller.lost_stores);
+  caller.answer(call, std::move(answer));
+}
+
+void Machine::note_loss(ProcessId process, Time stored, bool survives) {
+  if (survives) processes_.at(raw(process) - 1).lost_stores = stored;
 }
 
 void Machine::fence(ProcessId process, std::string_view reason) {

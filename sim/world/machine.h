@@ -81,6 +81,7 @@ class Machine final : private Network, private Programs {
   void answer(CallId call, Answer answer) override;
   void hold_back(std::vector<LockLimit> limits) override { memory_->hold_back(std::move(limits)); }
   void fence(ProcessId process, std::string_view reason) override;
+  void note_loss(ProcessId process, Time stored, bool survives) override;
   void note(Severity severity, std::string text) override;
 
   void run_within(Duration delay);

@@ -66,6 +66,8 @@ class Process {
   void answer(CallId call, Answer answer);
   void fence(std::string_view reason);
 
+  /// Names the stores that it was fenced for.
+  std::optional<Time> lost_stores;
   /// Its program checks for itself that a call was rightly refused.
   bool checks_refusals = false;
   /// Says whether the program has brought such a fence on itself.

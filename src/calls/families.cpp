@@ -4,10 +4,7 @@ namespace fdsm {
 
 void Families::relate(ProcessId handle, const Kin& kin) {
   forget(handle);
-  if (auto absent = absent_.extract(kin.family)) {
-    departures_.erase(absent.mapped().left);
-    families_.insert(std::move(absent));
-  }
+  families_.insert(absent_.extract(kin.family));
   const auto [entry, unknown] = families_.try_emplace(kin.family);
   Family& family = entry->second;
   names_.emplace(handle, kin.family);
@@ -26,9 +23,9 @@ void Families::forget(ProcessId handle) {
   if (!family.members.empty()) return;
   auto gone = families_.extract(name.mapped());
   if (!gone.mapped().open()) return;
-  departures_.emplace(gone.mapped().left = ++last_departure_, gone.key());
   absent_.insert(std::move(gone));
-  if (absent_.size() > most_absent) absent_.erase(departures_.extract(departures_.begin()).mapped());
+  if (absent_.size() <= most_absent) return;
+  absent_.erase(std::ranges::min_element(absent_, {}, [](const auto& entry) { return entry.second.stored; }));
 }
 
 bool Families::is_programs(ProcessId handle) const { return names_.at(handle) != Kin::alone(handle).family; }

@@ -40,10 +40,8 @@ class Families {
 
   [[nodiscard]] bool has_unconfirmed(ProcessId handle) const { return family_of(handle).open(); }
   [[nodiscard]] Fate fate(ProcessId handle);
-  /// A call has confirmed the stores of that name.
+  /// A call has confirmed the stores of that name, or told of their loss.
   void confirmed(ProcessId handle, Time stored);
-  /// All its handles have been fenced for the loss of its stores.
-  void close(ProcessId handle) { close(family_of(handle)); }
   /// The family has restored by itself.
   void write_off(ProcessId handle);
   /// The node has lost stores, so a family that still had some to save may have too.
@@ -75,7 +73,6 @@ class Families {
     std::uint64_t through = 0;   ///< Pages that became dirty later have none of its stores.
     std::optional<Save> last_save;
     bool lost = false;
-    std::uint64_t left = 0;  ///< The number of its last departure.
 
     [[nodiscard]] bool open() const { return stored != settled; }
   };
@@ -97,8 +94,6 @@ class Families {
   std::map<ProcessId, std::uint64_t> names_;
   std::map<std::uint64_t, Family> families_;
   std::map<std::uint64_t, Family> absent_;  ///< With no handle, and stores that they may ask about.
-  std::map<std::uint64_t, std::uint64_t> departures_;  ///< Their names, oldest first.
-  std::uint64_t last_departure_ = 0;
   std::uint32_t reviewed_checkpoint_ = 0;
 };
 

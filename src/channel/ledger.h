@@ -12,13 +12,17 @@ namespace fdsm {
 struct Ledger {
   std::atomic<Time> stored;   ///< Names the family's latest stores. The node sets it before they are made.
   std::atomic<Time> settled;  ///< The latest such name that the family has had an answer for.
+  std::atomic<Time> lost;     ///< The latest that its node has fenced it for.
 
-  /// By pid, and so only roughly: the members that have attached or stored. They stay members after an exec.
-  std::array<std::atomic<bool>, 32768> active;
+  struct Process {
+    std::atomic<bool> active;       ///< It has attached or stored, and so stays a member after an exec.
+    std::atomic<bool> has_stored;   ///< Since it was last told of a loss.
+    std::atomic<Time> lost_before;  ///< What `lost` was at that store.
+  };
+  /// By pid, and so only roughly.
+  std::array<Process, 32768> processes;
 
-  [[nodiscard]] std::atomic<bool>& is_active(int pid) {
-    return active[static_cast<unsigned>(pid) % active.size()];
-  }
+  [[nodiscard]] Process& of(int pid) { return processes[static_cast<unsigned>(pid) % processes.size()]; }
   [[nodiscard]] bool open() const { return settled.load() < stored.load(); }
 };
 

@@ -40,6 +40,7 @@ int attach(const char* socket, fdsm_t** out) {
   auto attachment = std::make_unique<Attachment>(std::move(link));
   if (const int code = join_job(*attachment->link, socket == nullptr, attachment->place); code != FDSM_OK)
     return code;
+  attachment->link->member().catch_up();
   attachment->listing.emplace(*attachment);
   *out = attachment.release();
   return FDSM_OK;
@@ -69,7 +70,8 @@ int fdsm_detach(fdsm_t* dsm) {
       const int committed = self.place->in_job ? fdsm_checkpoint_wait(dsm) : FDSM_OK;
       if (committed != FDSM_OK) return committed;
       // With no stores to answer for, it does not wait for its node. Only that knows what a rank answers for.
-      const bool answers = self.place->in_job || mapped || mapped_bytes != 0 || family::has_stores();
+      const bool answers =
+          self.place->in_job || mapped || mapped_bytes != 0 || self.link->member().owes_answer();
       return answers ? fdsm_sync(dsm) : FDSM_OK;
     });
     if (mapped && !self.link->usable()) self.link->end();
@@ -131,7 +133,7 @@ int fdsm_map(fdsm_t* dsm, void** base) {
     const Attachment& owner = inheritance::handle() != nullptr ? *inheritance::handle() : self;
     if (owner.mapping) return *base = owner.mapping->base(), FDSM_OK;
     // Fencing would end the process once it maps the block.
-    if (const int code = self.link->channel().came_after_loss ? fdsm_sync(dsm) : FDSM_OK; code != FDSM_OK)
+    if (const int code = self.link->member().has_lost_stores() ? fdsm_sync(dsm) : FDSM_OK; code != FDSM_OK)
       return code == FDSM_UNKNOWN ? FDSM_UNAVAILABLE : code;
     Outcome outcome{};
     self.mapping = Mapping::create(*self.link, self.views, self.timeout(), outcome);

@@ -1,7 +1,5 @@
 #include "client/confirmation.h"
 
-#include "channel/ledger.h"
-
 namespace fdsm {
 namespace {
 
@@ -25,9 +23,7 @@ int Confirmation::end_with(int code) {
     outer_->channel_ = channel_;
     outer_->stored_ = std::max(outer_->stored_, stored_);
   } else {
-    // First, since a node takes an open ledger with no account for a loss.
-    family::note_confirmed(stored_);
-    raise_to(channel_->confirmed, stored_);
+    family::settle(*channel_, stored_);
   }
   return code;
 }

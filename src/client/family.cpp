@@ -55,7 +55,10 @@ struct Record {
 constinit std::mutex finding;
 constinit std::atomic<Record*> record{nullptr};  ///< Never unmapped while the process may have links.
 constinit FileMark file;
+constinit std::atomic<Time> answered;      ///< The latest stores that this process has had an answer for.
 constinit std::atomic<unsigned> links{0};  ///< Its parent's count too, in a child of fork.
+
+bool has_stores() { return record.load()->ledger.open() || record.load()->stores_unseen; }
 
 // A lock of this kind is kept by an exec and by no child. So it tells a member's next program from one that
 // was spawned with the descriptor.
@@ -81,7 +84,9 @@ void leave() {
 
 [[maybe_unused]] const bool passes_to_child = run_in_children([] {
   new (&finding) std::mutex;
-  links != 0 ? mark_as_member() : leave();
+  if (links == 0) return leave();
+  mark_as_member();
+  record.load()->ledger.of(::getpid()).has_stored = false;
 });
 
 int kept_by_exec() {
@@ -97,6 +102,11 @@ int kept_by_exec() {
   return -1;
 }
 
+void hold(Fd found) {
+  ::fcntl(found.get(), F_SETFD, 0);
+  file = FileMark{found.release()};
+}
+
 Result<> adopt(Fd found) {
   struct stat status{};
   if (::fstat(found.get(), &status) != 0 || status.st_size != sizeof(Record))
@@ -104,30 +114,34 @@ Result<> adopt(Fd found) {
   void* const memory =
       map_beyond_lock_limit(nullptr, sizeof(Record), PROT_READ | PROT_WRITE, MAP_SHARED, found.get());
   if (memory == MAP_FAILED) return fail_errno("cannot map the record of this process's family");
-  ::fcntl(found.get(), F_SETFD, 0);
   record = static_cast<Record*>(memory);
-  file = FileMark{found.release()};
+  hold(std::move(found));
   return {};
 }
 
 /// It stays a member through an exec.
 void activate(Record& family) {
-  family.ledger.is_active(::getpid()) = true;
+  family.ledger.of(::getpid()).active = true;
   stake::set(0, stake::of(::getpid(), family.name));
 }
 
 Result<> find(Fd offered) {
   const std::lock_guard lock{finding};
-  // A program that has closed the descriptor can have a new family, if the old one has nothing at stake.
-  if (record != nullptr && (links != 0 || descriptor() >= 0 || has_stores())) return {};
-  const bool at_stake = record == nullptr && stake::is_of(::getpid(), stake::own());
+  if (record != nullptr) {
+    std::uint64_t name = 0;
+    if (descriptor() < 0 && ::pread(offered.get(), &name, sizeof name, offsetof(Record, name)) > 0 &&
+        name == record.load()->name)
+      hold(std::move(offered));
+    return {};
+  }
+  const bool at_stake = stake::is_of(::getpid(), stake::own());
   std::array files{Fd{kept_by_exec()}, std::move(offered)};
   for (Fd& found : files) {
     if (!found) continue;
     FDSM_TRY(adopt(std::move(found)));
     Record& family = *record;
     if (at_stake ? stake::own() == stake::of(::getpid(), family.name)
-                 : family.ledger.is_active(::getpid()).load())
+                 : family.ledger.of(::getpid()).active.load())
       return {};
     leave();
   }
@@ -184,8 +198,8 @@ tl::unexpected<Error> refuse(const std::string& cause, const std::string& remedy
 
 Member::~Member() {
   if (entry_ == nullptr) return;
-  --links;
   const std::lock_guard lock{finding};
+  --links;
   if (!has_stores() && std::ranges::none_of(record.load()->in_use(), &Entry::counts))
     stake::set(0, stake::none);
 }
@@ -263,18 +277,35 @@ void Member::will_map() const {
 }
 
 void Member::detached() const {
-  note_confirmed(stored_before_);
+  raise_to(record.load()->ledger.settled, stored_before_);
   const auto ties = [this](Entry& other) { return &other != entry_ && other.counts() && other.tied; };
   if (std::ranges::none_of(record.load()->in_use(), ties)) record.load()->stores_unseen = false;
 }
 
-bool has_stores() {
-  const Record* const family = record;
-  return family != nullptr && (family->ledger.open() || family->stores_unseen);
+void Member::catch_up() const {
+  Ledger& ledger = record.load()->ledger;
+  const Ledger::Process& own = ledger.of(::getpid());
+  if (!own.has_stored || own.lost_before.load() == ledger.lost.load()) return;
+  link_.channel().lost = ledger.lost.load();
+  link_.channel().fence("its family lost stores that it had not synced");
 }
 
-void note_confirmed(Time stored) {
-  if (Record* const family = record) raise_to(family->ledger.settled, stored);
+bool Member::owes_answer() const { return has_stores() || link_.channel().lost.load() > answered.load(); }
+
+bool Member::has_lost_stores() const {
+  const Ledger& ledger = record.load()->ledger;
+  return link_.channel().came_after_loss || ledger.lost.load() > ledger.settled.load();
+}
+
+void settle(Channel& channel, Time stored) {
+  if (stored == Time{}) return;
+  // First, since a node takes an open ledger with no account for a loss.
+  if (Record* const family = record) {
+    raise_to(family->ledger.settled, stored);
+    if (stored == channel.lost.load()) family->ledger.of(::getpid()).has_stored = false;
+  }
+  raise_to(channel.confirmed, stored);
+  raise_to(answered, stored);
 }
 
 std::optional<std::string> home_socket() {

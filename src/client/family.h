@@ -18,6 +18,7 @@
 namespace fdsm {
 
 class NodeLink;
+struct Channel;
 
 namespace family {
 
@@ -34,6 +35,9 @@ class Member {
   /// Before the link's first request, and on its own thread: the link counts for as long as that lives.
   /// `offered` is the file that the node has kept for this process, if any.
   [[nodiscard]] Result<> enter(Fd offered);
+  /// At the end of an attach. A process that has stored hears of a loss even if it had no handle then, and
+  /// another member has been told: this fences the link.
+  void catch_up() const;
   /// Before a mapping or a lock. It keeps the family from other nodes for as long as the link counts.
   [[nodiscard]] Result<> tie();
   /// The node notes neither a rank's stores, nor those of a family that could not give it the file. Such a
@@ -41,6 +45,11 @@ class Member {
   void will_map() const;
   /// Once a detach has saved the family's stores.
   void detached() const;
+  /// The family has stores that no call has confirmed, or no call has told this process why the link is
+  /// fenced.
+  [[nodiscard]] bool owes_answer() const;
+  /// It is known already that the next sync will be fenced.
+  [[nodiscard]] bool has_lost_stores() const;
 
  private:
   [[nodiscard]] Result<> check_others();
@@ -52,10 +61,8 @@ class Member {
   Time stored_before_{};  ///< Names the family's stores when it entered.
 };
 
-/// Some member may have stores that no call has confirmed.
-[[nodiscard]] bool has_stores();
-/// A call has confirmed the stores of that name.
-void note_confirmed(Time stored);
+/// A call on that channel has confirmed the stores of that name, or told of their loss.
+void settle(Channel& channel, Time stored);
 /// That of the node where the family maps or locks.
 [[nodiscard]] std::optional<std::string> home_socket();
 /// The memory file. Negative if there is none, or the program has closed it.

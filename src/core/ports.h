@@ -194,6 +194,9 @@ class Programs {
   virtual void stores_lost() {}
   /// The process is about to open its family's account, or to add to it. `stored` names those stores.
   virtual void note_stores(ProcessId /*process*/, Time /*stored*/) {}
+  /// Those stores may be lost, and the process is fenced next. If it `survives` that, it confirms that name
+  /// once a call has told it.
+  virtual void note_loss(ProcessId /*process*/, Time /*stored*/, bool /*survives*/) {}
   /// That account has been closed.
   virtual void note_settled(ProcessId /*process*/) {}
   /// The era has a later Arrangement. Nothing that came with that news has been acted on.

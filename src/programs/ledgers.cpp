@@ -18,7 +18,11 @@ std::shared_ptr<LedgerFile> Ledgers::open(Fd file) {
 
 void Ledgers::note_store(const Program& program) {
   const Channel& channel = program.channel();
-  if (program.ledger) program.ledger->ledger().is_active(channel.pid) = true;
+  if (program.ledger) {
+    Ledger::Process& storer = program.ledger->ledger().of(channel.pid);
+    storer.active = true;
+    if (!storer.has_stored.exchange(true)) storer.lost_before = program.ledger->ledger().lost.load();
+  }
   if (const int pid = program.process.pid(); pid != 0)
     stake::set(pid, stake::of(channel.pid, channel.family_name));
 }

@@ -74,16 +74,6 @@ struct Program {
     return (rank ? "rank " + std::to_string(*rank) + ", " : "") + "process " + std::to_string(process.pid());
   }
 
-  /// False if it was fenced before.
-  bool mark_fenced(std::string_view reason) const {
-    Channel& channel = this->channel();
-    channel.deadline = Time{};
-    if (channel.fenced) return false;
-    reason.copy(channel.reason.data(), channel.reason.size() - 1);
-    channel.fenced = true;
-    return true;
-  }
-
   /// False once the process has closed its end.
   bool read_socket() {
     for (;;) {

@@ -13,6 +13,18 @@
 namespace fdsm::test {
 namespace {
 
+/// What only its stack and thread-locals point to would look leaked.
+bool first_thread_has_ended = false;
+
+}  // namespace
+
+// NOLINTNEXTLINE(*-reserved-identifier,*-identifier-naming,cert-dcl*)
+extern "C" [[gnu::visibility("default")]] int __lsan_is_turned_off() {
+  return first_thread_has_ended ? 1 : 0;
+}
+
+namespace {
+
 class Children : public testing::Test {
  protected:
   /// In a child whose parent has stored 42.
@@ -168,6 +180,7 @@ TEST_F(Children, WhoseLastThreadEndsFlushTheirOutput) {
   expect_to_work([&](Program&) {
     REQUIRE(std::fputs("kept", std::fopen(path.c_str(), "w")) >= 0);
     std::thread{[] {}}.join();
+    first_thread_has_ended = true;
     ::syscall(SYS_exit, 0);
   });
   EXPECT_EQ(read_file(path).value(), "kept");
@@ -201,13 +214,13 @@ TEST(ChildrenBesideAWriter, ThatReadPrefetchAndMapLoadEveryAcknowledgedWrite) {
   Child parent{[&] {
     Program dsm{cluster, 0};
     std::ignore = dsm.word(0);
-    for (std::uint64_t round = 1; round <= 40; ++round) {
+    for (std::uint64_t round = 1; round <= 200; ++round) {
       writer.run();
       run_in_child([&] {
-        for (std::uint64_t at = 0; at < 5 * round; ++at) REQUIRE(dsm.word(at * page) == *value);
+        for (std::uint64_t at = 0; at < 8 + round; ++at) REQUIRE(dsm.word(at * page) == *value);
         Program own{cluster, 0};
         Program::check(fdsm_prefetch(own, 0, pages * page, 0));
-        std::this_thread::sleep_for(round * 37us);
+        std::this_thread::sleep_for(round * 37 % 1500 * 1us);
         own.map();
         writer.run();
         for (std::uint64_t at = 0; at < pages; ++at) REQUIRE(own.word(at * page) == *value);
@@ -516,6 +529,8 @@ TEST_F(ChildrenThatStore, FenceTheirParentAfterTheNodesRestartUnlessTheyHadSynce
   EXPECT_EQ(code_after([&] { restart_their_node(); }), FDSM_FENCED);
   child_ends = [](Program& own) { ::_exit(fdsm_sync(own)); };
   EXPECT_EQ(code_after([&] { restart_their_node(); }), FDSM_OK);
+  child_ends = [](Program&) {};
+  EXPECT_EQ(code_after([&] { restore(), restart_their_node(); }), FDSM_OK);
 }
 
 TEST_F(ChildrenThatStore, DoNotFenceTheirParentForWhatWasSyncedOrKept) {

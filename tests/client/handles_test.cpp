@@ -423,6 +423,7 @@ class HandlesBesideALock : public testing::Test {
     dsm.write(0, 2);
     Program::check(fdsm_unlock(dsm, 7));
   }};
+  Stranger restorer{[&] { Program::check(fdsm_restore(Program{cluster, 2}, nullptr)); }};
   const Program locker{cluster, 0};
   const Program other{cluster, 0};
   const std::uint64_t late = 100;
@@ -472,6 +473,36 @@ TEST_F(HandlesBesideALock, AreNotFencedByTheirOwnRestore) {
   pass_lock_on(FDSM_OK);
   EXPECT_EQ(locker.add(0, 1), 2);
   EXPECT_EQ(other.add(0, 1), 3);
+}
+
+TEST_F(HandlesBesideALock, TakeNoCheckpointInsideTheSection) {
+  EXPECT_EQ(fdsm_checkpoint(other, 1), FDSM_INVALID);
+  ASSERT_EQ(fdsm_unlock(locker, 7), FDSM_OK);
+  EXPECT_EQ(fdsm_checkpoint(other, 1), FDSM_OK);
+}
+
+TEST_F(HandlesBesideALock, AreNotFencedByARestoreBeforeOrAfterTheSection) {
+  for (const Program* unlocker : {&locker, &other}) {
+    ASSERT_EQ(fdsm_unlock(*unlocker, 7), FDSM_OK);
+    restorer.run();
+    ASSERT_EQ(fdsm_lock(locker, 7), FDSM_OK);
+    EXPECT_EQ(other.read(0), 0);
+  }
+}
+
+TEST_F(HandlesBesideALock, ReadNothingThatAnotherHasRestoredBeforeTheirNodeKnows) {
+  ASSERT_EQ(other.read(0), 0);
+  cluster.pause(0);
+  restorer.run();
+  cluster.resume(0);
+  std::uint64_t value = 0;
+  EXPECT_EQ(fdsm_read(other, 0, &value, sizeof value), FDSM_FENCED);
+}
+
+TEST_F(HandlesBesideALock, PassItOnWhicheverUnlocks) {
+  ASSERT_EQ(fdsm_unlock(other, 7), FDSM_OK);
+  pass_lock_on(FDSM_OK);
+  EXPECT_EQ(locker.add(0, 1), 2);
 }
 
 TEST(Handles, ADetachWithATimeoutEndsWhileItsNodeIsPaused) {

@@ -38,12 +38,30 @@ for done, step in enumerate(steps, 1):
             os._exit(0)
         while os.getppid() == parent:
             time.sleep(0.01)
-    elif step == "worker":
+    elif step == "map":
+        code = library.fdsm_map(handle, ctypes.byref(ctypes.c_void_p()))
+        print({0: "mapped", 4: "fenced"}[code], flush=True)
+    elif step == "relative":
         order, orders = os.pipe()
         os.dup2(orders, 200)
         if os.fork() == 0:
             os.read(order, 1)
+            assert library.fdsm_attach(socket.encode(), ctypes.byref(handle)) == 0
+            print({0: "confirmed", 4: "fenced"}[library.fdsm_sync(handle)], flush=True)
+            break
+    elif step == "relative-syncs":
+        os.write(200, b"!")
+        os.wait()
+    elif step == "worker":
+        order, orders = os.pipe()
+        os.dup2(orders, 200)
+        stored, has_stored = os.pipe()
+        if os.fork() == 0:
+            store()
+            os.write(has_stored, b"!")
+            os.read(order, 1)
             fdsm.attach(socket).sync()
+        os.read(stored, 1)
     elif step == "worker-syncs":
         os.write(200, b"!")
         assert os.WIFSIGNALED(os.wait()[1])
@@ -140,6 +158,22 @@ class Detach(UserTest):
 
     def test_a_loss_is_not_told_by_ending_a_child_that_maps(self) -> None:
         self.assertEqual(self.answer("store worker exec pause worker-syncs attach sync"), "fenced")
+
+    def test_nor_by_fencing_a_handle_that_makes_no_call(self) -> None:
+        steps = "attach worker pause worker-syncs"
+        self.assertEqual(self.answer(f"{steps} detach elsewhere"), "fenced attached")
+        self.assertEqual(self.answer(f"{steps} attach sync attach sync"), "fenced confirmed")
+        self.assertEqual(self.answer(f"{steps} exec attach map attach map sync"), "fenced mapped confirmed")
+        self.assertEqual(self.answer(f"{steps} sync attach sync"), "fenced confirmed")
+
+    def test_one_that_has_stored_is_told_although_its_relative_was(self) -> None:
+        steps = "attach relative store exec pause relative-syncs"
+        self.assertEqual(self.answer(f"{steps} attach sync attach sync"), "fenced fenced confirmed")
+        self.assertEqual(self.answer(f"{steps} attach detach", restart), "fenced fenced")
+        self.assertEqual(self.answer(f"{steps} attach sync", nothing), "confirmed confirmed")
+
+    def test_a_process_that_has_detached_and_closed_the_file_goes_on(self) -> None:
+        self.expect_answered_for("attach leave close store exec attach sync")
 
     def test_another_node_is_refused_after_an_exec(self) -> None:
         self.assertEqual(self.answer("store exec elsewhere", nothing), "refused")

@@ -318,10 +318,11 @@ TEST_F(Unconfirmed, OnesSyncDoesNotCoverAnothersLaterStore) {
 
 TEST_F(Unconfirmed, AFamilyThatWasFencedGoesOnWithANewHandle) {
   Process& child = child_that_has_stored();
-  const Process& survivor = relative(true);
+  Process& survivor = relative(true);
   by_another(restore());
   ASSERT_FALSE(confirms());
   EXPECT_TRUE(child.fenced() && survivor.fenced());
+  ASSERT_EQ(story.outcome(survivor.call(call::Sync{})), Outcome::fenced);
   Process& old = *std::exchange(storer, &relative(false));
   EXPECT_TRUE(confirms());
   end(old);
@@ -334,6 +335,15 @@ TEST_F(Unconfirmed, ButNotIfAllThatWereToldHaveBeenEndedForIt) {
   end(*storer);
   EXPECT_FALSE(a_new_handle_confirms(false));
   EXPECT_TRUE(a_new_handle_confirms(false));
+}
+
+TEST_F(Unconfirmed, NorIfThoseThatLiveOnHaveMadeNoCallSince) {
+  Process& survivor = relative(true);
+  by_another(restore());
+  ASSERT_FALSE(confirms());
+  ASSERT_TRUE(survivor.fenced());
+  end(survivor);
+  EXPECT_FALSE(a_new_handle_confirms(false));
 }
 
 TEST_F(Unconfirmed, AParentGoesOnIfItsChildHadSynced) {
