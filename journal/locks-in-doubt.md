@@ -22,3 +22,9 @@ In three cases nothing stored says whether a checkpoint cut a lock's section. Tw
 | **Report a death** | A needless repair. A job of 0.2.0 that was stopped in a section, and has no repair, cannot resume |
 
 A needless `FDSM_HOLDER_DIED` is seen, and a missing one is not. It stays rare: a steward still loads its tables after each restore, and a table with no holder at the checkpoint reports nothing.
+
+## Not covered
+
+A section that a checkpoint of 0.2.0 cut, and that ended under 0.2.0 too. The table that 0.2.0 kept has no trace of it, so a restore after the upgrade brings back half the section with `FDSM_OK`.
+Shown with the programs of 0.2.0, outside a job. A checkpoint of format 4 reports the death.
+Doubting every lock of a table that 0.2.0 has written would close it. But then any job of 0.2.0 that takes locks and has no repair could not resume, although no rank may hold a lock at a checkpoint.
