@@ -11,6 +11,9 @@
 namespace fdsm::sim {
 namespace {
 
+/// What one writer may add to the wait for a page that all write: a save, and the handoff.
+constexpr Duration turn_at_a_page = 5ms;
+
 Settings choose_settings(Random& random, std::size_t hosts) {
   Settings settings;
   settings.block_pages = hosts > 16 ? 16 * random.between(2, 5) : random.one_of({16, 16, 32, 48});
@@ -178,9 +181,7 @@ class Trial {
       advised += std::max(std::min(end, counted_from) - start, Duration{});
       counted_from = std::min(counted_from, start);
     }
-    // Each writer of a page that all write adds a save, and the messages of that and of the handoff.
-    const Duration turn = 2ms + 4 * cluster_.fabric().conditions.latency + 5 * cluster_.turn_delay;
-    const Duration round = static_cast<int>(cluster_.size()) * turn;
+    const Duration round = static_cast<int>(cluster_.size()) * turn_at_a_page;
     const Duration bound = std::max({lease_ / 7, advised + lease_ / 20, advised + round});
     world_.require(waited < (for_lock || lease_ < 1s ? failure_bound() : bound),
                    "calm: node {} stalled for {:.3f} s", raw(node), seconds(waited));

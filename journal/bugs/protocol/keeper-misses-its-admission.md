@@ -18,4 +18,5 @@ the condition that `remind` tests. `Witness.DoesNotCountASteward*` replaces the 
 Two other false alarms went with it:
 
 - Seed 8271635. `writers_seated` counted seatings that were begun and `replacements` those that were completed, so their difference could wrap, or hide a real lapse. Both now count in `Reset::open`.
-- `long-round-counts-as-stall`. A round at one page takes a turn of each writer, so the bound for calm weather now allows 2 to 5 ms a host, by the seed's own delays. It is as it was up to 28 hosts, but for time that random advice has asked for.
+- `long-round-counts-as-stall`. A round at one page takes a turn of each writer, so the bound for calm weather now allows 5 ms a host. It is as it was up to 35 hosts, but for time that random advice has asked for.
+  A bound of 2 to 5 ms a host, by each seed's own delays, was tried and taken back. It failed 1 of 700 calm seeds on 70 hosts, whose page changed hands steadily, every 2.2 ms, throughout a wait of 0.189 s.
