@@ -33,7 +33,7 @@ A family is a process and the children that it forks while attached. `client/fam
 - **Who is a member after `exec`.** The descriptor is kept, and a record lock on the byte of its pid tells a member from a spawned program: `exec` keeps such a lock, and no child has it.
   A member that closes its descriptors gets the file back from its node. For any other node, or a restarted one, it has a *stake*: its pid and a part of the family's name, in its soft `RLIMIT_LOCKS`.
   A process with a stake and no file starts a family whose stores count as lost. The node sets a child's stake at its first store, so that a child which only closes and calls `exec` has none.
-  The stake needs the hard limit unlimited, as it is by default, so the record lock stays beside it. The environment does not pass an `execve` that names its own, wrappers of `close` miss a shell in between,
+  A script may reset the limit, and a finite hard limit leaves room for only a part of the pid, so the record lock stays beside it. The environment does not pass an `execve` that names its own, wrappers of `close` miss a shell in between,
   and files in `/dev/shm` would need sweeping after each fork.
 - **Whether there are stores.** The node writes a time in the file before it allows a first store, and a confirming call copies it. A flag would lose a store that came during the sync.
   A node that is shown an open ledger and has no account takes the stores for lost. That one rule covers a restart, a move to another node after the first has died,
@@ -55,5 +55,5 @@ A family is a process and the children that it forks while attached. `client/fam
 
 ## What it cannot do
 
-A child that was forked before the first attach answers for itself: the library may not have been loaded then. A restore by any member gives up the stores of all, and a member that has not stored and has no handle may miss a loss that another was told of.
+A child that was forked before the first attach answers for itself: the library may not have been loaded then. A restore by any member gives up the stores of all, and a member that has not stored, and had no handle when a loss was found, may miss it if another is told first.
 `process_vm_writev` still has to tell a cluster from a running copy, so that question stays, in `client/nameplate`.

@@ -4,31 +4,43 @@
 #pragma once
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <cstdint>
+#include <optional>
 
 namespace fdsm::stake {
 
-inline constexpr rlim_t none = RLIM_INFINITY;
+inline constexpr rlim_t family_bits = 0xff'ffff;
 
-/// Children inherit the limit, so it holds the pid. The rest keeps it far above any count of locks.
-[[nodiscard]] constexpr rlim_t of(int pid, std::uint64_t family) {
-  return rlim_t{0x7fd5} << 48 | static_cast<rlim_t>(pid) << 24 | (family & 0xff'ffff);
+/// Children inherit the limit, so it holds the pid. Under a hard limit there is room for only a part of that,
+/// so now and then a spawned program is fenced for nothing.
+[[nodiscard]] constexpr rlim_t value(int pid, std::uint64_t family, rlim_t hard) {
+  const auto own = static_cast<rlim_t>(pid);
+  if (hard == RLIM_INFINITY) return rlim_t{0x7fd5} << 48 | own << 24 | (family & family_bits);
+  return hard == 0 ? RLIM_INFINITY : own % hard;
 }
 
-[[nodiscard]] constexpr bool is_of(int pid, rlim_t stake) { return stake >> 24 == of(pid, 0) >> 24; }
-
-/// A `pid` of zero is the caller's.
-inline void set(int pid, rlim_t stake) {
-  if (rlimit limit{}; ::prlimit(pid, RLIMIT_LOCKS, nullptr, &limit) == 0) {
-    limit.rlim_cur = stake;
-    ::prlimit(pid, RLIMIT_LOCKS, &limit, nullptr);
+/// `process` is zero for the caller. `pid` is in that process's own namespace.
+inline void put(int process, int pid, std::uint64_t family) {
+  if (rlimit limit{}; ::prlimit(process, RLIMIT_LOCKS, nullptr, &limit) == 0) {
+    limit.rlim_cur = value(pid, family, limit.rlim_max);
+    ::prlimit(process, RLIMIT_LOCKS, &limit, nullptr);
   }
 }
 
-[[nodiscard]] inline rlim_t own() {
+inline void withdraw() {
+  if (rlimit limit{}; ::getrlimit(RLIMIT_LOCKS, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_LOCKS, &limit);
+  }
+}
+
+/// Whether the caller has one in that family, or else in any.
+[[nodiscard]] inline bool held(std::optional<std::uint64_t> family = {}) {
   rlimit limit{};
-  return ::getrlimit(RLIMIT_LOCKS, &limit) == 0 ? limit.rlim_cur : none;
+  return ::getrlimit(RLIMIT_LOCKS, &limit) == 0 &&
+         limit.rlim_cur == value(::getpid(), family.value_or(limit.rlim_cur), limit.rlim_max);
 }
 
 }  // namespace fdsm::stake

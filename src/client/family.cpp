@@ -122,7 +122,7 @@ Result<> adopt(Fd found) {
 /// It stays a member through an exec.
 void activate(Record& family) {
   family.ledger.of(::getpid()).active = true;
-  stake::set(0, stake::of(::getpid(), family.name));
+  stake::put(0, ::getpid(), family.name);
 }
 
 Result<> find(Fd offered) {
@@ -134,15 +134,13 @@ Result<> find(Fd offered) {
       hold(std::move(offered));
     return {};
   }
-  const bool at_stake = stake::is_of(::getpid(), stake::own());
+  const bool at_stake = stake::held();
   std::array files{Fd{kept_by_exec()}, std::move(offered)};
   for (Fd& found : files) {
     if (!found) continue;
     FDSM_TRY(adopt(std::move(found)));
     Record& family = *record;
-    if (at_stake ? stake::own() == stake::of(::getpid(), family.name)
-                 : family.ledger.of(::getpid()).active.load())
-      return {};
+    if (at_stake ? stake::held(family.name) : family.ledger.of(::getpid()).active.load()) return {};
     leave();
   }
   auto fresh = create_memory_file(file_name, sizeof(Record));
@@ -150,7 +148,9 @@ Result<> find(Fd offered) {
   FDSM_TRY(adopt(std::move(*fresh)));
   record.load()->name = random_name();
   // What became of the old family's stores cannot be told. To a node with no account of them, they are lost.
-  if (at_stake) record.load()->ledger.stored = Time{1};
+  if (!at_stake) return {};
+  record.load()->ledger.stored = Time{1};
+  record.load()->ledger.of(::getpid()).has_stored = true;
   return {};
 }
 
@@ -200,8 +200,7 @@ Member::~Member() {
   if (entry_ == nullptr) return;
   const std::lock_guard lock{finding};
   --links;
-  if (!has_stores() && std::ranges::none_of(record.load()->in_use(), &Entry::counts))
-    stake::set(0, stake::none);
+  if (!has_stores() && std::ranges::none_of(record.load()->in_use(), &Entry::counts)) stake::withdraw();
 }
 
 Result<> Member::enter(Fd offered) {

@@ -23,8 +23,7 @@ void Ledgers::note_store(const Program& program) {
     storer.active = true;
     if (!storer.has_stored.exchange(true)) storer.lost_before = program.ledger->ledger().lost.load();
   }
-  if (const int pid = program.process.pid(); pid != 0)
-    stake::set(pid, stake::of(channel.pid, channel.family_name));
+  if (const int pid = program.process.pid(); pid != 0) stake::put(pid, channel.pid, channel.family_name);
 }
 
 void Ledgers::keep(const Program& program) {

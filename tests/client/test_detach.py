@@ -12,7 +12,7 @@ import fdsm
 from user import FDSM, UserTest, cluster, run, socket_of
 
 PROGRAM = """
-import ctypes, os, sys, time, fdsm
+import ctypes, os, resource, sys, time, fdsm
 socket, *steps = sys.argv[1:]
 library, handle = ctypes.CDLL("libfdsm.so.0"), ctypes.c_void_p()  # Block.close would sync first.
 def store():
@@ -75,6 +75,8 @@ for done, step in enumerate(steps, 1):
         os.execv(sys.executable, rest)
     elif step == "spawn":
         os._exit(os.waitpid(os.posix_spawn(sys.executable, rest, os.environ), 0)[1])
+    elif step == "few-locks":
+        resource.setrlimit(10, (4096, 4096))  # RLIMIT_LOCKS
     elif step == "move":
         socket = socket.replace("node-0", "node-2")
     elif step == "pause":
@@ -142,7 +144,7 @@ class Detach(UserTest):
         self.expect_answered_for("attach fork close exec attach sync")
 
     def test_a_node_that_does_not_know_such_a_process_fences_it_once(self) -> None:
-        for steps in "store in-child store-again", "attach fork":
+        for steps in "store in-child store-again", "attach fork", "few-locks attach fork":
             steps += " close exec pause"
             self.assertEqual(self.answer(f"{steps} move attach sync attach sync"), "fenced confirmed")
             self.assertEqual(self.answer(f"{steps} attach sync attach sync", restart), "fenced confirmed")
@@ -171,6 +173,8 @@ class Detach(UserTest):
         self.assertEqual(self.answer(f"{steps} attach sync attach sync"), "fenced fenced confirmed")
         self.assertEqual(self.answer(f"{steps} attach detach", restart), "fenced fenced")
         self.assertEqual(self.answer(f"{steps} attach sync", nothing), "confirmed confirmed")
+        steps = "store in-child store-again close exec move attach relative exec pause relative-syncs"
+        self.assertEqual(self.answer(f"{steps} attach sync"), "fenced fenced")
 
     def test_a_process_that_has_detached_and_closed_the_file_goes_on(self) -> None:
         self.expect_answered_for("attach leave close store exec attach sync")
