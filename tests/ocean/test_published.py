@@ -196,6 +196,7 @@ class Published(OceanTest):
             ),
             ("ECCO", WATER, {"ZAXLEVITR": named("depth", "m", positive="up")}, "ZAXLEVITR"),
             ("MITgcm", WATER, {"ZAXLEVITR": {"units": "m", "positive": "down"}}, "ZAXLEVITR"),
+            ("GMT 4", RELIEF, {"ETOPO20Y": {"units": "user_y_unit"}}, None),
             ("ERA5", WINDS, {"UWND": grib, "VWND": grib}, None),
             ("MERRA-2", AIR, {"AIRT": named("2-meter_air_temperature", "degC")}, None),
         ):

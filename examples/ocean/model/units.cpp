@@ -42,9 +42,9 @@ constexpr std::array units{
     Unit{Dimension::speed, " km/h kmh-1 km/hr ", 1 / 3.6},
     Unit{Dimension::speed, " knot knots kt kts kn ", 1852 / 3600.0},
     Unit{Dimension::longitude, degrees},
-    Unit{Dimension::longitude, " °e dege degreee degreese degeast degreeeast degreeseast "},
+    Unit{Dimension::longitude, " °e dege degreee degreese degeast degreeeast degreeseast user_x_unit "},
     Unit{Dimension::latitude, degrees},
-    Unit{Dimension::latitude, " °n degn degreen degreesn degnorth degreenorth degreesnorth "},
+    Unit{Dimension::latitude, " °n degn degreen degreesn degnorth degreenorth degreesnorth user_y_unit "},
 };
 
 // CF's standard names, their aliases, and what data centres write in their place, each between spaces.
