@@ -28,6 +28,14 @@ A check in the library alone would leave a window in which the write lands in an
 At first such an operation brought the page to its node, since the owner would not have known its arrangement. With 32 processes on 16 nodes adding to one word, on three busy cores, that gave 454, 204 and 646
 a second, where shipping had given 4,144, 1,520 and 6,336. So a bundle now names its earliest arrangement. An owner that knows a later one refuses the whole bundle, and the sender, who has learnt that from the answer,
 sends the rest again. Otherwise the owner invalidates first and holds reads back until the save has ended, as it did for its own programs. An opening waits until all tenants have heard, and so every owner has.
+
+Atomics a second on that word, with nodes in memory so that a shared disk's noise is left out, in three alternating runs:
+
+| design | runs |
+| --- | --- |
+| Shipped and unchecked, as before | 22,718, 22,151 and 23,019 |
+| The page is brought | 1,101, 1,287 and 1,276 |
+| Shipped, and checked by the owner | 14,366, 26,815 and 27,494 |
 Arrays of one element have no cut, and are exempt.
 
 A read needs no help from the node but its arrangement, which is now in the channel: a node learns of a move before it gets any page that shows it. The read compares that before and after, with no lock.
