@@ -23,8 +23,13 @@ In three cases nothing stored says whether a checkpoint cut a lock's section. Tw
 
 A needless `FDSM_HOLDER_DIED` is seen, and a missing one is not. It stays rare: a steward still loads its tables after each restore, and a table with no holder at the checkpoint reports nothing.
 
-## Not covered
+## A section that ended under 0.2.0
 
-A section that a checkpoint of 0.2.0 cut, and that ended under 0.2.0 too. The table that 0.2.0 kept has no trace of it, so a restore after the upgrade brings back half the section with `FDSM_OK`.
-Shown with the programs of 0.2.0, outside a job. A checkpoint of format 4 reports the death.
-Doubting every lock of a table that 0.2.0 has written would close it. But then any job of 0.2.0 that takes locks and has no repair could not resume, although no rank may hold a lock at a checkpoint.
+A checkpoint of 0.2.0 could cut a section that then ended under 0.2.0 too. The table that 0.2.0 kept has no trace of that, so the first form of this change still brought back half the section with `FDSM_OK`.
+
+| Option | Against |
+| --- | --- |
+| Doubt every lock after a restore of any checkpoint of 0.2.0 | No job of 0.2.0 that takes locks and has no repair could resume, although no rank may hold a lock at a checkpoint |
+| **Doubt them unless an unfinished job that restores took the checkpoint** | Each lock of a table that 0.2.0 wrote reports one death, also when a finished job of 0.2.0 is run further |
+
+The old record does not say who took the checkpoint once its job has finished, so that case is in doubt too. `release-3-cut-section` is such a folder, made by 0.2.0.

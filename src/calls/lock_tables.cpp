@@ -88,6 +88,14 @@ void LockTables::follow_block(PageId page, Table& table) const {
   for (auto& [id, holder] : table.holders) holder.cuttable = true;
 }
 
+void LockTables::follow(Table& table, const Rewind& restore) {
+  if (table.version.interval != 0) return free_all(table, restore);
+  // Formats 1 to 3 kept only the latest table, which has no trace of a cut section that has ended since.
+  if (restore.changes != Rewind::cut_anywhere) return;
+  table.deaths.bits.fill(~std::uint64_t{0});
+  table.changed = true;
+}
+
 void LockTables::free_all(Table& table, const Rewind& restore) {
   // Unless the block had changed hands by then, the checkpoint was that of the job that had it at the grant.
   const bool jobs_own = restore.changes <= table.block_changes;
@@ -249,9 +257,7 @@ void LockTables::step(PageId page, Table& table) {
       table.busy = true;
       return saver_.load(page, *version, [this, page, &table, last = tenancy->view.rewind](const Body& body) {
         decode(body, table);
-        if (context_.layout.holds_program_locks(page) && table.version.interval != 0 &&
-            table.restore != last.number)
-          free_all(table, last);
+        if (context_.layout.holds_program_locks(page) && table.restore != last.number) follow(table, last);
         table.busy = false;
         ready_.insert(page);
       });

@@ -43,8 +43,7 @@ class LockTables final : public Occupant {
     bool parked = false;
     bool yields = false;
   };
-  /// Locks whose holders died, and whose entries an earlier fdsm gave up to make room. It may name others
-  /// too.
+  /// Locks whose holders may have died, and of which an earlier fdsm kept no entry. It may name others too.
   struct Deaths {
     std::array<std::uint64_t, 2> bits{};
 
@@ -82,6 +81,8 @@ class LockTables final : public Occupant {
   /// How much longer than a lease that holder has to reclaim, because nodes are overloaded.
   [[nodiscard]] Duration grace(const Tenancy& tenancy, const Holder& holder) const;
   void make_room(Table& table, ShardId shard, const Tenancy& tenancy, LockSpace space) const;
+  /// The table was stored before that restore.
+  static void follow(Table& table, const Rewind& restore);
   /// A restore has brought the table back as it was at the checkpoint.
   static void free_all(Table& table, const Rewind& restore);
   /// Loads the shard's tables once after each restore.

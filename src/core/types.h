@@ -156,6 +156,9 @@ struct Era {
 
 /// Restore number `number` puts the block back to `checkpoint`. Checkpoint zero is a block of zeros.
 struct Rewind {
+  /// As `changes`: storage format 3 or earlier took the checkpoint, and it may have cut any lock's section.
+  static constexpr std::uint32_t cut_anywhere = 0xffff'ffff;
+
   std::uint32_t number = 0;
   std::uint32_t checkpoint = 0;
   /// Only from storage formats 3 and 4: the one that lent afterwards, to anybody. While it is above

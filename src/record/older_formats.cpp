@@ -90,6 +90,13 @@ Contents contents_of(const Stored& old) {
   return would_restore && old.last_ranks != 0 && !old.finished ? Contents::given_up : Contents::whole;
 }
 
+// Formats 1 and 2 had no count. Only an unfinished job that restores is known to have taken the checkpoint
+// itself, when none of its ranks held a lock.
+std::uint32_t changes_at_checkpoint_of(const Stored& old) {
+  const bool known = old.changes_at_checkpoint != 0 || !old.has_checkpoint || (old.restores && !old.finished);
+  return known ? old.changes_at_checkpoint : Rewind::cut_anywhere;
+}
+
 BlockState block_of(const Stored& old) {
   // Keepers remember that state, and only a later one replaces it.
   if (old.block == resumable) return {old.block_changes + 1, Block::settled};
@@ -149,7 +156,7 @@ std::optional<JobRecord> decode_older(std::span<const std::byte, page_size> page
       .contents = contents_of(old),
       .has_checkpoint = old.has_checkpoint,
       .step = old.step,
-      .changes_at_checkpoint = old.changes_at_checkpoint,
+      .changes_at_checkpoint = changes_at_checkpoint_of(old),
       .rewinding = old.rewinding,
       .load = {old.load_target, old.names_before, old.names}};
 }

@@ -128,9 +128,9 @@ class Released(UserTest):
     def test_the_block_of_one_that_finished_is_served(self):
         self.assertEqual(self.steps_seen(self.start("release-4-lent-finished")), [13, 13])
 
-    def repairs_after(self, calls):
+    def repairs_after(self, calls, release="release-3-dead-holder"):
         """A process died in a section of lock 7, and another then took a checkpoint."""
-        folder = self.enterContext(cluster(self.unpack("release-3-dead-holder")))
+        folder = self.enterContext(cluster(self.unpack(release)))
         with python_on(folder, 0, calls + "\nwith block.lock(7, lambda: print('repaired')): pass") as process:
             status, output = process.finish()
         if status != 0:
@@ -142,6 +142,18 @@ class Released(UserTest):
 
     def test_and_after_a_restore_of_the_releases_checkpoint(self):
         self.assertEqual(self.repairs_after("block.restore()"), 1)
+
+    def test_so_is_once_a_section_that_the_releases_checkpoint_cut_and_that_has_ended_since(self):
+        calls = "block.restore()\nwith block.lock(7, lambda: print('repaired')): pass"
+        self.assertEqual(self.repairs_after(calls, "release-3-cut-section"), 1)
+
+    def test_even_after_another_checkpoint_and_restore(self):
+        calls = "block.restore(); block.checkpoint(2); block.restore()"
+        self.assertEqual(self.repairs_after(calls, "release-3-cut-section"), 1)
+
+    def test_but_not_without_a_restore(self):
+        calls = "block.checkpoint(2); block.restore()"
+        self.assertEqual(self.repairs_after(calls, "release-3-cut-section"), 0)
 
     def start_written(self, how):
         """The job ended so, and another process then wrote a byte. Returns the job's command."""
