@@ -55,12 +55,13 @@ Result<RankInput> RankInputs::open(const Share& share) {
     input.used = first.used = true;
 
     int readable = input.offered.get();
-    const std::optional<InputMark> had = standard ? share.had : std::nullopt;
-    if (!input.offered || (had && !can_stand_for(input.source.mark(), *had))) {
+    const InputMark* had = standard && share.had ? &*share.had : nullptr;
+    if (!input.offered || (had != nullptr && !can_stand_for(input.source.mark(), *had))) {
       // It is of the kind that the program has had, since some read only a file, and some only a pipe.
       const std::uint64_t size = input.source.size();
-      Result<Trap> trap = (had ? is_of_file(*had) : size != 0) ? Trap::like_file(std::max(size, page_size))
-                                                               : Trap::like_pipe();
+      Result<Trap> trap = (had != nullptr ? is_of_file(*had) : size != 0)
+                              ? Trap::like_file(std::max(size, page_size))
+                              : Trap::like_pipe();
       FDSM_TRY(trap);
       readable = input.trap.emplace(std::move(*trap)).bait();
       given.wires.push_back(input.trap->wire());
