@@ -38,7 +38,7 @@ class Orders : public testing::Test {
     order.*field = std::move(value);
     return order;
   }
-  static Order fresh_in(BatchJob batch_job) {
+  static Order fresh_in(const BatchJob& batch_job) {
     return with(&Order::batch_job, batch_job, with(&Order::fresh, true));
   }
 
