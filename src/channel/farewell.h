@@ -32,12 +32,17 @@ struct Farewell {
   std::atomic<std::uint32_t> handles;
   std::atomic<bool> exited;
   std::atomic<int> status;
-  /// The last processes, or negated groups, that it has told to end. The node takes them out.
-  std::array<std::atomic<int>, 256> victims;
+  struct Victim {
+    int pid;  ///< Negated for a group.
+    int signal;
+  };
+  /// The last that it has told to end. The node takes them out.
+  std::array<std::atomic<Victim>, 256> victims;
+  static_assert(std::atomic<Victim>::is_always_lock_free);
   std::atomic<std::uint32_t> victim_count;
 
   [[nodiscard]] static bool serves_parent(Role role) { return role == Role::worker || role == Role::child; }
-  void note_victim(int victim) { victims[victim_count++ % victims.size()] = victim; }
+  void note_victim(Victim victim) { victims[victim_count++ % victims.size()] = victim; }
 };
 
 /// A process that did not end well.

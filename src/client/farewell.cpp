@@ -111,7 +111,7 @@ void _Exit(int status) noexcept { _exit(status); }
 
 int kill(pid_t victim, int signal) noexcept {
   const bool ends = signal == SIGKILL || signal == SIGTERM || signal == SIGINT;
-  if (Farewell* farewell = ends ? own_farewell() : nullptr) farewell->note_victim(victim);
+  if (Farewell* farewell = ends ? own_farewell() : nullptr) farewell->note_victim({victim, signal});
   return next_kill(victim, signal);
 }
 

@@ -106,13 +106,16 @@ void Endings::note_work(Program& program) {
 void Endings::note_dismissals(std::uint32_t rank) {
   for (const auto& [id, killer] : watched_) {
     if (killer.rank != rank || killer.farewell->victim_count == 0) continue;
-    for (std::atomic<int>& slot : killer.farewell->victims) {
-      const int pid = slot.exchange(0);
+    for (auto& slot : killer.farewell->victims) {
+      const auto [pid, signal] = slot.exchange({});
       if (pid == 0) continue;
       // A driver that only looks on may be passing on a signal that it got.
       for (auto& [other, one] : watched_) {
-        one.dismissed |= other != id && one.rank == rank && (one.farewell->pid == pid || one.group == -pid) &&
-                         (killer.has_worked || Farewell::serves_parent(one.role));
+        const bool meant = other != id && one.rank == rank &&
+                           (one.farewell->pid == pid || one.group == -pid) &&
+                           (killer.has_worked || Farewell::serves_parent(one.role));
+        one.dismissed |= meant;
+        one.was_sent_kill |= meant && signal == SIGKILL;
       }
     }
   }
@@ -143,11 +146,15 @@ std::optional<BadEnd> Endings::judge(const Watched& dead) const {
 }
 
 void Endings::on_death(ProcessId id) {
-  const Watched& dead = watched_.at(id);
+  Watched& dead = watched_.at(id);
   const std::uint32_t number = dead.rank;
   const Role role = dead.role;
   Rank& rank = ranks_.at(number);
   note_dismissals(number);
+  // A signal that it has outlived does not excuse what struck it afterwards, while its rank was at work.
+  if (const std::optional<Exit> seen = dead.process.exit();
+      seen && is_struck(*seen) && !dead.was_sent_kill && !dead.outlasts_work && !rank.has_exited)
+    dead.dismissed = false;
   std::optional<BadEnd>& first = dead.has_worked ? rank.bad_end : rank.doubt;
   if (const std::optional<BadEnd> end = first ? std::nullopt : judge(dead)) {
     first = end;

@@ -42,6 +42,7 @@ class Endings {
     bool has_worked = false;
     int group = 0;               ///< When it began to work.
     bool dismissed = false;      ///< Another process of its rank has ended it on purpose.
+    bool was_sent_kill = false;  ///< It may outlive any other signal.
     bool outlasts_work = false;  ///< It ran when one that had worked ended well.
   };
   struct Rank {

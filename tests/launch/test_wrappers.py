@@ -211,6 +211,30 @@ class Workers(Wrapped):
         strike += "child.terminate(); child.wait()"
         self.assert_ends(self.job(PIPE, strike, ranks=1), 0, "0 restarts")
 
+    def outlives(self, how, spawned):
+        """Starts a `child` that changes the block and ignores the signal, and sends it that."""
+        work = f"import signal; signal.signal({how}, signal.SIG_IGN); cells[3] = 1\n"
+        work += "while not cells[4]: time.sleep(0.01)\n"
+        work += "signal.raise_signal(signal.SIGKILL)"
+        if spawned:
+            work = f"{OPENS}; cells = cells[0]; {work}"
+            strike = f"child = os.spawnl(os.P_NOWAIT, sys.executable, sys.executable, '-c', {work!r})\n"
+        else:
+            strike = f"if (child := os.fork()) == 0: exec({work!r})\n"
+        return strike + f"while not cells[3]: time.sleep(0.01)\nos.kill(child, {how})\n"
+
+    def test_a_signal_that_one_outlives_does_not_excuse_its_death(self):
+        for how, spawned in (2, False), (15, False), (2, True):
+            strike = self.outlives(how, spawned)
+            strike += "cells[4] = 1; os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
+            self.assert_restarts(self.job('exec "$@"', strike, ranks=1), 1)
+
+    def test_but_it_may_then_be_killed_or_left_behind(self):
+        for end in "os.kill(child, 9); os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)", "":
+            for spawned in False, True:
+                result = self.job('exec "$@"', self.outlives(15, spawned) + end, ranks=1)
+                self.assert_ends(result, 0, "0 restarts")
+
 
 class Onlookers(Wrapped):
     """Processes that neither change the block nor make a collective call."""
