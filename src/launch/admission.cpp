@@ -41,7 +41,6 @@ Tried<Admission::Verdict> Admission::seek(Connection& connection, JobRecord& rec
 }
 
 Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, JobRecord& record) {
-  const std::vector<NodeId> hosts = working_hosts(site_.config);
   // A host that lacks some of the run's nodes might own them, and would never start their ranks.
   const bool same =
       is_same_run(record, order_) && !record.unlaunched && record.homes <= site_.config.hosts.size();
@@ -50,14 +49,13 @@ Tried<Admission::Verdict> Admission::join_active_run(Connection& connection, Job
   // But only a launcher that lives can vouch for a job that it has begun from a checkpoint.
   const bool unasked = record.begun && record.has_checkpoint && !asks_to_continue(record, order_);
   if (same && agreed && !unasked && has_same_hosts(record, site_.config) && record.attempts == 0 &&
-      hosts.size() != 1) {
+      working_hosts(site_.config).size() != 1) {
     const Result<> allowed = record.begun ? Result<>{} : check_may_follow(record, order_);
     if (!allowed) return allowed.error();
     return record.begun ? join_job(connection, record) : join_gathering(connection, record);
   }
 
-  const auto position = std::ranges::lower_bound(hosts, site_.host()) - hosts.begin();
-  inquiry_due_ = inquiry_due_.value_or(boot_time() + position * inquiry_stagger);
+  inquiry_due_ = inquiry_due_.value_or(boot_time() + site_.position() * inquiry_stagger);
   if (const Duration left = *inquiry_due_ - boot_time(); left > Duration{}) return AskAgain{left};
   const auto after = inquire(connection, record);
   JOB_TRY(after);

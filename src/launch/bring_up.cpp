@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "job/presence.h"
+#include "launch/link.h"
 #include "launch/nodes.h"
 #include "launch/spreading.h"
 #include "launch/story.h"
@@ -33,28 +34,20 @@ Result<> start_nodes(const Site& site, std::span<const NodeId> nodes, Duration p
 
 Result<> await_service(const Site& site, Duration patience) {
   const Time deadline = boot_time() + patience;
-  const auto time_left = [&] {
-    return std::max(std::chrono::ceil<Timeout>(deadline - boot_time()), Timeout{1});
-  };
-  const auto runs = [&](NodeId node) {
-    const auto process = Process::find(running_pid(site.folder, node));
-    return process && !process->stopped();
-  };
-  const auto node = std::ranges::find_if(site.nodes, runs);
+  const auto node = std::ranges::find_if(site.nodes, [&](NodeId one) { return is_awake(site.folder, one); });
   if (node == site.nodes.end()) return fail("no node of this host is running");
   const auto connection = Connection::attach(site.folder.socket(*node).c_str());
   if (!connection) return fail(last_error());
 
   // Were each of hundreds of hosts to ask after every shard, that would be the heaviest load of the day.
-  const std::vector<NodeId> hosts = working_hosts(site.config);
-  const auto position =
-      static_cast<std::size_t>(std::ranges::lower_bound(hosts, site.host()) - hosts.begin());
-  const call::Restore share{.part = static_cast<std::uint32_t>(position % hosts.size()),
-                            .parts = static_cast<std::uint32_t>(hosts.size())};
+  const auto hosts = static_cast<std::uint32_t>(working_hosts(site.config).size());
+  const call::Restore share{.part = site.position() % hosts, .parts = hosts};
   // Reading the job record spares the first program that.
-  if (job::ask(*connection, share, time_left()) && job::read_record(*connection, time_left())) {
+  if (job::ask(*connection, share, time_until(deadline)) &&
+      job::read_record(*connection, time_until(deadline))) {
     const Time limit = std::min(deadline, spreading_deadline(patience));
-    while (boot_time() < limit && keepers_are_spreading(*connection, {share.part, share.parts}, time_left()))
+    while (boot_time() < limit &&
+           keepers_are_spreading(*connection, {share.part, share.parts}, time_until(deadline)))
       std::this_thread::sleep_for(site.config.lease / 10);
     return {};
   }

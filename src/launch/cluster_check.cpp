@@ -64,9 +64,8 @@ Obstacle ClusterCheck::survey(Connection& connection, bool leads) {
 
 std::string ClusterCheck::describe(const Health& health, bool leads) {
   std::string text = "the cluster to serve";
-  std::vector<std::string> names;
-  for (const NodeId node : health.missing) names.push_back(site_.config.name(node));
-  if (!names.empty()) text += ": some pages lack three keepers without " + some_of(names);
+  const std::string missing = some_of(health.missing, [&](NodeId node) { return site_.config.name(node); });
+  if (!missing.empty()) text += ": some pages lack three keepers without " + missing;
   if (troubled_surveys_ < surveys_a_disk_question || troubled_surveys_ % surveys_a_disk_question == 0)
     disk_trouble_ = disk_trouble(health, leads);
   return text + disk_trouble_;

@@ -51,9 +51,7 @@ Tried<std::string> Enlistment::lead() {
   if (missing->any()) {
     const std::vector<NodeId> late = job::members(*missing);
     (void)job::await_answer(connection_, Roll::arrived, late.back(), job::arrival(run_), call_timeout_);
-    std::vector<std::string> names;
-    for (const NodeId rank : late) names.push_back(fmt::format("rank {}", raw(rank)));
-    return some_of(names) +
+    return some_of(late, name_of_rank) +
            " to join, from the same launch and with the same command, build and working folder";
   }
   JOB_TRY(preparation_.prepare_block(connection_, record_));

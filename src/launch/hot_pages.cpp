@@ -47,12 +47,10 @@ std::string_view remedy(bool tiled, bool several_writers) {
   if (tiled) return "These are a tiled array's halos: refresh them less often, or use fewer and larger tiles";
   if (several_writers) {
     return "Several ranks store to such a page, so it moves back and forth: give each rank whole pages of "
-           "4096 "
-           "bytes, or make a grid a tiled array (fdsm_tile_open), or add up with fdsm_allreduce";
+           "4096 bytes, or make a grid a tiled array (fdsm_tile_open), or add up with fdsm_allreduce";
   }
   return "Ranks fetch such a page after another has stored to it: make a grid a tiled array "
-         "(fdsm_tile_open), or "
-         "ask ahead with fdsm_prefetch";
+         "(fdsm_tile_open), or ask ahead with fdsm_prefetch";
 }
 
 }  // namespace

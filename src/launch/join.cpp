@@ -171,13 +171,10 @@ class Member {
     if (lost) return fail(fmt::format("rank {} was lost, or its node", *lost));
     pulse_.beat(connection_, enlistment_.record(), {rank_});
     Obstacle obstacle = stopped.empty() ? cluster_.look(connection_, rank_ == 0) : Obstacle{stopped};
-    std::vector<std::string> still;
     if (obstacle.what.empty()) {
-      for (const NodeId rank : pulse_.awaited(connection_, enlistment_.record()))
-        still.push_back(fmt::format("rank {}", raw(rank)));
+      const std::string still = some_of(pulse_.awaited(connection_, enlistment_.record()), name_of_rank);
+      if (!still.empty()) obstacle.what = fmt::format("the `fdsm join` of {}, which is suspended", still);
     }
-    if (!still.empty())
-      obstacle.what = fmt::format("the `fdsm join` of {}, which is suspended", some_of(still));
     if (obstacle.kind == Obstacle::Kind::perhaps_meant && gives_up_on_ranks_)
       obstacle.kind = Obstacle::Kind::given_up_in_time;
     return note_wait(obstacle);

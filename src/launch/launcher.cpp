@@ -144,7 +144,7 @@ void Launcher::leave_on_signal() {
   connection_ = run_ != 0 ? link_.get() : nullptr;
   if (connection_ == nullptr) return;
   // If this fails, our lock tells the other hosts the same.
-  const std::string why = fmt::format("host {} was told to stop", site_.config.hosts[raw(self_)].address);
+  const std::string why = fmt::format("host {} was told to stop", site_.address());
   (void)submit(
       job::RemoveHost{run_, self_, own_nodes_, {ending.status, why, order_.most_stalls}, /*by_itself=*/true});
 }
@@ -279,7 +279,7 @@ Tried<> Launcher::join_run() {
   narrator_.join(record_);
   if (record_.state == State::running && has_ranks_on(record_, own_nodes_)) {
     attempt_.emplace(supervisor_, record_, call_timeout_);
-    attempt_->lose(fmt::format("host {} was restarted", site_.config.hosts[raw(self_)].address));
+    attempt_->lose(fmt::format("host {} was restarted", site_.address()));
   }
   return {};
 }
@@ -323,7 +323,7 @@ Tried<> Launcher::start_attempt() {
     const auto missing = preparation_.hosts_to_wait_for(*connection_, record_);
     JOB_TRY(missing);
     if (!missing->empty()) {
-      waiting_for_ = fmt::format("{} {}", same_command, some_of(*missing));
+      waiting_for_ = fmt::format("{} {}", same_command, *missing);
       return {};
     }
   }

@@ -10,6 +10,11 @@ namespace fdsm::launch {
   return std::chrono::ceil<Timeout>(std::max<Duration>(config.lease, std::chrono::seconds{1}));
 }
 
+/// Never zero, which would wait for ever.
+[[nodiscard]] inline Timeout time_until(Time deadline) {
+  return std::max(std::chrono::ceil<Timeout>(deadline - boot_time()), Timeout{1});
+}
+
 /// A connection through whichever of this host's nodes is up. One thread uses it; any may interrupt it.
 class Link {
  public:

@@ -3,17 +3,7 @@
 #include "launch/story.h"
 
 namespace fdsm::launch {
-namespace {
-
 using namespace std::chrono_literals;
-
-ClusterCheck check_for_host(const Site& site, std::uint32_t ranks, Timeout call_timeout) {
-  const std::vector<NodeId> hosts = working_hosts(site.config);
-  return {site, ranks, static_cast<std::size_t>(std::ranges::find(hosts, site.host()) - hosts.begin()),
-          hosts.size(), call_timeout};
-}
-
-}  // namespace
 
 std::string describe_stopped(const std::map<std::uint32_t, int>& ranks) {
   std::vector<std::string> names;
@@ -28,7 +18,8 @@ Lookout::Lookout(Supervisor& supervisor, Timeout call_timeout)
     : supervisor_(supervisor),
       next_look_(boot_time() + interval),
       link_(supervisor, Link::Through::first_node),
-      cluster_(check_for_host(supervisor.site(), supervisor.program().ranks, call_timeout)),
+      cluster_(supervisor.site(), supervisor.program().ranks, supervisor.site().position(),
+               working_hosts(supervisor.site().config).size(), call_timeout),
       pulse_(supervisor.site(), supervisor.site().host(), supervisor.site().nodes, call_timeout) {}
 
 Lookout::~Lookout() {
@@ -56,11 +47,9 @@ Obstacle Lookout::look(bool leads, const job::JobRecord& record) {
   if (!found.what.empty() || connection == nullptr) return found;
   const std::vector<NodeId> still = pulse_.awaited(*connection, record);
   if (still.empty()) return found;
-  const ClusterConfig& config = supervisor_.site().config;
-  std::vector<std::string> names;
-  for (const NodeId host : still)
-    names.push_back(raw(host) < config.hosts.size() ? config.hosts[raw(host)].address : config.name(host));
-  return {fmt::format("the launcher on {}, which is suspended or cannot write its output", some_of(names))};
+  const std::string hosts =
+      some_of(still, [&](NodeId host) { return address_of(supervisor_.site().config, host); });
+  return {fmt::format("the launcher on {}, which is suspended or cannot write its output", hosts)};
 }
 
 }  // namespace fdsm::launch

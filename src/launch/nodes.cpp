@@ -7,6 +7,7 @@
 #include "config/disks.h"
 #include "launch/address_space.h"
 #include "launch/binding.h"
+#include "launch/link.h"
 #include "launch/story.h"
 #include "system/files.h"
 #include "system/parallel.h"
@@ -52,16 +53,14 @@ void mention_network_file_system(const Site& site, NodeId node) {
   const Backing backing = backing_of(site.folder, site.config, node);
   if (backing.kind != Backing::Kind::network) return;
   say("{} is on a network file system ({}), so all the copies there are lost or out of reach together; give "
-      "a "
-      "--dir on each host's own disk",
+      "a --dir on each host's own disk",
       site.folder.root.string(), printable(backing.holder));
 }
 
 /// Nodes that were left running may be of another version, which no waiting would mend.
 Result<> check_running_nodes_usable(const ClusterFolder& folder, std::span<const NodeId> nodes) {
   for (const NodeId node : nodes) {
-    const auto process = Process::find(running_pid(folder, node));
-    if (!process || process->stopped()) continue;
+    if (!is_awake(folder, node)) continue;
     Outcome outcome{};
     if (Connection::attach(folder.socket(node).c_str(), &outcome, 1s) || outcome != Outcome::invalid) break;
     return fail(fmt::format("node {} runs already, but cannot be used: {}. `fdsm cluster down` stops it",
@@ -74,8 +73,7 @@ Result<> check_running_nodes_usable(const ClusterFolder& folder, std::span<const
 void await_other_hosts_stores(const ClusterFolder& folder, std::span<const NodeId> nodes) {
   const Time limit = boot_time() + longest_wait_for_others;
   for (const NodeId node : nodes) {
-    const std::optional<Process> process = Process::find(running_pid(folder, node));
-    if (!process || process->stopped()) continue;
+    if (!is_awake(folder, node)) continue;
     const Timeout timeout = std::chrono::ceil<Timeout>(time_to_save);
     const auto connection = Connection::attach(folder.socket(node).c_str(), nullptr, timeout);
     if (!connection) continue;
@@ -97,21 +95,17 @@ Saving ask_to_save(const ClusterFolder& folder, std::span<const NodeId> nodes) {
   std::atomic<Time> deadline = boot_time() + time_to_save;
   std::mutex mutex;
   Saving saving;
-  const auto time_left = [&] {
-    return std::max(std::chrono::ceil<Timeout>(deadline.load() - boot_time()), 1ms);
-  };
   const auto save = [&](std::size_t i) {
-    const std::optional<Process> process = Process::find(running_pid(folder, nodes[i]));
-    const auto connection = !process || process->stopped()
-                                ? nullptr
-                                : Connection::attach(folder.socket(nodes[i]).c_str(), nullptr, time_left());
+    const auto connection = is_awake(folder, nodes[i]) ? Connection::attach(folder.socket(nodes[i]).c_str(),
+                                                                            nullptr, time_until(deadline))
+                                                       : nullptr;
     if (!connection) {
       const std::scoped_lock lock{mutex};
       saving.unasked.push_back(nodes[i]);
       return;
     }
     for (auto saves = connection->counter("saves");
-         connection->call(call::Sync{.whole_node = true}, time_left()).outcome != Outcome::ok;) {
+         connection->call(call::Sync{.whole_node = true}, time_until(deadline)).outcome != Outcome::ok;) {
       const auto before = std::exchange(saves, connection->counter("saves"));
       if (saves <= before) {
         const std::scoped_lock lock{mutex};
@@ -369,6 +363,11 @@ std::vector<NodeId> NodeGroup::adopted() const {
     if (node.adopted) found.push_back(id);
   }
   return found;
+}
+
+bool is_awake(const ClusterFolder& folder, NodeId node) {
+  const auto process = Process::find(running_pid(folder, node));
+  return process && !process->stopped();
 }
 
 bool save_all_stores(const ClusterFolder& folder, std::span<const NodeId> nodes) {

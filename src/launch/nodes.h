@@ -71,6 +71,8 @@ class NodeGroup {
   Time next_pause_check_{};
 };
 
+/// It runs on this machine, and no signal or debugger has stopped it.
+[[nodiscard]] bool is_awake(const ClusterFolder& folder, NodeId node);
 /// Has those of the nodes that run on this machine save their stores, for as long as they get on with it.
 /// False if some are left unsaved.
 bool save_all_stores(const ClusterFolder& folder, std::span<const NodeId> nodes);

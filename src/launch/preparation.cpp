@@ -3,6 +3,7 @@
 #include "arrays/connected.h"
 #include "job/presence.h"
 #include "launch/spreading.h"
+#include "launch/story.h"
 #include "record/placement.h"
 #include "transport/observer.h"
 
@@ -23,19 +24,14 @@ Preparation::Preparation(const Site& site, Timeout call_timeout, Duration patien
       longest_survey_(std::clamp(std::chrono::ceil<Timeout>(patience / 8), call_timeout,
                                  longest_survey * call_timeout)) {}
 
-Tried<std::vector<std::string>> Preparation::hosts_to_wait_for(Connection& connection,
-                                                               const JobRecord& record) const {
+Tried<std::string> Preparation::hosts_to_wait_for(Connection& connection, const JobRecord& record) const {
   auto silent = job::yet_to_answer(connection, job::Roll::arrived, record.launchers, job::arrival(record.run),
                                    call_timeout_);
   JOB_TRY(silent);
   // A few hosts that come after the job has finished must not run it again by themselves.
-  const ClusterConfig& config = site_.config;
-  const std::vector<NodeId> hosts = working_hosts(config);
+  const std::vector<NodeId> hosts = working_hosts(site_.config);
   if (2 * record.launchers.count() <= hosts.size()) *silent |= job::set_of(hosts) & ~record.launchers;
-  std::vector<std::string> names;
-  for (const NodeId host : job::members(*silent))
-    names.push_back(raw(host) < config.hosts.size() ? config.hosts[raw(host)].address : config.name(host));
-  return names;
+  return some_of(job::members(*silent), [&](NodeId host) { return address_of(site_.config, host); });
 }
 
 // A lost host's lock passes on a lease after its ranks were missed, and an attempt that counted on it would

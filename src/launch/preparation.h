@@ -13,9 +13,9 @@ class Preparation {
   /// No call takes more than a small part of `patience`, so that its maker can give up on time.
   Preparation(const Site& site, Timeout call_timeout, Duration patience);
 
-  /// The addresses of those without which a run's first attempt must not begin.
-  [[nodiscard]] job::Tried<std::vector<std::string>> hosts_to_wait_for(Connection& connection,
-                                                                       const job::JobRecord& record) const;
+  /// Names those without which a run's first attempt must not begin. Empty if there are none.
+  [[nodiscard]] job::Tried<std::string> hosts_to_wait_for(Connection& connection,
+                                                          const job::JobRecord& record) const;
   /// Waits for the shards, and rewinds the block, or erases it and its names, if the record asks for that.
   [[nodiscard]] job::Tried<> prepare_block(Connection& connection, const job::JobRecord& record);
   /// Other hosts' nodes that had better get no ranks, although the record still counts on them. Finding them

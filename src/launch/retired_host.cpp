@@ -19,8 +19,7 @@ bool keep_until_relieved(Supervisor& supervisor, const Whereabouts& whereabouts,
   const ClusterConfig& config = site.config;
   const Duration grace = leases_without_service * config.lease;
   std::string last_leave = whereabouts.last_leave(site);
-  say("{} is retired, so it takes no ranks. Its nodes run until their pages have moved",
-      config.hosts[raw(site.host())].address);
+  say("{} is retired, so it takes no ranks. Its nodes run until their pages have moved", site.address());
   Link link{supervisor};
   for (Time deadline = boot_time() + patience; boot_time() < deadline;) {
     const std::uint64_t seen = supervisor.wakeup().count();

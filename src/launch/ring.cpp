@@ -81,8 +81,7 @@ Tried<> Ring::declare_gone(Connection& connection, NodeId other, std::string_vie
   const ClusterConfig config = load_cluster(supervisor_.site().folder).value_or(supervisor_.site().config);
   const bool known = raw(other) < config.hosts.size();
   const job::NodeSet nodes = job::set_of(known ? nodes_beside(config, other) : std::vector{other});
-  const std::string why =
-      fmt::format("host {} {}", known ? config.hosts[raw(other)].address : config.name(other), how);
+  const std::string why = fmt::format("host {} {}", address_of(config, other), how);
 
   const auto record = job::read_record(connection);
   JOB_TRY(record);

@@ -120,8 +120,7 @@ Result<> complete_from_systemd(RunOptions& options) {
     return {};
   return fail(
       "--fresh in a systemd unit would erase the job's checkpoint at every restart and boot; leave it out, "
-      "and "
-      "give a new job a new --dir");
+      "and give a new job a new --dir");
 }
 
 }  // namespace

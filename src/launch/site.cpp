@@ -160,6 +160,7 @@ Fd lock_folder(const ClusterFolder& folder) {
 Result<> find_own_nodes(Site& site, const SiteOptions& options) {
   const auto own = this_host(site.config, site.folder, options.host, options.suffix);
   FDSM_TRY(own);
+  site.nodes.clear();
   for (const NodeId node : nodes_beside(site.config, *own)) {
     if (!site.config.hosts[raw(node)].lost) site.nodes.push_back(node);
   }
@@ -192,7 +193,6 @@ Result<> reopen(Site& site, const SiteOptions& options) {
     FDSM_TRY(config);
     site.config = std::move(*config);
     site.described_hosts = site.config.hosts;
-    site.nodes.clear();
     FDSM_TRY(find_own_nodes(site, options));
     return reconcile(site, options);
   };
@@ -220,7 +220,6 @@ Result<> format_again_if_due(Site& site, const SiteOptions& options) {
   // The founders are a new block's first keepers, so those that were lost come back to hand it over.
   for (HostConfig& founder : std::span{site.config.hosts}.first(site.config.founders))
     founder.retired = std::exchange(founder.lost, false) || founder.retired;
-  site.nodes.clear();
   FDSM_TRY(find_own_nodes(site, options));
   FDSM_TRY(begin_formatting(site, redrawn(site.config.id)));
   return format_whole_cluster(site);
@@ -303,7 +302,6 @@ Result<> plan_anew(Site& site, const std::vector<HostConfig>& listed, const Site
   anew.founders = anew.hosts.size();
   anew.id = plan_of(anew, key);
   site.config = std::move(anew);
-  site.nodes.clear();
   return find_own_nodes(site, options);
 }
 
@@ -372,6 +370,11 @@ bool SiteOptions::acts_for_host() const { return !many_hosts() || !host.empty() 
 
 NodeId Site::host() const { return nodes_beside(config, nodes.front()).front(); }
 
+std::uint32_t Site::position() const {
+  const std::vector<NodeId> hosts = working_hosts(config);
+  return static_cast<std::uint32_t>(std::ranges::lower_bound(hosts, host()) - hosts.begin());
+}
+
 Result<fs::path> key_source(const SiteOptions& options) {
   return options.key.empty() ? default_key_file() : fs::path{options.key};
 }
@@ -410,6 +413,10 @@ std::vector<NodeId> nodes_beside(const ClusterConfig& config, NodeId node) {
     if (config.hosts[i].address == config.hosts[raw(node)].address) nodes.push_back(static_cast<NodeId>(i));
   }
   return nodes;
+}
+
+std::string address_of(const ClusterConfig& config, NodeId host) {
+  return raw(host) < config.hosts.size() ? config.hosts[raw(host)].address : config.name(host);
 }
 
 std::vector<NodeId> working_hosts(const ClusterConfig& config) {

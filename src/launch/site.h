@@ -46,6 +46,9 @@ struct Site {
 
   /// What this host is called in the job record.
   [[nodiscard]] NodeId host() const;
+  [[nodiscard]] const std::string& address() const { return config.hosts[raw(nodes.front())].address; }
+  /// How many working hosts come before this one.
+  [[nodiscard]] std::uint32_t position() const;
 };
 
 /// Starts no node. With a host list it waits until it is clear whether the cluster is new, and `check_blank`
@@ -59,6 +62,8 @@ struct Site {
 
 /// All nodes with that one's address. The first of them names the host.
 [[nodiscard]] std::vector<NodeId> nodes_beside(const ClusterConfig& config, NodeId node);
+/// For messages. The host may have been added since `config` was read.
+[[nodiscard]] std::string address_of(const ClusterConfig& config, NodeId host);
 /// The hosts that can take ranks, each named by its first node.
 [[nodiscard]] std::vector<NodeId> working_hosts(const ClusterConfig& config);
 [[nodiscard]] bool takes_ranks(const HostConfig& host);

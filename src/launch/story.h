@@ -39,6 +39,16 @@ void say(fmt::format_string<Args...> format, Args&&... args) {
   return shown == names.size() ? text : fmt::format("{} and {} more", text, names.size() - shown);
 }
 
+/// The same for nodes, hosts or ranks, each as `name_of` calls it.
+[[nodiscard]] std::string some_of(const std::vector<NodeId>& ids, const auto& name_of) {
+  std::vector<std::string> names;
+  for (const NodeId id : ids) names.push_back(name_of(id));
+  return some_of(names);
+}
+
+/// Under `join`, where each rank stands for a host.
+[[nodiscard]] inline std::string name_of_rank(NodeId rank) { return fmt::format("rank {}", raw(rank)); }
+
 /// "0-3, 7".
 [[nodiscard]] inline std::string ranges_of(std::vector<unsigned> numbers) {
   std::ranges::sort(numbers);

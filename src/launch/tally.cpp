@@ -1,7 +1,7 @@
 #include "launch/tally.h"
 
 #include "launch/address_space.h"
-#include "launch/process.h"
+#include "launch/nodes.h"
 #include "launch/story.h"
 #include "record/placement.h"
 #include "system/parallel.h"
@@ -14,9 +14,8 @@ std::map<NodeId, Tally::Reading> Tally::read(const job::NodeSet& nodes) const {
   for (const NodeId node : asked) readings[node].pid = running_pid(folder_, node);
   const auto visit = [&](std::size_t i) {
     Reading& reading = readings.at(asked[i]);
-    const auto process = Process::find(reading.pid);
     const auto connection =
-        process && !process->stopped() ? Connection::attach(folder_.socket(asked[i]).c_str()) : nullptr;
+        is_awake(folder_, asked[i]) ? Connection::attach(folder_.socket(asked[i]).c_str()) : nullptr;
     for (std::size_t k = 0; connection && k < names.size(); ++k) {
       reading.counts[k] = connection->counter(names[k]).value_or(0);
     }

@@ -48,17 +48,12 @@ Result<NodeId> this_host(const ClusterConfig& config, const ClusterFolder& folde
       return same_name(address_of(host), own) || same_name(address_of(host), own + suffix);
     });
   };
-  const auto names_of = [&](const std::vector<NodeId>& some) {
-    std::vector<std::string> names;
-    std::ranges::transform(some, std::back_inserter(names), address_of);
-    return some_of(names);
-  };
 
   if (!name.empty()) {
     const std::vector<NodeId> named = called(name);
     if (named.size() == 1) return named.front();
     return fail(fmt::format("--host {} names {} of the hosts: {}", name, named.empty() ? "none" : "several",
-                            names_of(hosts)));
+                            some_of(hosts, address_of)));
   }
   // Names come first, so that hundreds of hosts do not each look all the others up.
   const std::string slurm_name{environment_variable("SLURMD_NODENAME")};
@@ -68,12 +63,13 @@ Result<NodeId> this_host(const ClusterConfig& config, const ClusterFolder& folde
   if (found.size() == 1) return found.front();
   if (found.empty()) {
     return fail(fmt::format("this machine ({}) is none of the hosts ({}); say which it is with --host",
-                            machine, names_of(hosts)));
+                            machine, some_of(hosts, address_of)));
   }
   const auto with_files =
       those(found, [&](NodeId host) { return std::filesystem::exists(folder.node(host)); });
   if (with_files.size() == 1) return with_files.front();
-  return fail(fmt::format("this machine answers to {}; say which it is with --host", names_of(found)));
+  return fail(
+      fmt::format("this machine answers to {}; say which it is with --host", some_of(found, address_of)));
 }
 
 }  // namespace fdsm::launch

@@ -14,6 +14,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A note with an empty path is never there. One that cannot be written is as if nobody had shared it.
+void write_note(const fs::path& note, std::string_view text) {
+  if (!note.empty()) (void)write_private_file(note, text);
+}
+void remove_note(const fs::path& note) { ::unlink(note.c_str()); }
+bool has_note(const fs::path& note) { return ::access(note.c_str(), F_OK) == 0; }
+std::string read_note(const fs::path& note) { return read_file(note).value_or(""); }
+
 std::string founders_of(const ClusterConfig& config) {
   std::set<std::string> names;
   for (const HostConfig& host : std::span{config.hosts}.first(config.founders)) names.insert(host.address);
@@ -44,7 +52,7 @@ struct Visitors {
 
   static Visitors from(const fs::path& file) {
     Visitors found;
-    std::istringstream note{read_file(file).value_or("")};
+    std::istringstream note{read_note(file)};
     note >> found.batch_job >> found.tries;
     for (std::string host; note >> host;) found.hosts.insert(host);
     return found;
@@ -59,10 +67,10 @@ fs::path part_note(const Site& site) {
 }  // namespace
 
 void note_taking_part(const Site& site, bool so) {
-  so ? (void)write_private_file(part_note(site), "") : (void)::unlink(part_note(site).c_str());
+  so ? write_note(part_note(site), "") : remove_note(part_note(site));
 }
 
-bool has_taken_part(const Site& site) { return ::access(part_note(site).c_str(), F_OK) == 0; }
+bool has_taken_part(const Site& site) { return has_note(part_note(site)); }
 
 Whereabouts::Whereabouts(const SiteOptions& options, const Order& order)
     : order_(order), listed_(options.many_hosts()), slurm_(options.slurm) {
@@ -79,22 +87,19 @@ Whereabouts::Whereabouts(const SiteOptions& options, const Order& order)
 
 void Whereabouts::note_hosts(const Site& site) const {
   if (place_.empty()) return;
-  if (site.config.durability == Durability::memory || is_shared(site)) return forget_hosts();
-  (void)write_private_file(hosts_note(), fmt::format("{} {}\n{}", order_.batch_job.id,
-                                                     founders_of(site.config), site.folder.root.string()));
+  if (site.config.durability == Durability::memory || is_shared(site)) return remove_note(hosts_note());
+  write_note(hosts_note(), fmt::format("{} {}\n{}", order_.batch_job.id, founders_of(site.config),
+                                       site.folder.root.string()));
 }
 
 void Whereabouts::forget_hosts_if_done(const job::JobRecord& record, bool saw_end) const {
-  if (record.last_job.finished || (saw_end && record.begun && !record.has_checkpoint)) forget_hosts();
-}
-
-void Whereabouts::forget_hosts() const {
-  if (!place_.empty()) ::unlink(hosts_note().c_str());
+  if (record.last_job.finished || (saw_end && record.begun && !record.has_checkpoint))
+    remove_note(hosts_note());
 }
 
 std::optional<Whereabouts::Unfinished> Whereabouts::unfinished(const Site& site) const {
-  if (place_.empty() || order_.fresh) return std::nullopt;
-  std::istringstream note{read_file(hosts_note()).value_or("")};
+  if (order_.fresh) return std::nullopt;
+  std::istringstream note{read_note(hosts_note())};
   std::uint64_t batch_job = 0;
   Unfinished job;
   if (!std::getline(note >> batch_job >> job.hosts >> std::ws, job.folder, '\0')) return std::nullopt;
@@ -117,7 +122,7 @@ bool Whereabouts::may_be_unread(const Site& site) const {
     return false;
   const std::set<std::string> visitors = Visitors::from(visitors_note()).hosts;
   return backing_of(place_).kind != Backing::Kind::network &&
-         visitors.size() == visitors.count(site.config.hosts[raw(site.host())].address);
+         visitors.size() == visitors.count(site.address());
 }
 
 std::string Whereabouts::missing_work(const Site& site) const {
@@ -142,13 +147,12 @@ bool Whereabouts::may_have_moved(const Site& site) const {
 
 std::shared_ptr<void> Whereabouts::announce(const Site& site) const {
   if (!may_have_moved(site) || site.host() != working_hosts(site.config).back()) return nullptr;
-  (void)write_private_file(announcement(site), "");
-  return {nullptr, [note = announcement(site)](void*) { ::unlink(note.c_str()); }};
+  write_note(announcement(site), "");
+  return {nullptr, [note = announcement(site)](void*) { remove_note(note); }};
 }
 
 std::string Whereabouts::doubt_when_gathered(const Site& site) const {
-  if (!may_have_moved(site) || !may_be_unread(site) || ::access(announcement(site).c_str(), F_OK) == 0)
-    return "";
+  if (!may_have_moved(site) || !may_be_unread(site) || has_note(announcement(site))) return "";
   return "these hosts have no job to continue, and share no folder that would tell of one on others. To "
          "continue one, ask for those hosts, or carry its checkpoint over. To begin here, leave out "
          "--continue";
@@ -160,58 +164,37 @@ void Whereabouts::note_visit(const Site& site) const {
   const Visitors before = Visitors::from(visitors_note());
   if (before.hosts.size() >= 2) return;
   Visitors now = before;
-  now.hosts.insert(site.config.hosts[raw(site.host())].address);
+  now.hosts.insert(site.address());
   if (before.tries_of(job) == job.requeues) now = {job.id, job.requeues + 1, now.hosts};
-  if (now != before) {
-    (void)write_private_file(
-        visitors_note(), fmt::format("{} {}\n{}\n", now.batch_job, now.tries, fmt::join(now.hosts, "\n")));
-  }
+  if (now != before)
+    write_note(visitors_note(),
+               fmt::format("{} {}\n{}\n", now.batch_job, now.tries, fmt::join(now.hosts, "\n")));
 }
 
 void Whereabouts::note_end(const Site& site, RunEnd end) const {
-  if (!place_.empty())
-    (void)write_private_file(end_note(site), fmt::format("{} {} {}\n", job_, end.run, end.status));
+  write_note(end_note(site), fmt::format("{} {} {}\n", job_, end.run, end.status));
 }
 
-void Whereabouts::forget_end(const Site& site) const {
-  if (!place_.empty()) ::unlink(end_note(site).c_str());
-}
+void Whereabouts::forget_end(const Site& site) const { remove_note(end_note(site)); }
 
-bool Whereabouts::has_noted_end(const Site& site) const {
-  return !place_.empty() && ::access(end_note(site).c_str(), F_OK) == 0;
-}
+bool Whereabouts::has_noted_end(const Site& site) const { return has_note(end_note(site)); }
 
 std::optional<Whereabouts::RunEnd> Whereabouts::noted_end(const Site& site) const {
-  if (place_.empty()) return std::nullopt;
-  std::istringstream note{read_file(end_note(site)).value_or("")};
+  std::istringstream note{read_note(end_note(site))};
   std::string job;
   RunEnd end;
   return note >> job >> end.run >> end.status && job == job_ ? std::optional{end} : std::nullopt;
 }
 
 void Whereabouts::note_leave(const Site& site) const {
-  if (!place_.empty() && std::ranges::any_of(site.config.hosts, &HostConfig::retired))
-    (void)write_private_file(leave_note(site), fmt::format("{:x}\n", std::random_device{}()));
+  if (std::ranges::any_of(site.config.hosts, &HostConfig::retired))
+    write_note(leave_note(site), fmt::format("{:x}\n", std::random_device{}()));
 }
 
-std::string Whereabouts::last_leave(const Site& site) const {
-  return place_.empty() ? "" : read_file(leave_note(site)).value_or("");
-}
+std::string Whereabouts::last_leave(const Site& site) const { return read_note(leave_note(site)); }
 
-fs::path Whereabouts::hosts_note() const {
-  return place_ / fmt::format(".fdsm-unfinished-{:016x}", digest_of({job_, name_}));
-}
-
-fs::path Whereabouts::announcement(const Site& site) const {
-  return place_ / fmt::format(".fdsm-starting-{:016x}", site.config.id);
-}
-
-fs::path Whereabouts::leave_note(const Site& site) const {
-  return place_ / fmt::format(".fdsm-left-{:016x}", site.config.id);
-}
-
-fs::path Whereabouts::end_note(const Site& site) const {
-  return place_ / fmt::format(".fdsm-finished-{:016x}", site.config.id);
+fs::path Whereabouts::path_of(std::string_view kind, std::uint64_t id) const {
+  return place_.empty() ? fs::path{} : place_ / fmt::format(".fdsm-{}-{:016x}", kind, id);
 }
 
 }  // namespace fdsm::launch

@@ -50,7 +50,6 @@ class Whereabouts {
     std::string hosts;
     std::string folder;
   };
-  void forget_hosts() const;
   /// What the notes say of this job.
   [[nodiscard]] std::optional<Unfinished> unfinished(const Site& site) const;
   /// The cluster is on the hosts' own disks, and nothing shows that other hosts have written where we read.
@@ -58,16 +57,19 @@ class Whereabouts {
   /// Slurm has chosen the hosts for a job that is to go on.
   [[nodiscard]] bool may_have_moved(const Site& site) const;
 
-  [[nodiscard]] std::filesystem::path announcement(const Site& site) const;
-  [[nodiscard]] std::filesystem::path hosts_note() const;
-  [[nodiscard]] std::filesystem::path visitors_note() const { return place_ / ".fdsm-visitors"; }
-  [[nodiscard]] std::filesystem::path end_note(const Site& site) const;
-  [[nodiscard]] std::filesystem::path leave_note(const Site& site) const;
+  using Path = std::filesystem::path;
+  /// Empty if no notes are kept.
+  [[nodiscard]] Path path_of(std::string_view kind, std::uint64_t id) const;
+  [[nodiscard]] Path announcement(const Site& site) const { return path_of("starting", site.config.id); }
+  [[nodiscard]] Path hosts_note() const { return path_of("unfinished", digest_of({job_, name_})); }
+  [[nodiscard]] Path end_note(const Site& site) const { return path_of("finished", site.config.id); }
+  [[nodiscard]] Path leave_note(const Site& site) const { return path_of("left", site.config.id); }
+  [[nodiscard]] Path visitors_note() const { return place_ / ".fdsm-visitors"; }
 
   const Order& order_;
   bool listed_;  ///< The command names the hosts. Otherwise only a batch job leaves a note, of its work.
   bool slurm_;
-  std::filesystem::path place_;  ///< Empty if no notes are kept.
+  Path place_;  ///< Empty if no notes are kept.
   std::string job_;
   std::string name_;  ///< Of the cluster's folder.
 };
