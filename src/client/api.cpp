@@ -4,7 +4,6 @@
 #include "client/attachment.h"
 #include "client/call_site.h"
 #include "client/caller.h"
-#include "client/interposed.h"
 #include "client/mapped_range.h"
 #include "client/vouching.h"
 #include "system/environment.h"

@@ -182,9 +182,8 @@ int code_of(const Checked<void>& done) { return done ? FDSM_OK : report(done.err
 int fdsm_array_create(fdsm_t* dsm, const char* name, int type, int dimensions, const uint64_t* shape,
                       fdsm_array_t* out) {
   return as_one_call(dsm, [&](Attachment& self) {
-    if (name == nullptr || out == nullptr || (shape == nullptr && dimensions > 0)) {
-      return fail(Outcome::invalid, "fdsm_array_create was given a null pointer");
-    }
+    if (name == nullptr || out == nullptr || (shape == nullptr && dimensions > 0))
+      return given_null("fdsm_array_create");
     if (dimensions < 0) return fail(Outcome::invalid, "an array cannot have fewer than 0 dimensions");
     const auto wanted = arrays::specify(name, type, {shape, static_cast<std::size_t>(dimensions)});
     if (!wanted) return report(wanted.error());
@@ -200,28 +199,22 @@ int fdsm_array_create(fdsm_t* dsm, const char* name, int type, int dimensions, c
 
 int fdsm_array_find(fdsm_t* dsm, const char* name, fdsm_array_t* out) {
   return as_one_call(dsm, [&](Attachment& self) {
-    if (name == nullptr || out == nullptr) {
-      return fail(Outcome::invalid, "fdsm_array_find was given a null pointer");
-    }
+    if (name == nullptr || out == nullptr) return given_null("fdsm_array_find");
     return deliver(self, premises_of(self, name), out);
   });
 }
 
 int fdsm_array_expect(fdsm_t* dsm, const char* name, int type, int dimensions, fdsm_array_t* out) {
   return as_one_call(dsm, [&](Attachment& self) {
-    if (name == nullptr || out == nullptr) {
-      return fail(Outcome::invalid, "fdsm_array_expect was given a null pointer");
-    }
-    return deliver(self, premises_of(self, name).and_then([&](Premises found) {
-      return expect(std::move(found), type, dimensions);
-    }),
-                   out);
+    if (name == nullptr || out == nullptr) return given_null("fdsm_array_expect");
+    const auto as_expected = [&](Premises found) { return expect(std::move(found), type, dimensions); };
+    return deliver(self, premises_of(self, name).and_then(as_expected), out);
   });
 }
 
 int fdsm_array_release(fdsm_t* dsm, const char* name) {
   return as_one_call(dsm, [&](Attachment& self) -> int {
-    if (name == nullptr) return fail(Outcome::invalid, "fdsm_array_release was given a null pointer");
+    if (name == nullptr) return given_null("fdsm_array_release");
     if (self.link->inherited()) return raw(Caller{*self.link, Timeout{}}.standing());
     self.tiles.close(*self.link, name);
     self.views.remove(name);
@@ -231,9 +224,7 @@ int fdsm_array_release(fdsm_t* dsm, const char* name) {
 
 int fdsm_array_list(fdsm_t* dsm, fdsm_array_t* to, size_t capacity, size_t* count) {
   return as_one_call(dsm, [&](Attachment& self) -> int {
-    if (count == nullptr || (to == nullptr && capacity > 0)) {
-      return fail(Outcome::invalid, "fdsm_array_list was given a null pointer");
-    }
+    if (count == nullptr || (to == nullptr && capacity > 0)) return given_null("fdsm_array_list");
     const auto all = names_of(self);
     if (!all) return report(all.error());
     std::copy_n(all->begin(), std::min(capacity, all->size()), to);

@@ -40,6 +40,11 @@ struct Attachment : fdsm_handle {
   [[nodiscard]] std::uint64_t size() const { return link->layout().block_pages() * page_size; }
 };
 
+/// Refuses a call of that function of the C API.
+inline int given_null(const std::string& function) {
+  return fail(Outcome::invalid, function + " was given a null pointer");
+}
+
 /// Runs `body(attachment)`, which returns a code of the C API.
 template <class Body>
 int with_attachment(fdsm_t* dsm, Body&& body) noexcept {

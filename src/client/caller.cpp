@@ -78,8 +78,6 @@ const char* why_invalid(Kind kind) {
 
 Caller::Whole::Whole(const NodeLink& link, Timeout timeout) : Whole(link, limits_for(link, timeout)) {}
 
-Caller::Whole::Whole(const NodeLink& link) : Whole(link, Limits{}) {}
-
 Caller::Whole::Whole(const NodeLink& link, const Limits& limits)
     : link_(link), limits_(limits), outer_(std::exchange(whole_call, this)) {}
 

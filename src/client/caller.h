@@ -18,7 +18,7 @@ class Caller {
     /// Inside another, it changes nothing.
     Whole(const NodeLink& link, Timeout timeout);
     /// For steps that must not be left half done. No interrupt ends them, and no timeout but their own.
-    [[nodiscard]] static Whole to_the_end(const NodeLink& link) { return Whole{link}; }
+    [[nodiscard]] static Whole to_the_end(const NodeLink& link) { return {link, Limits{}}; }
     /// Among such steps, a wait that may be given up. It ends as `call` would.
     [[nodiscard]] static Whole as_part_of(const Whole& call) { return {call.link_, call.limits_}; }
     Whole(const Whole&) = delete;
@@ -33,7 +33,6 @@ class Caller {
       std::uint32_t interrupts_before = 0;
     };
 
-    explicit Whole(const NodeLink& link);
     Whole(const NodeLink& link, const Limits& limits);
     [[nodiscard]] static Limits limits_for(const NodeLink& link, Timeout timeout);
 

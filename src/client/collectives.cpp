@@ -61,8 +61,7 @@ using namespace fdsm;
 
 int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
   return as_one_call(dsm, [&](Attachment&) {
-    if (values == nullptr && count != 0)
-      return fail(Outcome::invalid, "fdsm_allreduce was given a null pointer");
+    if (values == nullptr && count != 0) return given_null("fdsm_allreduce");
     const arrays::ElementType* element = arrays::element_type(type);
     if (element == nullptr) return fail(Outcome::invalid, std::to_string(type) + " is no element type");
     if (op < FDSM_SUM || op > FDSM_MAX)
@@ -82,8 +81,7 @@ int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
 
 int fdsm_broadcast(fdsm_t* dsm, void* data, size_t bytes, int root) {
   return as_one_call(dsm, [&](Attachment&) {
-    if (data == nullptr && bytes != 0)
-      return fail(Outcome::invalid, "fdsm_broadcast was given a null pointer");
+    if (data == nullptr && bytes != 0) return given_null("fdsm_broadcast");
     if (root < 0 || root >= dsm->place->ranks) {
       return fail(Outcome::invalid, "the root must be a rank from 0 to " +
                                         std::to_string(dsm->place->ranks - 1) + ", not " +

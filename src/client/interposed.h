@@ -49,8 +49,6 @@ using Arguments = std::array<std::uintptr_t, 6>;
 [[nodiscard]] bool admits_change_of_mapping(long number, const Arguments& arguments);
 [[nodiscard]] bool admits_pinning(long number, const Arguments& arguments);
 
-bool refuse_asynchronous_read();
-
 /// Swaps the function of a SIGEV_THREAD notification for one that first gives its thread a timer.
 [[nodiscard]] bool relay_notification(sigevent& event);
 
@@ -76,6 +74,13 @@ long copy_between_processes(long number, const Arguments& arguments);
 
 /// libc's syscall(), with nothing checked.
 long unchecked_syscall(long number, const Arguments& arguments);
+
+/// Zero, or else -1 with errno set.
+inline int through_errno(int error) {
+  if (error == 0) return 0;
+  errno = error;
+  return -1;
+}
 
 template <class T>
 std::uintptr_t word(T* pointer) {

@@ -77,9 +77,7 @@ int submit_list(int mode, std::span<aiocb* const> list, sigevent* event) {
   bool failed = false;
   for (aiocb* const request : own) failed |= !carry_out(*request, request->aio_lio_opcode);
   const int result = next_lio_listio(mode, others.data(), static_cast<int>(others.size()), event);
-  if (result != 0 || !failed || mode != LIO_WAIT) return result;
-  errno = EIO;
-  return -1;
+  return result == 0 && failed && mode == LIO_WAIT ? through_errno(EIO) : result;
 }
 
 }  // namespace

@@ -20,16 +20,10 @@ using namespace std::chrono_literals;
 constexpr Duration longest_wait = 100ms;
 constexpr timespec longest_wait_by_proxy = to_timespec(10ms);
 
-long result(int error) {
-  if (error == 0) return 0;
-  errno = error;
-  return -1;
-}
-
 long wait(const std::atomic<std::uint32_t>& futex, std::uint32_t expected, Deadline deadline) {
   Waiter waiter{&futex, deadline};
-  if (futex != expected) return result(EAGAIN);
-  return result(waiter.until([&] {
+  if (futex != expected) return through_errno(EAGAIN);
+  return through_errno(waiter.until([&] {
     return futex != expected || waiter.woken() ||
            (deadline.time == nullptr && waiter.waited() > longest_wait);
   }));
@@ -37,7 +31,7 @@ long wait(const std::atomic<std::uint32_t>& futex, std::uint32_t expected, Deadl
 
 long wait_for(const std::atomic<std::uint32_t>& futex, std::uint32_t expected, const timespec* limit) {
   if (limit == nullptr) return wait(futex, expected, {});
-  if (limit->tv_sec < 0 || !Deadline{.time = limit}.valid()) return result(EINVAL);
+  if (limit->tv_sec < 0 || !Deadline{.time = limit}.valid()) return through_errno(EINVAL);
   timespec end{};
   ::clock_gettime(CLOCK_MONOTONIC, &end);
   end.tv_nsec += limit->tv_nsec;
@@ -78,7 +72,7 @@ long futex_call(const Arguments& arguments) {
                ? wait_by_proxy(arguments)
                : unchecked_syscall(SYS_futex, arguments);
   }
-  if (address % sizeof(std::uint32_t) != 0) return result(EINVAL);
+  if (address % sizeof(std::uint32_t) != 0) return through_errno(EINVAL);
   const auto& futex = *at<const std::atomic<std::uint32_t>>(address);
   const auto expected = static_cast<std::uint32_t>(value);
   switch (command) {

@@ -33,12 +33,6 @@ clockid_t clock_of(const pthread_condattr_t* attributes) {
   return clock;
 }
 
-int through_errno(int error) {
-  if (error == 0) return 0;
-  errno = error;
-  return -1;
-}
-
 int for_c11(int error) {
   if (error == 0) return thrd_success;
   if (error == EBUSY) return thrd_busy;

@@ -24,6 +24,8 @@ bool refuse_registration(std::string_view what) {
   return refuse(EFAULT, what, ", since stores to pinned pages would be lost; use other memory, and copy");
 }
 
+bool refuse_asynchronous_read() { return refuse_registration("an asynchronous read into the block"); }
+
 bool admits_registration(Word list, Word count) {
   return !in_block(
              buffers_of(at<const iovec>(list), static_cast<unsigned>(count), most_registered_buffers)) ||
@@ -226,8 +228,6 @@ void bind_to_own_pinners(std::uintptr_t address) {
     (void)bind_slot(binding.slot, binding.stand_in);
   }
 }
-
-bool refuse_asynchronous_read() { return refuse_registration("an asynchronous read into the block"); }
 
 bool admits_pinning(long number, const Arguments& arguments) {
   if (number == SYS_io_submit && arguments[2] != 0 && static_cast<long>(arguments[1]) > 0) {

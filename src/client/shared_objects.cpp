@@ -30,8 +30,7 @@ constexpr std::uint64_t depth_bits = 0xffff;
 std::uint64_t this_thread() {
   thread_local std::uint64_t name = 0;
   thread_local unsigned named_at_depth = 0;
-  if (std::exchange(named_at_depth, fork_depth()) != fork_depth()) name = 0;
-  if (name == 0 && ::getentropy(&name, sizeof name) != 0) end_process("the kernel gives no random numbers");
+  if (std::exchange(named_at_depth, fork_depth()) != fork_depth() || name == 0) name = random_name();
   return name;
 }
 

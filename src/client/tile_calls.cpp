@@ -54,8 +54,7 @@ using namespace fdsm;
 
 int fdsm_tile_open(fdsm_t* dsm, const char* name, const fdsm_tiling_t* tiling, fdsm_tile_t* out) {
   return as_one_call(dsm, [&](Attachment& self) -> int {
-    if (name == nullptr || tiling == nullptr || out == nullptr)
-      return fail(Outcome::invalid, "fdsm_tile_open was given a null pointer");
+    if (name == nullptr || tiling == nullptr || out == nullptr) return given_null("fdsm_tile_open");
     if (tiling->dimensions < 1 || tiling->dimensions > FDSM_DIMENSIONS_MAX)
       return fail(Outcome::invalid,
                   "a tiled array has 1 to " + std::to_string(FDSM_DIMENSIONS_MAX) + " dimensions");
@@ -74,7 +73,7 @@ int fdsm_tile_open(fdsm_t* dsm, const char* name, const fdsm_tiling_t* tiling, f
 
 int fdsm_tile_refresh(fdsm_t* dsm, const fdsm_tile_t* tile) {
   return as_one_call(dsm, [&](Attachment& self) {
-    if (tile == nullptr) return fail(Outcome::invalid, "fdsm_tile_refresh was given a null pointer");
+    if (tile == nullptr) return given_null("fdsm_tile_refresh");
     // A child of fork must not fill its parent's mailboxes.
     if (self.link->inherited()) return int{raw(Caller{*self.link, Timeout{}}.standing())};
     const std::shared_ptr<Tile> open = self.tiles.find(tile->id);

@@ -348,12 +348,6 @@ Tried<> Launcher::start_attempt() {
   return submit(job::BeginAttempt{run_, record_.attempt, record_.restore, era->ended, suspects});
 }
 
-// The record learns of the input before rank zero can read any of it.
-Tried<> Launcher::note_input() {
-  input_noted_in_ = record_.attempt;
-  return submit(job::NoteInput{record_.attempt, raw(inputs_.mark_of_standard())});
-}
-
 Tried<> Launcher::take_up_attempt() {
   const std::vector<NodeId> placement = job::placement(record_);
   const job::NodeSet needed = job::set_of(placement) & own_nodes_;
@@ -365,7 +359,11 @@ Tried<> Launcher::take_up_attempt() {
   const std::uint32_t attempt = record_.attempt;
   JOB_TRY(forget_earlier_end());
   const bool has_rank_zero = own_nodes_[raw(placement.front())];
-  if (has_rank_zero && record_.input == 0) JOB_TRY(note_input());
+  // The record learns of the input before rank zero can read any of it.
+  if (has_rank_zero && record_.input == 0) {
+    input_noted_in_ = attempt;
+    JOB_TRY(submit(job::NoteInput{attempt, raw(inputs_.mark_of_standard())}));
+  }
   if (!record_.runs(attempt)) return {};
   const RankInputs::Share share{
       needed.any(), has_rank_zero,

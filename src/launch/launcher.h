@@ -64,7 +64,6 @@ class Launcher {
   job::Tried<> offer_own_nodes();
   job::Tried<> start_attempt();
   job::Tried<> take_up_attempt();
-  job::Tried<> note_input();
   job::Tried<> attend_attempt();
 
   job::Tried<> submit(const job::Event& event);

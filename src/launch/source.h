@@ -6,7 +6,6 @@
 #include <string>
 
 #include "system/fd.h"
-#include "system/result.h"
 
 namespace fdsm::launch {
 
