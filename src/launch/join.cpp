@@ -1,7 +1,6 @@
 #include "launch/join.h"
 
 #include <poll.h>
-#include <sys/signalfd.h>
 
 #include <csignal>
 
@@ -34,15 +33,6 @@ Result<NodeId> choose_node(const Site& site, std::uint32_t local_rank) {
   if (!nodes.empty()) return nodes[local_rank % nodes.size()];
   return fail(fmt::format("no node of the cluster in {} runs on this host; `fdsm cluster up` starts them",
                           site.folder.root.string()));
-}
-
-/// Those that are for the rank. They stay blocked.
-Fd take_signals() {
-  sigset_t taken = stop_signals();
-  for (const int number : {SIGUSR1, SIGUSR2}) sigaddset(&taken, number);
-  std::signal(SIGCHLD, SIG_DFL);
-  ::pthread_sigmask(SIG_BLOCK, &taken, nullptr);
-  return Fd{::signalfd(-1, &taken, SFD_CLOEXEC | SFD_NONBLOCK)};
 }
 
 class Member {
@@ -158,10 +148,8 @@ class Member {
 
   /// Zero if none has come.
   int take_signal() {
-    signalfd_siginfo info{};
-    if (::read(signals_.get(), &info, sizeof info) <= 0) return 0;
-    const auto number = static_cast<int>(info.ssi_signo);
-    if (number != SIGUSR1 && number != SIGUSR2) stop_signal_ = number;
+    const int number = next_signal(signals_);
+    if (number != 0 && number != SIGUSR1 && number != SIGUSR2) stop_signal_ = number;
     return number;
   }
 

@@ -79,8 +79,11 @@ void terminate(std::span<const Process> processes);
 [[nodiscard]] int null_device();
 /// Until they are passed on to ranks, these must not end us, nor our other children.
 void ignore_user_signals();
-/// Those that end a job, and are passed on to its ranks. Under nohup, SIGHUP is not among them.
-[[nodiscard]] sigset_t stop_signals();
+/// Blocks the signals that are passed on to ranks, and any `more`, for good. The result tells of them, and
+/// does not block. Under nohup, SIGHUP is not among them.
+[[nodiscard]] Fd take_signals(std::initializer_list<int> more = {});
+/// From that descriptor. Zero if none has come.
+[[nodiscard]] int next_signal(const Fd& signals);
 /// Lets us hold descriptors for thousands of children. They start with the old limit.
 void raise_file_limit();
 

@@ -1,12 +1,10 @@
 #include "launch/supervisor.h"
 
 #include <sys/eventfd.h>
-#include <sys/signalfd.h>
 
 #include <csignal>
 
 #include "launch/binding.h"
-#include "launch/story.h"
 #include "record/placement.h"
 
 namespace fdsm::launch {
@@ -36,12 +34,8 @@ Supervisor::~Supervisor() {
 }
 
 Result<> Supervisor::listen() {
-  sigset_t taken = stop_signals();
-  for (const int number : {SIGUSR1, SIGUSR2, SIGTSTP}) sigaddset(&taken, number);
   std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGCHLD, SIG_DFL);
-  ::pthread_sigmask(SIG_BLOCK, &taken, nullptr);
-  signals_.reset(::signalfd(-1, &taken, SFD_CLOEXEC));
+  signals_ = take_signals({SIGTSTP});
   doorbell_.reset(::eventfd(0, EFD_CLOEXEC));
   FDSM_TRY(poller_.watch(signals_.get(), EPOLLIN, [this](auto) { on_signal(); }));
   return poller_.watch(doorbell_.get(), EPOLLIN, [this](auto) {
@@ -70,9 +64,8 @@ void Supervisor::serve() {
 }
 
 void Supervisor::on_signal() {
-  signalfd_siginfo info{};
-  if (::read(signals_.get(), &info, sizeof info) != sizeof info) return;
-  const auto number = static_cast<int>(info.ssi_signo);
+  const int number = next_signal(signals_);
+  if (number == 0) return;
   if (number == SIGUSR1 || number == SIGUSR2) {
     ranks_.signal_all(number);
   } else if (number == SIGTSTP) {
