@@ -57,12 +57,12 @@ Tried<std::string> Enlistment::lead() {
   JOB_TRY(preparation_.prepare_block(connection_, record_));
   const std::optional<Era> era = connection_.era();
   if (!era) return tl::unexpected{Outcome::unavailable};
-  const auto history = record_.begun ? History{} : look_back(connection_, record_, order_, call_timeout_);
-  JOB_TRY(history);
+  const auto repeats = record_.begun ? false : repeats_erasure(connection_, record_, order_, call_timeout_);
+  JOB_TRY(repeats);
   // What the job's start decides on, such as an erasure, is done in the next round.
   const job::Event next = record_.begun
                               ? job::BeginAttempt{run_, record_.attempt, record_.restore, era->ended}
-                              : job_start(record_, order_, *history);
+                              : job_start(record_, order_, *repeats);
   const std::string how = describe_start(record_, order_);
   if (std::holds_alternative<job::BeginJob>(next) && !how.empty()) say("{}", how);
   JOB_TRY(submit(next));

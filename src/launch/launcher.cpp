@@ -329,10 +329,10 @@ Tried<> Launcher::start_attempt() {
   }
   JOB_TRY(preparation_.prepare_block(*connection_, record_));
   if (!record_.begun) {
-    const auto history = look_back(*connection_, record_, order_, call_timeout_);
-    JOB_TRY(history);
+    const auto repeats = repeats_erasure(*connection_, record_, order_, call_timeout_);
+    JOB_TRY(repeats);
     if (order_.missing_work.empty()) order_.missing_work = whereabouts_.doubt_when_gathered(site_);
-    const job::Event start = job_start(record_, order_, *history);
+    const job::Event start = job_start(record_, order_, *repeats);
     if (std::holds_alternative<job::BeginJob>(start)) narrator_.tell_start(describe_start(record_, order_));
     JOB_TRY(submit(start));
     if (record_.erasing() || record_.rewinding || !record_.begun || record_.state != State::starting)

@@ -81,23 +81,6 @@ void note_erasures(job::BeginJob& event, const JobRecord& record, const Order& o
     erasures.requeues = order.batch_job.requeues;
 }
 
-// The page lists the marks of the batch job's erasures in order, but for the last, which the record has.
-job::Tried<bool> repeats_erasure(Connection& connection, const JobRecord& record, const Order& order,
-                                 Timeout timeout) {
-  if (!follows_erasure(record, order) || record.erasures.count == 0) return false;
-  std::array<std::uint32_t, page_size / sizeof(std::uint32_t)> marks{};
-  const std::size_t last = record.erasures.count - 1;
-  if (last >= marks.size()) return true;
-  const PageId page = connection.layout().control_page(job::erasures_page);
-  const Operation note{.offset = static_cast<std::uint16_t>(last * sizeof(std::uint32_t)),
-                       .data = job::bytes_of(record.erased_for & ~erased_twice)};
-  JOB_TRY(job::ask(connection, call::Modify{page, note}, timeout));
-  const auto list = job::ask(connection, call::Read{page}, timeout);
-  JOB_TRY(list);
-  if (list->bytes) std::memcpy(marks.data(), list->bytes->data(), page_size);
-  return std::ranges::count(std::span{marks}.first(last), erasure_mark(order)) != 0;
-}
-
 }  // namespace
 
 std::uint64_t digest_of(const std::vector<std::string>& command) {
@@ -228,11 +211,21 @@ std::string describe_start(const JobRecord& record, const Order& order) {
   return order.resume ? "there is no earlier job or checkpoint to resume, so this one starts at step 0" : "";
 }
 
-job::Tried<History> look_back(Connection& connection, const JobRecord& record, const Order& order,
-                              Timeout timeout) {
-  return repeats_erasure(connection, record, order, timeout).map([](bool repeats) {
-    return History{repeats};
-  });
+// The page lists the marks of the batch job's erasures in order, but for the last, which the record has.
+job::Tried<bool> repeats_erasure(Connection& connection, const JobRecord& record, const Order& order,
+                                 Timeout timeout) {
+  if (!follows_erasure(record, order) || record.erasures.count == 0) return false;
+  std::array<std::uint32_t, page_size / sizeof(std::uint32_t)> marks{};
+  const std::size_t last = record.erasures.count - 1;
+  if (last >= marks.size()) return true;
+  const PageId page = connection.layout().control_page(job::erasures_page);
+  const Operation note{.offset = static_cast<std::uint16_t>(last * sizeof(std::uint32_t)),
+                       .data = job::bytes_of(record.erased_for & ~erased_twice)};
+  JOB_TRY(job::ask(connection, call::Modify{page, note}, timeout));
+  const auto list = job::ask(connection, call::Read{page}, timeout);
+  JOB_TRY(list);
+  if (list->bytes) std::memcpy(marks.data(), list->bytes->data(), page_size);
+  return std::ranges::count(std::span{marks}.first(last), erasure_mark(order)) != 0;
 }
 
 job::BeginRun run_start(const JobRecord& record, const Order& order, const ClusterConfig& config) {
@@ -258,7 +251,7 @@ bool has_same_hosts(const JobRecord& record, const ClusterConfig& config) {
   return record.homes == config.hosts.size() && record.host_runs == host_runs_in(config);
 }
 
-job::Event job_start(const JobRecord& record, const Order& order, const History& history) {
+job::Event job_start(const JobRecord& record, const Order& order, bool erasure_repeats) {
   // The block may have been loaded or written while the hosts gathered.
   Result<> allowed = check_may_follow(record, order);
   const job::LastJob& last = record.last_job;
@@ -277,7 +270,7 @@ job::Event job_start(const JobRecord& record, const Order& order, const History&
       .same_job = same_command(last, order) && same_program(last, order) && same_surroundings(record, order),
       .command = fmt::format("{}", fmt::join(order.command, " ")),
       .surroundings = order.surroundings};
-  note_erasures(event, record, order, history.repeats_erasure);
+  note_erasures(event, record, order, erasure_repeats);
   return event;
 }
 

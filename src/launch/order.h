@@ -56,13 +56,10 @@ struct Order {
 [[nodiscard]] Result<> check_may_follow(const job::JobRecord& record, const Order& order);
 /// What the user is told before job_start(). Empty if the job takes over no earlier work.
 [[nodiscard]] std::string describe_start(const job::JobRecord& record, const Order& order);
-/// What job_start() needs beside the record.
-struct History {
-  bool repeats_erasure = false;  ///< The batch job may have erased the block for the same command before.
-};
-/// For a run whose job is about to begin.
-[[nodiscard]] job::Tried<History> look_back(Connection& connection, const job::JobRecord& record,
-                                            const Order& order, Timeout timeout);
+/// For a run whose job is about to begin: the batch job may have erased the block for the same command
+/// before.
+[[nodiscard]] job::Tried<bool> repeats_erasure(Connection& connection, const job::JobRecord& record,
+                                               const Order& order, Timeout timeout);
 
 /// The event that begins this order's run after the record's.
 [[nodiscard]] job::BeginRun run_start(const job::JobRecord& record, const Order& order,
@@ -71,6 +68,6 @@ struct History {
 [[nodiscard]] bool has_same_hosts(const job::JobRecord& record, const ClusterConfig& config);
 /// The event that begins its job, or else ends the run with a refusal.
 [[nodiscard]] job::Event job_start(const job::JobRecord& record, const Order& order,
-                                   const History& history = {});
+                                   bool erasure_repeats = false);
 
 }  // namespace fdsm::launch
