@@ -218,7 +218,7 @@ int fdsm_read(fdsm_t* dsm, uint64_t offset, void* to, size_t bytes) {
   const Range range{offset, bytes};
   return with_range(dsm, range, [&](Attachment& self) -> int {
     if (to == nullptr && bytes != 0) return fail(Outcome::invalid, "the buffer is NULL");
-    if (const int code = check_loaded(dsm); code != FDSM_OK) return code;
+    if (const int code = check_loaded(self); code != FDSM_OK) return code;
     auto* const buffer = static_cast<std::byte*>(to);
     const auto read_into = [&](std::byte* place) {
       return look_in_place(self, range, [&]() -> int {

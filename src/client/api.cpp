@@ -37,8 +37,7 @@ int attach(const char* socket, fdsm_t** out) {
     return raw(outcome);
   }
   auto attachment = std::make_unique<Attachment>(std::move(link));
-  if (const int code = join_job(*attachment->link, socket == nullptr, attachment->place); code != FDSM_OK)
-    return code;
+  if (const int code = join_job(*attachment, socket == nullptr); code != FDSM_OK) return code;
   attachment->link->member().catch_up();
   attachment->listing.emplace(*attachment);
   *out = attachment.release();
@@ -83,8 +82,12 @@ int fdsm_detach(fdsm_t* dsm) {
 uint64_t fdsm_size(const fdsm_t* dsm) {
   return dsm == nullptr ? 0 : static_cast<const Attachment*>(dsm)->size();
 }
-int fdsm_rank(const fdsm_t* dsm) { return dsm == nullptr ? 0 : dsm->place->rank; }
-int fdsm_ranks(const fdsm_t* dsm) { return dsm == nullptr ? 1 : dsm->place->ranks; }
+int fdsm_rank(const fdsm_t* dsm) {
+  return dsm == nullptr ? 0 : static_cast<const Attachment*>(dsm)->place->rank;
+}
+int fdsm_ranks(const fdsm_t* dsm) {
+  return dsm == nullptr ? 1 : static_cast<const Attachment*>(dsm)->place->ranks;
+}
 
 int fdsm_set_timeout(fdsm_t* dsm, uint32_t ms) {
   return with_attachment(dsm, [&](Attachment& self) {
@@ -95,7 +98,7 @@ int fdsm_set_timeout(fdsm_t* dsm, uint32_t ms) {
 
 int fdsm_interrupt(fdsm_t* dsm) {
   if (dsm == nullptr) return FDSM_INVALID;
-  dsm->connection.interrupt();
+  static_cast<Attachment*>(dsm)->link->interrupt();
   return FDSM_OK;
 }
 
@@ -126,7 +129,7 @@ int fdsm_map(fdsm_t* dsm, void** base) {
   return with_attachment(dsm, [&](Attachment& self) -> int {
     if (base == nullptr) return fail(Outcome::invalid, "there is nowhere to put the address");
     if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
-    if (const int code = check_loaded(dsm); code != FDSM_OK) return code;
+    if (const int code = check_loaded(self); code != FDSM_OK) return code;
     const std::lock_guard lock{self.mapping_mutex};
     *base = nullptr;
     const Attachment& owner = inheritance::handle() != nullptr ? *inheritance::handle() : self;

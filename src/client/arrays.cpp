@@ -16,7 +16,7 @@ using arrays::Premises;
 using arrays::Stamp;
 
 Checked<std::vector<Array>> names_of(Attachment& self) {
-  return list_between_loads(self.connection, self.place->in_job);
+  return list_between_loads(*self.link, self.place->in_job);
 }
 
 Checked<Premises> premises_of(Attachment& self, const char* name) {
@@ -26,7 +26,7 @@ Checked<Premises> premises_of(Attachment& self, const char* name) {
 Checked<Array> plain(Attachment& self, const Array& array) {
   const auto location = locate(*self.link, arrays::name_of(array), self.place->in_job);
   ARRAYS_TRY(location);
-  auto in_order = location->premises.check_plain({self.connection});
+  auto in_order = location->premises.check_plain({*self.link});
   if (!in_order && in_order.error().code == FDSM_INVALID && location->stamp.block == Block::held &&
       location->stamp.job != Stamp::Job::restored)
     in_order.error().cause +=
@@ -104,7 +104,7 @@ std::size_t bytes_aside(const Wish& wish, const Premises& premises, const arrays
 /// It takes no lock unless the cells are on the move, so a reader that is paused holds up nobody.
 Checked<void> get(Attachment& self, const Wish& wish, std::byte* to, Aside& aside) {
   ARRAYS_TRY(check_pointers(wish));
-  const arrays::Reach reach{self.connection};
+  const arrays::Reach reach{*self.link};
   for (;;) {
     const auto before = Stamp::read(reach);
     ARRAYS_TRY(before);
@@ -159,7 +159,7 @@ Checked<void> put_at(NodeLink& link, const Location& location, const Wish& wish,
 /// again where the cells lie then.
 Checked<void> put(Attachment& self, const Wish& wish, arrays::Cells::Progress& progress) {
   ARRAYS_TRY(check_pointers(wish));
-  if (const int code = check_loaded(&self); code != FDSM_OK) return arrays::refuse(last_error(), code);
+  if (const int code = check_loaded(self); code != FDSM_OK) return arrays::refuse(last_error(), code);
   std::uint32_t last_restore = 0;
   for (Aside aside;;) {
     const auto location = locate(*self.link, wish.name, self.place->in_job);
@@ -169,7 +169,7 @@ Checked<void> put(Attachment& self, const Wish& wish, arrays::Cells::Progress& p
       return arrays::refuse("a restore has overtaken this put, and may have undone a part");
     auto done = put_at(*self.link, *location, wish, aside, progress);
     if (done || done.error().code != FDSM_INVALID) return done;
-    const auto now = Stamp::read({self.connection});
+    const auto now = Stamp::read({*self.link});
     ARRAYS_TRY(now);
     if (now->arrangement == location->stamp.arrangement) return done;
   }
@@ -193,7 +193,7 @@ int fdsm_array_create(fdsm_t* dsm, const char* name, int type, int dimensions, c
       return directory.list().and_then(
           [&](const std::vector<Array>& all) { return Premises::find(name, all); });
     };
-    return deliver(self, create_between_loads(self.connection, self.place->in_job, create), out);
+    return deliver(self, create_between_loads(*self.link, self.place->in_job, create), out);
   });
 }
 

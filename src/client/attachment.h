@@ -5,18 +5,31 @@
 
 #include "client/caller.h"
 #include "client/confirmation.h"
-#include "client/handle.h"
 #include "client/inheritance.h"
 #include "client/listing.h"
 #include "client/mapping.h"
 #include "client/preparation.h"
+#include "client/process.h"
 #include "client/tiles.h"
 #include "client/views.h"
+#include "fdsm.h"
+
+struct fdsm_handle {};
 
 namespace fdsm {
 
+/// This process's place in its job. The job's calls may derive from it to keep more.
+struct Place {
+  virtual ~Place() = default;
+  int rank = 0;
+  int ranks = 1;
+  bool in_job = false;
+  std::atomic<bool> came_during_load = false;  ///< And has not seen that end.
+};
+
+/// Lives from fdsm_attach to fdsm_detach.
 struct Attachment : fdsm_handle {
-  explicit Attachment(std::unique_ptr<NodeLink> opened) : fdsm_handle{*opened}, link(std::move(opened)) {}
+  explicit Attachment(std::unique_ptr<NodeLink> opened) : link(std::move(opened)) {}
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
   ~Attachment() {
@@ -27,6 +40,8 @@ struct Attachment : fdsm_handle {
   }
 
   std::unique_ptr<NodeLink> link;
+  std::unique_ptr<Place> place;
+  std::atomic<std::uint32_t> timeout_ms{0};
   std::mutex mapping_mutex;
   std::unique_ptr<Mapping> mapping;
   OpenTiles tiles;
@@ -37,8 +52,36 @@ struct Attachment : fdsm_handle {
   std::optional<Listing> listing;               ///< If the program has this handle.
   std::atomic<std::uint64_t> last_awaited = 0;  ///< The value of the last wait that went to the node.
 
+  /// A reduction or a broadcast that timed out goes on from its next piece.
+  std::mutex collective_mutex;
+  Purpose last_collective{};
+  std::size_t pieces_done = 0;
+
+  /// As set by fdsm_set_timeout.
+  [[nodiscard]] Timeout timeout() const { return Timeout{timeout_ms.load()}; }
   [[nodiscard]] std::uint64_t size() const { return link->layout().block_pages() * page_size; }
 };
+
+/// Called once by fdsm_attach. Reads the job record, raises the era, and joins as a rank if the environment
+/// says so. Returns a code of the C API, and sets `place` on success.
+[[nodiscard]] int join_job(Attachment& self, bool default_socket);
+
+/// The same for a child of fork, which is a part of its parent's rank whatever its environment says by now.
+[[nodiscard]] int join_parents_job(Attachment& self);
+
+/// Refuses a process that attached during a load, until the block is whole. Returns a code of the C API.
+[[nodiscard]] int check_loaded(Attachment& self);
+
+/// Runs the body of a C function, which no exception may leave.
+template <class Body>
+int without_exceptions(Body&& body) noexcept {
+  const Uncancellable whole;
+  try {
+    return body();
+  } catch (const std::exception& error) {
+    return fail(Outcome::unknown, error.what());
+  }
+}
 
 /// Refuses a call of that function of the C API.
 inline int given_null(const std::string& function) {

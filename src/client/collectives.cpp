@@ -23,34 +23,34 @@ std::size_t piece_bytes(const Purpose& purpose, std::size_t ranks) {
                                 : largest_piece;
 }
 
-int carry(fdsm_t* dsm, const Purpose& whole, std::span<std::byte> data) {
-  const std::unique_lock alone{dsm->collective_mutex, std::try_to_lock};
+int carry(Attachment& self, const Purpose& whole, std::span<std::byte> data) {
+  const std::unique_lock alone{self.collective_mutex, std::try_to_lock};
   if (!alone) return fail(Outcome::invalid, "another thread is in a reduction or a broadcast");
-  if (dsm->pieces_done != 0 && dsm->last_collective != whole)
+  if (self.pieces_done != 0 && self.last_collective != whole)
     return fail(Outcome::invalid, "a reduction or a broadcast timed out; call it again to finish it");
-  dsm->last_collective = whole;
+  self.last_collective = whole;
 
   const bool broadcasts = whole.kind == Purpose::Kind::broadcast;
-  const bool is_root = broadcasts && std::cmp_equal(whole.root, dsm->place->rank);
-  const std::size_t step = piece_bytes(whole, static_cast<std::size_t>(dsm->place->ranks));
-  Views::note_meeting(static_cast<Attachment&>(*dsm));
+  const bool is_root = broadcasts && std::cmp_equal(whole.root, self.place->rank);
+  const std::size_t step = piece_bytes(whole, static_cast<std::size_t>(self.place->ranks));
+  Views::note_meeting(self);
   do {
-    const std::span rest = data.subspan(dsm->pieces_done * step);
+    const std::span rest = data.subspan(self.pieces_done * step);
     const std::span piece = rest.first(std::min(step, rest.size()));
     call::Barrier meeting{.purpose = whole, .site = call_site()};
-    meeting.purpose.part = static_cast<std::uint32_t>(dsm->pieces_done);
+    meeting.purpose.part = static_cast<std::uint32_t>(self.pieces_done);
     meeting.purpose.bytes = static_cast<std::uint32_t>(piece.size());
     if (!broadcasts || is_root) meeting.values.assign(piece.begin(), piece.end());
-    const Answer answer = dsm->connection.call(std::move(meeting));
-    if (answer.outcome == Outcome::unavailable && dsm->pieces_done != 0)
+    const Answer answer = self.link->call(std::move(meeting));
+    if (answer.outcome == Outcome::unavailable && self.pieces_done != 0)
       return fail(Outcome::unknown, std::string{last_error()} + "; call it again to finish it");
     if (answer.outcome != Outcome::ok) return raw(answer.outcome);
     if (!piece.empty() && !is_root) {
       const std::vector<std::byte>& values = std::get<Combined>(answer.report).values;
       std::copy_n(values.begin(), std::min(values.size(), piece.size()), piece.begin());
     }
-  } while (++dsm->pieces_done * step < data.size());
-  dsm->pieces_done = 0;
+  } while (++self.pieces_done * step < data.size());
+  self.pieces_done = 0;
   return FDSM_OK;
 }
 
@@ -60,7 +60,7 @@ int carry(fdsm_t* dsm, const Purpose& whole, std::span<std::byte> data) {
 using namespace fdsm;
 
 int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
-  return as_one_call(dsm, [&](Attachment&) {
+  return as_one_call(dsm, [&](Attachment& self) {
     if (values == nullptr && count != 0) return given_null("fdsm_allreduce");
     const arrays::ElementType* element = arrays::element_type(type);
     if (element == nullptr) return fail(Outcome::invalid, std::to_string(type) + " is no element type");
@@ -70,7 +70,7 @@ int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
       return fail(Outcome::invalid, "complex numbers have no minimum or maximum");
     if (count > PTRDIFF_MAX / element->bytes)
       return fail(Outcome::invalid, "no memory holds " + std::to_string(count) + " elements");
-    return carry(dsm,
+    return carry(self,
                  {.kind = Purpose::Kind::allreduce,
                   .element = static_cast<Element>(type),
                   .reduction = static_cast<Reduction>(op),
@@ -80,17 +80,17 @@ int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
 }
 
 int fdsm_broadcast(fdsm_t* dsm, void* data, size_t bytes, int root) {
-  return as_one_call(dsm, [&](Attachment&) {
+  return as_one_call(dsm, [&](Attachment& self) {
     if (data == nullptr && bytes != 0) return given_null("fdsm_broadcast");
-    if (root < 0 || root >= dsm->place->ranks) {
+    if (root < 0 || root >= self.place->ranks) {
       return fail(Outcome::invalid, "the root must be a rank from 0 to " +
-                                        std::to_string(dsm->place->ranks - 1) + ", not " +
+                                        std::to_string(self.place->ranks - 1) + ", not " +
                                         std::to_string(root));
     }
     if (bytes > PTRDIFF_MAX)
       return fail(Outcome::invalid, "no memory holds " + std::to_string(bytes) + " bytes");
     return carry(
-        dsm, {.kind = Purpose::Kind::broadcast, .root = static_cast<std::uint32_t>(root), .argument = bytes},
+        self, {.kind = Purpose::Kind::broadcast, .root = static_cast<std::uint32_t>(root), .argument = bytes},
         {static_cast<std::byte*>(data), bytes});
   });
 }

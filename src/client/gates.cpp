@@ -32,13 +32,6 @@ void leave() {
   if (--depth == 0) ::pthread_rwlock_unlock(&passage);
 }
 
-struct Passing {
-  Passing() { enter(::pthread_rwlock_rdlock); }
-  Passing(const Passing&) = delete;
-  Passing& operator=(const Passing&) = delete;
-  ~Passing() { leave(); }
-};
-
 /// The arguments beyond six. None of the functions has more.
 struct Stacked {
   std::array<long, 10> words;
@@ -54,7 +47,8 @@ extern "C" {
 [[gnu::visibility("hidden"), gnu::used, gnu::no_sanitize_address]] long fdsm_pass_gate(
     long a, long b, long c, long d, long e, long f, const Stacked rest, double x, double y, double z,
     double function) {
-  const Passing passing;
+  enter(::pthread_rwlock_rdlock);
+  const AtExit passed{[] { leave(); }};
   return at<long(long, ...)>(std::bit_cast<std::uintptr_t>(function))(a, b, c, d, e, f, rest, x, y, z);
 }
 }

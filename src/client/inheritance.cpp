@@ -63,7 +63,7 @@ Attachment* claim(NodeLink::Role role) {
   auto attachment = std::make_unique<Attachment>(std::move(link));
   // The child of a rank is a part of that rank, so it may store, and it ends with the attempt.
   attachment->place = std::make_unique<Place>();
-  if (estate.of_rank && join_parents_job(*attachment->link, attachment->place) != FDSM_OK) return nullptr;
+  if (estate.of_rank && join_parents_job(*attachment) != FDSM_OK) return nullptr;
   attachment->mapping = Mapping::create(*attachment->link, attachment->views, {}, outcome);
   return attachment->mapping ? attachment.release() : nullptr;
 }

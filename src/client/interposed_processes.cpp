@@ -40,7 +40,7 @@ class TheirBlock {
       auto own = NodeLink::open(home ? home->c_str() : nullptr, outcome, Timeout{});
       if (own && leads_there(*own)) {
         visit_.emplace(std::move(own));
-        if (is_rank && join_job(*visit_->link, false, visit_->place) != FDSM_OK) give_up(last_error());
+        if (is_rank && join_job(*visit_, false) != FDSM_OK) give_up(last_error());
         return;
       }
     }

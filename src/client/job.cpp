@@ -34,7 +34,7 @@ int by_itself(Attachment& self, JobPlace& place, Body body) {
   const Caller::Changes before = Caller::changes();
   job::Participant alone{*self.link};
   if (place.given_up != before.of_process) alone.begin_anew();
-  const int code = code_of(body(alone));
+  const int code = code_of(body(self, alone));
   // What other handles have given up has been made good, so their next call is a new one.
   if (code == FDSM_OK) Caller::note_change();
   const bool goes_on = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && !alone.begins_anew());
@@ -48,20 +48,20 @@ template <class Body>
 int as_participant(fdsm_t* dsm, Body body) {
   return as_one_call(dsm, [&](Attachment& self) -> int {
     Views::note_meeting(self);
-    auto& place = static_cast<JobPlace&>(*dsm->place);
+    auto& place = static_cast<JobPlace&>(*self.place);
     const std::lock_guard guard{place.one_thread};
     if (place.in_job && job::used_refused_input())
       end_process("it has read an input that its launcher refuses");
-    return place.in_job ? code_of(body(place.participant)) : by_itself(self, place, body);
+    return place.in_job ? code_of(body(self, place.participant)) : by_itself(self, place, body);
   });
 }
 
-/// `take(participant)` makes the call.
+/// `take(participant, timeout)` makes the call.
 template <class Take>
 int checkpoint(fdsm_t* dsm, std::uint64_t step, Take take) {
   const int prepared = with_attachment(dsm, [&](Attachment& self) -> int {
     if (self.link->inherited()) return FDSM_OK;  // It is refused next.
-    auto& place = static_cast<JobPlace&>(*dsm->place);
+    auto& place = static_cast<JobPlace&>(*self.place);
     std::unique_lock guard{place.one_thread};
     const bool goes_on = place.in_job || place.given_up == Caller::changes().of_process;
     if (goes_on && place.timed_out_at == step) return FDSM_OK;
@@ -70,10 +70,10 @@ int checkpoint(fdsm_t* dsm, std::uint64_t step, Take take) {
   });
   if (prepared != FDSM_OK) return prepared;
   vouching::vouch(vouching::Occasion::checkpoint);
-  return as_participant(dsm, [&](job::Participant& participant) {
-    const job::Tried<> taken = take(participant);
+  return as_participant(dsm, [&](Attachment& self, job::Participant& participant) {
+    const job::Tried<> taken = take(participant, self.timeout());
     const bool timed_out = code_of(taken) == FDSM_UNKNOWN || code_of(taken) == FDSM_UNAVAILABLE;
-    static_cast<JobPlace&>(*dsm->place).timed_out_at = timed_out ? std::optional{step} : std::nullopt;
+    static_cast<JobPlace&>(*self.place).timed_out_at = timed_out ? std::optional{step} : std::nullopt;
     return taken;
   });
 }
@@ -81,80 +81,80 @@ int checkpoint(fdsm_t* dsm, std::uint64_t step, Take take) {
 /// With which this process, or one that it was forked from, last became a rank. Under exclusively().
 constinit std::optional<job::Ticket> used_ticket;
 
-int join_with(const std::optional<job::Ticket>& ticket, bool checks_environment, Connection& connection,
-              std::unique_ptr<Place>& place) {
-  auto joined = std::make_unique<JobPlace>(connection);
+int join_with(const std::optional<job::Ticket>& ticket, bool checks_environment, Attachment& self) {
+  auto joined = std::make_unique<JobPlace>(*self.link);
   if (const auto entered = joined->participant.enter(ticket); !entered) return code_of(entered);
   if (const int code = checks_environment ? code_of(joined->participant.check_environment()) : FDSM_OK;
       code != FDSM_OK)
     return code;
   if (joined->participant.in_job()) thread_timers::exclusively([&] { used_ticket = ticket; });
-  if (joined->participant.in_job()) joined->rank_handle.emplace(static_cast<NodeLink&>(connection), *ticket);
+  if (joined->participant.in_job()) joined->rank_handle.emplace(*self.link, *ticket);
   joined->rank = static_cast<int>(joined->participant.rank());
   joined->ranks = static_cast<int>(joined->participant.ranks());
   joined->in_job = joined->participant.in_job();
-  joined->came_during_load = !joined->in_job && connection.era().value_or(Era{}).block.now == Block::loading;
-  place = std::move(joined);
+  joined->came_during_load = !joined->in_job && self.link->era().value_or(Era{}).block.now == Block::loading;
+  self.place = std::move(joined);
   return FDSM_OK;
 }
 
 }  // namespace
 
-int join_job(Connection& connection, bool default_socket, std::unique_ptr<Place>& place) {
+int join_job(Attachment& self, bool default_socket) {
   const auto ticket = job::Ticket::from_environment();
   // A rank may well attach to another cluster by its socket. One that has no ticket at all has no such
   // excuse.
-  return join_with(ticket, default_socket || !ticket, connection, place);
+  return join_with(ticket, default_socket || !ticket, self);
 }
 
-int join_parents_job(Connection& connection, std::unique_ptr<Place>& place) {
+int join_parents_job(Attachment& self) {
   std::optional<job::Ticket> ticket;
   thread_timers::exclusively([&] { ticket = used_ticket; });
-  return join_with(ticket, false, connection, place);
+  return join_with(ticket, false, self);
 }
 
-int check_loaded(fdsm_t* dsm) {
+int check_loaded(Attachment& self) {
   // A visit to another process's node has no place.
-  if (!dsm->place || !dsm->place->came_during_load) return FDSM_OK;
-  const auto record = job::read_record(dsm->connection, dsm->timeout());
+  if (!self.place || !self.place->came_during_load) return FDSM_OK;
+  const auto record = job::read_record(*self.link, self.timeout());
   if (!record) return code_of(record);
   if (record->loading()) return fail(Outcome::invalid, why_not(BlockUse::copy, Block::loading));
-  dsm->place->came_during_load = false;
+  self.place->came_during_load = false;
   return FDSM_OK;
 }
 
 }  // namespace fdsm
 
+using namespace fdsm;
+
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step) {
-  return fdsm::checkpoint(dsm, step, [&](fdsm::job::Participant& participant) {
-    return participant.checkpoint(step, dsm->timeout());
+  return fdsm::checkpoint(dsm, step, [&](job::Participant& participant, Timeout timeout) {
+    return participant.checkpoint(step, timeout);
   });
 }
 
 int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
-  return fdsm::checkpoint(dsm, step, [&](fdsm::job::Participant& participant) {
-    return participant.start_checkpoint(step, dsm->timeout());
+  return fdsm::checkpoint(dsm, step, [&](job::Participant& participant, Timeout timeout) {
+    return participant.start_checkpoint(step, timeout);
   });
 }
 
 int fdsm_checkpoint_wait(fdsm_t* dsm) {
-  return fdsm::without_exceptions([&]() -> int {
-    if (dsm == nullptr) return fdsm::fail(fdsm::Outcome::invalid, "the handle is null");
-    return raw(dsm->connection.call(fdsm::call::AwaitCommit{}, dsm->timeout()).outcome);
+  return with_attachment(dsm, [&](Attachment& self) -> int {
+    return raw(self.link->call(call::AwaitCommit{}, self.timeout()).outcome);
   });
 }
 
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
-  const int code = fdsm::as_participant(dsm, [&](fdsm::job::Participant& participant) {
-    fdsm::flushing::watch_runtimes();
-    const auto restored = participant.restore(dsm->timeout());
+  const int code = as_participant(dsm, [&](Attachment& self, job::Participant& participant) {
+    flushing::watch_runtimes();
+    const auto restored = participant.restore(self.timeout());
     if (restored && step != nullptr) *step = *restored;
     return restored;
   });
   if (code != FDSM_OK) return code;
-  return fdsm::with_attachment(dsm, [](fdsm::Attachment&) {
+  return with_attachment(dsm, [](Attachment&) {
     int last_failure = FDSM_OK;
-    fdsm::Listing::visit_all([&](fdsm::Attachment& handle) {
+    Listing::visit_all([&](Attachment& handle) {
       if (const int result = handle.tiles.after_restore(handle); result != FDSM_OK) last_failure = result;
     });
     return last_failure;

@@ -27,7 +27,7 @@ Opening::Opening(Attachment& self, const arrays::Array& wanted, const arrays::Cu
       tiles_(wanted, cut),
       berth_(wanted, cut),
       heading_{Heading::State::tiled, berth_.bytes(), cut},
-      reach_{self.connection},
+      reach_{*self.link},
       rank_(static_cast<std::uint32_t>(self.place->rank)),
       next_meeting_(purpose_of(Purpose::Kind::tile_open, wanted, cut)),
       locks_(*self.link),
@@ -53,7 +53,7 @@ Checked<void> Opening::check_released() const {
                                             .argument = 1,
                                             .bytes = sizeof holder},
                                 .values = job::bytes_of(holder)};
-    const auto answer = arrays::ask(self_.connection, meeting, {});
+    const auto answer = arrays::ask(*self_.link, meeting, {});
     ARRAYS_TRY(answer);
     const std::vector<std::byte>& values = std::get<Combined>(answer->report).values;
     std::memcpy(&holder, values.data(), std::min(values.size(), sizeof holder));
@@ -103,7 +103,7 @@ Checked<Premises> Opening::follow_plan(bool repeated) {
 }
 
 Checked<Premises> Opening::look_up() const {
-  const auto all = arrays::directory_behind(self_.connection).list();
+  const auto all = arrays::directory_behind(*self_.link).list();
   ARRAYS_TRY(all);
   auto premises = Premises::find(wanted_.name, *all);
   if (premises) ARRAYS_TRY(arrays::place(wanted_, *all, self_.size()));
@@ -137,7 +137,7 @@ Checked<Opening::Plan> Opening::make_plan(bool repeated) {
     const std::uint64_t spare =
         plan->way == Way::by_spare ? plan->staged_at + tiles_.count() * berth_.frame_bytes() : 0;
     const bool is_new = !premises;
-    premises = create_between_loads(self_.connection, self_.place->in_job, [&](arrays::Directory& directory) {
+    premises = create_between_loads(*self_.link, self_.place->in_job, [&](arrays::Directory& directory) {
       return Premises::reserve(directory, wanted_, {tiles_.count(), berth_.bytes(), spare}, self_.size());
     });
     ARRAYS_TRY(premises);
@@ -189,17 +189,17 @@ Checked<void> Opening::give_notice(const Checked<Premises>& premises, const Head
     reach_.arrangement = stamp->arrangement;
   }
   if (!premises) return {};
-  ARRAYS_TRY(stamp->tell_node(self_.connection));
+  ARRAYS_TRY(stamp->tell_node(*self_.link));
   // Only its ranks can write then, and their nodes hear of it with the plan.
   if (stamp->job == Stamp::Job::restored) return {};
   const call::Spread spread{premises->shards(self_.link->layout(), before.state == Heading::State::staged)};
-  return arrays::ask(self_.connection, spread, {}).map([](const Answer&) {});
+  return arrays::ask(*self_.link, spread, {}).map([](const Answer&) {});
 }
 
 // Its launchers then put the block back before they start the ranks again.
 Checked<void> Opening::note_move() const {
-  const auto noted = job::read_record(self_.connection).and_then([&](const job::JobRecord& known) {
-    return job::change_record(self_.connection, known, job::NoteMove{});
+  const auto noted = job::read_record(*self_.link).and_then([&](const job::JobRecord& known) {
+    return job::change_record(*self_.link, known, job::NoteMove{});
   });
   if (!noted) return arrays::refuse(last_error(), raw(noted.error()));
   return {};
@@ -207,7 +207,7 @@ Checked<void> Opening::note_move() const {
 
 // A process that only wants to look would take the array from under a job's ranks, or the job's room.
 Checked<void> Opening::check_no_job() const {
-  const auto job = job::current_job(self_.connection, {});
+  const auto job = job::current_job(*self_.link, {});
   if (!job) return arrays::refuse(last_error(), raw(job.error()));
   if (!job->active()) {
     const std::string_view closed = why_not(BlockUse::write, job->block.now);
@@ -230,7 +230,7 @@ Checked<Opening::Plan> Opening::plan_move(const Premises& premises, bool repeate
   if (before->state == Heading::State::staged) return Plan{.way = Way::from_spare, .before = *before};
   const Plan in_place{.way = Way::in_place, .before = *before};
   if (job == Stamp::Job::restored && !repeated) return in_place;
-  const auto used = arrays::directory_behind(self_.connection).list().and_then([&](const auto& all) {
+  const auto used = arrays::directory_behind(*self_.link).list().and_then([&](const auto& all) {
     return Premises::spare_in_use(reach_, all);
   });
   ARRAYS_TRY(used);
@@ -251,7 +251,7 @@ Checked<Opening::Plan> Opening::share(const Checked<Plan>& plan) const {
   call::Barrier meeting{
       .purpose = {.kind = Purpose::Kind::broadcast, .argument = sizeof told, .bytes = sizeof told}};
   if (rank_ == 0) meeting.values = job::bytes_of(told);
-  const auto answer = arrays::ask(self_.connection, meeting, {});
+  const auto answer = arrays::ask(*self_.link, meeting, {});
   ARRAYS_TRY(answer);
   if (rank_ != 0) {
     const std::vector<std::byte>& values = std::get<Combined>(answer->report).values;
@@ -306,7 +306,7 @@ Checked<void> Opening::store(std::span<const std::byte> cells,
     (void)fdsm_prefetch(&self_, first, end - done, 1);
     std::memcpy(static_cast<std::byte*>(Mapping::current()->base()) + first, &cells[done], end - done);
   }
-  return arrays::ask(self_.connection, call::Sync{}, {}).map([](const Answer&) {});
+  return arrays::ask(*self_.link, call::Sync{}, {}).map([](const Answer&) {});
 }
 
 Checked<void> Opening::write(std::span<const std::byte> cells,
@@ -318,13 +318,13 @@ Checked<void> Opening::write(std::span<const std::byte> cells,
         PageId{offset_of(done) / page_size}, {.data = {page.begin(), page.end()}}, reach_.arrangement});
     done += page.size();
     if (writes.size() == pages_at_once || done == cells.size())
-      ARRAYS_TRY(arrays::ask_all(self_.connection, std::exchange(writes, {}), {}));
+      ARRAYS_TRY(arrays::ask_all(*self_.link, std::exchange(writes, {}), {}));
   }
   return {};
 }
 
 Checked<void> Opening::meet() {
-  ARRAYS_TRY(arrays::ask(self_.connection, call::Barrier{next_meeting_}, {}));
+  ARRAYS_TRY(arrays::ask(*self_.link, call::Barrier{next_meeting_}, {}));
   ++next_meeting_.part;
   return {};
 }

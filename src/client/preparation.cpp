@@ -25,12 +25,8 @@ Result<> call_and_flush(std::size_t processes) {
 
 int prepare_checkpoint(std::size_t processes) {
   if (prepares) return fail(Outcome::invalid, "a function that runs before a checkpoint cannot take one");
-  struct Preparing {
-    Preparing() { prepares = true; }
-    Preparing(const Preparing&) = delete;
-    Preparing& operator=(const Preparing&) = delete;
-    ~Preparing() { prepares = false; }
-  } const preparing;
+  prepares = true;
+  const AtExit prepared{[] { prepares = false; }};
   const Result<> done = call_and_flush(processes);
   return done ? int{FDSM_OK} : fail(Outcome::invalid, "no checkpoint was taken: " + done.error().message);
 }

@@ -24,6 +24,15 @@ class Uncancellable {
   int before_ = PTHREAD_CANCEL_ENABLE;
 };
 
+/// Runs also when the thread is cancelled.
+template <class Action>
+struct AtExit {
+  Action action;
+  ~AtExit() { action(); }
+};
+template <class Action>
+AtExit(Action) -> AtExit<Action>;
+
 /// Writes a line on standard error, unless that would block. Takes no lock and allocates nothing.
 void say(std::string_view first, std::string_view second = {}, std::string_view third = {});
 

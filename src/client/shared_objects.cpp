@@ -34,15 +34,6 @@ std::uint64_t this_thread() {
   return name;
 }
 
-/// Runs also when the thread is cancelled.
-template <class Action>
-struct AtExit {
-  Action action;
-  ~AtExit() { action(); }
-};
-template <class Action>
-AtExit(Action) -> AtExit<Action>;
-
 }  // namespace
 
 int Mutex::type() const {

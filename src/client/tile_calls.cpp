@@ -30,7 +30,7 @@ Checked<std::shared_ptr<Tile>> open_tile(Attachment& self, const char* name, con
   if (const int code = fdsm_map(&self, &block); code != FDSM_OK) return arrays::refuse(last_error(), code);
 
   return Opening{self, *wanted, *cut}.run().map([&](arrays::Premises premises) {
-    return std::make_shared<Tile>(&self, static_cast<std::byte*>(block), std::move(premises), *cut);
+    return std::make_shared<Tile>(self, static_cast<std::byte*>(block), std::move(premises), *cut);
   });
 }
 

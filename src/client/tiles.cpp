@@ -19,12 +19,12 @@ static_assert(arrays::most_arrays < 1U << number_bits);
 
 }  // namespace
 
-Tile::Tile(fdsm_t* dsm, std::byte* block, arrays::Premises premises, const arrays::Cut& cut)
-    : dsm_(dsm),
+Tile::Tile(Attachment& self, std::byte* block, arrays::Premises premises, const arrays::Cut& cut)
+    : self_(self),
       block_(block),
       premises_(std::move(premises)),
       tiles_(array(), cut),
-      rank_(static_cast<std::uint32_t>(dsm->place->rank)) {
+      rank_(static_cast<std::uint32_t>(self.place->rank)) {
   const arrays::Berth plan{array(), cut};
   heading_ = {Heading::State::tiled, plan.bytes(), cut};
   const std::vector<std::uint64_t> berths = premises_.berths(tiles_.count(), plan.bytes());
@@ -53,23 +53,21 @@ Tile::Tile(fdsm_t* dsm, std::byte* block, arrays::Premises premises, const array
 }
 
 Checked<bool> Tile::in_place() const {
-  return premises_.read_any_heading({dsm_->connection}).map([&](const Heading& now) {
-    return now == heading_;
-  });
+  return premises_.read_any_heading({*self_.link}).map([&](const Heading& now) { return now == heading_; });
 }
 
-Checked<void> Tile::after_restore(Attachment& self) {
+Checked<void> Tile::after_restore() {
   words_cleared_ = sent_ = false;
   exchanges_ = 0;  // Some ranks may have begun one more than others.
   const auto stayed = in_place();
   ARRAYS_TRY(stayed);
-  if (!*stayed) ARRAYS_TRY(Opening{self, array(), cut()}.repeat());
+  if (!*stayed) ARRAYS_TRY(Opening{self_, array(), cut()}.repeat());
   return {};
 }
 
 // A stencil loads each page before it stores to it, and would fault twice on each.
 void Tile::fetch_ahead() const {
-  (void)fdsm_prefetch(dsm_, berth_, tiles_.frame(rank_).cells() * arrays::element_type(array().type)->bytes,
+  (void)fdsm_prefetch(&self_, berth_, tiles_.frame(rank_).cells() * arrays::element_type(array().type)->bytes,
                       1);
 }
 
@@ -80,7 +78,7 @@ void Tile::store_word(std::uint64_t offset, std::uint64_t value) const {
 // A neighbour whose word shows exchange n has read our n - 1, so that set of mailboxes is free for n + 1.
 int Tile::refresh() {
   // A restore or a load by another process takes no notice of a viewer.
-  if (!dsm_->place->in_job) {
+  if (!self_.place->in_job) {
     const auto stayed = in_place();
     if (!stayed) return arrays::report(stayed.error());
     if (!*stayed)
@@ -94,7 +92,7 @@ int Tile::refresh() {
       store_word(passage.word + set_bytes_, 0);
     }
     const Call meeting = call::Barrier{purpose_of(Purpose::Kind::tile_refresh, array(), cut())};
-    if (const Outcome met = dsm_->connection.call(meeting, dsm_->timeout()).outcome; met != Outcome::ok)
+    if (const Outcome met = self_.link->call(meeting, self_.timeout()).outcome; met != Outcome::ok)
       return raw(met);
     words_cleared_ = true;
   }
@@ -110,7 +108,7 @@ int Tile::refresh() {
     for (const arrays::Runs& runs : wrapped_) runs.copy(memory(), memory());
   }
   for (const Passage& passage : in_) {
-    const int code = fdsm_wait_at_least(dsm_, passage.word + set, value);
+    const int code = fdsm_wait_at_least(&self_, passage.word + set, value);
     if (code != FDSM_OK) return code == FDSM_UNAVAILABLE ? FDSM_UNKNOWN : code;
   }
   for (const Passage& passage : in_) passage.runs.copy(block_ + passage.cells + set, memory());
@@ -149,7 +147,7 @@ int OpenTiles::after_restore(Attachment& self) {
   const auto whole = Caller::Whole::to_the_end(*self.link);
   const std::lock_guard guard{mutex_};
   for (const auto& [id, tile] : tiles_) {
-    if (const auto moved = tile->after_restore(self); !moved) return arrays::report(moved.error());
+    if (const auto moved = tile->after_restore(); !moved) return arrays::report(moved.error());
   }
   return FDSM_OK;
 }

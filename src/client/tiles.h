@@ -15,10 +15,10 @@ struct Attachment;
 class Tile {
  public:
   /// `block` is the mapping. The premises must have room for the cut.
-  Tile(fdsm_t* dsm, std::byte* block, arrays::Premises premises, const arrays::Cut& cut);
+  Tile(Attachment& self, std::byte* block, arrays::Premises premises, const arrays::Cut& cut);
 
   /// Moves the cells back into this cut's berths, unless they lie there still.
-  [[nodiscard]] arrays::Checked<void> after_restore(Attachment& self);
+  [[nodiscard]] arrays::Checked<void> after_restore();
   /// Returns a code of the C API.
   [[nodiscard]] int refresh();
 
@@ -40,7 +40,7 @@ class Tile {
   void fetch_ahead() const;
   void store_word(std::uint64_t offset, std::uint64_t value) const;
 
-  fdsm_t* dsm_;
+  Attachment& self_;
   std::byte* block_;
   arrays::Premises premises_;
   arrays::Heading heading_;
