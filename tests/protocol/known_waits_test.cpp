@@ -269,6 +269,22 @@ TEST(KnownWaits, ResetsEndAlthoughManyLinksStayCut) {
   EXPECT_EQ(story.cluster().total(&Counters::resets), before);
 }
 
+// The reset that replaces it counts only the four that stay and the newcomer, of which three have hung disks.
+TEST(KnownWaits, ARetiredKeeperServesWithTwoOthersWhileItsReplacementHangs) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  ASSERT_TRUE(story.write(keepers[1], 1));
+  for (const NodeId hung : {keepers[3], keepers[4], story.bystanders()[0]})
+    story.host(hung).disk().latency = 60s;
+  story.cluster().retire(keepers[1]);
+  bool served = true;
+  for (std::uint64_t value = 2; served && value < 100; ++value) {
+    served = story.write(keepers[1], value, 4 * Story::bound);
+    story.wait(50ms);
+  }
+  KNOWN_ISSUE("replacement-waits-for-hung-disks", served);
+}
+
 // The hosts stand in one line, with the keepers in its middle.
 TEST(KnownWaits, ResetsEndHoweverLongTheWayBetweenTwoWriters) {
   Story story{9};
