@@ -3,15 +3,27 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
+#include <cstdlib>
+
 #include "system/files.h"
 
 namespace fdsm {
 namespace {
 
+constexpr const char* kept_lock_variable = "FDSM_KEPT_LOCK";
+
 bool still_named(int file, const std::filesystem::path& path) {
   struct stat opened{};
   struct stat named{};
   return ::fstat(file, &opened) == 0 && ::stat(path.c_str(), &named) == 0 && opened.st_ino == named.st_ino;
+}
+
+/// Closing a second descriptor of the file would free a lock that an exec has kept.
+Fd open_pid_file(const std::filesystem::path& path) {
+  const char* const text = std::getenv(kept_lock_variable);
+  const int kept = text == nullptr ? -1 : static_cast<int>(std::strtol(text, nullptr, 10));
+  if (still_named(kept, path) && ::fcntl(kept, F_SETFD, FD_CLOEXEC) == 0) return Fd{kept};
+  return Fd{::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)};
 }
 
 }  // namespace
@@ -21,7 +33,7 @@ Result<NodeLock> NodeLock::take(const ClusterFolder& folder, NodeId node) {
   FDSM_TRY(make_private_folder(folder.node(node)));
   const std::filesystem::path path = folder.pid(node);
   while (true) {
-    Fd file{::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)};
+    Fd file = open_pid_file(path);
     if (!file) return fail_errno("cannot open " + path.string());
     struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
     if (::fcntl(file.get(), F_SETLK, &lock) != 0) {
@@ -52,6 +64,11 @@ NodeLock::NodeLock(const ClusterFolder& folder, std::filesystem::path path, Fd f
   // systemd-tmpfiles deletes old files under /var/tmp, as the key is in a long run. It spares a locked
   // folder.
   ::flock(root_.get(), LOCK_SH | LOCK_NB);
+}
+
+void NodeLock::keep_through_exec() {
+  ::fcntl(file_.get(), F_SETFD, 0);
+  ::setenv(kept_lock_variable, std::to_string(file_.release()).c_str(), 1);
 }
 
 NodeLock::~NodeLock() {

@@ -15,6 +15,9 @@ class NodeLock {
   /// Removes the pid file, so that nobody signals a stranger who later has the same pid.
   ~NodeLock();
 
+  /// For a node that starts again, which must not pass for stopped meanwhile. No other thread may be running.
+  void keep_through_exec();
+
   /// The last holder was killed. The kernel frees its ports only after its lock.
   [[nodiscard]] bool follows_a_crash() const { return follows_a_crash_; }
   /// For system/pid_file.h.

@@ -2,6 +2,7 @@
 
 import os
 import re
+import select
 import signal
 import struct
 import sys
@@ -16,6 +17,7 @@ SHIM = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -30,6 +32,7 @@ __attribute__((constructor)) static void find_host(int count, char** words) {
   const int file = open(getenv("MISSED"), O_RDONLY);
   missed = mmap(0, 8, PROT_READ, MAP_SHARED, file, 0);
   close(file);
+  if (*missed != 0 && getenv("PAUSE_AT_RESTART")) raise(SIGSTOP);
   if (*missed != 0) missed = 0;
 }
 int clock_gettime(clockid_t clock, struct timespec* time) {
@@ -122,6 +125,27 @@ class StoppedClock(UserTest):
         self.assertIn("clock has missed", (self.dir / "node-1" / "log").read_text())
         with fdsm.attach(socket_of(self.dir, 1)) as again:
             self.assertEqual(again.read(0, 8), struct.pack("Q", 5))
+
+    def test_down_stops_a_node_that_is_starting_again(self):
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.dir)
+        env = {**self.env, "PAUSE_AT_RESTART": "1"}
+        run(FDSM, "cluster", "up", "--dir", self.dir, "-n", 5, "--size", "16M", env=env)
+        block = self.enterContext(fdsm.attach(socket_of(self.dir, 0)))
+        env = {**self.env, "FDSM_SOCKET": str(socket_of(self.dir, 1))}
+        with Background(sys.executable, "-c", PROGRAM, env=env) as program:
+            program.await_line("ready")
+            node = self.freeze(program.process.pid, lambda: block.write(0, struct.pack("Q", 5)))
+            os.kill(node, signal.SIGCONT)
+            program.finish()
+        block.close()
+        process = os.pidfd_open(node)
+        self.addCleanup(os.close, process)
+        while "\nState:\tT" not in Path(f"/proc/{node}/status").read_text():
+            time.sleep(0.001)
+        run(FDSM, "cluster", "down", "--dir", self.dir)
+        if not select.select([process], [], [], 0)[0]:
+            os.kill(node, signal.SIGKILL)
+            self.fail("the node outlasted `down`")
 
     def test_its_ranks_attempt_ends_and_a_later_one_finishes(self):
         command = [FDSM, "run", "-n", 2, "--size", "16M", "--dir", self.dir, "--"]
