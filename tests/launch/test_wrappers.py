@@ -20,7 +20,7 @@ def in_worker(work):
         cells[2] = 1
         work()
     os.wait()
-print("begins at step", step, flush=True)
+os.write(1, b"begins at step %d" % step + os.linesep.encode())
 while step < 10:
     cells[0] += 1
     if step == 5 and block.rank == block.ranks - 1 and not os.path.exists("struck"):
@@ -192,9 +192,13 @@ class Workers(Wrapped):
         self.assert_ends(self.job('exec "$@"', strike), 0, "0 restarts")
 
     def test_a_child_that_makes_the_collective_calls_is_no_worker(self):
-        for parent, strike, status in ("os.wait()", "sys.exit(4)", 4), ("os._exit(0)", "die()", 137):
+        # An orphan closes the pipe before it has gone, and a wrapper that ended then would leave it running.
+        for wrapper, parent, strike, status in (
+            (PIPE, "os.wait()", "sys.exit(4)", 4),
+            (PIPE + "; exec sleep 600", "os._exit(0)", "die()", 137),
+        ):
             code = f"import fdsm, os\nfirst = fdsm.attach()\nif os.fork(): {parent}\nelse: exec({MODEL!r})"
-            program = "sh", "-c", PIPE, "sh", sys.executable, "-c", code, strike
+            program = "sh", "-c", wrapper, "sh", sys.executable, "-c", code, strike
             (self.folder / "struck").unlink(missing_ok=True)
             result = attempt(*self.command(1, "--fresh", "--max-restarts", 0), *program, cwd=self.folder)
             self.assert_ends(result, status, "of rank 0")
