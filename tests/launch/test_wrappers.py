@@ -122,10 +122,13 @@ class Wrappers(Wrapped):
 
     def test_one_that_is_not_found_does_not_finish_an_unfinished_job(self):
         saves = f"{OPENS}; cells[0] = 1; block.checkpoint(1); exit(4)"
-        for program in self.program(PIPE, "sys.exit(4)"), (sys.executable, "-c", saves):
+        for program, words in (
+            (self.program(PIPE, "sys.exit(4)"), "exited without attaching"),
+            ((sys.executable, "-c", saves), "never called fdsm_restore"),
+        ):
             self.assertEqual(attempt(*self.command(1, "--fresh"), *program, cwd=self.folder)[0], 4)
             mistyped = *self.command(1, "--resume"), "sh", "-c", PIPE, "sh", "./no-such-model"
-            self.assert_fails(1, "exited without attaching", *mistyped)
+            self.assert_fails(1, words, *mistyped)
 
     def test_one_that_dies_before_it_first_attaches_is_no_success(self):
         for end, status in ("os.kill(os.getpid(), 9)", 137), ("exit(4)", 4), ("os._exit(0)", 0), ("pass", 0):
