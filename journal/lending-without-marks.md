@@ -36,6 +36,24 @@ The first form of the model, with all these designs in it, found no violation in
 **Locks.** An unlock acknowledges. In a prototype that made 223 sections a second against 529 under the old `--lending`, and 24 against 191 with 4 MB of other dirty pages.
 `fdsm bench locks` on five ranks takes 2.03 saves a section, as under the old default; the old `--lending` took 1.02. Mutexes in the block and the processor's atomics keep their speed.
 
+Is that as fast as be5a524's default, which is `fdsm bench locks --strict` there? Three runs each, in turns on an idle 32-core machine, suggested not:
+543, 592 and 502 sections a second against 534, 580 and 600 on 16 ranks, and 355, 437 and 373 against 427, 431 and 447 on 150. So it was timed again, at e36f699, in runs of 3 s on disk and 2 s in memory.
+These are medians and ranges. The ratio is the geometric mean of each run over the release's run before it, with two standard errors.
+
+| sections a second | runs | be5a524 `--strict` | now | ratio | now, `--strict` | ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 ranks, disk | 14 | 484 (371 to 554) | 497 (394 to 601) | 1.04 (0.99 to 1.09) | 499 (398 to 567) | 1.02 (0.96 to 1.07) |
+| 150 ranks, disk | 14 | 352 (304 to 442) | 343 (280 to 437) | 0.95 (0.90 to 1.01) | 318 (273 to 408) | 0.92 (0.88 to 0.96) |
+| The same again, with nothing else between the runs | 10 | 425 (377 to 449) | 392 (379 to 428) | 0.95 (0.91 to 0.99) | | |
+| 16 ranks, memory | 8 | 3,816 (3,496 to 4,875) | 4,184 (3,487 to 5,314) | 1.07 (0.95 to 1.20) | 3,974 (3,671 to 5,463) | 1.06 (0.92 to 1.23) |
+| 150 ranks, memory | 8 | 1,844 (1,373 to 2,441) | 1,745 (1,434 to 2,025) | 0.91 (0.81 to 1.02) | 1,924 (1,408 to 2,363) | 0.98 (0.88 to 1.10) |
+
+So 16 ranks lose nothing, and 150 lose about 5%. That loss shows without lending too, and its cause was not found. The first six of the 14 runs hid it, with 356 against 343.
+
+The suspect was rule 6: a confirmation of the borrowed page at each unlock. There is none. The page is kept from the next holder until the unlock has asked for its save, so it is granted saved, and never lent.
+Between two readings of `fdsm top --json` in mid-run, on 16 ranks, `versions_lent` and `firm_reads` did not move, on disk or in memory. In memory a section took 1.00 handoffs, 2.00 saves, 2.00 hops and 19.09 messages,
+both now and in be5a524 with `--strict`. So nothing was changed. Counts on 150 ranks were not taken.
+
 **The ocean**, on four ranks and six nodes for 40 steps, against be5a524 with `--lending`. The machine was too busy for times to mean anything, so these are counts, from the first of two runs.
 
 | | saves before | now | messages before | now |
