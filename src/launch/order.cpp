@@ -182,7 +182,7 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
     return fail(fmt::format("{} needed --resume, and stopped before it changed the block. {}", job, choice));
   if (record.contents == Contents::given_up) {
     return fail(fmt::format(
-        "{} was given up, or has not restored since it was given --resume. Other programs may have "
+        "{} was given up, or has not restored since its checkpoint or its --resume. Other programs may have "
         "written to the block, and its restore would undo that. {}",
         job, choice));
   }

@@ -352,8 +352,10 @@ Verdict on(JobRecord& record, const Commit& event) {
     record.contents = Contents::mid_step;
   } else if (record.left_unrestorable() && !record.loading() && !(alone && record.restores)) {
     if (record.contents != Contents::kept) record.contents = alone ? Contents::unrestored : Contents::kept;
-  } else {
+  } else if (alone) {
     give_up(record);
+  } else {
+    record.contents = Contents::given_up;  // The block stays open to others.
   }
   if (record.loading() || record.block.now == Block::keeping) set_block(record, Block::settled);
   return accepted;

@@ -193,6 +193,13 @@ time.sleep(600)
                 result = self.job(show, "--resume" if goes_back else "--accept-loss")
                 self.assertIn("words 1 0" if goes_back else "words 2 7", result[1])
 
+    def test_nor_does_one_that_had_changed_nothing_and_restores_in_its_next_run(self):
+        code = "if once(): block.checkpoint(1); sys.exit(3)\nblock.restore()"
+        self.assertEqual(self.job(code)[0], 3)
+        self.assert_done(self.outsider("block.fetch_add(8, 7)"))
+        self.assert_refused(self.job(code), "its restore would undo that")
+        self.assertIn("words 7", self.job("print('words', words[1])", "--resume")[1])
+
     def test_a_checkpoint_of_another_process_is_not_the_failed_jobs_own(self):
         self.assertEqual(self.job("words[0] = 1; block.sync(); sys.exit(3)")[0], 3)
         self.assert_done(self.outsider("block.checkpoint(1); block.fetch_add(8, 7)"))
