@@ -47,3 +47,8 @@ Now it needs `--resume`. The state's number stays unused, since keepers have sto
   A test on real processes showed that. The enumeration had excused it, by trusting the record to say whether a result was whole, and now keeps its own account.
 - Leaving a gap in the enum of block states made the wire refuse every later value. Loads then hung.
 - The simulator's ledger knew of no restore by a launcher, since its launchers had never made one. Two of 600 seeds failed as soon as they called `apply`.
+
+## A checkpoint on an open block
+
+A job that made a checkpoint before any change or restore left the block `whole`, and open to others. `--continue` was then accepted, and a program that restored only in that
+second run undid another process's write. Such a checkpoint now leaves `given_up`, so the job needs `--resume` unless it restores or finishes.

@@ -78,6 +78,20 @@ On real processes a load of the ocean's halo waited 1.2 to 1.5 ms, so 100 a seco
 and the monitor pays: it got 64 to 68 loads a second, and 31 to 38 on an overloaded machine. Reads by call are not slowed. The pause is for each page, since one for the node would make a
 scan of the block 17 times as slow. Serving a load from a firm read would hold nobody up, but the mapped page would then be stale for the next load.
 
+**The ocean, timed.** 16 ranks on 16 cores of an idle machine, `--tiles 16 --fields 10`, in steps an hour. These are all three runs of each, in turns, with the same digests.
+
+| | be5a524 with `--lending` | e636863, default settings |
+| --- | --- | --- |
+| Barriers, no checkpoints, 200 steps | 58,971; 60,880; 69,571 | 65,574; 58,894; 67,626 |
+| Neighbour waits, the same | 62,331; 62,947; 62,188 | 67,332; 64,208; 69,941 |
+| Barriers, a checkpoint each step, 60 steps | 13,858; 13,112; 12,918 | 13,314; 12,940; 13,195 |
+| Neighbour waits, the same | 13,970; 13,234; 13,756 | 13,304; 13,601; 13,151 |
+| The first row beside a monitor by call, 98 reads a second | | 56,743; 65,012; 60,378 |
+| Beside a monitor by load, which got 57 to 67 a second | | 54,564; 67,679; 56,861 |
+| The first row again, just after those | | 55,672; 70,325; 56,402 |
+
+Against the six runs with no monitor, the medians are 3% lower by call and 9% by load. Against the run that followed each, no run is more than 8% lower. The runs' own spread is larger than either.
+
 ## Wrong guesses
 
 - Every read by call of another node's page was to be firm while a job lends. Data that never changes then crossed the network twice before a copy stayed. Now the first request is an ordinary
