@@ -34,3 +34,8 @@ The last had been rejected because every `system` and `popen` would pay for it. 
 ## Cost
 
 A child has threads, so `unshare` of a user namespace fails. One that never uses the block still ends with its node, unless it has called `exec`. Children of `_Fork` and `clone` may not allocate, and have no block.
+
+## A fork beside a starting thread, under AddressSanitizer
+
+A grandchild hung in `fork` in 8 of 8 series of a test. Its parent had forked while one of the library's threads was still starting, which allocates under GCC 12's sanitizer, and that
+heap has no fork handler. `LibraryThread::start` now returns only once its thread runs, and 120 of 120 runs passed.

@@ -16,6 +16,7 @@
 #include <csignal>
 #include <utility>
 
+#include "channel/futex.h"
 #include "system/clock.h"
 #include "system/fd.h"
 #include "system/scheduling.h"
@@ -99,11 +100,18 @@ int create_thread(decltype(&::pthread_create) create, pthread_t& thread, void* (
 Result<> LibraryThread::start(const char* name, std::function<void()> body) {
   name_ = name;
   body_ = std::move(body);
-  const auto run = [](void* thread) -> void* {
-    const auto& self = *static_cast<LibraryThread*>(thread);
+  struct Start {
+    const LibraryThread& thread;
+    std::atomic<std::uint32_t> runs{0};
+  } start{*this};
+  const auto run = [](void* argument) -> void* {
+    auto& [thread, runs] = *static_cast<Start*>(argument);
+    const LibraryThread& self = thread;
     ++library_threads;
     ::pthread_setname_np(::pthread_self(), self.name_);
     stop_waiting_in_turn();
+    runs = 1;
+    futex_wake(runs);
     self.body_();
     --library_threads;
     return nullptr;
@@ -112,9 +120,11 @@ Result<> LibraryThread::start(const char* name, std::function<void()> body) {
   sigset_t before;
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  const int error = create_thread(::pthread_create, thread_, run, this);
+  const int error = create_thread(::pthread_create, thread_, run, &start);
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
   if (error != 0) return fail_errno("cannot start the library's thread", error);
+  // Under AddressSanitizer a starting thread allocates, and a fork meanwhile leaves the child's heap locked.
+  while (start.runs == 0) futex_wait(start.runs, 0);
   joinable_ = true;
   return {};
 }

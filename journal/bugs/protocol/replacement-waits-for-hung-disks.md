@@ -11,3 +11,8 @@
 Seed 396120850270 has 66 hosts and a lease of 0.4 s. A writer and a reader of one hot page crash at once. The page comes after 0.35 s, when the writer's lease has run out.
 Its new owner then waits another 0.21 s before it has the reader evicted, although that lease has run out too. The write takes 0.563 s, and the simulator allows 0.533 for two crashes at once.
 No fix was built, and no story tells it.
+
+## How often
+
+800,000 fresh seeds at 2c39de2 had three failures, and no wrong answer: those two, and seed 954700302622, which also has replacements beside three slow disks and was not traced further.
+All three have the workload `clients`, in which nothing is lent. So about one run of the tests in 120 will meet such a seed.
