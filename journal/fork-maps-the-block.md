@@ -39,3 +39,8 @@ A child has threads, so `unshare` of a user namespace fails. One that never uses
 
 A grandchild hung in `fork` in 8 of 8 series of a test. Its parent had forked while one of the library's threads was still starting, which allocates under GCC 12's sanitizer, and that
 heap has no fork handler. `LibraryThread::start` now returns only once its thread runs, and 120 of 120 runs passed.
+
+## A loss between a child's attach and its mapping
+
+The child asked whether its node had lost stores when it attached, and the node fences a process only once it maps. A loss between the two reached neither, so a child that was forked
+while its node was stalled loaded 0 where its parent had stored 42. `ChildrenOfAStalledNode` showed it in 9 of 192 runs on a busy machine. The child now asks again after mapping, and 240 of 240 passed.

@@ -57,14 +57,19 @@ Attachment* claim(NodeLink::Role role) {
   auto link = NodeLink::open(estate.plate.socket.data(), outcome, Timeout{}, role);
   if (!link) return nullptr;
   // Its parent has been ended for that, and so would it have been a moment later.
-  if (link->node_start() != estate.node_start ||
-      link->channel().stores_safe_since.load() != estate.stores_safe_since)
-    end_process("it is a child of fork, and its parent's node has restarted or lost stores");
+  const auto end_after_a_loss = [&node = *link, parents = estate] {
+    if (node.node_start() != parents.node_start ||
+        node.channel().stores_safe_since.load() != parents.stores_safe_since)
+      end_process("it is a child of fork, and its parent's node has restarted or lost stores");
+  };
+  end_after_a_loss();
   auto attachment = std::make_unique<Attachment>(std::move(link));
   // The child of a rank is a part of that rank, so it may store, and it ends with the attempt.
   attachment->place = std::make_unique<Place>();
   if (estate.of_rank && join_parents_job(*attachment) != FDSM_OK) return nullptr;
   attachment->mapping = Mapping::create(*attachment->link, attachment->views, {}, outcome);
+  // The node fences it only for losses from its mapping on.
+  end_after_a_loss();
   return attachment->mapping ? attachment.release() : nullptr;
 }
 
