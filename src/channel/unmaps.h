@@ -6,19 +6,9 @@
 #include <atomic>
 
 #include "channel/reach.h"
-#include "core/types.h"
+#include "core/page_run.h"
 
 namespace fdsm {
-
-struct PageRun {
-  PageId first{};
-  std::uint64_t count = 1;
-  bool operator==(const PageRun&) const = default;
-
-  [[nodiscard]] bool overlaps(PageRun other) const {
-    return raw(first) < raw(other.first) + other.count && raw(other.first) < raw(first) + count;
-  }
-};
 
 /// A ring that the node fills. Unmapping too much is harmless: it only costs a fault.
 struct Unmaps {
