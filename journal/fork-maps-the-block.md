@@ -44,3 +44,6 @@ heap has no fork handler. `LibraryThread::start` now returns only once its threa
 
 The child asked whether its node had lost stores when it attached, and the node fences a process only once it maps. A loss between the two reached neither, so a child that was forked
 while its node was stalled loaded 0 where its parent had stored 42. `ChildrenOfAStalledNode` showed it in 9 of 192 runs on a busy machine. The child now asks again after mapping, and 240 of 240 passed.
+
+That left a sibling. A child whose node died during the `fork` went on without the block, and could map it by itself once the node was back. If another member had been told of the loss, it then loaded 0
+through its parent's pointer: 23 of 36 children did. The question is now a part of a child's first mapping, whenever that comes.

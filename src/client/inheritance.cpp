@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 
 struct Estate {
   Nameplate plate;
+  NodeId node{};
   std::uint64_t node_start = 0;
   Time stores_safe_since{};
   bool of_rank = false;
@@ -26,6 +27,7 @@ struct Estate {
 constinit Estate estate;     ///< Of the last mapping, here or in a parent.
 constinit bool due = false;  ///< The parent had it when it forked.
 constinit bool heir = false;
+constinit bool unclaimed = false;  ///< The estate is a parent's, which had it mapped when it forked.
 constinit std::atomic<Attachment*> claimed{nullptr};
 /// Until the child has the block, no handler of the program's may use it.
 thread_local std::optional<thread_timers::HeldSignals> signals;
@@ -36,6 +38,7 @@ thread_local std::optional<thread_timers::HeldSignals> signals;
   const std::uint64_t bytes = mapped_bytes.exchange(0);
   due = bytes != 0;
   heir = heir || due;
+  unclaimed = unclaimed || due;
   if (due) unchecked_syscall(SYS_munmap, {block_address, bytes});
 });
 
@@ -51,25 +54,24 @@ bool leave_descriptors() {
   return true;
 }
 
+// Its parent has been ended for that, and so would it have been a moment later.
+void end_after_a_loss(const NodeLink& link) {
+  if (link.node_start() != estate.node_start ||
+      link.channel().stores_safe_since.load() != estate.stores_safe_since)
+    end_process("it is a child of fork, and its parent's node has restarted or lost stores");
+}
+
 /// Null on failure, with the cause in last_error().
 Attachment* claim(NodeLink::Role role) {
   Outcome outcome{};
   auto link = NodeLink::open(estate.plate.socket.data(), outcome, Timeout{}, role);
   if (!link) return nullptr;
-  // Its parent has been ended for that, and so would it have been a moment later.
-  const auto end_after_a_loss = [&node = *link, parents = estate] {
-    if (node.node_start() != parents.node_start ||
-        node.channel().stores_safe_since.load() != parents.stores_safe_since)
-      end_process("it is a child of fork, and its parent's node has restarted or lost stores");
-  };
-  end_after_a_loss();
+  end_after_a_loss(*link);
   auto attachment = std::make_unique<Attachment>(std::move(link));
   // The child of a rank is a part of that rank, so it may store, and it ends with the attempt.
   attachment->place = std::make_unique<Place>();
   if (estate.of_rank && join_parents_job(*attachment) != FDSM_OK) return nullptr;
   attachment->mapping = Mapping::create(*attachment->link, attachment->views, {}, outcome);
-  // The node fences it only for losses from its mapping on.
-  end_after_a_loss();
   return attachment->mapping ? attachment.release() : nullptr;
 }
 
@@ -125,8 +127,15 @@ Attachment* handle() { return claimed; }
 
 bool is_heir() { return heir; }
 
+void check_estate(const NodeLink& link) {
+  if (unclaimed && link.node() == estate.node && link.cluster_name() == estate.plate.cluster)
+    end_after_a_loss(link);
+}
+
 void bequeath(const NodeLink& link) {
-  estate = {Nameplate::of(link), link.node_start(), link.channel().stores_safe_since, link.is_rank()};
+  unclaimed = false;
+  estate = {Nameplate::of(link), link.node(), link.node_start(), link.channel().stores_safe_since,
+            link.is_rank()};
   mapped_bytes = estate.plate.block_bytes;
 }
 

@@ -15,6 +15,9 @@ namespace inheritance {
 [[nodiscard]] Attachment* handle();
 /// This process has mapped that block, and its children will.
 void bequeath(const NodeLink& link);
+/// Ends a child of fork if its first mapping, in `fork` or later, may lack its parent's stores. Call it once
+/// the node knows of the mapping, and so fences the process for any later loss.
+void check_estate(const NodeLink& link);
 /// A parent of this process had the block mapped when it forked.
 [[nodiscard]] bool is_heir();
 

@@ -106,6 +106,7 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
   if (outcome != Outcome::ok) return fail("refused");
 
   link_.channel().mapped = true;
+  inheritance::check_estate(link_);
   if (!in_time()) return fail("no node");
   auto guard = Guard::start(link_, userfault_.fd(), sees_threads, in_time);
   FDSM_TRY(guard);

@@ -123,6 +123,43 @@ TEST_P(ChildrenOfAStalledNode, ComeOutOfForkWithTheBlockOrNotAtAll) {
 
 INSTANTIATE_TEST_SUITE_P(Children, ChildrenOfAStalledNode, testing::Bool());
 
+TEST_F(Children, WhoseNodeDiesDuringTheForkDoNotMapWithoutTheirParentsStores) {
+  Shared<std::atomic<int>> stage;
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::pipe(ends.data()), 0);
+  const Fd said{ends[0]};
+  Child parent{[&] {
+    Program dsm{cluster, 0};
+    dsm.word(0) = 42;
+    cluster.pause(0);
+    if (::fork() != 0) {
+      *stage = 1;
+      ::pause();
+    }
+    *stage = 2;
+    wait_until([&] { return *stage == 3; });
+    // The family is told of the loss only once, and another member may be the one to hear it.
+    void* base = nullptr;
+    for (int tries = 0; tries < 2 && base == nullptr; ++tries) {
+      fdsm_t* own = nullptr;
+      if (fdsm_attach(cluster.socket(0).c_str(), &own) == FDSM_OK && fdsm_sync(own) == FDSM_OK) {
+        REQUIRE(::write(ends[1], "attached", 8) == 8);
+        fdsm_map(own, &base);
+      }
+    }
+    ::_exit(static_cast<int>(::write(ends[1], ", ran on", 8)));
+  }};
+  ::close(ends[1]);
+  wait_until([&] { return *stage == 1; });
+  cluster.kill(0);
+  wait_until([&] { return *stage == 2; });
+  cluster.up();
+  *stage = 3;
+  std::string text;
+  for (char letter = 0; ::read(said.get(), &letter, 1) == 1;) text += letter;
+  EXPECT_EQ(text, "attached");
+}
+
 TEST_F(Children, ThatCloseAllDescriptorsKeepTheBlockAndPassItOn) {
   expect_to_work([&](Program& parents) {
     REQUIRE(::close_range(3, ~0U, 0) == 0);
