@@ -40,5 +40,14 @@ Arrays of one element have no cut, and are exempt.
 
 A read needs no help from the node but its arrangement, which is now in the channel: a node learns of a move before it gets any page that shows it. The read compares that before and after, with no lock.
 
-Ranks' views are not watched, since their cells move only by their own opening. Watching them would cost each rank a copy of its tile at each restore, and its atomics would wait for invalidations before their saves.
-Their forked children's and workers' are. A program that a rank had started with `subprocess` was taken for the rank, and read outdated cells, so a process's views are now watched until its first collective call.
+## A rank's processes
+
+A process's own openings and restores keep its views good. Watching those too would cost each rank a copy of its tile at each restore, and its atomics would wait for invalidations before their saves.
+
+| who is spared | outcome |
+| --- | --- |
+| Any process of a rank but forked children and workers | A program that a rank had started with `subprocess` read outdated cells |
+| Those, from their first collective call on | Two processes that took turns at the collective calls were both spared, and each read other cells after the other's opening or restore |
+| Those that have passed a collective call since another process of the rank began an opening or a restore | **Chosen.** The node sees all of a rank's calls, so it need not guess, and the library treats all views alike |
+
+The node takes the arrangement off a spared process's changes in a plain array. Another process's opening waits for those that are under way.

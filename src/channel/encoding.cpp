@@ -124,7 +124,11 @@ Request encode_call(const Call& call, Channel::Payload& payload) {
           [&](const call::Wait& wait) {
             return Request{.kind = Kind::wait, .offset = wait.offset, .page = wait.page, .value = wait.value};
           },
-          [&](const auto&) { return Request{.kind = kind_of(call), .length = put(call, payload)}; },
+          [&](const auto&) {
+            return Request{.kind = kind_of(call),
+                           .variety = raw(purpose_of(call).value_or(Purpose{}).kind),
+                           .length = put(call, payload)};
+          },
       },
       call);
 }

@@ -148,10 +148,8 @@ int fdsm_sync(fdsm_t* dsm) { return confirm(dsm, call::Sync{}); }
 
 int fdsm_barrier(fdsm_t* dsm) {
   const Call barrier = call::Barrier{.site = call_site()};
-  return with_attachment(dsm, [&](Attachment& self) -> int {
-    Views::note_meeting(self);
-    return raw(Caller{*self.link, self.timeout()}.make(barrier));
-  });
+  return with_attachment(
+      dsm, [&](Attachment& self) -> int { return raw(Caller{*self.link, self.timeout()}.make(barrier)); });
 }
 
 int fdsm_lock(fdsm_t* dsm, uint32_t id) {

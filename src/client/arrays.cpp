@@ -33,7 +33,7 @@ Checked<Array> plain(Attachment& self, const Array& array) {
         ". If an unfinished job has tiled it since its checkpoint, restore first, or use `fdsm dump "
         "--restore`";
   ARRAYS_TRY(in_order);
-  ARRAYS_TRY(self.views.add(Views::View::plain(*location), self.place->in_job));
+  ARRAYS_TRY(self.views.add(Views::View::plain(*location)));
   return array;
 }
 

@@ -33,7 +33,6 @@ int carry(Attachment& self, const Purpose& whole, std::span<std::byte> data) {
   const bool broadcasts = whole.kind == Purpose::Kind::broadcast;
   const bool is_root = broadcasts && std::cmp_equal(whole.root, self.place->rank);
   const std::size_t step = piece_bytes(whole, static_cast<std::size_t>(self.place->ranks));
-  Views::note_meeting(self);
   do {
     const std::span rest = data.subspan(self.pieces_done * step);
     const std::span piece = rest.first(std::min(step, rest.size()));

@@ -47,7 +47,6 @@ int by_itself(Attachment& self, JobPlace& place, Body body) {
 template <class Body>
 int as_participant(fdsm_t* dsm, Body body) {
   return as_one_call(dsm, [&](Attachment& self) -> int {
-    Views::note_meeting(self);
     auto& place = static_cast<JobPlace&>(*self.place);
     const std::lock_guard guard{place.one_thread};
     if (place.in_job && job::used_refused_input())

@@ -75,7 +75,7 @@ Checked<Premises> Opening::move_in(bool repeated) {
   auto premises = follow_plan(repeated);
   while (!premises && premises.error().code == FDSM_INVALID && overtaken()) premises = follow_plan(repeated);
   if (notice_) ARRAYS_TRY(notice_->end_opening(reach_));
-  if (!premises && earlier) ARRAYS_TRY(self_.views.add(*earlier, self_.place->in_job));
+  if (!premises && earlier) ARRAYS_TRY(self_.views.add(*earlier));
   if (premises) ARRAYS_TRY(add_view(*premises));
   return premises;
 }
@@ -89,8 +89,9 @@ bool Opening::overtaken() {
 
 Checked<void> Opening::add_view(const Premises& premises) const {
   const PageId berth{premises.berths(rank_ + 1, berth_.bytes()).at(rank_) / page_size};
-  return self_.views.add({premises.array(), heading_, {berth, berth_.bytes() / page_size}, arrangement_},
-                         self_.place->in_job);
+  // A job's cells stay until this rank's next collective call.
+  const Arrangement seen = self_.place->in_job ? self_.link->channel().arrangement.load() : arrangement_;
+  return self_.views.add({premises.array(), heading_, {berth, berth_.bytes() / page_size}, seen});
 }
 
 Checked<Premises> Opening::follow_plan(bool repeated) {

@@ -60,7 +60,6 @@ int fdsm_tile_open(fdsm_t* dsm, const char* name, const fdsm_tiling_t* tiling, f
                   "a tiled array has 1 to " + std::to_string(FDSM_DIMENSIONS_MAX) + " dimensions");
     if ((tiling->flags & ~(FDSM_FORTRAN_ORDER | FDSM_NO_CORNERS)) != 0)
       return fail(Outcome::invalid, "a tiling's flags are FDSM_FORTRAN_ORDER and FDSM_NO_CORNERS");
-    Views::note_meeting(self);
     // An opening may write, but tells the program nothing about its stores.
     Confirmation withheld;
     const auto tile = open_tile(self, name, in_c_order(*tiling));

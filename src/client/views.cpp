@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "client/attachment.h"
 #include "client/caller.h"
 #include "client/farewell.h"
 #include "client/inheritance.h"
@@ -31,11 +30,6 @@ constinit const List* inherited = nullptr;
 [[maybe_unused]] const bool passes_to_child = run_in_children([] {
   if (const List* const parents = bequest.exchange(nullptr)) inherited = parents;
 });
-
-constinit std::atomic<bool> has_met{false};
-
-// A child of fork or a worker may take no part in its rank's openings, and nor may one that has never met.
-bool stands_for_rank() { return has_met && fork_depth() == 0 && !is_worker(); }
 
 // Without an annex, no checkpoint has the cells in another order.
 Arrangement arrangement_of(const Location& location) {
@@ -89,8 +83,7 @@ tl::unexpected<arrays::Refusal> Views::refuse_unreleased(const arrays::Array& ar
                         "first");
 }
 
-Checked<void> Views::add(View view, bool in_job) {
-  if (in_job && stands_for_rank()) view.arrangement = {};
+Checked<void> Views::add(View view) {
   const std::lock_guard guard{mutex_};
   for (const auto& [number, old] : views_) {
     if (!replaces(view, old)) continue;
@@ -104,25 +97,6 @@ Checked<void> Views::add(View view, bool in_job) {
   views_.emplace(last_number_, view);
   publish();
   return {};
-}
-
-void Views::note_meeting(const Attachment& self) {
-  if (has_met || !self.place->in_job) return;
-  has_met = true;
-  if (!stands_for_rank()) return;
-  Listing::visit_all([](Attachment& handle) {
-    if (handle.place && handle.place->in_job) handle.views.stop_watching();
-  });
-}
-
-void Views::stop_watching() {
-  const std::lock_guard guard{mutex_};
-  for (auto& [number, view] : views_) {
-    if (!view.watched() || outdated(view.arrangement)) continue;
-    view.arrangement = {};
-    (void)tell_node(number, nullptr);
-  }
-  publish();
 }
 
 std::optional<Views::View> Views::remove(std::string_view name) {
@@ -177,8 +151,7 @@ void Views::forget_if(const std::function<bool(const View&)>& unwanted) {
 Checked<void> Views::start() {
   const std::lock_guard guard{mutex_};
   mapped_ = true;
-  for (View old : inheritance::is_heir() && inherited != nullptr ? *inherited : List{}) {
-    if (!old.watched() && old.array.dimensions != 0) old.arrangement = View::unknown;
+  for (const View& old : inheritance::is_heir() && inherited != nullptr ? *inherited : List{}) {
     if (std::ranges::none_of(views_, [&](const auto& own) { return replaces(own.second, old); }))
       views_.emplace(++last_number_, old);
   }

@@ -1,10 +1,9 @@
 // The arrays and tiles whose addresses a handle has been given, and has not released.
 //
-// A rank's cells move only by its own opening, which it is refused while it has another view of the array.
-// A process counts as the rank from its first collective call. Other views are watched: their node shuts
-// them out of each when the cells may have moved. Once a thread waits there, a thread of the library looks
-// where they lie. It has the view opened again, or ends the process, since a load cannot fail. A call looks
-// for itself, and fails.
+// Views are watched: their node shuts the process out of each when the cells may have moved, unless only its
+// own calls can have moved them (Program::speaks_for_rank). Once a thread waits there, a thread of the
+// library looks where they lie. It has the view opened again, or ends the process, since a load cannot fail.
+// A call looks for itself, and fails.
 #pragma once
 
 #include <map>
@@ -13,8 +12,6 @@
 #include "client/location.h"
 
 namespace fdsm {
-
-struct Attachment;
 
 class Views {
  public:
@@ -37,9 +34,7 @@ class Views {
   };
 
   /// Refuses if one of the same name, or in its place, has other cells there. Otherwise it replaces those.
-  [[nodiscard]] arrays::Checked<void> add(View view, bool in_job);
-  /// Call it before each collective call.
-  static void note_meeting(const Attachment& self);
+  [[nodiscard]] arrays::Checked<void> add(View view);
   /// Returns the view of that name, if there was one.
   std::optional<View> remove(std::string_view name);
   /// There is one of that array whose addresses do not fit that cut.
@@ -64,7 +59,6 @@ class Views {
 
  private:
   [[nodiscard]] arrays::Checked<void> tell_node(std::uint32_t number, const View* view);
-  void stop_watching();
   void forget_if(const std::function<bool(const View&)>& unwanted);
   /// Call it after each change. It also leaves the views to children of fork.
   void publish();

@@ -67,6 +67,9 @@ struct Program {
   std::vector<OpenFault> faults;
   Stints stints;
   std::map<std::uint32_t, ArrayView> views;  ///< By the process's own numbers.
+  /// It has passed a collective call since any other process of its rank began one that can move cells. A
+  /// process's own calls keep its views good, so it is spared the cost of having them watched.
+  bool speaks_for_rank = false;
 
   [[nodiscard]] Channel& channel() const { return *reinterpret_cast<Channel*>(region.data()); }
   [[nodiscard]] bool maps() const { return userfault >= 0 && channel().mapped; }

@@ -29,6 +29,12 @@ Delay delay_by(const Call& call, Kind kind) {
   return {kind == Kind::lock ? Stall::other_ranks : Stall::call, false, now};
 }
 
+bool moves_cells(const Request& request) {
+  const Purpose::Kind purpose{request.variety};
+  return request.kind == Kind::collective &&
+         (purpose == Purpose::Kind::tile_open || purpose == Purpose::Kind::restore);
+}
+
 }  // namespace
 
 bool Requests::collect(Program& program) {
@@ -56,7 +62,10 @@ void Requests::look_at(Program& program, std::size_t index) {
     hooks_.named(program);
   }
   const Kind kind = slot.request.kind;
-  if ((kind == Kind::collective || kind == Kind::unlock) && has_unwanted_lock(program)) {
+  const bool moves = moves_cells(slot.request);
+  if (moves) hooks_.moving(program);
+  if (((kind == Kind::collective || kind == Kind::unlock) && has_unwanted_lock(program)) ||
+      (moves && has_unchecked_change(program))) {
     if (std::ranges::count(program.put_off, index) == 0) program.put_off.push_back(index);
     return;
   }
@@ -89,8 +98,15 @@ bool Requests::has_unwanted_lock(const Program& program) const {
          std::ranges::any_of(freeing_, [&](const auto& entry) { return entry.second == program.id; });
 }
 
+bool Requests::has_unchecked_change(const Program& program) const {
+  return std::ranges::any_of(calls_, [&](const auto& entry) {
+    const OpenCall& open = entry.second;
+    return open.unchecked && open.program->rank == program.rank && !open.program->speaks_for_rank;
+  });
+}
+
 void Requests::take_up(Program& program) const {
-  if (program.put_off.empty() || has_unwanted_lock(program)) return;
+  if (program.put_off.empty() || has_unwanted_lock(program) || has_unchecked_change(program)) return;
   for (const std::size_t slot : std::exchange(program.put_off, {})) program.channel().posted.raise(slot);
 }
 
@@ -141,9 +157,19 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
   // A stand-in's time is nobody's.
   if (program.stands_in && std::exchange(program.timed, false))
     timesheet_.leave(*program.rank, program.process.pid(), boot_time());
+  // A checked change holds its page's readers up until it is saved. Only an opening moves these cells.
+  const bool unchecked = request.kind == Kind::modify && program.speaks_for_rank &&
+                         request.arrangement == Arrangement{.recuts = engine_->era().arrangement.recuts};
+  if (unchecked) std::get<call::Modify>(*call).arrangement = {};
   const CallId id{++last_call_};
-  calls_.emplace(id, OpenCall{&program, slot, request, lock_of(*call), purpose,
-                              program.timed ? delay_by(*call, request.kind) : Delay{}});
+  calls_.emplace(id, OpenCall{&program,
+                              slot,
+                              request,
+                              lock_of(*call),
+                              purpose,
+                              program.timed ? delay_by(*call, request.kind) : Delay{},
+                              {},
+                              unchecked});
   program.calls.emplace(slot, id);
   engine_->call(program.id, id, std::move(*call));
   return std::nullopt;
@@ -237,7 +263,8 @@ void Requests::answer(CallId id, const Answer& answer) {
 void Requests::deliver(CallId id, const Answer& answer) {
   const auto found = calls_.find(id);
   if (found == calls_.end()) return void(freeing_.erase(id));
-  const auto [program, slot, request, lock, purpose, delay, vouched] = found->second;
+  const auto [program, slot, request, lock, purpose, delay, vouched, unchecked] = found->second;
+  if (purpose && program->rank && answer.outcome == Outcome::ok) program->speaks_for_rank = true;
   if (found->second.meets()) program->stints.begin(boot_time());
   calls_.erase(found);
   program->calls.erase(slot);

@@ -19,6 +19,8 @@ class Requests {
     std::function<void(const Program&)> meeting;
     /// Its views have changed.
     std::function<void(const Program&)> viewed;
+    /// It has made a call that can move an array's cells.
+    std::function<void(const Program&)> moving;
   };
 
   Requests(const ProgramOptions& options, const Layout& layout, Timesheet& timesheet, Endings& endings,
@@ -55,6 +57,7 @@ class Requests {
     std::optional<Purpose> purpose;
     Delay delay;
     std::optional<Time> vouched{};
+    bool unchecked = false;  ///< A change in a view, which would land wherever the cells lay by then.
 
     [[nodiscard]] bool meets() const { return purpose || request.kind == Request::Kind::wait; }
   };
@@ -63,6 +66,8 @@ class Requests {
   void look_at(Program& program, std::size_t index);
   /// It was told that it does not hold a lock which the engine may still count as its own.
   [[nodiscard]] bool has_unwanted_lock(const Program& program) const;
+  /// By a process that has ceased to speak for its rank meanwhile.
+  [[nodiscard]] bool has_unchecked_change(const Program& program) const;
   /// Empty if the engine will answer.
   Result<std::optional<Reply>> serve(Program& program, std::size_t slot, const Request& request,
                                      Channel::Payload& payload);

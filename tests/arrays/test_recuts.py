@@ -488,6 +488,29 @@ class OwnViews(RecutTest):
         """
         self.job(1, code)
 
+    def test_two_processes_that_take_turns_at_a_ranks_collective_calls_are_checked(self):
+        plain, tiled = "block.array('{0}', (90, 90))", "block.tile('{0}', (90, 90), halo=1).inner"
+        older = "block.tile('{0}', (90, 90), halo=2); block.checkpoint(1); view = " + tiled
+        code = """
+            import subprocess, sys
+            block.restore()
+            pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+            other = subprocess.Popen([sys.executable, "-c", {other!r}], **pipes)
+            other.stdout.readline()
+            {move}
+            print(other.communicate(b"\\n"), flush=True)
+        """
+        cases = [(plain, tiled, use) for use in ("block.read(at, 8)", "block.fetch_add(at, 1)", "view[5, 5]")]
+        for name, (view, move, use) in zip("abcd", [(older, "block.restore()", "block.read(at, 8)"), *cases]):
+            with self.subTest(move=move, use=use):
+                other = (
+                    f"import fdsm, os; block = fdsm.attach(); view = {view.format(name)}; view[5, 5]\n"
+                    "at = block.offset_of(view[5, 5:6]); block.barrier(); print(flush=True); input()\n"
+                    f"os.dup2(os.open('{name}.log', os.O_CREAT | os.O_WRONLY), 2); {use}"
+                )
+                self.attempt(1, code.format(other=other, move=move.format(name)))
+                self.assertIn("whose cells have moved", (self.folder / f"{name}.log").read_text())
+
     def test_ranks_that_were_forked_before_they_attached_follow_their_own_cuts(self):
         fork = "import os\nif child := os.fork(): os._exit(os.waitpid(child, 0)[1] != 0)\n"
         code = """
