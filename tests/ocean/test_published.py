@@ -123,6 +123,10 @@ class Published(OceanTest):
             (RELIEF, "ROSE", {"standard_name": "land_ice_thickness"}, 1, "standard name"),
             (RELIEF, "ROSE", {"standard_name": "altitude standard_error"}, 1, "standard name"),
             (WATER, "ZAXLEVITR", {"standard_name": "model_level_number"}, 1, "standard name"),
+            (RELIEF, "ROSE", {}, 0.001, "no units"),
+            (RELIEF, "ROSE", {}, 1 / 1.8288, "no units"),
+            (WINDS, "UWND", {}, 3600 / 1852, "no units"),
+            (WINDS, "VWND", {}, 3.6, "no units"),
             (WATER, "SALT", {"units": "1"}, 0.001, "kg/kg"),
             (AIR, "AIRT", {"standard_name": "air_temperature_anomaly"}, 1, "standard name"),
             (WINDS, "UWND", {"standard_name": "northward_wind"}, 1, "'eastward_wind'"),
@@ -166,6 +170,23 @@ class Published(OceanTest):
                 values = variables[key].values
                 values[values > 0 if name == RELIEF else np.isnan(values)] = mark
                 self.assert_refused(self.run_with(name, variables), name, cause)
+
+    def test_so_are_marks_among_values_that_the_earth_has(self):
+        for name, key, mark, share in (
+            (WINDS, "UWND", -99, 0.3),
+            (WINDS, "UWND", -88, 0.0001),
+            (WINDS, "VWND", 99.9, 0.0001),
+            (WINDS, "VWND", -9.99, 0.01),
+            (WINDS, "UWND", 0, 0.3),
+            (AIR, "AIRT", -9, 0.05),
+            (RELIEF, "ROSE", -999, 0.05),
+            (RELIEF, "ROSE", -9999, 0.0001),
+        ):
+            with self.subTest(key=key, mark=mark):
+                variables = load(name)
+                values = variables[key].values
+                values[np.random.default_rng(1).random(values.shape) < share] = mark
+                self.assert_refused(self.run_with(name, variables), name, f"missing_value = {mark}")
 
     def test_only_a_plain_grid_is_read(self):
         air = load(AIR)

@@ -6,8 +6,10 @@
 #include <array>
 #include <cctype>
 #include <cmath>
+#include <map>
 #include <optional>
 #include <sstream>
+#include <tuple>
 #include <utility>
 
 namespace ocean {
@@ -62,11 +64,13 @@ struct Measure {
   double lowest, highest;
   std::string_view names;           // The first is for messages.
   std::string_view opposite_names;  // Of the same, counted the other way.
+  // The Earth's root mean square, if values in another unit could stay between the lowest and the highest.
+  double least_size = 0, greatest_size = HUGE_VAL;
 };
 
 // In the order of Quantity.
 constexpr std::array measures{
-    Measure{Dimension::length, "m", -12'000, 9500, heights, depths},
+    Measure{Dimension::length, "m", -12'000, 9500, heights, depths, 2000, 6000},
     Measure{Dimension::length, "m", -12'000, 12'000, depths, heights},
     Measure{Dimension::temperature, "degC", -95, 65,
             " air_temperature surface_temperature 2-meter_air_temperature 10-meter_air_temperature ", ""},
@@ -79,8 +83,9 @@ constexpr std::array measures{
             "sea_water_reference_salinity sea_water_preformed_salinity sea_water_knudsen_salinity "
             "sea_water_cox_salinity salinity ",
             ""},
-    Measure{Dimension::speed, "m/s", -120, 120, " eastward_wind x_wind 10-meter_eastward_wind ", ""},
-    Measure{Dimension::speed, "m/s", -120, 120, " northward_wind y_wind 10-meter_northward_wind ", ""},
+    Measure{Dimension::speed, "m/s", -120, 120, " eastward_wind x_wind 10-meter_eastward_wind ", "", 0, 7},
+    Measure{Dimension::speed, "m/s", -120, 120, " northward_wind y_wind 10-meter_northward_wind ", "", 0,
+            4.5},
     Measure{Dimension::longitude, "degrees_east", -HUGE_VAL, HUGE_VAL, " longitude lon ", ""},
     Measure{Dimension::latitude, "degrees_north", -HUGE_VAL, HUGE_VAL, " latitude lat ", ""},
 };
@@ -93,6 +98,32 @@ bool lists(std::string_view list, const std::string& plain) {
     if (plain_spelling(word) == plain) return true;
   }
   return false;
+}
+
+// Zero, or all nines, like -99.9.
+bool looks_like_a_mark(double stored) {
+  const std::string digits = fmt::format("{:.5g}", std::abs(stored));
+  return std::abs(stored) < 1e-4 || digits.find_first_not_of("9.") == std::string::npos;
+}
+
+// Some thousands of the known values, from all over, and how often each came.
+std::map<float, int> sample_of(std::span<const float> values) {
+  constexpr std::size_t most = 16'384, prime = 1'000'000'007;
+  std::map<float, int> counts;
+  for (std::size_t n = 0; n < std::min(most, values.size()); n++) {
+    if (const float value = values[n * prime % values.size()]; !std::isnan(value)) counts[value]++;
+  }
+  return counts;
+}
+
+// The two lowest of the different values, and the two highest, in rising order.
+std::array<float, 4> ends_of(std::span<const float> values) {
+  std::array ends{HUGE_VALF, HUGE_VALF, -HUGE_VALF, -HUGE_VALF};
+  for (const float value : values) {
+    if (value < ends[1] && value != ends[0]) std::tie(ends[0], ends[1]) = std::minmax({value, ends[0]});
+    if (value > ends[2] && value != ends[3]) std::tie(ends[2], ends[3]) = std::minmax({value, ends[3]});
+  }
+  return ends;
 }
 
 }  // namespace
@@ -122,6 +153,7 @@ void Conversion::read_unit() {
     file_.refuse(fmt::format("{} is in '{}', which this program cannot convert to {}", variable_, named,
                              measure(quantity_).unit));
   }
+  has_unit_ = true;
   scale_ = unit->scale;
   offset_ = unit->offset;
 }
@@ -158,18 +190,53 @@ void Conversion::read_meaning() {
   if (opposite.value_or(false)) scale_ = -scale_;
 }
 
+// A mark lies far from all measured values, or looks like one and is far more common than any.
+std::optional<float> Conversion::undeclared_mark(std::span<const float> values) const {
+  const std::map<float, int> sample = sample_of(values);
+  // A field that was made up has a few common values, far apart.
+  const bool measured = sample.size() > 20;
+  const auto [lowest, low, high, highest] = ends_of(values);
+  for (const auto& [end, next] : {std::pair{lowest, low}, std::pair{highest, high}}) {
+    const double apart = std::abs(end - next) / (high - low);
+    const bool nines = looks_like_a_mark(stored(end)) && std::abs(stored(end)) > 90;
+    if (measured && apart > (nines ? 0.02 : 0.5)) return end;
+  }
+  int commonest = 0;
+  std::optional<std::pair<float, int>> mark;
+  for (const auto& [value, count] : sample) {
+    // Much land lies at sea level, and a wind that was made up may be calm.
+    const bool zero_is_usual = quantity_ == Quantity::height || !measured;
+    if (count < 10 || !looks_like_a_mark(stored(value)) || (value == 0 && zero_is_usual))
+      commonest = std::max(commonest, count);
+    else if (!mark || count > mark->second)
+      mark = {value, count};
+  }
+  return mark && mark->second > 3 * commonest ? std::optional{mark->first} : std::nullopt;
+}
+
 void Conversion::check_whole(std::span<const float> values) const {
-  if (measure(quantity_).dimension == Dimension::speed) return;
-  double sum = 0;
-  for (const double value : values) sum += std::isnan(value) ? 0 : value;
+  if (const auto mark = undeclared_mark(values)) {
+    file_.refuse(
+        fmt::format("{0} has the value {1:.5g}, unlike its others. If that marks gaps, give it "
+                    "missing_value = {1:.5g}",
+                    variable_, stored(*mark)));
+  }
+  double sum = 0, squares = 0;
+  for (const double value : values) {
+    if (std::isnan(value)) continue;
+    sum += value;
+    squares += value * value;
+  }
   const auto gaps = std::ranges::count_if(values, [](float value) { return std::isnan(value); });
   const auto known = std::ssize(values) - gaps;
   const double mean = sum / static_cast<double>(known);
-  // The usual mark of a gap that lies within the Earth's values.
-  const float mark = quantity_ == Quantity::height ? -9999 : 0;
-  if (std::ranges::count(values, mark) > known / 10) {
-    file_.refuse(fmt::format("{0} is {1} in many places. If those are gaps, give it missing_value = {1}",
-                             variable_, mark));
+  const double size = std::sqrt(squares / static_cast<double>(known));
+  const Measure& wanted = measure(quantity_);
+  if (!has_unit_ && size != 0 && (size < wanted.least_size || size > wanted.greatest_size)) {
+    file_.refuse(
+        fmt::format("{} has no units, and its values of about {:.2g} do not look like {}. Give it a "
+                    "units attribute",
+                    variable_, size, wanted.unit));
   }
   // The unit "1" may stand for parts per thousand, or for a fraction.
   if (quantity_ == Quantity::salinity && mean < 1)

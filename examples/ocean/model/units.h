@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -41,11 +42,14 @@ class Conversion {
  private:
   void read_unit();
   void read_meaning();
+  [[nodiscard]] double stored(double converted) const { return (converted - offset_) / scale_; }
+  [[nodiscard]] std::optional<float> undeclared_mark(std::span<const float> values) const;
 
   const NetcdfFile& file_;
   std::string variable_;
   Quantity quantity_;
   double scale_ = 1, offset_ = 0;
+  bool has_unit_ = false;
 };
 
 }  // namespace ocean
