@@ -23,7 +23,8 @@ With nothing buffered, a flush takes 1 µs, or about 30 µs once libgfortran is 
 ## What failed
 
 - `nc_inq_format_extended` does not say that a new file is writable. `nc_set_fill` with a bad mode does, and changes nothing.
-- `nc_sync` takes a NetCDF-4 file out of define mode, after which the program's own `nc_enddef` fails. Such files are flushed through HDF5.
+- `nc_sync` takes a NetCDF-4 file out of define mode, after which the program's own `nc_enddef` fails. Flushing such files through HDF5 alone lost their latest attributes, and variables that had no data yet. `nc_enddef` tells which mode a file was in, and `nc_redef` puts it back.
+  That would break a definition that another thread is half way through, so the gates note who defines, and sync before `nc_redef`.
 - A program with HDF5 linked in lacks `H5Iget_file_id`, so files are told apart by name.
 - gfortran keeps an internal unit in its table with no stream. `flush` of that number crashes, and so does `inquire` of its name. The library therefore looks at the unit's first two fields
   while an empty `inquire` has it locked.
@@ -41,7 +42,10 @@ NetCDF is not thread-safe, and a model may write its history on a thread of its 
 | Flush only if no other thread has used the library | Loses the records of programs that write from an OpenMP `single` |
 | **Rebind other objects' calls of `nc_` and `H5` functions to gates** | Chosen. Each call holds a read lock, and the flush the write lock |
 
-A library that is linked in has no calls to rebind, and a call that began before the gates were set up is not seen. So a restore sets them up too, and from then on so does each load. C++'s unsynchronised streams have no gates, which would slow every stream of every program.
+The gates stand from the library's start, and each load and fork renews them. A gate on every write to a C++ stream would slow all programs, so `sync_with_stdio(false)` is made to do nothing, and the streams keep `stdio`'s locks.
+
+A library that is linked in has no calls to rebind, and nothing shows from outside whether a thread is in it: a stripped program does not even say where its code lies. Gates in NetCDF's dispatch tables would miss the ends of `nc_create`
+and `nc_close`, and HDF5 has no such table. So beside other threads of the program's own the checkpoint is refused, until `FDSM_FLUSH` says what is meant. MPI's helpers and an idle OpenMP team do not count.
 
 ## What a flush broke
 
@@ -50,9 +54,9 @@ Each of these programs ran well with no flush.
 | program | what happened | now |
 | --- | --- | --- |
 | Asynchronous Fortran writes | 60,476 wrong words in a file, with status 0: the runtime's thread works without the unit's lock | The flush takes that lock, and asks until nothing is pending. A `WAIT` would take the program's errors from it |
-| A forked child takes a checkpoint | It wrote old metadata over its parent's HDF5 file | Files that came through the fork are left alone. Asking which the parent has open fails once it has closed them |
+| A forked child takes a checkpoint | It wrote old metadata over its parent's HDF5 file | Files that came through the fork are left alone, until a gate sees the child write to one. Asking which the parent has open fails once it has closed them |
 | Four threads, each writing a `FILE` | No pass found all free at once | Each is flushed once, and after 20 passes it is queued for |
 | h5py on a Python object, in another thread | The flush needed the interpreter's lock, whose holder stood at a gate | A file whose driver has no handle is left alone |
-| Parallel HDF5, and one process takes the checkpoint | `H5Fflush` waited for the others | Only if all of MPI's processes are ranks. Asking for the file's driver is itself collective |
+| Parallel HDF5, and one process takes the checkpoint | `H5Fflush` waited for the others | Only if all of MPI's processes are ranks, as in every job, or nobody shares the file. HDF5 has no flush for one sharer. Asking for the file's driver is itself collective |
 | `\| head` | `SIGPIPE` in the middle of the run | The signal is blocked, and discarded |
 | A full pipe, with a signal or `O_NONBLOCK` | glibc dropped the buffer | Handlers wait, and so does the flush, for room |

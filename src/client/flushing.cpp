@@ -8,16 +8,20 @@
 
 #include "client/gates.h"
 #include "client/loaded_object.h"
+#include "system/environment.h"
 
 // A program that has one of these libraries linked in then exports what a flush needs.
 asm(R"(.pushsection .data.rel.ro, "aw"
        .irp name, nc_sync, nc_strerror, nc_inq_format_extended, nc_set_fill, count_NCList, nc_inq_path
          .weak \name; .quad \name
        .endr
+       .irp name, nc_enddef, nc_redef
+         .weak \name; .quad \name
+       .endr
        .irp name, H5Fget_obj_count, H5Fget_obj_ids, H5Fget_name, H5Fstart_swmr_write, H5Fflush
          .weak \name; .quad \name
        .endr
-       .irp name, H5Fget_vfd_handle, H5Fget_mpi_atomicity, H5Eget_auto2, H5Eset_auto2
+       .irp name, H5Fget_vfd_handle, H5Fget_mpi_atomicity, H5Eget_auto2, H5Eset_auto2, H5is_library_threadsafe
          .weak \name; .quad \name
        .endr
        .popsection)");
@@ -78,6 +82,14 @@ Result<> flush_each(const std::vector<Flush>& flushes, std::size_t processes) {
     if (Result<> flushed = flush(processes); result) result = std::move(flushed);
   }
   return result;
+}
+
+Result<bool> may_flush_unguarded(std::string_view what) {
+  const std::string_view choice = environment_variable("FDSM_FLUSH");
+  if (choice == "all" || choice == "guarded") return choice == "all";
+  return fail("cannot flush " + std::string{what} +
+              ", which another thread or process may be using. Set FDSM_FLUSH=all if none does during a "
+              "checkpoint, or FDSM_FLUSH=guarded if the program flushes that itself");
 }
 
 void watch_runtimes() { std::ignore = latest_found(); }

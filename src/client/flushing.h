@@ -47,6 +47,10 @@ class Runtime {
   void* handle_;
 };
 
+/// For buffers that have neither a lock nor a gate, and that another thread or process may be using: whether
+/// the program has said that they can be flushed. It fails if the program has said nothing.
+[[nodiscard]] Result<bool> may_flush_unguarded(std::string_view what);
+
 // One for each kind of runtime.
 [[nodiscard]] Flush netcdf_files(Runtime runtime);
 [[nodiscard]] Flush hdf5_files(Runtime runtime);

@@ -1,6 +1,7 @@
 // The files that NetCDF and HDF5 have open for writing.
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -11,7 +12,9 @@
 
 #include "client/flushing.h"
 #include "client/gates.h"
+#include "client/interposed.h"
 #include "client/process.h"
+#include "client/program_threads.h"
 #include "client/thread_list.h"
 
 namespace fdsm::flushing {
@@ -19,11 +22,11 @@ namespace {
 
 using Inode = std::pair<dev_t, ino_t>;
 
-void for_each_open_file(const std::function<void(Inode)>& visit) {
+void for_each_open_file(const std::function<void(Inode, int)>& visit) {
   for_each_descriptor([&](int descriptor) {
     if (struct stat file{}; (::fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDWR &&
                             ::fstat(descriptor, &file) == 0 && S_ISREG(file.st_mode))
-      visit({file.st_dev, file.st_ino});
+      visit({file.st_dev, file.st_ino}, descriptor);
   });
 }
 
@@ -34,7 +37,7 @@ constinit std::size_t inherited_count = 0;
 
 void note_inherited() {
   inherited_count = 0;
-  for_each_open_file([](Inode file) {
+  for_each_open_file([](Inode file, int) {
     if (inherited_count < inherited.size()) inherited[inherited_count++] = file;
   });
 }
@@ -44,14 +47,15 @@ void note_inherited() {
   return run_in_children(note_inherited);
 }();
 
-/// This process has it from a fork, and has not opened it again.
+/// This process has it from a fork, and has neither written to it nor opened it again.
 bool is_parents(const char* path) {
   struct stat status{};
-  if (inherited_count == 0 || ::stat(path, &status) != 0) return false;
+  if (inherited_count == 0 || gates::has_written_since_fork(path)) return false;
+  if (::stat(path, &status) != 0) return true;  // As after a chdir.
   const Inode file{status.st_dev, status.st_ino};
   auto unopened = std::count(inherited.begin(), inherited.begin() + inherited_count, file);
   if (unopened == 0) return false;
-  for_each_open_file([&](Inode other) { unopened -= other == file ? 1 : 0; });
+  for_each_open_file([&](Inode other, int) { unopened -= other == file ? 1 : 0; });
   return unopened >= 0;
 }
 
@@ -65,81 +69,42 @@ bool all_of_mpi_flush(std::size_t processes) {
 
 using Path = std::array<char, PATH_MAX>;
 
-}  // namespace
-
-Flush netcdf_files(Runtime runtime) {
-  auto* const sync = runtime.find<int(int)>("nc_sync");
-  auto* const describe = runtime.find<const char*(int)>("nc_strerror");
-  auto* const inquire = runtime.find<int(int, int*, int*)>("nc_inq_format_extended");
-  auto* const set_fill = runtime.find<int(int, int, int*)>("nc_set_fill");
-  auto* const path_of = runtime.find<int(int, std::size_t*, char*)>("nc_inq_path");
-  auto* const count_open = runtime.find<int()>("count_NCList");
-  // nc_sync would take a NetCDF-4 file out of define mode, and the program's nc_enddef would then fail.
-  const bool leaves_hdf5 = runtime.find<void()>("H5Fstart_swmr_write") != nullptr;
-  return [=](std::size_t processes) -> Result<> {
-    constexpr int read_only = -37;
-    constexpr int hdf5_format = 2;
-    constexpr int parallel_format = 4;
-    constexpr int in_define_mode = -39;
-    constexpr unsigned slots = 1 << 16;
-    if (inquire == nullptr || describe == nullptr || set_fill == nullptr || path_of == nullptr) return {};
-    const gates::Closed to_other_threads;
-    int failure = 0;
-    // A file's id is its slot in the upper half. It gets the lowest that is free.
-    int unseen = count_open != nullptr ? count_open() : int{slots};
-    for (unsigned slot = 1; slot < slots && unseen > 0; ++slot) {
-      const auto file = static_cast<int>(slot * slots);
-      int format = 0;
-      int mode = 0;
-      if (inquire(file, &format, &mode) != 0) continue;
-      --unseen;
-      if ((format == hdf5_format && leaves_hdf5) ||
-          (format == parallel_format && !all_of_mpi_flush(processes)))
-        continue;
-      Path path{};
-      if (std::size_t length = 0; path_of(file, &length, nullptr) == 0 && length < path.size())
-        path_of(file, nullptr, path.data());
-      // The mode of a new file does not say that it is writable. A fill mode of -1 changes nothing.
-      if (is_parents(path.data()) || set_fill(file, -1, &mode) == read_only) continue;
-      if (const int code = sync(file); code != 0 && code != in_define_mode) failure = code;
-    }
-    if (failure != 0) return fail(std::string{"cannot flush a NetCDF file: "} + describe(failure));
-    return {};
-  };
+bool is_linked_in(std::uintptr_t function, std::string_view library) {
+  Dl_info home{};
+  if (::dladdr(at<void>(function), &home) == 0) return true;
+  const std::string_view path = home.dli_fname;
+  return !path.substr(path.rfind('/') + 1).starts_with(library);
 }
 
-Flush hdf5_files(Runtime runtime) {
-  using Id = std::int64_t;
-  auto* const count_open = runtime.find<long(Id, unsigned)>("H5Fget_obj_count");
-  auto* const list_open = runtime.find<long(Id, unsigned, std::size_t, Id*)>("H5Fget_obj_ids");
-  auto* const name_of = runtime.find<long(Id, char*, std::size_t)>("H5Fget_name");
-  auto* const flush = runtime.find<int(Id, int)>("H5Fflush");
-  auto* const handle_of = runtime.find<int(Id, Id, void**)>("H5Fget_vfd_handle");
-  auto* const ask_mpi = runtime.find<int(Id, unsigned*)>("H5Fget_mpi_atomicity");
-  auto* const get_reporter = runtime.find<int(Id, void**, void**)>("H5Eget_auto2");
-  auto* const set_reporter = runtime.find<int(Id, void*, void*)>("H5Eset_auto2");
-  // A driver with no handle is the program's own, such as h5py's for a Python object. It may need a lock that
-  // a thread holds at a gate.
-  const auto is_left_alone = [=](Id file, std::size_t processes) {
-    std::array<void*, 2> reporter{};
-    const bool hushed =
-        get_reporter(0, reporter.data(), &reporter[1]) >= 0 && set_reporter(0, nullptr, nullptr) >= 0;
-    void* handle = nullptr;
-    unsigned atomic = 0;
-    const bool left = handle_of(file, 0, &handle) < 0 ||
-                      (ask_mpi != nullptr && !all_of_mpi_flush(processes) && ask_mpi(file, &atomic) >= 0);
-    if (hushed) set_reporter(0, reporter[0], reporter[1]);
-    return left;
-  };
-  const auto open_objects = [=](unsigned kinds) {
-    constexpr Id in_all_files = 0x1f;
-    std::vector<Id> ids(static_cast<std::size_t>(std::max(count_open(in_all_files, kinds), 0L)));
-    if (!ids.empty()) list_open(in_all_files, kinds, ids.size(), ids.data());
-    return ids;
-  };
-  return [=](std::size_t processes) -> Result<> {
-    constexpr unsigned files = 1;
-    constexpr unsigned datasets_and_groups = 2 | 4;
+/// No gate has seen whether this process has written to a file of a library that is linked in.
+Result<bool> is_own(const char* path, bool linked_in) {
+  if (!is_parents(path)) return true;
+  return linked_in ? may_flush_unguarded(path) : false;
+}
+
+/// By its signature, and with no call to the library.
+bool has_hdf5_file_open() {
+  bool found = false;
+  for_each_open_file([&](Inode, int descriptor) {
+    std::array<char, 4> head{};
+    for (off_t at = 0; !found && ::pread(descriptor, head.data(), head.size(), at) > 0;
+         at = std::max<off_t>(2 * at, 512))
+      found = std::string_view{head.data(), head.size()} == "\x89HDF";
+  });
+  return found;
+}
+
+class Hdf5 {
+ public:
+  explicit Hdf5(Runtime runtime) : runtime_(runtime) {
+    if (auto* const ask = runtime.find<int(unsigned*)>("H5is_library_threadsafe")) ask(&is_thread_safe_);
+  }
+
+  Result<> operator()(std::size_t processes) const {
+    if (linked_in_ && is_thread_safe_ == 0 && other_threads_may_run(word(flush_))) {
+      const Result<bool> may = has_hdf5_file_open() ? may_flush_unguarded("a static HDF5") : false;
+      if (!may || !*may) return may.map([](bool) {});
+    }
     const gates::Closed to_other_threads;
     Result<> result;
     std::set<std::string> flushed;
@@ -147,14 +112,149 @@ Flush hdf5_files(Runtime runtime) {
     for (const unsigned kinds : {files, datasets_and_groups}) {
       for (const Id id : open_objects(kinds)) {
         Path name;  // NOLINT(*-member-init): filled next.
-        if (name_of(id, name.data(), name.size()) < 0) continue;
+        if (name_of_(id, name.data(), name.size()) < 0) continue;
         const bool is_due = flushed.emplace(name.data()).second || kinds == files;
-        if (!is_due || is_parents(name.data()) || (kinds == files && is_left_alone(id, processes))) continue;
-        if (flush(id, 0) < 0) result = fail(std::string{"cannot flush "} + name.data());
+        if (!is_due || (kinds == files && is_left_alone(id, processes))) continue;
+        const Result<bool> own = is_own(name.data(), linked_in_);
+        if (!own) result = own.map([](bool) {});
+        if (own.value_or(false) && flush_(id, 0) < 0)
+          result = fail(std::string{"cannot flush "} + name.data());
       }
     }
     return result;
-  };
-}
+  }
+
+  [[nodiscard]] bool is_shared_with_outsiders(std::string_view path, std::size_t processes) const {
+    return ask_mpi_ != nullptr && std::ranges::any_of(open_objects(files), [&](Id file) {
+             Path name{};
+             return name_of_(file, name.data(), name.size()) >= 0 && name.data() == path &&
+                    is_left_alone(file, processes);
+           });
+  }
+
+ private:
+  using Id = std::int64_t;
+  static constexpr unsigned files = 1;
+  static constexpr unsigned datasets_and_groups = 2 | 4;
+
+  [[nodiscard]] std::vector<Id> open_objects(unsigned kinds) const {
+    constexpr Id in_all_files = 0x1f;
+    std::vector<Id> ids(static_cast<std::size_t>(std::max(count_open_(in_all_files, kinds), 0L)));
+    if (!ids.empty()) list_open_(in_all_files, kinds, ids.size(), ids.data());
+    return ids;
+  }
+
+  /// A driver with no handle is the program's own, such as h5py's for a Python object. It may need a lock
+  /// that a thread holds at a gate.
+  [[nodiscard]] bool is_left_alone(Id file, std::size_t processes) const {
+    std::array<void*, 2> reporter{};
+    const bool hushed =
+        get_reporter_(0, reporter.data(), &reporter[1]) >= 0 && set_reporter_(0, nullptr, nullptr) >= 0;
+    void* handle = nullptr;
+    unsigned atomic = 0;
+    const bool left = handle_of_(file, 0, &handle) < 0 ||
+                      (ask_mpi_ != nullptr && !all_of_mpi_flush(processes) && ask_mpi_(file, &atomic) >= 0 &&
+                       !is_only_sharer(*static_cast<void**>(handle)));
+    if (hushed) set_reporter_(0, reporter[0], reporter[1]);
+    return left;
+  }
+
+  [[nodiscard]] bool is_only_sharer(void* mpi_file) const {
+    auto* const group_of = runtime_.find<int(void*, std::uintptr_t*)>("MPI_File_get_group");
+    std::uintptr_t group = 0;  // A pointer or an int, by the make of MPI.
+    int sharers = 0;
+    if (group_of == nullptr || group_of(mpi_file, &group) != 0) return false;
+    runtime_.find<int(std::uintptr_t, int*)>("MPI_Group_size")(group, &sharers);
+    runtime_.find<int(std::uintptr_t*)>("MPI_Group_free")(&group);
+    return sharers == 1;
+  }
+
+  Runtime runtime_;
+  long (*count_open_)(Id, unsigned) = runtime_.find<long(Id, unsigned)>("H5Fget_obj_count");
+  using ListOpen = long(Id, unsigned, std::size_t, Id*);
+  ListOpen* list_open_ = runtime_.find<ListOpen>("H5Fget_obj_ids");
+  long (*name_of_)(Id, char*, std::size_t) = runtime_.find<long(Id, char*, std::size_t)>("H5Fget_name");
+  int (*flush_)(Id, int) = runtime_.find<int(Id, int)>("H5Fflush");
+  int (*handle_of_)(Id, Id, void**) = runtime_.find<int(Id, Id, void**)>("H5Fget_vfd_handle");
+  int (*ask_mpi_)(Id, unsigned*) = runtime_.find<int(Id, unsigned*)>("H5Fget_mpi_atomicity");
+  int (*get_reporter_)(Id, void**, void**) = runtime_.find<int(Id, void**, void**)>("H5Eget_auto2");
+  int (*set_reporter_)(Id, void*, void*) = runtime_.find<int(Id, void*, void*)>("H5Eset_auto2");
+  bool linked_in_ = is_linked_in(word(flush_), "libhdf5");
+  unsigned is_thread_safe_ = 0;
+};
+
+class Netcdf {
+ public:
+  explicit Netcdf(Runtime runtime) : runtime_(runtime) {
+    if (runtime.find<void()>("H5Fstart_swmr_write") != nullptr) hdf5_.emplace(runtime);
+  }
+
+  Result<> operator()(std::size_t processes) const {
+    constexpr int hdf5_format = 2;
+    constexpr int parallel_format = 4;
+    constexpr unsigned slots = 1 << 16;
+    if (inquire_ == nullptr || describe_ == nullptr || set_fill_ == nullptr || path_of_ == nullptr) return {};
+    const gates::Closed to_other_threads;
+    int unseen = count_open_ != nullptr ? count_open_() : int{slots};
+    if (linked_in_ && unseen > 0 && other_threads_may_run(word(sync_))) {
+      const Result<bool> may = may_flush_unguarded("a static NetCDF");
+      if (!may || !*may) return may.map([](bool) {});
+    }
+    Result<> result;
+    // A file's id is its slot in the upper half. It gets the lowest that is free.
+    for (unsigned slot = 1; slot < slots && unseen > 0; ++slot) {
+      const auto file = static_cast<int>(slot * slots);
+      int format = 0;
+      int mode = 0;
+      if (inquire_(file, &format, &mode) != 0) continue;
+      --unseen;
+      Path path{};
+      if (std::size_t length = 0; path_of_(file, &length, nullptr) == 0 && length < path.size())
+        path_of_(file, nullptr, path.data());
+      if ((format == hdf5_format && hdf5_ && hdf5_->is_shared_with_outsiders(path.data(), processes)) ||
+          (format == parallel_format && !all_of_mpi_flush(processes)))
+        continue;
+      // The mode of a new file does not say that it is writable. A fill mode of -1 changes nothing.
+      if (set_fill_(file, -1, &mode) == read_only) continue;
+      const Result<bool> own = is_own(path.data(), linked_in_);
+      if (!own) result = own.map([](bool) {});
+      if (const int code = own.value_or(false) ? flush(file) : 0; code != 0)
+        result = fail(std::string{"cannot flush "} + path.data() + ": " + describe_(code));
+    }
+    return result;
+  }
+
+ private:
+  static constexpr int read_only = -37;
+  static constexpr int not_in_define_mode = -38;
+
+  /// Leaves the file in the mode that it was in, or the program's own nc_enddef would fail.
+  [[nodiscard]] int flush(int file) const {
+    // Once it is written, a variable's chunks and fill value are fixed.
+    if (gates::another_thread_defines(file)) return 0;
+    const int ended = end_definitions_(file);
+    if (ended != 0 && ended != not_in_define_mode) return ended;
+    const int synced = sync_(file);
+    const int resumed = ended == 0 ? resume_definitions_(file) : 0;
+    return synced != 0 ? synced : resumed;
+  }
+
+  Runtime runtime_;
+  int (*sync_)(int) = runtime_.find<int(int)>("nc_sync");
+  int (*end_definitions_)(int) = runtime_.find<int(int)>("nc_enddef");
+  int (*resume_definitions_)(int) = runtime_.find<int(int)>("nc_redef");
+  const char* (*describe_)(int) = runtime_.find<const char*(int)>("nc_strerror");
+  int (*inquire_)(int, int*, int*) = runtime_.find<int(int, int*, int*)>("nc_inq_format_extended");
+  int (*set_fill_)(int, int, int*) = runtime_.find<int(int, int, int*)>("nc_set_fill");
+  int (*path_of_)(int, std::size_t*, char*) = runtime_.find<int(int, std::size_t*, char*)>("nc_inq_path");
+  int (*count_open_)() = runtime_.find<int()>("count_NCList");
+  bool linked_in_ = is_linked_in(word(sync_), "libnetcdf");
+  std::optional<Hdf5> hdf5_;
+};
+
+}  // namespace
+
+Flush netcdf_files(Runtime runtime) { return Netcdf{runtime}; }
+Flush hdf5_files(Runtime runtime) { return Hdf5{runtime}; }
 
 }  // namespace fdsm::flushing

@@ -8,6 +8,7 @@
 
 #include "client/flushing.h"
 #include "client/interposed.h"
+#include "client/program_threads.h"
 #include "client/thread_timers.h"
 
 // NOLINTBEGIN(*-reserved-identifier,*-identifier-naming,cert-dcl*): glibc exports these, with no header.
@@ -36,8 +37,13 @@ template <class Letter>
 Result<> flush_stream(const char* name, std::basic_ostream<Letter>* stream) {
   if (stream == nullptr || *at<std::uintptr_t>(word(stream)) == 0) return {};  // It was never constructed.
   auto* const buffer = stream->rdbuf();
+  if (buffer == nullptr || !Buffer<Letter>::has_output(*buffer)) return {};
+  if (other_threads_may_run(0)) {
+    const Result<bool> may = may_flush_unguarded(std::string{"the buffer of "} + name);
+    if (!may || !*may) return may.map([](bool) {});
+  }
   errno = 0;
-  if (buffer == nullptr || !Buffer<Letter>::has_output(*buffer) || buffer->pubsync() == 0) return {};
+  if (buffer->pubsync() == 0) return {};
   return outcome_for(name, errno);
 }
 

@@ -2,12 +2,18 @@
 // program's calls to them pass a gate, which the flush can close.
 #pragma once
 
+#include <string_view>
+
 namespace fdsm::gates {
 
-/// For the calls that the loaded objects make to each other.
+/// For the calls that the loaded objects make to each other. It is cheap unless one has been loaded since.
 void set_up();
-/// For an object that is being loaded, before its code runs. Does nothing before the first set_up.
-void follow_loading();
+
+/// Whether this process, since it was forked, has written through a gate to the file that the library knows
+/// by this name. Call it while the gates are closed.
+[[nodiscard]] bool has_written_since_fork(std::string_view name);
+/// Whether another thread has defined something in a NetCDF file, and may have more to say about it.
+[[nodiscard]] bool another_thread_defines(int file);
 
 /// Waits for other threads' calls to return, and lets no new one begin while it lives.
 class Closed {

@@ -264,7 +264,7 @@ void follow_loading() {
 // searches.
 extern "C" void __gmon_start__() {  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*)
   if (constructed) bind_to_own_pinners(word(__builtin_return_address(0)));
-  gates::follow_loading();
+  if (constructed) gates::set_up();
   if (follows_loading) step_in_front_of_openmp();
 }
 

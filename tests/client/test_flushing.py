@@ -338,6 +338,7 @@ class Flushing(UserTest):
               for (int round = 0; !stops; ++round) {
                 const int file = define("busy.nc", round % 2 ? NC_NETCDF4 : 0);
                 int values[500];
+                if (round % 2) CHECK(!usleep(300) && !nc_def_var_deflate(file, 0, 0, 1, 1));
                 CHECK(nc_put_att_double(file, 0, "scale", NC_DOUBLE, 1, &(double){0.5}) == 0);
                 if (round % 2) {
                   float share = 0;
@@ -397,6 +398,7 @@ class Flushing(UserTest):
               if (fork() == 0) {
                 CHECK(read(ends[0], &status, 1) == 1 && fdsm_attach(NULL, &dsm) == FDSM_OK);
                 append(define("2.nc", 0));
+                CHECK(chdir("/") == 0);
                 checkpoint_and_die();
               }
               for (int at = 0; at < 2; ++at)
@@ -407,6 +409,99 @@ class Flushing(UserTest):
         reader = self.build("reader.cpp", NETCDF_READER, *flags_of("netcdf"))
         for index in range(3):
             run(reader, self.folder / f"{index}.nc")
+
+    def test_a_forked_child_flushes_the_inherited_files_that_it_has_written_to(self):
+        program = self.build("heir.c", C_HEAD + NETCDF + r"""
+            #include <hdf5.h>
+            #include <sys/wait.h>
+            int main(void) {
+              const int files[] = {define("0.nc", 0), define("1.nc", NC_NETCDF4)};
+              const hid_t plain = H5Fcreate("2.h5", H5F_ACC_TRUNC, 0, 0);
+              int status;
+              if (fork() != 0) _exit(wait(&status) < 0 || status != SIGKILL);
+              append(files[0]), append(files[1]), H5Gcreate2(plain, "energy", 0, 0, 0);
+              CHECK(fdsm_attach(NULL, &dsm) == FDSM_OK);
+              checkpoint_and_die();
+            }""", *flags_of("netcdf"), *flags_of("hdf5"))
+        self.output_of(program, status=0)
+        reader = self.build("reader.cpp", NETCDF_READER, *flags_of("netcdf"))
+        for index in range(2):
+            run(reader, self.folder / f"{index}.nc")
+        self.assertIn(b"energy", (self.folder / "2.h5").read_bytes())
+
+    def test_the_latest_attributes_and_variables_with_no_data_yet(self):
+        self.output_of(self.build("attributes.c", C_HEAD + NETCDF + r"""
+            int main(void) {
+              const int files[] = {define("0.nc", 0), define("1.nc", NC_NETCDF4), define("2.nc", NC_NETCDF4)};
+              for (int at = 0; at < 3; ++at) {
+                CHECK(!nc_put_att_text(files[at], NC_GLOBAL, "step", 6, "oldest"));
+                append(files[at]);
+                CHECK(at == 2 || !nc_redef(files[at]));
+                CHECK(!nc_put_att_text(files[at], NC_GLOBAL, "step", 6, "latest"));
+              }
+              define("new.nc", NC_NETCDF4);
+              checkpoint_and_die();
+            }""", *flags_of("netcdf")))
+        for name, text in {"0": b"latest", "1": b"latest", "2": b"latest", "new": b"energy"}.items():
+            self.assertIn(text, (self.folder / f"{name}.nc").read_bytes(), name)
+
+    def test_a_thread_that_prints_to_an_unsynchronised_cout_has_each_line_once(self):
+        program = self.build("lines.cpp", r"""
+            #include <atomic>
+            #include <fdsm.hpp>
+            #include <iostream>
+            #include <thread>
+            int main() {
+              std::ios::sync_with_stdio(false);
+              fdsm::Block block;
+              std::atomic<bool> stops = false;
+              std::jthread printer{[&] {
+                for (int line = 0; !stops && line < 1000000; ++line) std::cout << line << '\n';
+              }};
+              for (int step = 1; step < 200; ++step) block.checkpoint(step);
+              stops = true;
+            }""", "-std=c++20")
+        lines = self.output_of(program, status=0).splitlines()
+        self.assertTrue(lines == [str(line) for line in range(len(lines))])
+
+    def test_what_has_no_lock_is_refused_beside_another_thread_until_the_program_says_what_it_means(self):
+        program = self.build("linked.cpp", C_HEAD + r"""
+            #include <fstream>
+            #include <iostream>
+            #include <thread>
+            static int files, syncs;
+            extern "C" {
+            int count_NCList() { return files; }
+            int nc_sync(int) { return ++syncs, 0; }
+            int nc_enddef(int) { return -38; }
+            int nc_set_fill(int, int, int*) { return 0; }
+            int nc_inq_path(int, size_t*, char*) { return 0; }
+            const char* nc_strerror(int) { return ""; }
+            int nc_inq_format_extended(int, int*, int*) { return 0; }
+            }
+            static bool is_refused(const char* why) {
+              return fdsm_checkpoint(dsm, 2) == FDSM_INVALID && strstr(fdsm_last_error(), why);
+            }
+            int main() {
+            #pragma omp parallel num_threads(2)
+              files = 1;
+              std::thread{[] {}}.join();
+              CHECK(fdsm_checkpoint(dsm, 1) == FDSM_OK && syncs == 1);
+              static volatile bool runs;
+              std::thread{[] { runs = true, pause(); }}.detach();
+              while (!runs) usleep(100);
+              CHECK(is_refused("static NetCDF") && syncs == 1);
+              std::ofstream log{"log"};
+              files = 0, std::cout.rdbuf(log.rdbuf()), std::cout << "logged";
+              CHECK(is_refused("std::cout"));
+              files = 1, setenv("FDSM_FLUSH", "guarded", 1);
+              CHECK(fdsm_checkpoint(dsm, 2) == FDSM_OK && syncs == 1);
+              setenv("FDSM_FLUSH", "all", 1);
+              CHECK(fdsm_checkpoint(dsm, 3) == FDSM_OK && syncs == 2);
+              raise(SIGKILL);
+            }""", "-fopenmp")
+        self.output_of(program)
+        self.assertEqual(self.text_of("log"), "logged")
 
     def test_a_flush_waits_for_a_call_to_a_library_that_was_loaded_since_the_restore(self):
         self.build("slow.c", r"""
@@ -439,6 +534,7 @@ class Flushing(UserTest):
               while (stage == 0) usleep(1000);
               checkpoint_and_die();
             }""")
+        self.environment["FDSM_FLUSH"] = "all"
         self.output_of(program)
 
     @unittest.skipIf(attempt("/usr/bin/python3", "-c", "import h5py")[0], "it needs Debian's h5py")
@@ -470,9 +566,11 @@ class Flushing(UserTest):
               const hid_t access = H5Pcreate(H5P_FILE_ACCESS);
               H5Pset_fapl_mpio(access, MPI_COMM_WORLD, MPI_INFO_NULL);
               H5Gclose(H5Gcreate2(H5Fcreate("shared.h5", H5F_ACC_TRUNC, 0, access), "energy", 0, 0, 0));
+              H5Pset_fapl_mpio(access, MPI_COMM_SELF, MPI_INFO_NULL);
+              if (rank == 0) H5Gcreate2(H5Fcreate("own.h5", H5F_ACC_TRUNC, 0, access), "energy", 0, 0, 0);
               if (rank == 0 || count > 1) CHECK(fdsm_checkpoint(dsm, 1) == FDSM_OK);
               MPI_Barrier(MPI_COMM_WORLD);
-              if (rank == 0) CHECK(system("cp shared.h5 seen.h5") == 0);
+              if (rank == 0) CHECK(system("cp shared.h5 seen.h5 && grep -q energy own.h5") == 0);
               return H5close() < 0 || MPI_Finalize();
             }""", *flags_of("hdf5-openmpi"))
         mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "-n", "2"]
