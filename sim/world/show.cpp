@@ -32,8 +32,13 @@ std::string reflect(const T& value) {
   const auto append = [&text](const auto& part) { text += (text.empty() ? "" : " ") + reflect(part); };
   if constexpr (std::is_same_v<T, SharedBytes>) {
     return show_bytes(value);
-  } else if constexpr (std::is_same_v<T, PackedBytes>) {
-    return show_bytes(unpack(value.packing, value.span()).value());
+  } else if constexpr (std::is_same_v<T, Extent>) {
+    value.for_each([&](const ExtentPage& page, auto bytes, auto receipts) {
+      append(page);
+      append(unpack(page.packing, bytes).value());
+      append(receipts);
+    });
+    return "[" + text + "]";
   } else if constexpr (std::is_same_v<T, Peer>) {
     return fmt::format("n{}.{}", raw(value.node), raw(value.incarnation));
   } else if constexpr (std::is_same_v<T, NodeId>) {

@@ -24,8 +24,6 @@ struct PackedBody {
   std::vector<Receipt> receipts;
 };
 
-inline constexpr std::size_t slab_size = 64 << 10;
-
 /// Room for packed pages, not cleared.
 [[nodiscard]] inline std::shared_ptr<std::byte> make_slab(std::size_t size) {
   const auto slab = std::make_shared_for_overwrite<std::byte[]>(size);  // NOLINT(*-avoid-c-arrays)

@@ -98,7 +98,7 @@ struct Engine::Parts {
   }
   void dispatch(Peer from, const msg::Save& save) {
     if (!keeper.on(from, save)) return;
-    for (const msg::SavedPage& saved : save.pages)
+    for (const ExtentPage& saved : save.extent.pages)
       coherence.on(from, msg::Moved{{saved.page, saved.version.generation}, from, saved.epoch});
   }
   void dispatch(Peer from, msg::Fetched fetched) {

@@ -293,27 +293,29 @@ bool Keeper::misses_a_writer(const KeptShard& kept) const {
 }
 
 bool Keeper::on(Peer from, const msg::Save& save) {
-  if (save.pages.empty()) return false;
-  const ShardId id = context_.layout.shard_of(save.pages.front().page);
-  const Generation saved_in = save.pages.front().version.generation;
+  if (save.extent.pages.empty()) return false;
+  const ShardId id = context_.layout.shard_of(save.extent.pages.front().page);
+  const Generation saved_in = save.extent.pages.front().version.generation;
   if (!counts(id)) return false;
   KeptShard& kept = shard(id);
-  const bool mixed = std::ranges::any_of(save.pages, [&](const msg::SavedPage& saved) {
+  const bool mixed = std::ranges::any_of(save.extent.pages, [&](const ExtentPage& saved) {
     return saved.version.generation != saved_in || context_.layout.shard_of(saved.page) != id;
   });
   // An owner waking from a pause does not know that it was replaced.
   if (mixed || saved_in < kept.sealed || saved_in != kept.served.generation) {
-    context_.counters.saves_refused += save.pages.size();
+    context_.counters.saves_refused += save.extent.pages.size();
     return false;
   }
   store_era(id, kept);
   std::deque<Unconfirmed>& saves = unconfirmed_[from];
-  for (const msg::SavedPage& saved : save.pages) {
+  save.extent.for_each([&](const ExtentPage& saved, auto bytes, auto receipts) {
+    const PackedBody body{{saved.packing, saved.size, {save.extent.bytes.data, bytes.data()}},
+                          {receipts.begin(), receipts.end()}};
     // A repeat is no progress, and must not hold up a recall.
-    if (kept.shelf.store(saved.page, saved.version, saved.body)) kept.saved_at = context_.now;
+    if (kept.shelf.store(saved.page, saved.version, body)) kept.saved_at = context_.now;
     saves.push_back({save.number, saved.page, saved.version});
-  }
-  context_.counters.saves_kept += save.pages.size();
+  });
+  context_.counters.saves_kept += save.extent.pages.size();
   const msg::Saved answer{from.incarnation, save.number, context_.counters.saves_kept};
   replies_.push_back({ticket_, from.node, answer, context_.now});
   sync_due_ = std::min(sync_due_, context_.now + (save.background ? context_.lease_over(200) : Duration{}));

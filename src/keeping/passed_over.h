@@ -15,7 +15,7 @@ class PassedOver {
   /// Three other keepers have stored it.
   void add(NodeId keeper, const msg::Save& save) {
     std::vector<PageVersion>& list = untold_[keeper];
-    for (const msg::SavedPage& saved : save.pages) {
+    for (const ExtentPage& saved : save.extent.pages) {
       // A page that is saved again and again needs only its last version of an interval.
       if (!list.empty() && list.back().page == saved.page && list.back().version < saved.version &&
           list.back().version.interval == saved.version.interval) {

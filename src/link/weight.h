@@ -20,9 +20,8 @@ inline constexpr std::size_t header_weight = 180;
         if constexpr (requires { kind.copy_set; }) sum += entry * kind.copy_set.size();
         if constexpr (requires { kind.others; }) sum += entry * kind.others.size();
         using Kind = std::decay_t<decltype(kind)>;
-        if constexpr (std::same_as<Kind, msg::Save>) {
-          for (const msg::SavedPage& saved : kind.pages) sum += 2 * entry + saved.body.bytes.size;
-        }
+        if constexpr (requires { kind.extent; })
+          sum += 2 * entry * kind.extent.pages.size() + kind.extent.bytes.size;
         if constexpr (std::same_as<Kind, msg::Sealed>)
           sum += entry * (kind.confirmed.size() + kind.unconfirmed.size() + kind.held.size());
         if constexpr (requires { kind.versions; }) sum += entry * kind.versions.size();

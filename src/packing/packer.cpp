@@ -3,6 +3,7 @@
 #include <lz4.h>
 
 #include <cstring>
+#include <utility>
 
 #include "packing/residues.h"
 
@@ -30,38 +31,53 @@ struct Packer::Lz4State {
 Packer::Packer() = default;
 Packer::~Packer() = default;
 
-PackedBody Packer::pack(Body body) {
-  return {body.bytes ? pack(*body.bytes) : PackedBytes{}, std::move(body.receipts)};
+void Packer::add(ExtentPage page, const PageBytes* bytes, std::span<const Receipt> receipts) {
+  if (!receipts.empty())
+    extent_.receipts.push_back(
+        {static_cast<std::uint32_t>(pages().size()), {receipts.begin(), receipts.end()}});
+  if (bytes != nullptr) pack(*bytes, page);
+  used_ += page.size;
+  extent_.pages.push_back(page);
 }
 
-PackedBytes Packer::pack(const PageBytes& page) {
-  const auto plain = without_trailing_zeros(page);
-  if (plain.empty()) return {};
+Extent Packer::take() {
+  Extent taken{extent_.pages, std::exchange(extent_.receipts, {}),
+               SharedSpan::copy_of({room_.data(), std::exchange(used_, 0)})};
+  extent_.pages.clear();
+  return taken;
+}
+
+PackedBody Packer::pack(Body body) {
+  add({}, body.bytes.get());
+  const Extent extent = take();
+  return {{extent.pages[0].packing, extent.pages[0].size, extent.bytes.data}, std::move(body.receipts)};
+}
+
+void Packer::pack(const PageBytes& bytes, ExtentPage& page) {
+  const auto plain = without_trailing_zeros(bytes);
+  if (plain.empty()) return;
   if (!lz4_) lz4_ = std::make_unique<Lz4State>();
-  if (!slab_ || slab_size - used_ < LZ4_COMPRESSBOUND(page_size)) {
-    slab_ = make_slab(slab_size);
-    used_ = 0;
-  }
-  std::byte* const room = slab_.get() + used_;
+  if (room_.size() < used_ + residues_room) room_.resize(used_ + residues_room);
+  std::byte* const room = &room_[used_];
 
   LZ4_resetStream_fast(&lz4_->stream);
   auto size = static_cast<std::size_t>(LZ4_compress_fast_continue(
       &lz4_->stream, reinterpret_cast<const char*>(plain.data()), reinterpret_cast<char*>(room),
       static_cast<int>(plain.size()), LZ4_COMPRESSBOUND(page_size), acceleration));
   Packing packing = Packing::lz4;
-  const auto prefer = [&](Packing other, std::span<const std::byte> bytes) {
+  const auto prefer = [&](Packing other, std::span<const std::byte> form) {
     packing = other;
-    size = bytes.size();
-    std::memcpy(room, bytes.data(), size);
+    size = form.size();
+    std::memcpy(room, form.data(), size);
   };
   if (size == 0 || size >= plain.size()) prefer(Packing::plain, plain);
   if (size > 2 * residue_lengths_size) {
     std::array<std::byte, residues_room> residues;  // NOLINT(*-member-init)
-    const std::size_t length = pack_residues(page, residues);
+    const std::size_t length = pack_residues(bytes, residues);
     if (length < size) prefer(Packing::residues, {residues.data(), length});
   }
-  used_ += size;
-  return {packing, static_cast<std::uint16_t>(size), {slab_, room}};
+  page.packing = packing;
+  page.size = static_cast<std::uint16_t>(size);
 }
 
 std::optional<SharedBytes> unpack(Packing packing, std::span<const std::byte> packed) {

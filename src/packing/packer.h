@@ -3,11 +3,11 @@
 
 #include <optional>
 
-#include "core/packed.h"
+#include "core/extent.h"
 
 namespace fdsm {
 
-/// Packs pages one after another into slabs, each of which is freed with the last of its pages.
+/// Packs pages one after another into an extent.
 class Packer {
  public:
   Packer();
@@ -15,15 +15,23 @@ class Packer {
   Packer(const Packer&) = delete;
   Packer& operator=(const Packer&) = delete;
 
+  /// Null `bytes` are zeros. It fills in the size and the packing.
+  void add(ExtentPage page, const PageBytes* bytes, std::span<const Receipt> receipts = {});
+  /// What has been added since the last take().
+  [[nodiscard]] std::span<const ExtentPage> pages() const { return extent_.pages; }
+  [[nodiscard]] std::size_t bytes() const { return used_; }
+  [[nodiscard]] Extent take();
+  /// One page, while nothing has been added.
   [[nodiscard]] PackedBody pack(Body body);
 
  private:
   struct Lz4State;
 
-  [[nodiscard]] PackedBytes pack(const PageBytes& page);
+  void pack(const PageBytes& bytes, ExtentPage& page);
 
   std::unique_ptr<Lz4State> lz4_;
-  std::shared_ptr<std::byte> slab_;
+  Extent extent_;
+  std::vector<std::byte> room_;  ///< It stays in the cache, and each extent gets only what it needs.
   std::size_t used_ = 0;
 };
 

@@ -25,6 +25,9 @@ struct BatchRules {
   [[nodiscard]] const char* fault(ShardId shard) const {
     return unless(raw(shard) < bounds.shards, "names a shard beyond the block");
   }
+  [[nodiscard]] static const char* fault(const Extent& extent) {
+    return unless(extent.adds_up(), "has an extent whose table does not fit its bytes");
+  }
   [[nodiscard]] static const char* fault(const Gate& gate) {
     return unless(gate.kind != Gate::Kind::word || is_word(gate.offset), "waits for a misplaced word");
   }

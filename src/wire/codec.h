@@ -6,7 +6,7 @@
 #include <string>
 #include <variant>
 
-#include "core/packed.h"
+#include "core/extent.h"
 #include "wire/buffer.h"
 
 namespace fdsm::wire {
@@ -80,8 +80,7 @@ void encode(const T& value, Buffer& out) {
     const std::uint8_t lines = value ? detail::lines_in_use(*value) : 0;
     encode(lines, out);
     if (lines != 0) out.append(value->data(), lines * detail::line_size);
-  } else if constexpr (std::is_same_v<T, PackedBytes>) {
-    encode(value.packing, out);
+  } else if constexpr (std::is_same_v<T, SharedSpan>) {
     encode(value.size, out);
     out.append(value.span());
   } else if constexpr (detail::List<T>) {
@@ -107,8 +106,8 @@ std::string shape() {
     text = std::to_string(sizeof(T)) + "/" + std::to_string(detail::choices<T>());
   } else if constexpr (std::is_same_v<T, SharedBytes>) {
     text = "lines";
-  } else if constexpr (std::is_same_v<T, PackedBytes>) {
-    text = "packed" + shape<Packing>();
+  } else if constexpr (std::is_same_v<T, SharedSpan>) {
+    text = "span";
   } else if constexpr (detail::List<T>) {
     text = "list" + shape<typename T::value_type>();
   } else if constexpr (detail::Variant<T>) {
@@ -196,20 +195,11 @@ class Decoder {
     value = std::move(page);
   }
 
-  void read_form(PackedBytes& value) {
-    read(value.packing);
-    const auto size = next<std::uint16_t>();
-    if (size > page_size) return refuse("has a packed page that is too long");
-    if (size == 0 || !has(size)) return;
-    if (slab_room_.size() < size) {
-      const std::size_t length = std::min(rest_.size(), slab_size);
-      slab_ = make_slab(length);
-      slab_room_ = {slab_.get(), length};
-    }
-    value.size = size;
-    value.data = {slab_, slab_room_.data()};
-    take(slab_room_.data(), size);
-    slab_room_ = slab_room_.subspan(size);
+  void read_form(SharedSpan& value) {
+    const auto size = next<std::uint32_t>();
+    if (!has(size)) return;
+    value = SharedSpan::copy_of(rest_.first(size));
+    rest_ = rest_.subspan(size);
   }
 
   template <detail::List T>
@@ -245,8 +235,6 @@ class Decoder {
   Bytes rest_;
   Rules rules_;
   const char* fault_ = nullptr;
-  std::shared_ptr<std::byte> slab_;
-  std::span<std::byte> slab_room_;
 };
 
 }  // namespace fdsm::wire

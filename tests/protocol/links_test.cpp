@@ -89,9 +89,10 @@ TEST_F(TwoLinks, BulkHasAWideWindowWhileNothingElseMoves) {
 
 TEST_F(TwoLinks, BatchOfParcelsIsNoLargerThanOneOfSinglePages) {
   constexpr std::size_t parcels = 48;
-  const msg::SavedPage page{.body = {.bytes = {.size = page_size}}};
+  const Extent extent{.pages = std::vector(16, ExtentPage{.size = page_size}),
+                      .bytes = {.size = 16 * page_size}};
   for (std::size_t parcel = 0; parcel < parcels; ++parcel)
-    one.links.post(other.context.self.node, msg::Save{.pages = std::vector(16, page)});
+    one.links.post(other.context.self.node, msg::Save{.extent = extent});
   one.turn(other, 1us);
   for (const Batch& batch : one.sent) EXPECT_LE(batch.casual.size(), 3);
   other.turn(one, 1us);

@@ -87,7 +87,7 @@ TEST(Saves, PagesThatDoNotShrinkAreSavedUnderTwoMegabytesAtATime) {
   story.lose([&](NodeId /*from*/, NodeId /*to*/, const Batch& batch) {
     for (const Message& message : batch.casual) {
       if (const auto* save = std::get_if<msg::Save>(&message)) {
-        for (const msg::SavedPage& saved : save->pages) sent.insert(saved.page);
+        for (const ExtentPage& saved : save->extent.pages) sent.insert(saved.page);
         most_at_once = std::max(most_at_once, sent.size() - counters.saves);
       }
     }

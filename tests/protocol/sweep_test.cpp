@@ -22,7 +22,7 @@ TEST(Sweep, PagesAreSavedInParcelsAndWrittenAgainWithoutFaultsAndComeBackAfterAP
     story.lose([&](NodeId, NodeId, const Batch& batch) {
       for (const Message& message : batch.casual) {
         if (const auto* save = std::get_if<msg::Save>(&message))
-          fullest = std::max(fullest, save->pages.size());
+          fullest = std::max(fullest, save->extent.pages.size());
       }
       return false;
     });

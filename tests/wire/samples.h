@@ -40,12 +40,15 @@ class Filler {
     bytes = page;
   }
 
-  void fill(PackedBytes& bytes) {
-    fill(bytes.packing);
-    bytes.size = static_cast<std::uint16_t>(below(40));
-    const auto slab = make_slab(bytes.size);
-    std::fill_n(slab.get(), bytes.size, static_cast<std::byte>(random_()));
-    bytes.data = slab;
+  void fill(Extent& extent) {
+    fill(extent.pages);
+    std::vector<std::byte> bytes;
+    for (std::uint32_t index = 0; index < extent.pages.size(); ++index) {
+      extent.pages[index].size = static_cast<std::uint16_t>(below(40));
+      bytes.insert(bytes.end(), extent.pages[index].size, static_cast<std::byte>(random_()));
+      if (below(2) == 0) fill(extent.receipts.emplace_back(ExtentReceipts{index}).receipts);
+    }
+    extent.bytes = SharedSpan::copy_of(bytes);
   }
 
   template <class T>

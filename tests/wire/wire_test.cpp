@@ -61,18 +61,27 @@ TEST(Wire, APageKeepsItsBytesAndZerosAtItsEndTakeNoRoom) {
   EXPECT_EQ(*std::get<msg::Copy>(decode_batch(encoded(batch), bounds)->numbered[0]).bytes, *page);
 }
 
-TEST(Wire, AParcelLongerThanASlabKeepsEachPagesBytesAndNoPageMayBeTooLong) {
-  const auto slab = make_slab(2 * page_size);
-  std::generate_n(slab.get(), 2 * page_size,
-                  [random = std::mt19937{}]() mutable { return static_cast<std::byte>(random()); });
-  msg::Save save;
-  for (std::uint16_t size = page_size; size > 0; size -= 64)
-    save.pages.push_back({.body = {{Packing::lz4, size, {slab, slab.get() + size / 64}}}});
-  const auto bytes = encoded({.casual = {save}});
-  EXPECT_EQ(encoded(decode_batch(bytes, bounds).value()), bytes);
+TEST(Wire, AnExtentKeepsItsBytesAndItsTableMustFitThem) {
+  std::vector<std::byte> noise(page_size + 64);
+  std::ranges::generate(noise,
+                        [random = std::mt19937{}]() mutable { return static_cast<std::byte>(random()); });
+  const Extent sound{
+      {{.size = page_size}, {.size = 64}}, {{.index = 0}, {.index = 1}}, SharedSpan::copy_of(noise)};
+  const auto decoded = decode_batch(encoded({.casual = {msg::Save{.extent = sound}}}), bounds);
+  EXPECT_TRUE(std::ranges::equal(std::get<msg::Save>(decoded->casual[0]).extent.bytes.span(), noise));
 
-  ++save.pages.front().body.bytes.size;
-  EXPECT_THAT(refusal(save), HasSubstr("too long"));
+  const auto after = [&](auto damage) {
+    msg::Save save{.extent = sound};
+    damage(save.extent);
+    return refusal(save);
+  };
+  const auto refused = HasSubstr("does not fit");
+  EXPECT_THAT(after([](Extent& extent) { ++extent.pages[1].size; }), refused);
+  EXPECT_THAT(after([](Extent& extent) { --extent.pages[1].size; }), refused);
+  EXPECT_THAT(after([](Extent& extent) { extent.pages = {{.size = page_size + 1}, {.size = 63}}; }), refused);
+  EXPECT_THAT(after([](Extent& extent) { extent.pages.resize(Extent::most_pages + 1); }), refused);
+  EXPECT_THAT(after([](Extent& extent) { extent.receipts[1].index = 0; }), refused);
+  EXPECT_THAT(after([](Extent& extent) { extent.receipts[1].index = 2; }), refused);
 }
 
 Buffer packed(Bytes plain) {

@@ -3,22 +3,15 @@
 
 #include <boost/mp11/list.hpp>
 
-#include "core/packed.h"
+#include "core/extent.h"
 #include "core/version_runs.h"
 
 namespace fdsm::msg {
 
-struct SavedPage {
-  PageId page{};
-  Version version;
-  std::uint64_t epoch = 0;
-  PackedBody body;
-};
-
-/// A parcel: versions of one shard and generation, which a keeper takes or refuses together.
+/// A keeper takes or refuses it whole.
 struct Save {
   std::uint64_t number = 0;
-  std::vector<SavedPage> pages;
+  Extent extent;
   bool background = false;  ///< Nobody waits for it, so it is not worth a sync of its own.
 };
 
