@@ -51,9 +51,19 @@ The kernel's word is used too, but only to make a verdict worse or more exact: a
 
 One more request at a process's first attach, one connection as a wrapped program loads the library, and a request for each rank that exits. A restart under a wrapper waits up to 0.25 s for its last output. A real failure beside a loss costs one restart.
 
+## A program that never loads the library
+
+`sh -c './missing | tee log'` in a new job gave 0 and a finished job, which `--continue` then refused. The launcher and the nodes see the same as for `sh -c 'hostname | tee log'`, which the released manual lets end with 0.
+
+| Option | Result |
+| --- | --- |
+| Fail every rank that never attaches | Breaks `fdsm run -- hostname` |
+| Only if the launcher's child has had children, by `cminflt` in `/proc` | Breaks `hostname \| tee log`, and misses `./missing &` |
+| Export `SHELLOPTS=pipefail` | Reaches only bash, and changes what `\| head` gives |
+| Watch the shell's children for 127, by ptrace or a preloaded `wait` | Breaks gdb as a wrapper, and scripts that try one command and fall back on another |
+| **The job is finished only if every rank has attached.** The launcher says so, and with `--continue` the run fails | That option is new, so nothing released breaks. It also says that the job's work is in the block |
+
 ## Not covered
 
-A program that dies before it has loaded the library, or is not found, under a wrapper that exits with 0, in a new job that has never restored. Nothing tells that from a script that meant to start no program.
-Refusing every job in which nothing attaches breaks `fdsm run -- hostname`. Exporting `SHELLOPTS=pipefail` reaches only bash, and changes what `| head` gives.
-Watching the shell's children for 127, by ptrace or a preloaded `wait`, breaks gdb as a wrapper and scripts that try one command and fall back on another.
+Without `--continue`, that run's status is still the wrapper's 0, as it would be without fdsm.
 Before Linux 6.15, a killed worker or a kill after a detach is seen only if the node looks before the parent waits.

@@ -28,6 +28,7 @@ void add_job(CLI::App& command, launch::Order& order, std::function<Result<int>(
     return own_arguments().and_then([&](const std::vector<std::string>& words) {
       order.command.assign(words.end() - std::ranges::count(command.parse_order(), program), words.end());
       order.resume = order.resume || order.accept_loss;
+      order.uses_block = order.continues;
       return start();
     });
   });

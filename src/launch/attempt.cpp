@@ -34,10 +34,11 @@ void keep_graver(std::optional<Casualty>& prime, std::optional<Casualty> other) 
 
 }  // namespace
 
-Attempt::Attempt(Supervisor& supervisor, const job::JobRecord& record, Timeout call_timeout)
+Attempt::Attempt(Supervisor& supervisor, const job::JobRecord& record, const Order& order,
+                 Timeout call_timeout)
     : supervisor_(supervisor),
       number_(record.attempt),
-      must_attach_(must_attach(record)),
+      must_attach_(must_attach(record, order)),
       call_timeout_(call_timeout) {
   const Site& site = supervisor.site();
   std::set<std::string> hosts{site.config.hosts[raw(site.host())].address};
@@ -89,6 +90,7 @@ void Attempt::review(const Situation& situation) {
       return;
     }
     saved.set(raw(end.node));
+    if (!report->attached && !unattached_rank_) unattached_rank_ = end.rank;
     ++settled_;
   }
 }

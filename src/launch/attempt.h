@@ -9,11 +9,13 @@ namespace fdsm::launch {
 class Attempt {
  public:
   /// The record's current one.
-  Attempt(Supervisor& supervisor, const job::JobRecord& record, Timeout call_timeout);
+  Attempt(Supervisor& supervisor, const job::JobRecord& record, const Order& order, Timeout call_timeout);
 
   [[nodiscard]] std::uint32_t number() const { return number_; }
   /// Once there is one, no rank runs here.
   [[nodiscard]] const std::optional<Casualty>& casualty() const { return casualty_; }
+  /// The first that has ended well without attaching.
+  [[nodiscard]] std::optional<std::uint32_t> unattached_rank() const { return unattached_rank_; }
   /// It has failed for a reason that no rank's exit shows.
   void lose(std::string story) { casualty_ = Casualty{.story = std::move(story)}; }
   /// Judges the ranks that have exited, and saves the last stores of those that have ended well. At the first
@@ -47,6 +49,7 @@ class Attempt {
   std::vector<NodeId> elsewhere_;  ///< A node with a rank, of each other host that has any.
   Timeout call_timeout_;
   std::optional<Casualty> casualty_;
+  std::optional<std::uint32_t> unattached_rank_;
   std::size_t settled_ = 0;  ///< How many of the exits are known to be good, with their stores saved.
   std::size_t stood_in_for_ = 0;
   std::optional<Time> stand_ins_due_;

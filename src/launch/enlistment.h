@@ -31,6 +31,7 @@ class Enlistment {
   [[nodiscard]] int status() const;
   /// Ends the job, unless it has ended already.
   [[nodiscard]] job::Tried<> close(int status, const std::string& why);
+  [[nodiscard]] job::Tried<> submit(const job::Event& event);
 
  private:
   job::Tried<std::string> lead();
@@ -38,7 +39,6 @@ class Enlistment {
   job::Tried<> begin_next_run();
   job::Tried<> hold_lock(std::uint32_t run);
   job::Tried<> check_order() const;
-  job::Tried<> submit(const job::Event& event);
   [[nodiscard]] job::NodeSet everyone() const { return ~job::NodeSet{} >> (job::most_nodes - order_.ranks); }
 
   Connection& connection_;

@@ -50,6 +50,10 @@ class Member {
     Result<int> status = take_part(path, whereabouts);
     const job::JobRecord& record = enlistment_.record();
     whereabouts.forget_hosts_if_done(record, run_ != 0 && record.run == run_ && !record.active());
+    // Under MPI only the last rank to leave is sure to see the end.
+    if (const std::string caveat = describe_unattached(record);
+        !caveat.empty() && record.run == run_ && (rank_ == 0 || under_mpi_))
+      say("{}", caveat);
     return status;
   }
 
@@ -174,12 +178,15 @@ class Member {
       const job::JobRecord& record = enlistment_.record();
       const std::optional<RankReport> report = connection_.report(record.attempt, rank_);
       if (!report && exit.status() == 0) return tl::unexpected{Outcome::unavailable};
-      if (const auto casualty = judge_rank(rank_, exit, report.value_or(RankReport{}), must_attach(record)))
+      if (const auto casualty =
+              judge_rank(rank_, exit, report.value_or(RankReport{}), must_attach(record, order_)))
         return job::refuse(blame(*casualty));
       const auto saved = job::ask(connection_, call::Sync{.whole_node = true}, call_timeout_);
       JOB_TRY(saved);
       if (saved->value >= record.attempt)
         return job::refuse(fmt::format("the last stores of rank {} were lost", rank_));
+      if (report && !report->attached)
+        JOB_TRY(enlistment_.submit(job::NoteUnattached{record.attempt, rank_}));
       JOB_TRY(enlistment_.report_done());
       return "";
     });

@@ -85,6 +85,7 @@ Result<Ending> Launcher::run() {
   }
   supervisor_.kill_ranks();
   if (*result_) (*result_)->restarts = record_.run == run_ ? std::max(record_.attempts, 1U) - 1 : 0;
+  if (*result_ && record_.run == run_) (*result_)->caveat = describe_unattached(record_);
   return *result_;
 }
 
@@ -218,6 +219,8 @@ Tried<> Launcher::advance() {
     supervisor_.kill_ranks();
     attempt_.reset();
   }
+  if (attempt_ && attempt_->unattached_rank() && record_.unattached == 0)
+    return submit(job::NoteUnattached{attempt_->number(), *attempt_->unattached_rank()});
   if (own_ending_) {
     const Ending& ending = *own_ending_;
     JOB_TRY(submit(job::EndRun{run_, ending.status, ending.reason}));
@@ -278,7 +281,7 @@ Tried<> Launcher::join_run() {
   pause_ = {};
   narrator_.join(record_);
   if (record_.state == State::running && has_ranks_on(record_, own_nodes_)) {
-    attempt_.emplace(supervisor_, record_, call_timeout_);
+    attempt_.emplace(supervisor_, record_, order_, call_timeout_);
     attempt_->lose(fmt::format("host {} was restarted", site_.address()));
   }
   return {};
@@ -371,7 +374,7 @@ Tried<> Launcher::take_up_attempt() {
   const auto start_ranks = [&](const RankInput& input) {
     return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
   };
-  attempt_.emplace(supervisor_, record_, call_timeout_);
+  attempt_.emplace(supervisor_, record_, order_, call_timeout_);
   if (record_.attempts == 1) whereabouts_.note_visit(site_);
   if (leads() && !std::exchange(hosts_noted_, true)) whereabouts_.note_hosts(site_);
   if (hosts_.size() > 1 && !has_taken_part(site_)) note_taking_part(site_, true);

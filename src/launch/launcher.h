@@ -26,6 +26,7 @@ struct Ending {
   int status = 0;
   std::string reason;  ///< Empty after a success.
   std::uint32_t restarts = 0;
+  std::string caveat{};  ///< What a status of zero does not tell.
 };
 
 class Launcher {

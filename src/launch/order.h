@@ -22,7 +22,8 @@ struct Order {
   std::string step;                ///< What srun or mpirun calls this start of the job. Empty if unknown.
   std::vector<int> inherited;      ///< See inherited_inputs(). Hosts may differ in these.
   std::uint32_t ranks = 0;
-  bool continues = false;  ///< The same job may go on from its checkpoint.
+  bool continues = false;   ///< The same job may go on from its checkpoint.
+  bool uses_block = false;  ///< --continue was given, and not only implied.
   /// A systemd unit gives this command, again at each boot. It implies `continues`.
   bool is_unit = false;
   bool resume = false;  ///< Whatever job the block holds may go on.

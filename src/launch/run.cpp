@@ -85,6 +85,7 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   FDSM_TRY(ending);
   if (ending->status != 0) say("the job has ended: {}", ending->reason);
   if (!options.quiet) {
+    if (!ending->caveat.empty()) say("{}", ending->caveat);
     const Duration took = boot_time() - began;
     const job::NodeSet up = (*supervisor)->situation().up;
     const job::NodeSet others = launcher.nodes_spoken_for();

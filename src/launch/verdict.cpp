@@ -17,9 +17,17 @@ Casualty casualty_of(std::uint32_t rank, const BadEnd& end) {
 
 }  // namespace
 
-bool must_attach(const job::JobRecord& record) {
-  return record.restores || record.contents == job::Contents::at_checkpoint ||
+bool must_attach(const job::JobRecord& record, const Order& order) {
+  return order.uses_block || record.restores || record.contents == job::Contents::at_checkpoint ||
          record.contents == job::Contents::kept;
+}
+
+std::string describe_unattached(const job::JobRecord& record) {
+  if (record.state != job::State::finished || record.unattached == 0) return "";
+  return fmt::format(
+      "rank {} exited with 0 without attaching, so the cluster does not record this job as done. If a script "
+      "was to start a program there, that has failed",
+      record.unattached - 1);
 }
 
 std::optional<Casualty> judge_running_rank(std::uint32_t rank, const RankReport& report) {

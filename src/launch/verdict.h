@@ -6,7 +6,7 @@
 #include <string>
 
 #include "channel/farewell.h"
-#include "record/record.h"
+#include "launch/order.h"
 
 namespace fdsm::launch {
 
@@ -23,9 +23,11 @@ struct Casualty {
   std::string story;
 };
 
-/// The run goes on with work for which every rank has attached before, so one that does not was lost on its
-/// way.
-[[nodiscard]] bool must_attach(const job::JobRecord& record);
+/// The user has said that the job's work is in the block, or every rank has attached for it before. So one
+/// that does not was lost on its way.
+[[nodiscard]] bool must_attach(const job::JobRecord& record, const Order& order);
+/// Any other run keeps its status of zero, and says this. Empty unless it has ended so.
+[[nodiscard]] std::string describe_unattached(const job::JobRecord& record);
 /// Empty if it has ended well.
 [[nodiscard]] std::optional<Casualty> judge_rank(std::uint32_t rank, const Exit& exit,
                                                  const RankReport& report, bool needed);

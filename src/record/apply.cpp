@@ -103,7 +103,7 @@ void finish_job(JobRecord& record) {
 
 /// Other processes may write again, unless the job's next restore would undo that.
 void end_run(JobRecord& record, State state, int status, std::string_view why) {
-  if (state == State::finished) finish_job(record);
+  if (state == State::finished && record.unattached == 0) finish_job(record);
   if (record.held() && !record.has_checkpoint) set_block(record, Block::settled);
   record.state = state;
   record.status = static_cast<std::uint8_t>(status);
@@ -211,6 +211,7 @@ Verdict on(JobRecord& record, const BeginAttempt& event) {
   const NodeSet trusted = record.usable & ~event.suspects;
   record.placed = trusted.any() ? trusted : record.usable;
   record.after_loss = false;
+  record.unattached = 0;
   // Each rank then stands for a host.
   if (record.unlaunched) record.launchers = ~(~NodeSet{} << record.ranks);
   return accepted;
@@ -277,6 +278,13 @@ Verdict on(JobRecord& record, const Abandon& event) {
 Verdict on(JobRecord& record, const NoteInput& event) {
   if (!record.runs(event.attempt) || record.input != 0) return overtaken;
   record.input = event.mark;
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const NoteUnattached& event) {
+  if (!record.runs(event.attempt)) return overtaken;
+  if (record.unattached != 0) return needless;
+  record.unattached = event.rank + 1;
   return accepted;
 }
 

@@ -28,6 +28,7 @@ void for_each_field(Record& r, Visit&& visit) {
   all(r.restores, r.moved_cells);
   all(r.block.changes, r.block.now, r.block.tries, r.contents, r.has_checkpoint, r.step,
       r.changes_at_checkpoint, r.rewinding, r.load.target, r.load.names_before, r.load.names);
+  all(r.unattached);
 }
 
 /// A bit a node, without the zero bytes at the end.

@@ -104,7 +104,7 @@ struct RemoveHost {
   bool by_itself = false;  ///< Otherwise another has missed it, and it must be in a run that is active.
 };
 
-/// The job has finished if the status is zero, and has otherwise failed.
+/// The job has finished if the status is zero and every rank has attached.
 struct EndRun {
   std::uint32_t run = 0;
   int status = 0;
@@ -122,6 +122,12 @@ struct Abandon {
 struct NoteInput {
   std::uint32_t attempt = 0;
   std::uint32_t mark = 0;
+};
+
+/// See JobRecord::unattached. Its program may never have started, so the run cannot finish the job.
+struct NoteUnattached {
+  std::uint32_t attempt = 0;
+  std::uint32_t rank = 0;
 };
 
 // From ranks and their nodes. Those with an `attempt` are refused unless it runs.
@@ -222,9 +228,9 @@ struct UndoLoad {
 
 struct Event
     : std::variant<BeginRun, BeginJob, BeginAttempt, LoseAttempt, OfferNodes, WithdrawNodes, RemoveHost,
-                   EndRun, Abandon, NoteInput, NoteChange, NoteMove, HoldBlock, OrderRestore, ConcludeRestore,
-                   CloseBlock, ReopenBlock, Commit, OrderLoneRestore, Rewound, AcceptLoss, PinCheckpoint,
-                   Unpin, FenceLoader, BeginLoad, CancelLoad, NoteNames, UndoLoad> {
+                   EndRun, Abandon, NoteInput, NoteUnattached, NoteChange, NoteMove, HoldBlock, OrderRestore,
+                   ConcludeRestore, CloseBlock, ReopenBlock, Commit, OrderLoneRestore, Rewound, AcceptLoss,
+                   PinCheckpoint, Unpin, FenceLoader, BeginLoad, CancelLoad, NoteNames, UndoLoad> {
   using variant::variant;
 };
 

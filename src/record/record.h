@@ -134,10 +134,12 @@ struct JobRecord {
   bool unlaunched = false;   ///< The ranks were started by another program, such as mpirun.
   bool strict = false;       ///< Its job saves each store before another node sees it.
   bool after_loss = false;   ///< The last attempt was ended by a failure, and not to spread the ranks.
-  NodeSet launchers;         ///< The hosts that take part, each named by its first node.
-  NodeSet usable;            ///< The nodes that could take ranks now.
-  NodeSet placed;            ///< Those that could when the attempt began. See placement.h.
-  Text<252> reason;          ///< Why the last attempt ended.
+  /// One more than a rank of the last attempt that has exited with zero and never attached, or zero.
+  std::uint32_t unattached = 0;
+  NodeSet launchers;  ///< The hosts that take part, each named by its first node.
+  NodeSet usable;     ///< The nodes that could take ranks now.
+  NodeSet placed;     ///< Those that could when the attempt began. See placement.h.
+  Text<252> reason;   ///< Why the last attempt ended.
 
   // The job.
   LastJob last_job;

@@ -42,7 +42,7 @@ std::vector<int> key_of(const World& world) {
           r.strict,
           r.restores,
           r.moved_cells,
-
+          r.unattached != 0,
           r.has_checkpoint,
           r.rewinding,
           r.unsettled(),
@@ -79,7 +79,7 @@ std::vector<Event> events_for(const World& world) {
                             NoteInput{r.attempt},
                             NoteChange{r.attempt},
                             NoteMove{},
-
+                            NoteUnattached{r.attempt},
                             HoldBlock{r.attempt},
 
                             CloseBlock{r.attempt},
@@ -163,7 +163,7 @@ World after(World world, const Event& event, const JobRecord& next) {
   }
   if (is<BeginAttempt>(event)) truth.announced = !next.awaits_change();
   if (is<NoteChange>(event)) truth.announced = true;
-  if (next.state == State::finished && before.state != State::finished &&
+  if (next.state == State::finished && before.state != State::finished && next.unattached == 0 &&
       (next.attempt_restored() || before.contents != Contents::mid_step)) {
     truth.result = truth.result || truth.stored;
     truth.half_step = truth.others_wrote = false;

@@ -5,6 +5,7 @@ import sys
 import unittest
 
 from jobs import HostsTest, steps
+from known_issue import known_issue
 from user import FDSM, Background, attempt, cluster
 
 # Once, in the middle of step 5, its last rank runs its first argument. A half-done step fails its check.
@@ -129,6 +130,29 @@ class Wrappers(Wrapped):
             self.assertEqual(attempt(*self.command(1, "--fresh"), *program, cwd=self.folder)[0], 4)
             mistyped = *self.command(1, "--resume"), "sh", "-c", PIPE, "sh", "./no-such-model"
             self.assert_fails(1, words, *mistyped)
+
+    def test_nor_does_it_finish_a_new_one(self):
+        model = self.folder / "model"
+        model.write_text(f"#!{sys.executable}\n{MODEL}")
+        script = "sh", "-c", "./model pass | cat"
+        for options, expected in ((), 0), (["--continue"], 1):
+            status, output = attempt(*self.command(2, *options), *script, cwd=self.folder)
+            self.assertEqual((status, "without attaching" in output), (expected, True), output)
+        # A job is its scripts too, so the one that starts the model stays as it was.
+        model.chmod(0o700)
+        status, output = attempt(*self.command(2, "--continue"), *script, cwd=self.folder)
+        self.assertEqual((status, output.count("whole")), (0, 2), output)
+
+    def test_nor_if_only_one_rank_lacks_it(self):
+        program = sys.executable, "-c", f"{OPENS}; cells[0] = 1"
+        script = "sh", "-c", '(test $FDSM_RANK = 0 && exec "$@"; ./missing) | cat', "sh", *program
+        self.assertIn("rank 1 exited with 0 without attaching", attempt(*self.command(2), *script)[1])
+        self.assert_fails(1, "has no checkpoint to go back to", *self.command(2, "--continue"), *script)
+
+    def test_without_continue_the_status_is_still_the_wrappers(self):
+        status, output = attempt(*self.command(1), "sh", "-c", "./missing | cat")
+        with known_issue("wrapper-hides-missing-program"):
+            self.assertNotEqual(status, 0, output)
 
     def test_one_that_dies_before_it_first_attaches_is_no_success(self):
         for end, status in ("os.kill(os.getpid(), 9)", 137), ("exit(4)", 4), ("os._exit(0)", 0), ("pass", 0):
@@ -308,6 +332,9 @@ class Elsewhere(Wrapped):
             place = {"SLURM_PROCID": "0", "SLURM_STEP_NUM_TASKS": "1"}
             result = attempt(*command, cwd=self.folder, env=os.environ | place)
             self.assert_ends(result, 137 if strike == "die()" else 4, "of rank 0")
+        missing = FDSM, "join", "--dir", self.dir, "--fresh", "--", "sh", "-c", "./missing | cat"
+        for command in missing, [word for word in missing if word != "--fresh"]:
+            self.assertIn("does not record this job as done", attempt(*command, env=os.environ | place)[1])
 
 
 if __name__ == "__main__":
