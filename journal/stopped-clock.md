@@ -35,10 +35,23 @@ That also drops true stragglers, which are sent again if they matter. A batch fr
 | Hold back all messages to or from strangers | Each keeper would also delay its new tenants, for up to a lease if its witnesses were dead |
 | **A stranger's promise counts once a witness has echoed a later batch** | Chosen. A tenancy among strangers takes one more round trip. A node whose witnesses make no quorum with its machine has no lease, and does not wait |
 
+**No witness in reach.** A node that was also cut off from all its witnesses trusted strangers once those leases had run out, and saved through them.
+
+| option | verdict |
+| --- | --- |
+| Wait for a witness, or end the programs | A node that was only cut off would not be served by three healthy keepers in its reach |
+| Compare wall clocks | They need not agree, and a time daemon sets the frozen one right |
+| Hear from every host in turn, so that none is a stranger | Idle traffic that grows with the cluster |
+| **The cluster's clock after all, as a second opinion** | Chosen. Two numbers a batch |
+
+Each batch has the time since the earliest start that its sender has heard of, and a node takes the highest reading (`link/cluster_clock`). A gain of half a lease beyond 3% is a leap. While one stands, no stranger's promise counts.
+A witness's answer clears it, so parts of a cluster can still meet. With no witness for a lease, the node starts again. Readings of different origins are never compared.
+The first version also restarted nodes that had never had a lease, and so had no witness: a new start took its first reading from its frozen neighbour.
+
 ## What is left
 
 - The loads and reads before the first contact, and whatever the program prints meanwhile.
-- A node that is cut off from all its witnesses until those leases run out then trusts strangers. It could only wait for ever.
+- A standstill of less than half a lease plus 3% of the time in which the node then hears nobody. All its batches are those of a cut-off host with a slow clock, which must go on.
 - A tenancy that is already active may save to itself and two keepers that have just come back, in a race with its witnesses' answers.
 - A peer whose clock leaps ahead by half a lease looks the same, and restarts the nodes that hear it.
 

@@ -81,6 +81,7 @@ Batch Links::header(Link& link, Path path, bool prompt, bool wants_answer, bool 
               .trial = trial,
               .wants_answer = wants_answer || prompt || wanted(link),
               .prompt = prompt,
+              .cluster_time = cluster_clock_.now(),
               .grace = context_.grace,
               .round_trip = context_.round_trip,
               .deputy_heard = link.patience.deputy_heard(),

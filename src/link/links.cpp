@@ -141,6 +141,9 @@ void Links::receive(Batch batch) {
     // A node of this machine would have been frozen too.
     if (is_witness(link) && !context_.same_machine(link.node))
       clock_ran_until_ = std::max(clock_ran_until_, batch.echo);
+    cluster_clock_.take(batch);
+    // Before its first lease, a node has had nothing that could go stale.
+    cluster_clock_.vouch(clock_ran_until_ != Time{} ? clock_ran_until_ : context_.now);
   }
   context_.learn(batch.era);
   link.slow_disk = batch.slow_disk;

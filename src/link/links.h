@@ -8,6 +8,7 @@
 #include "core/messages.h"
 #include "link/bulk_window.h"
 #include "link/clocks.h"
+#include "link/cluster_clock.h"
 #include "link/congestion.h"
 #include "link/disputes.h"
 #include "link/lease.h"
@@ -211,6 +212,8 @@ class Links {
   [[nodiscard]] bool wanted(const Link& link) const;
   /// For how long this node has had reason to expect a sign of life.
   [[nodiscard]] Duration missed_for(const Link& link) const;
+  /// Asks a witness about a leap of the cluster's clock. With none left, it counts as a standstill.
+  void examine_leap();
   void consult_deputies();
   void look_for_loss();
   void send_heartbeats();
@@ -220,6 +223,7 @@ class Links {
 
   Context& context_;
   Disputes disputes_{context_};
+  ClusterClock cluster_clock_{context_};
   Rounds rounds_{context_};
   Routes routes_{context_, rounds_};
   Congestion congestion_{context_};

@@ -42,6 +42,7 @@ void Links::connection_lost(NodeId node) {
 
 bool Links::obtain_witness(NodeId keeper) {
   if (context_.same_machine(keeper) || is_witness(link(keeper))) return true;
+  if (cluster_clock_.leap() != Duration{}) return false;
   if (std::exchange(witness_asked_at_, context_.now) == context_.now) return false;
   std::vector<const Link*> witnesses;
   std::size_t here = 1;
@@ -63,6 +64,21 @@ bool Links::obtain_witness(NodeId keeper) {
   return false;
 }
 
+void Links::examine_leap() {
+  const Duration leap = cluster_clock_.leap();
+  if (leap == Duration{}) return;
+  const Link* witness = nullptr;
+  for (const Link& link : links_.all()) {
+    if (!context_.same_machine(link.node) && is_witness(link) &&
+        (witness == nullptr || link.lease.answered() > witness->lease.answered()))
+      witness = &link;
+  }
+  if (witness != nullptr &&
+      context_.now - witness->lease.answered() < context_.timing.lease + grace(*witness))
+    return keep_in_touch(witness->node);
+  missed_time_ = leap;
+}
+
 std::vector<Links::Link*> Links::ration(std::size_t most, auto due, auto last) {
   std::vector<Link*> links;
   for (Link& link : links_.all()) {
@@ -79,6 +95,7 @@ void Links::tick() {
   context_.round_trip = congestion_.round_trip();
   context_.reckon_grace();
   for (const NodeId hop : routes_.hops()) keep_in_touch(hop);
+  examine_leap();
   send_heartbeats();
   consult_deputies();
   look_for_loss();

@@ -100,7 +100,9 @@ TEST(StoppedClock, NothingThatItsProgramsHaveComputedSinceIsSavedOrAcknowledged)
   EXPECT_EQ(story.read(hosts[1], 10s), ice);
 }
 
-TEST(StoppedClock, NorIsAWriteThroughKeepersThatItHasNotHeardLately) {
+/// A host loads a value and is frozen. On waking it writes that value through keepers that are strangers to
+/// it, while it is cut off from all its recent peers for so long.
+void write_through_strangers(Duration cut) {
   // Each machine has two nodes.
   std::vector<Host> founders;
   for (std::uint32_t node = 0; node < 48; ++node)
@@ -126,7 +128,15 @@ TEST(StoppedClock, NorIsAWriteThroughKeepersThatItHasNotHeardLately) {
   const NodeId twin = twin_of(frozen);
   const NodeId writer = frozen == hosts.back() ? hosts.front() : hosts.back();
   story.wait(200s);
+  // With so few shards, the groups of keepers have no dealings but through a host that asks them all.
+  for (int round = 0; round < 2; ++round) ASSERT_TRUE(story.survey(writer));
 
+  std::set<NodeId> recent_peers;
+  story.lose([&](NodeId from, NodeId to, const Batch&) {
+    if (to == frozen) recent_peers.insert(from);
+    return false;
+  });
+  story.wait(2 * Story::lease);
   Process& program = story.map(frozen);
   ASSERT_TRUE(story.write(writer, ice));
   ASSERT_EQ(story.load(program), ice);
@@ -139,16 +149,44 @@ TEST(StoppedClock, NorIsAWriteThroughKeepersThatItHasNotHeardLately) {
   // Those that could tell are slower than the strangers, and than the keeper that was frozen with it.
   story.lose([&](NodeId from, NodeId to, const Batch&) {
     const auto parts = [&](NodeId one, NodeId other) {
-      return (one == frozen && other != twin && keeps(other, Story::word.page)) ||
+      return (one == frozen && other != twin && recent_peers.contains(other)) ||
              (one == twin && other != frozen);
     };
     return parts(from, to) || parts(to, from);
   });
   const Pending<Answer> write = story.begin(program.write({far, 0}, ice));
-  story.wait(Story::lease / 3);
+  story.wait(cut);
   story.lose_nothing();
   EXPECT_NE(story.outcome(write), Outcome::ok);
   EXPECT_FALSE(program.alive());
+  EXPECT_EQ(story.cluster().witness().disks_with({far, 0}, [](std::uint64_t word) { return word == ice; }),
+            0U);
+}
+
+TEST(StoppedClock, NorIsAWriteThroughKeepersThatItHasNotHeardLately) {
+  write_through_strangers(Story::lease / 3);
+}
+
+TEST(StoppedClock, NotEvenIfItIsCutOffFromAllItsRecentPeersUntilItsLeasesHaveRunOut) {
+  write_through_strangers(6 * Story::lease);
+}
+
+TEST(StoppedClock, ALeapOfTheClustersClockEndsNobodyWhoHasAWitness) {
+  Story story{8};
+  Process& reader = story.map(story.bystanders()[0]);
+  ASSERT_EQ(story.load(reader), 0U);
+  std::optional<Batch> from_afar;
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    if (to == reader.machine().id()) from_afar = batch;
+    return false;
+  });
+  story.wait(Story::lease);
+  story.lose_nothing();
+  Batch leaping = from_afar.value_or(Batch{});
+  leaping.cluster_time.elapsed += 10 * Story::lease;
+  reader.machine().input().receive(leaping);
+  story.wait(4 * Story::lease);
+  EXPECT_TRUE(story.store(reader, ice));
 }
 
 TEST(StoppedClock, NewKeepersServeAtOnceAndNotOnlyWithTheNextHeartbeat) {
