@@ -20,6 +20,7 @@ Tried<std::string> Enlistment::advance() {
   if (ours && record_.attempts != 0) return "";
   if (ours && record_.state == State::failed) return job::refuse(record_.reason.get());
   if (ours && enlisted_in_ != run_) {
+    JOB_TRY(object_to_starting_over(connection_, record_, order_, call_timeout_));
     JOB_TRY(job::enlist(connection_, run_, raw(self_), call_timeout_));
     enlisted_in_ = run_;
   }
@@ -59,10 +60,12 @@ Tried<std::string> Enlistment::lead() {
   if (!era) return tl::unexpected{Outcome::unavailable};
   const auto repeats = record_.begun ? false : repeats_erasure(connection_, record_, order_, call_timeout_);
   JOB_TRY(repeats);
+  Order order = order_;
+  JOB_TRY(hear_objection(connection_, record_, order.missing_work, call_timeout_));
   // What the job's start decides on, such as an erasure, is done in the next round.
   const job::Event next = record_.begun
                               ? job::BeginAttempt{run_, record_.attempt, record_.restore, era->ended}
-                              : job_start(record_, order_, *repeats);
+                              : job_start(record_, order, *repeats);
   const std::string how = describe_start(record_, order_);
   if (std::holds_alternative<job::BeginJob>(next) && !how.empty()) say("{}", how);
   JOB_TRY(submit(next));

@@ -49,7 +49,7 @@ class Member {
   Result<int> run(const std::string& path, const Whereabouts& whereabouts) {
     Result<int> status = take_part(path, whereabouts);
     const job::JobRecord& record = enlistment_.record();
-    whereabouts.forget_hosts_if_done(record, run_ != 0 && record.run == run_ && !record.active());
+    whereabouts.forget_hosts_if_done(site_, record, run_ != 0 && record.run == run_ && !record.active());
     // Under MPI only the last rank to leave is sure to see the end.
     if (const std::string caveat = describe_unattached(record);
         !caveat.empty() && record.run == run_ && (rank_ == 0 || under_mpi_))
@@ -63,7 +63,7 @@ class Member {
     const job::JobRecord& record = enlistment_.record();
     if (!record.active()) return record.status;
     run_ = record.run;
-    if (rank_ == 0) whereabouts.note_hosts(site_);
+    whereabouts.note_hosts(site_);
     environment_ = rank_environment({record.cluster, record.attempt, rank_}, order_.ranks,
                                     site_.folder.socket(connection_.node()));
     narrator_.join(record);

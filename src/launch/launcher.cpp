@@ -267,6 +267,7 @@ Tried<> Launcher::forget_earlier_end() {
 }
 
 Tried<> Launcher::join_run() {
+  JOB_TRY(object_to_starting_over(*connection_, record_, order_, call_timeout_));
   // A folder that is put back from a backup uses the numbers of runs again.
   if (const auto end = whereabouts_.noted_end(site_); end && end->run == record_.run)
     JOB_TRY(forget_earlier_end());
@@ -334,6 +335,7 @@ Tried<> Launcher::start_attempt() {
   if (!record_.begun) {
     const auto repeats = repeats_erasure(*connection_, record_, order_, call_timeout_);
     JOB_TRY(repeats);
+    JOB_TRY(hear_objection(*connection_, record_, order_.missing_work, call_timeout_));
     if (order_.missing_work.empty()) order_.missing_work = whereabouts_.doubt_when_gathered(site_);
     const job::Event start = job_start(record_, order_, *repeats);
     if (std::holds_alternative<job::BeginJob>(start)) narrator_.tell_start(describe_start(record_, order_));
@@ -376,7 +378,7 @@ Tried<> Launcher::take_up_attempt() {
   };
   attempt_.emplace(supervisor_, record_, order_, call_timeout_);
   if (record_.attempts == 1) whereabouts_.note_visit(site_);
-  if (leads() && !std::exchange(hosts_noted_, true)) whereabouts_.note_hosts(site_);
+  if (!std::exchange(hosts_noted_, true)) whereabouts_.note_hosts(site_);
   if (hosts_.size() > 1 && !has_taken_part(site_)) note_taking_part(site_, true);
   if (const job::NodeSet missing = needed & ~situation_.up; missing.any()) {
     attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
@@ -451,7 +453,7 @@ void Launcher::depart(Duration time_for_ranks, Duration time_for_hosts) {
 void Launcher::take_leave() {
   ring_.reset();
   const bool seen_the_end = run_ != 0 && record_.run == run_ && !record_.active();
-  whereabouts_.forget_hosts_if_done(record_, seen_the_end);
+  whereabouts_.forget_hosts_if_done(site_, record_, seen_the_end);
   if (seen_the_end && !record_.has_checkpoint && !record_.last_job.finished) note_taking_part(site_, false);
   depart({}, seen_the_end ? 2 * call_timeout_ : Duration{});
   if (seen_the_end && record_.state != State::abandoned &&

@@ -152,14 +152,15 @@ ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& list
   return config;
 }
 
-Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& config,
-                         const std::vector<HostConfig>& listed, const ClusterKey& key, bool fresh) {
+Result<std::optional<ClusterConfig>> plan_move(const ClusterFolder& folder, const ClusterConfig& config,
+                                               const std::vector<HostConfig>& listed, const ClusterKey& key,
+                                               bool fresh) {
   for (std::size_t node = 0; node < config.founders; ++node) {
     if (takes_ranks(config.hosts[node]) && !std::filesystem::exists(folder.node(static_cast<NodeId>(node))))
-      return {};
+      return std::nullopt;
   }
   // They may be the nodes of quicker hosts, which have moved the cluster already.
-  if (may_be_running(folder, config, key)) return {};
+  if (may_be_running(folder, config, key)) return std::nullopt;
   ClusterConfig moved = moved_to(config, listed);
   const bool all_new = std::ranges::none_of(listed, [&](const HostConfig& node) {
     return std::ranges::count(config.hosts, node.address, &HostConfig::address) != 0;
@@ -168,18 +169,25 @@ Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& confi
   const bool needs_data = config.durability == Durability::disk && !founds_again;
   for (std::size_t node = 0; node < config.hosts.size() && needs_data; ++node) {
     const bool moves = !config.hosts[node].lost && moved.hosts[node].address != config.hosts[node].address;
-    if (moves && !data_can_follow(folder, static_cast<NodeId>(node))) return {};
+    if (moves && !data_can_follow(folder, static_cast<NodeId>(node))) return std::nullopt;
   }
+  const auto number = moved.hosts == config.hosts ? config.move : draw_move(folder, moved);
+  FDSM_TRY(number);
+  moved.move = *number;
+  return moved;
+}
+
+Result<bool> carry_out_move(const ClusterFolder& folder, const ClusterConfig& config,
+                            const ClusterConfig& moved, const FolderClaim& claim) {
   const auto turn = lock_description(folder);
   FDSM_TRY(turn);
   const auto now = load_cluster(folder);
   FDSM_TRY(now);
-  if (to_toml(*now) != to_toml(config)) return {};
-  const auto number = moved.hosts == config.hosts ? config.move : draw_move(folder, moved);
-  FDSM_TRY(number);
-  moved.move = *number;
+  if (to_toml(*now) != to_toml(config) || !claim.exclude_others()) return false;
   FDSM_TRY(write_private_file(move_note(folder), fmt::format("{}\n", moved.hosts.size())));
-  return save_cluster(folder, moved);
+  FDSM_TRY(save_cluster(folder, moved));
+  claim.hold();
+  return true;
 }
 
 std::size_t nodes_from_lists(const ClusterFolder& folder, const ClusterConfig& config) {

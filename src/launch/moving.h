@@ -2,6 +2,7 @@
 #pragma once
 
 #include "config/config.h"
+#include "launch/folder_claim.h"
 
 namespace fdsm::launch {
 
@@ -9,12 +10,17 @@ namespace fdsm::launch {
 /// others' go to the hosts that have fewest, and hosts that are left over get new nodes.
 [[nodiscard]] ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed);
 
-/// Does so to the folder's description, if the folder holds the files of every founder, the data of
-/// each node that moves can follow it, no node runs, and the description is still `config`. It draws a new
-/// `move`. With `fresh`, hosts that are all new need no data, if they can found the cluster again.
-[[nodiscard]] Result<> move_if_stopped(const ClusterFolder& folder, const ClusterConfig& config,
-                                       const std::vector<HostConfig>& listed, const ClusterKey& key,
-                                       bool fresh);
+/// The same with a new `move`, if the folder holds the files of every founder, the data of each node that
+/// moves can follow it, and no node runs. With `fresh`, hosts that are all new need no data, if they can
+/// found the cluster again.
+[[nodiscard]] Result<std::optional<ClusterConfig>> plan_move(const ClusterFolder& folder,
+                                                             const ClusterConfig& config,
+                                                             const std::vector<HostConfig>& listed,
+                                                             const ClusterKey& key, bool fresh);
+/// Writes that description and holds the claim. False if the folder's is no longer `config`, or another
+/// command is starting the cluster.
+[[nodiscard]] Result<bool> carry_out_move(const ClusterFolder& folder, const ClusterConfig& config,
+                                          const ClusterConfig& moved, const FolderClaim& claim);
 /// How many of the first nodes a host list has brought in, at formatting or by a move. `cluster add` gave the
 /// rest.
 [[nodiscard]] std::size_t nodes_from_lists(const ClusterFolder& folder, const ClusterConfig& config);

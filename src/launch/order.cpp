@@ -31,6 +31,8 @@ bool stays_as_left(const JobRecord& record) {
   return !record.starts_from_checkpoint() && (record.left_unrestorable() || record.half_done());
 }
 
+bool has_had_no_job(const JobRecord& record) { return record.last_job.ranks == 0 && !record.has_checkpoint; }
+
 job::HostRuns host_runs_in(const ClusterConfig& config) {
   std::vector<std::size_t> slots;
   for (std::size_t node = 0; node < config.hosts.size(); ++node) {
@@ -68,12 +70,15 @@ void note_erasures(job::BeginJob& event, const JobRecord& record, const Order& o
   event.erased_for = record.erased_for;
   if (record.fresh) {
     const bool another = follows_erasure(record, order);
+    // A script that was requeued may give its one --fresh again, but that did not begin the earlier run.
+    const bool other_run =
+        another || (in_same_batch_job(record, order) && (erasures.count == 0 || is_series(record)));
+    const bool twice = other_run && (repeats || (record.erased_for & ~erased_twice) == erasure_mark(order));
     erasures = {.batch_job = order.batch_job.id, .count = another ? erasures.count + 1 : 1};
-    const bool twice = another && (repeats || (record.erased_for & ~erased_twice) == erasure_mark(order));
     event.erased_for = erasure_mark(order) | (twice ? erased_twice : 0);
-  }
-  // A batch job that was not told to continue does so only with what it has itself begun.
-  if (!record.fresh && !asks_to_continue(record, order) && !in_same_batch_job(record, order)) {
+  } else if (!in_same_batch_job(record, order) &&
+             (order.batch_job.id != 0 || !asks_to_continue(record, order))) {
+    // A batch job's first run counts among its runs, though it erases nothing.
     erasures = {.batch_job = order.batch_job.id};
     event.erased_for = erasure_mark(order);
   }
@@ -166,8 +171,9 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
         "the working folder or the index in a job array has changed since this cluster ran {}. {}", job,
         choice));
   }
-  const bool only_requeued = !order.fresh && !order.continues && first_since_requeue(record, order);
-  if (((order.fresh || only_requeued) && is_series(record)) || (only_requeued && record.erasures.count > 1))
+  // A requeued script begins at its first line, whose --continue does not mean a later line's run.
+  const bool requeued = !order.fresh && first_since_requeue(record, order);
+  if (((order.fresh || requeued) && is_series(record)) || (requeued && record.erasures.count > 1))
     return fail(fmt::format("this cluster holds one of several runs of {}, and this may be another. {}", job,
                             choice));
   if (record.contents == Contents::beyond_recall)
@@ -251,13 +257,31 @@ bool has_same_hosts(const JobRecord& record, const ClusterConfig& config) {
   return record.homes == config.hosts.size() && record.host_runs == host_runs_in(config);
 }
 
+// The page has the last run to which a host has objected.
+job::Tried<> object_to_starting_over(Connection& connection, const JobRecord& record, const Order& order,
+                                     Timeout timeout) {
+  if (!has_had_no_job(record) || order.missing_work.empty()) return {};
+  const PageId page = connection.layout().control_page(job::objection_page);
+  JOB_TRY(
+      job::ask(connection, call::Modify{page, {.data = job::bytes_of(std::uint64_t{record.run})}}, timeout));
+  return {};
+}
+
+job::Tried<> hear_objection(Connection& connection, const JobRecord& record, std::string& missing_work,
+                            Timeout timeout) {
+  if (!has_had_no_job(record) || !missing_work.empty()) return {};
+  const auto last = job::ask(
+      connection, call::Wait{.page = connection.layout().control_page(job::objection_page)}, timeout);
+  JOB_TRY(last);
+  if (last->value == record.run) missing_work = work_is_elsewhere;
+  return {};
+}
+
 job::Event job_start(const JobRecord& record, const Order& order, bool erasure_repeats) {
   // The block may have been loaded or written while the hosts gathered.
   Result<> allowed = check_may_follow(record, order);
   const job::LastJob& last = record.last_job;
-  // Had the leader been refused at its admission, hosts that know less would start without it.
-  if (last.ranks == 0 && !record.has_checkpoint && !order.missing_work.empty())
-    allowed = fail(order.missing_work);
+  if (has_had_no_job(record) && !order.missing_work.empty()) allowed = fail(order.missing_work);
   if (!allowed)
     return job::EndRun{record.run, 1, allowed.error().message, job::Stage{record.state, record.attempt}};
   using Start = job::BeginJob::Start;

@@ -39,6 +39,10 @@ struct Order {
   std::uint32_t most_stalls = 10;
 };
 
+inline constexpr const char* work_is_elsewhere =
+    "this job was left unfinished on the hosts' own disks, and these have none of its work. To continue it, "
+    "ask for those hosts, or carry its checkpoint over. To start over, give --fresh";
+
 [[nodiscard]] std::uint64_t digest_of(const std::vector<std::string>& command);
 /// Whether the record's run has this command and rank count.
 [[nodiscard]] bool is_same_command(const job::JobRecord& record, const Order& order);
@@ -67,6 +71,13 @@ struct Order {
                                       const ClusterConfig& config);
 /// Whether the run began with as many nodes on each host as that list has.
 [[nodiscard]] bool has_same_hosts(const job::JobRecord& record, const ClusterConfig& config);
+/// Before this host answers the roll: tells the run's leader if it knows of work that the cluster lacks. Were
+/// it to leave instead, hosts that know less would start without it.
+[[nodiscard]] job::Tried<> object_to_starting_over(Connection& connection, const job::JobRecord& record,
+                                                   const Order& order, Timeout timeout);
+/// Once the hosts have gathered: takes such an objection into `missing_work`.
+[[nodiscard]] job::Tried<> hear_objection(Connection& connection, const job::JobRecord& record,
+                                          std::string& missing_work, Timeout timeout);
 /// The event that begins its job, or else ends the run with a refusal.
 [[nodiscard]] job::Event job_start(const job::JobRecord& record, const Order& order,
                                    bool erasure_repeats = false);

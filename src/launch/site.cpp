@@ -260,29 +260,48 @@ const HostConfig* first_missing(const std::vector<HostConfig>& nodes, const std:
   return missing == nodes.end() ? nullptr : &*missing;
 }
 
-Result<> settle_on_listed_hosts(const ClusterFolder& folder, const std::vector<HostConfig>& listed,
-                                const ClusterKey& key, const SiteOptions& options) {
-  auto config = load_cluster(folder);
-  FDSM_TRY(config);
-  // The second round finds nothing to do, unless another command's change has come before the move.
-  for (std::string tried; tried != to_toml(*config);) {
-    tried = to_toml(*config);
-    // A host file need not have the hosts that were added later, but an allocation is all there is.
-    std::vector<HostConfig> expected = config->hosts;
-    if (!options.slurm) {
-      expected.resize(nodes_from_lists(folder, *config));
-      std::erase_if(expected, [](const HostConfig& node) { return node.retired; });
-    }
-    if (!first_missing(listed, config->hosts) && !first_missing(expected, listed)) return {};
-    FDSM_TRY(move_if_stopped(folder, *config, listed, key, options.fresh));
-    FDSM_TRY(config = load_cluster(folder));
+bool is_on_listed_hosts(const ClusterFolder& folder, const ClusterConfig& config,
+                        const std::vector<HostConfig>& listed, const SiteOptions& options) {
+  // A host file need not have the hosts that were added later, but an allocation is all there is.
+  std::vector<HostConfig> expected = config.hosts;
+  if (!options.slurm) {
+    expected.resize(nodes_from_lists(folder, config));
+    std::erase_if(expected, [](const HostConfig& node) { return node.retired; });
   }
-  const HostConfig* stranger = first_missing(listed, config->hosts);
-  if (stranger == nullptr) return {};
-  return fail(fmt::format(
-      "{} is not a host of the cluster in {}. `fdsm cluster add` adds it; a cluster moves to other hosts by "
-      "itself only when it has stopped and they share its folder, with the nodes' data in it",
-      stranger->address, folder.root.string()));
+  return !first_missing(listed, config.hosts) && !first_missing(expected, listed);
+}
+
+/// Null if another command has come first, and the cluster must be looked at again.
+Result<std::shared_ptr<FolderClaim>> claim_for_listed_hosts(const ClusterFolder& folder,
+                                                            const std::vector<HostConfig>& listed,
+                                                            const ClusterKey& key,
+                                                            const SiteOptions& options) {
+  const auto config = load_cluster(folder);
+  FDSM_TRY(config);
+  const auto is_outdated = [&] { return load_cluster(folder).map(to_toml) != to_toml(*config); };
+  const auto move = is_on_listed_hosts(folder, *config, listed, options)
+                        ? std::nullopt
+                        : plan_move(folder, *config, listed, key, options.fresh);
+  FDSM_TRY(move);
+  if (const std::optional<ClusterConfig>& moved = *move) {
+    auto claim = FolderClaim::announce(folder, moved->move);
+    if (!claim || !*claim) return claim;
+    const auto made = carry_out_move(folder, *config, *moved, **claim);
+    FDSM_TRY(made);
+    if (*made) return claim;
+  }
+  if (is_outdated()) return nullptr;
+  if (const HostConfig* stranger = first_missing(listed, config->hosts)) {
+    return fail(
+        fmt::format("{} is not a host of the cluster in {}. `fdsm cluster add` adds it; a cluster moves to "
+                    "other hosts by "
+                    "itself only when it has stopped and they share its folder, with the nodes' data in it",
+                    stranger->address, folder.root.string()));
+  }
+  auto claim = FolderClaim::announce(folder, config->move);
+  if (!claim || !*claim) return claim;
+  (*claim)->hold();
+  return is_outdated() ? nullptr : *claim;
 }
 
 /// If the block is given up and every host that is left is listed, they all become founders: a host that
@@ -344,7 +363,11 @@ Result<> open_among_hosts(Site& site, const SiteOptions& options,
 
   const bool described = site.folder.holds_cluster();
   if (described) {
-    FDSM_TRY(settle_on_listed_hosts(site.folder, *listed, *key, options));
+    while (!site.claim) {
+      const auto claim = claim_for_listed_hosts(site.folder, *listed, *key, options);
+      FDSM_TRY(claim);
+      site.claim = *claim;
+    }
     FDSM_TRY(reopen(site, options));
     FDSM_TRY(plan_anew(site, *listed, options, *key));
   } else {

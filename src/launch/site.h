@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "config/config.h"
+#include "launch/folder_claim.h"
 
 namespace fdsm::launch {
 
@@ -43,6 +44,8 @@ struct Site {
   bool just_formatted = false;
   /// As this command last read or wrote them in the folder's description.
   std::vector<HostConfig> described_hosts;
+  /// Set if the command lists the hosts of a cluster that exists.
+  std::shared_ptr<const FolderClaim> claim;
 
   /// What this host is called in the job record.
   [[nodiscard]] NodeId host() const;

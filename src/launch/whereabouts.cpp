@@ -1,5 +1,7 @@
 #include "launch/whereabouts.h"
 
+#include <boost/algorithm/string/replace.hpp>
+#include <climits>
 #include <random>
 #include <set>
 #include <sstream>
@@ -26,6 +28,17 @@ std::string founders_of(const ClusterConfig& config) {
   std::set<std::string> names;
   for (const HostConfig& host : std::span{config.hosts}.first(config.founders)) names.insert(host.address);
   return fmt::to_string(fmt::join(names, ","));
+}
+
+/// Without this host's name, as in /scratch/n001/run1.
+std::string path_on_any_host(const Site& site) {
+  std::array<char, HOST_NAME_MAX + 1> buffer{};
+  ::gethostname(buffer.data(), HOST_NAME_MAX);
+  const std::string name = buffer.data();
+  std::string path = site.folder.root;
+  for (const std::string& own : {name, site.address(), name.substr(0, name.find('.'))})
+    boost::replace_all(path, own, "*");
+  return path;
 }
 
 bool is_shared(const Site& site) {
@@ -85,26 +98,42 @@ Whereabouts::Whereabouts(const SiteOptions& options, const Order& order)
   name_ = plain_path(options.dir).filename();
 }
 
-void Whereabouts::note_hosts(const Site& site) const {
-  if (place_.empty()) return;
-  if (site.config.durability == Durability::memory || is_shared(site)) return remove_note(hosts_note());
-  write_note(hosts_note(), fmt::format("{} {}\n{}", order_.batch_job.id, founders_of(site.config),
-                                       site.folder.root.string()));
+std::array<fs::path, 2> Whereabouts::hosts_notes(const Site& site) const {
+  return {path_of("unfinished", digest_of({job_, path_on_any_host(site)})),
+          path_of("unfinished", digest_of({job_, name_}))};
 }
 
-void Whereabouts::forget_hosts_if_done(const job::JobRecord& record, bool saw_end) const {
+void Whereabouts::note_hosts(const Site& site) const {
+  if (place_.empty()) return;
+  const bool on_own_disks = site.config.durability == Durability::disk && !is_shared(site);
+  const std::string text =
+      fmt::format("{} {}\n{}", order_.batch_job.id, founders_of(site.config), site.folder.root.string());
+  for (const Path& note : hosts_notes(site)) {
+    if (!on_own_disks) remove_note(note);
+    if (on_own_disks && read_note(note) != text) write_note(note, text);
+  }
+}
+
+void Whereabouts::forget_hosts_if_done(const Site& site, const job::JobRecord& record, bool saw_end) const {
   if (record.last_job.finished || (saw_end && record.begun && !record.has_checkpoint))
-    remove_note(hosts_note());
+    std::ranges::for_each(hosts_notes(site), remove_note);
 }
 
 std::optional<Whereabouts::Unfinished> Whereabouts::unfinished(const Site& site) const {
   if (order_.fresh) return std::nullopt;
-  std::istringstream note{read_note(hosts_note())};
-  std::uint64_t batch_job = 0;
   Unfinished job;
-  if (!std::getline(note >> batch_job >> job.hosts >> std::ws, job.folder, '\0')) return std::nullopt;
-  const bool requeued = order_.batch_job.requeues != 0 && batch_job == order_.batch_job.id;
-  return requeued || job.folder == site.folder.root ? std::optional{job} : std::nullopt;
+  const auto notes = hosts_notes(site);
+  for (const Path& path : notes) {
+    std::istringstream note{read_note(path)};
+    std::uint64_t batch_job = 0;
+    std::string hosts, folder;
+    if (!std::getline(note >> batch_job >> hosts >> std::ws, folder, '\0')) continue;
+    const bool requeued = order_.batch_job.requeues != 0 && batch_job == order_.batch_job.id;
+    if (path != notes.front() && !requeued && folder != site.folder.root) continue;
+    if (job.notes.empty()) job = {hosts, folder};
+    job.notes.push_back(path);
+  }
+  return job.notes.empty() ? std::nullopt : std::optional{job};
 }
 
 Result<> Whereabouts::check_may_begin(const Site& site) const {
@@ -113,7 +142,7 @@ Result<> Whereabouts::check_may_begin(const Site& site) const {
   return fail(
       fmt::format("this job was left unfinished in {} on other hosts, and would start over here. To continue "
                   "it, ask for {}, or carry its checkpoint over. To start over, add --fresh, or remove {}",
-                  job->folder, job->hosts, hosts_note().string()));
+                  job->folder, job->hosts, fmt::join(job->notes, " and ")));
 }
 
 bool Whereabouts::may_be_unread(const Site& site) const {
@@ -128,10 +157,8 @@ bool Whereabouts::may_be_unread(const Site& site) const {
 std::string Whereabouts::missing_work(const Site& site) const {
   const BatchJob& job = order_.batch_job;
   // Elsewhere, a user who has removed the folders gives the plain command to start over.
-  if ((order_.continues || order_.resume || slurm_ || job.requeues != 0) && unfinished(site)) {
-    return "this job was left unfinished on the hosts' own disks, and these have none of its work. To "
-           "continue it, ask for those hosts, or carry its checkpoint over. To start over, give --fresh";
-  }
+  if ((order_.continues || order_.resume || slurm_ || job.requeues != 0) && unfinished(site))
+    return work_is_elsewhere;
   if (may_be_unread(site) && Visitors::from(visitors_note()).tries_of(job) < job.requeues) {
     return "this batch job was requeued, and these hosts have none of its work, nor a folder in common with "
            "its earlier hosts to ask. To continue it, ask for those hosts, or carry its checkpoint over. To "

@@ -12,10 +12,10 @@ class Whereabouts {
  public:
   Whereabouts(const SiteOptions& options, const Order& order);
 
-  /// The job's work is on these hosts from now on.
+  /// The job's work is on these hosts from now on. Each says so, since any may be the only one to come back.
   void note_hosts(const Site& site) const;
   /// If there is nothing to continue. `saw_end` says that the record is of our run, which is over.
-  void forget_hosts_if_done(const job::JobRecord& record, bool saw_end) const;
+  void forget_hosts_if_done(const Site& site, const job::JobRecord& record, bool saw_end) const;
   /// For a blank folder: refuses to begin anew a job that was left unfinished on other hosts.
   [[nodiscard]] Result<> check_may_begin(const Site& site) const;
   /// Why a job must not start from the beginning here, if the cluster turns out to have had none: its work
@@ -49,6 +49,7 @@ class Whereabouts {
   struct Unfinished {
     std::string hosts;
     std::string folder;
+    std::vector<std::string> notes;
   };
   /// What the notes say of this job.
   [[nodiscard]] std::optional<Unfinished> unfinished(const Site& site) const;
@@ -61,7 +62,8 @@ class Whereabouts {
   /// Empty if no notes are kept.
   [[nodiscard]] Path path_of(std::string_view kind, std::uint64_t id) const;
   [[nodiscard]] Path announcement(const Site& site) const { return path_of("starting", site.config.id); }
-  [[nodiscard]] Path hosts_note() const { return path_of("unfinished", digest_of({job_, name_})); }
+  /// One is found by the folder's path. The other needs only its name, since a requeue may change the rest.
+  [[nodiscard]] std::array<Path, 2> hosts_notes(const Site& site) const;
   [[nodiscard]] Path end_note(const Site& site) const { return path_of("finished", site.config.id); }
   [[nodiscard]] Path leave_note(const Site& site) const { return path_of("left", site.config.id); }
   [[nodiscard]] Path visitors_note() const { return place_ / ".fdsm-visitors"; }

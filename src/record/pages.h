@@ -10,5 +10,6 @@ inline constexpr std::uint64_t record_page = 0;
 inline constexpr std::uint64_t bell_page = 1;
 inline constexpr std::uint64_t first_roll_page = 2;
 inline constexpr std::uint64_t erasures_page = 58;
+inline constexpr std::uint64_t objection_page = 59;
 
 }  // namespace fdsm::job

@@ -174,6 +174,37 @@ class Moves(HostsTest):
             logs = other / "node-0" / "log", self.dir / "node-1" / "log"
             eventually(lambda: all("a copy of this" in log.read_text() for log in logs), "both refuse")
 
+    def begin_a_move(self):
+        """One host has moved the cluster, and no node runs yet."""
+        self.serve(range(5), *IN_MEMORY)
+        self.stop()
+        self.allocate(range(1, 6))
+        first = self.start(5, *IN_MEMORY)
+        eventually(lambda: f'"{self.prefix}6"' in self.description(), "the cluster moved")
+        return first, self.description()
+
+    def start_a_rival(self):
+        self.allocate(range(6, 11))
+        return self.start(6, *IN_MEMORY)
+
+    def test_a_second_allocation_is_refused_before_the_first_has_started_a_node(self) -> None:
+        first, moved = self.begin_a_move()
+        status, output = self.start_a_rival().finish()
+        self.assertEqual((status, "is not a host" in output, self.description()), (1, True, moved), output)
+        self.allocate(range(1, 6))
+        self.await_health([first, *(self.start(host, *IN_MEMORY) for host in range(1, 5))])
+
+    def test_so_it_is_where_locks_do_not_reach_other_hosts(self) -> None:
+        first, _ = self.begin_a_move()
+        (self.dir / "claim.lock").unlink(missing_ok=True)
+        rival = self.start_a_rival()
+        rival.await_line("waiting")
+        self.assertNotIn(f'"{self.prefix}7"', self.description())
+        self.allocate(range(1, 6))
+        self.await_health([first, *(self.start(host, *IN_MEMORY) for host in range(1, 5))])
+        status, output = rival.finish()
+        self.assertEqual((status, "is not a host" in output), (1, True), output)
+
     def test_a_host_that_was_added_need_not_be_listed(self) -> None:
         for hosts in range(5), range(1, 6):
             self.serve(hosts)

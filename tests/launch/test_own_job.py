@@ -196,6 +196,38 @@ class Elsewhere(HostsTest):
             self.assert_refused(tasks, "have none of its work")
         self.assertIn("begins at step 0", self.finish(*self.step([1, 2, 3], "--fresh", JOB_ID="8")))
 
+    def test_nor_if_the_first_host_had_been_lost(self) -> None:
+        self.list_hosts(5)
+        hosts = 1, 2, 3, 4, 5
+        first, *others = self.step(hosts, "--continue")
+        first.await_line("passed")
+        first.process.kill()
+        eventually(lambda: any((self.dir_of(host) / "run" / "rank-0.pid").exists() for host in hosts[1:]),
+                   "rank 0 moved")
+        for task in others:
+            task.process.terminate()
+        self.assertEqual([task.finish()[0] for task in others], [143] * 4)
+        self.stop_file.touch()
+        for host in hosts:
+            shutil.rmtree(self.dir_of(host))
+        self.assert_refused(self.step(hosts, "--continue", JOB_ID="8"), "have none of its work")
+
+    def test_nor_if_only_a_later_host_knows_its_folder(self) -> None:
+        self.list_hosts(3)
+        self.stop(self.step([1, 2, 3], "--continue"))
+        self.stop_file.touch()
+        for host in 1, 2, 3:
+            shutil.rmtree(self.dir_of(host))
+        with mock.patch.object(self, "dir_of", lambda host: self.folder / f"host-{3 if host == 3 else -host}"):
+            self.assert_refused(self.step([1, 2, 3], "--continue", JOB_ID="8"), "have none of its work")
+
+    def test_nor_on_other_hosts_whose_folders_are_named_after_them(self) -> None:
+        self.list_hosts(6)
+        with mock.patch.object(self, "dir_of", lambda host: self.folder / f"{self.prefix}{host}"):
+            self.stop(self.step([1, 2, 3], "--continue"))
+            self.stop_file.touch()
+            self.assert_refused(self.step([4, 5, 6], "--continue", JOB_ID="8"), "would start over here")
+
     def test_but_a_job_goes_on_if_only_one_disk_was(self) -> None:
         self.list_hosts(5)
         self.stop(self.step([1, 2, 3, 4, 5]))

@@ -65,11 +65,27 @@ class Resuming(HostsTest):
 
     def test_nor_for_a_later_run_of_the_same_command_in_its_script(self) -> None:
         first, requeued = (("env", "SLURM_JOB_ID=7", f"SLURM_RESTART_COUNT={count}") for count in "01")
-        self.assert_goes_on(0, *first, "MEMBER=1")
+        for options in [], ["--continue"], ["--fresh"]:
+            self.assert_goes_on(0, *first, "MEMBER=1", options=options)
+            self.stop_file.unlink()
+            passed = self.stop_after_a_checkpoint(*first, "MEMBER=2", options=["--fresh"])
+            for again in [], ["--continue"]:
+                self.assert_refused("one of several runs", *requeued, "MEMBER=1", options=again)
+            self.assert_goes_on(passed, "env", "SLURM_JOB_ID=8", "MEMBER=2", options=["--continue"])
+            shutil.rmtree(self.dir)
+
+    def test_nor_if_a_requeue_came_between_the_two(self) -> None:
+        tries = [("env", "SLURM_JOB_ID=7", f"SLURM_RESTART_COUNT={count}") for count in "012"]
+        self.assert_goes_on(0, *tries[0], "MEMBER=1", options=["--continue"])
         self.stop_file.unlink()
-        passed = self.stop_after_a_checkpoint(*first, "MEMBER=2", options=["--fresh"])
-        self.assert_refused("one of several runs", *requeued, "MEMBER=1")
-        self.assert_goes_on(passed, *requeued, "MEMBER=2", options=["--continue"])
+        passed = self.stop_after_a_checkpoint(*tries[1], "MEMBER=2", options=["--fresh"])
+        self.assert_refused("one of several runs", *tries[2], "MEMBER=1", options=["--continue"])
+        self.assert_goes_on(passed, *tries[2], "MEMBER=2", options=["--resume"])
+
+    def test_a_script_of_one_run_continues_at_each_requeue(self) -> None:
+        tries = [("env", "SLURM_JOB_ID=7", f"SLURM_RESTART_COUNT={count}") for count in "012"]
+        passed = [self.stop_after_a_checkpoint(*words, options=["--continue"]) for words in tries[:2]]
+        self.assert_goes_on(passed[-1], *tries[2], options=["--continue"])
 
     def test_a_script_may_give_fresh_only_at_its_first_try(self) -> None:
         passed = self.stop_after_a_checkpoint("env", "SLURM_JOB_ID=7", options=["--fresh"])
