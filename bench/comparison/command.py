@@ -19,6 +19,8 @@ from .rig import Failed, Figures, Rig
 from .rows import Row, all_rows
 
 KILL_PERIOD = 60
+LENGTH = 300
+OCEAN_STEPS = 200
 
 
 def positive(text: str) -> float:
@@ -46,7 +48,9 @@ def make_parser() -> argparse.ArgumentParser:
     add("--only", choices=("fdsm", "peers"), help="leave the other side out")
     add("--tune", action="append", default=[], metavar="NAME=VALUE", help="passed on to fdsm")
     add("--most-ranks", type=count, help="cap the ranks of fdsm and MPI, for a trial on a small machine")
-    add("--ocean-steps", type=count, help="of the ocean rows without kills (default: 30 and 100)")
+    add("--run-option", action="append", default=[], metavar="WORD", help="passed on to `fdsm run`")
+    add("--ocean-steps", type=count, default=OCEAN_STEPS, help="of the ocean's short rows (default: 200)")
+    add("--length", type=positive, default=LENGTH, help="seconds of the ocean's long rows (default: 300)")
     add(
         "--kill-period",
         type=positive,
@@ -69,7 +73,7 @@ def choose_rows(parser: argparse.ArgumentParser, patterns: list[str]) -> list[Ro
 
 
 def with_build(build: Path, run: Callable[[Rig], Figures], rig: Rig) -> Figures:
-    return run(replace(rig, programs=build.resolve() / "bin", notes={}))
+    return run(replace(rig, programs=build.resolve() / "bin"))
 
 
 def run_row(rig: Rig, row: Row, repeats: int, only: str | None, beside: list[Path]) -> Result:
@@ -79,13 +83,15 @@ def run_row(rig: Rig, row: Row, repeats: int, only: str | None, beside: list[Pat
     entries += [(Runs(f"fdsm of {build}", True), partial(with_build, build, first)) for build in beside]
     entries += [(Runs(label, False), run) for label, run in row.peers.items() if only != "fdsm"]
     for repeat in range(repeats):
-        for runs, run in entries:
+        # Peers go first, since their answers are needed to check ours.
+        for runs, run in sorted(entries, key=lambda entry: entry[0].ours):
             print(f"... {row.name}: {runs.label}, {repeat + 1} of {repeats}", file=sys.stderr)
             try:
                 runs.figures.append(run(rig))
             except Failed as failure:
                 runs.errors.append(str(failure))
-    trial = bool(rig.most_ranks or rig.ocean_steps) or rig.kill_period != KILL_PERIOD
+    sizes = rig.most_ranks, rig.ocean_steps, rig.kill_period, rig.length
+    trial = sizes != (None, OCEAN_STEPS, KILL_PERIOD, LENGTH)
     return Result(row, [runs for runs, _ in entries], trial)
 
 
@@ -94,7 +100,7 @@ def main() -> int:
     options = parser.parse_args()
     rows = choose_rows(parser, options.rows)
     if options.list:
-        print("\n".join(f"{row.name:<20}{row.title}" for row in rows))
+        print("\n".join(f"{row.name:<24}{row.title}" for row in rows))
         return 0
 
     cores = sorted(os.sched_getaffinity(0))
@@ -117,7 +123,9 @@ def main() -> int:
         most_ranks=options.most_ranks,
         tune=options.tune,
         kill_period=options.kill_period,
+        length=options.length,
         ocean_steps=options.ocean_steps,
+        run_options=options.run_option,
     )
     setting = {"command": sys.argv[1:], "cores": options.cores or len(cores), "kernel": platform.release()}
     results: list[Result] = []
@@ -134,5 +142,6 @@ def main() -> int:
                 report.draw(result, options.charts)
     except KeyboardInterrupt:
         return 130
+    print(report.summary(results))
     failed = any(runs.errors for result in results for runs in result.contenders)
     return 1 if failed or any(result.digests_differ() for result in results) else 0

@@ -7,27 +7,26 @@ from .rig import Figures, Rig, last_with
 RANKS = 16
 
 
-def mpirun(rig: Rig, ranks: int, program: list[str], polling: bool, transport: str) -> list[str]:
-    """Polling ranks get a core each, by taskset because Open MPI's own binding ignores the cores that we may
-    use. Otherwise waiting ranks yield, which is far better if anything else runs on those cores.
-    """
+def mpirun(rig: Rig, ranks: int, program: list[str], transport: str) -> list[str]:
+    """Ranks poll on a core each, by taskset since Open MPI's own binding ignores which ones we may use."""
     command = [rig.installed("mpirun"), "--oversubscribe", "--bind-to", "none"]
     settings = ["pml ob1", f"btl {transport},self", "coll ^sm"]
     settings += ["btl_tcp_if_include lo", "oob_tcp_if_include lo"]
-    for setting in [*settings, f"mpi_yield_when_idle {0 if polling else 1}"]:
+    for setting in [*settings, "mpi_yield_when_idle 0"]:
         command += ["--mca", *setting.split()]
     if os.geteuid() == 0:
         command.append("--allow-run-as-root")
     cores = sorted(os.sched_getaffinity(0))
     for rank in range(ranks):
-        pinned = ["taskset", "-c", str(cores[rank % len(cores)])] if polling else []
+        pinned = ["taskset", "-c", str(cores[rank % len(cores)])]
         command += ["-n", "1", *pinned, *program, ":"]
     return command[:-1]
 
 
-def allreduce(rig: Rig, transport: str) -> Figures:
-    program = [rig.built("fdsm-peer-allreduce"), str(rig.seconds), "1"]
-    return last_with("p50_us", rig.run(mpirun(rig, rig.ranks(RANKS), program, True, transport)))
+def allreduce(rig: Rig, transport: str, doubles: int) -> Figures:
+    """With no doubles, a barrier."""
+    program = [rig.built("fdsm-peer-allreduce"), str(rig.seconds), str(doubles)]
+    return last_with("p50_us", rig.run(mpirun(rig, rig.ranks(RANKS), program, transport)))
 
 
 def heat(rig: Rig, command: list[str]) -> Figures:
@@ -42,11 +41,10 @@ def plate(rig: Rig, side: int) -> list[str]:
 
 def heat_on_mpi(rig: Rig, side: int, transport: str) -> Figures:
     program = [rig.built("fdsm-peer-heat"), *plate(rig, side)]
-    return heat(rig, mpirun(rig, rig.ranks(RANKS), program, True, transport))
+    return heat(rig, mpirun(rig, rig.ranks(RANKS), program, transport))
 
 
 def heat_on_tiles(rig: Rig, side: int, program: str) -> Figures:
     with rig.folder() as folder:
-        cluster = ["-n", str(rig.ranks(RANKS)), "--dir", str(folder / "cluster"), *rig.tuning()]
         unprotected = [rig.built(program), *plate(rig, side), "0"]
-        return heat(rig, [rig.built("fdsm"), "run", *cluster, "--", *unprotected])
+        return heat(rig, [*rig.launcher(RANKS, folder), *unprotected])

@@ -1,89 +1,97 @@
-"""The ocean on fdsm, and its twin on MPI."""
+"""The ocean on fdsm, and its twins on MPI and on one thread."""
 
-import os
-import random
-import signal
-import time
 from collections.abc import Callable
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from .mpi import mpirun
-from .rig import Failed, Figures, Rig, children_cpu_seconds, last_with, parse_figures, wait_figures
+from .rig import Failed, Figures, Missing, Rig, children_cpu_seconds, last_with, parse_figures, wait_figures
 
-RANKS = 16
-KILLS = 3
+StepWatcher = Callable[[Path, Figures], None]  # Gets the cluster's folder, and each step's line as it comes.
 
 
-def model(rig: Rig, steps: int, checkpoint_every: int) -> list[str]:
-    size = ["--tiles", str(rig.ranks(RANKS))]
-    return [*size, "--steps", str(steps), "--checkpoint-every", str(checkpoint_every), "--verbose"]
+@dataclass(frozen=True)
+class Ocean:
+    every: str = "0"  # As --checkpoint-every.
+    steps: int | None = None  # By default the rig's.
+    fields: int = 10
+    ranks: int = 16
+    options: tuple[str, ...] = ()
+    run_options: tuple[str, ...] = ()
+
+    def problem(self, rig: Rig) -> list[str]:
+        """All that the digest depends on."""
+        steps = self.steps or rig.ocean_steps
+        return ["--tiles", str(rig.ranks(self.ranks)), "--fields", str(self.fields), "--steps", str(steps)]
+
+    def arguments(self, rig: Rig) -> list[str]:
+        return [*self.problem(rig), "--checkpoint-every", self.every, "--verbose"]
 
 
 def measure(rig: Rig, command: list[str], on_line: Callable[[str], None] | None = None) -> Figures:
     """Waits are steps. CPU time is of the whole run, start-up included."""
     cpu_before = children_cpu_seconds()
-    lines = rig.run(command, on_line, extra_time=KILLS * rig.kill_period)
+    lines = rig.run(command, on_line, extra_time=rig.length)
     ends = [float(figures["time"]) for figures in map(parse_figures, lines) if "step" in figures]
     waits = wait_figures([later - earlier for earlier, later in zip(ends, ends[1:])])
     return {**last_with("digest", lines), **waits, "cpu_s": children_cpu_seconds() - cpu_before}
 
 
-def job(rig: Rig, folder: Path, arguments: list[str]) -> list[str]:
-    program = [rig.built("fdsm-ocean"), *arguments]
-    ranks = str(rig.ranks(RANKS))
-    size = rig.run([*program, "--print-size", ranks])[-1]
-    cluster = ["-n", ranks, "--size", size, "--dir", str(folder), *rig.tuning()]
-    return [rig.built("fdsm"), "run", *cluster, "--", *program]
+def measure_twin(rig: Rig, ocean: Ocean, command: list[str]) -> Figures:
+    figures = measure(rig, command)
+    rig.digests.setdefault(" ".join(ocean.problem(rig)), str(figures["digest"]))
+    return figures
 
 
-def on_fdsm(rig: Rig, steps: int, checkpoint_every: int, *options: str) -> Figures:
-    with rig.folder() as folder:
-        arguments = [*model(rig, steps, checkpoint_every), *options]
-        return measure(rig, job(rig, folder / "cluster", arguments))
-
-
-def on_mpi(rig: Rig, steps: int, checkpoint_every: int, polling: bool, transport: str = "tcp") -> Figures:
+def on_mpi(rig: Rig, ocean: Ocean, transport: str = "vader") -> Figures:
     """With checkpoints, each rank's changes are synced to three ranks' files."""
     with rig.folder() as folder:
-        program = [rig.built("fdsm-ocean-mpi"), *model(rig, steps, checkpoint_every)]
-        program += ["--protect", str(folder)] if checkpoint_every else []
-        return measure(rig, mpirun(rig, rig.ranks(RANKS), program, polling, transport))
+        program = [rig.built("fdsm-ocean-mpi"), *ocean.arguments(rig)]
+        program += ["--protect", str(folder)] if ocean.every != "0" else []
+        return measure_twin(rig, ocean, mpirun(rig, rig.ranks(ocean.ranks), program, transport))
 
 
-def steps_for_kills(rig: Rig) -> int:
-    """As many as last for all the kills, judging by a short run."""
-    if "ocean_steps_a_second" not in rig.notes:
-        rig.notes["ocean_steps_a_second"] = float(on_fdsm(rig, 10, 1)["job_steps_per_hour"]) / 3600
-    return max(2, round(KILLS * rig.kill_period * rig.notes["ocean_steps_a_second"]))
+def on_one_thread(rig: Rig, ocean: Ocean) -> Figures:
+    program = [rig.built("fdsm-ocean"), "--serial", *ocean.arguments(rig)]
+    return measure_twin(rig, ocean, ["env", "OMP_THREAD_LIMIT=1", *program])
 
 
-def with_kills(rig: Rig) -> Figures:
-    """Kills a random rank and its node in the middle of each period, and at a random point of a step."""
-    steps = steps_for_kills(rig)
-    step_seconds = 1 / rig.notes["ocean_steps_a_second"]
-    due: list[float] = []
+def right_digest(rig: Rig, ocean: Ocean) -> str:
+    problem = " ".join(ocean.problem(rig))
+    if problem not in rig.digests:
+        try:
+            on_mpi(rig, replace(ocean, every="0"))
+        except Missing:
+            on_one_thread(rig, replace(ocean, every="0"))
+    return rig.digests[problem]
 
+
+def unchecked(rig: Rig, ocean: Ocean, watcher: StepWatcher | None = None) -> Figures:
+    """A build from before fdsm_step is protected by its default, a checkpoint each step."""
+    if ocean.every == "auto" and "auto" not in " ".join(rig.run([rig.built("fdsm-ocean"), "--help"])):
+        ocean = replace(ocean, every="1")
+    program = [rig.built("fdsm-ocean"), *ocean.arguments(rig), *ocean.options]
+    ranks = str(rig.ranks(ocean.ranks))
+    size = rig.run([*program, "--print-size", ranks])[-1]
     with rig.folder() as folder:
-        cluster = folder / "cluster"
 
         def on_line(line: str) -> None:
-            step = parse_figures(line).get("step")
-            if step is None or float(step) >= steps - 1:
-                return
-            if not due:
-                due.append(time.monotonic() + rig.kill_period / 2)
-            if len(due) > KILLS or time.monotonic() < due[-1]:
-                return
-            due.append(due[-1] + rig.kill_period)
-            time.sleep(random.uniform(0, step_seconds))
-            host = random.randrange(rig.ranks(RANKS))
-            for file in (cluster / f"node-{host}" / "pid", cluster / f"rank-{host}.pid"):
-                try:
-                    os.kill(int(file.read_text()), signal.SIGKILL)
-                except ProcessLookupError:
-                    pass  # A rank ends by itself when it loses its node.
+            if watcher and "step" in (figures := parse_figures(line)):
+                watcher(folder / "cluster", figures)
 
-        figures = measure(rig, job(rig, cluster, model(rig, steps, 1)), on_line)
-    if len(due) < 2:
-        raise Failed("the job ended before a host was killed")
-    return {**figures, "kills": len(due) - 1}
+        launcher = rig.launcher(ocean.ranks, folder, "--size", size, *ocean.run_options)
+        return {**measure(rig, [*launcher, *program], on_line), "every": ocean.every}
+
+
+def on_fdsm(rig: Rig, ocean: Ocean, watcher: StepWatcher | None = None) -> Figures:
+    figures = unchecked(rig, ocean, watcher)
+    if figures["digest"] != (right := right_digest(rig, ocean)):
+        raise Failed(f"WRONG ANSWER: the digest is {figures['digest']}, and the twin's is {right}")
+    return figures
+
+
+def lasting(rig: Rig, every: str) -> Ocean:
+    """With as many steps as a protected job makes in the rig's `length`, judging by a short run."""
+    if rig.programs not in rig.paces:
+        rig.paces[rig.programs] = float(unchecked(rig, Ocean("auto", steps=60))["p50_us"]) / 1e6
+    return Ocean(every, steps=max(2, round(rig.length / rig.paces[rig.programs])))

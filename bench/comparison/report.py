@@ -27,7 +27,7 @@ def describe(result: Result) -> str:
         values = [run[metric.key] for run in (median, ordered[0], ordered[-1])]
         table.append([runs.label, *map(number, values), *(number(median.get(key)) for key in COLUMNS)])
         if runs.ours:
-            for key in (*row.at_least, *row.at_most):
+            for key in (*row.at_least, *row.at_most, *row.shown):
                 notes.append(f"{runs.label}: {key} " + ", ".join(number(run[key]) for run in ordered))
     if row.reference:
         table.append([f"{row.reference[0]} (not run)", number(row.reference[1])])
@@ -36,6 +36,23 @@ def describe(result: Result) -> str:
     lines = [f"{cells[0]:<32}" + "".join(f"{cell:>11}" for cell in cells[1:]) for cells in table]
     heading = f"{row.name}: {row.title} ({metric.unit})"
     return "\n  ".join([heading, *lines, *notes, f"target: {result.verdict()}"]) + "\n"
+
+
+def summary(results: list[Result]) -> str:
+    """A line a row: the ratio, and each contender's median with its range, fdsm's first."""
+    lines = [f"{'row':<20}ratio  median (least-most) of each contender"]
+    for result in results:
+        metric, cells = result.row.metric, []
+        for runs in result.contenders:
+            values = [float(run[metric.key]) for run in runs.figures]
+            spread = f" ({number(min(values))}-{number(max(values))})" if len(values) > 1 else ""
+            cells.append("FAILED" if runs.errors else number(result.value(runs)) + spread)
+        if (judged := result.judged()) and result.row.shown:
+            cells.append(" ".join(f"{key}={number(judged.median(metric)[key])}" for key in result.row.shown))
+        if result.digests_differ():
+            cells.append(result.verdict())
+        lines.append(f"{result.row.name:<20}{number(result.lead()):<7}{'; '.join(cells)}")
+    return "\n".join(lines)
 
 
 def write_json(results: list[Result], setting: dict[str, object], file: Path) -> None:

@@ -51,7 +51,8 @@ class Result:
         return min(self.times_better(self.value(judged), other) for other in others)
 
     def digests_differ(self) -> bool:
-        return len({run.get("digest") for runs in self.contenders for run in runs.figures}) > 1
+        answers = {(run.get("steps"), run.get("digest")) for runs in self.contenders for run in runs.figures}
+        return len(answers) > len(dict(answers))
 
     def verdict(self) -> str:
         row, judged = self.row, self.judged()

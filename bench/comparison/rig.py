@@ -60,8 +60,12 @@ class Rig:
     most_ranks: int | None
     tune: list[str]
     kill_period: float
-    ocean_steps: int | None = None
-    notes: dict[str, float] = field(default_factory=dict)  # What one run learns for the next.
+    length: float
+    ocean_steps: int
+    run_options: list[str]
+    # What one run of the ocean learns for the next.
+    digests: dict[str, str] = field(default_factory=dict)
+    paces: dict[Path, float] = field(default_factory=dict)  # Each build's seconds a step.
 
     def built(self, name: str) -> str:
         if not (self.programs / name).is_file():
@@ -80,6 +84,10 @@ class Rig:
 
     def tuning(self) -> list[str]:
         return [word for setting in self.tune for word in ("--tune", setting)]
+
+    def launcher(self, ranks: int, folder: Path, *options: str) -> list[str]:
+        cluster = ["-n", str(self.ranks(ranks)), "--dir", str(folder / "cluster"), *self.tuning()]
+        return [self.built("fdsm"), "run", *cluster, *self.run_options, *options, "--"]
 
     @contextlib.contextmanager
     def folder(self) -> Iterator[Path]:

@@ -1,10 +1,12 @@
 """The rows of the comparison: what runs beside what, and the target."""
 
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from functools import partial
 
-from . import mpi, ocean, peers
+from . import kills, mpi, ocean, peers
+from .ocean import Ocean
 from .rig import Figures, Rig
 
 Contenders = dict[str, Callable[[Rig], Figures]]
@@ -39,6 +41,7 @@ class Row:
     at_least: dict[str, float] = field(default_factory=dict)  # Targets for other figures.
     at_most: dict[str, float] = field(default_factory=dict)
     reference: tuple[str, float] | None = None  # A peer that is not run, and its figure on 16 cores.
+    shown: tuple[str, ...] = ()  # Other figures of ours to print.
 
 
 def bench(rig: Rig, workload: str, ranks: int, arguments: list[str]) -> Figures:
@@ -61,49 +64,88 @@ def etcd(arguments: str) -> Contenders:
     return {"etcd": partial(peers.etcd, arguments=arguments.split())}
 
 
+def over_tcp(run: Callable[[Rig], Figures]) -> Contenders:
+    return {"fdsm over TCP": lambda rig: run(replace(rig, tune=[*rig.tune, "shared_memory=false"]))}
+
+
 def ocean_rows() -> list[Row]:
-    def ours(steps: int, every: int, *options: str) -> Contenders:
-        def run(rig: Rig, *more: str) -> Figures:
-            return ocean.on_fdsm(rig, rig.ocean_steps or steps, every, *options, *more)
+    def row(name: str, title: str, ours: Ocean, twins: Contenders, lead: float) -> Row:
+        run = partial(ocean.on_fdsm, ocean=ours)
+        return Row(f"ocean-{name}", f"Ocean, {title}", STEPS, {"fdsm": run}, twins, lead)
 
-        return {
-            "fdsm": run,
-            "fdsm, neighbour waits": lambda rig: run(rig, "--sync", "neighbours"),
-            "fdsm over TCP": lambda rig: run(replace(rig, tune=[*rig.tune, "shared_memory=false"])),
-        }
-
-    def twin(label: str, steps: int, every: int) -> Contenders:
-        def run(polling: bool, transport: str) -> Callable[[Rig], Figures]:
-            return lambda rig: ocean.on_mpi(rig, rig.ocean_steps or steps, every, polling, transport)
-
-        return {
-            f"MPI over TCP, {label}, polling": run(True, "tcp"),
-            f"MPI over TCP, {label}, yielding": run(False, "tcp"),
-            f"MPI over shared memory, {label}": run(True, "vader"),
-        }
-
-    protected = twin("three copies", 30, 1)
+    bare = partial(ocean.on_fdsm, ocean=Ocean())
+    twin: Contenders = {"MPI": partial(ocean.on_mpi, ocean=Ocean())}
+    tcp_twin: Contenders = {"MPI over TCP": partial(ocean.on_mpi, ocean=Ocean(), transport="tcp")}
+    protected: Contenders = {"MPI, three copies": partial(ocean.on_mpi, ocean=Ocean("1"))}
+    serial: Contenders = {"One thread": partial(ocean.on_one_thread, ocean=Ocean())}
     return [
-        Row("ocean", "Ocean, 16 ranks, a checkpoint every step", STEPS, ours(30, 1), protected, lead=1),
-        Row("ocean-overlap", "The same, overlapped", STEPS, ours(30, 1, "--overlap"), protected, lead=1.25),
-        Row(
-            "ocean-rare",
-            "Ocean, 16 ranks, a checkpoint every 100 steps",
-            STEPS,
-            ours(100, 100),
-            twin("unprotected", 100, 0),
-            lead=0.85,
-        ),
-        Row(
-            "ocean-kills",
-            "Ocean, a host killed every 60 s",
-            STEPS,
-            {"fdsm": ocean.with_kills},
-            {"fdsm, no failures": lambda rig: ocean.on_fdsm(rig, ocean.steps_for_kills(rig), 1)},
-            lead=0.95,
-            at_most={"max_us": 5e6},
-        ),
+        row("bare", "no checkpoints", Ocean(), twin, 0.95),
+        Row("ocean-tcp", "Ocean, no checkpoints, over TCP", STEPS, over_tcp(bare), tcp_twin, 0.9),
+        row("neighbours", "the same, neighbour waits", Ocean(options=("--sync", "neighbours")), twin, 0.95),
+        row("5-nodes", "no checkpoints, on 5 nodes", Ocean(run_options=("--nodes", "5")), twin, 0.9),
+        row("each-step", "a checkpoint each step", Ocean("1"), protected, 2),
+        row("overlap", "the same, overlapped", Ocean("1", options=("--overlap",)), protected, 2),
+        row("global", "no checkpoints, global arrays", Ocean(options=("--layout", "global")), serial, 3),
+        row("auto", "protected by fdsm_step", Ocean("auto"), {"fdsm, no checkpoints": bare}, 0.99),
     ]
+
+
+def empty_job(rig: Rig) -> Figures:
+    with rig.folder() as folder:
+        began = time.monotonic()
+        rig.run([*rig.launcher(16, folder), "true"])
+        return {"seconds": time.monotonic() - began}
+
+
+def failure_rows() -> list[Row]:
+    def restart(name: str, title: str, every: str, window: int) -> Row:
+        run = partial(kills.once, ocean=Ocean(every, fields=70), window=window)
+        metric = Metric("restart_s", "seconds until full speed", False)
+        title = f"A node is killed under the ocean, 160 MB a rank, {title}"
+        return Row(name, title, metric, {"fdsm": run}, goal=0.4, shown=("stopped_s", "slow_s"))
+
+    return [
+        Row(
+            "long-kills",
+            "Ocean, protected by fdsm_step, a node and its rank killed every 60 s",
+            STEPS,
+            {"fdsm": kills.periodic},
+            {"MPI, unprotected, no failure": lambda rig: ocean.on_mpi(rig, ocean.lasting(rig, "0"))},
+            lead=0.85,
+            at_most={"max_us": 5e6},
+            shown=("kills", "job_seconds", "every"),
+        ),
+        Row(
+            "long-auto",
+            "Ocean, protected by fdsm_step, for as long with no failure",
+            STEPS,
+            {"fdsm": lambda rig: ocean.on_fdsm(rig, ocean.lasting(rig, "auto"))},
+            {"fdsm, no checkpoints": lambda rig: ocean.on_fdsm(rig, ocean.lasting(rig, "0"))},
+            lead=0.99,
+            shown=("every",),
+        ),
+        restart("restart-rare", "every field changed since the checkpoint", "0", 70),
+        restart("restart-each-step", "a checkpoint each step", "1", 20),
+        Row(
+            "restart-elsewhere",
+            "A node stays down under the ocean, and a core is free",
+            Metric("slowdown", "times as long a step afterwards", False),
+            {"fdsm": kills.for_good},
+            goal=1.1,
+            shown=("stopped_s",),
+        ),
+        Row("empty-job", "`fdsm run -n 16 -- true`", SECONDS, {"fdsm": empty_job}),
+    ]
+
+
+def meeting_rows(name: str, workload: str, title: str, doubles: int) -> list[Row]:
+    ours = fdsm(workload, 16)
+    twin = partial(mpi.allreduce, doubles=doubles)
+    limits = {"to_barrier": 1.2} if doubles else {}
+    rings = Row(name, title, MEDIAN, ours, {"MPI": partial(twin, transport="vader")}, 1, at_most=limits)
+    tcp_twin: Contenders = {"MPI over TCP": partial(twin, transport="tcp")}
+    tcp = Row(f"{name}-tcp", f"{title}, by TCP", MEDIAN, over_tcp(ours["fdsm"]), tcp_twin, 1, at_most=limits)
+    return [rings, tcp]
 
 
 def durability_rows(durability: str) -> list[Row]:
@@ -181,6 +223,7 @@ def all_rows() -> list[Row]:
     memory_use = Metric("node_mb", "MB", False)
     return [
         *ocean_rows(),
+        *failure_rows(),
         Row(
             "tidewater",
             "Tidewater, 64 nodes",
@@ -236,14 +279,15 @@ def all_rows() -> list[Row]:
             goal=3800,
             reference=(central, 7600),
         ),
+        *meeting_rows("allreduce", "allreduce", "A sum of one double over 16 ranks", 1),
+        *meeting_rows("barrier-16", "barrier", "A barrier of 16 ranks", 0),
         Row(
-            "allreduce",
-            "A sum of one double over 16 ranks",
-            MEDIAN,
-            fdsm("allreduce", 16) | fdsm("allreduce", 16, "--tune shared_memory=false", "fdsm over TCP"),
-            {"MPI over TCP": partial(mpi.allreduce, transport="tcp")},
-            lead=2,
-            at_most={"to_barrier": 1.2},
+            "heat-1000-tcp",
+            "A stencil on a tiled array of 1000 x 1000, 16 ranks, over TCP",
+            SECONDS,
+            over_tcp(partial(mpi.heat_on_tiles, side=1000, program="example-tiled-heat")),
+            {"MPI over TCP": partial(mpi.heat_on_mpi, side=1000, transport="tcp")},
+            lead=1,
         ),
         *(
             Row(

@@ -218,7 +218,7 @@ class Elsewhere(HostsTest):
         self.stop_file.touch()
         for host in 1, 2, 3:
             shutil.rmtree(self.dir_of(host))
-        with mock.patch.object(self, "dir_of", lambda host: self.folder / f"host-{3 if host == 3 else -host}"):
+        with mock.patch.object(self, "dir_of", lambda i: self.folder / f"host-{3 if i == 3 else -i}"):
             self.assert_refused(self.step([1, 2, 3], "--continue", JOB_ID="8"), "have none of its work")
 
     def test_nor_on_other_hosts_whose_folders_are_named_after_them(self) -> None:
