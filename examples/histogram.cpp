@@ -18,6 +18,7 @@ int main(int argc, char** argv) try {
 
   std::uint64_t step = block.restore();
   if (block.rank() == 0) std::cout << "starting at step " << step << '\n' << std::flush;
+  if (block.rank() == 0) block.before_checkpoint([&] { std::cout << "saving step " << step << '\n'; });
   while (step < steps) {
     std::mt19937_64 random{step * block.ranks() + block.rank()};
     std::int64_t mine[6][6] = {};
@@ -31,9 +32,9 @@ int main(int argc, char** argv) try {
         for (int second = 0; second < 6; ++second) counts(first, second) += mine[first][second];
       }
     }
-    block.checkpoint(++step);
-    if (block.rank() == 0 && step % 10 == 0) std::cout << "step " << step << '\n' << std::flush;
+    block.step(++step);
   }
+  block.barrier();
   if (block.rank() == 0) {
     std::cout << std::reduce(counts.begin(), counts.end()) << " throws, " << counts(5, 5)
               << " double sixes\n";

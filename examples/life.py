@@ -20,6 +20,7 @@ def main(steps: int) -> None:
         step = block.restore()
         if block.rank == 0:
             print("starting at step", step, flush=True)
+            block.before_checkpoint(lambda: print("saving step", step))
             if step == 0:
                 cells[:] = np.random.default_rng(1).integers(2, size=cells.shape)
         block.barrier()
@@ -30,9 +31,8 @@ def main(steps: int) -> None:
             square = column + np.roll(column, 1, axis=1) + np.roll(column, -1, axis=1)
             cells[first:end] = (square == 3) | ((square == 4) & (band[1:-1] == 1))
             step += 1
-            block.checkpoint(step)
-            if block.rank == 0 and step % 10 == 0:
-                print("step", step, flush=True)
+            block.barrier()  # And written the new ones.
+            block.step(step)
         if block.rank == 0:
             print(cells.sum(), "cells live")
 

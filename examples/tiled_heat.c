@@ -1,5 +1,6 @@
 /* Heat spreads from the hot top edge of a plate that is cut in two directions.
- * Usage: tiled_heat [ROWS COLUMNS STEPS STEPS_A_CHECKPOINT] */
+ * Usage: tiled_heat [ROWS COLUMNS STEPS STEPS_A_CHECKPOINT]
+ * Without the last, fdsm chooses the steps for checkpoints. */
 #include <fdsm.h>
 #include <inttypes.h>
 #include <stdio.h>
@@ -19,7 +20,7 @@ static double now(void) {
 }
 
 int main(int argc, char** argv) {
-  uint64_t given[] = {64, 500, 400, 50};
+  uint64_t given[] = {64, 500, 400, 0};
   for (int i = 1; i < argc && i <= 4; i++) given[i - 1] = strtoull(argv[i], NULL, 10);
   const uint64_t steps = given[2], every = given[3];
 
@@ -55,6 +56,7 @@ int main(int argc, char** argv) {
     for (int64_t y = 1; y <= rows; y++)
       for (int64_t x = 1; x <= columns; x++) plate[y][x] = next[y][x];
     step++;
+    if (argc <= 4) check(fdsm_step(dsm, step));
     if (every == 0 || step % every != 0) continue;
     check(fdsm_checkpoint(dsm, step));
     if (leads) fprintf(stderr, "saved step %" PRIu64 "\n", step);

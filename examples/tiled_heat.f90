@@ -1,5 +1,6 @@
 ! Heat spreads from the hot top edge of a plate that is cut in two directions.
 ! Usage: tiled_heat [ROWS COLUMNS STEPS STEPS_A_CHECKPOINT]
+! Without the last, fdsm chooses the steps for checkpoints.
 program tiled_heat
   use, intrinsic :: iso_fortran_env
   use fdsm
@@ -8,7 +9,7 @@ program tiled_heat
   type(fdsm_tile) :: tile
   real(real64), pointer, contiguous :: plate(:, :)
   real(real64), allocatable :: next(:, :)
-  integer :: given(4) = [64, 500, 400, 50], i, x, y
+  integer :: given(4) = [64, 500, 400, 0], i, x, y
   integer(int64) :: step, heat, began, ended, rate
   character(20) :: word
 
@@ -39,6 +40,7 @@ program tiled_heat
       end do
       plate(west:east, top:bottom) = next
       step = step + 1
+      if (command_argument_count() < 4) call dsm%step(step)
       if (every == 0) cycle
       if (mod(step, int(every, int64)) /= 0) cycle
       call dsm%checkpoint(step)

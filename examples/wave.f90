@@ -10,6 +10,7 @@ program wave
   real(real64), pointer, contiguous :: height(:, :), speed(:, :)
   integer(int64) :: step, steps = 100
   integer :: first, last
+  logical :: due
   character(20) :: argument
 
   call get_command_argument(1, argument)
@@ -33,8 +34,10 @@ program wave
       h = h + v
     end associate
     step = step + 1
-    call dsm%checkpoint(step)
-    if (dsm%rank == 0 .and. mod(step, 10_int64) == 0) call say('step')
+    call dsm%barrier()
+    call dsm%checkpoint_due(step, due)
+    if (dsm%rank == 0 .and. due) call say('saving step')
+    call dsm%step(step)
   end do
   if (dsm%rank == 0) print '(a, es23.16)', 'highest crest ', maxval(height)
   call dsm%detach()

@@ -282,6 +282,13 @@ class Block {
       broadcast(std::span{std::addressof(data), 1}, root);
     }
   }
+  /// No barrier. Takes a checkpoint at the steps that fdsm chooses.
+  void step(std::uint64_t step) { take(fdsm_step, step); }
+  [[nodiscard]] bool checkpoint_due(std::uint64_t step) {
+    int due = 0;
+    check(fdsm_checkpoint_due(handle(), step, &due));
+    return due != 0;
+  }
   void checkpoint(std::uint64_t step) { take(fdsm_checkpoint, step); }
   void checkpoint_start(std::uint64_t step) { take(fdsm_checkpoint_start, step); }
   /// Each checkpoint begins with `function`, until the Block is gone. What that throws, the checkpoint

@@ -18,6 +18,8 @@ module fdsm
   contains
     procedure :: attach, detach, set_timeout, offset_of, sync, prefetch, read, write, fetch_add, compare_swap
     procedure :: wait_at_least, lock, unlock, barrier, checkpoint, checkpoint_start, checkpoint_wait, restore, counter
+    ! call dsm%step(step) takes a checkpoint at the steps that fdsm chooses. dsm%checkpoint_due(step, due) tells first.
+    procedure :: step => pass_step, checkpoint_due
     ! call dsm%before_checkpoint(prepare) has each checkpoint begin with a subroutine that takes no arguments.
     procedure :: before_checkpoint
     ! call dsm%array(name, pointer [, shape]) points at a named array. With a shape, or a scalar pointer, it
@@ -296,6 +298,24 @@ contains
     type(array_layout) :: layout
     if (.not. lay_out_numbers(cells, layout, stat)) return
     call copy_box(dsm, name, element_of(cells), .false., layout, int(layout%extents(:rank(cells))), first, stat)
+  end subroutine
+
+  subroutine pass_step(dsm, step, stat)
+    class(fdsm_block), intent(in) :: dsm
+    integer(int64), intent(in) :: step
+    integer, intent(out), optional :: stat
+    call check(fdsm_step(dsm%handle, step), stat)
+  end subroutine
+
+  subroutine checkpoint_due(dsm, step, due, stat)
+    class(fdsm_block), intent(in) :: dsm
+    integer(int64), intent(in) :: step
+    logical, intent(out) :: due
+    integer, intent(out), optional :: stat
+    integer(c_int) :: answer
+    answer = 0
+    call check(fdsm_checkpoint_due(dsm%handle, step, answer), stat)
+    due = answer /= 0
   end subroutine
 
   subroutine checkpoint(dsm, step, stat)

@@ -125,6 +125,17 @@ module fdsm_c
       type(c_ptr), value :: dsm
       integer(c_int64_t), value :: offset, least
     end function
+    integer(c_int) function fdsm_step(dsm, step) bind(c)
+      import
+      type(c_ptr), value :: dsm
+      integer(c_int64_t), value :: step
+    end function
+    integer(c_int) function fdsm_checkpoint_due(dsm, step, due) bind(c)
+      import
+      type(c_ptr), value :: dsm
+      integer(c_int64_t), value :: step
+      integer(c_int), intent(inout) :: due
+    end function
     integer(c_int) function fdsm_checkpoint(dsm, step) bind(c)
       import
       type(c_ptr), value :: dsm

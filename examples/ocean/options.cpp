@@ -53,8 +53,13 @@ int run_command(CLI::App& app, int argc, char** argv, const std::function<void(c
   auto* fields = app.add_option("--fields", options.fields, "3-D fields: five, and the tracers (default 10)")
                      ->check(CLI::Range(first_tracer + 1, 1000));
   app.add_option("--steps", options.steps, "Steps to run")->capture_default_str()->check(count);
-  app.add_option("--checkpoint-every", options.checkpoint_every, "Steps between checkpoints; 0 for none")
+  app.add_option("--checkpoint-every", options.checkpoint_every,
+                 "Steps between checkpoints; 0 for none, or auto to let fdsm choose")
       ->capture_default_str()
+      ->transform([&](const std::string& text) {
+        options.paced = text == "auto";
+        return options.paced ? "0" : text;
+      })
       ->check(count);
   // The step need not wait for the disks (journal/overlap.md), but a failure can then cost two steps and not
   // one. Use it when the checkpoint is a large part of the step.

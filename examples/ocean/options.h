@@ -20,6 +20,7 @@ struct Options {
   int fields = 10;
   std::uint64_t steps = 40;
   std::uint64_t checkpoint_every = 1;  // 0: never.
+  bool paced = false;                  // The team chooses the steps for checkpoints.
   bool overlap = false;
   std::string data = "/usr/share/ferret-vis/data";
   std::string map;

@@ -38,6 +38,7 @@ class SharedTeam final : public Team {
   void checkpoint(std::uint64_t step, std::span<const int> changed) override;
   void start_checkpoint(std::uint64_t step, std::span<const int> changed) override;
   void await_checkpoint() override;
+  void offer_checkpoint(std::uint64_t step) override;
   Forcing& forcing() override { return at<Forcing>(layout_.forcing); }
   std::byte* ocean_strip() override { return block_ + mine_.ocean_strip; }
   Inbox exchange_ocean() override;

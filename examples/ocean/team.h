@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <span>
+#include <stdexcept>
 #include <vector>
 
 #include "model/atmosphere.h"
@@ -31,6 +32,10 @@ class Team {
     checkpoint(step, changed);
   }
   virtual void await_checkpoint() {}
+  // May start one.
+  virtual void offer_checkpoint(std::uint64_t /*step*/) {
+    throw std::runtime_error("--checkpoint-every auto needs fdsm");
+  }
 
   // Ranks write their strips, and rank 0 the forcing. The exchange makes them readable.
   virtual Forcing& forcing() = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "programs/steps.h"
+
 namespace fdsm::sim {
 
 Job::Job(Cluster& cluster, Duration beat, std::uint64_t steps, bool ranks_fail)
@@ -23,6 +25,8 @@ Job::Job(Cluster& cluster, Duration beat, std::uint64_t steps, bool ranks_fail)
       impatient_(random_.percent(20)),
       strict_(random_.percent(15)),
       overlap_percent_(random_.one_of({0, 50, 100, 100})),
+      offers_a_step_(random_.one_of({0, 0, 0, 1, 12})),
+      max_lost_(beat * random_.one_of({2, 5, 1000})),
       serial_(steps * subcycles_ + 1, std::vector<std::uint64_t>(cells_)) {
   for (std::size_t cycle = 1; cycle < serial_.size(); ++cycle) {
     const auto& old = serial_[cycle - 1];
@@ -87,7 +91,8 @@ Task Job::launch(Process& launcher) {
 
   attempt_ = record.attempt;
   world_.count("job attempts");
-  Membership membership{.attempt = attempt_};
+  Membership membership{.attempt = attempt_, .cadence = record.cadence};
+  membership.cadence.max_lost = max_lost_;
   for (std::size_t index = 0; index < rank_count_; ++index) {
     Machine& home = cluster_.machine(NodeId(index % cluster_.size()));
     membership.nodes.push_back(home.up() && random_.percent(80) ? home.id() : cluster_.any_up()->id());
@@ -138,6 +143,7 @@ Task Job::run(Rank& rank) {
     for (std::uint64_t cycle = step * subcycles_; cycle < (step + 1) * subcycles_; ++cycle)
       co_await subcycle(rank, cycle);
     co_await add_fluxes(rank, ++step);
+    co_await offer_checkpoints(rank, step);
     if (step == regret_at_ && !std::exchange(regretted, true)) {
       co_await restore(rank, step);
     } else if (step % checkpoint_every_ == 0 || step == steps_) {
@@ -199,6 +205,21 @@ Task Job::checkpoint(Rank& rank, std::uint64_t step) {
   if (overlaps && random_.percent(80)) co_return;
   co_await insist(rank, call::AwaitCommit{});
   saved_step_ = std::max(saved_step_, step);
+}
+
+// Nothing keeps the ranks together between these.
+Task Job::offer_checkpoints(Rank& rank, std::uint64_t step) {
+  const auto ask = [&](const Call& call) { return insist(rank, call); };
+  const Call save = call::Checkpoint{{.kind = Purpose::Kind::checkpoint_start, .argument = step}};
+  for (std::uint64_t offer = 0; offer < offers_a_step_; ++offer) {
+    co_await rank.process.sleep(random_.scaled(hurrying_ ? 1ms : beat_ / 8));
+    bool due = false;
+    co_await decide_step(rank.process, ask, rank.result, due);
+    const bool for_others = was_due_.try_emplace({rank.membership.attempt, ++rank.offers}, due).first->second;
+    world_.require(due == for_others, "job: step {} was due in only some ranks", rank.offers);
+    if (due) world_.count("paced checkpoints");
+    if (due) co_await insist(rank, save);
+  }
 }
 
 Task Job::restore(Rank& rank, std::uint64_t& step) {

@@ -23,6 +23,7 @@ class Job final : public Workload {
     JobRecord record;
     std::uint64_t result = 0;  ///< Of its last call.
     bool done = false;
+    std::uint64_t offers = 0;  ///< Its calls of fdsm_step.
   };
 
   void supervise();
@@ -35,6 +36,7 @@ class Job final : public Workload {
   Task add_fluxes(Rank& rank, std::uint64_t step);
   Task meet_neighbours(Rank& rank, std::uint64_t phase);
   Task checkpoint(Rank& rank, std::uint64_t step);
+  Task offer_checkpoints(Rank& rank, std::uint64_t step);
   Task restore(Rank& rank, std::uint64_t& step);
   Task expect(Rank& rank, Address address, std::uint64_t value);
   Task store(Rank& rank, Address address, std::uint64_t value);
@@ -67,6 +69,10 @@ class Job final : public Workload {
   bool impatient_;
   bool strict_;
   std::uint64_t overlap_percent_;
+  std::uint64_t offers_a_step_;
+  Duration max_lost_;
+  /// By attempt and offer: whether it was due for the first rank that made it.
+  std::map<std::pair<std::uint32_t, std::uint64_t>, bool> was_due_;
   std::uint64_t saved_step_ = 0;  ///< The last that a rank was told is saved.
   /// The serial run: every cell after each subcycle.
   std::vector<std::vector<std::uint64_t>> serial_;

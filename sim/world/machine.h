@@ -82,6 +82,9 @@ class Machine final : private Network, private Programs {
   void hold_back(std::vector<LockLimit> limits) override { memory_->hold_back(std::move(limits)); }
   void fence(ProcessId process, std::string_view reason) override;
   void note_loss(ProcessId process, Time stored, bool survives) override;
+  std::uint64_t exchange_credits(ProcessId process, std::uint64_t credits) override {
+    return std::exchange(processes_.at(raw(process) - 1).credits, credits);
+  }
   void note(Severity severity, std::string text) override;
 
   void run_within(Duration delay);

@@ -58,6 +58,7 @@ class Process {
   Eventual<Mapped> touch(PageId page, Access access, std::optional<PageId> lower = {});
   void store(Address address, std::uint64_t value);
   Eventual<bool> sleep(Duration time);
+  [[nodiscard]] bool spend_credit() { return credits != 0 && credits-- != 0; }
 
   /// Put off while the process is paused, and forgotten if it dies.
   void later(Duration delay, World::Action action);
@@ -66,6 +67,7 @@ class Process {
   void answer(CallId call, Answer answer);
   void fence(std::string_view reason);
 
+  std::uint64_t credits = 0;
   /// Names the stores that it was fenced for.
   std::optional<Time> lost_stores;
   /// Its program checks for itself that a call was rightly refused.

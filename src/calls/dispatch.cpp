@@ -81,6 +81,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
             reach_barrier(id, pending.process, std::move(barrier));
           },
           [&](const call::Checkpoint& made) { reach_checkpoint(id, pending.process, made); },
+          [&](const call::Step&) { reach_step(id, pending.process); },
           [&](const call::AwaitCommit&) { blocked_.push_back(id); },
           [&](const call::ReadPinned& read) { recollection_.start(id, read); },
           [&](const call::Restore& restore) { inquiries_.start(id, restore); },
@@ -146,6 +147,8 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
   std::optional<Answer> answer;
   if (std::holds_alternative<call::AwaitCommit>(pending.call)) {
     if (process.attempt == 0 || checkpoints_.await_commit()) answer.emplace();
+  } else if (std::holds_alternative<call::Step>(pending.call)) {
+    if (const auto step = checkpoints_.pacer().answer(process.rank)) answer = {.value = *step};
   } else {
     answer =
         process.attempt != 0 ? leave(pending.process, process) : checkpoints_.take_answer(pending.process);
@@ -333,6 +336,7 @@ Outcome Processes::withdraw(CallId id, Pending& pending) {
                        return true;
                      },
                      [&](const call::Sync&) { return !process.fenced; },
+                     [&](const call::Step&) { return false; },
                      [&](const call::AwaitCommit&) { return false; },
                      [&](const call::ReadPinned&) { return recollection_.cancel(id), false; },
                      [&](const call::Restore&) { return inquiries_.cancel(id), true; },

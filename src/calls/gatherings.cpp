@@ -16,6 +16,7 @@ void Processes::reach_barrier(CallId id, ProcessId caller, call::Barrier barrier
   if (!ours) return;
   in_checkpoint_ = ours->agreed() && Checkpoints::concerns(ours->first.purpose);
   if (in_checkpoint_) return checkpoints_.start(std::move(*ours));
+  if (ours->first.purpose.kind == Purpose::Kind::step) checkpoints_.pacer().start();
   meetings_.greet_if_first();
   meetings_.meet(std::move(*ours));
   exchange_.reach_barrier(meetings_.reached(), false);
@@ -35,6 +36,16 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
   if (auto refused = checkpoints_.start_alone(caller, made)) return finish(id, std::move(*refused));
   // One that it takes up again may be past saving what other threads or its children have stored since.
   if (purpose.kind != Purpose::Kind::restore) follow_stores(*calls_.at(id));
+  blocked_.push_back(id);
+}
+
+void Processes::reach_step(CallId id, ProcessId caller) {
+  const Process& process = processes_.at(caller);
+  if (process.attempt == 0) return finish(id, refusal("only a job's steps are paced by its nodes"));
+  const std::optional<Purpose> open = attendance_.purpose_of(process.rank);
+  if (open && open->kind != Purpose::Kind::step) return finish(id, refusal(call_again(*open)));
+  if (open || !checkpoints_.pacer().started()) return finish(id, {.value = call::Step::first});
+  checkpoints_.pacer().ask(process.rank, caller);
   blocked_.push_back(id);
 }
 

@@ -152,6 +152,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   // gatherings.cpp
   void reach_barrier(CallId id, ProcessId caller, call::Barrier barrier);
   void reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint made);
+  void reach_step(CallId id, ProcessId caller);
   /// For a rank that has entered a collective call, once it may go on.
   [[nodiscard]] std::optional<Answer> leave(ProcessId id, Process& process);
   /// The collective call that its process has made for its rank, until it has had the answer.

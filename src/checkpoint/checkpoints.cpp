@@ -21,6 +21,7 @@ Checkpoints::~Checkpoints() = default;
 void Checkpoints::begin(const Membership& membership) {
   stop(ranks_);
   stop(overlapped_);
+  pacer_.begin(membership);
   const std::set<NodeId> nodes(membership.nodes.begin(), membership.nodes.end());
   rank_ = static_cast<std::uint32_t>(std::ranges::find(membership.nodes, context_.self.node) -
                                      membership.nodes.begin());
@@ -31,6 +32,7 @@ void Checkpoints::begin(const Membership& membership) {
 void Checkpoints::start(Tally ours) {
   const Purpose purpose = ours.first.purpose;
   ranks_.tally = std::move(ours);
+  pacer_.note_call();
   launch(ranks_, purpose);
 }
 
@@ -137,6 +139,7 @@ void Checkpoints::advance() {
     if (party->agent.busy() && context_.attempt <= context_.era.ended) stop(*party);
     party->agent.advance();
   }
+  while (pacer_.advance(ranks_.agent.busy() || overlapped_.agent.busy())) continue;
   drop_the_forsaken();
   for (auto& [process, party] : alone_) party.agent.advance();
   std::erase_if(alone_,
@@ -250,6 +253,7 @@ Task Checkpoints::take(Party& party, std::uint64_t step, bool overlap) {
 
   if (!party.frozen) co_await come_to_rest(party);
   if (!party.going()) co_return;
+  if (!party.alone) pacer_.note_cut();
   if (lent) coherence_.sweep().begin(overlap ? early : Sweep::Pays::all);
   while (!coherence_.sweep().done()) co_await party.agent.pause();
   const std::uint64_t mark = overlap ? frames.snapshot_all() : frames.flush();
@@ -285,6 +289,7 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
     const bool closes = others_write && !restores;
     job::Submitted closed;
     job::Submitted committed;
+    const std::optional<Cadence> cadence = party.alone ? std::nullopt : pacer_.note_saved();
     while (party.going() && !committed.applied) {
       co_await check_stores(party);
       const job::Event close = job::CloseBlock{attempt_of(party), Block::keeping, party.tries};
@@ -292,8 +297,12 @@ Task Checkpoints::commit(Party& party, std::uint64_t step, bool lent) {
       if (party.going() && others_write) co_await party.agent.make(flush);
       // A restore may have come just before the closing. Any later one makes the commit fail.
       co_await check_stores(party);
-      const job::Event conclude = job::Commit{attempt_of(party), step, lent, restores,
-                                              closes ? std::optional{closed.record.block} : std::nullopt};
+      const job::Event conclude = job::Commit{attempt_of(party),
+                                              step,
+                                              lent,
+                                              restores,
+                                              closes ? std::optional{closed.record.block} : std::nullopt,
+                                              cadence};
       if (party.going()) co_await change(party, conclude, committed);
       if (!committed.applied) party.tried(record_->checkpoint == closed.record.checkpoint);
       if (party.going() && !committed.applied && party.alone) co_await finish_restore(party);

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "checkpoint/agent.h"
+#include "checkpoint/pacer.h"
 #include "coherence/coherence.h"
 #include "collective/meetings.h"
 
@@ -95,6 +96,8 @@ class Checkpoints {
   /// The process has gone. A restore that it has begun in the job record is brought to an end all the same.
   void forget(ProcessId process);
 
+  [[nodiscard]] Pacer& pacer() { return pacer_; }
+
   void advance();
   [[nodiscard]] std::string describe() const;
 
@@ -173,8 +176,9 @@ class Checkpoints {
   Meetings& meetings_;
   CheckpointUsers& users_;
   const std::unique_ptr<job::JobRecord> record_;  ///< As this node last saw it.
-  std::uint32_t rank_ = 0;                        ///< The lowest on this node.
-  std::uint32_t part_ = 0;                        ///< This node's place among the job's.
+  Pacer pacer_{context_, meetings_};
+  std::uint32_t rank_ = 0;  ///< The lowest on this node.
+  std::uint32_t part_ = 0;  ///< This node's place among the job's.
   std::uint32_t parts_ = 1;
   std::uint32_t restore_ = 0;      ///< The number of the ranks' last.
   std::uint32_t restored_in_ = 0;  ///< The attempt that made it.

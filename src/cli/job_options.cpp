@@ -18,6 +18,8 @@ void add_job(CLI::App& command, launch::Order& order, std::function<Result<int>(
       "--no-lending,!--lending", order.strict,
       "Save each store before another node sees it, which is slower. By default, or with --lending, "
       "the ranks of a job that restores may load each other's stores first");
+  add_duration(command, "--max-lost", order.max_lost,
+               "The most work that a failure may undo, in a program that calls fdsm_step");
   const auto* program =
       command.add_option("program", order.command, "The program and its arguments, after --")
           ->required()
@@ -29,7 +31,9 @@ void add_job(CLI::App& command, launch::Order& order, std::function<Result<int>(
       order.command.assign(words.end() - std::ranges::count(command.parse_order(), program), words.end());
       order.resume = order.resume || order.accept_loss;
       order.uses_block = order.continues;
-      return start();
+      return order.max_lost > Duration{}
+                 ? start()
+                 : fail("--max-lost must be above zero; to save every step, call fdsm_checkpoint");
     });
   });
 }

@@ -10,6 +10,7 @@
 #include "client/mapping.h"
 #include "client/preparation.h"
 #include "client/process.h"
+#include "client/steps.h"
 #include "client/tiles.h"
 #include "client/views.h"
 #include "fdsm.h"
@@ -46,6 +47,7 @@ struct Attachment : fdsm_handle {
   std::unique_ptr<Mapping> mapping;
   OpenTiles tiles;
   Preparations preparations;
+  Steps steps;
   Views own_views{*link};
   /// In a child of fork, those of the mapping that it was born with.
   Views& views = inheritance::handle() != nullptr ? inheritance::handle()->views : own_views;

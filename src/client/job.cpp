@@ -58,6 +58,7 @@ int as_participant(fdsm_t* dsm, Body body) {
 /// `take(participant, timeout)` makes the call.
 template <class Take>
 int checkpoint(fdsm_t* dsm, std::uint64_t step, Take take) {
+  const Time began = boot_time();
   const int prepared = with_attachment(dsm, [&](Attachment& self) -> int {
     if (self.link->inherited()) return FDSM_OK;  // It is refused next.
     auto& place = static_cast<JobPlace&>(*self.place);
@@ -73,6 +74,7 @@ int checkpoint(fdsm_t* dsm, std::uint64_t step, Take take) {
     const job::Tried<> taken = take(participant, self.timeout());
     const bool timed_out = code_of(taken) == FDSM_UNKNOWN || code_of(taken) == FDSM_UNAVAILABLE;
     static_cast<JobPlace&>(*self.place).timed_out_at = timed_out ? std::optional{step} : std::nullopt;
+    if (taken) self.steps.note_checkpoint(began);
     return taken;
   });
 }

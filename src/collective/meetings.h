@@ -73,7 +73,7 @@ class Meetings {
   bool wary_ = false;  ///< It has greeted its partners, and waits to be greeted.
   /// The latest attempt in which each node was heard from, and the start of it that spoke first in that.
   boost::container::flat_map<NodeId, std::pair<std::uint32_t, Peer>> partners_;
-  std::array<Series, 2> series_{Series{Lane::calls}, Series{Lane::background}};
+  std::array<Series, 3> series_{Series{Lane::calls}, Series{Lane::background}, Series{Lane::pacing}};
 };
 
 }  // namespace fdsm

@@ -87,6 +87,8 @@ std::string call_of(const Purpose& purpose) {
       return "fdsm_tile_open";
     case Purpose::Kind::tile_refresh:
       return "fdsm_tile_refresh";
+    case Purpose::Kind::step:
+      return fmt::format("fdsm_step(step {})", purpose.argument);
   }
   return {};
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <variant>
 
+#include "core/cadence.h"
 #include "core/layout.h"
 #include "core/purpose.h"
 #include "core/types.h"
@@ -18,6 +19,7 @@ struct Membership {
   std::vector<NodeId> nodes;  ///< Each rank's node. The same list in every rank of the attempt.
   /// No checkpoint could undo the attempt's first change to the block, so the job record must hear of it.
   bool announces_changes = false;
+  Cadence cadence{};
 };
 
 /// The numbers of the job record's last attempt, checkpoint and restore.
@@ -85,6 +87,15 @@ struct Checkpoint {
   bool only_then = false;  ///< Outside a job, it is invalid once the record has gone past `follows`.
   bool anew = false;       ///< Outside a job, it must not be taken for the repeat of one that was given up.
 };
+/// For a rank that has no credit for its next step: see Pacer. Answers with what that step is.
+struct Step {
+  static constexpr bool only_asks = true;
+  enum Is : std::uint8_t {
+    ordinary,  ///< The process has been given credits.
+    due,       ///< So is each later one, until the ranks take a checkpoint.
+    first,     ///< It must meet the others, which shows that all take steps, and ask again.
+  };
+};
 /// Answers once the checkpoint that this node's ranks started last is committed.
 struct AwaitCommit {
   static constexpr bool only_asks = true;
@@ -136,7 +147,7 @@ struct Stocktake {
 
 using Call = std::variant<call::Read, call::Modify, call::Wait, call::Sync, call::Lock, call::Unlock,
                           call::Barrier, call::Checkpoint, call::AwaitCommit, call::ReadPinned, call::Restore,
-                          call::Where, call::Survey, call::Spread, call::Stocktake, call::Flush>;
+                          call::Where, call::Survey, call::Spread, call::Stocktake, call::Flush, call::Step>;
 
 /// In the order of the C API's codes.
 enum class Outcome : std::uint8_t { ok, invalid, unavailable, unknown, fenced, holder_died };

@@ -49,6 +49,7 @@ namespace fdsm {
   X(writers_barred, "Registrations put off from nodes that keep causing resets")                   \
   X(fences, "Processes fenced")                                                                    \
   X(locks_broken, "Locks that its processes have taken from dead holders")                         \
+  X(steps_chosen, "Steps that were chosen for a checkpoint of fdsm_step")                          \
   X(barriers, "Barriers passed")                                                                   \
   X(messages_sent, "Messages to other nodes")                                                      \
   X(batches_sent, "Batches to other nodes")                                                        \

@@ -199,6 +199,11 @@ class Programs {
   virtual void note_loss(ProcessId /*process*/, Time /*stored*/, bool /*survives*/) {}
   /// That account has been closed.
   virtual void note_settled(ProcessId /*process*/) {}
+  /// Sets how many steps the process may pass without a call, and returns how many it had left, at one
+  /// instant. It works for one that has gone, too.
+  [[nodiscard]] virtual std::uint64_t exchange_credits(ProcessId /*process*/, std::uint64_t /*credits*/) {
+    return 0;
+  }
   /// The era has a later Arrangement. Nothing that came with that news has been acted on.
   virtual void rearranged() {}
   /// A line for the node's log.

@@ -35,6 +35,7 @@ struct Purpose {
     exit,
     tile_open,
     tile_refresh,
+    step,
   };
   Kind kind = Kind::barrier;
   Element element = Element::byte;
@@ -46,10 +47,11 @@ struct Purpose {
   bool operator==(const Purpose&) const = default;
 };
 
-/// A job has two series of meetings, and neither waits for the other.
+/// A job has three series of meetings, and none waits for another.
 enum class Lane : std::uint8_t {
   calls,       ///< Those that its ranks wait in.
   background,  ///< Those that its nodes hold while the ranks go on.
+  pacing,      ///< Those in which they choose the steps for checkpoints.
 };
 
 /// The values of `span` ranks from `first`, combined.

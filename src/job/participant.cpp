@@ -77,8 +77,8 @@ Tried<> Participant::enter(const std::optional<Ticket>& ticket) {
   }
   ticket_ = ticket;
   ranks_ = record->ranks;
-  const Outcome joined =
-      connection_.join({ticket->attempt, ticket->rank, std::move(nodes), record->awaits_change()});
+  const Outcome joined = connection_.join(
+      {ticket->attempt, ticket->rank, std::move(nodes), record->awaits_change(), record->cadence});
   if (joined == Outcome::fenced || joined == Outcome::unavailable) end_rank(*ticket);
   return checked(joined);
 }

@@ -101,8 +101,8 @@ bool is_same_job(const JobRecord& record, const Order& order) {
 }
 
 std::uint32_t terms_of(const Order& order) {
-  const auto digest =
-      digest_of({order.step, std::to_string(order.surroundings), order.strict ? "strict" : ""});
+  const auto digest = digest_of({order.step, std::to_string(order.surroundings), order.strict ? "strict" : "",
+                                 std::to_string(order.max_lost.count())});
   return static_cast<std::uint32_t>(digest) | 1;
 }
 
@@ -250,7 +250,8 @@ job::BeginRun run_start(const JobRecord& record, const Order& order, const Clust
           .launchers = job::set_of(working_hosts(config)),
           .usable = usable,
           .fresh = erases(record, order),
-          .strict = order.strict};
+          .strict = order.strict,
+          .max_lost = order.max_lost};
 }
 
 bool has_same_hosts(const JobRecord& record, const ClusterConfig& config) {

@@ -37,6 +37,7 @@ struct Order {
   /// Why the job must not start on a cluster that has had none: see Whereabouts. Hosts may differ in this.
   std::string missing_work;
   std::uint32_t most_stalls = 10;
+  Duration max_lost = Cadence{}.max_lost;
 };
 
 inline constexpr const char* work_is_elsewhere =

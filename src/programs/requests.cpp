@@ -24,7 +24,8 @@ Delay delay_by(const Call& call, Kind kind) {
   const Time now = boot_time();
   if (std::holds_alternative<call::Checkpoint>(call) || std::holds_alternative<call::AwaitCommit>(call))
     return {Stall::checkpoint, true, now};
-  if (std::holds_alternative<call::Barrier>(call) || kind == Kind::wait)
+  if (std::holds_alternative<call::Barrier>(call) || std::holds_alternative<call::Step>(call) ||
+      kind == Kind::wait)
     return {Stall::other_ranks, true, now};
   return {kind == Kind::lock ? Stall::other_ranks : Stall::call, false, now};
 }

@@ -135,6 +135,7 @@ void lose_attempt(JobRecord& record, const Loss& loss) {
     if (const std::string bar = bar_to_restart(record, loss.most_stalls); !bar.empty())
       return end_run(record, State::failed, loss.status, loss.why + ", " + bar);
     ++record.stalls;
+    record.cadence.note_failure();
     record.after_loss = true;
   }
   restart(record, loss.why);
@@ -161,6 +162,7 @@ Verdict on(JobRecord& record, const BeginRun& event) {
   record.fresh = event.fresh;
   record.strict = event.strict;
   record.unlaunched = event.unlaunched;
+  record.cadence.max_lost = event.max_lost;
   record.attempts = record.stalls = 0;
   record.begun = record.after_loss = false;
   return accepted;
@@ -188,7 +190,13 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   const bool follows_another = record.last_job.ranks != 0 && (record.last_job.finished || !event.same_job);
   if (has_leave && (record.has_checkpoint || follows_another) && record.contents == Contents::whole)
     record.contents = Contents::given_up;
-  if (!event.same_job || event.start == Start::erase || event.start == Start::blank) record.restores = false;
+  const bool goes_on = event.same_job && event.start != Start::erase && event.start != Start::blank;
+  if (!goes_on) record.restores = false;
+  if (goes_on && !record.last_job.finished) {
+    record.cadence.note_failure();
+  } else {
+    record.cadence = {record.cadence.max_lost};
+  }
   record.last_job = {record.command_digest, record.program_digest, record.ranks};
   record.command.set(event.command);
   record.surroundings = event.surroundings;
@@ -355,6 +363,7 @@ Verdict on(JobRecord& record, const Commit& event) {
   // A shard that ran the restore later would drop this checkpoint's versions.
   if (alone && (record.rewinding || record.held() || record.erasing())) return overtaken;
   note_checkpoint(record, event.step, event.lent);
+  record.cadence = event.cadence.value_or(record.cadence);
   record.rewinding = event.for_restore;
   if (record.held()) {
     record.contents = Contents::mid_step;

@@ -28,7 +28,7 @@ void for_each_field(Record& r, Visit&& visit) {
   all(r.restores, r.moved_cells);
   all(r.block.changes, r.block.now, r.block.tries, r.contents, r.has_checkpoint, r.step,
       r.changes_at_checkpoint, r.rewinding, r.load.target, r.load.names_before, r.load.names);
-  all(r.unattached);
+  all(r.unattached, r.cadence.max_lost, r.cadence.cost, r.cadence.uptime, r.cadence.between_failures);
 }
 
 /// A bit a node, without the zero bytes at the end.
@@ -52,6 +52,7 @@ struct Writer {
     for (std::size_t byte = 0; byte < sizeof value; ++byte)
       page.at(at++) = static_cast<std::byte>(static_cast<std::uint64_t>(value) >> CHAR_BIT * byte);
   }
+  void operator()(Duration time) { (*this)(time.count()); }
   /// As many as fit.
   void bytes(std::string_view all) {
     all = all.substr(0, page.size() - at - sizeof(Length));

@@ -28,6 +28,7 @@ struct BeginRun {
   bool fresh = false;
   bool strict = false;
   bool unlaunched = false;
+  Duration max_lost = Cadence{}.max_lost;
 };
 
 /// The block passes to the run's job, and an erasure can no longer be called off. For when the hosts have
@@ -171,6 +172,7 @@ struct Commit {
   bool lent = false;                 ///< By an attempt that lends.
   bool for_restore = false;          ///< A first restore has taken it, and shards have yet to run that.
   std::optional<BlockState> closed;  ///< As CloseBlock has left it, if others could write.
+  std::optional<Cadence> cadence{};  ///< If the job calls fdsm_step.
 };
 
 /// A process outside any job goes back to the checkpoint, or takes the first. That gives the last job up.

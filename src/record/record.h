@@ -152,6 +152,7 @@ struct JobRecord {
   /// It has tiled a plain array, or moved tiles in place. Its next attempt may use that array before its
   /// restore.
   bool moved_cells = false;
+  Cadence cadence;
 
   // The block.
   BlockState block;

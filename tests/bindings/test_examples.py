@@ -11,19 +11,22 @@ import numpy as np
 from numpy.typing import NDArray
 from user import BUILD, FDSM, SOURCE, Argument, Background, UserTest, cluster, run
 
-RANKS, STEPS = 3, 200
+RANKS, STEPS = 3, 1000
 
 
 class Example(UserTest):
     def survive(self, victim: str, array: str, *program: Argument) -> NDArray[Any]:
         """Runs the program, kills the process with that pid file, and returns the final array."""
-        with Background(FDSM, "run", "-n", RANKS, "--dir", self.folder, "--", *program, STEPS) as job:
-            job.await_line("step 10")
+        options = "-n", RANKS, "--dir", self.folder, "--max-lost", "1ms"
+        with Background(FDSM, "run", *options, "--", *program, STEPS) as job:
+            for _ in range(3):  # The second checkpoint waits until the first is saved.
+                job.await_line("saving step")
             os.kill(int((self.folder / victim).read_text()), signal.SIGKILL)
             status, output = job.finish()
         self.assertEqual(status, 0, output)
         starts = [int(step) for step in re.findall(r"starting at step (\d+)", output)]
-        self.assertTrue(starts[0] == 0 and 10 <= starts[-1] < STEPS, output)
+        saved = int(re.findall(r"saving step (\d+)", output)[0])
+        self.assertTrue(starts[0] == 0 and 0 < saved <= starts[-1] < STEPS, output)
         with cluster(self.folder):
             run(FDSM, "dump", "--dir", self.folder, "--array", array, self.folder / "result.npy")
         result: NDArray[Any] = np.load(self.folder / "result.npy")

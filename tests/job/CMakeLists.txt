@@ -10,4 +10,5 @@ foreach(topic alone presence)
 endforeach()
 
 fdsm_user_test(job.unfinished test_unfinished.py)
+fdsm_user_test(job.steps test_steps.py)
 fdsm_user_test(job.released test_released.py)

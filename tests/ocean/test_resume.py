@@ -13,10 +13,10 @@ INTERRUPTED_AFTER = 3
 
 
 class Resume(OceanTest):
-    def start_and_run_a_while(self, sync: str) -> subprocess.Popen[str]:
+    def start_and_run_a_while(self, sync: str, *saving: str) -> subprocess.Popen[str]:
         self.cluster = self.folder / "cluster"
-        self.command = (FDSM, "run", "-n", "5", "--dir", str(self.cluster), "--continue",
-                        "--", OCEAN, *LONG, "--verbose", "--sync", sync)
+        self.command = (FDSM, "run", "-n", "5", "--dir", str(self.cluster), "--continue", "--max-lost", "1ms",
+                        "--", OCEAN, *LONG, "--verbose", "--sync", sync, *saving)
         job = self.enterContext(subprocess.Popen(self.command, stdout=subprocess.PIPE, text=True))
         self.addCleanup(job.terminate)
         assert job.stdout
@@ -48,6 +48,12 @@ class Resume(OceanTest):
         self.kill(self.pids("node-2/pid", "rank-2.pid"))
         output, _ = job.communicate(timeout=TIME_LIMIT)
         self.assert_resumed(subprocess.CompletedProcess(self.command, job.returncode, output, ""))
+
+    def test_a_host_is_killed_while_fdsm_chooses_the_checkpoints(self) -> None:
+        job = self.start_and_run_a_while("neighbours", "--checkpoint-every", "auto")
+        self.kill(self.pids("node-2/pid", "rank-2.pid"))
+        output, _ = job.communicate(timeout=TIME_LIMIT)
+        self.assert_serial_digest(subprocess.CompletedProcess(self.command, job.returncode, output, ""), LONG)
 
     def test_a_checkpoint_of_another_grid_is_refused(self) -> None:
         job = self.start_and_run_a_while("barrier")

@@ -94,11 +94,13 @@ std::vector<Process*> Story::start_job(const std::vector<NodeId>& nodes, bool st
   launcher.start_thread(launch(launcher, *record, strict));
   EXPECT_TRUE(wait_until([&] { return launcher.exited(); }, 10s));
   launcher.kill();
+  record->cadence.max_lost = max_lost;
   std::vector<Process*> ranks;
   for (const NodeId node : nodes) {
     host(node).input().raise_era(record->era());
     ranks.push_back(&map(node));
-    ranks.back()->join({record->attempt, static_cast<std::uint32_t>(ranks.size() - 1), nodes});
+    ranks.back()->join(
+        {record->attempt, static_cast<std::uint32_t>(ranks.size() - 1), nodes, false, record->cadence});
   }
   return ranks;
 }

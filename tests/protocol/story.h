@@ -99,6 +99,8 @@ class Story {
   std::optional<Health> survey(NodeId asking);
   bool becomes_whole(NodeId asking) { return cluster_.becomes_whole(asking, 60s); }
 
+  Duration max_lost = Cadence{}.max_lost;  ///< Of the jobs that it starts.
+
  private:
   void boot();
 

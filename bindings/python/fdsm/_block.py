@@ -308,6 +308,17 @@ class Block:
         with contextlib.nullcontext(np.ascontiguousarray(data)) if sends else _in_c_order(data) as array:
             self._open.call(c.fdsm_broadcast, array.ctypes.data, array.nbytes, unsigned("a root", root, 31))
 
+    def step(self, step: int) -> None:
+        """The job could go on from here. No barrier, but starts a checkpoint at the steps that fdsm picks."""
+        with raising_theirs():
+            self._open.call(c.fdsm_step, unsigned("a step", step))
+
+    def checkpoint_due(self, step: int) -> bool:
+        """Whether step() would take a checkpoint. The same in every rank."""
+        due = ctypes.c_int()
+        self._open.call(c.fdsm_checkpoint_due, unsigned("a step", step), due)
+        return due.value != 0
+
     def checkpoint(self, step: int) -> None:
         """A barrier that saves all stores and keeps the block as it stands."""
         with raising_theirs():

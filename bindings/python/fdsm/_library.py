@@ -75,6 +75,8 @@ _SIGNATURES: dict[str, tuple[type, list[type]]] = {
     "lock": (c_int, [c_void_p, c_uint32]),
     "unlock": (c_int, [c_void_p, c_uint32]),
     "barrier": (c_int, [c_void_p]),
+    "step": (c_int, [c_void_p, c_uint64]),
+    "checkpoint_due": (c_int, [c_void_p, c_uint64, POINTER(c_int)]),
     "checkpoint": (c_int, [c_void_p, c_uint64]),
     "checkpoint_start": (c_int, [c_void_p, c_uint64]),
     "checkpoint_wait": (c_int, [c_void_p]),

@@ -1,0 +1,176 @@
+#include "checkpoint/pacer.h"
+
+#include <bit>
+#include <ranges>
+
+#include "collective/tally.h"
+
+namespace fdsm {
+namespace {
+
+/// A checkpoint waits for the slowest rank to reach the fastest, so that may lead by only so many periods.
+constexpr int periods_of_lead = 3;
+/// Half of max_lost covers that lead, even if steps become this many times as long.
+constexpr int worst_slowdown = 1000;
+constexpr Duration shortest_period = std::chrono::milliseconds{5};
+constexpr Duration longest_period = std::chrono::milliseconds{100};
+/// A few quick steps say little about the next.
+constexpr double furthest_projection = 8;
+/// Nothing else may end the attempt, if a node is lost whose ranks have finished.
+constexpr int leases_for_a_poll = 60;
+
+}  // namespace
+
+void Pacer::begin(const Membership& membership) {
+  for (auto& [number, rank] : ranks_) take_back(rank);
+  ranks_.clear();
+  for (std::uint32_t rank = 0; rank < membership.nodes.size(); ++rank) {
+    if (membership.nodes[rank] == context_.self.node) ranks_[rank];
+  }
+  state_ = {.cadence = membership.cadence,
+            .up_since = context_.now - membership.cadence.uptime,
+            .cut_at = context_.now,
+            .polled_at = context_.now};
+}
+
+void Pacer::ask(std::uint32_t rank, ProcessId process) {
+  take_back(ranks_.at(rank));
+  ranks_.at(rank).holder = process;
+}
+
+std::optional<call::Step::Is> Pacer::answer(std::uint32_t rank) {
+  Rank& asking = ranks_.at(rank);
+  grant(asking);
+  if (asking.credits != 0) return call::Step::ordinary;
+  if (wants_one() && !choosing()) {
+    state_.told_at = context_.now;
+    return call::Step::due;
+  }
+  state_.held_since = std::min(state_.held_since, context_.now);
+  if (context_.now - state_.held_since > leases_for_a_poll * (context_.settings.lease + context_.grace))
+    context_.learn({.ended = context_.attempt});
+  return std::nullopt;
+}
+
+void Pacer::forget(ProcessId process) {
+  for (auto& [number, rank] : ranks_) {
+    if (rank.holder != process) continue;
+    take_back(rank);
+    rank.holder.reset();
+  }
+}
+
+void Pacer::note_call() {
+  ++state_.calls;
+  state_.cut_at = context_.now;
+  state_.preparing = context_.now - std::min(std::exchange(state_.told_at, never), context_.now);
+}
+
+void Pacer::note_cut() { state_.cut_at = context_.now; }
+
+std::optional<Cadence> Pacer::note_saved() {
+  if (!state_.started) return std::nullopt;
+  state_.cadence.note_checkpoint(state_.preparing + context_.now - state_.cut_at,
+                                 context_.now - state_.up_since);
+  return state_.cadence;
+}
+
+std::uint64_t Pacer::limit() const {
+  if (choosing()) return 0;
+  return wants_one() ? state_.last_ordinary.value_or(0) : state_.horizon;
+}
+
+Duration Pacer::period() const {
+  return std::clamp(state_.cadence.max_lost / 2 / worst_slowdown / periods_of_lead, shortest_period,
+                    longest_period);
+}
+
+void Pacer::take_back(Rank& rank) {
+  if (!rank.holder || rank.credits == 0) return;
+  const std::uint64_t unspent = context_.ports.programs.exchange_credits(*rank.holder, 0);
+  rank.reach -= std::min(unspent, std::exchange(rank.credits, 0));
+}
+
+void Pacer::grant(Rank& rank) {
+  if (!rank.holder || rank.credits != 0 || rank.reach >= limit()) return;
+  rank.credits = limit() - std::exchange(rank.reach, limit());
+  static_cast<void>(context_.ports.programs.exchange_credits(*rank.holder, rank.credits));
+}
+
+bool Pacer::advance(bool under_way) {
+  if (!state_.started || context_.attempt <= context_.era.ended) return false;
+  if (state_.polling) {
+    const Tally* whole = meetings_.passed(Lane::pacing);
+    if (whole == nullptr) return false;
+    count(*whole);
+  }
+  const bool at_once = choosing() || std::ranges::all_of(ranks_ | std::views::values, [&](const Rank& rank) {
+                         return rank.reach - rank.credits >= state_.horizon;
+                       });
+  if ((at_once || context_.now >= state_.next_look) && vote(under_way)) return true;
+  context_.wake_at(state_.next_look);
+  return false;
+}
+
+bool Pacer::vote(bool under_way) {
+  std::uint64_t slowest = UINT64_MAX;
+  std::uint64_t fastest = 0;
+  for (auto& [number, rank] : ranks_) {
+    take_back(rank);
+    slowest = std::min(slowest, rank.reach);
+    fastest = std::max(fastest, rank.reach);
+    grant(rank);
+  }
+  const Duration since_last_poll = context_.now - state_.polled_at;
+  state_.next_look = context_.now + std::max(period(), since_last_poll) / 4;
+  const bool has_news = slowest > state_.own_slowest || slowest >= state_.horizon;
+  if (!has_news && !choosing() && since_last_poll < state_.cadence.slack() / 2) return false;
+
+  const std::uint32_t first_rank = ranks_.begin()->first;
+  const bool gap_is_over = first_rank == 0 && !under_way && !wants_one() && !choosing() &&
+                           context_.now - state_.cut_at >= state_.cadence.gap(context_.now - state_.up_since);
+  const Vote ours{.behind = -static_cast<std::int64_t>(slowest),
+                  .ahead = static_cast<std::int64_t>(fastest),
+                  .since_last_poll = since_last_poll.count(),
+                  .wanted = gap_is_over ? static_cast<std::int64_t>(state_.calls + 1) : 0};
+  const Purpose highest{.kind = Purpose::Kind::allreduce,
+                        .element = Element::int64,
+                        .reduction = Reduction::max,
+                        .bytes = sizeof ours};
+  const auto bytes = std::as_bytes(std::span{&ours, 1});
+  state_.own_slowest = slowest;
+  state_.polling = true;
+  meetings_.meet(tally_of(first_rank, highest, {bytes.begin(), bytes.end()}), Lane::pacing);
+  return true;
+}
+
+void Pacer::count(const Tally& whole) {
+  std::array<std::byte, sizeof(Vote)> bytes{};
+  for (const Partial& partial : whole.partials)
+    std::copy_n(partial.values.begin(), std::min(partial.values.size(), bytes.size()), bytes.begin());
+  const auto all = std::bit_cast<Vote>(bytes);
+  if (choosing()) {
+    state_.last_ordinary = all.ahead;
+    ++context_.counters.steps_chosen;
+  } else if (all.wanted != 0) {
+    state_.wanted = all.wanted;
+    state_.last_ordinary.reset();
+  }
+  const auto slowest = static_cast<std::uint64_t>(-all.behind);
+  const auto progress = static_cast<double>(slowest - std::exchange(state_.slowest, slowest));
+  const double to_a_period = static_cast<double>(period().count()) /
+                             static_cast<double>(std::max<std::int64_t>(all.since_last_poll, 1));
+  state_.horizon =
+      slowest + 1 +
+      static_cast<std::uint64_t>(periods_of_lead * progress * std::min(to_a_period, furthest_projection));
+  state_.polling = false;
+  state_.polled_at = context_.now;
+  state_.next_look = context_.now + period();
+  state_.held_since = never;
+  for (auto& [number, rank] : ranks_) {
+    take_back(rank);
+    grant(rank);
+  }
+}
+
+}  // namespace fdsm

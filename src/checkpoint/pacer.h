@@ -1,0 +1,86 @@
+// Chooses the steps at which fdsm_step takes a checkpoint, the same in every rank.
+//
+// A rank passes a step by spending a credit, which its node can take back at any time. The nodes poll each
+// other without their ranks, so none of those need be at a step. When a gap is over, each takes all credits
+// back, and the next poll chooses the first step that no rank has passed.
+#pragma once
+
+#include "collective/meetings.h"
+
+namespace fdsm {
+
+class Pacer {
+ public:
+  Pacer(Context& context, Meetings& meetings) : context_(context), meetings_(meetings) {}
+
+  /// For an attempt that is new to this node.
+  void begin(const Membership& membership);
+  /// All this node's ranks have come to their first step.
+  void start() { state_.started = true; }
+  [[nodiscard]] bool started() const { return state_.started; }
+
+  /// The process has no credit for its rank's next step.
+  void ask(std::uint32_t rank, ProcessId process);
+  /// Empty while it must wait. If the step is ordinary, the process has credits.
+  [[nodiscard]] std::optional<call::Step::Is> answer(std::uint32_t rank);
+  void forget(ProcessId process);
+
+  /// The stages of any checkpoint of the ranks, or of a restore, which has only the first.
+  void note_call();
+  void note_cut();
+  /// What the job record is to keep, if the job calls fdsm_step.
+  [[nodiscard]] std::optional<Cadence> note_saved();
+
+  /// No gap ends while a checkpoint is `under_way`. True if it has gone to a poll.
+  bool advance(bool under_way);
+
+ private:
+  struct Rank {
+    std::uint64_t reach = 0;  ///< The steps that it has passed, and its credits.
+    std::uint64_t credits = 0;
+    std::optional<ProcessId> holder;
+  };
+  /// A poll gives the highest of each.
+  struct Vote {
+    std::int64_t behind = 0;  ///< The fewest steps that a rank has passed, negated.
+    std::int64_t ahead = 0;
+    std::int64_t since_last_poll = 0;
+    std::int64_t wanted = 0;  ///< Which of the attempt's checkpoints, if the gap is over.
+  };
+  struct State {
+    bool started = false;
+    Cadence cadence;
+    Time up_since{};
+    Time cut_at{};
+    Time told_at = never;  ///< When a rank last heard that a checkpoint is due.
+    Duration preparing{};
+    std::uint64_t calls = 0;  ///< Checkpoints and restores so far.
+
+    std::uint64_t horizon = 0;  ///< The last step that a rank may pass before the slowest has caught up.
+    std::uint64_t slowest = 0;  ///< Of all ranks, at the last poll.
+    std::uint64_t own_slowest = 0;
+    std::uint64_t wanted = 0;
+    std::optional<std::uint64_t> last_ordinary;  ///< Before the `wanted` checkpoint, once that is chosen.
+    bool polling = false;
+    Time polled_at{};
+    Time next_look{};
+    Time held_since = never;  ///< A rank has waited for this poll since then.
+  };
+
+  /// No other checkpoint has taken the wanted one's place.
+  [[nodiscard]] bool wants_one() const { return state_.calls < state_.wanted; }
+  [[nodiscard]] bool choosing() const { return state_.wanted != 0 && !state_.last_ordinary; }
+  [[nodiscard]] std::uint64_t limit() const;
+  [[nodiscard]] Duration period() const;
+  void take_back(Rank& rank);
+  void grant(Rank& rank);
+  bool vote(bool under_way);
+  void count(const Tally& whole);
+
+  Context& context_;
+  Meetings& meetings_;
+  boost::container::flat_map<std::uint32_t, Rank> ranks_;
+  State state_;
+};
+
+}  // namespace fdsm

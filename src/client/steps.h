@@ -1,0 +1,38 @@
+// A process's side of fdsm_step: whether a step is to take a checkpoint.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+
+#include "core/cadence.h"
+#include "system/clock.h"
+
+namespace fdsm {
+
+struct Attachment;
+
+class Steps {
+ public:
+  /// Gives the same answer for the same step, until pass(). Returns a code of the C API.
+  [[nodiscard]] int decide(Attachment& self, std::uint64_t step, bool& due);
+  void pass();
+  /// After any that has succeeded.
+  void note_checkpoint(Time began);
+
+ private:
+  enum class Stage : std::uint8_t { undecided, meeting, ordinary, due };
+
+  [[nodiscard]] int ask_node(Attachment& self, std::uint64_t step);
+
+  std::mutex mutex_;
+  std::atomic<Stage> stage_ = Stage::undecided;
+  std::uint64_t step_ = 0;
+
+  // Outside a job. Nothing records such a process's failures, so its first step is due.
+  Cadence cadence_;
+  Time attached_at_ = boot_time();
+  std::optional<Time> saved_at_;
+};
+
+}  // namespace fdsm

@@ -1,0 +1,57 @@
+// How long fdsm_step lets a job work between two checkpoints.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "core/types.h"
+
+namespace fdsm {
+
+/// The job record keeps it, so that it outlives attempts and runs.
+struct Cadence {
+  Duration max_lost = std::chrono::minutes{10};
+  Duration cost{};    ///< Of a checkpoint, until it is saved. Zero until one has been.
+  Duration uptime{};  ///< From the last failure to the last checkpoint. Zero if there is none since.
+  Duration between_failures{};  ///< Zero until there has been one.
+
+  void note_checkpoint(Duration took, Duration up_for) {
+    cost = blend(cost, took);
+    uptime = up_for;
+  }
+
+  /// One that has left no checkpoint shows that earlier times say nothing of the next.
+  void note_failure() {
+    const Duration lasted = std::exchange(uptime, {});
+    between_failures = lasted == Duration{} ? no_time : blend(between_failures, lasted);
+  }
+
+  /// The first step after this long takes a checkpoint. `up_for` is the time since the last failure.
+  [[nodiscard]] Duration gap(Duration up_for) const {
+    if (between_failures == no_time && uptime == Duration{}) return {};
+    using Seconds = std::chrono::duration<double>;
+    const bool has_failed = between_failures != Duration{};
+    const Seconds price = cost != Duration{} ? cost : first_guess;
+    const Seconds expected = has_failed ? std::max(between_failures, up_for) : optimism * up_for;
+    const Seconds youngs{std::sqrt(2 * price.count() * expected.count())};
+    const Seconds wanted = has_failed ? youngs : std::max(youngs, least_costs_a_gap * price);
+    // Half is for the step that is under way, and a sixteenth for the nodes to notice.
+    const Seconds allowed = std::max<Seconds>(max_lost / 2 - slack() - cost, {});
+    return std::chrono::duration_cast<Duration>(std::min(wanted, allowed));
+  }
+  /// How late the end of a gap may be noticed.
+  [[nodiscard]] Duration slack() const { return std::min<Duration>(max_lost / 16, std::chrono::seconds{1}); }
+
+  static constexpr Duration no_time{1};
+  static constexpr Duration first_guess = std::chrono::milliseconds{250};
+  static constexpr int least_costs_a_gap = 60;
+  /// A job that has never failed expects to last this many times as long as it has.
+  static constexpr int optimism = 10;
+
+  [[nodiscard]] static Duration blend(Duration old, Duration seen) {
+    return old > no_time ? (old + seen) / 2 : seen;
+  }
+};
+
+}  // namespace fdsm

@@ -1,0 +1,117 @@
+"""fdsm_step takes its checkpoints at the same steps in all ranks, and a job goes on from them."""
+
+import os
+import re
+import sys
+import unittest
+
+from user import FDSM, Background, UserTest, attempt, cluster, run, socket_of
+
+# Its ranks wait for each other in nothing, its steps stride, and it ends at its eighth chosen checkpoint.
+MODEL = """
+import fdsm, os, sys, time
+block = fdsm.attach()
+step = block.restore()
+cells = block.array("cells", (block.ranks, 512))[block.rank]
+def say(words):
+    os.write(1, f"{block.rank} {words} {step}\\n".encode())
+def once():
+    return not os.path.exists("struck") and open("struck", "w")
+def insist(call):
+    while True:
+        try:
+            return call(step)
+        except (fdsm.Unavailable, fdsm.Unknown):
+            pass
+block.before_checkpoint(lambda: say("saves"))
+say("begins")
+assert cells[0] == cells[1] == step
+while cells[2] < 8:
+    time.sleep(block.rank / 1000)
+    step += 7
+    cells[0] += 7
+    exec(sys.argv[1])
+    if insist(block.checkpoint_due):
+        cells[1:3] = step, cells[2] + 1
+    insist(block.step)
+say("ends")
+"""
+KILL = "if block.rank == block.ranks - 1 and cells[2] == 4 and once(): os.kill(os.getpid(), 9)"
+
+
+def steps(rank, word, output):
+    return [int(step) for step in re.findall(rf"^{rank} {word} (\d+)$", output, re.M)]
+
+
+class Steps(UserTest):
+    def job(self, code, *arguments, max_lost="100ms"):
+        command = FDSM, "run", "-n", 3, "--size", "4M", "--dir", self.folder / "c", "--max-lost", max_lost
+        return attempt(*command, "--fresh", "--", sys.executable, "-c", code, *arguments, cwd=self.folder)
+
+    def assert_agreed(self, result, ranks=3):
+        status, output = result
+        self.assertEqual(status, 0, output)
+        for rank in range(ranks):
+            self.assertEqual(steps(rank, "ends", output), steps(0, "saves", output)[-1:], output)
+        return output
+
+    def test_ranks_at_different_speeds_go_on_from_a_chosen_step(self):
+        output = self.assert_agreed(self.job(MODEL, KILL))
+        self.assertIn(steps(0, "begins", output)[1], steps(0, "saves", output)[2:4], output)
+
+    def test_calls_that_time_out_are_made_again(self):
+        slow = "block.set_timeout(0.001); time.sleep(block.rank / 100)"
+        self.assert_agreed(self.job(MODEL + "block.set_timeout(None)", slow))
+
+    def test_the_program_may_take_checkpoints_of_its_own(self):
+        own = "if step % 35 == 0 and step < 2000: cells[1] = step; block.checkpoint_start(step)"
+        self.assert_agreed(self.job(MODEL, own, max_lost="1ms"))
+
+    def test_a_rank_keeps_its_count_when_it_attaches_again(self):
+        code = """if True:
+            import fdsm, time
+            block, step, saves = fdsm.attach(), 0, 0
+            while saves < 8:
+                if block.rank == 1 and step % 3 == 0:
+                    block.close()
+                    block = fdsm.attach()
+                saves += block.checkpoint_due(step := step + 1)
+                block.step(step)"""
+        status, output = self.job(code)
+        self.assertEqual(status, 0, output)
+
+    def test_a_rank_that_leaves_its_steps_out_ends_the_job(self):
+        for last in 0, 3:
+            code = "import fdsm; block = fdsm.attach()\n"
+            code += f"for step in range({last} if block.rank else 10**12): block.step(step)\nblock.barrier()"
+            status, output = self.job(code)
+            self.assertEqual((status, "where rank 1 called fdsm_barrier" in output), (1, True), output)
+
+    def test_a_limit_of_nothing_is_refused(self):
+        self.assertIn("must be above zero", self.job("", max_lost="0s")[1])
+
+    def test_under_join_the_next_run_goes_on(self):
+        self.enterContext(cluster(self.folder / "c", 5))
+        command = FDSM, "join", "--dir", self.folder / "c", "--continue", "--max-lost", "100ms", "--"
+
+        def both():
+            places = [{"SLURM_PROCID": rank, "SLURM_STEP_NUM_TASKS": "2"} for rank in "01"]
+            words = *command, sys.executable, "-c", MODEL, KILL
+            tasks = [Background(*words, cwd=self.folder, env=os.environ | place) for place in places]
+            statuses, outputs = zip(*[self.enterContext(task).finish() for task in tasks])
+            return max(statuses), "".join(outputs)
+
+        saves = steps(0, "saves", both()[1])
+        self.assertIn(steps(0, "begins", self.assert_agreed(both(), 2))[0], saves[2:4])
+
+    def test_a_lone_process_saves_its_first_step_and_then_only_some(self):
+        self.enterContext(cluster(self.folder / "c", 5))
+        alone = os.environ | {"FDSM_SOCKET": str(socket_of(self.folder / "c", 0))}
+        command = sys.executable, "-c", MODEL.replace("< 8", "< 2"), ""
+        first, second = steps(0, "saves", run(*command, env=alone))
+        self.assertTrue(first == 7 and second > 14)
+        self.assertEqual(steps(0, "begins", run(*command, env=alone)), [second])
+
+
+if __name__ == "__main__":
+    unittest.main()
