@@ -33,8 +33,8 @@ A family is a process and the children that it forks while attached. `client/fam
 - **Who is a member after `exec`.** The descriptor is kept, and a record lock on the byte of its pid tells a member from a spawned program: `exec` keeps such a lock, and no child has it.
   A member that closes its descriptors gets the file back from its node. For any other node, or a restarted one, it has a *stake*: its pid and a part of the family's name, in its soft `RLIMIT_LOCKS`.
   A process with a stake and no file starts a family whose stores count as lost. The node sets a child's stake at its first store, so that a child which only closes and calls `exec` has none.
-  A script may reset the limit, and a finite hard limit leaves room for only a part of the pid, so the record lock stays beside it. The environment does not pass an `execve` that names its own, wrappers of `close` miss a shell in between,
-  and files in `/dev/shm` would need sweeping after each fork.
+  A script may reset the limit, and a finite hard limit leaves room for only a part of the pid, so the record lock stays beside it. The environment does not pass an `execve` that names its own, and wrappers of `close` miss a shell in between.
+  The stake is also a symbolic link in `/dev/shm`, named by the process's pid, pid namespace and start time, which nothing that it does can change. Its node removes that at its exit, and each node's start sweeps up the rest.
 - **Whether there are stores.** The node writes a time in the file before it allows a first store, and a confirming call copies it. A flag would lose a store that came during the sync.
   A node that is shown an open ledger and has no account takes the stores for lost. That one rule covers a restart, a move to another node after the first has died,
   and the bound of 16,384 accounts without a handle. If no member can give the node the file, a mapping counts as stores until a detach, as a rank's does.
@@ -51,9 +51,13 @@ A family is a process and the children that it forks while attached. `client/fam
 - Any fence counted as telling the family of a loss. But it kills a child that maps, and a parent between two programs then confirmed its own undone store.
   Nor is it enough that a fenced handle lives on: random walks over fork, exec, close, restores and restarts found a parent whose next call was a detach, which saw nothing to answer for.
   So the library settles a loss as it does a success, when a call returns it. Until then `fdsm_map` gives `FDSM_FENCED`, or each new worker would be killed at its first sync.
-- Telling one member was thought to tell all. But then a process between two programs got success for its own undone store. The file now says who has stored, and such a process's next handle starts fenced.
+- Telling one member was thought to tell all. But then a process between two programs got success for its own undone store. Telling those that had stored was not enough either: a parent answers for its workers' stores.
+  Now each process is told for itself, which also took the node's notes on who has stored away. A child inherits what its parent was told. A detach from a node that has died fails for a loss that is still to be told.
+- The limit alone was thought to be enough of a stake. But a wrapper that closes descriptors may well reset limits too, and its sync on another node then succeeded.
+  Lowering the hard limit would make such a script fail, and a System V semaphore with `SEM_UNDO` cannot be taken by the node for a child. The link alone would be lost by a `chroot`, so there are both.
 
 ## What it cannot do
 
-A child that was forked before the first attach answers for itself: the library may not have been loaded then. A restore by any member gives up the stores of all, and a member that has not stored, and had no handle when a loss was found, may miss it if another is told first.
+A child that was forked before the first attach answers for itself: the library may not have been loaded then. A restore by any member gives up the stores of all.
+A process that closes its descriptors, calls `exec`, resets its limits, has no `/dev/shm` or `/proc` in common with its former self, and goes to another node has nothing left that tells it from a spawned program, and counts as one.
 `process_vm_writev` still has to tell a cluster from a running copy, so that question stays, in `client/nameplate`.

@@ -15,9 +15,8 @@ struct Ledger {
   std::atomic<Time> lost;     ///< The latest that its node has fenced it for.
 
   struct Process {
-    std::atomic<bool> active;       ///< It has attached or stored, and so stays a member after an exec.
-    std::atomic<bool> has_stored;   ///< Since it was last told of a loss.
-    std::atomic<Time> lost_before;  ///< What `lost` was at that store.
+    std::atomic<bool> active;         ///< It has attached or stored, and so stays a member after an exec.
+    std::atomic<std::uint64_t> told;  ///< A hash of the process and of the last loss that it was told of.
   };
   /// By pid, and so only roughly.
   std::array<Process, 32768> processes;

@@ -1,46 +1,32 @@
 // A process may close its family's file and call exec, and then meet a node that has never heard of it. So
-// while it may have stores to answer for, it also says so in its soft limit on file locks. That outlasts
-// both, and Linux makes no use of it.
+// while it may have stores to answer for, it has a stake, in two places that outlast both. A link in /dev/shm
+// outlasts whatever it does to itself. Its soft limit on file locks, of which Linux makes no use, goes with
+// it to another root or container.
 #pragma once
-
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <cstdint>
 #include <optional>
 
 namespace fdsm::stake {
 
-inline constexpr rlim_t family_bits = 0xff'ffff;
+/// One process since the machine started, through any exec. Without /proc, only the pid is known.
+struct Holder {
+  std::uint64_t pid_namespace = 0;
+  std::uint64_t start = 0;
+  int pid = 0;  ///< In that namespace.
 
-/// Children inherit the limit, so it holds the pid. Under a hard limit there is room for only a part of that,
-/// so now and then a spawned program is fenced for nothing.
-[[nodiscard]] constexpr rlim_t value(int pid, std::uint64_t family, rlim_t hard) {
-  const auto own = static_cast<rlim_t>(pid);
-  if (hard == RLIM_INFINITY) return rlim_t{0x7fd5} << 48 | own << 24 | (family & family_bits);
-  return hard == 0 ? RLIM_INFINITY : own % hard;
-}
+  [[nodiscard]] static Holder self();
+};
 
-/// `process` is zero for the caller. `pid` is in that process's own namespace.
-inline void put(int process, int pid, std::uint64_t family) {
-  if (rlimit limit{}; ::prlimit(process, RLIMIT_LOCKS, nullptr, &limit) == 0) {
-    limit.rlim_cur = value(pid, family, limit.rlim_max);
-    ::prlimit(process, RLIMIT_LOCKS, &limit, nullptr);
-  }
-}
-
-inline void withdraw() {
-  if (rlimit limit{}; ::getrlimit(RLIMIT_LOCKS, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    ::setrlimit(RLIMIT_LOCKS, &limit);
-  }
-}
-
+/// `process` is the holder's pid as the caller sees it, or zero if it sees none.
+void put(int process, const Holder& holder, std::uint64_t family);
+void withdraw(const Holder& self);
 /// Whether the caller has one in that family, or else in any.
-[[nodiscard]] inline bool held(std::optional<std::uint64_t> family = {}) {
-  rlimit limit{};
-  return ::getrlimit(RLIMIT_LOCKS, &limit) == 0 &&
-         limit.rlim_cur == value(::getpid(), family.value_or(limit.rlim_cur), limit.rlim_max);
-}
+[[nodiscard]] bool held(const Holder& self, std::optional<std::uint64_t> family = {});
+
+/// Removes the link of a holder that has exited.
+void clear(const Holder& holder);
+/// The same for all whose exit nobody has seen.
+void sweep();
 
 }  // namespace fdsm::stake

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <boost/container_hash/hash.hpp>
 #include <climits>
 #include <csignal>
 
@@ -58,6 +59,27 @@ constinit FileMark file;
 constinit std::atomic<Time> answered;      ///< The latest stores that this process has had an answer for.
 constinit std::atomic<unsigned> links{0};  ///< Its parent's count too, in a child of fork.
 
+constinit stake::Holder holder;  ///< This process, while it has a record.
+
+/// The ledger's entries are shared by pids that are far apart, or in different namespaces.
+std::uint64_t told_of(Time loss) {
+  std::uint64_t hash = static_cast<std::uint64_t>((loss - Time{}).count());
+  for (const std::uint64_t word :
+       {holder.pid_namespace, holder.start, static_cast<std::uint64_t>(holder.pid)})
+    boost::hash_combine(hash, word);
+  return hash;
+}
+
+/// Every member is told for itself, since any may act on what its relatives have stored.
+bool has_missed_a_loss() { return record.load()->ledger.lost.load() > answered.load(); }
+
+/// For the process's next program.
+void note_what_was_told() {
+  Ledger& ledger = record.load()->ledger;
+  if (const Time loss = ledger.lost; loss != Time{} && loss <= answered.load())
+    ledger.of(holder.pid).told = told_of(loss);
+}
+
 bool has_stores() { return record.load()->ledger.open() || record.load()->stores_unseen; }
 
 // A lock of this kind is kept by an exec and by no child. So it tells a member's next program from one that
@@ -86,7 +108,8 @@ void leave() {
   new (&finding) std::mutex;
   if (links == 0) return leave();
   mark_as_member();
-  record.load()->ledger.of(::getpid()).has_stored = false;
+  holder = stake::Holder::self();
+  note_what_was_told();
 });
 
 int kept_by_exec() {
@@ -122,7 +145,7 @@ Result<> adopt(Fd found) {
 /// It stays a member through an exec.
 void activate(Record& family) {
   family.ledger.of(::getpid()).active = true;
-  stake::put(0, ::getpid(), family.name);
+  stake::put(holder.pid, holder, family.name);
 }
 
 Result<> find(Fd offered) {
@@ -134,13 +157,18 @@ Result<> find(Fd offered) {
       hold(std::move(offered));
     return {};
   }
-  const bool at_stake = stake::held();
+  holder = stake::Holder::self();
+  const bool at_stake = stake::held(holder);
   std::array files{Fd{kept_by_exec()}, std::move(offered)};
   for (Fd& found : files) {
     if (!found) continue;
     FDSM_TRY(adopt(std::move(found)));
     Record& family = *record;
-    if (at_stake ? stake::held(family.name) : family.ledger.of(::getpid()).active.load()) return {};
+    const Ledger::Process& own = family.ledger.of(holder.pid);
+    if (at_stake ? stake::held(holder, family.name) : own.active.load()) {
+      if (const Time loss = family.ledger.lost; own.told == told_of(loss)) raise_to(answered, loss);
+      return {};
+    }
     leave();
   }
   auto fresh = create_memory_file(file_name, sizeof(Record));
@@ -148,9 +176,7 @@ Result<> find(Fd offered) {
   FDSM_TRY(adopt(std::move(*fresh)));
   record.load()->name = random_name();
   // What became of the old family's stores cannot be told. To a node with no account of them, they are lost.
-  if (!at_stake) return {};
-  record.load()->ledger.stored = Time{1};
-  record.load()->ledger.of(::getpid()).has_stored = true;
+  if (at_stake) record.load()->ledger.stored = Time{1};
   return {};
 }
 
@@ -200,7 +226,8 @@ Member::~Member() {
   if (entry_ == nullptr) return;
   const std::lock_guard lock{finding};
   --links;
-  if (!has_stores() && std::ranges::none_of(record.load()->in_use(), &Entry::counts)) stake::withdraw();
+  if (!has_stores() && !has_missed_a_loss() && std::ranges::none_of(record.load()->in_use(), &Entry::counts))
+    stake::withdraw(holder);
 }
 
 Result<> Member::enter(Fd offered) {
@@ -228,7 +255,7 @@ Result<> Member::enter(Fd offered) {
   if (const std::lock_guard lock{finding};
       link_.role() != NodeLink::Role::heir || !link_.channel().seen_by_node)
     activate(family);
-  link_.channel().pid = ::getpid();
+  link_.channel().holder = holder;
   link_.channel().family_name = family.name;
   link_.channel().process_name = process_name();
   return {};
@@ -282,14 +309,14 @@ void Member::detached() const {
 }
 
 void Member::catch_up() const {
-  Ledger& ledger = record.load()->ledger;
-  const Ledger::Process& own = ledger.of(::getpid());
-  if (!own.has_stored || own.lost_before.load() == ledger.lost.load()) return;
-  link_.channel().lost = ledger.lost.load();
+  if (!has_missed_a_loss()) return;
+  link_.channel().lost = record.load()->ledger.lost.load();
   link_.channel().fence("its family lost stores that it had not synced");
 }
 
-bool Member::owes_answer() const { return has_stores() || link_.channel().lost.load() > answered.load(); }
+bool Member::owes_answer() const {
+  return has_stores() || has_missed_a_loss() || link_.channel().lost.load() > answered.load();
+}
 
 bool Member::has_lost_stores() const {
   const Ledger& ledger = record.load()->ledger;
@@ -298,13 +325,15 @@ bool Member::has_lost_stores() const {
 
 void settle(Channel& channel, Time stored) {
   if (stored == Time{}) return;
-  // First, since a node takes an open ledger with no account for a loss.
-  if (Record* const family = record) {
+  // First, since a node takes an open ledger with no account for a loss. It may not have been given the file.
+  Record* const family = record;
+  if (family != nullptr) {
+    if (stored == channel.lost.load()) raise_to(family->ledger.lost, stored);
     raise_to(family->ledger.settled, stored);
-    if (stored == channel.lost.load()) family->ledger.of(::getpid()).has_stored = false;
   }
   raise_to(channel.confirmed, stored);
   raise_to(answered, stored);
+  if (family != nullptr) note_what_was_told();
 }
 
 std::optional<std::string> home_socket() {

@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
-#include "channel/stake.h"
-
 namespace fdsm {
 
 std::shared_ptr<LedgerFile> Ledgers::open(Fd file) {
@@ -17,13 +15,9 @@ std::shared_ptr<LedgerFile> Ledgers::open(Fd file) {
 }
 
 void Ledgers::note_store(const Program& program) {
-  const Channel& channel = program.channel();
-  if (program.ledger) {
-    Ledger::Process& storer = program.ledger->ledger().of(channel.pid);
-    storer.active = true;
-    if (!storer.has_stored.exchange(true)) storer.lost_before = program.ledger->ledger().lost.load();
-  }
-  if (const int pid = program.process.pid(); pid != 0) stake::put(pid, channel.pid, channel.family_name);
+  const stake::Holder holder = program.channel().holder;
+  if (program.ledger) program.ledger->ledger().of(holder.pid).active = true;
+  stake::put(program.process.pid(), holder, program.channel().family_name);
 }
 
 void Ledgers::keep(const Program& program) {
@@ -32,7 +26,8 @@ void Ledgers::keep(const Program& program) {
   if (const auto known = kept_.find(pid); known != kept_.end())
     return void(known->second.file = program.ledger);
   ProcessHandle process{pid};
-  const auto exited = [this, pid](std::uint32_t) {
+  const auto exited = [this, pid, holder = program.channel().holder](std::uint32_t) {
+    stake::clear(holder);
     poller_.forget(kept_.extract(pid).mapped().process.fd());
   };
   if (process.fd() >= 0 && poller_.watch(process.fd(), EPOLLIN, exited))

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "channel/stake.h"
 #include "programs/program.h"
 #include "system/poller.h"
 
@@ -10,7 +11,7 @@ namespace fdsm {
 
 class Ledgers {
  public:
-  explicit Ledgers(Poller& poller) : poller_(poller) {}
+  explicit Ledgers(Poller& poller) : poller_(poller) { stake::sweep(); }
 
   /// Null if that is no such file.
   [[nodiscard]] static std::shared_ptr<LedgerFile> open(Fd file);

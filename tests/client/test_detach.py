@@ -12,7 +12,7 @@ import fdsm
 from user import FDSM, UserTest, cluster, run, socket_of
 
 PROGRAM = """
-import ctypes, os, resource, sys, time, fdsm
+import ctypes, glob, os, resource, sys, time, fdsm
 socket, *steps = sys.argv[1:]
 library, handle = ctypes.CDLL("libfdsm.so.0"), ctypes.c_void_p()  # Block.close would sync first.
 def store():
@@ -77,6 +77,10 @@ for done, step in enumerate(steps, 1):
         os._exit(os.waitpid(os.posix_spawn(sys.executable, rest, os.environ), 0)[1])
     elif step == "few-locks":
         resource.setrlimit(10, (4096, 4096))  # RLIMIT_LOCKS
+    elif step == "reset-limit":
+        resource.setrlimit(10, (resource.getrlimit(10)[1],) * 2)
+    elif step == "lose-link":
+        os.unlink(*glob.glob(f"/dev/shm/fdsm-stake-{os.stat('/proc/self/ns/pid').st_ino}-{os.getpid()}-*"))
     elif step == "move":
         socket = socket.replace("node-0", "node-2")
     elif step == "pause":
@@ -86,7 +90,8 @@ for done, step in enumerate(steps, 1):
         code = library.fdsm_attach(socket.replace("node-0", "node-2").encode(), ctypes.byref(handle))
         print({0: "attached", 1: "refused"}[code], flush=True)
     else:
-        print({0: "confirmed", 4: "fenced"}[getattr(library, f"fdsm_{step}")(handle)], flush=True)
+        code = getattr(library, f"fdsm_{step}")(handle)
+        print({0: "confirmed", 4: "fenced"}.get(code, "failed"), flush=True)
 os._exit(0)
 """
 
@@ -149,6 +154,14 @@ class Detach(UserTest):
             self.assertEqual(self.answer(f"{steps} move attach sync attach sync"), "fenced confirmed")
             self.assertEqual(self.answer(f"{steps} attach sync attach sync", restart), "fenced confirmed")
 
+    def test_also_if_it_resets_its_limits_or_has_other_files(self) -> None:
+        for steps in "store in-child store-again", "attach fork":
+            for loss in "reset-limit", "lose-link":
+                moved = f"{steps} close exec {loss} pause move attach sync attach sync"
+                self.assertEqual(self.answer(moved), "fenced confirmed")
+        steps = "attach fork close exec reset-limit pause attach sync"
+        self.assertEqual(self.answer(steps, restart), "fenced")
+
     def test_unless_it_answers_for_nobody(self) -> None:
         for steps in "attach leave", "store in-child", "attach fork leave":
             self.assertEqual(self.answer(f"{steps} close exec move attach sync"), "confirmed")
@@ -175,6 +188,18 @@ class Detach(UserTest):
         self.assertEqual(self.answer(f"{steps} attach sync", nothing), "confirmed confirmed")
         steps = "store in-child store-again close exec move attach relative exec pause relative-syncs"
         self.assertEqual(self.answer(f"{steps} attach sync"), "fenced fenced")
+
+    def test_so_is_one_that_has_not_and_only_once(self) -> None:
+        steps = "attach relative fork exec pause relative-syncs"
+        for between in "", "exec", "attach in-child attach exec":
+            answers = self.answer(f"{steps} attach sync {between} attach sync")
+            self.assertEqual(answers, "fenced fenced confirmed")
+        self.assertEqual(self.answer(f"{steps} move attach detach", restart), "fenced fenced")
+        self.assertEqual(self.answer(f"{steps} attach in-child attach sync"), "fenced fenced")
+
+    def test_nor_does_its_handle_on_the_lost_node_confirm_anything(self) -> None:
+        steps = "attach relative fork pause relative-syncs detach"
+        self.assertEqual(self.answer(steps, restart), "fenced failed")
 
     def test_a_process_that_has_detached_and_closed_the_file_goes_on(self) -> None:
         self.expect_answered_for("attach leave close store exec attach sync")

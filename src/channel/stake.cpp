@@ -1,0 +1,99 @@
+#include "channel/stake.h"
+
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <csignal>
+#include <filesystem>
+
+#include "system/files.h"
+
+namespace fdsm::stake {
+namespace {
+
+constexpr std::string_view link_folder = "/dev/shm/";
+constexpr rlim_t family_bits = 0xff'ffff;
+
+/// Children inherit the limit, so it holds the pid. Under a hard limit there is room for only a part of that,
+/// so now and then a spawned program is fenced for nothing.
+constexpr rlim_t limit_for(int pid, std::uint64_t family, rlim_t hard) {
+  const auto own = static_cast<rlim_t>(pid);
+  if (hard == RLIM_INFINITY) return rlim_t{0x7fd5} << 48 | own << 24 | (family & family_bits);
+  return hard == 0 ? RLIM_INFINITY : own % hard;
+}
+
+std::string link_prefix(std::uint64_t pid_namespace) {
+  return std::string{link_folder} + "fdsm-stake-" + std::to_string(pid_namespace) + "-";
+}
+
+std::string link_of(const Holder& holder) {
+  return link_prefix(holder.pid_namespace) + std::to_string(holder.pid) + "-" + std::to_string(holder.start);
+}
+
+template <class Number>
+Number leading_number(std::string_view text) {
+  Number number = 0;
+  std::from_chars(text.begin(), text.end(), number);
+  return number;
+}
+
+}  // namespace
+
+Holder Holder::self() {
+  constexpr int fields_before_start = 20;
+  const std::string status = read_file("/proc/self/stat").value_or("");
+  struct stat space{};
+  if (status.empty() || ::stat("/proc/self/ns/pid", &space) != 0) return {.pid = ::getpid()};
+  std::size_t at = status.rfind(')');
+  for (int field = 0; field < fields_before_start; ++field) at = status.find(' ', at) + 1;
+  return {space.st_ino, leading_number<std::uint64_t>(std::string_view{status}.substr(at)), ::getpid()};
+}
+
+void put(int process, const Holder& holder, std::uint64_t family) {
+  if (rlimit limit{}; process != 0 && ::prlimit(process, RLIMIT_LOCKS, nullptr, &limit) == 0) {
+    limit.rlim_cur = limit_for(holder.pid, family, limit.rlim_max);
+    ::prlimit(process, RLIMIT_LOCKS, &limit, nullptr);
+  }
+  if (holder.pid_namespace == 0) return;
+  const std::string link = link_of(holder);
+  const std::string name = std::to_string(family);
+  std::error_code ignored;
+  if (std::filesystem::read_symlink(link, ignored) == name) return;
+  clear(holder);
+  std::filesystem::create_symlink(name, link, ignored);
+}
+
+void withdraw(const Holder& self) {
+  if (rlimit limit{}; ::getrlimit(RLIMIT_LOCKS, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_LOCKS, &limit);
+  }
+  clear(self);
+}
+
+bool held(const Holder& self, std::optional<std::uint64_t> family) {
+  std::error_code absent;
+  const std::filesystem::path name = std::filesystem::read_symlink(link_of(self), absent);
+  if (!absent && (!family || name == std::to_string(*family))) return true;
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_LOCKS, &limit) == 0 &&
+         limit.rlim_cur == limit_for(self.pid, family.value_or(limit.rlim_cur), limit.rlim_max);
+}
+
+void clear(const Holder& holder) { ::unlink(link_of(holder).c_str()); }
+
+void sweep() {
+  const std::string prefix = link_prefix(Holder::self().pid_namespace);
+  std::error_code error;
+  for (std::filesystem::directory_iterator next{link_folder, error}, end; !error && next != end;
+       next.increment(error)) {
+    const std::string_view link = next->path().native();
+    if (!link.starts_with(prefix)) continue;
+    const int pid = leading_number<int>(link.substr(prefix.size()));
+    if (pid > 0 && ::kill(pid, 0) != 0 && errno == ESRCH) ::unlink(next->path().c_str());
+  }
+}
+
+}  // namespace fdsm::stake
