@@ -2,7 +2,7 @@ add_library(fdsm_sim STATIC
   campaign.cpp faults.cpp trial.cpp
   checks/counter_history.cpp checks/ledger.cpp checks/register_history.cpp checks/witness.cpp
   programs/clients.cpp programs/job.cpp programs/job_record.cpp programs/lifetime.cpp programs/racer.cpp
-  programs/roaming.cpp
+  programs/interior.cpp programs/roaming.cpp
   world/cluster.cpp world/disk.cpp world/fabric.cpp world/machine.cpp world/memory.cpp world/process.cpp
   world/show.cpp world/uplinks.cpp world/world.cpp)
 target_include_directories(fdsm_sim PUBLIC .)

@@ -44,6 +44,12 @@ Address Job::address_of(std::size_t slot) const {
   return {PageId{nth * page_stride_ % pages}, nth / pages * slots_a_page_ + slot % slots_a_page_};
 }
 
+std::set<PageId> Job::shared_pages() const {
+  std::set<PageId> pages{sum().page};
+  for (std::size_t slot = 0; address_of(slot) != sum(); ++slot) pages.insert(address_of(slot).page);
+  return pages;
+}
+
 void Job::supervise() {
   std::size_t done = 0;
   std::size_t alive = 0;
@@ -142,6 +148,7 @@ Task Job::run(Rank& rank) {
     if (!hurrying_) co_await process.sleep(until_next_beat(world_, beat_));
     for (std::uint64_t cycle = step * subcycles_; cycle < (step + 1) * subcycles_; ++cycle)
       co_await subcycle(rank, cycle);
+    co_await interior_.advance(process, rank.membership.rank, step + 1);
     co_await add_fluxes(rank, ++step);
     co_await offer_checkpoints(rank, step);
     if (step == regret_at_ && !std::exchange(regretted, true)) {
@@ -267,6 +274,7 @@ Task Job::make(Rank& rank, Eventual<Answer> call) {
 Task Job::audit(Process& auditor) {
   JobRecord record;
   co_await read_record(auditor, record);
+  co_await interior_.audit(auditor, steps_);
   std::map<Address, std::uint64_t> expected{{flux(), steps_ * rank_count_}, {sum(), steps_ * rank_count_}};
   for (std::size_t at = 0; at < cells_; ++at) expected[cell(at)] = serial_.back()[at];
   for (const auto& [address, value] : expected) {

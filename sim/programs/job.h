@@ -2,6 +2,7 @@
 // failure. Every value that a rank loads is compared with a serial run.
 #pragma once
 
+#include "programs/interior.h"
 #include "programs/job_record.h"
 #include "programs/workload.h"
 
@@ -44,6 +45,7 @@ class Job final : public Workload {
   Task make(Rank& rank, Eventual<Answer> call);
 
   [[nodiscard]] Address address_of(std::size_t slot) const;
+  [[nodiscard]] std::set<PageId> shared_pages() const;
   [[nodiscard]] Address cell(std::size_t index) const { return address_of(index % cells_); }
   [[nodiscard]] Address flag(std::size_t rank) const { return address_of(cells_ + rank % rank_count_); }
   [[nodiscard]] Address flux() const { return address_of(cells_ + rank_count_); }
@@ -76,6 +78,7 @@ class Job final : public Workload {
   std::uint64_t saved_step_ = 0;  ///< The last that a rank was told is saved.
   /// The serial run: every cell after each subcycle.
   std::vector<std::vector<std::uint64_t>> serial_;
+  Interior interior_{cluster_, rank_count_, shared_pages()};
   std::deque<Rank> ranks_;
   std::uint32_t attempt_ = 0;
   std::uint32_t concluded_ = 0;  ///< An attempt whose ranks are all done.

@@ -265,10 +265,14 @@ void FakeMemory::wake(std::list<Waiter>::iterator waiter) {
 }
 
 void FakeMemory::store(const Process& process, Address address, std::uint64_t value) {
-  pages_.at(address.page).users.insert(&process);
-  auto changed = std::make_shared<PageBytes>(bytes(address.page));
-  std::memcpy(changed->data() + address.offset(), &value, word_size);
-  pages_.at(address.page).bytes = std::move(changed);
+  PageBytes changed = bytes(address.page);
+  std::memcpy(changed.data() + address.offset(), &value, word_size);
+  fill(process, address.page, changed);
+}
+
+void FakeMemory::fill(const Process& process, PageId page, const PageBytes& bytes) {
+  pages_.at(page).users.insert(&process);
+  pages_.at(page).bytes = std::make_shared<PageBytes>(bytes);
 }
 
 void FakeMemory::forget(const Process& process) {

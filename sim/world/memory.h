@@ -57,6 +57,7 @@ class FakeMemory final : public Memory {
   void when_usable(Process& process, PageId page, Access access, World::Action then,
                    std::optional<PageId> lower = {});
   void store(const Process& process, Address address, std::uint64_t value);
+  void fill(const Process& process, PageId page, const PageBytes& bytes);
   void forget(const Process& process);
 
   void begin_unmapping(ProcessId process) { looks_left_[process] = looks_at_unmapping; }

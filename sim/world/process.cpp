@@ -167,6 +167,11 @@ void Process::store(Address address, std::uint64_t value) {
   machine_.memory().store(*this, address, value);
 }
 
+void Process::fill(PageId page, const PageBytes& bytes) {
+  machine_.trace("process {} fills p{}", raw(id_), raw(page));
+  machine_.memory().fill(*this, page, bytes);
+}
+
 Eventual<bool> Process::sleep(Duration time) {
   return Eventual<bool>{
       [this, time](const Eventual<bool>::Deliver& deliver) { later(time, [deliver] { deliver(true); }); }};

@@ -57,6 +57,7 @@ class Process {
   /// `lower` is a page that the same instruction needs.
   Eventual<Mapped> touch(PageId page, Access access, std::optional<PageId> lower = {});
   void store(Address address, std::uint64_t value);
+  void fill(PageId page, const PageBytes& bytes);
   Eventual<bool> sleep(Duration time);
   [[nodiscard]] bool spend_credit() { return credits != 0 && credits-- != 0; }
 

@@ -1,0 +1,25 @@
+// The pages of a job that only one rank uses, as most of a real job's are. A checkpoint saves them in
+// extents.
+#pragma once
+
+#include "world/cluster.h"
+
+namespace fdsm::sim {
+
+class Interior {
+ public:
+  /// Deals some of the block's pages that are not `taken` out to the ranks, in runs.
+  Interior(Cluster& cluster, std::size_t ranks, const std::set<PageId>& taken);
+
+  /// Checks that the rank's pages are those of the step before, and rewrites some.
+  Task advance(Process& process, std::size_t rank, std::uint64_t step);
+  Task audit(Process& auditor, std::uint64_t step);
+
+ private:
+  void expect(PageId page, const SharedBytes& found, std::uint64_t step);
+
+  World& world_;
+  std::map<PageId, std::size_t> ranks_;
+};
+
+}  // namespace fdsm::sim
