@@ -115,6 +115,14 @@ void Ledger::cut(const Actor& actor, std::uint64_t step) {
   }
 }
 
+void Ledger::cut_after(std::uint64_t step, const Glance& glance) {
+  if (rewinding_ || glance.upheavals != upheavals_) return;
+  for (const auto& [address, least] : glance.least) {
+    std::set<std::uint64_t>& values = cuts_.at(step).values[address];
+    values.erase(values.begin(), values.lower_bound(least));
+  }
+}
+
 void Ledger::saved(std::uint64_t step) {
   saved_step_ = std::max(saved_step_, step);
   Cut& cut = cuts_.at(step);

@@ -58,6 +58,8 @@ class Ledger {
   [[nodiscard]] std::uint64_t next_step() { return ++last_step_; }
   /// All who take it have arrived.
   void cut(const Actor& actor, std::uint64_t step);
+  /// It has turned out to be no older than that.
+  void cut_after(std::uint64_t step, const Glance& glance);
   void saved(std::uint64_t step);
   void saw_pinned(std::uint64_t step, PageId page, const SharedBytes& bytes);
 

@@ -27,6 +27,7 @@ Job::Job(Cluster& cluster, Duration beat, std::uint64_t steps, bool ranks_fail)
       overlap_percent_(random_.one_of({0, 50, 100, 100})),
       offers_a_step_(random_.one_of({0, 0, 0, 1, 12})),
       max_lost_(beat * random_.one_of({2, 5, 1000})),
+      has_workers_(random_.percent(30)),
       serial_(steps * subcycles_ + 1, std::vector<std::uint64_t>(cells_)) {
   for (std::size_t cycle = 1; cycle < serial_.size(); ++cycle) {
     const auto& old = serial_[cycle - 1];
@@ -45,8 +46,8 @@ Address Job::address_of(std::size_t slot) const {
 }
 
 std::set<PageId> Job::shared_pages() const {
-  std::set<PageId> pages{sum().page};
-  for (std::size_t slot = 0; address_of(slot) != sum(); ++slot) pages.insert(address_of(slot).page);
+  std::set<PageId> pages{twin(1).page};
+  for (std::size_t slot = 0; address_of(slot) != twin(1); ++slot) pages.insert(address_of(slot).page);
   return pages;
 }
 
@@ -151,6 +152,7 @@ Task Job::run(Rank& rank) {
     co_await interior_.advance(process, rank.membership.rank, step + 1);
     co_await add_fluxes(rank, ++step);
     co_await offer_checkpoints(rank, step);
+    if (has_workers_ && random_.below(rank_count_) == 0) start_worker(rank);
     if (step == regret_at_ && !std::exchange(regretted, true)) {
       co_await restore(rank, step);
     } else if (step % checkpoint_every_ == 0 || step == steps_) {
@@ -159,6 +161,11 @@ Task Job::run(Rank& rank) {
       co_await insist(rank, call::Barrier{});
     }
   }
+  const auto works_for_it = [&](const Rank& worker) {
+    return worker.membership.attempt == rank.membership.attempt &&
+           worker.membership.rank == rank.membership.rank && worker.process.alive();
+  };
+  while (std::ranges::any_of(workers_, works_for_it)) co_await process.sleep(10ms);
   // As its launcher would, once it has exited.
   co_await insist(rank, call::AwaitCommit{});
   co_await make(rank, process.call(call::Sync{}));
@@ -179,6 +186,30 @@ Task Job::subcycle(Rank& rank, std::uint64_t cycle) {
   // A step's first subcycle may wait for a rank that has missed the beat.
   if (on_wait && cycle % subcycles_ > (neighbour_waits_ ? rank_count_ / 4 : 0))
     on_wait(rank.process.machine().id(), world_.now() - began, false);
+}
+
+void Job::start_worker(const Rank& rank) {
+  Process& process = rank.process.machine().spawn();
+  process.deserves = rank.process.deserves;
+  process.start_thread(work(workers_.emplace_back(Rank{process, rank.membership})));
+}
+
+// Its section races with its rank's checkpoint or restore, which must not cut it.
+Task Job::work(Rank& worker) {
+  Process& process = worker.process;
+  const LockName name{LockSpace::program, 8};
+  process.join(worker.membership);
+  co_await make(worker, process.call(call::AwaitCommit{}));
+  process.map();
+  co_await process.sleep(random_.scaled(2ms));
+  co_await make(worker, process.call(call::Lock{name}));
+  const std::uint64_t before =
+      word_of((co_await process.touch(twin(0).page, Access::read)).bytes, twin(0).word);
+  co_await expect(worker, twin(1), before);
+  co_await store(worker, twin(0), before + 1);
+  co_await process.sleep(random_.scaled(50ms));
+  co_await store(worker, twin(1), before + 1);
+  co_await make(worker, process.call(call::Unlock{name}));
 }
 
 Task Job::meet_neighbours(Rank& rank, std::uint64_t phase) {

@@ -35,6 +35,8 @@ class Job final : public Workload {
   Task run(Rank& rank);
   Task subcycle(Rank& rank, std::uint64_t cycle);
   Task add_fluxes(Rank& rank, std::uint64_t step);
+  void start_worker(const Rank& rank);
+  Task work(Rank& worker);
   Task meet_neighbours(Rank& rank, std::uint64_t phase);
   Task checkpoint(Rank& rank, std::uint64_t step);
   Task offer_checkpoints(Rank& rank, std::uint64_t step);
@@ -50,6 +52,8 @@ class Job final : public Workload {
   [[nodiscard]] Address flag(std::size_t rank) const { return address_of(cells_ + rank % rank_count_); }
   [[nodiscard]] Address flux() const { return address_of(cells_ + rank_count_); }
   [[nodiscard]] Address sum() const { return address_of(cells_ + rank_count_ + 1); }
+  /// The two are equal outside the workers' sections.
+  [[nodiscard]] Address twin(std::size_t which) const { return address_of(cells_ + rank_count_ + 2 + which); }
 
   Cluster& cluster_;
   World& world_;
@@ -73,6 +77,7 @@ class Job final : public Workload {
   std::uint64_t overlap_percent_;
   std::uint64_t offers_a_step_;
   Duration max_lost_;
+  bool has_workers_;
   /// By attempt and offer: whether it was due for the first rank that made it.
   std::map<std::pair<std::uint32_t, std::uint64_t>, bool> was_due_;
   std::uint64_t saved_step_ = 0;  ///< The last that a rank was told is saved.
@@ -80,6 +85,7 @@ class Job final : public Workload {
   std::vector<std::vector<std::uint64_t>> serial_;
   Interior interior_{cluster_, rank_count_, shared_pages()};
   std::deque<Rank> ranks_;
+  std::deque<Rank> workers_;  ///< The ranks' other processes.
   std::uint32_t attempt_ = 0;
   std::uint32_t concluded_ = 0;  ///< An attempt whose ranks are all done.
   Process* launcher_ = nullptr;

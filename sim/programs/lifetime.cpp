@@ -215,7 +215,23 @@ Task Lifetime::checkpoint_alone(Process& process, Racer& racer, const JobRecord&
   ledger_.cut(racer.actor(), step);
   const Call call = call::Checkpoint{{.kind = Meant::checkpoint, .argument = step}};
   Answer answer;
-  co_await racer.make(call, answer);
+  bool ended = true;
+  if (random_.percent(50)) {
+    co_await racer.make(call, answer);
+  } else {
+    co_await racer.try_briefly(call, answer, ended);
+  }
+  // It goes on meanwhile, and the repeat must have this write too.
+  if (!ended) {
+    const PageId page = random_.pick(arena_.pages);
+    ++arena_.open_checkpoints_begun;
+    co_await racer.write(page);
+    const Ledger::Glance written = ledger_.begin_read(racer.actor(), page);
+    const Call again = call::Checkpoint{.purpose = *purpose_of(call), .anew = true};
+    co_await racer.make(again, answer);
+    ++arena_.open_checkpoints_ended;
+    if (answer.outcome == Outcome::ok) ledger_.cut_after(step, written);
+  }
   world_.count(answer.outcome == Outcome::ok ? "lone checkpoints" : "lone checkpoints refused");
   if (answer.outcome == Outcome::ok) ledger_.saved(step);
   if (answer.outcome == Outcome::ok || record.block.now == Block::held) co_return;

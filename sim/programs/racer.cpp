@@ -47,9 +47,26 @@ void Racer::restored(bool lends) {
 }
 
 Task Racer::make(Call call, Answer& answer) {
+  bool ended = false;
+  while (!ended && std::holds_alternative<call::Checkpoint>(call) &&
+         world_.random.percent(arena_.timeout_percent))
+    co_await try_briefly(call, answer, ended);
+  if (!ended) co_await make_once(call, {}, answer);
+}
+
+Task Racer::try_briefly(Call call, Answer& answer, bool& ended) {
+  co_await make_once(call, 1us + world_.random.scaled(20ms), answer);
+  ended = answer.outcome != Outcome::unknown && answer.outcome != Outcome::unavailable;
+  if (!ended)
+    world_.count(actor_.attempt != 0                  ? "ranks' checkpoints repeated"
+                 : answer.outcome == Outcome::unknown ? "lone checkpoints repeated"
+                                                      : "lone checkpoints called off");
+}
+
+Task Racer::make_once(Call call, Duration timeout, Answer& answer) {
   const bool open = std::holds_alternative<call::Checkpoint>(call) && !actor_.restored;
   arena_.open_checkpoints_begun += open ? 1 : 0;
-  answer = co_await process_.call(call);
+  answer = co_await process_.call(call, timeout);
   arena_.open_checkpoints_ended += open ? 1 : 0;
   if (answer.outcome == Outcome::fenced || process_.fenced()) co_await exit_now(process_);
 }

@@ -15,7 +15,7 @@ struct Arena {
   Cluster& cluster;
   std::vector<PageId> pages;
   Ledger ledger;
-  std::uint64_t timeout_percent;  ///< Of writes.
+  std::uint64_t timeout_percent;  ///< Of writes, checkpoints and restores.
   /// Sections of the one lock so far, and the ledger's upheavals when the last began, unless it has ended.
   std::uint64_t sections = 0;
   std::optional<std::uint64_t> section_open;
@@ -38,6 +38,8 @@ class Racer {
   void restored(bool lends);
   /// Ends the process if it is fenced.
   Task make(Call call, Answer& answer);
+  /// The same, once and with a short timeout. False if that has run out.
+  Task try_briefly(Call call, Answer& answer, bool& ended);
 
   Task read(PageId page);
   Task wait(PageId page);
@@ -54,6 +56,7 @@ class Racer {
  private:
   void saw(const Ledger::Glance& glance, Address address, std::uint64_t value, Ledger::By by);
   void saw(const Ledger::Glance& glance, const SharedBytes& bytes, Ledger::By by);
+  Task make_once(Call call, Duration timeout, Answer& answer);
   Task fetch(PageId page, Answer& answer);
   Task touch(PageId page, Access access);
   void store_now(PageId page);

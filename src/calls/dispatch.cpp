@@ -150,8 +150,8 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
   } else if (std::holds_alternative<call::Step>(pending.call)) {
     if (const auto step = checkpoints_.pacer().answer(process.rank)) answer = {.value = *step};
   } else {
-    answer =
-        process.attempt != 0 ? leave(pending.process, process) : checkpoints_.take_answer(pending.process);
+    answer = process.attempt != 0 ? leave(pending.process, process)
+                                  : checkpoints_.lone().take_answer(pending.process);
   }
   if (answer) finish(id, *answer);
   return answer.has_value();
@@ -183,7 +183,7 @@ Fate Processes::fate_of_stores(ProcessId process) {
     return entry == processes_.end() ? Fate::kept : Fate::undone;
   const Fate fate = families_.fate(process);
   // A restore of its own gives them up when it ends.
-  const auto own_restore = [&](ProcessId handle) { return checkpoints_.restores_for(handle); };
+  const auto own_restore = [&](ProcessId handle) { return checkpoints_.lone().restores_for(handle); };
   if (fate != Fate::undone) return fate;
   return std::ranges::any_of(families_.of_family(process), own_restore) ? Fate::not_known_yet : fate;
 }
@@ -331,7 +331,7 @@ Outcome Processes::withdraw(CallId id, Pending& pending) {
                        return true;
                      },
                      [&](const call::Checkpoint&) {
-                       if (process.attempt == 0) return !checkpoints_.cancel(pending.process);
+                       if (process.attempt == 0) return !checkpoints_.lone().cancel(pending.process);
                        if (process.attempt == context_.attempt) attendance_.step_out(process.rank);
                        return true;
                      },

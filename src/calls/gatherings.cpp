@@ -15,7 +15,7 @@ void Processes::reach_barrier(CallId id, ProcessId caller, call::Barrier barrier
   std::optional<Tally> ours = attendance_.take_tally();
   if (!ours) return;
   in_checkpoint_ = ours->agreed() && Checkpoints::concerns(ours->first.purpose);
-  if (in_checkpoint_) return checkpoints_.start(std::move(*ours));
+  if (in_checkpoint_) return checkpoints_.start(ours->first.purpose);
   if (ours->first.purpose.kind == Purpose::Kind::step) checkpoints_.pacer().start();
   meetings_.greet_if_first();
   meetings_.meet(std::move(*ours));
@@ -33,7 +33,7 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
     return finish(id, refusal("this process holds a lock"));
   note_absence(caller, false);
   if (process.attempt != 0) return reach_barrier(id, caller, {purpose});
-  if (auto refused = checkpoints_.start_alone(caller, made)) return finish(id, std::move(*refused));
+  if (auto refused = checkpoints_.lone().start(caller, made)) return finish(id, std::move(*refused));
   // One that it takes up again may be past saving what other threads or its children have stored since.
   if (purpose.kind != Purpose::Kind::restore) follow_stores(*calls_.at(id));
   blocked_.push_back(id);
@@ -50,7 +50,7 @@ void Processes::reach_step(CallId id, ProcessId caller) {
 }
 
 void Processes::note_store(ProcessId id) {
-  checkpoints_.note_store(
+  checkpoints_.lone().note_store(
       [&](ProcessId caller) { return std::ranges::count(families_.of_family(id), caller) != 0; });
 }
 
@@ -73,7 +73,7 @@ bool Processes::takes_checkpoint(ProcessId id) const {
   const Process& process = processes_.at(id);
   if (process.attempt == 0) {
     return std::ranges::any_of(handles_of(id),
-                               [&](ProcessId handle) { return checkpoints_.takes_one_for(handle); });
+                               [&](ProcessId handle) { return checkpoints_.lone().checkpoints_for(handle); });
   }
   return Checkpoints::concerns(attends(id).value_or(Purpose{})) && !calls_restore(id) &&
          gathers(process.rank);

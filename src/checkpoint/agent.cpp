@@ -59,4 +59,14 @@ Task Agent::submit(const job::Event& event, job::Submitted& result, const std::f
   }
 }
 
+Task Agent::finish_restore() {
+  if (!record_.rewinding) co_return;
+  const Rewind due = record_.rewind_due();
+  const Call rewind = call::Restore{due};
+  co_await make(rewind);
+  const job::Event conclude = job::Rewound{due.number};
+  job::Submitted concluded;
+  co_await submit(conclude, concluded);
+}
+
 }  // namespace fdsm

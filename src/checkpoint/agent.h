@@ -54,6 +54,8 @@ class Agent {
   /// refused if `allowed`, which is asked before each try, is false for the current record.
   Task submit(const job::Event& event, job::Submitted& result,
               const std::function<bool()>* allowed = nullptr);
+  /// Runs the record's restore on every shard, if one is due, and records that.
+  Task finish_restore();
 
  private:
   void adopt(const job::JobRecord& record);

@@ -21,13 +21,14 @@ constexpr int leases_for_a_poll = 60;
 
 }  // namespace
 
-void Pacer::begin(const Membership& membership) {
+void Pacer::begin(const Membership& membership, bool leads) {
   for (auto& [number, rank] : ranks_) take_back(rank);
   ranks_.clear();
   for (std::uint32_t rank = 0; rank < membership.nodes.size(); ++rank) {
     if (membership.nodes[rank] == context_.self.node) ranks_[rank];
   }
-  state_ = {.cadence = membership.cadence,
+  state_ = {.leads = leads,
+            .cadence = membership.cadence,
             .up_since = context_.now - membership.cadence.uptime,
             .cut_at = context_.now,
             .polled_at = context_.now};
@@ -126,8 +127,7 @@ bool Pacer::vote(bool under_way) {
   const bool has_news = slowest > state_.own_slowest || slowest >= state_.horizon;
   if (!has_news && !choosing() && since_last_poll < state_.cadence.slack() / 2) return false;
 
-  const std::uint32_t first_rank = ranks_.begin()->first;
-  const bool gap_is_over = first_rank == 0 && !under_way && !wants_one() && !choosing() &&
+  const bool gap_is_over = state_.leads && !under_way && !wants_one() && !choosing() &&
                            context_.now - state_.cut_at >= state_.cadence.gap(context_.now - state_.up_since);
   const Vote ours{.behind = -static_cast<std::int64_t>(slowest),
                   .ahead = static_cast<std::int64_t>(fastest),
@@ -140,7 +140,7 @@ bool Pacer::vote(bool under_way) {
   const auto bytes = std::as_bytes(std::span{&ours, 1});
   state_.own_slowest = slowest;
   state_.polling = true;
-  meetings_.meet(tally_of(first_rank, highest, {bytes.begin(), bytes.end()}), Lane::pacing);
+  meetings_.meet(tally_of(ranks_.begin()->first, highest, {bytes.begin(), bytes.end()}), Lane::pacing);
   return true;
 }
 

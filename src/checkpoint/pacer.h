@@ -13,8 +13,8 @@ class Pacer {
  public:
   Pacer(Context& context, Meetings& meetings) : context_(context), meetings_(meetings) {}
 
-  /// For an attempt that is new to this node.
-  void begin(const Membership& membership);
+  /// For an attempt that is new to this node. The one that `leads` says when a gap is over.
+  void begin(const Membership& membership, bool leads);
   /// All this node's ranks have come to their first step.
   void start() { state_.started = true; }
   [[nodiscard]] bool started() const { return state_.started; }
@@ -49,6 +49,7 @@ class Pacer {
   };
   struct State {
     bool started = false;
+    bool leads = false;
     Cadence cadence;
     Time up_since{};
     Time cut_at{};

@@ -39,6 +39,11 @@ const Tally* Meetings::passed(Lane lane) const {
   return series.passed == series.reached ? &series.whole : nullptr;
 }
 
+bool Meetings::others_have_come(Lane lane) const {
+  const auto has_come = [&](NodeId node) { return has_arrived(series(lane), node); };
+  return std::ranges::all_of(place_.children, has_come) && std::ranges::all_of(place_.equals, has_come);
+}
+
 void Meetings::advance(Series& series) {
   if (series.passed == series.reached) return;
   if (series.reported < series.reached) {
@@ -58,10 +63,10 @@ bool Meetings::collect(Series& series, const std::vector<NodeId>& nodes, Tally& 
 }
 
 bool Meetings::has_arrived(const Series& series, NodeId node) const {
-  const auto& arrivals = series.arrivals.at(series.reached % 2);
+  const auto& arrivals = series.arrivals.at((series.passed + 1) % 2);
   const auto arrival = arrivals.find(node);
   return arrival != arrivals.end() && arrival->second.attempt == attempt_ &&
-         arrival->second.number == series.reached;
+         arrival->second.number == series.passed + 1;
 }
 
 bool Meetings::has_forgotten(NodeId node) const {

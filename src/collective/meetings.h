@@ -26,6 +26,8 @@ class Meetings {
   /// The tally of all ranks, from the moment that the last meeting has passed until the next meet(). Null
   /// while it waits. The ranks may have disagreed.
   [[nodiscard]] const Tally* passed(Lane lane = Lane::calls) const;
+  /// For the job's lowest node, before it goes to the lane's next meeting: that waits for no other.
+  [[nodiscard]] bool others_have_come(Lane lane) const;
 
   void on(Peer from, msg::Arrive arrive);
   void on(Peer from, msg::Depart depart);

@@ -51,6 +51,7 @@ Tally tally_of(std::uint32_t rank, const Purpose& purpose, std::vector<std::byte
 
 void merge(Tally& into, Tally other, std::uint32_t ranks) {
   merge_voices(into, other);
+  into.objection = into.objection || other.objection;
   std::vector<Partial>& partials = into.partials;
   if (!into.agreed()) return partials.clear();
   if (other.partials.empty()) return;

@@ -50,6 +50,7 @@ namespace fdsm {
   X(fences, "Processes fenced")                                                                    \
   X(locks_broken, "Locks that its processes have taken from dead holders")                         \
   X(steps_chosen, "Steps that were chosen for a checkpoint of fdsm_step")                          \
+  X(cuts_repeated, "Checkpoints that were cut again, since a section had just begun")              \
   X(barriers, "Barriers passed")                                                                   \
   X(messages_sent, "Messages to other nodes")                                                      \
   X(batches_sent, "Batches to other nodes")                                                        \

@@ -71,6 +71,7 @@ struct Tally {
   Voice dissent;  ///< The lowest with another purpose, or else the first again.
   /// In the order of the ranks. Once all have agreed there is one, unless the meeting carries no values.
   std::vector<Partial> partials;
+  bool objection = false;  ///< Of any node, to the next stage of a checkpoint.
 
   [[nodiscard]] bool agreed() const { return first.purpose == dissent.purpose; }
 };

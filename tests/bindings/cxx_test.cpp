@@ -125,6 +125,14 @@ TEST(CxxBinding, ACollectiveTileTakesTheWholeArraysIndices) {
   EXPECT_EQ(code_of([] { return block().find<int, 2>("ring"); }), FDSM_INVALID);
 }
 
+TEST(CxxBinding, ACollectiveStepTakesACheckpointOnlyIfOneIsDue) {
+  (void)block().restore();
+  block().checkpoint(1);
+  const bool due = block().checkpoint_due(2);
+  block().step(2);
+  EXPECT_EQ(block().restore(), due ? 2 : 1);
+}
+
 TEST(CxxBinding, ACollectiveCheckpointThatIsStartedLeavesOutLaterStores) {
   (void)block().restore();
   int& mine = block().array<int>("overlap", block().ranks())(block().rank());

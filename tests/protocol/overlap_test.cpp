@@ -62,6 +62,15 @@ TEST(Overlap, RestoreWaitsForTheCheckpointThatIsBeingSaved) {
   EXPECT_EQ(story.load(*story.ranks[1]), 2U);
 }
 
+TEST(Overlap, WithNoLockInUseTheRanksWaitForTwoMeetings) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  const auto meetings = [&] { return story.ranks[0]->machine().engine().counters().barriers; };
+  const std::uint64_t before = meetings();
+  ASSERT_TRUE(story.all_call(story.ranks, start_checkpoint(1)));
+  EXPECT_EQ(meetings(), before + 2);
+}
+
 /// The node does not hear that the others have left that meeting, counted from the next.
 void hold_in_meeting(JobStory& story, NodeId node, std::uint64_t which) {
   story.lose(
@@ -79,8 +88,8 @@ TEST(Overlap, WriteOfAFastRankLeavesASlowRanksStoreInTheCheckpoint) {
   const std::vector<NodeId> hosts = story.bystanders();
   ASSERT_EQ(story.resume({hosts[0], hosts[1], hosts[2]}), 0U);
   ASSERT_TRUE(story.store(*story.ranks[2], 1));
-  // The ranks leave at the third meeting.
-  hold_in_meeting(story, hosts[2], 3);
+  // The ranks leave at the second meeting.
+  hold_in_meeting(story, hosts[2], 2);
   const auto slow = story.begin(story.ranks[2]->call(start_checkpoint(1)));
   ASSERT_TRUE(story.all_call({story.ranks[0], story.ranks[1]}, start_checkpoint(1)));
   ASSERT_EQ(story.outcome(story.ranks[1]->write(Story::word, 2)), Outcome::ok);
@@ -96,8 +105,8 @@ TEST(Overlap, WriteFromANodeThatHasYetToStopIsInTheCheckpointWithItsLaterStore) 
   const std::vector<NodeId> hosts = story.bystanders();
   ASSERT_EQ(story.resume({hosts[0], hosts[1], hosts[2]}), 0U);
   ASSERT_TRUE(story.store(*story.ranks[1], 1));
-  // The nodes stop their stores after the second meeting.
-  hold_in_meeting(story, hosts[2], 2);
+  // The nodes stop their stores after the first meeting.
+  hold_in_meeting(story, hosts[2], 1);
   std::vector<Pending<Answer>> calls;
   calls.reserve(story.ranks.size());
   for (Process* rank : story.ranks) calls.push_back(story.begin(rank->call(start_checkpoint(1))));

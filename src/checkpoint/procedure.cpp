@@ -1,0 +1,77 @@
+#include "checkpoint/procedure.h"
+
+#include "record/events.h"
+
+namespace fdsm {
+
+void Procedure::enter(Phase next) {
+  const Phase last = std::exchange(phase_, next);
+  if (last == next) return;
+  if (last == Phase::frozen || next == Phase::frozen) {
+    next == Phase::frozen ? ++parts_.freezes : --parts_.freezes;
+    parts_.coherence.local().freeze(parts_.freezes > 0);
+    if (parts_.freezes == 0) parts_.users.thawed();
+  }
+  if (next == Phase::draining) parts_.users.close_sections();
+  if (last == Phase::draining || next == Phase::over) parts_.users.open_sections();
+}
+
+void Procedure::abort() {
+  stop();
+  answer = {Outcome::fenced};
+  enter(Phase::over);
+}
+
+bool Procedure::has_a_number_left() {
+  if (parts_.context.era.checkpoint < job::most_checkpoints) return true;
+  answer = refusal("this cluster has used up its checkpoint numbers; `fdsm dump` it, and load a new one");
+  return false;
+}
+
+Task Procedure::cut(Saving saving) {
+  Coherence& coherence = parts_.coherence;
+  Frames& frames = coherence.frames();
+  Debts& debts = coherence.debts();
+  const bool overlap = saving == Saving::overlapped;
+  const Sweep::Pays early = yields(saving) ? Sweep::Pays::none : Sweep::Pays::what_fits;
+
+  enter(Phase::frozen);
+  if (saving != Saving::unlent) coherence.sweep().begin(overlap ? early : Sweep::Pays::all);
+  while (!coherence.sweep().done()) co_await pause();
+  const std::uint64_t mark = overlap ? frames.snapshot_all() : frames.flush();
+  if (!overlap) debts.call_in_unmoved();
+  while (!frames.cleaned(mark) || coherence.local().block_bundles_pending()) co_await pause();
+  debts.close_interval();
+}
+
+Task Procedure::replicate(Saving saving) {
+  Debts& debts = parts_.coherence.debts();
+  debts.pay_interval(yields(saving));
+  while (!debts.interval_paid()) co_await pause();
+}
+
+// Any node that takes no part may have stores that belong in the checkpoint, and would take its next writes
+// for part of it.
+Task Procedure::commit(job::Commit& commit, bool others_write, const Change& change) {
+  // Their stores wait meanwhile, or one could be in it without an earlier one. A restore has stopped them.
+  const bool closes = others_write && !commit.for_restore;
+  const Call flush = call::Flush{};
+  job::Submitted closed;
+  job::Submitted committed;
+  for (std::uint8_t tries = 0; going() && !committed.applied;) {
+    const job::Event close = job::CloseBlock{commit.attempt, Block::keeping, tries};
+    if (closes) co_await change(close, closed);
+    if (closes) commit.closed = closed.record.block;
+    if (going() && others_write) co_await make(flush);
+    const job::Event conclude = commit;
+    if (going()) co_await change(conclude, committed);
+    const bool too_slow = parts_.record.checkpoint == closed.record.checkpoint;
+    if (too_slow && tries < most_doublings_of_a_wait) ++tries;
+  }
+  // This node knows of the commit, and need not wait until all do.
+  enter(Phase::over);
+  const Call spread = call::Spread{};
+  if (going() && closes) co_await make(spread);
+}
+
+}  // namespace fdsm
