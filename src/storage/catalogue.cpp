@@ -192,6 +192,7 @@ std::optional<Spoilt> Catalogue::mend() {
 
 void Catalogue::sync() {
   log_.sync();
+  log_.sync_outline();
   log_.store_side_files();
   witness_.advance(log_.durable_sequence());
   witness_.sync();

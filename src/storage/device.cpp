@@ -23,6 +23,7 @@ class File final : public Device {
     // A file system that refuses this is slower, and as safe.
     direct_ = caching == Caching::direct && ::fcntl(file_.get(), F_SETFL, O_DIRECT) == 0;
     if (caching == Caching::direct && !direct_) empty_cache();
+    if (direct_) cached_ = std::make_unique<File>(path_, Caching::buffered);
   }
 
   std::uint64_t size() override {
@@ -56,6 +57,14 @@ class File final : public Device {
       bytes = bytes.subspan(done);
       offset += done;
     }
+  }
+
+  // Through the cache, which no container refuses, as many do asynchronous I/O. If the kernel does not start
+  // on it now, the sync does.
+  void start_writing(std::uint64_t offset, std::span<const std::byte> bytes) override {
+    if (!direct_) return write(offset, bytes);
+    cached_->write(offset, bytes);
+    ::sync_file_range(file_.get(), static_cast<off_t>(offset), std::ssize(bytes), SYNC_FILE_RANGE_WRITE);
   }
 
   // Never tried twice: Linux reports a lost write once, and a second call would succeed without it.
@@ -93,6 +102,7 @@ class File final : public Device {
   std::filesystem::path path_;
   Fd file_;
   bool direct_ = false;
+  std::unique_ptr<File> cached_;  ///< The same file.
 };
 
 }  // namespace
@@ -108,6 +118,20 @@ void Device::read_patiently(std::uint64_t offset, std::span<std::byte> bytes) {
     }
     std::this_thread::sleep_for(tries * std::chrono::milliseconds{50});
   }
+}
+
+bool Device::read_around_errors(std::uint64_t offset, std::span<std::byte> bytes, std::size_t most) {
+  if (attempt([&] { read(offset, bytes); })) return false;
+  std::size_t unreadable = 0;
+  for (std::size_t at = 0; at < bytes.size(); at += block_size) {
+    try {
+      read_patiently(offset + at, bytes.subspan(at, block_size));
+    } catch (const Unreadable&) {
+      if (++unreadable > most) throw;
+      std::ranges::fill(bytes.subspan(at, block_size), std::byte{0});
+    }
+  }
+  return unreadable != 0;
 }
 
 bool lacks_room(const std::system_error& error) {

@@ -40,12 +40,16 @@ class Device {
   /// Holes, and whatever is past the end, read as zeros.
   virtual void read(std::uint64_t offset, std::span<std::byte> bytes) = 0;
   virtual void write(std::uint64_t offset, std::span<const std::byte> bytes) = 0;
+  /// As write, but it may return while the disk is still at work. The next sync waits for that.
+  virtual void start_writing(std::uint64_t offset, std::span<const std::byte> bytes) { write(offset, bytes); }
   virtual void sync() = 0;
   /// Gives space back to the file system. False if it does not take it.
   virtual bool punch(std::uint64_t offset, std::uint64_t bytes) = 0;
 
   /// A read spoils nothing, so one that meets an I/O error is tried a few more times.
   void read_patiently(std::uint64_t offset, std::span<std::byte> bytes);
+  /// Up to `most` blocks that cannot be read come back as zeros. True if any did.
+  bool read_around_errors(std::uint64_t offset, std::span<std::byte> bytes, std::size_t most);
   /// A write that was refused for want of room has spoilt nothing, so it alone may be tried again.
   void write_patiently(std::uint64_t offset, std::span<const std::byte> bytes, const AwaitRoom& await_room);
 };

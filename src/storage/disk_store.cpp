@@ -33,6 +33,8 @@ constexpr std::size_t loads_at_once = 256;
 constexpr std::size_t kept_spares = 2;
 /// That is 5.6 GiB an hour, and hardly delays a commit.
 constexpr std::size_t scrubs_a_period = 8;
+/// A log that is hardly used is spared the ring's megabyte.
+constexpr std::uint64_t commits_before_ring = 128;
 constexpr auto full_disk_pause = std::chrono::milliseconds{100};
 /// Emptying a segment wins at least a quarter of one, so at this pace compaction keeps up with any writer.
 constexpr std::uint64_t bytes_per_compaction = Geometry{}.segment_size / 4;
@@ -167,6 +169,7 @@ class DiskThread {
   void do_round() {
     for (const Request& request : round_) catalogue_.apply(request);
     if (auto tickets = catalogue_.commit(); !tickets.empty()) {
+      ++commits_;
       const std::scoped_lock lock(mutex_);
       if (failure_.empty()) move_onto(done_.tickets, tickets);
       announce();
@@ -189,6 +192,10 @@ class DiskThread {
   // A short step at a time, between rounds.
   void tidy() {
     Log& log = catalogue_.log();
+    if (commits_ >= commits_before_ring) {
+      commits_ = 0;
+      log.make_ring();
+    }
     do {
       untidy_ =
           log.compact_one(std::min({std::max(written_, written_before_), log.live_bytes(), most_leeway}));
@@ -270,6 +277,7 @@ class DiskThread {
   std::vector<Request> round_;
   Spin spin_;
   bool untidy_ = false;
+  std::uint64_t commits_ = 0;  ///< Since the ring was last asked for.
   std::uint64_t compaction_credit_ = 0;
   std::uint64_t written_ = 0;  ///< In this period between trims, and in the last.
   std::uint64_t written_before_ = 0;

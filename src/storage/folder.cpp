@@ -14,11 +14,11 @@ namespace {
 constexpr const char* label_name = "identity";
 constexpr const char* unstarted_name = "unstarted";
 constexpr std::array file_names{label_name, "log", "witness"};
-constexpr std::string_view format_line = "fdsm store format 5\n";
+constexpr std::string_view format_line = "fdsm store format 6\n";
 /// Each format reads the entries of those before, so the label is all that has to change.
-constexpr std::array<std::string_view, 5> known_formats{"fdsm store format 1\n", "fdsm store format 2\n",
+constexpr std::array<std::string_view, 6> known_formats{"fdsm store format 1\n", "fdsm store format 2\n",
                                                         "fdsm store format 3\n", "fdsm store format 4\n",
-                                                        format_line};
+                                                        "fdsm store format 5\n", format_line};
 
 std::uint64_t hash(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 

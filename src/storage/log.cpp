@@ -39,14 +39,26 @@ Log::Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity, Outli
 std::vector<Log::Found> Log::recover(std::uint64_t witnessed, Broken broken) {
   // A process that was killed may have left frames that can be read and are not durable.
   if (device_->size() != 0) device_->sync();
-  Scan scan = scan_log(*device_, geometry_, witnessed, broken == Broken::rebuild ? &outline_ : nullptr);
+  std::map<std::uint64_t, std::uint64_t> ring_records;  // Each one's last sequence number, by position.
+  std::uint64_t durable = witnessed;
+  for (const SketchRing::Record& record : SketchRing::read(*device_, geometry_)) {
+    const FrameHeader last = outline_.learn(record);
+    ring_records[record.position] = last.sequence;
+    durable = std::max(durable, last.durable);
+  }
+  Scan scan = scan_log(*device_, geometry_, {durable, !ring_records.empty()},
+                       broken == Broken::rebuild ? &outline_ : nullptr);
   parity_.follow(*device_, geometry_, scan);
   outline_.follow(*device_, scan, witnessed);
   for (std::uint32_t segment = 0; segment < scan.segments.size(); ++segment) {
     if (scan.segments[segment].rebuilt) write_rebuilt(segment, scan.segments[segment]);
   }
+  outline_.forget_ring();
 
-  // New frames will take the orphans' sequence numbers, and must not lead on to them.
+  // New frames will take the orphans' sequence numbers, and must not lead on to them, or to their sketches.
+  for (const auto& [position, sequence] : ring_records) {
+    if (sequence > scan.last_sequence) scan.orphans.push_back(position);
+  }
   const auto zeros = buffer_.bytes().first(block_size);
   std::ranges::fill(zeros, std::byte{0});
   for (const std::uint64_t position : scan.orphans) device_->write(position, zeros);
@@ -54,6 +66,7 @@ std::vector<Log::Found> Log::recover(std::uint64_t witnessed, Broken broken) {
 
   durable_ = scan.last_sequence;
   frame_.sequence = durable_ + 1;
+  if (!ring_records.empty() && !scan.segments[SketchRing::segment].in_use) ring_.emplace(geometry_);
   for (const ScannedSegment& segment : scan.segments) {
     segments_.push_back({segment});
     disk_bytes_ += segment.allocated;
@@ -282,6 +295,7 @@ void Log::set_aside(EntryId id) {
 EntryId Log::take_up(const Spot& spot) {
   const std::uint64_t segment = spot.position / geometry_.segment_size;
   if (segment >= segments_.size() || segments_[segment].in_use) return {};
+  if (ring_ && segment == SketchRing::segment) return {};
   if (spot.length < sizeof(PieceHeader) ||
       spot.position % geometry_.segment_size + spot.length > geometry_.segment_size) {
     throw Damage("an entry of the log names an impossible place");
@@ -299,14 +313,39 @@ EntryId Log::take_up(const Spot& spot) {
   return EntryId{slot};
 }
 
+// The next frame will say that those before it are durable, and then only their sketches can make up for
+// them.
 void Log::sync() {
-  write_frame();
-  if (durable_ + 1 != frame_.sequence) {
+  const std::uint64_t position = frame_.position;
+  const auto frame = close_frame();
+  const std::vector<std::byte> sketches = outline_.take_recent();
+  const bool unsynced = durable_ + 1 != frame_.sequence;
+  const bool ring_has_all = ring_ && !outline_.needs_room() &&
+                            (!unsynced || (!sketches.empty() && ring_->write(*device_, sketches)));
+  if (!frame.empty()) device_->write_patiently(position, frame, await_room_);
+  if (unsynced) {
     device_->sync();
     durable_ = frame_.sequence - 1;
     for (const std::uint32_t segment : std::exchange(released_, {})) make_free(segment);
   }
-  sync_outline();
+  if (!ring_has_all) sync_outline();
+}
+
+void Log::make_ring() {
+  constexpr std::uint32_t first = SketchRing::segment;
+  if (ring_ || !outline_.is_kept() || segments_.empty() || damaged_.contains(first)) return;
+  if (head_ == first) start_segment();
+  move_pieces_from(first);
+  settle();
+  if (std::erase(spare_, first) + std::erase(holes_, first) == 0) return;
+  // A write that needs new space would also wait for the file system's journal.
+  AlignedBuffer zeros(geometry_.segment_size);
+  std::ranges::fill(zeros.bytes(), std::byte{0});
+  if (!attempt([&] { device_->write(geometry_.start_of(first), zeros.bytes()); })) return make_free(first);
+  parity_.discard(first);
+  outline_.discard(first);
+  disk_bytes_ += geometry_.segment_size - std::exchange(segments_[first].allocated, geometry_.segment_size);
+  ring_.emplace(geometry_);
 }
 
 void Log::store_side_files() {
@@ -314,7 +353,6 @@ void Log::store_side_files() {
   outline_.store(await_room_);
 }
 
-// The next frame will say that those before it are durable, and then only the outline can make up for them.
 void Log::sync_outline() {
   outline_.store(await_room_);
   outline_.sync();
@@ -325,6 +363,7 @@ void Log::sync_outline() {
     if (outline_.needs_room() && !(await_room_ && await_room_(outline_.lack_of_room())))
       throw outline_.lack_of_room();
   }
+  if (ring_) ring_->rewind();
 }
 
 std::optional<std::uint32_t> Log::cheapest(auto cost) const {
@@ -446,6 +485,8 @@ std::span<std::byte> Log::make_room(std::uint32_t slot, std::size_t length) {
 void Log::start_segment() {
   write_frame();
   store_side_files();
+  if (longest_frame_ >= long_frame && !std::exchange(contiguous_, true))
+    buffer_ = AlignedBuffer::contiguous(geometry_.segment_size);
   if (std::vector<std::uint32_t>& pool = spare_.empty() ? holes_ : spare_; !pool.empty()) {
     head_ = pool.back();
     pool.pop_back();
@@ -493,11 +534,19 @@ void Log::release(std::uint32_t segment) {
 }
 
 void Log::make_free(std::uint32_t segment) {
+  if (ring_ && segment == SketchRing::segment) return;
   (segments_[segment].allocated != 0 ? spare_ : holes_).push_back(segment);
 }
 
 void Log::write_frame() {
-  if (frame_.length() == sizeof frame_) return;
+  const std::uint64_t position = frame_.position;
+  if (const auto frame = close_frame(); !frame.empty())
+    device_->write_patiently(position, frame, await_room_);
+}
+
+// All that reads the frame comes before its write, after which it is seldom in the processor's cache.
+std::span<const std::byte> Log::close_frame() {
+  if (frame_.length() == sizeof frame_) return {};
   Segment& segment = segments_[head_];
   const std::uint64_t offset = frame_.position - geometry_.start_of(head_);
   const std::uint64_t length = round_up(frame_.length(), block_size);
@@ -513,14 +562,13 @@ void Log::write_frame() {
   std::ranges::fill(bytes.subspan(frame_.length()), std::byte{0});
   segment.last_checksum = stamp_checksum(bytes.first(frame_.length()), geometry_.salt);
   segment.last_sequence = frame_.sequence;
-  device_->write_patiently(frame_.position, bytes, await_room_);
   parity_.add(bytes.first(length), segment.last_checksum);
   outline_.add(bytes);
 
   if (end > segment.allocated) disk_bytes_ += end - std::exchange(segment.allocated, end);
   frame_ = {.position = frame_.position + length, .sequence = frame_.sequence + 1};
-  if (length >= long_frame && !std::exchange(contiguous_, true))
-    buffer_ = AlignedBuffer::contiguous(geometry_.segment_size);
+  longest_frame_ = std::max(longest_frame_, length);
+  return bytes;
 }
 
 }  // namespace fdsm::storage

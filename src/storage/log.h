@@ -51,8 +51,12 @@ class Log {
   [[nodiscard]] std::vector<std::vector<std::byte>> read(std::span<const EntryId> ids);
   /// Hands what has been appended to the device, so that the next sync has less to wait for.
   void write_frame();
-  /// With the outline. After a start on a full disk it must come before any append.
+  /// With the frames' sketches. After a start on a full disk it must come before any append.
   void sync();
+  /// After sync(). Makes the outline's own file durable, so that nothing rests on the ring.
+  void sync_outline();
+  /// Clears the first segment for the ring, if there is none yet. Until that succeeds, each sync takes two.
+  void make_ring();
   /// The parity and the outline.
   void store_side_files();
   [[nodiscard]] bool outline_needs_room() const { return outline_.needs_room(); }
@@ -113,7 +117,6 @@ class Log {
 
   void write_rebuilt(std::uint32_t segment, ScannedSegment& scanned);
   [[nodiscard]] std::vector<Found> assemble(std::vector<ScannedPiece> pieces);
-  void sync_outline();
   /// Checks the outline too. False if that cannot be written.
   bool scrub(std::uint32_t segment);
   [[nodiscard]] Segment& segment_at(std::uint64_t position);
@@ -129,6 +132,8 @@ class Log {
   void move_pieces_from(std::uint32_t segment);
 
   [[nodiscard]] std::span<std::byte> make_room(std::uint32_t slot, std::size_t length);
+  /// Completes the frame in the buffer, and gives the bytes to write. None if it is empty.
+  [[nodiscard]] std::span<const std::byte> close_frame();
   void start_segment();
   void start_frame_with_map();
 
@@ -140,6 +145,7 @@ class Log {
   Geometry geometry_;
   Parity parity_;
   Outline outline_;
+  std::optional<SketchRing> ring_;
   AwaitRoom await_room_;
 
   std::deque<Place> places_;
@@ -151,6 +157,7 @@ class Log {
 
   AlignedBuffer buffer_;
   bool contiguous_ = false;
+  std::uint64_t longest_frame_ = 0;
   FrameHeader frame_;           ///< The one in the buffer.
   std::uint32_t head_ = ~0U;    ///< The segment in hand.
   std::uint64_t head_end_ = 0;  ///< In the file.

@@ -45,7 +45,8 @@ struct Run {
 
 class Scanner {
  public:
-  Scanner(const Geometry& geometry, std::uint64_t witnessed) : geometry_(geometry), durable_(witnessed) {}
+  Scanner(const Geometry& geometry, Known known)
+      : geometry_(geometry), durable_(known.durable), has_ring_(known.has_ring) {}
 
   Scan scan(Device& device, Outline* outline) {
     const std::uint64_t size = device.size();
@@ -54,7 +55,7 @@ class Scanner {
       if (hole <= start) hole = device.next_hole(start);
       const auto bytes =
           buffer.bytes().first(std::min(buffer.bytes().size(), round_up(size - start, block_size)));
-      device.read_patiently(start, bytes);
+      read(device, start, bytes);
       runs_.push_back(scan_segment(start, bytes));
       scan_.segments.push_back(
           {.allocated = static_cast<std::uint32_t>(std::min(bytes.size(), hole - start))});
@@ -68,12 +69,20 @@ class Scanner {
   }
 
  private:
+  void read(Device& device, std::uint64_t start, std::span<std::byte> bytes) const {
+    if (has_ring_ && start == geometry_.start_of(SketchRing::segment)) {
+      device.read_around_errors(start, bytes, bytes.size());
+    } else {
+      device.read_patiently(start, bytes);
+    }
+  }
+
   // What the log's own frames have shown to be synced stands, whatever the outline makes of them.
   void rebuild(Device& device, Outline& outline, std::span<std::byte> bytes) {
     runs_.resize(std::max<std::size_t>(runs_.size(), outline.segments()));
     scan_.segments.resize(runs_.size());
     for (std::uint32_t segment = 0; segment < runs_.size(); ++segment) {
-      device.read_patiently(geometry_.start_of(segment), bytes);
+      read(device, geometry_.start_of(segment), bytes);
       const std::vector<FrameHeader> rebuilt = outline.rebuild(segment, bytes);
       if (!rebuilt.empty()) runs_[segment] = scan_segment(geometry_.start_of(segment), bytes, rebuilt);
     }
@@ -136,6 +145,7 @@ class Scanner {
 
   Geometry geometry_;
   std::uint64_t durable_;
+  bool has_ring_;
   std::vector<Run> runs_;
   std::vector<std::pair<std::uint64_t, std::uint64_t>> frames_;  ///< Sequence and position.
   Scan scan_;
@@ -154,8 +164,8 @@ FramesEnd end_of_frames(std::span<const std::byte> segment, std::uint64_t start,
   return {offset, last.checksum};
 }
 
-Scan scan_log(Device& device, const Geometry& geometry, std::uint64_t witnessed, Outline* outline) {
-  return Scanner(geometry, witnessed).scan(device, outline);
+Scan scan_log(Device& device, const Geometry& geometry, Known known, Outline* outline) {
+  return Scanner(geometry, known).scan(device, outline);
 }
 
 }  // namespace fdsm::storage

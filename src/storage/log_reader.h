@@ -45,10 +45,16 @@ struct FramesEnd {
 [[nodiscard]] FramesEnd end_of_frames(std::span<const std::byte> segment, std::uint64_t start,
                                       std::uint64_t salt);
 
+/// What the witness and the ring say of a log.
+struct Known {
+  std::uint64_t durable = 0;  ///< The frames up to this one were synced.
+  bool has_ring = false;
+};
+
 /// Reads and checks the whole log. Throws Damage if anything is missing that was ever synced, as far as the
-/// log's own frames and `witnessed`, a sequence number known to have been durable, can tell. Given an
-/// `outline`, it takes broken frames as that rebuilds them. It changes nothing.
-[[nodiscard]] Scan scan_log(Device& device, const Geometry& geometry, std::uint64_t witnessed,
+/// log's own frames and what is `known` can tell. Given an `outline`, it takes broken frames as that rebuilds
+/// them. It changes nothing.
+[[nodiscard]] Scan scan_log(Device& device, const Geometry& geometry, Known known,
                             Outline* outline = nullptr);
 
 }  // namespace fdsm::storage

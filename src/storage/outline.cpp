@@ -33,6 +33,18 @@ void append(std::vector<std::byte>& to, std::span<const std::byte> bytes) {
 
 }  // namespace
 
+Outline::Sketch::Sketch(std::span<const std::byte> stored)
+    : header(header_of<FrameHeader>(stored.subspan(sizeof(Prefix)))), bytes(stored.begin(), stored.end()) {}
+
+std::span<const std::byte> Outline::Sketch::rest() const {
+  return std::span(bytes).subspan(sizeof(Prefix) + sizeof header);
+}
+
+bool Outline::Sketch::follows(const Sketch& last) const {
+  return header.sequence == last.header.sequence + 1 &&
+         header.position == last.header.position + round_up(last.header.length(), block_size);
+}
+
 void Outline::begin(std::uint32_t segment) {
   if (!unstored_.empty()) gaps_.insert(end_ / slot_size());
   end_ = segment * slot_size();
@@ -40,7 +52,15 @@ void Outline::begin(std::uint32_t segment) {
 }
 
 void Outline::add(std::span<const std::byte> frame) {
-  if (device_) sketch(frame, unstored_);
+  if (!device_) return;
+  const std::size_t start = unstored_.size();
+  sketch(frame, unstored_);
+  if (recent_.size() <= most_recent()) append(recent_, std::span(unstored_).subspan(start));
+}
+
+std::vector<std::byte> Outline::take_recent() {
+  if (recent_.size() > most_recent()) recent_.clear();
+  return std::exchange(recent_, {});
 }
 
 void Outline::sketch(std::span<const std::byte> frame, std::vector<std::byte>& to) const {
@@ -126,7 +146,8 @@ void Outline::discard(std::uint32_t segment) {
 std::uint32_t Outline::segments() {
   std::uint64_t size = 0;
   if (device_) attempt([&] { size = device_->size(); });
-  return round_up(size, slot_size()) / slot_size();
+  const std::uint64_t in_ring = from_ring_.empty() ? 0 : from_ring_.rbegin()->first + 1;
+  return std::max(round_up(size, slot_size()) / slot_size(), in_ring);
 }
 
 bool Outline::read_bytes(std::uint64_t offset, std::span<std::byte> bytes) {
@@ -147,23 +168,58 @@ std::vector<Outline::Sketch> Outline::read(std::uint32_t segment) {
     return read_bytes(segment * slot_size() + known, std::span(slot).subspan(known));
   };
   std::vector<Sketch> sketches;
-  std::uint64_t position = geometry_.start_of(segment);
   for (std::size_t offset = 0; device_ && read_up_to(offset + sizeof(Prefix));) {
     const std::uint64_t length = header_of<Prefix>(std::span(slot).subspan(offset)).length;
     if (length < sizeof(Prefix) + sizeof(FrameHeader) || length > slot_size() || !read_up_to(offset + length))
       break;
     const auto bytes = std::span(slot).subspan(offset, length);
-    const auto header = header_of<FrameHeader>(bytes.subspan(sizeof(Prefix)));
-    if (!checksum_holds(bytes, geometry_.salt) || header.position != position ||
-        (offset != 0 && header.sequence != sketches.back().header.sequence + 1)) {
+    Sketch next{bytes};
+    if (!checksum_holds(bytes, geometry_.salt) ||
+        (offset == 0 ? next.header.position != geometry_.start_of(segment)
+                     : !next.follows(sketches.back()))) {
       break;
     }
-    sketches.push_back({header});
-    append(sketches.back().rest, bytes.subspan(sizeof(Prefix) + sizeof header));
-    position += round_up(header.length(), block_size);
+    sketches.push_back(std::move(next));
     offset += length;
   }
   return sketches;
+}
+
+FrameHeader Outline::learn(const SketchRing::Record& record) {
+  FrameHeader last;
+  for (auto rest = std::span(record.sketches); rest.size() >= sizeof(Prefix);) {
+    const std::uint64_t length = header_of<Prefix>(rest).length;
+    if (length < sizeof(Prefix) + sizeof(FrameHeader) || length > rest.size()) break;
+    Sketch next{rest.first(length)};
+    last = next.header;
+    from_ring_[last.position / geometry_.segment_size].emplace(last.sequence, std::move(next));
+    rest = rest.subspan(length);
+  }
+  return last;
+}
+
+// Either may have the sketches of an earlier use of the segment.
+std::vector<Outline::Sketch> Outline::read_with_ring(std::uint32_t segment) {
+  std::vector<Sketch> sketches = read(segment);
+  if (!from_ring_.contains(segment)) return sketches;
+  for (const auto& [sequence, next] : from_ring_.at(segment)) {
+    if (next.header.position == geometry_.start_of(segment) &&
+        (sketches.empty() || sequence > sketches.front().header.sequence)) {
+      sketches = {next};
+    } else if (!sketches.empty() && next.follows(sketches.back())) {
+      sketches.push_back(next);
+    }
+  }
+  return sketches;
+}
+
+void Outline::copy_from_ring(std::uint32_t segment) try {
+  if (!from_ring_.contains(segment)) return;
+  std::vector<std::byte> slot;
+  for (const Sketch& known : read_with_ring(segment)) append(slot, known.bytes);
+  write(segment * slot_size(), std::move(slot));
+} catch (const std::system_error& error) {
+  note_gap(segment, error, true);
 }
 
 void Outline::follow(Device& log, const Scan& scan, std::uint64_t witnessed) {
@@ -182,14 +238,20 @@ void Outline::follow(Device& log, const Scan& scan, std::uint64_t witnessed) {
       continue;
     }
     // Frames that were rebuilt are known from nowhere else.
-    if (scan.segments[segment].rebuilt) continue;
+    if (scan.segments[segment].rebuilt) {
+      copy_from_ring(segment);
+      continue;
+    }
     const std::uint64_t start = geometry_.start_of(segment);
     log.read_patiently(start, buffer.bytes());
     const auto frames = buffer.bytes().first(end_of_frames(buffer.bytes(), start, geometry_.salt).offset);
     // New frames will take the numbers of those that the log has lost.
     const bool ahead = !sketches.empty() && sketches.back().header.sequence > scan.last_sequence;
     gaps_.insert(segment);
-    const bool covered = cover(segment, frames, ahead || scan.segments[segment].last_sequence > witnessed);
+    // The ring is about to be written over.
+    const bool urgent =
+        ahead || scan.segments[segment].last_sequence > witnessed || from_ring_.contains(segment);
+    const bool covered = cover(segment, frames, urgent);
     if (!covered && ahead && !urgent_.contains(segment)) discard(segment);
   }
   sync();
@@ -197,7 +259,7 @@ void Outline::follow(Device& log, const Scan& scan, std::uint64_t witnessed) {
 
 std::vector<FrameHeader> Outline::rebuild(std::uint32_t segment, std::span<std::byte> bytes) {
   std::vector<FrameHeader> rebuilt;
-  for (const Sketch& sketch : read(segment)) {
+  for (const Sketch& sketch : read_with_ring(segment)) {
     const FrameHeader& header = sketch.header;
     const auto place = bytes.subspan(header.position - geometry_.start_of(segment));
     const auto found = parse_frame(place, header.position, geometry_.salt);
@@ -213,9 +275,9 @@ std::vector<FrameHeader> Outline::rebuild(std::uint32_t segment, std::span<std::
 void Outline::redraw(const Sketch& sketch, std::span<std::byte> frame) const {
   const FrameHeader& header = sketch.header;
   std::memcpy(frame.data(), &header, sizeof header);
-  std::copy_n(sketch.rest.begin(), header.map_bytes, frame.subspan(sizeof header).begin());
+  std::copy_n(sketch.rest().begin(), header.map_bytes, frame.subspan(sizeof header).begin());
   frame = frame.subspan(sizeof header + header.map_bytes);
-  for (auto rest = std::span(sketch.rest).subspan(header.map_bytes); !rest.empty();) {
+  for (auto rest = sketch.rest().subspan(header.map_bytes); !rest.empty();) {
     const auto kept = rest.first(kept_of(rest));
     const auto piece = frame.first(sizeof(PieceHeader) + header_of<PieceHeader>(kept).size);
     std::ranges::copy(kept, piece.begin());

@@ -23,21 +23,6 @@ Bytes block_of(Bytes bytes, std::size_t block) {
   return bytes.subspan(block * block_size, block_size);
 }
 
-/// Up to `most` blocks that cannot be read come back as zeros. True if any did.
-bool read_around_errors(Device& log, std::uint64_t start, std::span<std::byte> bytes, std::size_t most) {
-  if (attempt([&] { log.read(start, bytes); })) return false;
-  std::size_t unreadable = 0;
-  for (std::size_t block = 0; block < bytes.size() / block_size; ++block) {
-    try {
-      log.read_patiently(start + block * block_size, block_of(bytes, block));
-    } catch (const Unreadable&) {
-      if (++unreadable > most) throw;
-      std::ranges::fill(block_of(bytes, block), std::byte{0});
-    }
-  }
-  return unreadable != 0;
-}
-
 }  // namespace
 
 void Parity::begin(std::uint32_t segment) {
@@ -109,7 +94,7 @@ bool Parity::repair(Device& log, const Geometry& geometry, std::uint32_t segment
   const std::uint64_t start = geometry.start_of(segment);
   AlignedBuffer buffer(slot->blocks * block_size);
   const std::span<std::byte> bytes = buffer.bytes();
-  const bool unreadable = read_around_errors(log, start, bytes, stripes);
+  const bool unreadable = log.read_around_errors(start, bytes, stripes);
   const FramesEnd reached = end_of_frames(bytes, start, geometry.salt);
   const std::size_t sound = reached.offset;
   if (sound == bytes.size() && !unreadable) return false;

@@ -16,7 +16,7 @@ using Image = std::vector<std::byte>;
 
 inline void write_into(Image& image, std::uint64_t offset, std::span<const std::byte> bytes) {
   image.resize(std::max(image.size(), offset + bytes.size()));
-  std::ranges::copy(bytes, std::span(image).subspan(offset).begin());
+  std::copy_n(bytes.data(), bytes.size(), image.data() + offset);
 }
 
 struct SimulatedDisk {
@@ -43,8 +43,9 @@ struct SimulatedDisk {
         write_into(left, event.offset, event.bytes);
         continue;
       }
-      for (std::size_t at = 0; at < event.bytes.size(); at += sector) {
-        if (survives(random)) write_into(left, event.offset + at, std::span(event.bytes).subspan(at, sector));
+      for (std::size_t at = 0, length = 0; at < event.bytes.size(); at += length) {
+        length = std::min(sector - (event.offset + at) % sector, event.bytes.size() - at);
+        if (survives(random)) write_into(left, event.offset + at, std::span(event.bytes).subspan(at, length));
       }
     }
     return left;
@@ -68,7 +69,7 @@ class SimulatedDevice final : public Device {
     disk_.before(SimulatedDisk::Call::read);
     const auto stored = std::span(disk_.image).subspan(std::min(offset, size()));
     const std::size_t count = std::min(stored.size(), bytes.size());
-    std::ranges::copy(stored.first(count), bytes.begin());
+    std::copy_n(stored.data(), count, bytes.data());
     std::ranges::fill(bytes.subspan(count), std::byte{0});
   }
   void write(std::uint64_t offset, std::span<const std::byte> bytes) override {
@@ -103,12 +104,18 @@ struct SimulatedFolder {
     }
   }
   [[nodiscard]] Catalogue catalogue(std::uint32_t segment_size = test_segment_size, Parity parity = {}) {
-    return {std::make_unique<SimulatedDevice>(log), Witness(std::make_unique<SimulatedDevice>(witness), 0),
-            segment_size, std::move(parity)};
+    Witness note(std::make_unique<SimulatedDevice>(witness), 0);
+    const Geometry geometry{note.salt(), segment_size};
+    return {std::make_unique<SimulatedDevice>(log),
+            std::move(note),
+            segment_size,
+            std::move(parity),
+            {outline ? std::make_unique<SimulatedDevice>(*outline) : nullptr, geometry}};
   }
 
   SimulatedDisk log;
   SimulatedDisk witness;
+  std::optional<SimulatedDisk> outline;
 };
 
 }  // namespace fdsm::storage

@@ -87,6 +87,11 @@ class InFolder : public testing::Test {
     EXPECT_NE(opened.warning, "");
   }
 
+  void label_as(const std::string& text) {
+    std::ofstream(folder / "identity")
+        << fmt::format("{}checksum {:016x}\n", text, XXH3_64bits(text.data(), text.size()));
+  }
+
   void spoil(const char* name, std::streamoff at, int bits, std::size_t length = 1) {
     std::fstream file(folder / name, std::ios::in | std::ios::out | std::ios::binary);
     std::string bytes(length, 0);
@@ -194,8 +199,25 @@ TEST_F(InFolder, AFolderOfEachFormatOpensWholeAndIsThenOfTheNewest) {
     fs::remove_all(folder);
     fs::copy(fs::path{GOLDEN_FOLDERS} / name, folder);
     expect_samples(started);
-    EXPECT_TRUE(read_file(folder / "identity").value().starts_with("fdsm store format 5\n"));
+    EXPECT_TRUE(read_file(folder / "identity").value().starts_with("fdsm store format 6\n"));
     expect_samples(started);
+  }
+}
+
+TEST_F(InFolder, AnOlderLogKeepsAllThatLayWhereItsRingGoes) {
+  for (const int format : {4, 5}) {
+    fs::remove_all(folder);
+    fs::copy(fs::path{GOLDEN_FOLDERS} / "format-4", folder);
+    label_as(fmt::format("fdsm store format {}\nnode 3 of cluster 5eaf100d\norigin founder\n", format));
+    {
+      const auto store = start().store;
+      for (int count = 0; count < 140; ++count) {
+        store->put_seal(ShardId{1}, Generation{9}, {.started = 2}, {});
+        commit(*store);
+      }
+    }
+    spoil("log", 0, 0xff, 1 << 20);
+    expect_samples();
   }
 }
 
@@ -217,10 +239,8 @@ TEST_F(InFolder, ARefusedStartLeavesTheFolderToTheOlderVersion) {
 }
 
 TEST_F(InFolder, ANewerFormatIsRefused) {
-  const std::string text = "fdsm store format 6\nwhatever it needs\n";
-  std::ofstream(folder / "identity") << fmt::format("{}checksum {:016x}\n", text,
-                                                    XXH3_64bits(text.data(), text.size()));
-  EXPECT_NE(refusal(me).find("holds 'fdsm store format 6'"), std::string::npos);
+  label_as("fdsm store format 7\nwhatever it needs\n");
+  EXPECT_NE(refusal(me).find("holds 'fdsm store format 7'"), std::string::npos);
 }
 
 TEST_F(InFolder, AChangeOfDurabilityCannotHideSavesThatTheLogLacks) {
