@@ -5,6 +5,7 @@
 #include <map>
 
 #include "coherence/advice.h"
+#include "exchange/plan.h"
 #include "world/random.h"
 
 namespace fdsm::sim {
@@ -32,6 +33,17 @@ class RandomAdvisor final : public Advisor {
   void leave_meeting(ProcessId /*process*/, std::uint64_t /*meeting*/, std::uint32_t /*site*/) override {
     guess();
   }
+  [[nodiscard]] const Plan* plan(ProcessId /*process*/) override {
+    plan_ = {};
+    while (random_.percent(70)) {
+      const auto offset = static_cast<std::uint16_t>(sizeof(std::uint64_t) * random_.below(3));
+      const Gate word{Gate::Kind::word, offset, random_.pick(seen_),
+                      random_.next() >> random_.between(50, 63)};
+      plan_.fetch.push_back({any_run(), random_.percent(25) ? word : Gate{}, random_.percent(80)});
+    }
+    while (random_.percent(50)) plan_.drop.push_back(any_run());
+    return &plan_;
+  }
   void forget(ProcessId /*process*/) override {}
   Time advance() override { return never; }
 
@@ -58,6 +70,8 @@ class RandomAdvisor final : public Advisor {
   }
 
  private:
+  PageRun any_run() { return {random_.pick(seen_), random_.one_of<std::uint64_t>({1, 1, 2, 5, 40})}; }
+
   void guess() {
     while (random_.percent(40)) {
       const PageId near{raw(random_.pick(seen_)) + random_.below(3) - 1};
@@ -65,6 +79,7 @@ class RandomAdvisor final : public Advisor {
                    random_.percent(10));
     }
     if (random_.percent(10)) advice_.want_unmapped(random_.pick(seen_));
+    if (random_.percent(25)) advice_.pull(any_run());
     if (random_.percent(10)) advice_.withdraw(random_.pick(seen_));
     if (random_.percent(10)) advice_.give_up(random_.pick(seen_));
   }
@@ -74,6 +89,7 @@ class RandomAdvisor final : public Advisor {
   std::function<void(Duration)> on_longest_stay_;
   std::map<PageId, Time> kept_for_ever_;  ///< Since when.
   std::array<PageId, 8> seen_{};
+  Plan plan_;
   bool may_write_ = false;
 };
 

@@ -25,6 +25,8 @@ struct Unmaps {
   /// For when it unmaps the whole block.
   Reach reach;
   std::atomic<std::uint64_t> asked;
+  /// The process has not begun to unmap this run or any later one.
+  std::atomic<std::uint64_t> begun;
   /// The process has unmapped the runs before this one, each at some time after it was asked.
   std::atomic<std::uint64_t> done;
   std::array<PageRun, capacity> runs;

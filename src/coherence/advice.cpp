@@ -65,6 +65,8 @@ void Advice::want_unmapped(PageId id) {
   ++context_.counters.prefetches;
 }
 
+void Advice::pull(PageRun run) { coherence_.puller_.pull_soon(run); }
+
 void Advice::withdraw(PageId id) {
   Page* page = table_.find(id);
   if (page == nullptr || !page->activity || Stays::needed(page->demand())) return;

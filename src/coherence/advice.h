@@ -7,6 +7,7 @@
 namespace fdsm {
 
 class Coherence;
+struct Plan;
 
 struct PageView {
   bool owned = false;
@@ -38,6 +39,8 @@ class Advice {
   bool want(PageId id, Access access, bool hinted = false);
   /// Asks for a copy that programs do not see until they fault on it.
   void want_unmapped(PageId id);
+  /// Asks for copies of a run of pages by groups, which costs far less. Their owners take no advice on it.
+  void pull(PageRun run);
   /// Takes back a guess. The page may come all the same.
   void withdraw(PageId id);
   /// Gives up a copy, unless something is wanted of it.
@@ -79,6 +82,8 @@ class Advisor {
   /// passed. It is asked again at each turn, and is heeded only for a moment.
   [[nodiscard]] virtual Time hold_until(ProcessId process) = 0;
   virtual void leave_meeting(ProcessId process, std::uint64_t meeting, std::uint32_t site) = 0;
+  /// At each of its beats: what else is to happen at the next, if anything. It lasts until the next call.
+  [[nodiscard]] virtual const Plan* plan(ProcessId /*process*/) { return nullptr; }
   virtual void forget(ProcessId process) = 0;
   /// Returns when it should be called again, at the latest.
   virtual Time advance() = 0;

@@ -5,6 +5,7 @@
 #include "coherence/exposure.h"
 #include "coherence/gates.h"
 #include "coherence/owner.h"
+#include "coherence/pusher.h"
 #include "coherence/reclaimer.h"
 #include "coherence/requester.h"
 #include "coherence/sweep.h"
@@ -49,6 +50,9 @@ class Coherence final : public Occupant {
   [[nodiscard]] Frames& frames() { return frames_; }
   [[nodiscard]] Debts& debts() { return debts_; }
   [[nodiscard]] Exposure& exposure() { return exposure_; }
+  [[nodiscard]] Puller& puller() { return puller_; }
+  [[nodiscard]] Pusher& pusher() { return pusher_; }
+  [[nodiscard]] Advisor& advisor() { return stays_.advisor(); }
   [[nodiscard]] Sweep& sweep() { return sweep_; }
   [[nodiscard]] LocalWork& local() { return local_; }
   [[nodiscard]] Duration push_patience() const { return requester_.push_patience(); }
@@ -75,6 +79,10 @@ class Coherence final : public Occupant {
   void on(Peer from, const msg::Results& results);
   void on(Peer from, const msg::Located& located);
   void on(Peer from, const msg::Moved& moved);
+  void on(Peer from, const msg::Pull& pull) { pusher_.on(from, pull); }
+  void on(Peer from, const msg::Hasten& hasten) { pusher_.on(from, hasten); }
+  void on(Peer from, msg::Push push) { puller_.on(from, std::move(push)); }
+  void on(Peer from, const msg::Done& done) { pusher_.on(from, done); }
 
   void begin_turn();
   /// True if it did anything. What does not fit in this turn asks for another.
@@ -121,6 +129,8 @@ class Coherence final : public Occupant {
   Invalidation invalidation_;
   LocalWork local_;
   Gates gates_;
+  Puller puller_{context_, links_, tenancies_, table_, frames_, borrowed_, router_};
+  Pusher pusher_{context_, links_, tenancies_, table_, frames_, invalidation_, local_, gates_};
   Combiner combiner_;
   Release release_;
   Stays stays_{context_, table_, router_};

@@ -12,6 +12,10 @@ class Gates {
   Gates(Context& context, PageTable& table, Frames& frames)
       : context_(context), table_(table), frames_(frames) {}
 
+  /// Empty unless the gate has a word, in a page that this node owns and holds.
+  [[nodiscard]] std::optional<bool> reached(const Gate& gate);
+  /// If so, a turn comes soon after it has opened.
+  [[nodiscard]] bool shut(const Gate& gate);
   /// Keeps the request if its gate is shut.
   [[nodiscard]] bool hold(msg::Request& request);
   /// The requests whose gates have opened, or that have waited long enough.
@@ -23,8 +27,6 @@ class Gates {
     Time until{};
     std::vector<msg::Request> requests;
   };
-
-  [[nodiscard]] bool shut(const Gate& gate);
 
   Context& context_;
   PageTable& table_;

@@ -4,6 +4,7 @@
 #include "coherence/combiner.h"
 #include "coherence/invalidation.h"
 #include "coherence/local_work.h"
+#include "coherence/puller.h"
 #include "coherence/router.h"
 #include "coherence/stays.h"
 #include "coherence/watcher.h"
@@ -14,7 +15,7 @@ namespace fdsm {
 class Requester {
  public:
   Requester(Context& context, Links& links, PageTable& table, Frames& frames, Router& router,
-            Invalidation& invalidation, LocalWork& local, Stays& stays, Combiner& combiner,
+            Invalidation& invalidation, LocalWork& local, Stays& stays, Combiner& combiner, Puller& puller,
             const Saver& saver)
       : context_(context),
         links_(links),
@@ -25,6 +26,7 @@ class Requester {
         local_(local),
         stays_(stays),
         combiner_(combiner),
+        puller_(puller),
         saver_(saver) {}
 
   /// True if the copy was taken.
@@ -60,6 +62,7 @@ class Requester {
   LocalWork& local_;
   Stays& stays_;
   Combiner& combiner_;
+  Puller& puller_;
   const Saver& saver_;
   PageWatcher* watcher_ = nullptr;
   std::deque<std::pair<Time, PageId>> reads_;

@@ -15,6 +15,7 @@ class Stays {
       : context_(context), table_(table), router_(router) {}
 
   void listen_to(Advisor& advisor) { advisor_ = &advisor; }
+  [[nodiscard]] Advisor& advisor() const { return *advisor_; }
 
   /// A program waits for the page, or has asked for it.
   [[nodiscard]] static bool needed(const Demand& demand);

@@ -17,6 +17,8 @@ namespace fdsm {
   X(most_hops, "The most hops that one took")                                                      \
   X(handoffs, "Pages granted to other nodes")                                                      \
   X(copies_served, "Copies sent as the owner")                                                     \
+  X(pages_pushed, "Copies sent in groups, as readers' plans asked")                                \
+  X(pulls_hastened, "Groups that a program needed before their time")                              \
   X(reads_in_passing, "Explicit reads answered by an owner without a copy")                        \
   X(bundles_combined, "Bundles of operations sent on as a delegate")                               \
   X(copies_relayed, "Copies sent on an owner's behalf")                                            \

@@ -33,6 +33,7 @@ void Exchange::join(ProcessId process) {
 }
 
 void Exchange::leave(ProcessId process) {
+  executor_.leave(process);
   habits_.remove(process);
   offers_.remove(process);
   if (members_.erase(process) == 0 || !members_.empty()) return;
@@ -87,6 +88,7 @@ void Exchange::beat(ProcessId process, Member& member) {
   member.held_since = member.copies_in_at = never;
   member.released = false;
   note_pace(member);
+  executor_.beat(process, member.beats.name(), {});
   offers_.beat(process);
   habits_.beat(process);
   // Nothing else tells of a store to a writable page.
@@ -156,6 +158,7 @@ void Exchange::saved(bool checkpoint) {
     beaten_ = false;
     context_.beats_since_checkpoint = 0;
   }
+  executor_.saved();
   offers_.reopen();
 }
 

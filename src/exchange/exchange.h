@@ -5,6 +5,7 @@
 
 #include <boost/container/flat_set.hpp>
 
+#include "exchange/executor.h"
 #include "exchange/habits.h"
 #include "exchange/offers.h"
 
@@ -39,7 +40,7 @@ class Exchange final : public PageWatcher {
   void on(Peer from, const msg::Subscribe& subscribe) { offers_.on(from, subscribe); }
   void on(Peer from, const msg::Hurry& hurry) { offers_.on(from, hurry); }
   /// True if it did anything. Not amid page steps, whose changes of access have yet to be made.
-  bool advance() { return habits_.advance(); }
+  bool advance() { return executor_.advance() || habits_.advance(); }
   void end_turn() { habits_.end_turn(); }
 
   bool copy_arrived(const Page& page, Stamp stamp, bool unchanged) override {
@@ -72,6 +73,7 @@ class Exchange final : public PageWatcher {
   Context& context_;
   Coherence& coherence_;
   std::map<ProcessId, Member> members_;
+  Executor executor_{context_, coherence_};
   Habits habits_;
   Offers offers_;
   boost::container::flat_set<PageId> awaited_here_;  ///< Owned pages that processes wait on.

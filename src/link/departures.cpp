@@ -106,7 +106,7 @@ void Links::compose(Link& link, std::size_t share) {
   link.listed = false;
   const auto under_way = link.numbered.under_way();
   const std::optional<Way> ahead = under_way.empty() ? std::nullopt : std::optional{under_way.back().way};
-  const Plan plan =
+  const RoutePlan plan =
       routes_.plan(link.node, {weigh(link.casual) + weigh(link.numbered.waiting()), link.prompt, ahead});
   // New messages would overtake those, and only wait for them at the other end.
   if (link.numbered.unsent() > 0 && ahead && ahead != Way::direct && ahead != plan.path.way)
@@ -121,7 +121,7 @@ void Links::compose(Link& link, std::size_t share) {
   if (link.numbered.unsent() > 0) schedule(link);
 }
 
-void Links::load(Link& link, const Plan& plan, std::size_t share) {
+void Links::load(Link& link, const RoutePlan& plan, std::size_t share) {
   const bool prompt = std::exchange(link.prompt, false) || plan.race;
   const bool sure = routes_.fresh(link.node, plan.path.way);
   std::size_t casual_sent = 0;

@@ -197,7 +197,7 @@ class Links {
   [[nodiscard]] Batch header(Link& link, Path path, bool prompt, bool wants_answer, bool trial = false);
   /// Makes the link's batches, with at most `share` numbered messages.
   void compose(Link& link, std::size_t share);
-  void load(Link& link, const Plan& plan, std::size_t share);
+  void load(Link& link, const RoutePlan& plan, std::size_t share);
   /// They ask for no answer, and are not sent again.
   static void add_unhurried(Batch& batch, Link& link);
   void hand_over(Batch batch, Link& link);

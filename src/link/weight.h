@@ -22,6 +22,9 @@ inline constexpr std::size_t header_weight = 180;
         using Kind = std::decay_t<decltype(kind)>;
         if constexpr (requires { kind.extent; })
           sum += 2 * entry * kind.extent.pages.size() + kind.extent.bytes.size;
+        if constexpr (std::same_as<Kind, msg::Push>) {
+          for (const msg::PushedPage& copy : kind.copies) sum += entry + page(copy.bytes);
+        }
         if constexpr (std::same_as<Kind, msg::Sealed>)
           sum += entry * (kind.confirmed.size() + kind.unconfirmed.size() + kind.held.size());
         if constexpr (requires { kind.versions; }) sum += entry * kind.versions.size();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 namespace fdsm {
 
@@ -62,6 +63,16 @@ void PageTables::ask_to_unmap(Processes process, std::span<const PageId> pages, 
   if (at_unlock) asked->unmaps->at_unlock = true;
 }
 
+void PageTables::mappings_done() {
+  for (Asked& asked : asked_) {
+    if (asked.open.empty()) continue;
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    const std::uint64_t ahead = asked.count - std::min(asked.count, asked.unmaps->begun.load());
+    ++clock_;
+    for (Ask& ask : asked.open | std::views::reverse | std::views::take(ahead)) ask.at = clock_;
+  }
+}
+
 void PageTables::catch_up() {
   for (Asked& asked : asked_) {
     const std::uint64_t done = asked.unmaps->done.load(std::memory_order_acquire);
@@ -69,7 +80,7 @@ void PageTables::catch_up() {
       const auto& [run, asked_at] = asked.open.front();
       for (std::uint64_t i = 0; i < run.count; ++i) {
         const auto page = pages_.find(PageId{raw(run.first) + i});
-        // If it was mapped after the asking, that may have been after the unmapping too.
+        // If it was mapped since then, that may have been after the unmapping too.
         if (page == pages_.end() || page->second.mapped_at >= asked_at) continue;
         page->second.former |= page->second.mapped & asked.process;
         page->second.mapped &= ~asked.process;

@@ -30,6 +30,8 @@ class PageTables {
   void put_back(PageId page, Processes seen_by) { pages_[page].former = seen_by; }
   /// The pages are sorted. From now on the process counts among their users.
   void ask_to_unmap(Processes process, std::span<const PageId> pages, bool at_unlock = false);
+  /// All that mapping() was told of has been done, so an unmapping that has yet to begin will undo it.
+  void mappings_done();
   /// Takes note of what processes have unmapped.
   void catch_up();
 
@@ -49,7 +51,7 @@ class PageTables {
   };
   struct Ask {
     PageRun run;
-    std::uint64_t at = 0;
+    std::uint64_t at = 0;  ///< The process had not begun on it by then.
   };
   struct Asked {
     Processes process = 0;

@@ -49,6 +49,7 @@ void Unmapper::finish(Unmaps& unmaps) {
 void Unmapper::unmap(Unmaps& unmaps) {
   if (!std::exchange(opened_, true))
     self_.reset(static_cast<int>(std::max(direct_call(sys_pidfd_open, ::getpid(), 0, 0), -1L)));
+  unmaps.begun = asked_;
   for (std::uint64_t done = unmaps.done; done < asked_;) {
     std::array<iovec, 64> room;  // NOLINT(*-member-init): filled next.
     std::size_t count = 0;

@@ -128,10 +128,10 @@ const Routes::Offer& Routes::best(std::span<const Offer> offers) {
   });
 }
 
-Plan Routes::plan(NodeId peer, const Cargo& cargo) {
+RoutePlan Routes::plan(NodeId peer, const Cargo& cargo) {
   Route& route = this->route(peer);
   const std::optional<Path> way_back = std::exchange(route.way_back, std::nullopt);
-  Plan plan{{Way::direct, peer}};
+  RoutePlan plan{{Way::direct, peer}};
   if (rounds_.adjacent(peer) && !suspect(route, Way::direct) && route[Way::direct].echoed >= route.doubted &&
       !route.search.due && way_back.value_or(plan.path) == plan.path) {
     return plan;
@@ -163,7 +163,7 @@ Plan Routes::plan(NodeId peer, const Cargo& cargo) {
 }
 
 // The way that would be the cheapest is tried again, less often the longer it has failed.
-void Routes::add_retest(Route& route, const Offers& offers, Plan& plan) {
+void Routes::add_retest(Route& route, const Offers& offers, RoutePlan& plan) {
   const Offer& cheapest = *std::ranges::min_element(
       offers, {}, [](const Offer& offer) { return std::pair{offer.shape == Shape::closed, offer.cost}; });
   if (cheapest.path == plan.path || cheapest.shape == Shape::sound) return;
@@ -178,7 +178,7 @@ void Routes::add_retest(Route& route, const Offers& offers, Plan& plan) {
   plan.trials.push_back(cheapest.path);
 }
 
-void Routes::begin_race(NodeId peer, const Plan& plan) {
+void Routes::begin_race(NodeId peer, const RoutePlan& plan) {
   Route& route = this->route(peer);
   route[plan.path.way].racing = true;
   for (const Path path : plan.trials) route[path.way].racing = true;

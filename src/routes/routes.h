@@ -19,7 +19,7 @@ struct Cargo {
   std::optional<Way> ahead;  ///< The way of the last messages, if they are still unacknowledged.
 };
 
-struct Plan {
+struct RoutePlan {
   Path path;
   /// Each gets an empty batch.
   boost::container::small_vector<Path, 4> trials;
@@ -35,9 +35,9 @@ class Routes {
   Routes(Context& context, Rounds& rounds) : context_(context), rounds_(rounds) {}
 
   /// For the batches that leave for that peer now.
-  [[nodiscard]] Plan plan(NodeId peer, const Cargo& cargo);
+  [[nodiscard]] RoutePlan plan(NodeId peer, const Cargo& cargo);
   /// Call it once the batches of a race have left.
-  void begin_race(NodeId peer, const Plan& plan);
+  void begin_race(NodeId peer, const RoutePlan& plan);
   /// For bulk, which takes a second hop only if it must.
   [[nodiscard]] Path heavy_path(NodeId peer);
   /// The corner for a round's heartbeat. Nothing for a neighbour, or if both are silent.
@@ -115,7 +115,7 @@ class Routes {
   [[nodiscard]] Offers offers(const Route& route) const;
   [[nodiscard]] static const Offer& best(std::span<const Offer> offers);
   void use_as_hop(NodeId node) { route(node).is_hop = true; }
-  void add_retest(Route& route, const Offers& offers, Plan& plan);
+  void add_retest(Route& route, const Offers& offers, RoutePlan& plan);
 
   // prices.cpp
   void price(Offers& offers, const Route& route, std::size_t bytes) const;
@@ -128,7 +128,7 @@ class Routes {
   // search.cpp
   /// Since when no way has been known to work, or never.
   [[nodiscard]] Time lost_since(const Route& route) const;
-  void add_race(Route& route, const Offers& offers, Plan& plan);
+  void add_race(Route& route, const Offers& offers, RoutePlan& plan);
   [[nodiscard]] boost::container::small_vector<NodeId, 8> next_relays(Route& route, Duration waited);
   /// True if a batch may be sent through it now.
   [[nodiscard]] bool take_as_relay(NodeId node, const Route& route, Duration waited);

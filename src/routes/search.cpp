@@ -85,7 +85,7 @@ std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
   return peers;
 }
 
-void Routes::add_race(Route& route, const Offers& offers, Plan& plan) {
+void Routes::add_race(Route& route, const Offers& offers, RoutePlan& plan) {
   const Time now = context_.now;
   const Timing& timing = context_.timing;
   const Duration waited = now - std::min(lost_since(route), now);

@@ -1,0 +1,95 @@
+// Answers pulls. It protects a group's pages, sends their bytes as they stand, and puts the reader in their
+// copy sets. A page that is lent this way stays dirty, so it needs no version, hash or debt, and it is opened
+// again as soon as its last reader is done.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+
+#include "coherence/gates.h"
+#include "coherence/invalidation.h"
+#include "coherence/local_work.h"
+
+namespace fdsm {
+
+class Pusher {
+ public:
+  Pusher(Context& context, Links& links, const Tenancies& tenancies, PageTable& table, Frames& frames,
+         Invalidation& invalidation, LocalWork& local, Gates& gates)
+      : context_(context),
+        links_(links),
+        tenancies_(tenancies),
+        table_(table),
+        frames_(frames),
+        invalidation_(invalidation),
+        local_(local),
+        gates_(gates) {}
+
+  /// The process has come to the beat with that name.
+  void beat(ProcessId process, std::uint64_t name);
+  void leave(ProcessId process);
+  /// It is about to store to the page, so pulls of that wait for its beats and not for its neighbours'.
+  void note_writer(ProcessId process, const Page& page);
+  /// Saves may have closed pages that pulls wait for.
+  void reopen() { reopening_ = true; }
+  /// It has more to send, which waits for nothing but a turn.
+  [[nodiscard]] bool busy() const { return !due_.empty(); }
+
+  void on(Peer from, const msg::Pull& pull);
+  void on(Peer from, const msg::Hasten& hasten);
+  void on(Peer from, const msg::Done& done);
+
+  void begin_turn();
+  /// True if it did anything. Not amid page steps.
+  bool advance();
+  void forfeit(ShardId shard);
+
+ private:
+  struct Order {
+    Peer reader;
+    msg::Pull pull;
+    std::vector<Gate> hastened{};
+    bool saved_for = false;
+
+    [[nodiscard]] PageGroup group() const { return {pull.subject.page, pull.pages}; }
+  };
+
+  /// None if any process may be.
+  [[nodiscard]] std::optional<ProcessId> writer_of(PageGroup group) const;
+  [[nodiscard]] bool due_at(const msg::Pull& pull, std::uint64_t beat);
+  template <class Due>
+  void make_due(Due due);
+  void look_at_hastened();
+
+  /// The pages that this node owns and holds, if it may let them out.
+  template <class Visit>
+  void for_each_owned(const Order& order, Visit visit);
+  [[nodiscard]] bool lends_to(const Order& order) const { return order.pull.borrows && context_.lending(); }
+  /// True if it has to wait for saves, which this begins.
+  [[nodiscard]] bool save_first(Order& order);
+  [[nodiscard]] bool may_push(Page& page, const Order& order);
+  void push(const Order& order);
+  bool push_due();
+
+  void open_soon(const Order& order);
+  bool open();
+
+  Context& context_;
+  Links& links_;
+  const Tenancies& tenancies_;
+  PageTable& table_;
+  Frames& frames_;
+  Invalidation& invalidation_;
+  LocalWork& local_;
+  Gates& gates_;
+  boost::container::flat_map<ProcessId, std::uint64_t> beats_;  ///< The name of each one's last.
+  boost::unordered_flat_map<PageId, ProcessId> writers_;
+  std::vector<Order> waiting_;
+  std::vector<Order> due_;
+  std::vector<Order> saving_;
+  std::vector<PageId> to_open_;
+  std::size_t room_ = 0;  ///< For orders in this turn.
+  bool any_hastened_ = false;
+  bool reopening_ = false;
+};
+
+}  // namespace fdsm

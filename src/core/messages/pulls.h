@@ -1,0 +1,55 @@
+// Copies that move by groups. These travel on the numbered channel, and a subject is a group's first page.
+#pragma once
+
+#include "core/messages/pages.h"
+#include "core/page_group.h"
+
+namespace fdsm::msg {
+
+/// A read of several pages, which is never forwarded. One Push answers it.
+struct Pull {
+  Subject subject;
+  PageGroup::Mask pages = 0;
+  std::uint64_t tenancy = 0;  ///< The sender's number.
+  std::uint64_t serial = 0;
+  /// It waits for a beat of the pages' writer: the first at which the gate is open, if the receiver has that
+  /// word, and otherwise the first with this name or a later one.
+  std::uint64_t beat = 0;
+  Gate gate;
+  bool borrows = false;  ///< As in a Request.
+};
+
+/// A program waits for that Pull, so it is due as soon as this gate is open.
+struct Hasten {
+  Subject subject;
+  std::uint64_t serial = 0;
+  Gate gate;
+};
+
+struct PushedPage {
+  /// `dirty` bytes have no version. They are later than the one that is named, and of its interval.
+  enum class State : std::uint8_t { saved, unsaved, dirty };
+  State state = State::saved;
+  std::uint64_t epoch = 0;
+  Version version;
+  SharedBytes bytes;
+};
+
+/// The receiver is in these pages' copy sets. It must ask for the rest one by one.
+struct Push {
+  Subject subject;
+  std::uint64_t serial = 0;
+  PageGroup::Mask pages = 0;
+  std::vector<PushedPage> copies;
+};
+
+/// As Dropped, for several copies whose owner is about to write them again.
+struct Done {
+  Subject subject;
+  PageGroup::Mask pages = 0;
+  std::uint64_t serial = 0;
+};
+
+using Pulls = boost::mp11::mp_list<Pull, Hasten, Push, Done>;
+
+}  // namespace fdsm::msg

@@ -1,0 +1,67 @@
+// Carries out the plans of this node's processes, as pulls and drops by groups of pages.
+#pragma once
+
+#include <map>
+
+#include "coherence/coherence.h"
+#include "exchange/plan.h"
+
+namespace fdsm {
+
+class Executor {
+ public:
+  Executor(Context& context, Coherence& coherence) : context_(context), coherence_(coherence) {}
+
+  /// The process has come to the beat with that name. Has what other nodes have asked for at it sent, and the
+  /// plan that was proposed for it carried out, and takes `next` for the beat after it.
+  void beat(ProcessId process, std::uint64_t name, const Plan& next);
+  void leave(ProcessId process);
+  /// Asks for the pages of a run that are not here, to come at once.
+  void fetch_now(PageRun run) { coherence_.puller().pull_soon(run); }
+
+  /// Some of a beat's work waits only for this node, and the process had better leave it the core.
+  [[nodiscard]] bool busy() const { return behind_ || coherence_.pusher().busy(); }
+  /// Pages that were to come at its last beat are still on their way.
+  [[nodiscard]] bool expecting(ProcessId process);
+  /// The same of any that have been asked for.
+  [[nodiscard]] bool expecting(PageRun run);
+
+  /// Dirty pages have been saved for a call or a checkpoint. Opens those again that others wait for.
+  void saved() { coherence_.pusher().reopen(); }
+  /// True if it did anything. Not amid page steps, whose changes of access have yet to be made.
+  bool advance();
+
+ private:
+  /// Ascending, and each group once.
+  using Groups = std::vector<PageGroup>;
+  struct Fetch {
+    PageGroup group;
+    Gate when;
+    PageGroup::Mask mapped = 0;
+  };
+  struct Member {
+    std::uint64_t beat = 0;
+    Groups fetched;  ///< For that beat.
+    Groups awaited;  ///< Those of them that may not have come.
+    Groups next_fetched;
+    Groups next_dropped;
+    /// What advance() has yet to do.
+    Groups to_drop;
+    std::vector<Fetch> to_fetch;
+  };
+
+  void take(Member& member, const Plan& plan) const;
+  /// Without the pages whose copies some process is using, or has been sent early.
+  [[nodiscard]] PageGroup unneeded(PageGroup group, const Member& asking) const;
+  [[nodiscard]] bool being_unmapped();
+  void carry_out(Member& member);
+
+  Context& context_;
+  Coherence& coherence_;
+  std::map<ProcessId, Member> members_;
+  std::vector<PageId> to_unmap_;
+  bool behind_ = false;
+  Time unmapping_since_ = never;
+};
+
+}  // namespace fdsm
