@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "programs/steps.h"
+#include "programs/sums.h"
 
 namespace fdsm::sim {
 
@@ -151,6 +152,7 @@ Task Job::run(Rank& rank) {
       co_await subcycle(rank, cycle);
     co_await interior_.advance(process, rank.membership.rank, step + 1);
     co_await add_fluxes(rank, ++step);
+    co_await add_up(rank, step);
     co_await offer_checkpoints(rank, step);
     if (has_workers_ && random_.below(rank_count_) == 0) start_worker(rank);
     if (step == regret_at_ && !std::exchange(regretted, true)) {
@@ -235,6 +237,15 @@ Task Job::add_fluxes(Rank& rank, std::uint64_t step) {
   co_await expect(rank, sum(), step * rank_count_);
 }
 
+Task Job::add_up(Rank& rank, std::uint64_t step) {
+  for (std::uint64_t round = step * sums_a_step_; round < (step + 1) * sums_a_step_; ++round) {
+    const KnownCall known = sum_or_broadcast(rank.membership.rank, rank_count_, round);
+    co_await insist(rank, known.call);
+    world_.require(rank.values == known.result, "job: rank {} got a wrong result from sum {}",
+                   rank.membership.rank, round);
+  }
+}
+
 Task Job::checkpoint(Rank& rank, std::uint64_t step) {
   const bool overlaps = scramble(step + rank.membership.attempt) % 100 < overlap_percent_;
   const Call call = call::Checkpoint{
@@ -287,7 +298,7 @@ Task Job::store(Rank& rank, Address address, std::uint64_t value) {
 Task Job::insist(Rank& rank, Call call) {
   for (int tries = 0; impatient_ && tries < 2; ++tries) {
     const Answer answer = co_await rank.process.call(call, 1us + random_.scaled(4ms));
-    rank.result = answer.value;
+    rank.take(answer);
     if (answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died) co_return;
   }
   co_await make(rank, rank.process.call(call));
@@ -296,7 +307,7 @@ Task Job::insist(Rank& rank, Call call) {
 // The library ends a rank that is told that it is fenced.
 Task Job::make(Rank& rank, Eventual<Answer> call) {
   const Answer answer = co_await call;
-  rank.result = answer.value;
+  rank.take(answer);
   if (answer.outcome == Outcome::fenced) co_await exit_now(rank.process);
   world_.require(answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died,
                  "job: rank {} got error {}", rank.membership.rank, raw(answer.outcome));

@@ -22,9 +22,15 @@ class Job final : public Workload {
     Process& process;
     Membership membership;
     JobRecord record;
-    std::uint64_t result = 0;  ///< Of its last call.
+    std::uint64_t result = 0;         ///< Of its last call.
+    std::vector<std::byte> values{};  ///< Likewise.
     bool done = false;
     std::uint64_t offers = 0;  ///< Its calls of fdsm_step.
+
+    void take(const Answer& answer) {
+      result = answer.value;
+      if (const auto* combined = std::get_if<Combined>(&answer.report)) values = combined->values;
+    }
   };
 
   void supervise();
@@ -37,6 +43,7 @@ class Job final : public Workload {
   Task add_fluxes(Rank& rank, std::uint64_t step);
   void start_worker(const Rank& rank);
   Task work(Rank& worker);
+  Task add_up(Rank& rank, std::uint64_t step);
   Task meet_neighbours(Rank& rank, std::uint64_t phase);
   Task checkpoint(Rank& rank, std::uint64_t step);
   Task offer_checkpoints(Rank& rank, std::uint64_t step);
@@ -80,6 +87,7 @@ class Job final : public Workload {
   bool has_workers_;
   /// By attempt and offer: whether it was due for the first rank that made it.
   std::map<std::pair<std::uint32_t, std::uint64_t>, bool> was_due_;
+  std::uint64_t sums_a_step_ = random_.one_of({0, 0, 1, 12});
   std::uint64_t saved_step_ = 0;  ///< The last that a rank was told is saved.
   /// The serial run: every cell after each subcycle.
   std::vector<std::vector<std::uint64_t>> serial_;

@@ -4,40 +4,13 @@
 
 #include "collective/elements.h"
 #include "collective/tally.h"
+#include "programs/sums.h"
 #include "story.h"
 
 namespace fdsm::sim {
 namespace {
 
 using Values = std::vector<std::byte>;
-
-Values values_of(double value) {
-  const auto bytes = std::bit_cast<std::array<std::byte, sizeof value>>(value);
-  return {bytes.begin(), bytes.end()};
-}
-
-Purpose reduction_of_one(Reduction reduction) {
-  return {.kind = Purpose::Kind::allreduce,
-          .element = Element::float64,
-          .reduction = reduction,
-          .argument = 1,
-          .bytes = sizeof(double)};
-}
-
-/// Of such different sizes that almost every order of adding them rounds differently.
-double term(std::uint32_t rank, std::uint32_t round) {
-  const std::uint64_t bits = scramble(1 + rank + 1000 * round);
-  return std::ldexp(static_cast<double>(static_cast<std::int64_t>(bits)), static_cast<int>(bits % 20));
-}
-
-double pairwise_sum(std::uint32_t ranks, std::uint32_t round) {
-  std::vector<double> terms(ranks);
-  for (std::uint32_t rank = 0; rank < ranks; ++rank) terms[rank] = term(rank, round);
-  for (std::uint32_t width = 1; width < ranks; width *= 2) {
-    for (std::uint32_t left = 0; left + width < ranks; left += 2 * width) terms[left] += terms[left + width];
-  }
-  return terms[0];
-}
 
 TEST(Tally, ASumHasTheSameBitsHoweverItsRanksAreGrouped) {
   for (std::uint32_t ranks = 1; ranks <= 70; ++ranks) {
@@ -86,18 +59,12 @@ constexpr std::uint32_t rounds = 12;
 Task sum_and_broadcast(Process& process, std::uint32_t rank, std::uint32_t ranks, std::size_t& right) {
   for (std::uint32_t round = 0; round < rounds; ++round) {
     co_await process.sleep(scramble(rank * rounds + round) % 500 * 1us);
-    const std::uint32_t root = 5 * round % ranks;
-    const bool sums = round % 3 != 0;
-    call::Barrier call{reduction_of_one(Reduction::sum), values_of(term(rank, round))};
-    if (!sums) {
-      call.purpose = {.kind = Purpose::Kind::broadcast, .root = root, .argument = 8, .bytes = 8};
-      if (rank != root) call.values.clear();
-    }
+    const KnownCall known = sum_or_broadcast(rank, ranks, round);
+    const call::Barrier& call = known.call;
     Answer answer = co_await process.call(call, 100us);
     if (answer.outcome != Outcome::ok) answer = co_await process.call(call);
     const auto* combined = std::get_if<Combined>(&answer.report);
-    const Values expected = values_of(sums ? pairwise_sum(ranks, round) : term(root, round));
-    right += combined != nullptr && combined->values == expected ? 1 : 0;
+    right += combined != nullptr && combined->values == known.result ? 1 : 0;
   }
 }
 
