@@ -43,6 +43,7 @@ Settings choose_settings(Random& random, std::size_t hosts) {
     settings.copies_per_burst = random.one_of<std::size_t>({0, 0, 2});
     settings.first_relays = random.between(1, 2);
   }
+  settings.meetings_a_lap = random.one_of<std::uint64_t>({1, 1, 2, 8});
   return settings;
 }
 

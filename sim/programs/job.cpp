@@ -237,10 +237,39 @@ Task Job::add_fluxes(Rank& rank, std::uint64_t step) {
   co_await expect(rank, sum(), step * rank_count_);
 }
 
+// As the library does, but its patience and its node's stirs are left to chance.
+Task Job::meet(Rank& rank, call::Barrier call) {
+  const std::uint32_t self = rank.membership.rank;
+  rank.stirs += random_.below(16 * rank_count_) == 0 ? 1 : 0;
+  const auto [number, quiet] = rank.pass.enter(call.purpose, 0, rank.stirs);
+  if (number) {
+    Board board{
+        boards_.try_emplace(rank.membership.attempt, rank_count_ * Board::places_a_rank).first->second};
+    quiet ? board.arrive(*number, self, call.purpose, call.values) : board.bar(*number, self);
+    Board::Verdict verdict = Board::Verdict::waits;
+    while (verdict == Board::Verdict::waits) {
+      co_await rank.process.sleep(random_.scaled(300us));
+      if (random_.below(16 * rank_count_) == 0) board.bar_the_absent(*number);
+      verdict = board.look(*number, call.purpose);
+    }
+    world_.count(verdict == Board::Verdict::passed ? "meetings on a board" : "meetings that left a board");
+    if (verdict == Board::Verdict::passed) {
+      co_await rank.process.sleep(random_.scaled(300us));
+      std::vector<std::byte> room;
+      const auto result = board.combine(*number, call.purpose, room);
+      co_return rank.values.assign(result.begin(), result.end());
+    }
+  }
+  rank.pass.hand_in();
+  if (self == 0) call.ticket = {rank.membership.attempt, ++rank.tickets_made};
+  co_await insist(rank, call);
+  rank.pass.renew(rank.ticket);
+}
+
 Task Job::add_up(Rank& rank, std::uint64_t step) {
   for (std::uint64_t round = step * sums_a_step_; round < (step + 1) * sums_a_step_; ++round) {
     const KnownCall known = sum_or_broadcast(rank.membership.rank, rank_count_, round);
-    co_await insist(rank, known.call);
+    co_await meet(rank, known.call);
     world_.require(rank.values == known.result, "job: rank {} got a wrong result from sum {}",
                    rank.membership.rank, round);
   }

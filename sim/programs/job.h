@@ -2,6 +2,7 @@
 // failure. Every value that a rank loads is compared with a serial run.
 #pragma once
 
+#include "collective/board.h"
 #include "programs/interior.h"
 #include "programs/job_record.h"
 #include "programs/workload.h"
@@ -26,10 +27,15 @@ class Job final : public Workload {
     std::vector<std::byte> values{};  ///< Likewise.
     bool done = false;
     std::uint64_t offers = 0;  ///< Its calls of fdsm_step.
+    BoardPass pass{};
+    BoardTicket ticket{};  ///< From its last call.
+    std::uint64_t tickets_made = 0;
+    std::uint64_t stirs = 0;
 
     void take(const Answer& answer) {
       result = answer.value;
-      if (const auto* combined = std::get_if<Combined>(&answer.report)) values = combined->values;
+      if (const auto* combined = std::get_if<Combined>(&answer.report))
+        values = combined->values, ticket = combined->ticket;
     }
   };
 
@@ -43,6 +49,7 @@ class Job final : public Workload {
   Task add_fluxes(Rank& rank, std::uint64_t step);
   void start_worker(const Rank& rank);
   Task work(Rank& worker);
+  Task meet(Rank& rank, call::Barrier call);
   Task add_up(Rank& rank, std::uint64_t step);
   Task meet_neighbours(Rank& rank, std::uint64_t phase);
   Task checkpoint(Rank& rank, std::uint64_t step);
@@ -87,11 +94,12 @@ class Job final : public Workload {
   bool has_workers_;
   /// By attempt and offer: whether it was due for the first rank that made it.
   std::map<std::pair<std::uint32_t, std::uint64_t>, bool> was_due_;
-  std::uint64_t sums_a_step_ = random_.one_of({0, 0, 1, 12});
+  std::uint64_t sums_a_step_ = random_.one_of({0, 1, 4, 24});
   std::uint64_t saved_step_ = 0;  ///< The last that a rank was told is saved.
   /// The serial run: every cell after each subcycle.
   std::vector<std::vector<std::uint64_t>> serial_;
   Interior interior_{cluster_, rank_count_, shared_pages()};
+  std::map<std::uint32_t, std::vector<Board::Place>> boards_;  ///< By attempt.
   std::deque<Rank> ranks_;
   std::deque<Rank> workers_;  ///< The ranks' other processes.
   std::uint32_t attempt_ = 0;

@@ -8,7 +8,9 @@ void Processes::reach_barrier(CallId id, ProcessId caller, call::Barrier barrier
   const Process& process = processes_.at(caller);
   if (process.attempt == 0)
     return finish(id, answer_to(0, tally_of(0, barrier.purpose, std::move(barrier.values))));
-  if (auto refused = attendance_.enter(process.rank, barrier.purpose, std::move(barrier.values)))
+  if (!meetings_.share_memory()) barrier.ticket = {};
+  if (auto refused =
+          attendance_.enter(process.rank, barrier.purpose, std::move(barrier.values), barrier.ticket))
     return finish(id, std::move(*refused));
   attendees_[process.rank] = caller;
   blocked_.push_back(id);

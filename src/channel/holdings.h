@@ -44,9 +44,13 @@ class Holdings {
   }
   [[nodiscard]] Access access(PageId page) const { return PageState::access(state(page)); }
 
+  /// How often this object has changed the access to a page.
+  [[nodiscard]] std::uint64_t changes() const { return changes_; }
+
   /// To leave `saved`, call it before the bytes can change; to enter it, after they are in place.
   void set(PageId page, PageState::Value next) {
     const bool was_saved = state(page) == PageState::saved;
+    changes_ += access(page) != PageState::access(next) ? 1 : 0;
     states_[raw(page)].store(next, std::memory_order_release);
     if (was_saved) advance(page, 2);
   }
@@ -91,6 +95,7 @@ class Holdings {
     std::atomic_thread_fence(std::memory_order_release);
   }
 
+  std::uint64_t changes_ = 0;
   Header* header_ = nullptr;
   std::atomic<PageState::Value>* states_ = nullptr;
 };

@@ -147,9 +147,8 @@ int fdsm_map(fdsm_t* dsm, void** base) {
 int fdsm_sync(fdsm_t* dsm) { return confirm(dsm, call::Sync{}); }
 
 int fdsm_barrier(fdsm_t* dsm) {
-  const Call barrier = call::Barrier{.site = call_site()};
-  return with_attachment(
-      dsm, [&](Attachment& self) -> int { return raw(Caller{*self.link, self.timeout()}.make(barrier)); });
+  const std::uint32_t site = call_site();
+  return as_one_call(dsm, [&](Attachment& self) -> int { return raw(self.meet({.site = site}).outcome); });
 }
 
 int fdsm_lock(fdsm_t* dsm, uint32_t id) {

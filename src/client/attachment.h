@@ -5,6 +5,7 @@
 
 #include "client/caller.h"
 #include "client/confirmation.h"
+#include "client/huddle.h"
 #include "client/inheritance.h"
 #include "client/listing.h"
 #include "client/mapping.h"
@@ -48,6 +49,7 @@ struct Attachment : fdsm_handle {
   OpenTiles tiles;
   Preparations preparations;
   Steps steps;
+  Huddle huddle{*link};
   Views own_views{*link};
   /// In a child of fork, those of the mapping that it was born with.
   Views& views = inheritance::handle() != nullptr ? inheritance::handle()->views : own_views;
@@ -59,6 +61,10 @@ struct Attachment : fdsm_handle {
   Purpose last_collective{};
   std::size_t pieces_done = 0;
 
+  [[nodiscard]] Answer meet(call::Barrier call) {
+    return huddle.meet(std::move(call), static_cast<std::uint32_t>(place->rank),
+                       static_cast<std::uint32_t>(place->ranks));
+  }
   /// As set by fdsm_set_timeout.
   [[nodiscard]] Timeout timeout() const { return Timeout{timeout_ms.load()}; }
   [[nodiscard]] std::uint64_t size() const { return link->layout().block_pages() * page_size; }

@@ -114,6 +114,10 @@ class Caller {
   static void note_change();
   /// For a wait outside the channel: `ok` while there is time and the node is there, else why not.
   [[nodiscard]] Outcome standing();
+  /// Whether such a wait would leave time for a request.
+  [[nodiscard]] bool can_spare(Duration wait) const {
+    return link_.usable() && !interrupted() && boot_time() + wait < deadline_;
+  }
 
  private:
   static constexpr std::size_t window = 256;

@@ -40,7 +40,7 @@ int carry(Attachment& self, const Purpose& whole, std::span<std::byte> data) {
     meeting.purpose.part = static_cast<std::uint32_t>(self.pieces_done);
     meeting.purpose.bytes = static_cast<std::uint32_t>(piece.size());
     if (!broadcasts || is_root) meeting.values.assign(piece.begin(), piece.end());
-    const Answer answer = self.link->call(std::move(meeting));
+    const Answer answer = self.meet(std::move(meeting));
     if (answer.outcome == Outcome::unavailable && self.pieces_done != 0)
       return fail(Outcome::unknown, std::string{last_error()} + "; call it again to finish it");
     if (answer.outcome != Outcome::ok) return raw(answer.outcome);

@@ -17,7 +17,7 @@ void Attendance::begin(const Membership& membership, NodeId self) {
 }
 
 std::optional<Answer> Attendance::enter(std::uint32_t rank, const Purpose& purpose,
-                                        std::vector<std::byte> values) {
+                                        std::vector<std::byte> values, BoardTicket ticket) {
   const auto found = seats_.find(rank);
   if (found == seats_.end()) return refusal(fmt::format("rank {} does not belong on this node", rank));
   Seat& seat = found->second;
@@ -39,6 +39,7 @@ std::optional<Answer> Attendance::enter(std::uint32_t rank, const Purpose& purpo
   seat.early = true;
   ++present_;
   Tally own = tally_of(rank, purpose, std::move(values));
+  own.ticket = ticket;
   tally_ ? merge(*tally_, std::move(own), ranks_) : void(tally_ = std::move(own));
   return std::nullopt;
 }
@@ -75,8 +76,8 @@ Answer answer_to(std::uint32_t rank, const Tally& whole) {
     return refusal(describe_dissent(whole),
                    named ? Refusal::Effect::ends_job : Refusal::Effect::job_is_ending);
   }
-  if (whole.partials.empty()) return {};
-  return {.report = Combined{whole.partials.front().values}};
+  if (!whole.partials.empty()) return {.report = Combined{whole.partials.front().values, whole.ticket}};
+  return whole.ticket.serial != 0 ? Answer{.report = Combined{{}, whole.ticket}} : Answer{};
 }
 
 }  // namespace fdsm

@@ -17,7 +17,7 @@ class Attendance {
   /// The rank comes to its next gathering, or back to the one that it stepped out of. Otherwise, the answer
   /// that refuses it.
   [[nodiscard]] std::optional<Answer> enter(std::uint32_t rank, const Purpose& purpose,
-                                            std::vector<std::byte> values = {});
+                                            std::vector<std::byte> values = {}, BoardTicket ticket = {});
   /// Once for each gathering, when the last rank has entered: what they all brought.
   [[nodiscard]] std::optional<Tally> take_tally();
   /// The rank has entered a gathering whose tally has not been taken.

@@ -10,27 +10,47 @@ void Meetings::begin(const Membership& membership) {
   ranks_ = static_cast<std::uint32_t>(membership.nodes.size());
   // Other nodes may have begun the attempt first, so their arrivals stay.
   for (Series& series : series_) series = {.lane = series.lane, .arrivals = std::move(series.arrivals)};
-  // Nodes may disagree about hosts that were added later, and different trees could leave a rank out.
-  place_ = tree_place(context_.self.node, membership.nodes, [&](NodeId node) {
-    return raw(node) < context_.settings.founders ? context_.host(node).machine : ~std::uint32_t{raw(node)};
-  });
+  std::vector<NodeId> nodes = membership.nodes;
+  std::ranges::sort(nodes);
+  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
+  attendees_.clear();
+  // Nodes may disagree about hosts that were added later, and different courses could leave a rank out.
+  for (const NodeId node : nodes) {
+    attendees_.push_back({node, raw(node) < context_.settings.founders ? context_.host(node).machine
+                                                                       : ~std::uint32_t{raw(node)}});
+  }
+  courses_ = {{tree_shape, course_of(context_.self.node, attendees_, tree_shape)}};
+  const bool leads = membership.nodes.front() == context_.self.node;
+  trials_ = leads ? ShapeTrials{shapes_for(attendees_), nodes.size()} : ShapeTrials{};
+  share_memory_ = context_.settings.tuning.shared_memory &&
+                  std::ranges::all_of(nodes, [&](NodeId node) { return context_.same_machine(node); });
   wary_ = false;
+}
+
+const Course& Meetings::course(Shape shape) {
+  const auto [entry, fresh] = courses_.try_emplace(shape);
+  if (fresh) entry->second = course_of(context_.self.node, attendees_, shape);
+  return entry->second;
 }
 
 void Meetings::greet_if_first() {
   if (reached() != 0) return;
   wary_ = true;
   series(Lane::calls).reported_at = context_.now;
-  for (const auto* nodes : {&place_.children, &place_.equals}) {
-    for (const NodeId node : *nodes) links_.post(node, msg::Depart{attempt_, Lane::calls, 0, {}});
-  }
+  const auto greet = [&](NodeId node) { links_.post(node, msg::Depart{attempt_, Lane::calls, 0, {}}); };
+  const Course& first = course(tree_shape);
+  std::ranges::for_each(first.children, greet);
+  for (const Course::Round& round : first.rounds) std::ranges::for_each(round.sources, greet);
 }
 
 void Meetings::meet(Tally ours, Lane lane) {
   Series& series = this->series(lane);
   INVARIANT(series.passed == series.reached, "a node went to a meeting before the last had passed");
   ++series.reached;
+  series.course = &course(series.whole.next_shape);
+  series.told.clear();
   series.ours = std::move(ours);
+  if (lane == Lane::calls) series.ours.next_shape = trials_.next(context_);
   advance(series);
 }
 
@@ -41,18 +61,22 @@ const Tally* Meetings::passed(Lane lane) const {
 
 bool Meetings::others_have_come(Lane lane) const {
   const auto has_come = [&](NodeId node) { return has_arrived(series(lane), node); };
-  return std::ranges::all_of(place_.children, has_come) && std::ranges::all_of(place_.equals, has_come);
+  const Course& tree = courses_.at(tree_shape);
+  return std::ranges::all_of(tree.children, has_come) &&
+         (tree.rounds.empty() || std::ranges::all_of(tree.rounds.front().sources, has_come));
 }
 
 void Meetings::advance(Series& series) {
   if (series.passed == series.reached) return;
-  if (series.reported < series.reached) {
-    if ((series.reported == 0 && !strangers().empty()) || !collect(series, place_.children, series.ours))
+  const Course& course = *series.course;
+  if (series.passed == 0 && series.told.empty() && !strangers().empty()) return;
+  for (std::size_t round = series.told.size(); round == 0 || !course.parent; ++round) {
+    if (!collect(series, round == 0 ? course.children : course.rounds[round - 1].sources, series.ours))
       return;
-    series.reported = series.reached;
-    report(series);
+    if (round == course.rounds.size()) return pass(series, std::move(series.ours));
+    series.told.push_back(series.ours);
+    tell(series, round);
   }
-  if (!place_.parent && collect(series, place_.equals, series.ours)) pass(series, std::move(series.ours));
 }
 
 bool Meetings::collect(Series& series, const std::vector<NodeId>& nodes, Tally& into) const {
@@ -79,8 +103,9 @@ bool Meetings::has_forgotten(NodeId node) const {
 // it had been there. So it learns of our arrival only once we know which start of it takes part.
 std::vector<NodeId> Meetings::strangers() const {
   if (!wary_) return {};
-  std::vector<NodeId> nodes = place_.equals;
-  if (place_.parent) nodes.push_back(*place_.parent);
+  const Course& first = courses_.at(tree_shape);
+  std::vector<NodeId> nodes = first.rounds.empty() ? std::vector<NodeId>{} : first.rounds.front().sources;
+  if (first.parent) nodes.push_back(*first.parent);
   std::erase_if(nodes, [&](NodeId node) {
     const auto partner = partners_.find(node);
     return partner != partners_.end() && partner->second.first >= attempt_;
@@ -102,28 +127,30 @@ bool Meetings::hear_from(Peer from, std::uint32_t attempt) {
   return true;
 }
 
-void Meetings::report(Series& series) {
+void Meetings::tell(Series& series, std::size_t round) {
   series.reported_at = context_.now;
-  const auto tell = [&](NodeId node) {
-    links_.post(node, msg::Arrive{attempt_, series.lane, series.reported, series.ours});
-  };
-  if (place_.parent) tell(*place_.parent);
-  std::ranges::for_each(place_.equals, tell);
+  for (const NodeId node : series.course->rounds[round].targets)
+    links_.post(node, msg::Arrive{attempt_, series.lane, series.reached, series.told[round]});
 }
 
 void Meetings::pass(Series& series, Tally whole) {
-  series.passed = series.reported;
+  series.passed = series.reached;
   series.whole = std::move(whole);
-  if (series.lane == Lane::calls) {
-    ++context_.counters.barriers;
-  }
-  for (const NodeId child : place_.children)
-    links_.post(child, msg::Depart{attempt_, series.lane, series.passed, series.whole});
+  if (series.lane == Lane::calls) ++context_.counters.barriers;
+  const auto release = [&](NodeId node) {
+    links_.post(node, msg::Depart{attempt_, series.lane, series.passed, series.whole});
+  };
+  std::ranges::for_each(series.course->children, release);
+  for (const Course::Round& skipped : std::span{series.course->rounds}.subspan(series.told.size()))
+    std::ranges::for_each(skipped.targets, release);
 }
 
 void Meetings::on(Peer from, msg::Arrive arrive) {
   if (!hear_from(from, arrive.attempt)) return;
   Series& series = this->series(arrive.lane);
+  // The meeting before did not pass without this node, so it was an earlier start of it that took part.
+  if (arrive.number > 1 && (arrive.attempt > attempt_ || (arrive.attempt == attempt_ && series.reached == 0)))
+    return context_.learn({.ended = arrive.attempt});
   if (arrive.attempt == attempt_ && arrive.number <= series.passed) {
     // No meeting passes without its sender, so an older arrival is only a late copy.
     if (arrive.number == series.passed)
@@ -139,7 +166,8 @@ void Meetings::on(Peer from, msg::Arrive arrive) {
 void Meetings::on(Peer from, msg::Depart depart) {
   if (!hear_from(from, depart.attempt)) return;
   Series& series = this->series(depart.lane);
-  if (depart.attempt == attempt_ && depart.number == series.reported && series.passed < series.reported)
+  if (depart.attempt == attempt_ && depart.number == series.reached && series.passed < series.reached &&
+      !series.told.empty())
     pass(series, std::move(depart.whole));
 }
 
@@ -152,18 +180,32 @@ void Meetings::ask_strangers(Series& series) {
   }
 }
 
+// A node that has passed answers any arrival with the whole, and one that has not reminds its own targets.
+void Meetings::remind(Series& series) {
+  const Course& course = *series.course;
+  const Course::Round& latest = course.rounds[series.told.size() - 1];
+  // Its ranks may have finished, so that nothing else ends the attempt, while its last word was lost.
+  const auto in_vain = [&](NodeId node) { return !has_arrived(series, node) && has_forgotten(node); };
+  if ((course.parent && has_forgotten(*course.parent)) || std::ranges::any_of(latest.sources, in_vain))
+    return context_.learn({.ended = attempt_});
+  const bool due = context_.now - series.reported_at >= context_.lease_over(6);
+  for (std::size_t round = 0; round < series.told.size(); ++round) {
+    for (const NodeId node : course.rounds[round].targets) links_.keep_in_touch(node);
+    if (due) tell(series, round);
+  }
+  for (const NodeId node : latest.sources) {
+    links_.keep_in_touch(node);
+    if (due && std::ranges::count(latest.targets, node) == 0)
+      links_.post(node, msg::Arrive{attempt_, series.lane, series.reached, series.told.back()});
+  }
+}
+
 void Meetings::tick() {
   if (attempt_ <= context_.era.ended) return;
   for (Series& series : series_) {
-    if (series.reported == 0 && series.reached != 0) ask_strangers(series);
-    if (series.passed == series.reported) continue;
-    // Its ranks may have finished, so that nothing else ends the attempt, while its last word was lost.
-    const auto in_vain = [&](NodeId node) { return !has_arrived(series, node) && has_forgotten(node); };
-    if ((place_.parent && has_forgotten(*place_.parent)) || std::ranges::any_of(place_.equals, in_vain))
-      return context_.learn({.ended = attempt_});
-    if (place_.parent) links_.keep_in_touch(*place_.parent);
-    for (const NodeId node : place_.equals) links_.keep_in_touch(node);
-    if (context_.now - series.reported_at >= context_.lease_over(6)) report(series);
+    if (series.passed == series.reached) continue;
+    if (series.passed == 0 && series.told.empty()) ask_strangers(series);
+    if (!series.told.empty()) remind(series);
   }
 }
 

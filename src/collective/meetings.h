@@ -1,10 +1,13 @@
-// A job's nodes meet through a tree: tallies go up, and the whole comes down. A barrier is the meeting that
-// carries no values. Messages name their meeting, so repeats do no harm.
+// A job's nodes add up their tallies, until each has the whole. A barrier is the meeting that carries no
+// values. Messages name their meeting, so repeats do no harm. Each meeting's whole gives the shape of the
+// next.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <map>
 
-#include "collective/tree.h"
+#include "collective/course.h"
+#include "collective/shape_trials.h"
 #include "core/calls.h"
 #include "link/links.h"
 
@@ -26,8 +29,12 @@ class Meetings {
   /// The tally of all ranks, from the moment that the last meeting has passed until the next meet(). Null
   /// while it waits. The ranks may have disagreed.
   [[nodiscard]] const Tally* passed(Lane lane = Lane::calls) const;
-  /// For the job's lowest node, before it goes to the lane's next meeting: that waits for no other.
+  /// For the job's lowest node, before it goes to the lane's next meeting: that waits for no other. Not for
+  /// Lane::calls, which alone changes its shape.
   [[nodiscard]] bool others_have_come(Lane lane) const;
+
+  /// The ranks may meet on a Board.
+  [[nodiscard]] bool share_memory() const { return share_memory_; }
 
   void on(Peer from, msg::Arrive arrive);
   void on(Peer from, msg::Depart depart);
@@ -42,11 +49,12 @@ class Meetings {
   struct Series {
     Lane lane{};
     std::uint64_t reached = 0;
-    std::uint64_t reported = 0;
     std::uint64_t passed = 0;
     Time reported_at{};
-    Tally ours;   ///< With the children's, once it is reported.
-    Tally whole;  ///< Of the meeting that passed last, for those who missed it.
+    const Course* course = nullptr;  ///< Of the meeting that it has reached.
+    Tally ours;                      ///< All that it knows so far.
+    std::vector<Tally> told;         ///< In each round that it has begun.
+    Tally whole;                     ///< Of the meeting that passed last, for those who missed it.
     /// By the lowest bit of the number, because an equal may be one meeting ahead.
     std::array<boost::container::flat_map<NodeId, Arrival>, 2> arrivals;
   };
@@ -59,19 +67,25 @@ class Meetings {
   [[nodiscard]] bool has_arrived(const Series& series, NodeId node) const;
   /// Whether it has restarted since it took part in this attempt.
   [[nodiscard]] bool has_forgotten(NodeId node) const;
-  /// The parent or equals that have not been heard from in this attempt. Meeting zero serves as a greeting.
+  [[nodiscard]] const Course& course(Shape shape);
+  /// Those that it will wait for at the first meeting, and has not heard from in this attempt. Meeting zero
+  /// serves as a greeting.
   [[nodiscard]] std::vector<NodeId> strangers() const;
   void ask_strangers(Series& series);
   /// False if the sender has restarted during that attempt, which ends it.
   [[nodiscard]] bool hear_from(Peer from, std::uint32_t attempt);
-  void report(Series& series);
+  void tell(Series& series, std::size_t round);
+  void remind(Series& series);
   void pass(Series& series, Tally whole);
 
   Context& context_;
   Links& links_;
   std::uint32_t attempt_ = 0;
   std::uint32_t ranks_ = 1;
-  TreePlace place_;
+  std::vector<Attendee> attendees_;
+  std::map<Shape, Course> courses_;
+  ShapeTrials trials_;
+  bool share_memory_ = false;
   bool wary_ = false;  ///< It has greeted its partners, and waits to be greeted.
   /// The latest attempt in which each node was heard from, and the start of it that spoke first in that.
   boost::container::flat_map<NodeId, std::pair<std::uint32_t, Peer>> partners_;

@@ -50,6 +50,7 @@ Tally tally_of(std::uint32_t rank, const Purpose& purpose, std::vector<std::byte
 }
 
 void merge(Tally& into, Tally other, std::uint32_t ranks) {
+  if (other.first.rank < into.first.rank) into.next_shape = other.next_shape, into.ticket = other.ticket;
   merge_voices(into, other);
   into.objection = into.objection || other.objection;
   std::vector<Partial>& partials = into.partials;

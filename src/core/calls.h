@@ -77,6 +77,7 @@ struct Barrier {
   Purpose purpose;
   std::vector<std::byte> values;  ///< Empty in a broadcast, except from its root.
   std::uint32_t site = 0;         ///< Where in the program it is made. Only a hint.
+  BoardTicket ticket;
 };
 /// Takes a checkpoint, starts one, or goes back to the last and answers with its step, as the purpose says.
 /// Every rank makes the same call. A checkpoint is invalid if the process holds a program's lock. Once it is
@@ -193,6 +194,7 @@ struct Health {
 /// The values of all ranks.
 struct Combined {
   std::vector<std::byte> values;
+  BoardTicket ticket;
 };
 
 /// Why a call is invalid, or can never succeed.

@@ -54,6 +54,8 @@ namespace fdsm {
   X(steps_chosen, "Steps that were chosen for a checkpoint of fdsm_step")                          \
   X(cuts_repeated, "Checkpoints that were cut again, since a section had just begun")              \
   X(barriers, "Barriers passed")                                                                   \
+  X(board_meetings, "Those of them that ranks held among themselves, counted for each rank")       \
+  X(meetings_reshaped, "Changes of who tells whom at a meeting, on trial or for good")             \
   X(messages_sent, "Messages to other nodes")                                                      \
   X(batches_sent, "Batches to other nodes")                                                        \
   X(heartbeats_sent, "Those of them that carried no message")                                      \

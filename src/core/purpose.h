@@ -61,6 +61,17 @@ struct Partial {
   std::vector<std::byte> values;
 };
 
+/// In how many rounds the nodes exchange what they know. Zero is a tree, which takes the fewest messages.
+enum class Shape : std::uint8_t {};
+inline constexpr Shape tree_shape{};
+
+/// Lets the ranks of one machine hold their next meetings on a Board. Rank 0 makes it, and the nodes pass it
+/// on.
+struct BoardTicket {
+  std::uint64_t board = 0;
+  std::uint64_t serial = 0;  ///< Higher in each ticket for that board. Zero for none.
+};
+
 /// What some ranks have brought to one meeting.
 struct Tally {
   struct Voice {
@@ -72,6 +83,9 @@ struct Tally {
   /// In the order of the ranks. Once all have agreed there is one, unless the meeting carries no values.
   std::vector<Partial> partials;
   bool objection = false;  ///< Of any node, to the next stage of a checkpoint.
+  // These two are as the lowest rank and its node give them.
+  Shape next_shape{};
+  BoardTicket ticket;
 
   [[nodiscard]] bool agreed() const { return first.purpose == dissent.purpose; }
 };

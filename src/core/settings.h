@@ -66,6 +66,8 @@ struct Settings {
   std::size_t versions_in_resets = 32768;
   /// Smaller shards, in pages, are not worth a reset that seats their writer.
   std::uint64_t least_seated_shard = 256;
+  /// Shapes of meetings are timed over so many in a row.
+  std::uint64_t meetings_a_lap = 8;
   Tuning tuning;
 };
 

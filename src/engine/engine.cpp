@@ -356,6 +356,11 @@ Time Engine::input_due_by() const { return parts_->context.input_due_by; }
 
 const Counters& Engine::counters() const { return parts_->context.counters; }
 
+void Engine::count_board_meetings(std::uint64_t more) {
+  parts_->context.counters.barriers += more;
+  parts_->context.counters.board_meetings += more;
+}
+
 std::vector<Contention> Engine::take_contention(std::size_t most) {
   return parts_->coherence.take_contention(most);
 }

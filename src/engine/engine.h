@@ -92,6 +92,7 @@ class Engine {
   /// As Context::distance.
   [[nodiscard]] Duration distance() const;
   [[nodiscard]] const Counters& counters() const;
+  void count_board_meetings(std::uint64_t more);
   /// The most contended pages since the last call, worst first.
   [[nodiscard]] std::vector<Contention> take_contention(std::size_t most);
   /// Set if peers know a higher incarnation of this node, as after a clock was set back. The node can do

@@ -65,6 +65,8 @@ struct Program {
   std::unordered_map<std::size_t, CallId> calls;  ///< By slot.
   /// Only while it is timed.
   std::vector<OpenFault> faults;
+  std::uint64_t board_meetings = 0;  ///< These two follow its channel.
+  Duration charged_on_board{};
   Stints stints;
   std::map<std::uint32_t, ArrayView> views;  ///< By the process's own numbers.
   /// It has passed a collective call since any other process of its rank began one that can move cells. A

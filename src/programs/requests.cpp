@@ -39,6 +39,7 @@ bool moves_cells(const Request& request) {
 }  // namespace
 
 bool Requests::collect(Program& program) {
+  charge_board(program);
   const bool any = program.channel().posted.collect([&](std::size_t slot) { look_at(program, slot); });
   // Afterwards, so that it covers the calls that had returned before these were made.
   note_confirmed(program);
@@ -48,6 +49,17 @@ bool Requests::collect(Program& program) {
 void Requests::note_confirmed(Program& program) {
   const Time stored = program.channel().confirmed;
   if (stored > program.confirmed) engine_->confirm(program.id, program.confirmed = stored);
+}
+
+void Requests::charge_board(Program& program) {
+  const std::uint64_t meetings = program.channel().board_meetings.load(std::memory_order_relaxed);
+  if (meetings > program.board_meetings)
+    engine_->count_board_meetings(meetings - std::exchange(program.board_meetings, meetings));
+  const Duration total = program.channel().waited_on_board.load(std::memory_order_relaxed);
+  if (total <= program.charged_on_board || !program.timed) return;
+  const Time now = boot_time();
+  const Duration more = total - std::exchange(program.charged_on_board, total);
+  timesheet_.charge(*program.rank, {Stall::other_ranks, true, now - more}, now);
 }
 
 void Requests::look_at(Program& program, std::size_t index) {
@@ -70,6 +82,9 @@ void Requests::look_at(Program& program, std::size_t index) {
     if (std::ranges::count(program.put_off, index) == 0) program.put_off.push_back(index);
     return;
   }
+  // If the call times out, the rank's other processes must not finish it on the board.
+  if (kind == Kind::collective) hooks_.gathering(program);
+  if (kind != Kind::collective && kind != Kind::inquiry && kind != Kind::counter) program.channel().stir();
   if (!slot.change(State::posted, State::taken)) return;
   // Copied before it is checked, because the process could still change it.
   const Request request = slot.request;
@@ -313,6 +328,7 @@ void Requests::wake_callers() {
 
 void Requests::forget(Program& program) {
   note_confirmed(program);
+  charge_board(program);
   const Time now = boot_time();
   for (const auto& [slot, call] : program.calls) {
     const Delay delay = calls_.extract(call).mapped().delay;

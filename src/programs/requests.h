@@ -21,6 +21,8 @@ class Requests {
     std::function<void(const Program&)> viewed;
     /// It has made a call that can move an array's cells.
     std::function<void(const Program&)> moving;
+    /// A collective call of its is about to be taken.
+    std::function<void(const Program&)> gathering;
   };
 
   Requests(const ProgramOptions& options, const Layout& layout, Timesheet& timesheet, Endings& endings,
@@ -63,6 +65,7 @@ class Requests {
   };
 
   void note_confirmed(Program& program);
+  void charge_board(Program& program);
   void look_at(Program& program, std::size_t index);
   /// It was told that it does not hold a lock which the engine may still count as its own.
   [[nodiscard]] bool has_unwanted_lock(const Program& program) const;

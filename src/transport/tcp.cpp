@@ -31,7 +31,18 @@ void switch_on(int socket, int level, int option) {
   ::setsockopt(socket, level, option, &on, sizeof on);
 }
 
-Fd make_socket(int family) { return Fd{::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)}; }
+// BBR paces a burst by the trickle that went before it, which held halos up for 0.1 to 0.4 s. Any user may
+// ask for Reno, and an accepted socket has its listener's.
+Fd make_socket(int family) {
+  Fd socket{::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+  std::array<char, 17> usual{};
+  socklen_t size = usual.size() - 1;
+  constexpr std::string_view reno = "reno";
+  if (socket && ::getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, usual.data(), &size) == 0 &&
+      std::string_view{usual.data()}.starts_with("bbr"))
+    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
+  return socket;
+}
 
 }  // namespace
 

@@ -54,6 +54,16 @@ class Mistakes(UserTest):
         }.items():
             self.assert_ends(2, code, words)
 
+    def test_ranks_that_have_come_to_meet_among_themselves_are_refused_too(self):
+        loops = "for _ in range(300):\n block.barrier()\n"
+        loops += " block.allreduce(1, 'min'); block.allreduce(1, 'max')\n"
+        for code, words in {
+            "block.allreduce(1, 'max' if rank else 'min')": "rank 1 called fdsm_allreduce(max of 1 int64)",
+            "block.barrier() if rank else block.checkpoint(1)": "where rank 1 called fdsm_barrier",
+            "block.barrier() if rank else exit()": "rank 0 exited with status 0, but rank 1 waits",
+        }.items():
+            self.assert_ends(2, loops + code, words)
+
     def test_a_rank_that_is_set_by_hand_is_refused(self):
         with cluster(self.folder / "up", 5) as folder:
             socket = str(socket_of(folder))

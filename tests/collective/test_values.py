@@ -108,6 +108,55 @@ class Values(UserTest):
             """,
         )
 
+    def test_sums_with_no_pages_around_them_need_no_node_even_when_ranks_are_late(self):
+        self.job(
+            7,
+            """
+            terms = [values_of(other, 600) for other in range(ranks)]
+            expected = in_pairs(terms)
+            for at in range(600):
+                if rank == 3 and at == 500:
+                    while not os.path.exists("late"):
+                        time.sleep(0.01)
+                mine = terms[rank][at : at + 1].copy()
+                block.set_timeout(0.2 if rank == 0 and at == 500 else None)
+                try:
+                    block.allreduce(mine)
+                except (fdsm.Unavailable, fdsm.Unknown):
+                    open("late", "w").close()
+                    block.set_timeout(None)
+                    block.allreduce(mine)
+                assert mine[0] == expected[at], at
+                mine[0] = rank
+                block.broadcast(mine, at % ranks)
+                assert mine[0] == at % ranks, at
+            assert block.counter("board_meetings") > 0 and block.counter("barriers") > 1100
+            """,
+        )
+
+    def test_a_call_that_a_child_left_unfinished_is_the_one_that_its_rank_goes_on_with(self):
+        self.job(
+            2,
+            """
+            for at in range(200):
+                if rank == 0 and at == 100:
+                    if os.fork() == 0:
+                        child = fdsm.attach()
+                        child.set_timeout(0.1)
+                        try:
+                            child.allreduce(at)
+                        finally:
+                            os._exit(0)
+                    os.wait()
+                    open("late", "w").close()
+                while at == 100 and not os.path.exists("late"):
+                    pass
+                if at == 150:
+                    block.read(0, 8)
+                assert block.allreduce(at) == 2 * at, at
+            """,
+        )
+
     def test_a_long_sum_goes_on_after_each_timeout(self):
         output = self.job(
             2,

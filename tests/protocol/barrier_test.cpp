@@ -1,5 +1,5 @@
 // Nobody leaves a barrier before everybody has reached it, and the news takes few hops.
-#include "collective/tree.h"
+#include "collective/course.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -11,49 +11,102 @@ std::vector<NodeId> first_nodes(std::size_t count) {
   return nodes;
 }
 
-/// Checks that the places agree, and gives the most hops between machines from an arrival to a departure.
-std::size_t most_hops(std::size_t count, std::uint32_t slots) {
-  const auto machine_of = [&](NodeId node) { return raw(node) / slots; };
-  const std::vector<NodeId> nodes = first_nodes(count);
-  std::vector<TreePlace> places;
-  places.reserve(count);
-  for (const NodeId node : nodes) places.push_back(tree_place(node, nodes, machine_of));
-  const auto tops = static_cast<std::size_t>(
-      std::ranges::count_if(places, [](const TreePlace& place) { return !place.parent; }));
-  std::size_t children = 0;
-  std::size_t depth = 0;
-  for (const NodeId node : nodes) {
-    const TreePlace& place = places[raw(node)];
-    EXPECT_EQ(place.equals.size(), place.parent ? 0 : tops - 1);
-    for (const NodeId equal : place.equals) EXPECT_FALSE(places[raw(equal)].parent);
-    for (const NodeId child : place.children) EXPECT_EQ(places[raw(child)].parent, node);
-    children += place.children.size();
-    std::size_t hops = 0;
-    for (NodeId at = node; places[raw(at)].parent;) {
-      const NodeId parent = places[raw(at)].parent.value_or(at);
-      hops += machine_of(std::exchange(at, parent)) != machine_of(parent) ? 1 : 0;
+std::vector<Attendee> attendees(std::size_t count, std::uint32_t slots) {
+  std::vector<Attendee> all;
+  for (const NodeId node : first_nodes(count)) all.push_back({node, raw(node) / slots});
+  return all;
+}
+
+struct Knowledge {
+  std::uint64_t nodes = 0;  ///< The sum of a hash of each.
+  std::size_t hops = 0;     ///< Between machines, on the longest way.
+};
+
+/// Checks that each node hears of each other once, and gives the most hops from an arrival to a departure.
+std::size_t most_hops(std::size_t count, std::uint32_t slots, Shape shape) {
+  std::vector<Course> courses;
+  std::uint64_t everybody = 0;
+  for (const NodeId node : first_nodes(count)) {
+    courses.push_back(course_of(node, attendees(count, slots), shape));
+    everybody += scramble(1 + raw(node));
+  }
+  const auto hop = [&](NodeId from, NodeId to) { return raw(from) / slots != raw(to) / slots ? 1U : 0U; };
+  // What `node` knows when it tells `target`, or at the end.
+  const std::function<Knowledge(NodeId, std::optional<NodeId>)> known = [&](NodeId node,
+                                                                            std::optional<NodeId> target) {
+    const Course& course = courses[raw(node)];
+    if (course.parent && !target) {
+      const Knowledge whole = known(*course.parent, {});
+      return Knowledge{whole.nodes, whole.hops + hop(*course.parent, node)};
     }
-    depth = std::max(depth, hops);
+    Knowledge own{scramble(1 + raw(node))};
+    const auto hear = [&](NodeId source) {
+      const Knowledge news = known(source, node);
+      own = {own.nodes + news.nodes, std::max(own.hops, news.hops + hop(source, node))};
+    };
+    std::ranges::for_each(course.children, hear);
+    for (const Course::Round& round : course.rounds) {
+      if (target && std::ranges::count(round.targets, *target) != 0) return own;
+      std::ranges::for_each(round.sources, hear);
+    }
+    return target ? Knowledge{} : own;
+  };
+  std::size_t hops = 0;
+  for (const NodeId node : first_nodes(count)) {
+    const Knowledge whole = known(node, {});
+    EXPECT_EQ(whole.nodes, everybody) << count << " nodes in shape " << int{raw(shape)};
+    hops = std::max(hops, whole.hops);
   }
-  EXPECT_EQ(children + tops, count);
-  return 2 * depth + (tops > 1 ? 1 : 0);
+  return hops;
 }
 
-TEST(BarrierTree, PlacesAgreeAtEverySize) {
+TEST(Courses, EachNodeHearsOfEveryOtherOnceAtEverySizeAndShape) {
   for (std::size_t count = 1; count <= 170; ++count) {
-    for (const std::uint32_t slots : {1, 3, 16, 1000}) EXPECT_LE(most_hops(count, slots), 5) << count;
+    for (const std::uint32_t slots : {1, 3, 16, 1000}) {
+      for (const Shape shape : shapes_for(attendees(count, slots)))
+        EXPECT_LE(most_hops(count, slots, shape), shape == tree_shape ? 5 : raw(shape)) << count;
+    }
   }
 }
 
-TEST(BarrierTree, FourHundredNodesNeedFewHopsBetweenMachines) {
-  EXPECT_EQ(most_hops(400, 4), 3);
-  EXPECT_EQ(most_hops(400, 1), 5);
+TEST(Courses, HundredsOfNodesNeedFewHopsBetweenMachines) {
+  EXPECT_EQ(most_hops(400, 4, tree_shape), 3);
+  EXPECT_EQ(most_hops(400, 1, tree_shape), 5);
+  EXPECT_EQ(std::ranges::count(shapes_for(attendees(1000, 1)), Shape{2}), 1);
+  EXPECT_EQ(most_hops(1000, 1, Shape{2}), 2);
 }
 
-TEST(BarrierTree, NoNodeOfOneMachineTellsAllTheOthers) {
-  const std::vector<NodeId> nodes = first_nodes(16);
-  for (const NodeId node : nodes)
-    EXPECT_LE(tree_place(node, nodes, [](NodeId) { return 0U; }).children.size(), 6);
+TEST(Courses, InATreeNoNodeOfOneMachineTellsAllTheOthers) {
+  for (const NodeId node : first_nodes(16))
+    EXPECT_LE(course_of(node, attendees(16, 16), tree_shape).children.size(), 6);
+}
+
+Task keep_meeting(Process& process, std::uint64_t& passed) {
+  for (;; ++passed) co_await process.call(call::Barrier{});
+}
+
+TEST(Barrier, OverALongWireTheNodesComeToMeetInOneRound) {
+  constexpr std::uint32_t ranks = 9;
+  constexpr Duration wire = 1ms;
+  std::array<std::uint64_t, ranks> passed{};
+  std::map<Shape, int> shapes;
+  Story story{ranks};
+  story.cluster().fabric().conditions.latency = wire;
+  for (std::uint32_t rank = 0; rank < ranks; ++rank) {
+    Process& process = story.attach(NodeId(rank));
+    process.join({1, rank, first_nodes(ranks)});
+    process.start_thread(keep_meeting(process, passed.at(rank)));
+  }
+  ASSERT_TRUE(story.wait_until([&] { return passed[0] > 400; }, 60s));
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    for (const Message& message : batch.casual) {
+      const auto* arrive = std::get_if<msg::Arrive>(&message);
+      if (arrive != nullptr && from == NodeId{0} && to == NodeId{1}) ++shapes[arrive->tally.next_shape];
+    }
+    return false;
+  });
+  ASSERT_TRUE(story.wait_until([&] { return passed[0] > 900; }, 60s));
+  EXPECT_GT(shapes[Shape{1}], 350);
 }
 
 Task meet(Process& process, Duration lateness, std::size_t& reached, std::vector<std::size_t>& seen) {
@@ -118,6 +171,32 @@ TEST(Barrier, PartnerThatFinishesAndRestartsWithItsLastWordLostEndsTheAttempt) {
 
 TEST(Barrier, PartnerThatFinishesAndRestartsWithItsOnlyWordLostEndsTheAttempt) {
   restart_partner_whose_last_word_is_lost(false);
+}
+
+TEST(Barrier, NewPartnerThatFinishesAndRestartsWithItsOnlyWordLostEndsTheAttempt) {
+  Story story{8};
+  const std::vector<NodeId> nodes = story.bystanders();
+  const std::vector<Process*> ranks = story.start_job(nodes);
+  // The last two nodes have only the first for a partner, until the shape changes.
+  bool lost = false;
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    const bool is_word = carries<msg::Arrive>(batch) || carries<msg::Depart>(batch);
+    lost = lost || (from == nodes[1] && to == nodes[2] && is_word);
+    return lost && to == nodes[2] && (from == nodes[1] ? is_word : carries<msg::Depart>(batch));
+  });
+  for (int meeting = 0; !lost; ++meeting) {
+    ASSERT_LT(meeting, 100);
+    story.begin(ranks[2]->call(call::Barrier{}));
+    ASSERT_TRUE(story.all_call({ranks[0], ranks[1]}, call::Barrier{}));
+    story.wait(10ms);
+  }
+  for (const int rank : {0, 1}) ranks[rank]->kill();
+  story.wait(Story::lease);
+  ASSERT_FALSE(ranks[2]->fenced());
+
+  for (const int rank : {0, 1}) story.host(nodes[rank]).crash(), story.host(nodes[rank]).start();
+  story.lose_nothing();
+  EXPECT_TRUE(story.wait_until([&] { return ranks[2]->fenced(); }, Story::bound));
 }
 
 TEST(Barrier, RankThatComesBackOnARestartedNodeIsNotGivenAnEarlierMeeting) {

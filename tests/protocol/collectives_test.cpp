@@ -2,6 +2,7 @@
 // that they differ.
 #include <cstring>
 
+#include "collective/board.h"
 #include "collective/elements.h"
 #include "collective/tally.h"
 #include "programs/sums.h"
@@ -42,6 +43,45 @@ TEST(Tally, ExtremesDoNotDependOnTheOrder) {
       EXPECT_EQ(high, values_of(most));
     }
   }
+}
+
+TEST(Board, RanksThatDifferAllGoToTheirNodes) {
+  std::vector<Board::Place> places(2 * Board::places_a_rank);
+  Board board{places};
+  const std::array purposes{reduction_of_one(Reduction::sum), reduction_of_one(Reduction::max)};
+  for (const std::uint32_t rank : {0, 1})
+    board.arrive(Board::Number{1}, rank, purposes.at(rank), values_of(1));
+  for (const Purpose& purpose : purposes)
+    EXPECT_EQ(board.look(Board::Number{1}, purpose), Board::Verdict::goes_to_nodes);
+}
+
+TEST(Board, AProcessWithAnOldTicketSpoilsNothingForASlowRank) {
+  std::vector<Board::Place> places(2 * Board::places_a_rank);
+  Board board{places};
+  const Purpose sum = reduction_of_one(Reduction::sum);
+  for (const std::uint32_t rank : {0, 1}) board.arrive(Board::Number{4}, rank, sum, values_of(1));
+  board.arrive(Board::Number{2}, 0, sum, values_of(7));
+  EXPECT_EQ(board.look(Board::Number{2}, sum), Board::Verdict::goes_to_nodes);
+  ASSERT_EQ(board.look(Board::Number{4}, sum), Board::Verdict::passed);
+  Values room;
+  EXPECT_TRUE(std::ranges::equal(board.combine(Board::Number{4}, sum, room), values_of(2)));
+}
+
+TEST(Board, ASiteIsQuietEverLaterIfPagesMoveAfterItAndNoNumberComesTwice) {
+  BoardPass pass;
+  Board::Number last{};
+  std::uint64_t serial = 0;
+  std::uint64_t missed = 0;
+  // Every fiftieth call is followed by faults, which the node could have foreseen.
+  for (std::uint64_t call = 0; call < 5000; ++call) {
+    const auto [number, quiet] = pass.enter({}, 1, call / 50);
+    if (number) {
+      ASSERT_LT(std::exchange(last, *number), *number);
+    }
+    missed += number && quiet && call % 50 == 49 ? 1 : 0;
+    if (!number || !quiet) pass.hand_in(), pass.renew({1, ++serial});
+  }
+  EXPECT_EQ(missed, 1);
 }
 
 std::vector<Process*> start_ranks(Story& story, const std::vector<NodeId>& nodes) {

@@ -7,7 +7,7 @@
 
 namespace fdsm::msg {
 
-/// For the sender's ranks and all below it in the tree.
+/// For the sender's ranks and all that it has heard of at this meeting.
 struct Arrive {
   std::uint32_t attempt = 0;
   Lane lane{};

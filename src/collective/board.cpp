@@ -1,0 +1,103 @@
+#include "collective/board.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "collective/elements.h"
+
+namespace fdsm {
+namespace {
+
+/// A number is a ticket's serial, and then a count of its uses.
+constexpr int use_bits = 20;
+/// So many meetings on the board save more than it can cost the node to have missed one that mattered.
+constexpr std::uint64_t paying_run = 1024;
+/// After so many, a rank that stays away is only late.
+constexpr std::uint64_t proving_run = 2;
+
+void raise_stamp(Board::Place& place, std::uint64_t stamp) {
+  std::uint64_t found = place.stamp.load(std::memory_order_relaxed);
+  while (found / 2 < stamp / 2 && !place.stamp.compare_exchange_weak(found, stamp)) {
+  }
+}
+
+}  // namespace
+
+Board::Place& Board::place(Number number, std::uint32_t rank) const {
+  return places_[places_a_rank * rank + raw(number) % places_a_rank];
+}
+
+void Board::arrive(Number number, std::uint32_t rank, const Purpose& purpose,
+                   std::span<const std::byte> values) {
+  Place& own = place(number, rank);
+  // Others may be reading what another process of this rank has brought since.
+  if (own.stamp / 2 >= raw(number)) return;
+  own.purpose = purpose;
+  std::ranges::copy(values, own.values.begin());
+  raise_stamp(own, 2 * raw(number));
+}
+
+void Board::bar(Number number, std::uint32_t rank) { raise_stamp(place(number, rank), 2 * raw(number) + 1); }
+
+void Board::bar_the_absent(Number number) {
+  for (std::uint32_t rank = 0; rank < ranks(); ++rank) bar(number, rank);
+}
+
+Board::Verdict Board::look(Number number, const Purpose& purpose) const {
+  // With no branch on a stamp, their cache misses overlap.
+  std::uint64_t lowest = UINT64_MAX;
+  std::uint64_t highest = 0;
+  for (std::uint32_t rank = 0; rank < ranks(); ++rank) {
+    const std::uint64_t stamp = place(number, rank).stamp;
+    lowest = std::min(lowest, stamp);
+    highest = std::max(highest, stamp);
+  }
+  if (highest > 2 * raw(number)) return Verdict::goes_to_nodes;
+  if (lowest < 2 * raw(number)) return Verdict::waits;
+  for (std::uint32_t rank = 0; rank < ranks(); ++rank) {
+    if (place(number, rank).purpose != purpose) return Verdict::goes_to_nodes;
+  }
+  return Verdict::passed;
+}
+
+std::span<const std::byte> Board::combine(Number number, const Purpose& purpose,
+                                          std::vector<std::byte>& room) const {
+  const std::size_t bytes = purpose.bytes;
+  const auto brought = [&](std::uint32_t rank) { return std::span{place(number, rank).values}.first(bytes); };
+  if (purpose.kind != Purpose::Kind::allreduce) return brought(purpose.root);
+  room.resize(std::max(room.size(), ranks() * bytes));
+  const auto partial = [&](std::uint32_t rank) { return std::span{room}.subspan(rank * bytes, bytes); };
+  for (std::uint32_t rank = 0; rank < ranks(); ++rank)
+    std::ranges::copy(brought(rank), partial(rank).begin());
+  // In the order that tallies are merged in.
+  for (std::uint32_t width = 1; width < ranks(); width *= 2) {
+    for (std::uint32_t left = 0; left + width < ranks(); left += 2 * width)
+      reduce(purpose.element, purpose.reduction, partial(left), partial(left + width));
+  }
+  return partial(0);
+}
+
+void BoardPass::distrust_last_site(std::uint64_t good_run) {
+  Site& site = sites_.at(last_site_);
+  if (site.quiet_times < site.needed + good_run)
+    site = {.needed = 2 * std::max(site.quiet_times, site.needed)};
+}
+
+void BoardPass::waited_in_vain() { distrust_last_site(proving_run); }
+
+BoardPass::Entry BoardPass::enter(const Purpose& purpose, std::uint32_t site, std::uint64_t stirs) {
+  const bool stirred = std::exchange(stirs_, stirs) != stirs;
+  if (stirred && serial_ != 0 && uses_ != 0) distrust_last_site(paying_run);
+  Site& last = sites_.at(last_site_);
+  last.quiet_times = stirred ? 0 : last.quiet_times + 1;
+  last_site_ = (std::uint64_t{site} + 8 * std::uint64_t{purpose.bytes} + raw(purpose.kind)) % sites_.size();
+
+  const Site& here = sites_.at(last_site_);
+  Entry entry{.quiet = !stirred && here.quiet_times >= here.needed && purpose.bytes <= Board::most_bytes};
+  if (serial_ == 0) return entry;
+  entry.number = Board::Number{serial_ << use_bits | uses_++};
+  entry.quiet = entry.quiet && uses_ >> use_bits == 0;
+  return entry;
+}
+
+}  // namespace fdsm

@@ -1,0 +1,87 @@
+// Memory in which the ranks of one machine meet without their nodes. Each rank's place in a meeting is
+// decided once: it has come, or it is barred. So either all ranks pass there, or all go to their nodes
+// instead.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <span>
+
+#include "core/calls.h"
+
+namespace fdsm {
+
+/// No call waits, and a rank may stop or die anywhere in one.
+class Board {
+ public:
+  static constexpr std::size_t most_bytes = 2048;
+
+  /// Later meetings have higher numbers, and those that follow each other here differ in the lowest bit.
+  enum class Number : std::uint64_t {};
+  enum class Verdict : std::uint8_t { waits, passed, goes_to_nodes };
+
+  /// All zeros is its first state.
+  struct alignas(128) Place {
+    std::atomic<std::uint64_t> stamp;  ///< Twice a number, and one more if the rank is barred from that.
+    Purpose purpose;
+    std::array<std::byte, most_bytes> values;
+  };
+  /// A rank may come to the next meeting while another still reads the last.
+  static constexpr std::size_t places_a_rank = 2;
+
+  explicit Board(std::span<Place> places) : places_(places) {}
+
+  void arrive(Number number, std::uint32_t rank, const Purpose& purpose, std::span<const std::byte> values);
+  /// Unless it has come.
+  void bar(Number number, std::uint32_t rank);
+  /// After this the meeting waits no more.
+  void bar_the_absent(Number number);
+  /// Ranks that differ in their purposes go to their nodes, which say how.
+  [[nodiscard]] Verdict look(Number number, const Purpose& purpose) const;
+  /// Of a meeting that has passed. `room` is scratch, and the result lies in it.
+  [[nodiscard]] std::span<const std::byte> combine(Number number, const Purpose& purpose,
+                                                   std::vector<std::byte>& room) const;
+
+ private:
+  [[nodiscard]] std::uint32_t ranks() const {
+    return static_cast<std::uint32_t>(places_.size() / places_a_rank);
+  }
+  [[nodiscard]] Place& place(Number number, std::uint32_t rank) const;
+
+  std::span<Place> places_;
+};
+
+/// When one process of a rank uses the board. Its node hears nothing of such a meeting, so that is only where
+/// the node has lately had nothing to do, either before the meeting or after it.
+class BoardPass {
+ public:
+  struct Entry {
+    std::optional<Board::Number> number;  ///< With none, the process must leave the board alone.
+    bool quiet = false;                   ///< Otherwise it bars itself.
+  };
+
+  /// For each call. `stirs` is the node's count of what it has done that concerns this process.
+  [[nodiscard]] Entry enter(const Purpose& purpose, std::uint32_t site, std::uint64_t stirs);
+  /// Some rank has not come, and may have no way to the board.
+  void waited_in_vain();
+  /// Before the call goes to the node. If that times out, the next must go there too.
+  void hand_in() { serial_ = 0; }
+  /// From the answer to a call that went to the node.
+  void renew(BoardTicket ticket) { serial_ = ticket.serial, uses_ = 0; }
+
+ private:
+  struct Site {
+    std::uint64_t quiet_times = 0;
+    std::uint64_t needed = 3;
+  };
+
+  void distrust_last_site(std::uint64_t good_run);
+
+  std::uint64_t serial_ = 0;
+  std::uint64_t uses_ = 0;
+  std::uint64_t stirs_ = 0;
+  std::array<Site, 251> sites_{};  ///< By a hash. A clash only sends more calls to the node.
+  std::size_t last_site_ = 0;
+};
+
+}  // namespace fdsm

@@ -1,0 +1,111 @@
+#include "collective/course.h"
+
+#include <algorithm>
+
+namespace fdsm {
+namespace {
+
+/// A parent handles its children's packets one by one, and about this many cost as much as another level.
+constexpr std::size_t widest_group = 12;
+constexpr std::size_t widest_flat_tree = 20;
+/// Within one machine a hop costs no more than two or three packets. See journal/collectives.md.
+constexpr std::size_t widest_local_star = 6;
+constexpr std::size_t local_group = 4;
+constexpr std::size_t widest_round = 32;
+/// Rounds save hops and cost packets, which more nodes than this on one machine have no cores for.
+constexpr std::size_t most_local_in_rounds = 64;
+
+/// The least whose power reaches `nodes`.
+std::size_t radix_for(std::size_t nodes, std::size_t rounds) {
+  for (std::size_t radix = 1;; ++radix) {
+    std::size_t reach = 1;
+    for (std::size_t round = 0; round < rounds; ++round) reach *= radix;
+    if (reach >= nodes) return radix;
+  }
+}
+
+std::size_t rounds_for(std::size_t nodes, std::size_t radix) {
+  std::size_t rounds = 1;
+  for (std::size_t reach = radix; reach < nodes; reach *= radix) ++rounds;
+  return rounds;
+}
+
+bool share_a_machine(const std::vector<Attendee>& nodes) {
+  return std::ranges::adjacent_find(nodes, std::not_equal_to{}, &Attendee::machine) == nodes.end();
+}
+
+/// Cuts the list into groups of neighbours, and leaves only the first of each in it.
+void gather(Course& course, NodeId self, std::vector<Attendee>& nodes, std::size_t width, bool by_machine) {
+  std::vector<Attendee> heads;
+  std::size_t members = 0;
+  for (const Attendee& next : nodes) {
+    if (heads.empty() || members == width || (by_machine && next.machine != heads.back().machine)) {
+      heads.push_back(next);
+      members = 1;
+      continue;
+    }
+    ++members;
+    if (next.node == self) course.parent = heads.back().node;
+    if (heads.back().node == self) course.children.push_back(next.node);
+  }
+  nodes = std::move(heads);
+}
+
+/// The parts of the list first meet within themselves. Each node then hears from one of every other part.
+void add_rounds(Course& course, std::span<const Attendee> nodes, std::size_t own, std::size_t rounds) {
+  if (nodes.size() == 1) return;
+  const std::size_t parts = radix_for(nodes.size(), rounds);
+  const auto start = [&](std::size_t part) { return part * nodes.size() / parts; };
+  const auto members = [&](std::size_t part) {
+    return nodes.subspan(start(part), start(part + 1) - start(part));
+  };
+  std::size_t own_part = 0;
+  while (start(own_part + 1) <= own) ++own_part;
+  const std::size_t place = own - start(own_part);
+  add_rounds(course, members(own_part), place, rounds - 1);
+  Course::Round& round = course.rounds.emplace_back();
+  for (std::size_t step = 1; step < parts; ++step) {
+    const auto others = members((own_part + step) % parts);
+    round.sources.push_back(others[place % others.size()].node);
+    for (std::size_t other = place; other < others.size(); other += members(own_part).size())
+      round.targets.push_back(others[other].node);
+  }
+}
+
+}  // namespace
+
+Course course_of(NodeId self, std::vector<Attendee> attendees, Shape shape) {
+  Course course;
+  const bool local = share_a_machine(attendees);
+  if (!local) gather(course, self, attendees, widest_group, true);
+  if (shape == tree_shape && attendees.size() <= widest_flat_tree) {
+    if (local && attendees.size() > widest_local_star) gather(course, self, attendees, local_group, false);
+    gather(course, self, attendees, widest_flat_tree, false);
+  } else if (shape == tree_shape) {
+    const std::size_t width = radix_for(attendees.size(), rounds_for(attendees.size(), widest_group));
+    while (attendees.size() > width) gather(course, self, attendees, width, false);
+  }
+  std::ranges::reverse(course.children);
+  if (course.parent) course.rounds.push_back({.targets = {*course.parent}});
+  if (const auto own = std::ranges::find(attendees, self, &Attendee::node); own != attendees.end()) {
+    add_rounds(course, attendees, static_cast<std::size_t>(own - attendees.begin()),
+               std::max<std::size_t>(raw(shape), 1));
+  }
+  return course;
+}
+
+std::vector<Shape> shapes_for(std::vector<Attendee> attendees) {
+  const bool local = share_a_machine(attendees);
+  if (Course unused; !local) gather(unused, {}, attendees, widest_group, true);
+  const std::size_t heads = attendees.size();
+  if (heads < 2 || (local && heads > most_local_in_rounds)) return {tree_shape};
+  std::vector<Shape> shapes;
+  for (const std::size_t radix : {std::size_t{5}, widest_group, widest_round, std::size_t{2}}) {
+    const auto shape = static_cast<Shape>(rounds_for(heads, radix));
+    if (std::ranges::count(shapes, shape) == 0) shapes.push_back(shape);
+  }
+  shapes.insert(heads <= widest_round ? shapes.end() : shapes.begin(), tree_shape);
+  return shapes;
+}
+
+}  // namespace fdsm
