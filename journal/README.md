@@ -19,6 +19,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Knowing that a writable page was not written](unchanged-pages.md) | current |
 | [In doubt, a lock reports a death](locks-in-doubt.md) | current |
 | [A host whose clock stood still finds out from the first batch](stopped-clock.md) | current |
+| [Overload costs time, and not the job](overload.md) | current |
 
 ## Lending and the exchange
 

@@ -114,7 +114,10 @@ void Fabric::deliver(Ends ends, Batch batch) {
   Machine& receiver = cluster_.machine(ends.second);
   if (!receiver.up()) {
     trace("down", ends, batch);
-    if (receiver.refuses_connections) report_loss(ends.first, ends.second);
+    if (!receiver.refuses_connections) return;
+    report_loss(ends.first, ends.second);
+    Machine& sender = cluster_.machine(ends.first);
+    sender.later(conditions.latency, [&sender, ends] { sender.input().connection_refused(ends.second); });
     return;
   }
   trace("gets", ends, batch);

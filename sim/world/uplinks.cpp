@@ -51,6 +51,7 @@ void Uplinks::packet(NodeId from, NodeId to, std::size_t bytes, World::Action ar
 }
 
 Duration Uplinks::join(std::uint32_t machine, Time Queues::* way, std::size_t bytes) {
+  if (way == &Queues::in) ++queues_[machine].offered;
   const Duration second = queues_[machine].slowness * 1s;
   Time& queue = queues_[machine].*way;
   queue = std::max(queue, world_.now()) + second / capacity_.packets_a_second +

@@ -34,6 +34,8 @@ class Uplinks {
   void packet(NodeId from, NodeId to, std::size_t bytes, World::Action arrive);
   /// That node's machine takes so many times as long over each packet.
   void slow_down(NodeId node, int times) { queues_[hosts_[raw(node)].machine].slowness = times; }
+  /// The packets that have joined the queue into that node's machine.
+  [[nodiscard]] std::uint64_t offered_to(NodeId node) { return queues_[hosts_[raw(node)].machine].offered; }
   /// Since the last call.
   [[nodiscard]] Totals take_totals() { return std::exchange(totals_, {}); }
 
@@ -47,6 +49,7 @@ class Uplinks {
     Time out{};  ///< When each is next empty.
     Time in{};
     int slowness = 1;
+    std::uint64_t offered = 0;
   };
 
   void shake_hands(NodeId from, NodeId to, Connection& connection, int packets_left);

@@ -32,7 +32,7 @@ void Processes::call(ProcessId id, CallId call_id, Call call) {
     return context_.ports.programs.answer(call_id, {Outcome::fenced});
   last_call_ = std::max(last_call_, call_id);
   auto& pending = calls_[call_id] =
-      std::make_unique<Pending>(Pending{.process = id, .call = std::move(call)});
+      std::make_unique<Pending>(Pending{.process = id, .call = std::move(call), .since = context_.now});
   start(call_id, *pending, entry->second);
 }
 
@@ -89,6 +89,10 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
           [&](const call::Spread& spread) { inquiries_.start(id, spread); },
           [&](const call::Flush& flush) { flushes_.start(id, flush); },
           [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
+          [&](const call::Patience& patience) {
+            process.patient = patience.as_the_job;
+            finish(id, {});
+          },
       },
       pending.call);
 }
@@ -233,6 +237,13 @@ bool Processes::advance() {
   return worked || answered_own_;
 }
 
+void Processes::tick() {
+  for (const auto& [id, pending] : calls_) {
+    if (!processes_.at(pending->process).patient) urges_.note_call(pending->call, pending->since);
+  }
+  urges_.tick();
+}
+
 bool Processes::withholds(const Pending& pending) {
   const bool waits = std::holds_alternative<call::Wait>(pending.call);
   if (!waits && !std::holds_alternative<call::Read>(pending.call)) return false;
@@ -354,6 +365,8 @@ void Processes::cancel(CallId id) {
   const auto pending = calls_.find(id);
   if (pending == calls_.end()) return;
   Pending& made = *pending->second;
+  // A caller whose timeouts are short would otherwise never be late.
+  if (!processes_.at(made.process).patient) urges_.note_call(made.call, Time{});
   // Its answer is there. A caller whose timeout is shorter than the exchange's patience would never get it.
   if (made.withheld) exchange_.release(made.process);
   if (made.withheld && !withholds(made)) return finish(id, *std::exchange(made.withheld, std::nullopt));

@@ -188,7 +188,7 @@ bool LockTables::is_dead(const Table& table, ShardId shard, const Tenancy& tenan
 Duration LockTables::grace(const Tenancy& tenancy, const Holder& holder) const {
   if (links_.superseded(holder.peer)) return {};
   links_.keep_in_touch(holder.peer.node);  // Or its deputy would not be asked.
-  Duration longest = links_.grace(holder.peer.node);
+  Duration longest = links_.patience(holder.peer.node, tenancy.active_since);
   if (links_.silent(holder.peer)) return longest;
   for (const Seat& seat : tenancy.view.seats) longest = std::max(longest, links_.grace(seat.node));
   return longest;

@@ -11,6 +11,7 @@
 #include "calls/locks.h"
 #include "calls/section_pages.h"
 #include "calls/stocktaking.h"
+#include "calls/urges.h"
 #include "checkpoint/checkpoints.h"
 #include "checkpoint/flushes.h"
 #include "checkpoint/recollection.h"
@@ -26,7 +27,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   /// The parts are only remembered here, so they may be built later.
   Processes(Context& context, Coherence& coherence, Exchange& exchange, Advisor& advisor, Locks& locks,
             Meetings& meetings, Inquiries& inquiries, Stocktaking& stocktaking, Checkpoints& checkpoints,
-            Recollection& recollection, Flushes& flushes, Tenancies& tenancies)
+            Recollection& recollection, Flushes& flushes, Tenancies& tenancies, Urges& urges)
       : context_(context),
         coherence_(coherence),
         exchange_(exchange),
@@ -38,8 +39,10 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
         checkpoints_(checkpoints),
         recollection_(recollection),
         flushes_(flushes),
+        urges_(urges),
         families_(context, tenancies, coherence) {
     attach(the_node);
+    processes_[the_node].patient = true;
   }
 
   void attach(ProcessId id);
@@ -64,6 +67,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void add_limits(std::vector<LockLimit>& limits);
   /// True if it did anything.
   bool advance();
+  void tick();
   [[nodiscard]] std::string describe() const;
 
   [[nodiscard]] Verdict judge(const PendingOperation& operation, PageId page) override;
@@ -105,6 +109,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   struct Process {
     std::uint32_t attempt = 0;  ///< Zero outside a job.
     std::uint32_t rank = 0;
+    bool patient = false;  ///< See call::Patience.
     bool maps = false;
     bool peeks = false;    ///< Its waits may have been answered with words that were not saved.
     bool borrows = false;  ///< As the Memory was last told.
@@ -121,6 +126,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   struct Pending {
     ProcessId process{};
     Call call;
+    Time since{};
     std::optional<std::uint64_t> mark;  ///< It goes on once these stores are saved.
     std::optional<Answer> withheld;  ///< Until its locks are known to be its own, and its exchange is over.
     std::optional<Answer>* own = nullptr;  ///< Where the answer goes, if the node made the call itself.
@@ -204,6 +210,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Checkpoints& checkpoints_;
   Recollection& recollection_;
   Flushes& flushes_;
+  Urges& urges_;
   Families families_;
   std::map<ProcessId, Process> processes_;
   Attendance attendance_;

@@ -13,8 +13,10 @@ using namespace std::chrono_literals;
 
 // Timers have been seen to fire 130 µs late, and a virtual processor can be held up for longer.
 constexpr Duration least_margin = 1ms;
-// How often to look for a new deadline while threads are parked.
+// How often to look for a new deadline while threads are parked: at first, and then as a part of the time
+// that they have been.
 constexpr Duration parked_poll = 1ms;
+constexpr int parked_backoff = 8;
 // A program that makes its own system calls can start a thread, or block the signal, unseen.
 constexpr Duration scan_every = 1s;
 constexpr Duration look_every = 10ms;
@@ -93,7 +95,9 @@ Time Guard::follow_deadline() {
   }
   const Duration longest =
       std::min(has_sleepers_ || hearing_.in_doubt() ? look_every : scan_every, link_.lease() / 20);
-  return std::clamp(running_until_, now + parked_poll, now + std::max(parked_poll, longest));
+  const Time next =
+      std::max(running_until_, now + (now - std::max(running_until_, created_at_)) / parked_backoff);
+  return std::clamp(next, now + parked_poll, now + std::max(parked_poll, longest));
 }
 
 void Guard::look_for_escapes(Time now) {

@@ -42,6 +42,7 @@ class Guard {
   bool deaf_ = false;  ///< Some thread cannot be parked.
   bool warned_ = false;
   bool has_timers_ = false;
+  const Time created_at_ = boot_time();
   Time running_until_{};
   Time scanned_at_{};
   Time next_hearing_{};

@@ -144,11 +144,18 @@ struct Stocktake {
   ShardId shard{};
 };
 
+/// Says whether the caller's later requests wait for a silent host as the job's own do. At first they do not,
+/// unless it is a rank, and one that is late can then end the attempt.
+struct Patience {
+  bool as_the_job = false;
+};
+
 }  // namespace call
 
-using Call = std::variant<call::Read, call::Modify, call::Wait, call::Sync, call::Lock, call::Unlock,
-                          call::Barrier, call::Checkpoint, call::AwaitCommit, call::ReadPinned, call::Restore,
-                          call::Where, call::Survey, call::Spread, call::Stocktake, call::Flush, call::Step>;
+using Call =
+    std::variant<call::Read, call::Modify, call::Wait, call::Sync, call::Lock, call::Unlock, call::Barrier,
+                 call::Checkpoint, call::AwaitCommit, call::ReadPinned, call::Restore, call::Where,
+                 call::Survey, call::Spread, call::Stocktake, call::Flush, call::Step, call::Patience>;
 
 /// In the order of the C API's codes.
 enum class Outcome : std::uint8_t { ok, invalid, unavailable, unknown, fenced, holder_died };

@@ -64,6 +64,9 @@ namespace fdsm {
   X(deputies_asked, "Questions to the deputies of nodes that were missed")                         \
   X(deputies_unheard, "Peers now whose deputies have never answered, as when UDP is blocked")      \
   X(nodes_vouched_for, "Answers that a missed node was only held up")                              \
+  X(probes_withheld, "Races, questions and dials that a late machine was spared")                  \
+  X(hosts_waited_for, "Times that a rank's node was waited for beyond its lease")                  \
+  X(urges, "Times that a late request from outside the job told a keeper not to wait")             \
   X(races, "Times that several ways to a node were tried at once")                                 \
   X(batches_relayed, "Batches passed on between nodes that cannot reach each other")               \
   X(messages_resent, "Messages sent again for want of an acknowledgement")                         \

@@ -41,10 +41,11 @@ struct Engine::Parts {
   Stocktaking stocktaking{context, links, directory, finder, tenancies, keeper, coherence};
   Recollection recollection{context, links, directory, finder, keeper};
   Flushes flushes{context, links, directory, finder, keeper, coherence};
+  Urges urges{context, links, directory, coherence};
   Advice advice{context, coherence};
   std::unique_ptr<Advisor> advisor;
-  Processes processes{context,   coherence,   exchange,    *advisor,     locks,   meetings,
-                      inquiries, stocktaking, checkpoints, recollection, flushes, tenancies};
+  Processes processes{context,     coherence,   exchange,     *advisor, locks,     meetings, inquiries,
+                      stocktaking, checkpoints, recollection, flushes,  tenancies, urges};
   Checkpoints checkpoints{context, coherence, meetings, processes};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
   Exchange exchange{context, links, coherence};
@@ -94,7 +95,7 @@ struct Engine::Parts {
       (hand(parts), ...);
     };
     offer(coherence, exchange, keeper, steward, tenancies, saver, locks, lock_tables, meetings, inquiries,
-          stocktaking, flushes, recollection, finder);
+          stocktaking, flushes, recollection, finder, links);
   }
   void dispatch(Peer from, const msg::Save& save) {
     if (!keeper.on(from, save)) return;
@@ -153,6 +154,7 @@ struct Engine::Parts {
     steward.tick();
     coherence.tick();
     lock_tables.tick();
+    processes.tick();
     meetings.tick();
     inquiries.tick();
     stocktaking.tick();
@@ -233,6 +235,12 @@ void Engine::receive(Batch batch) { parts_->batches.push_back(std::move(batch));
 void Engine::connection_lost(NodeId node) {
   parts_->inputs.emplace_back([this, node] { parts_->links.connection_lost(node); });
 }
+
+void Engine::connection_refused(NodeId node) {
+  parts_->inputs.emplace_back([this, node] { parts_->links.connection_refused(node); });
+}
+
+bool Engine::take_probe(NodeId node) { return parts_->links.take_probe(node); }
 
 void Engine::deputy_answered(DeputyAnswer answer) {
   parts_->inputs.emplace_back([this, answer] { parts_->links.deputy_answered(answer); });

@@ -36,6 +36,10 @@ class Engine {
   void receive(Batch batch);
   /// The connection to that node broke, so what was sent lately may be lost. Only hastens a resend.
   void connection_lost(NodeId node);
+  /// Nothing listens at that node's port, so no job need wait for it beyond its lease.
+  void connection_refused(NodeId node);
+  /// Whether that node may be sent a probe or a fresh dial now. The later its machine is, the fewer.
+  [[nodiscard]] bool take_probe(NodeId node);
   void deputy_answered(DeputyAnswer answer);
   /// How long this node has lately been held up by load. It and its peers grow more patient with each other.
   void set_strain(Duration strain);

@@ -65,7 +65,6 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
   if (remind) kept.next_vacate = now + context_.timing.resend + context_.grace / 4;
   const bool gathers = kept.gathering && kept.steward == context_.self;
   const Duration idle = now - std::max(kept.promised_at, kept.saved_at);
-  const bool capped = now - kept.promised_at > recall_cap * lease;
 
   bool drained = counts(id) || outlived_predecessors();
   bool expects_more = false;
@@ -79,7 +78,8 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
                                            {tenant, registration.number},
                                            gathers,
                                            kept.wanted.number > kept.served.rewind.number});
-    if (capped || idle > lease + links_.grace(tenant.node))
+    const Duration limit = lease + links_.patience(tenant.node, kept.promised_at);
+    if (idle > limit || now - kept.promised_at > std::max(limit, recall_cap * lease))
       links_.close_session(tenant, registration.session);
   }
   if (gathers && (remind || !expects_more)) pass_on_releases(id, kept, !expects_more);

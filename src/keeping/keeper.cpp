@@ -247,6 +247,8 @@ void Keeper::on(Peer from, const msg::Evict& evict) {
   if (!counts(evict.shard) || shard(evict.shard).served.generation != evict.generation) return;
   Registration& registration = shard(evict.shard).tenants[evict.tenant.peer];
   if (from == evict.tenant.peer) {
+    // It says so again at each tick, and may yet save and release.
+    if (links_.patience(from.node) > links_.grace(from.node)) return;
     if (registration.number <= evict.tenant.number && registration.state == Registration::State::live) {
       registration.number = evict.tenant.number;
       registration.state = Registration::State::run_out;

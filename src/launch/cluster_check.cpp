@@ -17,6 +17,10 @@ constexpr Duration pause_when_still = 3s;
 constexpr Duration pause_when_busy = 15s;
 // Between two that do. The trouble may be load, to which all askers together must add little.
 constexpr Duration pause_an_asker = 250ms;
+// Either pause grows to this part of the time for which the finding has stood, up to `pause_when_busy`.
+constexpr int backoff_divisor = 4;
+// In a cluster of no more than this, surveys are cheap.
+constexpr std::size_t few_askers = 16;
 
 bool rose(Connection& connection, std::string_view counter, std::uint64_t& last) {
   const std::uint64_t now = connection.counter(counter).value_or(last);
@@ -27,23 +31,37 @@ bool rose(Connection& connection, std::string_view counter, std::uint64_t& last)
 
 ClusterCheck::ClusterCheck(const Site& site, std::uint32_t ranks, std::size_t position, std::size_t askers,
                            Timeout call_timeout)
-    : site_(site), call_timeout_(call_timeout), askers_(askers), deadlock_(site, ranks) {
+    : site_(site),
+      call_timeout_(call_timeout),
+      askers_(askers),
+      reticence_(static_cast<int>(std::max<std::size_t>(position * askers / few_askers, 1))),
+      deadlock_(site, ranks) {
   share_.parts = static_cast<std::uint32_t>(std::min(askers, site.config.founders / nodes_in_share + 1));
   share_.part = static_cast<std::uint32_t>(position % share_.parts);
+}
+
+bool ClusterCheck::due(bool busy, bool leads) const {
+  const Time now = boot_time();
+  const Duration least = troubled_surveys_ == 0 ? (busy ? pause_when_busy : pause_when_still)
+                                                : std::min(pause_an_asker * static_cast<int>(askers_),
+                                                           leads ? pause_when_still : pause_when_busy);
+  const Duration pause = std::clamp((now - same_since_) / backoff_divisor, least, pause_when_busy);
+  if (leads || reticence_ == 1 || troubled_surveys_ > 0) return now - surveyed_at_ >= pause;
+  return now - std::max(surveyed_at_, same_since_) >= pause_when_still * reticence_;
 }
 
 Obstacle ClusterCheck::look(Connection& connection, bool leads) {
   const bool busy = rose(connection, "demand_faults", faults_);
   const bool moves = rose(connection, "barriers", barriers_);
-  const Duration usual_pause = busy ? pause_when_busy : pause_when_still;
-  const Duration pause_in_trouble =
-      std::min(pause_an_asker * static_cast<int>(askers_), leads ? pause_when_still : pause_when_busy);
   if (moves) {
     deadlock_.reset();
     found_ = {};
-  } else if (boot_time() - surveyed_at_ >= (troubled_surveys_ > 0 ? pause_in_trouble : usual_pause)) {
-    surveyed_at_ = boot_time();
+    troubled_surveys_ = 0;
+    same_since_ = boot_time();
+  } else if (due(busy, leads)) {
     found_ = survey(connection, leads);
+    surveyed_at_ = boot_time();
+    if (found_.what.empty() != (troubled_surveys_ == 0)) same_since_ = surveyed_at_;
     troubled_surveys_ = found_.what.empty() ? 0 : troubled_surveys_ + 1;
     if (troubled_surveys_ == 0 && !busy && leads) found_ = deadlock_.look();
   }

@@ -67,12 +67,14 @@ class Member {
     environment_ = rank_environment({record.cluster, record.attempt, rank_}, order_.ranks,
                                     site_.folder.socket(connection_.node()));
     narrator_.join(record);
+    (void)connection_.call(call::Patience{true}, call_timeout_);
     const Result<Exit> exit = attend(path);
     const Result<> done = exit.and_then([&](const Exit& how) {
       if (stop_signal_ != 0) return Result<>{fail(fmt::format("rank {} {}", rank_, how.describe()))};
       return finish(how).and_then([&] { return await_end(); });
     });
     if (done) return enlistment_.status();
+    (void)connection_.call(call::Patience{false}, call_timeout_);
     // Closing the job would end the ranks that are still seeing to the same signal.
     if (departure_) {
       departure_->report_ready();
@@ -93,6 +95,7 @@ class Member {
     signals_ = take_signals();
     auto spare_connection = Connection::attach(connection_.socket_path().c_str());
     if (!spare_connection) return fail(last_error());
+    (void)spare_connection->call(call::Patience{true}, call_timeout_);
     neighbours_.emplace(std::move(spare_connection), enlistment_.record(), rank_);
     const auto process = Process::start({.program = path,
                                          .arguments = order_.command,

@@ -68,6 +68,9 @@ Result<Ending> Launcher::run() {
 
     pause_ = idle_pause;
     waiting_for_.clear();
+    // It has the attempt to end, or has yet to learn whether there is one.
+    link_.set_urgent(run_ == 0 || own_ending_ || (attempt_ && attempt_->casualty()) ||
+                     situation_.paused.any());
     // Nothing serves before the nodes are there, and asking would only slow their start.
     connection_ = run_ == 0 && situation_.starting.any() ? nullptr : link_.get();
     if (const Tried<> advanced = connection_ != nullptr ? advance() : tl::unexpected{Outcome::unavailable};
@@ -135,6 +138,7 @@ void Launcher::end_run(Ending ending) {
 void Launcher::leave_on_signal() {
   // The signal reaches hosts at different times. A spare cannot tell whether the ranks will get it.
   const bool spare = record_.state == State::running && !has_ranks_on(record_, own_nodes_);
+  link_.set_urgent(!spare);
   connection_ = run_ != 0 && hosts_.size() > 1 ? link_.get() : nullptr;
   // Should the job start again meanwhile, it does so elsewhere.
   if (connection_ != nullptr && !spare) (void)submit(job::WithdrawNodes{run_, own_nodes_});

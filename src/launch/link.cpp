@@ -7,6 +7,15 @@ namespace fdsm::launch {
 using namespace std::chrono_literals;
 
 Connection* Link::get() {
+  Connection* const connection = connect();
+  if (connection != nullptr && node_urges_ != urgent_ &&
+      connection->call(call::Patience{!urgent_}, call_timeout_for(supervisor_.site().config)).outcome ==
+          Outcome::ok)
+    node_urges_ = urgent_;
+  return connection;
+}
+
+Connection* Link::connect() {
   const job::NodeSet up = supervisor_.situation().up;
   if (connection_ && connection_->usable() && up[raw(connection_->node())]) return connection_.get();
   drop();
@@ -16,6 +25,7 @@ Connection* Link::get() {
   auto fresh = Connection::attach(supervisor_.site().folder.socket(node).c_str());
   const std::lock_guard guard{mutex_};
   connection_ = std::move(fresh);
+  node_urges_ = true;
   return connection_.get();
 }
 

@@ -27,14 +27,20 @@ class Link {
   /// Null if no node is up, or with the cause in last_error() if it will not have us. Valid until the next
   /// get() or drop().
   [[nodiscard]] Connection* get();
+  /// Its calls wait for a silent host as the job's own do, unless this is set. It holds from the next get().
+  void set_urgent(bool urgent) { urgent_ = urgent; }
   /// Detaches, which frees its locks.
   void drop();
   /// Ends the call in progress, unless it goes through one of the `spared` nodes.
   void interrupt(const job::NodeSet& spared = {});
 
  private:
+  [[nodiscard]] Connection* connect();
+
   Supervisor& supervisor_;
   Through through_;
+  bool urgent_ = false;
+  bool node_urges_ = true;
   std::mutex mutex_;
   std::unique_ptr<Connection> connection_;
 };

@@ -44,6 +44,7 @@ class Room {
 }  // namespace
 
 void Links::flush(Settled settled, bool keeping) {
+  restart_cost_.follow(context_);
   self_.settled = settled;
   self_.keeping = keeping && !stands_aside();
   if (rounds_.begins()) begin_round();
@@ -90,6 +91,7 @@ Batch Links::header(Link& link, Path path, bool prompt, bool wants_answer, bool 
               .host_list = self_.host_list,
               .disowns = context_.host(link.node).lost,
               .era = context_.era,
+              .stake = restart_cost_.stake(),
               .keeping = self_.keeping,
               .slow_disk = slow_disk(context_.self.node),
               .loses_packets = packet_loss_.loses_packets(),

@@ -17,7 +17,7 @@ struct Promise {
 /// How much later than usual a node's answers may be. It only ever makes this node wait longer.
 struct Leeway {
   Duration grace{};  ///< Because one of the two is overloaded.
-  Duration slack{};  ///< Because others carry their batches.
+  Duration slack{};  ///< Because others carry their batches, or those stand in a queue.
 };
 
 class Lease {

@@ -166,6 +166,7 @@ void Links::take_heartbeat(const Batch& batch, Link& link) {
   }
   if (batch.sent_at > link.lease.echo()) {
     link.patience.take_request(context_, batch.grace, batch.deputy_known);
+    link.job_patience.take(batch.stake, context_.now);
     routes_.set_grace(link.node, grace(link));
     deputy_known_ = deputy_known_ || (batch.deputy_heard && batch.to == context_.self &&
                                       (!context_.same_machine(link.node) || context_.one_machine()));
@@ -173,6 +174,8 @@ void Links::take_heartbeat(const Batch& batch, Link& link) {
   Leeway leeway = this->leeway(link);
   if (batch.in_round) leeway.slack += 3 * context_.timing.hold;
   link.lease.take_heartbeat(batch, leeway);
+  if (batch.to == context_.self && batch.echo > link.lease.mended_at() && batch.sent_at >= link.lease.echo())
+    probes_.note(link.node, context_.now - batch.echo - batch.held);
 
   link.owed = link.owed || batch.wants_answer;
   if (batch.prompt) schedule(link);

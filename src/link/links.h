@@ -11,6 +11,7 @@
 #include "link/cluster_clock.h"
 #include "link/congestion.h"
 #include "link/disputes.h"
+#include "link/job_patience.h"
 #include "link/lease.h"
 #include "link/numbered_channel.h"
 #include "link/packet_loss.h"
@@ -64,7 +65,14 @@ class Links {
   void begin_turn();
   void receive(Batch batch);
   void connection_lost(NodeId node);
+  /// Nothing listens at its port.
+  void connection_refused(NodeId node) { link(node).job_patience.note_refusal(); }
   void deputy_answered(DeputyAnswer answer);
+  /// For the transport's own probes and fresh dials.
+  [[nodiscard]] bool take_probe(NodeId node) { return probes_.take(node); }
+  void on(Peer /*from*/, const msg::Urged& urge) {
+    urged_until_ = std::max(urged_until_, context_.now + std::min(urge.lasts, 8 * context_.timing.lease));
+  }
   /// Tells peers that they need not wait out the leases of that earlier start of this node.
   void outlive(Incarnation predecessor);
   /// What has arrived, and what this node has sent to itself.
@@ -93,6 +101,8 @@ class Links {
   [[nodiscard]] Duration away_for(NodeId node) const;
   /// How much more patience is due, because that node or this one is overloaded.
   [[nodiscard]] Duration grace(NodeId node) const;
+  /// How long after its lease it keeps its pages and locks: for that reason, or because its job waits for it.
+  [[nodiscard]] Duration patience(NodeId node, Time awaited_since = never) const;
   [[nodiscard]] Peer peer(NodeId node) const;
   [[nodiscard]] bool superseded(Peer peer) const;
   /// It has ended for certain, with all its programs.
@@ -145,6 +155,8 @@ class Links {
     Lease lease;
     Clocks clocks;
     Patience patience;
+    JobPatience job_patience;
+    bool waited_for = false;  ///< Only that keeps its session open.
     QueueDelay queue_delay;
     bool tenant = false;  ///< It has registered here, and its session may still be running.
 
@@ -172,7 +184,15 @@ class Links {
   [[nodiscard]] Duration grace(const Link& link) const {
     return link.lease.stands_aside() ? Duration{} : link.patience.grace(context_.grace);
   }
-  [[nodiscard]] Leeway leeway(const Link& link) const { return {grace(link), routes_.slack(link.node)}; }
+  [[nodiscard]] Duration job_patience(const Link& link, Time awaited_since = never) const {
+    return link.lease.stands_aside()
+               ? Duration{}
+               : link.job_patience.beyond_lease(context_, std::min(awaited_since, link.lease.renewed_at()),
+                                                urged_until_);
+  }
+  [[nodiscard]] Leeway leeway(const Link& link) const {
+    return {grace(link), std::max(routes_.slack(link.node), 2 * probes_.delay(link.node))};
+  }
   [[nodiscard]] bool overdue(const Link& link, Time since) const {
     return link.lease.overdue(since, leeway(link));
   }
@@ -214,6 +234,7 @@ class Links {
   [[nodiscard]] Duration missed_for(const Link& link) const;
   /// Asks a witness about a leap of the cluster's clock. With none left, it counts as a standstill.
   void examine_leap();
+  void look_after_tenant(Link& link);
   void consult_deputies();
   void look_for_loss();
   void send_heartbeats();
@@ -225,10 +246,13 @@ class Links {
   Disputes disputes_{context_};
   ClusterClock cluster_clock_{context_};
   Rounds rounds_{context_};
-  Routes routes_{context_, rounds_};
+  ProbeBudget probes_{context_};
+  Routes routes_{context_, rounds_, probes_};
   Congestion congestion_{context_};
-  PacketLoss packet_loss_{context_};
+  PacketLoss packet_loss_{context_, probes_};
   BulkWindow bulk_window_{context_};
+  RestartCost restart_cost_;
+  Time urged_until_{};
   PerNode<Link> links_;
   Link& self_ = link(context_.self.node);
   std::vector<Link*> scheduled_;

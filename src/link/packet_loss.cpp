@@ -71,6 +71,7 @@ void PacketLoss::ask(std::span<const Contact> contacts) {
   const std::size_t count = std::min(suspicious() ? volleys_a_tick : 1, contacts.size());
   for (std::size_t index = 0; index < count; ++index) {
     const Contact& contact = contacts[(first + index * contacts.size() / count) % contacts.size()];
+    if (!suspicious() && !probes_.take(contact.node)) continue;
     volleys_.push_back({contact, context_.now});
     for (int question = 0; question < questions_a_volley; ++question)
       context_.ports.network.ask_deputy(contact.node, context_.now);

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "core/context.h"
+#include "routes/probe_budget.h"
 
 namespace fdsm {
 
@@ -18,7 +19,7 @@ class PacketLoss {
     bool loses_packets = false;  ///< So it says of itself.
   };
 
-  explicit PacketLoss(Context& context) : context_(context) {}
+  PacketLoss(Context& context, ProbeBudget& probes) : context_(context), probes_(probes) {}
 
   /// Call it at every tick. Asks deputies while peers are late.
   void review(std::span<const Contact> contacts);
@@ -44,6 +45,7 @@ class PacketLoss {
   void stand_aside(bool aside);
 
   Context& context_;
+  ProbeBudget& probes_;
   std::deque<Volley> volleys_;
   Time late_at_{};  ///< When there was last a reason to ask.
   Time rest_until_{};

@@ -28,6 +28,7 @@ class Patience {
   [[nodiscard]] bool unanswered() const {
     return reachable_ && unanswered_since_ != never && unanswered_ > 1;
   }
+  [[nodiscard]] bool awaits_answer() const { return unanswered_since_ != never; }
   [[nodiscard]] Time asked_at() const { return asked_at_; }
   void note_question(Time now);
   /// False if it is out of date.

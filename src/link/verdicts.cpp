@@ -91,6 +91,11 @@ Duration Links::grace(NodeId node) const {
   return link != nullptr ? grace(*link) : context_.grace;
 }
 
+Duration Links::patience(NodeId node, Time awaited_since) const {
+  const Link* link = find(node);
+  return std::max(grace(node), link != nullptr ? job_patience(*link, awaited_since) : Duration{});
+}
+
 std::vector<std::pair<Peer, const Message*>> Links::stranded() const {
   std::vector<std::pair<Peer, const Message*>> messages;
   const Time now = context_.now;
@@ -127,14 +132,15 @@ Time Links::session_end(Peer tenant, std::uint64_t session) const {
   if (link == nullptr || outlived(tenant)) return Time{};
   const bool current = link->incarnation == tenant.incarnation && link->lease.session() == session;
   if (!current) return link->lease.closed_end();
-  return link->lease.renewed_at() + context_.timing.given_lease + grace(*link);
+  return link->lease.renewed_at() + context_.timing.given_lease + patience(tenant.node);
 }
 
 bool Links::fading(Peer tenant) const {
   const Link* link = find(tenant.node);
   if (link == nullptr || link->incarnation != tenant.incarnation) return true;
   const Duration patience = link->patience.unanswered() ? Duration{} : grace(*link);
-  return context_.now - link->lease.renewed_at() > context_.timing.fading + patience;
+  return context_.now - link->lease.renewed_at() >
+         context_.timing.fading + std::max(patience, job_patience(*link));
 }
 
 void Links::close_session(Peer tenant, std::uint64_t session) {
@@ -146,7 +152,8 @@ void Links::close_session(Peer tenant, std::uint64_t session) {
       Severity::notice,
       fmt::format("ended the leases of node {}, last renewed {} ms ago{}; it had {} ms of grace",
                   raw(tenant.node), (context_.now - link.lease.renewed_at()) / milliseconds{1},
-                  link.lease.deaf() ? " as it does not hear this node" : "", grace(link) / milliseconds{1}));
+                  link.lease.deaf() ? " as it does not hear this node" : "",
+                  patience(link.node) / milliseconds{1}));
 }
 
 }  // namespace fdsm

@@ -111,7 +111,7 @@ void Links::tick() {
         !overdue(link, link.lease.heard_at())) {
       ++context_.counters.deputies_unheard;
     }
-    if (link.tenant && session_end(peer(link.node), link.lease.session()) < now) link.tenant = false;
+    if (link.tenant) look_after_tenant(link);
     if (now - link.lease.sent_at() < context_.timing.lease) ++peers;
     link.unconfirmed.forget_before(now - context_.timing.interest - grace(link));
   }
@@ -123,6 +123,15 @@ void Links::tick() {
   for (Link& link : links_.all()) {
     if (!link.listed) recover(link);
   }
+}
+
+void Links::look_after_tenant(Link& link) {
+  const bool lapsed = context_.now > link.lease.renewed_at() + context_.timing.given_lease + grace(link);
+  link.tenant = !lapsed || context_.now <= session_end(peer(link.node), link.lease.session());
+  const bool waits = lapsed && link.tenant;
+  if (!std::exchange(link.waited_for, waits) && waits) ++context_.counters.hosts_waited_for;
+  // Its heartbeats may all have come through couriers, and only a dial finds out that its port refuses.
+  if (waits && !rounds_.adjacent(link.node)) keep_in_touch(link.node);
 }
 
 bool Links::wanted(const Link& link) const {
@@ -160,7 +169,8 @@ void Links::consult_deputies() {
     const Duration round_trip = routes_.reported_round_trip(link.node);
     const Duration queue = std::max(round_trip - timing.ordinary_delay, Duration{});
     const Duration missed = std::min(absence, now - link.lease.heard_at() - queue);
-    return link.patience.review(context_, missed, std::max(slowest, round_trip), routes_.thrift(link.node));
+    return link.patience.review(context_, missed, std::max(slowest, round_trip), routes_.thrift(link.node)) &&
+           (!link.patience.awaits_answer() || probes_.take(link.node));
   };
   const auto unknown = [&](Link& link) {
     return now - link.lease.heard_at() < timing.takeover &&
@@ -190,6 +200,7 @@ void Links::look_for_loss() {
 }
 
 void Links::deputy_answered(DeputyAnswer answer) {
+  probes_.note(answer.node, context_.now - answer.asked_at);
   packet_loss_.take_answer(answer);
   routes_.take_answer(answer);
   Link* link = links_.find(answer.node);

@@ -157,7 +157,8 @@ RoutePlan Routes::plan(NodeId peer, const Cargo& cargo) {
   const bool untried = (route[plan.path.way].echoed < route.doubted || unwatched(route, plan.path)) &&
                        !suspect(route, plan.path.way);
   const bool awaited = cargo.bytes > 0 || (way_back && way_back->way != Way::direct);
-  plan.race = plan.searching || (untried && awaited && !strained(route) && route.grace == Duration{});
+  plan.race = plan.searching ||
+              (untried && awaited && !strained(route) && route.grace == Duration{} && probes_.take(peer));
   plan.race ? add_race(route, offers, plan) : add_retest(route, offers, plan);
   return plan;
 }
@@ -173,7 +174,7 @@ void Routes::add_retest(Route& route, const Offers& offers, RoutePlan& plan) {
   if (trail.asked == 0 || std::ranges::count(plan.trials, cheapest.path) != 0) return;
   const Timing& timing = context_.timing;
   const Duration pause = std::clamp((context_.now - trail.asked_at) / 4, timing.resend, 2 * timing.lease);
-  if (context_.now - trail.sent_at < pause * thrift(route.peer)) return;
+  if (context_.now - trail.sent_at < pause * thrift(route.peer) || !probes_.take(route.peer)) return;
   if (way == Way::direct) pay_for_direct(route);
   plan.trials.push_back(cheapest.path);
 }

@@ -8,6 +8,7 @@
 
 #include "core/per_node.h"
 #include "routes/allowance.h"
+#include "routes/probe_budget.h"
 #include "routes/rounds.h"
 #include "routes/route.h"
 
@@ -32,7 +33,8 @@ class Routes {
   /// A second hop for so many bytes costs as much as the dearest dial.
   static constexpr std::size_t heavy = 64 << 10;
 
-  Routes(Context& context, Rounds& rounds) : context_(context), rounds_(rounds) {}
+  Routes(Context& context, Rounds& rounds, ProbeBudget& probes)
+      : context_(context), rounds_(rounds), probes_(probes) {}
 
   /// For the batches that leave for that peer now.
   [[nodiscard]] RoutePlan plan(NodeId peer, const Cargo& cargo);
@@ -139,6 +141,7 @@ class Routes {
 
   Context& context_;
   Rounds& rounds_;
+  ProbeBudget& probes_;
   PerNode<Route> routes_;
   Allowance dials_;
   Allowance lone_packets_;

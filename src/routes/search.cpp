@@ -69,7 +69,6 @@ std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
   }
   if (rounds_.active() && due.size() > steps_a_tick) {
     std::ranges::stable_sort(due, {}, [](const Route* route) { return route->search.stepped_at; });
-    due.resize(steps_a_tick);
   }
   const bool alone = heard_afar_at_ != Time{} && now - heard_afar_at_ >= timing.suspect + context_.grace;
   // Most hosts in reach are on this side of the cut, and what is sent through them burdens the bridge too.
@@ -79,6 +78,8 @@ std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
   tries_in_reach_ = std::min(in_reach_.size(), most_relays_a_step);
   std::vector<NodeId> peers;
   for (Route* route : due) {
+    if (rounds_.active() && peers.size() == steps_a_tick) break;
+    if (!probes_.take(route->peer)) continue;
     route->search.due = true;
     peers.push_back(route->peer);
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "core/types.h"
 
@@ -19,12 +20,14 @@ class PacketLimit {
   /// Bytes of data in a packet. Zero if there is no limit.
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
 
-  /// Call it regularly, with whether the stream is stuck. True if questions should go now.
-  [[nodiscard]] bool review(Time now, bool stuck, Duration lease) {
+  /// Call it regularly, with whether the stream is stuck. True if questions should go now, and are
+  /// `affordable`.
+  [[nodiscard]] bool review(
+      Time now, bool stuck, Duration lease, const std::function<bool()>& affordable = [] { return true; }) {
     stuck_ = stuck;
     if (!stuck) unanswered_ = 0;
     if (now >= guessed_until_) forget();
-    if ((!stuck && bytes_ == 0) || now < next_question_) return false;
+    if ((!stuck && bytes_ == 0) || now < next_question_ || !affordable()) return false;
     unanswered_ += stuck ? 1 : 0;
     next_question_ = now + (bytes_ == 0 && !in_doubt() ? lease / 5 : lease);
     rounds_ = 0;
@@ -62,9 +65,16 @@ class PacketLimit {
     return Step::impose;
   }
 
+  /// Small packets are slow too, so the stream is only behind a queue.
+  void take_late_answer(Time now, Duration lease) {
+    unanswered_ = 0;
+    next_question_ = now + lease;
+  }
+
  private:
-  /// A full queue also drops large packets first, but not every time.
-  static constexpr int convincing_rounds = 4;
+  /// A full queue also drops large packets first, but not every time. The first round has only the smallest
+  /// size.
+  static constexpr int convincing_rounds = 5;
   static constexpr int leases_a_guess = 24;
 
   void forget() {

@@ -118,7 +118,7 @@ Result<> Transport::start_deputy(const Address& address, const ClusterKey& key) 
   deputy_ = std::move(*deputy);
   return context_.poller.watch(deputy_->answers_fd(), EPOLLIN, [this](std::uint32_t) {
     for (const auto& [answer, size] : deputy_->take_answers())
-      size == 0 ? hooks_.deputy_answered(answer) : take_sized_answer(answer.node, size);
+      size == 0 ? hooks_.deputy_answered(answer) : take_sized_answer(answer, size);
   });
 }
 
@@ -306,6 +306,7 @@ void Transport::dial_failed(NodeId node, const Error& cause) {
   // Nodes never start at quite the same moment, so the first few refusals are no news and lose nothing.
   if (!remote.was_open && remote.backoff < longest_backoff) return plan_dial(node, remote.next_dial);
   clear_waiting(remote);
+  if (cause.code == ECONNREFUSED && !remote.shortcut_failed) refusing_.push_back(node);
   lost_.push_back(node);
   report_trouble(node, cause.code == 0 ? Severity::warning : Severity::notice,
                  fmt::format("cannot reach {}: {}", config_.name(node), cause.message));
@@ -393,6 +394,7 @@ bool Transport::tend(Time now) {
   }
   if (lost_.empty()) return false;
   for (const NodeId node : std::exchange(lost_, {})) hooks_.connection_lost(node);
+  for (const NodeId node : std::exchange(refusing_, {})) hooks_.connection_refused(node);
   return true;
 }
 
@@ -448,6 +450,9 @@ std::optional<Error> Transport::overdue(Entry& entry, Time now) {
     patience = remote != nullptr && remote->spare == &stream ? spare_patience + grace_ : idle_patience;
   }
   if (now - entry.since < patience) return {};
+  if (stream.state() == State::connecting && now - entry.since < handshake_patience &&
+      !hooks_.take_probe(stream.peer()))
+    return {};
   return Error{"it does not answer", ETIMEDOUT};
 }
 
@@ -461,21 +466,25 @@ void Transport::look_for_lost_packets(Time now) {
     const std::size_t index = (first + step) % remotes_.size();
     Remote& remote = remotes_[index];
     if (remote.current == nullptr) continue;
-    const bool asks = remote.packet_limit.review(now, remote.current->stuck(), config_.lease);
+    const bool asks = remote.packet_limit.review(now, remote.current->stuck(), config_.lease, [&] {
+      return hooks_.take_probe(static_cast<NodeId>(index));
+    });
     remote.current->limit_packets(remote.packet_limit.bytes());
     if (!asks) continue;
     const auto node = static_cast<NodeId>(last_asked_ = index);
-    ask_in_sizes(node, now);
+    // In a queue, the stream moves before this is answered, and nothing more is asked.
+    ask_in_sizes(node, now, remote.packet_limit.bytes() == 0);
     if (remote.packet_limit.in_doubt() && remote.dialling == nullptr) dial_by_tcp(node, now);
     ++asked;
   }
 }
 
-void Transport::ask_in_sizes(NodeId node, Time now) {
+void Transport::ask_in_sizes(NodeId node, Time now, bool only_smallest) {
   Remote& remote = remotes_[raw(node)];
   const auto address = remote.route.address(now);
   const std::size_t usual = remote.current->segment_size();
   if (!deputy_ || !address || !*address || usual <= PacketLimit::fallbacks.front()) return;
+  if (only_smallest) return deputy_->ask(**address, node, now, PacketLimit::fallbacks.back());
   deputy_->ask(**address, node, now, usual);
   for (const std::size_t size : PacketLimit::fallbacks) deputy_->ask(**address, node, now, size);
 }
@@ -493,10 +502,13 @@ void Transport::guess_packet_limit(NodeId node) {
   lost_.push_back(node);
 }
 
-void Transport::take_sized_answer(NodeId node, std::size_t size) {
+void Transport::take_sized_answer(const DeputyAnswer& answer, std::size_t size) {
+  const NodeId node = answer.node;
   if (raw(node) >= remotes_.size() || remotes_[raw(node)].current == nullptr) return;
   Remote& remote = remotes_[raw(node)];
   const Time now = boot_time();
+  if (now - answer.asked_at > config_.lease / 5)
+    return remote.packet_limit.take_late_answer(now, config_.lease);
   switch (remote.packet_limit.take_answer(size, now, config_.lease)) {
     case PacketLimit::Step::none:
       return;

@@ -16,10 +16,13 @@
 namespace fdsm::net {
 
 struct TransportHooks {
-  /// These three are called only from the poller, collect() and tend(), never from send().
+  /// These five are called only from the poller, collect() and tend(), never from send().
   std::function<void(Batch)> receive;
   std::function<void(NodeId)> connection_lost;
   std::function<void(DeputyAnswer)> deputy_answered;
+  std::function<void(NodeId)> connection_refused = [](NodeId) {};
+  /// Whether a probe or a fresh dial may go to that node now.
+  std::function<bool(NodeId)> take_probe = [](NodeId) { return true; };
   /// Appends the reply to an observer's question.
   std::function<Result<>(wire::Bytes question, wire::Buffer& reply)> observe;
   std::function<void(Severity, std::string)> log;
@@ -115,9 +118,9 @@ class Transport final : public Network, private StreamListener {
   void sweep(Time now);
   void follow_grace();
   void look_for_lost_packets(Time now);
-  void ask_in_sizes(NodeId node, Time now);
+  void ask_in_sizes(NodeId node, Time now, bool only_smallest = false);
   void guess_packet_limit(NodeId node);
-  void take_sized_answer(NodeId node, std::size_t size);
+  void take_sized_answer(const DeputyAnswer& answer, std::size_t size);
   [[nodiscard]] std::optional<Error> overdue(Entry& entry, Time now);
   [[nodiscard]] Remote* remote_of(const Stream& stream);
   [[nodiscard]] bool has_room(const Remote& remote) const;
@@ -139,6 +142,7 @@ class Transport final : public Network, private StreamListener {
   std::vector<Entry> streams_;
   std::set<std::pair<Time, NodeId>> planned_dials_;
   std::vector<NodeId> lost_;
+  std::vector<NodeId> refusing_;  ///< Some of those.
   wire::Buffer frame_;
   wire::Buffer unpacked_;
   std::size_t waiting_bytes_ = 0;

@@ -82,6 +82,16 @@ TEST(PacketLimits, CutCostsTwoRoundsALeaseAndTheSecondBringsADial) {
   EXPECT_EQ(doubts, (std::vector{false, true}));
 }
 
+TEST(PacketLimits, AQueueThatDelaysSmallPacketsTooGetsOneQuestionALeaseAndNoDial) {
+  net::PacketLimit limit;
+  EXPECT_FALSE(limit.review(lease, true, lease, [] { return false; }));
+  ASSERT_TRUE(limit.review(lease, true, lease));
+  limit.take_late_answer(lease, lease);
+  EXPECT_FALSE(limit.review(lease * 3 / 2, true, lease));
+  EXPECT_TRUE(limit.review(2 * lease, true, lease));
+  EXPECT_FALSE(limit.in_doubt());
+}
+
 TEST(PacketLimits, FullQueueThatLetsOneLargePacketThroughIsNoWrongMtu) {
   net::PacketLimit limit;
   ASSERT_TRUE(limit.review(1s, true, lease));

@@ -223,7 +223,7 @@ TEST(Lending, ReadWhoseSaveNeverEndsGetsTheLastSavedVersion) {
     return from == owner && std::ranges::count(keepers, to) != 0;
   });
   const auto read = story.begin(story.attach(owner).read(Story::word.page));
-  story.wait(4 * Story::lease);
+  ASSERT_TRUE(story.wait_until([&] { return story.ranks[1]->fenced(); }, 5 * Story::lease));
   story.lose_nothing();
   EXPECT_EQ(word_of(story.finish(read, 10s).value().bytes, Story::word.word), 0U);
 }

@@ -205,7 +205,29 @@ TEST(Overload, HostThatHasTimeForOnlySixtyPacketsASecondIsWaitedFor) {
   story.wait(1s);
   story.fabric().limit({.packets_a_second = 30'000}).slow_down(node, 500);
   story.wait(20s);
-  KNOWN_ISSUE("overload-fences", !process.fenced());
+  EXPECT_FALSE(process.fenced());
+}
+
+/// In 20 s, to a reader whose machine has suddenly become so many times slower.
+std::uint64_t packets_offered(int slowness) {
+  Story story{7};
+  const NodeId node = story.bystanders()[0];
+  EXPECT_EQ(story.load(story.map(node)), 0U);
+  Uplinks& uplinks = story.fabric().limit({.packets_a_second = 30'000});
+  story.wait(1s);
+  uplinks.slow_down(node, slowness);
+  const std::uint64_t before = uplinks.offered_to(node);
+  story.wait(20s);
+  return uplinks.offered_to(node) - before;
+}
+
+TEST(Overload, TheLaterAHostIsTheFewerPacketsItIsOffered) {
+  const std::uint64_t when_prompt = packets_offered(1);
+  for (const int slowness : {500, 1000, 2000}) {
+    const std::uint64_t when_late = packets_offered(slowness);
+    EXPECT_LT(when_late, when_prompt) << slowness;
+    EXPECT_LT(packets_offered(8 * slowness), when_late) << slowness;
+  }
 }
 
 TEST(Rounds, HeartbeatsOfEveryNodeToEveryOtherShareFewPackets) {

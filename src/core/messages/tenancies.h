@@ -78,8 +78,13 @@ struct Unreachable {
   Peer tenant;
 };
 
+/// A request from outside the job is late, so for a while no host is waited for beyond its lease.
+struct Urged {
+  Duration lasts{};
+};
+
 using Tenancies =
-    boost::mp11::mp_list<Register, Registered, Opened, Vacate, Release, Evict, Evicted, Unreachable>;
+    boost::mp11::mp_list<Register, Registered, Opened, Vacate, Release, Evict, Evicted, Unreachable, Urged>;
 
 }  // namespace msg
 }  // namespace fdsm

@@ -1,0 +1,32 @@
+#include "link/job_patience.h"
+
+namespace fdsm {
+namespace {
+
+constexpr int least_patient_leases = 4;
+constexpr Duration most_patience = std::chrono::seconds{60};
+
+}  // namespace
+
+void RestartCost::follow(const Context& context) {
+  const Time now = context.now;
+  if (std::exchange(attempt_, context.attempt) != context.attempt) {
+    joined_at_ = saved_at_ = now;
+    restored_at_ = never;
+  }
+  if (std::exchange(checkpoint_, context.era.checkpoint) != context.era.checkpoint) saved_at_ = now;
+  stake_ = {};
+  if (attempt_ <= context.era.ended || context.era.exclusive % 2 == 0) return;
+  if (restored_at_ == never && context.lending()) saved_at_ = restored_at_ = now;
+  const Duration start = restored_at_ != never ? restored_at_ - joined_at_ : Duration{};
+  stake_ = {attempt_, now - saved_at_ + start};
+}
+
+Duration JobPatience::beyond_lease(const Context& context, Time since, Time urged_until) const {
+  if (attempt_ <= context.era.ended) return {};
+  if (context.now < urged_until) return {};
+  const Duration lease = context.timing.lease;
+  return std::max(std::min(since - work_began_, most_patience), least_patient_leases * lease) - lease;
+}
+
+}  // namespace fdsm
