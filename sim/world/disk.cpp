@@ -11,12 +11,18 @@ void FakeDisk::append(Entry entry) {
   log_.push_back(std::move(entry));
 }
 
-Handle FakeDisk::put(PageId page, Version version, const PackedBody& body) {
-  append(Put{page, version, unpack(body).value()});
-  const auto handle = static_cast<Handle>(log_.size());
-  if (world_.tracing()) machine_.trace("disk put p{} {} as {}", raw(page), show(version), raw(handle));
-  live_.insert(handle);
-  return handle;
+void FakeDisk::put(const Extent& extent, std::span<Handle> handles) {
+  if (std::ranges::count(handles, Handle{}) > 1) world_.count("extents of several pages logged");
+  auto next = handles.begin();
+  extent.for_each([&](const ExtentPage& saved, auto bytes, auto receipts) {
+    Handle& handle = *next++;
+    if (handle != Handle{}) return;
+    append(Put{saved.page, saved.version, unpack(saved.packing, bytes, receipts).value()});
+    handle = static_cast<Handle>(log_.size());
+    if (world_.tracing())
+      machine_.trace("disk put p{} {} as {}", raw(saved.page), show(saved.version), raw(handle));
+    live_.insert(handle);
+  });
 }
 
 void FakeDisk::erase(Handle handle) {

@@ -36,7 +36,7 @@ class FakeDisk final : public Disk {
 
   FakeDisk(World& world, Machine& machine) : world_(world), machine_(machine) {}
 
-  Handle put(PageId page, Version version, const PackedBody& body) override;
+  void put(const Extent& extent, std::span<Handle> handles) override;
   void erase(Handle handle) override;
   void put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts) override;
   void put_record(ShardId shard, const Record& record) override;

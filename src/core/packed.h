@@ -10,20 +10,6 @@ namespace fdsm {
 /// docs/storage-format.md describes each.
 enum class Packing : std::uint8_t { plain, lz4, residues };
 
-/// A page's bytes. Many share one allocation, so whoever keeps one for long makes a copy.
-struct PackedBytes {
-  Packing packing = Packing::plain;
-  std::uint16_t size = 0;  ///< At most a page.
-  std::shared_ptr<const std::byte> data;
-
-  [[nodiscard]] std::span<const std::byte> span() const { return {data.get(), size}; }
-};
-
-struct PackedBody {
-  PackedBytes bytes;
-  std::vector<Receipt> receipts;
-};
-
 /// Room for packed pages, not cleared.
 [[nodiscard]] inline std::shared_ptr<std::byte> make_slab(std::size_t size) {
   const auto slab = std::make_shared_for_overwrite<std::byte[]>(size);  // NOLINT(*-avoid-c-arrays)

@@ -60,19 +60,28 @@ class PageRuns {
 
   static std::uint8_t slot_of(PageId page) { return raw(page) % (1U << page_slot_bits); }
 
-  static auto first_of(auto& run, PageId page) {
-    return std::ranges::partition_point(run, [&](const Entry& entry) { return entry.slot < slot_of(page); });
+  // Pages mostly come in order, and a search costs more than all else that is done for one.
+  auto first_of(auto& run, PageId page) const {
+    const auto before = [&](const Entry& entry) { return entry.slot < slot_of(page); };
+    auto first = run.begin() + std::min(last_place_, std::ssize(run));
+    if (first != run.begin() && !before(first[-1])) first = run.begin();
+    first = first_not(first, run.end(), before);
+    last_place_ = first - run.begin();
+    return first;
   }
   static auto end_of(auto first, auto end, PageId page) {
-    const auto own = [&](const Entry& entry) { return entry.slot == slot_of(page); };
+    return first_not(first, end, [&](const Entry& entry) { return entry.slot == slot_of(page); });
+  }
+  static auto first_not(auto first, auto end, auto leads) {
     // Nearly every page has one or two.
-    const auto near = first + std::min<std::ptrdiff_t>(end - first, 4);
-    const auto other = std::find_if_not(first, near, own);
-    return other != near ? other : std::partition_point(near, end, own);
+    for (int step = 0; step < 4; ++step, ++first) {
+      if (first == end || !leads(*first)) return first;
+    }
+    return std::partition_point(first, end, leads);
   }
 
   template <class Element>
-  static std::span<Element> find(auto& runs, PageId page) {
+  std::span<Element> find(auto& runs, PageId page) const {
     const auto run = runs.find(raw(page) >> page_slot_bits);
     if (run == runs.end()) return {};
     const auto first = first_of(run->second, page);
@@ -97,6 +106,7 @@ class PageRuns {
 
   boost::unordered_flat_map<std::uint64_t, Run> runs_;
   std::size_t size_ = 0;
+  mutable std::ptrdiff_t last_place_ = 0;  ///< In any run. Only a hint.
 };
 
 }  // namespace fdsm

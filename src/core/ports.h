@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "core/calls.h"
-#include "core/packed.h"
+#include "core/extent.h"
 
 namespace fdsm {
 
@@ -146,7 +146,8 @@ struct Spoilt {
 class Disk {
  public:
   virtual ~Disk() = default;
-  virtual Handle put(PageId page, Version version, const PackedBody& body) = 0;
+  /// There is a handle for each page. It stores those whose handle is zero, and fills that in.
+  virtual void put(const Extent& extent, std::span<Handle> handles) = 0;
   /// The space may be reused only once all earlier writes are durable.
   virtual void erase(Handle handle) = 0;
   /// That version could not be loaded. A start must find it all the same, and its bytes may yet read right.

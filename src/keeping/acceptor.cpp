@@ -186,7 +186,7 @@ void Keeper::on(Peer from, const msg::Mend& mend) {
   if (kept->shelf.recorded().generation < mend.generation ||
       kept->shelf.find(mend.page, mend.version) != nullptr) {
     store_era(context_.layout.shard_of(mend.page), *kept);
-    kept->shelf.store(mend.page, mend.version, packer_.pack(mend.body));
+    kept->shelf.store(packer_.pack({mend.page, mend.version}, mend.body));
   }
   reply_when_durable(from.node, msg::Mended{mend.generation, mend.page, mend.version});
 }

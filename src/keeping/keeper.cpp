@@ -310,13 +310,9 @@ bool Keeper::on(Peer from, const msg::Save& save) {
   }
   store_era(id, kept);
   std::deque<Unconfirmed>& saves = unconfirmed_[from];
-  save.extent.for_each([&](const ExtentPage& saved, auto bytes, auto receipts) {
-    const PackedBody body{{saved.packing, saved.size, {save.extent.bytes.data, bytes.data()}},
-                          {receipts.begin(), receipts.end()}};
-    // A repeat is no progress, and must not hold up a recall.
-    if (kept.shelf.store(saved.page, saved.version, body)) kept.saved_at = context_.now;
-    saves.push_back({save.number, saved.page, saved.version});
-  });
+  // A repeat is no progress, and must not hold up a recall.
+  if (kept.shelf.store(save.extent)) kept.saved_at = context_.now;
+  for (const ExtentPage& saved : save.extent.pages) saves.push_back({save.number, saved.page, saved.version});
   context_.counters.saves_kept += save.extent.pages.size();
   const msg::Saved answer{from.incarnation, save.number, context_.counters.saves_kept};
   replies_.push_back({ticket_, from.node, answer, context_.now});

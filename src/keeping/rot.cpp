@@ -83,7 +83,7 @@ void Keeper::take(const msg::Fetched& fetched) {
       !kept->shelf.damaged().contains({fetched.page, fetched.version})) {
     return;
   }
-  kept->shelf.store(fetched.page, fetched.version, packer_.pack(fetched.body));
+  kept->shelf.store(packer_.pack({fetched.page, fetched.version}, fetched.body));
   sync_due_ = context_.now;
 }
 

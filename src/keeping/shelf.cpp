@@ -1,6 +1,7 @@
 #include "keeping/shelf.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <optional>
 #include <tuple>
 #include <utility>
@@ -71,20 +72,29 @@ void Shelf::recover(const StoredVersion& stored) {
   if (stored.lost) damaged_.insert({stored.page, stored.version});
 }
 
-bool Shelf::store(PageId page, Version version, const PackedBody& body) {
+bool Shelf::store(const Extent& extent) {
   const std::size_t known = pages_.size();
-  Kept& kept = entry(page, version);
-  if (kept.handle == Handle{} || damaged_.erase({page, version}) != 0) {
-    const Kept before = kept;
-    kept.handle = disk_.put(page, version, body);
-    free_bytes(before);
+  boost::container::static_vector<Handle, Extent::most_pages> handles;
+  for (const ExtentPage& saved : extent.pages) {
+    const Kept* kept = find(saved.page, saved.version);
+    const bool sound = kept != nullptr && !damaged_.contains({saved.page, saved.version});
+    handles.push_back(sound ? kept->handle : Handle{});
+  }
+  disk_.put(extent, {handles.data(), handles.size()});
+  for (auto handle = handles.begin(); const ExtentPage& saved : extent.pages) {
+    Kept& kept = entry(saved.page, saved.version);
+    if (kept.handle != *handle) free_bytes(kept);
+    kept.handle = *handle++;
+    damaged_.erase({saved.page, saved.version});
   }
   return pages_.size() != known;
 }
 
 void Shelf::confirm(PageId page, Version version, const Era& era) {
-  if (find(page, version) == nullptr) return;
-  entry(page, version).confirmed = true;
+  const auto versions = pages_.of(page);
+  const auto subject = place_of(versions, version);
+  if (subject == versions.end() || subject->version() != version) return;
+  subject->confirmed = true;
 
   const Retention retention{era};
   std::optional<std::uint32_t> covered;

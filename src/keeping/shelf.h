@@ -39,8 +39,8 @@ class Shelf {
   /// Quickest by page, and each page's newest first.
   void recover(const StoredVersion& stored);
 
-  /// False if it knew of that version already.
-  bool store(PageId page, Version version, const PackedBody& body);
+  /// False if it knew of all those versions already.
+  bool store(const Extent& extent);
   /// Notes a version whose bytes are elsewhere.
   void list(PageId page, Version version) { entry(page, version); }
   /// The version is on three keepers, so those that it makes needless can go.

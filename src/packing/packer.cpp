@@ -47,10 +47,9 @@ Extent Packer::take() {
   return taken;
 }
 
-PackedBody Packer::pack(Body body) {
-  add({}, body.bytes.get());
-  const Extent extent = take();
-  return {{extent.pages[0].packing, extent.pages[0].size, extent.bytes.data}, std::move(body.receipts)};
+Extent Packer::pack(const PageVersion& subject, const Body& body) {
+  add({subject.page, subject.version}, body.bytes.get(), body.receipts);
+  return take();
 }
 
 void Packer::pack(const PageBytes& bytes, ExtentPage& page) {
@@ -98,10 +97,11 @@ std::optional<SharedBytes> unpack(Packing packing, std::span<const std::byte> pa
   return page;
 }
 
-std::optional<Body> unpack(const PackedBody& body) {
-  auto bytes = unpack(body.bytes.packing, body.bytes.span());
+std::optional<Body> unpack(Packing packing, std::span<const std::byte> packed,
+                           std::span<const Receipt> receipts) {
+  auto bytes = unpack(packing, packed);
   if (!bytes) return std::nullopt;
-  return Body{std::move(*bytes), body.receipts};
+  return Body{std::move(*bytes), {receipts.begin(), receipts.end()}};
 }
 
 }  // namespace fdsm

@@ -22,7 +22,7 @@ class Packer {
   [[nodiscard]] std::size_t bytes() const { return used_; }
   [[nodiscard]] Extent take();
   /// One page, while nothing has been added.
-  [[nodiscard]] PackedBody pack(Body body);
+  [[nodiscard]] Extent pack(const PageVersion& subject, const Body& body);
 
  private:
   struct Lz4State;
@@ -37,6 +37,7 @@ class Packer {
 
 /// Accepts any bytes, and is empty if they are no packed page.
 [[nodiscard]] std::optional<SharedBytes> unpack(Packing packing, std::span<const std::byte> packed);
-[[nodiscard]] std::optional<Body> unpack(const PackedBody& body);
+[[nodiscard]] std::optional<Body> unpack(Packing packing, std::span<const std::byte> packed,
+                                         std::span<const Receipt> receipts);
 
 }  // namespace fdsm

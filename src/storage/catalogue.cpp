@@ -88,13 +88,20 @@ void Catalogue::apply(const Request& request) {
 }
 
 void Catalogue::handle(const request::Put& put) {
-  encode_version(put.key, put.body, entry_);
-  replace(at_slot(versions_, raw(put.handle)), log_.append(entry_));
+  auto next = put.handles.begin();
+  put.extent.for_each([&](const ExtentPage& page, auto bytes, auto receipts) {
+    const Handle handle = *next++;
+    if (handle == Handle{}) return;
+    encode_version_head(page, receipts, entry_);
+    replace(at_slot(versions_, raw(handle)), log_.append(entry_, bytes));
+  });
 }
 
 void Catalogue::handle(const request::Erase& erase) {
-  replace(versions_.at(raw(erase.handle)), EntryId{});
-  if (auto suspect = suspects_.extract(erase.handle)) replace(suspect.mapped().note, EntryId{});
+  for (const Handle handle : erase.handles) {
+    replace(versions_.at(raw(handle)), EntryId{});
+    if (auto suspect = suspects_.extract(handle)) replace(suspect.mapped().note, EntryId{});
+  }
 }
 
 void Catalogue::handle(const request::SetAside& aside) {

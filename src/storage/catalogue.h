@@ -14,12 +14,11 @@ namespace fdsm::storage {
 /// The calls of the Disk port, as values that can cross to another thread.
 namespace request {
 struct Put {
-  Handle handle{};
-  PageVersion key;
-  PackedBody body;
+  Extent extent;
+  std::vector<Handle> handles;  ///< Zero for a page that is left out.
 };
 struct Erase {
-  Handle handle{};
+  std::vector<Handle> handles;
 };
 struct SetAside {
   Handle handle{};

@@ -21,12 +21,13 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-/// The disk starts on a long run of puts after this many, without waiting for their commit.
-constexpr std::size_t submit_size = 256;
-/// Puts that no commit has followed by the end of a turn are written at once, if there are this many.
-constexpr std::size_t write_behind = 8;
-/// A round ends after this many requests, so that an early commit does not wait for all later writes.
-constexpr std::size_t round_size = 2048;
+/// The thread starts on so many bytes of requests without waiting for their commit, or the end of the turn.
+constexpr std::uint64_t submit_bytes = 128 << 10;
+/// A frame that no commit waits for is written once it is this long. A shorter one wastes more in padding.
+constexpr std::uint64_t write_behind = 256 << 10;
+/// A round ends after so many bytes or requests, so that an early commit does not wait for all later writes.
+constexpr std::uint64_t round_bytes = 4 << 20;
+constexpr std::size_t round_requests = 2048;
 /// Each takes memory twice while it is read. The node can also pass one lot on while the next is read.
 constexpr std::size_t loads_at_once = 256;
 /// Free segments that do not go back to the file system.
@@ -42,14 +43,12 @@ constexpr std::uint64_t bytes_per_compaction = Geometry{}.segment_size / 4;
 /// compaction would copy out of young segments is about to be erased, and copying it slows saves by a third.
 constexpr std::uint64_t most_leeway = 64 << 20;
 
-/// The memory that requests hold while they wait.
-std::uint64_t weight(const std::vector<Request>& requests) {
-  std::uint64_t bytes = requests.size() * sizeof(Request);
-  for (const Request& request : requests) {
-    if (const auto* put = std::get_if<request::Put>(&request)) {
-      bytes += put->body.bytes.size + put->body.receipts.size() * sizeof(Receipt);
-    }
-  }
+/// The memory that a request holds while it waits.
+std::uint64_t weight(const Request& request) {
+  const auto* put = std::get_if<request::Put>(&request);
+  if (put == nullptr) return sizeof request;
+  std::uint64_t bytes = sizeof request + put->extent.bytes.size + put->handles.size() * sizeof(ExtentPage);
+  for (const ExtentReceipts& listed : put->extent.receipts) bytes += listed.receipts.size() * sizeof(Receipt);
   return bytes;
 }
 
@@ -79,9 +78,9 @@ class DiskThread {
 
   [[nodiscard]] int fd() const { return event_.get(); }
 
-  void submit(std::vector<Request>& requests) {
+  void submit(std::vector<Request>& requests, std::uint64_t bytes) {
     std::unique_lock lock(mutex_);
-    const std::uint64_t backlog = backlog_ += weight(requests);
+    const std::uint64_t backlog = backlog_ += bytes;
     move_onto(queue_, requests);
     if (backlog > limits_.backlog) {
       stall("the disk is too slow: " + std::to_string(limits_.backlog >> 20) +
@@ -151,7 +150,7 @@ class DiskThread {
 
   bool take_round(const std::stop_token& stop) {
     std::unique_lock lock(mutex_, std::defer_lock);
-    spin_.wait([this] { return untidy_ || backlog_ != 0; },
+    spin_.wait([this] { return untidy_ || in_bulk_ || backlog_ != 0; },
                [&] {
                  lock.lock();
                  if (queue_.empty()) resume();
@@ -160,9 +159,9 @@ class DiskThread {
                  idle_ = false;
                });
     ++steps_;
-    const auto end = queue_.begin() + static_cast<std::ptrdiff_t>(std::min(queue_.size(), round_size));
-    std::move(queue_.begin(), end, std::back_inserter(round_));
-    queue_.erase(queue_.begin(), end);
+    for (; !queue_.empty() && round_weight_ < round_bytes && round_.size() < round_requests;
+         queue_.pop_front())
+      round_weight_ += weight(round_.emplace_back(std::move(queue_.front())));
     return failure_.empty() && (!round_.empty() || !stop.stop_requested());
   }
 
@@ -180,8 +179,10 @@ class DiskThread {
       move_onto(done_.loads, loads);
       announce();
     }
-    const std::uint64_t bytes = weight(round_);
-    if (backlog_ == bytes) catalogue_.log().write_frame();
+    const std::uint64_t bytes = std::exchange(round_weight_, 0);
+    in_bulk_ = bytes >= submit_bytes;
+    if (backlog_ == bytes && catalogue_.log().unwritten_bytes() >= write_behind)
+      catalogue_.log().write_frame();
     backlog_ -= bytes;
     written_ += bytes;
     compaction_credit_ = 1 + bytes / bytes_per_compaction;
@@ -275,7 +276,9 @@ class DiskThread {
   // The disk thread's own.
   Catalogue catalogue_;
   std::vector<Request> round_;
+  std::uint64_t round_weight_ = 0;
   Spin spin_;
+  bool in_bulk_ = false;  ///< The node then needs the processor more than a quick answer.
   bool untidy_ = false;
   std::uint64_t commits_ = 0;  ///< Since the ring was last asked for.
   std::uint64_t compaction_credit_ = 0;
@@ -319,14 +322,20 @@ class DiskStore final : public Store {
       : handles_(handles_taken), thread_(std::move(catalogue), limits) {}
   ~DiskStore() override { submit(); }
 
-  Handle put(PageId page, Version version, const PackedBody& body) override {
-    const Handle handle{handles_.take()};
-    ++puts_;
-    add(request::Put{handle, {page, version}, body});
-    return handle;
+  void put(const Extent& extent, std::span<Handle> handles) override {
+    if (std::ranges::count(handles, Handle{}) == 0) return;
+    std::vector<Handle> fresh(handles.size());
+    for (std::size_t index = 0; index < handles.size(); ++index) {
+      if (handles[index] == Handle{}) handles[index] = fresh[index] = Handle{handles_.take()};
+    }
+    add(request::Put{extent, std::move(fresh)});
   }
   void erase(Handle handle) override {
-    add(request::Erase{handle});
+    if (requests_.empty() || !std::holds_alternative<request::Erase>(requests_.back()))
+      note(request::Erase{});
+    std::vector<Handle>& erased = std::get<request::Erase>(requests_.back()).handles;
+    erased.push_back(handle);
+    if (erased.size() == Extent::most_pages) submit();
     handles_.give_back(raw(handle));
   }
   void set_aside(Handle handle, const PageVersion& subject) override {
@@ -349,25 +358,25 @@ class DiskStore final : public Store {
 
   [[nodiscard]] int fd() const override { return thread_.fd(); }
   Completions take_completions() override {
-    if (std::exchange(awaited_, false) || puts_ >= write_behind) submit();
+    if (std::exchange(awaited_, false)) submit();
     return thread_.take_completions();
   }
   [[nodiscard]] std::string failure() const override { return thread_.failure(); }
   [[nodiscard]] Usage usage() const override { return thread_.usage(); }
 
  private:
+  void note(Request request) { weight_ += weight(requests_.emplace_back(std::move(request))); }
   void add(Request request) {
-    requests_.push_back(std::move(request));
-    if (requests_.size() >= submit_size) submit();
+    note(std::move(request));
+    if (weight_ >= submit_bytes || requests_.size() >= loads_at_once) submit();
   }
   void submit() {
-    puts_ = 0;
-    if (!requests_.empty()) thread_.submit(requests_);
+    if (!requests_.empty()) thread_.submit(requests_, std::exchange(weight_, 0));
   }
 
   SlotPool handles_;
   std::vector<Request> requests_;
-  std::size_t puts_ = 0;
+  std::uint64_t weight_ = 0;
   bool awaited_ = false;  ///< Nothing else is worth waking the thread for: it goes with the next commit.
   DiskThread thread_;
 };

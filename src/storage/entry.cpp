@@ -116,7 +116,8 @@ class Writer {
       fields(*this, value);
     }
   }
-  template <List Items>
+  template <class Items>
+    requires List<Items> || Is<Items, std::span<const Receipt>>
   void write(const Items& items) {
     write(static_cast<std::uint32_t>(items.size()));
     for (const auto& item : items) write(item);
@@ -163,10 +164,9 @@ class Reader {
 
 }  // namespace
 
-void encode_version(const PageVersion& key, const PackedBody& body, std::vector<std::byte>& entry) {
-  Writer writer(entry);
-  writer(version_kinds.at(raw(body.bytes.packing)), key, body.receipts);
-  writer.append(body.bytes.span());
+void encode_version_head(const ExtentPage& page, std::span<const Receipt> receipts,
+                         std::vector<std::byte>& entry) {
+  Writer{entry}(version_kinds.at(raw(page.packing)), page.page, page.version, receipts);
 }
 
 void encode_seal(const Seal& seal, std::vector<std::byte>& entry) {

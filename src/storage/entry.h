@@ -5,7 +5,7 @@
 #include <variant>
 #include <vector>
 
-#include "core/packed.h"
+#include "core/extent.h"
 #include "storage/log.h"
 
 namespace fdsm::storage {
@@ -33,8 +33,9 @@ struct RecordKey {
 /// What an entry's first bytes say.
 using EntryKey = std::variant<PageVersion, SealKey, RecordKey, AsideKey>;
 
-/// Each replaces the contents of `entry`.
-void encode_version(const PageVersion& key, const PackedBody& body, std::vector<std::byte>& entry);
+/// Each replaces the contents of `entry`. A version's packed bytes follow its head.
+void encode_version_head(const ExtentPage& page, std::span<const Receipt> receipts,
+                         std::vector<std::byte>& entry);
 void encode_seal(const Seal& seal, std::vector<std::byte>& entry);
 void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& entry);
 void encode_aside(const Aside& aside, std::vector<std::byte>& entry);

@@ -9,7 +9,9 @@ class FailedStore final : public Store {
  public:
   explicit FailedStore(std::string cause) : cause_(std::move(cause)) {}
 
-  Handle put(PageId /*page*/, Version /*version*/, const PackedBody& /*body*/) override { return Handle{1}; }
+  void put(const Extent& /*extent*/, std::span<Handle> handles) override {
+    std::ranges::fill(handles, Handle{1});
+  }
   void erase(Handle /*handle*/) override {}
   void put_seal(ShardId /*shard*/, Generation /*sealed*/, const Era& /*era*/,
                 const Starts& /*starts*/) override {}

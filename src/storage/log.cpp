@@ -27,6 +27,12 @@ constexpr std::uint64_t long_frame = 128 << 10;
 // With g++ 12, std::ranges::copy of a span goes a byte at a time.
 void copy_bytes(std::span<const std::byte> from, std::byte* to) { std::copy_n(from.data(), from.size(), to); }
 
+std::span<const std::byte> take_front(std::span<const std::byte>& bytes, std::size_t most) {
+  const auto front = bytes.first(std::min(bytes.size(), most));
+  bytes = bytes.subspan(front.size());
+  return front;
+}
+
 }  // namespace
 
 Log::Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity, Outline outline)
@@ -121,25 +127,26 @@ std::vector<Log::Found> Log::assemble(std::vector<ScannedPiece> pieces) {
   return found;
 }
 
-EntryId Log::append(std::span<const std::byte> entry) {
+EntryId Log::append(std::span<const std::byte> head, std::span<const std::byte> tail) {
   const std::size_t longest = geometry_.longest_piece();
-  const std::size_t count = std::max<std::size_t>(1, round_up(entry.size(), longest) / longest);
+  const std::size_t count = std::max<std::size_t>(1, round_up(head.size() + tail.size(), longest) / longest);
   if (count > std::numeric_limits<std::uint16_t>::max())
     throw std::length_error("an entry is too long to store");
   ++last_entry_;
   const std::uint32_t first = slots_.take();
   for (std::uint32_t index = 0, slot = first; index < count; ++index) {
-    const auto payload = entry.first(std::min(entry.size(), longest));
-    entry = entry.subspan(payload.size());
+    const auto of_head = take_front(head, longest);
+    const auto of_tail = take_front(tail, longest - of_head.size());
     const PieceHeader header{.entry = last_entry_,
-                             .size = static_cast<std::uint32_t>(payload.size()),
+                             .size = static_cast<std::uint32_t>(of_head.size() + of_tail.size()),
                              .index = static_cast<std::uint16_t>(index),
                              .count = static_cast<std::uint16_t>(count)};
-    const auto room = make_room(slot, sizeof header + payload.size());
+    const auto room = make_room(slot, sizeof header + header.size);
     std::memcpy(room.data(), &header, sizeof header);
-    copy_bytes(payload, room.data() + sizeof header);
+    copy_bytes(of_head, room.data() + sizeof header);
+    copy_bytes(of_tail, room.data() + sizeof header + of_head.size());
     places_[slot].stamp = static_cast<std::uint32_t>(stamp_checksum(room, geometry_.salt));
-    const std::uint32_t next = entry.empty() ? 0 : slots_.take();
+    const std::uint32_t next = index + 1 == count ? 0 : slots_.take();
     places_[slot].next = next;
     slot = next;
   }

@@ -44,13 +44,15 @@ class Log {
 
   void when_full(AwaitRoom await_room) { await_room_ = std::move(await_room); }
 
-  [[nodiscard]] EntryId append(std::span<const std::byte> entry);
+  /// One entry, of both.
+  [[nodiscard]] EntryId append(std::span<const std::byte> head, std::span<const std::byte> tail = {});
   /// Leaves no record. A crash cannot lose both the entry and any that was appended before this call.
   void erase(EntryId id);
   /// Entries that lie close together cost one read. One that is spoilt comes back empty.
   [[nodiscard]] std::vector<std::vector<std::byte>> read(std::span<const EntryId> ids);
   /// Hands what has been appended to the device, so that the next sync has less to wait for.
   void write_frame();
+  [[nodiscard]] std::uint64_t unwritten_bytes() const { return frame_.piece_bytes; }
   /// With the frames' sketches. After a start on a full disk it must come before any append.
   void sync();
   /// After sync(). Makes the outline's own file durable, so that nothing rests on the ring.

@@ -1,6 +1,5 @@
 #include "storage/memory_store.h"
 
-#include <cstring>
 #include <deque>
 #include <utility>
 
@@ -12,16 +11,16 @@ namespace {
 
 class MemoryStore final : public Store {
  public:
-  Handle put(PageId /*page*/, Version /*version*/, const PackedBody& body) override {
-    const std::uint32_t slot = handles_.take();
-    PackedBody& kept = at_slot(bodies_, slot) = {{body.bytes.packing, body.bytes.size}, body.receipts};
-    if (body.bytes.size != 0) {
-      auto own = make_slab(body.bytes.size);
-      std::memcpy(own.get(), body.bytes.data.get(), body.bytes.size);
-      kept.bytes.data = std::move(own);
-    }
-    live_bytes_ += body.bytes.size;
-    return Handle{slot};
+  void put(const Extent& extent, std::span<Handle> handles) override {
+    auto next = handles.begin();
+    extent.for_each([&](const ExtentPage& page, auto bytes, auto receipts) {
+      Handle& handle = *next++;
+      if (handle != Handle{}) return;
+      handle = Handle{handles_.take()};
+      at_slot(bodies_, raw(handle)) = {
+          page.packing, SharedSpan::copy_of(bytes), {receipts.begin(), receipts.end()}};
+      live_bytes_ += bytes.size();
+    });
   }
   void erase(Handle handle) override {
     live_bytes_ -= std::exchange(bodies_.at(raw(handle)), {}).bytes.size;
@@ -33,7 +32,8 @@ class MemoryStore final : public Store {
   void put_record(ShardId /*shard*/, const Record& /*record*/) override {}
   void commit(std::uint64_t ticket) override { done_.tickets.push_back(ticket); }
   void load(std::uint64_t token, Handle handle) override {
-    done_.loads.push_back({token, unpack(bodies_.at(raw(handle)))});
+    const PackedBody& body = bodies_.at(raw(handle));
+    done_.loads.push_back({token, unpack(body.packing, body.bytes.span(), body.receipts)});
   }
 
   [[nodiscard]] int fd() const override { return -1; }
@@ -42,6 +42,13 @@ class MemoryStore final : public Store {
   [[nodiscard]] Usage usage() const override { return {.live_bytes = live_bytes_}; }
 
  private:
+  /// A copy, or one page would keep its whole extent.
+  struct PackedBody {
+    Packing packing = Packing::plain;
+    SharedSpan bytes;
+    std::vector<Receipt> receipts;
+  };
+
   SlotPool handles_;
   std::deque<PackedBody> bodies_;
   std::uint64_t live_bytes_ = 0;

@@ -6,8 +6,11 @@
 namespace fdsm::storage {
 namespace {
 
+#ifdef __x86_64__
+__attribute__((target_clones("avx2", "default")))
+#endif
 void mix(std::span<std::byte> into, std::span<const std::byte> block) {
-  using Words = std::uint64_t __attribute__((vector_size(16)));
+  using Words = std::uint64_t __attribute__((vector_size(32)));
   for (std::size_t at = 0; at < block_size; at += sizeof(Words)) {
     Words sum;
     Words words;

@@ -11,7 +11,8 @@ namespace {
 
 void check_round_trip(const SharedBytes& page) {
   static constexpr PageBytes zeros{};
-  const auto again = unpack(Packer{}.pack({page}));
+  const Extent one = Packer{}.pack({}, {page});
+  const auto again = unpack(one.pages[0].packing, one.bytes.span(), {});
   INVARIANT(again && (again->bytes ? *again->bytes : zeros) == (page ? *page : zeros),
             "a page does not survive its packing");
 }

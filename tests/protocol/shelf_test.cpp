@@ -10,7 +10,7 @@ namespace {
 
 class CountingDisk final : public Disk {
  public:
-  Handle put(PageId /*page*/, Version /*version*/, const PackedBody& /*body*/) override { return {}; }
+  void put(const Extent& /*extent*/, std::span<Handle> /*handles*/) override {}
   void erase(Handle /*handle*/) override { ++erased; }
   void put_seal(ShardId /*shard*/, Generation /*sealed*/, const Era& /*era*/,
                 const Starts& /*starts*/) override {}

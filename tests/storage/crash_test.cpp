@@ -31,7 +31,7 @@ void keep_writing(SimulatedFolder& folder, History& history, std::mt19937& rando
   std::map<PageId, Handle> newest;
   const auto supersede = [&](PageId page, Handle handle) {
     if (const Handle old = std::exchange(newest[page], handle); old != Handle{})
-      catalogue.apply(request::Erase{old});
+      catalogue.apply(request::Erase{{old}});
   };
   for (const StoredVersion& stored : recovered.versions) {
     // A put that lacks its seal is from the write that the crash cut short.
@@ -39,7 +39,7 @@ void keep_writing(SimulatedFolder& folder, History& history, std::mt19937& rando
         history.page_of[stored.version.serial] == stored.page) {
       supersede(stored.page, stored.handle);
     } else {
-      catalogue.apply(request::Erase{stored.handle});
+      catalogue.apply(request::Erase{{stored.handle}});
     }
   }
 
@@ -48,7 +48,7 @@ void keep_writing(SimulatedFolder& folder, History& history, std::mt19937& rando
     for (auto writes = 1 + random() % (round % 8 == 0 ? 90 : 4); writes > 0; --writes) {
       const std::uint64_t serial = history.page_of.size();
       const PageId page = history.page_of.emplace_back(PageId{random() % (random() % 8 == 0 ? pages : 6)});
-      catalogue.apply(request::Put{Handle{++handle}, {page, version_of(serial)}, packed(body_of(serial))});
+      catalogue.apply(put_of(Handle{++handle}, {page, version_of(serial)}, packed(body_of(serial))));
       if (serial % 50 == 0)
         catalogue.apply(request::PutRecord{shard, std::make_unique<Record>(record_of(serial, 400))});
       catalogue.apply(Seal{shard, Generation{serial}});
@@ -186,11 +186,11 @@ TEST(Compaction, AStartFindsOnlyAFewErasedVersionsForEachLiveOneHoweverSmallThey
   ASSERT_TRUE(catalogue.recover().versions.empty());
   constexpr std::uint32_t steps = 8000;
   constexpr std::uint32_t sparse = 20;
-  const PackedBody result = packed(full_page(1));
+  const Extent result = packed(full_page(1));
   for (std::uint32_t step = 1; step <= steps; ++step) {
     for (std::uint32_t page = 1; page <= sparse; ++page)
-      catalogue.apply(request::Put{Handle{page}, {PageId{page}, version_of(step)}, {}});
-    catalogue.apply(request::Put{Handle{sparse + step}, {PageId{sparse + step}, version_of(step)}, result});
+      catalogue.apply(put_of(Handle{page}, {PageId{page}, version_of(step)}, packed({})));
+    catalogue.apply(put_of(Handle{sparse + step}, {PageId{sparse + step}, version_of(step)}, result));
     catalogue.finish_round();
     catalogue.log().compact_one();
     if (step % 100 == 0) catalogue.sync();
@@ -209,9 +209,8 @@ TEST(Compaction, KeepsTheFileNearTheLiveDataUnderRandomOverwrites) {
   std::map<Handle, std::uint64_t> serial_of;
   for (std::uint64_t serial = 0; serial < 10 * live; ++serial) {
     const auto handle = static_cast<Handle>(1 + (serial < live ? serial : random() % live));
-    if (serial >= live) catalogue.apply(request::Erase{handle});
-    catalogue.apply(
-        request::Put{handle, {PageId{raw(handle)}, version_of(serial)}, packed(full_page(serial))});
+    if (serial >= live) catalogue.apply(request::Erase{{handle}});
+    catalogue.apply(put_of(handle, {PageId{raw(handle)}, version_of(serial)}, packed(full_page(serial))));
     serial_of[handle] = serial;
     if (serial % 3 != 0) continue;
     catalogue.sync();

@@ -20,8 +20,9 @@ TEST(Entries, VersionsAndSealsKeepTheirBytes) {
   std::vector<std::byte> entry;
   const Receipt receipt{
       .sender = {.node = NodeId{6}, .incarnation = Incarnation{7}}, .bundle = 8, .results = {9}};
-  encode_version({.page = PageId{2}, .version = {.generation = Generation{3}, .serial = 4, .interval = 5}},
-                 {.receipts = {receipt}}, entry);
+  encode_version_head(
+      {.page = PageId{2}, .version = {.generation = Generation{3}, .serial = 4, .interval = 5}},
+      {&receipt, 1}, entry);
   EXPECT_EQ(entry,
             stored({{1, 1}, {2, 8}, {3, 8}, {4, 8}, {5, 4}, {1, 4}, {6, 2}, {7, 8}, {8, 8}, {1, 4}, {9, 8}}));
   Era era{5, 6, 7, true, 8, 9, 10, {11, 12}};
@@ -44,7 +45,7 @@ TEST(Entries, VersionsAndSealsKeepTheirBytes) {
 TEST(Entries, TheTopBitOfAnOlderFormatsSerialIsIgnored) {
   const PageVersion key{PageId{2}, {Generation{3}, 4, 5}};
   std::vector<std::byte> entry;
-  encode_version(key, {}, entry);
+  encode_version_head({key.page, key.version}, {}, entry);
   EXPECT_EQ(entry, stored({{1, 1}, {2, 8}, {3, 8}, {4, 8}, {5, 4}, {0, 4}}));
   entry = stored({{1, 1}, {2, 8}, {3, 8}, {0x8000'0000'0000'0004, 8}, {5, 4}, {0, 4}});
   EXPECT_EQ(std::get<PageVersion>(decode_key(entry)), key);
@@ -55,13 +56,17 @@ TEST(Entries, APageIsPackedOnlyIfThatIsShorterAndComesBackWhole) {
   std::fill_n(sparse->begin() + 500, 2000, std::byte{0});
   std::fill(sparse->end() - 700, sparse->end(), std::byte{0});
   std::vector<std::byte> entry;
-  encode_version({}, packed({sparse}), entry);
+  const auto encode = [&](const Extent& one) {
+    encode_version_head(one.pages.at(0), {}, entry);
+    std::ranges::copy(one.bytes.span(), std::back_inserter(entry));
+  };
+  encode(packed({sparse}));
   EXPECT_LT(entry.size(), 1600);
   EXPECT_TRUE(same(decode_body(entry), {sparse}));
   entry.pop_back();
   EXPECT_THROW(std::ignore = decode_body(entry), Damage);
 
-  encode_version({}, packed(full_page(1)), entry);
+  encode(packed(full_page(1)));
   EXPECT_EQ(entry.front(), std::byte{1});
   EXPECT_TRUE(same(decode_body(entry), full_page(1)));
 }

@@ -32,7 +32,7 @@ class Outlined : public testing::Test {
     EXPECT_TRUE(written.recover().versions.empty());
     for (std::uint32_t page = 0; page < pages; ++page) {
       error = page < while_full ? ENOSPC : 0;
-      written.apply(request::Put{Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))});
+      written.apply(put_of(Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))));
       written.apply(request::Commit{page});
       EXPECT_EQ(written.commit().size(), 1);
       written.finish_round();
@@ -136,7 +136,7 @@ TEST_F(Outlined, ACommitWaitsForRoomInIt) {
   written.when_full([this](const std::system_error&) { return error.exchange(0) != 0; });
   for (std::uint32_t page = 0; page < pages; ++page) {
     error = ENOSPC;
-    written.apply(request::Put{Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))});
+    written.apply(put_of(Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))));
     written.apply(request::Commit{page});
     ASSERT_EQ(written.commit().size(), 1);
     written.finish_round();
@@ -147,7 +147,7 @@ TEST_F(Outlined, ACommitWaitsForRoomInIt) {
 
 TEST_F(Outlined, FreeSegmentsAreGivenBackBeforeAWaitForRoom) {
   Catalogue written = write_pages(0);
-  for (std::uint32_t page = 0; page < pages; ++page) written.apply(request::Erase{Handle{page + 1}});
+  for (std::uint32_t page = 0; page < pages; ++page) written.apply(request::Erase{{Handle{page + 1}}});
   written.finish_round();
   written.log().settle();
   const std::uint64_t taken = written.log().disk_bytes();
@@ -158,7 +158,7 @@ TEST_F(Outlined, FreeSegmentsAreGivenBackBeforeAWaitForRoom) {
   bool waited = false;
   written.when_full([&](const std::system_error&) { return waited = true; });
   error = ENOSPC;
-  written.apply(request::Put{Handle{1}, {PageId{0}, version_of(2)}, packed(full_page(0))});
+  written.apply(put_of(Handle{1}, {PageId{0}, version_of(2)}, packed(full_page(0))));
   written.apply(request::Commit{1});
   EXPECT_EQ(written.commit().size(), 1);
   EXPECT_FALSE(waited);
@@ -236,7 +236,7 @@ TEST_F(Outlined, AStartCutsOffFramesThatTheLogLost) {
     Catalogue written = catalogue();
     ASSERT_TRUE(written.recover().versions.empty());
     for (std::uint32_t page = 0; page < 2; ++page) {
-      written.apply(request::Put{Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))});
+      written.apply(put_of(Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))));
       page == 0 ? written.sync() : written.log().write_frame();
     }
     written.finish_round();
@@ -248,9 +248,9 @@ TEST_F(Outlined, AStartCutsOffFramesThatTheLogLost) {
 
 TEST_F(Outlined, NoFrameVouchesForOneThatItLacks) {
   Catalogue written = write_pages(0);
-  for (std::uint32_t page = 0; page < pages; ++page) written.apply(request::Erase{Handle{page + 1}});
+  for (std::uint32_t page = 0; page < pages; ++page) written.apply(request::Erase{{Handle{page + 1}}});
   written.finish_round();
-  written.apply(request::Put{Handle{1}, {PageId{0}, version_of(2)}, packed(full_page(0))});
+  written.apply(put_of(Handle{1}, {PageId{0}, version_of(2)}, packed(full_page(0))));
   written.log().write_frame();
   const auto [position, frame] = folder.log.history.back();
   written.when_full([](const std::system_error&) { return false; });
@@ -290,7 +290,7 @@ TEST_F(Outlined, ACommitWaitsForRoomThatOnlyItsSyncLacks) {
   written.when_full([this](const std::system_error&) { return sync_error.exchange(0) != 0; });
   for (std::uint32_t page = 0; page < pages; ++page) {
     fail_syncs_with(ENOSPC);
-    written.apply(request::Put{Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))});
+    written.apply(put_of(Handle{page + 1}, {PageId{page}, version_of(1)}, packed(full_page(page))));
     written.apply(request::Commit{page});
     ASSERT_EQ(written.commit().size(), 1);
     written.finish_round();

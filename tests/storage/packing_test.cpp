@@ -26,10 +26,10 @@ TEST(Packing, EachKindOfPageGetsItsShortestForm) {
         {repeats, Packing::lz4, 1000},
         {full_page(1), Packing::plain, 4096},
         {page_of<int>([](std::size_t) { return 0; }), Packing::plain, 0}}) {
-    const PackedBody result = packed(body);
-    EXPECT_EQ(result.bytes.packing, packing);
+    const Extent result = packed(body);
+    EXPECT_EQ(result.pages.at(0).packing, packing);
     EXPECT_LE(result.bytes.size, most);
-    EXPECT_TRUE(same(unpack(result).value(), body));
+    EXPECT_TRUE(same(unpacked(result), body));
   }
 }
 
@@ -48,16 +48,16 @@ TEST(Packing, ResiduesKeepTheirBytes) {
 TEST(Packing, PagesOfAnyRoughnessComeBackWholeWhileLaterOnesArePacked) {
   std::mt19937_64 random{1};
   Packer packer;
-  std::vector<std::pair<Body, PackedBody>> pages;
+  std::vector<std::pair<Body, Extent>> pages;
   for (unsigned round = 0; round < 2000; ++round) {
     const std::uint64_t start = random();
     const std::uint64_t slope = random();
     const Body body = page_of<std::uint64_t>([&](std::size_t at) {
       return random() % 16 < round % 7 ? 0 : start + at * slope + (random() >> round % 64);
     });
-    pages.emplace_back(body, packer.pack(body));
+    pages.emplace_back(body, packer.pack({}, body));
   }
-  for (const auto& [body, result] : pages) ASSERT_TRUE(same(unpack(result).value(), body));
+  for (const auto& [body, result] : pages) ASSERT_TRUE(same(unpacked(result), body));
 }
 
 TEST(Packing, ResiduesThatAreCutShortTooLongOrImpossibleAreRefused) {

@@ -48,19 +48,19 @@ class Ring : public testing::TestWithParam<int> {
     std::map<PageId, Handle> newest;
     const auto supersede = [&](PageId page, Handle handle) {
       if (const Handle old = std::exchange(newest[page], handle); old != Handle{})
-        catalogue.apply(request::Erase{old});
+        catalogue.apply(request::Erase{{old}});
     };
     for (const StoredVersion& stored : found.versions) {
       const bool sealed =
           stored.version.serial <= acknowledged && page_of[stored.version.serial] == stored.page;
-      sealed ? supersede(stored.page, stored.handle) : catalogue.apply(request::Erase{stored.handle});
+      sealed ? supersede(stored.page, stored.handle) : catalogue.apply(request::Erase{{stored.handle}});
     }
     std::uint32_t handle = found.versions.size();
     for (int commit = 0; commit < commits; ++commit) {
       for (auto writes = 1 + random() % (random() % 12 == 0 ? 60 : 6); writes > 0; --writes) {
         const std::uint64_t serial = page_of.size();
         const PageId page = page_of.emplace_back(PageId{random() % (random() % 32 == 0 ? 40 : 6)});
-        catalogue.apply(request::Put{Handle{++handle}, {page, version_of(serial)}, packed(body_at(serial))});
+        catalogue.apply(put_of(Handle{++handle}, {page, version_of(serial)}, packed(body_at(serial))));
         catalogue.apply(Seal{ShardId{}, Generation{serial}});
         supersede(page, Handle{handle});
         if (random() % 8 == 0) catalogue.log().write_frame();

@@ -16,8 +16,7 @@ class Rot : public testing::Test {
   Rot() { std::ignore = catalogue.recover(); }
 
   void put(std::uint32_t page, std::uint64_t serial) {
-    catalogue.apply(
-        request::Put{Handle{page}, {PageId{page}, version_of(serial)}, packed(full_page(serial))});
+    catalogue.apply(put_of(Handle{page}, {PageId{page}, version_of(serial)}, packed(full_page(serial))));
     catalogue.sync();
     catalogue.finish_round();
     serial_of[page] = serial;
@@ -123,7 +122,7 @@ TEST_F(Rot, DamageToAVersionOrARecordCostsOnlyThat) {
   EXPECT_EQ(spoilt->shards, std::vector{ShardId{3}});
   EXPECT_EQ(unreadable(catalogue), spoilt->versions);
 
-  catalogue.apply(request::Erase{Handle{20}});
+  catalogue.apply(request::Erase{{Handle{20}}});
   put_record();
   EXPECT_FALSE(catalogue.mend());
   const Recovered recovered = start_again();
@@ -160,7 +159,7 @@ TEST_F(WholePieces, AVersionThatReadsWrongOutlastsRestartsAndOtherWritesUntilItR
   for (int round = 0; round < 2; ++round) {
     const Recovered recovered = restart();
     for (const StoredVersion& stored : recovered.versions) {
-      if (raw(stored.page) > pages) catalogue.apply(request::Erase{stored.handle});
+      if (raw(stored.page) > pages) catalogue.apply(request::Erase{{stored.handle}});
     }
     EXPECT_EQ(recovered.versions.at(19).page, PageId{20});
     EXPECT_EQ(catalogue.mend().value_or(Spoilt{}).versions, std::vector{Handle{20}});

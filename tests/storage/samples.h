@@ -7,7 +7,7 @@
 #include <random>
 
 #include "packing/packer.h"
-#include "storage/store.h"
+#include "storage/catalogue.h"
 
 namespace fdsm::storage {
 
@@ -44,10 +44,22 @@ inline Body body_of(std::uint64_t serial) {
   return body;
 }
 
-inline PackedBody packed(const Body& body) { return Packer{}.pack(body); }
+inline Extent packed(const Body& body) { return Packer{}.pack({}, body); }
+
+inline Body unpacked(const Extent& one) {
+  return {unpack(one.pages.at(0).packing, one.bytes.span()).value()};
+}
+
+inline request::Put put_of(Handle handle, const PageVersion& key, Extent one) {
+  one.pages.at(0).page = key.page;
+  one.pages.at(0).version = key.version;
+  return {std::move(one), {handle}};
+}
 
 inline Handle put(Store& store, PageId page, Version version, const Body& body) {
-  return store.put(page, version, packed(body));
+  Handle handle{};
+  store.put(Packer{}.pack({page, version}, body), {&handle, 1});
+  return handle;
 }
 
 inline bool same(const Body& left, const Body& right) {

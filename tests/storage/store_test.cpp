@@ -142,6 +142,23 @@ TEST_P(EitherDurability, ALoadGetsItsVersionBeforeTheCommitAndDespiteAnErase) {
   EXPECT_TRUE(holds(*store, second, body_of(2)));
 }
 
+TEST_P(EitherDurability, EachPageOfAnExtentIsStoredOnceAndErasedByItself) {
+  const auto store = start(GetParam()).store;
+  Packer packer;
+  for (std::uint64_t serial = 0; serial < Extent::most_pages; ++serial) {
+    const Body body = body_of(serial);
+    packer.add({PageId{serial}, version_of(serial)}, body.bytes.get(), body.receipts);
+  }
+  std::vector<Handle> handles(Extent::most_pages);
+  const Handle earlier = handles[8] = put(*store, PageId{8}, version_of(8), body_of(8));
+  store->put(packer.take(), handles);
+  EXPECT_EQ(handles[8], earlier);
+  for (std::size_t serial = 1; serial < handles.size(); serial += 2) store->erase(handles[serial]);
+  commit(*store);
+  for (std::size_t serial = 0; serial < handles.size(); serial += 2)
+    EXPECT_TRUE(holds(*store, handles[serial], body_of(serial))) << serial;
+}
+
 TEST_P(EitherDurability, EveryTicketComesBackInOrder) {
   const auto store = start(GetParam()).store;
   constexpr std::uint64_t count = 3000;
