@@ -178,6 +178,7 @@ void Catalogue::scrub_one() {
 }
 
 std::optional<Spoilt> Catalogue::mend() {
+  forbid_quick_start();
   if (log_.damaged()) log_.rescue();
   for (auto& [handle, suspect] : suspects_) {
     if (!log_.lies_aside(versions_[raw(handle)])) replace(suspect.note, EntryId{});
@@ -186,8 +187,11 @@ std::optional<Spoilt> Catalogue::mend() {
   finish_round();
   if (!log_.take_news_of_damage() && !log_.any_spoilt()) return std::nullopt;
   Spoilt spoilt;
-  for (std::uint32_t handle = 1; log_.any_spoilt() && handle < versions_.size(); ++handle) {
-    if (log_.spoilt(versions_[handle])) spoilt.versions.push_back(Handle{handle});
+  const std::set<EntryId> lost = log_.take_lost();
+  const bool any = log_.any_spoilt() || !lost.empty();
+  for (std::uint32_t handle = 1; any && handle < versions_.size(); ++handle) {
+    if (log_.spoilt(versions_[handle]) || lost.contains(versions_[handle]))
+      spoilt.versions.push_back(Handle{handle});
   }
   for (const auto* entries : {&seals_, &records_}) {
     for (const auto& [shard, id] : *entries) {

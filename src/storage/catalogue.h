@@ -67,6 +67,8 @@ class Catalogue {
 
   /// Makes everything durable, the witness too.
   void sync();
+  /// Has the next start read the whole log.
+  void forbid_quick_start() { witness_.note_running_on(0); }
   [[nodiscard]] Log& log() { return log_; }
 
  private:

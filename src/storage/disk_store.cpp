@@ -146,6 +146,7 @@ class DiskThread {
       refuse(round_);
       refuse(queue_);
     }
+    catalogue_.forbid_quick_start();
   }
 
   bool take_round(const std::stop_token& stop) {
@@ -213,16 +214,17 @@ class DiskThread {
       fewest_spares_ = log.spare_segments();
       next_trim_ = Clock::now() + limits_.chore_period;
       written_before_ = std::exchange(written_, 0);
-      untidy_ = filling_outline_ = true;
+      untidy_ = filling_outline_ = checking_ = true;
     }
     filling_outline_ = filling_outline_ && log.fill_outline();
+    checking_ = checking_ && (backlog_ != 0 || log.check_one());
     if (surplus_ > 0) surplus_ = log.trim(1) == 1 ? surplus_ - 1 : 0;
     if (scrubs_left_ > 0) {
       --scrubs_left_;
       catalogue_.scrub_one();
     }
     if (log.news_of_damage() || (log.damaged() && (chores || !log.any_spoilt()))) mend();
-    untidy_ = untidy_ || surplus_ > 0 || scrubs_left_ > 0 || filling_outline_;
+    untidy_ = untidy_ || surplus_ > 0 || scrubs_left_ > 0 || filling_outline_ || checking_;
   }
 
   void mend() {
@@ -289,6 +291,8 @@ class DiskThread {
   Clock::time_point next_trim_;
   std::size_t scrubs_left_ = 0;
   bool filling_outline_ = false;
+  bool checking_ =
+      false;  ///< What the start did not read. The first period is left to those who wait for the node.
 
   // The node thread's own.
   Clock::time_point looked_at_ = Clock::now();

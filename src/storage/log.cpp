@@ -42,91 +42,6 @@ Log::Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity, Outli
       outline_(std::move(outline)),
       buffer_(geometry.segment_size) {}
 
-std::vector<Log::Found> Log::recover(std::uint64_t witnessed, Broken broken) {
-  // A process that was killed may have left frames that can be read and are not durable.
-  if (device_->size() != 0) device_->sync();
-  std::map<std::uint64_t, std::uint64_t> ring_records;  // Each one's last sequence number, by position.
-  std::uint64_t durable = witnessed;
-  for (const SketchRing::Record& record : SketchRing::read(*device_, geometry_)) {
-    const FrameHeader last = outline_.learn(record);
-    ring_records[record.position] = last.sequence;
-    durable = std::max(durable, last.durable);
-  }
-  Scan scan = scan_log(*device_, geometry_, {durable, !ring_records.empty()},
-                       broken == Broken::rebuild ? &outline_ : nullptr);
-  parity_.follow(*device_, geometry_, scan);
-  outline_.follow(*device_, scan, witnessed);
-  for (std::uint32_t segment = 0; segment < scan.segments.size(); ++segment) {
-    if (scan.segments[segment].rebuilt) write_rebuilt(segment, scan.segments[segment]);
-  }
-  outline_.forget_ring();
-
-  // New frames will take the orphans' sequence numbers, and must not lead on to them, or to their sketches.
-  for (const auto& [position, sequence] : ring_records) {
-    if (sequence > scan.last_sequence) scan.orphans.push_back(position);
-  }
-  const auto zeros = buffer_.bytes().first(block_size);
-  std::ranges::fill(zeros, std::byte{0});
-  for (const std::uint64_t position : scan.orphans) device_->write(position, zeros);
-  if (!scan.orphans.empty()) device_->sync();
-
-  durable_ = scan.last_sequence;
-  frame_.sequence = durable_ + 1;
-  if (!ring_records.empty() && !scan.segments[SketchRing::segment].in_use) ring_.emplace(geometry_);
-  for (const ScannedSegment& segment : scan.segments) {
-    segments_.push_back({segment});
-    disk_bytes_ += segment.allocated;
-    if (!segment.in_use) make_free(segments_.size() - 1);
-  }
-  return assemble(std::move(scan.pieces));
-}
-
-// The pieces are then sound, and the frames are not. Until rescue() has moved them, each start does this
-// again.
-void Log::write_rebuilt(std::uint32_t segment, ScannedSegment& scanned) {
-  parity_.discard(segment);
-  const std::uint64_t start = geometry_.start_of(segment);
-  device_->read_patiently(start, buffer_.bytes());
-  for (const FrameHeader& frame : outline_.rebuild(segment, buffer_.bytes())) {
-    const std::uint64_t offset = frame.position - start;
-    const std::uint64_t length = round_up(frame.length(), block_size);
-    device_->write(frame.position, buffer_.bytes().subspan(offset, length));
-    scanned.allocated = std::max<std::uint32_t>(scanned.allocated, offset + length);
-  }
-  device_->sync();
-  damaged_.insert(segment);
-}
-
-// An entry that lacks a piece was erased, or cut short by a crash.
-std::vector<Log::Found> Log::assemble(std::vector<ScannedPiece> pieces) {
-  const auto name = [](const ScannedPiece& piece) {
-    return std::pair(piece.header.entry, piece.header.index);
-  };
-  // Of a piece that was moved, a sound copy sorts before a stand-in.
-  std::ranges::sort(pieces, {},
-                    [&](const ScannedPiece& piece) { return std::pair(name(piece), piece.head.front()); });
-  pieces.erase(std::ranges::unique(pieces, {}, name).begin(), pieces.end());
-
-  std::vector<Found> found;
-  for (auto first = pieces.begin(); first != pieces.end();) {
-    last_entry_ = first->header.entry;
-    const auto end = std::find_if(first, pieces.end(),
-                                  [&](const auto& piece) { return piece.header.entry != last_entry_; });
-    if (end - first == first->header.count) {
-      std::uint32_t next = 0;
-      for (const ScannedPiece& piece : std::span(first, end) | std::views::reverse) {
-        const std::uint32_t slot = slots_.take();
-        occupy(slot, piece.position, sizeof(PieceHeader) + piece.header.size);
-        places_[slot].next = std::exchange(next, slot);
-        places_[slot].stamp = static_cast<std::uint32_t>(piece.header.checksum);
-      }
-      found.push_back({EntryId{next}, first->head});
-    }
-    first = end;
-  }
-  return found;
-}
-
 EntryId Log::append(std::span<const std::byte> head, std::span<const std::byte> tail) {
   const std::size_t longest = geometry_.longest_piece();
   const std::size_t count = std::max<std::size_t>(1, round_up(head.size() + tail.size(), longest) / longest);
@@ -209,18 +124,30 @@ void Log::visit_pieces(std::span<const std::uint32_t> slots,
       ++end;
     }
     AlignedBuffer buffer(round_up(end_of(end[-1]) - start, block_size));
-    device_->read_patiently(start, buffer.bytes());
+    if (!attempt([&] { device_->read(start, buffer.bytes()); })) {
+      for (const std::size_t index : {*first, end[-1]}) {
+        if (segment_at(start_of(index)).unread) check(start_of(index) / geometry_.segment_size);
+      }
+      device_->read_patiently(start, buffer.bytes());
+    }
     for (; first != end; ++first) {
       const auto piece = buffer.bytes().subspan(start_of(*first) - start, places_[slots[*first]].length);
+      if (segment_at(start_of(*first)).unread && !holds(slots[*first], piece)) {
+        check(start_of(*first) / geometry_.segment_size);
+        device_->read_patiently(start, buffer.bytes());
+      }
       if (check_piece(slots[*first], piece)) visit(*first, piece);
     }
   }
 }
 
+bool Log::holds(std::uint32_t slot, std::span<const std::byte> piece) const {
+  return header_of<std::uint32_t>(piece) == places_[slot].stamp && checksum_holds(piece, geometry_.salt);
+}
+
 bool Log::check_piece(std::uint32_t slot, std::span<const std::byte> piece) {
   const Place& place = places_[slot];
-  if (std::memcmp(piece.data(), &place.stamp, sizeof place.stamp) == 0 &&
-      checksum_holds(piece, geometry_.salt)) {
+  if (holds(slot, piece)) {
     spoilt_.erase(slot);
     return true;
   }
@@ -250,6 +177,7 @@ void Log::scrub_one() {
 }
 
 bool Log::scrub(std::uint32_t segment) {
+  if (segments_[segment].unread) check(segment);
   if (segment == head_) write_frame();
   AlignedBuffer buffer(geometry_.segment_size);
   const std::uint64_t start = geometry_.start_of(segment);
@@ -309,6 +237,7 @@ EntryId Log::take_up(const Spot& spot) {
   }
   std::erase(spare_, segment);
   std::erase(holes_, segment);
+  if (segments_[segment].unread) check(segment);
   const std::uint32_t slot = slots_.take();
   occupy(slot, spot.position, spot.length);
   places_[slot].next = 0;
@@ -403,13 +332,18 @@ bool Log::compact_one(std::uint64_t leeway) {
   return victim.has_value();
 }
 
-void Log::move_pieces_from(std::uint32_t segment) {
+std::vector<std::uint32_t> Log::live_slots_in(std::uint32_t segment) const {
   std::vector<std::uint32_t> slots = segments_[segment].slots;
   std::erase_if(slots, [&](std::uint32_t slot) {
     return places_[slot].length == 0 || places_[slot].position / geometry_.segment_size != segment;
   });
   std::ranges::sort(slots);
   slots.erase(std::ranges::unique(slots).begin(), slots.end());
+  return slots;
+}
+
+void Log::move_pieces_from(std::uint32_t segment) {
+  const std::vector<std::uint32_t> slots = live_slots_in(segment);
   visit_pieces(slots, [&](std::size_t index, std::span<const std::byte> piece) {
     copy_bytes(piece, make_room(slots[index], piece.size()).data());
   });
@@ -503,6 +437,7 @@ void Log::start_segment() {
     head_ = segments_.size();
     segments_.emplace_back();
   }
+  if (segments_[head_].unread) check(head_);
   segments_[head_].in_use = true;
   parity_.begin(head_);
   outline_.begin(head_);
@@ -518,7 +453,7 @@ void Log::start_frame_with_map() {
   for (std::uint32_t index = 0; index < segments_.size(); ++index) {
     Segment& segment = segments_[index];
     if (can_release(index)) {
-      segment.in_use = false;
+      segment.in_use = segment.unread = false;
       if (segment.live_pieces == 0) release(index);
     }
     if (!segment.in_use) continue;

@@ -20,6 +20,9 @@ enum class EntryId : std::uint32_t {};
 enum class Broken : std::uint8_t {
   refuse,
   rebuild,  ///< From the outline. That gives up the versions that read wrong, for good.
+  /// It reads only the outline and the log's tail, and refuses those if they are broken. Any other segment
+  /// gets all of a start's repairs once it is checked, or reads wrong.
+  find_later,
 };
 
 /// For one thread. Calls block, and throw Damage or std::system_error; the log must not be used after that.
@@ -75,6 +78,10 @@ class Log {
 
   /// Checks the next segment in turn, as a start would.
   void scrub_one();
+  /// Checks one that the start did not read. False if none is left.
+  bool check_one();
+  /// The entries that such checks have had to replace by stand-ins since the last call.
+  [[nodiscard]] std::set<EntryId> take_lost() { return std::exchange(lost_, {}); }
   /// Some segment has read wrong. It is freed once no entry is left in it.
   [[nodiscard]] bool damaged() const { return !damaged_.empty(); }
   /// Damage has been found since the news was last taken.
@@ -117,7 +124,12 @@ class Log {
     std::vector<std::uint32_t> slots;  ///< Of every piece written here. Many have moved on.
   };
 
-  void write_rebuilt(std::uint32_t segment, ScannedSegment& scanned);
+  /// Gives the segment's bytes.
+  AlignedBuffer write_rebuilt(std::uint32_t segment, ScannedSegment& scanned);
+  void wipe(std::span<const std::uint64_t> orphans);
+  /// For one that the start did not read.
+  void check(std::uint32_t segment);
+  [[nodiscard]] std::vector<std::uint32_t> live_slots_in(std::uint32_t segment) const;
   [[nodiscard]] std::vector<Found> assemble(std::vector<ScannedPiece> pieces);
   /// Checks the outline too. False if that cannot be written.
   bool scrub(std::uint32_t segment);
@@ -127,7 +139,8 @@ class Log {
   /// Passes over those that are spoilt.
   void visit_pieces(std::span<const std::uint32_t> slots,
                     const std::function<void(std::size_t, std::span<const std::byte>)>& visit);
-  /// Notes the outcome.
+  [[nodiscard]] bool holds(std::uint32_t slot, std::span<const std::byte> piece) const;
+  /// The same, and notes the outcome.
   [[nodiscard]] bool check_piece(std::uint32_t slot, std::span<const std::byte> piece);
   /// The occupied segment of the least `cost`, other than the one in hand and the damaged.
   [[nodiscard]] std::optional<std::uint32_t> cheapest(auto cost) const;
@@ -175,6 +188,8 @@ class Log {
   std::set<std::uint32_t> damaged_;
   std::set<std::uint32_t> spoilt_;  ///< Slots.
   std::set<std::uint32_t> aside_;   ///< Slots too.
+  std::set<EntryId> lost_;
+  int failed_corrections_ = 0;
   bool news_of_damage_ = false;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "storage/outline.h"
 
@@ -24,7 +25,8 @@ struct Run {
     return segment / 8 < map.size() && (map[segment / 8] >> (segment % 8) & std::byte{1}) != std::byte{0};
   }
 
-  void add(const ParsedFrame& frame) {
+  /// `kept_of(pieces)` is how much of the first of those is there.
+  void add(const ParsedFrame& frame, auto kept_of) {
     if (first == 0) first = frame.header.sequence;
     last = frame.header.sequence;
     last_checksum = frame.header.checksum;
@@ -32,13 +34,13 @@ struct Run {
       map.assign(frame.map.begin(), frame.map.end());
       digest = frame.header.digest;
     }
+    std::uint64_t position = frame.header.position + sizeof frame.header + frame.header.map_bytes;
     for (auto rest = frame.pieces; !rest.empty();) {
-      const Piece piece = parse_piece(rest);
-      ScannedPiece& found = pieces.emplace_back(
-          ScannedPiece{piece.header, frame.header.position + frame.header.length() - rest.size()});
-      std::copy_n(piece.payload.begin(), std::min(piece.payload.size(), found.head.size()),
-                  found.head.begin());
-      rest = rest.subspan(sizeof(PieceHeader) + piece.payload.size());
+      const auto payload = rest.first(kept_of(rest)).subspan(sizeof(PieceHeader));
+      ScannedPiece& found = pieces.emplace_back(ScannedPiece{header_of<PieceHeader>(rest), position});
+      std::copy_n(payload.data(), std::min(payload.size(), found.head.size()), found.head.data());
+      position += sizeof(PieceHeader) + found.header.size;
+      rest = rest.subspan(sizeof(PieceHeader) + payload.size());
     }
   }
 };
@@ -49,18 +51,65 @@ class Scanner {
       : geometry_(geometry), durable_(known.durable), has_ring_(known.has_ring) {}
 
   Scan scan(Device& device, Outline* outline) {
-    const std::uint64_t size = device.size();
-    AlignedBuffer buffer(geometry_.segment_size);
-    for (std::uint64_t start = 0, hole = 0; start < size; start += geometry_.segment_size) {
-      if (hole <= start) hole = device.next_hole(start);
-      const auto bytes =
-          buffer.bytes().first(std::min(buffer.bytes().size(), round_up(size - start, block_size)));
-      read(device, start, bytes);
-      runs_.push_back(scan_segment(start, bytes));
-      scan_.segments.push_back(
-          {.allocated = static_cast<std::uint32_t>(std::min(bytes.size(), hole - start))});
+    measure(device);
+    for (std::uint32_t segment = 0; segment < runs_.size(); ++segment) read_run(device, segment);
+    if (outline != nullptr) rebuild(device, *outline, buffer_.bytes());
+    return finish();
+  }
+
+  Scan skim(Device& device, Outline& outline) {
+    measure(device);
+    const std::uint64_t known = durable_;
+    for (std::uint32_t segment = 0; segment < runs_.size(); ++segment) {
+      std::uint64_t end = 0;
+      outline.visit(segment, [&](const ParsedFrame& sketch) {
+        runs_[segment].add(sketch, Outline::kept_of);
+        end = sketch.header.position + sketch.header.length();
+      });
+      if (runs_[segment].last >= known || end > size_) read_run(device, segment);
     }
-    if (outline != nullptr) rebuild(device, *outline, buffer.bytes());
+    // The outline may lack the last frames. Those that began a segment took one that was free.
+    for (bool longer = true; std::exchange(longer, false);) {
+      const Run* const last = find_head();
+      const Run head{.map = last != nullptr ? last->map : std::vector<std::byte>{}};
+      for (std::uint32_t segment = 0; segment < runs_.size(); ++segment) {
+        if (head.maps(segment) || !scan_.segments[segment].unread) continue;
+        const auto block = buffer_.bytes().first(block_size);
+        read(device, geometry_.start_of(segment), block);
+        const auto first = header_of<FrameHeader>(block);
+        if (first.position != geometry_.start_of(segment) || first.sequence <= known) continue;
+        read_run(device, segment);
+        longer = true;
+      }
+    }
+    return finish();
+  }
+
+ private:
+  void measure(Device& device) {
+    size_ = device.size();
+    for (std::uint64_t start = 0, hole = 0; start < size_; start += geometry_.segment_size) {
+      if (hole <= start) hole = device.next_hole(start);
+      scan_.segments.push_back(
+          {.allocated = static_cast<std::uint32_t>(std::min(length_at(start), hole - start)),
+           .unread = true});
+    }
+    runs_.resize(scan_.segments.size());
+  }
+
+  [[nodiscard]] std::uint64_t length_at(std::uint64_t start) const {
+    return std::min<std::uint64_t>(geometry_.segment_size, round_up(size_ - start, block_size));
+  }
+
+  void read_run(Device& device, std::uint32_t segment) {
+    const std::uint64_t start = geometry_.start_of(segment);
+    const auto bytes = buffer_.bytes().first(length_at(start));
+    read(device, start, bytes);
+    runs_[segment] = scan_segment(start, bytes);
+    scan_.segments[segment].unread = false;
+  }
+
+  Scan finish() {
     if (const Run* head = find_head()) keep_mapped_segments(*head);
     for (const auto& [sequence, position] : frames_) {
       if (sequence > scan_.last_sequence) scan_.orphans.push_back(position);
@@ -68,7 +117,6 @@ class Scanner {
     return std::move(scan_);
   }
 
- private:
   void read(Device& device, std::uint64_t start, std::span<std::byte> bytes) const {
     if (has_ring_ && start == geometry_.start_of(SketchRing::segment)) {
       device.read_around_errors(start, bytes, bytes.size());
@@ -98,7 +146,8 @@ class Scanner {
       const auto frame = vouched ? split_frame(bytes.subspan(offset))
                                  : parse_frame(bytes.subspan(offset), start + offset, geometry_.salt);
       unbroken = unbroken && frame && (offset == 0 || frame->header.sequence == run.last + 1);
-      if (unbroken) run.add(*frame);
+      if (unbroken)
+        run.add(*frame, [](auto pieces) { return sizeof(PieceHeader) + parse_piece(pieces).payload.size(); });
       if (frame) {
         durable_ = std::max(durable_, frame->header.durable);
         frames_.emplace_back(frame->header.sequence, start + offset);
@@ -127,14 +176,17 @@ class Scanner {
 
   void keep_mapped_segments(const Run& head) {
     scan_.last_sequence = head.last;
+    std::size_t pieces = 0;
+    for (const Run& run : runs_) pieces += run.pieces.size();
+    scan_.pieces.reserve(pieces);
     std::uint64_t sum = 0;
     for (std::size_t index = 0; index < runs_.size(); ++index) {
       Run& run = runs_[index];
       if (!head.maps(index)) continue;
       if (&run != &head && run.last >= head.first) throw Damage("segments of the log overlap");
       sum += run.last_checksum;
-      scan_.segments[index] = {true, scan_.segments[index].allocated, run.last, run.last_checksum,
-                               run.rebuilt};
+      ScannedSegment& segment = scan_.segments[index];
+      segment = {true, segment.allocated, run.last, run.last_checksum, run.rebuilt, segment.unread};
       scan_.pieces.insert(scan_.pieces.end(), run.pieces.begin(), run.pieces.end());
       run.pieces = {};
     }
@@ -146,6 +198,8 @@ class Scanner {
   Geometry geometry_;
   std::uint64_t durable_;
   bool has_ring_;
+  std::uint64_t size_ = 0;
+  AlignedBuffer buffer_{geometry_.segment_size};
   std::vector<Run> runs_;
   std::vector<std::pair<std::uint64_t, std::uint64_t>> frames_;  ///< Sequence and position.
   Scan scan_;
@@ -162,6 +216,21 @@ FramesEnd end_of_frames(std::span<const std::byte> segment, std::uint64_t start,
     last = frame->header;
   }
   return {offset, last.checksum};
+}
+
+std::vector<std::uint64_t> frames_from(std::uint64_t sequence, std::span<const std::byte> segment,
+                                       std::uint64_t start, std::uint64_t salt) {
+  std::vector<std::uint64_t> positions;
+  for (std::size_t offset = 0; offset < segment.size(); offset += block_size) {
+    const auto rest = segment.subspan(offset);
+    if (header_of<FrameHeader>(rest).sequence >= sequence && parse_frame(rest, start + offset, salt))
+      positions.push_back(start + offset);
+  }
+  return positions;
+}
+
+Scan skim_log(Device& device, const Geometry& geometry, Known known, Outline& outline) {
+  return Scanner(geometry, known).skim(device, outline);
 }
 
 Scan scan_log(Device& device, const Geometry& geometry, Known known, Outline* outline) {

@@ -25,6 +25,7 @@ struct ScannedSegment {
   std::uint64_t last_sequence = 0;
   std::uint64_t last_checksum = 0;
   bool rebuilt = false;  ///< In use, and its pieces are those that the outline makes of it.
+  bool unread = false;   ///< It may be damaged, or if it is free, hold orphans.
 };
 
 struct Scan {
@@ -45,6 +46,11 @@ struct FramesEnd {
 [[nodiscard]] FramesEnd end_of_frames(std::span<const std::byte> segment, std::uint64_t start,
                                       std::uint64_t salt);
 
+/// The positions of the whole frames there whose number is at least `sequence`.
+[[nodiscard]] std::vector<std::uint64_t> frames_from(std::uint64_t sequence,
+                                                     std::span<const std::byte> segment, std::uint64_t start,
+                                                     std::uint64_t salt);
+
 /// What the witness and the ring say of a log.
 struct Known {
   std::uint64_t durable = 0;  ///< The frames up to this one were synced.
@@ -56,5 +62,8 @@ struct Known {
 /// them. It changes nothing.
 [[nodiscard]] Scan scan_log(Device& device, const Geometry& geometry, Known known,
                             Outline* outline = nullptr);
+/// The same, but it reads only the segments that may have been written since the frame that is `known`, and
+/// takes the outline's word for the others.
+[[nodiscard]] Scan skim_log(Device& device, const Geometry& geometry, Known known, Outline& outline);
 
 }  // namespace fdsm::storage

@@ -20,13 +20,6 @@ constexpr std::size_t first_read = 32 << 10;
 /// long.
 constexpr std::uint32_t most_failed_reads = 8;
 
-/// How much of a piece is kept. It looks at no more than that.
-std::size_t kept_of(std::span<const std::byte> piece) {
-  const auto header = header_of<PieceHeader>(piece);
-  const bool cut = header.count == 1 && header.size >= version_key_size && is_version(piece[sizeof header]);
-  return sizeof header + (cut ? version_key_size : header.size);
-}
-
 void append(std::vector<std::byte>& to, std::span<const std::byte> bytes) {
   to.insert(to.end(), bytes.begin(), bytes.end());
 }
@@ -43,6 +36,12 @@ std::span<const std::byte> Outline::Sketch::rest() const {
 bool Outline::Sketch::follows(const Sketch& last) const {
   return header.sequence == last.header.sequence + 1 &&
          header.position == last.header.position + round_up(last.header.length(), block_size);
+}
+
+std::size_t Outline::kept_of(std::span<const std::byte> piece) {
+  const auto header = header_of<PieceHeader>(piece);
+  const bool cut = header.count == 1 && header.size >= version_key_size && is_version(piece[sizeof header]);
+  return sizeof header + (cut ? version_key_size : header.size);
 }
 
 void Outline::begin(std::uint32_t segment) {
@@ -213,6 +212,12 @@ std::vector<Outline::Sketch> Outline::read_with_ring(std::uint32_t segment) {
   return sketches;
 }
 
+void Outline::visit(std::uint32_t segment, const std::function<void(const ParsedFrame&)>& visit) {
+  for (const Sketch& known : read_with_ring(segment))
+    visit({known.header, known.rest().first(known.header.map_bytes),
+           known.rest().subspan(known.header.map_bytes)});
+}
+
 void Outline::copy_from_ring(std::uint32_t segment) try {
   if (!from_ring_.contains(segment)) return;
   std::vector<std::byte> slot;
@@ -237,8 +242,8 @@ void Outline::follow(Device& log, const Scan& scan, std::uint64_t witnessed) {
       discard(segment);
       continue;
     }
-    // Frames that were rebuilt are known from nowhere else.
-    if (scan.segments[segment].rebuilt) {
+    // Their frames are known from nowhere else.
+    if (scan.segments[segment].rebuilt || scan.segments[segment].unread) {
       copy_from_ring(segment);
       continue;
     }

@@ -50,6 +50,10 @@ class Outline {
   void follow(Device& log, const Scan& scan, std::uint64_t witnessed);
 
   [[nodiscard]] std::uint32_t segments();
+  /// That segment's frames, with their pieces cut short.
+  void visit(std::uint32_t segment, const std::function<void(const ParsedFrame&)>& visit);
+  /// How much of a piece is kept. It looks at no more than that.
+  [[nodiscard]] static std::size_t kept_of(std::span<const std::byte> piece);
   /// Makes each broken frame in a segment's `bytes` again, with a stand-in for every version that reads
   /// wrong. Returns their headers. They keep their old checksums, and so may fail them.
   [[nodiscard]] std::vector<FrameHeader> rebuild(std::uint32_t segment, std::span<std::byte> bytes);

@@ -7,8 +7,6 @@ namespace {
 
 /// About a second of hashing. Single bits may take five times that, which is enough for the longest piece.
 constexpr std::uint64_t most_work = std::uint64_t{8} << 30;
-/// A torn tail is one such frame, and a log with more is beyond this kind of repair.
-constexpr int most_failures = 3;
 
 /// Zero if it does not fit.
 std::size_t piece_length(std::span<const std::byte> bytes) {
@@ -67,31 +65,38 @@ bool correct_one_byte(std::span<std::byte> suspects, std::size_t cost, const std
   return false;
 }
 
-std::size_t repair_log(Device& device, const Geometry& geometry) {
-  std::size_t repaired = 0;
-  int failures = 0;
+Corrected correct_segment(Device& device, const Geometry& geometry, std::uint32_t segment) {
+  Corrected corrected;
+  const std::uint64_t start = geometry.start_of(segment);
   AlignedBuffer buffer(geometry.segment_size);
-  const std::uint64_t size = device.size();
-  for (std::uint64_t start = 0; start < size && failures < most_failures; start += geometry.segment_size) {
-    device.read_patiently(start, buffer.bytes());
-    for (std::size_t offset = 0; offset < geometry.segment_size;) {
-      const auto bytes = buffer.bytes().subspan(offset);
-      const bool sound = parse_frame(bytes, start + offset, geometry.salt).has_value();
-      if (!sound && !seems_a_frame(bytes, start + offset)) break;
-      if (!sound && !correct_frame(bytes, start + offset, geometry.salt)) {
-        ++failures;
-        break;
-      }
-      const std::size_t length = round_up(header_of<FrameHeader>(bytes).length(), block_size);
-      if (!sound) {
-        device.write(start + offset, bytes.first(length));
-        ++repaired;
-      }
-      offset += length;
+  device.read_patiently(start, buffer.bytes());
+  for (std::size_t offset = 0; offset < geometry.segment_size;) {
+    const auto bytes = buffer.bytes().subspan(offset);
+    const bool sound = parse_frame(bytes, start + offset, geometry.salt).has_value();
+    if (!sound && !seems_a_frame(bytes, start + offset)) break;
+    corrected.failed = !sound && !correct_frame(bytes, start + offset, geometry.salt);
+    if (corrected.failed) break;
+    const std::size_t length = round_up(header_of<FrameHeader>(bytes).length(), block_size);
+    if (!sound) {
+      device.write(start + offset, bytes.first(length));
+      ++corrected.frames;
     }
+    offset += length;
   }
-  if (repaired != 0) device.sync();
-  return repaired;
+  if (corrected.frames != 0) device.sync();
+  return corrected;
+}
+
+std::size_t repair_log(Device& device, const Geometry& geometry) {
+  std::size_t frames = 0;
+  int failures = 0;
+  for (std::uint32_t segment = 0;
+       geometry.start_of(segment) < device.size() && failures < most_failed_corrections; ++segment) {
+    const Corrected corrected = correct_segment(device, geometry, segment);
+    frames += corrected.frames;
+    failures += corrected.failed ? 1 : 0;
+  }
+  return frames;
 }
 
 }  // namespace fdsm::storage

@@ -1,14 +1,17 @@
 #include "storage/store.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
+#include "core/hashing.h"
 #include "storage/disk_store.h"
 #include "storage/failed_store.h"
 #include "storage/folder.h"
 #include "storage/memory_store.h"
 #include "storage/repair.h"
+#include "system/files.h"
 
 namespace fdsm::storage {
 namespace {
@@ -28,13 +31,23 @@ std::unique_ptr<Device> open_side_file(const fs::path& path) try {
 
 Parity open_parity(const Folder& folder) { return {open_side_file(folder.parity()), folder.identity_hash()}; }
 
+/// Another after a reboot, or for a copy. Zero if that cannot be told.
+std::uint64_t boot_and_file(const Folder& folder) {
+  const auto boot = read_file("/proc/sys/kernel/random/boot_id");
+  struct stat log{};
+  if (!boot || ::stat(folder.log().c_str(), &log) != 0) return 0;
+  const std::string both = fmt::format("{} {} {}", *boot, log.st_dev, log.st_ino);
+  return XXH3_64bits(both.data(), both.size());
+}
+
 Opened start_log(const Folder& folder, Broken broken = Broken::refuse) {
   Witness witness = read_witness(folder);
   const Geometry geometry{witness.salt()};
-  return start_disk_store(
-      Catalogue(open_file(folder.log(), Caching::direct), std::move(witness), geometry.segment_size,
-                open_parity(folder), {open_side_file(folder.outline()), geometry}),
-      {}, broken);
+  std::unique_ptr<Device> log = open_file(folder.log(), Caching::direct);
+  witness.note_running_on(broken == Broken::rebuild ? 0 : boot_and_file(folder));
+  return start_disk_store(Catalogue(std::move(log), std::move(witness), geometry.segment_size,
+                                    open_parity(folder), {open_side_file(folder.outline()), geometry}),
+                          {}, broken);
 }
 
 bool holds_bytes(const fs::path& file) { return fs::exists(file) && fs::file_size(file) != 0; }
@@ -63,6 +76,14 @@ bool repair(const Folder& folder) {
 }
 
 Opened start_or_repair_log(const Folder& folder) {
+  try {
+    // A node that was killed has no more reason to read its log than one that has run on.
+    if (const std::uint64_t here = boot_and_file(folder);
+        here != 0 && read_witness(folder).running_on() == here)
+      return start_log(folder, Broken::find_later);
+  } catch (const Damage&) {      // NOLINT(bugprone-empty-catch): it may be the outline's.
+  } catch (const Unreadable&) {  // NOLINT(bugprone-empty-catch)
+  }
   std::string trouble;
   try {
     return start_log(folder);

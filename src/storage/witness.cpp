@@ -51,6 +51,16 @@ void Witness::scrub() {
   device_->sync();
 }
 
+std::uint64_t Witness::running_on() {
+  std::uint64_t place = 0;
+  attempt([&] { device_->read(sizeof note_, std::as_writable_bytes(std::span(&place, 1))); });
+  return place;
+}
+
+void Witness::note_running_on(std::uint64_t place) {
+  attempt([&] { device_->write(sizeof note_, std::as_bytes(std::span(&place, 1))); });
+}
+
 void Witness::sync() {
   if (!std::exchange(synced_, true)) device_->sync();
 }

@@ -25,6 +25,10 @@ class Witness {
   /// Does not wait for the disk: a note that lags is still true.
   void advance(std::uint64_t sequence);
   void sync();
+  /// Names the boot and the file while a store runs on a log that shows no damage, and is otherwise zero. It
+  /// is only advice to the next start, so errors are passed over.
+  [[nodiscard]] std::uint64_t running_on();
+  void note_running_on(std::uint64_t place);
   /// Writes the note again if the stored one is damaged.
   void scrub();
 

@@ -24,6 +24,7 @@ class Ring : public testing::TestWithParam<int> {
     std::size_t log_events = 0;
     std::size_t outline_events = 0;
     std::uint64_t acknowledged = 0;
+    std::size_t witness_events = 0;
   };
 
   Ring() { folder.outline.emplace(); }
@@ -35,15 +36,16 @@ class Ring : public testing::TestWithParam<int> {
 
   /// One life of a store. It begins with no ring, as one of an older format does, unless an earlier life made
   /// it.
-  void live(int commits, Broken broken = Broken::refuse) {
+  void live(int commits) {
     moments.clear();
     std::uint64_t acknowledged = 0;
     folder.log.before = folder.outline->before = [&](Call call) {
       if (call != Call::read)
-        moments.push_back({folder.log.history.size(), folder.outline->history.size(), acknowledged});
+        moments.push_back({folder.log.history.size(), folder.outline->history.size(), acknowledged,
+                           folder.witness.history.size()});
     };
     Catalogue catalogue = folder.catalogue(segment_size);
-    const Recovered found = catalogue.recover(broken);
+    const Recovered found = catalogue.recover();
     page_of.resize((acknowledged = seal_of(found)) + 1);
     std::map<PageId, Handle> newest;
     const auto supersede = [&](PageId page, Handle handle) {
@@ -79,6 +81,12 @@ class Ring : public testing::TestWithParam<int> {
   SimulatedFolder after_power_cut(const Moment& moment) {
     SimulatedFolder left(folder.log.after_power_cut(moment.log_events, random), folder.witness.initial);
     left.outline.emplace(folder.outline->after_power_cut(moment.outline_events, random));
+    return left;
+  }
+
+  SimulatedFolder after_kill(const Moment& moment) {
+    SimulatedFolder left(folder.log.after(moment.log_events), folder.witness.after(moment.witness_events));
+    left.outline.emplace(folder.outline->after(moment.outline_events));
     return left;
   }
 
@@ -161,6 +169,28 @@ TEST_P(Ring, NoSketchBringsBackAWriteThatAStartHasGivenUp) {
     ASSERT_EQ(seal_of(copy.catalogue(segment_size).recover(Broken::rebuild)), kept);
     ASSERT_EQ(expect_prefix(copy, moment, Broken::refuse), 0);
   }
+}
+
+class QuickStart : public Ring {};
+INSTANTIATE_TEST_SUITE_P(Seeds, QuickStart, testing::Range(0, 2));
+
+TEST_P(QuickStart, FindsAfterAKillAtAnyMomentWhatAWholeReadDoes) {
+  live(120);
+  for (const Moment& moment : moments) {
+    const Recovered whole = after_kill(moment).catalogue(segment_size).recover();
+    const Recovered quick = after_kill(moment).catalogue(segment_size).recover(Broken::find_later);
+    ASSERT_EQ(seal_of(quick), seal_of(whole)) << moment.log_events;
+    ASSERT_TRUE(std::ranges::equal(quick.versions, whole.versions, {}, &StoredVersion::version,
+                                   &StoredVersion::version));
+    ASSERT_EQ(expect_prefix(after_kill(moment), moment, Broken::find_later), 0);
+  }
+}
+
+// As when only the disk has lost its power.
+TEST_P(QuickStart, LosesNothingEvenIfUnsyncedWritesAreGone) {
+  live(120);
+  for (const Moment& moment : moments)
+    ASSERT_EQ(expect_prefix(after_power_cut(moment), moment, Broken::find_later), 0) << moment.log_events;
 }
 
 }  // namespace

@@ -51,6 +51,12 @@ struct SimulatedDisk {
     return left;
   }
 
+  [[nodiscard]] Image after(std::size_t events) const {
+    Image left = initial;
+    for (const Event& event : std::span(history).first(events)) write_into(left, event.offset, event.bytes);
+    return left;
+  }
+
   Image initial;
   Image image;
   std::vector<Event> history;
