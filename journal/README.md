@@ -26,6 +26,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | decision | status |
 | --- | --- |
 | [Lending without marks](lending-without-marks.md) | current |
+| [Only jobs that restore lend](only-restoring-jobs-lend.md) | current |
 | [Keeping lent pages from a node's other processes](lent-pages-and-the-mapping.md) | current |
 | [Opening the folder of a job that lent under formats 3 and 4](folders-of-jobs-that-lent.md) | current |
 | [Lending](lending.md) | replaced by [lending-without-marks.md](lending-without-marks.md), but for its debts |
@@ -43,7 +44,9 @@ Why the design is as it is: each decision's problem, the options with their figu
 | --- | --- |
 | [The keeper's store](storage.md) | current |
 | [The bytes of a checkpoint](checkpoint.md) | current |
-| [Checkpoints in the engine, and overlapped](overlap.md) | current |
+| [Checkpoints in the engine, and overlapped](overlap.md) | current, but for its meetings: see [one-checkpoint.md](one-checkpoint.md) |
+| [One checkpoint procedure, in three meetings](one-checkpoint.md) | current |
+| [fdsm chooses the steps for checkpoints](steps.md) | current |
 | [A cheaper saved page](parcels.md) | current |
 | [The cost of a moved page and of a saved page](bulk-path.md) | current |
 | [The ocean on one disk](one-disk.md) | current |

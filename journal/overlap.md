@@ -1,6 +1,6 @@
 # Checkpoints in the engine, and overlapped
 
-Status: current.
+Status: current, but for its meetings: see [one-checkpoint.md](one-checkpoint.md).
 
 **The problem.** A checkpoint was five to seven calls from the library, and the simulator had a second copy of them that had drifted. So no
 seed ran the real one. And once pages are lent, waiting for the checkpoint's bytes is most of the ocean's step.

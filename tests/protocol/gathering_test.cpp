@@ -84,6 +84,24 @@ TEST_F(Gathering, ACheckpointWaitsForASectionThatAWorkerHasBegunMeanwhile) {
   EXPECT_EQ(story.load(*ranks[1]), 2U);
 }
 
+TEST_F(Gathering, AndForOneThatBeginsAfterItsNodeHasGoneToTheFirstMeeting) {
+  start({0, 1});
+  Process& worker = worker_of(0);
+  const LockName name{LockSpace::program, 1};
+  const auto early = story.begin(ranks[0]->call(checkpoint(1)));
+  story.wait(10ms);
+  ASSERT_EQ(story.outcome(worker.call(call::Lock{name})), Outcome::ok);
+  ASSERT_TRUE(story.store(worker, 1));
+  story.begin(ranks[1]->call(checkpoint(1)));
+  story.wait(200ms);
+  ASSERT_TRUE(story.store(worker, 2));
+  ASSERT_EQ(story.outcome(worker.call(call::Unlock{name})), Outcome::ok);
+  ASSERT_EQ(story.outcome(early), Outcome::ok);
+  story.wait(10ms);
+  EXPECT_EQ(story.all_call(ranks, restore(), 10s), 1U);
+  EXPECT_EQ(story.load(*ranks[1]), 2U);
+}
+
 TEST_F(Gathering, ASectionThatACheckpointWaitsForGetsASecondLock) {
   constexpr LockName outer{LockSpace::program, 1};
   constexpr LockName inner{LockSpace::program, 2};
