@@ -43,6 +43,9 @@ Why the design is as it is: each decision's problem, the options with their figu
 | decision | status |
 | --- | --- |
 | [The keeper's store](storage.md) | current |
+| [One sync a save](one-sync-a-save.md) | current |
+| [Extents at keepers](extents-at-keepers.md) | current |
+| [A killed node starts from its outline](quick-start-of-the-log.md) | current |
 | [The bytes of a checkpoint](checkpoint.md) | current |
 | [Checkpoints in the engine, and overlapped](overlap.md) | current, but for its meetings: see [one-checkpoint.md](one-checkpoint.md) |
 | [One checkpoint procedure, in three meetings](one-checkpoint.md) | current |

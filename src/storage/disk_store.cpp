@@ -36,6 +36,8 @@ constexpr std::size_t kept_spares = 2;
 constexpr std::size_t scrubs_a_period = 8;
 /// A log that is hardly used is spared the ring's megabyte.
 constexpr std::uint64_t commits_before_ring = 128;
+/// One hole can take both the ring and its frames, so their sketches go to the other file this soon.
+constexpr auto outline_lag = std::chrono::milliseconds{250};
 constexpr auto full_disk_pause = std::chrono::milliseconds{100};
 /// Emptying a segment wins at least a quarter of one, so at this pace compaction keeps up with any writer.
 constexpr std::uint64_t bytes_per_compaction = Geometry{}.segment_size / 4;
@@ -156,7 +158,9 @@ class DiskThread {
                  lock.lock();
                  if (queue_.empty()) resume();
                  idle_ = true;
-                 if (!untidy_) wake_.wait_until(lock, stop, next_trim_, [this] { return !queue_.empty(); });
+                 if (!untidy_)
+                   wake_.wait_until(lock, stop, std::min(next_trim_, outline_due_),
+                                    [this] { return !queue_.empty(); });
                  idle_ = false;
                });
     ++steps_;
@@ -170,6 +174,7 @@ class DiskThread {
     for (const Request& request : round_) catalogue_.apply(request);
     if (auto tickets = catalogue_.commit(); !tickets.empty()) {
       ++commits_;
+      outline_due_ = std::min(outline_due_, Clock::now() + outline_lag);
       const std::scoped_lock lock(mutex_);
       if (failure_.empty()) move_onto(done_.tickets, tickets);
       announce();
@@ -194,6 +199,10 @@ class DiskThread {
   // A short step at a time, between rounds.
   void tidy() {
     Log& log = catalogue_.log();
+    if (Clock::now() >= outline_due_) {
+      outline_due_ = Clock::time_point::max();
+      log.sync_outline();
+    }
     if (commits_ >= commits_before_ring) {
       commits_ = 0;
       log.make_ring();
@@ -289,6 +298,7 @@ class DiskThread {
   std::size_t fewest_spares_ = 0;
   std::size_t surplus_ = 0;
   Clock::time_point next_trim_;
+  Clock::time_point outline_due_ = Clock::time_point::max();
   std::size_t scrubs_left_ = 0;
   bool filling_outline_ = false;
   bool checking_ =

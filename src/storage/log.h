@@ -58,7 +58,7 @@ class Log {
   [[nodiscard]] std::uint64_t unwritten_bytes() const { return frame_.piece_bytes; }
   /// With the frames' sketches. After a start on a full disk it must come before any append.
   void sync();
-  /// After sync(). Makes the outline's own file durable, so that nothing rests on the ring.
+  /// Makes the outline's own file durable, so that nothing rests on the ring.
   void sync_outline();
   /// Clears the first segment for the ring, if there is none yet. Until that succeeds, each sync takes two.
   void make_ring();

@@ -141,6 +141,15 @@ TEST_P(Ring, NorHidesAnyVersionIfAllFramesAreThenDestroyed) {
   EXPECT_GT(lost, moments.size());
 }
 
+TEST_P(Ring, AStartPutsWhatItHasRebuiltFromItInTheOutline) {
+  live(20);
+  folder = after_power_cut(moments.back());
+  folder.log.image.resize(segment_size);
+  std::ignore = folder.catalogue(segment_size).recover(Broken::rebuild);
+  write_into(folder.log.image, 0, Image(segment_size));
+  EXPECT_GT(expect_prefix(folder, moments.back(), Broken::rebuild), 0);
+}
+
 TEST_P(Ring, DamageToAnyCommitButTheLastIsNoticedAfterAPowerCut) {
   live(20);
   const Image before = folder.log.image;

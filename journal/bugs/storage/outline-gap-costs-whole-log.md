@@ -46,3 +46,5 @@ In two, `write-saturated` made 12,900 and 16,700 against 16,100 and 16,000. On a
 **Cost.** None.
 
 The start that follows such a stop has [a file of its own](start-on-full-disk-leaves-gap.md).
+
+[one-sync-a-save.md](../../one-sync-a-save.md) has since replaced the second sync.

@@ -1,0 +1,49 @@
+# One sync a save
+
+Status: current.
+
+It replaces the second sync of [outline-gap-costs-whole-log.md](bugs/storage/outline-gap-costs-whole-log.md), and keeps its rule: no frame says that another was synced before that one's sketch is durable.
+
+## The problem
+
+A commit synced the log and then the outline. That had doubled a saved write, from 414 µs to 844. The outline notices no damage; it only names what wide damage has cost.
+
+## Options
+
+Median µs for a frame of 8 KB, in a probe, on ext4 over a virtual disk.
+
+| | one keeper | three on one disk |
+| --- | --- | --- |
+| Log, sync, outline, sync | 250 | 437 |
+| The log alone, which is the roofline | 106 | 185 |
+| Both files at once, a sync each | 224 | 380 |
+| Both preallocated, `RWF_DSYNC` | 154 | 307 |
+| One file, two writes in a row, one sync | 150 | 287 |
+| **One file, two writes at once, one sync** | 120 | 226 |
+| Each sketch in the next frame | 101 | 189 |
+
+The last is weaker: one wide hole takes a frame and the next, which names it.
+
+## The design
+
+[The ring](../docs/storage-format.md#the-ring) is the log's first segment.
+
+- The probe overlapped the writes with `io_submit`. Containers refuse that or io_uring, and all nodes of a machine share `fs.aio-max-nr`. So the sketch goes through the page cache, by a second descriptor, and `sync_file_range` starts it.
+  If that call is refused, the sync writes it. It is no slower: for three keepers on a busy day it took 356 and 370 µs, against 423 and 445 with `io_submit`, 315 and 338 for the log alone, and 711 and 731 for two syncs.
+- There is no migration of its own. Every log, old or new, gets its ring by compacting its first segment, so each run exercises that path, and a kill meets only states that compaction had already.
+- A sketch may now be durable without its frame. A start wipes such records, or a later rebuild would bring back a write that it had given up.
+- The ring names the last synced frame too. After a power cut the loss of any commit but the last is noticed, where 5 s of them could pass for a torn tail.
+- One thing is weaker: the ring is in the same file as its frames. So the outline is synced 250 ms after a commit, with no commit waiting for it. A power cut within that time, followed by wide damage to both the ring and those frames,
+  can cost that keeper its log, which it then gets from the others.
+
+## What it gained
+
+`fdsm bench write`, five nodes, p50 in µs, in turns on a busy machine:
+
+| | first | second |
+| --- | --- | --- |
+| 0.2.0 with format 4 | 1,040 | 926 |
+| Just before | 975 | 1,196 |
+| With the ring | 520 | 696 |
+
+The ocean on 6 ranks with a checkpoint each step did not change beyond the noise, and writes 2.3% more bytes, since its sketches go to the disk twice.
