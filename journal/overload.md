@@ -55,3 +55,7 @@ A survey by the leader alone would leave a job silent for ever if the leader wer
 Pauses grow from 3 s to 15 s while the finding stands. Ranks that only compute now cost 6 messages a second and node at 48 hosts, and 60 hosts on one core finish a job in 9.5 s.
 
 A futex for the guard would need a wake from the node, and the guard also waits on descriptors. It sleeps for an eighth of the time that it has been stopped: 16 wakes a second.
+
+## What is left
+
+A spare behind a congested link stalls a step for 2.0 to 2.2 s, where it was 8 to 12. It gets no probation, so a recall can still wait a lease for it. [A large split](bugs/protocol/large-split-fences-writers.md) still ends writers outside jobs.

@@ -67,4 +67,17 @@ it do not get: their deputies are out of reach, so they count as gone. So all wo
 **Taken back.** The measured builds also left out the first dial to a peer whose deputy had answered before. An independent tester then blocked UDP in a running cluster and gave one host a wrong MTU.
 Its stall outlasted the lease, and its writer was fenced in 8 of 14 runs, against none before. Dials are dear only where many nodes share few cores, so that dial is made again.
 
-**Still open,** with no test: it takes real nodes that are short of processors. Not tried: giving a peer the grace of the relay that it is reached through, and fewer sized questions in their first round.
+**Still open,** with no test: it takes real nodes that are short of processors.
+
+## With a budget for late machines
+
+[That budget](../../overload.md) rations only machines that answer late. Those across a cut are silent, so it does not cure this. The same method, with the builds side by side:
+
+| cores | build | writers ended | dials in 4.5 s, thousands |
+| --- | --- | --- | --- |
+| 4 | Before; with the budget | 1; 0 of 96 | 4 to 40; 4 to 7 |
+| 2 | Before | 7 of 72 | 15 to 26 |
+| 2 | With the budget | 46 of 240 | 4 to 46 |
+| 2 | Also the relay's grace for the peers behind it, and unanswered dials spread five times as far | 24 of 168 | 4 to 53 |
+
+Single rounds range from 0 to 11 of 24, so neither difference on two cores is established. The last build was not kept. The budget may put off a search's second step where all machines are late.
