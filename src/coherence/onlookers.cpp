@@ -25,6 +25,7 @@ bool Onlookers::puts_off(ProcessId process, PageId page) {
   if (Page* lower = served_before_ < page ? table_.find(served_before_) : nullptr;
       lower != nullptr && lower->shown && lower->resident()) {
     lower->touched_at = Time{};
+    table_.forsaken = {lower->id, rest->second};
     table_.wake(*lower);
   }
   put_off_.insert({rest->second, page, process});

@@ -45,6 +45,9 @@ class PageTable {
     bool usual_owner_trusted = false;
   };
 
+  /// A thread that has had this page is made to wait for a higher one until then, and has no claim on this.
+  std::pair<PageId, Time> forsaken{};
+
   explicit PageTable(Context& context) : context_(context), shards_(context.layout.shards()) {}
 
   [[nodiscard]] Page* find(PageId id);

@@ -28,17 +28,18 @@ class Trust {
   }
   void refute() {
     if (level_ > 0) return static_cast<void>(level_ /= 2);
-    if (!suspended()) suspension_ = std::min<std::uint16_t>(2 * suspension_ + 1, longest_suspension);
-    owed_ = suspension_;
+    if (suspended()) return static_cast<void>(owed_ = std::min<std::uint16_t>(owed_ + setback, suspension_));
+    owed_ = suspension_ = std::min<std::uint16_t>(2 * suspension_ + 1, longest_suspension);
   }
 
  private:
   static constexpr std::uint8_t highest_level = 6;
-  static constexpr std::uint8_t forgiving_level = 4;
+  static constexpr std::uint8_t forgiving_level = 3;
+  static constexpr std::uint16_t setback = 4;
   static constexpr std::uint16_t longest_suspension = 1023;
 
   std::uint8_t level_ = 0;
-  std::uint16_t suspension_ = 0;  ///< How many confirmations in a row the last one took to end.
+  std::uint16_t suspension_ = 0;  ///< How many confirmations the last one called for.
   std::uint16_t owed_ = 0;
 };
 

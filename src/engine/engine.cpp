@@ -48,7 +48,7 @@ struct Engine::Parts {
                       stocktaking, checkpoints, recollection, flushes,  tenancies, urges};
   Checkpoints checkpoints{context, coherence, meetings, processes};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
-  Exchange exchange{context, links, coherence};
+  Exchange exchange{context, coherence};
   LockTables lock_tables{context, links, tenancies, saver, keeper};
   Locks locks{context, links, tenancies, processes};
 
@@ -200,7 +200,6 @@ struct Engine::Parts {
       busy = deliver() || busy;
     }
 
-    exchange.end_turn();
     if (ticking) {
       std::vector<LockLimit> limits = locks.limits();
       processes.add_limits(limits);

@@ -152,7 +152,7 @@ void Follower::guess_next() {
   if (!stop && (reach == Reach::anywhere || view.owned) && !pushes_.handles(page) &&
       !replay_.reserves(page)) {
     if (reach == Reach::anywhere && stretch.access == Access::write) claims_.add(track, page);
-    pushes_.wanted(process_, page, stretch.access);
+    if (!view.copy || stretch.access == Access::write) pushes_.wanted(process_, page, stretch.access);
     if (guessed_.size() >= most_had) guessed_.clear();
     if (window_.want(page, stretch.access) && reach != Reach::unshared) guessed_.insert(page);
   }

@@ -80,12 +80,17 @@ bool Replay::returns_copy(const Line& line) {
 
 void Replay::stop(bool at_meeting) {
   departing_ = reservations_.end(at_meeting);
+  const bool right = scripts_.expected() || std::ranges::any_of(scripts_.lines(), &Line::needed);
   for (Line& line : scripts_.lines()) {
     if (line.access != Access::read) continue;
+    if (right && line.now.fetched && !line.now.tested) pushes_.wanted(process_, line.page, line.access);
     const PageView view = advice_.view(line.page);
     if (line.now.tested) line.now.absent = view.access == Access::none && (view.copy || line.left_out());
     if (view.asked == Access::read) advice_.withdraw(line.page);
-    if (!at_meeting || !view.copy || pushes_.handles(line.page)) continue;
+    // If its plan ends, the script is unlikely to know better.
+    const bool planned = pushes_.handles(line.page);
+    if (planned) line.until_test = 0;
+    if (!at_meeting || !view.copy || planned) continue;
     line.brief = returns_copy(line);
     if (line.brief) spent_.push_back(line.page);
   }
@@ -183,7 +188,7 @@ void Replay::fetch(std::size_t position, bool may_write) {
   line.now.tested = line.left_out() || line.on_trial();
   // A rival that needs it first will take it, or read it.
   if (line.left_out() || (line.level > 0 && view.shared)) return;
-  pushes_.wanted(process_, line.page, line.access);
+  if (line.access == Access::write) pushes_.wanted(process_, line.page, line.access);
   window_.plan(line.page, line.access, line.on_trial(), pace_.meeting() && !resumed());
   if (!line.on_trial() && returns_copy(line) && !view.owned) partings_.expect(line.page);
   fetched_ += std::exchange(line.now.fetched, true) ? 0 : 1;

@@ -165,8 +165,12 @@ TEST_F(Exchanges, NeighbourWaitsNeedOnePacketForEachNeighbour) {
   run_to(learning);
   const auto packets = [&] { return total(&Counters::batches_sent) - total(&Counters::heartbeats_sent); };
   const std::uint64_t before = packets();
+  const std::uint64_t hastened_before = total(&Counters::pulls_hastened);
   expect_steady_from(learning);
-  EXPECT_LE(packets() - before, (rounds - learning + 1) * 4 * 2);
+  // A neighbour that is late may have no beat to come to, and is reminded.
+  const std::uint64_t reminders = total(&Counters::pulls_hastened) - hastened_before;
+  EXPECT_LE(packets() - before - reminders, (rounds - learning + 1) * 4 * 2);
+  EXPECT_LE(reminders, (packets() - before) / 50);
 }
 
 TEST_F(Exchanges, AStripThatIsRewrittenWithTheSameBytesTakesNoFault) {
@@ -222,11 +226,13 @@ TEST_F(Exchanges, AWaitWhoseWordIsThereSucceedsHoweverShortItsTimeout) {
   // The neighbour's next strips are due, and will not come.
   ranks[1]->pause();
   story.wait(50ms);
+  const call::Declare round{{{{strip(0, 0).page}, 0}, {{strip(1, 0).page, 2}, 8}}};
+  ASSERT_EQ(story.outcome(ranks[0]->call(round)), Outcome::ok);
   for (std::uint64_t value = 1; value <= 8; ++value) {
     const call::Wait wait{strip(0, 0).page, 0, value};
     EXPECT_EQ(story.outcome(ranks[0]->call(wait, 100us)), Outcome::ok) << value;
     // As when a later wait of the round has timed out. To hold this one again would use up every try.
-    EXPECT_EQ(story.outcome(ranks[0]->call(wait), 500us), Outcome::ok) << value;
+    EXPECT_EQ(story.outcome(ranks[0]->call(wait), 200us), Outcome::ok) << value;
   }
 }
 
