@@ -23,13 +23,6 @@ class Coherence final : public Occupant {
   /// `borrows`: the process is a rank of the attempt that lends.
   void fault(ProcessId process, PageId page, Access access, bool borrows);
   void listen_to(Advisor& advisor) { stays_.listen_to(advisor); }
-  /// Gives up the page's copy, if it has one, once the frames are applied. Unless `serial` is zero, that then
-  /// names a read which is under way. The caller must tell the page's hint. Empty if the page is busy.
-  [[nodiscard]] std::optional<msg::Subscribe::Run> subscribe(Page& page, std::uint64_t serial);
-  [[nodiscard]] std::uint64_t next_serial() { return router_.next_serial(); }
-  void copy_dropped(Page& page, Peer reader, std::uint64_t serial) {
-    invalidation_.drop(page, reader, serial);
-  }
   /// Where an owned page is, for others to follow().
   [[nodiscard]] std::optional<msg::Moved> whereabouts(PageId page);
   /// Has the next request for a wanted page go straight there.
@@ -56,7 +49,7 @@ class Coherence final : public Occupant {
   [[nodiscard]] Sweep& sweep() { return sweep_; }
   [[nodiscard]] LocalWork& local() { return local_; }
   [[nodiscard]] Duration push_patience() const { return requester_.push_patience(); }
-  void watch_pages(PageWatcher& watcher);
+  void watch_pages(PageWatcher& watcher) { requester_.watch_pages(watcher); }
 
   void on(Peer from, msg::Request request);
   void on(Peer from, msg::Copy copy);

@@ -8,9 +8,7 @@ namespace fdsm {
 // lent.
 bool FirmReads::may_be_lent(Page& page) const {
   if (page.loaded() || page.role == Role::owner) return page.lent();
-  const Traffic& traffic = page.traffic();
-  const bool subscribed = traffic.reading != 0 && traffic.read_gate.kind == Gate::Kind::change;
-  return context_.job_lends() && context_.layout.in_block(page.id) && (subscribed || page.restless);
+  return context_.job_lends() && context_.layout.in_block(page.id) && page.restless;
 }
 
 void FirmReads::ask(Page& page, const Tenancy& tenancy) {

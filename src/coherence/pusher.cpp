@@ -19,21 +19,17 @@ bool contested(const Page& page) {
 
 }  // namespace
 
-void Pusher::note_writer(ProcessId process, const Page& page) {
-  if (beats_.size() < 2 || (page.copy_set.empty() && !writers_.contains(page.id))) return;
+void Pusher::note_writer(ProcessId process, PageId page) {
+  if (beats_.size() < 2) return;
   if (writers_.size() >= most_known_writers) writers_.clear();
-  writers_[page.id] = process;
+  writers_[page] = process;
 }
 
+// Pages that are opened ahead of their stores mostly follow one that has faulted.
 std::optional<ProcessId> Pusher::writer_of(PageGroup group) const {
-  std::optional<ProcessId> writer;
-  if (writers_.empty()) return writer;
-  group.for_each([&](PageId id) {
-    if (const auto known = writer ? writers_.end() : writers_.find(id);
-        known != writers_.end() && beats_.contains(known->second))
-      writer = known->second;
-  });
-  return writer;
+  const auto after = writers_.lower_bound(PageId{raw(group.first) + std::bit_width(group.pages)});
+  if (after == writers_.begin() || !beats_.contains(std::prev(after)->second)) return std::nullopt;
+  return std::prev(after)->second;
 }
 
 bool Pusher::due_at(const msg::Pull& pull, std::uint64_t beat) {

@@ -28,7 +28,7 @@ class Pusher {
   void beat(ProcessId process, std::uint64_t name);
   void leave(ProcessId process);
   /// It is about to store to the page, so pulls of that wait for its beats and not for its neighbours'.
-  void note_writer(ProcessId process, const Page& page);
+  void note_writer(ProcessId process, PageId page);
   /// Saves may have closed pages that pulls wait for.
   void reopen() { reopening_ = true; }
   /// It has more to send, which waits for nothing but a turn.
@@ -82,7 +82,7 @@ class Pusher {
   LocalWork& local_;
   Gates& gates_;
   boost::container::flat_map<ProcessId, std::uint64_t> beats_;  ///< The name of each one's last.
-  boost::unordered_flat_map<PageId, ProcessId> writers_;
+  std::map<PageId, ProcessId> writers_;
   std::vector<Order> waiting_;
   std::vector<Order> due_;
   std::vector<Order> saving_;

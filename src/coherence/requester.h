@@ -34,9 +34,6 @@ class Requester {
   /// Answers the invalidations and relay orders that have come, whatever the page's role is by now.
   void answer_others(Page& page, const Tenancy& tenancy);
   void advance(Page& page, const Tenancy& tenancy);
-  /// See Coherence::subscribe.
-  [[nodiscard]] std::optional<msg::Subscribe::Run> subscribe(Page& page, const Tenancy& tenancy,
-                                                             std::uint64_t serial);
   /// Repeats reads that are late, in case the reader that was to relay them has gone.
   void tick();
   /// How long after a beat the copies that it sets off may take.

@@ -103,10 +103,9 @@ Time Stays::keep_shut_until(Page& page, Urge& urge) {
 }
 
 Time Stays::keep_until(Page& page, msg::Request& request) {
-  const bool wants_bytes = request.kind == Kind::read && request.gate.kind != Gate::Kind::change;
   if (request.from.peer == context_.self)
     return request.kind == Kind::own ? keep_shut_until(page, request.urge) : Time{};
-  if (request.kind != Kind::own && !wants_bytes) return {};
+  if (request.kind != Kind::own && request.kind != Kind::read) return {};
   Traffic& traffic = page.traffic();
   // Most of a line waits elsewhere, and all of it has had a turn since this request's last.
   const std::uint64_t line =

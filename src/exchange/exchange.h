@@ -43,12 +43,6 @@ class Exchange final : public PageWatcher {
   bool advance();
 
   void copy_invalidated(const Page& page, std::uint64_t beat) override;
-  bool copy_arrived(const Page& /*page*/, Stamp /*stamp*/, bool /*unchanged*/) override { return false; }
-  Time due_by(const Page& /*page*/) override { return {}; }
-  std::uint64_t rewriting(const Page& /*page*/) override { return context_.beat; }
-  Stamp stamp(const Page& /*page*/) override { return {}; }
-  void on(Peer /*from*/, const msg::Subscribe& /*subscribe*/) { ++context_.counters.messages_refused; }
-  void on(Peer /*from*/, const msg::Hurry& /*hurry*/) { ++context_.counters.messages_refused; }
 
  private:
   struct Member {

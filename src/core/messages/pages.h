@@ -18,20 +18,13 @@ struct Reader {
 struct Gate {
   enum class Kind : std::uint8_t {
     open,
-    change,  ///< A subscription, which the owner answers at the beat after its next write. No time limit.
-    word,    ///< Until the word at `page` and `offset` is at least `value`.
+    word,  ///< Until the word at `page` and `offset` is at least `value`.
   };
   Kind kind = Kind::open;
   std::uint16_t offset = 0;
   PageId page{};
   std::uint64_t value = 0;
   bool operator==(const Gate&) const = default;
-};
-
-/// When a page was written and will be again, in the beats of its writer. Only for guessing.
-struct Stamp {
-  std::uint64_t beat = 0;  ///< The name of the one that followed the write.
-  std::uint32_t life = 0;  ///< The next write comes after this many more. Zero if that is unknown.
 };
 
 /// How much a request is needed, which decides how long the owner's programs may keep the page. Only ever a
@@ -97,7 +90,6 @@ struct Copy {
   bool refused = false;
   SharedBytes bytes;
   Version version;
-  Stamp stamp;
   /// The receiver is not in the copy set. Good only for calls that came before it asked.
   bool in_passing = false;
   bool unsaved = false;  ///< The version may still be a debt.
@@ -122,7 +114,6 @@ struct Relay {
   Reader reader;
   std::uint64_t epoch = 0;
   std::uint8_t hops = 0;
-  Stamp stamp;
   bool unsaved = false;
 };
 
@@ -139,29 +130,6 @@ struct Reclaimed {
   Subject subject;
   std::uint64_t serial = 0;
   std::vector<VersionRun> current;  ///< The receiver is in these pages' copy sets.
-};
-
-/// A reader gives up copies, or reads each page's next version, or both.
-struct Subscribe {
-  struct Run {
-    Subject subject;  ///< Its first page.
-    std::uint32_t count = 1;
-    std::uint64_t tenancy = 0;  ///< The sender's number.
-    std::uint64_t epoch = 0;    ///< As in a Request.
-    std::uint64_t dropped = 0;  ///< As the serial in Dropped, or zero.
-    std::uint64_t seen = 0;     ///< The writer's beat that the sender last heard of.
-    bool renews = false;
-  };
-  std::uint64_t serial = 0;  ///< Of all its reads.
-  std::vector<Run> runs;
-  bool borrows = false;  ///< As in a Request.
-};
-
-/// A read that waits for a change is needed after all. It is to wait at this gate instead.
-struct Hurry {
-  Subject subject;
-  std::uint64_t serial = 0;
-  Gate gate;
 };
 
 struct Grant {
@@ -242,9 +210,8 @@ struct Moved {
 /// The receiver is next but one in a queue of writers. It may be lost.
 struct Next {};
 
-using Pages =
-    boost::mp11::mp_list<Request, Copy, Relay, Reclaim, Reclaimed, Subscribe, Hurry, Grant, Overtaken, Firm,
-                         Invalidate, Invalidated, Dropped, Results, Located, Moved, Next>;
+using Pages = boost::mp11::mp_list<Request, Copy, Relay, Reclaim, Reclaimed, Grant, Overtaken, Firm,
+                                   Invalidate, Invalidated, Dropped, Results, Located, Moved, Next>;
 
 }  // namespace msg
 }  // namespace fdsm
