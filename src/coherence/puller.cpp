@@ -152,15 +152,13 @@ std::optional<Puller::Pending> Puller::take_pending(Peer from, const msg::Push& 
 }
 
 bool Puller::take_copy(Page& page, const Pending& pull, msg::PushedPage& copy) {
-  const bool unsaved = copy.state != msg::PushedPage::State::saved;
-  if (page.role != Role::none || requested(page) || (unsaved && !context_.lending())) return false;
+  if (page.role != Role::none || requested(page) || (copy.unsaved && !context_.lending())) return false;
   router_.learn(page, pull.owner, copy.epoch);
   page.hint_trusted = page.hint == pull.owner;
   page.role = Role::reader;
   page.serial = pull.serial;
   page.version = copy.version;
-  page.versionless = copy.state == msg::PushedPage::State::dirty;
-  page.unsaved = page.restless = unsaved;
+  page.unsaved = page.restless = copy.unsaved;
   page.seen = true;
   page.read_once = false;
   page.touched_at = Time{};

@@ -147,17 +147,16 @@ void Pusher::push(const Order& order) {
     // A guess that the page is about to be written would take the copy back.
     if (page.activity && page.demand().faulted_at == Time{}) page.demand().write = false;
 
-    using State = msg::PushedPage::State;
-    const State state = page.dirty != 0 ? State::dirty : page.unsaved ? State::unsaved : State::saved;
     Version version = page.version;
-    if (state == State::dirty) {
+    if (page.dirty != 0) {
+      version.generation = msg::PushedPage::while_dirty;
       const View& view = tenancies_.find(context_.layout.shard_of(page.id))->view;
       version.interval = std::max(version.interval, context_.interval(view));
       page.rewritten = true;
     }
     page.pushed = pull.beat != 0;
     push.pages |= PageGroup::of(page.id).pages;
-    push.copies.push_back({state, page.epoch, version, frames_.snapshot(page)});
+    push.copies.push_back({page.epoch, version, !page.saved(), frames_.snapshot(page)});
   });
   context_.counters.pages_pushed += push.copies.size();
   links_.send(order.reader, std::move(push));

@@ -27,11 +27,12 @@ struct Hasten {
 };
 
 struct PushedPage {
-  /// `dirty` bytes have no version. They are later than the one that is named, and of its interval.
-  enum class State : std::uint8_t { saved, unsaved, dirty };
-  State state = State::saved;
+  /// Bytes that were dirty have no version. Theirs has this generation, so that it matches none.
+  static constexpr Generation while_dirty{UINT64_MAX};
+
   std::uint64_t epoch = 0;
   Version version;
+  bool unsaved = false;
   SharedBytes bytes;
 };
 
