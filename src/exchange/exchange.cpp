@@ -132,7 +132,13 @@ void Exchange::copy_invalidated(const Page& page, std::uint64_t beat) {
 }
 
 bool Exchange::advance() {
-  const bool any = !hasty_.empty();
+  bool any = !hasty_.empty();
+  for (auto& [process, member] : members_) {
+    if (member.put_off_at == context_.now) context_.wake_at(context_.now + Duration{1});
+    if (member.put_off_at >= context_.now) continue;
+    beat_at_barrier(process, member);
+    any = true;
+  }
   for (const auto& [group, beat] : hasty_) coherence_.puller().pull(group, {beat}, 0);
   hasty_.clear();
   return executor_.advance() || any;
@@ -152,8 +158,18 @@ void Exchange::reach_barrier(ProcessId process, std::uint64_t barrier, std::uint
   if (found == members_.end() || std::exchange(found->second.barrier, barrier) == barrier) return;
   Member& member = found->second;
   member.round.clear();
+  member.site = site;
+  member.released = false;
+  // Others wait for the news of its arrival, and for the pages that it has kept. A large plan comes after
+  // those.
+  if (!context_.ports.memory.letting_go(process)) return beat_at_barrier(process, member);
+  member.put_off_at = context_.now;
+}
+
+void Exchange::beat_at_barrier(ProcessId process, Member& member) {
+  member.put_off_at = never;
   sample(*member.learner);
-  beat(process, member, site, member.learner->barrier(barrier, site));
+  beat(process, member, member.site, member.learner->barrier(member.barrier, member.site));
 }
 
 void Exchange::wait(ProcessId process, const call::Wait& wait) {
@@ -215,6 +231,7 @@ bool Exchange::holds(ProcessId process) {
   context_.saves_gather = false;
   // The process may share this node's core, and would keep it for a whole time slice.
   if (executor_.busy()) return true;
+  if (member.put_off_at != never) return true;
   if (member.punctual.size() >= most_held_sites) member.punctual.clear();
   Trust& punctual = member.punctual[member.site];
   if (!punctual.suspended() && expecting(process, member)) {

@@ -55,6 +55,7 @@ class Exchange final : public PageWatcher {
     boost::unordered_flat_map<std::uint32_t, Trust> punctual;
     std::uint64_t pages_due = 0;  ///< At its last beat, and at its next.
     std::uint64_t pages_asked = 0;
+    Time put_off_at = never;  ///< Its beat at that barrier waits for a later turn.
     Time held_since = never;
     bool released = true;
   };
@@ -65,6 +66,7 @@ class Exchange final : public PageWatcher {
   void load(Learner& learner, PageId page);
   void sample(Learner& learner);
   void beat(ProcessId process, Member& member, std::uint32_t site, const Plan& next);
+  void beat_at_barrier(ProcessId process, Member& member);
   void note_pace(const Beats& beats);
   [[nodiscard]] bool expecting(ProcessId process, const Member& member);
   [[nodiscard]] bool only_flags(PageId page);

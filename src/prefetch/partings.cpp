@@ -6,6 +6,8 @@ namespace {
 /// Other nodes may be waiting for a page of this one's meanwhile.
 constexpr std::size_t copies_per_turn = 128;
 constexpr std::size_t copies_on_arrival = 32;
+/// Holes for fewer cost less than a wait for whatever else the process unmaps.
+constexpr std::size_t least_worth_a_wait = 8;
 
 }  // namespace
 
@@ -15,7 +17,8 @@ void Partings::meet(std::vector<PageId> copies) {
   std::ranges::reverse(copies_);
   // Many would hold up the news of the meeting.
   if (copies_.size() > copies_on_arrival) last_turn_ = advice_.context().now;
-  unmapping_since_ = advice_.letting_go(process_) ? advice_.context().now : never;
+  const bool many = std::exchange(listed_, 0) >= least_worth_a_wait;
+  unmapping_since_ = many && advice_.letting_go(process_) ? advice_.context().now : never;
 }
 
 Time Partings::advance() {
@@ -37,6 +40,7 @@ Time Partings::advance() {
       break;
     }
   }
+  listed_ += mapped.size();
   if (!mapped.empty()) advice_.expect_discard(process_, std::move(mapped));
   return copies_.empty() ? never : now + Duration{1};
 }

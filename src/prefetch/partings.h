@@ -27,6 +27,7 @@ class Partings {
   Advice& advice_;
   std::deque<PageId> expected_;
   std::vector<PageId> copies_;
+  std::size_t listed_ = 0;  ///< For the process to unmap at its next meeting.
   Time unmapping_since_ = never;
   Time last_turn_{};
 };
