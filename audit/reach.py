@@ -7,7 +7,7 @@ from pathlib import Path
 SHOWN = ("resets", "replacements", "copies_reclaimed", "grants_without_bytes", "copies_relayed",
          "bundles_combined", "saves_hedged", "messages_enclosed", "batches_relayed", "bytes_sent",
          "versions_lent", "debts_excused", "firm_reads", "pages_regained", "versions_written_off",
-         "writers_seated")
+         "writers_seated", "pages_pushed")
 
 
 class Reach:

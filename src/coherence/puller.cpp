@@ -33,21 +33,23 @@ Puller::Pending* Puller::covering(PageId page) {
 
 // Waiters that a copy has not satisfied are after the next.
 bool Puller::may_drop(Page& page) {
-  if (page.role != Role::reader || page.hint == Peer{} || frames_.held_as_saved(page)) return false;
+  if (page.role != Role::reader || page.hint == Peer{}) return false;
   if (!page.activity) return true;
   const auto& [demand, traffic] = *page.activity;
   return !demand.read && !demand.saved && !demand.write && demand.reads.empty() && traffic.owning == 0 &&
          traffic.relays.empty();
 }
 
-void Puller::drop(std::span<const PageGroup> groups) {
+void Puller::drop(std::span<PageGroup> groups) {
   boost::container::small_vector<std::pair<Peer, msg::Done>, 16> news;
-  for (const PageGroup group : groups) {
+  for (PageGroup& staying : groups) {
+    const PageGroup group = std::exchange(staying, {staying.first});
     const Tenancy* tenancy = active_tenancy(group.first);
     if (tenancy == nullptr) continue;
     group.for_each([&](PageId id) {
       Page* page = table_.find(id);
       if (page == nullptr || !may_drop(*page)) return;
+      if (frames_.held_as_saved(*page)) return staying.add(id);
       if (news.empty() || news.back().first != page->hint || news.back().second.serial != page->serial ||
           news.back().second.subject.page != group.first)
         news.emplace_back(page->hint, msg::Done{{group.first, tenancy->view.generation}, 0, page->serial});

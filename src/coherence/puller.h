@@ -27,8 +27,10 @@ class Puller {
         borrowed_(borrowed),
         router_(router) {}
 
-  /// Gives up those copies that nothing needs, and tells their owners.
-  void drop(std::span<const PageGroup> groups);
+  /// Gives up those copies that nothing needs, and tells their owners. Leaves in `groups` those that must
+  /// stay
+  /// for a moment longer.
+  void drop(std::span<PageGroup> groups);
   /// Asks for those pages that are neither here nor asked for, if their owner can be guessed. Those that are
   /// not `mapped` wait for a fault when they have come.
   void pull(PageGroup group, const When& when, PageGroup::Mask mapped);

@@ -4,7 +4,7 @@ namespace fdsm {
 namespace {
 
 /// Readers take in one turn's pages while the next turn's are copied.
-constexpr std::size_t pushes_per_turn = 16;
+constexpr int pages_pushed_a_turn = 64;
 /// Any more are answered at once.
 constexpr std::size_t most_waiting_pulls = 16384;
 constexpr std::size_t most_known_writers = 65536;
@@ -153,6 +153,7 @@ void Pusher::push(const Order& order) {
       const View& view = tenancies_.find(context_.layout.shard_of(page.id))->view;
       version.interval = std::max(version.interval, context_.interval(view));
       page.rewritten = true;
+      ++context_.counters.versions_lent;
     }
     page.pushed = pull.beat != 0;
     push.pages |= PageGroup::of(page.id).pages;
@@ -174,10 +175,11 @@ bool Pusher::push_due() {
                          saving_.push_back(std::move(order));
                          return true;
                        });
-  const std::span orders = std::span{due_}.first(std::min(room_, due_.size()));
+  std::size_t count = 0;
+  while (count < due_.size() && room_ > 0) room_ -= std::popcount(due_[count++].pull.pages);
+  const std::span orders = std::span{due_}.first(count);
   if (orders.size() < due_.size()) context_.wake_at(context_.now);
   if (orders.empty()) return put_off;
-  room_ -= orders.size();
 
   for (const Order& order : orders) {
     for_each_owned(order, [&](Page& page) {
@@ -222,7 +224,7 @@ bool Pusher::open() {
   return true;
 }
 
-void Pusher::begin_turn() { room_ = pushes_per_turn; }
+void Pusher::begin_turn() { room_ = pages_pushed_a_turn; }
 
 bool Pusher::advance() {
   look_at_hastened();

@@ -87,7 +87,7 @@ class Pusher {
   std::vector<Order> due_;
   std::vector<Order> saving_;
   std::vector<PageId> to_open_;
-  std::size_t room_ = 0;  ///< For orders in this turn.
+  int room_ = 0;  ///< For pages in this turn.
   bool any_hastened_ = false;
   bool reopening_ = false;
 };

@@ -93,22 +93,25 @@ void Executor::carry_out(Member& member) {
   if (member.to_drop.empty()) return;
   merge_groups(member.to_drop);
   for (PageGroup& group : member.to_drop) group = unneeded(group, member);
+  given_up_ = member.to_drop;
   coherence_.puller().drop(member.to_drop);
-  for (Fetch& fetch : member.to_fetch) {
-    fetch.group.pages &= mask_in(member.to_drop, fetch.group.first);
+  std::erase_if(member.to_drop, [](PageGroup group) { return group.pages == 0; });
+  std::erase_if(member.to_fetch, [&](Fetch& fetch) {
+    fetch.group.pages &= mask_in(given_up_, fetch.group.first);
     coherence_.puller().pull(fetch.group, {member.beat + 1, fetch.when}, fetch.mapped);
-  }
-  member.to_drop.clear();
-  member.to_fetch.clear();
+    fetch.group.pages &= mask_in(member.to_drop, fetch.group.first);
+    return fetch.group.pages == 0;
+  });
+  lingering_ |= !member.to_drop.empty();
 }
 
 bool Executor::advance() {
-  if (!behind_) return false;
+  if (!behind_ && !lingering_) return false;
   if (being_unmapped()) return context_.wake_at(context_.now + Memory::unmapping_look), false;
-  behind_ = false;
+  lingering_ = false;
   unmapping_since_ = never;
   for (Member& member : members_ | std::views::values) carry_out(member);
-  return true;
+  return std::exchange(behind_, false);
 }
 
 bool Executor::expecting(ProcessId process) {

@@ -60,7 +60,9 @@ class Executor {
   Coherence& coherence_;
   std::map<ProcessId, Member> members_;
   std::vector<PageId> to_unmap_;
+  Groups given_up_;
   bool behind_ = false;
+  bool lingering_ = false;  ///< Some copy is held for a process outside the job.
   Time unmapping_since_ = never;
 };
 
