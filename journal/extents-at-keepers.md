@@ -31,6 +31,9 @@ The ocean with `--tiles 6 --fields 10` and a checkpoint each step, by `perf`, on
 
 What is left in that thread is 2.1 in the kernel, 1.0 for checksums, 0.76 for the copy, and 1.4 for the index, parity and allocation. The disk gets 153 MB a step for about 142 MB of pieces.
 
+None of this shows in the ocean's rate while owners save page by page. On 16 idle cores it made 12,200 steps an hour, and MPI with three synced copies 20,700. A step wrote 410 MB with 190 flushes, against 540 MB with 10.
+At that disk's 3.2 GB/s, 410 MB take 128 ms, so 1.25 times MPI needs saves that overlap the computing. On 8 busy cores, leaving out every sync gained 0 to 17%, and memory durability 16 to 39%.
+
 ## Wrong guesses
 
 - A search without branches was slower in the shelf: 0.62 µs against 0.41. Starting where the last one ended replaced it.

@@ -38,12 +38,14 @@ The last is weaker: one wide hole takes a frame and the next, which names it.
 
 ## What it gained
 
-`fdsm bench write`, five nodes, p50 in µs, in turns on a busy machine:
+`fdsm bench write` on five nodes and an idle machine of 32 cores, three turns of two runs each:
 
-| | first | second |
-| --- | --- | --- |
-| 0.2.0 with format 4 | 1,040 | 926 |
-| Just before | 975 | 1,196 |
-| With the ring | 520 | 696 |
+| µs | p50 | p99 | p99.9 |
+| --- | --- | --- | --- |
+| 0.2.0 with format 4 | 795 to 877 | 1,163 to 1,360 | 1,917 to 2,916 |
+| With the ring | 463 to 598 | 877 to 1,130 | 2,081 to 4,162 |
+
+That is about 0.65 at the median. The worst thousandth is no better, since one commit in 256 still syncs the outline. On a busy machine the median was 0.5 to 0.9 of 0.2.0's, and 0.53 and 0.58 of the commit just before.
+The commit itself has halved, and is within 13% of the log alone. So half for the whole write would take a shorter way to the disk's thread and back.
 
 The ocean on 6 ranks with a checkpoint each step did not change beyond the noise, and writes 2.3% more bytes, since its sketches go to the disk twice.

@@ -221,6 +221,24 @@ TEST_F(InFolder, AFolderOfEachFormatOpensWholeAndIsThenOfTheNewest) {
   }
 }
 
+TEST_F(InFolder, OnlyAStartAfterAKillLeavesTheLogUnread) {
+  write_samples();
+  {
+    const auto store = start().store;
+    store->put_seal(ShardId{1}, Generation{9}, {.started = 2}, {});
+    for (int round = 0; round < 2; ++round) commit(*store);
+    fs::copy(folder / "witness", root / "as-a-kill-leaves-it");
+  }
+  spoil("log", 0, 0xff, 512);
+  EXPECT_NE(start().warning, "");
+
+  fs::rename(root / "as-a-kill-leaves-it", folder / "witness");
+  spoil("log", 0, 0xff, 512);
+  const Opened quick = start();
+  EXPECT_EQ(quick.warning, "");
+  expect_samples_in(quick);
+}
+
 TEST_F(InFolder, AnOlderLogKeepsAllThatLayWhereItsRingGoes) {
   for (const int format : {4, 5}) {
     fs::remove_all(folder);
