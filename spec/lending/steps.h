@@ -157,7 +157,7 @@ void saving_steps(const State& s, int n, int p, auto&& step) {
   }
   if (page.recalling && holding.writer) {
     const bool clean = !(own && dirty(page)) && (!owes(holding) || RECALL_SKIPS_DEBTS);
-    const bool needless = (page.rewind_wanted && holding.writer <= node.heard) || ANY_RECALL_WRITES_OFF;
+    const bool needless = holding.writer <= node.heard || ANY_RECALL_WRITES_OFF;
     if (clean || needless) {
       step(
           Step{clean ? "node %d releases shard %d" : "node %d writes off its stores in shard %d", n, p, true},

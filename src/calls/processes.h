@@ -76,6 +76,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void saving_stores(const Page& page, Version version) override { families_.saving(page, version); }
   [[nodiscard]] std::vector<ProcessId> witnesses(std::span<const PageId> pages) override;
   void stores_lost(ShardId shard) override;
+  void leftovers_lost() override;
   void refuse(PageId page) override;
   void lock_lost(ProcessId process, LockName name, bool by_restore) override;
   void lock_coming(ProcessId process, const msg::Upcoming& upcoming) override;

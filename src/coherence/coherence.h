@@ -57,6 +57,7 @@ class Coherence final : public Occupant {
   void on(Peer from, msg::Reclaim reclaim);
   void on(Peer from, const msg::Reclaimed& answer);
   void on(Peer from, msg::Regain regain);
+  void on(Peer from, msg::Adopt adopt);
   void on(Peer from, const msg::Regained& answer);
   void on(Peer from, msg::Grant grant);
   void on(Peer /*from*/, const msg::Overtaken& overtaken) { debts_.on(overtaken); }
@@ -100,7 +101,7 @@ class Coherence final : public Occupant {
   bool too_early(Peer from, Kind& message);
   /// For a message that only the steward takes.
   template <class Kind>
-  void as_steward(Peer from, Kind& message);
+  void as_steward(Peer from, Kind& message, auto& taker);
   void pass_on(msg::Request bundle);
   void step(Page& page);
   void locate(Page& page, const Tenancy& tenancy);
@@ -131,6 +132,7 @@ class Coherence final : public Occupant {
   FirmReads firm_reads_;
   Owner owner_;
   Requester requester_;
+  Reloader reloader_;
   Reclaimer reclaimer_;
   std::size_t steps_left_ = 0;
   std::multimap<ShardId, std::function<void()>> early_;

@@ -7,13 +7,14 @@
 #include <set>
 
 #include "coherence/owner.h"
+#include "coherence/reloader.h"
 
 namespace fdsm {
 
 class Reclaimer {
  public:
   Reclaimer(Context& context, Links& links, const Keeper& keeper, Tenancies& tenancies, PageTable& table,
-            Snapshots& snapshots, Frames& frames, Router& router, Owner& owner)
+            Snapshots& snapshots, Frames& frames, Router& router, Owner& owner, Reloader& reloader)
       : context_(context),
         links_(links),
         keeper_(keeper),
@@ -22,7 +23,8 @@ class Reclaimer {
         snapshots_(snapshots),
         frames_(frames),
         router_(router),
-        owner_(owner) {}
+        owner_(owner),
+        reloader_(reloader) {}
 
   /// Starts to copy the pages of a shard that is being recalled out of the programs' memory.
   void pack(ShardId shard);
@@ -63,7 +65,7 @@ class Reclaimer {
   [[nodiscard]] std::vector<PageVersion> ownable(ShardId shard, const Remnants& remnants) const;
   void keep_as_steward(ShardId shard, const Tenancy& tenancy);
   void regain(PageId id, Version version);
-  /// Gives an owned page the bytes of its version, if they are here.
+  /// Gives an owned page the bytes of its version, if they were set aside.
   void refill(Page& page);
   /// False if the bytes have gone.
   bool revive(Page& page, const Remnant& remnant);
@@ -84,6 +86,7 @@ class Reclaimer {
   Frames& frames_;
   Router& router_;
   Owner& owner_;
+  Reloader& reloader_;
   Shards shards_;
   std::size_t pages_ = 0;
   std::map<ShardId, std::vector<PageId>> unpacked_;  ///< The most valuable last.

@@ -16,13 +16,14 @@ namespace {
 constexpr std::size_t longest_description = 16 << 20;  // 256 bytes for each of the most hosts.
 constexpr std::size_t most_dots = 256;
 
-constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 12> switches{{
+constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 13> switches{{
     {"ship_operations", &Tuning::ship_operations},
     {"combine_operations", &Tuning::combine_operations},
     {"pass_by", &Tuning::pass_by},
     {"invalidation_tree", &Tuning::invalidation_tree},
     {"relay_reads", &Tuning::relay_reads},
     {"reclaim", &Tuning::reclaim},
+    {"reload", &Tuning::reload},
     {"shared_memory", &Tuning::shared_memory},
     {"seat_writers", &Tuning::seat_writers},
     {"compress", &Tuning::compress},

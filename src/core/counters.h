@@ -23,6 +23,7 @@ namespace fdsm {
   X(bundles_combined, "Bundles of operations sent on as a delegate")                               \
   X(copies_relayed, "Copies sent on an owner's behalf")                                            \
   X(copies_reclaimed, "Copies that outlasted a reset")                                             \
+  X(pages_adopted, "Pages taken over after a restore, ahead of a rank's faults")                   \
   X(pages_regained, "Pages owned again after a reset, with the bytes that were here")              \
   X(grants_without_bytes, "Pages granted to nodes that had their bytes")                           \
   X(invalidations, "Invalidations sent")                                                           \

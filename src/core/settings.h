@@ -28,6 +28,7 @@ struct Tuning {
   bool invalidation_tree = true;
   bool relay_reads = true;
   bool reclaim = true;
+  bool reload = true;  ///< After a restore, the ranks' pages come back ahead of their faults.
   bool prefetch = true;
   bool replay = true;  ///< Prefetching also repeats what a process needed between the same two meetings.
   bool turns = true;   ///< Processes that fight over pages keep them all for a while, in turn.

@@ -66,6 +66,9 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
   const bool gathers = kept.gathering && kept.steward == context_.self;
   const Duration idle = now - std::max(kept.promised_at, kept.saved_at);
 
+  // If that loss has ended the tenant's attempt, the next one's restore would only wait for its saves.
+  const bool restores = kept.wanted.number > kept.served.rewind.number || (remind && misses_a_writer(kept));
+
   bool drained = counts(id) || outlived_predecessors();
   bool expects_more = false;
   for (auto& [tenant, registration] : kept.tenants) {
@@ -73,11 +76,8 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
     drained = false;
     expects_more = expects_more || !links_.fading(tenant);
     if (remind)
-      links_.post(tenant.node, msg::Vacate{id,
-                                           kept.served,
-                                           {tenant, registration.number},
-                                           gathers,
-                                           kept.wanted.number > kept.served.rewind.number});
+      links_.post(tenant.node,
+                  msg::Vacate{id, kept.served, {tenant, registration.number}, gathers, restores});
     const Duration limit = lease + links_.patience(tenant.node, kept.promised_at);
     if (idle > limit || now - kept.promised_at > std::max(limit, recall_cap * lease))
       links_.close_session(tenant, registration.session);

@@ -162,6 +162,70 @@ TEST(Restart, StoresOfTheEndedAttemptAreSavedByAResetThatDoesNotRestore) {
   EXPECT_EQ(story.read(story.outside()), 2U);
 }
 
+/// The second rank has stored 1, 2 and so on in a run of pages, and is then lost with its host.
+void lose_a_run(JobStory& story, std::uint64_t pages) {
+  ASSERT_EQ(story.resume(), 0U);
+  for (std::uint64_t page = 0; page < pages; ++page)
+    ASSERT_TRUE(story.store_at(*story.ranks[1], {PageId{page}, 0}, page + 1));
+  ASSERT_TRUE(story.store_at(*story.ranks[0], {PageId{pages}, 0}, 50));
+  ASSERT_TRUE(story.store_at(*story.ranks[1], {PageId{pages + 1}, 0}, 60));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  ASSERT_EQ(restart_after_a_loss(story), 1U);
+  story.wait(100ms);
+}
+
+TEST(Restart, MovedRankGetsItsRunAtItsFirstStoreUpToASurvivorsPage) {
+  constexpr std::uint64_t pages = 4;
+  JobStory story;
+  lose_a_run(story, pages);
+  ASSERT_TRUE(story.store_at(*story.ranks[1], {PageId{0}, 0}, 9));
+  story.wait(100ms);
+  const Counters before = counters_of(story, story.node_of(1));
+  EXPECT_LE(before.pages_adopted, pages);
+  for (std::uint64_t page = 1; page < pages; ++page)
+    EXPECT_EQ(load_at(story, *story.ranks[1], {PageId{page}, 0}), page + 1);
+  const Counters after = counters_of(story, story.node_of(1));
+  EXPECT_EQ(after.demand_faults + after.local_faults, before.demand_faults + before.local_faults);
+
+  ASSERT_TRUE(story.store_at(*story.ranks[1], {PageId{3}, 0}, 40));
+  EXPECT_EQ(load_at(story, *story.ranks[0], {PageId{3}, 0}), 40U);
+}
+
+TEST(Restart, MovedRankAdoptsNoPageOfWhichACopyWasReclaimed) {
+  constexpr Address shared{PageId{2}, 0};
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  for (std::uint64_t page = 0; page < 3; ++page)
+    ASSERT_TRUE(story.store_at(*story.ranks[1], {PageId{page}, 0}, 1));
+  ASSERT_TRUE(story.store(*story.ranks[0], 1));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  ASSERT_EQ(load_at(story, *story.ranks[0], shared), 1U);
+  ASSERT_EQ(restart_after_a_loss(story), 1U);
+  ASSERT_EQ(story.load(*story.ranks[0]), 1U);
+  story.wait(100ms);
+  ASSERT_GE(counters_of(story, story.node_of(0)).copies_reclaimed, 1U);
+  ASSERT_TRUE(story.store_at(*story.ranks[1], {PageId{0}, 0}, 2));
+  story.wait(100ms);
+  ASSERT_TRUE(story.store_at(*story.ranks[1], shared, 2));
+  EXPECT_EQ(load_at(story, *story.ranks[0], shared), 2U);
+}
+
+TEST(Restart, ResetForALostWriterWritesOffTheEndedAttemptsStoresAndSaysSo) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  const NodeId survivor = story.node_of(0), lost = story.node_of(1);
+  ASSERT_TRUE(story.store(*story.ranks[0], 2));
+  ASSERT_TRUE(story.store_at(*story.ranks[1], other_word, 2));
+  end_attempt(story);
+  story.destroy(lost);
+  story.wait(5s);
+  EXPECT_EQ(disks_with(story, Story::word, 2), 0U);
+  const auto lost_through =
+      story.finish(story.begin(story.map(survivor).call(call::Sync{.whole_node = true})));
+  ASSERT_TRUE(lost_through);
+  EXPECT_NE(lost_through->value, 0U);
+}
+
 TEST(Restart, StoresOfTheEndedAttemptAreSavedWhenTheJobFailsOrNothingFollows) {
   for (const bool fails : {true, false}) {
     JobStory story;

@@ -11,12 +11,20 @@ struct Regain {
   std::vector<VersionRun> versions;
 };
 
-/// A grant of each of these pages, in epoch one, with no bytes, receipts, readers or queue.
-struct Regained {
+/// From a writer: it would own the stored pages from this one on, as far as nobody has come for them.
+struct Adopt {
   Subject subject;
-  std::vector<VersionRun> versions;
+  std::uint64_t most = 0;
 };
 
-using Regains = boost::mp11::mp_list<Regain, Regained>;
+/// A grant of each of these pages, in epoch one, with no bytes, receipts, readers or queue.
+struct Regained {
+  enum class Kind : std::uint8_t { named, adopted, adopted_to_the_end };
+  Subject subject;
+  std::vector<VersionRun> versions;
+  Kind kind = Kind::named;
+};
+
+using Regains = boost::mp11::mp_list<Regain, Regained, Adopt>;
 
 }  // namespace fdsm::msg

@@ -47,7 +47,7 @@ struct Vacate {
   View view;
   Tenant tenant;
   bool gathers = false;   ///< The sender will tell the other keepers of the release.
-  bool restores = false;  ///< The block is to go back to its checkpoint.
+  bool restores = false;  ///< The block is to go back to its checkpoint, or a writer was lost.
 };
 
 /// The tenant has saved everything and holds nothing. From a writer, it also calls for a reset.

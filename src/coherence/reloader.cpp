@@ -1,0 +1,158 @@
+#include "coherence/reloader.h"
+
+namespace fdsm {
+namespace {
+
+/// Heartbeats wait behind those on a network. On one machine, more keep all the keepers' disks busy.
+constexpr std::size_t most_coming = 1024;
+constexpr std::size_t most_coming_nearby = 8192;
+constexpr std::size_t reloads_per_turn = 256;
+/// Then the ranks' pages do not lie in runs, or were never written.
+constexpr int most_adoptions_in_vain = 16;
+
+}  // namespace
+
+void Reloader::expect(Page& page) {
+  page.regained = true;
+  if (context_.settings.tuning.reload && !page.resident() && page.version.serial != 0)
+    expected_[context_.layout.shard_of(page.id)].push_back(page.id);
+}
+
+// A quarter is left for the pages that ranks ask for.
+std::uint64_t Reloader::room() const {
+  const std::uint64_t limit = context_.settings.resident_limit - context_.settings.resident_limit / 4;
+  return limit - std::min(limit, context_.counters.resident_pages + coming_.size());
+}
+
+bool Reloader::full() const {
+  return coming_.size() + reloads_per_turn > (context_.one_machine() ? most_coming_nearby : most_coming);
+}
+
+void Reloader::note_store(const Page& page) {
+  if (page.regained || page.epoch > 1 || adoption_ || !context_.settings.tuning.reload) return;
+  if (std::exchange(attempt_, context_.attempt) != context_.attempt) in_vain_ = 0;
+  const Tenancy* tenancy = tenancies_.find(context_.layout.shard_of(page.id));
+  if (in_vain_ >= most_adoptions_in_vain ||
+      (tenancy != nullptr && page.version.generation == tenancy->view.generation))
+    return;
+  // Hosts may be spares, and tiles uneven.
+  adoption_ = {page.id, std::min(room(), 2 * (1 + context_.layout.block_pages() / context_.hosts.size()))};
+}
+
+void Reloader::go_on_adopting() {
+  const ShardId shard = context_.layout.shard_of(adoption_->next);
+  // Only a writer's end resets the shard, so a mere reader's pages would have no owner for ever.
+  const Tenancy* tenancy = tenancies_.obtain(shard, true);
+  if (tenancy == nullptr) return;
+  const msg::Adopt adopt{{adoption_->next, tenancy->view.generation}, adoption_->pages_left};
+  adoption_->asked = true;
+  if (tenancy->view.steward != context_.self) return links_.send(tenancy->view.steward, adopt);
+  const msg::Regained orphans = find_orphans(context_.self, adopt);
+  for (const VersionRun& run : orphans.versions) {
+    run.for_each([&](PageId id) {
+      Page& page = table_[id];
+      router_.claim_if_first_owner(page, *tenancy);
+      expect(page);
+      table_.tidy(page);
+    });
+  }
+  on(orphans);
+}
+
+bool Reloader::is_anothers(PageId id, Peer asker) {
+  const Page* page = table_.find(id);
+  if (page == nullptr) {
+    const auto& readers = table_.shard(context_.layout.shard_of(id)).reclaimed;
+    return std::ranges::any_of(readers, [&](const auto& reader) { return covers(reader.second.pages, id); });
+  }
+  if (page->role != Role::owner && page->was_owner) return page->hint != asker;
+  if (asker == context_.self) return false;
+  const bool reads =
+      std::ranges::any_of(page->copy_set, [&](const Reader& one) { return one.tenant.peer == asker; });
+  const auto asks = [&](const msg::Request& request) { return request.from.peer == asker; };
+  return !reads && !(page->activity && std::ranges::any_of(page->activity->traffic.queue, asks));
+}
+
+msg::Regained Reloader::find_orphans(Peer asker, const msg::Adopt& adopt) {
+  const Layout& layout = context_.layout;
+  const ShardId shard = layout.shard_of(adopt.subject.page);
+  msg::Regained orphans{adopt.subject, {}, msg::Regained::Kind::adopted};
+  std::uint64_t found = 0;
+  for (PageId id = adopt.subject.page; layout.in_block(id) && found < adopt.most; id = PageId{raw(id) + 1}) {
+    if (layout.shard_of(id) != shard) {
+      orphans.kind = msg::Regained::Kind::adopted_to_the_end;
+      break;
+    }
+    if (is_anothers(id, asker)) break;
+    if (table_.knows(id)) continue;
+    const Version version = keeper_.first_version(id, adopt.subject.generation).value_or(Version{});
+    if (version.serial == 0) continue;
+    append(orphans.versions, id, version);
+    ++found;
+  }
+  return orphans;
+}
+
+void Reloader::on(Peer from, const msg::Adopt& adopt, const Tenancy& /*tenancy*/) {
+  if (links_.superseded(from)) return;
+  msg::Regained orphans = find_orphans(from, adopt);
+  for (const VersionRun& run : orphans.versions)
+    run.for_each([&](PageId id) { table_.note_first_handoff(id, from); });
+  links_.send(from, std::move(orphans));
+}
+
+void Reloader::on(const msg::Regained& answer) {
+  using Kind = msg::Regained::Kind;
+  if (answer.kind == Kind::named || !adoption_ || adoption_->next != answer.subject.page) return;
+  std::uint64_t pages = 0;
+  for (const VersionRun& run : answer.versions) run.for_each([&](PageId) { ++pages; });
+  context_.counters.pages_adopted += pages;
+  in_vain_ = pages == 0 ? in_vain_ + 1 : 0;
+
+  const Layout& layout = context_.layout;
+  const PageId next{(raw(layout.shard_of(adoption_->next)) + std::uint64_t{1}) * layout.shard_pages()};
+  if (answer.kind == Kind::adopted || pages == 0 || pages >= adoption_->pages_left || !layout.in_block(next))
+    return adoption_.reset();
+  adoption_ = {next, adoption_->pages_left - pages};
+  context_.wake_at(context_.now + Duration{1});
+}
+
+void Reloader::go_on_loading() {
+  const auto lacks = [&](PageId id) {
+    const Page* page = table_.find(id);
+    return page != nullptr && page->role == Role::owner && !page->resident();
+  };
+  const auto awaited = [&](PageId id) {
+    const Page* page = table_.find(id);
+    return page != nullptr && page->activity && page->activity->demand.read;
+  };
+  while (!coming_.empty() && !awaited(coming_.front())) coming_.pop_front();
+  // In lumps, which are read from the disk and installed as runs.
+  if (expected_.empty() || full()) return;
+  std::deque<PageId>& pages = expected_.begin()->second;
+  for (std::uint64_t left = std::min<std::uint64_t>(reloads_per_turn, room()); left > 0 && !pages.empty();
+       pages.pop_front()) {
+    if (!lacks(pages.front())) continue;
+    Page& page = table_[coming_.emplace_back(pages.front())];
+    page.demand().read = true;
+    table_.wake(page);
+    --left;
+  }
+  if (pages.empty()) expected_.erase(expected_.begin());
+  if (room() == 0) expected_.clear();
+}
+
+void Reloader::advance() {
+  if (!context_.lending()) return adoption_.reset();
+  if (adoption_ && !adoption_->asked) go_on_adopting();
+  go_on_loading();
+  if (expected_.empty()) return;
+  context_.wake_at(context_.now + (full() ? context_.lease_over(1000) : Duration{1}));
+}
+
+void Reloader::forfeit(ShardId shard) {
+  expected_.erase(shard);
+  if (adoption_ && context_.layout.shard_of(adoption_->next) == shard) adoption_.reset();
+}
+
+}  // namespace fdsm

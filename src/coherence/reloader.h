@@ -1,0 +1,65 @@
+// Brings a job's pages back into memory after a restore, ahead of its faults. Those that the node has
+// regained are known. A rank that has moved, or whose node is new, shows where its own lie by its first
+// store: the node then adopts the stored pages that follow, up to one that another node has come for.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "coherence/router.h"
+
+namespace fdsm {
+
+class Reloader {
+ public:
+  Reloader(Context& context, Links& links, const Keeper& keeper, Tenancies& tenancies, PageTable& table,
+           Router& router)
+      : context_(context),
+        links_(links),
+        keeper_(keeper),
+        tenancies_(tenancies),
+        table_(table),
+        router_(router) {}
+
+  /// This node owns the page without having asked for it, and its ranks will probably use it.
+  void expect(Page& page);
+  /// A rank of the attempt that lends waits to store there.
+  void note_store(const Page& page);
+  /// At the steward.
+  void on(Peer from, const msg::Adopt& adopt, const Tenancy& tenancy);
+  void on(const msg::Regained& answer);
+  /// Call it once a turn.
+  void advance();
+  void forfeit(ShardId shard);
+
+ private:
+  /// One goes on at a time, from shard to shard.
+  struct Adoption {
+    PageId next{};
+    std::uint64_t pages_left = 0;
+    bool asked = false;
+  };
+
+  /// The run of stored pages that nobody has come for.
+  [[nodiscard]] msg::Regained find_orphans(Peer asker, const msg::Adopt& adopt);
+  [[nodiscard]] bool is_anothers(PageId id, Peer asker);
+  void go_on_adopting();
+  void go_on_loading();
+  [[nodiscard]] bool full() const;
+  /// How many more pages may come in without being needed.
+  [[nodiscard]] std::uint64_t room() const;
+
+  Context& context_;
+  Links& links_;
+  const Keeper& keeper_;
+  Tenancies& tenancies_;
+  PageTable& table_;
+  Router& router_;
+  std::map<ShardId, std::deque<PageId>> expected_;
+  std::deque<PageId> coming_;
+  std::optional<Adoption> adoption_;
+  std::uint32_t attempt_ = 0;
+  int in_vain_ = 0;  ///< Requests in a row, in that attempt, that brought nothing.
+};
+
+}  // namespace fdsm
