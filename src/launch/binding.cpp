@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <utility>
 
+#include "record/placement.h"
 #include "system/load.h"
 
 namespace fdsm::launch {
@@ -26,6 +27,11 @@ std::optional<cpu_set_t> cores_for(const Site& site, NodeId node, std::size_t ra
     if (CPU_ISSET(core, &allowed) && seen++ * nodes / cores == place) CPU_SET(core, &share);
   }
   return share;
+}
+
+NodeId share_of(const Site& site, std::span<const NodeId> placement, std::uint32_t rank) {
+  if (std::ranges::count(placement, placement[rank]) == 1) return placement[rank];
+  return job::home_of(rank, placement.size(), site.config.hosts.size());
 }
 
 bool crowds_cores(const Site& site) { return std::cmp_greater(site.nodes.size(), allowed_cores()); }

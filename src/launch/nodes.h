@@ -27,8 +27,9 @@ class NodeGroup {
   NodeGroup& operator=(const NodeGroup&) = delete;
 
   void start(std::span<const NodeId> ids);
-  /// Keeps a node on its share of the cores, and returns that. Nodes that outlive the job are left alone.
-  std::optional<cpu_set_t> bind(NodeId id, std::size_t ranks);
+  /// Keeps the rank's node on its ranks' shares of the cores, and returns this one's.
+  /// Nodes that outlive the job are left alone.
+  std::optional<cpu_set_t> bind(std::span<const NodeId> placement, std::uint32_t rank);
   /// From now on only we stop the nodes that we started.
   void ask_to_stay() const;
   /// Stops the nodes that were not meant to stay, and lets go of the others.

@@ -123,7 +123,7 @@ Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& 
       const Program& program = ranks_.program();
       result = ranks_.start(
           ticket, node, std::exchange(input, {.standard = null_device(), .environment = input.environment}),
-          program.bind ? nodes_.bind(node, program.ranks) : std::nullopt,
+          program.bind ? nodes_.bind(placement, ticket.rank) : std::nullopt,
           program.bind && crowds_cores(site_));
     }
   });

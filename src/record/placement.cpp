@@ -61,8 +61,7 @@ std::vector<NodeId> place_ranks(const JobRecord& record, const NodeSet& usable) 
   std::vector<std::uint32_t> load(most_nodes);
   std::vector<NodeId*> displaced;
   for (std::uint64_t rank = 0; rank < ranks; ++rank) {
-    // Neighbouring ranks share a node, because they tend to share pages.
-    const std::uint64_t home = ranks <= record.homes ? rank : rank * record.homes / ranks;
+    const std::uint64_t home = raw(home_of(rank, ranks, record.homes));
     nodes[rank] = static_cast<NodeId>(home);
     if (home < most_nodes && usable[home]) {
       ++load[home];
