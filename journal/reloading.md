@@ -1,0 +1,44 @@
+# Pages come back ahead of their faults
+
+Status: current.
+
+It builds what [restarts.md](restarts.md) left unbuilt for a rank that has moved.
+
+**The problem.** With 160 MB a rank and rare checkpoints, a killed node cost 1.0 to 1.2 s until the ranks computed, and 1.8 to 3.8 s more in slow steps.
+The figures are of `fdsm-ocean --tiles 8 --fields 70` on 8 cores of a busy machine. They are single runs, not taken in turns.
+
+| seconds after the kill | b403cfe | now |
+| --- | --- | --- |
+| The kernel has taken the node down | 0.07 | 0.06 |
+| Its next start is in touch | 0.25 | 0.26 |
+| Its shards serve again | 0.68 | 0.37 |
+| The restore's resets are over | 0.96 | 0.66 |
+| Rank 0 computes | 1.01 | 0.71 |
+
+With the log's quick start as well, four runs gave 0.55 to 0.74 s. The roofline is estimated at 0.35 s, of which 0.2 is the ocean's own start, and 0.1 more to read and unpack a rank's state.
+
+| change | by itself |
+| --- | --- |
+| The reset for a lost writer writes off the ended attempt's stores. It used to wait for saves that the restore then erased | Its longest recall fell from 353 ms to 10 and 113 in two runs, and its accept from 225 to 15 |
+| Adoption, and loading ahead | The new node has 28,258 of its 29,815 pages after two steps, and takes 22 demand faults in the next 28. The first step grows from 0.2 s to 0.3 or 0.4. The one pair of runs with and without `reload` lost 2.4 and 2.8 s afterwards, which is within their noise |
+| A rank that shares a node keeps its lost node's cores | Not shown. Steps took 1.4 and 2.0 times as long as before the loss, against 1.9. One node still serves both ranks |
+
+Survivors had few snapshots in those runs, and adopted their own pages too. That cost another 0.3 s, in the third step.
+
+Writing off is safe for any ended attempt: the model passes without asking for a restore. But the job might then have finished without those stores, so they now count as lost.
+
+## Which pages were the lost rank's
+
+| option | |
+| --- | --- |
+| Keepers store who saved each version | Not built. It needs a field in the log, or is forgotten when all hosts restart |
+| The first to fault takes the whole shard | Not built. It takes the end of the neighbour's tile, and loads each shard only when a step comes to it |
+| **From a store onwards, up to another node's page** | Chosen. It needs no memory of the past. It can race with a survivor's claim, which costs time only |
+
+At first 1,024 pages were on their way at once, and the node mostly waited: the first step took 0.66 s. On one machine it is now 8,192.
+
+## Left
+
+- Each page is still a `Fetch` of its own. Packed runs might halve the first step.
+- A node gives up after 16 requests in a row that bring nothing. One survivor of seven adopted nothing, perhaps for that reason.
+- Placement across machines does not know their cores, so a free core with no slot is found only by chance.
