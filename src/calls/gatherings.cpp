@@ -18,6 +18,7 @@ void Processes::reach_barrier(CallId id, ProcessId caller, call::Barrier barrier
     exchange_.reach_barrier(caller, meetings_.reached() + 1, barrier.site);
   std::optional<Tally> ours = attendance_.take_tally();
   if (!ours) return;
+  exchange_.all_at_barrier();
   in_checkpoint_ = ours->agreed() && Checkpoints::concerns(ours->first.purpose);
   if (in_checkpoint_) return checkpoints_.start(ours->first.purpose);
   if (ours->first.purpose.kind == Purpose::Kind::step) checkpoints_.pacer().start();

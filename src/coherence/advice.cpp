@@ -15,13 +15,16 @@ PageView Advice::view(PageId id) const {
   if (tenancy != nullptr && page->loaded() && !view.shared) {
     view.spare = page->version.generation < tenancy->view.generation || page->epoch <= (view.owned ? 1U : 0U);
   }
+  const bool pulled = page->role == Role::none && coherence_.puller_.covers(id);
+  if (pulled) view.asked = Access::read;
+  view.coming = pulled;
   if (!page->activity) return view;
   const Demand& demand = page->activity->demand;
   if (demand.read) view.asked = Access::read;
   if (demand.write) view.asked = Access::write;
   view.hinted = demand.hinted;
   const Traffic& traffic = page->activity->traffic;
-  view.coming = !view.owned && (traffic.reading != 0 || traffic.owning != 0 || page->ready);
+  view.coming |= !view.owned && (traffic.reading != 0 || traffic.owning != 0 || page->ready);
   return view;
 }
 
@@ -66,6 +69,12 @@ void Advice::want_unmapped(PageId id) {
 }
 
 void Advice::pull(PageRun run) { coherence_.puller_.pull_soon(run); }
+
+void Advice::pull_at_barrier(PageGroup group, PageGroup::Mask mapped) {
+  coherence_.puller_.pull(group, {.beat = context_.beat, .standing = false}, mapped);
+}
+
+void Advice::give_up(std::vector<PageGroup> groups) { coherence_.puller_.drop(groups); }
 
 void Advice::withdraw(PageId id) {
   Page* page = table_.find(id);

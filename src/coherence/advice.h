@@ -3,6 +3,7 @@
 #pragma once
 
 #include "coherence/frames.h"
+#include "core/page_group.h"
 
 namespace fdsm {
 
@@ -41,6 +42,11 @@ class Advice {
   void want_unmapped(PageId id);
   /// Asks for copies of a run of pages by groups, which costs far less. Their owners take no advice on it.
   void pull(PageRun run);
+  /// Asks for copies, to come once their writers have reached the barrier that this node is at. Not amid page
+  /// steps.
+  void pull_at_barrier(PageGroup group, PageGroup::Mask mapped);
+  /// Gives up copies by groups. Not amid page steps.
+  void give_up(std::vector<PageGroup> groups);
   /// Takes back a guess. The page may come all the same.
   void withdraw(PageId id);
   /// Gives up a copy, unless something is wanted of it.

@@ -95,7 +95,8 @@ void Puller::pull(PageGroup group, const When& when, PageGroup::Mask mapped) {
                           pull.serial,
                           when.beat,
                           when.gate,
-                          context_.lending()},
+                          context_.lending(),
+                          when.standing},
                 at_once || context_.lending() ? Haste::now : Haste::with_next);
   }
 }

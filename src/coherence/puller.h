@@ -15,6 +15,7 @@ class Puller {
   struct When {
     std::uint64_t beat = 0;
     Gate gate{};
+    bool standing = true;
   };
 
   Puller(Context& context, Links& links, Tenancies& tenancies, PageTable& table, Frames& frames,

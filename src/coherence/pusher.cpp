@@ -155,7 +155,7 @@ void Pusher::push(const Order& order) {
       page.rewritten = true;
       ++context_.counters.versions_lent;
     }
-    page.pushed = pull.beat != 0;
+    page.pushed = pull.beat != 0 && pull.standing;
     push.pages |= PageGroup::of(page.id).pages;
     push.copies.push_back({page.epoch, version, !page.saved(), frames_.snapshot(page)});
   });

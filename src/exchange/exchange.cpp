@@ -58,7 +58,7 @@ void Exchange::wanted(ProcessId process, PageId id, Access access) {
   if (access == Access::write || (page != nullptr && page->role == Role::owner)) {
     if (page != nullptr && access == Access::write && (page->role != Role::owner || !page->copy_set.empty()))
       page->pushed = false;
-    for (auto& [other, member] : members_) member.learner->forget(id);
+    for (auto& [other, member] : members_) member.learner->store(id);
     return;
   }
   Learner* const learner = learner_of(process);
@@ -89,7 +89,7 @@ void Exchange::load(Learner& learner, PageId id) {
 
 void Exchange::foreseen(ProcessId process, PageId id, Access access) {
   if (access == Access::write) {
-    for (auto& [other, member] : members_) member.learner->forget(id);
+    for (auto& [other, member] : members_) member.learner->store(id);
     return;
   }
   const Page* const page = coherence_.find(id);
@@ -172,6 +172,14 @@ void Exchange::beat_at_barrier(ProcessId process, Member& member) {
   beat(process, member, member.site, member.learner->barrier(member.barrier, member.site));
 }
 
+// One packet then serves all of a node's ranks, and so does one turn.
+void Exchange::all_at_barrier() {
+  for (auto& [process, member] : members_) {
+    if (std::exchange(member.awaits_node, false))
+      executor_.beat(process, member.learner->beats().name(), member.learner->plan());
+  }
+}
+
 void Exchange::wait(ProcessId process, const call::Wait& wait) {
   if (!context_.settings.tuning.prefetch || !context_.layout.in_block(wait.page)) return;
   Member& member = members_[process];
@@ -202,7 +210,8 @@ void Exchange::beat(ProcessId process, Member& member, std::uint32_t site, const
   member.pages_due = std::exchange(member.pages_asked, 0);
   for (const Plan::Fetch& fetch : next.fetch) member.pages_asked += fetch.run.count;
   note_pace(member.learner->beats());
-  executor_.beat(process, member.learner->beats().name(), next);
+  member.awaits_node = member.round.empty();
+  if (!member.awaits_node) executor_.beat(process, member.learner->beats().name(), next);
   // Nothing else tells of a store to a writable page.
   for (auto page = awaited_here_.begin(); page != awaited_here_.end();)
     page = coherence_.demand(*page).waiters.empty() ? awaited_here_.erase(page) : page + 1;

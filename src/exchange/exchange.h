@@ -30,6 +30,8 @@ class Exchange final : public PageWatcher {
   [[nodiscard]] bool handles(PageId page) const;
 
   void reach_barrier(ProcessId process, std::uint64_t barrier, std::uint32_t site);
+  /// All of this node's ranks have reached it.
+  void all_at_barrier();
   void wait(ProcessId process, const call::Wait& wait);
   void waited(ProcessId process, const call::Wait& wait);
   /// The process could leave its meeting, but would only fault on pages that are about to be ready.
@@ -57,6 +59,7 @@ class Exchange final : public PageWatcher {
     std::uint64_t pages_asked = 0;
     Time put_off_at = never;  ///< Its beat at that barrier waits for a later turn.
     Time held_since = never;
+    bool awaits_node = false;  ///< The executor has yet to hear of its beat.
     bool released = true;
   };
 

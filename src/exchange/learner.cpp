@@ -10,6 +10,8 @@ constexpr std::size_t most_mailboxes = 4096;
 constexpr std::uint64_t longest_mailbox_life = 32;
 
 constexpr std::uint16_t rarest_keeping = 16384;
+constexpr std::uint32_t many_shared = 16;
+constexpr std::uint32_t visits_left_to_replay = 4096;
 constexpr std::int64_t most_hasty_misses = 4096;
 
 void append(std::vector<PageRun>& runs, PageId page) {
@@ -60,6 +62,9 @@ const Plan& Learner::beat(std::uint32_t site, const call::Wait* first) {
     if (now >= box->waited_at + box->life) close(*box);
     return !box->open && (box->waited_at < barrier_at_ || now >= box->waited_at + longest_mailbox_life);
   });
+  const auto sharing = sharing_.find(site);
+  shares_ = first == nullptr && sharing != sharing_.end() && sharing->second.visits_left > 0;
+  if (shares_) --sharing->second.visits_left;
   mail_.clear();
   round_site_ = site;
   leader_ = first != nullptr ? &mailbox(first->page, first->offset) : nullptr;
@@ -72,7 +77,9 @@ const Plan& Learner::beat(std::uint32_t site, const call::Wait* first) {
     open(*leader_, first->value, site);
     for (Mailbox* const box : leader_->followers) open(*box, first->value, site);
   }
-  presume(timetable_.beat(site));
+  const std::span<const PageId> presumed = timetable_.beat(site);
+  for (const PageId page : shares_ ? presumed : std::span<const PageId>{}) forget(page);
+  presume(presumed);
   timetable_.forecast(forecasts_);
   ask(forecasts_, nullptr);
 
@@ -242,7 +249,7 @@ void Learner::load(PageId page, bool certain) {
   Timetable& timetable = timetable_of(copy);
   if (copy.state == Copy::State::spoilt && certain) timetable.refute(page);
   // Only a page that is rewritten between two uses is worth a cue.
-  if (!copy.writer || (box == nullptr && copy.life == 0)) timetable.forget(page);
+  if (!copy.writer || (box == nullptr && (copy.life == 0 || shares_))) timetable.forget(page);
   // It was dropped too soon, or its last use was only presumed.
   const bool too_soon = box == nullptr && copy.used_at != now && now <= copy.spent_at();
   if (too_soon && !certain) return;
@@ -272,11 +279,29 @@ void Learner::vouch(PageId page) {
   timetable_of(found->second).vouch(page);
 }
 
+void Learner::store(PageId page) {
+  const auto found = copies_.find(page);
+  if (found == copies_.end()) return;
+  if (const auto site = timetable_.site_at(found->second.used_at); site && found->second.mailbox == nullptr) {
+    if (sharing_.size() >= most_mailboxes) sharing_.clear();
+    Sharing& sharing = sharing_[*site];
+    if (std::exchange(sharing.used_at, found->second.used_at) != found->second.used_at) sharing.pages = 0;
+    if (++sharing.pages == many_shared) sharing.visits_left = visits_left_to_replay;
+  }
+  forget(page);
+}
+
 void Learner::forget(PageId page) {
   const auto found = copies_.find(page);
   if (found == copies_.end()) return;
   timetable_of(found->second).forget(page);
   copies_.erase(found);
+}
+
+bool Learner::left_to_replay(std::uint64_t count) const {
+  const auto site = timetable_.site_at(count);
+  const auto sharing = site ? sharing_.find(*site) : sharing_.end();
+  return sharing != sharing_.end() && sharing->second.visits_left > 0;
 }
 
 bool Learner::used_at(std::uint64_t page, std::uint64_t count) const {
@@ -323,7 +348,7 @@ bool Learner::invalidated(PageId page, NodeId writer, std::uint64_t beat) {
   if (life != 0) copy.life = copy.life != 0 ? std::min(copy.life, life) : life;
   if (life == 0 && copy.state == faulted) copy.life = 0;
   // A strip would otherwise be fetched on demand once more, which takes seconds between machines.
-  if (!first || life == 0 || hasty_misses_ >= most_hasty_misses ||
+  if (!first || left_to_replay(copy.used_at) || life == 0 || hasty_misses_ >= most_hasty_misses ||
       !timetable_.alike(copy.used_at - 1, written_at) ||
       !(used_at(raw(page) - 1, copy.used_at) || used_at(raw(page) + 1, copy.used_at)))
     return false;

@@ -36,7 +36,7 @@ class Learner {
   /// Another process of the node has had the page mapped for this one too.
   void vouch(PageId page);
   /// A process of this node writes the page.
-  void forget(PageId page);
+  void store(PageId page);
   /// For a write after the beat with that name. True if the page had best come, on trial, at the beat after.
   bool invalidated(PageId page, NodeId writer, std::uint64_t beat);
   /// Another process takes this one's place, and runs the same program from its start.
@@ -101,6 +101,15 @@ class Learner {
     }
   };
 
+  /// Pages that were loaded after a barrier at one site, and then written here. Where there are many, ranks
+  /// share an array, whose pages have several writers. prefetch/replay orders those, and does worse with a
+  /// part.
+  struct Sharing {
+    std::uint64_t used_at = 0;
+    std::uint32_t pages = 0;
+    std::uint32_t visits_left = 0;
+  };
+
   const Plan& beat(std::uint32_t site, const call::Wait* first);
   Mailbox& mailbox(PageId page, std::uint16_t offset);
   static void follow(Mailbox& leader, Mailbox& box);
@@ -110,7 +119,9 @@ class Learner {
   [[nodiscard]] Timetable& timetable_of(const Copy& copy) {
     return copy.mailbox != nullptr ? copy.mailbox->timetable : timetable_;
   }
+  void forget(PageId page);
   void forget_some();
+  [[nodiscard]] bool left_to_replay(std::uint64_t count) const;
   /// With the neighbours that were last used with it.
   void forget_strip(PageId page);
   [[nodiscard]] bool used_at(std::uint64_t page, std::uint64_t count) const;
@@ -127,6 +138,8 @@ class Learner {
   std::uint64_t barrier_at_ = 0;
   boost::unordered_flat_map<PageId, Copy> copies_;
   std::int64_t hasty_misses_ = 0;  ///< Hasty copies that have gone unused, less those that were used.
+  boost::unordered_flat_map<std::uint32_t, Sharing> sharing_;
+  bool shares_ = false;  ///< The last beat was at such a site.
   Calendar<PageId> drops_;
   std::vector<Timetable::Forecast> forecasts_;
   std::vector<PageRun> mail_;

@@ -113,9 +113,13 @@ void Timetable::pass_first_trial(PageId page) {
   put_off_trial(entry.cues[0], entry.now.gap);
 }
 
+std::optional<std::uint32_t> Timetable::site_at(std::uint64_t count) const {
+  if (count == 0 || count > count_ || count_ - count >= logged_beats) return std::nullopt;
+  return log_[count % logged_beats];
+}
+
 bool Timetable::alike(std::uint64_t earlier, std::uint64_t later) const {
-  return earlier == 0 || later > count_ || count_ - earlier >= logged_beats ||
-         log_[earlier % logged_beats] == log_[later % logged_beats];
+  return !site_at(earlier) || !site_at(later) || site_at(earlier) == site_at(later);
 }
 
 void Timetable::judge() {

@@ -35,6 +35,8 @@ class Timetable {
   void vouch(PageId page);
   /// For the cue that its use has just taught.
   void pass_first_trial(PageId page);
+  /// Empty if the beat with that count is long past, or still to come.
+  [[nodiscard]] std::optional<std::uint32_t> site_at(std::uint64_t count) const;
   /// False if the beats with those counts are known to be at different sites.
   [[nodiscard]] bool alike(std::uint64_t earlier, std::uint64_t later) const;
   [[nodiscard]] bool expects(PageId page) { return expected_now(page) != nullptr; }

@@ -3,18 +3,26 @@
 namespace fdsm {
 namespace {
 
-/// Other nodes may be waiting for a page of this one's meanwhile.
-constexpr std::size_t copies_per_turn = 128;
 constexpr std::size_t copies_on_arrival = 32;
 /// Holes for fewer cost less than a wait for whatever else the process unmaps.
 constexpr std::size_t least_worth_a_wait = 8;
+
+std::vector<PageGroup> groups_of(std::vector<PageId> pages) {
+  std::ranges::sort(pages);
+  std::vector<PageGroup> groups;
+  for (const PageId page : pages) {
+    if (groups.empty() || groups.back().first != PageGroup::of(page).first)
+      groups.push_back(PageGroup::of(page));
+    groups.back().add(page);
+  }
+  return groups;
+}
 
 }  // namespace
 
 void Partings::meet(std::vector<PageId> copies) {
   expected_.clear();
   copies_ = std::move(copies);
-  std::ranges::reverse(copies_);
   // Many would hold up the news of the meeting.
   if (copies_.size() > copies_on_arrival) last_turn_ = advice_.context().now;
   const bool many = std::exchange(listed_, 0) >= least_worth_a_wait;
@@ -27,8 +35,8 @@ Time Partings::advance() {
     return now + Memory::unmapping_look;
   unmapping_since_ = never;
   if (!copies_.empty() && std::exchange(last_turn_, now) != now) {
-    for (std::size_t left = copies_per_turn; left > 0 && !copies_.empty(); --left, copies_.pop_back())
-      advice_.give_up(copies_.back());
+    if (copies_.size() >= PageGroup::size) advice_.give_up(groups_of(std::exchange(copies_, {})));
+    for (const PageId page : std::exchange(copies_, {})) advice_.give_up(page);
   }
   // A page that is mapped after it was listed counts as still mapped.
   std::vector<PageId> mapped;

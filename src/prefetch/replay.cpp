@@ -38,6 +38,7 @@ void Replay::begin(std::uint64_t meeting, std::uint32_t site) {
 
 void Replay::start() {
   replayed_ = fetched_ = evidence_ = 0;
+  pulled_ = !pace_.meeting();
   reservations_.begin(meeting_);
 }
 
@@ -195,6 +196,29 @@ void Replay::fetch(std::size_t position, bool may_write) {
   ++asked_in_turn_;
 }
 
+void Replay::pull_copies(std::span<Line> lines) {
+  std::map<PageId, std::pair<PageGroup, PageGroup::Mask>> groups;
+  std::vector<Line*> asked;
+  for (Line& line : lines) {
+    if (line.access != Access::read || line.left_out() || pushed(line.page, line.access)) continue;
+    const PageView view = advice_.view(line.page);
+    if (view.owned || view.copy || view.coming || line.now.faults > 0) continue;
+    const PageGroup alone = PageGroup::of(line.page);
+    auto& [group, mapped] = groups.try_emplace(alone.first, alone, 0).first->second;
+    group.add(line.page);
+    if (!line.on_trial()) mapped |= alone.pages;
+    asked.push_back(&line);
+  }
+  if (asked.size() < PageGroup::size) return;
+  for (const auto& [first, group] : groups) advice_.pull_at_barrier(group.first, group.second);
+  for (Line* const line : asked) {
+    if (!advice_.view(line->page).coming) continue;
+    line->now.tested = line->on_trial();
+    line->now.fetched = true;
+    if (!line->on_trial() && returns_copy(*line)) partings_.expect(line->page);
+  }
+}
+
 void Replay::fetch(bool may_write) {
   if (partings_.busy()) return;
   const Context& context = advice_.context();
@@ -214,6 +238,7 @@ void Replay::fetch(bool may_write) {
   const std::span<Line> lines = scripts_.lines();
   // What does not fit in memory would push out the start of the script before it was used.
   const std::size_t end = std::min<std::size_t>(lines.size(), context.settings.resident_limit / 2);
+  if (scripts_.expected() && !std::exchange(pulled_, true)) pull_copies(lines.first(end));
   for (; replayed_ < end && fetched_ < lead && !window_.full() && asked_in_turn_ < requests_per_turn;
        ++replayed_)
     fetch(replayed_, may_write);

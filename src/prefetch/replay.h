@@ -57,6 +57,8 @@ class Replay {
   [[nodiscard]] std::optional<std::size_t> reserved(PageId page) const;
   [[nodiscard]] bool pushed(PageId page, Access access) const;
   void fill_hole(PageId page, Access access, const PageView& view);
+  /// Those that its owners lack by then are asked for one by one.
+  void pull_copies(std::span<Line> lines);
   void start();
   void stop(bool at_meeting);
   void fetch(std::size_t position, bool may_write);
@@ -77,6 +79,7 @@ class Replay {
   std::size_t fetched_ = 0;
   std::size_t evidence_ = 0;
   std::vector<PageId> spent_;  ///< Copies of the last stretch.
+  bool pulled_ = true;
   std::vector<PageId> departing_;
   Duration began_{};  ///< By the pace's clock.
   Time resumed_at_ = never;

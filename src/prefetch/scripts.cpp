@@ -158,7 +158,8 @@ void Scripts::judge_harm() {
   const auto delayed = static_cast<std::size_t>(delayed_);
   if (here.trust.suspended()) {
     if (++here.rested % shortest_rest == 0) here.trust.confirm();
-  } else if ((missed_ > tolerated_misses ? wasted_ : 0) + delayed > foreseen) {
+  } else if ((missed_ > tolerated_misses && wasted_ > foreseen) ||
+             delayed > tolerated_misses + std::max(foreseen, lines().size() / 2)) {
     here.trust.refute();
   } else if (foreseen > 2 * (wasted_ + missed_ + delayed)) {
     here.trust.confirm();

@@ -146,6 +146,18 @@ TEST_F(Learning, AStripThatIsNoLongerRewrittenIsKept) {
   EXPECT_EQ(later.misses, 0);
 }
 
+TEST_F(Learning, AnArrayThatTheReaderWritesTooIsLeftToReplay) {
+  const auto step = [&] {
+    write(0, 100);
+    barrier(1);
+    read(0, 100);
+    barrier(2);
+    for (std::uint64_t page = 0; page < 30; ++page) learner.store(PageId{page}), copies.erase(PageId{page});
+  };
+  costs_of(2, step);
+  EXPECT_EQ(costs_of(10, step).fetched, 0);
+}
+
 TEST_F(Learning, AfterARestartEachPageFaultsOnce) {
   const auto step = [&] {
     write(0, 4);

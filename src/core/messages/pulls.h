@@ -17,6 +17,8 @@ struct Pull {
   std::uint64_t beat = 0;
   Gate gate;
   bool borrows = false;  ///< As in a Request.
+  bool standing =
+      true;  ///< Otherwise others may write the pages too, and the owner keeps guessing at its stores.
 };
 
 /// A program waits for that Pull, so it is due as soon as this gate is open.
