@@ -158,6 +158,7 @@ void Exchange::reach_barrier(ProcessId process, std::uint64_t barrier, std::uint
   if (found == members_.end() || std::exchange(found->second.barrier, barrier) == barrier) return;
   Member& member = found->second;
   member.round.clear();
+  member.awaits_node = true;
   member.site = site;
   member.released = false;
   // Others wait for the news of its arrival, and for the pages that it has kept. A large plan comes after
@@ -193,6 +194,7 @@ void Exchange::wait(ProcessId process, const call::Wait& wait) {
   if (!same_round) {
     foresee_round(member, wait);
     round.clear();
+    member.awaits_node = false;
     sample(*member.learner);
     beat(process, member, wait.site, member.learner->round(wait));
   } else {
@@ -210,7 +212,6 @@ void Exchange::beat(ProcessId process, Member& member, std::uint32_t site, const
   member.pages_due = std::exchange(member.pages_asked, 0);
   for (const Plan::Fetch& fetch : next.fetch) member.pages_asked += fetch.run.count;
   note_pace(member.learner->beats());
-  member.awaits_node = member.round.empty();
   if (!member.awaits_node) executor_.beat(process, member.learner->beats().name(), next);
   // Nothing else tells of a store to a writable page.
   for (auto page = awaited_here_.begin(); page != awaited_here_.end();)

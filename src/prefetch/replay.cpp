@@ -17,7 +17,10 @@ constexpr std::uint64_t longest_hole = 12;
 constexpr std::size_t longest_held = 32;
 constexpr Duration longest_held_run = std::chrono::microseconds{400};
 constexpr Duration longest_hold = std::chrono::microseconds{700};
-constexpr Duration plain_fault = std::chrono::microseconds{200};
+/// What a line saves: one fault, and in a long script, whose pages ranks would fight over, up to several.
+constexpr Duration plain_fault = std::chrono::microseconds{40};
+constexpr Duration fight_for_a_line = std::chrono::nanoseconds{500};
+constexpr Duration dearest_line = std::chrono::microseconds{200};
 constexpr int most_doubt = 32;
 
 }  // namespace
@@ -281,8 +284,10 @@ Time Replay::keep_until(PageId page, const Rival& rival) {
   const Context& context = advice_.context();
   const Time until = reservations_.keep_until(*reserved(page), rival);
   if (rival.urge.needed() && until > std::max(context.now, charged_to_)) {
+    const Duration worth =
+        std::min(plain_fault + fight_for_a_line * std::ssize(scripts_.lines()), dearest_line);
     scripts_.delay(std::chrono::duration<double>{until - std::max(context.now, charged_to_)} /
-                   (plain_fault + context.distance()));
+                   (worth + context.distance()));
     charged_to_ = until;
   }
   return until;

@@ -21,6 +21,9 @@ constexpr int most_switches = 4;
 constexpr std::size_t tolerated_misses = 12;
 /// In faults. Ranks hold each other up for about half of that while they settle who goes first.
 constexpr std::size_t tolerated_delay = 200;
+constexpr std::size_t brief_delay = 2;
+constexpr std::size_t brief_script = 64;
+constexpr std::size_t tolerated_unused = 128;
 constexpr std::uint16_t shortest_rest = 16;
 
 }  // namespace
@@ -155,13 +158,23 @@ bool Scripts::mistaken() {
 void Scripts::judge_harm() {
   Site& here = sites_[site_];
   const auto foreseen = static_cast<std::size_t>(std::ranges::count_if(lines(), &Line::needed));
-  const auto delayed = static_cast<std::size_t>(delayed_);
+  const auto unused = static_cast<std::size_t>(
+      std::ranges::count_if(lines(), [](const Line& line) { return line.now.fetched && line.refuted(); }));
+  const auto spared = static_cast<std::size_t>(std::ranges::count_if(lines(), [](const Line& line) {
+    return line.now.fetched && !line.refuted() &&
+           (line.now.tested || (line.now.faults == 0 && !line.now.loaded));
+  }));
+  // A long script also keeps ranks from fighting, and some of them waste many pages while they find their
+  // order.
+  const bool brief = lines().size() <= brief_script;
+  const std::size_t worth = brief ? spared : std::max(foreseen, lines().size() / 2);
+  const auto delayed = static_cast<std::size_t>(delayed_) + (brief ? wasted_ + missed_ : 0);
   if (here.trust.suspended()) {
     if (++here.rested % shortest_rest == 0) here.trust.confirm();
-  } else if ((missed_ > tolerated_misses && wasted_ > foreseen) ||
-             delayed > tolerated_misses + std::max(foreseen, lines().size() / 2)) {
+  } else if ((missed_ > tolerated_misses && wasted_ > foreseen) || delayed > brief_delay + worth ||
+             unused > tolerated_unused + 4 * foreseen) {
     here.trust.refute();
-  } else if (foreseen > 2 * (wasted_ + missed_ + delayed)) {
+  } else if (worth > 2 * (wasted_ + missed_ + delayed)) {
     here.trust.confirm();
   }
   wasted_ = missed_ = 0;

@@ -68,6 +68,21 @@ TEST_F(HarmfulScripts, OneThatKeepsOthersWaitingForLongIsStoppedInMidStretch) {
   EXPECT_GT(rest(), 0);
 }
 
+TEST(BriefScripts, OneWhoseLinesFaultAllTheSameMayKeepNobodyWaiting) {
+  for (const bool spares_faults : {true, false}) {
+    Scripts scripts{1000};
+    scripts.begin(1);
+    for (std::uint64_t page = 0; page < 10; ++page) scripts.add(PageId{page}, Access::write, 0);
+    scripts.end();
+    scripts.begin(1);
+    for (Line& line : scripts.lines()) line.now = {.fetched = true, .used = true, .faults = !spares_faults};
+    scripts.delay(8);
+    scripts.end();
+    scripts.begin(1);
+    EXPECT_EQ(scripts.lines().empty(), !spares_faults);
+  }
+}
+
 TEST_F(HarmfulScripts, WasteAloneOrMissesAloneAreNoHarm) {
   EXPECT_TRUE(stretch(here, 4 * pages, 0));
   EXPECT_TRUE(stretch(here, 0, pages / 4));
