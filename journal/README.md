@@ -34,6 +34,8 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [The ocean's halo exchange](halo-exchange.md) | replaced by [exchange.md](exchange.md) |
 | [Ranks in step, between machines](lock-step.md) | current |
 | [Meetings, sums and the barrier's shape](collectives.md) | current |
+| [Learning plans](learning-plans.md) | current |
+| [Guesses that do no harm](harmless-guesses.md) | current |
 | [Programs as people write them](prefetch.md) | current |
 | [A planned order for shared pages](planned-order.md) | current |
 | [The first steps of a job](first-steps.md) | current, but for marks: see [lending-without-marks.md](lending-without-marks.md) |

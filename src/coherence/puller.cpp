@@ -6,7 +6,7 @@ namespace fdsm {
 namespace {
 
 /// A writer's beat mostly follows the store that is waited for, and then one packet does.
-constexpr Duration pause_before_hastening = std::chrono::microseconds{200};
+constexpr Duration pause_before_hastening = std::chrono::microseconds{400};
 constexpr std::size_t most_hastenings = 8;
 
 template <class Item>

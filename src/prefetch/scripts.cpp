@@ -22,7 +22,8 @@ constexpr std::size_t tolerated_misses = 12;
 /// In faults. Ranks hold each other up for about half of that while they settle who goes first.
 constexpr std::size_t tolerated_delay = 200;
 constexpr std::size_t brief_delay = 2;
-constexpr std::size_t brief_script = 64;
+constexpr std::size_t brief_script = 32;
+constexpr std::uint64_t settling_replays = 4;
 constexpr std::size_t tolerated_unused = 128;
 constexpr std::uint16_t shortest_rest = 16;
 
@@ -166,12 +167,14 @@ void Scripts::judge_harm() {
   }));
   // A long script also keeps ranks from fighting, and some of them waste many pages while they find their
   // order.
-  const bool brief = lines().size() <= brief_script;
+  if (!lines().empty()) ++here.replays;
+  const bool brief = lines().size() <= brief_script && here.replays > settling_replays;
   const std::size_t worth = brief ? spared : std::max(foreseen, lines().size() / 2);
   const auto delayed = static_cast<std::size_t>(delayed_) + (brief ? wasted_ + missed_ : 0);
   if (here.trust.suspended()) {
     if (++here.rested % shortest_rest == 0) here.trust.confirm();
-  } else if ((missed_ > tolerated_misses && wasted_ > foreseen) || delayed > brief_delay + worth ||
+  } else if ((missed_ > tolerated_misses && wasted_ > foreseen) ||
+             (delayed > brief_delay + worth && here.replays > settling_replays) ||
              unused > tolerated_unused + 4 * foreseen) {
     here.trust.refute();
   } else if (worth > 2 * (wasted_ + missed_ + delayed)) {

@@ -97,6 +97,7 @@ class Scripts {
     std::uint64_t gap = 0;  ///< Meetings there since that script.
     Trust trust;            ///< While it is suspended, stretches go without any script.
     std::uint64_t rested = 0;
+    std::uint64_t replays = 0;
     std::uint64_t repeats = 0;  ///< Of that script, in a row.
     bool odd_visit = false;
   };

@@ -74,10 +74,12 @@ TEST(BriefScripts, OneWhoseLinesFaultAllTheSameMayKeepNobodyWaiting) {
     scripts.begin(1);
     for (std::uint64_t page = 0; page < 10; ++page) scripts.add(PageId{page}, Access::write, 0);
     scripts.end();
-    scripts.begin(1);
-    for (Line& line : scripts.lines()) line.now = {.fetched = true, .used = true, .faults = !spares_faults};
-    scripts.delay(8);
-    scripts.end();
+    for (int replay = 0; replay < 8; ++replay) {
+      scripts.begin(1);
+      for (Line& line : scripts.lines()) line.now = {.fetched = true, .used = true, .faults = !spares_faults};
+      scripts.delay(8);
+      scripts.end();
+    }
     scripts.begin(1);
     EXPECT_EQ(scripts.lines().empty(), !spares_faults);
   }
