@@ -36,6 +36,9 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Meetings, sums and the barrier's shape](collectives.md) | current |
 | [Learning plans](learning-plans.md) | current |
 | [Guesses that do no harm](harmless-guesses.md) | current |
+| [Meetings, sums and the barrier's shape](collectives.md) | current, but for the shape: see [meeting-rounds.md](meeting-rounds.md) |
+| [Meetings in rounds, whose shape is found by trial](meeting-rounds.md) | current |
+| [Ranks of one machine meet on a board](board.md) | current |
 | [Programs as people write them](prefetch.md) | current |
 | [A planned order for shared pages](planned-order.md) | current |
 | [The first steps of a job](first-steps.md) | current, but for marks: see [lending-without-marks.md](lending-without-marks.md) |

@@ -1,6 +1,6 @@
 # Meetings, sums and the barrier's shape
 
-Status: current.
+Status: current, but for the shape: see [meeting-rounds.md](meeting-rounds.md).
 
 ## What a meeting carries
 

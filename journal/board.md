@@ -1,0 +1,36 @@
+# Ranks of one machine meet on a board
+
+Status: current.
+
+## The problem
+
+A real model makes 660 sums a step, and each took 15 to 20 times MPI's time. Even a node that does nothing else needs 7.3 µs on 8 ranks, four times MPI's, since rank and node must change places twice.
+Ranks that sum among themselves need 1.3. Loads are linearizable with no barrier, so a node needs to hear of a meeting only for its guesses, and for mistakes.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Only the nodes share a board | Keeps both switches |
+| Every meeting is decided on the board, and nodes are told beside it | Timeouts, exits, differing calls and status would all need a second home |
+| One counter with a flag that closes it | Each arrival waits for the line, and a slow rank cannot tell what became of its meeting once the board has reopened |
+| **A stamp for each rank, which goes once to "come" or "barred"** | Chosen. All read the same stamps, so all pass or all go to their nodes. Anybody may bar an absent rank, so nobody waits for more than 20 ms |
+
+The memory is a System V segment of rank 0's. A file would outlive a kill, and a descriptor would have to pass through the nodes. Its name comes back with each answer from a node, with a serial that numbers the next meetings.
+
+A meeting that is hidden from a node can cost a whole exchange of faults. So a call site goes to the board only after three times with no fault, request or change of a page, from the call before it to the call after.
+If work follows after all, it must be quiet for twice as long as it was, unless the run has already saved a thousand meetings. A rank that cannot reach the board is given up in the same way.
+
+## Gain
+
+Medians in µs, single runs on a machine whose other cores were busy.
+
+| ranks | sum | barrier | sum through the nodes | MPI's sum |
+| --- | --- | --- | --- | --- |
+| 5 | 0.68 | 0.60 | | |
+| 8 | 0.70 | 0.55 | 27 | 1.9 |
+| 16 | 1.1 | 0.89 | 32 | 2.5 |
+| 16 on 5 nodes | 1.2 | 1.0 | | |
+| 32 on 16 cores | 21 | 19 | | |
+
+The ocean gains nothing, since pages move at each of its barriers. Nor does the first sum after an exchange, a call with more than 2 KB, or a job on several machines.
