@@ -372,7 +372,8 @@ TEST(Lending, ForfeitedDebtKeepsTheJobFromFinishing) {
   ASSERT_EQ(story.resume(), 0U);
   story.lend(2);
   story.fabric().isolate({story.node_of(0)});
-  story.wait(4 * Story::lease);
+  ASSERT_TRUE(story.wait_until([&] { return story.ranks[1]->fenced(); }, 5 * Story::lease));
+  story.wait(Story::lease);  // So the host hears of the attempt's end before it hears of its loss.
   story.fabric().heal();
   const auto synced =
       story.finish(story.begin(story.attach(story.node_of(0)).call(call::Sync{.whole_node = true})), 10s);
