@@ -56,6 +56,9 @@ void Reset::remind() {
   reminded_at_ = context_.now;
   // The outgoing keeper would take silence for this steward's death, and start a rival reset.
   if (outgoing_ && phase_ != Phase::open && !first) links_.post(*outgoing_, recall());
+  // Its disk may be the third that works.
+  if (outgoing_ && phase_ == Phase::sealing && !first && long_wait && left_.counts && !left_.sealed)
+    links_.post(*outgoing_, seal_for(left_));
   if (const auto seat = newcomer()) links_.post(members_[*seat].recalled.seats_before[*seat].node, recall());
   for (const Member& member : members_) {
     const NodeId node = member.peer.node;
@@ -110,7 +113,7 @@ void Reset::on(Peer from, const msg::Recalled& recalled) {
 }
 
 void Reset::on(Peer from, msg::Sealed sealed) {
-  Member* member = this->member(from.node);
+  Member* member = outgoing_ == from.node ? &left_ : this->member(from.node);
   if (member == nullptr || member->peer != from || sealed.generation != view_.generation) return;
   if (phase_ == Phase::sealing) member->sealed = std::move(sealed);
 }
@@ -338,7 +341,13 @@ bool Reset::lacks_newcomer() const {
          std::ranges::count_if(members_, [](const Member& member) { return !member.sealed; }) > 1;
 }
 
+bool Reset::only_old_set_has_sealed() const {
+  const auto votes = std::ranges::count_if(members_, [](const Member& m) { return m.counts && m.sealed; });
+  return outgoing_ && left_.sealed && std::cmp_equal(votes, quorum - 1);
+}
+
 void Reset::try_choosing() {
+  if (only_old_set_has_sealed()) return call_off_replacement();
   if (!enough([](const Member& member) { return member.sealed.has_value(); })) return;
   const bool all_heard = std::ranges::all_of(members_, [&](const Member& member) {
     return member.sealed || !member.answered() || !links_.can_keep(member.peer.node);
@@ -403,7 +412,7 @@ void Reset::try_choosing() {
   enter(Phase::mending);
 }
 
-// The three that stay have sealed, and they are a quorum of the old set too.
+// No record names the new set yet, and the seals of those that stay count for the old one too.
 void Reset::call_off_replacement() {
   view_.seats = base_.seats;
   Member& back = members_[replacement_->seat] = std::exchange(left_, {});

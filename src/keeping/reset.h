@@ -71,6 +71,8 @@ class Reset {
   [[nodiscard]] bool waited_for_stragglers(Duration at_least = {});
   /// The replacement cannot go on without a seal that it has not had.
   [[nodiscard]] bool lacks_newcomer() const;
+  /// The outgoing keeper, asked half a lease after the others, has completed a quorum that the new set lacks.
+  [[nodiscard]] bool only_old_set_has_sealed() const;
   /// The seat of a keeper whose replacement may or may not have opened, if it would complete a quorum.
   [[nodiscard]] std::optional<std::size_t> newcomer() const;
   /// In a cold start: these are the shard's keepers, and not a set that was replaced long ago.

@@ -269,20 +269,37 @@ TEST(KnownWaits, ResetsEndAlthoughManyLinksStayCut) {
   EXPECT_EQ(story.cluster().total(&Counters::resets), before);
 }
 
-// The reset that replaces it counts only the four that stay and the newcomer, of which three have hung disks.
-TEST(KnownWaits, ARetiredKeeperServesWithTwoOthersWhileItsReplacementHangs) {
+/// The reset that replaces a retired keeper counts only the four that stay and the newcomer. The disks of
+/// three of those hang once they get that message.
+template <class Kind>
+bool serves_through_replacement() {
   Story story{6};
   const std::vector<NodeId> keepers = story.keepers();
-  ASSERT_TRUE(story.write(keepers[1], 1));
-  for (const NodeId hung : {keepers[3], keepers[4], story.bystanders()[0]})
-    story.host(hung).disk().latency = 60s;
+  EXPECT_TRUE(story.write(keepers[1], 1));
+  const std::set hung{keepers[3], keepers[4], story.bystanders()[0]};
+  const Duration usual = story.host(keepers[3]).disk().latency;
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    if (hung.contains(to) && carries<Kind>(batch)) story.host(to).disk().latency = 60s;
+    return false;
+  });
   story.cluster().retire(keepers[1]);
   bool served = true;
   for (std::uint64_t value = 2; served && value < 100; ++value) {
-    served = story.write(keepers[1], value, 4 * Story::bound);
+    served = story.write(keepers[1], value);
     story.wait(50ms);
   }
-  KNOWN_ISSUE("replacement-waits-for-hung-disks", served);
+  story.lose_nothing();
+  for (const NodeId node : hung) story.host(node).disk().latency = usual;
+  EXPECT_TRUE(story.wait_until([&] { return story.keepers() != keepers; }, 200s));
+  return served;
+}
+
+TEST(KnownWaits, ARetiredKeeperServesWithTwoOthersWhileItsReplacementHangs) {
+  EXPECT_TRUE(serves_through_replacement<msg::Recall>());
+}
+
+TEST(KnownWaits, AlsoIfTheDisksHangOnlyOnceTheyHaveSealed) {
+  KNOWN_ISSUE("disks-hang-within-replacement", serves_through_replacement<msg::Accept>());
 }
 
 // The hosts stand in one line, with the keepers in its middle.

@@ -3,8 +3,11 @@
 - **Found by:** The simulator, in seed 294732022575 at 2c39de2: "three healthy keepers did not serve".
 - **How it shows:** A keeper is retired. The disks of two other keepers and of the newcomer take seconds for each sync. The shard waits for them. Nothing is lost.
 - **Cause:** The reset needs three of the new set, and the retired keeper is not one of those. `Reset::call_off_replacement` helps only once three that stay have sealed.
-- **Still open:** No fix was built. A steward could drop a replacement for which nobody has sealed, and reset with the old set.
-- **Test:** `KnownWaits.ARetiredKeeper*`, expected to fail. Without the retirement, the same writes are served.
+- **Fix:** After half a lease, the steward also has the retired keeper seal. If that completes a quorum of the old set first, it calls the replacement off. No record names the new set by then.
+  A plain time limit was not built: where all disks are slow, no keeper could ever leave.
+- **Cost:** While those disks hang, the retired keeper stays, and each new try stops the shard for half a lease.
+- **Still open:** Once the record has gone out, it cannot be called off. So the shard still waits if the third disk stops between its seal and the record (`disks-hang-within-replacement`).
+- **Test:** `KnownWaits.ARetiredKeeper*`, and the planted bug `replacement-awaits-hung-disks`.
 
 ## Two crashes that are found in turn
 
