@@ -11,7 +11,7 @@ from history import Fault, Op
 from jobs import FAILING, SPARING, check_job
 from report import Promise, Report
 from safety import ISOLATING, Safety
-from timing import check_timing
+from timing import check_outsiders, check_timing
 
 RELEVANT = {Promise.NEVER_STALE: ISOLATING, Promise.IN_TURN: (),
             Promise.POWER_CUT: ("stop-all",), Promise.CORRUPT: ("corrupt", "fill"),
@@ -31,6 +31,8 @@ def check(ops: list[Op], faults: list[Fault] | None, skew_us: float = 0, complet
     report = Report()
     if any(op.kind in (h.RESTORE, h.NO_RESTORE) for op in ops):
         check_job(ops, faults or [], report)
+        if faults is not None:
+            check_outsiders(ops, faults, skew_us, report)
     else:
         Safety(ops, faults or [], complete, report).check()
         if faults is not None:

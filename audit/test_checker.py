@@ -314,6 +314,11 @@ class Planted(unittest.TestCase):
         self.plant(Promise.BOUNDED, [], op(0, 1, h.READ, wait=2), op(0, 1, h.READ, wait=4),
                    [fault("kill", 1, 9)])
 
+    def test_outsider_waits_as_long_as_the_job(self) -> None:
+        load = outsider(2, 3, h.LOAD, LENT)
+        self.plant(Promise.BOUNDED, RACE, replace(load, end=5 * h.SECOND), replace(load, end=7 * h.SECOND),
+                   [fault("cut", 3, 9)])
+
     def test_lock_is_overtaken(self) -> None:
         before = [op(0, 1, h.LOCK, key=0, wait=5), op(0, 7, h.UNLOCK, key=0)]
         found = check([*before, op(1, 3, h.LOCK, key=0), op(1, 4, h.UNLOCK, key=0)], []).violations

@@ -47,6 +47,9 @@ brings them back to the lease, so a firewall that rejects can cost an attempt bu
 
 - The patience is with a node, not a registration. Evicting it as a reader, or taking its launcher's lock, would end the attempt too.
 - An urge holds for a whole keeper, not a shard, because a keeper's session with a tenant covers all their shards anyway. It is sent after 0.3 leases, and at any timeout.
+- An outsider's lock may be held by a healthy rank that waits for a silent host in another shard. With 32 hosts it came after 12.4 s. So a program's lock that is a lease late urges every keeper, once a lease.
+  Passing the urge on to the holder would cost fewer messages, but ranks that wait for each other's locks could then keep it alive for ever.
+- An idle node may first hear of the job from the keepers that a fault asks. So every outsider's fault is followed, with or without a job.
 - The first version took the cost as the host last reported it. For a host that is heard but cannot hear, that grew as fast as the wait.
 
 ## Surveys and guards

@@ -168,7 +168,8 @@ class Member {
     Obstacle obstacle = stopped.empty() ? cluster_.look(connection_, rank_ == 0) : Obstacle{stopped};
     if (obstacle.what.empty()) {
       const std::string still = some_of(pulse_.awaited(connection_, enlistment_.record()), name_of_rank);
-      if (!still.empty()) obstacle.what = fmt::format("the `fdsm join` of {}, which is suspended", still);
+      if (!still.empty())
+        obstacle.what = fmt::format("the `fdsm join` of {}, which is suspended or cut off", still);
     }
     if (obstacle.kind == Obstacle::Kind::perhaps_meant && gives_up_on_ranks_)
       obstacle.kind = Obstacle::Kind::given_up_in_time;

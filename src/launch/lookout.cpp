@@ -49,7 +49,8 @@ Obstacle Lookout::look(bool leads, const job::JobRecord& record) {
   if (still.empty()) return found;
   const std::string hosts =
       some_of(still, [&](NodeId host) { return address_of(supervisor_.site().config, host); });
-  return {fmt::format("the launcher on {}, which is suspended or cannot write its output", hosts)};
+  return {
+      fmt::format("the launcher on {}, which is suspended or cut off, or cannot write its output", hosts)};
 }
 
 }  // namespace fdsm::launch

@@ -69,6 +69,7 @@ struct Endpoint {
   std::unique_ptr<Transport> transport;
   std::vector<Batch> received;
   std::vector<NodeId> lost;
+  std::vector<NodeId> refusing;
   std::vector<DeputyAnswer> answers;
   std::string log;
   bool paused = false;
@@ -95,6 +96,7 @@ class Transports : public ScratchCluster,
     TransportHooks hooks{.receive = [&](Batch batch) { end.received.push_back(std::move(batch)); },
                          .connection_lost = [&](NodeId peer) { end.lost.push_back(peer); },
                          .deputy_answered = [&](DeputyAnswer answer) { end.answers.push_back(answer); },
+                         .connection_refused = [&](NodeId peer) { end.refusing.push_back(peer); },
                          .log = [&](Severity, const std::string& text) { end.log += text + "\n"; }};
     end.transport = Transport::start(end.poller, config, key, NodeId{node}, "", hooks).value();
     return end;
@@ -413,6 +415,20 @@ TEST_P(Transports, APeerThatRestartsIsReportedAndReachedAgain) {
   ASSERT_TRUE(eventually([&] { return a.logged("cannot reach node 1"); }));
   expect_delivery(a, 0, start(1), 1);
   EXPECT_THAT(a.log, HasSubstr("connected to node 1"));
+}
+
+TEST_P(Transports, ARefusedDialIsProofOfDeathButABrokenConnectionIsNot) {
+  Endpoint& a = start(0);
+  Endpoint& b = start(1);
+  expect_delivery(a, 0, b, 1);
+  b.transport.reset();
+  ASSERT_TRUE(eventually([&] { return !a.lost.empty(); }));
+  EXPECT_TRUE(a.refusing.empty());
+  EXPECT_TRUE(eventually([&] {
+    if (!std::exchange(a.lost, {}).empty()) a.transport->send(NodeId{1}, batch_from(0, 2));
+    return !a.refusing.empty();
+  }));
+  EXPECT_THAT(a.refusing, testing::Each(NodeId{1}));
 }
 
 TEST_P(Transports, AHostIsFoundByItsName) {

@@ -149,5 +149,53 @@ TEST_F(Patience, ALaunchersRequestsWaitWithTheJob) {
   EXPECT_EQ(story.outcome(read), Outcome::ok);
 }
 
+TEST(Urges, ComeFromAnIdleHostThatHadNotHeardOfTheJob) {
+  JobStory story{10};
+  const NodeId idle = story.bystanders()[2];
+  story.host(idle).input().raise_era(job::JobRecord{}.era());
+  Process& monitor = story.map(idle);
+  story.fabric().isolate({idle});
+  ASSERT_EQ(story.resume(), 0U);
+  story.wait(10s);
+  story.fabric().heal();
+  story.lend(7);
+  story.fabric().isolate({story.node_of(0)});
+  EXPECT_EQ(story.load(monitor), 0U);
+}
+
+/// So many hosts that the lock and the word have no keeper in common. The job has much to lose.
+class FarLock : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::vector<NodeId> keepers = story.keepers();
+    const Layout& layout = story.cluster().layout();
+    const auto keeps_word = [&](const Seat& seat) { return std::ranges::count(keepers, seat.node) != 0; };
+    const auto seats = [&] {
+      return story.cluster().witness().view(layout.shard_of(layout.lock_page(lock.name))).seats;
+    };
+    while (std::ranges::any_of(seats(), keeps_word)) ASSERT_LT(++lock.name.id, 100U);
+    const std::vector<NodeId> nodes = story.bystanders();
+    ASSERT_EQ(story.resume({nodes[0], nodes[1], nodes[2]}), 0U);
+    story.wait(10s);
+    story.lend(7);
+  }
+
+  JobStory story{24, Settings{}.resident_limit, 3};
+  call::Lock lock{{LockSpace::program, 0}};
+};
+
+TEST_F(FarLock, AnOutsiderGetsItInTimeFromASilentHost) {
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(lock)), Outcome::ok);
+  story.fabric().isolate({story.node_of(0)});
+  EXPECT_EQ(story.outcome(story.attach(story.outside()).call(lock), 2 * Story::bound), Outcome::holder_died);
+}
+
+TEST_F(FarLock, AndFromARankThatWaitsForASilentHost) {
+  ASSERT_EQ(story.outcome(story.ranks[1]->call(lock)), Outcome::ok);
+  story.fabric().isolate({story.node_of(0)});
+  story.begin(story.ranks[1]->touch(Story::word.page, Access::write));
+  EXPECT_EQ(story.outcome(story.attach(story.outside()).call(lock), 2 * Story::bound), Outcome::holder_died);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
