@@ -10,12 +10,10 @@
 
 namespace fdsm::launch {
 
-/// The node's share of this host's cores, if the ranks fill the host so well that the scheduler has no idle
+/// The rank's share of this host's cores, if the ranks fill the host so well that the scheduler has no idle
 /// cores to offer them.
-[[nodiscard]] std::optional<cpu_set_t> cores_for(const Site& site, NodeId node, std::size_t ranks);
-/// The node whose share a rank uses: its own, unless it is a guest among other ranks. It then keeps its
-/// home's, which would be idle.
-[[nodiscard]] NodeId share_of(const Site& site, std::span<const NodeId> placement, std::uint32_t rank);
+[[nodiscard]] std::optional<cpu_set_t> cores_for(const Site& site, std::span<const NodeId> placement,
+                                                 std::uint32_t rank);
 /// Moves all of a running process's threads. Failure only costs speed.
 void bind_process(int pid, const cpu_set_t& cores);
 

@@ -276,16 +276,15 @@ Result<Process> NodeGroup::spawn(NodeId id, bool detached) const {
 std::optional<cpu_set_t> NodeGroup::bind(std::span<const NodeId> placement, std::uint32_t rank) {
   const NodeId id = placement[rank];
   const Node& node = nodes_.at(id);
-  auto all = node.process && !node.adopted ? cores_for(site_, id, placement.size()) : std::nullopt;
-  if (!all) return std::nullopt;
-  const auto cores_of = [&](std::uint32_t one) {
-    return cores_for(site_, share_of(site_, placement, one), placement.size());
-  };
+  const auto own = node.process && !node.adopted ? cores_for(site_, placement, rank) : std::nullopt;
+  if (!own) return std::nullopt;
+  cpu_set_t all = *own;
   for (std::uint32_t other = 0; other < placement.size(); ++other) {
-    if (auto cores = placement[other] == id ? cores_of(other) : std::nullopt) CPU_OR(&*all, &*all, &*cores);
+    if (auto cores = placement[other] == id ? cores_for(site_, placement, other) : std::nullopt)
+      CPU_OR(&all, &all, &*cores);
   }
-  bind_process(node.process->pid(), *all);
-  return cores_of(rank);
+  bind_process(node.process->pid(), all);
+  return own;
 }
 
 void NodeGroup::on_exit(NodeId id, Node& node) {

@@ -80,9 +80,9 @@ TEST_F(Pulls, BytesThatWereTakenBackDoNotOutlastAReset) {
   ASSERT_EQ(story.load(reader()), 20);
   story.destroy(writer().machine().id());
   story.wait(10s);
-ASSERT_EQ(story.outcome(story.attach(reader().machine().id()).read(PageId{0})), Outcome::ok);
-story.wait(100ms);
-EXPECT_EQ(story.read(reader().machine().id(), 20s), 12);
+  ASSERT_EQ(story.outcome(story.attach(reader().machine().id()).read(PageId{0})), Outcome::ok);
+  story.wait(100ms);
+  EXPECT_EQ(story.read(reader().machine().id(), 20s), 12);
 }
 
 TEST_F(Pulls, ASyncCoversWhatWasPushedBetweenACutAndItsCommit) {
