@@ -81,6 +81,10 @@ void note_erasures(job::BeginJob& event, const JobRecord& record, const Order& o
     // A batch job's first run counts among its runs, though it erases nothing.
     erasures = {.batch_job = order.batch_job.id};
     event.erased_for = erasure_mark(order);
+  } else if (in_same_batch_job(record, order) &&
+             (record.last_job.finished || !same_command(record.last_job, order))) {
+    // So does one that carries on from another.
+    event.erased_for |= erased_twice;
   }
   if (order.batch_job.id != 0 && erasures.batch_job == order.batch_job.id)
     erasures.requeues = order.batch_job.requeues;

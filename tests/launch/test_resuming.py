@@ -82,6 +82,16 @@ class Resuming(HostsTest):
         self.assert_refused("one of several runs", *tries[2], "MEMBER=1", options=["--continue"])
         self.assert_goes_on(passed, *tries[2], "MEMBER=2", options=["--resume"])
 
+    def test_nor_for_a_later_run_that_carried_on_from_the_first(self) -> None:
+        first, requeued = (("env", "SLURM_JOB_ID=7", f"SLURM_RESTART_COUNT={count}") for count in "01")
+        for options in [], ["--continue"], ["--fresh"]:
+            self.assert_goes_on(0, *first, "PHASE=1", options=options)
+            self.stop_file.unlink()
+            passed = self.stop_after_a_checkpoint(*first, "PHASE=2", options=["--resume"])
+            self.assert_refused("one of several runs", *requeued, "PHASE=1", options=options)
+            self.assert_goes_on(passed, *requeued, "PHASE=2", options=["--resume"])
+            shutil.rmtree(self.dir)
+
     def test_a_script_of_one_run_continues_at_each_requeue(self) -> None:
         tries = [("env", "SLURM_JOB_ID=7", f"SLURM_RESTART_COUNT={count}") for count in "012"]
         passed = [self.stop_after_a_checkpoint(*words, options=["--continue"]) for words in tries[:2]]
