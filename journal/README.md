@@ -30,7 +30,8 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Keeping lent pages from a node's other processes](lent-pages-and-the-mapping.md) | current |
 | [Opening the folder of a job that lent under formats 3 and 4](folders-of-jobs-that-lent.md) | current |
 | [Lending](lending.md) | replaced by [lending-without-marks.md](lending-without-marks.md), but for its debts |
-| [A lean exchange](exchange.md) | current |
+| [Plans move ordinary copies, in groups](pulls.md) | current |
+| [A lean exchange](exchange.md) | replaced by [pulls.md](pulls.md) and [learning-plans.md](learning-plans.md), but for unmapping and scheduling |
 | [The ocean's halo exchange](halo-exchange.md) | replaced by [exchange.md](exchange.md) |
 | [Ranks in step, between machines](lock-step.md) | current |
 | [Meetings, sums and the barrier's shape](collectives.md) | current |

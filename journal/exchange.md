@@ -1,6 +1,6 @@
 # A lean exchange
 
-Status: current.
+Status: replaced by [pulls.md](pulls.md) and [learning-plans.md](learning-plans.md), but for unmapping and scheduling.
 
 With lending, a subcycle of the ocean waits for no disk. What is left is paging, bookkeeping and wake-ups. Figures are for 16 ranks on 16 cores of a
 32-core virtual machine, with no checkpoints and memory durability, unless they say otherwise. They are medians of 20 steps of one run each.

@@ -1,0 +1,84 @@
+# Plans move ordinary copies, in groups
+
+Status: current.
+
+## The problem
+
+With lending, the ocean made 0.35 to 0.5 of MPI's rate. At each beat, each page of a halo cost a subscription, a request, a step at both ends, a snapshot, a hash, a version and a debt.
+A prototype with a given plan, no engine and no saving showed what might be had, on 8 ranks of a machine where MPI took 30 ms a step:
+
+| of MPI | rings | TCP | one exchange of 2 KB out and five in, over rings, µs |
+| --- | --- | --- | --- |
+| Subscriptions | 0.51 | 0.41 | 108 |
+| A bare node runs a plan | 0.80 | 0.64 | 24 |
+| Its pages ride on the barrier | | 0.76 | 26 |
+| The rank runs it, with protection keys | 0.87 | 0.85 | 5.6 |
+| The sums are relayed too | 0.96 | 0.95 | |
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Standing copies, with a page state of their own, samples for saves, and a way to break them | Designed and model-checked, with eleven rules. Not built: each of paging, syncs, firm reads, sweeps and reclaiming would need a second path, and a monitor's load breaks the plan |
+| The writer learns when to send | Not built. The reader already knows when it needs a page, and says so in a packet that it sends anyway |
+| **A pull for each beat, whose reader joins the ordinary copy set** | Chosen |
+| Protection keys; relays | Raw calls get round keys, and a relayed page can be where no checkpoint finds it |
+
+The one new state is a page that is dirty and shared. Saves treat it as any dirty page, and stores as any shared one. So the model's rules on samples, cuts, breaks and tenancies need no code.
+What is left is in `tests/protocol/mutants/bugs/pulls.toml`. This design has run under the simulator's random plans, and has no model of its own.
+The price is that each page is still looked up in three tables at each end, and copied four times.
+
+Pushed dirty bytes first had a flag that kept them from being relayed, reclaimed, named in a request to own, or taken for saved (5f74543). No seed of 2,500 noticed the loss of the first three tests.
+A version that matches nothing replaced all four.
+
+A process is asked to unmap a page a beat ahead, before the page has come. It says when it begins, so the node knows that a later mapping is undone too.
+
+## Gains
+
+Median ms a step, 8 ranks, single runs in turns, on a machine whose other cores were compiling. MPI took 18 there.
+
+| change | before | after |
+| --- | --- | --- |
+| Pulls and their learner, in place of subscriptions: the step | 38.7 | 35.3 |
+| The same: from the last rank's arrival until the halos are in | 2.9 | 1.0 |
+| The same: one subcycle, µs | 101 | 102 |
+| The same with `--no-lending`: the step | 191 | 144 |
+| A kept page does not wait for the halos to be unmapped: the sums | 3.0 | 2.6 |
+| A large plan waits one turn: the sums | 2.6 | 2.0 |
+| 64 pages a turn, not 256: until the first rank has its halos | 0.91 | 0.63 |
+| Each rank has its own core: the step, 16 ranks on 5 nodes, idle machine, three runs | 110, 111, 111 | 76, 82, 83 |
+
+## What is missed
+
+16 ranks, 200 steps, an idle machine, medians of three runs. Times are ms a step, but for the subcycle.
+
+| | steps an hour | MPI's | ratio | aim | halos | water | one subcycle, µs | sums |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Rings | 58,900 (to 64,400) | 140,600 (118,300 to 148,200) | 0.42 | 0.7 | 10.6 | 17.3 | 213, of which 36 compute | 3.0 |
+| TCP | 44,000 (38,700 to 44,900) | 93,600 | 0.47 | 0.6 | 11.4 | | 404 | 3.7 |
+| 5 nodes | 41,000 (40,200 to 44,600) | 140,600 | 0.29 | 0.45 | 11.9 | 18.6 | 374 | 3.7 |
+
+**The wrong guess was that work for each page is the largest cost.** That holds for the halos. But the 120 subcycles are nearly half of a step, and each moves one page to each neighbour.
+Their cost is for each message and each turn, and pulls have not changed it. One node's subcycle on 8 ranks, beside the bare node's 24 µs:
+
+| µs | for |
+| --- | --- |
+| 40 | The rank: 24 computing, with one minor fault; its unmapping; two switches |
+| 6 | The call: the meeting, the learner and replay |
+| 6 | Protecting, copying and dropping |
+| 10 | Seven batches out |
+| 18 | Seven batches in, and their turns |
+| 11 | Five pages copied and mapped |
+| 6 | Opening its own page, and waking the rank |
+
+No function has over 1% of the profile, apart from polling. On 16 ranks 0.7 of MPI would leave about 60 µs for a subcycle, of which the rank alone needs 50.
+So that aim needs ranks that exchange small strips without their nodes.
+
+## Tried, and left
+
+| idea | finding |
+| --- | --- |
+| No minor faults on reopened pages | Lifting the protection leaves a fault of 1.1 µs a page. Unmapping and mapping 430 pages costs 0.21 ms against 0.49, and populating them 0.34. Under 1% of a step |
+| Encoding straight from the frame | The numbered channel may send a message again after its page has been punched. The copy is 0.5% of the profile |
+| 32 pages a turn | No better than 64 |
+| Holding a writer until its readers are done | Not built. Their word comes in the batch that it waits for anyway |
