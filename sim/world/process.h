@@ -59,7 +59,11 @@ class Process {
   void store(Address address, std::uint64_t value);
   void fill(PageId page, const PageBytes& bytes);
   Eventual<bool> sleep(Duration time);
-  [[nodiscard]] bool spend_credit() { return std::exchange(credits, credits == 0 ? 0 : credits - 1) != 0; }
+  [[nodiscard]] bool spend_credit() {
+    if (credits == 0) return false;
+    --credits;
+    return true;
+  }
 
   /// Put off while the process is paused, and forgotten if it dies.
   void later(Duration delay, World::Action action);
