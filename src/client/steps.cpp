@@ -14,22 +14,25 @@ bool spend_credit(const NodeLink& link) {
 
 }  // namespace
 
-int Steps::decide(Attachment& self, std::uint64_t step, bool& due) {
+int Steps::decide(Attachment& self, std::uint64_t step, Asker asker, bool& due) {
   if (!self.link->usable()) return raw(Caller{*self.link, {}}.standing());
   const std::lock_guard lock{mutex_};
-  if (std::exchange(step_, step) != step || stage_ == Stage::undecided || stage_ == Stage::meeting) {
+  due = false;
+  if (asker == Asker::step && std::exchange(told_ordinary_, {}) == step) return FDSM_OK;
+  if (std::exchange(step_, step) != step || stage_ != Stage::due) {
     if (!self.place->in_job) {
       const Time now = boot_time();
       stage_ =
           saved_at_ && now - *saved_at_ < cadence_.gap(now - attached_at_) ? Stage::ordinary : Stage::due;
     } else if (stage_ != Stage::meeting && spend_credit(*self.link)) {
-      stage_.store(Stage::ordinary, std::memory_order_relaxed);
+      stage_ = Stage::ordinary;
     } else if (const int code = as_one_call(&self, [&](Attachment&) { return ask_node(self, step); });
                code != FDSM_OK) {
       return code;
     }
   }
   due = stage_ == Stage::due;
+  if (asker == Asker::program && !due) told_ordinary_ = step;
   return FDSM_OK;
 }
 
@@ -50,8 +53,6 @@ int Steps::ask_node(Attachment& self, std::uint64_t step) {
   return FDSM_OK;
 }
 
-void Steps::pass() { stage_.store(Stage::undecided, std::memory_order_relaxed); }
-
 void Steps::note_checkpoint(Time began) {
   const std::lock_guard lock{mutex_};
   if (stage_ == Stage::due) stage_ = Stage::undecided;
@@ -66,16 +67,16 @@ int fdsm_checkpoint_due(fdsm_t* dsm, uint64_t step, int* due) {
   return fdsm::with_attachment(dsm, [&](fdsm::Attachment& self) {
     if (due == nullptr) return fdsm::given_null("fdsm_checkpoint_due");
     bool is_due = false;
-    const int code = self.steps.decide(self, step, is_due);
+    const int code = self.steps.decide(self, step, fdsm::Steps::Asker::program, is_due);
     if (code == FDSM_OK) *due = is_due ? 1 : 0;
     return code;
   });
 }
 
 int fdsm_step(fdsm_t* dsm, uint64_t step) {
-  int due = 0;
-  if (const int code = fdsm_checkpoint_due(dsm, step, &due); code != FDSM_OK) return code;
-  if (due != 0) return fdsm_checkpoint_start(dsm, step);
-  static_cast<fdsm::Attachment*>(dsm)->steps.pass();
-  return FDSM_OK;
+  bool due = false;
+  const int code = fdsm::with_attachment(dsm, [&](fdsm::Attachment& self) {
+    return self.steps.decide(self, step, fdsm::Steps::Asker::step, due);
+  });
+  return code == FDSM_OK && due ? fdsm_checkpoint_start(dsm, step) : code;
 }

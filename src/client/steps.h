@@ -1,7 +1,6 @@
 // A process's side of fdsm_step: whether a step is to take a checkpoint.
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <optional>
 
@@ -14,9 +13,11 @@ struct Attachment;
 
 class Steps {
  public:
-  /// Gives the same answer for the same step, until pass(). Returns a code of the C API.
-  [[nodiscard]] int decide(Attachment& self, std::uint64_t step, bool& due);
-  void pass();
+  enum class Asker : std::uint8_t { program, step };
+
+  /// Each call counts as a step, since numbers may repeat. But fdsm_step keeps to what the program was told,
+  /// which may not have prepared. Returns a code of the C API.
+  [[nodiscard]] int decide(Attachment& self, std::uint64_t step, Asker asker, bool& due);
   /// After any that has succeeded.
   void note_checkpoint(Time began);
 
@@ -26,8 +27,9 @@ class Steps {
   [[nodiscard]] int ask_node(Attachment& self, std::uint64_t step);
 
   std::mutex mutex_;
-  std::atomic<Stage> stage_ = Stage::undecided;
+  Stage stage_ = Stage::undecided;
   std::uint64_t step_ = 0;
+  std::optional<std::uint64_t> told_ordinary_;
 
   // Outside a job. Nothing records such a process's failures, so its first step is due.
   Cadence cadence_;

@@ -80,6 +80,16 @@ class Steps(UserTest):
         status, output = self.job(code)
         self.assertEqual(status, 0, output)
 
+    def test_a_checkpoint_comes_due_though_the_number_stays_the_same(self):
+        code = """if True:
+            import fdsm
+            block = fdsm.attach()
+            for _ in range(3):
+                assert any(block.checkpoint_due(5) for _ in range(5_000_000))
+                block.checkpoint(5)"""
+        status, output = self.job(code)
+        self.assertEqual((status, "AssertionError" in output), (0, False), output)
+
     def test_a_rank_that_leaves_its_steps_out_ends_the_job(self):
         for last in 0, 3:
             code = "import fdsm; block = fdsm.attach()\n"
