@@ -302,6 +302,20 @@ TEST(KnownWaits, AlsoIfTheDisksHangOnlyOnceTheyHaveSealed) {
   KNOWN_ISSUE("disks-hang-within-replacement", serves_through_replacement<msg::Accept>());
 }
 
+TEST(KnownWaits, AReaderThatDiedInTheQueueBehindAnotherCostsNoSecondFailure) {
+  Story story{9};
+  const std::vector<NodeId> hosts = story.bystanders();
+  Process& owner = story.map(hosts[0]);
+  Process& queued = story.map(hosts[2]);
+  ASSERT_TRUE(story.store(owner, 1));
+  ASSERT_EQ(story.load(story.map(hosts[1])), 1U);
+  story.host(hosts[1]).crash();
+  story.begin(owner.touch(Story::word.page, Access::write));
+  ASSERT_EQ(story.load(queued, 20ms), std::nullopt);
+  story.host(hosts[2]).crash();
+  EXPECT_TRUE(story.write(hosts[3], 2));
+}
+
 // The hosts stand in one line, with the keepers in its middle.
 TEST(KnownWaits, ResetsEndHoweverLongTheWayBetweenTwoWriters) {
   Story story{9};

@@ -13,7 +13,9 @@
 
 Seed 396120850270 has 66 hosts and a lease of 0.4 s. A writer and a reader of one hot page crash at once. The page comes after 0.35 s, when the writer's lease has run out.
 Its new owner then waits another 0.21 s before it has the reader evicted, although that lease has run out too. The write takes 0.563 s, and the simulator allows 0.533 for two crashes at once.
-No fix was built, and no story tells it.
+The trace shows that the reader's request had stood in the page's queue meanwhile, and was then served.
+An owner now asks the keepers about its last one or two readers after a sixth of a lease, and not a half. They still evict nobody whose lease runs, so that costs at most ten messages a tick.
+Asking so soon about all readers would add to an overload. `KnownWaits.AReaderThatDied*` tells the story.
 
 ## How often
 
