@@ -20,4 +20,5 @@ Asking so soon about all readers would add to an overload. `KnownWaits.AReaderTh
 ## How often
 
 800,000 fresh seeds at 2c39de2 had three failures, and no wrong answer: those two, and seed 954700302622, which also has replacements beside three slow disks and was not traced further.
-All three have the workload `clients`, in which nothing is lent. So about one run of the tests in 120 will meet such a seed.
+All three have the workload `clients`, in which nothing is lent. So about one run of the tests in 120 met such a seed.
+With both fixes put into 2c39de2, all three pass. The 800,000 have not been repeated.
