@@ -26,7 +26,7 @@ Four ranks that put 2 MB and spin, in seconds, on a busy machine:
 | Streams follow lines that are needed again | 2.0, 2.4, 2.5 |
 | And pages that last faulted long ago | 1.6, 1.4, 2.2 |
 
-`puts` went from 0.4 to 1.3 rounds a second to 2.9 to 9.6; without prefetching it makes 1.6 to 2.6. `red-black -n 8` went from 0.49 of its rate without prefetching to 0.80 and 0.86, so it is only at the floor. `stencil -n 8` makes 0.8 to 1.0 of it,
+`puts` went from 0.4 to 1.3 rounds a second to 2.9 to 9.6; without prefetching it makes 1.6 to 2.6. `red-black -n 8` went from 0.49 of its rate without prefetching to 0.80 and 0.86, and to 0.94 on an idle machine. `stencil -n 8` makes 0.8 to 1.0 of it,
 and `pointer-chase -n 8` 0.87 to 1.0 over 1.5 s, most of which is learning. The target of 0.95 is missed for those three.
 
 ## One mechanism

@@ -34,6 +34,22 @@ Eight cores of a busy 32-core guest, in single runs, so trust only large ratios.
 
 From its third step the ocean's loads need no message. On 5 nodes its 8 ranks took 56 and 62 ms with one beat for a node, 60 and 72 with one for each rank, and 48 to 64 before. So no gain is shown there.
 
+On an idle 32-core guest, with 8 cores, as medians of three runs in turns. All other changes between the two commits count too.
+
+| | be5a524, lending | 6543d3b |
+| --- | --- | --- |
+| The 1000 x 1000 stencil on tiles over TCP, 3,000 steps, seconds. MPI took 0.47 to 0.69 | 1.13 | 0.94 |
+| The same from Fortran | 1.37 | 1.06 |
+| `--layout global`, the first 24 steps, seconds | 5.39 | 4.94 |
+| Rounds a second of `tiles`, `slot-sum`, `butterfly` | 8.1, 4,846, 423 | 10.9, 5,947, 588 |
+| `split-rows`, `row-halo`, `allgather`, `scatter` | 60, 409, 1,405, 240 | 64, 399, 1,447, 238 |
+| `pipeline`, `elimination`, `histogram`, whose ranges overlap | 7.9, 305, 507 | 6.7, 263, 461 |
+| `column-halo` | 555 | 351 |
+| `red-black -n 8`; the same without prefetching | 257; 438 | 373; 397 |
+
+So tiles take 1.8 times as long as MPI, and miss their floor of 1.5. That has not been profiled. In 6543d3b a beat that was put off for a long unmapping gave the executor its last plan again.
+With that mended, `column-halo` made 249 and 290 against 298 and 204, on a busy machine.
+
 ## What failed
 
 - **Taking replay's requests for uses.** A script that was tried at the wrong barrier taught wrong cues. Replay now reports at the end of a stretch, if the script was right.
