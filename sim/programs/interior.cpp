@@ -25,7 +25,7 @@ PageBytes interior_bytes(PageId page, std::uint64_t step) {
 }  // namespace
 
 Interior::Interior(Cluster& cluster, std::size_t ranks, const std::set<PageId>& taken)
-    : world_(cluster.world()) {
+    : world_(cluster.world()), witness_(cluster.witness()) {
   Random& random = world_.random;
   const std::uint64_t pages = cluster.layout().block_pages();
   const std::uint64_t first = random.below(pages);
@@ -44,6 +44,17 @@ Task Interior::advance(Process& process, std::size_t rank, std::uint64_t step) {
     const Mapped mapped = co_await process.touch(page, writes ? Access::write : Access::read);
     expect(page, mapped.bytes, step - 1);
     if (writes) process.fill(page, interior_bytes(page, step));
+  }
+}
+
+void Interior::expect_saved(std::uint64_t step) {
+  for (const auto& [page, rank] : ranks_) {
+    const std::uint64_t first =
+        std::bit_cast<std::array<std::uint64_t, page_words>>(interior_bytes(page, step))[0];
+    const auto is_it = [first](std::uint64_t found) { return found == first; };
+    world_.require(first == 0 || witness_.disks_with({page, 0}, is_it) >= quorum,
+                   "job: step {} was reported saved, but three keepers have not synced page {}", step,
+                   raw(page));
   }
 }
 

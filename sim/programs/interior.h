@@ -13,12 +13,15 @@ class Interior {
 
   /// Checks that the rank's pages are those of the step before, and rewrites some.
   Task advance(Process& process, std::size_t rank, std::uint64_t step);
+  /// A rank has been told that the checkpoint of that step is saved.
+  void expect_saved(std::uint64_t step);
   Task audit(Process& auditor, std::uint64_t step);
 
  private:
   void expect(PageId page, const SharedBytes& found, std::uint64_t step);
 
   World& world_;
+  const Witness& witness_;
   std::map<PageId, std::size_t> ranks_;
 };
 

@@ -150,9 +150,9 @@ Task Job::run(Rank& rank) {
     if (!hurrying_) co_await process.sleep(until_next_beat(world_, beat_));
     for (std::uint64_t cycle = step * subcycles_; cycle < (step + 1) * subcycles_; ++cycle)
       co_await subcycle(rank, cycle);
-    co_await interior_.advance(process, rank.membership.rank, step + 1);
     co_await add_fluxes(rank, ++step);
     co_await add_up(rank, step);
+    co_await interior_.advance(process, rank.membership.rank, step);
     co_await offer_checkpoints(rank, step);
     if (has_workers_ && random_.below(rank_count_) == 0) start_worker(rank);
     if (step == regret_at_ && !std::exchange(regretted, true)) {
@@ -282,6 +282,7 @@ Task Job::checkpoint(Rank& rank, std::uint64_t step) {
   co_await insist(rank, call);
   if (overlaps && random_.percent(80)) co_return;
   co_await insist(rank, call::AwaitCommit{});
+  interior_.expect_saved(step);
   saved_step_ = std::max(saved_step_, step);
 }
 

@@ -280,7 +280,7 @@ void Processes::finish(CallId call, Answer answer) {
   // Pages are closed for a checkpoint one by one, and a section must not begin on the last of them.
   if (lock != nullptr && granted && coherence_.local().frozen()) coherence_.frames().protect_all();
   if (const auto* wait = std::get_if<call::Wait>(&made.call)) exchange_.waited(made.process, *wait);
-  if (made.mark || std::holds_alternative<call::Modify>(made.call)) exchange_.saved(false);
+  if (made.mark || std::holds_alternative<call::Modify>(made.call)) exchange_.saved();
   if (meets(made.call)) {
     const auto* barrier = std::get_if<call::Barrier>(&made.call);
     advisor_.leave_meeting(made.process, meetings_.reached(), barrier != nullptr ? barrier->site : 0);

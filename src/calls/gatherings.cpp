@@ -109,7 +109,7 @@ void Processes::hold_back_the_absent() {
 void Processes::met_for_checkpoint() { context_.saves_gather = false; }
 
 void Processes::thawed() {
-  exchange_.saved(true);
+  exchange_.saved();
   locks_.ask_again();
 }
 

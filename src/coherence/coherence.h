@@ -116,7 +116,7 @@ class Coherence final : public Occupant {
   PageTable table_;
   Debts debts_;
   Borrowed borrowed_{context_, table_};
-  Snapshots snapshots_{context_, tenancies_};
+  Snapshots snapshots_{context_, tenancies_, debts_};
   Exposure exposure_{context_.layout, tenancies_, table_};
   Frames frames_;
   Router router_;

@@ -27,12 +27,25 @@ void Debts::incur(const Page& page) {
     debt->excused = false;
     return;
   }
-  const Entry entry = debts_.emplace_hint(
-      debts_.end(), page.dirty, Debt{page.id, page.version, page.epoch, {page.bytes, page.receipts}});
-  last_.insert_or_assign(page.id, entry);
-  ++table_.shard_of(page).debts;
-  context_.counters.debts = debts_.size();
-  if (page.dirty <= called_in_) make_due(entry, awaited_);
+  last_.insert_or_assign(page.id,
+                         add(page.dirty, {page.id, page.version, page.epoch, {page.bytes, page.receipts}}));
+}
+
+void Debts::incur(Extent extent, std::uint64_t place, bool pay_now) {
+  context_.counters.pages_in_extents += extent.pages.size();
+  const PageId first = extent.pages.front().page;
+  const Entry entry = add(place, {.page = first, .extent = std::move(extent)});
+  if (pay_now) pay(entry, false);
+}
+
+Debts::Entry Debts::add(std::uint64_t place, Debt debt) {
+  lone_ += debt.extent.pages.empty() ? 1 : 0;
+  in_extents_ += debt.extent.pages.size();
+  context_.counters.debts = lone_ + in_extents_;
+  ++table_.shard(context_.layout.shard_of(debt.page)).debts;
+  const Entry entry = debts_.emplace_hint(debts_.end(), place, std::move(debt));
+  if (place <= called_in_) make_due(entry, awaited_);
+  return entry;
 }
 
 void Debts::cover(PageId page, Version version) {
@@ -95,6 +108,7 @@ bool Debts::pay_now(const Page& page, std::function<void()> done) {
 void Debts::call_in_unmoved() {
   make_due_by_page(awaited_, [&](const Debt& debt) {
     const Page* page = table_.find(debt.page);
+    if (!debt.extent.pages.empty()) return true;
     return page != nullptr && page->role == Role::owner && page->dirty == 0 && page->version == debt.version;
   });
 }
@@ -139,7 +153,9 @@ Debts::Entry Debts::erase(Entry entry) {
   if (const auto last = last_.find(debt.page); last != last_.end() && last->second == entry)
     last_.erase(last);
   --table_.shard(context_.layout.shard_of(debt.page)).debts;
-  context_.counters.debts = debts_.size() - 1;
+  lone_ -= debt.extent.pages.empty() ? 1 : 0;
+  in_extents_ -= debt.extent.pages.size();
+  context_.counters.debts = lone_ + in_extents_;
   return debts_.erase(entry);
 }
 
@@ -148,10 +164,13 @@ void Debts::pay(Entry entry, bool in_background, std::function<void()> then) {
   debt.state = State::paying;
   ++paying_;
   const auto done = [this, entry, then = std::move(then)] {
-    on_paid(entry->second.page, entry->second.version);
+    const Debt& paid = entry->second;
+    if (paid.extent.pages.empty()) on_paid(paid.page, paid.version);
+    for (const ExtentPage& saved : paid.extent.pages) on_paid(saved.page, saved.version);
     erase(entry);
     if (then) then();
   };
+  if (!debt.extent.pages.empty()) return saver_.save(debt.extent, done, in_background);
   saver_.save(debt.page, debt.version, debt.epoch, std::move(debt.body), done,
               {.background = in_background, .tells_steward = false});
 }

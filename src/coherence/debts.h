@@ -18,6 +18,10 @@ class Debts {
 
   /// For a dirty page whose `version` has just been made from its `bytes`.
   void incur(const Page& page);
+  /// The same for several, of which the first to become dirty had that `place`. None may have a debt that
+  /// it `replaces`. This one is paid whole, and nothing replaces it.
+  void incur(Extent extent, std::uint64_t place, bool pay_now);
+  [[nodiscard]] bool replaces(PageId page, Version version) { return replaceable(page, version) != nullptr; }
   /// A save of that later version begins, and ends. It may make a debt needless.
   void cover(PageId page, Version version);
   void covered(PageId page);
@@ -47,7 +51,13 @@ class Debts {
 
   /// Starts the saves that there is room for. Call it when no page is due a look.
   void advance();
-  [[nodiscard]] std::size_t size() const { return debts_.size(); }
+  /// The pages that count against the dirty limit. One checkpoint's extents do not, since their pages are
+  /// opened again at once.
+  [[nodiscard]] std::size_t size() const {
+    return lone_ + in_extents_ - std::min(in_extents_, context_.settings.dirty_limit);
+  }
+  /// Those that hold a whole page of their own.
+  [[nodiscard]] std::size_t lone() const { return lone_; }
   /// True if any was unpaid.
   bool forfeit(ShardId shard);
   /// Drops those that are not being saved.
@@ -60,6 +70,7 @@ class Debts {
     Version version;
     std::uint64_t epoch = 0;
     Body body;
+    Extent extent;  ///< If it has pages, `page` is its first, and there is no version or body.
     State state = State::owed;
     bool in_checkpoint = false;
     bool excused = false;  ///< Another node answers to checkpoints for a later version of its interval.
@@ -68,6 +79,7 @@ class Debts {
 
   /// The page's last debt, if it is not being paid and `later` can stand in for it.
   [[nodiscard]] Debt* replaceable(PageId page, Version later);
+  Entry add(std::uint64_t place, Debt debt);
   void make_due(Entry entry, std::deque<std::uint64_t>& line);
   template <class Wanted>
   void make_due_by_page(std::deque<std::uint64_t>& line, Wanted wanted);
@@ -86,6 +98,8 @@ class Debts {
   std::deque<std::uint64_t> background_;
   boost::unordered_flat_map<std::pair<PageId, NodeId>, Version> overtaken_;
   std::uint64_t called_in_ = 0;
+  std::size_t lone_ = 0;
+  std::size_t in_extents_ = 0;  ///< Pages.
   std::size_t paying_ = 0;
   std::size_t owed_to_checkpoint_ = 0;
   std::uint32_t committed_ = 0;

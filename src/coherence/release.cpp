@@ -56,6 +56,25 @@ void Release::make_debt(Page& page) {
   frames_.clean(page);
 }
 
+bool Release::pack(Page& page, Packer& packer) {
+  const Version version = saver_.next_version(page.id, page.version);
+  if (!page.receipts.empty() || debts_.replaces(page.id, version)) {
+    make_debt(page);
+    return false;
+  }
+  const PageBytes& bytes = context_.ports.memory.bytes(page.id);
+  const Fingerprint found = frames_.fingerprint(bytes);
+  if (found == page.fingerprint) {
+    found_unchanged(page);
+    return false;
+  }
+  adopt(page, version, found);
+  packer.add({page.id, version, page.epoch}, &bytes);
+  page.unsaved = true;
+  frames_.clean(page);
+  return true;
+}
+
 void Release::adopt(Page& page, Version version, Fingerprint fingerprint) {
   if (page.unsaved && page.author != context_.self.node && page.version.interval == version.interval)
     debts_.overtake(page.id, version, page.author);

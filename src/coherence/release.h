@@ -29,6 +29,9 @@ class Release {
   bool snapshot(Page& page);
   /// The same for one that is protected already, and is not to be opened again.
   void make_debt(Page& page);
+  /// The same, but the version goes to `packer`, straight from the Memory, unless it needs a debt of its
+  /// own. If it did, the caller owes it to Debts in this turn.
+  [[nodiscard]] bool pack(Page& page, Packer& packer);
   /// No store can reach the page.
   bool protect(Page& page);
   /// Saves the result of operations, whose senders have come that far. They show only when `done` is called.

@@ -3,64 +3,118 @@
 namespace fdsm {
 namespace {
 
-/// A restore after more than this repeats so many meetings that loading a page from its keepers is nothing
-/// beside them. Meanwhile each page that is first written would cost a copy and fresh memory.
-constexpr std::uint64_t most_beats = 200;
+std::size_t in_pages(std::size_t bytes) { return (bytes + page_size - 1) / page_size; }
 
-bool job_restores(const Era& era) { return era.exclusive % 2 == 1; }
+std::size_t memory_of(std::size_t pages, std::size_t packed) {
+  return 2 * sizeof(Extent) + pages * sizeof(ExtentPage) + packed;
+}
 
 }  // namespace
 
-SharedBytes* Snapshots::place_for(const Page& page) {
-  if (!context_.settings.tuning.reclaim || !job_restores(context_.era)) return nullptr;
-  if (context_.beats_since_checkpoint > most_beats) return nullptr;
-  if (page.dirty != 0 || !page.receipts.empty() || !context_.layout.in_block(page.id)) return nullptr;
-  const ShardId shard = context_.layout.shard_of(page.id);
-  const std::uint32_t interval = context_.interval(tenancies_.find(shard)->view);
-  if (page.version.interval >= interval) return nullptr;
-  if (size() + context_.counters.resident_pages >= context_.settings.resident_limit) return nullptr;
+bool Snapshots::wanted() const { return context_.settings.tuning.reclaim && context_.era.exclusive % 2 == 1; }
 
-  const auto [entry, fresh] = kept_[{shard, interval}].try_emplace(page.id);
-  oldest_ = std::min(oldest_, interval);
-  context_.counters.snapshots += fresh ? 1 : 0;
-  if (!fresh && entry->second.version == page.version) return nullptr;
-  entry->second = {page.version, nullptr, page.fingerprint, true, page.changed_in_epoch};
-  return &entry->second.bytes;
+// Debts that are extents share their bytes with these.
+bool Snapshots::has_room(std::size_t bytes) const {
+  const std::size_t pages = in_pages(bytes_ + bytes);
+  return pages + debts_.lone() <= context_.settings.dirty_limit &&
+         pages + context_.counters.resident_pages <= context_.settings.resident_limit;
 }
 
-const Remnant* Snapshots::find(PageId page, Version version) const {
-  for (const auto& [key, pages] : kept_in(context_.layout.shard_of(page))) {
-    const auto found = pages.find(page);
-    if (found != pages.end() && found->second.version == version) return &found->second;
+std::span<const Extent> Snapshots::extents_near(const Pages& pages, PageId page) const {
+  const auto stripe = pages.stripes.find(stripe_of(page));
+  return stripe != pages.stripes.end() ? stripe->second : std::span<const Extent>{};
+}
+
+void Snapshots::keep(const Page& page) {
+  if (!wanted() || page.dirty != 0 || !page.receipts.empty() || !context_.layout.in_block(page.id)) return;
+  const ShardId shard = context_.layout.shard_of(page.id);
+  const std::uint32_t interval = context_.interval(tenancies_.find(shard)->view);
+  if (page.version.interval >= interval) return;
+  if (const auto kept = kept_.find({shard, interval}); kept != kept_.end()) {
+    const auto is_it = [&](const ExtentPage& one) {
+      return one.page == page.id && one.version == page.version;
+    };
+    for (const Extent& extent : extents_near(kept->second, page.id)) {
+      if (std::ranges::any_of(extent.pages, is_it)) return;
+    }
   }
-  return nullptr;
+
+  if (const auto run = packer_.pages(); !run.empty() && (stripe_of(run[0].page) != stripe_of(page.id) ||
+                                                         context_.layout.shard_of(run[0].page) != shard))
+    end_run();
+  if (!has_room(memory_of(packer_.pages().size() + 1, packer_.bytes() + page_size))) return;
+  packing_for_ = interval;
+  packer_.add({page.id, page.version},
+              page.stashed ? page.bytes.get() : &context_.ports.memory.bytes(page.id));
+}
+
+void Snapshots::end_run() {
+  if (!packer_.pages().empty()) add(packing_for_, packer_.take());
+}
+
+void Snapshots::keep(const Extent& extent) {
+  if (!wanted()) return;
+  const std::uint32_t interval = extent.pages.front().version.interval + 1;
+  const std::size_t bytes = memory_of(extent.pages.size(), extent.bytes.size);
+  for (auto entry = kept_.begin(); entry != kept_.end() && !has_room(bytes);)
+    entry = entry->first.second < interval ? drop(entry) : std::next(entry);
+  if (has_room(bytes)) add(interval, extent);
+}
+
+void Snapshots::add(std::uint32_t interval, Extent extent) {
+  const PageId first = extent.pages.front().page;
+  const std::size_t bytes = memory_of(extent.pages.size(), extent.bytes.size);
+  Pages& pages = kept_[{context_.layout.shard_of(first), interval}];
+  pages.count += extent.pages.size();
+  pages.bytes += bytes;
+  pages.stripes[stripe_of(first)].push_back(std::move(extent));
+  context_.counters.snapshots = in_pages(bytes_ += bytes);
+  oldest_ = std::min(oldest_, interval);
+}
+
+Snapshots::Kept::iterator Snapshots::drop(Kept::iterator entry) {
+  context_.counters.snapshots = in_pages(bytes_ -= entry->second.bytes);
+  return kept_.erase(entry);
+}
+
+std::optional<SharedBytes> Snapshots::find(PageId page, Version version) const {
+  std::optional<SharedBytes> found;
+  for (const auto& [key, pages] : kept_in(context_.layout.shard_of(page))) {
+    for (const Extent& extent : extents_near(pages, page)) {
+      extent.for_each([&](const ExtentPage& kept, auto bytes, auto /*receipts*/) {
+        if (kept.page == page && kept.version == version) found = unpack(kept.packing, bytes);
+      });
+    }
+  }
+  return found;
 }
 
 std::vector<PageVersion> Snapshots::list(ShardId shard) const {
   std::vector<PageVersion> versions;
   for (const auto& [key, pages] : kept_in(shard)) {
-    for (const auto& [id, snapshot] : pages) versions.push_back({id, snapshot.version});
+    for (const auto& [stripe, extents] : pages.stripes) {
+      for (const Extent& extent : extents) {
+        for (const ExtentPage& kept : extent.pages) versions.push_back({kept.page, kept.version});
+      }
+    }
   }
   return versions;
 }
 
 std::size_t Snapshots::count(ShardId shard) const {
   std::size_t count = 0;
-  for (const auto& [key, pages] : kept_in(shard)) count += pages.size();
+  for (const auto& [key, pages] : kept_in(shard)) count += pages.count;
   return count;
 }
 
 // A checkpoint leaves every page clean, so one that is opened after it has its bytes kept anew.
 void Snapshots::prune(bool short_of_memory) {
-  const std::uint32_t needed =
-      short_of_memory || !job_restores(context_.era) ? UINT32_MAX : context_.era.checkpoint;
-  if (oldest_ >= needed) return;
-  oldest_ = needed;
-  std::erase_if(kept_, [&](const auto& entry) {
-    if (entry.first.second >= needed) return false;
-    context_.counters.snapshots -= entry.second.size();
-    return true;
-  });
+  if (const std::uint32_t needed = wanted() ? context_.era.checkpoint : UINT32_MAX; oldest_ < needed) {
+    oldest_ = needed;
+    for (auto entry = kept_.begin(); entry != kept_.end();)
+      entry = entry->first.second < needed ? drop(entry) : std::next(entry);
+  }
+  while (!kept_.empty() && (std::exchange(short_of_memory, false) || !has_room(0))) drop(kept_.begin());
 }
 
 }  // namespace fdsm

@@ -14,10 +14,10 @@ void Sweep::begin(Pays pays) {
   pays_ = pays;
 }
 
-Page* Sweep::undisturbed(PageId id, Access access) {
+Page* Sweep::undisturbed(PageId id) {
   Page* page = table_.find(id);
-  if (page == nullptr || page->role != Role::owner || page->access != access) return nullptr;
-  if (page->activity || page->ready || page->leaving || !page->copy_set.empty()) return nullptr;
+  if (page == nullptr || page->role != Role::owner || !page->resident()) return nullptr;
+  if (page->activity || page->ready || page->leaving) return nullptr;
   const Tenancy* tenancy = tenancies_.find(context_.layout.shard_of(id));
   return tenancy != nullptr && tenancy->state == Tenancy::State::active && !tenancy->lapsed ? page : nullptr;
 }
@@ -40,31 +40,49 @@ bool Sweep::advance() {
   return true;
 }
 
+bool Sweep::pays_now() const { return pays_ == Pays::all || (pays_ == Pays::what_fits && saver_.room() > 0); }
+
 void Sweep::take_run() {
   std::vector<Page*> run;
+  for (const PageId id : std::span{ahead_}.last(std::min(ahead_.size(), run_pages))) table_.warm(id);
   for (; !ahead_.empty() && run.size() < run_pages; ahead_.pop_back()) {
-    Page* page = undisturbed(ahead_.back(), Access::write);
-    if (page == nullptr || frames_.wants_saving(*page) || frames_.may_be_held(*page)) continue;
-    frames_.protect_in_passing(*page);
+    Page* page = undisturbed(ahead_.back());
+    if (page == nullptr || page->dirty == 0 || frames_.wants_saving(*page) || frames_.held(*page)) continue;
     run.push_back(page);
+    if (page->access != Access::write) continue;
+    frames_.protect_in_passing(*page);
+    to_reopen_.push_back(page->id);
   }
   frames_.apply();
-  for (Page* page : run) {
-    release_.make_debt(*page);
-    // One that is opened again keeps its bytes at hand until then, or they would be copied twice.
-    page->rewritten ? to_reopen_.push_back(page->id) : table_.tidy(*page);
-    if (pays_ == Pays::all || (pays_ == Pays::what_fits && saver_.room() > 0)) debts_.pay_now(*page);
+  for (Page* page : run) take(*page);
+  close_extent();
+}
+
+void Sweep::take(Page& page) {
+  const auto home = [&](PageId id) {
+    return std::pair{context_.layout.shard_of(id), raw(id) / context_.settings.extent_pages};
+  };
+  if (!packer_.pages().empty() && home(packer_.pages()[0].page) != home(page.id)) close_extent();
+  if (const std::uint64_t place = page.dirty; release_.pack(page, packer_)) {
+    place_ = std::min(place_, place);
+  } else if (pays_now()) {
+    debts_.pay_now(page);
   }
+  table_.tidy(page);
+}
+
+void Sweep::close_extent() {
+  if (packer_.pages().empty()) return;
+  Extent extent = packer_.take();
+  snapshots_.keep(extent);
+  debts_.incur(std::move(extent), std::exchange(place_, UINT64_MAX), pays_now());
 }
 
 void Sweep::reopen() {
   for (const PageId id : std::exchange(to_reopen_, {})) {
-    Page* page = undisturbed(id, Access::read);
-    if (page != nullptr && local_.may_open(*page)) {
-      frames_.allow_writing(*page);
-    } else if (Page* closed = table_.find(id)) {
-      table_.tidy(*closed);
-    }
+    Page* page = undisturbed(id);
+    if (page == nullptr || page->access != Access::read || !page->copy_set.empty()) continue;
+    if (page->rewritten && local_.may_open(*page)) frames_.allow_writing(*page);
   }
   frames_.apply();
 }

@@ -1,5 +1,5 @@
 // Most pages of a checkpoint are their rank's own, and nobody else has asked for them. A sweep takes those in
-// order and in runs, which spares each of them seven steps. It leaves any other page to its steps.
+// order, and makes one packed debt of each run. It leaves any other page to its steps.
 #pragma once
 
 #include "coherence/local_work.h"
@@ -10,13 +10,14 @@ namespace fdsm {
 class Sweep {
  public:
   Sweep(Context& context, const Tenancies& tenancies, const Saver& saver, PageTable& table, Frames& frames,
-        Debts& debts, LocalWork& local, Release& release)
+        Debts& debts, Snapshots& snapshots, LocalWork& local, Release& release)
       : context_(context),
         tenancies_(tenancies),
         saver_(saver),
         table_(table),
         frames_(frames),
         debts_(debts),
+        snapshots_(snapshots),
         local_(local),
         release_(release) {}
 
@@ -35,9 +36,12 @@ class Sweep {
   bool advance();
 
  private:
-  /// Null unless the page is this node's, with that access, and nothing else goes on with it.
-  [[nodiscard]] Page* undisturbed(PageId id, Access access);
+  /// Null unless the page is this node's and resident, and nothing else goes on with it.
+  [[nodiscard]] Page* undisturbed(PageId id);
+  [[nodiscard]] bool pays_now() const;
   void take_run();
+  void take(Page& page);
+  void close_extent();
   void reopen();
 
   Context& context_;
@@ -46,9 +50,12 @@ class Sweep {
   PageTable& table_;
   Frames& frames_;
   Debts& debts_;
+  Snapshots& snapshots_;
   LocalWork& local_;
   Release& release_;
-  std::vector<PageId> ahead_;  ///< The lowest last.
+  Packer packer_;
+  std::uint64_t place_ = UINT64_MAX;  ///< The lowest of its pages' places in the order of dirty pages.
+  std::vector<PageId> ahead_;         ///< The lowest last.
   std::vector<PageId> to_reopen_;
   Pays pays_ = Pays::none;
   bool took_run_ = false;

@@ -35,6 +35,7 @@ namespace fdsm {
   X(debts_excused, "Versions that a checkpoint skipped for another node's later one")              \
   X(versions_written_off, "Dirty pages and debts of an ended attempt that a restore left unsaved") \
   X(saves, "Page versions saved")                                                                  \
+  X(pages_in_extents, "Page versions packed straight from the block, in runs")                     \
   X(saves_hedged, "Saves also sent to the other keepers")                                          \
   X(saves_kept, "Page versions stored as a keeper")                                                \
   X(saves_refused, "Saves refused from a fenced generation")                                       \
@@ -75,7 +76,7 @@ namespace fdsm {
   X(resident_pages, "Pages in memory now")                                                         \
   X(dirty_pages, "Pages with unsaved stores now")                                                  \
   X(debts, "Versions that this node has yet to save now")                                          \
-  X(snapshots, "Pages kept now as they were at the last checkpoint")                               \
+  X(snapshots, "Memory, in pages, that now holds the last checkpoint's bytes")                     \
   X(tenancies, "Shards in use now")
 
 struct Counters {

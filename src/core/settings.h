@@ -49,6 +49,10 @@ struct Settings {
   /// The most pages that this node holds in memory as copies or as their owner.
   std::uint64_t resident_limit = std::uint64_t{1} << 20;
   std::uint64_t dirty_limit = std::uint64_t{1} << 16;
+  /// A checkpoint's extent lies within so many aligned pages.
+  std::uint64_t extent_pages = 64;
+  /// A save's message ends once it has so many. Two then fit a ring between sixteen nodes.
+  std::size_t parcel_bytes = 96 << 10;
   /// Operations go through delegates once this many nodes share one save.
   std::size_t crowd = 24;
   /// In a crowd, a writer waits for its next turn at the one that had the page this many turns before it.

@@ -43,7 +43,7 @@ void Exchange::leave(ProcessId process) {
     bequests_[*member.rank] = std::move(member.learner);
   if (!members_.empty()) return;
   flags_.clear();
-  context_.beat = context_.beats_since_checkpoint = 0;
+  context_.beat = 0;
   context_.in_step_until = {};
   context_.saves_gather = false;
 }
@@ -225,7 +225,6 @@ void Exchange::note_pace(const Beats& beats) {
   quick_beats_ = light && context_.now - beat_at_ < context_.lease_over(6) ? quick_beats_ + 1 : 0;
   if (quick_beats_ >= beats_in_step) context_.in_step_until = context_.now + 2 * context_.settings.lease;
   context_.beat = beats.name();
-  ++context_.beats_since_checkpoint;
   beat_at_ = context_.now;
 }
 
@@ -266,10 +265,7 @@ void Exchange::release(ProcessId process) {
   if (const auto found = members_.find(process); found != members_.end()) found->second.released = true;
 }
 
-void Exchange::saved(bool checkpoint) {
-  if (checkpoint) context_.beats_since_checkpoint = 0;
-  executor_.saved();
-}
+void Exchange::saved() { executor_.saved(); }
 
 bool Exchange::only_flags(PageId page) {
   const auto flag = flags_.find(page);

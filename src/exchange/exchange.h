@@ -39,7 +39,7 @@ class Exchange final : public PageWatcher {
   /// It is held no more until its next beat.
   void release(ProcessId process);
   /// Dirty pages have been saved for a call, which may have been a checkpoint.
-  void saved(bool checkpoint);
+  void saved();
 
   /// True if it did anything. Not amid page steps, whose changes of access have yet to be made.
   bool advance();

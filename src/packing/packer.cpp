@@ -12,6 +12,9 @@ namespace {
 
 /// LZ4 skips ahead this fast where it finds no repeats, so that noise costs it little more than a copy.
 constexpr int acceleration = 16;
+/// LZ4 takes five times as long as wide residues. Where it has gained nothing on them, it passes over so many
+/// of the extent's next pages.
+constexpr int lz4_rest = 15;
 
 std::span<const std::byte> without_trailing_zeros(std::span<const std::byte> bytes) {
   constexpr std::array<std::byte, 32> zeros{};
@@ -26,6 +29,15 @@ std::span<const std::byte> without_trailing_zeros(std::span<const std::byte> byt
 /// Clearing the whole of a new state would cost as much as packing the page.
 struct Packer::Lz4State {
   LZ4_stream_t stream{};
+  std::array<char, LZ4_COMPRESSBOUND(page_size)> room{};
+
+  std::span<const std::byte> pack(std::span<const std::byte> plain) {
+    LZ4_resetStream_fast(&stream);
+    const int size = LZ4_compress_fast_continue(&stream, reinterpret_cast<const char*>(plain.data()),
+                                                room.data(), static_cast<int>(plain.size()),
+                                                LZ4_COMPRESSBOUND(page_size), acceleration);
+    return std::as_bytes(std::span{room}).first(static_cast<std::size_t>(size));
+  }
 };
 
 Packer::Packer() = default;
@@ -44,6 +56,7 @@ Extent Packer::take() {
   Extent taken{extent_.pages, std::exchange(extent_.receipts, {}),
                SharedSpan::copy_of({room_.data(), std::exchange(used_, 0)})};
   extent_.pages.clear();
+  lz4_rests_ = 0;
   return taken;
 }
 
@@ -55,28 +68,24 @@ Extent Packer::pack(const PageVersion& subject, const Body& body) {
 void Packer::pack(const PageBytes& bytes, ExtentPage& page) {
   const auto plain = without_trailing_zeros(bytes);
   if (plain.empty()) return;
-  if (!lz4_) lz4_ = std::make_unique<Lz4State>();
   if (room_.size() < used_ + residues_room) room_.resize(used_ + residues_room);
-  std::byte* const room = &room_[used_];
-
-  LZ4_resetStream_fast(&lz4_->stream);
-  auto size = static_cast<std::size_t>(LZ4_compress_fast_continue(
-      &lz4_->stream, reinterpret_cast<const char*>(plain.data()), reinterpret_cast<char*>(room),
-      static_cast<int>(plain.size()), LZ4_COMPRESSBOUND(page_size), acceleration));
-  Packing packing = Packing::lz4;
-  const auto prefer = [&](Packing other, std::span<const std::byte> form) {
-    packing = other;
-    size = form.size();
-    std::memcpy(room, form.data(), size);
+  const auto room = std::span{room_}.subspan(used_).first<residues_room>();
+  const auto choose = [&](Packing packing, std::span<const std::byte> form) {
+    page.packing = packing;
+    page.size = static_cast<std::uint16_t>(form.size());
+    if (form.data() != room.data()) std::memcpy(room.data(), form.data(), form.size());
   };
-  if (size == 0 || size >= plain.size()) prefer(Packing::plain, plain);
-  if (size > 2 * residue_lengths_size) {
-    std::array<std::byte, residues_room> residues;  // NOLINT(*-member-init)
-    const std::size_t length = pack_residues(bytes, residues);
-    if (length < size) prefer(Packing::residues, {residues.data(), length});
-  }
-  page.packing = packing;
-  page.size = static_cast<std::uint16_t>(size);
+
+  constexpr std::size_t short_page = 2 * residue_lengths_size;
+  const std::size_t residues = plain.size() > short_page ? pack_residues(bytes, room) : residues_room;
+  residues < plain.size() ? choose(Packing::residues, room.first(residues)) : choose(Packing::plain, plain);
+  const bool smooth = page.packing == Packing::residues && residues > short_page;
+  if (smooth && lz4_rests_ > 0) return void(--lz4_rests_);
+
+  if (!lz4_) lz4_ = std::make_unique<Lz4State>();
+  const auto repeats = lz4_->pack(plain);
+  if (smooth && repeats.size() > residues - residues / 16) lz4_rests_ = lz4_rest;
+  if (!repeats.empty() && repeats.size() < page.size) choose(Packing::lz4, repeats);
 }
 
 std::optional<SharedBytes> unpack(Packing packing, std::span<const std::byte> packed) {

@@ -1,4 +1,4 @@
-// Makes pages shorter for saving, and whole again. The result depends on nothing but the page.
+// Makes pages shorter for saving, and whole again. The result depends on nothing but the extent's pages.
 #pragma once
 
 #include <optional>
@@ -33,6 +33,7 @@ class Packer {
   Extent extent_;
   std::vector<std::byte> room_;  ///< It stays in the cache, and each extent gets only what it needs.
   std::size_t used_ = 0;
+  int lz4_rests_ = 0;
 };
 
 /// Accepts any bytes, and is empty if they are no packed page.

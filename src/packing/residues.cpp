@@ -3,14 +3,14 @@
 #include <bit>
 #include <cstring>
 
+#include "packing/wide_residues.h"
+
 namespace fdsm {
 namespace {
 
 using Word = std::uint64_t;
 
 constexpr std::size_t words = page_size / sizeof(Word);
-/// In place of a length. Masked cells are zeros, and the guess goes on from the words before them.
-constexpr unsigned zero_word = 15;
 /// A page is given up if this many words at its start gain nothing.
 constexpr std::size_t trial_words = 32;
 
@@ -36,53 +36,80 @@ struct Line {
 Word fold(Word error) { return error << 1 ^ (0 - (error >> 63)); }
 Word unfold(Word folded) { return folded >> 1 ^ (0 - (folded & 1)); }
 
-}  // namespace
+unsigned length_of(Word residue) { return static_cast<unsigned>(std::bit_width(residue) + 7) / 8; }
 
-std::size_t pack_residues(const PageBytes& page, std::span<std::byte, residues_room> out) {
-  std::byte* next = out.data() + residue_lengths_size;
+bool starts_smoothly(const PageBytes& page) {
+  std::size_t size = trial_words / 2;
+  Line line;
+  for (std::size_t index = 0; index < trial_words; ++index) {
+    const Word word = load(&page[index * sizeof(Word)]);
+    if (word == 0) continue;
+    size += length_of(fold(word - line.guess()));
+    line.pass(word);
+  }
+  return size < trial_words * sizeof(Word);
+}
+
+std::size_t pack_words(const PageBytes& page, std::byte* const packed) {
+  std::byte* next = packed + residue_lengths_size;
   Line line;
   const auto put = [&](std::size_t index) -> unsigned {
     const Word word = load(&page[index * sizeof(Word)]);
     if (word == 0) return zero_word;
     const Word residue = fold(word - line.guess());
-    const auto length = static_cast<unsigned>(std::bit_width(residue) + 7) / 8;
     std::memcpy(next, &residue, sizeof residue);
-    next += length;
+    next += length_of(residue);
     line.pass(word);
-    return length;
+    return length_of(residue);
   };
-  const auto put_all = [&](std::size_t first, std::size_t end) {
-    for (std::size_t index = first; index < end; index += 2) {
-      const unsigned low = put(index);
-      out[index / 2] = static_cast<std::byte>(low | put(index + 1) << 4);
-    }
-    return static_cast<std::size_t>(next - out.data());
-  };
-  if (put_all(0, trial_words) - residue_lengths_size + trial_words / 2 >= trial_words * sizeof(Word))
-    return residues_room;
-  return put_all(trial_words, words);
+  for (std::size_t index = 0; index < words; index += 2) {
+    const unsigned low = put(index);
+    packed[index / 2] = static_cast<std::byte>(low | put(index + 1) << 4);
+  }
+  return static_cast<std::size_t>(next - packed);
 }
 
-bool unpack_residues(std::span<const std::byte> packed, PageBytes& page) {
-  if (packed.size() < residue_lengths_size || packed.size() > page_size) return false;
-  // Whole words can then be read, whatever the lengths claim.
-  std::array<std::byte, residues_room> padded{};
-  std::memcpy(padded.data(), packed.data(), packed.size());
+std::size_t unpack_words(const std::byte* const packed, PageBytes& page) {
   std::size_t next = residue_lengths_size;
   Line line;
   for (std::size_t index = 0; index < words; ++index) {
-    const unsigned length = std::to_integer<unsigned>(padded[index / 2]) >> (index % 2 * 4) & 15U;
+    const unsigned length = std::to_integer<unsigned>(packed[index / 2]) >> (index % 2 * 4) & 15U;
     Word word = 0;
     if (length != zero_word) {
-      if (length > sizeof(Word)) return false;
+      if (length > sizeof(Word)) return 0;
       const Word mask = length == 0 ? 0 : ~Word{0} >> (64 - 8 * length);
-      word = line.guess() + unfold(load(&padded[next]) & mask);
+      word = line.guess() + unfold(load(packed + next) & mask);
       next += length;
       line.pass(word);
     }
     std::memcpy(&page[index * sizeof(Word)], &word, sizeof word);
   }
-  return next == packed.size();
+  return next;
+}
+
+}  // namespace
+
+const ResidueCoder& portable_residue_coder() {
+  static constexpr ResidueCoder coder{pack_words, unpack_words};
+  return coder;
+}
+
+const ResidueCoder& fastest_residue_coder() {
+  const ResidueCoder* const wide = wide_residue_coder();
+  return wide != nullptr ? *wide : portable_residue_coder();
+}
+
+std::size_t pack_residues(const PageBytes& page, std::span<std::byte, residues_room> out,
+                          const ResidueCoder& coder) {
+  return starts_smoothly(page) ? coder.pack(page, out.data()) : residues_room;
+}
+
+bool unpack_residues(std::span<const std::byte> packed, PageBytes& page, const ResidueCoder& coder) {
+  if (packed.size() < residue_lengths_size || packed.size() > page_size) return false;
+  // Whole words can then be read, whatever the lengths claim.
+  std::array<std::byte, residues_room> padded{};
+  std::memcpy(padded.data(), packed.data(), packed.size());
+  return coder.unpack(padded.data(), page) == packed.size();
 }
 
 }  // namespace fdsm

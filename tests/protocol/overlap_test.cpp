@@ -84,20 +84,25 @@ void hold_in_meeting(JobStory& story, NodeId node, std::uint64_t which) {
 }
 
 TEST(Overlap, WriteOfAFastRankLeavesASlowRanksStoreInTheCheckpoint) {
-  JobStory story;
-  const std::vector<NodeId> hosts = story.bystanders();
-  ASSERT_EQ(story.resume({hosts[0], hosts[1], hosts[2]}), 0U);
-  ASSERT_TRUE(story.store(*story.ranks[2], 1));
-  // The ranks leave at the second meeting.
-  hold_in_meeting(story, hosts[2], 2);
-  const auto slow = story.begin(story.ranks[2]->call(start_checkpoint(1)));
-  ASSERT_TRUE(story.all_call({story.ranks[0], story.ranks[1]}, start_checkpoint(1)));
-  ASSERT_EQ(story.outcome(story.ranks[1]->write(Story::word, 2)), Outcome::ok);
-  ASSERT_FALSE(slow->has_value());
-  story.lose_nothing();
-  ASSERT_EQ(story.outcome(slow), Outcome::ok);
-  EXPECT_EQ(story.all_call(story.ranks, restore()), 1U);
-  EXPECT_EQ(story.load(*story.ranks[0]), 1U);
+  for (const bool lent : {false, true}) {
+    SCOPED_TRACE(lent);
+    JobStory story;
+    const std::vector<NodeId> hosts = story.bystanders();
+    ASSERT_EQ(story.resume({hosts[0], hosts[1], hosts[2]}), 0U);
+    ASSERT_TRUE(story.store(*story.ranks[2], 1));
+    // It is then a debt of its own, and otherwise a part of an extent.
+    ASSERT_TRUE(!lent || story.load(*story.ranks[0]) == 1U);
+    // The ranks leave at the second meeting.
+    hold_in_meeting(story, hosts[2], 2);
+    const auto slow = story.begin(story.ranks[2]->call(start_checkpoint(1)));
+    ASSERT_TRUE(story.all_call({story.ranks[0], story.ranks[1]}, start_checkpoint(1)));
+    ASSERT_EQ(story.outcome(story.ranks[1]->write(Story::word, 2)), Outcome::ok);
+    ASSERT_FALSE(slow->has_value());
+    story.lose_nothing();
+    ASSERT_EQ(story.outcome(slow), Outcome::ok);
+    EXPECT_EQ(story.all_call(story.ranks, restore()), 1U);
+    EXPECT_EQ(story.load(*story.ranks[0]), 1U);
+  }
 }
 
 TEST(Overlap, WriteFromANodeThatHasYetToStopIsInTheCheckpointWithItsLaterStore) {

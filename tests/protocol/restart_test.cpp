@@ -66,16 +66,16 @@ TEST(Restart, SurvivorGoesBackToTheCheckpointAndFetchesNothing) {
   EXPECT_EQ(load_at(story, *story.ranks[1], other_word), 5U);
 }
 
-TEST(Restart, PageThatIsOpenedLongAfterTheCheckpointHasNoSnapshotAndIsRestoredAllTheSame) {
+TEST(Restart, PageThatIsOpenedLongAfterTheCheckpointIsRestoredWithoutALoad) {
   JobStory story;
   ASSERT_EQ(story.resume(), 0U);
   ASSERT_TRUE(story.store(*story.ranks[0], 1));
   ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
   for (int barrier = 0; barrier < 250; ++barrier) ASSERT_TRUE(story.all_call(story.ranks, call::Barrier{}));
   ASSERT_TRUE(story.store(*story.ranks[0], 2));
-  EXPECT_EQ(counters_of(story, story.node_of(0)).snapshots, 0U);
   ASSERT_EQ(restart_after_a_loss(story), 1U);
   EXPECT_EQ(story.load(*story.ranks[0]), 1U);
+  EXPECT_EQ(counters_of(story, story.node_of(0)).pages_regained, 1U);
 }
 
 TEST(Restart, SurvivorThatHasOnlyReadTheJobRecordStillOwnsItsPagesBesideIt) {
@@ -132,6 +132,7 @@ TEST(Restart, SnapshotsLastUntilTheNextCheckpointAndStayWithinTheMemoryLimit) {
   ASSERT_TRUE(story.store(*story.ranks[0], 1));
   EXPECT_EQ(counters_of(story, node).snapshots, 1U);
   ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(2)));
   EXPECT_EQ(counters_of(story, node).snapshots, 0U);
   for (std::uint64_t page = 0; page < 10; ++page) {
     ASSERT_TRUE(story.store_at(*story.ranks[0], {PageId{page}, 0}, 2));

@@ -42,5 +42,61 @@ TEST(Sweep, PagesAreSavedInParcelsAndWrittenAgainWithoutFaultsAndComeBackAfterAP
   }
 }
 
+TEST(Sweep, PageWithAReceiptIsSavedWithIt) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  ASSERT_EQ(story.outcome(story.ranks[1]->fetch_add({PageId{3}, 1}, 1)), Outcome::ok);
+  fill(story, 100);
+  std::set<PageId> with_receipts;
+  story.lose([&](NodeId, NodeId, const Batch& batch) {
+    for (const Message& message : batch.casual) {
+      const auto* save = std::get_if<msg::Save>(&message);
+      if (save == nullptr) continue;
+      for (const ExtentReceipts& listed : save->extent.receipts)
+        with_receipts.insert(save->extent.pages[listed.index].page);
+    }
+    return false;
+  });
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  EXPECT_TRUE(with_receipts.contains(PageId{3}));
+}
+
+TEST(Sweep, CheckpointWaitsForEveryParcelOfAnExtent) {
+  JobStory story{Settings{.block_pages = pages, .founders = 9, .parcel_bytes = 1}};
+  ASSERT_EQ(story.resume(), 0U);
+  fill(story, 100);
+  // All parcels share their batches, so the others arrive as copies.
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    Batch rest = batch;
+    const auto lost = std::erase_if(rest.casual, [](const Message& message) {
+      const auto* save = std::get_if<msg::Save>(&message);
+      return save != nullptr && save->extent.pages[0].page == PageId{7};
+    });
+    if (lost != 0) story.host(to).input().receive(std::move(rest));
+    return lost != 0;
+  });
+  const auto first = story.begin(story.ranks[0]->call(checkpoint(1)));
+  story.begin(story.ranks[1]->call(checkpoint(1)));
+  EXPECT_EQ(story.outcome(first, 100ms), std::nullopt);
+  EXPECT_GE(story.host(story.node_of(0)).engine().counters().saves, pages - 1);
+  story.lose_nothing();
+  EXPECT_EQ(story.outcome(first), Outcome::ok);
+}
+
+TEST(Sweep, ExtentsOfTheLastCheckpointSpareARestoreItsLoads) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  const Counters& counters = story.host(story.node_of(0)).engine().counters();
+  fill(story, 100);
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  EXPECT_EQ(counters.pages_in_extents, pages);
+  fill(story, 200);
+  EXPECT_EQ(counters.snapshots, 1U);
+  ASSERT_EQ(story.resume(), 1U);
+  for (std::uint64_t page = 0; page < pages; ++page)
+    EXPECT_EQ(word_of(story.call_from_outside(call::Read{PageId{page}}).value().bytes, 0), 100 + page);
+  EXPECT_EQ(counters.pages_regained, pages);
+}
+
 }  // namespace
 }  // namespace fdsm::sim

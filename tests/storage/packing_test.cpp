@@ -1,7 +1,7 @@
 #include <cmath>
 #include <cstring>
 
-#include "packing/residues.h"
+#include "packing/wide_residues.h"
 #include "samples.h"
 
 namespace fdsm::storage {
@@ -58,6 +58,31 @@ TEST(Packing, PagesOfAnyRoughnessComeBackWholeWhileLaterOnesArePacked) {
     pages.emplace_back(body, packer.pack({}, body));
   }
   for (const auto& [body, result] : pages) ASSERT_TRUE(same(unpacked(result), body));
+}
+
+TEST(Packing, WideAndPortableResiduesAreTheSameBytesAndRefuseTheSameDamage) {
+  const ResidueCoder* const wide = wide_residue_coder();
+  if (wide == nullptr) GTEST_SKIP() << "this processor has only the portable coder";
+  std::mt19937_64 random{2};
+  for (unsigned round = 0; round < 5000; ++round) {
+    const std::uint64_t slope = random();
+    const Body body = page_of<std::uint64_t>([&](std::size_t at) {
+      return random() % 16 < round % 17 ? 0 : at * slope + (random() >> round % 64);
+    });
+    std::array<std::byte, residues_room> expected{};
+    std::array<std::byte, residues_room> found{};
+    const std::size_t length = portable_residue_coder().pack(*body.bytes, expected.data());
+    ASSERT_EQ(wide->pack(*body.bytes, found.data()), length);
+    ASSERT_EQ(std::memcmp(found.data(), expected.data(), length), 0) << round;
+
+    if (round % 2 == 1) found.at(random() % 512) = static_cast<std::byte>(random());
+    PageBytes one{};
+    PageBytes other{};
+    const std::size_t claimed = portable_residue_coder().unpack(found.data(), one);
+    ASSERT_EQ(wide->unpack(found.data(), other), claimed);
+    ASSERT_TRUE(claimed == 0 || one == other) << round;
+    ASSERT_TRUE(round % 2 == 1 || one == *body.bytes) << round;
+  }
 }
 
 TEST(Packing, ResiduesThatAreCutShortTooLongOrImpossibleAreRefused) {
