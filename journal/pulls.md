@@ -48,6 +48,17 @@ Median ms a step, 8 ranks, single runs in turns, on a machine whose other cores 
 | 64 pages a turn, not 256: until the first rank has its halos | 0.91 | 0.63 |
 | Each rank has its own core: the step, 16 ranks on 5 nodes, idle machine, three runs | 110, 111, 111 | 76, 82, 83 |
 
+On an idle machine, 16 ranks gain less, and neighbour waits lose. Median ms a step of 70 (30 for the older build on 5 nodes), three runs in turns. The later build also meets in rounds.
+
+| | subscriptions, b403cfe | pulls, 0617bae |
+| --- | --- | --- |
+| Rings | 65, 63, 59 | 63, 65, 49 |
+| TCP | 95, 99, 81 | 98, 93, 74 |
+| 5 nodes | 129, 174, 110 | 94, 90, 73 |
+| Neighbour waits | 63, 59, 51 | 71, 65, 56 |
+
+**The loss of a tenth with neighbour waits is not explained.** One suspect is that a hastened pull has its owner look at the word every 100 µs, on the writer's core.
+
 ## What is missed
 
 16 ranks, 200 steps, an idle machine, medians of three runs. Times are ms a step, but for the subcycle.
@@ -80,5 +91,7 @@ So that aim needs ranks that exchange small strips without their nodes.
 | --- | --- |
 | No minor faults on reopened pages | Lifting the protection leaves a fault of 1.1 µs a page. Unmapping and mapping 430 pages costs 0.21 ms against 0.49, and populating them 0.34. Under 1% of a step |
 | Encoding straight from the frame | The numbered channel may send a message again after its page has been punched. The copy is 0.5% of the profile |
+| A polling node pauses the processor between looks | 64, 59, 48 ms a step against 63, 65, 49: within the noise |
+| No replay | 64, 56, 49 against the same |
 | 32 pages a turn | No better than 64 |
 | Holding a writer until its readers are done | Not built. Their word comes in the batch that it waits for anyway |
