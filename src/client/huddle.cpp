@@ -4,6 +4,7 @@
 
 #include <immintrin.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/shm.h>
 
 namespace fdsm {
@@ -29,9 +30,13 @@ struct alignas(Board::Place) Huddle::Header {
     return sizeof(Header) + ranks * Board::places_a_rank * sizeof(Board::Place);
   }
 
-  static Header* map(int segment) {
+  static Header* map(int segment, std::uint32_t ranks) {
     void* const start = ::shmat(segment, nullptr, 0);
-    return reinterpret_cast<std::intptr_t>(start) == -1 ? nullptr : static_cast<Header*>(start);
+    if (reinterpret_cast<std::intptr_t>(start) == -1) return nullptr;
+    // A child may become another user's, or outlive the job.
+    if (::madvise(start, bytes_for(ranks), MADV_DONTFORK) == 0) return static_cast<Header*>(start);
+    ::shmdt(start);
+    return nullptr;
   }
 };
 
@@ -50,7 +55,9 @@ Answer Huddle::meet(call::Barrier call, std::uint32_t rank, std::uint32_t ranks)
   ranks_ = ranks;
   const auto [number, quiet] = pass_.enter(call.purpose, call.site, link_.channel().stirs);
   if (number) {
-    quiet ? board().arrive(*number, rank, call.purpose, call.values) : board().bar(*number, rank);
+    // A node that has stalled cannot say that the attempt has ended.
+    const bool comes = quiet && boot_time() < link_.channel().deadline.load();
+    comes ? board().arrive(*number, rank, call.purpose, call.values) : board().bar(*number, rank);
     if (passes(*number, call.purpose)) {
       ++link_.channel().board_meetings;
       const auto result = board().combine(*number, call.purpose, room_);
@@ -120,7 +127,7 @@ void Huddle::create() {
   const int segment = ::shmget(IPC_PRIVATE, Header::bytes_for(ranks_), 0600);
   if (segment < 0) return;
   detach();
-  header_ = Header::map(segment);
+  header_ = Header::map(segment, ranks_);
   ::shmctl(segment, IPC_RMID, nullptr);
   if (header_ != nullptr)
     offer_.board = name_ = header_->name = (random_name() | 1) << 32 | static_cast<std::uint32_t>(segment);
@@ -132,7 +139,7 @@ bool Huddle::attach(std::uint64_t name) {
   const auto segment = static_cast<int>(name & UINT32_MAX);
   if (shmid_ds found{};
       ::shmctl(segment, IPC_STAT, &found) == 0 && found.shm_segsz == Header::bytes_for(ranks_))
-    header_ = Header::map(segment);
+    header_ = Header::map(segment, ranks_);
   if (header_ != nullptr && header_->name != name) detach();
   return header_ != nullptr;
 }

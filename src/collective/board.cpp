@@ -1,5 +1,7 @@
 #include "collective/board.h"
 
+#include <xmmintrin.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -12,8 +14,8 @@ namespace {
 constexpr int use_bits = 20;
 /// So many meetings on the board save more than it can cost the node to have missed one that mattered.
 constexpr std::uint64_t paying_run = 1024;
-/// After so many, a rank that stays away is only late.
-constexpr std::uint64_t proving_run = 2;
+/// After so many, a rank that stays away is only late. Fewer gain little beside such a wait.
+constexpr std::uint64_t proving_run = 64;
 
 void raise_stamp(Board::Place& place, std::uint64_t stamp) {
   std::uint64_t found = place.stamp.load(std::memory_order_relaxed);
@@ -69,26 +71,30 @@ std::span<const std::byte> Board::combine(Number number, const Purpose& purpose,
   const auto partial = [&](std::uint32_t rank) { return std::span{room}.subspan(rank * bytes, bytes); };
   for (std::uint32_t rank = 0; rank < ranks(); ++rank)
     std::ranges::copy(brought(rank), partial(rank).begin());
-  // In the order that tallies are merged in.
+  // As a node merges tallies: in that order, and without the program's rounding, flushing to zero or traps.
+  const unsigned programs_mode = _mm_getcsr();
+  _mm_setcsr(_MM_MASK_MASK | (programs_mode & _MM_EXCEPT_MASK));
   for (std::uint32_t width = 1; width < ranks(); width *= 2) {
     for (std::uint32_t left = 0; left + width < ranks(); left += 2 * width)
       reduce(purpose.element, purpose.reduction, partial(left), partial(left + width));
   }
+  _mm_setcsr(programs_mode);
   return partial(0);
 }
 
-void BoardPass::distrust_last_site(std::uint64_t good_run) {
-  Site& site = sites_.at(last_site_);
-  if (site.quiet_times < site.needed + good_run)
-    site = {.needed = 2 * std::max(site.quiet_times, site.needed)};
-}
+void BoardPass::Site::distrust() { *this = {.needed = 2 * std::max(quiet_times, needed)}; }
 
-void BoardPass::waited_in_vain() { distrust_last_site(proving_run); }
+void BoardPass::waited_in_vain() {
+  if (std::exchange(passes_, 0) < proving_run) sites_.at(last_site_).distrust();
+}
 
 BoardPass::Entry BoardPass::enter(const Purpose& purpose, std::uint32_t site, std::uint64_t stirs) {
   const bool stirred = std::exchange(stirs_, stirs) != stirs;
-  if (stirred && serial_ != 0 && uses_ != 0) distrust_last_site(paying_run);
   Site& last = sites_.at(last_site_);
+  if (serial_ != 0 && uses_ != 0) {
+    ++passes_;
+    if (stirred && last.quiet_times < last.needed + paying_run) last.distrust();
+  }
   last.quiet_times = stirred ? 0 : last.quiet_times + 1;
   last_site_ = (std::uint64_t{site} + 8 * std::uint64_t{purpose.bytes} + raw(purpose.kind)) % sites_.size();
 

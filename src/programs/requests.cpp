@@ -36,6 +36,12 @@ bool moves_cells(const Request& request) {
          (purpose == Purpose::Kind::tile_open || purpose == Purpose::Kind::restore);
 }
 
+/// A checkpoint or the like may time out, and only the node knows that no other meeting may come next.
+bool keeps_off_the_board(const Request& request) {
+  if (request.kind == Kind::collective) return Purpose::Kind{request.variety} > Purpose::Kind::broadcast;
+  return request.kind != Kind::inquiry && request.kind != Kind::counter;
+}
+
 }  // namespace
 
 bool Requests::collect(Program& program) {
@@ -84,7 +90,7 @@ void Requests::look_at(Program& program, std::size_t index) {
   }
   // If the call times out, the rank's other processes must not finish it on the board.
   if (kind == Kind::collective) hooks_.gathering(program);
-  if (kind != Kind::collective && kind != Kind::inquiry && kind != Kind::counter) program.channel().stir();
+  if (keeps_off_the_board(slot.request)) program.channel().stir();
   if (!slot.change(State::posted, State::taken)) return;
   // Copied before it is checked, because the process could still change it.
   const Request request = slot.request;
@@ -185,7 +191,8 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
                               purpose,
                               program.timed ? delay_by(*call, request.kind) : Delay{},
                               {},
-                              unchecked});
+                              unchecked,
+                              std::holds_alternative<call::Step>(*call)});
   program.calls.emplace(slot, id);
   engine_->call(program.id, id, std::move(*call));
   return std::nullopt;
@@ -211,6 +218,8 @@ std::optional<RankWait> Requests::wait_of(const Program& program) const {
     if (open.purpose) {
       wait.call = call_of(*open.purpose);
       wait.exited = open.purpose->kind == Purpose::Kind::exit;
+    } else if (open.is_step) {
+      wait.call = "fdsm_step";
     } else if (open.request.kind == Kind::lock && open.lock.space == LockSpace::program) {
       wait.call = fmt::format("fdsm_lock({})", open.lock.id);
     } else if (open.request.kind == Kind::wait && layout_.in_block(open.request.page)) {
@@ -279,7 +288,7 @@ void Requests::answer(CallId id, const Answer& answer) {
 void Requests::deliver(CallId id, const Answer& answer) {
   const auto found = calls_.find(id);
   if (found == calls_.end()) return void(freeing_.erase(id));
-  const auto [program, slot, request, lock, purpose, delay, vouched, unchecked] = found->second;
+  const auto [program, slot, request, lock, purpose, delay, vouched, unchecked, is_step] = found->second;
   if (purpose && program->rank && answer.outcome == Outcome::ok) program->speaks_for_rank = true;
   if (found->second.meets()) program->stints.begin(boot_time());
   calls_.erase(found);

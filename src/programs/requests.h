@@ -60,6 +60,7 @@ class Requests {
     Delay delay;
     std::optional<Time> vouched{};
     bool unchecked = false;  ///< A change in a view, which would land wherever the cells lay by then.
+    bool is_step = false;
 
     [[nodiscard]] bool meets() const { return purpose || request.kind == Request::Kind::wait; }
   };

@@ -64,6 +64,20 @@ class Mistakes(UserTest):
         }.items():
             self.assert_ends(2, loops + code, words)
 
+    def test_no_barrier_passes_while_another_call_is_unfinished(self):
+        code = """if True:
+            for at in range(300):
+                if at == 299 and rank == 0:
+                    block.set_timeout(0.5)
+                    try:
+                        block.step(1)
+                    except fdsm.Unknown:
+                        open(LATE, "w").close()
+                while at == 299 and not os.path.exists(LATE):
+                    pass
+                block.barrier()"""
+        self.assert_ends(2, code.replace("LATE", repr(str(self.folder / "late"))), "(step 1) timed out")
+
     def test_a_rank_that_is_set_by_hand_is_refused(self):
         with cluster(self.folder / "up", 5) as folder:
             socket = str(socket_of(folder))

@@ -134,6 +134,65 @@ class Values(UserTest):
             """,
         )
 
+    def test_a_ranks_floating_point_mode_changes_no_result_and_is_kept(self):
+        self.job(
+            3,
+            """
+            import ctypes
+            libm = ctypes.CDLL("libm.so.6")
+            usual, odd, after = [(ctypes.c_uint32 * 8)() for _ in range(3)]  # A fenv_t ends with MXCSR.
+            libm.fegetenv(usual), libm.fegetenv(odd)
+            upward, flush_to_zero, trap_overflow = 0x5F80, 0x9FC0, 0x1B80
+            odd[7] = (upward, flush_to_zero, trap_overflow)[rank]
+            terms = np.array([[1, 3e-310, 1e308], [1e-30, 1e-310, 1e308], [1e-30, 2e-310, 1e308]])
+            for op, expected in ("sum", in_pairs(list(terms))), ("min", terms.min(axis=0)):
+                before = block.counter("board_meetings")
+                for _ in range(300):
+                    mine = terms[rank].copy()
+                    libm.fesetenv(odd)
+                    block.allreduce(mine, op)
+                    libm.fegetenv(after), libm.fesetenv(usual)
+                    assert mine.tobytes() == expected.tobytes() and after[7] >> 6 == odd[7] >> 6, (op, mine)
+                assert block.counter("board_meetings") > before
+            """,
+        )
+
+    def test_a_child_of_fork_has_no_board(self):
+        self.job(
+            2,
+            """
+            def has_board():
+                return "/SYSV" in open("/proc/self/maps").read()
+            while not block.allreduce(int(has_board()), "min"):
+                pass
+            if os.fork() == 0:
+                os._exit(has_board())
+            assert os.wait()[1] == 0
+            """,
+        )
+
+    def test_calls_on_the_board_come_to_wait_for_a_node_that_has_stalled(self):
+        self.job(
+            1,
+            """
+            import pathlib, signal
+            node = int(pathlib.Path(os.environ["FDSM_SOCKET"]).with_name("pid").read_text().split()[0])
+            while block.counter("board_meetings") < 2000:
+                block.barrier()
+            block.set_timeout(0.1)
+            os.kill(node, signal.SIGSTOP)
+            try:
+                until = time.monotonic() + 20
+                while time.monotonic() < until:
+                    block.barrier()
+                raise AssertionError("it ran on")
+            except (fdsm.Unavailable, fdsm.Unknown):
+                block.set_timeout(None)
+            finally:
+                os.kill(node, signal.SIGCONT)
+            """,
+        )
+
     def test_a_call_that_a_child_left_unfinished_is_the_one_that_its_rank_goes_on_with(self):
         self.job(
             2,

@@ -97,6 +97,18 @@ class Steps(UserTest):
             status, output = self.job(code)
             self.assertEqual((status, "where rank 1 called fdsm_barrier" in output), (1, True), output)
 
+    def test_a_rank_that_is_held_at_a_step_is_named(self):
+        code = "import fdsm; block = fdsm.attach(); block.restore()\n"
+        code += "for step in range(3 if block.rank else 10**12): block.step(step)\n"
+        code += "block.rank == 1 or block.wait_at_least(8, 1)"
+        command = FDSM, "run", "-n", 3, "--size", "4M", "--dir", self.folder / "c"
+        # After so costly a checkpoint, no other comes due that would end the wait.
+        slow = "import fdsm, time; block = fdsm.attach(); block.restore()\n"
+        slow += "while not block.checkpoint_due(1): pass\ntime.sleep(1.5); block.checkpoint(1)"
+        run(*command, "--max-lost", "100ms", "--", sys.executable, "-c", slow)
+        with Background(*command, "--resume", "--", sys.executable, "-c", code) as job:
+            job.await_line("which exited, while all others wait: rank 0 in fdsm_step, rank 2 in fdsm_wait_at")
+
     def test_a_limit_of_nothing_is_refused(self):
         self.assertIn("must be above zero", self.job("", max_lost="0s")[1])
 

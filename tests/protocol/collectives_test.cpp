@@ -84,6 +84,22 @@ TEST(Board, ASiteIsQuietEverLaterIfPagesMoveAfterItAndNoNumberComesTwice) {
   EXPECT_EQ(missed, 1);
 }
 
+TEST(Board, ARankThatNeverComesIsWaitedForEverMoreRarelyAndALateOneAlways) {
+  for (const bool only_late : {false, true}) {
+    BoardPass pass;
+    int waits = 0;
+    // The site has long been quiet when the first ticket comes.
+    for (std::uint64_t call = 1; call <= 5000; ++call) {
+      const auto [number, quiet] = pass.enter({}, 1, 0);
+      if (number && quiet && only_late && call % 100 != 0) continue;
+      if (number && quiet) pass.waited_in_vain(), ++waits;
+      pass.hand_in();
+      if (call > 10) pass.renew({1, call});
+    }
+    EXPECT_TRUE(only_late ? waits == 50 : waits < 12) << waits;
+  }
+}
+
 std::vector<Process*> start_ranks(Story& story, const std::vector<NodeId>& nodes) {
   std::vector<Process*> ranks;
   for (const NodeId node : nodes) {
