@@ -33,8 +33,24 @@ The last is weaker: one wide hole takes a frame and the next, which names it.
 - There is no migration of its own. Every log, old or new, gets its ring by compacting its first segment, so each run exercises that path, and a kill meets only states that compaction had already.
 - A sketch may now be durable without its frame. A start wipes such records, or a later rebuild would bring back a write that it had given up.
 - The ring names the last synced frame too. After a power cut the loss of any commit but the last is noticed, where 5 s of them could pass for a torn tail.
-- One thing is weaker: the ring is in the same file as its frames. So the outline is synced 250 ms after a commit, with no commit waiting for it. A power cut within that time, followed by wide damage to both the ring and those frames,
-  can cost that keeper its log, which it then gets from the others.
+- The ring is in the same file as its frames, so it has a mirror in another.
+
+## The mirror
+
+With two syncs, no damage to the log's file alone could cost a keeper its log: that took a second hole, in the outline. With only the ring, one hole did, after a power cut, which all hosts may meet at once.
+Syncing the outline 250 ms after a commit narrowed that, but a busy log is always within 250 ms of a commit.
+
+Median µs for a frame of 8 KB, in a probe with three keepers on one busy ext4 disk, in turns; the range of six:
+
+| the sketch goes to | µs | |
+| --- | --- | --- |
+| The outline, with a second sync | 872 to 970 | |
+| The ring | 386 to 426 | One hole takes both |
+| A written file of its own, with a second sync | 653 to 714 | |
+| That file, written out before the log's sync | 372 to 410 | Only the file system's habits make it durable. Where they fail, a hole in the frames alone costs the log |
+| **Both the ring and that file** | 438 to 473 | Where they fail, the ring is left |
+
+The mirror shares the log's flush only on ext4 and XFS, and is synced by itself elsewhere. Each start writes it anew, so a copy that shares its blocks with another does no harm.
 
 ## What it gained
 

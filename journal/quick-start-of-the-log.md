@@ -20,6 +20,9 @@ After a stop or a reboot, when all hosts may find their rot at once, it reads ev
 Running nodes repair less than a start does, and give up after 1,024 damaged pieces. So a segment that the start has not read gets the start's repairs when it is first checked or reads wrong.
 A disk can lose its power without a reboot, and leave orphans in a free segment. Such a segment is searched for those before it is used.
 
+At first such a check named its lost versions once. A keeper passes over a report while its disk is full or slow, and a later report replaces one that it has not taken, so it went on counting those as copies.
+They are now named until it sets each aside. The mark for a quick start was also set before recovery, so a start that found damage and was killed, or could not read, was followed by a quick one. It is now set afterwards.
+
 ## What it gained
 
 Milliseconds to open the store, three runs in turns, on a busy machine:

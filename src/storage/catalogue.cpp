@@ -7,9 +7,10 @@
 namespace fdsm::storage {
 
 Catalogue::Catalogue(std::unique_ptr<Device> log, Witness witness, std::uint32_t segment_size, Parity parity,
-                     Outline outline)
+                     Outline outline, std::unique_ptr<Device> mirror)
     : witness_(std::move(witness)),
-      log_(std::move(log), {witness_.salt(), segment_size}, std::move(parity), std::move(outline)) {}
+      log_(std::move(log), {witness_.salt(), segment_size}, std::move(parity), std::move(outline),
+           std::move(mirror)) {}
 
 Recovered Catalogue::recover(Broken broken) {
   Versions versions;
@@ -105,6 +106,7 @@ void Catalogue::handle(const request::Erase& erase) {
 }
 
 void Catalogue::handle(const request::SetAside& aside) {
+  log_.accept_loss(versions_.at(raw(aside.handle)));
   write_note(aside.handle, suspects_.try_emplace(aside.handle, Suspect{aside.key}).first->second);
 }
 
@@ -185,10 +187,10 @@ std::optional<Spoilt> Catalogue::mend() {
     write_note(handle, suspect);
   }
   finish_round();
-  if (!log_.take_news_of_damage() && !log_.any_spoilt()) return std::nullopt;
-  Spoilt spoilt;
-  const std::set<EntryId> lost = log_.take_lost();
+  const std::set<EntryId>& lost = log_.lost();
   const bool any = log_.any_spoilt() || !lost.empty();
+  if (!log_.take_news_of_damage() && !any) return std::nullopt;
+  Spoilt spoilt;
   for (std::uint32_t handle = 1; any && handle < versions_.size(); ++handle) {
     if (log_.spoilt(versions_[handle]) || lost.contains(versions_[handle]))
       spoilt.versions.push_back(Handle{handle});

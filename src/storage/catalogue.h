@@ -44,7 +44,8 @@ using Request = std::variant<request::Put, request::Erase, request::SetAside, Se
 class Catalogue {
  public:
   Catalogue(std::unique_ptr<Device> log, Witness witness,
-            std::uint32_t segment_size = Geometry{}.segment_size, Parity parity = {}, Outline outline = {});
+            std::uint32_t segment_size = Geometry{}.segment_size, Parity parity = {}, Outline outline = {},
+            std::unique_ptr<Device> mirror = {});
 
   /// The first call. Handles count up from one.
   [[nodiscard]] Recovered recover(Broken broken = Broken::refuse);
@@ -69,6 +70,7 @@ class Catalogue {
   void sync();
   /// Has the next start read the whole log.
   void forbid_quick_start() { witness_.note_running_on(0); }
+  void allow_quick_start(std::uint64_t place) { witness_.note_running_on(place); }
   [[nodiscard]] Log& log() { return log_; }
 
  private:

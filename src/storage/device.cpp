@@ -1,10 +1,14 @@
 #include "storage/device.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <optional>
 #include <system_error>
 #include <thread>
 #include <utility>
@@ -15,11 +19,21 @@
 namespace fdsm::storage {
 namespace {
 
+/// The disk under a file, if its file system overwrites in place, and flushes that whole disk at any sync.
+std::optional<dev_t> plain_disk_of(const Fd& file) {
+  struct statfs system{};
+  struct stat status{};
+  if (::fstatfs(file.get(), &system) != 0 || ::fstat(file.get(), &status) != 0) return std::nullopt;
+  if (system.f_type != EXT4_SUPER_MAGIC && system.f_type != XFS_SUPER_MAGIC) return std::nullopt;
+  return status.st_dev;
+}
+
 class File final : public Device {
  public:
   File(std::filesystem::path path, Caching caching)
       : path_(std::move(path)), file_(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
     if (file_.get() < 0) fail("open");
+    plain_disk_ = plain_disk_of(file_);
     // A file system that refuses this is slower, and as safe.
     direct_ = caching == Caching::direct && ::fcntl(file_.get(), F_SETFL, O_DIRECT) == 0;
     if (caching == Caching::direct && !direct_) empty_cache();
@@ -76,6 +90,15 @@ class File final : public Device {
     fail("sync");
   }
 
+  void sync_with(const Device& other) override {
+    const auto* file = dynamic_cast<const File*>(&other);
+    if (!direct_ || !plain_disk_ || file == nullptr || file->plain_disk_ != plain_disk_) return sync();
+    constexpr unsigned all = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    if (::sync_file_range(file_.get(), 0, 0, all) == 0) return;
+    if (errno != ENOSYS && errno != EPERM) fail("sync");
+    sync();
+  }
+
   bool punch(std::uint64_t offset, std::uint64_t bytes) override {
     return ::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
                        static_cast<off_t>(bytes)) == 0;
@@ -102,6 +125,7 @@ class File final : public Device {
   std::filesystem::path path_;
   Fd file_;
   bool direct_ = false;
+  std::optional<dev_t> plain_disk_;
   std::unique_ptr<File> cached_;  ///< The same file.
 };
 

@@ -43,6 +43,9 @@ class Device {
   /// As write, but it may return while the disk is still at work. The next sync waits for that.
   virtual void start_writing(std::uint64_t offset, std::span<const std::byte> bytes) { write(offset, bytes); }
   virtual void sync() = 0;
+  /// Makes writes over space that was written and synced before durable, at the latest by the next sync of
+  /// `other`.
+  virtual void sync_with(const Device& /*other*/) { sync(); }
   /// Gives space back to the file system. False if it does not take it.
   virtual bool punch(std::uint64_t offset, std::uint64_t bytes) = 0;
 

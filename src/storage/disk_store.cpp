@@ -232,7 +232,9 @@ class DiskThread {
       --scrubs_left_;
       catalogue_.scrub_one();
     }
-    if (log.news_of_damage() || (log.damaged() && (chores || !log.any_spoilt()))) mend();
+    if (log.news_of_damage() || (log.damaged() && (chores || !log.any_spoilt())) ||
+        (chores && !log.lost().empty()))
+      mend();
     untidy_ = untidy_ || surplus_ > 0 || scrubs_left_ > 0 || filling_outline_ || checking_;
   }
 
@@ -397,8 +399,10 @@ class DiskStore final : public Store {
 
 }  // namespace
 
-Opened start_disk_store(Catalogue catalogue, DiskLimits limits, Broken broken) {
+Opened start_disk_store(Catalogue catalogue, DiskLimits limits, Broken broken, std::uint64_t place) {
+  catalogue.forbid_quick_start();
   Recovered recovered = catalogue.recover(broken);
+  if (broken != Broken::rebuild) catalogue.allow_quick_start(place);
   auto store = std::make_unique<DiskStore>(std::move(catalogue), recovered.versions.size(), limits);
   return {std::move(store), std::move(recovered)};
 }

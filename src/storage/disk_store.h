@@ -15,7 +15,8 @@ struct DiskLimits {
 };
 
 /// Recovers the catalogue, which may throw, and gives it a thread of its own.
+/// Once it has started, it allows a quick start in that `place`.
 [[nodiscard]] Opened start_disk_store(Catalogue catalogue, DiskLimits limits = {},
-                                      Broken broken = Broken::refuse);
+                                      Broken broken = Broken::refuse, std::uint64_t place = 0);
 
 }  // namespace fdsm::storage

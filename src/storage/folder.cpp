@@ -56,7 +56,7 @@ bool awaits_first_start(const std::filesystem::path& folder, const Identity& ide
 
 void discard(const std::filesystem::path& folder) {
   for (const char* name : file_names) ::unlink((folder / name).c_str());
-  for (const char* name : {unstarted_name, "parity", "outline"}) ::unlink((folder / name).c_str());
+  for (const char* name : {unstarted_name, "parity", "outline", "mirror"}) ::unlink((folder / name).c_str());
 }
 
 Result<Folder> Folder::lock(const std::filesystem::path& path, const Identity& identity) {

@@ -35,6 +35,7 @@ class Folder {
   [[nodiscard]] std::filesystem::path witness() const { return path_ / "witness"; }
   [[nodiscard]] std::filesystem::path parity() const { return path_ / "parity"; }
   [[nodiscard]] std::filesystem::path outline() const { return path_ / "outline"; }
+  [[nodiscard]] std::filesystem::path mirror() const { return path_ / "mirror"; }
   [[nodiscard]] std::filesystem::path damaged_log() const { return path_ / "log.damaged"; }
   [[nodiscard]] std::filesystem::path damaged_witness() const { return path_ / "witness.damaged"; }
   [[nodiscard]] bool has_label() const;

@@ -35,11 +35,13 @@ std::span<const std::byte> take_front(std::span<const std::byte>& bytes, std::si
 
 }  // namespace
 
-Log::Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity, Outline outline)
+Log::Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity, Outline outline,
+         std::unique_ptr<Device> mirror)
     : device_(std::move(device)),
       geometry_(geometry),
       parity_(std::move(parity)),
       outline_(std::move(outline)),
+      mirror_(std::move(mirror)),
       buffer_(geometry.segment_size) {}
 
 EntryId Log::append(std::span<const std::byte> head, std::span<const std::byte> tail) {
@@ -69,6 +71,7 @@ EntryId Log::append(std::span<const std::byte> head, std::span<const std::byte> 
 }
 
 void Log::erase(EntryId id) {
+  lost_.erase(id);
   for (auto slot = static_cast<std::uint32_t>(id); slot != 0; slot = places_[slot].next) {
     vacate(slot);
     spoilt_.erase(slot);
@@ -256,10 +259,11 @@ void Log::sync() {
   const auto frame = close_frame();
   const std::vector<std::byte> sketches = outline_.take_recent();
   const bool unsynced = durable_ + 1 != frame_.sequence;
-  const bool ring_has_all = ring_ && !outline_.needs_room() &&
-                            (!unsynced || (!sketches.empty() && ring_->write(*device_, sketches)));
+  bool ring_has_all =
+      ring_ && !outline_.needs_room() && (!unsynced || (!sketches.empty() && ring_->write(sketches)));
   if (!frame.empty()) device_->write_patiently(position, frame, await_room_);
   if (unsynced) {
+    ring_has_all = ring_has_all && ring_ && ring_->finish();
     device_->sync();
     durable_ = frame_.sequence - 1;
     for (const std::uint32_t segment : std::exchange(released_, {})) make_free(segment);
@@ -269,7 +273,8 @@ void Log::sync() {
 
 void Log::make_ring() {
   constexpr std::uint32_t first = SketchRing::segment;
-  if (ring_ || !outline_.is_kept() || segments_.empty() || damaged_.contains(first)) return;
+  if (ring_) return ring_->open();
+  if (!mirror_ || !outline_.is_kept() || segments_.empty() || damaged_.contains(first)) return;
   if (head_ == first) start_segment();
   move_pieces_from(first);
   settle();
@@ -281,7 +286,7 @@ void Log::make_ring() {
   parity_.discard(first);
   outline_.discard(first);
   disk_bytes_ += geometry_.segment_size - std::exchange(segments_[first].allocated, geometry_.segment_size);
-  ring_.emplace(geometry_);
+  ring_.emplace(geometry_, *device_, *mirror_).open();
 }
 
 void Log::store_side_files() {

@@ -40,7 +40,8 @@ class Log {
     std::uint32_t stamp = 0;
   };
 
-  Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity = {}, Outline outline = {});
+  Log(std::unique_ptr<Device> device, Geometry geometry, Parity parity = {}, Outline outline = {},
+      std::unique_ptr<Device> mirror = {});
 
   /// The first call. Returns every whole entry, oldest first; some of them may have been erased.
   [[nodiscard]] std::vector<Found> recover(std::uint64_t witnessed, Broken broken = Broken::refuse);
@@ -80,8 +81,9 @@ class Log {
   void scrub_one();
   /// Checks one that the start did not read. False if none is left.
   bool check_one();
-  /// The entries that such checks have had to replace by stand-ins since the last call.
-  [[nodiscard]] std::set<EntryId> take_lost() { return std::exchange(lost_, {}); }
+  /// The entries that such checks have had to replace by stand-ins, until each is erased or accepted.
+  [[nodiscard]] const std::set<EntryId>& lost() const { return lost_; }
+  void accept_loss(EntryId id) { lost_.erase(id); }
   /// Some segment has read wrong. It is freed once no entry is left in it.
   [[nodiscard]] bool damaged() const { return !damaged_.empty(); }
   /// Damage has been found since the news was last taken.
@@ -126,7 +128,6 @@ class Log {
 
   /// Gives the segment's bytes.
   AlignedBuffer write_rebuilt(std::uint32_t segment, ScannedSegment& scanned);
-  void wipe(std::span<const std::uint64_t> orphans);
   /// For one that the start did not read.
   void check(std::uint32_t segment);
   [[nodiscard]] std::vector<std::uint32_t> live_slots_in(std::uint32_t segment) const;
@@ -160,6 +161,7 @@ class Log {
   Geometry geometry_;
   Parity parity_;
   Outline outline_;
+  std::unique_ptr<Device> mirror_;  ///< The ring's. There is no ring without it.
   std::optional<SketchRing> ring_;
   AwaitRoom await_room_;
 

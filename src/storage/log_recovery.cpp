@@ -7,18 +7,46 @@
 #include "storage/repair.h"
 
 namespace fdsm::storage {
+namespace {
+
+/// Each record's last frame, by its position.
+using RingRecords = std::map<std::uint64_t, FrameHeader>;
+
+RingRecords learn_ring(Device& device, const Geometry& geometry, Outline& outline) {
+  RingRecords records;
+  for (const SketchRing::Record& record : SketchRing::read(device, geometry))
+    records[record.position] = outline.learn(record);
+  return records;
+}
+
+std::vector<std::uint64_t> records_beyond(std::uint64_t sequence, const RingRecords& records) {
+  std::vector<std::uint64_t> positions;
+  for (const auto& [position, last] : records) {
+    if (last.sequence > sequence) positions.push_back(position);
+  }
+  return positions;
+}
+
+void wipe(Device& device, std::span<const std::uint64_t> orphans) {
+  if (orphans.empty()) return;
+  AlignedBuffer zeros(block_size);
+  std::ranges::fill(zeros.bytes(), std::byte{0});
+  for (const std::uint64_t position : orphans) device.write(position, zeros.bytes());
+  device.sync();
+}
+
+}  // namespace
 
 std::vector<Log::Found> Log::recover(std::uint64_t witnessed, Broken broken) {
   // A process that was killed may have left frames that can be read and are not durable.
   if (device_->size() != 0) device_->sync();
-  std::map<std::uint64_t, std::uint64_t> ring_records;  // Each one's last sequence number, by position.
-  std::uint64_t durable = witnessed;
-  for (const SketchRing::Record& record : SketchRing::read(*device_, geometry_)) {
-    const FrameHeader last = outline_.learn(record);
-    ring_records[record.position] = last.sequence;
-    durable = std::max(durable, last.durable);
+  const RingRecords in_ring = learn_ring(*device_, geometry_, outline_);
+  RingRecords in_mirror;
+  if (mirror_) attempt([&] { in_mirror = learn_ring(*mirror_, geometry_, outline_); });
+  Known known{witnessed, !in_ring.empty()};
+  for (const RingRecords* records : {&in_ring, &std::as_const(in_mirror)}) {
+    for (const auto& [position, last] : *records) known.durable = std::max(known.durable, last.durable);
   }
-  const Known known{durable, !ring_records.empty()};
   Scan scan = broken == Broken::find_later
                   ? skim_log(*device_, geometry_, known, outline_)
                   : scan_log(*device_, geometry_, known, broken == Broken::rebuild ? &outline_ : nullptr);
@@ -30,28 +58,22 @@ std::vector<Log::Found> Log::recover(std::uint64_t witnessed, Broken broken) {
   outline_.forget_ring();
 
   // New frames will take the orphans' sequence numbers, and must not lead on to them, or to their sketches.
-  for (const auto& [position, sequence] : ring_records) {
-    if (sequence > scan.last_sequence) scan.orphans.push_back(position);
-  }
-  wipe(scan.orphans);
+  wipe(*device_, scan.orphans);
+  wipe(*device_, records_beyond(scan.last_sequence, in_ring));
+  if (mirror_) attempt([&] { wipe(*mirror_, records_beyond(scan.last_sequence, in_mirror)); });
 
   durable_ = scan.last_sequence;
   frame_.sequence = durable_ + 1;
-  if (!ring_records.empty() && !scan.segments[SketchRing::segment].in_use) ring_.emplace(geometry_);
+  if (mirror_ && known.has_ring && !scan.segments[SketchRing::segment].in_use) {
+    ring_.emplace(geometry_, *device_, *mirror_);
+    if (!outline_.needs_room()) ring_->open();
+  }
   for (const ScannedSegment& segment : scan.segments) {
     segments_.push_back({segment});
     disk_bytes_ += segment.allocated;
     if (!segment.in_use) make_free(segments_.size() - 1);
   }
   return assemble(std::move(scan.pieces));
-}
-
-void Log::wipe(std::span<const std::uint64_t> orphans) {
-  if (orphans.empty()) return;
-  AlignedBuffer zeros(block_size);
-  std::ranges::fill(zeros.bytes(), std::byte{0});
-  for (const std::uint64_t position : orphans) device_->write(position, zeros.bytes());
-  device_->sync();
 }
 
 // The pieces are then sound, and the frames are not. Until rescue() has moved them, each start does this
@@ -119,7 +141,7 @@ void Log::check(std::uint32_t segment) {
   AlignedBuffer buffer(geometry_.segment_size);
   if (!state.in_use) {
     device_->read_patiently(start, buffer.bytes());
-    return wipe(frames_from(frame_.sequence, buffer.bytes(), start, geometry_.salt));
+    return wipe(*device_, frames_from(frame_.sequence, buffer.bytes(), start, geometry_.salt));
   }
   const auto sound = [&] {
     return attempt([&] { device_->read_patiently(start, buffer.bytes()); }) &&

@@ -218,18 +218,37 @@ void Outline::visit(std::uint32_t segment, const std::function<void(const Parsed
            known.rest().subspan(known.header.map_bytes)});
 }
 
-void Outline::copy_from_ring(std::uint32_t segment) try {
-  if (!from_ring_.contains(segment)) return;
+void Outline::extend(Device& log, std::uint32_t segment, std::uint64_t last_sequence) {
   std::vector<std::byte> slot;
-  for (const Sketch& known : read_with_ring(segment)) append(slot, known.bytes);
-  write(segment * slot_size(), std::move(slot));
-} catch (const std::system_error& error) {
-  note_gap(segment, error, true);
+  std::uint64_t end = geometry_.start_of(segment);
+  std::uint64_t sequence = 0;
+  for (const Sketch& known : read_with_ring(segment)) {
+    sequence = known.header.sequence;
+    append(slot, known.bytes);
+    end += round_up(known.header.length(), block_size);
+  }
+  // A crash may have let frames through without their sketches.
+  AlignedBuffer buffer(geometry_.start_of(segment + 1) - end);
+  if (sequence < last_sequence) log.read_patiently(end, buffer.bytes());
+  for (std::size_t offset = 0; sequence < last_sequence;) {
+    const auto rest = buffer.bytes().subspan(offset);
+    const auto frame = parse_frame(rest, end + offset, geometry_.salt);
+    // The outline has read otherwise than before, and must not be cut short.
+    if (!frame || frame->header.sequence != ++sequence) return;
+    sketch(rest, slot);
+    offset += round_up(frame->header.length(), block_size);
+  }
+  try {
+    write(segment * slot_size(), std::move(slot));
+  } catch (const std::system_error& error) {
+    note_gap(segment, error, true);
+  }
 }
 
 void Outline::follow(Device& log, const Scan& scan, std::uint64_t witnessed) {
   if (!device_) return;
   AlignedBuffer buffer(geometry_.segment_size);
+  std::vector<std::uint32_t> unused;
   const std::size_t count = std::max<std::size_t>(segments(), scan.segments.size());
   for (std::uint32_t segment = 0; segment < count; ++segment) {
     const bool in_use = segment < scan.segments.size() && scan.segments[segment].in_use;
@@ -239,12 +258,12 @@ void Outline::follow(Device& log, const Scan& scan, std::uint64_t witnessed) {
     if (!sketches.empty()) unsynced_.insert(segment);
     if (last_checksum == (in_use ? scan.segments[segment].last_checksum : 0)) continue;
     if (!in_use) {
-      discard(segment);
+      unused.push_back(segment);
       continue;
     }
     // Their frames are known from nowhere else.
     if (scan.segments[segment].rebuilt || scan.segments[segment].unread) {
-      copy_from_ring(segment);
+      extend(log, segment, scan.segments[segment].last_sequence);
       continue;
     }
     const std::uint64_t start = geometry_.start_of(segment);
@@ -258,6 +277,12 @@ void Outline::follow(Device& log, const Scan& scan, std::uint64_t witnessed) {
         ahead || scan.segments[segment].last_sequence > witnessed || from_ring_.contains(segment);
     const bool covered = cover(segment, frames, urgent);
     if (!covered && ahead && !urgent_.contains(segment)) discard(segment);
+  }
+  // The frame whose map leaves them out may have had no sketch until now.
+  sync();
+  for (const std::uint32_t segment : unused) {
+    discard(segment);
+    unsynced_.insert(segment);
   }
   sync();
 }

@@ -82,7 +82,8 @@ class Outline {
   [[nodiscard]] std::vector<Sketch> read(std::uint32_t segment);
   /// The same, brought up to date by the ring.
   [[nodiscard]] std::vector<Sketch> read_with_ring(std::uint32_t segment);
-  void copy_from_ring(std::uint32_t segment);
+  /// Keeps its sketches of that segment, and adds the later ones from the ring, and then from the log.
+  void extend(Device& log, std::uint32_t segment, std::uint64_t last_sequence);
   void redraw(const Sketch& sketch, std::span<std::byte> frame) const;
 
   std::unique_ptr<Device> device_;

@@ -35,15 +35,33 @@ std::vector<SketchRing::Record> SketchRing::read(Device& log, const Geometry& ge
   return records;
 }
 
-bool SketchRing::write(Device& log, std::span<const std::byte> sketches) {
+void SketchRing::open() {
+  if (open_) return;
+  AlignedBuffer zeros(geometry_.segment_size);
+  std::ranges::fill(zeros.bytes(), std::byte{0});
+  open_ = attempt([&] {
+    mirror_->write(0, zeros.bytes());
+    mirror_->sync();
+  });
+  if (!open_) attempt([&] { mirror_->punch(0, geometry_.segment_size); });
+}
+
+bool SketchRing::write(std::span<const std::byte> sketches) {
   const RecordHeader header{.length = sizeof header + sketches.size()};
   const std::uint64_t length = round_up(header.length, block_size);
-  if (end_ + length > geometry_.segment_size) return false;
+  if (!open_ || end_ + length > geometry_.segment_size) return false;
   record_.assign(length, std::byte{0});
   std::memcpy(record_.data(), &header, sizeof header);
   std::copy_n(sketches.data(), sketches.size(), &record_[sizeof header]);
   stamp_checksum(std::span(record_).first(header.length), geometry_.salt);
-  return attempt([&] { log.start_writing(std::exchange(end_, end_ + length), record_); });
+  const std::uint64_t position = std::exchange(end_, end_ + length);
+  open_ = attempt([&] { mirror_->start_writing(position, record_); });
+  return open_ && attempt([&] { log_->start_writing(position, record_); });
+}
+
+bool SketchRing::finish() {
+  open_ = attempt([&] { mirror_->sync_with(*log_); });
+  return open_;
 }
 
 }  // namespace fdsm::storage

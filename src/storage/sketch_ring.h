@@ -1,5 +1,6 @@
 // The log's first segment, once it holds no frames. A commit puts its frames' sketches there, under the sync
-// of the frames themselves, and so need not wait for the outline's file.
+// of the frames themselves, and so need not wait for the outline's file. One hole could take both the ring
+// and its frames, so all of it is also written to a file of its own, the mirror.
 #pragma once
 
 #include <vector>
@@ -22,15 +23,24 @@ class SketchRing {
   /// All that are sound, of any age and in any order. None if the log has no ring.
   [[nodiscard]] static std::vector<Record> read(Device& log, const Geometry& geometry);
 
-  explicit SketchRing(const Geometry& geometry) : geometry_(geometry) {}
+  SketchRing(const Geometry& geometry, Device& log, Device& mirror)
+      : geometry_(geometry), log_(&log), mirror_(&mirror) {}
 
-  /// Starts to write them, so that the log's next sync covers them. False if they do not fit, or that fails.
-  [[nodiscard]] bool write(Device& log, std::span<const std::byte> sketches);
+  /// Once the outline's file has all. Nothing is written before this succeeds, or after the mirror has
+  /// failed.
+  void open();
+  /// Starts to write them. False if they do not fit, or that fails.
+  [[nodiscard]] bool write(std::span<const std::byte> sketches);
+  /// Has the log's next sync cover what was written. False if that fails.
+  [[nodiscard]] bool finish();
   /// Once the outline's file has all that was written.
   void rewind() { end_ = 0; }
 
  private:
   Geometry geometry_;
+  Device* log_;
+  Device* mirror_;
+  bool open_ = false;
   std::uint64_t end_ = 0;
   std::vector<std::byte> record_;
 };

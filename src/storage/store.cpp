@@ -23,8 +23,8 @@ Witness read_witness(const Folder& folder) {
 }
 
 // Null if it fails. A disk that is full may have no room even for the file's name.
-std::unique_ptr<Device> open_side_file(const fs::path& path) try {
-  return open_file(path, Caching::buffered);
+std::unique_ptr<Device> open_side_file(const fs::path& path, Caching caching = Caching::buffered) try {
+  return open_file(path, caching);
 } catch (const std::system_error&) {
   return nullptr;
 }
@@ -44,10 +44,10 @@ Opened start_log(const Folder& folder, Broken broken = Broken::refuse) {
   Witness witness = read_witness(folder);
   const Geometry geometry{witness.salt()};
   std::unique_ptr<Device> log = open_file(folder.log(), Caching::direct);
-  witness.note_running_on(broken == Broken::rebuild ? 0 : boot_and_file(folder));
   return start_disk_store(Catalogue(std::move(log), std::move(witness), geometry.segment_size,
-                                    open_parity(folder), {open_side_file(folder.outline()), geometry}),
-                          {}, broken);
+                                    open_parity(folder), {open_side_file(folder.outline()), geometry},
+                                    open_side_file(folder.mirror(), Caching::direct)),
+                          {}, broken, boot_and_file(folder));
 }
 
 bool holds_bytes(const fs::path& file) { return fs::exists(file) && fs::file_size(file) != 0; }
@@ -112,6 +112,7 @@ Opened start_or_repair_log(const Folder& folder) {
 void create_witness(const Folder& folder) {
   fs::remove(folder.parity());
   fs::remove(folder.outline());
+  fs::remove(folder.mirror());
   Witness::create(*open_file(folder.witness(), Caching::buffered), folder.identity_hash());
 }
 

@@ -84,6 +84,22 @@ class Damage(UserTest):
             with cluster(self.dir):
                 self.use(f"assert block.read(0, {1000 * PAGE}) == {pages}")
 
+    def test_one_hole_over_the_ring_and_frames_that_the_outline_lacks_costs_no_log(self) -> None:
+        with cluster(self.dir, 5, "4M"):
+            self.use(f"for page in range(1000): block.write(page * {PAGE}, b'older')")
+        outlines = {log.with_name("outline"): log.with_name("outline").read_bytes() for log in self.logs}
+        with cluster(self.dir):
+            self.use(f"block.write({OFFSET}, {DATA})")
+        ringed = [(log, at) for log, at in self.copies() if log.read_bytes()[8:16] == b"\xff" * 8]
+        self.assertTrue(ringed)
+        log, at = ringed[0]
+        # As after a power cut.
+        log.with_name("outline").write_bytes(outlines[log.with_name("outline")])
+        self.flip([(log, 0)], at + PAGE)
+        with cluster(self.dir):
+            self.use(f"assert block.read({OFFSET}, {PAGE}) == {DATA}")
+        self.assertFalse(log.with_name("log.damaged").exists())
+
     def test_a_page_whose_copies_all_read_wrong_is_named_and_comes_back_after_a_restart(self) -> None:
         with cluster(self.dir, 5, "4M"):
             self.use(f"block.write({OFFSET}, {DATA})")

@@ -60,6 +60,7 @@ void keep_writing(SimulatedFolder& folder, History& history, std::mt19937& rando
     catalogue.finish_round();
     while (catalogue.log().compact_one()) {
     }
+    if (round == 3) catalogue.log().make_ring();
     if (random() % 16 == 0) catalogue.log().settle();
     if (random() % 16 == 0) catalogue.log().trim(2);
   }
@@ -96,13 +97,20 @@ void expect_prefix(SimulatedFolder& folder, const History& history, std::uint64_
   }
 }
 
-class PowerCut : public testing::TestWithParam<int> {};
+class PowerCut : public testing::TestWithParam<int> {
+ protected:
+  /// Only a log with an outline gets one.
+  static void perhaps_allow_ring(SimulatedFolder& folder) {
+    if (GetParam() >= 4) folder.outline.emplace();
+  }
+};
 
 // The witness is left as it was made, as if none of its updates had reached the disk.
 TEST_P(PowerCut, KeepsAPrefixWithEveryAcknowledgedWriteAtAnyMoment) {
   std::mt19937 random(GetParam());
   SimulatedFolder folder;
   History history;
+  perhaps_allow_ring(folder);
   keep_writing(folder, history, random, 130);
   for (std::size_t events = 0; events <= folder.log.history.size(); ++events) {
     SCOPED_TRACE("after event " + std::to_string(events));
@@ -118,6 +126,7 @@ TEST_P(PowerCut, AgainAndAgainNeverBringsBackALostWrite) {
   SimulatedFolder folder;
   for (int life = 0; life < 150; ++life) {
     SCOPED_TRACE("life " + std::to_string(life));
+    perhaps_allow_ring(folder);
     keep_writing(folder, history, random, 1 + static_cast<int>(random() % 10));
     const std::size_t events = random() % (folder.log.history.size() + 1);
     folder = SimulatedFolder(folder.log.after_power_cut(events, random), folder.witness.initial);
@@ -127,11 +136,12 @@ TEST_P(PowerCut, AgainAndAgainNeverBringsBackALostWrite) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, PowerCut, testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, PowerCut, testing::Range(0, 5));
 
-class Damaged : public testing::Test {
+class Damaged : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override {
+    if (GetParam()) folder.outline.emplace();
     std::mt19937 random(1);
     keep_writing(folder, history, random, 130);
   }
@@ -151,7 +161,9 @@ class Damaged : public testing::Test {
   History history;
 };
 
-TEST_F(Damaged, AFlippedBitInAnyBlockIsNoticedOrHarmless) {
+INSTANTIATE_TEST_SUITE_P(WithARing, Damaged, testing::Bool());
+
+TEST_P(Damaged, AFlippedBitInAnyBlockIsNoticedOrHarmless) {
   ASSERT_FALSE(noticed(folder.log.image));
   std::size_t count = 0;
   for (std::size_t block = 0; block < folder.log.image.size(); block += block_size) {
@@ -162,7 +174,7 @@ TEST_F(Damaged, AFlippedBitInAnyBlockIsNoticedOrHarmless) {
   EXPECT_GT(count, 50);
 }
 
-TEST_F(Damaged, ALogCutShortOrASegmentGoneBackInTimeIsNoticedOrHarmless) {
+TEST_P(Damaged, ALogCutShortOrASegmentGoneBackInTimeIsNoticedOrHarmless) {
   std::mt19937 random(2);
   const Image old = folder.log.after_power_cut(folder.log.history.size() / 2, random);
   std::size_t count = 0;

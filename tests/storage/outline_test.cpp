@@ -246,6 +246,33 @@ TEST_F(Outlined, AStartCutsOffFramesThatTheLogLost) {
   EXPECT_EQ(rebuilt().value_or(Recovered{}).versions.size(), 1);
 }
 
+TEST_F(Outlined, AStartSketchesTheLastFrameAlsoInASegmentThatItRebuilds) {
+  stop_during_a_wait_for_room(3);
+  error = 0;
+  write_into(folder.log.image, 0, Image(2 * block_size, std::byte{0xff}));
+  ASSERT_EQ(rebuilt().value_or(Recovered{}).versions.size(), 4);
+  std::ranges::fill(folder.log.image, std::byte{0xff});
+  EXPECT_EQ(rebuilt().value_or(Recovered{}).versions.size(), 4);
+}
+
+TEST_F(Outlined, AStartDropsAFreedSegmentOnlyOnceTheMapThatFreedItHasItsSketch) {
+  Catalogue written = write_pages(0);
+  const Image lagging = outline.image;
+  for (std::uint32_t page = 0; page < pages; ++page) written.apply(request::Erase{{Handle{page + 1}}});
+  written.finish_round();
+  written.log().settle();
+  outline = SimulatedDisk(lagging);
+  std::ignore = catalogue().recover();
+
+  const SimulatedDisk started = outline;
+  for (std::size_t events = 0; events <= started.history.size(); ++events) {
+    outline = SimulatedDisk(started.after(events));
+    folder.witness.image = folder.witness.initial;
+    std::ranges::fill(folder.log.image, std::byte{0xff});
+    EXPECT_TRUE(rebuilt().has_value()) << events;
+  }
+}
+
 TEST_F(Outlined, NoFrameVouchesForOneThatItLacks) {
   Catalogue written = write_pages(0);
   for (std::uint32_t page = 0; page < pages; ++page) written.apply(request::Erase{{Handle{page + 1}}});

@@ -25,6 +25,7 @@ class Ring : public testing::TestWithParam<int> {
     std::size_t outline_events = 0;
     std::uint64_t acknowledged = 0;
     std::size_t witness_events = 0;
+    std::size_t mirror_events = 0;
   };
 
   Ring() { folder.outline.emplace(); }
@@ -36,16 +37,16 @@ class Ring : public testing::TestWithParam<int> {
 
   /// One life of a store. It begins with no ring, as one of an older format does, unless an earlier life made
   /// it.
-  void live(int commits) {
+  void live(int commits, Broken broken = Broken::refuse) {
     moments.clear();
     std::uint64_t acknowledged = 0;
-    folder.log.before = folder.outline->before = [&](Call call) {
+    folder.log.before = folder.outline->before = folder.mirror.before = [&](Call call) {
       if (call != Call::read)
         moments.push_back({folder.log.history.size(), folder.outline->history.size(), acknowledged,
-                           folder.witness.history.size()});
+                           folder.witness.history.size(), folder.mirror.history.size()});
     };
     Catalogue catalogue = folder.catalogue(segment_size);
-    const Recovered found = catalogue.recover();
+    const Recovered found = catalogue.recover(broken);
     page_of.resize((acknowledged = seal_of(found)) + 1);
     std::map<PageId, Handle> newest;
     const auto supersede = [&](PageId page, Handle handle) {
@@ -72,21 +73,27 @@ class Ring : public testing::TestWithParam<int> {
       catalogue.finish_round();
       catalogue.log().compact_one();
       if (commit == 4) catalogue.log().make_ring();
+      if (catalogue.log().damaged()) {
+        std::ignore = catalogue.mend();
+        catalogue.log().trim(2);
+      }
     }
     folder.log.before(Call::sync);
-    folder.log.before = folder.outline->before = [](Call) {};
+    folder.log.before = folder.outline->before = folder.mirror.before = [](Call) {};
   }
 
   /// None of the witness's updates has reached the disk.
   SimulatedFolder after_power_cut(const Moment& moment) {
     SimulatedFolder left(folder.log.after_power_cut(moment.log_events, random), folder.witness.initial);
     left.outline.emplace(folder.outline->after_power_cut(moment.outline_events, random));
+    left.mirror = SimulatedDisk(folder.mirror.after_power_cut(moment.mirror_events, random));
     return left;
   }
 
   SimulatedFolder after_kill(const Moment& moment) {
     SimulatedFolder left(folder.log.after(moment.log_events), folder.witness.after(moment.witness_events));
     left.outline.emplace(folder.outline->after(moment.outline_events));
+    left.mirror = SimulatedDisk(folder.mirror.after(moment.mirror_events));
     return left;
   }
 
@@ -135,10 +142,46 @@ TEST_P(Ring, NorHidesAnyVersionIfAllFramesAreThenDestroyed) {
   for (const Moment& moment : moments) {
     SimulatedFolder left = after_power_cut(moment);
     left.log.image.resize(std::min<std::size_t>(left.log.image.size(), segment_size));
+    left.mirror.image.clear();
     lost += expect_prefix(std::move(left), moment, Broken::rebuild);
     ASSERT_FALSE(HasFailure()) << moment.log_events;
   }
   EXPECT_GT(lost, moments.size());
+}
+
+TEST_P(Ring, NorIfOneHoleTakesBothTheRingAndAnyNumberOfFrames) {
+  live(60);
+  for (const Moment& moment : moments) {
+    SimulatedFolder left = after_power_cut(moment);
+    const std::size_t size = left.log.image.size();
+    std::fill_n(left.log.image.begin(), std::min(size, random() % (2 * size + 1)), std::byte{0xff});
+    ASSERT_NO_THROW(expect_prefix(std::move(left), moment, Broken::rebuild)) << moment.log_events;
+    ASSERT_FALSE(HasFailure()) << moment.log_events;
+  }
+}
+
+TEST_P(Ring, ACommitSyncsTheOutlineWhileTheMirrorFailsAndOnlyThen) {
+  Catalogue catalogue = folder.catalogue(segment_size);
+  std::ignore = catalogue.recover();
+  std::uint64_t serial = 0;
+  const auto outline_syncs_of_a_commit = [&] {
+    const std::size_t before = syncs_of(*folder.outline);
+    catalogue.apply(Seal{ShardId{}, Generation{++serial}});
+    catalogue.log().sync();
+    return syncs_of(*folder.outline) - before;
+  };
+  EXPECT_EQ(outline_syncs_of_a_commit(), 1);
+  for (const Call fails : {Call::write, Call::sync, Call::write}) {
+    catalogue.log().make_ring();
+    EXPECT_EQ(outline_syncs_of_a_commit(), 0);
+    folder.mirror.before = [&](Call call) {
+      if (call == fails) throw std::system_error(GetParam() == 0 ? EIO : ENOSPC, std::generic_category());
+    };
+    EXPECT_EQ(outline_syncs_of_a_commit(), 1);
+    catalogue.log().make_ring();
+    folder.mirror.before = [](Call) {};
+    EXPECT_EQ(outline_syncs_of_a_commit(), 1);
+  }
 }
 
 TEST_P(Ring, AStartPutsWhatItHasRebuiltFromItInTheOutline) {
@@ -147,6 +190,7 @@ TEST_P(Ring, AStartPutsWhatItHasRebuiltFromItInTheOutline) {
   folder.log.image.resize(segment_size);
   std::ignore = folder.catalogue(segment_size).recover(Broken::rebuild);
   write_into(folder.log.image, 0, Image(segment_size));
+  folder.mirror.image.clear();
   EXPECT_GT(expect_prefix(folder, moments.back(), Broken::rebuild), 0);
 }
 
@@ -177,6 +221,25 @@ TEST_P(Ring, NoSketchBringsBackAWriteThatAStartHasGivenUp) {
     const std::uint64_t kept = seal_of(copy.catalogue(segment_size).recover());
     ASSERT_EQ(seal_of(copy.catalogue(segment_size).recover(Broken::rebuild)), kept);
     ASSERT_EQ(expect_prefix(copy, moment, Broken::refuse), 0);
+  }
+}
+
+TEST_P(Ring, PowerCutsAndHolesAgainAndAgainHideNoVersionEvenAmidRepairs) {
+  std::uint64_t acknowledged = 0;
+  for (int life = 0; life < 60; ++life) {
+    SCOPED_TRACE(life);
+    live(1 + static_cast<int>(random() % (life % 8 == 0 ? 70 : 8)), Broken::rebuild);
+    Moment moment = moments[random() % moments.size()];
+    moment.acknowledged = acknowledged = std::max(acknowledged, moment.acknowledged);
+    folder = after_power_cut(moment);
+
+    Image image = folder.log.image;
+    const std::size_t start = random() % 2 * (random() % (image.size() + 1));
+    std::ranges::fill(std::span(image).subspan(start, random() % (image.size() - start + 1)),
+                      std::byte{0xff});
+    folder.log = SimulatedDisk(image);
+    expect_prefix(folder, moment, Broken::rebuild);
+    ASSERT_FALSE(HasFailure());
   }
 }
 

@@ -116,12 +116,14 @@ struct SimulatedFolder {
             std::move(note),
             segment_size,
             std::move(parity),
-            {outline ? std::make_unique<SimulatedDevice>(*outline) : nullptr, geometry}};
+            {outline ? std::make_unique<SimulatedDevice>(*outline) : nullptr, geometry},
+            std::make_unique<SimulatedDevice>(mirror)};
   }
 
   SimulatedDisk log;
   SimulatedDisk witness;
   std::optional<SimulatedDisk> outline;
+  SimulatedDisk mirror;
 };
 
 }  // namespace fdsm::storage

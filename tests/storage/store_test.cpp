@@ -392,7 +392,21 @@ TEST_F(InFolder, AnOutlineThatLagsDoesNotHideWhatIsLost) {
   expect_lost();
 }
 
-TEST_F(InFolder, WideDamageAgainAndAgainToARecycledLogNeverHidesAVersion) {
+class Recycled : public InFolder, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    InFolder::SetUp();
+    if (!GetParam()) return;
+    const auto store = start().store;
+    while (fs::is_empty(folder / "mirror") && !HasFailure()) {
+      store->put_seal(ShardId{1}, Generation{9}, {}, {});
+      commit(*store);
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(WithARing, Recycled, testing::Bool());
+
+TEST_P(Recycled, WideDamageAgainAndAgainToARecycledLogNeverHidesAVersion) {
   constexpr std::uint64_t pages = 600;
   std::mt19937_64 random{1};  // NOLINT(cert-msc32-c, cert-msc51-cpp)
   std::map<PageId, std::uint64_t> newest;
@@ -438,7 +452,7 @@ TEST_F(InFolder, ALogOfAnOlderFormatGetsItsParityAtTheFirstStart) {
   expect_samples();
 }
 
-TEST_F(InFolder, ABadSectorInEachSegmentOfARecycledLogCostsNothing) {
+TEST_P(Recycled, ABadSectorInEachSegmentOfARecycledLogCostsNothing) {
   constexpr std::uint64_t pages = 600;
   constexpr std::uint64_t writes = 10 * pages;
   {

@@ -82,6 +82,30 @@ TEST_F(Unread, AStoreThatNobodyReadsChecksThem) {
   EXPECT_EQ(next_completions(*store).spoilt.value_or(Spoilt{}).versions.size(), segment / (page_size + 57));
 }
 
+// A keeper passes over a report while its disk is full or slow, and one that it has not taken is replaced.
+TEST_F(Unread, ALossIsReportedUntilTheKeeperHasActedOnIt) {
+  write_into(folder.log.image, 60 * segment, Image(segment));
+  const auto store =
+      start_disk_store(catalogue(), {.chore_period = std::chrono::milliseconds{10}}, Broken::find_later)
+          .store;
+  const auto report = [&] { return next_completions(*store).spoilt.value_or(Spoilt{}).versions; };
+  const std::vector<Handle> lost = report();
+  ASSERT_GT(lost.size(), 2);
+  ASSERT_EQ(report(), lost);
+  store->erase(lost[0]);
+  store->set_aside(lost[1], {PageId{raw(lost[1])}, version_of(1)});
+  store->commit(1);
+  while (next_completions(*store).tickets.empty()) {
+  }
+  EXPECT_EQ(report(), std::vector(lost.begin() + 2, lost.end()));
+}
+
+TEST_F(Unread, NoneAreAfterAStartThatFoundDamageAndGotNoFurther) {
+  write_into(folder.log.image, 60 * segment, Image(segment));
+  EXPECT_THROW(std::ignore = start_disk_store(catalogue(), {}, Broken::refuse, 7), Damage);
+  EXPECT_EQ(Witness(std::make_unique<SimulatedDevice>(folder.witness), 0).running_on(), 0);
+}
+
 TEST_F(Unread, AFreeOneLeadsOnToNoOrphan) {
   const Image outline = folder.outline->image;
   {
