@@ -42,7 +42,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Ranks of one machine meet on a board](board.md) | current |
 | [Programs as people write them](prefetch.md) | current |
 | [A planned order for shared pages](planned-order.md) | current |
-| [The first steps of a job](first-steps.md) | current, but for marks: see [lending-without-marks.md](lending-without-marks.md) |
+| [The first steps of a job](first-steps.md) | current, but for marks: see [lending-without-marks.md](lending-without-marks.md), and for snapshots: see [owners-extents.md](owners-extents.md) |
 
 ## Saving
 
@@ -56,7 +56,8 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Checkpoints in the engine, and overlapped](overlap.md) | current, but for its meetings: see [one-checkpoint.md](one-checkpoint.md) |
 | [One checkpoint procedure, in three meetings](one-checkpoint.md) | current |
 | [fdsm chooses the steps for checkpoints](steps.md) | current |
-| [A cheaper saved page](parcels.md) | current |
+| [A cheaper saved page](parcels.md) | current, but for the owner's path: see [owners-extents.md](owners-extents.md) |
+| [Extents at owners](owners-extents.md) | current |
 | [The cost of a moved page and of a saved page](bulk-path.md) | current |
 | [The ocean on one disk](one-disk.md) | current |
 | [A copy on the writer's machine](seating.md) | current |

@@ -1,6 +1,6 @@
 # The first steps of a job
 
-Status: current, but for marks: see [lending-without-marks.md](lending-without-marks.md).
+Status: current, but for marks: see [lending-without-marks.md](lending-without-marks.md), and for snapshots: see [owners-extents.md](owners-extents.md).
 
 **The problem.** The ocean's first three steps cost 0.4 s more than later ones on one machine, and 10 s more on 400 hosts, after every restart too.
 Timelines of all 16 nodes showed what they paid for. Counts are a node's mean, and did not depend on the load.
