@@ -176,7 +176,7 @@ void Exchange::beat_at_barrier(ProcessId process, Member& member) {
 // One packet then serves all of a node's ranks, and so does one turn.
 void Exchange::all_at_barrier() {
   for (auto& [process, member] : members_) {
-    if (std::exchange(member.awaits_node, false))
+    if (std::exchange(member.awaits_node, false) && member.put_off_at == never)
       executor_.beat(process, member.learner->beats().name(), member.learner->plan());
   }
 }
@@ -184,6 +184,8 @@ void Exchange::all_at_barrier() {
 void Exchange::wait(ProcessId process, const call::Wait& wait) {
   if (!context_.settings.tuning.prefetch || !context_.layout.in_block(wait.page)) return;
   Member& member = members_[process];
+  // Another thread has come to a barrier first.
+  if (member.put_off_at != never) beat_at_barrier(process, member);
   std::vector<call::Wait>& round = member.round;
   // After a timeout, a round is made again from its first wait.
   const bool repeated = std::ranges::any_of(round, [&](const call::Wait& earlier) {

@@ -25,6 +25,7 @@ void Timetable::rewind() {
   on_trial_.clear();
   for (auto& [page, entry] : entries_) {
     entry.used_at = entry.expected_at = 0;
+    entry.next.reset();
     for (Cue& cue : entry.cues) cue.next_trial &= -cue.next_trial;
   }
 }

@@ -49,6 +49,10 @@ Task go_round(Story& story, Process& process, Ring ring, std::uint32_t rank, Pro
   for (; progress.round < rounds + idle_barriers; ++progress.round) co_await process.call(call::Barrier{});
 }
 
+Task keep_waiting(Process& process, call::Wait wait, const Progress& progress) {
+  while (progress.round < rounds) co_await process.call(wait);
+}
+
 constexpr std::uint64_t wide_pages = 48;
 
 /// Rank 0 rewrites a wide strip in each step of four barriers, and rank 1 reads it.
@@ -219,6 +223,21 @@ TEST_P(SlowUnmapping, ACopyIsNotGivenUpBetweenItsStepAndItsInstall) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Looks, SlowUnmapping, testing::Range<std::uint64_t>(1, 6));
+
+TEST_F(Exchanges, RanksThatUnmapAfterTheyHaveComeToTheBarrierKeepTheirPlans) {
+  start({});
+  for (const NodeId node : nodes) story.host(node).memory().looks_at_unmapping = 1;
+  expect_steady_from(learning);
+}
+
+TEST_F(Exchanges, OtherThreadsMayWaitWhileOneUnmapsAtABarrier) {
+  start({});
+  story.host(nodes[0]).memory().looks_at_unmapping = 1;
+  for (std::uint16_t offset = 8; offset <= 64; offset += 8)
+    ranks[0]->start_thread(keep_waiting(*ranks[0], {PageId{10}, offset, 0}, progress[0]));
+  run_to(rounds);
+  for (const Progress& rank : progress) EXPECT_EQ(rank.wrong_loads, 0);
+}
 
 TEST_F(Exchanges, AWaitWhoseWordIsThereSucceedsHoweverShortItsTimeout) {
   start({.ranks = 2, .waits = true});

@@ -42,6 +42,13 @@ class Learning : public testing::Test {
       if (!std::exchange(copy->second, true)) learner.load(page, true);
     });
   }
+  void restart() {
+    learner.rewind();
+    barriers = 0;
+    copies.clear();
+    drops.clear();
+    pulls.clear();
+  }
   Costs costs_of(int steps, auto step) {
     for (costs = {}; steps > 0; --steps) step();
     return costs;
@@ -167,13 +174,13 @@ TEST_F(Learning, AfterARestartEachPageFaultsOnce) {
     barrier(3);
   };
   costs_of(5, step);
-  barrier(1);
-  learner.rewind();
-  copies.clear();
-  barriers = 0;
-  const Costs again = costs_of(20, step);
-  EXPECT_EQ(again.misses, 4);
-  EXPECT_EQ(again.invalidations, 0);
+  for (const bool strip_is_asked_for : {false, true}) {
+    if (!strip_is_asked_for) barrier(1);
+    restart();
+    const Costs again = costs_of(20, step);
+    EXPECT_EQ(again.misses, 4);
+    EXPECT_EQ(again.invalidations, 0);
+  }
 }
 
 TEST_F(Learning, DeclaredMailboxesNeedNoLearning) {
