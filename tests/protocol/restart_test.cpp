@@ -129,15 +129,25 @@ TEST(Restart, SnapshotsLastUntilTheNextCheckpointAndStayWithinTheMemoryLimit) {
   JobStory story{9, limit};
   ASSERT_EQ(story.resume(), 0U);
   const NodeId node = story.node_of(0);
+  const auto within_limit = [&] {
+    const Counters now = counters_of(story, node);
+    return now.snapshots == 0 || now.snapshots + now.resident_pages <= limit;
+  };
   ASSERT_TRUE(story.store(*story.ranks[0], 1));
   EXPECT_EQ(counters_of(story, node).snapshots, 1U);
+  // Any other pages would pack so well that all their snapshots fit.
+  std::mt19937_64 noise{1};
+  for (std::uint64_t page = 0; page < 10; ++page) {
+    for (std::size_t word = 0; word < page_words; ++word)
+      ASSERT_TRUE(story.store_at(*story.ranks[0], {PageId{page}, word}, noise()));
+  }
   ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  EXPECT_TRUE(within_limit());
   ASSERT_TRUE(story.all_call(story.ranks, checkpoint(2)));
   EXPECT_EQ(counters_of(story, node).snapshots, 0U);
   for (std::uint64_t page = 0; page < 10; ++page) {
     ASSERT_TRUE(story.store_at(*story.ranks[0], {PageId{page}, 0}, 2));
-    const Counters now = counters_of(story, node);
-    EXPECT_TRUE(now.snapshots == 0 || now.snapshots + now.resident_pages <= limit);
+    EXPECT_TRUE(within_limit());
   }
 }
 

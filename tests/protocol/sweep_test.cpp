@@ -83,6 +83,46 @@ TEST(Sweep, CheckpointWaitsForEveryParcelOfAnExtent) {
   EXPECT_EQ(story.outcome(first), Outcome::ok);
 }
 
+/// Leaves `word` in the middle of an extent that no keeper has.
+void owe_an_extent(JobStory& story) {
+  ASSERT_EQ(story.resume(), 0U);
+  fill(story, 100);
+  story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Save>(batch); });
+  ASSERT_TRUE(story.all_call(story.ranks, start_checkpoint(1)));
+  ASSERT_EQ(story.host(story.node_of(0)).engine().counters().pages_in_extents, pages);
+  ASSERT_EQ(story.disks_with(103), 0U);
+}
+
+void expect_to_wait_for_the_save(JobStory& story, Eventual<Answer> call) {
+  const auto pending = story.begin(std::move(call));
+  EXPECT_EQ(story.outcome(pending, 100ms), std::nullopt);
+  story.lose_nothing();
+  EXPECT_EQ(story.outcome(pending), Outcome::ok);
+  EXPECT_GE(story.disks_with(103), quorum);
+}
+
+TEST(Sweep, ReadByCallOfAPageOfAnExtentWaitsUntilItIsSaved) {
+  for (const std::size_t reader : {0, 1, 2}) {
+    SCOPED_TRACE(reader);
+    JobStory story;
+    ASSERT_NO_FATAL_FAILURE(owe_an_extent(story));
+    Process& process = reader < 2 ? *story.ranks[reader] : story.attach(story.outside());
+    expect_to_wait_for_the_save(story, process.read(Story::word.page));
+  }
+}
+
+TEST(Sweep, SyncWaitsForAPageOfAnExtentWhereverItHasGone) {
+  for (const std::size_t rank : {0, 1}) {
+    for (const bool handed_off : {false, true}) {
+      SCOPED_TRACE(testing::Message() << rank << ' ' << handed_off);
+      JobStory story;
+      ASSERT_NO_FATAL_FAILURE(owe_an_extent(story));
+      ASSERT_TRUE(handed_off ? story.store(*story.ranks[1], 103) : story.load(*story.ranks[1]) == 103U);
+      expect_to_wait_for_the_save(story, story.ranks[rank]->call(call::Sync{}));
+    }
+  }
+}
+
 TEST(Sweep, ExtentsOfTheLastCheckpointSpareARestoreItsLoads) {
   JobStory story;
   ASSERT_EQ(story.resume(), 0U);
