@@ -75,6 +75,19 @@ The guess was that a narrow window would hide the saves. It mostly spreads them:
 Parcels of two pages cost eight times the messages, and one of them a round trip would put the commit off for long between distant hosts. So nothing was changed.
 A connection of its own for bulk, which a fair queue would keep apart, was not tried.
 
+## Early saves, as a prototype
+
+It sweeps the dirty pages that no reader pulls at the step's 20th beat, and leaves them shut until the thaw. A page that is written again is left to the cut from then on. Three rounds in turns, 8 ranks, on a machine that grew quieter:
+
+| ms | step | of which the checkpoint's call |
+| --- | --- | --- |
+| Without | 299, 209, 183 | 107, 108, 110 |
+| With early saves | 305, 150, 152 | 28, 26, 31 |
+| The protected twin | 824, 156, and no third | 91, 90 |
+
+So they still pay, by about a fifth, and save only 0.04% more pages. In the quietest round the exchange lost 44 of the 79 ms that the call gained.
+They are not in the product: the beat was chosen by hand, nothing tells the node that the step will end with a checkpoint, and the simulator has not run them.
+
 ## A wrong guess about the simulator
 
 The simulated job got private pages, and still made no extent in 600 seeds. It wrote them before an atomic, which saves all stores. Planted bugs that no seed caught showed it. Now half of the job's seeds make extents.
