@@ -51,6 +51,7 @@ Median µs for a frame of 8 KB, in a probe with three keepers on one busy ext4 d
 | **Both the ring and that file** | 438 to 473 | Where they fail, the ring is left |
 
 The mirror shares the log's flush only on ext4 and XFS, and is synced by itself elsewhere. Each start writes it anew, so a copy that shares its blocks with another does no harm.
+On a busy machine its cost was below the noise. In five turns, the p50 of `fdsm bench write` was 844 to 1,098 µs with it, 860 to 1,229 without, and 1,294 to 1,524 with format 4.
 
 ## What it gained
 

@@ -92,9 +92,13 @@ std::size_t repair_log(Device& device, const Geometry& geometry) {
   int failures = 0;
   for (std::uint32_t segment = 0;
        geometry.start_of(segment) < device.size() && failures < most_failed_corrections; ++segment) {
-    const Corrected corrected = correct_segment(device, geometry, segment);
-    frames += corrected.frames;
-    failures += corrected.failed ? 1 : 0;
+    try {
+      const Corrected corrected = correct_segment(device, geometry, segment);
+      frames += corrected.frames;
+      failures += corrected.failed ? 1 : 0;
+    } catch (const Unreadable&) {
+      ++failures;  // Recovery may not need those bytes, as in the ring.
+    }
   }
   return frames;
 }

@@ -3,6 +3,7 @@
 
 #include "samples.h"
 #include "simulated_disk.h"
+#include "storage/repair.h"
 
 namespace fdsm::storage {
 namespace {
@@ -44,9 +45,12 @@ class Ring : public testing::TestWithParam<int> {
       if (call != Call::read)
         moments.push_back({folder.log.history.size(), folder.outline->history.size(), acknowledged,
                            folder.witness.history.size(), folder.mirror.history.size()});
+      if (often_full && call == Call::write && random() % 8 == 0)
+        throw std::system_error(ENOSPC, std::generic_category());
     };
     Catalogue catalogue = folder.catalogue(segment_size);
     const Recovered found = catalogue.recover(broken);
+    catalogue.log().when_full([](const std::system_error&) { return true; });
     page_of.resize((acknowledged = seal_of(found)) + 1);
     std::map<PageId, Handle> newest;
     const auto supersede = [&](PageId page, Handle handle) {
@@ -72,7 +76,7 @@ class Ring : public testing::TestWithParam<int> {
       acknowledged = page_of.size() - 1;
       catalogue.finish_round();
       catalogue.log().compact_one();
-      if (commit == 4) catalogue.log().make_ring();
+      if (commit % 5 == 4) catalogue.log().make_ring();
       if (catalogue.log().damaged()) {
         std::ignore = catalogue.mend();
         catalogue.log().trim(2);
@@ -118,6 +122,7 @@ class Ring : public testing::TestWithParam<int> {
   SimulatedFolder folder;
   std::vector<PageId> page_of;  ///< By write number.
   std::vector<Moment> moments;
+  bool often_full = false;
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Ring, testing::Range(0, 2));
@@ -209,6 +214,29 @@ TEST_P(Ring, DamageToItAloneCostsNothing) {
   SimulatedFolder left = after_power_cut(moments.back());
   write_into(left.log.image, 0, Image(segment_size, std::byte{0xff}));
   EXPECT_EQ(expect_prefix(std::move(left), moments.back(), Broken::refuse), 0);
+}
+
+TEST_P(Ring, ASectorOfItThatCannotBeReadHindersNoRepair) {
+  live(20);
+  SimulatedFolder left = after_kill(moments.back());
+  left.log.bad_sector = 3 * block_size;
+  for (std::size_t start = segment_size; start < left.log.image.size(); start += segment_size)
+    left.log.image[start + 20] ^= std::byte{1};
+  SimulatedDevice log(left.log);
+  const Witness witness(std::make_unique<SimulatedDevice>(left.witness), 0);
+  EXPECT_GT(repair_log(log, {witness.salt(), segment_size}), 0);
+  EXPECT_EQ(expect_prefix(left, moments.back(), Broken::refuse), 0);
+}
+
+TEST_P(Ring, ADiskThatIsOftenFullHidesNoVersionAfterAPowerCutAndTheLossOfTheLog) {
+  often_full = true;
+  live(60);
+  for (const Moment& moment : moments) {
+    SimulatedFolder left = after_power_cut(moment);
+    std::ranges::fill(left.log.image, std::byte{0xff});
+    expect_prefix(std::move(left), moment, Broken::rebuild);
+    ASSERT_FALSE(HasFailure()) << moment.log_events;
+  }
 }
 
 TEST_P(Ring, NoSketchBringsBackAWriteThatAStartHasGivenUp) {

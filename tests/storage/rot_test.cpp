@@ -185,31 +185,12 @@ TEST_F(WholePieces, ARunningStoreWorksOutABadSector) {
 }
 
 TEST_F(WholePieces, ASectorThatCannotBeReadIsWrittenAgain) {
-  class BadSector final : public Device {
-   public:
-    BadSector(SimulatedDisk& disk, std::uint64_t at) : device_(disk), at_(at) {}
-    std::uint64_t size() override { return device_.size(); }
-    std::uint64_t next_hole(std::uint64_t offset) override { return device_.next_hole(offset); }
-    void read(std::uint64_t offset, std::span<std::byte> bytes) override {
-      if (at_ - offset < bytes.size()) throw std::system_error(std::make_error_code(std::errc::io_error));
-      device_.read(offset, bytes);
-    }
-    void write(std::uint64_t offset, std::span<const std::byte> bytes) override {
-      if (at_ - offset < bytes.size()) at_ = UINT64_MAX;
-      device_.write(offset, bytes);
-    }
-    void sync() override {}
-    bool punch(std::uint64_t /*offset*/, std::uint64_t /*bytes*/) override { return false; }
-
-   private:
-    SimulatedDevice device_;
-    std::uint64_t at_;
-  };
   restart(true);
   put_all();
   const std::size_t at = place_of(serial_of[20]);
   flip(at);
-  BadSector log{folder.log, at};
+  folder.log.bad_sector = at;
+  SimulatedDevice log{folder.log};
   Parity sums{std::make_unique<SimulatedDevice>(parity), 0};
   EXPECT_TRUE(sums.repair(log, {sums.newest_note().value_or(Parity::Note{}).salt}, 0));
   restart();

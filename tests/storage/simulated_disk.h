@@ -61,6 +61,8 @@ struct SimulatedDisk {
   Image image;
   std::vector<Event> history;
   bool remember = true;
+  /// A byte that cannot be read until it is written.
+  std::uint64_t bad_sector = UINT64_MAX;
   /// Runs before each call, and may throw or wait.
   std::function<void(Call)> before = [](Call) {};
 };
@@ -73,6 +75,8 @@ class SimulatedDevice final : public Device {
   std::uint64_t next_hole(std::uint64_t offset) override { return std::max(offset, size()); }
   void read(std::uint64_t offset, std::span<std::byte> bytes) override {
     disk_.before(SimulatedDisk::Call::read);
+    if (disk_.bad_sector - offset < bytes.size())
+      throw std::system_error(std::make_error_code(std::errc::io_error));
     const auto stored = std::span(disk_.image).subspan(std::min(offset, size()));
     const std::size_t count = std::min(stored.size(), bytes.size());
     std::copy_n(stored.data(), count, bytes.data());
@@ -80,6 +84,7 @@ class SimulatedDevice final : public Device {
   }
   void write(std::uint64_t offset, std::span<const std::byte> bytes) override {
     disk_.before(SimulatedDisk::Call::write);
+    if (disk_.bad_sector - offset < bytes.size()) disk_.bad_sector = UINT64_MAX;
     write_into(disk_.image, offset, bytes);
     if (disk_.remember) disk_.history.push_back({offset, {bytes.begin(), bytes.end()}});
   }

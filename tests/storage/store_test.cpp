@@ -240,9 +240,9 @@ TEST_F(InFolder, OnlyAStartAfterAKillLeavesTheLogUnread) {
 }
 
 TEST_F(InFolder, AnOlderLogKeepsAllThatLayWhereItsRingGoes) {
-  for (const int format : {4, 5}) {
+  for (const int format : {1, 2, 3, 4, 5}) {
     fs::remove_all(folder);
-    fs::copy(fs::path{GOLDEN_FOLDERS} / "format-4", folder);
+    fs::copy(fs::path{GOLDEN_FOLDERS} / fmt::format("format-{}", std::min(format, 4)), folder);
     label_as(fmt::format("fdsm store format {}\nnode 3 of cluster 5eaf100d\norigin founder\n", format));
     {
       const auto store = start().store;
