@@ -2,10 +2,14 @@
 // stack it found the return addresses, and next time only looks whether they are there again.
 #include "client/call_site.h"
 
+#include <pthread.h>
 #include <unwind.h>
 
 #include <array>
 #include <cstddef>
+#include <memory>
+#include <new>
+#include <optional>
 
 namespace fdsm {
 namespace {
@@ -42,17 +46,35 @@ _Unwind_Reason_Code note_frame(_Unwind_Context* frame, void* state) {
   return ++walk.frames < deepest ? _URC_NO_REASON : _URC_END_OF_STACK;
 }
 
-thread_local constinit std::array<Walk, 64> walks{};
-thread_local constinit std::size_t walks_made = 0;
+struct Walks {
+  std::array<Walk, 64> latest{};
+  std::size_t made = 0;
+};
+
+const std::optional<pthread_key_t> key = [] {
+  pthread_key_t made{};
+  const auto forget = [](void* walks) { delete static_cast<Walks*>(walks); };
+  return ::pthread_key_create(&made, forget) == 0 ? std::optional{made} : std::nullopt;
+}();
+
+/// On the heap, since thread-local variables come out of every thread's stack. Null if there is no room.
+Walks* own_walks() {
+  if (!key) return nullptr;
+  if (void* known = ::pthread_getspecific(*key)) return static_cast<Walks*>(known);
+  std::unique_ptr<Walks> walks{new (std::nothrow) Walks};
+  return ::pthread_setspecific(*key, walks.get()) == 0 ? walks.release() : nullptr;
+}
 
 }  // namespace
 
 std::uint32_t call_site() {
   const auto* frame = static_cast<const std::uintptr_t*>(__builtin_frame_address(0));
-  for (const Walk& walk : walks) {
+  Walks* const walks = own_walks();
+  if (walks == nullptr) return 0;
+  for (const Walk& walk : walks->latest) {
     if (walk.repeats(frame)) return static_cast<std::uint32_t>(walk.hash >> 32);
   }
-  Walk& walk = walks[walks_made++ % walks.size()] = {.start = frame};
+  Walk& walk = walks->latest[walks->made++ % walks->latest.size()] = {.start = frame};
   _Unwind_Backtrace(note_frame, &walk);
   return static_cast<std::uint32_t>(walk.hash >> 32);
 }
