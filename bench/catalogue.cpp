@@ -24,14 +24,14 @@ constexpr unsigned job = takes_seconds | takes_strict;
 constexpr unsigned threaded = takes_seconds | takes_threads;
 constexpr unsigned tidewater_options = threaded | takes_hints | takes_mix;
 
-template <void (*Run)(Rank&, const Options&)>
+template <void (*Run)(Rank&, const Options&), auto Pages = patterns::pages_needed>
 Workload pattern(const char* name, const char* summary, std::uint64_t rows = 0, std::uint64_t columns = 0) {
   const auto mapped = [](Rank& rank, const Options& options) {
     rank.map();
     Run(rank, options);
   };
   const Options defaults{.ranks = 4, .seconds = 2, .rows = rows, .columns = columns};
-  return {name, summary, mapped, patterns::pages_needed, defaults, 1, rows != 0 ? job | takes_shape : job};
+  return {name, summary, mapped, Pages, defaults, 1, rows != 0 ? job | takes_shape : job};
 }
 
 }  // namespace
@@ -99,6 +99,9 @@ const std::vector<Workload>& catalogue() {
       pattern<patterns::butterfly>("butterfly", "Pairs of rows at a distance that doubles each round", 256, 1000),
       pattern<patterns::scatter>("scatter", "Single stores all over one array, as in a counting sort", 1024, 32),
       pattern<patterns::histogram>("histogram", "The processor's atomic adds, at random places in one array", 1, 20000),
+      pattern<patterns::mailboxes, patterns::pages_for_messages>("mailboxes", "Messages of several sizes through the same strips, with waits for neighbours", 20, 800),
+      pattern<patterns::puts, patterns::pages_for_messages>("puts", "Stores into a neighbour's buffer, with ranks spinning on flags", 100, 1000),
+      pattern<patterns::shifting, patterns::pages_for_messages>("shifting", "Messages whose sizes and readers change at random each round", 16, 1000),
       {"sweep", "Writing and reading back a block ten times the memory limit",
        sweep, ten_limits_a_rank, {.memory_limit = 64 * mebibyte}},
       {"idle", "The memory and processor time of nodes that have a large block and nothing to do",

@@ -42,7 +42,7 @@ NetCDF is not thread-safe, and a model may write its history on a thread of its 
 | Flush only if no other thread has used the library | Loses the records of programs that write from an OpenMP `single` |
 | **Rebind other objects' calls of `nc_` and `H5` functions to gates** | Chosen. Each call holds a read lock, and the flush the write lock |
 
-The gates stand from the library's start, and each load and fork renews them. A gate on every write to a C++ stream would slow all programs, so `sync_with_stdio(false)` is made to do nothing, and the streams keep `stdio`'s locks.
+The gates stand from the library's start, and each load, restore and checkpoint renews them. A fork must not, since another thread may hold the loader. A gate on every write to a C++ stream would slow all programs, so `sync_with_stdio(false)` is made to do nothing, and the streams keep `stdio`'s locks.
 
 A library that is linked in has no calls to rebind, and nothing shows from outside whether a thread is in it: a stripped program does not even say where its code lies. Gates in NetCDF's dispatch tables would miss the ends of `nc_create`
 and `nc_close`, and HDF5 has no such table. So beside other threads of the program's own the checkpoint is refused, until `FDSM_FLUSH` says what is meant. MPI's helpers and an idle OpenMP team do not count.

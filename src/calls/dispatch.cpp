@@ -55,6 +55,10 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
             process.peeks = process.maps && process.attempt != 0;
             coherence_.demand(wait.page).waiters.push_back({id, wait.offset, wait.value, process.peeks});
           },
+          [&](const call::Declare& declared) {
+            exchange_.declare(pending.process, declared);
+            finish(id, {});
+          },
           [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
           [&](const call::Modify& modify) {
             if (!may_write(pending.process, modify.page))
@@ -264,7 +268,7 @@ void Processes::finish(CallId call, Answer answer) {
   if (answer.outcome == Outcome::holder_died) ++context_.counters.locks_broken;
   // Pages are closed for a checkpoint one by one, and a section must not begin on the last of them.
   if (lock != nullptr && granted && coherence_.local().frozen()) coherence_.frames().protect_all();
-  if (const auto* wait = std::get_if<call::Wait>(&made.call)) exchange_.waited(made.process, wait->page);
+  if (const auto* wait = std::get_if<call::Wait>(&made.call)) exchange_.waited(made.process, *wait);
   if (made.mark || std::holds_alternative<call::Modify>(made.call)) exchange_.saved(false);
   if (meets(made.call)) {
     const auto* barrier = std::get_if<call::Barrier>(&made.call);

@@ -14,6 +14,8 @@ void Processes::reach_barrier(CallId id, ProcessId caller, call::Barrier barrier
     return finish(id, std::move(*refused));
   attendees_[process.rank] = caller;
   blocked_.push_back(id);
+  if (attendance_.early(process.rank) && !Checkpoints::concerns(barrier.purpose))
+    exchange_.reach_barrier(caller, meetings_.reached() + 1, barrier.site);
   std::optional<Tally> ours = attendance_.take_tally();
   if (!ours) return;
   in_checkpoint_ = ours->agreed() && Checkpoints::concerns(ours->first.purpose);
@@ -21,7 +23,6 @@ void Processes::reach_barrier(CallId id, ProcessId caller, call::Barrier barrier
   if (ours->first.purpose.kind == Purpose::Kind::step) checkpoints_.pacer().start();
   meetings_.greet_if_first();
   meetings_.meet(std::move(*ours));
-  exchange_.reach_barrier(meetings_.reached(), false);
 }
 
 void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint made) {
@@ -104,7 +105,7 @@ void Processes::hold_back_the_absent() {
   }
 }
 
-void Processes::met_for_checkpoint() { exchange_.reach_barrier(meetings_.reached(), true); }
+void Processes::met_for_checkpoint() { context_.saves_gather = false; }
 
 void Processes::thawed() {
   exchange_.saved(true);

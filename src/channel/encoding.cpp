@@ -78,6 +78,7 @@ Result<> check_bytes(const Request& request, const Layout& layout) {
   if (!layout.in_block(request.page) && !control) {
     return fail("page " + std::to_string(raw(request.page)) + " is neither in the block nor a control page");
   }
+  if (request.kind == Kind::wait) return {};
   // Its mask lies in no page.
   const bool masked = request.kind == Kind::modify && request.variety == raw(Operation::Kind::masked_write);
   if (std::uint64_t{request.offset} + request.length > page_size + (masked ? page_size / 8 : 0)) {
@@ -107,30 +108,33 @@ Result<Call> decode_modify(const Request& request, const Channel::Payload& paylo
 }  // namespace
 
 Request encode_call(const Call& call, Channel::Payload& payload) {
-  return std::visit(
-      Overloaded{
-          [&](const call::Read& read) {
-            return Request{.kind = Kind::read, .length = page_size, .page = read.page};
-          },
-          [&](const call::Modify& modify) {
-            return Request{.kind = Kind::modify,
-                           .variety = raw(modify.operation.kind),
-                           .offset = modify.operation.offset,
-                           .length = put_bytes(modify.operation.data, payload),
-                           .page = modify.page,
-                           .value = modify.operation.operand,
-                           .arrangement = modify.arrangement};
-          },
-          [&](const call::Wait& wait) {
-            return Request{.kind = Kind::wait, .offset = wait.offset, .page = wait.page, .value = wait.value};
-          },
-          [&](const auto&) {
-            return Request{.kind = kind_of(call),
-                           .variety = raw(purpose_of(call).value_or(Purpose{}).kind),
-                           .length = put(call, payload)};
-          },
-      },
-      call);
+  return std::visit(Overloaded{
+                        [&](const call::Read& read) {
+                          return Request{.kind = Kind::read, .length = page_size, .page = read.page};
+                        },
+                        [&](const call::Modify& modify) {
+                          return Request{.kind = Kind::modify,
+                                         .variety = raw(modify.operation.kind),
+                                         .offset = modify.operation.offset,
+                                         .length = put_bytes(modify.operation.data, payload),
+                                         .page = modify.page,
+                                         .value = modify.operation.operand,
+                                         .arrangement = modify.arrangement};
+                        },
+                        [&](const call::Wait& wait) {
+                          return Request{.kind = Kind::wait,
+                                         .offset = wait.offset,
+                                         .length = wait.site,
+                                         .page = wait.page,
+                                         .value = wait.value};
+                        },
+                        [&](const auto&) {
+                          return Request{.kind = kind_of(call),
+                                         .variety = raw(purpose_of(call).value_or(Purpose{}).kind),
+                                         .length = put(call, payload)};
+                        },
+                    },
+                    call);
 }
 
 Result<Call> decode_call(const Request& request, const Channel::Payload& payload, const Layout& layout) {
@@ -143,7 +147,7 @@ Result<Call> decode_call(const Request& request, const Channel::Payload& payload
   if (request.kind == Kind::read) return call::Read{request.page};
   if (request.kind == Kind::modify) return decode_modify(request, payload);
   FDSM_TRY(check_word(request));
-  return call::Wait{request.page, request.offset, request.value};
+  return call::Wait{request.page, request.offset, request.value, request.length};
 }
 
 Reply encode_answer(const Request& request, const Answer& answer, Channel::Payload& payload) {

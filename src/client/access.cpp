@@ -1,6 +1,7 @@
 // The C API's explicit reads, writes and atomics.
 #include "arrays/connected.h"
 #include "client/attachment.h"
+#include "client/call_site.h"
 #include "client/caller.h"
 #include "client/mapped_range.h"
 
@@ -203,10 +204,12 @@ int wait_at_least(Attachment& self, const Piece& word, std::uint64_t value) {
   // round, or it would not send them what they are waiting for.
   const auto now = self.link->peek(word.page, word.offset);
   if (now && (*now > value || (*now == value && self.last_awaited == value))) return FDSM_OK;
+  const std::uint32_t site = call_site();
   if (self.last_awaited.exchange(value) != value) self.link->about_to_meet();
-  return raw(Caller{*self.link, self.timeout()}
-                 .ask({.kind = Kind::wait, .offset = word.offset, .page = word.page, .value = value})
-                 .outcome);
+  return raw(
+      Caller{*self.link, self.timeout()}
+          .ask({.kind = Kind::wait, .offset = word.offset, .length = site, .page = word.page, .value = value})
+          .outcome);
 }
 
 }  // namespace

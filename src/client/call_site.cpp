@@ -35,13 +35,14 @@ _Unwind_Reason_Code note_frame(_Unwind_Context* frame, void* state) {
   const auto* place = reinterpret_cast<const std::uintptr_t*>(_Unwind_GetCFA(frame)) - 1;
   const std::uintptr_t address = _Unwind_GetIP(frame);
   if (address == 0 || place <= walk.start) return _URC_NO_REASON;
-  walk.hash = (walk.hash ^ address) * 0x9e3779b97f4a7c15;
+  // Only these bits are the same in the process that takes this one's place after a restart.
+  walk.hash = (walk.hash ^ (address & 0xfff)) * 0x9e3779b97f4a7c15;
   walk.places[walk.frames] = place;
   walk.addresses[walk.frames] = address;
   return ++walk.frames < deepest ? _URC_NO_REASON : _URC_END_OF_STACK;
 }
 
-thread_local constinit std::array<Walk, 8> walks{};
+thread_local constinit std::array<Walk, 64> walks{};
 thread_local constinit std::size_t walks_made = 0;
 
 }  // namespace

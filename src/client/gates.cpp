@@ -210,7 +210,6 @@ void set_up_for(const LoadedObject& caller, const LoadedObject& library, std::st
 [[maybe_unused]] const bool stand_from_the_start = [] {
   is_forked = has_forked_without_exec();
   set_up();
-  ::pthread_atfork(set_up, nullptr, nullptr);
   return run_in_children([] {
     passage = all_open;
     is_forked = true;

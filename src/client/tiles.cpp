@@ -71,6 +71,18 @@ void Tile::fetch_ahead() const {
                       1);
 }
 
+void Tile::declare_mailboxes() const {
+  for (const std::uint64_t set : {std::uint64_t{0}, set_bytes_}) {
+    call::Declare round;
+    for (const Passage& passage : in_) {
+      const std::uint64_t first = (passage.cells + set) / page_size, word = passage.word + set;
+      round.mailboxes.push_back(
+          {{PageId{first}, word / page_size + 1 - first}, static_cast<std::uint16_t>(word % page_size)});
+    }
+    (void)self_.link->call(std::move(round), self_.timeout());
+  }
+}
+
 void Tile::store_word(std::uint64_t offset, std::uint64_t value) const {
   std::atomic_ref{*reinterpret_cast<std::uint64_t*>(block_ + offset)}.store(value, std::memory_order_release);
 }
@@ -95,6 +107,7 @@ int Tile::refresh() {
     if (const Outcome met = self_.link->call(meeting, self_.timeout()).outcome; met != Outcome::ok)
       return raw(met);
     words_cleared_ = true;
+    declare_mailboxes();
   }
   const bool fresh = !std::exchange(sent_, true);
   exchanges_ += fresh ? 1 : 0;

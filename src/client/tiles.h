@@ -38,6 +38,7 @@ class Tile {
 
   [[nodiscard]] arrays::Checked<bool> in_place() const;
   void fetch_ahead() const;
+  void declare_mailboxes() const;
   void store_word(std::uint64_t offset, std::uint64_t value) const;
 
   Attachment& self_;

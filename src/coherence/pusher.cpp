@@ -159,6 +159,7 @@ void Pusher::push(const Order& order) {
       version.interval = std::max(version.interval, context_.interval(view));
       page.rewritten = true;
     }
+    page.pushed = pull.beat != 0;
     push.pages |= PageGroup::of(page.id).pages;
     push.copies.push_back({state, page.epoch, version, frames_.snapshot(page)});
   });

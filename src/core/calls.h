@@ -7,6 +7,7 @@
 
 #include "core/cadence.h"
 #include "core/layout.h"
+#include "core/page_run.h"
 #include "core/purpose.h"
 #include "core/types.h"
 
@@ -52,6 +53,18 @@ struct Wait {
   PageId page{};
   std::uint16_t offset = 0;
   std::uint64_t value = 0;
+  std::uint32_t site = 0;  ///< As a barrier's.
+};
+/// Tells of a round of waits that the process will make again and again, in that order. It only steers
+/// guesses.
+struct Declare {
+  static constexpr bool only_asks = true;
+  /// The process waits for the word at that offset in the run's last page, and then reads the run.
+  struct Mailbox {
+    PageRun run;
+    std::uint16_t offset = 0;
+  };
+  std::vector<Mailbox> mailboxes;
 };
 struct Sync {
   /// Also the stores of other processes and of those that have gone. The answer is then the highest attempt
@@ -146,9 +159,10 @@ struct Stocktake {
 
 }  // namespace call
 
-using Call = std::variant<call::Read, call::Modify, call::Wait, call::Sync, call::Lock, call::Unlock,
-                          call::Barrier, call::Checkpoint, call::AwaitCommit, call::ReadPinned, call::Restore,
-                          call::Where, call::Survey, call::Spread, call::Stocktake, call::Flush, call::Step>;
+using Call =
+    std::variant<call::Read, call::Modify, call::Wait, call::Sync, call::Lock, call::Unlock, call::Barrier,
+                 call::Checkpoint, call::AwaitCommit, call::ReadPinned, call::Restore, call::Where,
+                 call::Survey, call::Spread, call::Stocktake, call::Flush, call::Step, call::Declare>;
 
 /// In the order of the C API's codes.
 enum class Outcome : std::uint8_t { ok, invalid, unavailable, unknown, fenced, holder_died };

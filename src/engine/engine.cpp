@@ -47,7 +47,7 @@ struct Engine::Parts {
                       inquiries, stocktaking, checkpoints, recollection, flushes, tenancies};
   Checkpoints checkpoints{context, coherence, meetings, processes};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
-  Exchange exchange{context, links, coherence};
+  Exchange exchange{context, coherence};
   LockTables lock_tables{context, links, tenancies, saver, keeper};
   Locks locks{context, links, tenancies, processes};
 
@@ -198,7 +198,6 @@ struct Engine::Parts {
       busy = deliver() || busy;
     }
 
-    exchange.end_turn();
     if (ticking) {
       std::vector<LockLimit> limits = locks.limits();
       processes.add_limits(limits);

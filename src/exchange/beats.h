@@ -16,8 +16,6 @@ class Beats {
   [[nodiscard]] std::uint64_t name() const { return names_.empty() ? 0 : names_.back(); }
   [[nodiscard]] std::uint64_t count() const { return count_; }
 
-  [[nodiscard]] bool after_barrier() const { return count_ != 0 && name() % (1U << round_bits) == 0; }
-
   void barrier(std::uint64_t number) { add(number << round_bits); }
   void round() { add(name() + 1); }
 
@@ -47,29 +45,15 @@ template <class Item>
 class Calendar {
  public:
   void add(std::uint64_t count, Item item) { days_[count].push_back(item); }
-  [[nodiscard]] std::span<const Item> at(std::uint64_t count) const {
-    const auto day = days_.find(count);
-    return day != days_.end() ? day->second : std::span<const Item>{};
-  }
+  /// Earlier days are forgotten.
   [[nodiscard]] std::vector<Item> take(std::uint64_t count) {
+    days_.erase(days_.begin(), days_.lower_bound(count));
     auto day = days_.extract(count);
     return day ? std::move(day.mapped()) : std::vector<Item>{};
   }
 
  private:
   std::map<std::uint64_t, std::vector<Item>> days_;
-};
-
-/// Says whether something has been on time often enough to hold a process back for.
-class Punctuality {
- public:
-  [[nodiscard]] bool worth_waiting() const { return doubt_ < most_doubt; }
-  void late() { doubt_ = std::min<std::uint8_t>(doubt_ + 8, 4 * most_doubt); }
-  void in_time() { doubt_ -= doubt_ > 0 ? 1 : 0; }
-
- private:
-  static constexpr std::uint8_t most_doubt = 16;
-  std::uint8_t doubt_ = 0;
 };
 
 }  // namespace fdsm

@@ -8,61 +8,134 @@ constexpr std::size_t longest_round = 64;
 constexpr std::uint64_t beats_in_step = 4;
 /// A node that sends more between two beats is short of bandwidth, and not of time.
 constexpr std::uint64_t most_batches_in_step = 128;
+constexpr std::size_t most_flags = 65536;
+constexpr std::size_t most_held_sites = 4096;
+/// A fault in the middle of a strip on trial passes for so many more pages, at its first trial and at later
+/// ones.
+constexpr std::uint64_t vouched_for = 5;
+constexpr std::uint64_t vouched_for_again = 31;
+/// A longer hint is for an array, and no strip.
+constexpr std::uint64_t longest_learnt_hint = 4096;
+/// Once a barrier is over, its pages are all on their way. Those of a round may depend on this very process.
+constexpr Duration barrier_patience = std::chrono::milliseconds{1};
+constexpr Duration round_patience = std::chrono::microseconds{200};
+constexpr Duration patience_for_a_page = std::chrono::microseconds{10};
 
 }  // namespace
 
-Exchange::Exchange(Context& context, Links& links, Coherence& coherence)
-    : context_(context),
-      coherence_(coherence),
-      habits_(context, links, coherence),
-      offers_(context, coherence) {
+Exchange::Exchange(Context& context, Coherence& coherence)
+    : context_(context), coherence_(coherence), executor_(context, coherence) {
   coherence.watch_pages(*this);
 }
 
-Exchange::Member& Exchange::member(ProcessId process) {
-  const auto [entry, fresh] = members_.try_emplace(process);
-  if (fresh) {
-    habits_.add(process, entry->second.beats);
-    offers_.add(process, entry->second.beats);
-  }
-  return entry->second;
-}
-
-void Exchange::join(ProcessId process) {
-  if (context_.settings.tuning.prefetch) member(process).rank = true;
+void Exchange::join(ProcessId process, std::uint32_t rank) {
+  if (!context_.settings.tuning.prefetch) return;
+  Member& member = members_[process];
+  member.rank = rank;
+  if (auto bequest = bequests_.extract(rank)) (member.learner = std::move(bequest.mapped()))->rewind();
 }
 
 void Exchange::leave(ProcessId process) {
   executor_.leave(process);
-  habits_.remove(process);
-  offers_.remove(process);
-  if (members_.erase(process) == 0 || !members_.empty()) return;
+  auto gone = members_.extract(process);
+  if (!gone) return;
+  if (Member& member = gone.mapped(); member.rank && member.learner->beats().count() > 0)
+    bequests_[*member.rank] = std::move(member.learner);
+  if (!members_.empty()) return;
+  flags_.clear();
   context_.beat = context_.beats_since_checkpoint = 0;
   context_.in_step_until = {};
   context_.saves_gather = false;
 }
 
-void Exchange::wanted(ProcessId process, PageId page, Access access) {
-  habits_.wanted(process, page, access);
-  if (access == Access::write) offers_.write_fault(process, page);
+Learner* Exchange::learner_of(ProcessId process) {
+  const auto found = members_.find(process);
+  return found != members_.end() ? found->second.learner.get() : nullptr;
 }
 
-// A checkpoint mostly comes straight after another beat, and counting it would put every habit out of step.
-bool Exchange::reach_barrier(std::uint64_t barrier, bool in_checkpoint) {
-  if (in_checkpoint) context_.saves_gather = false;
-  if (in_checkpoint && beaten_) return false;
-  for (auto& [process, member] : members_) {
-    if (!member.rank) continue;
-    member.round.clear();
-    member.beats.barrier(barrier);
-    beat(process, member);
+void Exchange::wanted(ProcessId process, PageId id, Access access) {
+  Page* const page = coherence_.find(id);
+  if (access == Access::write || (page != nullptr && page->role == Role::owner)) {
+    if (page != nullptr && access == Access::write && !page->copy_set.empty()) page->pushed = false;
+    for (auto& [other, member] : members_) member.learner->forget(id);
+    return;
   }
-  return !members_.empty();
+  Learner* const learner = learner_of(process);
+  if (learner == nullptr) return;
+  const bool in_strip = raw(std::exchange(last_loaded_, id)) + 1 == raw(id) && on_trial(*learner, id);
+  const std::uint64_t more = !in_strip ? 0 : learner->has_tried(id) ? vouched_for_again : vouched_for;
+  load(*learner, id);
+  for (PageId next{raw(id) + 1}; raw(next) <= raw(id) + more && on_trial(*learner, next);
+       next = PageId{raw(next) + 1}) {
+    load(*learner, last_loaded_ = next);
+    coherence_.demand(next).read = true;
+  }
 }
 
-bool Exchange::wait(ProcessId process, const call::Wait& wait) {
-  if (!context_.settings.tuning.prefetch || !context_.layout.in_block(wait.page)) return false;
-  Member& member = this->member(process);
+bool Exchange::on_trial(const Learner& learner, PageId id) {
+  const Page* const page = coherence_.find(id);
+  return page != nullptr && page->role == Role::reader && !page->resident() && learner.plans_for(id);
+}
+
+void Exchange::load(Learner& learner, PageId id) {
+  const bool tried = on_trial(learner, id);
+  learner.load(id, true,
+               tried ? std::optional{coherence_.frames().glance(*coherence_.find(id)).low} : std::nullopt);
+  for (auto& [process, member] : members_) {
+    if (member.learner.get() != &learner) member.learner->vouch(id);
+  }
+}
+
+void Exchange::foreseen(ProcessId process, PageId id, Access access) {
+  if (access == Access::write) {
+    for (auto& [other, member] : members_) member.learner->forget(id);
+    return;
+  }
+  const Page* const page = coherence_.find(id);
+  Learner* const learner = learner_of(process);
+  if (learner != nullptr && (page == nullptr || page->role == Role::none)) learner->load(id, false);
+}
+
+void Exchange::hinted(ProcessId process, PageRun run, Access access) {
+  if (access != Access::read || run.count > longest_learnt_hint) return;
+  for (std::uint64_t page = 0; page < run.count; ++page)
+    foreseen(process, PageId{raw(run.first) + page}, access);
+}
+
+void Exchange::declare(ProcessId process, const call::Declare& declared) {
+  const auto fits = [&](const call::Declare::Mailbox& box) {
+    return context_.layout.in_block(box.run.first) && box.run.count > 0 && box.offset <= page_size - 8 &&
+           box.run.count <= context_.layout.block_pages() - raw(box.run.first);
+  };
+  Learner* const learner = learner_of(process);
+  if (learner != nullptr && std::ranges::all_of(declared.mailboxes, fits)) learner->declare(declared);
+}
+
+bool Exchange::handles(PageId page) const {
+  if (members_.empty()) return false;
+  if (const Page* const entry = coherence_.find(page); entry != nullptr && entry->role == Role::owner)
+    return entry->pushed;
+  return std::ranges::any_of(members_,
+                             [&](const auto& entry) { return entry.second.learner->plans_for(page); });
+}
+
+void Exchange::copy_invalidated(const Page& page, std::uint64_t beat) {
+  if (const auto flag = flags_.find(page.id); flag != flags_.end()) flag->second = true;
+  for (auto& [process, member] : members_) member.learner->invalidated(page.id, page.hint.node, beat);
+}
+
+void Exchange::reach_barrier(ProcessId process, std::uint64_t barrier, std::uint32_t site) {
+  const auto found = members_.find(process);
+  // After a timeout, it comes to the same barrier again.
+  if (found == members_.end() || std::exchange(found->second.barrier, barrier) == barrier) return;
+  Member& member = found->second;
+  member.round.clear();
+  beat(process, member, site, member.learner->barrier(barrier, site));
+}
+
+void Exchange::wait(ProcessId process, const call::Wait& wait) {
+  if (!context_.settings.tuning.prefetch || !context_.layout.in_block(wait.page)) return;
+  Member& member = members_[process];
   std::vector<call::Wait>& round = member.round;
   // After a timeout, a round is made again from its first wait.
   const bool repeated = std::ranges::any_of(round, [&](const call::Wait& earlier) {
@@ -73,43 +146,42 @@ bool Exchange::wait(ProcessId process, const call::Wait& wait) {
   if (!same_round) {
     foresee_round(member, wait);
     round.clear();
-    member.beats.round();
-    beat(process, member);
+    beat(process, member, wait.site, member.learner->round(wait));
+  } else {
+    member.learner->wait(wait);
   }
   if (!same_round || !repeated) round.push_back(wait);
-  habits_.waits_on(process, wait.page);
   const Page* page = coherence_.find(wait.page);
   if (page != nullptr && page->role == Role::owner) awaited_here_.insert(wait.page);
-  return !same_round;
 }
 
-void Exchange::beat(ProcessId process, Member& member) {
-  beaten_ = true;
-  member.held_since = member.copies_in_at = never;
+void Exchange::beat(ProcessId process, Member& member, std::uint32_t site, const Plan& next) {
+  member.site = site;
+  member.held_since = never;
   member.released = false;
-  note_pace(member);
-  executor_.beat(process, member.beats.name(), {});
-  offers_.beat(process);
-  habits_.beat(process);
+  member.pages_due = std::exchange(member.pages_asked, 0);
+  for (const Plan::Fetch& fetch : next.fetch) member.pages_asked += fetch.run.count;
+  note_pace(member.learner->beats());
+  executor_.beat(process, member.learner->beats().name(), next);
   // Nothing else tells of a store to a writable page.
   for (auto page = awaited_here_.begin(); page != awaited_here_.end();)
     page = coherence_.demand(*page).waiters.empty() ? awaited_here_.erase(page) : page + 1;
 }
 
-void Exchange::note_pace(const Member& member) {
-  if (member.beats.name() <= context_.beat) return;
+void Exchange::note_pace(const Beats& beats) {
+  if (beats.name() <= context_.beat) return;
   const std::uint64_t sent = context_.counters.batches_sent + context_.counters.messages_enclosed;
   const bool light = sent - std::exchange(sent_by_beat_, sent) <= most_batches_in_step;
   quick_beats_ = light && context_.now - beat_at_ < context_.lease_over(6) ? quick_beats_ + 1 : 0;
   if (quick_beats_ >= beats_in_step) context_.in_step_until = context_.now + 2 * context_.settings.lease;
-  context_.beat = member.beats.name();
+  context_.beat = beats.name();
   ++context_.beats_since_checkpoint;
   beat_at_ = context_.now;
 }
 
-Time Exchange::patience_ends(Member& member) {
-  member.held_since = std::min(member.held_since, context_.now);
-  return member.held_since + std::min(coherence_.push_patience() + 4 * usual_hold_, context_.lease_over(20));
+bool Exchange::expecting(ProcessId process, const Member& member) {
+  if (member.round.empty()) return executor_.expecting(process);
+  return std::ranges::any_of(member.learner->mail(), [&](PageRun run) { return executor_.expecting(run); });
 }
 
 bool Exchange::holds(ProcessId process) {
@@ -117,63 +189,56 @@ bool Exchange::holds(ProcessId process) {
   if (found == members_.end() || found->second.released) return false;
   Member& member = found->second;
   context_.saves_gather = false;
-  // This runs amid page steps too, so copies are given up only by advance().
   // The process may share this node's core, and would keep it for a whole time slice.
-  if (habits_.has_more() || offers_.sending(process)) return true;
-  const bool waits = !member.round.empty();
-  if (habits_.expecting(process, waits)) {
-    const Time until = patience_ends(member);
+  if (executor_.busy()) return true;
+  if (member.punctual.size() >= most_held_sites) member.punctual.clear();
+  Trust& punctual = member.punctual[member.site];
+  if (!punctual.suspended() && expecting(process, member)) {
+    member.held_since = std::min(member.held_since, context_.now);
+    // It does not grow with earlier holds. Ranks that hold each other up would make it grow without end.
+    const Duration patience = (member.round.empty() ? barrier_patience : round_patience) +
+                              coherence_.push_patience() +
+                              patience_for_a_page * static_cast<std::int64_t>(member.pages_due);
+    const Time until = member.held_since + std::min(patience, context_.lease_over(20));
     if (context_.now < until) return context_.wake_at(until), true;
-    habits_.stop_expecting(process, waits);
-  } else if (member.copies_in_at == never && member.held_since != never) {
-    usual_hold_ += (context_.now - member.held_since - usual_hold_) / 8;
+    punctual.refute();
+  } else {
+    punctual.confirm();
   }
-  // Readers that are in step have sent word by now. To wait longer than an invalidation takes would hold up
-  // this node's neighbours until their own patience ended, and so on for ever.
-  member.copies_in_at = std::min(member.copies_in_at, context_.now);
-  if (offers_.expecting(process)) {
-    const Time until =
-        member.copies_in_at + std::min(coherence_.push_patience() / 2, context_.lease_over(200));
-    if (context_.now < until) return context_.wake_at(until), true;
-    offers_.stop_expecting(process);
-  }
-  release(process);
-  context_.saves_gather =
-      !context_.lending() && !waits && member.held_since != never && quick_beats_ >= beats_in_step;
+  member.released = true;
+  context_.saves_gather = !context_.lending() && member.round.empty() && member.held_since != never &&
+                          quick_beats_ >= beats_in_step;
   return false;
 }
 
 void Exchange::release(ProcessId process) {
-  const auto found = members_.find(process);
-  if (found != members_.end() && !std::exchange(found->second.released, true)) offers_.released(process);
-}
-
-Time Exchange::due_by(const Page& page) {
-  const auto process = habits_.due_for(page.id);
-  return process ? patience_ends(members_.at(*process)) : Time{};
+  if (const auto found = members_.find(process); found != members_.end()) found->second.released = true;
 }
 
 void Exchange::saved(bool checkpoint) {
-  if (checkpoint) {
-    beaten_ = false;
-    context_.beats_since_checkpoint = 0;
-  }
+  if (checkpoint) context_.beats_since_checkpoint = 0;
   executor_.saved();
-  offers_.reopen();
 }
 
 bool Exchange::only_flags(PageId page) {
-  const Page* entry = coherence_.find(page);
-  return entry != nullptr && !entry->resident() && habits_.only_waited_on(page);
+  const auto flag = flags_.find(page);
+  const Page* entry = flag != flags_.end() && flag->second ? coherence_.find(page) : nullptr;
+  return entry != nullptr && !entry->resident() && std::ranges::none_of(members_, [&](const auto& member) {
+           return member.second.learner->has_loaded(page);
+         });
 }
 
 // A page of nothing but flags is no use until it is written again, which a copy here would only delay.
-void Exchange::waited(ProcessId process, PageId page) {
+void Exchange::waited(ProcessId process, const call::Wait& wait) {
   const auto found = members_.find(process);
+  const Page* const page = coherence_.find(wait.page);
+  if (found == members_.end() || page == nullptr || page->role != Role::reader) return;
+  found->second.learner->waited(wait, page->hint.node);
+  if (flags_.size() >= most_flags) flags_.clear();
+  flags_.try_emplace(wait.page);
   // A program that has gone on to a second flag in the page may have hundreds more to look at.
-  if (found != members_.end() && only_flags(page) &&
-      std::ranges::count(found->second.round, page, &call::Wait::page) <= 1)
-    coherence_.relinquish(page);
+  if (only_flags(wait.page) && std::ranges::count(found->second.round, wait.page, &call::Wait::page) <= 1)
+    coherence_.relinquish(wait.page);
 }
 
 // A program waits for its neighbours one after another, which would cost a round trip each.

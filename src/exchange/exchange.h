@@ -1,35 +1,37 @@
-// Programs that advance in steps rewrite and reread the same pages between their meetings. This learns which,
-// and moves them at the meetings, with one packet for each neighbour and no fault. It only asks for ordinary
-// copies and write access ahead of time, so a wrong guess costs time and never a wrong answer.
+// Programs that advance in steps rewrite and reread the same pages between their meetings. This tells each
+// process's learner what the process does, and hands its plans to the executor, so that those pages move at
+// the meetings, with one packet for each neighbour and no fault. A wrong plan costs time, and never an
+// answer.
 #pragma once
 
 #include <boost/container/flat_set.hpp>
 
 #include "exchange/executor.h"
-#include "exchange/habits.h"
-#include "exchange/offers.h"
+#include "exchange/learner.h"
 
 namespace fdsm {
 
 class Exchange final : public PageWatcher {
  public:
-  Exchange(Context& context, Links& links, Coherence& coherence);
+  Exchange(Context& context, Coherence& coherence);
 
   /// The process will take part in this node's barriers.
-  void join(ProcessId process);
+  void join(ProcessId process, std::uint32_t rank);
   void leave(ProcessId process);
 
   /// It has faulted on the page.
   void wanted(ProcessId process, PageId page, Access access);
   /// It is about to be given the page ahead of a fault.
-  void foreseen(ProcessId process, PageId page, Access access) { habits_.wanted(process, page, access); }
+  void foreseen(ProcessId process, PageId page, Access access);
+  /// It has asked for the pages ahead of their use.
+  void hinted(ProcessId process, PageRun run, Access access);
+  void declare(ProcessId process, const call::Declare& declared);
   /// The page comes and goes by itself, and fetching it ahead would only disturb that.
-  [[nodiscard]] bool handles(PageId page) const { return habits_.handles(page) || offers_.handles(page); }
+  [[nodiscard]] bool handles(PageId page) const;
 
-  /// All of this node's ranks have reached that barrier. These two are true if that made a beat.
-  bool reach_barrier(std::uint64_t barrier, bool in_checkpoint);
-  bool wait(ProcessId process, const call::Wait& wait);
-  void waited(ProcessId process, PageId page);
+  void reach_barrier(ProcessId process, std::uint64_t barrier, std::uint32_t site);
+  void wait(ProcessId process, const call::Wait& wait);
+  void waited(ProcessId process, const call::Wait& wait);
   /// The process could leave its meeting, but would only fault on pages that are about to be ready.
   [[nodiscard]] bool holds(ProcessId process);
   /// It is held no more until its next beat.
@@ -37,48 +39,52 @@ class Exchange final : public PageWatcher {
   /// Dirty pages have been saved for a call, which may have been a checkpoint.
   void saved(bool checkpoint);
 
-  void on(Peer from, const msg::Subscribe& subscribe) { offers_.on(from, subscribe); }
-  void on(Peer from, const msg::Hurry& hurry) { offers_.on(from, hurry); }
   /// True if it did anything. Not amid page steps, whose changes of access have yet to be made.
-  bool advance() { return executor_.advance() || habits_.advance(); }
-  void end_turn() { habits_.end_turn(); }
+  bool advance() { return executor_.advance(); }
 
-  bool copy_arrived(const Page& page, Stamp stamp, bool unchanged) override {
-    return habits_.copy_arrived(page, stamp, unchanged);
-  }
-  void copy_invalidated(const Page& page, std::uint64_t beat) override {
-    habits_.copy_invalidated(page, beat);
-  }
-  Time due_by(const Page& page) override;
-  std::uint64_t rewriting(const Page& page) override { return offers_.rewriting(page); }
-  Stamp stamp(const Page& page) override { return offers_.stamp(page); }
+  void copy_invalidated(const Page& page, std::uint64_t beat) override;
+  bool copy_arrived(const Page& /*page*/, Stamp /*stamp*/, bool /*unchanged*/) override { return false; }
+  Time due_by(const Page& /*page*/) override { return {}; }
+  std::uint64_t rewriting(const Page& /*page*/) override { return context_.beat; }
+  Stamp stamp(const Page& /*page*/) override { return {}; }
+  void on(Peer /*from*/, const msg::Subscribe& /*subscribe*/) { ++context_.counters.messages_refused; }
+  void on(Peer /*from*/, const msg::Hurry& /*hurry*/) { ++context_.counters.messages_refused; }
 
  private:
   struct Member {
-    Beats beats;
-    bool rank = false;
+    std::unique_ptr<Learner> learner = std::make_unique<Learner>();
+    std::optional<std::uint32_t> rank;
     std::vector<call::Wait> round;  ///< Empty if its last beat was a barrier.
+    std::uint64_t barrier = 0;
+    std::uint32_t site = 0;
+    /// By site: whether the pages for a beat there come soon enough to wait for.
+    boost::unordered_flat_map<std::uint32_t, Trust> punctual;
+    std::uint64_t pages_due = 0;  ///< At its last beat, and at its next.
+    std::uint64_t pages_asked = 0;
     Time held_since = never;
-    Time copies_in_at = never;
     bool released = true;
   };
 
-  Member& member(ProcessId process);
-  void beat(ProcessId process, Member& member);
-  void note_pace(const Member& member);
-  [[nodiscard]] Time patience_ends(Member& member);
+  [[nodiscard]] Learner* learner_of(ProcessId process);
+  /// It has come by plan, and waits for a fault.
+  [[nodiscard]] bool on_trial(const Learner& learner, PageId page);
+  void load(Learner& learner, PageId page);
+  void beat(ProcessId process, Member& member, std::uint32_t site, const Plan& next);
+  void note_pace(const Beats& beats);
+  [[nodiscard]] bool expecting(ProcessId process, const Member& member);
   [[nodiscard]] bool only_flags(PageId page);
   void foresee_round(const Member& member, const call::Wait& first);
 
   Context& context_;
   Coherence& coherence_;
+  Executor executor_;
   std::map<ProcessId, Member> members_;
-  Executor executor_{context_, coherence_};
-  Habits habits_;
-  Offers offers_;
+  /// What the ranks of an earlier attempt had learnt.
+  std::map<std::uint32_t, std::unique_ptr<Learner>> bequests_;
+  /// Pages that have been waited on, and whether they have been rewritten since.
+  boost::unordered_flat_map<PageId, bool> flags_;
   boost::container::flat_set<PageId> awaited_here_;  ///< Owned pages that processes wait on.
-  Duration usual_hold_{};
-  bool beaten_ = false;  ///< There has been a beat since the last checkpoint.
+  PageId last_loaded_{};
   Time beat_at_{};
   std::uint64_t quick_beats_ = 0;
   std::uint64_t sent_by_beat_ = 0;

@@ -46,6 +46,8 @@ void Executor::beat(ProcessId process, std::uint64_t name, const Plan& next) {
   Member& member = members_[process];
   member.beat = name;
   member.to_drop.insert(member.to_drop.end(), member.next_dropped.begin(), member.next_dropped.end());
+  // What waits for a word may have come, and been used, since it was asked for.
+  for (PageGroup& group : member.next_fetched) group.remove(mask_in(member.next_dropped, group.first));
   member.awaited = member.fetched = member.next_fetched;
   member.next_fetched.clear();
   member.next_dropped.clear();

@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t most_had = 32768;
 constexpr std::size_t most_guesses = 1024;
+/// A page that is needed again after more faults than this is in a buffer that is reused.
+constexpr std::uint64_t longest_fight = 64;
 
 }  // namespace
 
@@ -33,12 +35,16 @@ void Follower::fault(PageId page, Access access, bool may_write) {
   if (wanted > access && advice_.want(page, wanted)) pushes_.wanted(process_, page, wanted);
   if (had_.size() >= most_had) had_.clear();
   guessed_.erase(page);
-  const Access had = std::exchange(had_[page], std::max(had_[page], wanted));
+  Had& before = had_[page];
+  const Access had = std::exchange(before.access, std::max(before.access, wanted));
+  ++faults_;
+  const bool long_ago = faults_ - std::exchange(before.fault, faults_) > longest_fight;
   if (wanted == Access::write && advice_.context().settings.tuning.turns) turns_.fault(page, had == wanted);
   if (std::exchange(last_fault_, page) == page && access == Access::read) replay_.spin();
   const bool scripted = replay_.fault(page, access, view);
   // A rank that has moved reads its state first, and then takes it over.
-  const bool first_need = had == Access::none || (had < wanted && view.copy && view.spare && far());
+  const bool first_need =
+      had == Access::none || long_ago || (had < wanted && view.copy && view.spare && far());
   if (!scripted && first_need && ticket() == 0 && !(view.copy && pushes_.handles(page)))
     follow_streams(page, wanted, view);
   had < access ? replay_.record(page, access, true) : replay_.repeat(page);

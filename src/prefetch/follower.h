@@ -57,6 +57,11 @@ class Follower {
     std::size_t track = 0;
   };
 
+  struct Had {
+    Access access = Access::none;
+    std::uint64_t fault = 0;  ///< The last, by `faults_`.
+  };
+
   void note_local(PageId page, Access access);
   void note_used();
   /// As Streams::Fault::far.
@@ -85,7 +90,8 @@ class Follower {
   std::optional<PageId> last_fault_;
   bool may_write_ = true;
   /// What it has needed from other nodes since it last synchronised.
-  boost::unordered_flat_map<PageId, Access> had_;
+  boost::unordered_flat_map<PageId, Had> had_;
+  std::uint64_t faults_ = 0;
 };
 
 }  // namespace fdsm

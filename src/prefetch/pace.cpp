@@ -38,7 +38,8 @@ void Pace::update(bool waiting) {
     return true;
   });
   if (!running() || now == woken_at_) return;
-  if (woken_for_ && waiting && !advice_.resumed(*woken_for_)) return;
+  // A thread that spins and yields may never be seen on a processor.
+  if (woken_for_ && waiting && now - woken_at_ < longest_fault && !advice_.resumed(*woken_for_)) return;
   woken_for_.reset();
   if (counted_to_ < now) ran_ += now - counted_to_;
   counted_to_ = now;

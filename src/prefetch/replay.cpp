@@ -17,6 +17,7 @@ constexpr std::uint64_t longest_hole = 12;
 constexpr std::size_t longest_held = 32;
 constexpr Duration longest_held_run = std::chrono::microseconds{400};
 constexpr Duration longest_hold = std::chrono::microseconds{700};
+constexpr Duration plain_fault = std::chrono::microseconds{200};
 constexpr int most_doubt = 32;
 
 }  // namespace
@@ -150,6 +151,8 @@ bool Replay::fault(PageId page, Access access, const PageView& view) {
     if (scripts_.recognise(page, access, [&] { stop(false); })) start();
   }
   const auto position = scripts_.position(page, access);
+  const bool let_go =
+      position && scripts_.lines()[*position].access == Access::write && !reservations_.holds(*position);
   reservations_.fault(position);
   if (!position) return fill_hole(page, access, view), false;
   Line& line = scripts_.lines()[*position];
@@ -164,7 +167,9 @@ bool Replay::fault(PageId page, Access access, const PageView& view) {
   }
   ++evidence_;
   if (returns_copy(line) && !view.owned && (line.now.tested || !line.now.fetched)) partings_.expect(page);
-  return !line.left_out();
+  // A script knows only of a page's first use.
+  const bool again = let_go || too_early || (line.now.faults > 1 && view.asked == Access::none);
+  return !line.left_out() && !again;
 }
 
 void Replay::fetch(std::size_t position, bool may_write) {
@@ -210,6 +215,11 @@ void Replay::fetch(bool may_write) {
 }
 
 Time Replay::advance() {
+  if (scripts_.ruinous()) {
+    stop(false);
+    scripts_.abandon();
+    start();
+  }
   const Time next_part = partings_.advance();
   const Time next_look = partings_.unmapping() ? never : reservations_.advance();
   for (const std::size_t position : reservations_.take_contested()) {
@@ -238,7 +248,14 @@ void Replay::plan(PageId page, bool needed, Urge& urge) const {
 }
 
 Time Replay::keep_until(PageId page, const Rival& rival) {
-  return reservations_.keep_until(*reserved(page), rival);
+  const Context& context = advice_.context();
+  const Time until = reservations_.keep_until(*reserved(page), rival);
+  if (rival.urge.needed() && until > std::max(context.now, charged_to_)) {
+    scripts_.delay(std::chrono::duration<double>{until - std::max(context.now, charged_to_)} /
+                   (plain_fault + context.distance()));
+    charged_to_ = until;
+  }
+  return until;
 }
 
 // Until the meeting is over, others may be reading the page. And a line on trial waits for its fault.

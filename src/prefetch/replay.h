@@ -80,6 +80,7 @@ class Replay {
   std::vector<PageId> departing_;
   Duration began_{};  ///< By the pace's clock.
   Time resumed_at_ = never;
+  Time charged_to_{};  ///< The script has been blamed for keeping others waiting until then.
   Time turn_{};
   std::size_t asked_in_turn_ = 0;
 };

@@ -85,7 +85,7 @@ void Scripts::end_audition(Script& script) {
 }
 
 void Scripts::add(PageId page, Access access, std::size_t reached) {
-  if (novel_.size() >= longest_script || sites_[site_].rest > 0) return;
+  if (novel_.size() >= longest_script || sites_[site_].trust.suspended()) return;
   if (access == Access::write &&
       !novel_stores_.emplace(page, static_cast<std::uint32_t>(novel_.size())).second)
     return;

@@ -19,8 +19,9 @@ constexpr int most_switches = 4;
 /// A few pages at a boundary go to and fro with or without a script. And ranks that are only settling who
 /// goes first waste many pages, but get each back in time.
 constexpr std::size_t tolerated_misses = 12;
+/// In faults. Ranks hold each other up for about half of that while they settle who goes first.
+constexpr std::size_t tolerated_delay = 200;
 constexpr std::uint16_t shortest_rest = 16;
-constexpr std::uint8_t most_offences = 6;
 
 }  // namespace
 
@@ -55,7 +56,7 @@ void Scripts::begin(std::uint32_t site) {
   site_ = std::uint64_t{site} + 1;
   Site& here = sites_[site_];
   odd_visit_ = here.odd_visit = !here.odd_visit;
-  if (here.rest > 0) return;
+  if (here.trust.suspended()) return;
   ++here.gap;
   const auto found = scripts_.find(here.previous);
   if (found == scripts_.end()) return;
@@ -109,7 +110,7 @@ bool Scripts::borrow(Key wanted) {
 }
 
 bool Scripts::recognise(PageId page, Access access, const std::function<void()>& stop) {
-  if (sites_[site_].rest > 0) return false;
+  if (sites_[site_].trust.suspended()) return false;
   const bool first_visit = site_ != 0 && current_ == 0 && sites_[site_].previous == 0;
   if (first_visit && novel_.size() < faults_to_borrow_by &&
       (borrow(key(page, access)) || borrow(key(page, Access::write))))
@@ -154,15 +155,28 @@ bool Scripts::mistaken() {
 void Scripts::judge_harm() {
   Site& here = sites_[site_];
   const auto foreseen = static_cast<std::size_t>(std::ranges::count_if(lines(), &Line::needed));
-  if (here.rest > 0) {
-    --here.rest;
-  } else if (missed_ > tolerated_misses && wasted_ > foreseen) {
-    here.rest = static_cast<std::uint16_t>(shortest_rest << here.offences);
-    here.offences = std::min<std::uint8_t>(here.offences + 1, most_offences);
-  } else if (foreseen > 2 * (wasted_ + missed_) && here.offences > 0) {
-    --here.offences;
+  const auto delayed = static_cast<std::size_t>(delayed_);
+  if (here.trust.suspended()) {
+    if (++here.rested % shortest_rest == 0) here.trust.confirm();
+  } else if ((missed_ > tolerated_misses ? wasted_ : 0) + delayed > foreseen) {
+    here.trust.refute();
+  } else if (foreseen > 2 * (wasted_ + missed_ + delayed)) {
+    here.trust.confirm();
   }
   wasted_ = missed_ = 0;
+  delayed_ = 0;
+}
+
+bool Scripts::ruinous() const {
+  return current_ != 0 && delayed_ > static_cast<double>(tolerated_delay + lines_.size());
+}
+
+void Scripts::abandon() {
+  for (Trust& trust = sites_[site_].trust; !trust.suspended();) trust.refute();
+  load(0);
+  novel_.clear();
+  novel_stores_.clear();
+  salvaged_.clear();
 }
 
 void Scripts::end(Duration ran) {

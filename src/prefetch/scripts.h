@@ -1,8 +1,8 @@
 // A time-stepped program needs the same pages from others, in the same order, each time that it comes round
 // to the same stretch between two meetings. A script is that list. It is replayed when the stretch is
 // expected, or as soon as a fault gives it away. A page that is fetched ahead no longer faults, so now and
-// then one is left unmapped, as a test. Where a replay moves more pages in vain than it foresees, replays
-// stop for a while.
+// then one is left unmapped, as a test. Where a replay costs more faults than it foresees, in pages
+// that move in vain and in the time that it keeps others waiting, replays stop for a while.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -12,6 +12,7 @@
 #include <random>
 #include <span>
 
+#include "core/trust.h"
 #include "prefetch/drift.h"
 #include "prefetch/line.h"
 
@@ -73,6 +74,12 @@ class Scripts {
   void waste(std::size_t pages) { wasted_ += pages; }
   /// The process has faulted on such a page, which nobody had asked for again.
   void miss() { ++missed_; }
+  /// Another rank is kept waiting for as long as so many faults take.
+  void delay(double faults) { delayed_ += faults; }
+  /// The replay has done more harm already than all its lines could do good.
+  [[nodiscard]] bool ruinous() const;
+  /// Ends it, and suspends its site.
+  void abandon();
   /// Asks which of the pages that were read in the stretch before this one have been written in this.
   void note_brief_copies(const std::function<bool(PageId)>& gone);
   /// The stretch is over. Its script learns from it.
@@ -87,9 +94,9 @@ class Scripts {
   /// One place in the program may go round several scripts, as when it swaps two arrays.
   struct Site {
     std::uint64_t previous = 0;
-    std::uint64_t gap = 0;   ///< Meetings there since that script.
-    std::uint16_t rest = 0;  ///< Stretches that are still to go without any script.
-    std::uint8_t offences = 0;
+    std::uint64_t gap = 0;  ///< Meetings there since that script.
+    Trust trust;            ///< While it is suspended, stretches go without any script.
+    std::uint64_t rested = 0;
     std::uint64_t repeats = 0;  ///< Of that script, in a row.
     bool odd_visit = false;
   };
@@ -170,6 +177,7 @@ class Scripts {
   bool odd_visit_ = false;
   std::size_t wasted_ = 0;
   std::size_t missed_ = 0;
+  double delayed_ = 0;
 
   std::uint64_t last_ = 0;  ///< The script of the stretch before, and the copies in it that may be brief.
   std::vector<std::pair<PageId, std::uint32_t>> last_copies_;

@@ -30,7 +30,7 @@ TINY = {
     "pointer-chase": f"-n 3 {BRIEF} --pages 32",
     **dict.fromkeys(
         ("split-rows", "row-halo", "column-halo", "tiles", "pipeline", "elimination", "allgather",
-         "butterfly", "scatter", "histogram"),
+         "butterfly", "scatter", "histogram", "mailboxes", "puts", "shifting"),
         f"-n 3 {BRIEF} --rows 11 --columns 301",
     ),
     "slot-sum": f"-n 3 {BRIEF} --strict",

@@ -54,6 +54,20 @@ TEST_F(HarmfulScripts, RestForLongerEachTimeAndLeaveOtherPlacesAlone) {
   EXPECT_LT(second, 10'000);
 }
 
+TEST_F(HarmfulScripts, OneThatKeepsOthersWaitingForLongIsStoppedInMidStretch) {
+  for (int good = 0; good < 10; ++good) EXPECT_TRUE(stretch(here));
+  scripts.begin(here);
+  scripts.delay(pages);
+  EXPECT_FALSE(scripts.ruinous());
+  scripts.delay(4 * pages);
+  ASSERT_TRUE(scripts.ruinous());
+  scripts.abandon();
+  EXPECT_TRUE(scripts.lines().empty());
+  EXPECT_FALSE(scripts.recognise(PageId{here * pages}, Access::write));
+  scripts.end();
+  EXPECT_GT(rest(), 0);
+}
+
 TEST_F(HarmfulScripts, WasteAloneOrMissesAloneAreNoHarm) {
   EXPECT_TRUE(stretch(here, 4 * pages, 0));
   EXPECT_TRUE(stretch(here, 0, pages / 4));

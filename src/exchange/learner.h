@@ -1,0 +1,122 @@
+// Watches one process's loads and the invalidations of its copies, and proposes a plan for each of its beats.
+//
+// A page that is loaded after a wait for a word of the same writer's belongs to that word's mailbox. It keeps
+// time by the waits for that word alone, and comes when the word has been raised, whatever the two processes
+// do between. Other pages keep time by all the process's beats.
+#pragma once
+
+#include <map>
+
+#include "core/calls.h"
+#include "exchange/beats.h"
+#include "exchange/plan.h"
+#include "exchange/timetable.h"
+
+namespace fdsm {
+
+class Learner {
+ public:
+  [[nodiscard]] const Beats& beats() const { return beats_; }
+
+  /// These two are beats. Each returns the plan for the next.
+  const Plan& barrier(std::uint64_t number, std::uint32_t site);
+  const Plan& round(const call::Wait& first);
+  /// A later wait of the round.
+  void wait(const call::Wait& wait);
+  /// It has ended, with a page from that node.
+  void waited(const call::Wait& wait, NodeId writer);
+  void declare(const call::Declare& declared);
+
+  /// The process needs a copy, for `certain` or by another guess. `digest` is of one that is here unmapped.
+  void load(PageId page, bool certain, std::optional<std::uint64_t> digest = {});
+  /// Another process of the node has had the page mapped for this one too.
+  void vouch(PageId page);
+  /// A process of this node writes the page.
+  void forget(PageId page);
+  /// For a write after the beat with that name.
+  void invalidated(PageId page, NodeId writer, std::uint64_t beat);
+  /// Another process takes this one's place, and runs the same program from its start.
+  void rewind();
+
+  [[nodiscard]] bool has_loaded(PageId page) const { return copies_.contains(page); }
+  /// Only for a page that it has loaded.
+  [[nodiscard]] bool has_tried(PageId page) const { return copies_.at(page).digest != 0; }
+  [[nodiscard]] bool plans_for(PageId page) const;
+  /// What the mailboxes of the present round are expected to bring.
+  [[nodiscard]] std::span<const PageRun> mail() const { return mail_; }
+
+ private:
+  /// A word's offset in the block.
+  using Word = std::uint64_t;
+
+  struct Mailbox {
+    Word word = 0;
+    std::optional<NodeId> writer;
+    std::uint64_t value = 0;  ///< The last that was waited for.
+    std::uint64_t stride = 0;
+    std::uint64_t waited_at = 0;
+    std::uint32_t life = 1;  ///< For how many beats its pages are read.
+    bool open = false;       ///< Those beats have yet to pass.
+    /// A wait that finds its word ready does not reach the node, unless it is the first of its round.
+    Mailbox* leader = nullptr;
+    std::vector<Mailbox*> followers;
+    std::optional<PageRun> declared;
+    Timetable timetable;
+    std::vector<Timetable::Forecast> put_off;  ///< Until it closes, since their last copies are in use.
+
+    [[nodiscard]] Gate next_value() const {
+      return {Gate::Kind::word, static_cast<std::uint16_t>(word % page_size), PageId{word / page_size},
+              value + std::max<std::uint64_t>(stride, 1)};
+    }
+  };
+  struct Copy {
+    enum class State : std::uint8_t {
+      faulted,
+      asked,
+      spoilt,   ///< It was asked for, and has been invalidated.
+      kept,     ///< It was `unchanged`, and stays until it is seen to be rewritten.
+      overdue,  ///< That should have happened by now.
+    };
+    State state = State::faulted;
+    bool unchanged = false;        ///< Its bytes were the same at two trials.
+    std::optional<NodeId> writer;  ///< Once it has been rewritten.
+    std::uint32_t life = 0;  ///< Beats from its use to its rewriting. Zero if there are none, or unknown.
+    std::uint64_t used_at = 0;
+    std::uint64_t digest = 0;  ///< At its last trial.
+    Mailbox* mailbox = nullptr;
+
+    [[nodiscard]] std::uint64_t spent_at() const {
+      return used_at + (mailbox != nullptr ? mailbox->life : life);
+    }
+  };
+
+  const Plan& beat(std::uint32_t site, const call::Wait* first);
+  Mailbox& mailbox(PageId page, std::uint16_t offset);
+  static void follow(Mailbox& leader, Mailbox& box);
+  void open(Mailbox& box, std::uint64_t value, std::uint32_t site);
+  void close(Mailbox& box);
+  [[nodiscard]] Mailbox* mailbox_for(PageId page, const Copy& copy);
+  [[nodiscard]] Timetable& timetable_of(const Copy& copy) {
+    return copy.mailbox != nullptr ? copy.mailbox->timetable : timetable_;
+  }
+  void forget_some();
+  void note_use(PageId page, Copy& copy);
+  void presume(std::span<const PageId> pages);
+  void ask(std::vector<Timetable::Forecast>& pages, const Mailbox* box);
+
+  Beats beats_;
+  Timetable timetable_;
+  std::map<Word, Mailbox> mailboxes_;
+  std::vector<Mailbox*> recent_;  ///< All that are open, and others that have been waited for lately.
+  Mailbox* leader_ = nullptr;     ///< Of the present round.
+  std::uint32_t round_site_ = 0;
+  std::uint64_t barrier_at_ = 0;
+  boost::unordered_flat_map<PageId, Copy> copies_;
+  Calendar<PageId> drops_;
+  std::vector<Timetable::Forecast> forecasts_;
+  std::vector<PageRun> mail_;
+  Plan next_;  ///< It grows until the next beat.
+  Plan proposed_;
+};
+
+}  // namespace fdsm

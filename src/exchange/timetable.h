@@ -1,0 +1,95 @@
+// Learns at which of a series of beats each page is needed anew. A cue says: when the page has been used
+// after a beat at this call site, it is next used one beat after the nth visit of that one. So loops of any
+// length may lie between, and a strip's head and its tail each keep their own times.
+//
+// A page that comes ahead of its use does not fault, and is presumed to be used. Now and then, ever less
+// often, it is put on trial and must fault.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <span>
+
+#include "core/trust.h"
+#include "core/types.h"
+
+namespace fdsm {
+
+class Timetable {
+ public:
+  struct Forecast {
+    PageId page{};
+    bool on_trial = false;
+  };
+
+  /// Returns the pages that are presumed to be used from now on.
+  std::span<const PageId> beat(std::uint32_t site);
+  /// Adds those that are expected after the next beat, and that no earlier call has added.
+  void forecast(std::vector<Forecast>& pages);
+  /// Judges the trials since the last beat. The next would do it otherwise.
+  void judge();
+
+  /// The page is needed, for `certain` or by another guess.
+  void use(PageId page, bool certain);
+  /// It passes any trial that it is on, or is about to be.
+  void vouch(PageId page);
+  [[nodiscard]] bool expects(PageId page) { return expected_now(page) != nullptr; }
+  /// Fetching it for this beat has not spared a fault.
+  void refute(PageId page);
+  void forget(PageId page) { entries_.erase(page); }
+  /// The program starts again. Each page's first use takes up its cues.
+  void rewind();
+
+ private:
+  struct Cue {
+    std::uint32_t after = 0;
+    std::uint32_t site = 0;
+    std::uint32_t visits = 0;
+    Trust trust;
+    bool judged = false;
+    std::uint64_t next_trial = 0;
+  };
+  struct Expectation {
+    std::uint32_t gap = 0;  ///< Beats since the last use.
+    std::uint8_t cue = 0;
+    bool on_trial = false;
+    bool presumed = false;  ///< Otherwise its cue is suspended, and the page is not fetched.
+    bool seen = false;
+  };
+  struct Entry {
+    std::uint64_t used_at = 0;
+    std::uint64_t expected_at = 0;
+    Expectation now;  ///< Of that beat.
+    std::optional<Expectation> next;
+    boost::container::small_vector<Cue, 1> cues;
+  };
+  struct Due {
+    PageId page{};
+    std::uint64_t used_at = 0;
+    std::uint8_t cue = 0;
+  };
+  struct Site {
+    std::uint64_t visits = 0;
+    int novices = 0;  ///< How many more of its cues have lately passed their first trial than have failed it.
+  };
+
+  void learn(Entry& entry);
+  void schedule(PageId page, Entry& entry);
+  [[nodiscard]] Entry* find(const Due& due);
+  [[nodiscard]] Entry* expected_now(PageId page);
+
+  std::uint64_t count_ = 0;
+  std::vector<std::uint32_t> log_;  ///< The latest beats' sites, as a ring.
+  boost::unordered_flat_map<std::uint32_t, Site> sites_;
+  boost::unordered_flat_map<PageId, Entry> entries_;
+  /// By site and visit.
+  boost::unordered_flat_map<std::pair<std::uint32_t, std::uint64_t>, std::vector<Due>> due_;
+  std::vector<PageId> expected_;  ///< After the next beat.
+  std::vector<PageId> presumed_;
+  std::vector<PageId> on_trial_;
+  /// The last that learn() has counted, since a strip's pages all ask the same.
+  std::pair<std::uint64_t, std::uint64_t> counted_;
+  std::uint32_t counted_visits_ = 0;
+};
+
+}  // namespace fdsm
