@@ -296,6 +296,8 @@ void Caller::wait_for_answer(Slot& slot, Kind kind) {
   // thread that is running, which costs more than the one wake-up that spinning would save.
   const bool pages_move = (kind == Kind::collective || kind == Kind::wait) && link_.channel().mapped;
   if (pages_move) link_.finish_unmapping();
+  static const bool MSPIN = getenv("MSPIN");
+  if (MSPIN && pages_move) for (const Time t = boot_time(); !answered() && boot_time() - t < 1ms;) ::sched_yield();
   pages_move ? go_to_sleep() : (kind == Kind::lock ? lock_spin : spin).wait(answered, go_to_sleep);
 }
 

@@ -19,6 +19,8 @@ Shape ShapeTrials::next(Context& context) {
   const std::uint64_t lap = context.settings.meetings_a_lap;
   // The first may have to dial, and still shows the lap before.
   const std::uint64_t untimed = (lap + 3) / 4;
+  static const char* MS = getenv("MS");
+  if (MS) return Shape(atoi(MS));
   if (shapes_.size() == 1) return shapes_.front();
   if (++meetings_in_lap_ == untimed) timed_from_ = context.now;
   if (meetings_in_lap_ == lap)

@@ -8,7 +8,12 @@
 #include "keeping/steward.h"
 #include "prefetch/prefetcher.h"
 
+#include <cstdio>
+#include <ctime>
 namespace fdsm {
+struct TR { long t; const char* w; long n; }; static TR* trs = getenv("MTRACE") ? new TR[1<<21] : nullptr; static long ntr; static int trnode;
+void tr(const char* w, long n = 0) { if (!trs || ntr >= 1<<21) return; timespec s; clock_gettime(CLOCK_MONOTONIC,&s); trs[ntr++] = {s.tv_sec*1000000000+s.tv_nsec,w,n}; }
+void trdump() { if (!trs) return; FILE* o = fopen((std::string(getenv("MTRACE"))+std::to_string(trnode)).c_str(),"w"); for (long i=ntr/2;i<ntr*9/10;i++) fprintf(o,"%.1f %.1f %s %ld\n",double(trs[i].t%100000000000)/1e3,double(trs[i].t-trs[i-1].t)/1e3,trs[i].w,trs[i].n); fclose(o);}
 namespace {
 
 template <class Part, class Kind>
@@ -167,13 +172,14 @@ struct Engine::Parts {
   }
 
   void turn() {
+    trnode = raw(context.self.node); tr("inputs", long(batches.size()*100+inputs.size()));
     links.begin_turn();
     coherence.begin_turn();
     for (Batch& batch : batches) links.receive(std::move(batch));
     batches.clear();
     if (links.missed_time()) return;
     processes.follow_era();
-    deliver();
+    deliver(); tr("deliver");
     for (auto& input : std::exchange(inputs, {})) {
       std::visit(Overloaded{
                      [&](Invocation& made) { processes.call(made.process, made.id, std::move(made.call)); },
@@ -182,6 +188,7 @@ struct Engine::Parts {
                  },
                  input);
     }
+    tr("calls");
     const bool ticking = context.now >= next_tick;
     if (ticking) tick();
 
@@ -204,10 +211,10 @@ struct Engine::Parts {
       context.ports.programs.hold_back(std::move(limits));
       tenancies.extend_deadline();
     }
-    keeper.commit();
+    keeper.commit(); tr("advance"); const auto b0 = context.counters.batches_sent;
     // The end of a save usually sends copies to the very nodes that lingering messages are for.
     links.hasten(!saver.awaited());
-    links.flush({saver.settled(), coherence.local().bundles_settled()}, keeper.keeping());
+    links.flush({saver.settled(), coherence.local().bundles_settled()}, keeper.keeping()); tr("send", long(context.counters.batches_sent-b0));
   }
 };
 

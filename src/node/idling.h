@@ -32,15 +32,19 @@ class Idling {
   /// False if the node should sleep.
   [[nodiscard]] bool polls(Time now, RanksAre ranks, Time input_due_by) {
     if (far_) return false;
-    const bool ranks_wait = ranks == RanksAre::waiting;
+    const bool ranks_wait = ranks <= RanksAre::unmapping;
     if (!ranks_wait) ranks_ran_at_ = now;
     // Asleep, the node would be woken by each early neighbour, and so hold up the rank that all wait for.
-    if (bound_ && ranks == RanksAre::nearly_done && now < poll_until_) return ::sched_yield(), true;
+    static const bool MNEAR = getenv("MNEAR");
+    if ((bound_ || MNEAR) && ranks == RanksAre::nearly_done && now < poll_until_) return ::sched_yield(), true;
     const bool expecting = ranks_wait && !crowded_ && now < poll_until_ && now - ranks_ran_at_ < longest_wait;
     // In a line of writers each would poll for several turns after its own, and leave no core free.
     if (crowded_ && now >= input_due_by && spin_.outlasts_the_usual(now)) return false;
     if (!expecting) return !bound_ && spin_.once(now, now < input_due_by);
-    if (!bound_ && !cores_are_free(now)) return false;
+    static const bool MPOLL = getenv("MPOLL"), MNY = getenv("MNY");
+    if (!bound_ && !cores_are_free(now) && !MPOLL) return false;
+    if (MNY && bound_ && ranks == RanksAre::waiting && now - std::max(yielded_at_, poll_until_ - longest_poll_) < between_yields) return true;
+    yielded_at_ = now;
     ::sched_yield();
     // Something else computes here. A sleeper interrupts that when work comes, but a poller cannot.
     if (boot_time() - now > crowded_yield) poll_until_ = {};
@@ -54,6 +58,7 @@ class Idling {
   static constexpr Duration far = std::chrono::milliseconds{1};
   static constexpr Duration shortest_sleep = std::chrono::microseconds{60};
   static constexpr Duration crowded_yield = std::chrono::microseconds{300};
+  static constexpr Duration between_yields = std::chrono::microseconds{20};
 
   Spin spin_;
   Duration longest_poll_;
@@ -64,6 +69,7 @@ class Idling {
   bool far_ = false;
   Time poll_until_{};
   Time ranks_ran_at_{};
+  Time yielded_at_{};
 };
 
 }  // namespace fdsm

@@ -8,7 +8,7 @@
 namespace fdsm {
 
 /// A node's ranks are as busy as the busiest. With none, they count as computing.
-enum class RanksAre : std::uint8_t { waiting, nearly_done, computing };
+enum class RanksAre : std::uint8_t { waiting, unmapping, nearly_done, computing };
 
 class Stints {
  public:

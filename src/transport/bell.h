@@ -56,6 +56,7 @@ class Rope {
  public:
   [[nodiscard]] static Result<Rope> tie(int file, Fd event, std::uint32_t number);
   void pull() const;
+  void warm() const { asm volatile("prefetchw %0" :: "m"(*region_.data())); }
 
  private:
   Region region_;

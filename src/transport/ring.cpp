@@ -42,6 +42,11 @@ Result<wire::Bytes> Ring::peek() const {
   const std::uint64_t unread = header().written.load(std::memory_order_acquire) - count_;
   if (unread > all.size()) return fail(spoiled);
   const std::size_t place = (count_ - header().origin.load(std::memory_order_relaxed)) % all.size();
+  static const bool MPF = getenv("MPF");
+  if (MPF && unread != 0) {
+    __builtin_prefetch(&header().released, 1);
+    for (std::size_t at = place; at < std::min({place + unread, place + 1024, all.size()}); at += 64) __builtin_prefetch(&all[at]);
+  }
   return all.subspan(place, std::min(unread, all.size() - place));
 }
 

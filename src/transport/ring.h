@@ -18,6 +18,7 @@ class Ring {
   /// Returns how many of the bytes fitted. If not all did, `release` tells the reader to say when to go on.
   [[nodiscard]] Result<std::size_t> write(wire::Bytes bytes);
 
+  void warm() const { for (int at = 0; at < 640; at += 64) if (at != 64) asm volatile("prefetchw %0" :: "m"(region_.data()[at])); }
   /// The next bytes, which stay in place until they are released. Where the ring wraps, more follow.
   [[nodiscard]] Result<wire::Bytes> peek() const;
   /// True if the writer is waiting for room.

@@ -105,6 +105,8 @@ Result<> Shortcut::join(int socket) {
 
 // NOLINTBEGIN(bugprone-unchecked-optional-access)
 Result<std::size_t> Shortcut::write(wire::Bytes bytes) {
+  static const bool MPF = getenv("MPF");
+  if (MPF) rope_->warm(), out_->warm();
   auto count = out_->write(bytes);
   if (count && *count != 0) rope_->pull();
   return count;
