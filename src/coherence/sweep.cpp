@@ -12,6 +12,18 @@ void Sweep::begin(Pays pays) {
   ahead_ = frames_.dirty_pages();
   std::ranges::sort(ahead_, std::greater{});
   pays_ = pays;
+  if (std::exchange(stage_, Stage::cutting) != Stage::early) return;
+  std::ranges::set_intersection(ahead_ | std::views::reverse, to_reopen_, std::back_inserter(late_));
+  std::ranges::sort(late_);
+}
+
+void Sweep::begin_early() {
+  ahead_ = frames_.dirty_pages();
+  std::erase_if(ahead_,
+                [&](PageId id) { return table_[id].pushed || std::ranges::binary_search(late_, id); });
+  std::ranges::sort(ahead_, std::greater{});
+  pays_ = Pays::all;
+  stage_ = Stage::early;
 }
 
 Page* Sweep::undisturbed(PageId id) {
@@ -23,12 +35,20 @@ Page* Sweep::undisturbed(PageId id) {
 }
 
 bool Sweep::advance() {
-  if (!local_.frozen()) {
+  if (stage_ == Stage::cutting && !local_.frozen()) {
     ahead_.clear();
-    if (to_reopen_.empty()) return false;
+    stage_ = Stage::awaiting_beat;
+    beats_ = 0;
+    std::ranges::sort(to_reopen_);
     reopen();
     return true;
   }
+  // A prototype: the beat should be learnt, and only in a step that ends with a checkpoint.
+  static const char* const early_beat = std::getenv("FDSM_EARLY_BEAT");
+  if (std::exchange(last_beat_, context_.beat) != context_.beat && stage_ == Stage::awaiting_beat &&
+      early_beat != nullptr && ++beats_ == std::stoul(early_beat))
+    begin_early();
+  if (stage_ == Stage::early && !context_.lending()) ahead_.clear();
   // Pages that others wait for may never leave any room.
   if (ahead_.empty() || (pays_ == Pays::all && saver_.room() < run_pages / 2 && debts_.paying()))
     return false;

@@ -59,6 +59,13 @@ class Sweep {
   std::vector<PageId> to_reopen_;
   Pays pays_ = Pays::none;
   bool took_run_ = false;
+
+  enum class Stage : std::uint8_t { idle, cutting, awaiting_beat, early };
+  void begin_early();
+  Stage stage_ = Stage::idle;
+  std::uint64_t last_beat_ = 0;
+  std::uint64_t beats_ = 0;   ///< Since the thaw.
+  std::vector<PageId> late_;  ///< In order. They were written again after an early save.
 };
 
 }  // namespace fdsm
