@@ -55,6 +55,8 @@ MPI pays only the first two, without encryption. Closing the gap needs ranks tha
 | A waiting rank yields, and does not sleep | Ocean 72, 66, 68. On 5 nodes 213, 198, 187 against 143, 149, 149 | No |
 | Nodes that share 16 ranks poll, however full the cores | On 5 nodes 133, 146, 116 | No: it takes cores from whatever else runs |
 
+Commit e4967b6 has all four, and the tracer.
+
 Records sealed outside OpenSSL's TLS were not tried again ([tls-records.md](tls-records.md)). All of OpenSSL had 4% of a profile of sums.
 
 ## BBR

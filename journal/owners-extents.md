@@ -86,7 +86,7 @@ It sweeps the dirty pages that no reader pulls at the step's 20th beat, and leav
 | The protected twin | 824, 156, and no third | 91, 90 |
 
 So they still pay, by about a fifth, and save only 0.04% more pages. In the quietest round the exchange lost 44 of the 79 ms that the call gained.
-They are not in the product: the beat was chosen by hand, nothing tells the node that the step will end with a checkpoint, and the simulator has not run them.
+The prototype is 62148f8. They are not in the product: the beat was chosen by hand, nothing tells the node that the step will end with a checkpoint, and the simulator has not run them.
 
 ## A wrong guess about the simulator
 
