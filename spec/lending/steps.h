@@ -159,12 +159,12 @@ void saving_steps(const State& s, int n, int p, auto&& step) {
     const bool clean = !(own && dirty(page)) && (!owes(holding) || RECALL_SKIPS_DEBTS);
     const bool needless = holding.writer <= node.heard || ANY_RECALL_WRITES_OFF;
     if (clean || needless) {
-      step(
-          Step{clean ? "node %d releases shard %d" : "node %d writes off its stores in shard %d", n, p, true},
-          [&](State& t) {
-            leave_shard(t, n, p);
-            t.nodes[n].of[p].released = 1;
-          });
+      step(Step{clean ? "node %d releases shard %d" : "node %d writes off its stores in shard %d", n, p,
+                clean || page.rewind_wanted},
+           [&](State& t) {
+             leave_shard(t, n, p);
+             t.nodes[n].of[p].released = 1;
+           });
     }
   }
   if (holding.writer && s.fails < FAILS) {
