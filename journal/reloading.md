@@ -27,6 +27,24 @@ Survivors had few snapshots in those runs, and adopted their own pages too. That
 
 Writing off is safe for any ended attempt: the model passes without asking for a restore. But the job might then have finished without those stores, so they now count as lost.
 
+## With survivors' snapshots at any gap
+
+The same ocean, killed 72 steps after a checkpoint, at 8527830. A usual step took 43 ms. The machine was busy, so the counts are firmer than the times.
+
+| part | seconds | where they go |
+| --- | --- | --- |
+| Until rank 0 computes | 0.7 to 0.8 | By a profile, about 0.07 for the kernel, 0.15 to read the log, 0.15 for the lost writer's resets, 0.1 for the ranks' start, 0.2 for the restore's resets and 0.1 for the rest of the ocean's start |
+| The first step | 0.4 more | Survivors load for 0.2 s, and only then the new node, for 0.3 s |
+| The next 78 steps | 0.5 more | Each opens a field for stores, with 8 local faults a node, as in a job's first steps. Their median is 1 to 3 ms above the usual. The rest is in single slow steps, which were not traced |
+
+That is 1.6 to 1.7 s in two runs, so the floor of 1 s is missed.
+
+**The slow later steps were not the reload's.** A survivor's timetable never again planned the strips that it had forecast at the kill, so a quarter of all strips
+came by requests, for the rest of the job: 11,000 to 20,000 a node in 60 steps, against 60 to 210 before the kill. With `Timetable::rewind` mended, as in the table, there are 60 to 440.
+Before that fix and those snapshots, the median step grew by 2 to 14 ms in each of nine runs.
+
+**The reload by itself**, in two pairs of runs in turns, with a kill after 30 steps: the steps after the restart lost 0.7 s with it, and 3.1 and 3.6 s without.
+
 ## Which pages were the lost rank's
 
 | option | |
@@ -39,6 +57,9 @@ At first 1,024 pages were on their way at once, and the node mostly waited: the 
 
 ## Left
 
+- The new node adopts nothing until its rank's first store, and the ocean's comes after a barrier, which waits for the survivors' loading.
+  Adopting at a run of loads would overlap the two, for an estimated 0.2 s. It would also make readers of shared tables their owners, and has not been tried.
+- Pages come back protected. Opening those that the checkpoint had changed would spare the later faults, but the new node does not know them.
 - Each page is still a `Fetch` of its own. Packed runs might halve the first step.
 - A node gives up after 16 requests in a row that bring nothing. One survivor of seven adopted nothing, perhaps for that reason.
 - Placement across machines does not know their cores, so a free core with no slot is found only by chance.
