@@ -1,0 +1,70 @@
+"""A rank's forked child answers for that rank's stores, also once the rank has died."""
+
+import sys
+from multiprocessing.connection import Listener
+
+import fdsm
+from known_issue import known_issue
+from user import FDSM, Background, UserTest, cluster, run, socket_of
+
+PLACE = 1 << 20
+RANK = f"""
+import ctypes, os, signal, sys, fdsm
+from multiprocessing.connection import Client
+address, environment = sys.argv[1:]
+block = fdsm.attach()
+block.restore()
+block.checkpoint(1)
+ready, is_ready = os.pipe()
+if os.fork() != 0:
+    os.read(ready, 1)
+    block.map()[{PLACE}] = 42
+    os.kill(os.getpid(), signal.SIGKILL)
+os.setsid()
+for stream in range(3):
+    os.dup2(os.open(os.devnull, os.O_RDWR), stream)
+socket = os.environb[b"FDSM_SOCKET"]
+if environment == "cleared":
+    os.environ.clear()
+test = Client(address)
+os.write(is_ready, b"!")
+test.send(test.recv())
+library, handle = ctypes.CDLL("libfdsm.so.0"), ctypes.c_void_p()
+test.send(library.fdsm_attach(socket, ctypes.byref(handle)) == 0 and library.fdsm_sync(handle) == 0)
+os._exit(0)
+"""
+RESTORE = "import fdsm; block = fdsm.attach(); block.restore(); block.close()"
+
+
+class Orphans(UserTest):
+    def orphan(self, environment, lending):
+        self.dir = self.enterContext(cluster(self.folder / lending.strip("-"), nodes=5))
+        self.command = FDSM, "run", "-n", 1, lending, "--max-restarts", 0, "--dir", self.dir
+        with Listener(str(self.folder / "test")) as listener:
+            program = sys.executable, "-c", RANK, listener.address, environment
+            self.job = self.enterContext(Background(*self.command, "--", *program))
+            return self.enterContext(listener.accept())
+
+    def confirms_undone_store(self, environment, lending):
+        child = self.orphan(environment, lending)
+        status, output = self.job.finish()
+        self.assertEqual(status, 137, output)
+        run(*self.command, "--resume", "--", sys.executable, "-c", RESTORE)
+        with fdsm.attach(socket_of(self.dir, 4)) as outsider:
+            self.assertEqual(outsider.map()[PLACE], 0)
+        child.send("sync")
+        self.assertEqual(child.recv(), "sync")
+        try:
+            return child.recv()
+        except EOFError:
+            return False
+
+    def test_a_child_does_not_confirm_a_store_that_the_next_attempt_has_undone(self):
+        for lending in "--lending", "--no-lending":
+            self.assertFalse(self.confirms_undone_store("kept", lending))
+
+    def test_nor_does_one_that_attaches_outside_the_job(self):
+        for lending in "--lending", "--no-lending":
+            confirmed = self.confirms_undone_store("cleared", lending)
+            with known_issue("child-outside-job-confirms"):
+                self.assertFalse(confirmed)
