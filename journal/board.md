@@ -19,7 +19,7 @@ Ranks that sum among themselves need 1.3. Loads are linearizable with no barrier
 The memory is a System V segment of rank 0's. A file would outlive a kill, and a descriptor would have to pass through the nodes. Its name comes back with each answer from a node, with a serial that numbers the next meetings.
 
 A meeting that is hidden from a node can cost a whole exchange of faults. So a call site goes to the board only after three times with no fault, request or change of a page, from the call before it to the call after.
-If work follows after all, it must be quiet for twice as long as it was, unless the run has already saved a thousand meetings. A rank that cannot reach the board is given up in the same way.
+If work follows after all, it must be quiet for twice as long as it was, unless the run has already saved a thousand meetings. A rank that waits in vain twice within 64 meetings stays away for 64 calls, and then for twice as many each time.
 
 ## What a node had done unnoticed
 
@@ -28,7 +28,7 @@ If work follows after all, it must be quiet for twice as long as it was, unless 
 | Each rank added in its program's floating-point mode | From the fifth call on, a rank that rounded upwards had other bits than the rest. Flushing to zero made small sums 0, and a trap on overflow was a crash | The default mode is set for the sum |
 | Only a fence stopped the meetings | A rank passed a million sums in the 9 s that its node was stopped, and its attempt was lost | A rank whose deadline has passed goes to its node |
 | Only a barrier, sum or broadcast that had timed out kept the next call off the board | A barrier passed although a first `fdsm_step` was unfinished | Every other meeting does so too |
-| A call site that had been quiet five times counted as proof that all ranks had the board | With one rank of five in another IPC namespace, each call took 20 ms | Only 64 meetings that have passed there count |
+| A call site that had been quiet five times counted as proof that all ranks had the board | With one rank of five in another IPC namespace, each call took 20 ms | Only 64 meetings that have passed there count. The backoff is for all sites at once: with one for each, attempts of under a second reached no checkpoint |
 | A child of `fork` kept the segment | It could write there even as another user | It is kept from children, as the channel is |
 
 ## Gain

@@ -82,10 +82,9 @@ std::span<const std::byte> Board::combine(Number number, const Purpose& purpose,
   return partial(0);
 }
 
-void BoardPass::Site::distrust() { *this = {.needed = 2 * std::max(quiet_times, needed)}; }
-
 void BoardPass::waited_in_vain() {
-  if (std::exchange(passes_, 0) < proving_run) sites_.at(last_site_).distrust();
+  const bool doubts = std::exchange(passes_, 0) < proving_run;
+  calls_to_skip_ = backoff_ = doubts ? std::max(2 * backoff_, proving_run) : 0;
 }
 
 BoardPass::Entry BoardPass::enter(const Purpose& purpose, std::uint32_t site, std::uint64_t stirs) {
@@ -93,13 +92,15 @@ BoardPass::Entry BoardPass::enter(const Purpose& purpose, std::uint32_t site, st
   Site& last = sites_.at(last_site_);
   if (serial_ != 0 && uses_ != 0) {
     ++passes_;
-    if (stirred && last.quiet_times < last.needed + paying_run) last.distrust();
+    if (stirred && last.quiet_times < last.needed + paying_run)
+      last = {.needed = 2 * std::max(last.quiet_times, last.needed)};
   }
   last.quiet_times = stirred ? 0 : last.quiet_times + 1;
   last_site_ = (std::uint64_t{site} + 8 * std::uint64_t{purpose.bytes} + raw(purpose.kind)) % sites_.size();
 
   const Site& here = sites_.at(last_site_);
   Entry entry{.quiet = !stirred && here.quiet_times >= here.needed && purpose.bytes <= Board::most_bytes};
+  if (calls_to_skip_ != 0) --calls_to_skip_, entry.quiet = false;
   if (serial_ == 0) return entry;
   entry.number = Board::Number{serial_ << use_bits | uses_++};
   entry.quiet = entry.quiet && uses_ >> use_bits == 0;

@@ -73,12 +73,13 @@ class BoardPass {
   struct Site {
     std::uint64_t quiet_times = 0;
     std::uint64_t needed = 3;
-    void distrust();
   };
 
   std::uint64_t serial_ = 0;
   std::uint64_t uses_ = 0;
-  std::uint64_t passes_ = 0;  ///< On the board, since it last waited in vain.
+  std::uint64_t passes_ = 0;   ///< On the board, since it last waited in vain.
+  std::uint64_t backoff_ = 0;  ///< For how many calls it then stayed away.
+  std::uint64_t calls_to_skip_ = 0;
   std::uint64_t stirs_ = 0;
   std::array<Site, 251> sites_{};  ///< By a hash. A clash only sends more calls to the node.
   std::size_t last_site_ = 0;

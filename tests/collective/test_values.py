@@ -147,13 +147,14 @@ class Values(UserTest):
             terms = np.array([[1, 3e-310, 1e308], [1e-30, 1e-310, 1e308], [1e-30, 2e-310, 1e308]])
             for op, expected in ("sum", in_pairs(list(terms))), ("min", terms.min(axis=0)):
                 before = block.counter("board_meetings")
-                for _ in range(300):
-                    mine = terms[rank].copy()
+                enough = False
+                while not enough:
+                    mine = np.append(terms[rank], block.counter("board_meetings") > before + 20)
                     libm.fesetenv(odd)
                     block.allreduce(mine, op)
                     libm.fegetenv(after), libm.fesetenv(usual)
-                    assert mine.tobytes() == expected.tobytes() and after[7] >> 6 == odd[7] >> 6, (op, mine)
-                assert block.counter("board_meetings") > before
+                    assert mine[:3].tobytes() == expected.tobytes() and after[7] >> 6 == odd[7] >> 6, mine
+                    enough = mine[3]
             """,
         )
 

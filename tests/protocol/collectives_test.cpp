@@ -90,7 +90,7 @@ TEST(Board, ARankThatNeverComesIsWaitedForEverMoreRarelyAndALateOneAlways) {
     int waits = 0;
     // The site has long been quiet when the first ticket comes.
     for (std::uint64_t call = 1; call <= 5000; ++call) {
-      const auto [number, quiet] = pass.enter({}, 1, 0);
+      const auto [number, quiet] = pass.enter({}, only_late ? 1 : call % 3, 0);
       if (number && quiet && only_late && call % 100 != 0) continue;
       if (number && quiet) pass.waited_in_vain(), ++waits;
       pass.hand_in();
