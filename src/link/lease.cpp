@@ -16,8 +16,10 @@ void Lease::take_heartbeat(const Batch& batch, Leeway leeway) {
   const Time now = context_.now;
   const Timing& timing = context_.timing;
   const bool newest = batch.sent_at > echo_;
+  Time sent_by = now;
+  // Only the newest batch is echoed, and that one has had its renewal unless its sender passed for deaf.
+  if (batch.sent_at < echo_) sent_by = deaf_ ? heard_at_ : renewed_at_;
   // A straggler from before a silence gives its sender no lease from later than it was sent.
-  Time sent_by = batch.sent_at < echo_ ? heard_at_ : now;
   if (newest && echo_ != Time{} && overdue(heard_at_, leeway)) {
     const Duration apart = batch.sent_at - echo_;
     sent_by = std::min(sent_by, heard_at_ + apart + apart / 16);

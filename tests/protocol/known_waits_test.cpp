@@ -316,6 +316,44 @@ TEST(KnownWaits, AReaderThatDiedInTheQueueBehindAnotherCostsNoSecondFailure) {
   EXPECT_TRUE(story.write(hosts[3], 2));
 }
 
+/// An owner is cut off, and the last two batches that it sent to each host arrive 0.9 s later.
+bool serves_despite_two_stragglers(bool in_order) {
+  Story story{7};
+  const std::vector<NodeId> hosts = story.bystanders();
+  EXPECT_TRUE(story.store(story.map(hosts[0]), 1));
+  story.wait(1s);
+  EXPECT_TRUE(story.write(hosts[0], 2));
+  std::map<NodeId, std::vector<Batch>> stragglers;
+  bool held = true;
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    if (from == hosts[0] && batch.way == Way::direct) {
+      std::vector<Batch>& late = stragglers[to];
+      if (late.empty() || (late.size() == 1 && batch.sent_at > late[0].sent_at)) late.push_back(batch);
+    }
+    return held && (from == hosts[0] || to == hosts[0]);
+  });
+  story.begin(story.attach(hosts[0]).write(Story::word, 3));
+  const Pending<Answer> write = story.begin(story.attach(hosts[1]).write(Story::word, 4));
+  story.wait(900ms);
+  held = false;
+  for (auto& [to, late] : std::map(stragglers)) {
+    if (!in_order) std::ranges::reverse(late);
+    for (const Batch& batch : late) story.fabric().send(hosts[0], to, batch);
+  }
+  held = true;
+  const bool served = story.outcome(write, Story::bound - 900ms) == Outcome::ok;
+  story.lose_nothing();
+  return served;
+}
+
+TEST(KnownWaits, AnOvertakenStragglerDoesNotPutOffTheReset) {
+  EXPECT_TRUE(serves_despite_two_stragglers(false));
+}
+
+TEST(KnownWaits, NorDoTwoStragglersThatKeepTheirOrder) {
+  KNOWN_ISSUE("second-straggler-renews-lease", serves_despite_two_stragglers(true));
+}
+
 // The hosts stand in one line, with the keepers in its middle.
 TEST(KnownWaits, ResetsEndHoweverLongTheWayBetweenTwoWriters) {
   Story story{9};
