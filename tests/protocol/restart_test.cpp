@@ -1,4 +1,6 @@
 // After a reset, and above all a restore, a node gets back the pages whose bytes it still has.
+#include <random>
+
 #include "job_story.h"
 
 namespace fdsm::sim {
