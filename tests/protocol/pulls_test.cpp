@@ -13,11 +13,19 @@ class Pulls : public testing::Test {
     return chosen;
   }
 
-  /// Ends where the writer is about to store, and the reader has asked for the result.
   void SetUp() override {
+    start_job();
+    ASSERT_TRUE(story.all_call(ranks, restore()));
+    learn();
+  }
+
+  void start_job() {
     const std::vector<NodeId> nodes = story.bystanders();
     ranks = story.start_job({nodes[0], nodes[1], nodes[2]});
-    ASSERT_TRUE(story.all_call(ranks, restore()));
+  }
+
+  /// Ends where the writer is about to store, and the reader has asked for the result.
+  void learn() {
     for (std::uint64_t step = 1; step <= 12; ++step) {
       ASSERT_TRUE(story.store(writer(), step));
       ASSERT_TRUE(story.all_call(ranks, after_store));
@@ -31,6 +39,17 @@ class Pulls : public testing::Test {
   Process& reader() { return *ranks[1]; }
   Process& third() { return *ranks[2]; }
   std::uint64_t pushed() { return writer().machine().engine().counters().pages_pushed; }
+  std::uint64_t fetched() { return reader().machine().engine().counters().pages_fetched; }
+  bool keeps(NodeId node) { return std::ranges::count(story.keepers(), node) != 0; }
+  bool lapses(Process& rank) {
+    return story.wait_until([&] { return rank.machine().engine().counters().lapses > 0; }, 2 * Story::lease);
+  }
+
+  /// The first sync opens the page again, and the second finds it unchanged.
+  bool sync_until_clean() {
+    return story.outcome(writer().call(call::Sync{})) == Outcome::ok &&
+           story.outcome(writer().call(call::Sync{})) == Outcome::ok;
+  }
 
   void store_and_push(std::uint64_t value) {
     const std::uint64_t before = pushed();
@@ -95,6 +114,87 @@ TEST_F(Pulls, ASyncCoversWhatWasPushedBetweenACutAndItsCommit) {
   ASSERT_EQ(story.outcome(reader().call(call::Sync{})), Outcome::ok);
   story.destroy(writer().machine().id());
   EXPECT_EQ(story.read(story.keepers()[0], 20s), 20);
+}
+
+// The third node's saves hold up the checkpoint, while other threads of the first two ranks go on.
+TEST_F(Pulls, APageThatIsGivenBackAmidACutStaysClosed) {
+  ASSERT_TRUE(story.finish(story.begin(third().touch(PageId{8}, Access::write))));
+  third().store({PageId{8}, 0}, 1);
+  store_and_push(20);
+  ASSERT_EQ(story.load(reader()), 20);
+  story.lose(
+      [&](NodeId from, NodeId to, const Batch&) { return from == third().machine().id() && keeps(to); });
+  std::vector<Pending<Answer>> calls;
+  calls.reserve(ranks.size());
+  for (Process* rank : ranks) calls.push_back(story.begin(rank->call(checkpoint(1))));
+  story.wait(100ms);
+  // A wait is a beat, at which the reader gives up its copy.
+  ASSERT_EQ(story.outcome(reader().call(call::Wait{.page = PageId{0}})), Outcome::ok);
+  story.wait(20ms);
+  ASSERT_EQ(reader().machine().memory().usable(Story::word.page, Access::read), nullptr);
+
+  EXPECT_FALSE(story.store(writer(), 21, 20ms));
+  // This would make a version of that store, which would pass for a part of the checkpoint.
+  EXPECT_EQ(story.read(story.keepers()[0]), 20);
+  story.lose_nothing();
+  for (const Pending<Answer>& call : calls) ASSERT_EQ(story.outcome(call), Outcome::ok);
+  story.wait(20ms);
+  EXPECT_EQ(story.load(writer()), 21);
+  ASSERT_EQ(story.all_call(ranks, restore()), 1);
+  EXPECT_EQ(story.load(reader()), 20);
+}
+
+// The page is clean, since the save that a lapse begins would hold a dirty one back anyway. The reader gets
+// it by a request instead.
+TEST_F(Pulls, AnOwnerWhoseLeaseHasLapsedPushesNothing) {
+  ASSERT_TRUE(story.store(writer(), 20));
+  ASSERT_TRUE(sync_until_clean());
+  story.lose(
+      [&](NodeId from, NodeId to, const Batch&) { return from == writer().machine().id() && keeps(to); });
+  ASSERT_TRUE(lapses(writer()));
+  const std::uint64_t before = pushed();
+  EXPECT_EQ(story.load(reader()), 20);
+  EXPECT_EQ(pushed(), before);
+}
+
+TEST_F(Pulls, APushThatOutlastsItsReadersLeaseIsNotShown) {
+  bool push_late = true;
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    return (push_late && carries<msg::Push>(batch)) || (from == reader().machine().id() && keeps(to));
+  });
+  const std::uint64_t before = fetched();
+  store_and_push(20);
+  ASSERT_TRUE(lapses(reader()));
+  ASSERT_EQ(fetched(), before);
+  push_late = false;
+  ASSERT_TRUE(story.wait_until([&] { return fetched() > before; }, Story::bound));
+  EXPECT_EQ(story.load(reader(), 20ms), std::nullopt);
+  story.lose_nothing();
+  EXPECT_EQ(story.load(reader()), 20);
+}
+
+/// The job has not restored, so none of its nodes borrows.
+class UnlentPulls : public Pulls {
+ protected:
+  void SetUp() override { start_job(); }
+};
+
+// The reader would refuse unsaved bytes, so only the packets show this.
+TEST_F(UnlentPulls, AStoreIsSavedBeforeItIsPushed) {
+  int saved = 0;
+  int unsaved = 0;
+  story.lose([&](NodeId, NodeId, const Batch& batch) {
+    for (const Message& message : batch.numbered) {
+      const auto* push = std::get_if<msg::Push>(&message);
+      if (push == nullptr) continue;
+      for (const msg::PushedPage& copy : push->copies) ++(copy.unsaved ? unsaved : saved);
+    }
+    return false;
+  });
+  learn();
+  story.lose_nothing();
+  EXPECT_GT(saved, 0);
+  EXPECT_EQ(unsaved, 0);
 }
 
 }  // namespace
