@@ -48,7 +48,7 @@ Median ms a step, 8 ranks, single runs in turns, on a machine whose other cores 
 | 64 pages a turn, not 256: until the first rank has its halos | 0.91 | 0.63 |
 | Each rank has its own core: the step, 16 ranks on 5 nodes, idle machine, three runs | 110, 111, 111 | 76, 82, 83 |
 
-On an idle machine, 16 ranks gain less, and neighbour waits lose. Median ms a step of 70 (30 for the older build on 5 nodes), three runs in turns. The later build also meets in rounds.
+On an idle machine, 16 ranks gained less, and neighbour waits lost. Median ms a step of 70 (30 for the older build on 5 nodes), three runs in turns. The later build also meets in rounds.
 
 | | subscriptions, b403cfe | pulls, 0617bae |
 | --- | --- | --- |
@@ -57,7 +57,42 @@ On an idle machine, 16 ranks gain less, and neighbour waits lose. Median ms a st
 | 5 nodes | 129, 174, 110 | 94, 90, 73 |
 | Neighbour waits | 63, 59, 51 | 71, 65, 56 |
 
-**The loss of a tenth with neighbour waits is not explained.** One suspect is that a hastened pull has its owner look at the word every 100 µs, on the writer's core.
+## The loss came from a plan that ran twice
+
+Before bbf4852, a barrier with a large unmapping gave the executor the last beat's plan again. The ocean has one such barrier in each step. The table above and the one in the next section both predate the fix.
+Below, one later build runs with that line's fix switched off and on: 16 ranks, 70 steps, in turns, on a machine whose other cores were busy. Counts are sums over the nodes of one run, its start included.
+
+| neighbour waits, two runs | subscriptions, b403cfe | pulls, plan twice | pulls |
+| --- | --- | --- | --- |
+| Steps an hour | 69,600; 62,500 | 58,800; 61,300 | 71,500; 66,500 |
+| The water, ms | 14.5; 15.2 | 20.9; 19.9 | 13.8; 15.1 |
+| One subcycle, median µs | 107; 125 | 123; 129 | 123; 123 |
+| Turns | 670,000 | 977,000 | 692,000 |
+| Sleeps | 38,000 | 301,000 | 47,000 |
+| Faults that waited for another node | 5,700 | 13,300 | 7,200 |
+| Batches | 757,000 | 778,000 | 758,000 |
+| Messages | 2,251,000 | 2,564,000 | 2,526,000 |
+
+| barriers, one run | subscriptions, b403cfe | pulls, plan twice | pulls |
+| --- | --- | --- | --- |
+| Steps an hour | 62,500 | 65,200 | 70,000 |
+| One subcycle, median µs | 132 | 149 | 133 |
+| Turns | 753,000 | 1,025,000 | 943,000 |
+| Sleeps | 27,000 | 91,000 | 36,000 |
+| Batches | 944,000 | 1,254,000 | 1,296,000 |
+
+**The wrong guess was that the subcycles had become slower.** With neighbour waits, nearly all of the loss lay between the halos' barrier and the first subcycle.
+These suspects were looked at with the fix in, and none was changed:
+
+| suspect | finding |
+| --- | --- |
+| More batches for pulls and drops | None. There are 12% more messages, in the same batches |
+| Hastening | About 3 pulls a rank and step. A pause of 5 ms in place of 400 µs showed no gain in two noisy runs |
+| A page that is opened late | Upgrades and invalidations are within 7% of b403cfe's |
+| System calls, but for polling | 3% more ioctls. Futexes, unmappings and minor faults are level |
+| The learner and executor | They, the puller and the pusher take 4,500 samples where subscriptions took 2,200. But the node's own code, less its polling, is level: 31,300 against 31,200 |
+| Hashing a page of each dropped run | About 1.5 µs a subcycle |
+| Meetings in rounds, and their trials | 26 to 37% more batches than the tree, and a quarter more turns. The median subcycle took 139 and 134 µs, against 138 and 131 with the tree alone |
 
 ## What is missed
 
