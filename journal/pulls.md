@@ -88,7 +88,7 @@ These suspects were looked at with the fix in, and none was changed:
 | --- | --- |
 | More batches for pulls and drops | None. There are 12% more messages, in the same batches |
 | Hastening | About 3 pulls a rank and step. A pause of 5 ms in place of 400 µs showed no gain in two noisy runs |
-| A page that is opened late | Upgrades and invalidations are within 7% of b403cfe's |
+| A page that is opened late | Upgrades and invalidations are within 7% of b403cfe's. On 8 ranks under heavy load there were 16 to 58% more |
 | System calls, but for polling | 3% more ioctls. Futexes, unmappings and minor faults are level |
 | The learner and executor | They, the puller and the pusher take 4,500 samples where subscriptions took 2,200. But the node's own code, less its polling, is level: 31,300 against 31,200 |
 | Hashing a page of each dropped run | About 1.5 µs a subcycle |
