@@ -116,9 +116,10 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
     return true;
   }
   // A job that lends does not keep track of those that have gone, whose stores may be among the stranded.
-  if (pending.mark &&
-      !(process.attempt != 0 && context_.lending() ? coherence_.frames().saved(*pending.mark)
-                                                   : stores_saved(pending.process, *pending.mark)))
+  const bool for_the_gone =
+      process.attempt != 0 ? context_.lending() : families_.has_inherited(pending.process);
+  if (pending.mark && !(for_the_gone ? coherence_.frames().saved(*pending.mark)
+                                     : stores_saved(pending.process, *pending.mark)))
     return false;
   if (process.attempt == 0 && confirms_stores(pending.call)) {
     if (const Fate fate = check_stores(pending); fate != Fate::kept) return fate == Fate::undone;
@@ -149,6 +150,7 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
     if (sync->whole_node &&
         !(coherence_.frames().saved(pending.mark.value_or(0)) && checkpoints_.await_commit()))
       return false;
+    if (process.attempt != 0) pending.confirms = families_.has_only_inherited(pending.process);
     finish(id, {.value = lost_stores_of_});
     return true;
   }

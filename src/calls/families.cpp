@@ -54,6 +54,7 @@ void Families::count_stores(ProcessId handle, bool counts) {
 void Families::open(Family& family, ProcessId handle) {
   family.stored = std::max(context_.now, family.stored + Duration{1});
   family.interval = context_.era.checkpoint;
+  family.only_inherited = false;
   context_.ports.programs.note_stores(handle, family.stored);
 }
 
@@ -61,7 +62,7 @@ void Families::close(Family& family) {
   family.settled = family.stored;
   family.through = 0;
   family.last_save.reset();
-  family.lost = false;
+  family.lost = family.inherited = family.only_inherited = false;
   for (const Member& member : family.members) context_.ports.programs.note_settled(member.handle);
 }
 
@@ -70,6 +71,35 @@ void Families::will_store(ProcessId handle) {
   if (!std::ranges::find(family.members, handle, &Member::handle)->counts) return;
   if (std::exchange(family.through, any_page) != any_page) open(family, handle);
   context_.ports.memory.hold_stores(handle, false);
+}
+
+void Families::rank_will_store(ProcessId handle, PageId page) {
+  auto& after = std::ranges::find(family_of(handle).members, handle, &Member::handle)->stored_after;
+  after = std::ranges::max({after.value_or(Rewind{}), tenancies_.last_restore(context_.layout.shard_of(page)),
+                            Rewind{.number = context_.era.rewound}},
+                           {}, &Rewind::number);
+}
+
+// Its saves are not followed, so all count as made now.
+void Families::inherit(ProcessId handle, bool attempt_has_ended) {
+  Family& family = family_of(handle);
+  const auto after =
+      std::exchange(std::ranges::find(family.members, handle, &Member::handle)->stored_after, {});
+  if (!after) return;
+  Save save{*after, context_.interval({})};
+  for (std::uint32_t index = 0; index < context_.layout.shards(); ++index) {
+    const Tenancy* tenancy = tenancies_.find(ShardId{index});
+    if (tenancy == nullptr) continue;
+    save.interval = std::max(save.interval, context_.interval(tenancy->view));
+    // A node may hear of the next attempt's restore together with this one's end.
+    if (!attempt_has_ended && tenancy->view.rewind.number >= save.restore.number)
+      save.restore = tenancy->view.rewind;
+  }
+  const bool only_inherited = !family.open() || family.only_inherited;
+  open(family, handle);
+  add(family, save);
+  family.inherited = true;
+  family.only_inherited = only_inherited;
 }
 
 void Families::watch(Family& family) {
@@ -101,13 +131,16 @@ void Families::saving(const Page& page, Version version) {
     const std::uint32_t interval = std::max(version.interval, family.interval);
     if (page.dirty > family.through || interval < context_.era.checkpoint || !may_have_used(family, page))
       continue;
-    Save next{tenancies_.last_restore(context_.layout.shard_of(page.id)), interval};
-    Save& last = family.last_save.emplace(family.last_save.value_or(next));
-    // A restore goes shard by shard, so a later save may not have seen it yet.
-    if (next.restore.number > last.restore.number) std::swap(last, next);
-    family.lost = family.lost || undoes(last.restore, next);
-    last.interval = std::max(last.interval, next.interval);
+    add(family, {tenancies_.last_restore(context_.layout.shard_of(page.id)), interval});
   }
+}
+
+void Families::add(Family& family, Save next) {
+  Save& last = family.last_save.emplace(family.last_save.value_or(next));
+  // A restore goes shard by shard, so a later save may not have seen it yet.
+  if (next.restore.number > last.restore.number) std::swap(last, next);
+  family.lost = family.lost || undoes(last.restore, next);
+  last.interval = std::max(last.interval, next.interval);
 }
 
 // Of a restore in between, nobody knows any longer how far it went back.
@@ -162,6 +195,12 @@ void Families::write_off(ProcessId handle) {
 
 void Families::stores_lost() {
   for (auto& [name, family] : families_) family.lost = family.lost || (family.open() && family.through != 0);
+}
+
+void Families::inherited_lost() {
+  for (auto* families : {&families_, &absent_}) {
+    for (auto& [name, family] : *families) family.lost = family.lost || family.inherited;
+  }
 }
 
 // No checkpoint is committed before every shard has run the last restore.

@@ -1,7 +1,8 @@
 // The handles of each family, and its one account of stores that no call has confirmed.
 //
 // A member's first store opens the account, and any member's sync closes it. If another's restore has undone
-// the stores in between, they must never be confirmed. Ranks keep no account, since they end before that.
+// the stores in between, they must never be confirmed. Ranks end before that, so their stores go on the
+// account only then, for relatives outside the job.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -32,6 +33,9 @@ class Families {
   /// Whether the handle's stores go on the account, as they do for a mapping outside the job.
   void count_stores(ProcessId handle, bool counts);
   void will_store(ProcessId handle);
+  void rank_will_store(ProcessId handle, PageId page);
+  /// Puts the stores of a rank that ends without a detach on the account.
+  void inherit(ProcessId handle, bool attempt_has_ended);
   /// Makes the family's next store come as a fault, since a page that is only writable shows nothing. Returns
   /// the time that names its stores so far.
   Time watch_stores(ProcessId handle);
@@ -39,6 +43,9 @@ class Families {
   void saving(const Page& page, Version version);
 
   [[nodiscard]] bool has_unconfirmed(ProcessId handle) const { return family_of(handle).open(); }
+  [[nodiscard]] bool has_inherited(ProcessId handle) const { return family_of(handle).inherited; }
+  /// Then a rank's sync confirms them too.
+  [[nodiscard]] bool has_only_inherited(ProcessId handle) const { return family_of(handle).only_inherited; }
   [[nodiscard]] Fate fate(ProcessId handle);
   /// A call has confirmed the stores of that name, or told of their loss.
   void confirmed(ProcessId handle, Time stored);
@@ -46,6 +53,8 @@ class Families {
   void write_off(ProcessId handle);
   /// The node has lost stores, so a family that still had some to save may have too.
   void stores_lost();
+  /// The same for ranks' stores, which may be unsaved when their family has no handle left.
+  void inherited_lost();
   /// Closes the accounts that a checkpoint has taken in, while it can still be told that no restore came
   /// first.
   void advance();
@@ -59,6 +68,7 @@ class Families {
     ProcessId handle{};
     std::uint64_t process = 0;
     bool counts = false;
+    std::optional<Rewind> stored_after{};  ///< For a rank: a restore that came before its last store.
   };
   /// The last save of a family's stores. No restore undoes an earlier one and leaves this.
   struct Save {
@@ -73,6 +83,8 @@ class Families {
     std::uint64_t through = 0;   ///< Pages that became dirty later have none of its stores.
     std::optional<Save> last_save;
     bool lost = false;
+    bool inherited = false;  ///< Some of the stores are a rank's.
+    bool only_inherited = false;
 
     [[nodiscard]] bool open() const { return stored != settled; }
   };
@@ -84,6 +96,7 @@ class Families {
   void watch(Family& family);
   [[nodiscard]] bool may_have_used(const Family& family, const Page& page) const;
   [[nodiscard]] Fate fate(Family& family);
+  static void add(Family& family, Save next);
   [[nodiscard]] static bool undoes(const Rewind& last, const Save& save);
   /// No later one has ended. Nothing until a lease on some shard shows that.
   [[nodiscard]] std::optional<Rewind> last_restore();

@@ -49,7 +49,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void relate(ProcessId id, const Kin& kin);
   void join(ProcessId id, const Membership& membership);
   void map(ProcessId id);
-  void detach(ProcessId id);
+  void detach(ProcessId id, bool synced);
   void fault(ProcessId id, PageId page, Access access);
   void prefetch(ProcessId id, PageId first, std::uint64_t pages, Access access);
   void call(ProcessId id, CallId call_id, Call call);

@@ -303,6 +303,7 @@ void Member::will_map() const {
 }
 
 void Member::detached() const {
+  link_.channel().detached = true;
   raise_to(record.load()->ledger.settled, stored_before_);
   const auto ties = [this](Entry& other) { return &other != entry_ && other.counts() && other.tied; };
   if (std::ranges::none_of(record.load()->in_use(), ties)) record.load()->stores_unseen = false;

@@ -312,8 +312,8 @@ void Engine::map(ProcessId process) {
   parts_->inputs.emplace_back([this, process] { parts_->processes.map(process); });
 }
 
-void Engine::detach(ProcessId process) {
-  parts_->inputs.emplace_back([this, process] { parts_->processes.detach(process); });
+void Engine::detach(ProcessId process, bool synced) {
+  parts_->inputs.emplace_back([this, process, synced] { parts_->processes.detach(process, synced); });
 }
 
 void Engine::fault(ProcessId process, PageId page, Access access) {

@@ -4,14 +4,13 @@ import sys
 from multiprocessing.connection import Listener
 
 import fdsm
-from known_issue import known_issue
 from user import FDSM, Background, UserTest, cluster, run, socket_of
 
 PLACE = 1 << 20
 RANK = f"""
 import ctypes, os, signal, sys, fdsm
 from multiprocessing.connection import Client
-address, environment = sys.argv[1:]
+address, environment, ending = sys.argv[1:]
 block = fdsm.attach()
 block.restore()
 block.checkpoint(1)
@@ -19,6 +18,8 @@ ready, is_ready = os.pipe()
 if os.fork() != 0:
     os.read(ready, 1)
     block.map()[{PLACE}] = 42
+    if ending == "detaches":
+        block.close()
     os.kill(os.getpid(), signal.SIGKILL)
 os.setsid()
 for stream in range(3):
@@ -37,16 +38,16 @@ RESTORE = "import fdsm; block = fdsm.attach(); block.restore(); block.close()"
 
 
 class Orphans(UserTest):
-    def orphan(self, environment, lending):
+    def orphan(self, environment, lending, ending):
         self.dir = self.enterContext(cluster(self.folder / lending.strip("-"), nodes=5))
         self.command = FDSM, "run", "-n", 1, lending, "--max-restarts", 0, "--dir", self.dir
         with Listener(str(self.folder / "test")) as listener:
-            program = sys.executable, "-c", RANK, listener.address, environment
+            program = sys.executable, "-c", RANK, listener.address, environment, ending
             self.job = self.enterContext(Background(*self.command, "--", *program))
             return self.enterContext(listener.accept())
 
-    def confirms_undone_store(self, environment, lending):
-        child = self.orphan(environment, lending)
+    def confirms_undone_store(self, environment, lending, ending="dies"):
+        child = self.orphan(environment, lending, ending)
         status, output = self.job.finish()
         self.assertEqual(status, 137, output)
         run(*self.command, "--resume", "--", sys.executable, "-c", RESTORE)
@@ -65,6 +66,7 @@ class Orphans(UserTest):
 
     def test_nor_does_one_that_attaches_outside_the_job(self):
         for lending in "--lending", "--no-lending":
-            confirmed = self.confirms_undone_store("cleared", lending)
-            with known_issue("child-outside-job-confirms"):
-                self.assertFalse(confirmed)
+            self.assertFalse(self.confirms_undone_store("cleared", lending))
+
+    def test_a_rank_that_has_detached_leaves_its_child_nothing_to_answer_for(self):
+        self.assertTrue(self.confirms_undone_store("cleared", "--lending", "detaches"))

@@ -49,6 +49,34 @@ TEST(Family, ASyncAfterExecWaitsForTheStoresOfTheEarlierImage) {
   EXPECT_EQ(story.outcome(sync), Outcome::ok);
 }
 
+/// The first rank stores 2 and dies. Its relative attaches outside the job, once its handle is forgotten.
+Process& orphan_of_a_rank(JobStory& story) {
+  EXPECT_EQ(story.resume(), 0U);
+  Process& rank = *story.ranks[0];
+  EXPECT_TRUE(story.store(rank, 2));
+  rank.kill();
+  story.wait(20ms);
+  Process& orphan = story.attach(story.node_of(0));
+  orphan.machine().input().relate(orphan.id(), {raw(orphan.id()), Kin::alone(rank.id()).family});
+  return orphan;
+}
+
+TEST(Family, AnOrphanOutsideTheJobSavesItsRanksStores) {
+  JobStory story;
+  Process& orphan = orphan_of_a_rank(story);
+  ASSERT_EQ(story.disks_with(2), 0U);
+  ASSERT_EQ(story.outcome(orphan.call(call::Sync{})), Outcome::ok);
+  EXPECT_GE(story.disks_with(2), quorum);
+}
+
+TEST(Family, AnOrphanOutsideTheJobDoesNotConfirmItsRanksUndoneStores) {
+  JobStory story;
+  Process& orphan = orphan_of_a_rank(story);
+  orphan.deserves = [](Fence fence) { return fence == Fence::lock_restored; };
+  ASSERT_EQ(story.resume(), 0U);
+  EXPECT_EQ(story.outcome(orphan.call(call::Sync{}), 20s), Outcome::fenced);
+}
+
 TEST(Family, AParentThatDoesNotMapSavesItsChildsStores) {
   Story story{7};
   const NodeId node = story.bystanders()[0];
