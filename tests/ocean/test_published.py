@@ -39,12 +39,13 @@ def reverse(variables, axis):
 
 
 class Published(OceanTest):
-    def run_with(self, name, variables):
+    def run_with(self, name, variables, **of_the_file):
         for other in (RELIEF, WATER, AIR, WINDS):
             (self.folder / other).unlink(missing_ok=True)
             if other != name:
                 (self.folder / other).symlink_to(DATA / other)
         with netCDF4.Dataset(self.folder / name, "w") as file:
+            file.setncatts(of_the_file)
             for key, variable in variables.items():
                 for axis, length in zip(variable.axes, variable.values.shape):
                     if axis not in file.dimensions:
@@ -187,6 +188,20 @@ class Published(OceanTest):
                 values = variables[key].values
                 values[np.random.default_rng(1).random(values.shape) < share] = mark
                 self.assert_refused(self.run_with(name, variables), name, f"missing_value = {mark}")
+
+    def test_a_mark_inside_the_range_is_a_gap_wherever_the_file_names_it(self):
+        air = load(AIR)
+        plain = air["AIRT"]
+        marked = np.nan_to_num(plain.values, nan=-7.123)
+        for of_the_variable, of_the_file in (
+            ({"_FillValue": np.float32(-7.123)}, {}),
+            ({"FillValue": -7.123}, {}),
+            ({"CodeMissingValue": "-7.123"}, {}),
+            ({}, {"missing_value": -7.123}),
+        ):
+            with self.subTest(of_the_variable=of_the_variable, of_the_file=of_the_file):
+                air["AIRT"] = Variable(plain.axes, marked, plain.attributes | of_the_variable)
+                self.assert_serial_digest(self.run_with(AIR, air, **of_the_file))
 
     def test_only_a_plain_grid_is_read(self):
         air = load(AIR)

@@ -9,11 +9,13 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <cmath>
 #include <functional>
 #include <map>
 #include <memory>
 #include <numeric>
+#include <sstream>
 #include <stdexcept>
 
 namespace ocean {
@@ -22,6 +24,15 @@ namespace {
 constexpr std::size_t most_values = 400'000'000;  // In one read.
 
 bool is_real(nc_type type) { return type == NC_FLOAT || type == NC_DOUBLE; }
+
+// Data centres also write FillValue, fmissing_value, CodeMissingValue and the like.
+bool names_a_mark(std::string_view attribute) {
+  std::string letters;
+  for (const unsigned char letter : attribute) {
+    if (std::isalpha(letter) != 0) letters += static_cast<char>(std::tolower(letter));
+  }
+  return letters.ends_with("fillvalue") || letters.ends_with("missingvalue") || letters == "nodatavalue";
+}
 
 // What the library leaves wherever nothing was written. Bytes have no such value.
 std::vector<double> default_fill(nc_type type) {
@@ -141,6 +152,14 @@ std::string NetcdfFile::text(const std::string& variable, const char* attribute)
   std::size_t length = 0;
   if (nc_inq_att(id_, id, attribute, &type, &length) != NC_NOERR || length == 0) return {};
   const std::string failure = fmt::format("{}:{} is not text", variable, attribute);
+  // Salinity's unit is the number 1, and some files store it as one.
+  if (type != NC_CHAR && type != NC_STRING) return fmt::format("{}", numbers(variable, attribute).front());
+  return words_of(id, attribute, type, length, failure);
+}
+
+std::string NetcdfFile::words_of(int id, const char* attribute, int type, std::size_t length,
+                                 const std::string& failure) const {
+  if (length == 0) return {};
   if (type == NC_STRING) {
     std::vector<char*> strings(length);
     check(nc_get_att_string(id_, id, attribute, strings.data()), failure);
@@ -148,8 +167,6 @@ std::string NetcdfFile::text(const std::string& variable, const char* attribute)
     nc_free_string(length, strings.data());
     return first;
   }
-  // Salinity's unit is the number 1, and some files store it as one.
-  if (type != NC_CHAR) return fmt::format("{}", numbers(variable, attribute).front());
   std::string found(length, '\0');
   check(nc_get_att_text(id_, id, attribute, found.data()), failure);
   return found.substr(0, found.find('\0'));
@@ -163,6 +180,25 @@ std::vector<double> NetcdfFile::numbers(const std::string& variable, const char*
   check(nc_get_att_double(id_, id, attribute, found.data()),
         fmt::format("{}:{} is not a number", variable, attribute));
   return found;
+}
+
+std::vector<double> NetcdfFile::named_marks(int id) const {
+  std::vector<double> marks;
+  std::array<char, NC_MAX_NAME + 1> name{};
+  for (int index = 0; nc_inq_attname(id_, id, index, name.data()) == NC_NOERR; ++index) {
+    nc_type type = 0;
+    std::size_t length = 0;
+    if (!names_a_mark(name.data()) || nc_inq_att(id_, id, name.data(), &type, &length) != NC_NOERR) continue;
+    const std::string failure = fmt::format("cannot read the attribute {}", name.data());
+    if (type == NC_CHAR || type == NC_STRING) {
+      std::istringstream words{words_of(id, name.data(), type, length, failure)};
+      for (double mark = 0; words >> mark;) marks.push_back(mark);
+    } else if (length != 0) {
+      marks.resize(marks.size() + length);
+      check(nc_get_att_double(id_, id, name.data(), &marks[marks.size() - length]), failure);
+    }
+  }
+  return marks;
 }
 
 std::vector<double> NetcdfFile::read(const std::string& variable) const {
@@ -198,6 +234,9 @@ std::vector<double> NetcdfFile::read(const std::string& variable, std::span<cons
   std::vector<double> gaps = numbers(variable, "_FillValue");
   if (gaps.empty()) gaps = default_fill(type);
   std::ranges::copy(numbers(variable, "missing_value"), std::back_inserter(gaps));
+  std::ranges::copy(named_marks(id), std::back_inserter(gaps));
+  // The whole file's marks are not meant for its axes, where -99 is a longitude.
+  if (count.size() > 1) std::ranges::copy(named_marks(NC_GLOBAL), std::back_inserter(gaps));
   // Files mark the gaps among floats with a double, and the reverse.
   const auto rounded = [&](double value) { return is_real(type) ? static_cast<float>(value) : value; };
   std::ranges::transform(gaps, gaps.begin(), rounded);

@@ -37,6 +37,10 @@ class NetcdfFile {
   void check(int status, const std::string& cause) const;
   void check_complete() const;
   int find(const std::string& variable) const;
+  std::string words_of(int id, const char* attribute, int type, std::size_t length,
+                       const std::string& failure) const;
+  // What any attribute of that variable, or of the file, calls a fill value or a missing one.
+  std::vector<double> named_marks(int id) const;
 
   std::filesystem::path path_;
   int id_ = -1;
