@@ -54,9 +54,20 @@ Each of these programs ran well with no flush.
 | program | what happened | now |
 | --- | --- | --- |
 | Asynchronous Fortran writes | 60,476 wrong words in a file, with status 0: the runtime's thread works without the unit's lock | The flush takes that lock, and asks until nothing is pending. A `WAIT` would take the program's errors from it |
-| A forked child takes a checkpoint | It wrote old metadata over its parent's HDF5 file | Files that came through the fork are left alone, until a gate sees the child write to one. Asking which the parent has open fails once it has closed them |
+| A forked child takes a checkpoint | It wrote old metadata over its parent's HDF5 file | A file that came through the fork is flushed if a gate has seen the child write to it. Otherwise see [below](#inherited-files) |
 | Four threads, each writing a `FILE` | No pass found all free at once | Each is flushed once, and after 20 passes it is queued for |
 | h5py on a Python object, in another thread | The flush needed the interpreter's lock, whose holder stood at a gate | A file whose driver has no handle is left alone |
 | Parallel HDF5, and one process takes the checkpoint | `H5Fflush` waited for the others | Only if all of MPI's processes are ranks, as in every job, or nobody shares the file. HDF5 has no flush for one sharer. Asking for the file's driver is itself collective |
 | `\| head` | `SIGPIPE` in the middle of the run | The signal is blocked, and discarded |
 | A full pipe, with a signal or `O_NONBLOCK` | glibc dropped the buffer | Handlers wait, and so does the flush, for room |
+
+## Inherited files
+
+A file that no gate had seen the child write to was taken for the parent's, and left alone. So writes through `dlsym`, ctypes or a library that had just been loaded were missing after a checkpoint.
+
+| option | verdict |
+| --- | --- |
+| Ask which files the parent has open | It fails once the parent has closed them |
+| Flush if the file has not changed since the fork | The parent may write to it during the flush |
+| Put the gates into the library's symbol table too | A pointer that was taken earlier still passes none, and nor does a kind of write that the gates do not know |
+| **Refuse the checkpoint until `FDSM_FLUSH` says whose the file is** | Chosen. A gate's silence proves nothing, so linked and shared libraries now have one rule |

@@ -18,7 +18,7 @@ asm(R"(.pushsection .data.rel.ro, "aw"
        .irp name, nc_enddef, nc_redef
          .weak \name; .quad \name
        .endr
-       .irp name, H5Fget_obj_count, H5Fget_obj_ids, H5Fget_name, H5Fstart_swmr_write, H5Fflush
+       .irp name, H5Fget_obj_count, H5Fget_obj_ids, H5Fget_name, H5Fget_intent, H5Fstart_swmr_write, H5Fflush
          .weak \name; .quad \name
        .endr
        .irp name, H5Fget_vfd_handle, H5Fget_mpi_atomicity, H5Eget_auto2, H5Eset_auto2, H5is_library_threadsafe

@@ -47,8 +47,8 @@ void note_inherited() {
   return run_in_children(note_inherited);
 }();
 
-/// This process has it from a fork, and has neither written to it nor opened it again.
-bool is_parents(const char* path) {
+/// This process has it from a fork, has not opened it again, and has written to it through no gate.
+bool may_be_parents(const char* path) {
   struct stat status{};
   if (inherited_count == 0 || gates::has_written_since_fork(path)) return false;
   if (::stat(path, &status) != 0) return true;  // As after a chdir.
@@ -76,10 +76,11 @@ bool is_linked_in(std::uintptr_t function, std::string_view library) {
   return !path.substr(path.rfind('/') + 1).starts_with(library);
 }
 
-/// No gate has seen whether this process has written to a file of a library that is linked in.
-Result<bool> is_own(const char* path, bool linked_in) {
-  if (!is_parents(path)) return true;
-  return linked_in ? may_flush_unguarded(path) : false;
+/// A gate can show a write, but not that there was none: a call through a pointer from dlsym passes no gate,
+/// and nor does one to a library that is linked in, or has just been loaded.
+Result<bool> is_own(const char* path) {
+  if (!may_be_parents(path)) return true;
+  return may_flush_unguarded(std::string{path} + " (inherited through fork)");
 }
 
 /// By its signature, and with no call to the library.
@@ -114,8 +115,8 @@ class Hdf5 {
         Path name;  // NOLINT(*-member-init): filled next.
         if (name_of_(id, name.data(), name.size()) < 0) continue;
         const bool is_due = flushed.emplace(name.data()).second || kinds == files;
-        if (!is_due || (kinds == files && is_left_alone(id, processes))) continue;
-        const Result<bool> own = is_own(name.data(), linked_in_);
+        if (!is_due || (kinds == files && (is_read_only(id) || is_left_alone(id, processes)))) continue;
+        const Result<bool> own = is_own(name.data());
         if (!own) result = own.map([](bool) {});
         if (own.value_or(false) && flush_(id, 0) < 0)
           result = fail(std::string{"cannot flush "} + name.data());
@@ -142,6 +143,12 @@ class Hdf5 {
     std::vector<Id> ids(static_cast<std::size_t>(std::max(count_open_(in_all_files, kinds), 0L)));
     if (!ids.empty()) list_open_(in_all_files, kinds, ids.size(), ids.data());
     return ids;
+  }
+
+  [[nodiscard]] bool is_read_only(Id file) const {
+    constexpr unsigned writable = 1;
+    unsigned intent = writable;
+    return intent_of_ != nullptr && intent_of_(file, &intent) >= 0 && (intent & writable) == 0;
   }
 
   /// A driver with no handle is the program's own, such as h5py's for a Python object. It may need a lock
@@ -175,6 +182,7 @@ class Hdf5 {
   ListOpen* list_open_ = runtime_.find<ListOpen>("H5Fget_obj_ids");
   long (*name_of_)(Id, char*, std::size_t) = runtime_.find<long(Id, char*, std::size_t)>("H5Fget_name");
   int (*flush_)(Id, int) = runtime_.find<int(Id, int)>("H5Fflush");
+  int (*intent_of_)(Id, unsigned*) = runtime_.find<int(Id, unsigned*)>("H5Fget_intent");
   int (*handle_of_)(Id, Id, void**) = runtime_.find<int(Id, Id, void**)>("H5Fget_vfd_handle");
   int (*ask_mpi_)(Id, unsigned*) = runtime_.find<int(Id, unsigned*)>("H5Fget_mpi_atomicity");
   int (*get_reporter_)(Id, void**, void**) = runtime_.find<int(Id, void**, void**)>("H5Eget_auto2");
@@ -216,7 +224,7 @@ class Netcdf {
         continue;
       // The mode of a new file does not say that it is writable. A fill mode of -1 changes nothing.
       if (set_fill_(file, -1, &mode) == read_only) continue;
-      const Result<bool> own = is_own(path.data(), linked_in_);
+      const Result<bool> own = is_own(path.data());
       if (!own) result = own.map([](bool) {});
       if (const int code = own.value_or(false) ? flush(file) : 0; code != 0)
         result = fail(std::string{"cannot flush "} + path.data() + ": " + describe_(code));

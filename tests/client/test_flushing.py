@@ -398,7 +398,8 @@ class Flushing(UserTest):
               if (fork() == 0) {
                 CHECK(read(ends[0], &status, 1) == 1 && fdsm_attach(NULL, &dsm) == FDSM_OK);
                 append(define("2.nc", 0));
-                CHECK(chdir("/") == 0);
+                CHECK(fdsm_checkpoint(dsm, 1) == FDSM_INVALID && chdir("/") == 0);
+                CHECK(fdsm_checkpoint(dsm, 1) == FDSM_INVALID && !setenv("FDSM_FLUSH", "guarded", 1));
                 checkpoint_and_die();
               }
               for (int at = 0; at < 2; ++at)
@@ -428,6 +429,28 @@ class Flushing(UserTest):
         for index in range(2):
             run(reader, self.folder / f"{index}.nc")
         self.assertIn(b"energy", (self.folder / "2.h5").read_bytes())
+
+    def test_a_forked_childs_writes_that_pass_no_gate_are_never_left_out_of_a_checkpoint(self):
+        program = self.build("unseen.c", C_HEAD + NETCDF + r"""
+            #include <hdf5.h>
+            #include <sys/wait.h>
+            #define UNGATED(function) ((__typeof__(&function))dlsym(NULL, #function))
+            int main(int count, char** words) {
+              const int file = count == 1 ? define("0.nc", 0) : -1;
+              const hid_t plain = count == 1 ? -1 : H5Fcreate("1.h5", H5F_ACC_TRUNC, 0, 0);
+              int status = nc_enddef(file);
+              if (fork() != 0) _exit(wait(&status) < 0 || status != SIGKILL);
+              if (count == 1) UNGATED(nc_put_var1_int)(file, 0, &(size_t){2}, &(int){42});
+              if (count == 2) UNGATED(H5Gcreate2)(plain, "energy", 0, 0, 0);
+              CHECK(fdsm_attach(NULL, &dsm) == FDSM_OK && fdsm_checkpoint(dsm, 1) == FDSM_INVALID);
+              puts(fdsm_last_error());
+              setenv("FDSM_FLUSH", "all", 1);
+              checkpoint_and_die();
+            }""", *flags_of("netcdf"), *flags_of("hdf5"))
+        self.assertIn("0.nc (inherited through fork)", self.output_of(program, status=0))
+        run(self.build("reader.cpp", NETCDF_READER, *flags_of("netcdf")), self.folder / "0.nc")
+        self.assertIn("1.h5 (inherited through fork)", self.output_of(program, "hdf5", status=0))
+        self.assertIn(b"energy", (self.folder / "1.h5").read_bytes())
 
     def test_the_latest_attributes_and_variables_with_no_data_yet(self):
         self.output_of(self.build("attributes.c", C_HEAD + NETCDF + r"""
