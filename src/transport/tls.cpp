@@ -93,17 +93,34 @@ Result<TlsContext> TlsContext::create(const ClusterKey& key) {
   SSL_CTX* context = result.context_.get();
   // Each of these is allowed in FIPS mode, as X25519 is not.
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
       SSL_CTX_set1_groups_list(context, "P-256") != 1) {
     return fail("OpenSSL cannot provide TLS 1.3 with P-256 and AES-128-GCM: " + take_openssl_error());
   }
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_NO_TLSv1_3);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_psk_use_session_callback(context, TlsCallbacks::offer_key);
   SSL_CTX_set_psk_find_session_callback(context, TlsCallbacks::find_key);
   return result;
+}
+
+Result<> TlsContext::check_settings() const {
+  TlsSession dialler{*this, {}, true};
+  TlsSession acceptor{*this, {}, false};
+  wire::Buffer sent;
+  for (TlsSession* end : {&dialler, &acceptor, &dialler, &acceptor}) {
+    wire::Buffer plain;
+    wire::Buffer reply;
+    if (const Result<> done = end->receive(sent.bytes(), plain, reply); !done) {
+      return fail("this host's OpenSSL settings forbid TLS 1.3 with a shared key, P-256 and AES-128-GCM (" +
+                  done.error().message + "); set OPENSSL_CONF to a file that allows them");
+    }
+    sent = std::move(reply);
+  }
+  return {};
 }
 
 TlsSession::TlsSession(const TlsContext& context, const wire::Greeting& identity, bool dialler,
@@ -118,7 +135,7 @@ TlsSession::TlsSession(const TlsContext& context, const wire::Greeting& identity
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_, bio, bio);
   // No certificate is trusted or offered, so only the key will do.
-  if (dialler) SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);
+  SSL_set_verify(ssl_, dialler ? SSL_VERIFY_PEER : SSL_VERIFY_NONE, nullptr);
   (dialler ? SSL_set_connect_state : SSL_set_accept_state)(ssl_);
 }
 

@@ -15,6 +15,9 @@ class TlsContext {
  public:
   [[nodiscard]] static Result<TlsContext> create(const ClusterKey& key);
 
+  /// Holds a handshake with itself, since the site's OpenSSL settings can forbid one in many ways.
+  [[nodiscard]] Result<> check_settings() const;
+
  private:
   friend class TlsSession;
   ClusterKey key_{};

@@ -64,6 +64,7 @@ Result<std::unique_ptr<Transport>> Transport::start(Poller& poller, const Cluste
                                                     const std::string& listen, TransportHooks hooks) {
   auto tls = TlsContext::create(key);
   FDSM_TRY(tls);
+  FDSM_TRY(tls->check_settings());
   std::unique_ptr<Transport> transport{
       new Transport{poller, std::move(*tls), config, self, std::move(hooks)}};
   FDSM_TRY(transport->listen(listen, key));

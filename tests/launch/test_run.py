@@ -36,6 +36,15 @@ class Run(JobTest):
             self.assert_fails(1, words, *self.command(2, *options), "true")
         self.assertFalse(self.dir.exists())
 
+    def test_a_sites_openssl_settings_are_overridden_or_named(self) -> None:
+        settings = self.folder / "site.cnf"
+        head = "openssl_conf=a\n[a]\nssl_conf=b\n[b]\nsystem_default=c\n[c]\n"
+        job = ["env", f"OPENSSL_CONF={settings}", FDSM, "run", "-n", 1, *SMALL, "--", "true"]
+        settings.write_text(head + "MaxProtocol=TLSv1.2\nProtocol=-TLSv1.3\nVerifyMode=Require\n")
+        run(*job)
+        settings.write_text(head + "CipherString=DEFAULT@SECLEVEL=4\n")
+        self.assert_fails(1, "OpenSSL settings forbid", *job)
+
     def test_signals_reach_the_ranks_and_the_job_continues(self) -> None:
         script = 'trap "echo got USR1" USR1; trap "echo got TERM; exit" TERM; echo ready'
         script += "; while :; do sleep 0.05; done"
