@@ -148,6 +148,7 @@ int fdsm_checkpoint_wait(fdsm_t* dsm) {
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
   const int code = as_participant(dsm, [&](Attachment& self, job::Participant& participant) {
     flushing::watch_runtimes();
+    Steps::forget_locks();
     const auto restored = participant.restore(self.timeout());
     if (restored && step != nullptr) *step = *restored;
     return restored;

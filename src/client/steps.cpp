@@ -1,22 +1,47 @@
 #include "client/steps.h"
 
+#include <pthread.h>
+
 #include "client/attachment.h"
+#include "client/process.h"
 
 namespace fdsm {
 namespace {
 
-bool spend_credit(const NodeLink& link) {
-  std::atomic<std::uint64_t>& credits = link.channel().credits;
-  std::uint64_t left = credits;
-  while (left != 0 && !credits.compare_exchange_weak(left, left - 1)) continue;
+bool take_one(std::atomic<std::uint64_t>& count) {
+  std::uint64_t left = count;
+  while (left != 0 && !count.compare_exchange_weak(left, left - 1)) continue;
   return left != 0;
 }
 
+bool spend_credit(const NodeLink& link) { return take_one(link.channel().credits); }
+
+constinit std::atomic<std::uint64_t> locks_held{0};
+[[maybe_unused]] const int children_hold_none = ::pthread_atfork(nullptr, nullptr, Steps::forget_locks);
+
 }  // namespace
+
+void Steps::note_lock() { ++locks_held; }
+
+void Steps::note_unlock() { take_one(locks_held); }
+
+void Steps::forget_locks() { locks_held = 0; }
+
+int Steps::conclude(int code) {
+  if (code != FDSM_INVALID) return code;
+  const std::lock_guard lock{mutex_};
+  refusal_ = last_error();
+  return code;
+}
 
 int Steps::decide(Attachment& self, std::uint64_t step, Asker asker, bool& due) {
   if (!self.link->usable()) return raw(Caller{*self.link, {}}.standing());
   const std::lock_guard lock{mutex_};
+  if (refusal_) {
+    say("this process went on after a step was refused, so it cannot be protected: ", *refusal_);
+    ::_exit(1);
+  }
+  if (asker == Asker::step && locks_held != 0) return fail(Outcome::invalid, "this process holds a lock");
   due = false;
   if (asker == Asker::step && std::exchange(told_ordinary_, {}) == step) return FDSM_OK;
   if (std::exchange(step_, step) != step || stage_ != Stage::due) {
@@ -69,14 +94,14 @@ int fdsm_checkpoint_due(fdsm_t* dsm, uint64_t step, int* due) {
     bool is_due = false;
     const int code = self.steps.decide(self, step, fdsm::Steps::Asker::program, is_due);
     if (code == FDSM_OK) *due = is_due ? 1 : 0;
-    return code;
+    return self.steps.conclude(code);
   });
 }
 
 int fdsm_step(fdsm_t* dsm, uint64_t step) {
-  bool due = false;
-  const int code = fdsm::with_attachment(dsm, [&](fdsm::Attachment& self) {
-    return self.steps.decide(self, step, fdsm::Steps::Asker::step, due);
+  return fdsm::with_attachment(dsm, [&](fdsm::Attachment& self) {
+    bool due = false;
+    const int code = self.steps.decide(self, step, fdsm::Steps::Asker::step, due);
+    return self.steps.conclude(code == FDSM_OK && due ? fdsm_checkpoint_start(dsm, step) : code);
   });
-  return code == FDSM_OK && due ? fdsm_checkpoint_start(dsm, step) : code;
 }

@@ -3,6 +3,7 @@
 
 #include <mutex>
 #include <optional>
+#include <string>
 
 #include "core/cadence.h"
 #include "system/clock.h"
@@ -20,6 +21,15 @@ class Steps {
   [[nodiscard]] int decide(Attachment& self, std::uint64_t step, Asker asker, bool& due);
   /// After any that has succeeded.
   void note_checkpoint(Time began);
+  /// Returns the code of one of those calls. Few programs look at it, so one that goes on after a refusal is
+  /// ended: it would have no checkpoints, or be a step ahead of the other ranks in them.
+  [[nodiscard]] int conclude(int code);
+
+  /// The process's locks, on all its handles. The count may be too low, since the node has the last word at a
+  /// checkpoint.
+  static void note_lock();
+  static void note_unlock();
+  static void forget_locks();
 
  private:
   enum class Stage : std::uint8_t { undecided, meeting, ordinary, due };
@@ -30,6 +40,7 @@ class Steps {
   Stage stage_ = Stage::undecided;
   std::uint64_t step_ = 0;
   std::optional<std::uint64_t> told_ordinary_;
+  std::optional<std::string> refusal_;
 
   // Outside a job. Nothing records such a process's failures, so its first step is due.
   Cadence cadence_;

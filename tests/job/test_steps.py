@@ -109,6 +109,46 @@ class Steps(UserTest):
         with Background(*command, "--resume", "--", sys.executable, "-c", code) as job:
             job.await_line("which exited, while all others wait: rank 0 in fdsm_step, rank 2 in fdsm_wait_at")
 
+    def test_a_lock_is_refused_at_any_step_and_the_refusal_cannot_be_ignored(self):
+        code = """if True:
+            import fdsm, os
+            block, other = fdsm.attach(), fdsm.attach()
+            block.lock(block.rank).acquire()
+            block.restore()
+            block.step(1)
+            with block.lock(block.rank):
+                assert not block.checkpoint_due(2)
+            block.step(2)
+            with other.lock(block.rank):
+                for step in 3, 4:
+                    try:
+                        block.step(step)
+                    except fdsm.Invalid:
+                        os.write(1, b"refused %d" % step)"""
+        status, output = self.job(code, max_lost="10m")
+        self.assertEqual((status, set(re.findall(r"refused (\d)", output))), (1, {"3"}), output)
+        self.assertIn("it cannot be protected: this process holds a lock", output)
+
+    def test_a_rank_whose_checkpoint_is_refused_does_not_join_it_a_step_later(self):
+        code = """if True:
+            import contextlib, fdsm
+            block = fdsm.attach()
+            block.restore()
+            tries = []
+            block.before_checkpoint(lambda: tries.append(1) or 1 / (block.rank != 1 or len(tries) > 1))
+            while len(tries) < 2 + (block.rank == 1):
+                with contextlib.suppress(Exception):
+                    block.step(5)"""
+        status, output = self.job(code)
+        self.assertEqual((status, "it cannot be protected: no checkpoint" in output), (1, True), output)
+
+    def test_numbers_that_come_to_differ_are_never_saved(self):
+        code = "import fdsm; block = fdsm.attach(); block.restore(); block.step(4); block.checkpoint(5)\n"
+        status, output = self.job(code + "for step in range(6, 10**12): block.step(step + block.rank)")
+        self.assertEqual((status, "where rank 1 called fdsm_checkpoint_start" in output), (1, True), output)
+        resume = "-n", 1, "--dir", self.folder / "c", "--resume", "--", sys.executable, "-c"
+        self.assertIn("at 5", run(FDSM, "run", *resume, "import fdsm; print('at', fdsm.attach().restore())"))
+
     def test_a_limit_of_nothing_is_refused(self):
         self.assertIn("must be above zero", self.job("", max_lost="0s")[1])
 
