@@ -49,6 +49,9 @@ void add_workload_options(CLI::App& command, const Workload& workload, Options& 
                   "Data a rank (default: 160M on a cluster of its own, and otherwise a share of the block)");
     command.add_option("--hot-pages", options.hot_pages, "Pages that most ranks read")
         ->check(between(100, most_pages));
+    command.add_option("--warm-up", options.warm_up_steps, "Steps that a job takes before it is timed")
+        ->check(between(1, most_pages));
+    command.add_flag("--no-checkpoints", options.no_checkpoints, "Take none while the job is timed");
     command.add_flag("--spread-boundary", options.spread_boundary,
                      "Put the boundary pages between the tiles, not all together");
     command

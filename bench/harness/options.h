@@ -18,12 +18,14 @@ struct Options {
   std::uint64_t migrations = 0;
   std::string order = "random";
   bool no_hints = false;
+  bool no_checkpoints = false;
   bool spread_boundary = false;
   bool strict = false;  ///< Never call fdsm_restore, so that every store is saved before it is seen.
   bool spoil = false;
 
   std::uint64_t rank_bytes = 0;  ///< Zero: an equal share of the block.
   std::uint64_t hot_pages = 3000;
+  std::uint64_t warm_up_steps = 3;
   std::uint64_t step_faults = 0;  ///< Zero: the fewest that the mix allows.
 
   std::int64_t client_rank = -1;  ///< Set for a client outside a job.

@@ -128,7 +128,8 @@ void Rank::spoil_on_request(std::uint64_t place) const {
 Rank::Reading Rank::read_meters() const {
   Reading reading{.clock_ns = now_ns(), .cpu_ns = cpu_ns(getpid()), .node_cpu_ns = cpu_ns(node_)};
   if (!machine_nodes_.empty()) reading.cpu_ns += cpu_ns(machine_nodes_) + cpu_ns(getppid());
-#define FDSM_READ(name) reading.work.name = counter(#name);
+  // An older node, beside which bench/census runs this program, lacks some.
+#define FDSM_READ(name) std::ignore = fdsm_counter(handle(), #name, &reading.work.name);
   FDSM_BENCH_COUNTERS(FDSM_READ)
 #undef FDSM_READ
   return reading;
@@ -157,7 +158,7 @@ bool Rank::end_round() {
 }
 
 bool Rank::end_round_with_checkpoints() {
-  if (options_.strict) return end_round();
+  if (options_.strict || options_.no_checkpoints) return end_round();
   if (leads() && now_ns() >= checkpointed_at_ + nanoseconds(seconds_a_checkpoint))
     write_word(checkpoint_round_place, round_ + 1);
   const bool more = end_round();

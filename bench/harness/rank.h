@@ -21,7 +21,9 @@ namespace fdsm::bench {
   X(prefetches)                \
   X(upgrades)                  \
   X(requests)                  \
-  X(hops) X(invalidations) X(copies_relayed) X(saves) X(pages_dropped) X(messages_sent) X(batches_sent)
+  X(hops)                      \
+  X(invalidations)             \
+  X(copies_relayed) X(saves) X(pages_dropped) X(messages_sent) X(batches_sent) X(far_sends) X(bytes_sent)
 
 struct NodeWork {
 #define FDSM_DECLARE(name) std::uint64_t name = 0;

@@ -5,8 +5,6 @@
 namespace fdsm::bench::tidewater {
 namespace {
 
-constexpr std::uint64_t warm_up_steps = 3;
-
 class Stepper {
  public:
   Stepper(Rank& rank, const Plan& plan, const Options& options)
@@ -90,6 +88,10 @@ Figures figures_of(const Outcome& outcome) {
       .add("hot_share", share(Kind::hot_write, Kind::hot_read))
       .add("boundary_share", share(Kind::boundary_write))
       .add("zipf_share", share(Kind::zipf_read))
+      .add("messages", outcome.work.messages_sent)
+      .add("far_sends", outcome.work.far_sends)
+      .add("bytes_sent", outcome.work.bytes_sent)
+      .add("mean_hops", ratio(outcome.work.hops, outcome.work.requests))
       .add("busiest_cpu", busiest_to_median(outcome.node_cpu))
       .add("busiest_messages", busiest_to_median(outcome.node_messages));
 }
@@ -111,7 +113,7 @@ void run_in_step(Rank& rank, const Options& options) {
   rank.spoil_on_request(plan.writes(1).back().first * page_words);
 
   Stepper stepper{rank, plan, options};
-  while (stepper.steps() < warm_up_steps) {
+  while (stepper.steps() < options.warm_up_steps) {
     stepper.step();
     rank.barrier();
   }
@@ -124,7 +126,7 @@ void run_in_step(Rank& rank, const Options& options) {
 
   const Outcome outcome = rank.collect(stepper.take_tally());
   rank.report(figures_of(outcome)
-                  .add("step_ms", ratio(outcome.seconds * 1000, stepper.steps() - warm_up_steps))
+                  .add("step_ms", ratio(outcome.seconds * 1000, stepper.steps() - options.warm_up_steps))
                   .add("threads", options.threads)
                   .add("hints", options.no_hints ? "off" : "on")
                   .add("filled_mb", ratio((plan.end_page() - rank.first_page) * page_bytes, 1e6))

@@ -12,6 +12,7 @@ namespace fdsm {
 #define FDSM_DAEMON_COUNTERS(X)                                                 \
   X(bytes_sent, "Bytes sent to other nodes")                                    \
   X(bytes_received, "Bytes received from other nodes")                          \
+  X(far_sends, "Writes to connections with other machines")                     \
   X(backlog_bytes, "Bytes waiting for room in sockets now")                     \
   X(batches_dropped, "Batches dropped because a send queue was full")           \
   X(connections, "Nodes connected now")                                         \

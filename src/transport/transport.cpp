@@ -172,8 +172,9 @@ void Transport::send_frames(NodeId to, std::span<const Batch> batches) {
     return;
   }
   frame_.clear(kept_frame);
-  const bool packs =
-      config_.tuning.compress && config_.hosts[raw(to)].address != config_.hosts[raw(self_)].address;
+  const bool far = config_.hosts[raw(to)].address != config_.hosts[raw(self_)].address;
+  counters_.far_sends += far ? 1 : 0;
+  const bool packs = config_.tuning.compress && far;
   for (const Batch& batch : batches) {
     wire::append_frame(frame_, [&](wire::Buffer& out) {
       if (!packs || wire::is_packed_already(batch)) return wire::encode_batch(batch, out);

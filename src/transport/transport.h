@@ -33,6 +33,7 @@ struct TransportCounters {
   std::uint64_t handshakes = 0;
   std::uint64_t refusals = 0;
   std::uint64_t batches_dropped = 0;
+  std::uint64_t far_sends = 0;
 };
 
 /// One thread drives it: poll, collect(), then tend(), then send() at will.
