@@ -48,10 +48,14 @@ Each batch has the time since the earliest start that its sender has heard of, a
 A witness's answer clears it, so parts of a cluster can still meet. With no witness for a lease, the node starts again. Readings of different origins are never compared.
 The first version also restarted nodes that had never had a lease, and so had no witness: a new start took its first reading from its frozen neighbour.
 
+**A short stop of a host that is cut off.** Its leases end late by the length of the stop, so its programs can load old bytes for that long. Under half a lease, it used to go on afterwards.
+The stamps do show such a stop. Ending every node that finds one would make each live migration a crash. So the node notes it (`ShortStop`), and starts again only if a lease from before it reaches its true end with no renewal.
+
 ## What is left
 
 - The loads and reads before the first contact, and whatever the program prints meanwhile.
-- A standstill of less than half a lease plus 3% of the time in which the node then hears nobody. All its batches are those of a cut-off host with a slow clock, which must go on.
+- A standstill of less than 3% of the time in which the node hears nobody, plus a sixtieth of a lease. Its stamps are exactly those of a cut-off host with a slow clock, which must go on, so no rule can tell the two apart.
+- One of under half a lease, for as long as the node hears only peers that it has never met. Peers also take such a node's first saves, which look merely delayed.
 - A tenancy that is already active may save to itself and two keepers that have just come back, in a race with its witnesses' answers.
 - A peer whose clock leaps ahead by half a lease looks the same, and restarts the nodes that hear it.
 

@@ -13,8 +13,9 @@ Duration Clocks::missed_here(const Batch& batch, const Context& context) {
   const Time now = context.now;
   // Over a longer one, the allowance for drift could hide a standstill.
   const Duration longest_gap = 2 * context.timing.lease;
+  const Duration counted = now - last_echoed();
   const Duration missed =
-      last_echoed_ ? batch.sent_at - last_echoed_->there - at_most(now - last_echoed_->here) : Duration{};
+      last_echoed_ ? batch.sent_at - last_echoed_->there - counted - counted / 32 : Duration{};
   if (!last_echoed_ || now - last_echoed_->here > longest_gap) compared_since_ = now;
   if (batch.echo != Time{} && (!last_echoed_ || batch.echo > last_echoed_->here))
     last_echoed_ = {.here = batch.echo, .there = batch.sent_at - batch.held};
@@ -37,6 +38,22 @@ bool Clocks::admits(const Batch& batch, const Context& context, Duration patienc
     doubted_since_ = never;
   }
   return true;
+}
+
+void ShortStop::note(Time from, Duration missed, const Context& context) {
+  if (missed <= context.timing.hold) return;
+  if (!matters(context)) *this = {}, from_ = from;
+  // Every peer shows the same standstill.
+  const bool another = from >= found_at_;
+  if (!another && missed <= missed_ + context.timing.hold) return;
+  missed_ = another ? missed_ + missed : missed;
+  from_ = std::min(from_, from);
+  found_at_ = context.now;
+}
+
+bool ShortStop::outran(Time renewed, const Context& context) const {
+  return renewed < found_at_ && renewed + context.timing.lease > from_ &&
+         context.now + missed_ > renewed + context.timing.lease;
 }
 
 }  // namespace fdsm

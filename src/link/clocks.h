@@ -15,6 +15,8 @@ class Clocks {
   /// For each batch that is meant for this start of this node. How much time this node's clock has missed
   /// for certain, since it sent the last batch that the peer had echoed.
   [[nodiscard]] Duration missed_here(const Batch& batch, const Context& context);
+  /// When that batch left.
+  [[nodiscard]] Time last_echoed() const { return last_echoed_ ? last_echoed_->here : Time{}; }
   /// This peer can tell nothing of a standstill before then.
   [[nodiscard]] Time compared_since() const { return compared_since_; }
 
@@ -37,6 +39,26 @@ class Clocks {
   std::optional<Readings> last_heard_;   ///< The peer's was, for the newest batch that was admitted.
   Time compared_since_ = never;
   Time doubted_since_ = never;
+};
+
+/// A standstill that is too short to cost a node which is in touch its leases. It still makes them look
+/// longer than they are, so none of them may come near its end before it is renewed.
+class ShortStop {
+ public:
+  /// The clock has missed that much since `from`.
+  void note(Time from, Duration missed, const Context& context);
+  /// Some lease from before it may yet be in use.
+  [[nodiscard]] bool matters(const Context& context) const {
+    return missed_ != Duration{} && context.now < found_at_ + 2 * context.timing.lease;
+  }
+  /// A lease that counts from then has ended for its giver before it did for this node.
+  [[nodiscard]] bool outran(Time renewed, const Context& context) const;
+  [[nodiscard]] Duration missed() const { return missed_; }
+
+ private:
+  Time from_{};
+  Time found_at_{};
+  Duration missed_{};
 };
 
 }  // namespace fdsm

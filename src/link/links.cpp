@@ -136,8 +136,12 @@ void Links::receive(Batch batch) {
     return ping(link.node);
   }
   if (batch.to.incarnation == context_.self.incarnation && batch.echo <= context_.now) {
+    const Time compared_from = link.clocks.last_echoed();
     const Duration missed = link.clocks.missed_here(batch, context_);
     if (missed > context_.timing.standstill) return void(missed_time_ = missed);
+    short_stop_.note(compared_from, missed, context_);
+    examine_short_stop();
+    if (missed_time_) return;
     // A node of this machine would have been frozen too.
     if (is_witness(link) && !context_.same_machine(link.node))
       clock_ran_until_ = std::max(clock_ran_until_, batch.echo);

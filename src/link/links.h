@@ -234,6 +234,7 @@ class Links {
   [[nodiscard]] Duration missed_for(const Link& link) const;
   /// Asks a witness about a leap of the cluster's clock. With none left, it counts as a standstill.
   void examine_leap();
+  void examine_short_stop();
   void look_after_tenant(Link& link);
   void consult_deputies();
   void look_for_loss();
@@ -270,6 +271,7 @@ class Links {
   Duration slowest_deputy_{};  ///< Lately.
   std::optional<Incarnation> successor_;
   std::optional<Duration> missed_time_;
+  ShortStop short_stop_;
   Time clock_ran_until_{};
   Time witness_asked_at_{};
 };

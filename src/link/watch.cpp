@@ -79,6 +79,14 @@ void Links::examine_leap() {
   missed_time_ = leap;
 }
 
+void Links::examine_short_stop() {
+  if (!short_stop_.matters(context_)) return;
+  for (const Link& link : links_.all()) {
+    if (link.lease.waiting_since() != never && short_stop_.outran(link.lease.answered(), context_))
+      missed_time_ = short_stop_.missed();
+  }
+}
+
 std::vector<Links::Link*> Links::ration(std::size_t most, auto due, auto last) {
   std::vector<Link*> links;
   for (Link& link : links_.all()) {
@@ -96,6 +104,7 @@ void Links::tick() {
   context_.reckon_grace();
   for (const NodeId hop : routes_.hops()) keep_in_touch(hop);
   examine_leap();
+  examine_short_stop();
   send_heartbeats();
   consult_deputies();
   look_for_loss();

@@ -225,6 +225,21 @@ TEST(StoppedClock, AShortStopEndsNobodyAndNorDoesALongPauseWithTheClockRunning) 
   EXPECT_TRUE(reader.alive());
 }
 
+TEST(StoppedClock, AShortStopDoesEndTheProgramsOfAHostThatWasCutOffMeanwhile) {
+  for (const Duration cut : {Story::lease, 5 * Story::lease}) {
+    Story story{8};
+    const NodeId host = story.bystanders()[0];
+    Process& reader = story.map(host);
+    ASSERT_EQ(story.load(reader), 0U);
+    story.wait(Story::lease);
+    story.fabric().isolate({host});
+    freeze(story, host, [&] { story.wait(Story::lease / 3); });
+    story.wait(cut);
+    story.fabric().heal();
+    EXPECT_TRUE(story.wait_until([&] { return !reader.alive(); }, Story::lease));
+  }
+}
+
 TEST(Fencing, EvictedReaderThatIsThenGrantedThePageDoesNotBuildOnItsOldCopy) {
   Story story{8};
   const std::vector<NodeId> hosts = story.bystanders();

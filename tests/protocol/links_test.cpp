@@ -99,6 +99,38 @@ TEST_F(TwoLinks, BatchOfParcelsIsNoLargerThanOneOfSinglePages) {
   EXPECT_EQ(other.links.take_deliveries().size(), parcels);
 }
 
+TEST_F(TwoLinks, NoOrderOfLateLostAndRepeatedBatchesEndsALeaseAtItsGiverFirst) {
+  std::mt19937_64 random{1};
+  int leased = 0;
+  for (int run = 0; run < 3000; ++run) {
+    const std::array contexts{&one.context, &other.context};
+    std::array leases{Lease{one.context}, Lease{other.context}};
+    std::array<std::vector<Batch>, 2> sent;
+    for (const int side : {0, 1}) leases[side].meet(contexts[1 - side]->self.incarnation);
+    const Leeway leeway{.slack = run % 3 * one.context.timing.lease};
+    for (int step = 0; step < 100; ++step) {
+      one.context.now = other.context.now += 1us + tick * static_cast<int>(random() % (1 + run % 16));
+      const std::size_t side = random() % 2;
+      if (const std::vector<Batch>& theirs = sent[1 - side]; !theirs.empty() && random() % 3 != 0) {
+        const Batch& batch = theirs[theirs.size() - 1 - random() % std::min<std::size_t>(theirs.size(), 4)];
+        leases[side].take_heartbeat(batch, leeway);
+        static_cast<void>(leases[side].take_answer(batch, leeway));
+      } else {
+        sent[side].push_back({.from = contexts[side]->self,
+                              .to = contexts[1 - side]->self,
+                              .searching = random() % 3 == 0,
+                              .wants_answer = true});
+        leases[side].stamp(sent[side].back(), leeway);
+      }
+      const Time until = leases[side].promise().until;
+      if (until <= one.context.now) continue;
+      ++leased;
+      ASSERT_LE(until, leases[1 - side].renewed_at() + one.context.timing.lease) << run;
+    }
+  }
+  EXPECT_GT(leased, 10'000);
+}
+
 TEST_F(TwoLinks, DeadReceiverDoesNotKeepTheWindow) {
   ASSERT_GT(fill_window(), 0);
   EXPECT_LE(one.context.wake, one.context.now + tick);

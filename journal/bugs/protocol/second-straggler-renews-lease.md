@@ -10,4 +10,4 @@
   In the seed, the shard then serves at 12.51 s, where it had not by 13.52 s.
 - **Still open:** Stragglers that keep their order renew the lease from their arrival (`second-straggler-renews-lease`), and by the code so does a repeat of the newest batch.
   They look like the batches of a host whose clock has stood still a little. Dating them all by the sender's clock could end a lease early at the keeper, so that was not built.
-- **Test:** `KnownWaits.AnOvertakenStraggler*`, and the planted bug `overtaken-straggler-renews`.
+- **Test:** `KnownWaits.AnOvertakenStraggler*`, and the planted bug `overtaken-straggler-renews`. `TwoLinks.NoOrderOf*` checks in random orders that no lease ends early at its giver.
