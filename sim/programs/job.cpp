@@ -29,6 +29,7 @@ Job::Job(Cluster& cluster, Duration beat, std::uint64_t steps, bool ranks_fail)
       offers_a_step_(random_.one_of({0, 0, 0, 1, 12})),
       max_lost_(beat * random_.one_of({2, 5, 1000})),
       has_workers_(random_.percent(30)),
+      stops_(ranks_fail && random_.percent(25)),
       serial_(steps * subcycles_ + 1, std::vector<std::uint64_t>(cells_)) {
   for (std::size_t cycle = 1; cycle < serial_.size(); ++cycle) {
     const auto& old = serial_[cycle - 1];
@@ -71,7 +72,32 @@ void Job::supervise() {
     outsider_ = &machine->spawn();
     outsider_->start_thread(watch(*outsider_));
   }
+  if (machine != nullptr && attempt_ != 0 && stops_ && (stopper_ == nullptr || !stopper_->alive())) {
+    stopper_ = &machine->spawn();
+    stopper_->start_thread(stop(*stopper_));
+  }
   world_.after(random_.up_to(beat_), [this] { supervise(); });
+}
+
+// As `fdsm stop` and then a launcher would. The next run goes on with the job.
+Task Job::stop(Process& launcher) {
+  JobRecord record;
+  co_await launcher.call(call::Patience{true});
+  co_await read_record(launcher, record);
+  if (record.state != job::State::running) co_return;
+  const job::Event ask = job::AskToStop{record.run};
+  if (record.run <= 2 && random_.percent(20)) co_await submit(launcher, record, ask);
+  if (record.stop != job::Stop::saved || record.state != job::State::running) co_return;
+  world_.count("clean stops");
+  stopped_.insert(record.attempt);
+  for (Rank& rank : ranks_) {
+    if (rank.membership.attempt != record.attempt || !rank.process.alive()) continue;
+    world_.require(rank.saves == record.step, "job: rank {} has gone on from the stop at step {}",
+                   rank.membership.rank, record.step);
+  }
+  saved_step_ = std::max(saved_step_, record.step);
+  const job::Event end = job::EndRun{record.run, job::stopped_status};
+  co_await submit(launcher, record, end);
 }
 
 Task Job::conclude(Process& launcher, std::uint32_t attempt) {
@@ -139,7 +165,8 @@ Task Job::run(Rank& rank) {
   if (!rank.record.runs(rank.membership.attempt)) co_return;
   // A rank that has just exited is fenced if the job is closed before its node hears of the exit.
   process.deserves = [this, attempt = rank.membership.attempt](Fence fence) {
-    return fence == Fence::attempt_ended && (ranks_fail_ || attempt == concluded_);
+    return fence == Fence::attempt_ended &&
+           (ranks_fail_ || attempt == concluded_ || stopped_.contains(attempt));
   };
   process.join(rank.membership);
   process.map();
@@ -279,7 +306,9 @@ Task Job::checkpoint(Rank& rank, std::uint64_t step) {
   const bool overlaps = scramble(step + rank.membership.attempt) % 100 < overlap_percent_;
   const Call call = call::Checkpoint{
       {.kind = overlaps ? Purpose::Kind::checkpoint_start : Purpose::Kind::checkpoint, .argument = step}};
+  rank.saves = step;
   co_await insist(rank, call);
+  rank.saves.reset();
   if (overlaps && random_.percent(80)) co_return;
   co_await insist(rank, call::AwaitCommit{});
   interior_.expect_saved(step);
@@ -297,7 +326,9 @@ Task Job::offer_checkpoints(Rank& rank, std::uint64_t step) {
     const bool for_others = was_due_.try_emplace({rank.membership.attempt, ++rank.offers}, due).first->second;
     world_.require(due == for_others, "job: step {} was due in only some ranks", rank.offers);
     if (due) world_.count("paced checkpoints");
+    rank.saves = step;
     if (due) co_await insist(rank, save);
+    rank.saves.reset();
   }
 }
 

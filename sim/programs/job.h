@@ -26,7 +26,8 @@ class Job final : public Workload {
     std::uint64_t result = 0;         ///< Of its last call.
     std::vector<std::byte> values{};  ///< Likewise.
     bool done = false;
-    std::uint64_t offers = 0;  ///< Its calls of fdsm_step.
+    std::uint64_t offers = 0;              ///< Its calls of fdsm_step.
+    std::optional<std::uint64_t> saves{};  ///< The step of the checkpoint that it is in.
     BoardPass pass{};
     BoardTicket ticket{};  ///< From its last call.
     std::uint64_t tickets_made = 0;
@@ -42,6 +43,7 @@ class Job final : public Workload {
   void supervise();
   Task launch(Process& launcher);
   Task conclude(Process& launcher, std::uint32_t attempt);
+  Task stop(Process& launcher);
   Task watch(Process& outsider);
 
   Task run(Rank& rank);
@@ -92,6 +94,8 @@ class Job final : public Workload {
   std::uint64_t offers_a_step_;
   Duration max_lost_;
   bool has_workers_;
+  bool stops_;                       ///< Its first two runs are asked to.
+  std::set<std::uint32_t> stopped_;  ///< Their last attempts.
   /// By attempt and offer: whether it was due for the first rank that made it.
   std::map<std::pair<std::uint32_t, std::uint64_t>, bool> was_due_;
   std::uint64_t sums_a_step_ = random_.one_of({0, 1, 4, 24});
@@ -106,6 +110,7 @@ class Job final : public Workload {
   std::uint32_t concluded_ = 0;  ///< An attempt whose ranks are all done.
   Process* launcher_ = nullptr;
   Process* outsider_ = nullptr;
+  Process* stopper_ = nullptr;
   Time launched_at_{};
   bool hurrying_ = false;
   bool finished_ = false;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "collective/tally.h"
+#include "record/encoding.h"
 #include "record/events.h"
 
 namespace fdsm {
@@ -76,6 +77,8 @@ Task Checkpoints::take() {
   co_await meet(use_locks());
   if (!call_.going()) co_return;
   pacer_.note_cut();
+  // The next meeting takes the leader's era to every node, so none lets its ranks go on before the commit.
+  const bool stops = leads() && context_.stopping();
   if (!objected()) {
     const bool section_began = use_locks();
     if (!section_began) co_await call_.cut(saving);
@@ -87,7 +90,7 @@ Task Checkpoints::take() {
     co_await call_.cut(saving);
     co_await meet();
   }
-  co_await save(purpose_.argument, saving);
+  co_await save(purpose_.argument, saving, stops);
 }
 
 // A section that a rank's other process has begun must end first: a restore would free its lock, or bring
@@ -114,16 +117,17 @@ Task Checkpoints::await_sections(Duration patience) {
     co_await call_.pause();
 }
 
-Task Checkpoints::save(std::uint64_t step, Saving saving) {
+Task Checkpoints::save(std::uint64_t step, Saving saving, bool stops) {
+  const bool waits = saving != Saving::overlapped || context_.stopping();
   hastened_ = saving != Saving::overlapped;
   if (saving == Saving::overlapped) context_.begun = {restore_, context_.era.checkpoint + 1};
   write_back_.answer = {};
-  write_back_.start(commit(step, saving, purpose_));
-  while (saving != Saving::overlapped && write_back_.busy()) co_await call_.pause();
+  write_back_.start(commit(step, saving, purpose_, stops));
+  while (waits && write_back_.busy()) co_await call_.pause();
 }
 
 // The leader comes to the last meeting once it has committed, so that tells the others.
-Task Checkpoints::commit(std::uint64_t step, Saving saving, Purpose purpose) {
+Task Checkpoints::commit(std::uint64_t step, Saving saving, Purpose purpose, bool stops) {
   co_await write_back_.replicate(saving);
   if (leads()) {
     while (!meetings_.others_have_come(Lane::background)) co_await write_back_.pause();
@@ -131,10 +135,15 @@ Task Checkpoints::commit(std::uint64_t step, Saving saving, Purpose purpose) {
                        .step = step,
                        .lent = saving != Saving::unlent,
                        .for_restore = purpose.kind == Purpose::Kind::restore,
-                       .cadence = pacer_.note_saved()};
+                       .cadence = pacer_.note_saved(),
+                       .stops = stops};
     const Procedure::Change if_running = std::bind_front(&Checkpoints::change, this, std::ref(write_back_));
     co_await write_back_.commit(commit, /*others_write=*/restored_in_ != context_.attempt, if_running);
   }
+  const Call ring = job::bell_ring(context_.layout);
+  if (stops) co_await write_back_.make(ring);
+  // Without the leader this meeting never ends, and the launchers end the ranks where they are.
+  while (stops) co_await write_back_.pause();  // NOLINT(*-infinite-loop): until the attempt has ended.
   meetings_.meet(tally_of(rank_, purpose), Lane::background);
   while (meetings_.passed(Lane::background) == nullptr) co_await write_back_.pause();
 }

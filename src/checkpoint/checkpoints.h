@@ -53,9 +53,9 @@ class Checkpoints {
   /// Freezes this node once no section is left on any.
   Task quiesce();
   Task await_sections(Duration patience);
-  /// For when all have cut. Returns once the ranks may go on.
-  Task save(std::uint64_t step, Saving saving);
-  Task commit(std::uint64_t step, Saving saving, Purpose purpose);
+  /// For when all have cut. Returns once the ranks may go on, and so never if the leader `stops` the run.
+  Task save(std::uint64_t step, Saving saving, bool stops = false);
+  Task commit(std::uint64_t step, Saving saving, Purpose purpose, bool stops);
   Task restore();
   /// Afterwards, objected() tells whether any node had an objection.
   Task meet(bool objection = false);

@@ -78,6 +78,7 @@ std::optional<Cadence> Pacer::note_saved() {
 
 std::uint64_t Pacer::limit() const {
   if (choosing()) return 0;
+  if (state_.stopping && !wants_one()) return 0;
   return wants_one() ? state_.last_ordinary.value_or(0) : state_.horizon;
 }
 
@@ -100,6 +101,12 @@ void Pacer::grant(Rank& rank) {
 
 bool Pacer::advance(bool under_way) {
   if (!state_.started || context_.attempt <= context_.era.ended) return false;
+  if (context_.stopping() && !std::exchange(state_.stopping, true)) {
+    for (auto& [number, rank] : ranks_) {
+      take_back(rank);
+      grant(rank);
+    }
+  }
   if (state_.polling) {
     const Tally* whole = meetings_.passed(Lane::pacing);
     if (whole == nullptr) return false;
@@ -124,11 +131,13 @@ bool Pacer::vote(bool under_way) {
   }
   const Duration since_last_poll = context_.now - state_.polled_at;
   state_.next_look = context_.now + std::max(period(), since_last_poll) / 4;
-  const bool has_news = slowest > state_.own_slowest || slowest >= state_.horizon;
+  const bool has_news =
+      slowest > state_.own_slowest || slowest >= state_.horizon || (state_.stopping && !wants_one());
   if (!has_news && !choosing() && since_last_poll < state_.cadence.slack() / 2) return false;
 
-  const bool gap_is_over = state_.leads && !under_way && !wants_one() && !choosing() &&
-                           context_.now - state_.cut_at >= state_.cadence.gap(context_.now - state_.up_since);
+  const bool time_is_up =
+      !under_way && context_.now - state_.cut_at >= state_.cadence.gap(context_.now - state_.up_since);
+  const bool gap_is_over = state_.leads && !wants_one() && !choosing() && (time_is_up || state_.stopping);
   const Vote ours{.behind = -static_cast<std::int64_t>(slowest),
                   .ahead = static_cast<std::int64_t>(fastest),
                   .since_last_poll = since_last_poll.count(),

@@ -50,6 +50,8 @@ class Pacer {
   struct State {
     bool started = false;
     bool leads = false;
+    bool stopping =
+        false;  ///< The gap is over for good, so a step is ordinary only if some rank has passed it.
     Cadence cadence;
     Time up_since{};
     Time cut_at{};

@@ -27,6 +27,7 @@ CLI::Option* add_dir(CLI::App& command, std::string& dir);
 
 void add_run(CLI::App& app);
 void add_join(CLI::App& app);
+void add_stop(CLI::App& app);
 void add_stand_in(CLI::App& app);
 void add_cluster(CLI::App& app);
 void add_node(CLI::App& app);

@@ -147,6 +147,7 @@ struct Era {
   BlockState block;
   Arrangement arrangement{0, 0};  ///< Not stored, since it concerns only running programs.
   std::uint32_t rewound = 0;      ///< The last restore that no shard has yet to run. Not stored either.
+  std::uint32_t stopping = 0;     ///< The last attempt that was to stop at its next checkpoint. Nor is this.
   bool operator==(const Era&) const = default;
 
   [[nodiscard]] bool closed_to_outsiders() const {

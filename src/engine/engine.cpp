@@ -345,7 +345,8 @@ void Engine::raise_era(Era era) {
   if (context.era.ended == before.ended && context.era.exclusive == before.exclusive &&
       context.era.informed == before.informed && context.era.settled == before.settled &&
       context.era.pin == before.pin && context.era.block == before.block &&
-      context.era.arrangement == before.arrangement && context.era.rewound == before.rewound) {
+      context.era.arrangement == before.arrangement && context.era.rewound == before.rewound &&
+      context.era.stopping == before.stopping) {
     return;
   }
   parts_->inputs.emplace_back([this] {

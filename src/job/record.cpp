@@ -14,7 +14,7 @@ Tried<JobRecord> announce(Connection& connection, const JobRecord& record) {
 
 bool concerns_launchers(const JobRecord& before, const JobRecord& after) {
   return before.state != after.state || before.run != after.run || before.launchers != after.launchers ||
-         before.usable != after.usable;
+         before.usable != after.usable || before.stop != after.stop;
 }
 
 }  // namespace
@@ -73,8 +73,7 @@ Tried<std::uint64_t> await_bell(Connection& connection, std::uint64_t heard, Tim
 }
 
 Tried<> ring_bell(Connection& connection, Timeout timeout) {
-  const Operation ring{.kind = Operation::Kind::fetch_add, .operand = 1};
-  JOB_TRY(ask(connection, call::Modify{connection.layout().control_page(bell_page), ring}, timeout));
+  JOB_TRY(ask(connection, bell_ring(connection.layout()), timeout));
   return {};
 }
 

@@ -85,6 +85,7 @@ class Member {
                                          : status_.value_or(std::max(exit.value_or(Exit{}).status(), 1));
     const std::string& why = done.error().message;
     const bool told = enlistment_.close(status, why) && record.run == run_;
+    if (told && record.stopped() && rank_ == 0) say("the job has ended: {}", record.reason.get());
     // The first failure ends the other ranks, and is the one that counts.
     if (told && record.state == State::failed && record.reason.get() != why) return record.status;
     if (stop_signal_ == 0) say("the job has ended: {}", why);
@@ -102,22 +103,26 @@ class Member {
                                          .environment = environment_,
                                          // Reading a terminal from another process group would stop the rank.
                                          .input = ::isatty(STDIN_FILENO) != 0 ? null_device() : STDIN_FILENO,
-                                         .rank = true});
+                                         .rank = true,
+                                         .ignored_signal = order_.stop.signal});
     FDSM_TRY(process);
     std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals_.get(), POLLIN}}};
     Result<> patient;
     while (patient && events[0].revents == 0) {
       const int ready = ::poll(events.data(), events.size(), static_cast<int>(Lookout::interval / 1ms));
-      if (const int number = take_signal(); number != 0) {
+      if (const int number = take_signal(); number != 0 && number != order_.stop.signal) {
         process->signal_group(number);
         if (stop_signal_ != 0 && !departure_) {
           departure_.emplace([&] { return &connection_; }, run_, static_cast<NodeId>(rank_),
                              enlistment_.record().launchers, call_timeout_);
         }
       }
+      if (const std::string& why = stop_watch_.cause(stop_on_came_, rank_ == 0); !why.empty())
+        (void)enlistment_.submit(job::AskToStop{run_, why});
       if (ready != 0) continue;
       patient = enlistment_.still_runs() == false ? fail("its other ranks have ended it")
                                                   : look_around(describe_stopped({{rank_, process->pid()}}));
+      if (enlistment_.record().stop == job::Stop::saved) break;
       // A wrapper may go on for ever after the nodes have ended its program.
       const std::uint32_t attempt = enlistment_.record().attempt;
       if (patient && stop_signal_ == 0 && connection_.era().value_or(Era{}).ended >= attempt &&
@@ -157,6 +162,7 @@ class Member {
   int take_signal() {
     const int number = next_signal(signals_);
     if (number != 0 && number != SIGUSR1 && number != SIGUSR2) stop_signal_ = number;
+    stop_on_came_ = stop_on_came_ || (number != 0 && number == order_.stop.signal);
     return number;
   }
 
@@ -235,6 +241,8 @@ class Member {
   std::optional<NeighbourWatch> neighbours_;
   Fd signals_;
   int stop_signal_ = 0;
+  bool stop_on_came_ = false;
+  StopWatch stop_watch_{order_.stop, site_.folder.root};
   std::optional<int> status_;  ///< Of a rank that has not ended well.
   std::optional<Departure> departure_;
 };
@@ -243,6 +251,7 @@ class Member {
 
 Result<int> join_job(JoinOptions options) {
   ignore_user_signals();
+  FDSM_TRY(prepare_for_stop(options.order.stop));
   const auto place = mpi_place();
   FDSM_TRY(place);
   if (place->ranks > job::most_nodes)

@@ -99,6 +99,7 @@ void Launcher::rest(std::uint64_t seen) {
     wakeup.await(seen, std::min(left, Lookout::interval));
     if (connection_ != nullptr && !lookout_.obstacle(leads()).what.empty()) return;
     if (wakeup.count() == seen && nodes_have_ended_attempt()) return;
+    if (!stop_to_ask_for().empty()) return;
   }
 }
 
@@ -123,11 +124,17 @@ bool Launcher::nodes_have_ended_attempt() {
          connection_->era().value_or(Era{}).ended >= attempt_->number();
 }
 
+std::string Launcher::stop_to_ask_for() {
+  if (run_ == 0 || !record_.active() || record_.stop != job::Stop::none) return "";
+  return stop_watch_.cause(situation_.stop_on_came, leads());
+}
+
 void Launcher::note_casualty() {
   situation_ = supervisor_.situation();
   narrator_.note_outage();
   const Casualty& casualty = *attempt_->casualty();
-  if (casualty.cause == Casualty::Cause::failure && !own_ending_) end_run({casualty.status, casualty.story});
+  if (casualty.cause == Casualty::Cause::failure && !own_ending_ && !died_of(order_.stop, casualty))
+    end_run({casualty.status, casualty.story});
 }
 
 void Launcher::end_run(Ending ending) {
@@ -190,9 +197,11 @@ void Launcher::look_for_missed_end() {
     return;
   }
   if (end->status != 0) {
-    result_ = Ending{end->status,
-                     "it failed while this host was away; see the other hosts for the cause. To go on with "
-                     "it, add --continue on every host"};
+    result_ =
+        Ending{end->status,
+               fmt::format("it {} while this host was away; see the other hosts for the cause. To go on with "
+                           "it, add --continue on every host",
+                           end->status == job::stopped_status ? "stopped" : "failed")};
     return;
   }
   // With these options the command may as well mean the next run, whose other hosts are late.
@@ -215,6 +224,15 @@ Tried<> Launcher::advance() {
   owes_ring_ = false;
   if (record_.run != run_) return follow_newer_run();
 
+  if (std::string why = stop_to_ask_for(); !why.empty())
+    JOB_TRY(submit(job::AskToStop{run_, std::move(why)}));
+  if (record_.stop == job::Stop::saved) {
+    // With their wrappers, before the nodes end only the programs.
+    supervisor_.kill_ranks();
+    JOB_TRY(submit(job::EndRun{run_, job::stopped_status}));
+    result_ = Ending{record_.status, record_.reason.get()};
+    return {};
+  }
   if (!own_ending_ && nodes_have_ended_attempt()) {
     attempt_->stop_ranks();
     note_casualty();

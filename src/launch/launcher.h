@@ -49,6 +49,8 @@ class Launcher {
   void rest(std::uint64_t seen);
   void look_at_ranks();
   [[nodiscard]] bool nodes_have_ended_attempt();
+  /// Why the job should stop, if the record has yet to hear of that.
+  [[nodiscard]] std::string stop_to_ask_for();
   void note_casualty();
   void end_run(Ending ending);
   void leave_on_signal();
@@ -87,6 +89,7 @@ class Launcher {
   Narrator narrator_;
   Lookout lookout_{supervisor_, call_timeout_};
   RankInputs inputs_{order_.inherited};
+  StopWatch stop_watch_{order_.stop, site_.folder.root};
   Link link_;
   Errand bell_;
   std::optional<Ring> ring_;

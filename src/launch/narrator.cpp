@@ -43,6 +43,8 @@ void Narrator::follow(const job::JobRecord& record, bool speaks, bool started) {
         record.has_checkpoint ? fmt::format("the checkpoint of step {}", record.step) : "the beginning";
     if (speaks) say("{}; the job goes back to {}", record.reason.get(), from);
   }
+  if (record.stop == job::Stop::asked && !std::exchange(stop_told_, true) && speaks)
+    say("{}; the job will stop at its next fdsm_step or checkpoint", record.reason.get());
   if (record.state != job::State::running || !outage_since_ || started) return;
   const Duration outage = boot_time() - *std::exchange(outage_since_, std::nullopt);
   if (!speaks) return;

@@ -44,6 +44,7 @@ class Narrator {
   const ClusterConfig& config_;
   bool start_told_;
   bool joined_ = false;
+  bool stop_told_ = false;
   std::uint32_t ends_told_ = 0;
   std::optional<Time> outage_since_;
   std::optional<Wait> wait_;

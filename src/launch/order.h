@@ -3,6 +3,7 @@
 
 #include "config/config.h"
 #include "job/record.h"
+#include "launch/clean_stop.h"
 #include "system/result.h"
 
 namespace fdsm::launch {
@@ -38,6 +39,7 @@ struct Order {
   std::string missing_work;
   std::uint32_t most_stalls = 10;
   Duration max_lost = Cadence{}.max_lost;
+  StopOptions stop;
 };
 
 inline constexpr const char* work_is_elsewhere =

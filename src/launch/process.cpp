@@ -80,7 +80,8 @@ int become(void* data) {
   if (const sched_param none{}; birth.command.patient && ::sched_getscheduler(0) == SCHED_OTHER)
     ::sched_setscheduler(0, SCHED_BATCH, &none);
   for (const int number : {SIGPIPE, SIGINT, SIGQUIT}) std::signal(number, SIG_DFL);
-  for (const int number : {SIGUSR1, SIGUSR2}) std::signal(number, birth.command.rank ? SIG_DFL : SIG_IGN);
+  for (const int number : {SIGUSR1, SIGUSR2})
+    std::signal(number, birth.command.rank && number != birth.command.ignored_signal ? SIG_DFL : SIG_IGN);
   sigset_t none;
   sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);

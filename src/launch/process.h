@@ -39,7 +39,8 @@ struct Command {
   bool detached = false;
   /// Told of the process group by the child itself, since we may be killed before we could.
   const Guardian* guardian = nullptr;
-  bool rank = false;  ///< It gets FDSM_RANK_PID. Any other child goes on ignoring SIGUSR1 and SIGUSR2.
+  bool rank = false;       ///< It gets FDSM_RANK_PID. Any other child goes on ignoring SIGUSR1 and SIGUSR2.
+  int ignored_signal = 0;  ///< One of those two that a rank ignores too.
   std::optional<cpu_set_t> cores;  ///< Empty for the same as ours.
   bool patient = false;            ///< Its threads do not interrupt others when they wake.
 };

@@ -38,6 +38,7 @@ Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const RankInpu
                   .wires = input.wires,
                   .guardian = &guardian_,
                   .rank = true,
+                  .ignored_signal = program_.stop_on,
                   .cores = cores,
                   .patient = patient};
   std::ranges::copy(input.environment, std::back_inserter(command.environment));

@@ -16,6 +16,7 @@ struct Program {
   std::uint32_t ranks = 0;
   bool label = false;  ///< Each line of output starts with its rank.
   bool bind = true;    ///< A rank may be kept on the same cores as its node.
+  int stop_on = 0;     ///< See StopOptions::signal.
 };
 
 struct RankExit {

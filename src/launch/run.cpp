@@ -130,6 +130,7 @@ Result<int> run_job(RunOptions options) {
   const Time began = boot_time();
   ignore_user_signals();
   if (!options.site.acts_for_host()) return 0;
+  FDSM_TRY(prepare_for_stop(options.order.stop));
   FDSM_TRY(complete_from_slurm(options));
   FDSM_TRY(complete_from_systemd(options));
   const auto path = find_program(options.order.command.front());
@@ -137,7 +138,8 @@ Result<int> run_job(RunOptions options) {
     fmt::print(stderr, "fdsm: {}\n", path.error().message);
     return path.error().code == ENOENT ? 127 : 126;
   }
-  const Program program{*path, options.order.command, options.order.ranks, options.label, !options.unbound};
+  const Program program{*path,         options.order.command, options.order.ranks,
+                        options.label, !options.unbound,      options.order.stop.signal};
   options.order.program_digest = digest_of_program(*path, options.order.command);
   options.order.inherited = inherited_inputs();
   options.order.surroundings = digest_of_surroundings(options.order.batch_job.array_index);

@@ -66,7 +66,9 @@ void Supervisor::serve() {
 void Supervisor::on_signal() {
   const int number = next_signal(signals_);
   if (number == 0) return;
-  if (number == SIGUSR1 || number == SIGUSR2) {
+  if (number == program().stop_on) {
+    stop_on_came_ = true;
+  } else if (number == SIGUSR1 || number == SIGUSR2) {
     ranks_.signal_all(number);
   } else if (number == SIGTSTP) {
     ranks_.signal_all(SIGSTOP);
@@ -97,6 +99,7 @@ void Supervisor::publish() {
                 .output_error = ranks_.output_error(),
                 .stop_signal = stop_signal_,
                 .hurried = hurried_,
+                .stop_on_came = stop_on_came_,
                 .failure = nodes_.failure().value_or(Error{}).message};
   for (RankExit& end : now.exits)
     end.lost_its_node = nodes_.deaths(end.node) != deaths_before_ranks_[end.node];

@@ -21,6 +21,7 @@ struct Situation {
   int output_error = 0;         ///< Why some of the ranks' output could not be written.
   int stop_signal = 0;          ///< It has been passed on to the ranks. A second one kills them.
   bool hurried = false;         ///< That second one has come.
+  bool stop_on_came = false;    ///< The signal for a clean stop, which is not passed on.
   std::string failure;          ///< Why a node could not start in the first place.
   bool operator==(const Situation&) const = default;
 };
@@ -68,6 +69,7 @@ class Supervisor {
   std::map<NodeId, unsigned> deaths_before_ranks_;
   int stop_signal_ = 0;
   bool hurried_ = false;
+  bool stop_on_came_ = false;
   std::function<void()> on_stop_;
   bool serving_ = true;
   Fd signals_;

@@ -34,6 +34,12 @@ struct Casualty {
 /// For a rank that has not exited: the process that it has lost, if any.
 [[nodiscard]] std::optional<Casualty> judge_running_rank(std::uint32_t rank, const RankReport& report);
 
+/// A scheduler may send the signal for a clean stop to every process, and a wrapper may have stopped ignoring
+/// it.
+[[nodiscard]] inline bool died_of(const StopOptions& stop, const Casualty& casualty) {
+  return stop.signal != 0 && casualty.status == Exit{.signal = stop.signal}.status();
+}
+
 inline constexpr const char* ended_by_nodes = "the nodes ended the attempt, because a rank or host was lost";
 
 }  // namespace fdsm::launch

@@ -103,6 +103,11 @@ void finish_job(JobRecord& record) {
 
 /// Other processes may write again, unless the job's next restore would undo that.
 void end_run(JobRecord& record, State state, int status, std::string_view why) {
+  const std::string stopped_at = "it has stopped at step " + std::to_string(record.step) +
+                                 ", which is saved" +
+                                 (record.restores ? "; --continue goes on from there" : "");
+  if (record.stop == Stop::saved)
+    std::tie(state, status, why) = std::tuple{State::failed, stopped_status, std::string_view{stopped_at}};
   if (state == State::finished && record.unattached == 0) finish_job(record);
   if (record.held() && !record.has_checkpoint) set_block(record, Block::settled);
   record.state = state;
@@ -131,6 +136,10 @@ std::string bar_to_restart(const JobRecord& record, std::uint32_t most_stalls) {
 }
 
 void lose_attempt(JobRecord& record, const Loss& loss) {
+  // A restart would only go back to the checkpoint.
+  if (record.stop == Stop::asked && record.attempts != 0 && record.can_restart() && record.has_checkpoint)
+    record.stop = Stop::saved;
+  if (record.stop == Stop::saved) return end_run(record, State::failed, stopped_status, "");
   if (record.attempts != 0) {
     if (const std::string bar = bar_to_restart(record, loss.most_stalls); !bar.empty())
       return end_run(record, State::failed, loss.status, loss.why + ", " + bar);
@@ -148,6 +157,7 @@ Verdict on(JobRecord& record, const BeginRun& event) {
   if (event.gathers_again && record.begun) return overtaken;
   record.previous_state = event.gathers_again ? State::abandoned : record.state;
   record.previous_status = event.gathers_again ? 1 : record.status;
+  if (!event.gathers_again) record.stop = Stop::none;
   end_run(record, State::starting, 0, "");
   ++record.run;
   record.cluster = event.cluster;
@@ -193,7 +203,7 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   const bool goes_on = event.same_job && event.start != Start::erase && event.start != Start::blank;
   if (!goes_on) record.restores = false;
   if (goes_on && !record.last_job.finished) {
-    record.cadence.note_failure();
+    if (record.previous_status != stopped_status) record.cadence.note_failure();
   } else {
     record.cadence = {record.cadence.max_lost};
   }
@@ -237,7 +247,7 @@ Verdict on(JobRecord& record, const OfferNodes& event) {
   const bool known = listed && (record.usable & event.nodes) == event.usable;
   record.launchers.set(raw(event.host));
   record.usable = (record.usable & ~event.nodes) | event.usable;
-  if (!could_spread(record, event.usable)) return known ? needless : accepted;
+  if (record.stop != Stop::none || !could_spread(record, event.usable)) return known ? needless : accepted;
   record.after_loss = false;
   restart(record, "a node has come back, so ranks need no longer share one");
   return accepted;
@@ -280,6 +290,14 @@ Verdict on(JobRecord& record, const Abandon& event) {
   // writes each loss in the record.
   if (record.launchers != event.launchers || record.attempt != event.attempt) return overtaken;
   end_run(record, State::abandoned, 1, "its launchers were gone");
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const AskToStop& event) {
+  if (record.run != event.run || !record.active()) return overtaken;
+  if (record.stop != Stop::none) return needless;
+  record.stop = Stop::asked;
+  if (record.state == State::running || record.attempts == 0) record.reason.set(event.why);
   return accepted;
 }
 
@@ -365,6 +383,7 @@ Verdict on(JobRecord& record, const Commit& event) {
   note_checkpoint(record, event.step, event.lent);
   record.cadence = event.cadence.value_or(record.cadence);
   record.rewinding = event.for_restore;
+  if (event.stops) record.stop = Stop::saved;
   if (record.held()) {
     record.contents = Contents::mid_step;
   } else if (record.left_unrestorable() && !record.loading() && !(alone && record.restores)) {

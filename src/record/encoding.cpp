@@ -29,6 +29,7 @@ void for_each_field(Record& r, Visit&& visit) {
   all(r.block.changes, r.block.now, r.block.tries, r.contents, r.has_checkpoint, r.step,
       r.changes_at_checkpoint, r.rewinding, r.load.target, r.load.names_before, r.load.names);
   all(r.unattached, r.cadence.max_lost, r.cadence.cost, r.cadence.uptime, r.cadence.between_failures);
+  all(r.stop);
 }
 
 /// A bit a node, without the zero bytes at the end.
@@ -126,6 +127,10 @@ std::optional<JobRecord> decode(std::span<const std::byte, page_size> page) {
   record.reason.set(reader.bytes());
   record.command.set(reader.bytes());
   return reader.whole ? std::optional{record} : std::nullopt;
+}
+
+call::Modify bell_ring(const Layout& layout) {
+  return {layout.control_page(bell_page), {.kind = Operation::Kind::fetch_add, .operand = 1}};
 }
 
 call::Modify swap_in(const JobRecord& record, const Layout& layout) {

@@ -14,5 +14,7 @@ namespace fdsm::job {
 /// The call that stores what apply() has given, unless another record has come first. Its answer is the
 /// revision that it found, which is one less than this record's if it has stored it.
 [[nodiscard]] call::Modify swap_in(const JobRecord& record, const Layout& layout);
+/// The call that wakes the launchers.
+[[nodiscard]] call::Modify bell_ring(const Layout& layout);
 
 }  // namespace fdsm::job

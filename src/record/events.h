@@ -120,6 +120,12 @@ struct Abandon {
   NodeSet launchers;
 };
 
+/// From anybody. `why` is a clause, such as "SIGUSR1 has come".
+struct AskToStop {
+  std::uint32_t run = 0;
+  std::string why;
+};
+
 struct NoteInput {
   std::uint32_t attempt = 0;
   std::uint32_t mark = 0;
@@ -173,6 +179,7 @@ struct Commit {
   bool for_restore = false;          ///< A first restore has taken it, and shards have yet to run that.
   std::optional<BlockState> closed;  ///< As CloseBlock has left it, if others could write.
   std::optional<Cadence> cadence{};  ///< If the job calls fdsm_step.
+  bool stops = false;                ///< No rank has gone on from it, because the run is to stop.
 };
 
 /// A process outside any job goes back to the checkpoint, or takes the first. That gives the last job up.
@@ -228,11 +235,11 @@ struct UndoLoad {
   Seen seen;
 };
 
-struct Event
-    : std::variant<BeginRun, BeginJob, BeginAttempt, LoseAttempt, OfferNodes, WithdrawNodes, RemoveHost,
-                   EndRun, Abandon, NoteInput, NoteUnattached, NoteChange, NoteMove, HoldBlock, OrderRestore,
-                   ConcludeRestore, CloseBlock, ReopenBlock, Commit, OrderLoneRestore, Rewound, AcceptLoss,
-                   PinCheckpoint, Unpin, FenceLoader, BeginLoad, CancelLoad, NoteNames, UndoLoad> {
+struct Event : std::variant<BeginRun, BeginJob, BeginAttempt, LoseAttempt, OfferNodes, WithdrawNodes,
+                            RemoveHost, EndRun, Abandon, AskToStop, NoteInput, NoteUnattached, NoteChange,
+                            NoteMove, HoldBlock, OrderRestore, ConcludeRestore, CloseBlock, ReopenBlock,
+                            Commit, OrderLoneRestore, Rewound, AcceptLoss, PinCheckpoint, Unpin, FenceLoader,
+                            BeginLoad, CancelLoad, NoteNames, UndoLoad> {
   using variant::variant;
 };
 

@@ -12,7 +12,8 @@ Era JobRecord::era() const {
           .pin = pinned,
           .block = block,
           .arrangement = {.recuts = 0, .restores = restore},
-          .rewound = rewinding ? restore - 1 : restore};
+          .rewound = rewinding ? restore - 1 : restore,
+          .stopping = stop != Stop::none ? attempt : 0};
 }
 
 Contents JobRecord::contents_once_changed() const {
@@ -52,6 +53,8 @@ std::string_view flaw_in(const JobRecord& record) {
        "ranks run, but no job has begun"},
       {record.state != State::running || (!record.erasing() && !record.loading()),
        "ranks run on a block that is being replaced"},
+      {record.stop != Stop::saved || record.state == State::running || record.state == State::failed,
+       "a run goes on after its stop"},
       {!exclusive || (record.active() && record.restores && record.held()),
        "others are shut out, but no job that restores is running"},
       {record.has_checkpoint ? !holds(beyond_recall) : holds(whole, given_up, beyond_recall),

@@ -48,6 +48,15 @@ enum class Contents : std::uint8_t {
   beyond_recall,
 };
 
+/// How far a run has come in a clean stop.
+enum class Stop : std::uint8_t {
+  none,
+  asked,  ///< Its next checkpoint is its last.
+  saved,  ///< Its ranks never leave that checkpoint. However the run ends now, it has `stopped_status`.
+};
+/// EX_TEMPFAIL: the same command, with --continue, will get further.
+inline constexpr int stopped_status = 75;
+
 /// Text of a fixed size. What does not fit is cut off.
 template <std::size_t size>
 struct Text {
@@ -136,10 +145,11 @@ struct JobRecord {
   bool after_loss = false;   ///< The last attempt was ended by a failure, and not to spread the ranks.
   /// One more than a rank of the last attempt that has exited with zero and never attached, or zero.
   std::uint32_t unattached = 0;
+  Stop stop = Stop::none;
   NodeSet launchers;  ///< The hosts that take part, each named by its first node.
   NodeSet usable;     ///< The nodes that could take ranks now.
   NodeSet placed;     ///< Those that could when the attempt began. See placement.h.
-  Text<252> reason;   ///< Why the last attempt ended.
+  Text<252> reason;   ///< Why the last attempt ended, or this one is to stop.
 
   // The job.
   LastJob last_job;
@@ -165,6 +175,7 @@ struct JobRecord {
 
   [[nodiscard]] bool active() const { return state == State::starting || state == State::running; }
   [[nodiscard]] bool runs(std::uint32_t which) const { return state == State::running && attempt == which; }
+  [[nodiscard]] bool stopped() const { return state == State::failed && stop == Stop::saved; }
   [[nodiscard]] bool held() const { return block.now == Block::held; }
   [[nodiscard]] bool erasing() const { return block.now == Block::erasing; }
   [[nodiscard]] bool loading() const { return block.now == Block::loading; }

@@ -70,8 +70,8 @@ void fields(auto& archive, Is<View> auto& value) {
 }
 void fields(auto& archive, Is<Era> auto& value) {
   [[maybe_unused]] auto& [ended, checkpoint, exclusive, informed, started_is_in_seals, lender_is_in_the_tail,
-                          settled_too, pin_too, block_ends_a_seal, arrangement_is_not_stored,
-                          nor_is_rewound] = value;
+                          settled_too, pin_too, block_ends_a_seal, arrangement_is_not_stored, nor_is_rewound,
+                          nor_is_stopping] = value;
   archive(ended, checkpoint, exclusive, informed);
 }
 void fields(auto& archive, Is<Record> auto& value) {

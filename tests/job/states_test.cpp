@@ -38,6 +38,7 @@ std::vector<int> key_of(const World& world) {
           raw(r.contents),
           raw(r.block.now),
           r.begun,
+          raw(r.stop),
           r.attempts != 0,
           r.strict,
           r.restores,
@@ -76,6 +77,7 @@ std::vector<Event> events_for(const World& world) {
                             EndRun{r.run, 0},
                             EndRun{r.run, 1},
                             Abandon{r.run, r.attempt, r.launchers},
+                            AskToStop{r.run},
                             NoteInput{r.attempt},
                             NoteChange{r.attempt},
                             NoteMove{},
@@ -111,7 +113,8 @@ std::vector<Event> events_for(const World& world) {
     for (const bool same : {false, true}) events.emplace_back(BeginJob{r.revision, start, same});
   }
   if (r.attempt != 0 && (world.truth.restored || !r.held()) && !r.rewinding)
-    events.emplace_back(Commit{r.attempt});
+    for (const bool stops : {false, r.stop == Stop::asked})
+      events.emplace_back(Commit{.attempt = r.attempt, .stops = stops});
   events.push_back(world.truth.ordered ? Event{ConcludeRestore{r.attempt}} : OrderRestore{r.attempt});
   if (world.truth.ordered && !r.has_checkpoint)
     events.emplace_back(Commit{.attempt = r.attempt, .for_restore = true});

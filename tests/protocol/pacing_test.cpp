@@ -132,6 +132,28 @@ TEST(Pacing, AJobThatFailsEverySecondStillGetsOn) {
   for (std::size_t at = 2; at < starts.size(); ++at) EXPECT_GT(starts[at], starts[at - 1] + 50);
 }
 
+TEST(Pacing, AStopComesAtTheFirstStepThatNoRankHasPassedAndNoRankLeavesIt) {
+  for (const std::uint64_t own_checkpoint_every : {UINT64_MAX, std::uint64_t{1}}) {
+    PacedStory story{10min};
+    story.own_checkpoint_every = own_checkpoint_every;
+    story.length = [](std::size_t) { return 50ms; };
+    story.run();
+    story.wait(3s);
+    story.change_record(
+        [](JobRecord& record) { record = job::apply(record, job::AskToStop{record.run}).value(); });
+    const std::uint64_t asked_at = story.last_step;
+    story.wait(3s);
+    EXPECT_LE(story.last_step, asked_at + 1);
+    for (Process* rank : story.ranks) rank->kill();
+    story.change_record([&](JobRecord& record) {
+      EXPECT_EQ(record.stop, job::Stop::saved);
+      EXPECT_EQ(record.step, story.last_step);
+      record = job::apply(record, attempt_lost(record)).value();
+      EXPECT_TRUE(record.stopped());
+    });
+  }
+}
+
 TEST(Pacing, GapsFollowTheCostAndTheFailures) {
   Cadence cadence;
   cadence.note_checkpoint(2s, 1min);

@@ -1,0 +1,133 @@
+#include "launch/clean_stop.h"
+
+#include <sys/mman.h>
+
+#include <charconv>
+#include <random>
+
+#include "config/units.h"
+#include "launch/process.h"
+#include "launch/story.h"
+#include "system/clock.h"
+#include "system/environment.h"
+#include "system/files.h"
+
+namespace fdsm::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The limit may be changed while the job runs.
+constexpr Duration between_questions_to_slurm = 30s;
+constexpr Duration time_for_squeue = 20s;
+constexpr Duration stop_look_interval = 50ms;
+
+std::filesystem::path stop_note(const std::filesystem::path& folder) { return folder / "stop.request"; }
+
+/// From [[DAYS-]HOURS:]MINUTES:SECONDS.
+std::optional<Duration> parse_time_left(std::string_view text) {
+  Duration left{};
+  for (const Duration unit : {Duration{1s}, Duration{1min}, Duration{1h}, Duration{24h}}) {
+    const std::size_t start = text.find_last_of(":-") + 1;
+    unsigned count = 0;
+    if (std::from_chars(text.data() + start, text.data() + text.size(), count).ec != std::errc{}) break;
+    left += count * unit;
+    if (start == 0) return left;
+    text = text.substr(0, start - 1);
+  }
+  return std::nullopt;
+}
+
+/// Slurm sets it from version 23.02 on.
+Time time_limit_in_environment() {
+  const std::string_view text = environment_variable("SLURM_JOB_END_TIME");
+  std::uint32_t end = 0;
+  std::from_chars(text.begin(), text.end(), end);
+  if (end == 0) return never;
+  return boot_time() + (std::chrono::system_clock::from_time_t(end) - std::chrono::system_clock::now());
+}
+
+Result<Time> time_limit_from_squeue(const std::stop_token& dismissed) {
+  const auto program = find_program("squeue");
+  FDSM_TRY(program);
+  const std::string job{environment_variable("SLURM_JOB_ID")};
+  const Fd answer{::memfd_create("squeue", MFD_CLOEXEC)};
+  const Time asked = boot_time();
+  const auto squeue = Process::start({.program = *program,
+                                      .arguments = {"squeue", "-h", "-j", job, "-o", "%A %L"},
+                                      .input = null_device(),
+                                      .output = answer.get(),
+                                      .errors = null_device()});
+  FDSM_TRY(squeue);
+  while (!squeue->ends_within(stop_look_interval)) {
+    if (dismissed.stop_requested() || boot_time() > asked + time_for_squeue) squeue->signal_group(SIGKILL);
+  }
+  squeue->reap();
+  ::lseek(answer.get(), 0, SEEK_SET);
+  // The number of an array's last member also stands for the whole array.
+  std::istringstream lines{read_all(answer.get(), "squeue's answer").value_or("")};
+  for (std::string member, left; lines >> member >> left;) {
+    if (member != job) continue;
+    if (const auto length = parse_time_left(left)) return asked + *length;
+    return left == "INVALID" ? asked : never;  // That is a limit that has passed.
+  }
+  return fail("squeue does not tell of job " + job);
+}
+
+}  // namespace
+
+Result<> prepare_for_stop(const StopOptions& options) {
+  if (options.before != Duration{} && environment_variable("SLURM_JOB_ID").empty() &&
+      time_limit_in_environment() == never)
+    return fail("--stop-before counts back from Slurm's time limit, and this is no Slurm job");
+  if (options.signal == 0) return {};
+  sigset_t held;
+  sigemptyset(&held);
+  sigaddset(&held, options.signal);
+  ::pthread_sigmask(SIG_BLOCK, &held, nullptr);
+  return {};
+}
+
+Result<bool> ask_to_stop_by_note(const std::filesystem::path& folder, Duration patience) {
+  const std::filesystem::path note = stop_note(folder);
+  FDSM_TRY(write_private_file(note, fmt::format("{:x}\n", std::random_device{}())));
+  for (const Time due = boot_time() + patience; boot_time() < due && read_file(note);)
+    std::this_thread::sleep_for(stop_look_interval);
+  return ::unlink(note.c_str()) != 0;
+}
+
+StopWatch::StopWatch(const StopOptions& options, const std::filesystem::path& folder)
+    : options_(options), note_(stop_note(folder)), stale_note_(read_file(note_).value_or("")) {
+  if (options_.before != Duration{}) time_limit_ = time_limit_in_environment();
+}
+
+bool StopWatch::take_note() {
+  return read_file(note_).value_or(stale_note_) != stale_note_ && ::unlink(note_.c_str()) == 0;
+}
+
+const std::string& StopWatch::cause(bool signalled, bool leads) {
+  if (!cause_.empty()) return cause_;
+  if (signalled) return cause_ = fmt::format("SIG{} has come", ::sigabbrev_np(options_.signal));
+  if (!leads) return cause_;
+  if (take_note()) return cause_ = "`fdsm stop` was given";
+  if (options_.before == Duration{}) return cause_;
+  if (!asker_.joinable()) asker_ = std::jthread{std::bind_front(&StopWatch::follow_time_limit, this)};
+  if (time_limit_.load() - boot_time() <= options_.before)
+    cause_ = fmt::format("Slurm's time limit is under {} away", format_duration(options_.before));
+  return cause_;
+}
+
+void StopWatch::follow_time_limit(const std::stop_token& dismissed) {
+  std::mutex mutex;
+  std::unique_lock lock{mutex};
+  std::condition_variable_any sleep;
+  for (bool first = true; !dismissed.stop_requested(); first = false) {
+    const Result<Time> limit = time_limit_from_squeue(dismissed);
+    if (limit) time_limit_ = *limit;
+    if (!limit && first && time_limit_.load() == never && !dismissed.stop_requested())
+      say("--stop-before does not know the time limit yet: {}", limit.error().message);
+    sleep.wait_for(lock, dismissed, between_questions_to_slurm, [] { return false; });
+  }
+}
+
+}  // namespace fdsm::launch
