@@ -8,6 +8,7 @@ void add_join(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("join", "Be one rank of a job that mpirun or srun starts, on a cluster that is up");
   const auto options = std::make_shared<launch::JoinOptions>();
+  options->site.starts_nodes = false;
   add_dir(command, options->site.dir);
   command.add_option("--host", options->site.host, "Which of the cluster's hosts this is [found by name]")
       ->check(not_empty)

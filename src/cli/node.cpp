@@ -64,6 +64,7 @@ void add_node(CLI::App& app) {
   add_duration(command, "--spin", options.spin,
                "How long to poll before sleeping, while cores are free; 0 never polls")
       ->envname("FDSM_SPIN");
+  command.add_option("--move", options.move)->group("");
   command.add_flag("--quiet", arguments->quiet, "Log only to DIR/node-I/log, and not to standard error");
   command.add_flag("--verbose", options.log.details, "Log details too")->envname("FDSM_VERBOSE");
   on_run(command, [arguments] { return run(*arguments); });

@@ -41,8 +41,16 @@ std::string this_machine() {
   return boost::trim_copy(read_file("/proc/sys/kernel/random/boot_id").value_or("this machine"));
 }
 
-/// What is mounted as that device, such as "/dev/sda1" or "filer:/home".
-std::string mount_source(const std::string& device) {
+struct Mount {
+  std::string source;  ///< Such as "/dev/sda1" or "filer:/home".
+  std::string options;
+
+  [[nodiscard]] bool has(std::string_view option) const {
+    return fmt::format(",{},", options).find(fmt::format(",{},", option)) != std::string::npos;
+  }
+};
+
+Mount mount_of(const std::string& device) {
   std::istringstream mounts{read_file("/proc/self/mountinfo").value_or("")};
   for (std::string line; std::getline(mounts, line);) {
     std::istringstream fields{line};
@@ -51,9 +59,9 @@ std::string mount_source(const std::string& device) {
     if (word != device) continue;
     while (fields >> word && word != "-") {
     }
-    if (fields >> word >> word) return word;
+    if (Mount mount; fields >> word >> mount.source >> mount.options) return mount;
   }
-  return "";
+  return {};
 }
 
 bool is_ram_disk(const std::string& device) {
@@ -69,22 +77,27 @@ bool is_mount_point(const fs::path& folder) {
          inner.st_dev != outer.st_dev;
 }
 
-}  // namespace
-
-Backing backing_of(const fs::path& path) {
+/// The type and device of the nearest folder on that path that exists.
+std::pair<std::uint32_t, std::string> file_system_of(const fs::path& path) {
   fs::path there = fs::absolute(path);
   struct stat status{};
   while (::stat(there.c_str(), &status) != 0 && there.has_relative_path()) there = there.parent_path();
   struct statfs system{};
   ::statfs(there.c_str(), &system);
-  const auto type = static_cast<std::uint32_t>(system.f_type);
-  const std::string device = fmt::format("{}:{}", major(status.st_dev), minor(status.st_dev));
+  return {static_cast<std::uint32_t>(system.f_type),
+          fmt::format("{}:{}", major(status.st_dev), minor(status.st_dev))};
+}
+
+}  // namespace
+
+Backing backing_of(const fs::path& path) {
+  const auto [type, device] = file_system_of(path);
   if (type == TMPFS_MAGIC || type == RAMFS_MAGIC || is_ram_disk(device))
     return {Backing::Kind::memory, this_machine()};
 
   for (const auto& [number, name] : network_file_systems) {
     if (number != type) continue;
-    const std::string source = mount_source(device);
+    const std::string source = mount_of(device).source;
     if (type == fuse && source.starts_with("/dev/") && source != "/dev/fuse") break;
     return {Backing::Kind::network, fmt::format("{} {}", name, source.substr(0, source.find(":/")))};
   }
@@ -94,6 +107,16 @@ Backing backing_of(const fs::path& path) {
 Backing backing_of(const ClusterFolder& folder, const ClusterConfig& config, NodeId node) {
   if (config.durability == Durability::memory) return {Backing::Kind::memory, this_machine()};
   return backing_of(folder.data(node));
+}
+
+bool locks_reach_all_hosts(const fs::path& path) {
+  const Backing backing = backing_of(path);
+  if (backing.kind != Backing::Kind::network) return true;
+  const std::string kind = backing.holder.substr(0, backing.holder.find(' '));
+  const Mount mount = mount_of(file_system_of(path).second);
+  if (kind == "NFS") return mount.has("local_lock=none") && !mount.has("nolock");
+  if (kind == "Lustre") return mount.has("flock");
+  return kind == "GPFS" || kind == "Ceph";
 }
 
 Result<> check_durable(const ClusterFolder& folder, const ClusterConfig& config, NodeId node) {

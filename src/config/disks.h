@@ -18,6 +18,9 @@ struct Backing {
 /// With memory durability that is the node's own memory, wherever its folder is.
 [[nodiscard]] Backing backing_of(const ClusterFolder& folder, const ClusterConfig& config, NodeId node);
 
+/// False for a network file system, unless its kind and mount options show that they do.
+[[nodiscard]] bool locks_reach_all_hosts(const std::filesystem::path& path);
+
 /// Refuses to begin a data folder with disk durability in memory. One that holds data already is let be, and
 /// so is one that was mounted for just that node, as a test of a full disk does.
 [[nodiscard]] Result<> check_durable(const ClusterFolder& folder, const ClusterConfig& config, NodeId node);

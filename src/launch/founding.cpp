@@ -7,9 +7,11 @@
 #include <boost/asio.hpp>
 #include <map>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "launch/identity.h"
+#include "launch/slurm.h"
 #include "launch/story.h"
 #include "system/clock.h"
 
@@ -29,23 +31,37 @@ constexpr Duration greeting_timeout = 10s;
 constexpr Duration first_reminder = 4s;
 constexpr Duration reminder_interval = 10s;
 
+/// Whose command a host runs. Two that start at once on the same hosts may well have the same plan.
+struct Origin {
+  std::uint64_t step = 0;    ///< Slurm's. Zero if unknown, like the next.
+  std::uint64_t job = 0;     ///< See SiteOptions.
+  std::uint64_t folder = 0;  ///< Its path, without the host's name.
+
+  [[nodiscard]] bool contradicts(const Origin& other) const {
+    const auto differ = [](std::uint64_t a, std::uint64_t b) { return a != 0 && b != 0 && a != b; };
+    return differ(step, other.step) || differ(job, other.job);
+  }
+};
+
 // The collector sends a nonce, the host its Report, and the collector, when it has them all, its Ruling.
 struct Report {
   std::uint64_t cluster = 0;
   std::uint64_t host = 0;
   std::uint64_t formatted = 0;
+  Origin origin;
   Nonce nonce{};
   Proof proof{};
 };
 struct Ruling {
-  enum class Kind : std::uint64_t { format, wrong_key, other_settings, start } kind{};
+  enum class Kind : std::uint64_t { format, wrong_key, other_settings, start, other_origin } kind{};
   std::uint64_t cluster = 0;
   Proof proof{};
 };
 
 Proof prove(const ClusterKey& key, std::string_view claim, const Nonce& challenge, const Report& report) {
   const std::string text =
-      fmt::format("fdsm {} {} {} {} {:02x} {:02x}", claim, report.cluster, report.host, report.formatted,
+      fmt::format("fdsm {} {} {} {} {} {} {} {:02x} {:02x}", claim, report.cluster, report.host,
+                  report.formatted, report.origin.step, report.origin.job, report.origin.folder,
                   fmt::join(challenge, ""), fmt::join(report.nonce, ""));
   Proof proof{};
   HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
@@ -106,8 +122,13 @@ class Line {
 
 class Founding {
  public:
-  Founding(const Site& site, bool formatted, const ClusterKey& key, Duration patience)
-      : site_(site), formatted_(formatted), key_(key), deadline_(boot_time() + patience) {
+  Founding(const Site& site, bool formatted, const ClusterKey& key, const SiteOptions& options)
+      : site_(site),
+        formatted_(formatted),
+        key_(key),
+        deadline_(boot_time() + options.patience),
+        origin_{options.slurm ? digest_of({slurm::step()}) : 0, options.job,
+                digest_of({site.path_on_any_host()})} {
     ClusterConfig founders{.hosts = config_.hosts};
     founders.hosts.resize(config_.founders);
     others_ = working_hosts(founders);
@@ -140,8 +161,11 @@ class Founding {
     while (true) {
       Line line;
       Nonce challenge{};
-      Report report{
-          .cluster = config_.id, .host = raw(self_), .formatted = formatted_, .nonce = fresh_nonce()};
+      Report report{.cluster = config_.id,
+                    .host = raw(self_),
+                    .formatted = formatted_,
+                    .origin = origin_,
+                    .nonce = fresh_nonce()};
       std::string trouble;
       if (line.connect(collector.address, collector.port - 1U) &&
           line.read(buffer_of(challenge), greeting_timeout)) {
@@ -211,11 +235,25 @@ class Founding {
     if (!same_plan(report.cluster, config_.id) || std::ranges::count(others_, host) == 0) {
       return rule(*guest, {Ruling::Kind::other_settings});
     }
+    if (report.origin.contradicts(origin_)) return rule(*guest, {Ruling::Kind::other_origin});
     reported_[host] = guest;
+    turn_away_other_folders();
     guest->socket.async_wait(tcp::socket::wait_read, [this, guest, host](error_code) {
       if (const auto entry = reported_.find(host); entry != reported_.end() && entry->second == guest) {
         reported_.erase(entry);
       }
+    });
+  }
+
+  // Each host may have a path of its own. But if two have the same, the others' are of another command.
+  void turn_away_other_folders() {
+    std::set folders{origin_.folder};
+    for (const auto& [host, guest] : reported_) folders.insert(guest->report.origin.folder);
+    one_path_ = one_path_ || (origin_.step == 0 && folders.size() <= reported_.size());
+    std::erase_if(reported_, [this](const auto& entry) {
+      const bool foreign = one_path_ && entry.second->report.origin.folder != origin_.folder;
+      if (foreign) rule(*entry.second, {Ruling::Kind::other_origin});
+      return foreign;
     });
   }
 
@@ -234,7 +272,9 @@ class Founding {
       ruling.proof = prove(key_, wording(ruling), guest.challenge, guest.report);
     } else {
       say("turned away {}: it has {}", guest.socket.remote_endpoint(error).address().to_string(),
-          ruling.kind == Ruling::Kind::wrong_key ? "another key" : "another host list or other options");
+          ruling.kind == Ruling::Kind::wrong_key      ? "another key"
+          : ruling.kind == Ruling::Kind::other_origin ? "another job or --dir"
+                                                      : "another host list or other options");
     }
     asio::write(guest.socket, buffer_of(ruling), error);
   }
@@ -242,6 +282,12 @@ class Founding {
   [[nodiscard]] Result<Verdict> obey(const Ruling& ruling, const Proof& expected) const {
     if (same(ruling.proof, expected)) return verdict_of(ruling);
     const std::string& collector = config_.hosts.front().address;
+    if (ruling.kind == Ruling::Kind::other_origin) {
+      return fail(
+          collector +
+          " is formatting a cluster for another command, --dir, working folder or Slurm step; give the "
+          "same on every host, and another --port to another job");
+    }
     if (ruling.kind == Ruling::Kind::other_settings) {
       return fail(collector +
                   " was given another host list or other options; use the same command on every host");
@@ -296,6 +342,8 @@ class Founding {
   bool formatted_;
   const ClusterKey& key_;
   Time deadline_;
+  Origin origin_;
+  bool one_path_ = false;
   std::string doubt_;
   std::vector<NodeId> others_;
   std::size_t probes_ = 0;
@@ -309,8 +357,9 @@ class Founding {
 
 }  // namespace
 
-Result<Verdict> report_unused(const Site& site, bool formatted, const ClusterKey& key, Duration patience) {
-  Founding founding{site, formatted, key, patience};
+Result<Verdict> report_unused(const Site& site, bool formatted, const ClusterKey& key,
+                              const SiteOptions& options) {
+  Founding founding{site, formatted, key, options};
   return site.host() == NodeId{} ? founding.collect() : founding.report();
 }
 

@@ -20,6 +20,6 @@ struct Verdict {
 /// For a founder on which no node has started. `formatted`: all its nodes are, for the site's id. The first
 /// host collects the reports, on the port below its first node's.
 [[nodiscard]] Result<Verdict> report_unused(const Site& site, bool formatted, const ClusterKey& key,
-                                            Duration patience);
+                                            const SiteOptions& options);
 
 }  // namespace fdsm::launch

@@ -269,6 +269,7 @@ Result<Process> NodeGroup::spawn(NodeId id, bool detached) const {
       .errors = log.get(),
       .detached = detached,
       .patient = crowds_cores(site_)};
+  command.arguments.push_back(fmt::format("--move={}", site_.config.move));
   if (!site_.interface.empty()) command.arguments.push_back("--listen=" + site_.interface);
   return Process::start(command);
 }

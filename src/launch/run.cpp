@@ -153,6 +153,7 @@ Result<int> run_job(RunOptions options) {
     options.site.dir = *folder;
   }
   options.site.least_nodes = std::clamp<std::size_t>(options.order.ranks, keeper_count, job::most_nodes);
+  options.site.job = digest_of(options.order.command) ^ options.order.surroundings;
   options.site.fresh = options.order.fresh;
   options.site.patience = options.limits.give_up_after;
   const auto site =

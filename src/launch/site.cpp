@@ -2,8 +2,11 @@
 
 #include <sys/file.h>
 
+#include <boost/algorithm/string/replace.hpp>
+#include <climits>
 #include <map>
 
+#include "config/disks.h"
 #include "launch/founding.h"
 #include "launch/host_changes.h"
 #include "launch/host_list.h"
@@ -271,14 +274,26 @@ bool is_on_listed_hosts(const ClusterFolder& folder, const ClusterConfig& config
   return !first_missing(listed, config.hosts) && !first_missing(expected, listed);
 }
 
+bool is_outdated(const ClusterFolder& folder, const ClusterConfig& config) {
+  return load_cluster(folder).map(to_toml) != to_toml(config);
+}
+
 /// Null if another command has come first, and the cluster must be looked at again.
+Result<std::shared_ptr<FolderClaim>> claim_as_described(const ClusterFolder& folder,
+                                                        const ClusterConfig& config) {
+  auto claim = FolderClaim::announce(folder, config.move);
+  if (!claim || !*claim) return claim;
+  (*claim)->hold();
+  return is_outdated(folder, config) ? nullptr : *claim;
+}
+
+/// The same, after any move that the list calls for.
 Result<std::shared_ptr<FolderClaim>> claim_for_listed_hosts(const ClusterFolder& folder,
                                                             const std::vector<HostConfig>& listed,
                                                             const ClusterKey& key,
                                                             const SiteOptions& options) {
   const auto config = load_cluster(folder);
   FDSM_TRY(config);
-  const auto is_outdated = [&] { return load_cluster(folder).map(to_toml) != to_toml(*config); };
   const auto move = is_on_listed_hosts(folder, *config, listed, options)
                         ? std::nullopt
                         : plan_move(folder, *config, listed, key, options.fresh);
@@ -290,7 +305,7 @@ Result<std::shared_ptr<FolderClaim>> claim_for_listed_hosts(const ClusterFolder&
     FDSM_TRY(made);
     if (*made) return claim;
   }
-  if (is_outdated()) return nullptr;
+  if (is_outdated(folder, *config)) return nullptr;
   if (const HostConfig* stranger = first_missing(listed, config->hosts)) {
     return fail(
         fmt::format("{} is not a host of the cluster in {}. `fdsm cluster add` adds it; a cluster moves to "
@@ -298,10 +313,7 @@ Result<std::shared_ptr<FolderClaim>> claim_for_listed_hosts(const ClusterFolder&
                     "itself only when it has stopped and they share its folder, with the nodes' data in it",
                     stranger->address, folder.root.string()));
   }
-  auto claim = FolderClaim::announce(folder, config->move);
-  if (!claim || !*claim) return claim;
-  (*claim)->hold();
-  return is_outdated() ? nullptr : *claim;
+  return claim_as_described(folder, *config);
 }
 
 /// If the block is given up and every host that is left is listed, they all become founders: a host that
@@ -337,7 +349,7 @@ Result<bool> may_found(const Site& site, const SiteOptions& options, const Clust
 Result<> found_among_hosts(Site& site, const SiteOptions& options, const ClusterKey& key) {
   while (true) {
     const bool formatted = awaits_first_start(site);
-    const auto verdict = report_unused(site, formatted, key, options.patience);
+    const auto verdict = report_unused(site, formatted, key, options);
     FDSM_TRY(verdict);
     const bool known = verdict->cluster == site.config.id;
     if (verdict->kind != Verdict::Kind::format) {
@@ -398,6 +410,16 @@ std::uint32_t Site::position() const {
   return static_cast<std::uint32_t>(std::ranges::lower_bound(hosts, host()) - hosts.begin());
 }
 
+std::string Site::path_on_any_host() const {
+  std::array<char, HOST_NAME_MAX + 1> buffer{};
+  ::gethostname(buffer.data(), HOST_NAME_MAX);
+  const std::string name = buffer.data();
+  std::string path = folder.root;
+  for (const std::string& own : {name, address(), name.substr(0, name.find('.'))})
+    boost::replace_all(path, own, "*");
+  return path;
+}
+
 Result<fs::path> key_source(const SiteOptions& options) {
   return options.key.empty() ? default_key_file() : fs::path{options.key};
 }
@@ -411,6 +433,14 @@ Result<Site> open_site(const SiteOptions& options, const std::function<Result<>(
     FDSM_TRY(found_on_this_machine(site, options));
   } else {
     FDSM_TRY(reopen(site, options));
+    const bool others_see_it =
+        !whole_cluster(site) || backing_of(site.folder.root).kind == Backing::Kind::network;
+    while (options.starts_nodes && others_see_it && !site.claim) {
+      const auto claim = claim_as_described(site.folder, site.config);
+      FDSM_TRY(claim);
+      site.claim = *claim;
+      if (!site.claim) FDSM_TRY(reopen(site, options));
+    }
     if (whole_cluster(site)) FDSM_TRY(format_again_if_due(site, options));
     if (fs::exists(formatting_mark(site.folder)) && !whole_cluster(site))
       return fail(site.folder.root.string() +

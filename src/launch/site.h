@@ -19,6 +19,9 @@ struct SiteOptions {
   std::uint64_t memory = 0;
   std::vector<std::string> tuning;  ///< As name=value.
   bool fresh = false;               ///< The block's contents may be given up.
+  bool starts_nodes = true;
+  /// Tells this job's commands from those of another that starts on the same hosts. Zero if there is no job.
+  std::uint64_t job = 0;
 
   std::string host_file;
   bool slurm = false;
@@ -44,7 +47,7 @@ struct Site {
   bool just_formatted = false;
   /// As this command last read or wrote them in the folder's description.
   std::vector<HostConfig> described_hosts;
-  /// Set if the command lists the hosts of a cluster that exists.
+  /// Set if the command starts the nodes of a cluster that exists.
   std::shared_ptr<const FolderClaim> claim;
 
   /// What this host is called in the job record.
@@ -52,6 +55,8 @@ struct Site {
   [[nodiscard]] const std::string& address() const { return config.hosts[raw(nodes.front())].address; }
   /// How many working hosts come before this one.
   [[nodiscard]] std::uint32_t position() const;
+  /// The folder's, without this host's name, as in /scratch/n001/run1.
+  [[nodiscard]] std::string path_on_any_host() const;
 };
 
 /// Starts no node. With a host list it waits until it is clear whether the cluster is new, and `check_blank`

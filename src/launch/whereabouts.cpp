@@ -1,7 +1,5 @@
 #include "launch/whereabouts.h"
 
-#include <boost/algorithm/string/replace.hpp>
-#include <climits>
 #include <random>
 #include <set>
 #include <sstream>
@@ -28,17 +26,6 @@ std::string founders_of(const ClusterConfig& config) {
   std::set<std::string> names;
   for (const HostConfig& host : std::span{config.hosts}.first(config.founders)) names.insert(host.address);
   return fmt::to_string(fmt::join(names, ","));
-}
-
-/// Without this host's name, as in /scratch/n001/run1.
-std::string path_on_any_host(const Site& site) {
-  std::array<char, HOST_NAME_MAX + 1> buffer{};
-  ::gethostname(buffer.data(), HOST_NAME_MAX);
-  const std::string name = buffer.data();
-  std::string path = site.folder.root;
-  for (const std::string& own : {name, site.address(), name.substr(0, name.find('.'))})
-    boost::replace_all(path, own, "*");
-  return path;
 }
 
 bool is_shared(const Site& site) {
@@ -99,7 +86,7 @@ Whereabouts::Whereabouts(const SiteOptions& options, const Order& order)
 }
 
 std::array<fs::path, 2> Whereabouts::hosts_notes(const Site& site) const {
-  return {path_of("unfinished", digest_of({job_, path_on_any_host(site)})),
+  return {path_of("unfinished", digest_of({job_, site.path_on_any_host()})),
           path_of("unfinished", digest_of({job_, name_}))};
 }
 

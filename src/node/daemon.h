@@ -16,7 +16,8 @@ struct NodeOptions {
   std::string metrics;  ///< Where to serve Prometheus. Empty: nowhere.
   Duration spin = Spin::usual_window;
   NodeLog::Options log;
-  Incarnation above{};  ///< This start's incarnation must be higher.
+  Incarnation above{};                ///< This start's incarnation must be higher.
+  std::optional<std::uint32_t> move;  ///< Of the description by which the node belongs on this host.
 };
 
 /// Takes over the process and runs until SIGTERM or SIGINT. If peers turn out to know a higher incarnation of

@@ -3,10 +3,12 @@
 //   ODD_FOLDER    but only for paths that begin so
 //   ODD_HOLDER    F_GETLK gives that pid, as Lustre does for a holder on another host
 //   ODD_NO_LOCKS  fcntl locks fail, as on Lustre without `flock`
+//   ODD_LOCK_HOST locks of whole files reach only processes with the same number, as with `localflock`
 //   ODD_ALIGNMENT direct writes must be aligned to so many bytes
 //   ODD_STALL     fdatasync waits while a file of that name exists
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/statfs.h>
 #include <unistd.h>
 
@@ -34,10 +36,21 @@ extern "C" int fcntl(int fd, int cmd, ...) {
     errno = ENOSYS;
     return -1;
   }
+  if (const char* host = std::getenv("ODD_LOCK_HOST"); host != nullptr && locking) {
+    if (auto* lock = static_cast<struct flock*>(argument); lock->l_len == 0) {
+      lock->l_start = 1000 + std::strtol(host, nullptr, 10);  // Past the bytes that have a meaning.
+      lock->l_len = 1;
+    }
+  }
   const int result = reinterpret_cast<decltype(&fcntl)>(::dlsym(RTLD_NEXT, "fcntl"))(fd, cmd, argument);
   if (const char* holder = std::getenv("ODD_HOLDER"); holder != nullptr && cmd == F_GETLK)
     static_cast<struct flock*>(argument)->l_pid = static_cast<int>(std::strtol(holder, nullptr, 10));
   return result;
+}
+
+extern "C" int flock(int fd, int operation) {
+  if (std::getenv("ODD_LOCK_HOST") != nullptr) return 0;
+  return reinterpret_cast<int (*)(int, int)>(::dlsym(RTLD_NEXT, "flock"))(fd, operation);
 }
 
 extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {

@@ -80,6 +80,39 @@ class Founding(HostsTest):
         self.bring_up(5)
         self.assertNotEqual(self.id_of(4), first)
 
+    def assert_kept_apart(self, command):
+        """Of two jobs that start at once, one is quicker on hosts 0 to 2, and the other on 3 and 4."""
+        self.list_hosts(5)
+
+        def start(job, hosts):
+            return [self.enterContext(Background(*command(job, host))) for host in hosts]
+
+        first = start(1, range(3))
+        for status, output in [host.finish() for host in start(2, [3, 4])]:
+            self.assertEqual((status, "formatting a cluster for another" in output), (1, True), output)
+        for hosts in lambda: first + start(1, [3, 4]), lambda: start(2, range(5)):
+            ends = [host.finish() for host in hosts()]
+            self.assertEqual([status for status, _ in ends], [0] * 5, ends)
+
+    def job(self, host, folder, *rest):
+        place = "--host", f"{self.prefix}{host + 1}", "--dir", self.folder / folder, "--port", 7400
+        return FDSM, "run", "-n", 2, *SMALL, "--give-up-after", "30s", *place, *rest
+
+    def test_two_slurm_jobs_are_not_formatted_into_one_cluster(self) -> None:
+        def command(job, host):
+            slurm = f"SLURM_JOB_ID={job}", f"SLURM_JOB_NODELIST={self.prefix}[1-5]"
+            return "env", *slurm, *self.job(host, f"{job}-{host}", "--slurm", "true")
+
+        self.assert_kept_apart(command)
+
+    def test_nor_are_two_commands(self) -> None:
+        self.assert_kept_apart(
+            lambda job, host: self.job(host, f"{job}-{host}", "--hosts", self.host_file, "true", job)
+        )
+
+    def test_nor_are_two_folders(self) -> None:
+        self.assert_kept_apart(lambda job, host: self.job(host, f"c{job}", "--hosts", self.host_file, "true"))
+
     def test_the_last_founder_catches_up_instead_of_formatting(self) -> None:
         self.shared = True
         self.list_hosts(5)

@@ -1,6 +1,7 @@
 """One shared folder, and other hosts each time."""
 
 import fcntl
+import os
 import shutil
 import unittest
 from pathlib import Path
@@ -204,6 +205,19 @@ class Moves(HostsTest):
         self.await_health([first, *(self.start(host, *IN_MEMORY) for host in range(1, 5))])
         status, output = rival.finish()
         self.assertEqual((status, "is not a host" in output), (1, True), output)
+
+    def test_a_command_without_a_host_list_keeps_the_cluster_from_moving_too(self) -> None:
+        self.serve(range(5))
+        self.stop()
+        before, log = self.description(), self.dir / "node-0" / "log"
+        log.unlink()
+        os.mkfifo(log)  # It holds the command up just before its node starts.
+        with Background(FDSM, "cluster", "up", "--dir", self.dir, "--host", f"{self.prefix}1") as first:
+            waits_in = Path(f"/proc/{first.process.pid}/wchan")
+            eventually(lambda: waits_in.read_text() in ("wait_for_partner", "fifo_open"), "it was held up")
+            self.allocate(range(6, 11))
+            status, output = self.start(6, "--no-wait").finish()
+        self.assertEqual((status, "is not a host" in output, self.description()), (1, True, before), output)
 
     def test_a_host_that_was_added_need_not_be_listed(self) -> None:
         for hosts in range(5), range(1, 6):

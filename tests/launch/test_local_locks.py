@@ -1,0 +1,77 @@
+"""A shared folder whose file locks do not reach other hosts. No two hosts may open one node's data."""
+
+import os
+import signal
+import unittest
+
+from jobs import HostsTest, environment_of, eventually, from_outside, node_pid
+from user import BUILD, FDSM, Background, attempt
+
+LUSTRE = 0x0BD00BD0
+
+
+class LocalLocks(HostsTest):
+    shared = True
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.list_hosts(5)
+        self.addCleanup(self.kill_all)
+        self.serve(range(5))
+        self.assertEqual(from_outside(self.dir, "poke"), "written")
+
+    def hide_sockets(self):
+        """Other hosts could not connect to them."""
+        for socket in self.dir.glob("node-*/socket"):
+            socket.unlink()
+
+    def on(self, host):
+        odd = {"ODD_TYPE": str(LUSTRE), "ODD_LOCK_HOST": str(host)}
+        return os.environ | odd | {"LD_PRELOAD": str(BUILD / "lib" / "libtest-odd-file-system.so")}
+
+    def up(self, hosts, *options):
+        self.host_file.write_text("".join(f"{self.prefix}{host + 1}\n" for host in hosts))
+        commands = [(host, (FDSM, "cluster", "up", *self.where(host), *options)) for host in hosts]
+        started = [self.enterContext(Background(*command, env=self.on(host))) for host, command in commands]
+        return [command.finish() for command in started]
+
+    def serve(self, hosts):
+        ends = self.up(hosts)
+        self.assertEqual([status for status, _ in ends], [0] * 5, ends)
+
+    def signal_all(self, number):
+        for pid in self.survivors():
+            os.kill(pid, number)
+
+    def kill_all(self):
+        self.signal_all(signal.SIGKILL)
+        eventually(lambda: not self.survivors(), "the nodes had ended")
+
+    def test_nodes_that_are_only_silent_keep_their_data_and_killed_ones_do_not(self) -> None:
+        self.hide_sockets()
+        self.signal_all(signal.SIGSTOP)
+        ends = self.up(range(5, 10), "--no-wait")
+        self.assertEqual([status for status, _ in ends], [1] * 5, ends)
+        self.assertEqual({environment_of(pid)["ODD_LOCK_HOST"] for pid in self.survivors()}, set("01234"))
+        self.kill_all()
+        self.serve(range(5, 10))
+
+    def test_a_move_that_was_held_up_until_the_old_hosts_ran_starts_no_node_twice(self) -> None:
+        self.hide_sockets()
+        description = self.dir / "cluster.toml"
+        description.write_text(description.read_text().replace(f'{self.prefix}1"', f'{self.prefix}6"'))
+        up = FDSM, "cluster", "up", "--dir", self.dir, "--host", f"{self.prefix}6", "--no-wait"
+        status, output = attempt(*up, env=self.on(5))
+        self.assertEqual((status, "may still run on" in output), (1, True), output)
+
+    def test_a_launcher_does_not_start_its_node_again_once_the_cluster_has_moved(self) -> None:
+        with Background(FDSM, "run", "-n", 1, *self.where(0), "true", env=self.on(0)) as job:
+            job.await_line("the same command on")
+            description = self.dir / "cluster.toml"
+            description.write_text("move = 7\n" + description.read_text())
+            os.kill(node_pid(self.dir, 0), signal.SIGKILL)
+            job.await_line("has moved to other hosts")
+
+
+if __name__ == "__main__":
+    unittest.main()
