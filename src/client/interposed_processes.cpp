@@ -41,6 +41,7 @@ class TheirBlock {
       if (own && leads_there(*own)) {
         visit_.emplace(std::move(own));
         if (is_rank && join_job(*visit_, false) != FDSM_OK) give_up(last_error());
+        visit_->link->member().catch_up();
         return;
       }
     }

@@ -52,6 +52,28 @@ for done, step in enumerate(steps, 1):
     elif step == "relative-syncs":
         os.write(200, b"!")
         os.wait()
+    elif step == "target":
+        for kept, end in enumerate((*os.pipe(), *os.pipe()), 200):
+            os.dup2(end, kept)
+            os.close(end)
+        if os.fork() == 0:
+            os.close(201)
+            os.read(200, 1)
+            assert library.fdsm_attach(socket.encode(), ctypes.byref(handle)) == 0
+            library.fdsm_sync(handle)
+            store()
+            ctypes.CDLL(None).prctl(0x59616D61, ctypes.c_long(-1))  # PR_SET_PTRACER_ANY
+            os.write(203, b"%d" % os.getpid())
+            os.read(200, 1)
+            break
+    elif step == "target-stores":
+        os.write(201, b"!")
+        target = int(os.read(202, 20))
+    elif step == "put":
+        word, pair, one = ctypes.c_uint64(7), ctypes.c_size_t * 2, ctypes.c_long(1)
+        here, there = pair(ctypes.addressof(word), 8), pair(0x3000_0000_0008, 8)
+        assert library.process_vm_writev(target, here, one, there, one, ctypes.c_long(0)) == 8
+        print("put", flush=True)
     elif step == "worker":
         order, orders = os.pipe()
         os.dup2(orders, 200)
@@ -200,6 +222,11 @@ class Detach(UserTest):
     def test_nor_does_its_handle_on_the_lost_node_confirm_anything(self) -> None:
         steps = "attach relative fork pause relative-syncs detach"
         self.assertEqual(self.answer(steps, restart), "fenced failed")
+
+    def test_nor_does_it_write_to_that_relatives_block_before_it_is_told(self) -> None:
+        steps = "attach target store exec pause target-stores attach put attach sync"
+        self.assertEqual(self.answer(steps, nothing), "put confirmed")
+        self.assertEqual(self.answer(steps), "")
 
     def test_a_process_that_has_detached_and_closed_the_file_goes_on(self) -> None:
         self.expect_answered_for("attach leave close store exec attach sync")
