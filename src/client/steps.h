@@ -1,9 +1,10 @@
 // A process's side of fdsm_step: whether a step is to take a checkpoint.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <optional>
-#include <string>
+#include <vector>
 
 #include "core/cadence.h"
 #include "system/clock.h"
@@ -21,9 +22,8 @@ class Steps {
   [[nodiscard]] int decide(Attachment& self, std::uint64_t step, Asker asker, bool& due);
   /// After any that has succeeded.
   void note_checkpoint(Time began);
-  /// Returns the code of one of those calls. Few programs look at it, so one that goes on after a refusal is
-  /// ended: it would have no checkpoints, or be a step ahead of the other ranks in them.
-  [[nodiscard]] int conclude(int code);
+  /// fdsm_step. Few programs look at its code, so one that keeps going on after refusals is ended.
+  [[nodiscard]] int take(Attachment& self, std::uint64_t step);
 
   /// The process's locks, on all its handles. The count may be too low, since the node has the last word at a
   /// checkpoint.
@@ -34,13 +34,22 @@ class Steps {
  private:
   enum class Stage : std::uint8_t { undecided, meeting, ordinary, due };
 
+  [[nodiscard]] int try_to_take(Attachment& self, std::uint64_t step);
+  [[nodiscard]] int count(Attachment& self, std::uint64_t step, Asker asker, bool& due);
   [[nodiscard]] int ask_node(Attachment& self, std::uint64_t step);
 
   std::mutex mutex_;
   Stage stage_ = Stage::undecided;
   std::uint64_t step_ = 0;
   std::optional<std::uint64_t> told_ordinary_;
-  std::optional<std::string> refusal_;
+
+  // Only for the thread that takes steps.
+  std::optional<std::uint64_t> last_taken_;
+  bool tried_again_ = false;
+  bool numbers_repeat_ = false;             ///< Then nothing tells a second try from the next step.
+  std::optional<std::uint64_t> refused_;    ///< The last call, if it was.
+  std::atomic<std::uint64_t> refusals_{0};  ///< Since the last checkpoint, and not made good.
+  std::vector<std::uint64_t> uncounted_;    ///< Steps that were refused for a lock.
 
   // Outside a job. Nothing records such a process's failures, so its first step is due.
   Cadence cadence_;

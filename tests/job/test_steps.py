@@ -111,22 +111,28 @@ class Steps(UserTest):
 
     def test_a_lock_is_refused_at_any_step_and_the_refusal_cannot_be_ignored(self):
         code = """if True:
-            import fdsm, os
+            import contextlib, fdsm, os
             block, other = fdsm.attach(), fdsm.attach()
             block.lock(block.rank).acquire()
             block.restore()
             block.step(1)
             with block.lock(block.rank):
-                assert not block.checkpoint_due(2)
+                block.checkpoint_due(2)
             block.step(2)
-            with other.lock(block.rank):
-                for step in 3, 4:
-                    try:
-                        block.step(step)
-                    except fdsm.Invalid:
-                        os.write(1, b"refused %d" % step)"""
-        status, output = self.job(code, max_lost="10m")
-        self.assertEqual((status, set(re.findall(r"refused (\d)", output))), (1, {"3"}), output)
+            def with_lock(step):
+                with other.lock(block.rank), contextlib.suppress(fdsm.Invalid):
+                    block.step(step)
+                    os._exit(2)
+            with_lock(3) if block.rank else block.step(3)
+            block.rank == 1 and block.step(3)
+            step = next(step for step in range(4, 10**12) if block.checkpoint_due(step))
+            block.step(step)
+            block.checkpoint_wait()
+            os.write(1, b"saved")
+            for later in range(1, 20):
+                with_lock(step + later)"""
+        status, output = self.job(code, max_lost="4s")
+        self.assertEqual((status, "saved" in output), (1, True), output)
         self.assertIn("it cannot be protected: this process holds a lock", output)
 
     def test_a_rank_whose_checkpoint_is_refused_does_not_join_it_a_step_later(self):
@@ -140,7 +146,7 @@ class Steps(UserTest):
                 with contextlib.suppress(Exception):
                     block.step(5)"""
         status, output = self.job(code)
-        self.assertEqual((status, "it cannot be protected: no checkpoint" in output), (1, True), output)
+        self.assertEqual((status, "it cannot be protected: a step was" in output), (1, True), output)
 
     def test_numbers_that_come_to_differ_are_never_saved(self):
         code = "import fdsm; block = fdsm.attach(); block.restore(); block.step(4); block.checkpoint(5)\n"
