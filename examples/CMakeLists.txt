@@ -18,3 +18,4 @@ endif()
 install(FILES histogram.cpp false_sharing.c mpi_heat.c tiled_heat.c tiled_heat.f90 wave.f90 life.py
         DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(PROGRAMS launch/survive.sbatch DESTINATION ${CMAKE_INSTALL_DATADIR}/fdsm)
+install(FILES launch/fdsm-job.service DESTINATION ${CMAKE_INSTALL_DATADIR}/fdsm)

@@ -88,6 +88,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [The job record as a state machine](job-record-state-machine.md) | current |
 | [Success needs a record from every process](verdicts.md) | current |
 | [A stopped job goes on only when asked](continue-only-when-asked.md) | current |
+| [Surviving under Slurm](slurm.md) | current |
 | [What a job goes on from, and what it waits for](resuming.md) | partly replaced by [continue-only-when-asked.md](continue-only-when-asked.md) and [job-record-state-machine.md](job-record-state-machine.md) |
 | [The first step after a restart](restarts.md) | current |
 | [Pages come back ahead of their faults](reloading.md) | current |

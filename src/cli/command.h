@@ -26,6 +26,7 @@ CLI::Option* add_duration(CLI::App& command, const std::string& name, Duration& 
 CLI::Option* add_dir(CLI::App& command, std::string& dir);
 
 void add_run(CLI::App& app);
+void add_batch(CLI::App& app);
 void add_join(CLI::App& app);
 void add_stop(CLI::App& app);
 void add_stand_in(CLI::App& app);

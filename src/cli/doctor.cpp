@@ -104,7 +104,11 @@ std::filesystem::path own_data_folder(const ClusterFolder& folder, const Cluster
   return folder.data(NodeId{});
 }
 
-void check_disk(Findings& findings, const std::filesystem::path& folder, const ClusterConfig& config) {
+void check_disk(Findings& findings, std::filesystem::path folder, const ClusterConfig& config) {
+  // `fdsm run` makes the folders that are missing, but not the target of a link.
+  for (struct stat status{};
+       ::lstat(folder.c_str(), &status) != 0 && errno == ENOENT && folder.has_relative_path();)
+    folder = plain_path(folder).parent_path();
   const auto sync = time_syncs(folder);
   if (!sync) return findings.add(Verdict::fail, "disk", sync.error().message);
   if (config.durability == Durability::memory) return;

@@ -9,6 +9,7 @@ int main(int argc, char** argv) try {
 
   // Running jobs and clusters.
   fdsm::cli::add_run(app);
+  fdsm::cli::add_batch(app);
   fdsm::cli::add_join(app);
   fdsm::cli::add_stop(app);
   fdsm::cli::add_stand_in(app);

@@ -1,5 +1,8 @@
 // fdsm node: one node, in the foreground.
+#include <thread>
+
 #include "cli/command.h"
+#include "launch/process.h"
 #include "node/daemon.h"
 #include "system/files.h"
 
@@ -20,10 +23,23 @@ Result<int> start_again(Incarnation above) {
   return fail_errno("cannot restart the node");
 }
 
+void end_with(int pid) {
+  sigset_t all, before;
+  sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::thread{[other = launch::Process::find(pid)] {
+    while (other && !other->ends_within(std::chrono::hours{1})) {
+    }
+    ::kill(::getpid(), SIGTERM);
+  }}.detach();
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
 struct NodeArguments {
   std::string dir;
   std::uint16_t node = 0;
   bool quiet = false;
+  int ends_with = 0;  ///< A process.
   NodeOptions options;
 };
 
@@ -34,6 +50,7 @@ Result<int> run(NodeArguments& arguments) {
   options.log.to_terminal = !arguments.quiet;
   if (const char* above = std::getenv(above_variable); above != nullptr && *above != 0)
     options.above = Incarnation{std::strtoull(above, nullptr, 10)};
+  if (arguments.ends_with != 0) end_with(arguments.ends_with);
   const auto superseded = run_node(options);
   FDSM_TRY(superseded);
   return *superseded ? start_again(**superseded) : 0;
@@ -64,6 +81,7 @@ void add_node(CLI::App& app) {
   add_duration(command, "--spin", options.spin,
                "How long to poll before sleeping, while cores are free; 0 never polls")
       ->envname("FDSM_SPIN");
+  command.add_option("--ends-with", arguments->ends_with)->group("");
   command.add_option("--move", options.move)->group("");
   command.add_flag("--quiet", arguments->quiet, "Log only to DIR/node-I/log, and not to standard error");
   command.add_flag("--verbose", options.log.details, "Log details too")->envname("FDSM_VERBOSE");

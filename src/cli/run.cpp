@@ -2,19 +2,14 @@
 
 #include "cli/job_options.h"
 #include "cli/site_options.h"
+#include "launch/batch.h"
 
 namespace fdsm::cli {
+namespace {
 
-void add_run(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("run", "Run a job: start nodes and ranks, and restart what fails");
-  const auto options = std::make_shared<launch::RunOptions>();
+void add_run_options(CLI::App& command, const std::shared_ptr<launch::RunOptions>& options,
+                     std::function<Result<int>()> start) {
   launch::Order& order = options->order;
-  command
-      .add_option("-n,--ranks", order.ranks,
-                  "How many processes run the program, on all hosts together [with --slurm, its tasks]")
-      ->transform(without_leading_zeros)
-      ->type_name("RANKS")
-      ->check(CLI::Range(1U, job::most_ranks).description(""));
   auto* nodes = command
                     .add_option("--nodes", options->site.nodes,
                                 "Nodes of a new cluster on this machine [one a rank, at least 5]")
@@ -26,7 +21,7 @@ void add_run(CLI::App& app) {
       ->type_name("DIR")
       ->envname("FDSM_DIR")
       ->check([](const std::string& path) { return path.empty() ? "the folder's name is empty" : ""; });
-  add_job(command, order, [options] { return launch::run_job(*options); });
+  add_job(command, order, std::move(start));
   command.add_flag("--label", options->label, "Start each line of output with its rank");
   command.add_flag("--no-bind", options->unbound, "Leave the ranks' cores and scheduling policy alone");
   command.add_flag("-q,--quiet", options->quiet, "Print no summary at the end");
@@ -47,7 +42,42 @@ void add_run(CLI::App& app) {
                "while all ranks wait")
       ->each([options](const std::string&) { options->limits.give_up_on_ranks = true; });
   add_site_options(command, options->site, nodes);
+}
+
+}  // namespace
+
+void add_run(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("run", "Run a job: start nodes and ranks, and restart what fails");
+  const auto options = std::make_shared<launch::RunOptions>();
+  command
+      .add_option("-n,--ranks", options->order.ranks,
+                  "How many processes run the program, on all hosts together [with --slurm, its tasks]")
+      ->transform(without_leading_zeros)
+      ->type_name("RANKS")
+      ->check(CLI::Range(1U, job::most_ranks).description(""));
+  add_run_options(command, options, [options] { return launch::run_job(*options); });
   command.footer("Example: fdsm run -n 16 --size 4G --dir run1 -- ./model --steps 1000");
+}
+
+void add_batch(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "batch", "In a Slurm batch script: run a job on all its hosts, through reboots and time limits");
+  const auto options = std::make_shared<launch::BatchOptions>();
+  command.add_flag("--chain", options->chain,
+                   "The members of a job array are one job, and each goes on from the last");
+  command.add_option("--task-of", options->launch)->group("");
+  command.add_option("--all-hosts", options->all_hosts)->group("");
+  command.add_flag("--rejoin", options->rejoins)->group("");
+  add_run_options(command, {options, &options->run}, [options] { return launch::run_batch(*options); });
+  command.get_option("program")->description("The number of ranks, then the program and its arguments");
+  command.get_option("--dir")->description(
+      "The cluster's folder [named after the command, where it was submitted]");
+  command.get_option("--size")
+      ->envname("FDSM_SIZE")
+      ->description("Size of a new block; only what is written takes room [64G]");
+  for (const char* implied : {"--label", "--slurm", "--hosts", "--host", "--nodes"})
+    command.get_option(implied)->group("");
+  command.footer("Example: fdsm batch --dir /local/run1 16 ./model --steps 1000");
 }
 
 }  // namespace fdsm::cli

@@ -52,7 +52,8 @@ void add_site_options(CLI::App& command, launch::SiteOptions& options, CLI::Opti
       ->type_name("NAME");
   command
       .add_option("--port", options.port,
-                  "The first host listens here at formatting, and nodes on the ports after it [7400]")
+                  "The first host listens here at formatting, and nodes on the ports after it [7400; with "
+                  "--slurm, by job]")
       ->transform(without_leading_zeros)
       ->type_name("BASE")
       ->check(CLI::Range(1, 65534).description(""));

@@ -1,12 +1,11 @@
 #include "launch/clean_stop.h"
 
-#include <sys/mman.h>
-
 #include <charconv>
+#include <csignal>
 #include <random>
 
 #include "config/units.h"
-#include "launch/process.h"
+#include "launch/slurm_control.h"
 #include "launch/story.h"
 #include "system/clock.h"
 #include "system/environment.h"
@@ -19,24 +18,9 @@ using namespace std::chrono_literals;
 
 // The limit may be changed while the job runs.
 constexpr Duration between_questions_to_slurm = 30s;
-constexpr Duration time_for_squeue = 20s;
 constexpr Duration stop_look_interval = 50ms;
 
 std::filesystem::path stop_note(const std::filesystem::path& folder) { return folder / "stop.request"; }
-
-/// From [[DAYS-]HOURS:]MINUTES:SECONDS.
-std::optional<Duration> parse_time_left(std::string_view text) {
-  Duration left{};
-  for (const Duration unit : {Duration{1s}, Duration{1min}, Duration{1h}, Duration{24h}}) {
-    const std::size_t start = text.find_last_of(":-") + 1;
-    unsigned count = 0;
-    if (std::from_chars(text.data() + start, text.data() + text.size(), count).ec != std::errc{}) break;
-    left += count * unit;
-    if (start == 0) return left;
-    text = text.substr(0, start - 1);
-  }
-  return std::nullopt;
-}
 
 /// Slurm sets it from version 23.02 on.
 Time time_limit_in_environment() {
@@ -45,33 +29,6 @@ Time time_limit_in_environment() {
   std::from_chars(text.begin(), text.end(), end);
   if (end == 0) return never;
   return boot_time() + (std::chrono::system_clock::from_time_t(end) - std::chrono::system_clock::now());
-}
-
-Result<Time> time_limit_from_squeue(const std::stop_token& dismissed) {
-  const auto program = find_program("squeue");
-  FDSM_TRY(program);
-  const std::string job{environment_variable("SLURM_JOB_ID")};
-  const Fd answer{::memfd_create("squeue", MFD_CLOEXEC)};
-  const Time asked = boot_time();
-  const auto squeue = Process::start({.program = *program,
-                                      .arguments = {"squeue", "-h", "-j", job, "-o", "%A %L"},
-                                      .input = null_device(),
-                                      .output = answer.get(),
-                                      .errors = null_device()});
-  FDSM_TRY(squeue);
-  while (!squeue->ends_within(stop_look_interval)) {
-    if (dismissed.stop_requested() || boot_time() > asked + time_for_squeue) squeue->signal_group(SIGKILL);
-  }
-  squeue->reap();
-  ::lseek(answer.get(), 0, SEEK_SET);
-  // The number of an array's last member also stands for the whole array.
-  std::istringstream lines{read_all(answer.get(), "squeue's answer").value_or("")};
-  for (std::string member, left; lines >> member >> left;) {
-    if (member != job) continue;
-    if (const auto length = parse_time_left(left)) return asked + *length;
-    return left == "INVALID" ? asked : never;  // That is a limit that has passed.
-  }
-  return fail("squeue does not tell of job " + job);
 }
 
 }  // namespace
@@ -122,7 +79,7 @@ void StopWatch::follow_time_limit(const std::stop_token& dismissed) {
   std::unique_lock lock{mutex};
   std::condition_variable_any sleep;
   for (bool first = true; !dismissed.stop_requested(); first = false) {
-    const Result<Time> limit = time_limit_from_squeue(dismissed);
+    const Result<Time> limit = slurm::time_limit(dismissed);
     if (limit) time_limit_ = *limit;
     if (!limit && first && time_limit_.load() == never && !dismissed.stop_requested())
       say("--stop-before does not know the time limit yet: {}", limit.error().message);

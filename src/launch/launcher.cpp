@@ -414,6 +414,7 @@ Tried<> Launcher::take_up_attempt() {
 }
 
 Tried<> Launcher::attend_attempt() {
+  order_.on_attempt(record_);
   if (!attempt_) return take_up_attempt();
   if (const std::optional<Casualty>& casualty = attempt_->casualty()) {
     // Nodes fence the bystanders with the same signal, and the cause may be out of our sight.

@@ -21,6 +21,7 @@ constexpr std::size_t most_hosts_asked = 8;
 struct Target {
   std::string address;
   std::uint16_t next_port = 0;
+  std::string domain;
   std::size_t nodes = 0;
 };
 
@@ -28,7 +29,7 @@ std::vector<Target> targets_in(const std::vector<HostConfig>& listed) {
   std::vector<Target> targets;
   for (const HostConfig& node : listed) {
     if (std::ranges::count(targets, node.address, &Target::address) == 0)
-      targets.push_back({node.address, node.port});
+      targets.push_back({node.address, node.port, node.domain});
   }
   return targets;
 }
@@ -58,18 +59,6 @@ bool is_locked(const std::filesystem::path& path) {
   const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
   flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
   return file && ::fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-}
-
-// A node's lock shows it only where the file system's locks reach other hosts, so some hosts are asked too.
-bool may_be_running(const ClusterFolder& folder, const ClusterConfig& config, const ClusterKey& key) {
-  const std::vector<NodeId> hosts = working_hosts(config);
-  if (std::ranges::any_of(hosts, [&](NodeId host) { return is_locked(folder.pid(host)); })) return true;
-  std::vector<NodeId> asked;
-  for (std::size_t i = 0; i < most_hosts_asked; ++i)
-    asked.push_back(hosts[i * hosts.size() / most_hosts_asked]);
-  const auto reports = observe(config, key, {}, answer_patience,
-                               [&](NodeId node) { return std::ranges::count(asked, node) != 0; });
-  return !reports || std::ranges::any_of(*reports, [](const auto& report) { return report.has_value(); });
 }
 
 // On a host's own disk, a node would find nothing, or what it had left there at an earlier stay.
@@ -107,6 +96,27 @@ Result<std::uint32_t> draw_move(const ClusterFolder& folder, const ClusterConfig
 
 }  // namespace
 
+// A node's lock shows it only where the file system's locks reach other hosts, so some hosts are asked too.
+bool may_be_running(const ClusterFolder& folder, const ClusterConfig& config, const ClusterKey& key) {
+  const std::vector<NodeId> hosts = working_hosts(config);
+  if (std::ranges::any_of(hosts, [&](NodeId host) { return is_locked(folder.pid(host)); })) return true;
+  std::vector<NodeId> asked;
+  for (std::size_t i = 0; i < most_hosts_asked; ++i)
+    asked.push_back(hosts[i * hosts.size() / most_hosts_asked]);
+  const auto reports = observe(config, key, {}, answer_patience,
+                               [&](NodeId node) { return std::ranges::count(asked, node) != 0; });
+  return !reports || std::ranges::any_of(*reports, [](const auto& report) { return report.has_value(); });
+}
+
+ClusterConfig with_ports_after(ClusterConfig config, std::uint16_t base_port) {
+  int lowest = UINT16_MAX;
+  for (const HostConfig& node : config.hosts) lowest = node.lost ? lowest : std::min<int>(lowest, node.port);
+  for (HostConfig& node : config.hosts) {
+    if (!node.lost) node.port = static_cast<std::uint16_t>(node.port - lowest + base_port + 1);
+  }
+  return config;
+}
+
 ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed) {
   std::vector<Target> targets = targets_in(listed);
   // Retired nodes keep nothing, so the others choose first, and have the hosts to themselves.
@@ -124,7 +134,9 @@ ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& list
     }
   }
   const auto settle = [&](const Group& group) {
-    Target& target = *std::ranges::min_element(targets, {}, &Target::nodes);
+    Target& target = *std::ranges::min_element(targets, {}, [&](const Target& one) {
+      return std::pair{one.nodes, one.domain != group.front()->domain};
+    });
     const std::string own_domain = fmt::format("host of node {}", group.front() - config.hosts.data());
     const bool gone = is_gone(group);
     for (HostConfig* node : group) {
@@ -178,13 +190,16 @@ Result<std::optional<ClusterConfig>> plan_move(const ClusterFolder& folder, cons
 }
 
 Result<bool> carry_out_move(const ClusterFolder& folder, const ClusterConfig& config,
-                            const ClusterConfig& moved, const FolderClaim& claim) {
+                            const ClusterConfig& moved, const FolderClaim& claim,
+                            const std::function<Result<>()>& prepare) {
   const auto turn = lock_description(folder);
   FDSM_TRY(turn);
   const auto now = load_cluster(folder);
   FDSM_TRY(now);
   if (to_toml(*now) != to_toml(config) || !claim.exclude_others()) return false;
-  FDSM_TRY(write_private_file(move_note(folder), fmt::format("{}\n", moved.hosts.size())));
+  if (prepare) FDSM_TRY(prepare());
+  if (moved.move != config.move || moved.hosts == config.hosts)
+    FDSM_TRY(write_private_file(move_note(folder), fmt::format("{}\n", moved.hosts.size())));
   FDSM_TRY(save_cluster(folder, moved));
   claim.hold();
   return true;

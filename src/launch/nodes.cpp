@@ -8,6 +8,7 @@
 #include "launch/address_space.h"
 #include "launch/binding.h"
 #include "launch/link.h"
+#include "launch/slurm.h"
 #include "launch/story.h"
 #include "system/files.h"
 #include "system/parallel.h"
@@ -270,6 +271,9 @@ Result<Process> NodeGroup::spawn(NodeId id, bool detached) const {
       .detached = detached,
       .patient = crowds_cores(site_)};
   command.arguments.push_back(fmt::format("--move={}", site_.config.move));
+  // Slurm may know a step's processes only by their parents, and would leave this one behind.
+  if (static const int step = slurm::step_daemon(); detached && step != 0)
+    command.arguments.push_back(fmt::format("--ends-with={}", step));
   if (!site_.interface.empty()) command.arguments.push_back("--listen=" + site_.interface);
   return Process::start(command);
 }

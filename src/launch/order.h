@@ -40,6 +40,8 @@ struct Order {
   std::uint32_t most_stalls = 10;
   Duration max_lost = Cadence{}.max_lost;
   StopOptions stop;
+  /// Called whenever this host reads that an attempt runs.
+  std::function<void(const job::JobRecord&)> on_attempt = [](const job::JobRecord&) {};
 };
 
 inline constexpr const char* work_is_elsewhere =

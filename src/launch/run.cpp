@@ -2,6 +2,7 @@
 
 #include "job/presence.h"
 #include "launch/address_space.h"
+#include "launch/batch_host_watch.h"
 #include "launch/program_digest.h"
 #include "launch/retired_host.h"
 #include "launch/slurm.h"
@@ -80,8 +81,14 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
     say("these hosts had no cluster in {}, so the job starts from the beginning", site.folder.root.string());
   const auto announcement = whereabouts.announce(site);
   Launcher launcher{**supervisor, order, whereabouts, options.limits, options.quiet};
+  BatchHostWatch batch_host{site};
   const auto ending = launcher.run();
-  if (!ending) launcher.take_leave();
+  const bool dismissed = (*supervisor)->situation().stop_signal != 0;
+  const auto leave = [&] {
+    launcher.take_leave();
+    if (!dismissed) batch_host.see_out();
+  };
+  if (!ending) leave();
   FDSM_TRY(ending);
   if (ending->status != 0) say("the job has ended: {}", ending->reason);
   if (!options.quiet) {
@@ -96,7 +103,8 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
         counted(order.ranks, "rank"), counted(ending->restarts, "restart"), alone ? "" : "on this host ",
         tally.describe(up), split.empty() ? "" : fmt::format("; {}: {}", whose, split));
   }
-  launcher.take_leave();
+  if (!dismissed) options.on_end();
+  leave();
   return ending->status;
 }
 

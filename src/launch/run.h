@@ -13,6 +13,8 @@ struct RunOptions {
   bool unbound = false;
   bool quiet = false;
   bool keep_nodes_down = false;
+  std::function<void()> on_end = [] {
+  };  ///< Called if the job has ended, and not only this host's part in it.
 };
 
 /// Returns the job's exit status. Call it before any thread is started.

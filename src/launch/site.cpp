@@ -7,12 +7,15 @@
 #include <map>
 
 #include "config/disks.h"
+#include "launch/allocation.h"
 #include "launch/founding.h"
 #include "launch/host_changes.h"
 #include "launch/host_list.h"
 #include "launch/identity.h"
 #include "launch/moving.h"
+#include "launch/replacement.h"
 #include "launch/slurm.h"
+#include "launch/slurm_control.h"
 #include "launch/story.h"
 #include "launch/this_host.h"
 #include "storage/store.h"
@@ -24,6 +27,8 @@ namespace fdsm::launch {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::uint16_t usual_base_port = 7400;
 
 Result<ClusterConfig> with_options(ClusterConfig config, const SiteOptions& options) {
   if (options.size != 0) config.size = (options.size + page_size - 1) / page_size * page_size;
@@ -239,6 +244,12 @@ Result<fs::path> default_key_file() {
   return folder / "key";
 }
 
+bool suits_notes(const fs::path& folder) {
+  // The key's folder may be yet to be made.
+  return backing_of(folder).kind == Backing::Kind::network &&
+         (::access(folder.c_str(), W_OK) == 0 || errno == ENOENT);
+}
+
 /// Copies the key into the folder, unless it has one.
 Result<ClusterKey> install_key(const ClusterFolder& folder, const SiteOptions& options) {
   if (options.key.empty() && fs::exists(folder.key())) return load_key(folder.key());
@@ -256,64 +267,9 @@ Result<ClusterKey> install_key(const ClusterFolder& folder, const SiteOptions& o
   return installed;
 }
 
-const HostConfig* first_missing(const std::vector<HostConfig>& nodes, const std::vector<HostConfig>& from) {
-  const auto missing = std::ranges::find_if(nodes, [&](const HostConfig& node) {
-    return !node.lost && std::ranges::count(from, node.address, &HostConfig::address) == 0;
-  });
-  return missing == nodes.end() ? nullptr : &*missing;
-}
-
-bool is_on_listed_hosts(const ClusterFolder& folder, const ClusterConfig& config,
-                        const std::vector<HostConfig>& listed, const SiteOptions& options) {
-  // A host file need not have the hosts that were added later, but an allocation is all there is.
-  std::vector<HostConfig> expected = config.hosts;
-  if (!options.slurm) {
-    expected.resize(nodes_from_lists(folder, config));
-    std::erase_if(expected, [](const HostConfig& node) { return node.retired; });
-  }
-  return !first_missing(listed, config.hosts) && !first_missing(expected, listed);
-}
-
-bool is_outdated(const ClusterFolder& folder, const ClusterConfig& config) {
-  return load_cluster(folder).map(to_toml) != to_toml(config);
-}
-
-/// Null if another command has come first, and the cluster must be looked at again.
-Result<std::shared_ptr<FolderClaim>> claim_as_described(const ClusterFolder& folder,
-                                                        const ClusterConfig& config) {
-  auto claim = FolderClaim::announce(folder, config.move);
-  if (!claim || !*claim) return claim;
-  (*claim)->hold();
-  return is_outdated(folder, config) ? nullptr : *claim;
-}
-
-/// The same, after any move that the list calls for.
-Result<std::shared_ptr<FolderClaim>> claim_for_listed_hosts(const ClusterFolder& folder,
-                                                            const std::vector<HostConfig>& listed,
-                                                            const ClusterKey& key,
-                                                            const SiteOptions& options) {
-  const auto config = load_cluster(folder);
-  FDSM_TRY(config);
-  const auto move = is_on_listed_hosts(folder, *config, listed, options)
-                        ? std::nullopt
-                        : plan_move(folder, *config, listed, key, options.fresh);
-  FDSM_TRY(move);
-  if (const std::optional<ClusterConfig>& moved = *move) {
-    auto claim = FolderClaim::announce(folder, moved->move);
-    if (!claim || !*claim) return claim;
-    const auto made = carry_out_move(folder, *config, *moved, **claim);
-    FDSM_TRY(made);
-    if (*made) return claim;
-  }
-  if (is_outdated(folder, *config)) return nullptr;
-  if (const HostConfig* stranger = first_missing(listed, config->hosts)) {
-    return fail(
-        fmt::format("{} is not a host of the cluster in {}. `fdsm cluster add` adds it; a cluster moves to "
-                    "other hosts by "
-                    "itself only when it has stopped and they share its folder, with the nodes' data in it",
-                    stranger->address, folder.root.string()));
-  }
-  return claim_as_described(folder, *config);
+std::uint64_t plan_in_any_job(const ClusterConfig& config, const ClusterKey& key,
+                              const SiteOptions& options) {
+  return plan_of(options.ports_follow_job() ? with_ports_after(config, usual_base_port) : config, key);
 }
 
 /// If the block is given up and every host that is left is listed, they all become founders: a host that
@@ -331,7 +287,7 @@ Result<> plan_anew(Site& site, const std::vector<HostConfig>& listed, const Site
   FDSM_TRY(seen);
   if (seen->cluster) return {};
   anew.founders = anew.hosts.size();
-  anew.id = plan_of(anew, key);
+  anew.id = plan_in_any_job(anew, key, options);
   site.config = std::move(anew);
   return find_own_nodes(site, options);
 }
@@ -346,10 +302,28 @@ Result<bool> may_found(const Site& site, const SiteOptions& options, const Clust
   return running_cluster(site, key).map([](const Sighting& seen) { return !seen.cluster; });
 }
 
+/// A cluster that has had other hosts is not the one that a blank host works out from its command.
+bool accept_invitation(Site& site, const SiteOptions& options, const ClusterKey& key) {
+  const auto config = Replacement{site.folder, options}.invitation();
+  if (!config || config->id == site.config.id) return false;
+  Site invited = site;
+  invited.config = *config;
+  if (!find_own_nodes(invited, options) ||
+      running_cluster(invited, key).value_or(Sighting{}).cluster != config->id)
+    return false;
+  site = std::move(invited);
+  say("this host is blank; it joins the cluster that the others run, and catches up");
+  return true;
+}
+
 Result<> found_among_hosts(Site& site, const SiteOptions& options, const ClusterKey& key) {
   while (true) {
     const bool formatted = awaits_first_start(site);
     const auto verdict = report_unused(site, formatted, key, options);
+    if (!verdict || verdict->kind == Verdict::Kind::join) {
+      if (accept_invitation(site, options, key))
+        return take_id(site, site.config.id).and_then([&] { return remove_formatting_mark(site.folder); });
+    }
     FDSM_TRY(verdict);
     const bool known = verdict->cluster == site.config.id;
     if (verdict->kind != Verdict::Kind::format) {
@@ -364,32 +338,34 @@ Result<> found_among_hosts(Site& site, const SiteOptions& options, const Cluster
 
 Result<> open_among_hosts(Site& site, const SiteOptions& options,
                           const std::function<Result<>(const Site&)>& check_blank) {
-  const auto list = options.slurm ? slurm::hosts(options.slots, options.least_nodes != 0 ? options.least_nodes
-                                                                                         : job::most_nodes)
-                                  : read_host_file(options.host_file, options.slots);
+  auto list = options.slurm ? slurm::hosts(options.slots,
+                                           options.least_nodes != 0 ? options.least_nodes : job::most_nodes)
+                            : read_host_file(options.host_file, options.slots);
   FDSM_TRY(list);
-  const auto listed = nodes_for(*list, options.suffix, options.port);
+  if (options.slurm) FDSM_TRY(slurm::add_domains(*list));
+  const auto listed = nodes_for(*list, options.suffix, options.base_port());
   FDSM_TRY(listed);
   const auto key = install_key(site.folder, options);
   FDSM_TRY(key);
 
-  const bool described = site.folder.holds_cluster();
+  while (!site.claim && site.folder.holds_cluster()) {
+    const auto claim = claim_for_listed_hosts(site.folder, *listed, *key, options);
+    FDSM_TRY(claim);
+    site.claim = *claim;
+  }
+  const bool described = site.claim != nullptr;
   if (described) {
-    while (!site.claim) {
-      const auto claim = claim_for_listed_hosts(site.folder, *listed, *key, options);
-      FDSM_TRY(claim);
-      site.claim = *claim;
-    }
     FDSM_TRY(reopen(site, options));
     FDSM_TRY(plan_anew(site, *listed, options, *key));
   } else {
     const auto config = with_options({.founders = listed->size(), .hosts = *listed}, options);
     FDSM_TRY(config);
     site.config = *config;
-    site.config.id = plan_of(site.config, *key);
+    site.config.id = plan_in_any_job(site.config, *key, options);
     FDSM_TRY(validate(site.config));
     FDSM_TRY(find_own_nodes(site, options));
-    if (check_blank) FDSM_TRY(check_blank(site));
+    if (check_blank && !Replacement{site.folder, options}.expects_invitation(*listed))
+      FDSM_TRY(check_blank(site));
   }
 
   const auto founds = may_found(site, options, *key);
@@ -400,6 +376,12 @@ Result<> open_among_hosts(Site& site, const SiteOptions& options,
 }
 
 }  // namespace
+
+bool SiteOptions::ports_follow_job() const { return port == 0 && slurm && slurm::base_port() != 0; }
+
+std::uint16_t SiteOptions::base_port() const {
+  return ports_follow_job() ? slurm::base_port() : port != 0 ? port : usual_base_port;
+}
 
 bool SiteOptions::acts_for_host() const { return !many_hosts() || !host.empty() || slurm::act_for_host(); }
 
@@ -424,11 +406,20 @@ Result<fs::path> key_source(const SiteOptions& options) {
   return options.key.empty() ? default_key_file() : fs::path{options.key};
 }
 
+fs::path notes_folder(const SiteOptions& options) {
+  const auto key = key_source(options);
+  if (!key) return {};
+  std::error_code unknown;
+  const fs::path beside_key = fs::absolute(*key).parent_path(), here = fs::current_path(unknown);
+  return !unknown && !suits_notes(beside_key) && suits_notes(here) ? here : beside_key;
+}
+
 Result<Site> open_site(const SiteOptions& options, const std::function<Result<>(const Site&)>& check_blank) {
   if (options.dir.empty()) return fail("--dir needs the name of a folder");
   Site site{.folder = {plain_path(options.dir)}, .interface = options.interface};
   if (options.many_hosts()) {
     FDSM_TRY(open_among_hosts(site, options, check_blank));
+    Replacement{site.folder, options}.invite(site.config);
   } else if (!site.folder.holds_cluster() && (options.nodes != 0 || options.least_nodes != 0)) {
     FDSM_TRY(found_on_this_machine(site, options));
   } else {

@@ -20,6 +20,8 @@ struct SiteOptions {
   std::vector<std::string> tuning;  ///< As name=value.
   bool fresh = false;               ///< The block's contents may be given up.
   bool starts_nodes = true;
+  /// The job can go on from an archive, so a cluster that cannot run on these hosts may be set aside.
+  bool may_start_over = false;
   /// Tells this job's commands from those of another that starts on the same hosts. Zero if there is no job.
   std::uint64_t job = 0;
 
@@ -28,12 +30,15 @@ struct SiteOptions {
   unsigned slots = 0;
   std::string suffix;
   std::string host;
-  std::uint16_t port = 7400;
+  std::uint16_t port = 0;
   std::string interface;
   std::string key;
   Duration patience = std::chrono::minutes{10};
 
   [[nodiscard]] bool many_hosts() const { return slurm || !host_file.empty(); }
+  /// Under Slurm, a cluster has the ports of the job that runs it, unless --port is given.
+  [[nodiscard]] bool ports_follow_job() const;
+  [[nodiscard]] std::uint16_t base_port() const;
   /// False in all but one of the tasks that Slurm has started on this host.
   [[nodiscard]] bool acts_for_host() const;
 };
@@ -65,6 +70,9 @@ struct Site {
                                      const std::function<Result<>(const Site&)>& check_blank = {});
 /// The key file that hosts' folders get their copies from.
 [[nodiscard]] Result<std::filesystem::path> key_source(const SiteOptions& options);
+/// Where hosts with folders of their own leave notes for each other: beside the key file, or else in the
+/// working folder if only that is on a network file system. Empty if there is no such place.
+[[nodiscard]] std::filesystem::path notes_folder(const SiteOptions& options);
 /// Refuses a cluster without disks whose nodes have all stopped, which would never serve again.
 [[nodiscard]] Result<> check_block_survives(const Site& site);
 

@@ -5,9 +5,9 @@
 
 #include <boost/algorithm/string.hpp>
 #include <charconv>
-#include <cstring>
 
 #include "system/environment.h"
+#include "system/files.h"
 
 namespace fdsm::launch::slurm {
 namespace {
@@ -49,6 +49,28 @@ std::vector<unsigned> tasks_by_host() {
   return counts;
 }
 
+std::string_view step_name() { return first_set({"FDSM_LAUNCH", "SLURM_STEP_ID"}); }
+
+/// Ours, and those to which Slurm has bound this host's other tasks.
+cpu_set_t processors_of_tasks() {
+  cpu_set_t all;
+  ::sched_getaffinity(0, sizeof all, &all);
+  const std::string_view type = first_set({"SLURM_CPU_BIND_TYPE"});
+  std::vector<std::string> entries;
+  boost::split(entries, first_set({"SLURM_CPU_BIND_LIST"}), boost::is_any_of(","));
+  for (const std::string& entry : entries) {
+    if (boost::contains(type, "map_cpu") && !entry.empty()) CPU_SET(number_at(entry), &all);
+    if (!boost::contains(type, "mask_cpu")) continue;
+    for (std::size_t cpu = 0; cpu < 4 * entry.size(); ++cpu) {
+      const char* const letter = &entry[entry.size() - 1 - cpu / 4];
+      unsigned digit = 0;
+      std::from_chars(letter, letter + 1, digit, 16);
+      if ((digit >> cpu % 4 & 1) != 0) CPU_SET(cpu, &all);
+    }
+  }
+  return all;
+}
+
 }  // namespace
 
 Result<HostList> hosts(unsigned slots, std::size_t nodes_needed) {
@@ -70,14 +92,31 @@ BatchJob batch_job() {
           std::string{array_index()}};
 }
 
-std::string step() { return fmt::format("{}.{}", first_set({"SLURM_JOB_ID"}), first_set({"SLURM_STEP_ID"})); }
+std::string step() { return fmt::format("{}.{}", first_set({"SLURM_JOB_ID"}), step_name()); }
+
+std::uint16_t base_port() {
+  // Above the ports of clusters on one machine, and below those that the kernel gives to connections. Jobs
+  // that follow each other are five ranges apart, for hosts with more nodes than one has ports.
+  constexpr std::uint64_t first = 13000, ranges = 307, width = 64;
+  const std::uint64_t job = batch_job().id, step = number_at(step_name());
+  return job == 0 ? 0 : static_cast<std::uint16_t>(first + (5 * job + 151 * step) % ranges * width);
+}
+
+int step_daemon() {
+  for (int pid = batch_job().id != 0 ? ::getppid() : 0; pid > 1;) {
+    const std::string status = read_file(fmt::format("/proc/{}/status", pid)).value_or("");
+    if (status.starts_with("Name:\tslurmstepd\n")) return pid;
+    constexpr std::string_view label = "\nPPid:\t";
+    const std::size_t at = status.find(label);
+    pid = at == std::string::npos ? 0 : static_cast<int>(number_at(status.substr(at + label.size())));
+  }
+  return 0;
+}
 
 bool act_for_host() {
   if (number_at(first_set({"SLURM_LOCALID"})) != 0) return false;
   if (std::ranges::any_of(tasks_by_host(), [](unsigned count) { return count > 1; })) {
-    // Slurm binds each task to its own processors. The kernel keeps us within those of the step.
-    cpu_set_t all;
-    std::memset(&all, 0xff, sizeof all);
+    const cpu_set_t all = processors_of_tasks();
     ::sched_setaffinity(0, sizeof all, &all);
   }
   return true;

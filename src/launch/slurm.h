@@ -12,8 +12,13 @@ namespace fdsm::launch::slurm {
 /// Of our step, on all hosts. Zero if unknown.
 [[nodiscard]] std::uint32_t tasks();
 [[nodiscard]] BatchJob batch_job();
-/// Tells one srun from any other.
+/// Tells one srun from any other, unless they have the same $FDSM_LAUNCH.
 [[nodiscard]] std::string step();
+/// A --port for our step. Jobs get the same only if their numbers differ by a multiple of 307. Zero outside a
+/// job.
+[[nodiscard]] std::uint16_t base_port();
+/// The slurmstepd among this process's ancestors, which ends with the step. Zero if there is none.
+[[nodiscard]] int step_daemon();
 
 /// A host needs one launcher. True in its first task, which takes over the processors of the others, and
 /// outside Slurm. The others have nothing to do.

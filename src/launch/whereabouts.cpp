@@ -36,12 +36,6 @@ bool is_shared(const Site& site) {
          });
 }
 
-bool suits_notes(const fs::path& folder) {
-  // The key's folder may be yet to be made.
-  return backing_of(folder).kind == Backing::Kind::network &&
-         (::access(folder.c_str(), W_OK) == 0 || errno == ENOENT);
-}
-
 /// Who has written beside the key file: a line with a batch job and how many of its tries, from the first on,
 /// have all been there, and then up to two hosts.
 struct Visitors {
@@ -75,11 +69,7 @@ bool has_taken_part(const Site& site) { return has_note(part_note(site)); }
 Whereabouts::Whereabouts(const SiteOptions& options, const Order& order)
     : order_(order), listed_(options.many_hosts()), slurm_(options.slurm) {
   if (options.dir.empty() || (!listed_ && order.batch_job.id == 0)) return;
-  if (const auto key = key_source(options)) place_ = fs::absolute(*key).parent_path();
-  std::error_code unknown;
-  if (const fs::path here = fs::current_path(unknown);
-      !unknown && !place_.empty() && !suits_notes(place_) && suits_notes(here))
-    place_ = here;
+  place_ = notes_folder(options);
   job_ = fmt::format("{:016x}", digest_of({std::to_string(digest_of(order.command)),
                                            working_folder() + order.batch_job.array_index}));
   name_ = plain_path(options.dir).filename();

@@ -19,6 +19,12 @@
 namespace fdsm::storage {
 namespace {
 
+bool lacks_memory(const std::exception& error) {
+  const auto* system = dynamic_cast<const std::system_error*>(&error);
+  return system != nullptr ? system->code() == std::errc::not_enough_memory
+                           : dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
+}
+
 using Clock = std::chrono::steady_clock;
 
 /// The thread starts on so many bytes of requests without waiting for their commit, or the end of the turn.
@@ -143,6 +149,8 @@ class DiskThread {
       }
       catalogue_.sync();
     } catch (const std::exception& error) {
+      // The disk is sound, so this ends the node, whose next start reads its log again.
+      if (lacks_memory(error)) throw;
       const std::scoped_lock lock(mutex_);
       fail(error.what());
       refuse(round_);

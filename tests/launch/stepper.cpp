@@ -2,6 +2,7 @@
 //
 //   test-stepper STOP_FILE [no-restore]   steps until the file exists
 //   test-stepper STOP_FILE early          the same, but uses every rank's cell before it restores
+//   test-stepper STOP_FILE slow           the same, with four steps a second
 //   test-stepper peek | poke              from outside a job: prints the step in the block, or tries a write
 #include <fdsm.h>
 #include <unistd.h>
@@ -60,7 +61,7 @@ void run_steps(fdsm_t* dsm, const char* stop_file, std::string_view manner) {
     if (rank == 0) {
       words[steps_done] = step;
       words[stop] = ::access(stop_file, F_OK) == 0 ? 1 : 0;
-      ::usleep(5000);
+      ::usleep(manner == "slow" ? 250'000 : 5000);
     }
     MUST(fdsm_checkpoint(dsm, step));
     stopping = words[stop] != 0;

@@ -20,6 +20,12 @@ class Cluster(JobTest):
     def await_healthy(self) -> None:
         run(FDSM, "status", "--dir", self.dir, "--wait", 60)
 
+    def test_the_doctor_checks_where_a_new_folder_would_be_and_makes_none(self) -> None:
+        self.assertIn("a synced write", run(FDSM, "doctor", "--dir", "new/run1/", cwd=self.folder))
+        self.assertFalse((self.folder / "new").exists())
+        (self.folder / "file").touch()
+        self.assertEqual(attempt(FDSM, "doctor", "--dir", self.folder / "file/run1")[0], 1)
+
     def test_the_manual_lists_exactly_the_counters_that_a_node_has(self) -> None:
         self.enterContext(cluster(self.dir, 5))
         counters = json.loads(run(FDSM, "top", "--json", "--dir", self.dir))["nodes"][0]["counters"]

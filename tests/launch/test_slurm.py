@@ -27,6 +27,7 @@ class SlurmTest(JobTest):
         environment = os.environ | slurm | {
             "PATH": f"{Path(__file__).parent}:{FDSM.parent}:{os.environ['PATH']}",
             "XDG_CONFIG_HOME": str(self.folder / "home"),
+            "SLURM_JOB_NODELIST": ",".join(f"{self.prefix}{host}" for host in tasks),
             "ALLOCATION": " ".join(f"{self.prefix}{host}:{count}" for host, count in tasks.items()),
         }
         return self.enterContext(Background("sh", "-c", f"exec {line}", env=environment, cwd=self.folder))
@@ -160,6 +161,19 @@ class Slurm(SlurmTest):
         for job, slurm in (8, {"SLURM_RESTART_COUNT": "1"}), (9, {"SLURM_ARRAY_JOB_ID": "8"}):
             again = self.submit_script(job, *["--chain"] * (job == 9), **slurm, SCRATCH=str(job))
             self.assertNotEqual(self.first_step(again), 0)
+
+    def test_a_launcher_takes_over_the_processors_of_its_hosts_tasks_and_no_others(self) -> None:
+        self.use_model("grep Cpus_allowed: /proc/self/status")
+        first, *others = sorted(os.sched_getaffinity(0))
+        line = LINE.replace("fdsm run", f"taskset -c {first} fdsm run --no-bind")
+        line = line.replace("--continue", "--fresh")
+        for second in first, *others[-1:]:
+            for kind, entry in ("mask_cpu:", lambda core: hex(1 << core)), ("map_cpu:", str):
+                entries = f"{entry(first)},{entry(second)}"
+                binding = {"SLURM_CPU_BIND_TYPE": kind, "SLURM_CPU_BIND_LIST": entries}
+                output = self.submit({1: 2}, line, **binding).finish()[1].replace(",", "")
+                masks = [int(mask, 16) for mask in re.findall(r"Cpus_allowed:\s(\w+)", output)]
+                self.assertEqual(masks, [1 << first | 1 << second] * 2, output)
 
     def test_without_a_folder_to_resume_from_nothing_starts(self) -> None:
         status, output = self.submit({1: 1}, LINE.replace("--dir run1", "")).finish()

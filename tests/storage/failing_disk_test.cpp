@@ -51,6 +51,24 @@ INSTANTIATE_TEST_SUITE_P(Errors, FailingDisk,
                          testing::Values(Fault{Call::write, EIO}, Fault{Call::sync, ENOSPC},
                                          Fault{Call::sync, EIO}));
 
+TEST(OutOfMemoryDeathTest, EndsTheNodeAndIsNotTakenForAFailedDisk) {
+  const auto save_despite = [](const auto& error) {
+    SimulatedFolder folder;
+    std::atomic<bool> armed = false;
+    folder.log.before = [&](Call) {
+      if (armed) throw error;  // NOLINT(*-throw-by-value-catch-by-reference)
+    };
+    const auto store = start_disk_store(folder.catalogue()).store;
+    armed = true;
+    put(*store, PageId{1}, version_of(1), full_page(1));
+    store->commit(1);
+    std::ignore = next_completions(*store);
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_DEATH(save_despite(std::bad_alloc{}), "bad_alloc");
+  EXPECT_DEATH(save_despite(std::system_error(ENOMEM, std::generic_category())), "allocate memory");
+}
+
 class FullDisk : public testing::TestWithParam<int> {};
 
 TEST_P(FullDisk, AcknowledgesNothingUntilThereIsRoomAndThenHasLostNothing) {

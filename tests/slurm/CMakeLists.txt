@@ -1,0 +1,12 @@
+# These mostly wait for Slurm.
+function(fdsm_slurm_test name file class)
+  fdsm_user_test(slurm.${name} ${file} CLASS ${class} PROCESSORS 1)
+  set_tests_properties(slurm.${name} PROPERTIES SKIP_RETURN_CODE 77)
+endfunction()
+
+foreach(class Reboot BatchHost BatchHostReboot BatchHostAtTheEnd Replacement SharedHosts TimeLimit LongSteps
+              Topology Endings)
+  string(REGEX REPLACE "([a-z])([A-Z])" "\\1_\\2" name ${class})
+  string(TOLOWER ${name} name)
+  fdsm_slurm_test(${name} test_survival.py ${class})
+endforeach()
