@@ -46,6 +46,8 @@ Settings choose_settings(Random& random, std::size_t hosts) {
     settings.first_relays = random.between(1, 2);
   }
   settings.meetings_a_lap = random.one_of<std::uint64_t>({1, 1, 2, 8});
+  settings.longest_run = random.one_of<std::size_t>({1, 2, 3, 16, 16});
+  settings.run_pages_a_turn = random.one_of<std::size_t>({1, 4, 96});
   return settings;
 }
 

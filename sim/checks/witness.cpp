@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/messages/runs.h"
+
 namespace fdsm::sim {
 
 void Witness::sent(const Batch& batch) {
@@ -13,7 +15,8 @@ void Witness::sent(const Batch& batch) {
                    raw(subject.page));
   };
   for (const Message& message : batch.numbered) {
-    if (const auto* grant = std::get_if<msg::Grant>(&message)) granted(grant->subject, grant->epoch);
+    if (const auto* grant = std::get_if<msg::Grant>(&message))
+      msg::expand(*grant, [&](const msg::Grant& single) { granted(single.subject, single.epoch); });
     if (const auto* regained = std::get_if<msg::Regained>(&message)) {
       for (const VersionRun& run : regained->versions)
         run.for_each([&](PageId page) { granted({page, regained->subject.generation}, 1); });

@@ -78,6 +78,12 @@ class RandomAdvisor final : public Advisor {
       advice_.want(near, may_write_ && random_.percent(50) ? Access::write : Access::read,
                    random_.percent(10));
     }
+    if (random_.percent(10)) {
+      const PageId first = random_.pick(seen_);
+      const Access access = may_write_ && random_.percent(50) ? Access::write : Access::read;
+      for (std::uint64_t left = random_.between(2, 6); left > 0; --left)
+        advice_.want(PageId{raw(first) + left - 1}, access, true);
+    }
     if (random_.percent(10)) advice_.want_unmapped(random_.pick(seen_));
     if (random_.percent(25)) advice_.pull(any_run());
     if (random_.percent(10)) advice_.withdraw(random_.pick(seen_));

@@ -83,6 +83,7 @@ void PageTable::forfeit(ShardId id) {
   Shard& shard = this->shard(id);
   dormant_ -= std::exchange(shard.dormant, {}).size();
   shard.usual_owner = {};
+  shard.usual_grantor_trusted = false;
   shard.reclaimed.clear();
 }
 

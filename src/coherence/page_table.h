@@ -43,6 +43,8 @@ class PageTable {
     std::size_t debts = 0;
     Peer usual_owner;  ///< Who last answered for a page that this node had no hint of.
     bool usual_owner_trusted = false;
+    Peer usual_grantor;  ///< Who last granted a page that this node had asked for.
+    bool usual_grantor_trusted = false;
   };
 
   /// A thread that has had this page is made to wait for a higher one until then, and has no claim on this.

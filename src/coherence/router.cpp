@@ -6,6 +6,10 @@ namespace {
 constexpr std::uint8_t hops_before_steward = 2;
 /// By then a request is chasing a page that moves as fast as it does.
 constexpr std::uint8_t hops_before_tail = 6;
+/// While a page's writers find it without the steward, that hears of one handoff in so many.
+constexpr std::uint64_t handoffs_a_report = 8;
+/// A page that has moved no more often may stay for good.
+constexpr std::uint64_t settling_handoffs = 2;
 constexpr std::size_t most_tails = 4096;
 /// A page that left this recently is probably still where it went.
 constexpr Duration fresh_handoff = std::chrono::milliseconds{1};
@@ -38,6 +42,8 @@ void Router::send(const Page& page, const Tenancy& tenancy, msg::Request request
 void Router::start(Page& page, const Tenancy& tenancy, msg::Request request) {
   request.subject = {page.id, tenancy.view.generation};
   request.from = {context_.self, tenancy.number};
+  if (request.kind == msg::Request::Kind::own)
+    page.traffic().likely_grantor = table_.shard_of(page).usual_grantor;
   launch(page, tenancy, std::move(request));
 }
 
@@ -49,16 +55,29 @@ void Router::launch(Page& page, const Tenancy& tenancy, msg::Request request) {
   const bool had_turn =
       request.kind == msg::Request::Kind::own && context_.now - page.touched_at < context_.lease_over(10);
   if (had_turn && (send_into_line(page, request) || send_to_tail(page, request))) return;
-  if (page.hint == Peer{}) {
-    // Neighbouring pages tend to have one owner. It is a writer here, so its death resets the shard.
-    const PageTable::Shard& shard = table_.shard_of(page);
-    if (shard.usual_owner_trusted && shard.usual_owner != Peer{} && !links_.silent(shard.usual_owner)) {
-      ++request.hops;
-      request.via_steward = shard.usual_owner == tenancy.view.steward;
-      return links_.send(shard.usual_owner, std::move(request));
-    }
-  }
-  send(page, tenancy, std::move(request), !trusted || page.hint == Peer{});
+  if (trusted && page.hint != Peer{}) return send(page, tenancy, std::move(request), false);
+  const Peer likely = guess_owner(page, request);
+  if (likely == Peer{} || links_.silent(likely)) return send(page, tenancy, std::move(request), true);
+  ++request.hops;
+  request.via_steward = likely == tenancy.view.steward;
+  links_.send(likely, std::move(request));
+}
+
+// Neighbouring pages tend to have one owner, and to move together. Whoever has owned one in this generation
+// is a writer here, so its death resets the shard.
+Peer Router::guess_owner(Page& page, const msg::Request& request) {
+  using enum msg::Request::Kind;
+  const PageTable::Shard& shard = table_.shard_of(page);
+  const bool takes = request.kind == own || (request.kind == press && page.traffic().owning != 0);
+  if (takes && shard.usual_grantor_trusted) return ++context_.counters.grantors_asked, shard.usual_grantor;
+  return page.hint == Peer{} && shard.usual_owner_trusted ? shard.usual_owner : Peer{};
+}
+
+// Shards take turns, so that the news is spread.
+bool Router::spares_steward(const Page& page, const msg::Request& request) const {
+  const bool guessed = request.epoch == 0 && !request.via_steward && !request.in_line && request.serial != 0;
+  return guessed && page.epoch > settling_handoffs &&
+         (page.epoch + raw(context_.layout.shard_of(page.id))) % handoffs_a_report != 0;
 }
 
 void Router::forward(Page& page, const Tenancy& tenancy, msg::Request request) {
@@ -153,6 +172,28 @@ void Router::answered(Page& page, Peer owner, std::uint64_t epoch, std::uint8_t 
     shard.usual_owner_trusted = shard.usual_owner == owner || shard.usual_owner == Peer{};
     shard.usual_owner = owner;
   }
+  note_answer(page, owner, epoch, hops);
+}
+
+void Router::granted(Page& page, Peer grantor, const msg::Grant& grant) {
+  const bool first_contact = page.hint == Peer{};
+  PageTable::Shard& shard = table_.shard_of(page);
+  if (grant.serial != 0) {
+    // Judged by what was known at the request, since a run's pages would otherwise vouch for each other.
+    // A page that comes with a queue was elsewhere then.
+    shard.usual_grantor_trusted = page.traffic().likely_grantor == grantor && grant.queue.empty();
+    shard.usual_grantor = grantor;
+    // Pages that go from writer to writer say nothing of those that stay.
+    grant.epoch > settling_handoffs ? note_answer(page, grantor, grant.epoch - 1, grant.hops)
+                                    : answered(page, grantor, grant.epoch - 1, grant.hops);
+  }
+  // A page that moves earns trust only by coming back from where it went. A steward's hint is right now and
+  // then by chance.
+  if (first_contact || (shard.usual_grantor_trusted && grant.epoch != page.last_turn + 1))
+    page.hint_trusted = false;
+}
+
+void Router::note_answer(Page& page, Peer owner, std::uint64_t epoch, std::uint8_t hops) {
   page.hint_trusted = page.hint == owner || page.hint == Peer{};
   learn(page, owner, epoch);
   ++context_.counters.requests;

@@ -32,6 +32,10 @@ class Router {
   [[nodiscard]] static bool waited_at_tail(const msg::Request& request, std::uint64_t epoch);
   /// One of this node's requests was answered by that owner.
   void answered(Page& page, Peer owner, std::uint64_t epoch, std::uint8_t hops);
+  /// The same for a grant, which may have come unasked.
+  void granted(Page& page, Peer grantor, const msg::Grant& grant);
+  /// Whether the steward can do without news of the handoff that answers this request.
+  [[nodiscard]] bool spares_steward(const Page& page, const msg::Request& request) const;
   [[nodiscard]] std::uint64_t next_serial() { return ++last_serial_; }
 
  private:
@@ -40,6 +44,9 @@ class Router {
   bool send_to_tail(const Page& page, msg::Request& request);
   /// True if a crowd is taking turns, and the request has gone to wait at a writer that is a little ahead.
   bool send_into_line(const Page& page, msg::Request& request);
+  /// Who is likely to have the page, by its neighbours. No peer if nobody is.
+  [[nodiscard]] Peer guess_owner(Page& page, const msg::Request& request);
+  void note_answer(Page& page, Peer owner, std::uint64_t epoch, std::uint8_t hops);
   [[nodiscard]] static bool may_wait_here(Page& page, const msg::Request& request);
 
   struct Tail {

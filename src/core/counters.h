@@ -15,6 +15,7 @@ namespace fdsm {
   X(requests, "Requests of this node that were answered")                                          \
   X(hops, "Hops that those requests took, summed")                                                 \
   X(most_hops, "The most hops that one took")                                                      \
+  X(grantors_asked, "Requests sent straight to a shard's usual grantor")                           \
   X(handoffs, "Pages granted to other nodes")                                                      \
   X(copies_served, "Copies sent as the owner")                                                     \
   X(pages_pushed, "Copies sent in groups, as readers' plans asked")                                \
@@ -22,11 +23,13 @@ namespace fdsm {
   X(reads_in_passing, "Explicit reads answered by an owner without a copy")                        \
   X(bundles_combined, "Bundles of operations sent on as a delegate")                               \
   X(copies_relayed, "Copies sent on an owner's behalf")                                            \
+  X(relays_within_machines, "Copies left to a reader on the requester's machine")                  \
   X(copies_reclaimed, "Copies that outlasted a reset")                                             \
   X(pages_adopted, "Pages taken over after a restore, ahead of a rank's faults")                   \
   X(pages_regained, "Pages owned again after a reset, with the bytes that were here")              \
   X(grants_without_bytes, "Pages granted to nodes that had their bytes")                           \
   X(invalidations, "Invalidations sent")                                                           \
+  X(machines_invalidated, "Those of them that a delegate sent for a whole machine")                \
   X(operations_shipped, "Writes and atomics sent to an owner")                                     \
   X(operations_repeated, "Bundles answered from a receipt after a reset")                          \
   X(versions_lent, "Page versions let out before they were saved")                                 \
@@ -59,6 +62,8 @@ namespace fdsm {
   X(board_meetings, "Those of them that ranks held among themselves, counted for each rank")       \
   X(meetings_reshaped, "Changes of who tells whom at a meeting, on trial or for good")             \
   X(messages_sent, "Messages to other nodes")                                                      \
+  X(pages_in_runs, "Pages named by messages that came as runs")                                    \
+  X(messages_put_off, "Messages left for a later turn, behind runs")                               \
   X(batches_sent, "Batches to other nodes")                                                        \
   X(heartbeats_sent, "Those of them that carried no message")                                      \
   X(heartbeats_enclosed, "Heartbeats that went inside a batch to another node")                    \

@@ -62,7 +62,11 @@ struct Settings {
   /// An owner that sends more copies than this in a burst has the first readers of its hot pages pass them
   /// on.
   std::size_t copies_per_burst = 128;
+  /// So many do. A page with more readers is popular, and crosses to each machine only once.
   std::size_t first_relays = 8;
+  /// A message names at most so many pages, and a turn takes about so many of those.
+  std::size_t longest_run = 16;
+  std::size_t run_pages_a_turn = 96;
   /// Calls pass by once this many more copies were wasted than used.
   int tolerated_waste = 16;
   /// With more peers than this, a node sends its heartbeats in rounds, and small batches by couriers.

@@ -4,6 +4,7 @@
 
 #include "calls/lock_tables.h"
 #include "calls/processes.h"
+#include "core/messages/runs.h"
 #include "core/overloaded.h"
 #include "keeping/steward.h"
 #include "prefetch/prefetcher.h"
@@ -133,14 +134,19 @@ struct Engine::Parts {
             if constexpr (requires { message.subject; }) {
               if (in_range(message)) coherence.warm(message.subject.page);
             }
+            if constexpr (requires { message.sequels; }) {
+              for (const msg::Sequel& sequel : message.sequels) coherence.warm(sequel.page);
+            }
           },
           delivery.message);
     }
     for (Delivery& delivery : deliveries) {
       std::visit(
           [&](auto& message) {
-            if (in_range(message)) return dispatch(delivery.from, std::move(message));
-            ++context.counters.messages_refused;
+            msg::expand(std::move(message), [&]<class Kind>(Kind&& single) {
+              if (in_range(single)) return dispatch(delivery.from, std::forward<Kind>(single));
+              ++context.counters.messages_refused;
+            });
           },
           delivery.message);
     }

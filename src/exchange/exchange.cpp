@@ -62,7 +62,8 @@ void Exchange::wanted(ProcessId process, PageId id, Access access) {
     return;
   }
   Learner* const learner = learner_of(process);
-  if (learner == nullptr) return;
+  // The hint has said it all.
+  if (learner == nullptr || (page != nullptr && page->activity && page->demand().hinted)) return;
   const bool in_strip = raw(std::exchange(last_loaded_, id)) + 1 == raw(id) && on_trial(*learner, id);
   const std::uint64_t more = !in_strip ? 0 : learner->has_tried(id) ? vouched_for_again : vouched_for;
   if ((page == nullptr || page->role == Role::none) && !executor_.expecting(PageRun{id}))
@@ -99,8 +100,14 @@ void Exchange::foreseen(ProcessId process, PageId id, Access access) {
 
 void Exchange::hinted(ProcessId process, PageRun run, Access access) {
   if (access != Access::read || run.count > longest_learnt_hint) return;
-  for (std::uint64_t page = 0; page < run.count; ++page)
-    foreseen(process, PageId{raw(run.first) + page}, access);
+  Learner* const learner = learner_of(process);
+  for (std::uint64_t index = 0; learner != nullptr && index < run.count; ++index) {
+    const PageId id{raw(run.first) + index};
+    const Page* const page = coherence_.find(id);
+    if (page != nullptr && page->role == Role::owner) continue;
+    // An owner would push a popular page to every reader by itself, where the hint has it relayed.
+    page != nullptr && (page->popular) ? learner->forget(id) : load(*learner, id);
+  }
 }
 
 void Exchange::declare(ProcessId process, const call::Declare& declared) {

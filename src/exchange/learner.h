@@ -49,6 +49,7 @@ class Learner {
   [[nodiscard]] const Plan& plan() const { return proposed_; }
   /// What the mailboxes of the present round are expected to bring.
   [[nodiscard]] std::span<const PageRun> mail() const { return mail_; }
+  void forget(PageId page);
 
  private:
   /// A word's offset in the block.
@@ -119,7 +120,6 @@ class Learner {
   [[nodiscard]] Timetable& timetable_of(const Copy& copy) {
     return copy.mailbox != nullptr ? copy.mailbox->timetable : timetable_;
   }
-  void forget(PageId page);
   void forget_some();
   [[nodiscard]] bool left_to_replay(std::uint64_t count) const;
   /// With the neighbours that were last used with it.

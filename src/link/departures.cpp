@@ -127,7 +127,12 @@ void Links::load(Link& link, const RoutePlan& plan, std::size_t share) {
   const bool prompt = std::exchange(link.prompt, false) || plan.race;
   const bool sure = routes_.fresh(link.node, plan.path.way);
   std::size_t casual_sent = 0;
-  std::size_t numbered_left = std::min(link.numbered.unsent(), share);
+  std::size_t numbered_left = 0;
+  for (const Message& message : link.numbered.waiting()) {
+    if (share == 0) break;
+    share -= std::min(share, run_length(message));
+    ++numbered_left;
+  }
   do {
     Room room;
     const std::size_t casual =
@@ -145,6 +150,7 @@ void Links::load(Link& link, const RoutePlan& plan, std::size_t share) {
   } while (casual_sent < link.casual.size() || numbered_left > 0);
 
   link.casual.clear();
+  link.taken = 0;
   if (link.casual.capacity() > 16) link.casual.shrink_to_fit();
   link.heartbeat_at = context_.now;
   link.owed = false;

@@ -28,6 +28,7 @@ bool Links::meet(Peer peer, Link& link) {
   if (link.incarnation != Incarnation{}) {
     context_.ports.programs.note(Severity::notice, fmt::format("node {} has restarted", raw(peer.node)));
     link.numbered.discard();
+    intake_.forget(peer.node);
     link.casual.clear();
     link.unhurried.clear();
     link.unconfirmed = {};
@@ -51,7 +52,9 @@ void Links::send(Peer to, Message message, Haste haste) {
   Link& link = this->link(to.node);
   if (!meet(to, link)) return;
   if (&link == &self_) return deliveries_.push_back({to, std::move(message)});
-  link.numbered.push(std::move(message));
+  if (Message* last = link.numbered.never_sent();
+      last == nullptr || !extend_run(*last, message, context_.settings.longest_run))
+    link.numbered.push(std::move(message));
   bulk_window_.note_urgent_traffic();
   if (haste == Haste::now) return schedule(link);
   if (lingering_.empty() || lingering_.back() != &link) lingering_.push_back(&link);
@@ -77,7 +80,8 @@ void Links::post(NodeId to, Message message) {
 void Links::post_with_heartbeat(NodeId to, Message message) {
   Link& link = this->link(to);
   if (&link == &self_) return post(to, std::move(message));
-  link.unhurried.push_back(std::move(message));
+  if (link.unhurried.empty() || !extend_run(link.unhurried.back(), message, context_.settings.longest_run))
+    link.unhurried.push_back(std::move(message));
   link.owed = true;
   if (link.unhurried.size() >= most_unhurried) schedule(link);
 }
@@ -223,9 +227,12 @@ void Links::take_numbered(Batch& batch, Link& link) {
   const auto fresh = link.numbered.take_messages(batch);
   if (!fresh) return complain(link);
   if (!fresh->empty()) bulk_window_.note_urgent_traffic();
-  for (Message& message : *fresh) deliveries_.push_back({batch.from, std::move(message)});
+  for (Message& message : *fresh) {
+    link.taken += run_length(message);
+    intake_.take(batch.from, std::move(message), deliveries_);
+  }
   // The sender holds on to each message's page until it hears.
-  if (link.numbered.expected() % messages_per_acknowledgement < fresh->size()) schedule(link);
+  if (link.taken >= messages_per_acknowledgement) schedule(link);
 }
 
 void Links::pass_on(Batch batch) {

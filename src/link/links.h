@@ -17,15 +17,11 @@
 #include "link/packet_loss.h"
 #include "link/patience.h"
 #include "link/queue_delay.h"
+#include "link/runs.h"
 #include "link/unconfirmed.h"
 #include "routes/routes.h"
 
 namespace fdsm {
-
-struct Delivery {
-  Peer from;
-  Message message;
-};
 
 /// How far a node has got with the things that others must remember for it.
 struct Settled {
@@ -161,6 +157,7 @@ class Links {
     bool tenant = false;  ///< It has registered here, and its session may still be running.
 
     NumberedChannel numbered;
+    std::size_t taken = 0;  ///< Numbered messages since a batch last left, with each page of a run.
     std::vector<Message> casual;
     std::vector<Message> unhurried;
     std::vector<Message> bulk;
@@ -262,6 +259,7 @@ class Links {
   std::vector<Link*> lingering_;
   Time linger_until_ = never;
   std::vector<Delivery> deliveries_;
+  Intake intake_{context_};
   std::vector<Batch> passing_;  ///< On a detour.
   bool deputy_known_ = false;
   bool any_outlived_ = false;

@@ -7,6 +7,10 @@ namespace {
 constexpr std::size_t most_early_batches = 16;
 }
 
+Message* NumberedChannel::never_sent() {
+  return !empty() && unacknowledged_.back().sent_at == never ? &unacknowledged_.back().message : nullptr;
+}
+
 void NumberedChannel::rewind() {
   sent_ = expected_ = 0;
   early_.clear();

@@ -15,12 +15,14 @@ class NumberedChannel {
  public:
   struct Entry {
     Message message;
-    Time sent_at{};
+    Time sent_at = never;
     std::uint64_t batch = 0;
     Way way{};
   };
 
   void push(Message message) { unacknowledged_.push_back({std::move(message)}); }
+  /// The last message, if it may still be changed. One that is unsent again may have arrived all the same.
+  [[nodiscard]] Message* never_sent();
   /// The other end has a new incarnation, which must get nothing that was meant for the last.
   void discard();
   /// Starts again from the oldest message, and takes whatever number the other end starts with.

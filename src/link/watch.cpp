@@ -16,6 +16,7 @@ constexpr std::size_t greetings_a_tick = 4;
 }  // namespace
 
 void Links::begin_turn() {
+  intake_.begin_turn(deliveries_);
   // If this node stood still, the others' silence says nothing about them.
   if (const Duration gap = context_.now - std::exchange(last_turn_, context_.now);
       gap > context_.timing.resend) {

@@ -19,6 +19,10 @@ inline constexpr std::size_t header_weight = 180;
         if constexpr (requires { kind.body; }) sum += page(kind.body.bytes);
         if constexpr (requires { kind.copy_set; }) sum += entry * kind.copy_set.size();
         if constexpr (requires { kind.others; }) sum += entry * kind.others.size();
+        if constexpr (requires { kind.sequels; }) {
+          for (const msg::Sequel& sequel : kind.sequels)
+            sum += entry * (2 + sequel.readers.size()) + page(sequel.bytes);
+        }
         using Kind = std::decay_t<decltype(kind)>;
         if constexpr (requires { kind.extent; })
           sum += 2 * entry * kind.extent.pages.size() + kind.extent.bytes.size;

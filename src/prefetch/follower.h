@@ -43,6 +43,7 @@ class Follower {
   [[nodiscard]] bool keeps_shut(PageId page) const {
     return replay_.reserves(page) && replay_.keeps_shut(page);
   }
+  void hinted(PageId page) { replay_.hinted(page); }
 
  private:
   /// The pages that a stream may take. It goes by the page whose fault set it off.

@@ -33,6 +33,7 @@ struct Line {
     bool loaded = false;    ///< A load faulted on it, which may or may not have begun an update.
     bool upgraded = false;  ///< Its load did begin one, so it gives way to a line for the store.
     bool wanted = false;    ///< By another node.
+    bool hinted = false;    ///< The program asks for the copy itself.
     std::uint8_t faults = 0;
     std::uint32_t place = 0;
   } now{};

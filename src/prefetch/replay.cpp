@@ -118,6 +118,12 @@ void Replay::end(bool at_meeting) {
   replayed_ = 0;
 }
 
+void Replay::hinted(PageId page) {
+  const auto position = scripts_.position(page, Access::read);
+  if (position && scripts_.lines()[*position].access == Access::read)
+    scripts_.lines()[*position].now.hinted = true;
+}
+
 void Replay::spin() {
   if (scripts_.spin(advice_.context().self.node)) reservations_.reconsider();
 }

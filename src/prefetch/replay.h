@@ -52,6 +52,8 @@ class Replay {
   /// These two are as the Advisor's, for a page that it reserves.
   [[nodiscard]] Time keep_until(PageId page, const Rival& rival);
   [[nodiscard]] bool keeps_shut(PageId page) const;
+  /// A program has asked for a copy of the page, and knows better than a script when it needs one.
+  void hinted(PageId page);
 
  private:
   [[nodiscard]] std::optional<std::size_t> reserved(PageId page) const;

@@ -10,6 +10,8 @@ namespace {
 constexpr std::uint8_t highest_trust = 3;
 /// A line for a store costs two digests at each replay, even if its page is here anyway.
 constexpr std::uint8_t longest_costly_idle = 3;
+/// Scattered loads of pages that never change would make every replay longer than the last.
+constexpr std::uint8_t longest_unproved_idle = 12;
 constexpr std::uint8_t longest_idle = 200;
 constexpr std::size_t few_lines = 64;
 /// A page this near to ones that move is in the same array.
@@ -135,6 +137,7 @@ void Scripts::upgrade(PageId page) {
 
 bool Scripts::revise(Line& line) {
   const Line::Outcome now = line.now;
+  if (now.hinted) return false;
   const bool needed = line.needed();
   if (line.refuted()) {
     if (!now.loaded || now.upgraded) return false;
@@ -159,8 +162,9 @@ bool Scripts::revise(Line& line) {
     // A store that leaves no trace is rare, so one that has not been seen is tested at once.
     line.until_test = suspect ? 0 : line.until_test - 1;
   }
-  const bool costly = line.access == Access::write && !line.moves && lines().size() > few_lines;
-  return line.idle <= (costly ? longest_costly_idle : longest_idle);
+  if (line.moves || lines().size() <= few_lines) return line.idle <= longest_idle;
+  if (line.access == Access::write) return line.idle <= longest_costly_idle;
+  return line.idle <= (line.trust == 0 ? longest_unproved_idle : longest_idle);
 }
 
 void Scripts::refute_neighbours() {

@@ -236,7 +236,9 @@ void Scripts::end(Duration ran) {
     kept.resize(std::min(kept.size(), longest_script));
     const std::int64_t step = scripts_[number].drift.next_step();
     for (std::uint32_t position = 0; Line & line : kept) {
-      if (line.access == Access::read && !line.brief) last_copies_.emplace_back(line.page, position);
+      // A copy that was here already has outlasted a stretch, whatever becomes of it now.
+      if (line.access == Access::read && !line.brief && line.idle == 0)
+        last_copies_.emplace_back(line.page, position);
       if (line.moves) move(line, step);
       ++position;
     }

@@ -1,8 +1,10 @@
 // Two nodes' links by themselves, with the clock and the network in the test's hands.
 #include "link/links.h"
 
+#include "core/messages/runs.h"
 #include "link/weight.h"
 #include "story.h"
+#include "world/show.h"
 
 namespace fdsm::sim {
 namespace {
@@ -72,7 +74,7 @@ class TwoLinks : public testing::Test {
 TEST_F(TwoLinks, BulkLeavesAfterOtherMessagesAndWaitsUntilItHasBeenRead) {
   one.links.send(other.context.self, msg::Dropped{});
   EXPECT_NEAR(fill_window(), BulkWindow::narrow, 2 * page_size);
-  one.links.send(other.context.self, msg::Dropped{});
+  one.links.send(other.context.self, msg::Done{});
   one.turn(other, 1us);
   EXPECT_EQ(one.sent.front().numbered.size(), 2);
   EXPECT_TRUE(one.sent.front().casual.empty());
@@ -85,6 +87,73 @@ TEST_F(TwoLinks, BulkLeavesAfterOtherMessagesAndWaitsUntilItHasBeenRead) {
 
 TEST_F(TwoLinks, BulkHasAWideWindowWhileNothingElseMoves) {
   EXPECT_NEAR(fill_window(), BulkWindow::wide, 2 * page_size);
+}
+
+/// Mostly alike but for what a sequel has, so that runs form and break.
+Message about_a_page(Random& random, std::uint64_t kind) {
+  const auto any = [&] { return random.below(1000); };
+  const auto seldom = [&] { return random.percent(5); };
+  const Subject subject{PageId{any()}, Generation{seldom() ? 1U : 2U}};
+  const Version version{.serial = any()};
+  const std::vector<Reader> readers(random.below(3), {.serial = any()});
+  const auto bytes = std::make_shared<PageBytes>(PageBytes{static_cast<std::byte>(any())});
+  return std::array<Message, 8>{
+      msg::Request{.subject = subject,
+                   .serial = any(),
+                   .epoch = any(),
+                   .operations = std::vector<Operation>(seldom() ? 1 : 0),
+                   .last_seen = any(),
+                   .held = version,
+                   .borrows = seldom()},
+      msg::Copy{.subject = subject,
+                .serial = any(),
+                .epoch = any(),
+                .bytes = bytes,
+                .version = version,
+                .unsaved = seldom()},
+      msg::Relay{subject, any(), {.serial = any()}, any(), 0, seldom()},
+      msg::Grant{
+          subject, any(), any(), 0, version, {bytes}, readers, std::vector<msg::Request>(seldom() ? 1 : 0)},
+      msg::Invalidate{subject, any(), any(), {}, any(), readers},
+      msg::Invalidated{subject, any(), seldom()},
+      msg::Dropped{subject, any()},
+      msg::Moved{subject, {}, any()}}
+      .at(kind);
+}
+
+TEST_F(TwoLinks, RunsArriveAsTheirPagesMessagesInOrderAlthoughBatchesAreLost) {
+  Random random{1};
+  std::vector<std::string> sent;
+  std::vector<std::string> arrived;
+  for (std::uint64_t turn = 0; turn < 400; ++turn) {
+    const bool busy = turn < 200;
+    for (std::uint64_t left = busy ? random.one_of({1, 3, 8, 150}) : 0; left > 0; --left) {
+      Message message = about_a_page(random, turn / 5 % 8);
+      sent.push_back(show(message));
+      one.links.send(other.context.self, std::move(message));
+    }
+    one.links.keep_in_touch(other.context.self.node);
+    one.turn(other, tick);
+    if (busy && random.percent(20)) one.sent.clear();
+    other.turn(one, tick);
+    for (Delivery& delivery : other.links.take_deliveries()) {
+      const auto note = [&](Message single) { arrived.push_back(show(single)); };
+      std::visit([&](auto& run) { msg::expand(std::move(run), note); }, delivery.message);
+    }
+  }
+  EXPECT_EQ(arrived, sent);
+  EXPECT_GT(other.context.counters.pages_in_runs, sent.size() / 2);
+  EXPECT_GT(other.context.counters.messages_put_off, 0);
+}
+
+TEST(NumberedChannel, AMessageThatIsToBeSentAgainCannotBeChanged) {
+  NumberedChannel channel;
+  channel.push(msg::Dropped{});
+  EXPECT_NE(channel.never_sent(), nullptr);
+  Batch batch;
+  channel.load(batch, 1);
+  channel.resend();
+  EXPECT_EQ(channel.never_sent(), nullptr);
 }
 
 TEST_F(TwoLinks, BatchOfParcelsIsNoLargerThanOneOfSinglePages) {

@@ -48,6 +48,17 @@ struct Subject {
 
 namespace msg {
 
+/// A further page of a run. See core/messages/runs.h.
+struct Sequel {
+  PageId page{};
+  std::uint64_t serial = 0;
+  std::uint64_t epoch = 0;
+  std::uint64_t number = 0;
+  Version version;
+  SharedBytes bytes;
+  std::vector<Reader> readers;
+};
+
 struct Request {
   /// A `press` says that the sender's guess, which may be waiting at the owner, is needed now.
   /// `firm` is a firm read, and `confirm` one that needs no bytes.
@@ -78,6 +89,7 @@ struct Request {
   bool borrows = false;       ///< It is for ranks whose attempt lends, and so the answer need not be saved.
   bool for_calls = false;     ///< A read that is refused if the page is lent, and then made as a firm one.
   Arrangement arrangement{};  ///< For `operate`: the bundle is refused once that is out of date.
+  std::vector<Sequel> sequels{};
 };
 
 struct Copy {
@@ -93,6 +105,7 @@ struct Copy {
   /// The receiver is not in the copy set. Good only for calls that came before it asked.
   bool in_passing = false;
   bool unsaved = false;  ///< The version may still be a debt.
+  std::vector<Sequel> sequels{};
 };
 
 /// Answers a firm read. Three keepers have synced the version.
@@ -115,6 +128,7 @@ struct Relay {
   std::uint64_t epoch = 0;
   std::uint8_t hops = 0;
   bool unsaved = false;
+  std::vector<Sequel> sequels{};
 };
 
 /// To the steward: a read of pages whose bytes the sender has from an earlier tenancy. Any one is the
@@ -146,6 +160,7 @@ struct Grant {
   NodeId author{};       ///< of this node.
   /// While a crowd of writers takes turns: the owners of the last few epochs, with the sender last.
   std::vector<Peer> before;
+  std::vector<Sequel> sequels{};
 };
 
 /// The sender answers to checkpoints for these versions, so earlier ones of their intervals need not be in
@@ -162,18 +177,22 @@ struct Invalidate {
   std::uint64_t epoch = 0;
   std::vector<Reader> others;  ///< Readers that the receiver invalidates in turn, before it answers.
   std::uint64_t beat = 0;      ///< The owner's.
+  bool popular = false;        ///< The page had many readers.
+  std::vector<Sequel> sequels{};
 };
 
 struct Invalidated {
   Subject subject;
   std::uint64_t round = 0;
   bool with_others = false;
+  std::vector<Sequel> sequels{};
 };
 
 /// A reader gave up its copy unasked.
 struct Dropped {
   Subject subject;
   std::uint64_t serial = 0;
+  std::vector<Sequel> sequels{};
 };
 
 struct Results {
@@ -205,6 +224,7 @@ struct Moved {
   Subject subject;
   Peer owner;
   std::uint64_t epoch = 0;
+  std::vector<Sequel> sequels{};
 };
 
 /// The receiver is next but one in a queue of writers. It may be lost.
