@@ -25,6 +25,22 @@ Cells::Cells(const Reach& reach, const Premises& premises, const Heading& headin
   }
 }
 
+std::vector<Cells::Place> Cells::places() const {
+  std::vector<Place> all;
+  for (const Holder& holder : holders_) {
+    auto& stretches = all.emplace_back(Place{holder.patch}).stretches;
+    const std::uint64_t bytes = holder.patch.frame.cells() * cell_bytes_;
+    const std::uint64_t stride = staged_ ? page_size : bytes;
+    for (std::uint64_t done = 0; done < bytes; done += stride) {
+      const std::uint64_t at = staged_ ? staged_->in_spare(holder.offset + done) : holder.offset;
+      if (stretches.empty() || stretches.back().first + stretches.back().second != at)
+        stretches.emplace_back(at, 0);
+      stretches.back().second += std::min(stride, bytes - done);
+    }
+  }
+  return all;
+}
+
 void Cells::keep_within(const Box& box) {
   for (Holder& holder : holders_) holder.patch.box = holder.patch.box.within(box);
 }

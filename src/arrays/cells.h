@@ -22,6 +22,13 @@ class Cells {
   /// Each page changes at once. After FDSM_INVALID, no write is in doubt.
   [[nodiscard]] Checked<void> put(const Box& box, const std::byte* from, Progress& progress) const;
 
+  /// Where some of the cells lie: the frame's bytes are those of the stretches, each an offset and a length.
+  struct Place {
+    Patch patch;
+    std::vector<std::pair<std::uint64_t, std::uint64_t>> stretches;
+  };
+  [[nodiscard]] std::vector<Place> places() const;
+
  private:
   struct Holder {
     std::uint64_t offset = 0;

@@ -39,6 +39,7 @@ void add_doctor(CLI::App& app);
 void add_arrays(CLI::App& app);
 void add_dump(CLI::App& app);
 void add_load(CLI::App& app);
+void add_archive(CLI::App& app);
 void add_bench(CLI::App& app);
 
 }  // namespace fdsm::cli

@@ -114,6 +114,8 @@ Result<job::JobRecord> DataSession::go_back(const job::JobRecord& record) const 
 namespace {
 
 Result<> check_may_copy(const job::JobRecord& record, const DataOptions& options) {
+  if (record.filling != 0 && !options.as_is)
+    return fail("a load from an archive was cut short here; give its `fdsm run --archive` again");
   if (const std::string_view why = why_not(BlockUse::copy, record.block.now); !why.empty() && !options.as_is)
     return fail(std::string{why});
   return {};

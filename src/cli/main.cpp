@@ -26,6 +26,7 @@ int main(int argc, char** argv) try {
   fdsm::cli::add_arrays(app);
   fdsm::cli::add_dump(app);
   fdsm::cli::add_load(app);
+  fdsm::cli::add_archive(app);
 
   // Measuring.
   fdsm::cli::add_bench(app);

@@ -1,11 +1,59 @@
 #include "launch/run.h"
 
+#include <charconv>
+
 #include "cli/job_options.h"
 #include "cli/site_options.h"
 #include "launch/batch.h"
+#include "system/files.h"
 
 namespace fdsm::cli {
 namespace {
+
+void add_archive_options(CLI::App& command, launch::ArchiveOptions& archive) {
+  command.option_defaults()->group("Archive");
+  auto* folder = command
+                     .add_option("--archive", archive.folder,
+                                 "A folder that all hosts share. Checkpoints are copied there now and then, "
+                                 "and at a stop and the end")
+                     ->type_name("DIR")
+                     ->check(not_empty);
+  add_duration(command, "--archive-every", archive.every, "The time from one copy to the next")
+      ->needs(folder);
+  command.add_option("--keep", archive.keep, "How many copies the archive keeps [5]")
+      ->transform(without_leading_zeros)
+      ->type_name("N")
+      ->check(CLI::Range(1, INT32_MAX).description(""))
+      ->needs(folder);
+  const auto set_step = [&archive](const std::string& text) {
+    const char* const end = text.data() + text.size();
+    const auto [stop, error] = std::from_chars(text.data(), end, archive.from.emplace());
+    if (error != std::errc{} || stop != end)
+      throw CLI::ValidationError{"--from", "a step is a decimal number"};
+  };
+  auto* from = command
+                   .add_option_function<std::string>(
+                       "--from", set_step,
+                       "Start a new folder from the archive's copy of that step, and change nothing there")
+                   ->type_name("STEP");
+  command
+      .add_option("--from-archive", archive.source,
+                  "Take that copy from here, so that --archive is the new job's own")
+      ->type_name("DIR")
+      ->check(not_empty)
+      ->needs(from);
+}
+
+Result<> settle_archives(launch::ArchiveOptions& archive) {
+  if (archive.every <= Duration{}) return fail("--archive-every must be above zero");
+  for (std::string* folder : {&archive.folder, &archive.source}) {
+    if (!folder->empty()) *folder = plain_path(*folder);
+  }
+  if (archive.from && (archive.source.empty() || archive.source == archive.folder))
+    archive.source = std::exchange(archive.folder, "");
+  return archive.from && archive.source.empty() ? fail("--from needs --archive, where that copy is")
+                                                : Result<>{};
+}
 
 void add_run_options(CLI::App& command, const std::shared_ptr<launch::RunOptions>& options,
                      std::function<Result<int>()> start) {
@@ -21,7 +69,8 @@ void add_run_options(CLI::App& command, const std::shared_ptr<launch::RunOptions
       ->type_name("DIR")
       ->envname("FDSM_DIR")
       ->check([](const std::string& path) { return path.empty() ? "the folder's name is empty" : ""; });
-  add_job(command, order, std::move(start));
+  add_job(command, order,
+          [&order, start = std::move(start)] { return settle_archives(order.archive).and_then(start); });
   command.add_flag("--label", options->label, "Start each line of output with its rank");
   command.add_flag("--no-bind", options->unbound, "Leave the ranks' cores and scheduling policy alone");
   command.add_flag("-q,--quiet", options->quiet, "Print no summary at the end");
@@ -41,6 +90,7 @@ void add_run_options(CLI::App& command, const std::shared_ptr<launch::RunOptions
                "The longest wait for hosts, a cluster that does not serve, or a stopped rank; if given, also "
                "while all ranks wait")
       ->each([options](const std::string&) { options->limits.give_up_on_ranks = true; });
+  add_archive_options(command, order.archive);
   add_site_options(command, options->site, nodes);
 }
 

@@ -187,6 +187,11 @@ int fdsm_array_create(fdsm_t* dsm, const char* name, int type, int dimensions, c
     if (dimensions < 0) return fail(Outcome::invalid, "an array cannot have fewer than 0 dimensions");
     const auto wanted = arrays::specify(name, type, {shape, static_cast<std::size_t>(dimensions)});
     if (!wanted) return report(wanted.error());
+    if (self.place->loads_copy) {
+      const auto made = arrays::directory_behind(*self.link).create(*wanted, fdsm_size(dsm));
+      if (made) *out = *made;
+      return made ? int{FDSM_OK} : report(made.error());
+    }
     if (const auto free = arrays::check_unreserved(name); !free) return report(free.error());
     const auto create = [&](arrays::Directory& directory) -> Checked<Premises> {
       ARRAYS_TRY(directory.create(*wanted, fdsm_size(dsm)));

@@ -32,6 +32,8 @@ class Participant {
   [[nodiscard]] bool in_job() const { return ticket_.has_value(); }
   [[nodiscard]] std::uint32_t rank() const { return ticket_ ? ticket_->rank : 0; }
   [[nodiscard]] std::uint32_t ranks() const { return ranks_; }
+  /// See JobRecord::filling.
+  [[nodiscard]] bool loads_copy() const { return loads_copy_; }
 
   [[nodiscard]] Tried<> checkpoint(std::uint64_t step, Timeout timeout = {});
   /// Returns before it is saved, if the job lends.
@@ -52,6 +54,7 @@ class Participant {
 
   Connection& connection_;
   bool anew_ = false;
+  bool loads_copy_ = false;
   std::optional<Ticket> ticket_;
   std::uint32_t ranks_ = 1;
 };

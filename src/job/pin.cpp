@@ -5,7 +5,6 @@
 namespace fdsm::job {
 namespace {
 
-constexpr LockName pin_lock{LockSpace::control, 0};
 // How often a pinner makes sure that the job's launchers are still there.
 constexpr Timeout recheck_interval = std::chrono::seconds{5};
 constexpr Timeout silent_wait = std::chrono::seconds{2};

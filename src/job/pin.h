@@ -7,6 +7,8 @@
 
 namespace fdsm::job {
 
+inline constexpr LockName pin_lock{LockSpace::control, 0};
+
 struct Pinned {
   Pin pin;  ///< For call::ReadPinned.
   std::uint64_t step = 0;

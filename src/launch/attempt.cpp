@@ -38,6 +38,7 @@ Attempt::Attempt(Supervisor& supervisor, const job::JobRecord& record, const Ord
                  Timeout call_timeout)
     : supervisor_(supervisor),
       number_(record.attempt),
+      loads_(record.filling != 0),
       must_attach_(must_attach(record, order)),
       call_timeout_(call_timeout) {
   const Site& site = supervisor.site();

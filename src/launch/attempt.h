@@ -12,6 +12,8 @@ class Attempt {
   Attempt(Supervisor& supervisor, const job::JobRecord& record, const Order& order, Timeout call_timeout);
 
   [[nodiscard]] std::uint32_t number() const { return number_; }
+  /// Its ranks only load a copy from the archive.
+  [[nodiscard]] bool loads() const { return loads_; }
   /// Once there is one, no rank runs here.
   [[nodiscard]] const std::optional<Casualty>& casualty() const { return casualty_; }
   /// The first that has ended well without attaching.
@@ -45,6 +47,7 @@ class Attempt {
 
   Supervisor& supervisor_;
   std::uint32_t number_;
+  bool loads_;
   bool must_attach_;
   std::vector<NodeId> elsewhere_;  ///< A node with a rank, of each other host that has any.
   Timeout call_timeout_;

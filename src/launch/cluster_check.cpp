@@ -73,8 +73,13 @@ Obstacle ClusterCheck::survey(Connection& connection, bool leads) {
   const auto* health = std::get_if<Health>(&answer.report);
   if (health == nullptr) return {site_.config.name(connection.node()) + " to answer"};
   if (!health->lost.empty())
-    return {"pages that are lost for good; `fdsm status` names them", Obstacle::Kind::hopeless};
-  if (health->serving < health->shards) return {describe(*health, leads)};
+    return {"pages that are lost for good; `fdsm status` names them",
+            Obstacle::Kind::hopeless,
+            {},
+            /*data_gone=*/true};
+  if (health->serving < health->shards)
+    return {
+        .what = describe(*health, leads), .missing = health->missing, .data_gone = !health->diskless.empty()};
   // The next share comes next, since its asker may be gone.
   share_.part = (share_.part + 1) % share_.parts;
   return {};

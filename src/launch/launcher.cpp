@@ -27,6 +27,8 @@ constexpr Duration time_to_linger = 200ms;
 constexpr Duration time_to_share_refusal = 1s;
 // Before a host asks itself whether the others have finished and gone.
 constexpr Duration time_to_serve = 5s;
+// At the end, unless --give-up-after is given.
+constexpr Duration time_for_hung_archive = 30s;
 constexpr std::string_view same_command = "the same command on";
 
 Tried<> listen_for_bell(Connection& connection, Wakeup& wakeup) {
@@ -36,18 +38,21 @@ Tried<> listen_for_bell(Connection& connection, Wakeup& wakeup) {
 
 }  // namespace
 
-Launcher::Launcher(Supervisor& supervisor, Order order, const Whereabouts& whereabouts, Limits limits,
-                   bool quiet)
+Launcher::Launcher(Supervisor& supervisor, Order order, const Whereabouts& whereabouts, RankInputs& inputs,
+                   Limits limits, bool quiet)
     : supervisor_(supervisor),
       site_(supervisor.site()),
       order_(std::move(order)),
       whereabouts_(whereabouts),
+      inputs_(inputs),
       limits_(limits),
       self_(site_.host()),
       own_nodes_(job::set_of(nodes_beside(site_.config, self_))),
       hosts_(working_hosts(site_.config)),
       call_timeout_(call_timeout_for(site_.config)),
       narrator_(site_.config, quiet && order_.resume),
+      archiving_(supervisor, order_, limits.give_up_on_ranks ? limits.give_up_after : time_for_hung_archive,
+                 quiet),
       link_(supervisor),
       bell_(supervisor,
             [this](Connection& connection) { return listen_for_bell(connection, supervisor_.wakeup()); }) {
@@ -60,7 +65,9 @@ Result<Ending> Launcher::run() {
     situation_ = supervisor_.situation();
     if (!situation_.failure.empty()) return fail(situation_.failure);
     if (situation_.stop_signal != 0) {
+      const JobRecord before = record_;
       leave_on_signal();
+      archive_if_all_leave(before);
       break;
     }
     look_at_ranks();
@@ -87,6 +94,7 @@ Result<Ending> Launcher::run() {
     if (!result_) rest(seen);
   }
   supervisor_.kill_ranks();
+  if (*result_) archiving_.finish(record_.run == run_ ? record_ : JobRecord{});
   if (*result_) (*result_)->restarts = record_.run == run_ ? std::max(record_.attempts, 1U) - 1 : 0;
   if (*result_ && record_.run == run_) (*result_)->caveat = describe_unattached(record_);
   return *result_;
@@ -115,7 +123,9 @@ void Launcher::look_at_ranks() {
   if (!attempt_ || attempt_->casualty() || own_ending_) return;
   attempt_->review(situation_);
   if (attempt_->casualty()) return note_casualty();
-  if (attempt_->done_here(situation_) && hosts_.size() == 1 && record_.launchers.count() == 1) end_run({});
+  if (attempt_->done_here(situation_) && hosts_.size() == 1 && record_.launchers.count() == 1 &&
+      !attempt_->loads())
+    end_run({});
 }
 
 // A wrapper may go on for ever after that has cost it its program.
@@ -161,6 +171,20 @@ void Launcher::leave_on_signal() {
       job::RemoveHost{run_, self_, own_nodes_, {ending.status, why, order_.most_stalls}, /*by_itself=*/true});
 }
 
+void Launcher::archive_if_all_leave(const JobRecord& before) {
+  if (order_.archive.folder.empty() || connection_ == nullptr) return;
+  Tried<JobRecord> last = record_;
+  // The last to leave ends the run.
+  for (const Time due = boot_time() + 3 * call_timeout_;
+       all_departed_ == true && last && last->active() && boot_time() < due;) {
+    std::this_thread::sleep_for(5 * retry_pause);
+    last = job::read_record(*connection_, call_timeout_);
+  }
+  JobRecord end = last && last->run == run_ ? *last : JobRecord{};
+  end.launchers = before.launchers;
+  archiving_.finish(end);
+}
+
 std::string Launcher::wait_for_own_nodes() const {
   if (situation_.up.any() && situation_.starting.none())
     return fmt::format("a node of this host to accept us: {}", last_error());
@@ -176,7 +200,12 @@ void Launcher::note_wait() {
   if (obstacle.kind == Obstacle::Kind::perhaps_meant && limits_.give_up_on_ranks)
     obstacle.kind = Obstacle::Kind::given_up_in_time;
   if (!obstacle.what.empty()) pause_ = std::min(pause_, Lookout::interval);
-  if (const Result<> patient = narrator_.note_wait(obstacle, limits_.give_up_after); !patient)
+  const Result<> has_cluster = loss_watch_.check(obstacle);
+  if (obstacle.kind == Obstacle::Kind::hopeless && loss_watch_.has_hope())
+    obstacle.kind = Obstacle::Kind::given_up_in_time;
+  if (const Result<> patient =
+          has_cluster.and_then([&] { return narrator_.note_wait(obstacle, limits_.give_up_after); });
+      !patient)
     result_ = fail(patient.error());
 }
 
@@ -251,6 +280,7 @@ Tried<> Launcher::advance() {
   }
   narrator_.follow(record_, leads(), attempt_.has_value());
   lookout_.follow(record_);
+  archiving_.follow(record_, leads());
   ring_->follow(record_, situation_);
   switch (record_.state) {
     case State::abandoned:
@@ -353,6 +383,11 @@ Tried<> Launcher::start_attempt() {
       return {};
     }
   }
+  if (!record_.begun && !archiving_.prepare(record_)) {
+    waiting_for_ = "the archive to be checked, or its last writer to fall silent";
+    pause_ = retry_pause;
+    return {};
+  }
   JOB_TRY(preparation_.prepare_block(*connection_, record_));
   if (!record_.begun) {
     const auto repeats = repeats_erasure(*connection_, record_, order_, call_timeout_);
@@ -387,7 +422,7 @@ Tried<> Launcher::take_up_attempt() {
   JOB_TRY(forget_earlier_end());
   const bool has_rank_zero = own_nodes_[raw(placement.front())];
   // The record learns of the input before rank zero can read any of it.
-  if (has_rank_zero && record_.input == 0) {
+  if (has_rank_zero && record_.input == 0 && record_.filling == 0) {
     input_noted_in_ = attempt;
     JOB_TRY(submit(job::NoteInput{attempt, raw(inputs_.mark_of_standard())}));
   }
@@ -406,7 +441,12 @@ Tried<> Launcher::take_up_attempt() {
     attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
   } else if (digest_of_program(supervisor_.program().path, order_.command) != order_.program_digest) {
     end_run({1, "the program has changed since the job started; --resume carries on with the new one"});
-  } else if (const Result<> started = inputs_.open(share).and_then(start_ranks); !started) {
+  } else if (const Result<> started = (record_.filling != 0 ? RankInput{.standard = null_device(),
+                                                                        .command = archiving_.loader(
+                                                                            record_, limits_.give_up_after)}
+                                                            : inputs_.open(share))
+                                          .and_then(start_ranks);
+             !started) {
     supervisor_.kill_ranks();
     end_run({started.error().code == ENOENT ? 127 : 126, started.error().message});
   }

@@ -3,8 +3,10 @@
 #pragma once
 
 #include "launch/admission.h"
+#include "launch/archiving.h"
 #include "launch/attempt.h"
 #include "launch/lookout.h"
+#include "launch/lost_cluster.h"
 #include "launch/narrator.h"
 #include "launch/preparation.h"
 #include "launch/rank_inputs.h"
@@ -31,7 +33,8 @@ struct Ending {
 
 class Launcher {
  public:
-  Launcher(Supervisor& supervisor, Order order, const Whereabouts& whereabouts, Limits limits, bool quiet);
+  Launcher(Supervisor& supervisor, Order order, const Whereabouts& whereabouts, RankInputs& inputs,
+           Limits limits, bool quiet);
   ~Launcher() { supervisor_.on_stop({}); }
   Launcher(const Launcher&) = delete;
   Launcher& operator=(const Launcher&) = delete;
@@ -54,6 +57,8 @@ class Launcher {
   void note_casualty();
   void end_run(Ending ending);
   void leave_on_signal();
+  /// `before` is the record in which no host had left yet.
+  void archive_if_all_leave(const job::JobRecord& before);
   void depart(Duration time_for_ranks, Duration time_for_hosts);
   [[nodiscard]] std::string wait_for_own_nodes() const;
   void note_wait();
@@ -78,6 +83,7 @@ class Launcher {
   const Site& site_;
   Order order_;
   const Whereabouts& whereabouts_;
+  RankInputs& inputs_;
   const Limits limits_;
   const NodeId self_;
   const job::NodeSet own_nodes_;
@@ -88,7 +94,8 @@ class Launcher {
   Preparation preparation_{site_, call_timeout_, limits_.give_up_after};
   Narrator narrator_;
   Lookout lookout_{supervisor_, call_timeout_};
-  RankInputs inputs_{order_.inherited};
+  LossWatch loss_watch_{site_, order_};
+  Archiving archiving_;
   StopWatch stop_watch_{order_.stop, site_.folder.root};
   Link link_;
   Errand bell_;

@@ -36,6 +36,7 @@ void Narrator::note_outage() { outage_since_ = outage_since_.value_or(boot_time(
 void Narrator::follow(const job::JobRecord& record, bool speaks, bool started) {
   if (!record.active()) return;
   const std::uint32_t ended = attempts_ended(record);
+  ends_told_ = std::min(ends_told_, ended);  // A loader's attempts do not count.
   if (ended > ends_told_) {
     ends_told_ = ended;
     note_outage();

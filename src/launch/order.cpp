@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <random>
+
 #include "launch/site.h"
 #include "launch/story.h"
 #include "record/placement.h"
@@ -123,13 +125,15 @@ bool erases(const JobRecord& record, const Order& order) {
   const bool only_run =
       record.erasures.count == 1 && same_command(record.last_job, order) && same_surroundings(record, order);
   const bool spent = first_since_requeue(record, order) && record.restores && record.has_checkpoint &&
-                     (!record.last_job.finished || only_run);
+                     record.filling == 0 && (!record.last_job.finished || only_run);
   return order.fresh && !spent;
 }
 
 Result<> check_may_follow(const JobRecord& record, const Order& order) {
   const job::LastJob& last = record.last_job;
-  if (erases(record, order)) return {};
+  const auto copy = copy_to_start_from(record, order);
+  FDSM_TRY(copy);
+  if (*copy != nullptr || erases(record, order)) return {};
   if (const std::string_view why = why_not(BlockUse::job, record.block.now); !why.empty())
     return fail(std::string{why});
   if (record.contents == Contents::overwritten && !order.accept_loss &&
@@ -159,7 +163,9 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
                         stays_as_left(record)   ? "block as it stands"
                         : record.has_checkpoint ? fmt::format("checkpoint at step {}", record.step)
                                                 : "block");
-  if (!same_command(last, order))
+  // What it may do from its archive, it may do from a folder, which could yet turn out to have lost pages.
+  const bool any_ranks = can_go_on_from_archive(order) && last.command_digest == digest_of(order.command);
+  if (!same_command(last, order) && !any_ranks)
     return fail(fmt::format("this cluster holds another job: {}. {}", job, choice));
   if (!same_program(last, order))
     return fail(fmt::format("the program has changed since this cluster ran {}. {}", job, choice));
@@ -206,6 +212,11 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
 }
 
 std::string describe_start(const JobRecord& record, const Order& order) {
+  if (const archive::Copy* copy = copy_to_start_from(record, order).value_or(nullptr)) {
+    return fmt::format("resuming from the checkpoint of step {}, in the archive {}{}", copy->step,
+                       copy->folder.parent_path().string(),
+                       order.archive.folder.empty() ? ". This job makes no copies; see --from-archive" : "");
+  }
   if (record.fresh) return "";
   if (record.erasing())
     return "an earlier --fresh had begun to erase the block, so the job starts on an empty one";
@@ -286,7 +297,9 @@ job::Event job_start(const JobRecord& record, const Order& order, bool erasure_r
   // The block may have been loaded or written while the hosts gathered.
   Result<> allowed = check_may_follow(record, order);
   const job::LastJob& last = record.last_job;
-  if (has_had_no_job(record) && !order.missing_work.empty()) allowed = fail(order.missing_work);
+  const archive::Copy* copy = copy_to_start_from(record, order).value_or(nullptr);
+  if (allowed && copy == nullptr && has_had_no_job(record) && !order.missing_work.empty())
+    allowed = fail(order.missing_work);
   if (!allowed)
     return job::EndRun{record.run, 1, allowed.error().message, job::Stage{record.state, record.attempt}};
   using Start = job::BeginJob::Start;
@@ -300,6 +313,14 @@ job::Event job_start(const JobRecord& record, const Order& order, bool erasure_r
       .command = fmt::format("{}", fmt::join(order.command, " ")),
       .surroundings = order.surroundings};
   note_erasures(event, record, order, erasure_repeats);
+  std::random_device random;
+  event.lineage = std::uniform_int_distribution<std::uint64_t>{1}(random);
+  if (copy == nullptr) return event;
+  event.start = order.blank ? Start::blank : Start::erase;
+  event.filling = copy->number;
+  event.branches = !order.archived.newest;
+  event.origin = event.branches ? origin_of(order.archive) : copy->manifest.origin;
+  if (!event.branches) event.lineage = copy->manifest.lineage;
   return event;
 }
 

@@ -3,6 +3,7 @@
 
 #include "config/config.h"
 #include "job/record.h"
+#include "launch/archive_order.h"
 #include "launch/clean_stop.h"
 #include "system/result.h"
 
@@ -42,6 +43,9 @@ struct Order {
   StopOptions stop;
   /// Called whenever this host reads that an attempt runs.
   std::function<void(const job::JobRecord&)> on_attempt = [](const job::JobRecord&) {};
+  ArchiveOptions archive;
+  ArchiveFindings archived;       ///< Hosts may differ in these.
+  std::uint64_t block_bytes = 0;  ///< Zero until the cluster is known.
 };
 
 inline constexpr const char* work_is_elsewhere =

@@ -22,6 +22,7 @@ struct RankInput {
   int standard = STDIN_FILENO;
   std::vector<int> wires;                ///< See Command.
   std::vector<std::string> environment;  ///< For all of a host's ranks.
+  std::vector<std::string> command{};    ///< If they are to run this in place of the job's program.
 };
 
 struct Command {

@@ -31,8 +31,8 @@ std::vector<std::string> rank_environment(const job::Ticket& ticket, std::uint32
 Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const RankInput& input,
                           const std::optional<cpu_set_t>& cores, bool patient) {
   const std::uint32_t rank = ticket.rank;
-  Command command{.program = program_.path,
-                  .arguments = program_.arguments,
+  Command command{.program = input.command.empty() ? program_.path : input.command.front(),
+                  .arguments = input.command.empty() ? program_.arguments : input.command,
                   .environment = rank_environment(ticket, program_.ranks, folder_.socket(node)),
                   .input = input.standard,
                   .wires = input.wires,

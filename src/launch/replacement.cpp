@@ -36,6 +36,12 @@ Replacement::Replacement(const ClusterFolder& folder, const SiteOptions& options
 
 Replacement::Need Replacement::need(const ClusterConfig& config,
                                     const std::vector<HostConfig>& listed) const {
+  if (!options_.slurm && options_.may_start_over && is_on_own_disks(config)) {
+    // A host file need not have the hosts that were added later.
+    ClusterConfig expected = config;
+    expected.hosts.resize(nodes_from_lists(folder_, config));
+    return keeps_quorum(expected, listed) ? Need::none : Need::new_cluster;
+  }
   if (!applies_to(config)) return Need::none;
   const std::optional<Latest> last = options_.may_start_over ? latest() : std::nullopt;
   if (last && last->path == digest_of({folder_.root}) && last->config.id != config.id)
@@ -125,8 +131,11 @@ std::optional<Replacement::Latest> Replacement::latest() const {
 }
 
 bool Replacement::applies_to(const ClusterConfig& config) const {
-  if (notes_.empty() || config.durability != Durability::disk ||
-      backing_of(folder_.root).kind == Backing::Kind::network)
+  return !notes_.empty() && is_on_own_disks(config);
+}
+
+bool Replacement::is_on_own_disks(const ClusterConfig& config) const {
+  if (config.durability != Durability::disk || backing_of(folder_.root).kind == Backing::Kind::network)
     return false;
   // The folder of a cluster on one host has all its data, which can follow it.
   const std::vector<NodeId> hosts = working_hosts(config);

@@ -36,6 +36,7 @@ class Replacement {
   };
   [[nodiscard]] std::optional<Latest> latest() const;
   [[nodiscard]] bool applies_to(const ClusterConfig& config) const;
+  [[nodiscard]] bool is_on_own_disks(const ClusterConfig& config) const;
   [[nodiscard]] std::filesystem::path latest_note() const;
   [[nodiscard]] std::filesystem::path next_note(const ClusterConfig& config) const;
   [[nodiscard]] Result<> set_aside(const std::vector<std::filesystem::path>& paths) const;

@@ -53,8 +53,11 @@ void close_job_if_abandoned(const Site& site) {
   }
 }
 
+/// What the hosts' disks lack is then no reason to refuse the job.
+bool has_copy(const Order& order) { return order.archived.newest || order.archive.from; }
+
 Result<int> run_at(const Site& site, const Program& program, const RunOptions& options,
-                   const Whereabouts& whereabouts, Time began) {
+                   const Whereabouts& whereabouts, RankInputs& inputs, Time began) {
   FDSM_TRY(check_site(site));
   FDSM_TRY(check_address_space(site.config, program.ranks));
   const auto claim = claim_host(site);
@@ -75,18 +78,19 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   const bool alone = working_hosts(site.config).size() == 1;
   Order order = options.order;
   order.blank = alone && site.just_formatted;
-  order.missing_work = whereabouts.missing_work(site);
+  order.block_bytes = site.config.size;
+  if (!has_copy(order)) order.missing_work = whereabouts.missing_work(site);
   if (options.site.slurm && site.just_formatted && site.host() == NodeId{} && order.missing_work.empty() &&
-      (!options.quiet || order.batch_job.requeues != 0))
+      !has_copy(order) && (!options.quiet || order.batch_job.requeues != 0))
     say("these hosts had no cluster in {}, so the job starts from the beginning", site.folder.root.string());
   const auto announcement = whereabouts.announce(site);
-  Launcher launcher{**supervisor, order, whereabouts, options.limits, options.quiet};
+  Launcher launcher{**supervisor, order, whereabouts, inputs, options.limits, options.quiet};
   BatchHostWatch batch_host{site};
   const auto ending = launcher.run();
   const bool dismissed = (*supervisor)->situation().stop_signal != 0;
   const auto leave = [&] {
     launcher.take_leave();
-    if (!dismissed) batch_host.see_out();
+    if (!dismissed && (ending || ending.error().code != cluster_is_lost)) batch_host.see_out();
   };
   if (!ending) leave();
   FDSM_TRY(ending);
@@ -106,6 +110,72 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   if (!dismissed) options.on_end();
   leave();
   return ending->status;
+}
+
+/// A new cluster gets the size of the copy, and none is made for a job that the archive refuses.
+Result<> complete_from_archive(RunOptions& options) {
+  Order& order = options.order;
+  const bool blank = options.site.dir.empty() || !ClusterFolder{options.site.dir}.holds_cluster();
+  const bool goes_on = order.continues || order.resume || order.archive.from || order.batch_job.requeues != 0;
+  order.archived = first_look(order.archive, blank && goes_on, options.limits.give_up_after);
+  options.site.may_start_over = can_go_on_from_archive(order);
+  order.block_bytes = options.site.size;
+  const auto copy = copy_to_start_from({}, order);
+  if (copy && *copy != nullptr) options.site.usual_size = (*copy)->manifest.block_bytes;
+  // Other hosts may have the job.
+  if (copy || !blank || options.site.many_hosts()) return {};
+  for (const std::string& damage : order.archived.damage) say("{}", damage);
+  return fail(copy.error());
+}
+
+Result<int> open_and_run(const RunOptions& options, const Whereabouts& whereabouts, Result<Site>& site,
+                         const std::function<Result<int>(const Site&)>& run) {
+  const Order& order = options.order;
+  if (!options.site.many_hosts()) FDSM_TRY(set_all_data_aside({plain_path(options.site.dir)}));
+  std::shared_ptr<void> blank_note;
+  site = open_site(options.site, [&](const Site& blank) -> Result<> {
+    FDSM_TRY(set_data_aside(blank.folder, blank.nodes));
+    blank_note = note_blank(blank, order);
+    return has_copy(order) ? Result<>{} : whereabouts.check_may_begin(blank);
+  });
+  blank_note.reset();
+  FDSM_TRY(site);
+  if (is_noted_lost(site->config, order)) return fail(Error{"", cluster_is_lost});
+  if (!check_block_survives(*site) && can_go_on_from_archive(order))
+    return fail(Error{"the block was in memory, and all nodes have stopped", cluster_is_lost});
+  note_new_cluster(site->folder);
+  return run(*site);
+}
+
+/// On the folder's cluster, or if that is lost, on a new one. `site` is left as the last that was opened.
+Result<int> run_on_any_cluster(RunOptions& options, const Whereabouts& whereabouts, Result<Site>& site,
+                               const std::function<Result<int>(const Site&)>& run) {
+  const ClusterFolder folder{plain_path(options.site.dir)};
+  sigset_t blocked;
+  ::pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  for (Time replaced_at = never;;) {
+    Result<int> status = open_and_run(options, whereabouts, site, run);
+    if (status) return status;
+    const auto config = site ? site->config : load_cluster(folder);
+    if (config &&
+        (status.error().code == cluster_is_lost || (!site && is_noted_lost(*config, options.order)))) {
+      FDSM_TRY(give_cluster_up(folder, *config));
+      if (site) FDSM_TRY(set_data_aside(folder, site->nodes));
+      if (std::exchange(replaced_at, boot_time()) == never) {
+        say("{}, so the job goes on from its archive, on a new cluster. What is left of the old one is in "
+            "{}/node-*/data/left-behind-*",
+            site && !status.error().message.empty() ? status.error().message
+                                                    : "other hosts have found this cluster lost",
+            folder.root.string());
+      }
+      FDSM_TRY(complete_from_archive(options));
+    } else if (site || replaced_at == never || boot_time() - replaced_at > options.limits.wait_for_hosts) {
+      return status;  // Otherwise, some hosts may have yet to leave the old cluster.
+    }
+    site = fail("");
+    ::pthread_sigmask(SIG_SETMASK, &blocked, nullptr);
+    std::this_thread::sleep_for(std::chrono::milliseconds{200});
+  }
 }
 
 Result<> complete_from_slurm(RunOptions& options) {
@@ -152,6 +222,7 @@ Result<int> run_job(RunOptions options) {
   options.order.inherited = inherited_inputs();
   options.order.surroundings = digest_of_surroundings(options.order.batch_job.array_index);
   raise_file_limit();
+  FDSM_TRY(complete_from_archive(options));
   const Whereabouts whereabouts{options.site, options.order};
 
   const bool temporary = options.site.dir.empty();
@@ -164,10 +235,11 @@ Result<int> run_job(RunOptions options) {
   options.site.job = digest_of(options.order.command) ^ options.order.surroundings;
   options.site.fresh = options.order.fresh;
   options.site.patience = options.limits.give_up_after;
-  const auto site =
-      open_site(options.site, [&](const Site& blank) { return whereabouts.check_may_begin(blank); });
-  const Result<int> status =
-      site.and_then([&](const Site& opened) { return run_at(opened, program, options, whereabouts, began); });
+  RankInputs inputs{options.order.inherited};
+  Result<Site> site = fail("");
+  const Result<int> status = run_on_any_cluster(options, whereabouts, site, [&](const Site& opened) {
+    return run_at(opened, program, options, whereabouts, inputs, began);
+  });
 
   std::error_code ignored;
   if (temporary && (status == 0 || !site)) {

@@ -179,7 +179,7 @@ Result<> find_own_nodes(Site& site, const SiteOptions& options) {
 }
 
 Result<> found_on_this_machine(Site& site, const SiteOptions& options) {
-  auto config = with_options({}, options);
+  auto config = with_options({.size = options.usual_size}, options);
   FDSM_TRY(config);
   auto hosts = loopback_hosts(options.nodes != 0 ? options.nodes : options.least_nodes);
   FDSM_TRY(hosts);
@@ -358,7 +358,8 @@ Result<> open_among_hosts(Site& site, const SiteOptions& options,
     FDSM_TRY(reopen(site, options));
     FDSM_TRY(plan_anew(site, *listed, options, *key));
   } else {
-    const auto config = with_options({.founders = listed->size(), .hosts = *listed}, options);
+    const auto config =
+        with_options({.size = options.usual_size, .founders = listed->size(), .hosts = *listed}, options);
     FDSM_TRY(config);
     site.config = *config;
     site.config.id = plan_in_any_job(site.config, *key, options);

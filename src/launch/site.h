@@ -14,6 +14,7 @@ struct SiteOptions {
   std::size_t nodes = 0;        ///< Of a new cluster on this machine.
   std::size_t least_nodes = 0;  ///< What to make if `nodes` is zero. With neither, DIR must hold a cluster.
   std::uint64_t size = 0;
+  std::uint64_t usual_size = ClusterConfig{}.size;  ///< Of a new cluster, if `size` is zero.
   std::string durability;
   Duration lease{};
   std::uint64_t memory = 0;

@@ -125,7 +125,9 @@ Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& 
       if (!deaths_before_ranks_.contains(node)) continue;
       const Program& program = ranks_.program();
       result = ranks_.start(
-          ticket, node, std::exchange(input, {.standard = null_device(), .environment = input.environment}),
+          ticket, node,
+          std::exchange(
+              input, {.standard = null_device(), .environment = input.environment, .command = input.command}),
           program.bind ? nodes_.bind(placement, ticket.rank) : std::nullopt,
           program.bind && crowds_cores(site_));
     }

@@ -108,6 +108,7 @@ void end_run(JobRecord& record, State state, int status, std::string_view why) {
                                  (record.restores ? "; --continue goes on from there" : "");
   if (record.stop == Stop::saved)
     std::tie(state, status, why) = std::tuple{State::failed, stopped_status, std::string_view{stopped_at}};
+  if (record.stop == Stop::saved) record.filling = 0;
   if (state == State::finished && record.unattached == 0) finish_job(record);
   if (record.held() && !record.has_checkpoint) set_block(record, Block::settled);
   record.state = state;
@@ -124,6 +125,15 @@ void restart(JobRecord& record, std::string_view why) {
     order_rewind(record);
 }
 
+/// The run is then as if it had just begun on a folder that had the copy for its checkpoint.
+void finish_filling(JobRecord& record) {
+  record.filling = record.attempts = record.stalls = 0;
+  record.state = State::starting;
+  order_rewind(record);
+  record.cadence = {record.cadence.max_lost};
+  set_exclusive(record, false);
+}
+
 /// Why the job cannot start again, or nothing.
 std::string bar_to_restart(const JobRecord& record, std::uint32_t most_stalls) {
   if (!record.restores) return "and the job cannot start again because it never called fdsm_restore";
@@ -137,7 +147,8 @@ std::string bar_to_restart(const JobRecord& record, std::uint32_t most_stalls) {
 
 void lose_attempt(JobRecord& record, const Loss& loss) {
   // A restart would only go back to the checkpoint.
-  if (record.stop == Stop::asked && record.attempts != 0 && record.can_restart() && record.has_checkpoint)
+  if (record.stop == Stop::asked && record.attempts != 0 && record.filling == 0 && record.can_restart() &&
+      record.has_checkpoint)
     record.stop = Stop::saved;
   if (record.stop == Stop::saved) return end_run(record, State::failed, stopped_status, "");
   if (record.attempts != 0) {
@@ -200,7 +211,15 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   const bool follows_another = record.last_job.ranks != 0 && (record.last_job.finished || !event.same_job);
   if (has_leave && (record.has_checkpoint || follows_another) && record.contents == Contents::whole)
     record.contents = Contents::given_up;
-  const bool goes_on = event.same_job && event.start != Start::erase && event.start != Start::blank;
+  const bool anew = event.start == Start::erase || event.start == Start::blank;
+  if (!anew && record.filling != 0) return overtaken;
+  if (anew || record.lineage == 0) {
+    record.lineage = event.lineage;
+    record.origin = event.origin;
+  }
+  record.filling = anew ? event.filling : 0;
+  record.branches = event.branches;
+  const bool goes_on = event.same_job && !anew;
   if (!goes_on) record.restores = false;
   if (goes_on && !record.last_job.finished) {
     if (record.previous_status != stopped_status) record.cadence.note_failure();
@@ -278,6 +297,11 @@ Verdict on(JobRecord& record, const EndRun& event) {
   if (event.status == 0 && record.attempts == 0) return overtaken;
   if (event.status == 0 && record.rewinding) {
     end_run(record, State::failed, 1, "its ranks left while the block was being restored");
+    return accepted;
+  }
+  if (event.status == 0 && record.filling != 0 && record.stop != Stop::saved) {
+    if (record.state != State::running || !record.attempt_restored() || !record.held()) return overtaken;
+    finish_filling(record);
     return accepted;
   }
   end_run(record, event.status == 0 ? State::finished : State::failed, event.status, event.why);
@@ -383,6 +407,8 @@ Verdict on(JobRecord& record, const Commit& event) {
   note_checkpoint(record, event.step, event.lent);
   record.cadence = event.cadence.value_or(record.cadence);
   record.rewinding = event.for_restore;
+  if (alone) record.filling = 0;
+  record.at_start = event.for_restore || record.filling != 0;
   if (event.stops) record.stop = Stop::saved;
   if (record.held()) {
     record.contents = Contents::mid_step;
@@ -424,12 +450,20 @@ Verdict on(JobRecord& record, const AcceptLoss&) {
 
 Verdict on(JobRecord& record, const PinCheckpoint& event) {
   // Any other job has not asked for the checkpoint that it found, and may have left it far behind.
-  const bool its_own = record.active() && record.begun && record.has_checkpoint &&
+  const bool its_own = record.active() && record.begun && record.has_checkpoint && record.filling == 0 &&
                        (record.restores || record.checkpoint > event.found);
   // An earlier dump may have died with its pin in place.
   const std::uint32_t wanted = its_own ? record.checkpoint : 0;
   if (record.pinned.checkpoint == wanted) return needless;
   pin(record, wanted);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const PinForArchive& event) {
+  if (record.run != event.run || !record.has_checkpoint || record.filling != 0 || record.loading())
+    return overtaken;
+  if (record.pinned.checkpoint == record.checkpoint) return needless;
+  pin(record, record.checkpoint);
   return accepted;
 }
 

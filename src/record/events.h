@@ -49,6 +49,10 @@ struct BeginJob {
   std::uint32_t surroundings = 0;
   Erasures erasures;
   std::uint32_t erased_for = 0;
+  std::uint64_t lineage = 0;  ///< Unless it goes on with the block's work. Likewise the next.
+  std::uint64_t origin = 0;
+  std::uint32_t filling = 0;  ///< Only with an erasure.
+  bool branches = false;
 };
 
 /// Every shard has run the rewind_due() of the record that had these numbers.
@@ -105,7 +109,7 @@ struct RemoveHost {
   bool by_itself = false;  ///< Otherwise another has missed it, and it must be in a run that is active.
 };
 
-/// The job has finished if the status is zero and every rank has attached.
+/// The job has finished if the status is zero and every rank has attached. If they were loaders, it starts.
 struct EndRun {
   std::uint32_t run = 0;
   int status = 0;
@@ -200,6 +204,10 @@ struct AcceptLoss {};
 struct PinCheckpoint {
   std::uint32_t found = 0;  ///< The checkpoint that there was when the dump came.
 };
+/// The same for that run's last checkpoint, also once it has ended.
+struct PinForArchive {
+  std::uint32_t run = 0;
+};
 struct Unpin {
   Pin pin;
 };
@@ -238,8 +246,8 @@ struct UndoLoad {
 struct Event : std::variant<BeginRun, BeginJob, BeginAttempt, LoseAttempt, OfferNodes, WithdrawNodes,
                             RemoveHost, EndRun, Abandon, AskToStop, NoteInput, NoteUnattached, NoteChange,
                             NoteMove, HoldBlock, OrderRestore, ConcludeRestore, CloseBlock, ReopenBlock,
-                            Commit, OrderLoneRestore, Rewound, AcceptLoss, PinCheckpoint, Unpin, FenceLoader,
-                            BeginLoad, CancelLoad, NoteNames, UndoLoad> {
+                            Commit, OrderLoneRestore, Rewound, AcceptLoss, PinCheckpoint, PinForArchive,
+                            Unpin, FenceLoader, BeginLoad, CancelLoad, NoteNames, UndoLoad> {
   using variant::variant;
 };
 

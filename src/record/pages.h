@@ -11,5 +11,7 @@ inline constexpr std::uint64_t bell_page = 1;
 inline constexpr std::uint64_t first_roll_page = 2;
 inline constexpr std::uint64_t erasures_page = 58;
 inline constexpr std::uint64_t objection_page = 59;
+inline constexpr std::uint64_t archive_task_page = 60;
+inline constexpr std::uint64_t archive_reports_page = 61;
 
 }  // namespace fdsm::job

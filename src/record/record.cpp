@@ -55,6 +55,7 @@ std::string_view flaw_in(const JobRecord& record) {
        "ranks run on a block that is being replaced"},
       {record.stop != Stop::saved || record.state == State::running || record.state == State::failed,
        "a run goes on after its stop"},
+      {record.filling == 0 || !record.last_job.finished, "a job has finished, and was never loaded"},
       {!exclusive || (record.active() && record.restores && record.held()),
        "others are shut out, but no job that restores is running"},
       {record.has_checkpoint ? !holds(beyond_recall) : holds(whole, given_up, beyond_recall),

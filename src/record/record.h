@@ -163,12 +163,20 @@ struct JobRecord {
   /// restore.
   bool moved_cells = false;
   Cadence cadence;
+  /// Drawn when work begins on an empty block, and kept wherever it goes on. An archive serves one.
+  std::uint64_t lineage = 0;
+  std::uint64_t origin = 0;  ///< A digest of the --from with which it began, or zero.
+  /// The number of the archive's copy that has yet to be loaded, or zero. Attempts run the loader until then.
+  std::uint32_t filling = 0;
+  bool branches = false;  ///< That copy is the one of --from.
 
   // The block.
   BlockState block;
   Contents contents = Contents::whole;
   bool has_checkpoint = false;
-  std::uint64_t step = 0;                   ///< Of the last checkpoint.
+  std::uint64_t step = 0;  ///< Of the last checkpoint.
+  bool at_start =
+      false;  ///< That is the block as the job found it: a first restore or a loader has taken it.
   std::uint32_t changes_at_checkpoint = 0;  ///< Of `block`.
   bool rewinding = false;  ///< Shards may have heard of `restore`. All must run it before a write.
   Load load;               ///< Only while the block is `loading`.

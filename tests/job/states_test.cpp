@@ -38,7 +38,8 @@ std::vector<int> key_of(const World& world) {
           raw(r.contents),
           raw(r.block.now),
           r.begun,
-          raw(r.stop),
+          r.filling != 0,
+          r.state < State::finished ? raw(r.stop) : 0,
           r.attempts != 0,
           r.strict,
           r.restores,
@@ -92,6 +93,7 @@ std::vector<Event> events_for(const World& world) {
                             Rewound{r.restore},
                             AcceptLoss{},
                             PinCheckpoint{},
+                            PinForArchive{r.run},
                             Unpin{r.pinned},
                             FenceLoader{},
                             BeginLoad{seen},
@@ -112,6 +114,7 @@ std::vector<Event> events_for(const World& world) {
   for (const Start start : {Start::resume, Start::accept_loss, Start::erase}) {
     for (const bool same : {false, true}) events.emplace_back(BeginJob{r.revision, start, same});
   }
+  events.emplace_back(BeginJob{.revision = r.revision, .start = Start::erase, .filling = 1});
   if (r.attempt != 0 && (world.truth.restored || !r.held()) && !r.rewinding)
     for (const bool stops : {false, r.stop == Stop::asked})
       events.emplace_back(Commit{.attempt = r.attempt, .stops = stops});

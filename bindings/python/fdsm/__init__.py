@@ -6,6 +6,7 @@ with fdsm.attach() as block:
     block.barrier()
 """
 
+from . import archive
 from ._block import ArrayInfo, Block, attach
 from ._errors import Error, Fenced, HolderDied, Invalid, NotFound, Unavailable, Unknown
 from ._lock import Lock
@@ -26,5 +27,6 @@ __all__ = [
     "Tile",
     "Unavailable",
     "Unknown",
+    "archive",
     "attach",
 ]

@@ -1,0 +1,155 @@
+#include "archive/archivist.h"
+
+#include "job/presence.h"
+#include "record/placement.h"
+
+namespace fdsm::archive {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr LockName archive_lock{LockSpace::control, 2};
+constexpr Duration first_retry = 2s;
+// Keepers hold a second version of each page meanwhile, and dumps wait.
+constexpr Duration patience_in_background = 2min;
+constexpr Duration time_for_a_step = 30s;
+constexpr int tries_at_the_end = 3;
+
+}  // namespace
+
+Archivist::Archivist(Post post, Terms terms, const job::JobRecord& record, std::shared_ptr<Claim> claim)
+    : post_(std::move(post)),
+      terms_(std::move(terms)),
+      first_checkpoint_(record.checkpoint),
+      copier_(post_, terms_, std::move(claim)) {
+  thread_ = std::async(std::launch::async, [this] {
+    copy_now_and_then();
+    see_to_last_copy();
+  });
+}
+
+Archivist::~Archivist() {
+  enter(Phase::dismissed);
+  // Time to take a pin back, which would otherwise stay until the next copy.
+  for (thread_.wait_for(200ms); !ends_within(thread_, 5ms);) line_.interrupt();
+}
+
+void Archivist::finish(const job::JobRecord& record, const std::function<bool()>& interrupted) {
+  if (!record.has_checkpoint || record.filling != 0) return;
+  end_ = record;
+  enter(Phase::ended);
+  while (!ends_within(thread_, 50ms) && !interrupted()) continue;
+}
+
+void Archivist::expect_stop() {
+  stop_overdue_ = std::min(stop_overdue_.load(), boot_time() + time_for_a_step);
+}
+
+bool Archivist::rest(Phase phase, Duration length) {
+  std::unique_lock lock{mutex_};
+  return !changed_.wait_for(lock, length, [&] { return phase_ != phase; });
+}
+
+void Archivist::enter(Phase phase) {
+  const std::lock_guard lock{mutex_};
+  phase_ = phase;
+  changed_.notify_all();
+}
+
+bool Archivist::has_own_checkpoint(const job::JobRecord& record) const {
+  return record.has_checkpoint && (record.restores || record.checkpoint != first_checkpoint_);
+}
+
+bool Archivist::take_lock(Connection& connection) const {
+  return job::ask(connection, call::Lock{archive_lock}, post_.call_timeout).has_value();
+}
+
+void Archivist::copy_now_and_then() {
+  const Copier::Patience patience = [this](std::uint32_t checkpoint) {
+    const Phase phase = phase_;
+    if (phase == Phase::running) return patience_in_background;
+    return phase == Phase::ended && checkpoint == end_.checkpoint ? terms_.patience : Duration{};
+  };
+  Duration retry = first_retry;
+  std::uint32_t seen = 0;
+  bool stop_heeded = false;
+  for (Time due = boot_time() + terms_.first_after;
+       rest(Phase::running, std::clamp<Duration>(due - boot_time(), 20ms, 1s));) {
+    if (boot_time() > stop_overdue_.load() && !std::exchange(stop_heeded, true)) due = boot_time();
+    Connection* connection = leads_ && boot_time() >= due ? line_.get() : nullptr;
+    // Each reader of the record makes the next checkpoint dearer.
+    if (connection == nullptr || connection->era().value_or(Era{}).checkpoint == seen) continue;
+    const auto record = job::read_record(*connection, post_.call_timeout);
+    if (!record) continue;
+    if (!has_own_checkpoint(*record) || record->at_start) seen = record->checkpoint;
+    if (seen == record->checkpoint || !take_lock(*connection)) continue;
+    const Time began = boot_time();
+    const Result<> made = copier_.copy(*connection, *record, Task::Kind::write, patience);
+    line_.drop();
+    if (made) {
+      seen = record->checkpoint;
+      retry = first_retry;
+      due = began + terms_.every;
+    } else if (phase_ == Phase::running) {
+      retry = std::min(retry, std::max(terms_.every, first_retry));
+      post_.say(fmt::format("the archive gets no copy now: {}. The job goes on, and tries again in {}",
+                            made.error().message, format_duration(retry)));
+      due = boot_time() + std::exchange(retry, 4 * retry);
+    }
+  }
+}
+
+bool Archivist::try_last_copy(Connection& connection, int tries_left) {
+  if (!has_own_checkpoint(end_)) return true;
+  const Result<> made = copier_.copy(connection, end_, Task::Kind::hurry, [this](std::uint32_t checkpoint) {
+    return phase_ == Phase::ended && checkpoint == end_.checkpoint ? terms_.patience : Duration{};
+  });
+  if (made) return true;
+  const int code = made.error().code;
+  if (tries_left > 0 && phase_ == Phase::ended && code != ENOSPC && code != EDQUOT && code != ETIMEDOUT &&
+      code != EBUSY)
+    return false;
+  post_.say(fmt::format("step {} is not in the archive, but only on the hosts' disks: {}", end_.step,
+                        made.error().message));
+  return true;
+}
+
+// The others need only wait, since their nodes keep the pages. They ask for the lock one after another, in
+// case the first is lost.
+void Archivist::see_to_last_copy() {
+  const std::vector<NodeId> hosts = job::members(end_.launchers);
+  const Duration turn = (std::ranges::find(hosts, post_.host) - hosts.begin()) * post_.call_timeout;
+  Time ask_at = boot_time() + turn;
+  Time served_at = boot_time();
+  Time news_at = boot_time();
+  Reports heard{};
+  for (int tries_left = tries_at_the_end; rest(Phase::ended, 5ms);) {
+    Connection* connection = line_.get();
+    auto task = connection != nullptr ? read_task(*connection, post_.call_timeout)
+                                      : tl::unexpected{Outcome::unavailable};
+    if (task && task->kind == Task::Kind::leave && task->run >= post_.run) return;
+    if (task) served_at = boot_time();
+    if (boot_time() - served_at > terms_.patience || boot_time() - news_at > 4 * terms_.patience)
+      return post_.say(
+          fmt::format("step {} may not be in the archive, as other hosts do not answer", end_.step));
+    if (!task) continue;
+    if (boot_time() < ask_at) {
+      await_task(*connection, task->number, post_.call_timeout);
+      if (boot_time() - news_at < terms_.patience) continue;
+      if (const auto reports = read_reports(*connection, post_.call_timeout);
+          reports && std::exchange(heard, *reports) != *reports)
+        news_at = boot_time();
+    } else if (!take_lock(*connection)) {
+      ask_at = boot_time() + std::max<Duration>(turn, post_.call_timeout);
+    } else {
+      const bool over =
+          try_last_copy(*connection, --tries_left) &&
+          post_task(*connection, {.kind = Task::Kind::leave, .run = post_.run}, post_.call_timeout);
+      line_.drop();
+      if (over) return;
+      served_at = news_at = boot_time();
+    }
+  }
+}
+
+}  // namespace fdsm::archive

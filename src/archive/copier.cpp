@@ -1,0 +1,322 @@
+#include "archive/copier.h"
+
+#include <random>
+
+#include "archive/catalogue.h"
+#include "arrays/connected.h"
+#include "job/pin.h"
+#include "record/placement.h"
+#include "system/files.h"
+
+namespace fdsm::archive {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration between_looks = 10ms;
+constexpr std::size_t most_parts_a_scribe = 16;
+constexpr int timeouts_until_silent = 4;
+
+/// This job may have been paused, or unable to see the archive, while another had it.
+Result<> check_not_overtaken(const Path& archive, const job::JobRecord& record) {
+  auto copies = copies_in(archive);
+  FDSM_TRY(copies);
+  for (Copy& copy : *copies) {
+    if (copy.open() && (copy.manifest.lineage != record.lineage || copy.step > record.step))
+      return fail(Error{archive.string() + " holds the copies of another job", EBUSY});
+  }
+  return {};
+}
+
+bool holds_already(const Path& archive, const job::JobRecord& record) {
+  auto copies = copies_in(archive).value_or(std::vector<Copy>{});
+  const auto newest = std::ranges::find_if(
+      copies, [&](const Copy& copy) { return !record.at_start || copy.step == record.step; });
+  if (newest == copies.end() || newest->step != record.step || !newest->inspect()) return false;
+  return record.at_start ||
+         (newest->manifest.cluster == record.cluster && newest->manifest.checkpoint == record.checkpoint);
+}
+
+}  // namespace
+
+class Copier::Try {
+ public:
+  Try(Copier& copier, Connection& connection, const job::JobRecord& record, Task::Kind kind,
+      const Patience& patience)
+      : copier_(copier),
+        connection_(connection),
+        hosts_(record.launchers),
+        checkpoint_(record.checkpoint),
+        patience_(patience),
+        task_{.kind = kind, .run = post_.run} {}
+
+  Result<> run() {
+    FDSM_TRY(read_record());
+    FDSM_TRY(hold_claim());
+    const auto held = on_disk(
+        [archive = post_.archive, record = record_] { return Result<bool>{holds_already(archive, record)}; });
+    if (!held || *held) return held.map([](bool) {});
+    Result<> made = pin().and_then([this] { return write_draft(); });
+    release();
+    made = made.and_then([this] { return publish(); });
+    // A full file system gets its room back.
+    if (!made && made.error().code != ETIMEDOUT)
+      (void)on_disk([claim = copier_.claim_] { return claim->sweep(), Result<>{}; });
+    return made;
+  }
+
+ private:
+  [[nodiscard]] Result<> check_patience(Time since, std::string_view what) {
+    const Duration patience = patience_(checkpoint_);
+    const Duration waited = boot_time() - since;
+    if (patience == Duration{}) return fail("the copy was called off");
+    if (waited > patience)
+      return fail(Error{fmt::format("{} for {}", what, format_duration(patience)), ETIMEDOUT});
+    if (waited > until_hang_is_told && !std::exchange(hang_told_, true))
+      post_.say(fmt::format("a copy to the archive is held up: {} for {}", what,
+                            format_duration(until_hang_is_told)));
+    return {};
+  }
+
+  template <class Work>
+  auto on_disk(Work work) -> decltype(work()) {
+    const Time began = boot_time();
+    copier_.hung_since_ = std::min(copier_.hung_since_, began);
+    auto result = run_aside(std::move(work));
+    while (!ends_within(result, between_looks)) {
+      // An archive that has hung for long gets only a short chance to show that it is back.
+      const bool had_its_chance = boot_time() - began > until_hang_is_told;
+      FDSM_TRY(check_patience(had_its_chance ? copier_.hung_since_ : began,
+                              post_.archive.string() + " has not answered"));
+    }
+    copier_.hung_since_ = never;
+    return result.get();
+  }
+
+  /// Makes the call again for as long as that may help.
+  template <class Ask>
+  auto in_cluster(Ask ask) -> Result<typename decltype(ask())::value_type> {
+    for (const Time began = boot_time();;) {
+      auto answer = ask();
+      if (answer || answer.error() == Outcome::invalid || !connection_.usable())
+        return std::move(answer).map_error([](Outcome) { return Error{last_error()}; });
+      FDSM_TRY(check_patience(began, "the cluster has not served"));
+    }
+  }
+
+  Result<> read_record() {
+    return in_cluster([this] { return job::read_record(connection_, timeout_); })
+        .map([this](const job::JobRecord& now) { record_ = now; });
+  }
+
+  Result<> hold_claim() {
+    return on_disk([claim = copier_.claim_, archive = post_.archive, writer = copier_.terms_.writer,
+                    record = record_] {
+             auto held = claim && claim->held() ? claim : Claim::take(archive, writer, [&] {
+               return check_not_overtaken(archive, record);
+             });
+             if (held) (*held)->sweep();
+             return held;
+           })
+        .map([this](std::shared_ptr<Claim> held) { copier_.claim_ = std::move(held); });
+  }
+
+  Result<> pin() {
+    const auto lock = [this] { return job::ask(connection_, call::Lock{job::pin_lock}, timeout_); };
+    // A dump may be paused. It begins again if its pin is taken away.
+    if (task_.kind == Task::Kind::hurry) {
+      (void)lock();
+    } else {
+      for (const Time began = boot_time(); !lock() && connection_.usable();) {
+        const Result<> patient = check_patience(began, "an `fdsm dump` has kept the checkpoint");
+        if (!patient && patient.error().code == ETIMEDOUT) break;
+        FDSM_TRY(patient);
+      }
+    }
+    const auto pinned = in_cluster([this] {
+      return job::read_record(connection_, timeout_).and_then([this](const job::JobRecord& now) {
+        return job::change_record(connection_, now, job::PinForArchive{post_.run}, timeout_);
+      });
+    });
+    FDSM_TRY(pinned);
+    record_ = *pinned;
+    if (record_.run != post_.run || record_.loading() || record_.pinned.checkpoint != record_.checkpoint)
+      return fail("another command has taken the block");
+    task_.pin = record_.pinned;
+    checkpoint_ = record_.checkpoint;
+    return {};
+  }
+
+  void release() {
+    if (task_.number != 0) (void)post_task(connection_, {.run = post_.run}, timeout_);
+    if (task_.pin == Pin{}) return;
+    (void)job::submit(connection_, record_, job::Unpin{task_.pin}, timeout_);
+    (void)job::ask(connection_, call::Unlock{job::pin_lock}, timeout_);
+  }
+
+  Result<> write_draft() {
+    FDSM_TRY(hand_out());
+    FDSM_TRY(list_arrays());
+    FDSM_TRY(await_scribes());
+    const auto now = in_cluster([this] { return job::read_record(connection_, timeout_); });
+    FDSM_TRY(now);
+    return now->pinned == task_.pin ? Result<>{} : fail("another command has taken the checkpoint away");
+  }
+
+  Result<> hand_out() {
+    job::NodeSet hosts = hosts_ & ~copier_.excused_;
+    if (hosts.none()) hosts.set(raw(post_.host));
+    for (const NodeId host : job::members(hosts)) {
+      if (task_.scribe_count < most_scribes) task_.hosts[task_.scribe_count++] = host;
+    }
+    const std::size_t nodes_a_host = record_.placed.count() / std::max<std::size_t>(hosts_.count(), 1);
+    task_.parts_a_scribe =
+        static_cast<std::uint16_t>(std::clamp<std::size_t>(nodes_a_host, 1, most_parts_a_scribe));
+    task_.claim = copier_.claim_->number();
+    task_.draft = std::random_device{}();
+    draft_ = Claim::draft(post_.archive, task_.claim, task_.draft);
+    FDSM_TRY(on_disk([draft = draft_] {
+      return ::mkdir(draft.c_str(), 0777) == 0 ? Result<>{} : fail_errno("cannot make " + draft.string());
+    }));
+    return in_cluster([this] { return post_task(connection_, task_, timeout_); })
+        .map([this](std::uint64_t number) { task_.number = number; });
+  }
+
+  Result<> list_arrays() {
+    const arrays::Reach reach{connection_, timeout_, task_.pin};
+    const auto insist = [this](const auto& ask) {
+      return in_cluster([&] {
+        return ask().map_error(
+            [](const arrays::Refusal& why) { return static_cast<Outcome>(arrays::report(why)); });
+      });
+    };
+    const auto all = insist([&] { return arrays::directory_behind(connection_, timeout_).list(); });
+    FDSM_TRY(all);
+    for (const arrays::Array& array : *all) {
+      const auto places = insist([&] {
+        auto found = arrays::Premises::find(array.name, *all).and_then([&](const arrays::Premises& premises) {
+          return premises.read_heading(reach).map([&](const arrays::Heading& heading) {
+            return arrays::Cells{reach, premises, heading}.places();
+          });
+        });
+        // Its pages are copied all the same.
+        return !found && found.error().code == FDSM_INVALID ? decltype(found){} : found;
+      });
+      FDSM_TRY(places);
+      arrays_.push_back({array, *places});
+    }
+    return {};
+  }
+
+  /// The next try leaves that host out.
+  tl::unexpected<Error> blame(std::size_t place, std::string_view what, int code = 0) {
+    if (code != ENOSPC && code != EDQUOT) copier_.excused_.set(raw(task_.hosts[place]));
+    return fail(Error{fmt::format("host {} {}", post_.name_of(task_.hosts[place]), what), code});
+  }
+
+  Result<> check_scribe(std::size_t place, const Report& report, Time heard_at) {
+    if (report.state == Report::State::failed && report.error == 0)
+      return blame(place, "could not read its share of the checkpoint");
+    if (report.state == Report::State::failed) {
+      return blame(place,
+                   fail_errno("cannot write to " + post_.archive.string(), report.error).value().message,
+                   report.error);
+    }
+    if (report.state == Report::State::writing &&
+        boot_time() - heard_at > (timeouts_until_silent + task_.scribe_count / 32) * timeout_)
+      return blame(place, "does not answer");
+    return {};
+  }
+
+  Result<> await_scribes() {
+    Reports last{};
+    std::vector<Time> heard_at(task_.scribe_count, boot_time());
+    Time progress_at = boot_time();
+    for (std::uint64_t progress = 0;;
+         std::this_thread::sleep_for(between_looks * (1 + task_.scribe_count / 16))) {
+      const auto reports = in_cluster([this] { return read_reports(connection_, timeout_); });
+      FDSM_TRY(reports);
+      std::uint64_t seen = 0;
+      std::uint64_t stored = 0;
+      std::vector<std::size_t> busy;
+      Result<> all_well;
+      for (std::size_t place = 0; place < task_.scribe_count; ++place) {
+        const Report report =
+            (*reports)[place].task == static_cast<std::uint32_t>(task_.number) ? (*reports)[place] : Report{};
+        if (std::exchange(last[place], report) != report) heard_at[place] = boot_time();
+        if (Result<> its = check_scribe(place, report, heard_at[place]); !its) all_well = std::move(its);
+        seen += report.pages_seen;
+        stored += report.pages_stored;
+        if (report.state == Report::State::writing) busy.push_back(place);
+      }
+      FDSM_TRY(all_well);
+      if (busy.empty()) return {};
+      if (std::exchange(progress, seen - busy.size()) != seen - busy.size()) progress_at = boot_time();
+      const Result<> patient = check_patience(
+          progress_at, fmt::format("host {} has written nothing to {}",
+                                   post_.name_of(task_.hosts[busy.front()]), post_.archive.string()));
+      if (!patient && patient.error().code == ETIMEDOUT && 2 * busy.size() < task_.scribe_count) {
+        for (const std::size_t place : busy) copier_.excused_.set(raw(task_.hosts[place]));
+        return fail(patient.error().message);
+      }
+      FDSM_TRY(patient);
+      if (progress_.due() && !copier_.terms_.quiet) {
+        post_.say(fmt::format("archiving step {}: {}%, {}", record_.step,
+                              100 * seen / connection_.layout().block_pages(),
+                              progress_.of(stored * page_size)));
+      }
+    }
+  }
+
+  Result<> publish() {
+    Manifest manifest{
+        .step = record_.step,
+        .time = std::time(nullptr),
+        .block_bytes = connection_.layout().block_pages() * page_size,
+        .used_bytes = arrays_.empty() ? 0 : arrays::end_of(arrays_.back().array),
+        .command = record_.command.get(),
+        .job = {record_.command_digest, record_.program_digest, record_.surroundings, record_.restores},
+        .ranks = record_.ranks,
+        .lineage = record_.lineage,
+        .origin = record_.origin,
+        .batch_job = record_.erasures.batch_job,
+        .cluster = record_.cluster,
+        .checkpoint = record_.checkpoint};
+    const auto bytes = on_disk([claim = copier_.claim_, draft = draft_, parts = task_.parts(),
+                                catalogue = write_catalogue(arrays_), manifest]() mutable {
+      return seal_draft(draft, parts, catalogue, manifest)
+          .and_then([&] { return claim->publish(draft, manifest.step); })
+          .map([&] { return manifest.stored_bytes(); });
+    });
+    FDSM_TRY(bytes);
+    copier_.excused_.reset();
+    const std::string outcome = progress_.of(*bytes);
+    const Result<> pruned =
+        on_disk([claim = copier_.claim_, keep = copier_.terms_.keep] { return claim->prune(keep); });
+    if (!copier_.terms_.quiet) post_.say(fmt::format("archived step {}: {}", record_.step, outcome));
+    if (!pruned && pruned.error().code != 0)
+      post_.say("the archive keeps its older copies: " + pruned.error().message);
+    return {};
+  }
+
+  Copier& copier_;
+  const Post& post_ = copier_.post_;
+  const Timeout timeout_ = post_.call_timeout;
+  Connection& connection_;
+  const job::NodeSet hosts_;
+  std::uint32_t checkpoint_;
+  const Patience& patience_;
+  Task task_;
+  job::JobRecord record_;
+  Path draft_;
+  std::vector<Listed> arrays_;
+  Progress progress_;
+  bool hang_told_ = false;
+};
+
+Result<> Copier::copy(Connection& connection, const job::JobRecord& record, Task::Kind kind,
+                      const Patience& patience) {
+  return Try{*this, connection, record, kind, patience}.run();
+}
+
+}  // namespace fdsm::archive

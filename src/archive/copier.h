@@ -1,0 +1,43 @@
+// Makes one copy at a time: pins the checkpoint, has the hosts' scribes write it, and publishes it.
+#pragma once
+
+#include "archive/aside.h"
+#include "archive/board.h"
+#include "archive/claim.h"
+#include "archive/progress.h"
+
+namespace fdsm::archive {
+
+struct Terms {
+  Duration every{};
+  Duration first_after{};
+  std::uint32_t keep = 0;
+  Writer writer;
+  Duration patience{};  ///< For a last copy that makes no progress.
+  bool quiet = false;
+};
+
+class Copier {
+ public:
+  /// How long a copy of that checkpoint may go without progress. Zero calls it off.
+  using Patience = std::function<Duration(std::uint32_t checkpoint)>;
+
+  Copier(const Post& post, const Terms& terms, std::shared_ptr<Claim> claim)
+      : post_(post), terms_(terms), claim_(std::move(claim)) {}
+
+  /// Of the record's checkpoint or a later one, by its launchers, unless the archive has it. The caller holds
+  /// the archive's lock, and must detach afterwards. The error's code is ETIMEDOUT if the archive hangs.
+  [[nodiscard]] Result<> copy(Connection& connection, const job::JobRecord& record, Task::Kind kind,
+                              const Patience& patience);
+
+ private:
+  class Try;
+
+  const Post& post_;
+  const Terms& terms_;
+  std::shared_ptr<Claim> claim_;
+  Time hung_since_ = never;  ///< No call to the archive has returned since.
+  job::NodeSet excused_;     ///< Hosts that have failed since the last copy.
+};
+
+}  // namespace fdsm::archive

@@ -1,0 +1,123 @@
+#include "launch/archiving.h"
+
+#include "launch/link.h"
+#include "launch/story.h"
+#include "record/placement.h"
+
+namespace fdsm::launch {
+namespace {
+
+constexpr Duration time_to_look = std::chrono::seconds{5};
+
+}  // namespace
+
+ArchiveFindings first_look(const ArchiveOptions& options, bool needed, Duration patience) {
+  if (options.folder.empty() && !options.from) return {};
+  const std::string& folder = options.folder.empty() ? options.source : options.folder;
+  auto looking = archive::run_aside([options] { return look_into(options); });
+  if (archive::ends_within(looking, time_to_look)) return looking.get();
+  if (needed) say("waiting for the archive {} to answer", folder);
+  if (needed && archive::ends_within(looking, patience - time_to_look)) return looking.get();
+  const std::string doubt = fmt::format("the archive {} does not answer", folder);
+  return {.doubt = doubt, .origin = fail(doubt)};
+}
+
+archive::Writer Archiving::writer() const {
+  const Site& site = supervisor_.site();
+  return {site.config.id ^ site.config.move,
+          printable(fmt::format("{} on {}", site.folder.root.string(), site.address()))};
+}
+
+bool Archiving::prepare(const job::JobRecord& record) {
+  if (order_.archive.folder.empty() || prepared_) return true;
+  if (!claiming_.valid()) {
+    claim_due_ =
+        std::make_shared<std::atomic<Time>>(boot_time() + archive::Claim::time_to_watch + time_to_look);
+    // A checkpoint is erased only for a copy that is known to be whole.
+    const std::uint64_t verify_after =
+        record.starts_from_checkpoint() || record.contents == job::Contents::at_checkpoint ? record.step
+                                                                                           : UINT64_MAX;
+    claiming_ = archive::run_aside([options = order_.archive, writer = writer(), due = claim_due_,
+                                    verify_after = record.filling == 0 ? verify_after : UINT64_MAX] {
+      Claimed claimed{archive::Claim::take(options.folder, writer, [] { return Result<>{}; })};
+      claimed.findings = look_into(options, verify_after, [&] { *due = boot_time() + 2 * time_to_look; });
+      return claimed;
+    });
+  }
+  if (!archive::ends_within(claiming_, std::chrono::milliseconds{100})) {
+    if (boot_time() < claim_due_->load()) return false;
+    claiming_ = {};
+    say("the archive {} does not answer", order_.archive.folder);
+    if (order_.archived.newest) order_.archived.doubt = "the archive does not answer";
+    order_.archived.newest.reset();
+    return prepared_ = true;
+  }
+  auto [claim, findings] = claiming_.get();
+  order_.archived = std::move(findings);
+  for (const std::string& damage : order_.archived.damage) say("{}", damage);
+  if (claim) {
+    claim_ = std::move(*claim);
+  } else if (claim.error().code == EBUSY) {
+    order_.archived.rival = claim.error().message;
+  } else {
+    say("the archive cannot be written for now: {}", claim.error().message);
+  }
+  return prepared_ = true;
+}
+
+std::vector<std::string> Archiving::loader(const job::JobRecord& record, Duration patience) const {
+  std::vector<std::string> words{
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("fdsm-unarchive"),
+      record.branches ? order_.archive.source : order_.archive.folder, std::to_string(record.filling),
+      std::to_string(patience.count())};
+  if (!record.branches) words.emplace_back("--or-older");
+  if (quiet_) words.emplace_back("--quiet");
+  return words;
+}
+
+void Archiving::follow(const job::JobRecord& record, bool leads) {
+  if (order_.archive.folder.empty() || !record.begun) return;
+  if (!archivist_) {
+    const Site& site = supervisor_.site();
+    const auto sockets = [this, &site] {
+      std::vector<archive::Path> up;
+      for (const NodeId node : job::members(supervisor_.situation().up))
+        up.push_back(site.folder.socket(node));
+      return up;
+    };
+    const ArchiveOptions& options = order_.archive;
+    const auto& newest = order_.archived.newest;
+    const std::chrono::seconds age{newest ? std::time(nullptr) - newest->manifest.time : 0};
+    archivist_.emplace(
+        archive::Post{.archive = options.folder,
+                      .run = record.run,
+                      .host = site.host(),
+                      .call_timeout = call_timeout_for(site.config),
+                      .sockets = sockets,
+                      .name_of = [&site](NodeId host) { return address_of(site.config, host); },
+                      .say = [](const std::string& line) { say("{}", line); }},
+        archive::Terms{.every = options.every,
+                       .first_after = options.every - std::clamp<Duration>(age, {}, options.every),
+                       .keep = options.keep,
+                       .writer = writer(),
+                       .patience = patience_,
+                       .quiet = quiet_},
+        record, std::move(claim_));
+  }
+  if (record.stop == job::Stop::asked) archivist_->expect_stop();
+  archivist_->set_leads(leads && record.active() && record.filling == 0);
+}
+
+void Archiving::finish(const job::JobRecord& record) {
+  // A scheduler leaves some time after its SIGTERM, and a copy that is killed does no harm.
+  const auto interrupted = [this] {
+    const Situation now = supervisor_.situation();
+    return now.hurried || (now.stop_signal != 0 && now.stop_signal != SIGTERM);
+  };
+  if (archivist_ && !record.active() && record.state != job::State::abandoned && !interrupted())
+    archivist_->finish(record, interrupted);
+  archivist_.reset();
+  claim_.reset();
+}
+
+}  // namespace fdsm::launch

@@ -1,0 +1,8 @@
+add_library(test-faulty-archive MODULE faulty_archive.cpp)
+target_link_libraries(test-faulty-archive PRIVATE ${CMAKE_DL_LIBS})
+foreach(class Copies Strangers Damage Faults Losses Hosts)
+  string(TOLOWER ${class} name)
+  fdsm_user_test(archive.${name} test_archive.py CLASS ${class})
+endforeach()
+fdsm_user_test(archive.ocean test_archive.py CLASS Ocean SANITIZED)
+fdsm_user_test(archive.every_kill test_archive.py CLASS EveryKill ONLY_WITH Faults TIMEOUT 1800)

@@ -1,0 +1,409 @@
+"""A job's archive has whole checkpoints, and the job goes on from it when its hosts have lost them."""
+
+import contextlib
+import itertools
+import os
+import re
+import shutil
+import signal
+import sys
+import unittest
+from pathlib import Path
+
+import fdsm
+import numpy
+
+from user import BUILD, FDSM, SOURCE, Background, attempt, cluster, run
+
+sys.path.append(str(SOURCE / "tests" / "launch"))
+from jobs import HostsTest, eventually, node_pid, steps  # noqa: E402
+
+# Every cell says which step it is of. It runs up to the step in the file "last".
+MODEL = """
+import fdsm, numpy, time
+block = fdsm.attach()
+step = block.restore()
+sea = block.tile("sea", (240, 300), halo=2)
+ice = block.array("ic\\xe9 100%", (900, 512), "int64")[450]
+cells = numpy.arange(240 * 300).reshape(240, 300)[sea.where]
+assert (sea.inner == step * cells).all() and (ice == step % 2).all()
+block.barrier()
+block.rank or print("begins", step, flush=True)
+while not block.allreduce(numpy.array([step >= int(open("last").read())], "i8"))[0]:
+    step += 1
+    sea.inner[:] += cells
+    sea.refresh()
+    if block.rank == 0:
+        ice[:] = step % 2
+    block.checkpoint_start(step)
+    block.rank or print("made", step, flush=True)
+    time.sleep(0.02)
+block.checkpoint_wait()
+"""
+FOR_EVER = 10**9
+
+
+class ArchiveTest(HostsTest):
+    def setUp(self):
+        super().setUp()
+        self.enterContext(contextlib.chdir(self.folder))
+        self.archive = self.folder / "an archive"
+        Path("model.py").write_text(MODEL)
+
+    def run_to(self, last):
+        Path("last.new").write_text(str(last))
+        os.rename("last.new", "last")
+
+    def start(self, last, *options, ranks=3, where=None, **env):
+        self.run_to(last)
+        where = where or ["--size", "16M", "--dir", self.dir]
+        archive = [] if "--archive" in options else ["--archive", self.archive]
+        env["LD_PRELOAD"] = str(next(BUILD.rglob("libtest-faulty-archive.so")))
+        env["FAULTY_ARCHIVE"] = str(self.archive)
+        command = FDSM, "run", "-n", ranks, *where, *archive, *options, "--", sys.executable, "model.py"
+        return self.enterContext(Background(*command, env={**os.environ, **env}))
+
+    def assert_runs(self, first, last, *options, **how):
+        status, output = self.start(last, *options, **how).finish()
+        self.assertEqual((status, steps("begins", output)), (0, [first]), output)
+        self.assertIn("0 restarts", output)
+        return output
+
+    def assert_refused(self, words, *options, **how):
+        status, output = self.start(FOR_EVER, *options, **how).finish()
+        self.assertEqual((status, steps("begins", output)), (1, []), output)
+        self.assertIn(words, output)
+
+    def stop(self, job):
+        run(FDSM, "stop", "--dir", self.dir)
+        self.assertEqual(job.finish()[0], 75, job.output)
+        return steps("stopped", job.output)[0]
+
+    def wipe(self):
+        eventually(lambda: not self.survivors(), "the job's processes had gone")
+        shutil.rmtree(self.dir)
+
+    def listed(self, archive=None):
+        listing = run(FDSM, "archive", archive or self.archive)
+        return [int(step) for step in re.findall(r"^\d+", listing, re.M)]
+
+    def assert_all_whole(self):
+        run(FDSM, "archive", "--verify", self.archive)
+        self.assertEqual(fdsm.archive.steps(self.archive), self.listed())
+        for step in self.listed():
+            copy = fdsm.archive.open_copy(self.archive, step)
+            self.assertEqual(list(copy), ["sea", "ic\xe9 100%"])
+            self.assertTrue((copy["sea"].ravel() == step * numpy.arange(240 * 300)).all())
+            self.assertEqual(copy["ic\xe9 100%"].sum(), 512 * (step % 2))
+
+    def contents(self):
+        return {path: path.stat().st_mtime_ns for path in (self.archive, *self.archive.rglob("*"))}
+
+    def file_of(self, step, name="part-0001"):
+        return next(self.archive.glob(f"copy-*-step-{step}")) / name
+
+    def fault(self, kind):
+        return Path(f"{self.archive}.{kind}")
+
+    def kill_at(self, call):
+        """Loads a copy, makes the next, and removes the first. False if that takes fewer calls."""
+        before = self.listed()[-1]
+        self.wipe()
+        status, _ = self.start(before + 1, "--continue", "--keep", 1, KILL_AT=str(call)).finish()
+        self.assert_all_whole()
+        output = self.start(before + 1, "--continue", "--keep", 1).finish()[1]
+        self.assertIn(steps("begins", output) or [before + 1], ([before], [before + 1]), output)
+        self.assert_all_whole()
+        self.assertGreaterEqual(self.listed()[-1], before)
+        return status != 0
+
+
+class Copies(ArchiveTest):
+    def test_each_is_one_moment_although_checkpoints_commit_while_it_is_written(self):
+        self.fault("slow").touch()
+        job = self.start(FOR_EVER, "--archive-every", "10ms", "--keep", 3)
+        for _ in range(3):
+            job.await_line("archived step")
+        os.kill(node_pid(self.dir, 1), signal.SIGKILL)
+        job.await_line("begins")
+        job.await_line("archived step")
+        last = self.stop(job)
+        copied = steps("archived step", job.output)
+        self.assertGreater(max(later - step for step, later in itertools.pairwise(copied)), 2)
+        self.assertEqual((self.listed(), copied[-1]), (copied[-3:], last))
+        self.assert_all_whole()
+        self.wipe()
+        self.assert_runs(last, last + 2, "--continue", ranks=7, where=["--dir", self.dir])
+        self.assertEqual(self.listed()[-2:], [last, last + 2])
+
+    def test_a_sparse_block_stays_small(self):
+        self.assert_runs(0, 3, where=["--size", "64G", "--dir", self.dir])
+        self.assertLess(sum(path.stat().st_size for path in self.archive.rglob("*")), 1 << 20)
+        self.wipe()
+        self.assert_refused("needs a block of", "--continue", where=["--size", "1M", "--dir", self.dir])
+        self.assert_runs(3, 4, "--continue", ranks=1)
+
+    def test_a_folder_goes_on_from_the_archive_only_if_that_is_further(self):
+        job = self.start(FOR_EVER)
+        job.await_line("made 2")
+        self.stop(job)
+        shutil.copytree(self.dir, "backup")
+        job = self.start(FOR_EVER, "--continue")
+        job.await_line("made")
+        second = self.stop(job)
+        self.assertNotIn("loaded", job.output)
+        self.wipe()
+        os.rename("backup", self.dir)
+        job = self.start(FOR_EVER, "--continue")
+        job.await_line(f"made {second + 3}")
+        self.assertEqual(steps("begins", job.output), [second])
+        job.process.send_signal(signal.SIGINT)
+        job.finish()
+        self.assertGreater(steps("begins", self.start(0, "--continue").finish()[1])[0], second)
+
+    def test_a_branch_changes_nothing_in_the_archive(self):
+        self.assert_runs(0, 3)
+        self.assert_runs(3, 6, "--resume")
+        before = self.contents()
+        self.assert_refused("--from starts a new folder", "--from", 3, "--continue")
+        self.dir = self.folder / "member"
+        self.assert_refused("has no copy of step 4", "--from", 4)
+        self.assertFalse(self.dir.exists())
+        job = self.start(FOR_EVER, "--from", 3, ranks=2)
+        job.await_line("made 4")
+        step = self.stop(job)
+        self.assert_refused("another job's copies", "--continue", ranks=2)
+        self.assert_runs(step, step + 1, "--from", 3, "--continue", ranks=2)
+        own = "--from", 3, "--from-archive", self.archive, "--archive", "own", "--continue"
+        for first in 3, 4:
+            self.wipe()
+            self.assert_runs(first, first + 1, *own)
+        self.assertEqual((self.listed("own"), self.contents()), ([4, 5], before))
+
+
+class Strangers(ArchiveTest):
+    def test_another_job_neither_writes_to_it_nor_takes_its_work(self):
+        self.assert_runs(0, 2)
+        before = self.contents()
+        self.assert_refused("another job's copies", "--fresh")
+        self.wipe()
+        self.assert_refused("Add --continue")
+        self.assert_refused("index in a job array", "--continue", SLURM_ARRAY_TASK_ID="2")
+        Path("model.py").write_text(MODEL + "#")
+        self.assert_refused("another build", "--continue")
+        self.assertEqual(self.contents(), before)
+        self.assert_runs(2, 3, "--resume")
+
+    def test_a_requeued_batch_job_goes_on_despite_its_fresh(self):
+        self.assert_runs(0, 2, "--fresh", SLURM_JOB_ID="7")
+        self.wipe()
+        self.assert_runs(2, 3, "--fresh", SLURM_JOB_ID="7", SLURM_RESTART_COUNT="1")
+
+    def test_a_twin_is_refused_while_the_job_lives_and_deposes_one_that_is_paused(self):
+        job = self.start(FOR_EVER, "--archive-every", "200ms")
+        job.await_line("archived step")
+        elsewhere = ["--dir", self.folder / "twin"]
+        self.assert_refused("another job is writing", "--continue", where=elsewhere)
+        job.process.send_signal(signal.SIGTSTP)
+        self.addCleanup(job.process.send_signal, signal.SIGCONT)
+        twin = self.start(FOR_EVER, "--continue", where=elsewhere)
+        twin.await_line("made")
+        before = self.listed()
+        job.process.send_signal(signal.SIGCONT)
+        job.await_line("another job is writing")
+        self.stop(job)
+        self.assertEqual(self.listed(), before)
+
+
+class Damage(ArchiveTest):
+    def test_a_damaged_copy_is_named_and_the_one_before_is_loaded(self):
+        def flip(path):
+            data = bytearray(path.read_bytes())
+            data[len(data) // 2] ^= 1
+            path.write_bytes(data)
+
+        for step in range(6):
+            self.assert_runs(step, step + 1, "--resume", "--keep", 9)
+        flip(self.file_of(6, "manifest"))
+        flip(self.file_of(5))
+        os.truncate(self.file_of(4), 5000)
+        flip(self.file_of(3, "arrays.json"))
+        self.file_of(2).unlink()
+        status, listing = attempt(FDSM, "archive", "--verify", self.archive)
+        self.assertEqual((status, steps("the copy of step", listing)), (1, [2, 3, 4, 5, 6]), listing)
+        for step in range(2, 7):
+            with self.assertRaises(fdsm.archive.Damaged):
+                dict(fdsm.archive.open_copy(self.archive, step))
+        self.wipe()
+        self.assert_refused("step 5 is damaged", "--from", 5)
+        output = self.assert_runs(1, 1, "--continue")
+        self.assertEqual(set(steps("the copy of step", output)), {2, 3, 4, 5, 6})
+        self.wipe()
+        flip(self.file_of(1))
+        self.assert_refused("no copy that can be loaded", "--continue")
+
+    def test_a_folder_is_not_erased_for_a_copy_that_is_damaged(self):
+        job = self.start(FOR_EVER)
+        job.await_line("made 2")
+        step = self.stop(job)
+        self.assert_runs(step, step + 5, "--continue", "--keep", 1, where=["--dir", "elsewhere"])
+        with self.file_of(step + 5).open("r+b") as part:
+            part.write(b"ice")
+        self.assertIn("is damaged", self.assert_runs(step, step + 1, "--continue"))
+        self.assertEqual(self.listed()[-1], step + 1)
+
+
+class Faults(ArchiveTest):
+    def test_a_full_or_hung_archive_is_reported_and_holds_nothing_up(self):
+        for kind, words in ("full", "No space left"), ("hung", "held up"):
+            job = self.start(FOR_EVER, "--continue", "--archive-every", "50ms", "--keep", 1, *self.HURRY)
+            job.await_line("archived step")
+            self.fault(kind).touch()
+            job.await_line(words)
+            before = self.listed()
+            job.await_line("made")
+            last = self.stop(job)
+            self.assertIn(f"step {last} is not in the archive", job.output)
+            self.assertEqual(self.listed(), before)
+            self.assert_all_whole()
+            self.fault(kind).unlink()
+        self.assert_runs(last, last, "--continue", "--keep", 1)
+        self.assertEqual(self.listed(), [last])
+        self.assertEqual([path.name for path in self.archive.glob("writer-*/*")], ["holder"])
+
+    HURRY = "--give-up-after", "8s"
+
+    def test_a_load_that_is_cut_short_passes_for_nothing(self):
+        self.assert_runs(0, 3)
+        self.wipe()
+        self.fault("deadly").touch()
+        self.assertEqual(self.start(5, "--continue", "--max-restarts", 1).finish()[0], 137)
+        self.assert_fails(1, "was cut short", *self.command(3, "--resume"), sys.executable, "model.py")
+        with cluster(self.dir):
+            self.assert_fails(1, "was cut short", FDSM, "dump", "--dir", self.dir, "--restore", "image")
+        job = self.start(5, "--continue")
+        job.await_line("restart 1")
+        self.fault("deadly").unlink()
+        self.assertEqual((job.finish()[0], steps("begins", job.output)), (0, [3]), job.output)
+
+    def test_a_kill_loses_no_copy(self):
+        self.assert_runs(0, 1)
+        for call in 3, 20:
+            self.assertTrue(self.kill_at(call))
+
+
+class EveryKill(ArchiveTest):
+    def test_a_kill_at_any_call_loses_no_copy(self):
+        self.assert_runs(0, 1)
+        self.assertGreater(len(list(itertools.takewhile(self.kill_at, itertools.count(1)))), 30)
+
+
+class Losses(ArchiveTest):
+    def stopped_job(self, *options):
+        job = self.start(FOR_EVER, *options)
+        job.await_line("made 2")
+        return self.stop(job)
+
+    def test_three_keepers_lose_their_disks(self):
+        step = self.stopped_job("--nodes", 8)
+        for node in 2, 3, 4:
+            shutil.rmtree(self.dir / f"node-{node}")
+        self.assert_runs(step, step + 1, "--continue", ranks=2)
+        self.assertTrue(next(self.dir.glob("node-0/data/left-behind-*/identity")))
+
+    def test_three_keepers_are_forgotten(self):
+        step = self.stopped_job("--nodes", 8)
+        for node in 1, 2, 3:
+            shutil.rmtree(self.dir / f"node-{node}")
+        run(FDSM, "cluster", "forget", "--dir", self.dir, "--yes", 1, 2, 3)
+        self.assert_runs(step, step + 1, "--continue")
+
+    def test_a_block_in_memory(self):
+        step = self.stopped_job("--durability", "memory")
+        self.assert_runs(step, step + 1, "--continue", "--durability", "memory")
+
+
+class Hosts(ArchiveTest):
+    def start_all(self, last, ranks=4, hosts=range(5)):
+        options = "--continue", "--stop-on", "USR1"
+        return [self.start(last, *options, ranks=ranks, where=self.where(host)) for host in hosts]
+
+    def stopped_job(self):
+        self.list_hosts(5)
+        hosts = self.start_all(FOR_EVER)
+        hosts[0].await_line("made 2")
+        hosts[3].process.send_signal(signal.SIGUSR1)
+        self.assertEqual([host.finish()[0] for host in hosts], [75] * 5, hosts[0].output)
+        self.assertEqual(self.listed(), steps("stopped", hosts[0].output))
+        return self.listed()[0]
+
+    def assert_goes_on(self, step, **how):
+        results = [host.finish() for host in self.start_all(step + 1, **how)]
+        output = "".join(text for _, text in results)
+        self.assertEqual(({status for status, _ in results}, steps("begins", output)), ({0}, [step]), output)
+        self.assertEqual(self.listed(), [step, step + 1])
+
+    def test_all_are_wiped(self):
+        step = self.stopped_job()
+        for host in range(5):
+            shutil.rmtree(self.dir_of(host))
+        self.assert_goes_on(step, ranks=6)
+
+    def test_a_sigterm_to_all_leaves_a_copy(self):
+        self.list_hosts(5)
+        hosts = self.start_all(FOR_EVER)
+        hosts[0].await_line("made 3")
+        for pid in self.survivors():
+            os.kill(pid, signal.SIGTERM)
+        self.assertEqual([host.finish()[0] for host in hosts], [143] * 5, hosts[0].output)
+        self.assertGreaterEqual(self.listed(), [2], hosts[0].output)
+        self.assert_all_whole()
+
+    def test_three_are_wiped(self):
+        step = self.stopped_job()
+        for host in 1, 2, 4:
+            shutil.rmtree(self.dir_of(host))
+        self.assert_goes_on(step, ranks=3)
+
+    def test_three_are_gone_and_the_host_file_has_others(self):
+        step = self.stopped_job()
+        self.host_file.write_text(f"{self.prefix}[4-8]\n")
+        self.assert_goes_on(step, hosts=range(3, 8))
+
+    def test_three_lose_their_data_in_a_shared_folder(self):
+        self.shared = True
+        step = self.stopped_job()
+        for node in 0, 2, 3:
+            shutil.rmtree(self.dir / f"node-{node}" / "data")
+        self.assert_goes_on(step)
+
+    def test_the_first_is_lost_during_the_last_copy(self):
+        self.list_hosts(5)
+        hosts = self.start_all(FOR_EVER)
+        hosts[0].await_line("made 2")
+        self.fault("hung").touch()
+        hosts[3].process.send_signal(signal.SIGUSR1)
+        hosts[0].await_line("held up")
+        hosts[0].process.kill()
+        self.fault("hung").unlink()
+        self.assertEqual([host.finish()[0] for host in hosts[1:]], [75] * 4, hosts[1].output)
+        self.assertEqual(self.listed(), steps("stopped", hosts[1].output), hosts[1].output)
+        self.assert_all_whole()
+        eventually(lambda: not self.survivors(), "the first host's processes had gone")
+
+
+class Ocean(ArchiveTest):
+    def test_it_stops_goes_on_on_blank_hosts_and_ends_as_the_serial_run(self):
+        ocean = BUILD / "bin" / "fdsm-ocean", "--grid", "72x54x6", "--steps", 200, "-v"
+        options = "--archive", self.archive, "--continue"
+        with Background(*self.command(2, *options), *ocean, "--checkpoint-every", "auto") as job:
+            job.await_line("step=2")
+            self.stop(job)
+        self.wipe()
+        output = run(*self.command(2, *options), *ocean, "--checkpoint-every", "auto")
+        self.assertIn("loaded step", output)
+        self.assertIn(re.search(r"digest=\w+", run(*ocean, "--serial"))[0], output)
+
+
+if __name__ == "__main__":
+    unittest.main()
