@@ -84,6 +84,7 @@ class Coherence final : public Occupant {
   void tick();
 
   [[nodiscard]] Holdings holdings(ShardId shard) const override;
+  [[nodiscard]] bool expects_news(ShardId shard) const override;
   void resume(ShardId shard) override;
   void withdraw(ShardId shard) override;
   void forfeit(ShardId shard) override;

@@ -51,6 +51,10 @@ namespace fdsm {
   X(writers_seated, "Replacements that gave an empty shard's first writer a seat")                 \
   X(joint_resets, "Those of them that took up a replacement cut short")                            \
   X(recalls, "Tenancies given up for a reset")                                                     \
+  X(lists_sent, "Lists of shards sent as a keeper, to readers that do not register")               \
+  X(listed_recalls, "Tenancies given up because their shards left such a list")                    \
+  X(rests, "Idle shards whose leases this node let run out")                                       \
+  X(wakings, "Those of them that were needed again")                                               \
   X(lapses, "Leases that ran out")                                                                 \
   X(evictions, "Silent readers dropped from copy sets")                                            \
   X(writers_barred, "Registrations put off from nodes that keep causing resets")                   \
@@ -64,6 +68,7 @@ namespace fdsm {
   X(messages_sent, "Messages to other nodes")                                                      \
   X(pages_in_runs, "Pages named by messages that came as runs")                                    \
   X(messages_put_off, "Messages left for a later turn, behind runs")                               \
+  X(registration_messages, "Registrations, subscriptions and their answers sent")                  \
   X(batches_sent, "Batches to other nodes")                                                        \
   X(heartbeats_sent, "Those of them that carried no message")                                      \
   X(heartbeats_enclosed, "Heartbeats that went inside a batch to another node")                    \

@@ -71,6 +71,11 @@ struct Settings {
   int tolerated_waste = 16;
   /// With more peers than this, a node sends its heartbeats in rounds, and small batches by couriers.
   std::size_t direct_peers = 64;
+  /// A node that reads more shards than this goes by their keepers' lists, and registers only to write.
+  std::size_t registered_reads = 32;
+  /// Among more than `direct_peers` hosts, it stops renewing a shard that has had no fault for so many
+  /// leases.
+  double leases_before_rest = 16;
   /// A node starts no reset that can wait while those that it runs have this many versions to go through.
   std::size_t versions_in_resets = 32768;
   /// Smaller shards, in pages, are not worth a reset that seats their writer.

@@ -202,6 +202,7 @@ struct Engine::Parts {
       busy = tenancies.advance() || busy;
       saver.advance();
       flushes.answer_those_done();
+      keeper.advance();
       steward.advance();
       busy = deliver() || busy;
     }

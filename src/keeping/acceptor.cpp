@@ -69,7 +69,12 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
   // If that loss has ended the tenant's attempt, the next one's restore would only wait for its saves.
   const bool restores = kept.wanted.number > kept.served.rewind.number || (remind && misses_a_writer(kept));
 
+  const auto too_slow = [&](NodeId node) {
+    const Duration limit = lease + links_.patience(node, kept.promised_at);
+    return idle > limit || now - kept.promised_at > std::max(limit, recall_cap * lease);
+  };
   bool drained = counts(id) || outlived_predecessors();
+  if (!subscribers_.recall(id, too_slow)) drained = false;
   bool expects_more = false;
   for (auto& [tenant, registration] : kept.tenants) {
     if (over(tenant, registration)) continue;
@@ -78,9 +83,7 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
     if (remind)
       links_.post(tenant.node,
                   msg::Vacate{id, kept.served, {tenant, registration.number}, gathers, restores});
-    const Duration limit = lease + links_.patience(tenant.node, kept.promised_at);
-    if (idle > limit || now - kept.promised_at > std::max(limit, recall_cap * lease))
-      links_.close_session(tenant, registration.session);
+    if (too_slow(tenant.node)) links_.close_session(tenant, registration.session);
   }
   if (gathers && (remind || !expects_more)) pass_on_releases(id, kept, !expects_more);
   if (!drained) return;

@@ -82,6 +82,7 @@ void Keeper::follow_view(ShardId id) {
       kept.bars.strike(tenant.node, context_.now, context_.settings.lease);
   }
   kept.tenants.clear();
+  subscribers_.list(id, Generation{});
   kept.served = view;
   kept.served_since = context_.now;
   kept.drained = kept.steward_unreachable = false;
@@ -93,8 +94,11 @@ void Keeper::follow_view(ShardId id) {
 
 void Keeper::answer_waiting(ShardId id, KeptShard& kept) {
   for (const auto& [peer, request] : std::exchange(kept.applicants, {})) on(peer, request);
-  for (const NodeId node : std::exchange(kept.waiting, {}))
+  if (serving(id)) subscribers_.list(id, kept.served.generation);
+  for (const NodeId node : std::exchange(kept.waiting, {})) {
     links_.post(node, msg::Opened{id, directory_.view(id)});
+    subscribers_.tell(node);
+  }
 }
 
 bool Keeper::counts(ShardId shard) const {
@@ -183,6 +187,37 @@ void Keeper::on(Peer from, const msg::Register& request) {
   reply_when_durable(from.node, answer);
 }
 
+void Keeper::on(Peer from, const msg::Subscribe& request) {
+  if (links_.superseded(from)) return;
+  for (const auto& [id, generation] : request.wanted) {
+    KeptShard* kept = find(id);
+    if (kept == nullptr) continue;
+    serving(id) ? subscribers_.list(id, kept->served.generation) : void(kept->waiting.insert(from.node));
+  }
+  subscribers_.take(from, request);
+}
+
+void Keeper::advance() {
+  if (!subscribers_.advance() || !keeping_) return;
+  for (auto& [id, kept] : shards_) {
+    if (kept.recalling()) drain(id, kept);
+  }
+}
+
+void Keeper::review_tenants() {
+  reviewed_at_ = context_.now;
+  boost::container::flat_set<NodeId> registered;
+  for (auto& [id, kept] : shards_) {
+    for (const auto& [tenant, registration] : kept.tenants) {
+      if (registration.state == Registration::State::live) registered.insert(tenant.node);
+    }
+    if (subscribers_.restarts(id) > context_.hosts.size() + most_dead_tenants && serving(id))
+      kept.reset_demanded = true;
+  }
+  links_.keep_tenants(
+      [&](NodeId node) { return registered.contains(node) || subscribers_.includes(links_.peer(node)); });
+}
+
 void Keeper::store_seal(ShardId id, const KeptShard& kept) {
   context_.ports.disk.put_seal(id, kept.sealed, context_.era, kept.starts);
   stored_era_ = context_.era;
@@ -245,7 +280,14 @@ bool Keeper::over(Peer tenant, Registration& registration) {
 
 void Keeper::on(Peer from, const msg::Evict& evict) {
   if (!counts(evict.shard) || shard(evict.shard).served.generation != evict.generation) return;
-  Registration& registration = shard(evict.shard).tenants[evict.tenant.peer];
+  auto& tenants = shard(evict.shard).tenants;
+  const auto known = tenants.find(evict.tenant.peer);
+  const bool has_left =
+      known != tenants.end() &&
+      known->second.number + (known->second.state == Registration::State::released ? 1 : 0) >
+          evict.tenant.number;
+  if (from != evict.tenant.peer && !has_left && !subscribers_.evict(evict.tenant)) return;
+  Registration& registration = tenants[evict.tenant.peer];
   if (from == evict.tenant.peer) {
     // It says so again at each tick, and may yet save and release.
     if (links_.patience(from.node) > links_.grace(from.node)) return;
@@ -270,8 +312,8 @@ void Keeper::on(Peer from, const msg::Unreachable& report) {
   // A node that has stopped, or cannot hear anyone, is dealt with when its lease runs out.
   const auto thrives = [&](Peer peer) {
     const auto entry = kept.tenants.find(peer);
-    return entry != kept.tenants.end() && entry->second.state == Registration::State::live &&
-           links_.heard_lately(peer);
+    const bool registered = entry != kept.tenants.end() && entry->second.state == Registration::State::live;
+    return (registered || subscribers_.includes(peer)) && links_.heard_lately(peer);
   };
   if (!thrives(from) || !thrives(report.tenant)) return;
   kept.reset_demanded = true;
@@ -437,6 +479,8 @@ void Keeper::tick() {
     const bool done = entry->second.empty() || links_.superseded(entry->first);
     entry = done ? unconfirmed_.erase(entry) : std::next(entry);
   }
+  subscribers_.tick();
+  if (context_.now - reviewed_at_ > context_.timing.lease) review_tenants();
   if (!keeping_) return;
   tend_damage();
   for (auto& [id, kept] : shards_) {

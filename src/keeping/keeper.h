@@ -9,6 +9,7 @@
 #include "keeping/bars.h"
 #include "keeping/directory.h"
 #include "keeping/shelf.h"
+#include "keeping/subscribers.h"
 #include "link/links.h"
 #include "packing/packer.h"
 
@@ -67,6 +68,7 @@ class Keeper {
   Keeper(Context& context, Links& links, Directory& directory, const Recovered& recovered);
 
   void on(Peer from, const msg::Register& request);
+  void on(Peer from, const msg::Subscribe& request);
   void on(Peer from, const msg::Release& release);
   void on(Peer from, const msg::Evict& evict);
   void on(Peer from, const msg::Unreachable& report);
@@ -93,6 +95,7 @@ class Keeper {
   void disk_failed();
   void disk_resumed();
   void disk_spoilt(const Spoilt& spoilt);
+  void advance();
   /// Starts to make this turn's writes durable.
   void commit();
   void tick();
@@ -108,7 +111,7 @@ class Keeper {
   [[nodiscard]] bool intact(const KeptShard& kept) const;
   /// Its tenants take long to recall.
   [[nodiscard]] bool crowded(const KeptShard& kept) const {
-    return kept.tenants.size() > context_.settings.crowd;
+    return std::max(kept.tenants.size(), subscribers_.count()) > context_.settings.crowd;
   }
   /// Some writer's lease has run out, or in a crowded shard is about to.
   [[nodiscard]] bool misses_a_writer(const KeptShard& kept) const;
@@ -157,6 +160,7 @@ class Keeper {
   /// Asks all the shard's keepers for it, this one too.
   void seek_good_copy(const PageVersion& subject);
   void tend_damage();
+  void review_tenants();
   /// Ends a registration for good if its lease has run out.
   bool over(Peer tenant, Registration& registration);
   void take_seat(ShardId id, KeptShard& kept);
@@ -168,6 +172,8 @@ class Keeper {
   Context& context_;
   Links& links_;
   Directory& directory_;
+  Subscribers subscribers_{context_, links_, directory_};
+  Time reviewed_at_{};
   const bool intact_;
   const bool first_start_;
   bool keeping_ = true;

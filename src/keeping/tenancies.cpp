@@ -12,8 +12,9 @@ namespace {
 
 /// A reader that holds nothing gives up its tenancy after this many leases.
 constexpr int idle_leases = 20;
-/// With this many tenancies, and an eighth of all shards, a node is taken to read all over the block.
-constexpr std::size_t least_roaming_tenancies = 96;
+/// Hiding a page may copy it.
+constexpr std::uint64_t pages_hidden_a_tick = 1024;
+constexpr std::uint8_t most_wakings = 12;
 
 template <class Value>
 Value third_highest(std::array<Value, keeper_count> values) {
@@ -49,31 +50,58 @@ Tenancies::Tenancies(Context& context, Links& links, Directory& directory, Finde
       directory_(directory),
       finder_(finder),
       tenancies_(context.layout.shards()),
-      calm_until_(context.layout.shards()) {
+      calm_until_(context.layout.shards()),
+      wakings_(context.layout.shards()) {
   directory.follow([this](ShardId shard) { follow_view(shard); });
 }
 
-Tenancy& Tenancies::begin(ShardId shard) {
+void Tenancies::begin(ShardId shard, bool writer) {
   auto& tenancy = tenancies_[raw(shard)] = std::make_unique<Tenancy>();
   tenancy->view = directory_.view(shard);
   tenancy->number = ++last_number_;
   tenancy->began = tenancy->used_at = context_.now;
   shards_.insert(shard);
-  return *tenancy;
+  if (writer) return;
+  tenancy->listed = roams();
+  ++readers_;
 }
 
+// A restore ends all its tenancies at once, and its programs then read as they did before.
 bool Tenancies::roams() const {
-  return shards_.size() >= std::max(least_roaming_tenancies, tenancies_.size() / 8);
+  return readers_ >= context_.settings.registered_reads || context_.now < roams_until_;
 }
 
-// Shards that started out with the same keepers share the ten packets that a registration costs.
-void Tenancies::join_siblings(ShardId shard) {
-  if (!roams()) return;
-  const std::size_t stride = context_.settings.founders;
-  for (std::size_t index = raw(shard) % stride; index < tenancies_.size(); index += stride) {
-    const auto sibling = static_cast<ShardId>(index);
-    if (!tenancies_[index]) ask(sibling, begin(sibling), true);
+void Tenancies::consider_resting(ShardId shard, Tenancy& tenancy) {
+  const Settings& settings = context_.settings;
+  if (tenancy.wants_to_write || tenancy.awaited || context_.hosts.size() <= settings.direct_peers ||
+      !roams() ||
+      context_.now - tenancy.used_at <
+          settings.lease * settings.leases_before_rest * (1 << wakings_[raw(shard)]) ||
+      hidden_pages_ >= pages_hidden_a_tick) {
+    return;
   }
+  if (std::ranges::any_of(occupants_,
+                          [&](const Occupant* occupant) { return occupant->expects_news(shard); }))
+    return void(tenancy.used_at = context_.now);
+  // Keepers would miss one that has registered.
+  if (!tenancy.listed) return vacate(shard);
+  ++context_.counters.rests;
+  tenancy.resting = tenancy.lapsed = true;
+  tenancy.expiry = Time{};
+  calm_until_[raw(shard)] = context_.now + idle_leases * settings.lease;
+  const std::uint64_t resident = context_.counters.resident_pages;
+  for (Occupant* occupant : occupants_) occupant->withdraw(shard);
+  hidden_pages_ += resident - context_.counters.resident_pages;
+  INVARIANT(!holdings(shard).visible, "programs could still load from a shard that rests");
+}
+
+void Tenancies::wake(ShardId shard, Tenancy& tenancy) {
+  if (!std::exchange(tenancy.resting, false)) return;
+  ++context_.counters.wakings;
+  if (wakings_[raw(shard)] < most_wakings) ++wakings_[raw(shard)];
+  tenancy.used_at = context_.now;
+  calm_until_[raw(shard)] = Time{};
+  ask(shard, tenancy, true);
 }
 
 void Tenancies::await(ShardId shard, Tenancy& tenancy) {
@@ -84,12 +112,7 @@ void Tenancies::await(ShardId shard, Tenancy& tenancy) {
 const Tenancy* Tenancies::obtain(ShardId shard, bool writer) {
   auto& tenancy = tenancies_[raw(shard)];
   bool changed = !tenancy;
-  if (changed) {
-    begin(shard);
-    if (!writer) join_siblings(shard);
-  }
-  if (changed || context_.now - tenancy->used_at > idle_leases / 4 * context_.settings.lease)
-    roamed_at_ = context_.now;
+  if (changed) begin(shard, writer);
   tenancy->used_at = context_.now;
   if (tenancy->state == State::vacating || tenancy->state == State::released) return nullptr;
   if (writer && (!tenancy->wants_to_write || tenancy->wanted_attempt < context_.attempt)) {
@@ -97,7 +120,8 @@ const Tenancy* Tenancies::obtain(ShardId shard, bool writer) {
     tenancy->wanted_attempt = context_.attempt;
     tenancy->seeks_seat = seat_seeker_.seeks(shard);
   }
-  if (changed) ask(shard, *tenancy, true);
+  if (changed && !tenancy->resting) ask(shard, *tenancy, true);
+  wake(shard, *tenancy);
   const bool enough = !writer || (tenancy->writer && tenancy->attempt >= context_.attempt);
   if (tenancy->state == State::active && enough) return tenancy.get();
   await(shard, *tenancy);
@@ -107,6 +131,7 @@ const Tenancy* Tenancies::obtain(ShardId shard, bool writer) {
 bool Tenancies::leased(ShardId shard) {
   Tenancy* tenancy = tenancies_[raw(shard)].get();
   if (tenancy == nullptr || tenancy->state != State::active) return false;
+  wake(shard, *tenancy);
   // Programs were told that they may run until the deadline, so a shorter lease is of no use yet.
   const bool lasts = tenancy->expiry > context_.now && tenancy->expiry >= deadline_;
   if (!lasts) await(shard, *tenancy);
@@ -148,9 +173,14 @@ bool Tenancies::supported(const Tenancy& tenancy, std::size_t seat) const {
          support.session == promise.session;
 }
 
+void Tenancies::ask_keeper(ShardId shard, const Tenancy& tenancy, NodeId keeper) {
+  tenancy.registers() ? links_.post(keeper, request_of(shard, tenancy))
+                      : subscriptions_.want(keeper, shard, tenancy.view);
+}
+
 void Tenancies::ask(ShardId shard, Tenancy& tenancy, bool everyone) {
   tenancy.asked_at = context_.now;
-  const msg::Register request = request_of(shard, tenancy);
+  if (tenancy.listed && everyone) unchecked_.insert(shard);
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     const NodeId keeper = tenancy.view.seats[seat].node;
     const Tenancy::Support& support = tenancy.support[seat];
@@ -158,7 +188,7 @@ void Tenancies::ask(ShardId shard, Tenancy& tenancy, bool everyone) {
     const bool silent = links_.silent(links_.peer(keeper));
     const bool done = supported(tenancy, seat) && support.writer == tenancy.wants_to_write &&
                       support.attempt == tenancy.wanted_attempt;
-    if (!done && (everyone || !silent) && !links_.stands_aside()) links_.post(keeper, request);
+    if (!done && (everyone || !silent) && !links_.stands_aside()) ask_keeper(shard, tenancy, keeper);
   }
   finder_.seek(shard);
 }
@@ -188,18 +218,47 @@ void Tenancies::on(Peer from, const msg::Registered& registered) {
   review(registered.shard, *tenancy);
 }
 
+void Tenancies::on(Peer from, const msg::Listing& listing) {
+  for (const auto& [shard, generation] : subscriptions_.take(from, listing)) {
+    const Tenancy* tenancy = in(shard, generation);
+    if (tenancy == nullptr || !tenancy->listed) continue;
+    // A keeper that has its registration recalls it by name.
+    const auto seat = seat_of(tenancy->view.seats, from.node);
+    if (!seat || supported(*tenancy, *seat)) continue;
+    if (tenancy->state == State::active) ++context_.counters.listed_recalls;
+    subscriptions_.hold(from.node, shard);
+    vacate(shard);
+  }
+  for (const auto& [shard, view] : listing.views) {
+    if (raw(shard) < tenancies_.size()) directory_.learn(shard, view);
+  }
+  for (const auto& [shard, generation] : subscriptions_.list_of(from.node)) {
+    const Tenancy* tenancy = find(shard);
+    if (tenancy == nullptr || tenancy->registers()) continue;
+    if (tenancy->number <= listing.floor) vacate(shard);
+    if (tenancy->awaited || tenancy->lapsed) unchecked_.insert(shard);
+  }
+}
+
 void Tenancies::review(ShardId shard, Tenancy& tenancy) {
   if (tenancy.given_up) return;
+  if (tenancy.resting) return;
   std::array<Time, keeper_count> until{};
   std::array<std::int64_t, keeper_count> rights{};
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
-    if (!supported(tenancy, seat)) continue;
+    const NodeId keeper = tenancy.view.seats[seat].node;
+    const bool registered = supported(tenancy, seat);
+    // Keepers end a writer's rights by its registration alone.
+    const bool listed = tenancy.listed && !tenancy.writer &&
+                        subscriptions_.covers(keeper, shard, tenancy.view, tenancy.number);
+    if (!registered && !listed) continue;
     // It would take saves of what programs have computed under leases that only look good.
     if (!links_.obtain_witness(tenancy.view.seats[seat].node)) {
       unwitnessed_.insert(shard);
       continue;
     }
-    until[seat] = links_.promise(tenancy.view.seats[seat].node).until;
+    until[seat] = registered ? links_.promise(keeper).until : subscriptions_.rely_on(keeper);
+    if (!registered) continue;
     rights[seat] = tenancy.support[seat].writer ? std::int64_t{1} + tenancy.support[seat].attempt : 0;
   }
   if (third_highest(until) == Time{}) return;
@@ -253,17 +312,18 @@ void Tenancies::ask_again(ShardId shard, NodeId keeper) {
   const Tenancy* tenancy = find(shard);
   if (tenancy != nullptr && !tenancy->bound() && tenancy->asked_at != context_.now &&
       !links_.stands_aside() && seat_of(tenancy->view.seats, keeper))
-    links_.post(keeper, request_of(shard, *tenancy));
+    ask_keeper(shard, *tenancy, keeper);
 }
 
 bool Tenancies::advance() {
   bool worked = false;
   if (std::exchange(clock_ran_until_, links_.clock_ran_until()) != links_.clock_ran_until()) {
-    for (const ShardId shard : std::exchange(unwitnessed_, {})) {
-      Tenancy* tenancy = tenancies_[raw(shard)].get();
-      if (tenancy != nullptr && tenancy->state != State::released) review(shard, *tenancy);
-      worked = true;
-    }
+    for (const ShardId shard : std::exchange(unwitnessed_, {})) unchecked_.insert(shard);
+  }
+  for (const ShardId shard : std::exchange(unchecked_, {})) {
+    Tenancy* tenancy = tenancies_[raw(shard)].get();
+    if (tenancy != nullptr && tenancy->state != State::released) review(shard, *tenancy);
+    worked = true;
   }
   for (std::size_t index = 0; index < vacating_.size();) {
     const ShardId shard = *vacating_.nth(index);
@@ -275,6 +335,7 @@ bool Tenancies::advance() {
     vacating_.erase(shard);
     Tenancy& tenancy = *tenancies_[raw(shard)];
     tenancy.state = State::released;
+    if (tenancy.listed) subscriptions_.release(shard, tenancy.view.seats);
     tell_released(shard, tenancy);
     // A writer's pages have no owner now. It takes no further part in this generation.
     if (tenancy.wants_to_write && tenancy.view.opened) {
@@ -283,6 +344,7 @@ bool Tenancies::advance() {
       end(shard);
     }
   }
+  subscriptions_.advance();
   return worked;
 }
 
@@ -304,6 +366,7 @@ void Tenancies::give_up(ShardId shard, Tenancy& tenancy) {
 }
 
 void Tenancies::tell_released(ShardId shard, Tenancy& tenancy) {
+  if (!tenancy.registers()) return;
   tenancy.asked_at = context_.now;
   const msg::Release release{shard, tenancy.view.generation, tenancy.number, tenancy.wants_to_write};
   if (tenancy.gatherer) return links_.post(*tenancy.gatherer, release);
@@ -312,6 +375,7 @@ void Tenancies::tell_released(ShardId shard, Tenancy& tenancy) {
 
 void Tenancies::end(ShardId shard) {
   ending_after_ = last_restore(shard);
+  if (find(shard)->listed) subscriptions_.release(shard, find(shard)->view.seats);
   tenancies_[raw(shard)].reset();
   calm_until_[raw(shard)] = Time{};
   shards_.erase(shard);
@@ -333,6 +397,11 @@ Occupant::Holdings Tenancies::holdings(ShardId shard) const {
 
 void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   const Time now = context_.now;
+  if (tenancy.resting) {
+    calm_until_[raw(shard)] = now + idle_leases * context_.settings.lease;
+    if (!holdings(shard).anything) vacate(shard);
+    return;
+  }
   for (const Seat& seat : tenancy.view.seats) links_.keep_in_touch(seat.node);
   if (tenancy.state == State::released) {
     // A steward that is at work says when the shard opens.
@@ -366,15 +435,19 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   if (!tenancy.awaited) {
     calm_until_[raw(shard)] = std::min(tenancy.expiry - context_.lease_over(2), now + context_.lease_over(3));
   }
-  // A node that still roams would soon be back, and pay fifteen packets for having left.
-  const Time needed_at = std::max(tenancy.used_at, roams() ? roamed_at_ : Time{});
-  if (!tenancy.wants_to_write && now - needed_at > idle_leases * context_.settings.lease) {
-    tenancy.used_at = now;
-    if (!holdings(shard).anything) vacate(shard);
-  }
+  const bool idle = !tenancy.wants_to_write && now - tenancy.used_at > idle_leases * context_.settings.lease;
+  idle && !holdings(shard).anything ? vacate(shard) : consider_resting(shard, tenancy);
 }
 
 void Tenancies::tick() {
+  hidden_pages_ = 0;
+  if (context_.now >= next_count_) {
+    next_count_ = context_.now + context_.timing.heartbeat;
+    readers_ = static_cast<std::size_t>(
+        std::ranges::count_if(shards_, [&](ShardId shard) { return !find(shard)->wants_to_write; }));
+    if (readers_ >= context_.settings.registered_reads)
+      roams_until_ = context_.now + idle_leases * context_.settings.lease;
+  }
   for (const ShardId shard : std::vector(shards_.begin(), shards_.end())) {
     // Its leases are about to run out, and nobody need wait for that.
     if (const Tenancy* tenancy = find(shard);
@@ -383,6 +456,7 @@ void Tenancies::tick() {
     if (context_.now < calm_until_[raw(shard)]) continue;
     if (Tenancy* tenancy = tenancies_[raw(shard)].get()) watch(shard, *tenancy);
   }
+  subscriptions_.tick();
   context_.counters.tenancies = shards_.size();
   if (context_.now >= next_report_) report_unreachable();
 }

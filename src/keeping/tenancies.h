@@ -1,5 +1,5 @@
-// The tenant's side of leases: registering with a shard's keepers, knowing until when its pages may be used,
-// and giving the shard up for a reset.
+// The tenant's side of leases: registering with a shard's keepers or finding it in their lists, knowing until
+// when its pages may be used, and giving the shard up for a reset.
 #pragma once
 
 #include <boost/container/flat_set.hpp>
@@ -7,6 +7,7 @@
 
 #include "keeping/finder.h"
 #include "keeping/seating.h"
+#include "keeping/subscriptions.h"
 #include "link/links.h"
 
 namespace fdsm {
@@ -29,6 +30,7 @@ struct Tenancy {
   State state = State::registering;
   View view;  ///< Fixed once it is active.
   std::uint64_t number = 0;
+  bool listed = false;  ///< It reads by the keepers' lists, and registers only once it wants to write.
   bool wants_to_write = false;
   std::uint32_t wanted_attempt = 0;
   bool seeks_seat = false;
@@ -43,11 +45,13 @@ struct Tenancy {
   Time recalled_at = never;
   std::optional<NodeId> gatherer;  ///< The one keeper to tell of its release.
   bool lapsed = false;
+  bool resting = false;   ///< It has lapsed for want of use, and nothing renews it until it is needed.
   bool given_up = false;  ///< Keepers may have ended it on its own word, so nothing renews it.
   bool awaited = false;
   bool restoring = false;  ///< It has been recalled for a restore.
 
   [[nodiscard]] bool bound() const { return state != State::registering; }
+  [[nodiscard]] bool registers() const { return !listed || wants_to_write; }
 };
 
 /// Whatever holds state under a tenancy.
@@ -60,6 +64,8 @@ class Occupant {
   };
   virtual ~Occupant() = default;
   [[nodiscard]] virtual Holdings holdings(ShardId shard) const = 0;
+  /// It waits for some other node, and would never hear of a reset if the tenancy rested.
+  [[nodiscard]] virtual bool expects_news(ShardId /*shard*/) const { return false; }
   /// What was refused in this shard may now be possible.
   virtual void resume(ShardId shard) = 0;
   /// The tenancy is being recalled, or its lease has run out: save what is unsaved and hide the rest.
@@ -96,6 +102,7 @@ class Tenancies {
 
   void on(Peer from, const msg::Registered& registered);
   void on(Peer from, const msg::Vacate& vacate);
+  void on(Peer from, const msg::Listing& listing);
   /// A keeper that could not register this node may be able to now.
   void ask_again(ShardId shard, NodeId keeper);
   /// True if it did anything.
@@ -107,10 +114,12 @@ class Tenancies {
   [[nodiscard]] std::string describe() const;
 
  private:
-  Tenancy& begin(ShardId shard);
+  void begin(ShardId shard, bool writer);
   /// This node seems to read all over the block.
   [[nodiscard]] bool roams() const;
-  void join_siblings(ShardId shard);
+  void consider_resting(ShardId shard, Tenancy& tenancy);
+  void wake(ShardId shard, Tenancy& tenancy);
+  void ask_keeper(ShardId shard, const Tenancy& tenancy, NodeId keeper);
   void await(ShardId shard, Tenancy& tenancy);
   void follow_view(ShardId shard);
   void ask(ShardId shard, Tenancy& tenancy, bool everyone);
@@ -130,17 +139,23 @@ class Tenancies {
   Directory& directory_;
   Finder& finder_;
   SeatSeeker seat_seeker_{context_, directory_};
+  Subscriptions subscriptions_{context_, links_};
   std::vector<Occupant*> occupants_;
   std::vector<std::unique_ptr<Tenancy>> tenancies_;
   /// By shard. A node may have thousands of tenancies, so ticks pass over those with a long lease until then.
   std::vector<Time> calm_until_;
-  Rewind ending_after_;  ///< Of the tenancy that is being forfeited.
+  std::vector<std::uint8_t> wakings_;  ///< By shard. Each doubles the time before its next rest.
+  Rewind ending_after_;                ///< Of the tenancy that is being forfeited.
   boost::container::flat_set<ShardId> shards_;
   boost::container::flat_set<ShardId> vacating_;
+  boost::container::flat_set<ShardId> unchecked_;    ///< Against the lists that are here already.
   boost::container::flat_set<ShardId> unwitnessed_;  ///< Some keeper's promise did not count yet.
   Time clock_ran_until_{};                           ///< When those were last reviewed.
   std::uint64_t last_number_ = 0;
-  Time roamed_at_{};  ///< When a shard was last needed that had long been idle.
+  std::size_t readers_ = 0;  ///< About how many tenancies only read.
+  Time next_count_{};
+  Time roams_until_{};
+  std::uint64_t hidden_pages_ = 0;  ///< By the rests of this tick.
   Time deadline_{};
   Time next_report_{};
 };

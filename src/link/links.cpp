@@ -72,6 +72,9 @@ void Links::hasten(bool all) {
 
 void Links::post(NodeId to, Message message) {
   if (to == context_.self.node) return deliveries_.push_back({context_.self, std::move(message)});
+  if (std::holds_alternative<msg::Register>(message) || std::holds_alternative<msg::Registered>(message) ||
+      std::holds_alternative<msg::Subscribe>(message) || std::holds_alternative<msg::Listing>(message))
+    ++context_.counters.registration_messages;
   Link& link = this->link(to);
   link.casual.push_back(std::move(message));
   schedule(link);

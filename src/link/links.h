@@ -129,6 +129,8 @@ class Links {
   /// As a keeper: the session that a registration made now belongs to, and when one's leases run out.
   [[nodiscard]] std::uint64_t session(Peer tenant);
   [[nodiscard]] Time session_end(Peer tenant, std::uint64_t session) const;
+  /// Only these still have rights here, so another's silence is no news.
+  void keep_tenants(const std::function<bool(NodeId)>& stays);
   /// Most of a lease has passed without a word from it, so it is probably gone.
   [[nodiscard]] bool fading(Peer tenant) const;
   /// Nothing renews that session from now on, so its end is final.

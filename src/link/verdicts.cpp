@@ -135,6 +135,10 @@ Time Links::session_end(Peer tenant, std::uint64_t session) const {
   return link->lease.renewed_at() + context_.timing.given_lease + patience(tenant.node);
 }
 
+void Links::keep_tenants(const std::function<bool(NodeId)>& stays) {
+  for (Link& link : links_.all()) link.tenant = link.tenant && stays(link.node);
+}
+
 bool Links::fading(Peer tenant) const {
   const Link* link = find(tenant.node);
   if (link == nullptr || link->incarnation != tenant.incarnation) return true;

@@ -36,6 +36,8 @@ inline constexpr std::size_t header_weight = 180;
         if constexpr (std::same_as<Kind, msg::Reclaim>) sum += entry * kind.held.size();
         if constexpr (std::same_as<Kind, msg::Reclaimed>) sum += entry * kind.current.size();
         if constexpr (std::same_as<Kind, msg::Recalled>) sum += entry * kind.released.size();
+        if constexpr (std::same_as<Kind, msg::Listing>)
+          sum += entry * kind.changes.size() / 2 + fields * kind.views.size();
         if constexpr (std::same_as<Kind, msg::Released>) sum += entry * kind.tenants.size();
         if constexpr (std::same_as<Kind, msg::Arrive>) sum += values(kind.tally);
         if constexpr (std::same_as<Kind, msg::Depart>) sum += values(kind.whole);

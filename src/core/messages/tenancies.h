@@ -42,6 +42,35 @@ struct Opened {
   View view;
 };
 
+struct Listed {
+  ShardId shard{};
+  Generation generation{};  ///< Zero for none.
+};
+
+/// From a reader that goes by the keeper's list, and does not register.
+struct Subscribe {
+  std::uint64_t number = 0;  ///< Rises after each end.
+  bool ends = false;         ///< The sender reads nothing by that list any more.
+  /// The list that the sender has. Of the shards that had left it by then, it may still read only the `held`.
+  Incarnation keeper{};
+  std::uint64_t edition = 0;
+  std::vector<ShardId> held;
+  std::vector<Listed>
+      wanted;  ///< With the last generation that it knows to have opened. These get an answer.
+};
+
+/// How the list of the shards that a keeper serves has changed between two editions.
+struct Listing {
+  std::uint64_t number = 0;
+  std::uint64_t session = 0;
+  std::uint64_t since = 0;
+  std::uint64_t edition = 0;
+  std::uint64_t floor = 0;  ///< It serves no tenancy of the receiver with this number or a lower one.
+  bool urgent = false;      ///< A recall waits for an answer.
+  std::vector<Listed> changes;
+  std::vector<Opened> views;
+};
+
 struct Vacate {
   ShardId shard{};
   View view;
@@ -83,8 +112,8 @@ struct Urged {
   Duration lasts{};
 };
 
-using Tenancies =
-    boost::mp11::mp_list<Register, Registered, Opened, Vacate, Release, Evict, Evicted, Unreachable, Urged>;
+using Tenancies = boost::mp11::mp_list<Register, Registered, Opened, Vacate, Release, Evict, Evicted,
+                                       Unreachable, Urged, Subscribe, Listing>;
 
 }  // namespace msg
 }  // namespace fdsm
