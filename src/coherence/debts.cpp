@@ -41,6 +41,7 @@ void Debts::incur(Extent extent, std::uint64_t place, bool pay_now) {
 Debts::Entry Debts::add(std::uint64_t place, Debt debt) {
   lone_ += debt.extent.pages.empty() ? 1 : 0;
   in_extents_ += debt.extent.pages.size();
+  extent_bytes_ += debt.extent.bytes.size;
   context_.counters.debts = lone_ + in_extents_;
   ++table_.shard(context_.layout.shard_of(debt.page)).debts;
   const Entry entry = debts_.emplace_hint(debts_.end(), place, std::move(debt));
@@ -155,6 +156,7 @@ Debts::Entry Debts::erase(Entry entry) {
   --table_.shard(context_.layout.shard_of(debt.page)).debts;
   lone_ -= debt.extent.pages.empty() ? 1 : 0;
   in_extents_ -= debt.extent.pages.size();
+  extent_bytes_ -= debt.extent.bytes.size;
   context_.counters.debts = lone_ + in_extents_;
   return debts_.erase(entry);
 }

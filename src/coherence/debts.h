@@ -56,8 +56,10 @@ class Debts {
   [[nodiscard]] std::size_t size() const {
     return lone_ + in_extents_ - std::min(in_extents_, context_.settings.dirty_limit);
   }
-  /// Those that hold a whole page of their own.
-  [[nodiscard]] std::size_t lone() const { return lone_; }
+  /// The pages of memory taken by those that hold a whole page of their own, with their entries.
+  [[nodiscard]] std::size_t lone_memory() const { return lone_ + lone_ / 8; }
+  /// The same for all.
+  [[nodiscard]] std::size_t memory() const { return lone_memory() + extent_bytes_ / page_size; }
   /// True if any was unpaid.
   bool forfeit(ShardId shard);
   /// Drops those that are not being saved.
@@ -100,6 +102,7 @@ class Debts {
   std::uint64_t called_in_ = 0;
   std::size_t lone_ = 0;
   std::size_t in_extents_ = 0;  ///< Pages.
+  std::size_t extent_bytes_ = 0;
   std::size_t paying_ = 0;
   std::size_t owed_to_checkpoint_ = 0;
   std::uint32_t committed_ = 0;

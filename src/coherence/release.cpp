@@ -13,6 +13,7 @@ void reopen(Page& page) {
 bool Release::share(Page& page, bool borrows, bool urgent) {
   if (!borrows || !may_lend(page)) return page.saved() || save_changes(page, true, urgent);
   if (page.dirty == 0) return true;
+  if (!frames_.has_memory_for_debt()) return save_changes(page, true, urgent);
   if (!protect(page)) return false;
   make_debt(page);
   context_.counters.versions_lent += page.unsaved ? 1 : 0;

@@ -16,7 +16,7 @@ bool Snapshots::wanted() const { return context_.settings.tuning.reclaim && cont
 // Debts that are extents share their bytes with these. Gaps in the heap take about a quarter as much again.
 bool Snapshots::has_room(std::size_t bytes) const {
   const std::size_t pages = in_pages(bytes_ + bytes);
-  return pages + pages / 4 + debts_.lone() <= context_.settings.dirty_limit &&
+  return pages + pages / 4 + debts_.lone_memory() <= context_.settings.dirty_limit &&
          pages + context_.counters.resident_pages <= context_.settings.resident_limit;
 }
 
