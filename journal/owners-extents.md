@@ -1,6 +1,6 @@
 # Extents at owners
 
-Status: current.
+Status: current, but for early saves: see [early-saves.md](early-saves.md).
 
 It replaces the owner's path in [parcels.md](parcels.md), and the limit of 200 beats on snapshots in [first-steps.md](first-steps.md).
 

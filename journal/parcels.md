@@ -1,6 +1,6 @@
 # A cheaper saved page
 
-Status: current, but for the owner's path: see [owners-extents.md](owners-extents.md).
+Status: current, but for the owner's path: see [owners-extents.md](owners-extents.md), and for even shares: see [early-saves.md](early-saves.md).
 
 **The problem.** Once pages were lent, the checkpoint was over half of the ocean's step: 3,200 pages a rank, three copies each. It took 200 ms
 against the protected twin's 150, and 47 µs of processor time a page, which an overlapped checkpoint only moves into the subcycles.

@@ -33,6 +33,7 @@ Settings choose_settings(Random& random, std::size_t hosts) {
                      .prefetch = random.percent(75),
                      .seat_writers = seat_writers,
                      .hold = random.one_of<Duration>({0us, 20us, 20us, 1ms})};
+  settings.rash_early_saves = random.percent(70);
   if (random.percent(70)) settings.extent_pages = random.between(1, 12);
   if (random.percent(40)) settings.parcel_bytes = random.between(1, 3 * page_size);
   // The defaults are far above what a few hosts reach.

@@ -25,7 +25,7 @@ PageBytes interior_bytes(PageId page, std::uint64_t step) {
 }  // namespace
 
 Interior::Interior(Cluster& cluster, std::size_t ranks, const std::set<PageId>& taken)
-    : world_(cluster.world()), witness_(cluster.witness()) {
+    : world_(cluster.world()), witness_(cluster.witness()), lingers_(world_.random.percent(50)) {
   Random& random = world_.random;
   const std::uint64_t pages = cluster.layout().block_pages();
   const std::uint64_t first = random.below(pages);
@@ -37,13 +37,24 @@ Interior::Interior(Cluster& cluster, std::size_t ranks, const std::set<PageId>& 
 }
 
 Task Interior::advance(Process& process, std::size_t rank, std::uint64_t step) {
+  std::vector<PageId> drafts;
+  const bool has_drafts = lingers_ && world_.random.percent(30);
   for (const auto& entry : ranks_) {
     const PageId page = entry.first;
     if (entry.second != rank) continue;
     const bool writes = step % period_of(page) == 0;
     const Mapped mapped = co_await process.touch(page, writes ? Access::write : Access::read);
     expect(page, mapped.bytes, step - 1);
-    if (writes) process.fill(page, interior_bytes(page, step));
+    if (!writes) continue;
+    const bool is_draft = has_drafts && world_.random.percent(50);
+    if (is_draft) drafts.push_back(page);
+    process.fill(page, interior_bytes(page, is_draft ? step + 6000 : step));
+  }
+  // Long enough for the node to take them all for finished.
+  if (lingers_) co_await process.sleep(10ms);
+  for (const PageId page : drafts) {
+    co_await process.touch(page, Access::write);
+    process.fill(page, interior_bytes(page, step));
   }
 }
 

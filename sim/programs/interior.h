@@ -22,6 +22,7 @@ class Interior {
 
   World& world_;
   const Witness& witness_;
+  bool lingers_;  ///< Ranks compute on after their writes, and sometimes then write some pages again.
   std::map<PageId, std::size_t> ranks_;
 };
 

@@ -57,6 +57,8 @@ void Checkpoints::advance() {
 
 Task Checkpoints::carry_out() {
   const bool restores = purpose_.kind == Purpose::Kind::restore;
+  // Otherwise the disks would stand idle from the last checkpoint's end until this one's pages are packed.
+  if (!restores && write_back_.busy()) coherence_.sweep().begin_early();
   // A commit that came after a restore would name a checkpoint whose versions are gone.
   while (!await_commit()) co_await call_.pause();
   if (restores) co_await restore();

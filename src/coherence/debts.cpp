@@ -190,7 +190,7 @@ void Debts::drop_excused() {
 void Debts::advance() {
   if (committed_ != context_.era.checkpoint) drop_excused();
   // Pages that others wait for may never leave any room.
-  while ((!awaited_.empty() || !background_.empty()) && (saver_.room() > 0 || paying_ == 0)) {
+  while ((!awaited_.empty() || !background_.empty()) && (saver_.room_for_debts() > 0 || paying_ == 0)) {
     const bool in_background = awaited_.empty();
     if (in_background && !saver_.takes_background()) return;
     std::deque<std::uint64_t>& line = in_background ? background_ : awaited_;

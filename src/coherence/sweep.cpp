@@ -9,6 +9,17 @@ constexpr std::size_t run_pages = 128;
 }  // namespace
 
 void Sweep::begin(Pays pays) {
+  early_saves_.note_cut(pays == Pays::all);
+  cutting_ = true;
+  line_up_dirty_pages(pays);
+}
+
+// The last checkpoint's commit would wait behind their saves.
+void Sweep::begin_early() {
+  if (!cutting_) line_up_dirty_pages(Pays::none);
+}
+
+void Sweep::line_up_dirty_pages(Pays pays) {
   ahead_ = frames_.dirty_pages();
   std::ranges::sort(ahead_, std::greater{});
   pays_ = pays;
@@ -22,25 +33,38 @@ Page* Sweep::undisturbed(PageId id) {
   return tenancy != nullptr && tenancy->state == Tenancy::State::active && !tenancy->lapsed ? page : nullptr;
 }
 
-bool Sweep::advance() {
-  if (!local_.frozen()) {
+bool Sweep::has_work() {
+  if (cutting_) return !ahead_.empty();
+  if (!context_.lending()) {
     ahead_.clear();
-    if (to_reopen_.empty()) return false;
+    to_reopen_.clear();
+    return false;
+  }
+  return (!ahead_.empty() || early_saves_.any_finished()) && frames_.has_memory_for_debt();
+}
+
+bool Sweep::advance() {
+  if (cutting_ && !local_.frozen()) {
+    cutting_ = false;
+    ahead_.clear();
     reopen();
     return true;
   }
   // Pages that others wait for may never leave any room.
-  if (ahead_.empty() || (pays_ == Pays::all && saver_.room() < run_pages / 2 && debts_.paying()))
+  if (!has_work() || (pays_ == Pays::all && saver_.room_for_debts() < run_pages / 2 && debts_.paying()))
     return false;
   if (std::exchange(took_run_, true)) {
     context_.wake_at(context_.now);
     return false;
   }
+  if (ahead_.empty()) std::ranges::reverse_copy(early_saves_.take_finished(), std::back_inserter(ahead_));
   take_run();
   return true;
 }
 
-bool Sweep::pays_now() const { return pays_ == Pays::all || (pays_ == Pays::what_fits && saver_.room() > 0); }
+bool Sweep::pays_now() const {
+  return pays_ == Pays::all || (pays_ == Pays::what_fits && saver_.room_for_debts() > 0);
+}
 
 void Sweep::take_run() {
   std::vector<Page*> run;
@@ -48,6 +72,7 @@ void Sweep::take_run() {
   for (; !ahead_.empty() && run.size() < run_pages; ahead_.pop_back()) {
     Page* page = undisturbed(ahead_.back());
     if (page == nullptr || page->dirty == 0 || frames_.wants_saving(*page) || frames_.held(*page)) continue;
+    if (!cutting_ && page->pushed) continue;
     run.push_back(page);
     if (page->access != Access::write) continue;
     frames_.protect_in_passing(*page);
@@ -74,17 +99,23 @@ void Sweep::take(Page& page) {
 void Sweep::close_extent() {
   if (packer_.pages().empty()) return;
   Extent extent = packer_.take();
+  if (!cutting_) context_.counters.early_saves += extent.pages.size();
   snapshots_.keep(extent);
   debts_.incur(std::move(extent), std::exchange(place_, UINT64_MAX), pays_now());
 }
 
 void Sweep::reopen() {
+  std::vector<PageId> unshared;
+  std::ranges::sort(to_reopen_);
   for (const PageId id : std::exchange(to_reopen_, {})) {
     Page* page = undisturbed(id);
     if (page == nullptr || page->access != Access::read || !page->copy_set.empty()) continue;
-    if (page->rewritten && local_.may_open(*page)) frames_.allow_writing(*page);
+    if (!page->rewritten || !local_.may_open(*page)) continue;
+    frames_.allow_writing(*page);
+    if (!page->pushed) unshared.push_back(id);
   }
   frames_.apply();
+  early_saves_.note_thaw(unshared);
 }
 
 }  // namespace fdsm

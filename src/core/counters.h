@@ -39,6 +39,8 @@ namespace fdsm {
   X(versions_written_off, "Dirty pages and debts of an ended attempt that a restore left unsaved") \
   X(saves, "Page versions saved")                                                                  \
   X(pages_in_extents, "Page versions packed straight from the block, in runs")                     \
+  X(early_saves, "Those of them packed ahead of their checkpoint")                                 \
+  X(early_saves_wasted, "Pages that changed again between an early save and its checkpoint")       \
   X(saves_hedged, "Saves also sent to the other keepers")                                          \
   X(saves_kept, "Page versions stored as a keeper")                                                \
   X(saves_refused, "Saves refused from a fenced generation")                                       \

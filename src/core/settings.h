@@ -51,6 +51,9 @@ struct Settings {
   std::uint64_t dirty_limit = std::uint64_t{1} << 16;
   /// A checkpoint's extent lies within so many aligned pages.
   std::uint64_t extent_pages = 64;
+  /// Early saves follow any checkpoint, with no trial. They then begin sooner, but each may be wasted, so it
+  /// is only for the simulator's short jobs. See journal/early-saves.md.
+  bool rash_early_saves = false;
   /// A save's message ends once it has so many. Two then fit a ring between sixteen nodes.
   std::size_t parcel_bytes = 96 << 10;
   /// Operations go through delegates once this many nodes share one save.

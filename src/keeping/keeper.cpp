@@ -356,7 +356,7 @@ bool Keeper::on(Peer from, const msg::Save& save) {
   if (kept.shelf.store(save.extent)) kept.saved_at = context_.now;
   for (const ExtentPage& saved : save.extent.pages) saves.push_back({save.number, saved.page, saved.version});
   context_.counters.saves_kept += save.extent.pages.size();
-  const msg::Saved answer{from.incarnation, save.number, context_.counters.saves_kept};
+  const msg::Saved answer{from.incarnation, save.number};
   replies_.push_back({ticket_, from.node, answer, context_.now});
   sync_due_ = std::min(sync_due_, context_.now + (save.background ? context_.lease_over(200) : Duration{}));
   confirm_saves(from, saves);

@@ -1,4 +1,4 @@
-// What a node has learnt from its saves to other machines about how busy their keepers are. Only the choice
+// What a node has learnt from its saves about how busy their keepers are. Only the choice
 // of keepers and the pace of saves depend on it.
 #pragma once
 
@@ -40,6 +40,16 @@ class KeeperLoads {
     usual_ = usual_ == Duration{} ? wait : usual_ + (wait > usual_ ? usual_ : -usual_) / 8;
   }
 
+  /// Every other save, and every reset, waits behind the disks' queues. So those grow only while they drain
+  /// quickly, and shrink twice as fast.
+  void finished_nearby(std::size_t pages, Duration wait) {
+    prompt_pages_ = wait < context_.lease_over(20)
+                        ? std::min(prompt_pages_ + pages, most_windows * widest_window - 1)
+                        : prompt_pages_ - std::min(prompt_pages_, 2 * pages);
+  }
+  /// How many windows of debts may be under way in a cluster on one machine.
+  [[nodiscard]] std::size_t windows_for_debts() const { return 1 + prompt_pages_ / widest_window; }
+
   /// Its machine has a queue. Hundreds of nodes may each be adding a parcel to it, and none would notice by
   /// its own backlog before that machine's heartbeats were a lease late.
   [[nodiscard]] bool lags(NodeId keeper) {
@@ -67,6 +77,7 @@ class KeeperLoads {
   static constexpr Duration time_a_save = std::chrono::microseconds{24};
   static constexpr std::size_t narrowest_window = 112;
   static constexpr std::size_t widest_window = 768;
+  static constexpr std::size_t most_windows = 4;
   static constexpr std::size_t nearby_bytes = 1792 << 10;
 
   struct Machine {
@@ -84,6 +95,7 @@ class KeeperLoads {
   const Context& context_;
   boost::unordered_flat_map<std::uint32_t, Machine> machines_;
   std::size_t window_;
+  std::size_t prompt_pages_ = 0;
   Time finished_at_{};
   Duration usual_{};
   boost::unordered_flat_map<NodeId, int> unanswered_;

@@ -1,5 +1,4 @@
 // Which keepers a save goes to, and how many saves go at once.
-#include "keeping/keeper_shares.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -98,23 +97,6 @@ TEST(Saves, PagesThatDoNotShrinkAreSavedUnderTwoMegabytesAtATime) {
   ASSERT_TRUE(story.wait_until([&] { return process.exited(); }, 60s));
   EXPECT_EQ(sent.size(), pages);
   EXPECT_LT(most_at_once * page_size, 2 << 20);
-}
-
-TEST(Saves, BulkMovesAwayFromAKeeperWithMoreThanItsShareAndThenStays) {
-  KeeperShares shares;
-  std::array<std::uint64_t, 3> kept{};
-  std::uint32_t checkpoint = 0;
-  const auto take_checkpoint = [&](std::array<std::uint64_t, 3> pages) {
-    for (std::uint16_t keeper = 0; keeper < 3; ++keeper)
-      shares.heard(NodeId{keeper}, kept[keeper] += pages[keeper]);
-    shares.review(++checkpoint);
-    return std::array{shares.handicap(NodeId{0}), shares.handicap(NodeId{1}), shares.handicap(NodeId{2})};
-  };
-  take_checkpoint({9000, 9000, 9000});
-  const auto moved = take_checkpoint({13000, 9000, 5000});
-  EXPECT_GT(moved[0], moved[1]);
-  EXPECT_GT(moved[1], moved[2]);
-  EXPECT_EQ(take_checkpoint({9400, 9000, 8600}), moved);
 }
 
 TEST(Saves, SlowKeeperGetsLittleOfTheBulk) {

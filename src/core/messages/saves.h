@@ -18,7 +18,6 @@ struct Save {
 struct Saved {
   Incarnation saver{};  ///< Its successor counts from the start again.
   std::uint64_t number = 0;
-  std::uint64_t kept = 0;  ///< Pages that the sender has stored since it started. Only steers later saves.
 };
 
 /// Some save is stuck, so the sender's batches no longer say which later ones have reached three keepers.

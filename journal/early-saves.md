@@ -1,0 +1,62 @@
+# Keeping the disks busy: early saves and a wider window
+
+Status: current.
+
+It replaces the prototype in [owners-extents.md](owners-extents.md), and the even shares of [parcels.md](parcels.md).
+
+## The problem
+
+With a checkpoint each step, the ocean on 16 ranks made 0.63 of the protected twin's rate, and 0.84 overlapped.
+
+| a step saves 49,700 pages three times | bound |
+| --- | --- |
+| Bytes: 410 MB, or 2,750 for each copy. The twin writes 545 MB | 124 ms on a disk of 3.3 GB/s; 178 ms at the 2.3 GB/s of another day |
+| Processor time, at the probe's 8 µs a page | 25 ms a core |
+| Flushes: 170 to 190 | Almost nothing. Sixteen threads wrote 400 MB in 134 ms with a flush for each 2 MB, and in 127 ms with one each |
+
+So the guess that the flushes were to blame was wrong. A trace of the disk's requests showed that it was short of work. MB written in each 10 ms of one step, on a busy machine:
+
+```text
+        compute, exchange | checkpoint
+before  0 0 0 2 0 0 0 0   | 9 26 24 16 22 22 19 17 14 14 17 19 18 21 21 12 19 18 23 22 20 25 9
+wide    0 1 1 0 0 0 0 0 0 | 13 17 23 27 37 27 35 35 35 36 34 24 32 28 13 5
+```
+
+It stood idle for the step itself. Then only 1 to 6 MB were in flight, since each owner's window of 1.75 MB waited for its slowest keeper. With eight times the window, it is full once the nodes have packed their pages.
+
+## The design
+
+- **Early saves.** A node looks at the first and last page of each extent that it has reopened. Once both have changed and then rested, it shuts the extent and saves it. A later store faults as usual, so no answer rests on the guess.
+  An extent is first on trial for one interval, which costs only the looks. A page that spoils a guess is left to the cut for up to 64 checkpoints.
+- **Packing ahead.** While overlapped ranks wait for the last commit, their node packs the next checkpoint.
+- **The window** for debts grows to four times its width on one machine, while saves end within a twentieth of a lease. A fixed width would put a slow disk's queue in front of every reset.
+
+## Options
+
+ms a step, in three rounds in turns on an idle machine: the median of steps 15 to 36. The twin, unbound, took 260, 284 and 272. Every digest agreed.
+
+| blocking | ms | choice |
+| --- | --- | --- |
+| Before | 261, 263, 313 | |
+| Four times the window | 259, 249, 272 | Taken. On a busy machine the call took 240 ms, 214 with twice the window, and 207 with eight times |
+| **and early saves** | 211, 222, 211 | Taken. They saved 0.002% more pages |
+| and rounds of 16 MB, no ring for bulk, and 64 pages a turn | 214, 197, 217 | No: 1% fewer bytes and a tenth fewer flushes, but no sure gain |
+| and eight times the window | 207, 225, 218 | No |
+| or no even shares | 205, 198, 211 | Taken: `keeper_shares` is deleted |
+
+| other options | verdict |
+| --- | --- |
+| Save at a learnt beat (62148f8) | A node whose ranks meet without it sees no beats, and the first beat comes only after all the writes |
+| Send the pages that are packed ahead | The last commit waited behind them, so steps took 100 and 350 ms by turns: a mean of 236 to 242 ms, against 192 to 227 |
+| `PageWatcher` | It stays. It is the one way by which the exchange's learner hears of an invalidation |
+
+## Fewer bytes
+
+Bytes for a page of the ocean's sea, computed from its fields at step 20. None was built: each needs a new stored form, and the larger gains need a coder that is several times slower.
+
+| a residue's length | from the two words before | and from the column before, where that is better |
+| --- | --- | --- |
+| In bytes | **2,831** | 2,713 |
+| In half bytes | 2,748 | 2,618 |
+| In bits, for eight words together | 2,750 | 2,653 |
+| In bits, at its entropy | 2,549 | 2,449 |
